@@ -1,0 +1,15 @@
+cmake_minimum_required(VERSION 3.25)
+project(metalog VERSION 0.1.0 LANGUAGES CXX)
+
+option(METALOG_TESTS "Build the tests and development tools" ON)
+include(cmake/Settings.cmake)
+
+file(GLOB parts CONFIGURE_DEPENDS src/*/CMakeLists.txt)
+if(METALOG_TESTS)
+  enable_testing()
+  file(GLOB test_parts CONFIGURE_DEPENDS tests/*/CMakeLists.txt bench/*/CMakeLists.txt)
+endif()
+foreach(part IN LISTS parts test_parts)
+  cmake_path(GET part PARENT_PATH folder)
+  add_subdirectory(${folder})
+endforeach()

@@ -1,0 +1,51 @@
+// All that an actor may use of the world. One boot has one Env, which outlives the actor.
+#pragma once
+
+#include <string>
+
+#include "actor/disk.h"
+#include "actor/outbox.h"
+#include "base/random.h"
+#include "base/text.h"
+#include "wire/member.h"
+
+namespace metalog {
+
+enum class Severity { kDebug, kInfo, kWarning, kError };
+
+class Env {
+ public:
+  Env(ClusterId cluster_id, Address address, BootId boot_id, uint64_t seed)
+      : cluster(cluster_id), self(address), boot(boot_id), random(seed) {}
+  virtual ~Env() = default;
+
+  template <class T>
+  void send(Address to, const T& message) {
+    outbox.send(to, message);
+  }
+
+  // Says where a member listens. The first message to one of its loops then opens a connection.
+  // Engines and clients are reached only over connections that they opened.
+  virtual void introduce(const Member& member) = 0;
+  // Bytes sent to `peer` in earlier turns that it hasn't taken yet. Past a bound, the driver drops what is
+  // sent to a node, and stops reading a client's requests.
+  virtual size_t backlog_bytes(Address peer) const = 0;
+  // This loop's own folder. Only sequencers and storage nodes have one.
+  virtual Disk& disk() = 0;
+  // Unix milliseconds. It may jump either way.
+  virtual uint64_t wall_clock_ms() const = 0;
+  virtual void log(Severity severity, const std::string& line) = 0;
+  // After this turn, whose messages are dropped, the actor is destroyed, and a new one boots shortly.
+  virtual void reboot(const std::string& reason) = 0;
+  // The same, but nothing boots again: going on could give a wrong answer, and a person must look.
+  virtual void halt(const std::string& reason) = 0;
+
+  const ClusterId cluster;
+  const Address self;
+  const BootId boot;
+  Time now{};  // When this turn began.
+  Random random;
+  Outbox outbox;
+};
+
+}  // namespace metalog

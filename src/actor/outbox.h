@@ -1,0 +1,50 @@
+// The messages that an actor has sent in this turn, gathered by destination.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
+#include <vector>
+
+#include "wire/address.h"
+#include "wire/message.h"
+
+namespace metalog {
+
+class Outbox {
+ public:
+  template <class T>
+  void send(Address to, const T& message) {
+    append_message(stream_to(to), message);
+  }
+
+  // For building messages in place. The reference holds until the turn ends.
+  Buffer& stream_to(Address to) { return last_ != nullptr && last_->to == to ? last_->stream : find(to); }
+
+  // For drivers: calls `deliver(Address, Buffer&)` for each destination, in the order of first use.
+  // It may swap the buffer for another.
+  template <class Deliver>
+  void drain(Deliver deliver) {
+    for (size_t i = 0; i < used_.size(); ++i) {
+      Lane& lane = lanes_[i];
+      if (!lane.stream.empty()) deliver(lane.to, lane.stream);
+      recycle(lane.stream);
+    }
+    used_.clear();
+    last_ = nullptr;
+  }
+
+ private:
+  struct Lane {
+    Address to{};
+    Buffer stream;
+  };
+
+  Buffer& find(Address to);
+  static void recycle(Buffer& stream);
+
+  std::deque<Lane> lanes_;
+  boost::unordered_flat_map<Address, Lane*> used_;
+  Lane* last_ = nullptr;
+};
+
+}  // namespace metalog

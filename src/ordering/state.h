@@ -1,0 +1,100 @@
+// What the metalog says, up to some entry. Every node that has applied the same entries has the same State.
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "ordering/trims.h"
+#include "wire/member.h"
+#include "wire/report.h"
+#include "wire/shard.h"
+
+namespace metalog {
+
+// The records of one shard that one cut ordered. They are numbered in a row.
+struct Run {
+  Ordinal first;
+  uint64_t count = 0;
+  SeqNum first_seq;
+  uint64_t time_ms = 0;
+};
+
+struct EpochStart {
+  Epoch epoch;
+  Offset start;
+};
+
+enum class Verdict { kPending, kOrdered, kDead };
+
+struct ShardState {
+  // The length at which an epoch ended, or Offset::max() for the current and later ones.
+  Offset end_of(Epoch ended) const;
+  // The epoch of the entry at this offset. Past the ordered length, the current one.
+  Epoch epoch_at(Offset offset) const;
+  // A claim of an epoch that hasn't begun yet is pending.
+  Verdict judge(const Claim& claim) const;
+  // The run with this record. Null if it isn't ordered, or was ordered too long ago.
+  const Run* run_of(Ordinal record) const;
+
+  Epoch epoch;
+  Address primary{};
+  BootId primary_boot{};
+  std::vector<Address> replicas;
+  Extent ordered;
+  std::vector<EpochStart> epochs;  // Rising.
+  // Every run from `ordered.numbered` on, and some before, for answers that are still on their way.
+  std::deque<Run> runs;
+};
+
+// What one entry did, for those who react to it.
+struct Change {
+  std::span<const ShardId> advanced;  // The shards whose ordered length grew.
+  SeqNum tail_before;
+  bool only_cut = false;  // Nothing else changed: no epoch, replica, boot, member or trim.
+};
+
+class State {
+ public:
+  // Applies the encoded entry at index() + 1. Fails, changing nothing, if it is malformed or doesn't
+  // continue the hash chain. The Change is valid until the next call.
+  Result<Change> apply(Bytes entry);
+  std::string snapshot() const;
+  static Result<State> from_snapshot(Bytes snapshot);
+
+  // Zero until the first entry, which founds the cluster. Until then there are no shards and no members.
+  MetaIndex index() const { return index_; }
+  uint64_t hash() const { return hash_; }
+  SeqNum tail() const { return tail_; }
+
+  // How many replicas of a shard may fail.
+  size_t f() const { return f_; }
+  size_t shard_count() const { return shards_.size(); }
+  const ShardState& shard(ShardId id) const { return shards_[id]; }
+  ShardId home_of(const TagKey& tag) const { return slots_[tag.slot()]; }
+
+  const std::vector<Member>& members() const { return members_; }
+  // A storage loop's registered boot, or zero.
+  BootId boot_of(Address replica) const;
+
+  const Trims& trims() const { return trims_; }
+  // An earlier or the same value of trims(), by which every link had an ordered outcome. Only what this
+  // covers may be deleted, since a link learns its fate from its record.
+  const Trims& reclaimable() const { return reclaimable_; }
+
+ private:
+  MetaIndex index_;
+  uint64_t hash_ = 0;
+  SeqNum tail_;
+  uint8_t f_ = 0;
+  std::vector<ShardState> shards_;
+  std::vector<ShardId> slots_;
+  std::vector<Member> members_;
+  Trims trims_;
+  Trims reclaimable_;
+};
+
+}  // namespace metalog

@@ -1,0 +1,33 @@
+// The sequencer role: replicates the metalog, makes cuts, starts epochs and answers fences.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "actor/actor.h"
+#include "actor/env.h"
+
+namespace metalog {
+
+// Zero means no limit.
+struct Retention {
+  Duration age{};
+  uint64_t size_bytes = 0;  // Of the whole log, counting one replica.
+  Duration forget_age{};
+};
+
+struct SequencerOptions {
+  // These three found the cluster. From then on the metalog has them.
+  std::vector<Member> members;
+  ShardId shards = 16;
+  uint8_t f = 1;
+
+  Retention retention;
+  Duration rebuild_after = 60s;  // A replica that stays away this long is rebuilt on another node.
+  uint64_t snapshot_every_entries = 50'000;
+};
+
+// Its metric "sequencer_leader" is 1 while it leads.
+std::unique_ptr<Actor> make_sequencer(Env& env, const SequencerOptions& options);
+
+}  // namespace metalog

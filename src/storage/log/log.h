@@ -1,0 +1,88 @@
+// One loop's write-ahead log, which is also its store. It interleaves the batches of all the loop's
+// shards in checksummed, recycled segments, so that one sync serves them all. Entries are opaque to it.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "actor/actor.h"
+#include "actor/env.h"
+#include "storage/lookup.h"
+#include "wire/batch.h"
+
+namespace metalog {
+
+struct LogOptions {
+  size_t segment_bytes = 64 * kMiB;  // A batch that is larger gets a segment of its own.
+  size_t recent_bytes = 256 * kMiB;  // The newest part of the log is always in memory.
+  size_t cache_bytes = 64 * kMiB;    // For older parts.
+  size_t prepared_segments = 2;      // Kept written beforehand, since overwriting syncs faster.
+  uint64_t capacity_bytes = 0;       // The log counts as full at this size. Zero: when the disk is.
+  size_t scrub_bytes_per_second = 4 * kMiB;
+};
+
+// A range of a shard's offsets.
+struct Span {
+  Offset begin;
+  Offset end;
+};
+
+// A batch whose bytes on this disk are bad.
+struct Damage {
+  ShardId shard = 0;
+  Offset first;
+};
+
+class Log {
+ public:
+  // Blocks, and reads only the recent tail. Each shard keeps the batches that it holds without a gap, and
+  // all of those are durable. Fails with EPROTO for another cluster's or version's files.
+  // After a failed write or sync the log calls Env::reboot.
+  static Result<std::unique_ptr<Log>> open(Env& env, const LogOptions& options);
+  virtual ~Log() = default;
+
+  virtual std::vector<ShardId> shards() const = 0;
+  // Empty, at offset 0, for a shard that it doesn't know.
+  virtual Span span(ShardId shard) const = 0;
+  // How much of the span is synced. Always a boundary between batches.
+  virtual Offset durable(ShardId shard) const = 0;
+
+  // Copies a batch in, all or nothing, at the end of its shard's span. Returns the position of its entries.
+  virtual uint64_t append(const Batch& batch) = 0;
+  // Drops the batches from `end` on. They may be back after a restart, unless a later append is durable.
+  virtual void truncate(ShardId shard, Offset end) = 0;
+  // Drops all of the shard's batches: its next one is at `begin`. The same holds for restarts.
+  virtual void reset(ShardId shard, Offset begin) = 0;
+  // Lets go of the batches below `begin`. A segment is recycled when no shard needs it. After a restart
+  // the span may begin earlier again.
+  virtual void release(ShardId shard, Offset begin) = 0;
+
+  // The bytes are checked against their checksum, and stay valid until the turn ends.
+  virtual Lookup read(Location location, Bytes& bytes) = 0;
+  // The batch that begins at `first`, which is inside the span. kDamaged also if none begins there.
+  // It reads ahead.
+  virtual Lookup read_batch(ShardId shard, Offset first, Batch& batch, uint64_t& position) = 0;
+  // A hint that `read` will follow shortly.
+  virtual void prefetch(Location location) const = 0;
+  virtual uint64_t loads_finished() const = 0;
+
+  // What reads and the background scrub have found. An item stays until it is repaired or dropped.
+  virtual const std::vector<Damage>& damage() const = 0;
+  // Restores a damaged batch, at its old position, from a peer's copy.
+  virtual void repair(const Batch& batch) = 0;
+
+  // Everything below durable_position() is synced.
+  virtual uint64_t end_position() const = 0;
+  virtual uint64_t durable_position() const = 0;
+  // Too much is waiting for the disk. Appends are still taken, but the caller should hold back.
+  virtual bool congested() const = 0;
+  // Records should be refused. Room remains for the small entries and index files that a trim needs.
+  virtual bool full() const = 0;
+  virtual uint64_t stored_bytes() const = 0;
+
+  // Ends a turn: starts writing what was appended.
+  virtual Time poll() = 0;
+  virtual void describe(Health& health) const = 0;
+};
+
+}  // namespace metalog

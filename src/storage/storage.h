@@ -1,0 +1,22 @@
+// The storage role: one loop's replicas, which share one log and one index.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "actor/actor.h"
+#include "actor/env.h"
+#include "storage/index/index.h"
+#include "storage/log/log.h"
+
+namespace metalog {
+
+struct StorageOptions {
+  std::vector<Member> seeds;
+  LogOptions log;
+  IndexOptions index;
+};
+
+std::unique_ptr<Actor> make_storage(Env& env, const StorageOptions& options);
+
+}  // namespace metalog

@@ -1,0 +1,46 @@
+// What storage loops tell the leading sequencer. A report is absolute, so it may be lost, repeated or late.
+#pragma once
+
+#include "wire/address.h"
+#include "wire/message.h"
+
+namespace metalog {
+
+// A point in a shard's log, between two batches.
+struct Extent {
+  bool operator==(const Extent&) const = default;
+
+  Offset length;
+  Ordinal records;   // How many of those entries are records.
+  Ordinal numbered;  // How many of the records have their sequence numbers stored in those entries.
+};
+
+}  // namespace metalog
+
+namespace metalog::wire {
+
+struct ShardReport {
+  ShardId shard = 0;
+  Epoch epoch;     // The newest that the replica has applied. Its log holds no entry that was dead by then.
+  Extent durable;  // Below the ordered length while it catches up.
+  Offset written;  // The log's length, synced or not. Beyond the ordered length, something waits.
+  // No link on this shard without an ordered outcome can belong to a record below this trim point.
+  SeqNum reclaimable_before;
+  bool damaged = false;  // Part of its log awaits repair, so it is a poor primary and no full copy.
+};
+
+// Sent on progress, with the shards that changed, and with all of them every kReportInterval.
+struct Report {
+  static constexpr uint8_t kType = 96;
+  Address replica{};
+  BootId boot{};
+  BootId replaces{};     // The boot that the metalog named when this one first saw it. Zero if none.
+  bool leaving = false;  // It is about to stop, so its shards should get other primaries now.
+  bool disk_full = false;
+  uint64_t stored_bytes = 0;
+  std::vector<ShardReport> shards;
+};
+
+inline constexpr Duration kReportInterval = 25ms;
+
+}  // namespace metalog::wire

@@ -1,0 +1,96 @@
+// What engines ask of a shard's replicas, directly or through a relay. Every request is idempotent.
+#pragma once
+
+#include "wire/address.h"
+#include "wire/message.h"
+#include "wire/tag.h"
+
+namespace metalog {
+
+// "This epoch's log is at least this long." The metalog confirms it or kills it.
+struct Claim {
+  Epoch epoch;
+  Offset length;
+};
+
+}  // namespace metalog
+
+namespace metalog::wire {
+
+// Opens each of these messages, so a relay can pass it on unread. A replica echoes it to the sender.
+struct Route {
+  Address engine{};
+  Address replica{};
+  uint64_t token = 0;
+};
+
+struct ShardAppend {
+  static constexpr uint8_t kType = 32;
+  Route route;
+  ShardId shard = 0;
+  Epoch epoch;  // As the engine knows it. A primary that hasn't seen this epoch yet keeps the request.
+  // The primary judges this once it has applied that sequence number, which must be ordered already.
+  // SeqNum::max() is a condition that can't hold, so only the request ID is looked up.
+  std::optional<SeqNum> if_last;
+  Bytes records;  // Within the limits.
+};
+
+enum class AppendStatus : uint8_t {
+  kAppended,
+  kDuplicate,
+  kIdReused,
+  kConflict,  // Only a hint. Once the claim is settled, a strong read decides.
+  kNotPrimary,
+  kOverloaded,
+  kDiskFull,
+};
+
+struct ShardAppendReply {
+  static constexpr uint8_t kType = 33;
+  Route route;
+  AppendStatus status{};
+  SeqNum seq;       // The record's, if it is ordered already. That is a fact, and needs no claim.
+  Claim claim;      // Otherwise the status holds if this gets ordered,
+  Ordinal ordinal;  // and this is the record.
+};
+
+struct Fetch {
+  static constexpr uint8_t kType = 34;
+  Route route;
+  ShardId shard = 0;
+  TagKey tag;  // Or kWholeShard.
+  SeqNum after;
+  SeqNum upto = SeqNum::max();
+  SeqNum min_through;  // The replica waits, for a while, until it can answer at least this far.
+  uint32_t limit = 0;
+  uint32_t limit_bytes = 0;  // The answer ends at the first record that takes it past this.
+  bool backward = false;
+  ShortBytes id;  // If not empty, `id_seq` is wanted. With a limit of 0, `items` is then that record.
+};
+
+enum class FetchStatus : uint8_t {
+  kOk,
+  kTrimmed,      // The answer would have included a trimmed record.
+  kUnavailable,  // Catching up, damaged or overloaded: ask another replica.
+};
+
+// The exact answer at the snapshot min(upto, through). It holds only ordered records.
+struct FetchReply {
+  static constexpr uint8_t kType = 35;
+  Route route;
+  FetchStatus status{};
+  SeqNum through;
+  // Unless `open_links`, the tag gains no record past `through` from the entries below this length. So
+  // the answer also holds at any later cut that the part of this claim that isn't dead reaches.
+  Claim clear;
+  bool open_links = false;  // The tag may gain a record by another shard's cut, with no fingerprint here.
+  MetaIndex trim_index;     // The newest trim that the answer reflects,
+  SeqNum trimmed_before;    // and its point.
+  // The tag's newest trimmed record, if a backward fetch got that far, or the status is kTrimmed.
+  SeqNum last_trimmed;
+  SeqNum id_seq;      // The kept record with the request ID, or zero.
+  bool more = false;  // Forward: the snapshot has more. Backward: it may have.
+  Bytes items;
+};
+
+}  // namespace metalog::wire

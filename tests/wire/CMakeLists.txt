@@ -1,0 +1,1 @@
+metalog_test(wire metalog_wire)
