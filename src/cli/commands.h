@@ -1,0 +1,17 @@
+// The groups of commands. Each lives in a file of its own, and main registers them all.
+#pragma once
+
+#include <functional>
+
+#include "base/result.h"
+
+namespace CLI {  // NOLINT(readability-identifier-naming)
+class App;
+}
+
+namespace metalog::cli {
+
+// Runs `action` if `command` is chosen. A failure goes to standard error, and the exit status is 1.
+void on_run(CLI::App& command, std::function<Status()> action);
+
+}  // namespace metalog::cli

@@ -1,0 +1,38 @@
+#include <CLI/CLI.hpp>
+#include <iostream>
+
+#include "cli/commands.h"
+
+namespace metalog::cli {
+
+void on_run(CLI::App& command, std::function<Status()> action) {
+  command.callback([action = std::move(action)] {
+    const Status status = action();
+    if (status) return;
+    std::cerr << "metalog: " << status.failure().message << '\n';
+    throw CLI::RuntimeError(1);
+  });
+}
+
+namespace {
+
+int run(int argc, char** argv) {
+  CLI::App app("Metalog: a distributed shared log for stateful functions", "metalog");
+  app.set_version_flag("--version", "metalog " METALOG_VERSION);
+  app.require_subcommand(1);
+
+  CLI11_PARSE(app, argc, argv);
+  return 0;
+}
+
+}  // namespace
+}  // namespace metalog::cli
+
+int main(int argc, char** argv) {
+  try {
+    return metalog::cli::run(argc, argv);
+  } catch (const std::exception& error) {
+    std::cerr << "metalog: " << error.what() << '\n';
+    return 1;
+  }
+}
