@@ -1,0 +1,68 @@
+// The client for a thread that runs an event loop. No call blocks, and nothing here is thread-safe.
+// metalog/client.h has blocking calls and futures for any thread.
+#pragma once
+
+#include <functional>
+
+#include "metalog/types.h"
+
+namespace boost::asio {
+class io_context;
+}
+
+namespace metalog::client {
+
+// An event loop, for a program that doesn't have one. Any number of sessions can share it.
+class Loop {
+ public:
+  Loop();
+  ~Loop();
+
+  // Sends what is queued and runs the callbacks that are due. If there is nothing to do, it waits up to
+  // `timeout` for something. It may return before any operation has finished.
+  void poll(std::chrono::nanoseconds timeout);
+  boost::asio::io_context& context() { return *context_; }
+
+ private:
+  std::unique_ptr<boost::asio::io_context> context_;
+};
+
+// Called once, by the loop, and never from within the call that started the operation. A Page points into
+// the read buffer until the callback returns: keep `owned()` if you need it later. A callback that captures
+// no more than two pointers costs no allocation.
+template <class T>
+using Callback = std::function<void(const Reply<T>&)>;
+
+class Dispatcher;
+
+// Pipelines operations to an engine, and sends those of one turn of the loop in one write. It connects on
+// first use, and retries with the same request ID, on other engines too, until an operation's timeout.
+// Operations that are in flight together may take effect in any order.
+class Session {
+ public:
+  // The loop must outlive the session, and be run by one thread.
+  Session(Loop& loop, Options options) : Session(loop.context(), std::move(options)) {}
+  Session(boost::asio::io_context& context, Options options);
+  Session(Session&&) noexcept = default;
+  // Drops pending operations without calling back. May be called from a callback.
+  ~Session();
+
+  void append(const Append& append, Callback<Appended> done);
+  void append(const Batch& batch, Callback<Appended> done);
+  void read(const Read& read, Callback<Page> done);
+  // The value is empty.
+  void trim(const Trim& trim, Callback<std::string> done);
+  // Passes an encoded command to the leading sequencer, and gives its encoded result.
+  void admin(std::string_view command, Callback<std::string> done);
+
+  size_t pending() const;
+  // Known once an engine has answered.
+  std::optional<uint64_t> cluster_id() const;
+  // How many attempts have been repeated.
+  uint64_t retries() const;
+
+ private:
+  std::shared_ptr<Dispatcher> dispatcher_;
+};
+
+}  // namespace metalog::client

@@ -1,0 +1,189 @@
+// The requests and answers of Metalog's C++ client.
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <variant>
+#include <vector>
+
+namespace metalog::client {
+
+using Milliseconds = std::chrono::milliseconds;
+
+struct Options {
+  // Each is `host:port` or `unix:PATH`. The first one that works is used, so put the nearest first.
+  std::vector<std::string> endpoints;
+  std::string token;
+  // How long an operation is retried, unless it has a timeout of its own.
+  Milliseconds timeout{10'000};
+  // An engine that has work and stays silent this long, even to a probe, is left for the next.
+  Milliseconds silence_limit{1'000};
+  // False makes one attempt, and reports a retryable error in place of retrying it.
+  bool retry = true;
+  // Past either bound, a new operation fails at once as `overloaded`.
+  size_t max_pending = 200'000;
+  size_t max_pending_bytes = size_t{256} << 20;
+};
+
+enum class ErrorCode : uint8_t {
+  kInvalid = 1,
+  kTooLarge,
+  kConflict,    // `seq` is the tag's actual last record.
+  kIdReused,    // `seq` is the ID's first record.
+  kTrimmed,     // `seq` is the first sequence number that is kept.
+  kBeyondTail,  // `seq` is the tail.
+  kUnauthenticated,
+  kForbidden,
+  kOverloaded,
+  kUnavailable,  // Also when the timeout passes with no answer.
+  kDiskFull,
+};
+
+// What became of a failed append, trim or command. kNotApplied means that no attempt can have taken effect.
+enum class Outcome : uint8_t { kNotApplied, kUnknown };
+
+// The names used in JSON and messages, such as "id_reused" and "not_applied".
+std::string_view name_of(ErrorCode code);
+std::string_view name_of(Outcome outcome);
+
+struct Error {
+  ErrorCode code = ErrorCode::kUnavailable;
+  Outcome outcome = Outcome::kNotApplied;
+  bool retry = false;  // Whether the same request may succeed later.
+  uint64_t seq = 0;
+  std::string message;
+};
+
+// A value or an error. Asking for the one that it doesn't hold throws std::bad_variant_access.
+template <class T>
+class [[nodiscard]] Reply {
+ public:
+  Reply(T value) : state_(std::move(value)) {}
+  Reply(Error error) : state_(std::move(error)) {}
+
+  bool ok() const { return state_.index() == 0; }
+  explicit operator bool() const { return ok(); }
+  const T& operator*() const { return std::get<0>(state_); }
+  const T* operator->() const { return &**this; }
+  const Error& error() const { return std::get<1>(state_); }
+
+ private:
+  std::variant<T, Error> state_;
+};
+
+// Requests hold views. They are copied before the call that takes them returns.
+struct Append {
+  std::string_view tag;
+  std::string_view data;
+  // Scoped by `tag`. If empty, one is drawn at random and kept across the client's own retries.
+  std::string_view id;
+  std::span<const std::string_view> also;
+  // Append only if this is the last record that carries `tag`. Zero means that there is none.
+  std::optional<uint64_t> if_last;
+  std::optional<Milliseconds> timeout;
+};
+
+// Records with one home tag: all or none are appended, and they are numbered in a row.
+struct Batch {
+  struct Entry {
+    std::string_view data;
+    std::string_view id;
+    std::span<const std::string_view> also;
+  };
+
+  std::string_view tag;
+  std::span<const Entry> entries;
+  std::optional<uint64_t> if_last;
+  std::optional<Milliseconds> timeout;
+};
+
+struct Appended {
+  uint64_t seq = 0;  // For a batch, the first record's.
+  // The record was there already. An earlier attempt of this very call may have put it there.
+  bool duplicate = false;
+};
+
+// One page of the records in (after, upto].
+struct Read {
+  static Read latest(std::string_view tag = {}) { return {.tag = tag, .limit = 1, .backward = true}; }
+  // The page is empty, and its `upto` is the last sequence number.
+  static Read tail() { return {.limit = 0}; }
+  static Read by_id(std::string_view tag, std::string_view id) { return {.tag = tag, .limit = 1, .id = id}; }
+  static Read by_seq(uint64_t seq) { return {.after = seq == 0 ? 0 : seq - 1, .upto = seq, .limit = 1}; }
+
+  std::string_view tag{};  // Empty for the whole log.
+  uint64_t after = 0;
+  std::optional<uint64_t> upto{};  // Without it, the read sees every append acknowledged before it began.
+  uint32_t limit = 1000;           // A page also ends at 100,000 records, or at about 4 MiB.
+  bool backward = false;
+  Milliseconds wait{0};                   // How long to wait for a record if there is none. Not with `upto`.
+  std::string_view id{};                  // Only the record with this request ID, and `tag` as its home tag.
+  std::optional<Milliseconds> timeout{};  // On top of `wait`.
+};
+
+struct Trim {
+  uint64_t before = 0;
+  bool forget = false;  // Makes wholly trimmed tags new again.
+  std::optional<Milliseconds> timeout;
+};
+
+// A record's views are valid as long as its page's, and a copy of the record keeps an owned page alive.
+struct Record {
+  std::vector<std::string_view> also() const;
+
+  uint64_t seq = 0;
+  uint64_t time_ms = 0;  // Unix time, for information only.
+  std::string_view tag;
+  std::string_view id;
+  std::string_view data;
+  std::string_view packed_also;  // Each further tag, after a byte with its size.
+  std::shared_ptr<const std::string> storage;
+};
+
+// A range of Records, in the order of reading.
+class Page {
+ public:
+  class Iterator {
+   public:
+    const Record& operator*() const { return record_; }
+    const Record* operator->() const { return &record_; }
+    Iterator& operator++();
+    bool operator==(std::default_sentinel_t) const { return ended_; }
+
+   private:
+    friend class Page;
+    std::string_view rest_;
+    Record record_;
+    bool ended_ = false;
+  };
+
+  Page() = default;
+  // `items` are `count` records in the wire format.
+  Page(std::string_view items, size_t count) : items_(items), count_(count) {}
+
+  Iterator begin() const;
+  static std::default_sentinel_t end() { return {}; }
+  size_t size() const { return count_; }
+  bool empty() const { return count_ == 0; }
+  std::optional<Record> first() const;
+  // A copy that holds its own bytes.
+  Page owned() const;
+
+  uint64_t upto = 0;  // The snapshot.
+  uint64_t next = 0;  // The next page's `after`, or going backward its `upto`.
+  bool more = false;  // Forward: the snapshot has more. Backward: it may have.
+
+ private:
+  std::string_view items_;
+  size_t count_ = 0;
+  std::shared_ptr<const std::string> storage_;
+};
+
+}  // namespace metalog::client

@@ -1,0 +1,1 @@
+metalog_library(client metalog_wire Threads::Threads)

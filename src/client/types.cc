@@ -1,0 +1,61 @@
+#include "metalog/types.h"
+
+#include <array>
+
+#include "wire/client.h"
+
+namespace metalog::client {
+
+// The two enums are converted by value.
+static_assert(static_cast<int>(ErrorCode::kDiskFull) == static_cast<int>(wire::ErrorCode::kDiskFull));
+
+std::string_view name_of(ErrorCode code) {
+  static constexpr std::array<std::string_view, 11> kNames = {
+      "invalid",         "too_large", "conflict",   "id_reused",   "trimmed",  "beyond_tail",
+      "unauthenticated", "forbidden", "overloaded", "unavailable", "disk_full"};
+  const size_t index = static_cast<size_t>(code) - 1;
+  return index < kNames.size() ? kNames[index] : "unknown";
+}
+
+std::string_view name_of(Outcome outcome) {
+  return outcome == Outcome::kNotApplied ? "not_applied" : "unknown";
+}
+
+std::vector<std::string_view> Record::also() const {
+  std::vector<std::string_view> tags;
+  RecordView{.also = packed_also}.for_each_also([&](Bytes other) { tags.push_back(other); });
+  return tags;
+}
+
+Page::Iterator& Page::Iterator::operator++() {
+  Item item;
+  ended_ = !take_item(rest_, item);
+  record_.seq = item.seq.value;
+  record_.time_ms = item.time_ms;
+  record_.tag = item.record.tag;
+  record_.id = item.record.id;
+  record_.data = item.record.data;
+  record_.packed_also = item.record.also;
+  return *this;
+}
+
+Page::Iterator Page::begin() const {
+  Iterator iterator;
+  iterator.rest_ = items_;
+  iterator.record_.storage = storage_;
+  ++iterator;
+  return iterator;
+}
+
+std::optional<Record> Page::first() const { return empty() ? std::nullopt : std::optional(*begin()); }
+
+Page Page::owned() const {
+  Page copy = *this;
+  if (!storage_) {
+    copy.storage_ = std::make_shared<const std::string>(items_);
+    copy.items_ = *copy.storage_;
+  }
+  return copy;
+}
+
+}  // namespace metalog::client

@@ -1,0 +1,1 @@
+metalog_library(json metalog_client)

@@ -1,0 +1,23 @@
+// Answers as JSON, for HTTP and the command line alike.
+#pragma once
+
+#include <string>
+
+#include "metalog/types.h"
+
+namespace metalog::json {
+
+// A quoted string. Bytes that aren't UTF-8 become U+FFFD.
+void append_string(std::string& out, std::string_view text);
+// {"seq", "tag", "also", "id", "time", "data"}, with the data in base64.
+void append_record(std::string& out, const client::Record& record);
+
+// {"records", "upto", "next", "more"}
+std::string of(const client::Page& page);
+// {"seq", "duplicate"}
+std::string of(const client::Appended& appended);
+// {"error", "message", "outcome", "retry"}, and "last", "seq", "trimmed_before" or "tail" if the error has
+// one.
+std::string of(const client::Error& error);
+
+}  // namespace metalog::json
