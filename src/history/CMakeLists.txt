@@ -1,0 +1,1 @@
+metalog_library(history metalog_wire)
