@@ -8,10 +8,9 @@
 #include "actor/env.h"
 #include "ordering/hints.h"
 #include "ordering/state.h"
+#include "wire/feed.h"
 
 namespace metalog {
-
-enum class HintLevel : uint8_t { kNone, kAttempts, kAll };
 
 struct FeedOptions {
   std::vector<Member> seeds;  // Sequencers to ask first. One that is up is enough.

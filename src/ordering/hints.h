@@ -3,7 +3,11 @@
 // by (epoch, offset), so those that arrive are true, and a missing stretch is known to be missing.
 #pragma once
 
+#include <deque>
+#include <vector>
+
 #include "ordering/state.h"
+#include "ordering/stretch.h"
 
 namespace metalog {
 
@@ -16,31 +20,69 @@ struct Attempt {
   uint64_t counter = 0;
 };
 
-// Gathers the hints for one batch of a shard's entries.
-class Stretch {
- public:
-  // Forgets what it held.
-  void begin(ShardId shard, Epoch epoch, Offset first);
-  // Starts the next entry. It may have no tags.
-  void add_entry();
-  void add_tag(Fingerprint fingerprint);
-  // The entry is the record of this attempt.
-  void add_attempt(uint64_t counter, Ordinal record);
-};
-
 struct AttemptHint {
   enum class Kind { kUnknown, kOrdered, kNotOrdered };
   Kind kind = Kind::kUnknown;
   Ordinal record;  // If kOrdered.
 };
 
+// For each shard. Hints go by size and never by age, so those of a paused shard stay.
+struct HintLimits {
+  size_t fingerprints = 1 << 15;  // A power of two. Further back, a false match is as likely as not.
+  size_t extras = 2048;
+  size_t attempts = 4096;
+  size_t spans = 64;
+};
+
 // The recent hints of every shard, in bounded memory, read against the State of the Feed that owns them.
 class Hints {
  public:
+  explicit Hints(const State& state, HintLimits limits = {}) : state_(state), limits_(limits) {}
+
+  // Takes encoded stretches. One that is malformed or comes after a later one stays missing.
+  void add(Bytes stretches);
+
   // False only if no entry in [from, to), which is ordered, has a tag with this fingerprint.
   bool may_have_tag(ShardId shard, Offset from, Offset to, Fingerprint fingerprint) const;
   // Whether the attempt's record, which can't lie below `from`, is ordered as of the State.
   AttemptHint find(const Attempt& attempt, Offset from) const;
+
+ private:
+  // Entries of one epoch whose hints all arrived.
+  struct Span {
+    Epoch epoch;
+    Offset begin;
+    Offset end;
+  };
+  struct Extra {
+    Offset offset;
+    Fingerprint fingerprint = 0;
+  };
+  struct Completion {
+    Offset offset;
+    Epoch epoch;
+    uint64_t counter = 0;
+    Ordinal record;
+  };
+  // Each sequence rises by offset.
+  struct Ring {
+    std::vector<Span> spans;
+    std::vector<Fingerprint> fingerprints;  // By offset, modulo its size.
+    std::deque<Extra> extras;
+    std::deque<Completion> completions;
+    Offset tags_from;  // Below these, some were dropped.
+    Offset completions_from;
+  };
+
+  void add(const StretchView& stretch);
+  static void drop_from(Ring& ring, Offset first_dead);
+  void add_tags(Ring& ring, const StretchView& stretch) const;
+  void add_completions(Ring& ring, const StretchView& stretch) const;
+  bool covers(ShardId shard, Offset from, Offset to) const;
+
+  const State& state_;
+  const HintLimits limits_;
+  std::vector<Ring> rings_;
 };
 
 }  // namespace metalog

@@ -1,0 +1,165 @@
+#include "ordering/hints.h"
+
+#include <algorithm>
+
+namespace metalog {
+namespace {
+
+// Works in blocks with no early exit, which compilers turn into vector code. The newest come first, since
+// a tag that is in use has most likely been written lately.
+bool contains(const Fingerprint* begin, const Fingerprint* end, Fingerprint wanted) {
+  constexpr ptrdiff_t kBlock = 128;
+  for (; end - begin >= kBlock; end -= kBlock) {
+    uint16_t found = 0;
+#pragma GCC unroll 16
+    for (ptrdiff_t i = -kBlock; i < 0; ++i) found |= end[i] == wanted ? 0xffff : 0;
+    if (found != 0) return true;
+  }
+  return std::find(begin, end, wanted) != end;
+}
+
+template <class Items>
+auto first_at_or_after(const Items& items, Offset from) {
+  if (items.empty() || items.back().offset < from) return items.end();
+  return std::partition_point(items.begin(), items.end(),
+                              [&](const auto& item) { return item.offset < from; });
+}
+
+// Returns the offset from which nothing is missing.
+template <class Items>
+Offset keep_newest(Items& items, size_t limit, Offset whole_from) {
+  for (; items.size() > limit; items.pop_front()) whole_from = std::max(whole_from, items.front().offset + 1);
+  return whole_from;
+}
+
+Offset start_of(const ShardState& shard, Epoch epoch) {
+  const auto found = std::partition_point(shard.epochs.begin(), shard.epochs.end(),
+                                          [&](const EpochStart& start) { return start.epoch < epoch; });
+  return found != shard.epochs.end() && found->epoch == epoch ? found->start : Offset();
+}
+
+}  // namespace
+
+void Hints::add(Bytes stretches) {
+  if (rings_.size() < state_.shard_count()) rings_.resize(state_.shard_count());
+  for (StretchView stretch; take_stretch(stretches, stretch);) {
+    if (stretch.shard < rings_.size()) add(stretch);
+  }
+}
+
+void Hints::add(const StretchView& stretch) {
+  Ring& ring = rings_[stretch.shard];
+  std::vector<Span>& spans = ring.spans;
+  if (!spans.empty()) {
+    const Span newest = spans.back();
+    if (std::tie(stretch.epoch, stretch.first) < std::tie(newest.epoch, newest.end)) return;
+    // A later epoch has an entry at this offset, so the earlier ones ended at or below it.
+    if (stretch.first < newest.end) drop_from(ring, stretch.first);
+  }
+  if (spans.empty() || spans.back().epoch != stretch.epoch || spans.back().end != stretch.first) {
+    if (spans.size() == limits_.spans) spans.erase(spans.begin());
+    spans.push_back({stretch.epoch, stretch.first, stretch.first});
+  }
+  spans.back().end += stretch.count;
+  add_tags(ring, stretch);
+  add_completions(ring, stretch);
+}
+
+void Hints::drop_from(Ring& ring, Offset first_dead) {
+  while (!ring.spans.empty() && ring.spans.back().begin >= first_dead) ring.spans.pop_back();
+  if (!ring.spans.empty()) ring.spans.back().end = std::min(ring.spans.back().end, first_dead);
+  ring.extras.erase(first_at_or_after(ring.extras, first_dead), ring.extras.end());
+  ring.completions.erase(first_at_or_after(ring.completions, first_dead), ring.completions.end());
+  ring.tags_from = std::min(ring.tags_from, first_dead);
+  ring.completions_from = std::min(ring.completions_from, first_dead);
+}
+
+void Hints::add_tags(Ring& ring, const StretchView& stretch) const {
+  const Offset end = stretch.first + stretch.count;
+  if (!stretch.has_tags()) {
+    ring.tags_from = end;
+    return;
+  }
+  const size_t size = limits_.fingerprints;
+  ring.fingerprints.resize(size);
+  Offset at = stretch.first;
+  for (Bytes rest = stretch.fingerprints; !rest.empty();) {
+    const size_t slot = at.value & (size - 1);
+    const size_t count = std::min<size_t>(end - at, size - slot);
+    std::memcpy(&ring.fingerprints[slot], rest.data(), count * sizeof(Fingerprint));
+    rest.remove_prefix(count * sizeof(Fingerprint));
+    at += count;
+  }
+  if (end.value > size) ring.tags_from = std::max(ring.tags_from, end - size);
+
+  Bytes extras = stretch.extras;
+  for (ExtraTag extra; take(extras, extra);)
+    ring.extras.push_back({stretch.first + extra.entry, extra.fingerprint});
+  ring.tags_from = keep_newest(ring.extras, limits_.extras, ring.tags_from);
+}
+
+void Hints::add_completions(Ring& ring, const StretchView& stretch) const {
+  if (stretch.attempts.empty()) return;
+  Bytes attempts = stretch.attempts;
+  for (AttemptRecord attempt; take(attempts, attempt);) {
+    ring.completions.push_back(
+        {stretch.first + attempt.entry, stretch.epoch, attempt.counter, attempt.record});
+  }
+  ring.completions_from = keep_newest(ring.completions, limits_.attempts, ring.completions_from);
+}
+
+// Whether hints arrived for every entry of the ordered range, from the epoch that really wrote it.
+bool Hints::covers(ShardId shard, Offset from, Offset to) const {
+  const std::vector<Span>& spans = rings_[shard].spans;
+  const ShardState& ordered = state_.shard(shard);
+  for (auto span = spans.rbegin(); span != spans.rend(); ++span) {
+    if (span->begin >= to) continue;
+    const Offset live_end =
+        span->epoch == ordered.epoch ? span->end : std::min(span->end, ordered.end_of(span->epoch));
+    if (live_end < to) return false;
+    if (span->begin <= from) return true;
+    to = span->begin;
+  }
+  return false;
+}
+
+bool Hints::may_have_tag(ShardId shard, Offset from, Offset to, Fingerprint fingerprint) const {
+  if (from >= to) return false;
+  if (shard >= rings_.size() || from < rings_[shard].tags_from || !covers(shard, from, to)) return true;
+  const Ring& ring = rings_[shard];
+  const size_t size = limits_.fingerprints;
+  for (Offset end = to; end > from;) {
+    const size_t end_slot = ((end.value - 1) & (size - 1)) + 1;
+    const size_t count = std::min<size_t>(end - from, end_slot);
+    const Fingerprint* last = ring.fingerprints.data() + end_slot;
+    if (contains(last - count, last, fingerprint)) return true;
+    end = end - count;
+  }
+  for (auto extra = first_at_or_after(ring.extras, from); extra != ring.extras.end() && extra->offset < to;
+       ++extra) {
+    if (extra->fingerprint == fingerprint) return true;
+  }
+  return false;
+}
+
+AttemptHint Hints::find(const Attempt& attempt, Offset from) const {
+  using Kind = AttemptHint::Kind;
+  if (attempt.home >= state_.shard_count()) return {};
+  const ShardState& home = state_.shard(attempt.home);
+  if (attempt.epoch > home.epoch) return {Kind::kNotOrdered};
+  // Only the attempt's own epoch can hold its record.
+  from = std::max(from, start_of(home, attempt.epoch));
+  const Offset to = std::min(home.ordered.length, home.end_of(attempt.epoch));
+  if (from >= to) return {Kind::kNotOrdered};
+  if (attempt.home >= rings_.size()) return {};
+
+  const Ring& ring = rings_[attempt.home];
+  for (auto at = first_at_or_after(ring.completions, from); at != ring.completions.end(); ++at) {
+    if (at->counter != attempt.counter || at->epoch != attempt.epoch) continue;
+    return at->offset < to ? AttemptHint{Kind::kOrdered, at->record} : AttemptHint{Kind::kNotOrdered};
+  }
+  const bool whole = from >= ring.completions_from && covers(attempt.home, from, to);
+  return {whole ? Kind::kNotOrdered : Kind::kUnknown};
+}
+
+}  // namespace metalog
