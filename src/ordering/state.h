@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "ordering/entry.h"
 #include "ordering/trims.h"
 #include "wire/member.h"
 #include "wire/report.h"
@@ -39,11 +40,13 @@ struct ShardState {
   Verdict judge(const Claim& claim) const;
   // The run with this record. Null if it isn't ordered, or was ordered too long ago.
   const Run* run_of(Ordinal record) const;
+  bool has_replica(Address replica) const;
 
   Epoch epoch;
   Address primary{};
   BootId primary_boot{};
   std::vector<Address> replicas;
+  Epoch last_removal;  // The epoch that began when a replica was last removed, or zero.
   Extent ordered;
   std::vector<EpochStart> epochs;  // Rising.
   // Every run from `ordered.numbered` on, and some before, for answers that are still on their way.
@@ -68,7 +71,10 @@ class State {
   // Zero until the first entry, which founds the cluster. Until then there are no shards and no members.
   MetaIndex index() const { return index_; }
   uint64_t hash() const { return hash_; }
+  Term term() const { return term_; }
   SeqNum tail() const { return tail_; }
+  // The newest cut's time.
+  uint64_t time_ms() const { return time_ms_; }
 
   // How many replicas of a shard may fail.
   size_t f() const { return f_; }
@@ -77,7 +83,13 @@ class State {
   ShardId home_of(const TagKey& tag) const { return slots_[tag.slot()]; }
 
   const std::vector<Member>& members() const { return members_; }
-  // A storage loop's registered boot, or zero.
+  // The entry that last changed them.
+  MetaIndex members_index() const { return members_index_; }
+  // The node that has this loop, or null.
+  const Member* member_at(Address loop) const;
+  // Storage nodes whose replicas are being moved away.
+  const std::vector<Address>& draining() const { return draining_; }
+  // A storage loop's registered boot or a sequencer's admitted one, or zero.
   BootId boot_of(Address replica) const;
 
   const Trims& trims() const { return trims_; }
@@ -86,15 +98,41 @@ class State {
   const Trims& reclaimable() const { return reclaimable_; }
 
  private:
+  struct Image;
+
+  // Each is false, and changes nothing, if the entry doesn't fit this state.
+  bool take_in(const entry::Cut& cut);
+  bool take_in(const entry::Founding& founding);
+  bool take_in(const entry::Registration& registration);
+  bool take_in(const entry::ShardChanges& entry);
+  bool take_in(const entry::Membership& membership);
+  bool take_in(const entry::Trim& trim);
+  bool take_in(const entry::Reclaim& reclaim);
+  bool take_in(const entry::TermStart& start);
+
+  bool fits(const entry::Cut& cut) const;
+  bool set_slots(const std::vector<ShardId>& pattern, size_t shard_count);
+  void set_boot(const entry::Boot& boot);
+
   MetaIndex index_;
   uint64_t hash_ = 0;
+  Term term_;
   SeqNum tail_;
+  uint64_t time_ms_ = 0;
   uint8_t f_ = 0;
   std::vector<ShardState> shards_;
+  std::vector<ShardId> slot_pattern_;
   std::vector<ShardId> slots_;
   std::vector<Member> members_;
+  MetaIndex members_index_;
+  std::vector<Address> draining_;
+  std::vector<entry::Boot> boots_;  // By rising address.
   Trims trims_;
   Trims reclaimable_;
+
+  // Kept between calls, so that applying a cut allocates nothing.
+  entry::Cut cut_;
+  std::vector<ShardId> advanced_;
 };
 
 }  // namespace metalog

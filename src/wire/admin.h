@@ -2,15 +2,86 @@
 #pragma once
 
 #include "wire/client.h"
+#include "wire/member.h"
 
 namespace metalog::wire {
 
+// Its result is empty.
 struct TrimCommand {
   SeqNum before;
   bool forget = false;
 };
 
-using Command = std::variant<TrimCommand>;
+// Its result is an encoded ClusterStatus.
+struct StatusCommand {
+  uint8_t version = 1;
+};
+
+// The next three change the members, and their result is an encoded Progress. Repeat one until it is done.
+
+// A storage node takes its share of the replicas. A draining one stops draining. For a member with this
+// name, the endpoint and the domain are updated.
+struct AddCommand {
+  Member member;
+};
+
+// Moves a storage node's replicas to other nodes. It stays a member.
+struct DrainCommand {
+  std::string name;
+};
+
+// A storage node is drained first.
+struct RemoveCommand {
+  std::string name;
+};
+
+using Command = std::variant<TrimCommand, StatusCommand, AddCommand, DrainCommand, RemoveCommand>;
+
+struct Progress {
+  bool done = false;
+  std::string waiting_for;  // For a person. Empty if done.
+};
+
+struct NodeStatus {
+  Member member;
+  bool up = false;  // The leader has lately heard from all its loops. Not known for relays.
+  bool leader = false;
+  bool learner = false;
+  bool draining = false;
+  bool disk_full = false;
+  bool safe_to_stop = false;  // Ordering and all its shards would go on without it.
+  uint64_t lag = 0;           // Entries that it lacks: the metalog's, or its shards' ordered ones.
+  uint64_t stored_bytes = 0;
+  uint32_t replicas = 0;
+  uint32_t primaries = 0;
+};
+
+struct ReplicaStatus {
+  std::string node;
+  uint8_t loop = 0;
+  bool healthy = false;  // Up, undamaged and not far behind.
+  uint64_t lag = 0;      // Ordered entries that it hasn't reported.
+};
+
+struct ShardStatus {
+  ShardId id = 0;
+  Epoch epoch;
+  std::string primary;  // A node's name. Empty before the first epoch.
+  std::vector<ReplicaStatus> replicas;
+  uint64_t records = 0;
+  bool under_replicated = false;  // It has fewer healthy replicas than it should.
+  std::string problem;            // Why it can't take appends. Empty if it can.
+};
+
+struct ClusterStatus {
+  Term term;
+  MetaIndex index;
+  SeqNum tail;
+  SeqNum trimmed_before;
+  uint8_t f = 0;
+  std::vector<NodeStatus> nodes;  // The members, so no engines.
+  std::vector<ShardStatus> shards;
+};
 
 struct AdminRequest {
   static constexpr uint8_t kType = 97;

@@ -34,10 +34,11 @@ struct Report {
   static constexpr uint8_t kType = 96;
   Address replica{};
   BootId boot{};
-  BootId replaces{};     // The boot that the metalog named when this one first saw it. Zero if none.
+  BootId replaces{};     // Until this boot is registered: the one that the metalog names now, or zero.
   bool leaving = false;  // It is about to stop, so its shards should get other primaries now.
   bool disk_full = false;
   uint64_t stored_bytes = 0;
+  uint64_t appended_bytes = 0;  // To its log in this boot. Retention by size learns a record's size from it.
   std::vector<ShardReport> shards;
 };
 

@@ -1,0 +1,1 @@
+metalog_library(ordering metalog_actor)

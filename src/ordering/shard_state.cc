@@ -1,0 +1,34 @@
+#include <algorithm>
+
+#include "ordering/state.h"
+
+namespace metalog {
+
+Offset ShardState::end_of(Epoch ended) const {
+  if (ended >= epoch) return Offset::max();
+  const auto next = std::ranges::upper_bound(epochs, ended, {}, &EpochStart::epoch);
+  return next == epochs.end() ? Offset::max() : next->start;
+}
+
+Epoch ShardState::epoch_at(Offset offset) const {
+  const auto next = std::ranges::upper_bound(epochs, offset, {}, &EpochStart::start);
+  return next == epochs.begin() ? epoch : std::prev(next)->epoch;
+}
+
+Verdict ShardState::judge(const Claim& claim) const {
+  if (claim.epoch < epoch) return claim.length <= end_of(claim.epoch) ? Verdict::kOrdered : Verdict::kDead;
+  return claim.epoch == epoch && claim.length <= ordered.length ? Verdict::kOrdered : Verdict::kPending;
+}
+
+const Run* ShardState::run_of(Ordinal record) const {
+  if (record >= ordered.records || runs.empty()) return nullptr;
+  if (record >= runs.back().first) return &runs.back();
+  const auto next = std::ranges::upper_bound(runs, record, {}, &Run::first);
+  return next == runs.begin() ? nullptr : &*std::prev(next);
+}
+
+bool ShardState::has_replica(Address replica) const {
+  return std::ranges::find(replicas, replica) != replicas.end();
+}
+
+}  // namespace metalog

@@ -1,0 +1,180 @@
+#include "ordering/state.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "base/text.h"
+
+namespace metalog {
+namespace {
+
+// Far beyond any real log, and low enough that no sum over all shards overflows.
+constexpr uint64_t kMaxLength = uint64_t{1} << 47;
+
+// Runs outlive their numbering by one step of `numbered`, for answers that are still on their way.
+void drop_numbered_runs(ShardState& shard) {
+  auto& runs = shard.runs;
+  while (!runs.empty() && runs.front().first + runs.front().count <= shard.ordered.numbered) runs.pop_front();
+}
+
+void change_shard(ShardState& shard, const entry::ShardChange& change) {
+  if (change.primary) {
+    shard.epochs.push_back({++shard.epoch, shard.ordered.length});
+    shard.primary = change.primary->address;
+    shard.primary_boot = change.primary->id;
+  }
+  if (change.replicas.empty()) return;
+  const std::vector<Address> before = std::exchange(shard.replicas, change.replicas);
+  if (!std::ranges::all_of(before, [&](Address replica) { return shard.has_replica(replica); })) {
+    shard.last_removal = shard.epoch;
+  }
+}
+
+}  // namespace
+
+Result<Change> State::apply(Bytes entry) {
+  const std::optional<EntryHeader> header = verify_entry(entry, hash_);
+  if (!header) return Failure{text("metalog entry ", index_ + 1, " doesn't continue the hash chain")};
+
+  const SeqNum tail_before = tail_;
+  const bool only_cut = is_cut(entry);
+  const bool first = index_ == MetaIndex(0);
+  advanced_.clear();
+  bool taken = false;
+  if (only_cut) {
+    taken = !first && decode_cut(entry, cut_) && take_in(cut_);
+  } else if (const std::optional<Entry> decoded = decode_entry(entry)) {
+    taken = first == std::holds_alternative<entry::Founding>(*decoded) &&
+            std::visit([this](const auto& body) { return take_in(body); }, *decoded);
+  }
+  if (!taken) return Failure{text("metalog entry ", index_ + 1, " is malformed")};
+
+  ++index_;
+  hash_ = header->hash;
+  term_ = header->term;
+  return Change{advanced_, tail_before, only_cut};
+}
+
+bool State::fits(const entry::Cut& cut) const {
+  return std::ranges::all_of(cut.advances, [this](const entry::Advance& advance) {
+    if (advance.shard >= shards_.size()) return false;
+    const Extent& ordered = shards_[advance.shard].ordered;
+    return advance.length > 0 && advance.length <= kMaxLength - ordered.length.value &&
+           advance.records <= advance.length &&
+           advance.numbered <= ordered.records + advance.records - ordered.numbered;
+  });
+}
+
+bool State::take_in(const entry::Cut& cut) {
+  if (!fits(cut)) return false;
+  time_ms_ = std::max(time_ms_, cut.time_ms);
+  for (const entry::Advance& advance : cut.advances) {
+    ShardState& shard = shards_[advance.shard];
+    if (advance.numbered > 0) drop_numbered_runs(shard);
+    if (advance.records > 0)
+      shard.runs.push_back({shard.ordered.records, advance.records, tail_ + 1, time_ms_});
+    tail_ += advance.records;
+    shard.ordered.length += advance.length;
+    shard.ordered.records += advance.records;
+    shard.ordered.numbered += advance.numbered;
+    advanced_.push_back(advance.shard);
+  }
+  return true;
+}
+
+bool State::take_in(const entry::Founding& founding) {
+  const size_t count = founding.replicas.size();
+  if (founding.tag_hash_version != kTagHashVersion || count == 0 || count > kSlots) return false;
+  std::vector<ShardId> pattern = founding.slots;
+  if (pattern.empty()) {
+    pattern.resize(count);
+    std::iota(pattern.begin(), pattern.end(), ShardId{0});
+  }
+  if (!set_slots(pattern, count)) return false;
+  f_ = founding.f;
+  for (const std::vector<Address>& replicas : founding.replicas) shards_.push_back({.replicas = replicas});
+  return take_in(entry::Membership{.members = founding.members});
+}
+
+bool State::set_slots(const std::vector<ShardId>& pattern, size_t shard_count) {
+  if (pattern.empty() || std::ranges::max(pattern) >= shard_count) return false;
+  slot_pattern_ = pattern;
+  slots_.clear();
+  slots_.reserve(kSlots + pattern.size());
+  while (slots_.size() < kSlots) slots_.insert(slots_.end(), pattern.begin(), pattern.end());
+  return true;
+}
+
+bool State::take_in(const entry::Registration& registration) {
+  set_boot(registration.boot);
+  return true;
+}
+
+bool State::take_in(const entry::TermStart& start) {
+  for (const entry::Boot& boot : start.admitted) set_boot(boot);
+  return true;
+}
+
+bool State::take_in(const entry::ShardChanges& entry) {
+  const auto known = [this](const entry::ShardChange& change) { return change.shard < shards_.size(); };
+  if (!std::ranges::all_of(entry.changes, known)) return false;
+  for (const entry::ShardChange& change : entry.changes) change_shard(shards_[change.shard], change);
+  return true;
+}
+
+bool State::take_in(const entry::Membership& membership) {
+  members_ = membership.members;
+  members_index_ = index_ + 1;
+  draining_ = membership.draining;
+  std::erase_if(boots_, [this](const entry::Boot& boot) { return member_at(boot.address) == nullptr; });
+  return true;
+}
+
+bool State::take_in(const entry::Trim& trim) {
+  const SeqNum before = std::max(trims_.before, trim.before);
+  if (before > tail_ + 1 || trim.forget_before > before) return false;
+  trims_.before = before;
+  trims_.index = index_ + 1;
+  trims_.at = tail_;
+
+  std::vector<Forgetting>& events = trims_.forgettings;
+  if (trim.forget_before > (events.empty() ? SeqNum(1) : events.back().before)) {
+    if (!events.empty() && events.back().at == tail_) events.pop_back();
+    events.push_back({tail_, trim.forget_before});
+  }
+  const auto recent = std::ranges::lower_bound(events, before, {}, &Forgetting::at);
+  if (recent != events.begin()) events.erase(events.begin(), std::prev(recent));
+  return true;
+}
+
+bool State::take_in(const entry::Reclaim& reclaim) {
+  const Trims& trims = reclaim.trims;
+  if (trims.index < reclaimable_.index || trims.index > trims_.index) return false;
+  if (trims.before < reclaimable_.before || trims.before > trims_.before) return false;
+  reclaimable_ = trims;
+  return true;
+}
+
+void State::set_boot(const entry::Boot& boot) {
+  const auto place = std::ranges::lower_bound(boots_, boot.address, {}, &entry::Boot::address);
+  if (place != boots_.end() && place->address == boot.address) {
+    *place = boot;
+  } else {
+    boots_.insert(place, boot);
+  }
+}
+
+BootId State::boot_of(Address replica) const {
+  const auto place = std::ranges::lower_bound(boots_, replica, {}, &entry::Boot::address);
+  return place != boots_.end() && place->address == replica ? place->id : BootId{};
+}
+
+const Member* State::member_at(Address loop) const {
+  const auto found = std::ranges::find_if(members_, [&](const Member& member) {
+    return member.role == role_of(loop) && loop_of(loop) < member.loops &&
+           member.address(loop_of(loop)) == loop;
+  });
+  return found == members_.end() ? nullptr : &*found;
+}
+
+}  // namespace metalog

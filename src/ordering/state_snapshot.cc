@@ -1,0 +1,112 @@
+// A snapshot is a State::Image in the common encoding, and then a u64 checksum.
+#include <algorithm>
+
+#include "base/varint.h"
+#include "ordering/state.h"
+
+namespace metalog {
+namespace {
+
+struct ShardImage {
+  Address primary{};
+  BootId primary_boot{};
+  std::vector<Address> replicas;
+  Epoch last_removal;
+  Extent ordered;
+  std::vector<EpochStart> epochs;
+  std::string runs;  // Varints, for each run: its count, and how far its first_seq and time_ms have grown.
+};
+
+std::string pack_runs(const std::deque<Run>& runs) {
+  Buffer out;
+  Run last;
+  for (const Run& run : runs) {
+    append_varint(out, run.count);
+    append_varint(out, run.first_seq - last.first_seq);
+    append_varint(out, run.time_ms - last.time_ms);
+    last = run;
+  }
+  return std::string(out.view());
+}
+
+bool unpack_runs(Bytes in, ShardState& shard) {
+  uint64_t total = 0;
+  for (Run run; !in.empty(); total += run.count) {
+    uint64_t seqs = 0;
+    uint64_t time_ms = 0;
+    if (!take_varint(in, run.count) || !take_varint(in, seqs) || !take_varint(in, time_ms)) return false;
+    if (run.count == 0 || run.count > shard.ordered.records.value - total) return false;
+    run = {Ordinal(total), run.count, run.first_seq + seqs, run.time_ms + time_ms};
+    shard.runs.push_back(run);
+  }
+  for (Run& run : shard.runs) run.first += shard.ordered.records.value - total;
+  return true;
+}
+
+}  // namespace
+
+struct State::Image {
+  MetaIndex index;
+  uint64_t hash = 0;
+  Term term;
+  SeqNum tail;
+  uint64_t time_ms = 0;
+  uint8_t f = 0;
+  std::vector<ShardId> slot_pattern;
+  std::vector<Member> members;
+  MetaIndex members_index;
+  std::vector<Address> draining;
+  std::vector<entry::Boot> boots;
+  Trims trims;
+  Trims reclaimable;
+  std::vector<ShardImage> shards;
+};
+
+std::string State::snapshot() const {
+  Image image{index_,   hash_,          term_,     tail_,  time_ms_, f_,          slot_pattern_,
+              members_, members_index_, draining_, boots_, trims_,   reclaimable_};
+  for (const ShardState& shard : shards_) {
+    image.shards.push_back({shard.primary, shard.primary_boot, shard.replicas, shard.last_removal,
+                            shard.ordered, shard.epochs, pack_runs(shard.runs)});
+  }
+  const std::string content = encoded(image);
+  return content + encoded(hash64(content));
+}
+
+Result<State> State::from_snapshot(Bytes snapshot) {
+  const Failure damaged{"the metalog's snapshot is damaged"};
+  if (snapshot.size() < sizeof(uint64_t)) return damaged;
+  const Bytes content = snapshot.substr(0, snapshot.size() - sizeof(uint64_t));
+  if (load<uint64_t>(snapshot.data() + content.size()) != hash64(content)) return damaged;
+  std::optional<Image> image = decode<Image>(content);
+  if (!image) return damaged;
+
+  State state;
+  if (image->index == MetaIndex(0)) return state;
+  if (!state.set_slots(image->slot_pattern, image->shards.size())) return damaged;
+  state.index_ = image->index;
+  state.hash_ = image->hash;
+  state.term_ = image->term;
+  state.tail_ = image->tail;
+  state.time_ms_ = image->time_ms;
+  state.f_ = image->f;
+  state.members_ = std::move(image->members);
+  state.members_index_ = image->members_index;
+  state.draining_ = std::move(image->draining);
+  for (const entry::Boot& boot : image->boots) state.set_boot(boot);
+  state.trims_ = std::move(image->trims);
+  state.reclaimable_ = std::move(image->reclaimable);
+  for (ShardImage& shard : image->shards) {
+    state.shards_.push_back({.epoch = shard.epochs.empty() ? Epoch() : shard.epochs.back().epoch,
+                             .primary = shard.primary,
+                             .primary_boot = shard.primary_boot,
+                             .replicas = std::move(shard.replicas),
+                             .last_removal = shard.last_removal,
+                             .ordered = shard.ordered,
+                             .epochs = std::move(shard.epochs)});
+    if (!unpack_runs(shard.runs, state.shards_.back())) return damaged;
+  }
+  return state;
+}
+
+}  // namespace metalog
