@@ -51,6 +51,7 @@ Result<Change> State::apply(Bytes entry) {
 
   ++index_;
   hash_ = header->hash;
+  if (first) origin_ = hash_;
   term_ = header->term;
   return Change{advanced_, tail_before, only_cut};
 }

@@ -71,6 +71,8 @@ class State {
   // Zero until the first entry, which founds the cluster. Until then there are no shards and no members.
   MetaIndex index() const { return index_; }
   uint64_t hash() const { return hash_; }
+  // The first entry's hash. It differs between two foundings.
+  uint64_t origin() const { return origin_; }
   Term term() const { return term_; }
   SeqNum tail() const { return tail_; }
   // The newest cut's time.
@@ -116,6 +118,7 @@ class State {
 
   MetaIndex index_;
   uint64_t hash_ = 0;
+  uint64_t origin_ = 0;
   Term term_;
   SeqNum tail_;
   uint64_t time_ms_ = 0;

@@ -48,6 +48,7 @@ bool unpack_runs(Bytes in, ShardState& shard) {
 struct State::Image {
   MetaIndex index;
   uint64_t hash = 0;
+  uint64_t origin = 0;
   Term term;
   SeqNum tail;
   uint64_t time_ms = 0;
@@ -63,8 +64,8 @@ struct State::Image {
 };
 
 std::string State::snapshot() const {
-  Image image{index_,   hash_,          term_,     tail_,  time_ms_, f_,          slot_pattern_,
-              members_, members_index_, draining_, boots_, trims_,   reclaimable_};
+  Image image{index_,        hash_,    origin_,        term_,     tail_,  time_ms_, f_,
+              slot_pattern_, members_, members_index_, draining_, boots_, trims_,   reclaimable_};
   for (const ShardState& shard : shards_) {
     image.shards.push_back({shard.primary, shard.primary_boot, shard.replicas, shard.last_removal,
                             shard.ordered, shard.epochs, pack_runs(shard.runs)});
@@ -86,6 +87,7 @@ Result<State> State::from_snapshot(Bytes snapshot) {
   if (!state.set_slots(image->slot_pattern, image->shards.size())) return damaged;
   state.index_ = image->index;
   state.hash_ = image->hash;
+  state.origin_ = image->origin;
   state.term_ = image->term;
   state.tail_ = image->tail;
   state.time_ms_ = image->time_ms;
