@@ -1,0 +1,3 @@
+if(METALOG_TESTS)
+  add_subdirectory(world)
+endif()

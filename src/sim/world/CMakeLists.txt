@@ -1,0 +1,1 @@
+metalog_library(sim metalog_actor)

@@ -1,0 +1,79 @@
+#include "sim/world/folder.h"
+
+#include <algorithm>
+
+namespace metalog::sim {
+
+std::shared_ptr<Inode> Folder::find(const std::string& name) const {
+  const auto found = visible_.find(name);
+  return found == visible_.end() ? nullptr : found->second;
+}
+
+uint64_t Folder::used_bytes() const {
+  uint64_t total = 0;
+  for (const auto& [name, inode] : visible_) total += inode->size();
+  return total;
+}
+
+void Folder::apply(const Naming& naming, Files& files) {
+  std::erase_if(files, [&](const auto& file) { return file.second == naming.inode; });
+  if (!naming.name.empty()) files[naming.name] = naming.inode;
+}
+
+void Folder::change(Naming naming) {
+  apply(naming, visible_);
+  unsynced_.push_back(std::move(naming));
+}
+
+std::shared_ptr<Inode> Folder::create(const std::string& name) {
+  change({std::make_shared<Inode>(), name});
+  return find(name);
+}
+
+void Folder::rename(const std::string& from, const std::string& to) { change({find(from), to}); }
+
+void Folder::remove(const std::string& name) { change({find(name), ""}); }
+
+void Folder::sync() {
+  durable_ = visible_;
+  unsynced_.clear();
+}
+
+void Folder::lose_power(Random& random) {
+  for (const Naming& naming : unsynced_) {
+    if (random.chance(0.5)) apply(naming, durable_);
+  }
+  unsynced_.clear();
+  visible_ = durable_;
+  for (const auto& [name, inode] : visible_) {
+    inode->fail_sync(random);
+    inode->drop_cache();
+  }
+}
+
+Folder Folder::copy() const {
+  Folder result;
+  for (const auto& [name, inode] : visible_) {
+    (result.visible_[name] = std::make_shared<Inode>(*inode))->sync();
+  }
+  result.sync();
+  return result;
+}
+
+std::string Folder::flip_random_bit(Random& random, const std::string& name_part) {
+  std::vector<std::pair<const Files::value_type*, uint64_t>> blocks;
+  for (const auto& file : visible_) {
+    if (file.first.find(name_part) == std::string::npos) continue;
+    for (const uint64_t offset : file.second->written_blocks()) blocks.emplace_back(&file, offset);
+  }
+  if (blocks.empty()) return "";
+  const auto [file, offset] = blocks[random.below(blocks.size())];
+  Inode& inode = *file->second;
+  std::string block(std::min(kBlockBytes, inode.size() - offset), '\0');
+  inode.read(offset, block);
+  // Most blocks of a small log are padding, where a flipped bit tests nothing.
+  inode.flip_bit(offset + random.below(block.find_last_not_of('\0') + 1), random.below(8));
+  return file->first;
+}
+
+}  // namespace metalog::sim

@@ -1,0 +1,49 @@
+// The content of a simulated disk: names and files, and what becomes of them when things go wrong.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "sim/world/inode.h"
+
+namespace metalog::sim {
+
+class Folder {
+ public:
+  using Files = std::map<std::string, std::shared_ptr<Inode>>;
+
+  const Files& files() const { return visible_; }
+  std::shared_ptr<Inode> find(const std::string& name) const;
+  uint64_t used_bytes() const;
+
+  std::shared_ptr<Inode> create(const std::string& name);
+  void rename(const std::string& from, const std::string& to);
+  void remove(const std::string& name);
+  void sync();
+
+  // Keeps a random part of whatever is unsynced.
+  void lose_power(Random& random);
+  // An independent, fully synced copy of what reads see now.
+  Folder copy() const;
+  // Flips a bit among the written bytes of a file whose name contains `name_part`. Returns which file, or
+  // an empty string if there is nothing to damage.
+  std::string flip_random_bit(Random& random, const std::string& name_part);
+
+ private:
+  // From now on the file has this name only. An empty one removes it.
+  struct Naming {
+    std::shared_ptr<Inode> inode;
+    std::string name;
+  };
+
+  static void apply(const Naming& naming, Files& files);
+  void change(Naming naming);
+
+  Files visible_;
+  Files durable_;
+  std::vector<Naming> unsynced_;
+};
+
+}  // namespace metalog::sim

@@ -1,0 +1,246 @@
+#include "sim/world/host.h"
+
+#include <algorithm>
+
+#include "sim/world/world.h"
+
+namespace metalog::sim {
+
+class Host::HostEnv final : public Env {
+ public:
+  explicit HostEnv(Host& host)
+      : Env(host.world_.cluster(), host.address_, BootId{host.random_.next() | 1}, host.random_.next()),
+        host_(host) {}
+
+  void introduce(const Member& member) override { host_.introduced_.insert(member.address()); }
+  size_t backlog_bytes(Address peer) const override {
+    return host_.world_.network().backlog_bytes(host_, peer);
+  }
+  Disk& disk() override { return host_.disk_; }
+
+  uint64_t wall_clock_ms() const override {
+    constexpr std::chrono::milliseconds kStart{1'700'000'000'000};
+    const Duration elapsed = host_.world_.now().time_since_epoch();
+    return (kStart + host_.wall_offset_ + elapsed) / 1ms;
+  }
+
+  void log(Severity /*severity*/, const std::string& line) override { host_.world_.trace(host_.name_, line); }
+
+  void reboot(const std::string& reason) override {
+    if (quit("reboots: ", reason)) host_.reboot_reasons_.push_back(reason);
+  }
+  void halt(const std::string& reason) override {
+    if (quit("halts: ", reason)) host_.halt_reason_ = reason;
+  }
+
+ private:
+  bool quit(const char* how, const std::string& reason) {
+    // With the fuse blown the process is dead already, and only reacts to the errors that stand for that.
+    if (host_.fuse_blown_ || !host_.up_) return false;
+    host_.world_.trace(host_.name_, how, reason);
+    host_.quitting_ = true;
+    host_.wake();
+    return true;
+  }
+
+  Host& host_;
+};
+
+Host::Host(World& world, size_t index, std::string name, Address address, ActorFactory factory)
+    : world_(world),
+      index_(index),
+      name_(std::move(name)),
+      address_(address),
+      factory_(std::move(factory)),
+      random_(world.random().next()),
+      disk_(world.scheduler(), *this, random_.next()),
+      clock_base_(random_.between(1h, 100h)) {}
+
+Host::~Host() {
+  disk_.abandon_work();
+  inbox_.clear();
+  actor_.reset();
+}
+
+Env& Host::env() {
+  CHECK(!envs_.empty());
+  envs_.back()->now = clock();
+  return *envs_.back();
+}
+
+Health Host::health() const {
+  Health health;
+  if (actor_) actor_->describe(health);
+  if (!up_) health.problem = halt_reason_ ? "halted: " + *halt_reason_ : "down";
+  return health;
+}
+
+double Host::metric(Bytes name) const {
+  for (const Metric& metric : health().metrics) {
+    if (metric.name == name) return metric.value;
+  }
+  return 0;
+}
+
+void Host::boot() {
+  if (up_) return;
+  if (options.fresh_address) address_ = make_address(role_of(address_), random_.next());
+  world_.trace(name_, "boots as ", address_);
+  up_ = powered_ = true;
+  ++boots_;
+  halt_reason_.reset();
+  world_.network().attach(*this);
+  if (factory_) envs_.clear();
+  envs_.push_back(std::make_unique<HostEnv>(*this));
+  if (factory_) actor_ = factory_(env());
+  wake();
+}
+
+void Host::end(Ending ending) {
+  if (ending == Ending::kPowerLoss) powered_ = false;
+  if (up_) {
+    world_.trace(name_, powered_ ? "is down" : "loses power");
+    up_ = false;
+    disk_.abandon_work();
+    inbox_.clear();
+    actor_.reset();
+    on_receive = nullptr;
+    on_lost = nullptr;
+    on_poll = nullptr;
+    paused_ = fuse_blown_ = quitting_ = false;
+    turn_at_ = kNever;
+    stop_by_.reset();
+    introduced_.clear();
+    world_.network().detach(*this);
+  }
+  if (ending == Ending::kPowerLoss) disk_.lose_power();
+}
+
+void Host::end_after_disk_changes(size_t changes, Ending ending) {
+  fuse_ending_ = ending;
+  disk_.set_fuse(changes);
+}
+
+void Host::fuse_blew() {
+  fuse_blown_ = true;
+  world_.scheduler().after(0s, [this] {
+    if (fuse_blown_) end(fuse_ending_);
+  });
+}
+
+void Host::stop(Duration patience) {
+  if (!up_) return;
+  stop_by_ = world_.now() + patience;
+  wake();
+}
+
+void Host::stop_cleanly() {
+  disk_.finish_work();
+  end(fuse_blown_ ? fuse_ending_ : Ending::kCrash);
+}
+
+void Host::resume() {
+  paused_ = false;
+  wake();
+}
+
+Time Host::clock() const {
+  const auto elapsed = static_cast<double>((world_.now() - clock_set_).count());
+  return clock_base_ + Duration(static_cast<int64_t>(elapsed * clock_rate_));
+}
+
+void Host::set_clock_rate(double rate) {
+  clock_base_ = clock();
+  clock_set_ = world_.now();
+  clock_rate_ = rate;
+  wake();
+}
+
+void Host::arrive(Packet packet) {
+  inbox_.emplace_back(std::move(packet));
+  wake();
+}
+
+void Host::hint_lost(Address peer) {
+  if (!up_) return;
+  inbox_.emplace_back(peer);
+  wake();
+}
+
+void Host::post(std::function<void()> callback) {
+  inbox_.emplace_back(std::move(callback));
+  wake();
+}
+
+void Host::wake() {
+  if (up_ && turn_at_ > world_.now() + options.max_turn_delay) schedule_turn(world_.now());
+}
+
+void Host::schedule_turn(Time time) {
+  turn_at_ = std::min(turn_at_, time + random_.between(options.min_turn_delay, options.max_turn_delay));
+  // An earlier alarm sets the next one when it rings, so a timer that keeps moving costs no events.
+  if (!alarms_.empty() && alarms_.back() <= turn_at_) return;
+  set_alarm();
+}
+
+void Host::set_alarm() {
+  alarms_.push_back(turn_at_);
+  world_.scheduler().at(turn_at_, [this] {
+    alarms_.pop_back();
+    if (turn_at_ <= world_.now()) return turn();
+    if (turn_at_ != kNever && (alarms_.empty() || alarms_.back() > turn_at_)) set_alarm();
+  });
+}
+
+void Host::turn() {
+  turn_at_ = kNever;
+  if (paused_ || fuse_blown_) return;
+  world_.count_turn(*this);
+  env();
+  for (size_t left = inbox_.size(); left > 0; --left) {
+    Arrival arrival = std::move(inbox_.front());
+    inbox_.pop_front();
+    take(arrival);
+  }
+  const bool stopped = stop_by_ && (!actor_ || actor_->hand_over() || world_.now() >= *stop_by_);
+  const Time next = actor_ ? actor_->poll() : on_poll ? on_poll() : kNever;
+  if (fuse_blown_) return;
+  if (quitting_) return quit();
+  envs_.back()->outbox.drain(
+      [&](Address to, Buffer& stream) { world_.network().send(*this, to, stream.view()); });
+  if (stopped) return stop_cleanly();
+  if (stop_by_) schedule_turn(*stop_by_);
+  if (next == kNever) return;
+  const auto wait = static_cast<double>((std::clamp(next, clock(), clock() + 1000h) - clock()).count());
+  schedule_turn(world_.now() + Duration(static_cast<int64_t>(wait / clock_rate_) + 1));
+}
+
+void Host::take(Arrival& arrival) {
+  if (const auto* packet = std::get_if<Packet>(&arrival)) return receive(*packet);
+  if (const auto* peer = std::get_if<Address>(&arrival)) {
+    if (actor_) actor_->lost(*peer);
+    if (on_lost) on_lost(*peer);
+    return;
+  }
+  std::get<std::function<void()>>(arrival)();
+}
+
+void Host::receive(const Packet& packet) {
+  if (!world_.network().take(packet)) return;
+  Message message;
+  for (Bytes rest = packet.bytes; take_message(rest, message) == Framing::kWhole;) {
+    world_.trace_message(*packet.from, *this, message, "<-");
+    if (actor_) actor_->receive(packet.from_address, message);
+    if (on_receive) on_receive(packet.from_address, message);
+  }
+}
+
+void Host::quit() {
+  stop_cleanly();
+  if (halt_reason_ || !factory_) return;
+  world_.scheduler().after(options.reboot_delay, [this, boots = boots_] {
+    if (boots_ == boots && powered_) boot();
+  });
+}
+
+}  // namespace metalog::sim

@@ -1,0 +1,177 @@
+#include "sim/world/network.h"
+
+#include <algorithm>
+
+#include "sim/world/world.h"
+
+namespace metalog::sim {
+namespace {
+
+bool is_client(Address address) { return role_of(address) == Role::kClient; }
+
+}  // namespace
+
+Network::Network(World& world) : world_(world), random_(world.random().next()) {}
+
+uint64_t Network::key(const Host& from, const Host& to) { return from.index() << 32 | to.index(); }
+
+void Network::partition(const std::vector<Host*>& side, const std::vector<Host*>& other_side) {
+  for (const Host* one : side) {
+    for (const Host* other : other_side) {
+      block(*one, *other);
+      block(*other, *one);
+    }
+  }
+}
+
+void Network::isolate(const std::vector<Host*>& side) {
+  std::vector<Host*> others;
+  for (Host* host : world_.hosts()) {
+    if (!is_client(host->address()) && std::ranges::find(side, host) == side.end()) others.push_back(host);
+  }
+  partition(side, others);
+}
+
+void Network::heal() {
+  for (auto& [key, link] : links_) link.blocked = false;
+}
+
+size_t Network::add_filter(Filter filter) {
+  filters_[++filters_added_] = std::move(filter);
+  return filters_added_;
+}
+
+void Network::release_held() {
+  for (Packet& packet : std::exchange(held_, {})) launch(std::move(packet), false);
+}
+
+void Network::attach(Host& host) { hosts_[host.address()] = &host; }
+
+void Network::detach(Host& host) {
+  for (Host* peer : world_.hosts()) {
+    bool connected = false;
+    for (const uint64_t way : {key(host, *peer), key(*peer, host)}) {
+      const auto found = links_.find(way);
+      if (found == links_.end()) continue;
+      Link& link = found->second;
+      connected = connected || (!link.blocked && (link.heard || link.untaken_bytes > 0));
+      link = {.blocked = link.blocked, .connection = link.connection + 1, .last_arrival = link.last_arrival};
+    }
+    // A client runs on its engine's machine.
+    if (connected && (host.powered() || is_client(peer->address()))) hint_lost(*peer, host.address());
+  }
+}
+
+void Network::hint_lost(Host& host, Address peer) {
+  if (!is_client(host.address()) && !is_client(peer) && random_.chance(options.missing_hints)) return;
+  world_.scheduler().after(options.max_delay, [&host, peer, boots = host.boots()] {
+    if (host.boots() == boots) host.hint_lost(peer);
+  });
+}
+
+size_t Network::backlog_bytes(const Host& from, Address to) const {
+  const auto host = hosts_.find(to);
+  if (host == hosts_.end()) return 0;
+  const auto found = links_.find(key(from, *host->second));
+  if (found == links_.end()) return 0;
+  return found->second.untaken_bytes - std::min(found->second.untaken_bytes, options.socket_bytes);
+}
+
+Packet Network::packet(Host& from, Host& to, Address to_address, Bytes bytes) {
+  return {
+      &from, &to, from.address(), to_address, from.boots(), link(from, to).connection, std::string(bytes)};
+}
+
+Fate Network::judge(const Host& from, const Host& to, const Message& message) {
+  for (const auto& [handle, filter] : filters_) {
+    const Fate fate = filter(from, to, message);
+    if (fate == Fate::kDeliver) continue;
+    world_.trace_message(from, to, message, fate == Fate::kDrop ? "misses, from" : "will get, from");
+    return fate;
+  }
+  return Fate::kDeliver;
+}
+
+void Network::send(Host& from, Address to_address, Bytes stream) {
+  world_.digest(stream);
+  const auto found = hosts_.find(to_address);
+  if (found == hosts_.end()) return hint_lost(from, to_address);
+  Host& to = *found->second;
+  const bool reliable = is_client(from.address()) || is_client(to_address) || &from == &to;
+  if (options.needs_introductions && !reliable && !from.introduced_to(to_address) && !link(to, from).heard) {
+    return world_.trace(from.name(), "has no connection to ", to.name());
+  }
+
+  Traffic& traffic =
+      traffic_[static_cast<size_t>(role_of(from.address()))][static_cast<size_t>(role_of(to_address))];
+  ++traffic.packets;
+  traffic.bytes += stream.size();
+  const bool cut =
+      link(from, to).blocked || (!reliable && backlog_bytes(from, to_address) > options.max_backlog_bytes);
+  const double trouble = reliable ? 0 : options.loss + options.duplication + options.lateness;
+  Packet together = packet(from, to, to_address, {});
+  together.bytes.reserve(stream.size());
+  for (Bytes rest = stream; !rest.empty();) {
+    Message message;
+    const Bytes before = rest;
+    CHECK(take_message(rest, message) == Framing::kWhole);
+    const Bytes whole = before.substr(0, before.size() - rest.size());
+    ++traffic.messages;
+    const Fate fate = judge(from, to, message);
+    if (fate == Fate::kHold) held_.push_back(packet(from, to, to_address, whole));
+    if (fate != Fate::kDeliver || cut) continue;
+    if (trouble > 0 && random_.chance(trouble)) {
+      disturb(packet(from, to, to_address, whole));
+    } else {
+      together.bytes += whole;
+    }
+  }
+  if (together.bytes.empty()) return;
+  if (!reliable && random_.chance(options.spurious_hints)) hint_lost(from, to_address);
+  if (random_.chance(trouble)) return disturb(std::move(together));
+  launch(std::move(together), false);
+}
+
+void Network::disturb(Packet packet) {
+  const double draw = random_.fraction() * (options.loss + options.duplication + options.lateness);
+  if (draw < options.loss)
+    return world_.trace(packet.to->name(), "misses a packet from ", packet.from->name());
+  if (draw < options.loss + options.duplication) launch(packet, false);
+  launch(std::move(packet), true);
+}
+
+void Network::launch(Packet packet, bool late) {
+  Link& way = link(*packet.from, *packet.to);
+  if (packet.connection == way.connection) way.untaken_bytes += packet.bytes.size();
+  Time arrival = world_.now() + random_.between(options.min_delay, options.max_delay);
+  if (late) {
+    // Most are only just late enough to be overtaken.
+    arrival += random_.between(0s, options.max_lateness / (1 << random_.below(8)));
+  } else {
+    arrival = way.last_arrival = std::max(arrival, way.last_arrival);
+  }
+  world_.scheduler().at(arrival, [this, packet = std::move(packet)]() mutable { arrive(packet); });
+}
+
+void Network::arrive(Packet& packet) {
+  Host& to = *packet.to;
+  if (to.up() && to.address() == packet.to_address) return to.arrive(std::move(packet));
+  Link& way = link(*packet.from, to);
+  if (packet.connection == way.connection) way.untaken_bytes -= packet.bytes.size();
+  if (packet.from->boots() == packet.from_boot && (to.powered() || is_client(packet.from_address))) {
+    hint_lost(*packet.from, packet.to_address);
+  }
+}
+
+bool Network::take(const Packet& packet) {
+  Link& way = link(*packet.from, *packet.to);
+  if (packet.connection != way.connection)
+    return !is_client(packet.from_address) && !is_client(packet.to_address);
+  const bool congested = way.untaken_bytes > options.socket_bytes;
+  way.untaken_bytes -= packet.bytes.size();
+  way.heard = true;
+  if (congested) packet.from->wake();  // Its socket has become writable.
+  return true;
+}
+
+}  // namespace metalog::sim

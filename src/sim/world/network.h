@@ -1,0 +1,125 @@
+// The simulated network. Left alone it acts like TCP: what one host sends another arrives once, in order.
+// A client's connection always does, until it breaks.
+#pragma once
+
+#include <array>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <functional>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/random.h"
+#include "wire/address.h"
+#include "wire/message.h"
+
+namespace metalog::sim {
+
+class Host;
+class World;
+
+inline constexpr size_t kRoles = static_cast<size_t>(Role::kClient) + 1;
+
+// May be changed at any time. Each chance applies to a turn's messages to one peer together, and then
+// again to each of them alone.
+struct NetworkOptions {
+  Duration min_delay = 30us;
+  Duration max_delay = 100us;
+  double loss = 0;
+  double duplication = 0;
+  double lateness = 0;  // Of arriving up to `max_lateness` late, and so out of order.
+  Duration max_lateness = 20ms;
+  double missing_hints = 0;         // Of Actor::lost not being called for a broken connection between nodes.
+  double spurious_hints = 0;        // Of it being called for a sound one.
+  size_t socket_bytes = 64 * kKiB;  // So much can be under way without counting as backlog.
+  size_t max_backlog_bytes = 64 * kMiB;  // Past this, what is sent to a node is dropped.
+  // As on a real network, a host can reach only members that it was introduced to and peers that it has
+  // heard from in this boot.
+  bool needs_introductions = false;
+};
+
+// Messages on their way.
+struct Packet {
+  Host* from = nullptr;
+  Host* to = nullptr;
+  Address from_address{};
+  Address to_address{};
+  uint64_t from_boot = 0;
+  uint64_t connection = 0;
+  std::string bytes;
+};
+
+enum class Fate { kDeliver, kDrop, kHold };
+// Sees each message as it is sent. It must not change the world, but may schedule that.
+using Filter = std::function<Fate(const Host& from, const Host& to, const Message& message)>;
+
+struct Traffic {
+  uint64_t packets = 0;  // Writes to a socket.
+  uint64_t messages = 0;
+  uint64_t bytes = 0;
+};
+
+class Network {
+ public:
+  explicit Network(World& world);
+
+  // One way: drops what `from` sends to `to` from now on.
+  void block(const Host& from, const Host& to) { link(from, to).blocked = true; }
+  void unblock(const Host& from, const Host& to) { link(from, to).blocked = false; }
+  // Both ways, between each of `side` and each of `other_side`.
+  void partition(const std::vector<Host*>& side, const std::vector<Host*>& other_side);
+  // Cuts these hosts off from all others but clients.
+  void isolate(const std::vector<Host*>& side);
+  // Ends all blocks. Filters stay.
+  void heal();
+
+  // Returns a handle for remove_filter.
+  size_t add_filter(Filter filter);
+  void remove_filter(size_t handle) { filters_.erase(handle); }
+  // Delivers the messages that filters have held, past filters and blocks.
+  void release_held();
+  size_t held() const { return held_.size(); }
+
+  const Traffic& traffic(Role from, Role to) const {
+    return traffic_[static_cast<size_t>(from)][static_cast<size_t>(to)];
+  }
+
+  // For hosts.
+  void attach(Host& host);
+  void detach(Host& host);
+  void send(Host& from, Address to, Bytes stream);
+  // The receiver is about to read the packet. False if it must not.
+  bool take(const Packet& packet);
+  size_t backlog_bytes(const Host& from, Address to) const;
+
+  NetworkOptions options;
+
+ private:
+  struct Link {
+    bool blocked = false;
+    bool heard = false;       // The receiver has had a packet over it.
+    uint64_t connection = 0;  // Rises when either end goes down.
+    size_t untaken_bytes = 0;
+    Time last_arrival{};
+  };
+
+  static uint64_t key(const Host& from, const Host& to);
+  Link& link(const Host& from, const Host& to) { return links_[key(from, to)]; }
+  Packet packet(Host& from, Host& to, Address to_address, Bytes bytes);
+  Fate judge(const Host& from, const Host& to, const Message& message);
+  void disturb(Packet packet);
+  void launch(Packet packet, bool late);
+  void arrive(Packet& packet);
+  void hint_lost(Host& host, Address peer);
+
+  World& world_;
+  Random random_;
+  boost::unordered_flat_map<Address, Host*> hosts_;
+  boost::unordered_flat_map<uint64_t, Link> links_;
+  std::map<size_t, Filter> filters_;
+  size_t filters_added_ = 0;
+  std::vector<Packet> held_;
+  std::array<std::array<Traffic, kRoles>, kRoles> traffic_{};
+};
+
+}  // namespace metalog::sim
