@@ -1,0 +1,58 @@
+// One loop's disk work in flight. Only that loop's thread may call it.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "runtime/mailbox.h"
+#include "runtime/transfer.h"
+#include "runtime/workers.h"
+
+struct io_uring;
+
+namespace metalog {
+
+// Where the kernel refuses io_uring, as in most containers, threads take its place.
+enum class DiskBackend { kUring, kThreads };
+
+class DiskQueue {
+ public:
+  explicit DiskQueue(DiskBackend wanted);
+  ~DiskQueue();
+
+  DiskBackend backend() const { return ring_ ? DiskBackend::kUring : DiskBackend::kThreads; }
+  // One of these is readable while there is something to deliver.
+  std::vector<int> fds() const;
+  size_t in_flight() const { return in_flight_; }
+
+  void start_transfer(const Transfer& transfer, std::function<void(Status)> done);
+  void start_job(std::function<void()> job, std::function<void()> done);
+
+  // Hands the transfers that were started to the kernel, with one system call.
+  void submit();
+  // Runs the callbacks of what has finished, and returns how many. Doesn't block.
+  size_t deliver();
+  // For programs without an event loop: submits, and blocks until it has delivered something. Returns at
+  // once if nothing is in flight.
+  void wait();
+  // Waits for all that is in flight, and drops the callbacks.
+  void abandon();
+
+ private:
+  struct Work;
+
+  void start_on(Workers& workers, std::unique_ptr<Work> work);
+  void put_on_ring(std::unique_ptr<Work> work);
+  void reap(std::vector<std::unique_ptr<Work>>& finished);
+
+  std::unique_ptr<io_uring> ring_;
+  size_t on_ring_ = 0;
+  size_t in_flight_ = 0;
+  bool abandoning_ = false;
+  Mailbox<std::unique_ptr<Work>> finished_;
+  Workers transfer_threads_;
+  Workers job_threads_;
+};
+
+}  // namespace metalog

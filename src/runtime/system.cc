@@ -1,0 +1,71 @@
+#include "runtime/system.h"
+
+#include <fcntl.h>
+#include <pthread.h>
+#include <sys/file.h>
+#include <sys/random.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <filesystem>
+#include <system_error>
+#include <thread>
+
+namespace metalog {
+namespace {
+
+Fd open_folder(const std::string& path) { return Fd(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)); }
+
+}  // namespace
+
+Fd::~Fd() {
+  if (number_ >= 0) close(number_);
+}
+
+Failure system_failure(const std::string& what, int error_number) {
+  return {what + ": " + std::generic_category().message(error_number), error_number};
+}
+
+uint64_t unix_time_ms() {
+  const auto since_epoch = std::chrono::system_clock::now().time_since_epoch();
+  return std::chrono::duration_cast<std::chrono::milliseconds>(since_epoch).count();
+}
+
+uint64_t random_id() {
+  uint64_t value = 0;
+  while (value == 0) CHECK(getentropy(&value, sizeof value) == 0);
+  return value;
+}
+
+void name_this_thread(const std::string& name) {
+  pthread_setname_np(pthread_self(), name.substr(0, 15).c_str());
+}
+
+Status make_folders(const std::string& path) {
+  std::filesystem::path parent = ".";
+  for (const auto& part : std::filesystem::path(path)) {
+    const std::filesystem::path folder = parent / part;
+    if (mkdir(folder.c_str(), 0750) == 0) {
+      const Fd holder = open_folder(parent);
+      if (!holder || fsync(holder.get()) != 0) return system_failure("can't sync " + parent.string());
+    } else if (errno != EEXIST) {
+      return system_failure("can't make the folder " + path);
+    }
+    parent = folder;
+  }
+  return {};
+}
+
+Result<Fd> lock_folder(const std::string& path, Duration patience) {
+  Fd folder = open_folder(path);
+  if (!folder) return system_failure("can't open the folder " + path);
+  const Time deadline = monotonic_now() + patience;
+  while (flock(folder.get(), LOCK_EX | LOCK_NB) != 0) {
+    if (errno != EWOULDBLOCK) return system_failure("can't lock " + path);
+    if (monotonic_now() >= deadline) return Failure{path + " is in use by another process", EWOULDBLOCK};
+    std::this_thread::sleep_for(5ms);
+  }
+  return folder;
+}
+
+}  // namespace metalog
