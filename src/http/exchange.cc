@@ -1,0 +1,16 @@
+#include "http/exchange.h"
+
+#include "json/answers.h"
+
+namespace metalog::http {
+
+Response refusal(unsigned status, std::string_view error, std::string_view message) {
+  std::string body = R"({"error":)";
+  json::append_string(body, error);
+  body += R"(,"message":)";
+  json::append_string(body, message);
+  body += R"(,"outcome":"not_applied","retry":false})";
+  return {status, std::move(body)};
+}
+
+}  // namespace metalog::http

@@ -1,0 +1,96 @@
+#include "http/query.h"
+
+#include <boost/url/parse.hpp>
+#include <boost/url/src.hpp>
+#include <charconv>
+#include <cmath>
+
+#include "base/text.h"
+
+namespace metalog::http {
+namespace {
+
+constexpr double kMaxSeconds = 3600;
+
+template <class T>
+bool parse(const std::string& digits, T& value) {
+  const char* end = digits.data() + digits.size();
+  const std::from_chars_result result = std::from_chars(digits.data(), end, value);
+  return result.ec == std::errc() && result.ptr == end;
+}
+
+// Queries are written as forms are, with '+' for a space.
+std::string decoded(boost::urls::pct_string_view encoded) {
+  return encoded.decode(boost::urls::encoding_opts(/*space_as_plus_=*/true));
+}
+
+}  // namespace
+
+Query::Query(std::string_view target) {
+  const auto url = boost::urls::parse_origin_form(target);
+  if (!url) {
+    path_ = target.substr(0, target.find('?'));
+    fail("the URL is malformed: percent-encode its parameters");
+    return;
+  }
+  path_ = url->path();
+  for (const auto parameter : url->encoded_params()) {
+    if (!parameter.key.empty() || parameter.has_value) {
+      parameters_.emplace_back(decoded(parameter.key), decoded(parameter.value));
+    }
+  }
+}
+
+std::vector<std::string> Query::take_all(std::string_view name) {
+  std::vector<std::string> values;
+  std::erase_if(parameters_, [&](const auto& parameter) {
+    if (parameter.first != name) return false;
+    if (parameter.second.empty()) fail(text("the parameter ", name, " is empty"));
+    values.push_back(parameter.second);
+    return true;
+  });
+  return values;
+}
+
+std::optional<std::string> Query::take(std::string_view name) {
+  std::vector<std::string> values = take_all(name);
+  if (values.empty()) return std::nullopt;
+  if (values.size() > 1) fail(text("the parameter ", name, " is given more than once"));
+  return std::move(values.front());
+}
+
+std::optional<uint64_t> Query::take_number(std::string_view name) {
+  const std::optional<std::string> digits = take(name);
+  if (!digits) return std::nullopt;
+  uint64_t number = 0;
+  if (!parse(*digits, number)) fail(text("the parameter ", name, " must be a whole number, 0 or more"));
+  return number;
+}
+
+std::optional<std::chrono::milliseconds> Query::take_seconds(std::string_view name) {
+  const std::optional<std::string> digits = take(name);
+  if (!digits) return std::nullopt;
+  double seconds = 0;
+  if (!parse(*digits, seconds) || std::isnan(seconds) || seconds < 0 || seconds > kMaxSeconds) {
+    fail(text("the parameter ", name, " must be a number of seconds from 0 to ", kMaxSeconds));
+    return std::nullopt;
+  }
+  return std::chrono::ceil<std::chrono::milliseconds>(std::chrono::duration<double>(seconds));
+}
+
+bool Query::take_flag(std::string_view name) {
+  const std::optional<std::string> word = take(name);
+  if (word && word != "true" && word != "false") fail(text("the parameter ", name, " must be true or false"));
+  return word == "true";
+}
+
+void Query::fail(std::string message) {
+  if (!mistake_) mistake_ = std::move(message);
+}
+
+std::optional<std::string> Query::finish() {
+  if (!mistake_ && !parameters_.empty()) fail(text("unknown parameter \"", parameters_.front().first, "\""));
+  return mistake_;
+}
+
+}  // namespace metalog::http

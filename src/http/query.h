@@ -1,0 +1,36 @@
+// A request's path and parameters. A handler takes the parameters that it knows, and then asks whether
+// anything was wrong or is left over, so that a typo can't drop a condition.
+#pragma once
+
+#include <chrono>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace metalog::http {
+
+class Query {
+ public:
+  explicit Query(std::string_view target);
+
+  const std::string& path() const { return path_; }
+
+  // None of these may be empty, and only the first may be repeated.
+  std::vector<std::string> take_all(std::string_view name);
+  std::optional<std::string> take(std::string_view name);
+  std::optional<uint64_t> take_number(std::string_view name);
+  std::optional<std::chrono::milliseconds> take_seconds(std::string_view name);
+  bool take_flag(std::string_view name);
+
+  void fail(std::string message);
+  // The first mistake, if any.
+  std::optional<std::string> finish();
+
+ private:
+  std::string path_;
+  std::vector<std::pair<std::string, std::string>> parameters_;
+  std::optional<std::string> mistake_;
+};
+
+}  // namespace metalog::http
