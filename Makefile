@@ -1,0 +1,41 @@
+# `make demo` and `make test` work from a clean clone on Debian 12: they install what is missing and build.
+JOBS ?= $(shell nproc)
+CONFIGURE = cmake -G Ninja -DCMAKE_CXX_COMPILER_LAUNCHER=ccache --log-level=WARNING
+CTEST = ctest --output-on-failure --no-tests=error -j$$(( ($(JOBS) + 3) / 4 ))
+
+.PHONY: build demo test sanitize lint clean packages test-packages
+
+build: build/build.ninja
+	ninja -C build -j$(JOBS) metalog
+
+demo: build
+	tools/demo
+
+test: build/build.ninja test-packages
+	ninja -C build -j$(JOBS)
+	$(CTEST) --test-dir build
+
+# The same tests under AddressSanitizer and UndefinedBehaviorSanitizer.
+sanitize: packages test-packages
+	$(CONFIGURE) -B build-sanitize -DMETALOG_SANITIZE=address,undefined
+	ninja -C build-sanitize -j$(JOBS)
+	$(CTEST) --test-dir build-sanitize
+
+lint: build/build.ninja .tools/bin/ruff
+	tools/install-packages tools/lint-packages.txt
+	tools/lint
+
+clean:
+	rm -rf build build-sanitize
+
+packages:
+	@tools/install-packages tools/packages.txt
+
+test-packages:
+	@tools/install-packages tools/test-packages.txt
+
+build/build.ninja: | packages
+	$(CONFIGURE) -B build
+
+.tools/bin/ruff:
+	micromamba create -q -y -p $(CURDIR)/.tools -c conda-forge ruff
