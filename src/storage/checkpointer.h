@@ -1,0 +1,35 @@
+// Decides when the index goes to disk, with the replicas' settled state. A restart reads the log from there.
+#pragma once
+
+#include <functional>
+
+#include "storage/replica/replica.h"
+
+namespace metalog::storage {
+
+class Checkpointer {
+ public:
+  using Save = std::function<std::vector<SavedReplica>()>;
+
+  // There is a checkpoint at least every `interval_bytes` of log.
+  Checkpointer(Context& context, uint64_t interval_bytes, Save save)
+      : context_(context),
+        interval_bytes_(interval_bytes),
+        save_(std::move(save)),
+        frozen_at_(context.log.end_position()) {}
+
+  // What the newest durable checkpoint holds.
+  std::vector<SavedReplica> saved() const;
+  // Call these before and after the replicas' part of a turn.
+  void note_progress();
+  void poll();
+
+ private:
+  Context& context_;
+  const uint64_t interval_bytes_;
+  const Save save_;
+  uint64_t frozen_at_;  // The log's end at the newest checkpoint.
+  bool awaits_log_ = false;
+};
+
+}  // namespace metalog::storage

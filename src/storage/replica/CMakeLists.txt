@@ -1,0 +1,1 @@
+metalog_library(replica metalog_index metalog_log metalog_ordering)

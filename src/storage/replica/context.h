@@ -1,0 +1,74 @@
+// What the replicas of one storage loop share.
+#pragma once
+
+#include <algorithm>
+
+#include "ordering/feed.h"
+#include "storage/index/index.h"
+#include "storage/log/log.h"
+
+namespace metalog::storage {
+
+struct Counters {
+  uint64_t appended = 0;
+  uint64_t logged_bytes = 0;
+  uint64_t refused = 0;
+  uint64_t fetches = 0;
+  uint64_t fetches_held = 0;
+  uint64_t pulled_bytes = 0;
+  uint64_t links = 0;
+  uint64_t attempts_given_up = 0;
+};
+
+struct Context {
+  const State& state() const { return feed.state(); }
+  TagKey key_of(Bytes tag) const { return tag_key(env.cluster, tag); }
+  // Changes whenever a lookup that had to wait is worth repeating.
+  uint64_t loads_finished() const { return log.loads_finished() + index.loads_finished(); }
+
+  template <class T>
+  void send(Address to, const T& message) {
+    append_message(to == env.self ? to_self : env.outbox.stream_to(to), message);
+  }
+
+  // Asks for a turn no later than `time`. It holds for one turn.
+  void wake_at(Time time) { next_turn = std::min(next_turn, time); }
+  // Whether `time` has come. If not, asks for a turn then.
+  bool due(Time time) {
+    if (time > env.now) wake_at(time);
+    return time <= env.now;
+  }
+
+  // Asks for a checkpoint of how things stand now. It is durable once `checkpoints_done` reaches the result.
+  uint64_t request_checkpoint() { return checkpoints_wanted = checkpoints_begun + 1; }
+
+  Env& env;
+  Feed& feed;
+  Log& log;
+  Index& index;
+  Counters counters;
+  Buffer to_self;  // Messages between shards of this loop.
+  Time next_turn = kNever;
+  uint64_t checkpoints_wanted = 0;
+  uint64_t checkpoints_begun = 0;
+  uint64_t checkpoints_done = 0;
+};
+
+// When to try something again: the wait doubles, up to a limit.
+class Backoff {
+ public:
+  Backoff(Duration first, Duration longest) : wait_(first), longest_(longest) {}
+
+  Time next() const { return next_; }
+  void tried(Time now) {
+    next_ = now + wait_;
+    wait_ = std::min(2 * wait_, longest_);
+  }
+
+ private:
+  Time next_{};
+  Duration wait_;
+  Duration longest_;
+};
+
+}  // namespace metalog::storage

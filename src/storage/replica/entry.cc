@@ -1,0 +1,79 @@
+#include "storage/replica/entry.h"
+
+#include <algorithm>
+
+#include "base/varint.h"
+
+namespace metalog::storage {
+
+bool take_entry(Bytes& in, Entry& entry) {
+  if (!take(in, entry.kind)) return false;
+  switch (entry.kind) {
+    case EntryKind::kRecord:
+      return take_record(in, entry.record);
+    case EntryKind::kLinkedRecord:
+      return take(in, entry.link.attempt) && take_record(in, entry.record);
+    case EntryKind::kLink:
+      return take(in, entry.link) && take_record(in, entry.record);
+    case EntryKind::kOutcome:
+      return take(in, entry.outcome);
+    case EntryKind::kNumbering:
+      return take(in, entry.numbering);
+  }
+  return false;
+}
+
+void append_entry(Buffer& out, const Entry& entry) {
+  encode(out, entry.kind);
+  switch (entry.kind) {
+    case EntryKind::kRecord:
+      break;
+    case EntryKind::kLinkedRecord:
+      encode(out, entry.link.attempt);
+      break;
+    case EntryKind::kLink:
+      encode(out, entry.link);
+      break;
+    case EntryKind::kOutcome:
+      return encode(out, entry.outcome);
+    case EntryKind::kNumbering:
+      return encode(out, entry.numbering);
+  }
+  out.append(entry.record.bytes);
+}
+
+Numbering pack_runs(const std::deque<Run>& runs, Ordinal first, Buffer& packed) {
+  constexpr size_t kEnoughBytes = 64 * kKiB;
+  packed.clear();
+  Run previous{.first = first};
+  auto run = std::partition_point(runs.begin(), runs.end(), [&](const Run& r) { return r.first < first; });
+  for (; run != runs.end() && packed.size() < kEnoughBytes; ++run) {
+    CHECK(run->first == previous.first + previous.count);
+    append_varint(packed, run->count);
+    append_varint(packed, run->first_seq - previous.first_seq);
+    append_varint(packed, run->time_ms - previous.time_ms);
+    previous = *run;
+  }
+  return {first, previous.first + previous.count, packed.view()};
+}
+
+bool unpack_runs(const Numbering& numbering, std::deque<Run>& runs) {
+  Run run{.first = numbering.first};
+  for (Bytes in = numbering.runs; !in.empty(); run.first += run.count) {
+    uint64_t seq_growth = 0;
+    uint64_t time_growth = 0;
+    if (!take_varint(in, run.count) || !take_varint(in, seq_growth) || !take_varint(in, time_growth)) {
+      return false;
+    }
+    run.first_seq += seq_growth;
+    run.time_ms += time_growth;
+    if (runs.empty() || runs.back().first < run.first) runs.push_back(run);
+  }
+  return run.first == numbering.end;
+}
+
+uint32_t id_hash(ClusterId cluster, Bytes id) {
+  return std::max(static_cast<uint32_t>(hash64(id, static_cast<uint64_t>(cluster))), uint32_t{1});
+}
+
+}  // namespace metalog::storage

@@ -1,0 +1,76 @@
+// The entries of a shard's log. Each is a kind byte and its fields, and tells its own size.
+#pragma once
+
+#include <deque>
+
+#include "ordering/hints.h"
+#include "wire/record.h"
+
+namespace metalog::storage {
+
+enum class EntryKind : uint8_t {
+  kRecord = 1,    // A record.
+  kLinkedRecord,  // An Attempt, and a record that has links on other shards.
+  kLink,          // A LinkHeader, and a copy of a record whose home is another shard.
+  kOutcome,       // An Outcome.
+  kNumbering,     // A Numbering.
+};
+
+// Orders conditional appends that wait for each other's links. It stays the same over a record's attempts.
+struct Age {
+  auto operator<=>(const Age&) const = default;
+
+  SeqNum tail;  // When the record arrived, so its own number is higher.
+  Attempt first_attempt;
+};
+
+struct LinkHeader {
+  Attempt attempt;
+  Offset home_from;  // The home shard's length when the attempt began.
+  Age age;
+  bool conditional = false;
+};
+
+// What became of a link's record. It is final.
+struct Fate {
+  bool given_up() const { return seq == SeqNum(); }
+
+  SeqNum seq;
+  uint64_t time_ms = 0;
+};
+
+struct Outcome {
+  Offset link;
+  Fate fate;
+};
+
+// The sequence numbers of the shard's records in [first, end).
+struct Numbering {
+  Ordinal first;
+  Ordinal end;
+  Bytes runs;  // For each run, as varints: its count, and the growth of its first number and of its time.
+};
+
+// A view. Only the fields of its kind are set.
+struct Entry {
+  bool is_record() const { return kind == EntryKind::kRecord || kind == EntryKind::kLinkedRecord; }
+
+  EntryKind kind{};
+  RecordView record;
+  LinkHeader link;  // A linked record has only the attempt.
+  Outcome outcome;
+  Numbering numbering;
+};
+
+[[nodiscard]] bool take_entry(Bytes& in, Entry& entry);
+void append_entry(Buffer& out, const Entry& entry);
+
+// Packs the runs that begin at `first` or later, as many as suit one entry, into `packed`.
+Numbering pack_runs(const std::deque<Run>& runs, Ordinal first, Buffer& packed);
+// Adds the runs that lie beyond the last of `runs`.
+[[nodiscard]] bool unpack_runs(const Numbering& numbering, std::deque<Run>& runs);
+
+// Never zero. It only narrows a search: IDs are compared in full.
+uint32_t id_hash(ClusterId cluster, Bytes id);
+
+}  // namespace metalog::storage

@@ -1,0 +1,99 @@
+#include "storage/replica/judge.h"
+
+namespace metalog::storage {
+
+using wire::AppendStatus;
+
+bool Proposal::parse(const Context& context, ShardId shard, Bytes bytes, std::optional<SeqNum> condition) {
+  if_last = condition;
+  size_bytes = bytes.size();
+  records.clear();
+  if (bytes.empty() || bytes.size() > kMaxAppendBytes) return false;
+  while (!bytes.empty()) {
+    if (records.size() == kMaxAppendRecords || !take_record(bytes, records.emplace_back())) return false;
+    if (records.size() > 1 && records.back().tag != records.front().tag) return false;
+  }
+  tag = context.key_of(records.front().tag);
+  return context.state().home_of(tag) == shard;
+}
+
+Ruling Judge::rule(const Proposal& proposal) {
+  const Ruling ruling = rule_on_ids(proposal);
+  if (ruling.kind != Ruling::Kind::kAdmit || !proposal.if_last) return ruling;
+  return rule_on_condition(proposal.tag, *proposal.if_last);
+}
+
+// Several records are a duplicate only as a whole: each is there, unchanged, and they stand in a row.
+Ruling Judge::rule_on_ids(const Proposal& proposal) {
+  std::optional<wire::ShardAppendReply> first;
+  bool duplicate = true;
+  for (size_t i = 0; i < proposal.records.size(); ++i) {
+    std::optional<wire::ShardAppendReply> earlier;
+    if (find_id(proposal.tag, proposal.records[i], earlier) != Lookup::kReady) return {Ruling::Kind::kWait};
+    if (!first) first = earlier;
+    duplicate =
+        duplicate && earlier && earlier->status == AppendStatus::kDuplicate &&
+        (first->seq != SeqNum() ? earlier->seq == first->seq + i : earlier->ordinal == first->ordinal + i);
+    // The answer rests on every record that was found, so it must wait for the newest of them.
+    if (i > 0 && earlier && earlier->seq == SeqNum() && earlier->claim.length > first->claim.length) {
+      if (first->seq != SeqNum()) return {Ruling::Kind::kWait};
+      first->claim = earlier->claim;
+    }
+  }
+  if (!first) return {Ruling::Kind::kAdmit};
+  first->status = duplicate ? AppendStatus::kDuplicate : AppendStatus::kIdReused;
+  return {Ruling::Kind::kAnswer, *first};
+}
+
+Lookup Judge::find_id(const TagKey& tag, const RecordView& record,
+                      std::optional<wire::ShardAppendReply>& earlier) {
+  const uint32_t hash = id_hash(context_.env.cluster, record.id);
+  const auto status_of = [&](const Entry& entry) {
+    return same_content(entry.record, record) ? AppendStatus::kDuplicate : AppendStatus::kIdReused;
+  };
+
+  Lookup lookup = Lookup::kReady;
+  ledger_.mentions().for_each(tag, [&](const Mention& mention) {
+    if (mention.id_hash != hash || earlier || lookup != Lookup::kReady) return;
+    if (ledger_.staged(mention.offset)) writer_.flush();
+    Entry entry;
+    lookup = history_.read(mention.location, entry);
+    if (lookup != Lookup::kReady || entry.record.id != record.id) return;
+    earlier = {.status = status_of(entry),
+               .claim = {writer_.epoch(), mention.offset + 1},
+               .ordinal = mention.ordinal};
+  });
+  if (earlier || lookup != Lookup::kReady) return lookup;
+
+  std::optional<Identified> found;
+  lookup = history_.identify(
+      tag, hash, context_.state().trims().before,
+      [&](const Entry& entry) { return entry.record.id == record.id; }, found);
+  if (found) earlier = {.status = status_of(found->entry), .seq = found->posting.seq};
+  return lookup;
+}
+
+Ruling Judge::rule_on_condition(const TagKey& tag, SeqNum if_last) {
+  const Ruling conflict{Ruling::Kind::kAnswer, {.status = AppendStatus::kConflict, .claim = writer_.claim()}};
+  if (if_last == SeqNum::max()) return conflict;
+  // The caller may have seen a cut that is still on its way here.
+  if (ledger_.through() < std::max(if_last, context_.state().trims().at)) return {Ruling::Kind::kWait};
+
+  bool newer_record = false;
+  ledger_.mentions().for_each(tag, [&](const Mention&) { newer_record = true; });
+  if (newer_record) return conflict;
+  SeqNum last;
+  if (history_.last(tag, last) != Lookup::kReady) return {Ruling::Kind::kWait};
+  if (last > if_last) return conflict;
+
+  Ruling ruling;
+  ledger_.links().for_each(tag, [&](const OpenLink& link) {
+    if (link.fate) return;
+    ruling.kind = Ruling::Kind::kWait;
+    if (link.header.conditional && (!ruling.rival || link.header.age < *ruling.rival))
+      ruling.rival = link.header.age;
+  });
+  return ruling.kind == Ruling::Kind::kWait || last == if_last ? ruling : conflict;
+}
+
+}  // namespace metalog::storage

@@ -1,0 +1,54 @@
+// Decides whether an append may enter the log: by its request IDs first, and then by its condition.
+#pragma once
+
+#include "storage/replica/batch_writer.h"
+#include "storage/replica/tag_history.h"
+#include "wire/shard.h"
+
+namespace metalog::storage {
+
+// Views of a request's records, which share a home tag.
+struct Proposal {
+  // False if they are malformed, or not at home on this shard.
+  [[nodiscard]] bool parse(const Context& context, ShardId shard, Bytes bytes,
+                           std::optional<SeqNum> condition);
+
+  TagKey tag;
+  std::optional<SeqNum> if_last;
+  size_t size_bytes = 0;
+  std::vector<RecordView> records;
+};
+
+struct Ruling {
+  enum class Kind {
+    kAdmit,
+    kAnswer,  // With `reply`.
+    kWait,    // For a cut, the disk or an open link.
+  };
+
+  Kind kind = Kind::kAdmit;
+  wire::ShardAppendReply reply;
+  std::optional<Age> rival;  // The oldest conditional append whose link it waits for.
+};
+
+class Judge {
+ public:
+  Judge(Context& context, const Ledger& ledger, BatchWriter& writer)
+      : context_(context), ledger_(ledger), writer_(writer), history_(context, ledger) {}
+
+  // It holds only until the next entry is added.
+  Ruling rule(const Proposal& proposal);
+
+ private:
+  // If the ID is taken, `earlier` says by which record, and whether its content is the same.
+  Lookup find_id(const TagKey& tag, const RecordView& record, std::optional<wire::ShardAppendReply>& earlier);
+  Ruling rule_on_ids(const Proposal& proposal);
+  Ruling rule_on_condition(const TagKey& tag, SeqNum if_last);
+
+  Context& context_;
+  const Ledger& ledger_;
+  BatchWriter& writer_;
+  TagHistory history_;
+};
+
+}  // namespace metalog::storage

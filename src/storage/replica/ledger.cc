@@ -1,0 +1,201 @@
+#include "storage/replica/ledger.h"
+
+namespace metalog::storage {
+
+Ledger::Ledger(Context& context, ShardId shard, SavedLedger saved)
+    : context_(context),
+      shard_(shard),
+      end_(saved.settled),
+      durable_(saved.settled),
+      settled_(saved.settled),
+      through_(saved.through),
+      max_seq_(saved.max_seq),
+      links_(context, shard) {
+  for (StoredLink& link : saved.links) links_.add(std::move(link));
+}
+
+SavedLedger Ledger::save() const {
+  SavedLedger saved{settled_, through_, max_seq_};
+  for (const auto& [offset, link] : links_.all()) {
+    if (offset < settled_.length) saved.links.push_back(link);
+  }
+  return saved;
+}
+
+Landmark Ledger::landmark() const {
+  const auto oldest = links_.all().begin();
+  const bool open = oldest != links_.all().end() && oldest->first < settled_.length;
+  return {open ? oldest->second.batch_start : settled_, max_seq_};
+}
+
+bool Ledger::add_batch(const Batch& batch, std::optional<uint64_t> position) {
+  // (epoch, offset) names one entry for good, so it doesn't matter who sent it.
+  const ShardState& shard = ordering();
+  if (batch.first != end_.length || batch.count == 0 || batch.entries.size() > kMaxBatchBytes ||
+      batch.epoch != shard.epoch_at(batch.first) || batch.end() > shard.end_of(batch.epoch)) {
+    return false;
+  }
+  Entry entry;
+  bool sound = true;
+  for (Bytes rest = batch.entries; sound && !rest.empty();) {
+    const size_t before = rest.size();
+    sound =
+        take_entry(rest, entry) &&
+        note(entry, {batch.entries.size() - before, static_cast<uint32_t>(before - rest.size())}, nullptr);
+  }
+  if (!sound || end_.length != batch.end()) {
+    drop_staged();
+    return false;
+  }
+  hold(batch, position ? *position : context_.log.append(batch));
+  return true;
+}
+
+void Ledger::add_entry(const Entry& entry, Location at, Stretch& hints) {
+  hints.add_entry();
+  if (entry.kind == EntryKind::kLinkedRecord) hints.add_attempt(entry.link.attempt.counter, end_.records);
+  CHECK(note(entry, at, &hints));
+}
+
+void Ledger::close_batch(const Batch& batch) { hold(batch, context_.log.append(batch)); }
+
+bool Ledger::note(const Entry& entry, Location at, Stretch* hints) {
+  switch (entry.kind) {
+    case EntryKind::kRecord:
+    case EntryKind::kLinkedRecord:
+      note_record(entry.record, at, hints);
+      break;
+    case EntryKind::kLink:
+      if (!note_link(entry, at, hints)) return false;
+      break;
+    case EntryKind::kOutcome:
+      links_.add_outcome(entry.outcome, end_.length);
+      staged_outcomes_.push_back(entry.outcome.link);
+      break;
+    case EntryKind::kNumbering:
+      if (entry.numbering.end > settled_.records && !unpack_runs(entry.numbering, logged_runs_)) return false;
+      end_.numbered = entry.numbering.end;
+      break;
+  }
+  ++end_.length;
+  return true;
+}
+
+void Ledger::note_record(const RecordView& record, Location at, Stretch* hints) {
+  const auto mention = [&](const TagKey& tag, uint32_t id) {
+    mentions_.push({tag, end_.length, end_.records, at, id});
+    if (hints != nullptr) hints->add_tag(tag.fingerprint());
+  };
+  mention(context_.key_of(record.tag), id_hash(context_.env.cluster, record.id));
+  record.for_each_also([&](Bytes also) {
+    const TagKey tag = context_.key_of(also);
+    if (also != record.tag && context_.state().home_of(tag) == shard_) mention(tag, 0);
+  });
+  ++end_.records;
+}
+
+bool Ledger::note_link(const Entry& entry, Location at, Stretch* hints) {
+  if (entry.link.attempt.home >= context_.state().shard_count()) return false;
+  StoredLink link{.offset = end_.length,
+                  .batch_start = closed(),
+                  .location = at,
+                  .header = entry.link,
+                  .home_tag = context_.key_of(entry.record.tag),
+                  .id_hash = id_hash(context_.env.cluster, entry.record.id)};
+  entry.record.for_each_also([&](Bytes also) {
+    const TagKey tag = context_.key_of(also);
+    if (context_.state().home_of(tag) != shard_ || std::ranges::count(link.tags, tag) > 0) return;
+    link.tags.push_back(tag);
+    if (hints != nullptr) hints->add_tag(tag.fingerprint());
+  });
+  links_.add(std::move(link));
+  return true;
+}
+
+void Ledger::hold(const Batch& batch, uint64_t position) {
+  for (uint64_t number = closed_mentions(); number < mentions_.end(); ++number) {
+    mentions_[number].location.position += position;
+  }
+  for (auto link = links_.all().rbegin(); link != links_.all().rend() && link->first >= batch.first; ++link) {
+    link->second.location.position += position;
+  }
+  const Location location{position, static_cast<uint32_t>(batch.entries.size())};
+  held_.push_back({batch.epoch, end_, location, mentions_.end(), std::exchange(staged_outcomes_, {})});
+  held_bytes_ += location.size_bytes;
+  context_.counters.logged_bytes += location.size_bytes;
+  unsynced_.push_back(end_);
+}
+
+void Ledger::drop_staged() {
+  end_ = closed();
+  mentions_.drop_from(closed_mentions());
+  links_.truncate(end_.length);
+  staged_outcomes_.clear();
+}
+
+void Ledger::drop_dead() {
+  // Each batch is judged by its own epoch, which may have ended long before the newest began.
+  const Offset logged = closed().length;
+  while (!held_.empty() &&
+         ordering().judge({held_.back().epoch, held_.back().end.length}) == Verdict::kDead) {
+    held_bytes_ -= held_.back().location.size_bytes;
+    held_.pop_back();
+  }
+  drop_staged();
+  if (end_.length == logged) return;
+  context_.log.truncate(shard_, end_.length);
+  while (!unsynced_.empty() && unsynced_.back().length > end_.length) unsynced_.pop_back();
+  if (durable_.length > end_.length) durable_ = end_;
+}
+
+void Ledger::poll() {
+  if (!unsynced_.empty()) {
+    const Offset synced = context_.log.durable(shard_);
+    for (; !unsynced_.empty() && unsynced_.front().length <= synced; unsynced_.pop_front()) {
+      durable_ = unsynced_.front();
+    }
+  }
+  const Offset ordered = ordering().ordered.length;
+  for (; !held_.empty() && held_.front().end.length <= ordered && settle(held_.front()); held_.pop_front()) {
+    held_bytes_ -= held_.front().location.size_bytes;
+  }
+  if (complete()) through_ = std::max(through_, context_.state().tail());
+}
+
+bool Ledger::settle(const HeldBatch& batch) {
+  Index& index = context_.index;
+  if (const uint64_t count = batch.end.records - settled_.records; count > 0) {
+    // No cut splits a batch, so one run numbers all of it.
+    const Run* run = run_of(settled_.records);
+    if (run == nullptr) return false;
+    CHECK(batch.end.records <= run->first + run->count);
+    const auto seq_of = [&](Ordinal record) { return run->first_seq + (record - run->first); };
+    for (uint64_t number = mentions_.begin(); number < batch.mentions_end; ++number) {
+      index.prefetch(shard_, mentions_[number].tag);
+    }
+    for (uint64_t number = mentions_.begin(); number < batch.mentions_end; ++number) {
+      const Mention& mention = mentions_[number];
+      index.add(shard_, mention.tag,
+                {seq_of(mention.ordinal), run->time_ms, mention.location, mention.id_hash});
+    }
+    const SeqNum last = seq_of(batch.end.records - 1);
+    index.add(shard_, kWholeShard, {last, run->time_ms, batch.location, static_cast<uint32_t>(count)});
+    // Whatever follows in this log, a link's record too, gets a higher number.
+    through_ = std::max(through_, last);
+    max_seq_ = std::max(max_seq_, last);
+  }
+  for (const Offset link : batch.outcomes) max_seq_ = std::max(max_seq_, links_.close(link));
+  mentions_.drop_before(batch.mentions_end);
+  settled_ = batch.end;
+  return true;
+}
+
+const Run* Ledger::run_of(Ordinal record) {
+  while (!logged_runs_.empty() && logged_runs_.front().first + logged_runs_.front().count <= record) {
+    logged_runs_.pop_front();
+  }
+  if (!logged_runs_.empty() && logged_runs_.front().first <= record) return &logged_runs_.front();
+  return ordering().run_of(record);
+}
+
+}  // namespace metalog::storage

@@ -1,0 +1,91 @@
+// A replica's copy of its shard's log. An entry is *held* when it arrives, and *settled* once it is ordered
+// and its records' numbers are known. Settling moves it into the index, so only held entries can roll back.
+#pragma once
+
+#include <deque>
+
+#include "storage/replica/mentions.h"
+#include "storage/replica/open_links.h"
+
+namespace metalog::storage {
+
+// The settled part, as a checkpoint keeps it.
+struct SavedLedger {
+  Extent settled;
+  SeqNum through;
+  SeqNum max_seq;
+  std::vector<StoredLink> links;
+};
+
+class Ledger {
+ public:
+  Ledger(Context& context, ShardId shard, SavedLedger saved);
+  SavedLedger save() const;
+
+  ShardId shard() const { return shard_; }
+  const ShardState& ordering() const { return context_.state().shard(shard_); }
+  const Extent& end() const { return end_; }
+  const Extent& durable() const { return durable_; }
+  const Extent& settled() const { return settled_; }
+  // Of the records up to this number, all that are at home here are indexed, and all links are held.
+  SeqNum through() const { return through_; }
+  bool complete() const { return settled_.length >= ordering().ordered.length; }
+  // The newest point that the log could be cut off at.
+  Landmark landmark() const;
+  const Mentions& mentions() const { return mentions_; }
+  OpenLinks& links() { return links_; }
+  const OpenLinks& links() const { return links_; }
+  size_t held_bytes() const { return held_bytes_; }
+
+  // Holds a batch if it comes next and the metalog doesn't say that it is dead. A batch from a peer is
+  // added to the log. One that was read from the log comes with its position.
+  bool add_batch(const Batch& batch, std::optional<uint64_t> position = std::nullopt);
+
+  // The primary's way: entries count at once, and `close_batch` logs them together. `at` is the place of
+  // the entry in its batch.
+  void add_entry(const Entry& entry, Location at, Stretch& hints);
+  void close_batch(const Batch& batch);
+  // Whether the entry still waits for `close_batch`, and so has no location yet.
+  bool staged(Offset offset) const { return offset >= closed().length; }
+
+  // Call it when the shard has a new epoch. Staged entries go too.
+  void drop_dead();
+  // Settles what it can, and notes what is durable.
+  void poll();
+
+ private:
+  struct HeldBatch {
+    Epoch epoch;
+    Extent end;
+    Location location;
+    uint64_t mentions_end = 0;
+    std::vector<Offset> outcomes;  // The links that it closes.
+  };
+
+  const Extent& closed() const { return held_.empty() ? settled_ : held_.back().end; }
+  uint64_t closed_mentions() const { return held_.empty() ? mentions_.begin() : held_.back().mentions_end; }
+  bool note(const Entry& entry, Location at, Stretch* hints);
+  void note_record(const RecordView& record, Location at, Stretch* hints);
+  bool note_link(const Entry& entry, Location at, Stretch* hints);
+  void hold(const Batch& batch, uint64_t position);
+  void drop_staged();
+  bool settle(const HeldBatch& batch);
+  const Run* run_of(Ordinal record);
+
+  Context& context_;
+  const ShardId shard_;
+  Extent end_;
+  Extent durable_;
+  Extent settled_;
+  SeqNum through_;
+  SeqNum max_seq_;  // Of all that is indexed.
+  std::deque<HeldBatch> held_;
+  size_t held_bytes_ = 0;
+  std::deque<Extent> unsynced_;
+  std::vector<Offset> staged_outcomes_;
+  std::deque<Run> logged_runs_;  // For records that were ordered too long ago for the metalog to tell.
+  Mentions mentions_;
+  OpenLinks links_;
+};
+
+}  // namespace metalog::storage

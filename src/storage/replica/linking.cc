@@ -1,0 +1,71 @@
+#include "storage/replica/linking.h"
+
+namespace metalog::storage {
+
+bool needs_links(const Context& context, ShardId home, const RecordView& record) {
+  bool elsewhere = false;
+  record.for_each_also([&](Bytes tag) { elsewhere |= context.state().home_of(context.key_of(tag)) != home; });
+  return elsewhere;
+}
+
+Linking::Linking(Context& context, const Proposal& proposal, const LinkHeader& first)
+    : context_(context), first_(first), records_(proposal.records.size()) {
+  for (size_t i = 0; i < records_; ++i) {
+    const auto own_links = static_cast<ptrdiff_t>(links_.size());
+    proposal.records[i].for_each_also([&](Bytes tag) {
+      const ShardId shard = context.state().home_of(context.key_of(tag));
+      const auto same_shard = [&](const Link& link) { return link.shard == shard; };
+      if (shard == first.attempt.home || std::any_of(links_.begin() + own_links, links_.end(), same_shard))
+        return;
+      links_.push_back({i, proposal.records[i].bytes, shard});
+    });
+  }
+}
+
+Attempt Linking::attempt(size_t record) const {
+  return {first_.attempt.home, first_.attempt.epoch, first_.attempt.counter + record};
+}
+
+bool Linking::covers(const Attempt& other) const { return attempt(0) <= other && other < attempt(records_); }
+
+void Linking::on_added(const LinkAdded& added) {
+  for (Link& link : links_) {
+    if (link.shard != added.shard || attempt(link.record) != added.attempt || link.claim) continue;
+    link.claim = added.claim;
+    refused_ |= !added.claim;
+  }
+}
+
+bool Linking::poll() {
+  bool ordered = true;
+  for (Link& link : links_) {
+    const ShardState& shard = context_.state().shard(link.shard);
+    const Verdict verdict = link.claim ? shard.judge(*link.claim) : Verdict::kPending;
+    if (verdict == Verdict::kOrdered) continue;
+    ordered = false;
+    if (verdict == Verdict::kDead) link.claim.reset();
+    if (!link.claim && (shard.epoch != link.sent_in || context_.due(link.sending.next()))) send(link);
+  }
+  return ordered;
+}
+
+void Linking::send(Link& link) {
+  const ShardState& shard = context_.state().shard(link.shard);
+  LinkHeader header = first_;
+  header.attempt = attempt(link.record);
+  if (shard.primary != Address{}) context_.send(shard.primary, AddLink{link.shard, header, link.bytes});
+  link.sent_in = shard.epoch;
+  link.sending.tried(context_.env.now);
+  context_.wake_at(link.sending.next());
+}
+
+void Linking::give_up() {
+  ++context_.counters.attempts_given_up;
+  for (const Link& link : links_) {
+    if (!link.claim) continue;
+    context_.send(context_.state().shard(link.shard).primary,
+                  TellFate{link.shard, link.claim->length - 1, attempt(link.record), Fate{}});
+  }
+}
+
+}  // namespace metalog::storage

@@ -1,0 +1,46 @@
+// One attempt at putting an append's links in other shards' logs. Record i's attempt is the first's plus i.
+#pragma once
+
+#include "storage/replica/judge.h"
+
+namespace metalog::storage {
+
+// Whether the record has a tag whose home is another shard.
+bool needs_links(const Context& context, ShardId home, const RecordView& record);
+
+class Linking {
+ public:
+  // The proposal's bytes must outlive this.
+  Linking(Context& context, const Proposal& proposal, const LinkHeader& first);
+
+  Attempt attempt(size_t record) const;
+  bool covers(const Attempt& attempt) const;
+
+  void on_added(const LinkAdded& added);
+  // Sends the links that are missing or dead. True once all are ordered.
+  bool poll();
+  // A shard had no room for its link.
+  bool refused() const { return refused_; }
+  // Tells the shards that the records will never be appended under this attempt.
+  void give_up();
+
+ private:
+  struct Link {
+    size_t record = 0;
+    Bytes bytes;
+    ShardId shard = 0;
+    Epoch sent_in;
+    std::optional<Claim> claim;
+    Backoff sending{20ms, 500ms};
+  };
+
+  void send(Link& link);
+
+  Context& context_;
+  const LinkHeader first_;
+  const size_t records_;
+  std::vector<Link> links_;
+  bool refused_ = false;
+};
+
+}  // namespace metalog::storage

@@ -1,0 +1,31 @@
+// Starts a replica whose peers have deleted what it lacks: it copies one peer's markers, which stand in for
+// the log below that peer's base.
+#pragma once
+
+#include "storage/replica/context.h"
+#include "storage/replica/messages.h"
+
+namespace metalog::storage {
+
+class MarkerCopy {
+ public:
+  enum class Progress { kRunning, kDone, kFailed };
+
+  MarkerCopy(Context& context, ShardId shard, Address source, const Landmark& base)
+      : context_(context), shard_(shard), source_(source), base_(base), heard_at_(context.env.now) {}
+
+  const Landmark& base() const { return base_; }
+  void on_page(Address from, const PulledMarkers& page);
+  Progress poll();
+
+ private:
+  Context& context_;
+  const ShardId shard_;
+  const Address source_;
+  const Landmark base_;
+  std::optional<TagKey> cursor_ = TagKey{};
+  Time heard_at_;
+  Time ask_at_{};
+};
+
+}  // namespace metalog::storage

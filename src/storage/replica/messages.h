@@ -1,0 +1,92 @@
+// What storage loops send each other. Each message opens with the shard that it is for.
+#pragma once
+
+#include "storage/index/index.h"
+#include "storage/replica/entry.h"
+#include "wire/batch.h"
+
+namespace metalog::storage {
+
+// A point in a shard's log at which it may be cut off: every link below it has its outcome, and no entry
+// below it belongs to a record above `max_seq`.
+struct Landmark {
+  Extent extent;
+  SeqNum max_seq;
+};
+
+// From a primary to its followers, unasked and unanswered. An empty batch only says how long the log is.
+struct Replicate {
+  static constexpr uint8_t kType = 48;
+  Batch batch;
+};
+
+struct Pull {
+  static constexpr uint8_t kType = 49;
+  ShardId shard = 0;
+  Offset from;
+  uint32_t limit_bytes = 0;  // The answer ends at the first batch that takes it past this.
+};
+
+struct Pulled {
+  static constexpr uint8_t kType = 50;
+  ShardId shard = 0;
+  Offset from;
+  std::optional<Landmark> base;  // Where the log now begins, if what was asked for is deleted.
+  bool more = false;
+  std::vector<Batch> batches;
+};
+
+// Markers stand in for the deleted part of a log.
+struct PullMarkers {
+  static constexpr uint8_t kType = 51;
+  ShardId shard = 0;
+  Offset base;
+  TagKey cursor;
+};
+
+struct PulledMarkers {
+  static constexpr uint8_t kType = 52;
+  ShardId shard = 0;
+  Offset base;
+  TagKey cursor;
+  SeqNum before;  // Every marker is below this.
+  std::optional<TagKey> next;
+  std::vector<Marker> markers;
+};
+
+struct AddLink {
+  static constexpr uint8_t kType = 53;
+  ShardId shard = 0;
+  LinkHeader header;
+  Bytes record;
+};
+
+struct LinkAdded {
+  static constexpr uint8_t kType = 54;
+  ShardId home = 0;
+  ShardId shard = 0;
+  Attempt attempt;
+  std::optional<Claim> claim;  // None if the disk is full.
+};
+
+struct AskFate {
+  static constexpr uint8_t kType = 55;
+  ShardId home = 0;
+  ShardId shard = 0;
+  Offset link;
+  Attempt attempt;
+  TagKey home_tag;
+  uint32_t id_hash = 0;
+};
+
+struct TellFate {
+  static constexpr uint8_t kType = 56;
+  ShardId shard = 0;
+  Offset link;
+  Attempt attempt;
+  std::optional<Fate> fate;
+  SeqNum not_through;       // Without a fate: the record has no number up to this one.
+  SeqNum reclaimed_before;  // The sender could not have found a record below this.
+};
+
+}  // namespace metalog::storage

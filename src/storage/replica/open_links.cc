@@ -1,0 +1,127 @@
+#include "storage/replica/open_links.h"
+
+namespace metalog::storage {
+namespace {
+
+// A home shard announces that it gave up, and hints show the rest, so asking is for when those got lost.
+constexpr Duration kPrimaryPatience = 50ms;
+constexpr Duration kFollowerPatience = 500ms;
+
+}  // namespace
+
+void OpenLinks::add(StoredLink stored) {
+  OpenLink& link = links_.try_emplace(links_.end(), stored.offset)->second;
+  static_cast<StoredLink&>(link) = std::move(stored);
+  const State& state = context_.state();
+  // A record enters its home shard only after its links are ordered.
+  const bool ordered = link.offset < state.shard(shard_).ordered.length;
+  link.not_through = ordered ? link.header.age.tail : state.tail();
+  if (ordered) next_ask_ = {};
+  for (const TagKey& tag : link.tags) by_tag_[tag].push_back(&link);
+}
+
+void OpenLinks::add_outcome(const Outcome& outcome, Offset offset) {
+  const auto found = links_.find(outcome.link);
+  if (found == links_.end()) return;
+  found->second.fate = outcome.fate;
+  found->second.outcome_at = offset;
+  ++news_;
+}
+
+void OpenLinks::truncate(Offset end) {
+  while (!links_.empty() && links_.rbegin()->first >= end) erase(std::prev(links_.end()));
+  for (auto& [offset, link] : links_) {
+    if (link.outcome_at >= end) link.outcome_at = Offset::max();
+  }
+  ++news_;
+}
+
+SeqNum OpenLinks::close(Offset link) {
+  const auto found = links_.find(link);
+  if (found == links_.end()) return {};
+  const Fate fate = *found->second.fate;
+  if (!fate.given_up()) {
+    for (const TagKey& tag : found->second.tags) {
+      context_.index.add(shard_, tag, {fate.seq, fate.time_ms, found->second.location});
+    }
+  }
+  erase(found);
+  return fate.seq;
+}
+
+void OpenLinks::erase(std::map<Offset, OpenLink>::iterator link) {
+  for (const TagKey& tag : link->second.tags) {
+    const auto found = by_tag_.find(tag);
+    auto& links = found->second;
+    links.erase(std::find(links.begin(), links.end(), &link->second));
+    if (links.empty()) by_tag_.erase(found);
+  }
+  links_.erase(link);
+}
+
+void OpenLinks::poll(bool primary) {
+  if (links_.empty()) return;
+  if (learned_at_ == context_.state().index() && !context_.due(next_ask_)) return;
+  learned_at_ = context_.state().index();
+  next_ask_ = kNever;
+  for (auto& [offset, link] : links_) {
+    if (!link.fate) learn(link, primary);
+  }
+  context_.wake_at(next_ask_);
+  ++news_;
+}
+
+void OpenLinks::learn(OpenLink& link, bool primary) {
+  const State& state = context_.state();
+  if (link.offset >= state.shard(shard_).ordered.length) {
+    link.not_through = state.tail();
+    return;
+  }
+  const bool known = read_hints(link);
+  if (link.fate) return;
+  const Time now = context_.env.now;
+  link.ordered_since = std::min(link.ordered_since, now);
+  const Duration patience = primary ? kPrimaryPatience : kFollowerPatience;
+  const Time earliest = known ? link.ordered_since + patience : now;
+  if (std::max(earliest, link.asking.next()) <= now) ask(link);
+  next_ask_ = std::min(next_ask_, std::max(earliest, link.asking.next()));
+}
+
+bool OpenLinks::read_hints(OpenLink& link) {
+  const Attempt& attempt = link.header.attempt;
+  const ShardState& home = context_.state().shard(attempt.home);
+  const AttemptHint hint = context_.feed.hints().find(attempt, link.header.home_from);
+  if (hint.kind == AttemptHint::Kind::kNotOrdered) {
+    link.not_through = context_.state().tail();
+    if (home.epoch > attempt.epoch) link.fate = Fate{};
+    return true;
+  }
+  const Run* run = hint.kind == AttemptHint::Kind::kOrdered ? home.run_of(hint.record) : nullptr;
+  if (run != nullptr) link.fate = Fate{run->first_seq + (hint.record - run->first), run->time_ms};
+  return run != nullptr;
+}
+
+void OpenLinks::ask(OpenLink& link) {
+  const Attempt& attempt = link.header.attempt;
+  link.asking.tried(context_.env.now);
+  for (const Address replica : context_.state().shard(attempt.home).replicas) {
+    context_.send(replica, AskFate{attempt.home, shard_, link.offset, attempt, link.home_tag, link.id_hash});
+  }
+}
+
+void OpenLinks::on_fate(const TellFate& told, bool complete) {
+  const auto found = links_.find(told.link);
+  if (found == links_.end() || found->second.header.attempt != told.attempt || found->second.fate) return;
+  OpenLink& link = found->second;
+  // The sender may have missed the record because it is deleted. Then this link's outcome was ordered
+  // before that, and a replica that lags must take it from the log.
+  const bool found_record = told.fate && !told.fate->given_up();
+  const bool maybe_deleted = told.reclaimed_before > link.header.age.tail + 1;
+  const bool up_to_date = complete && context_.state().reclaimable().before >= told.reclaimed_before;
+  if (!found_record && maybe_deleted && !up_to_date) return;
+  link.fate = told.fate;
+  link.not_through = std::max(link.not_through, told.not_through);
+  ++news_;
+}
+
+}  // namespace metalog::storage

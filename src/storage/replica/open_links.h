@@ -1,0 +1,78 @@
+// The links in a replica's log whose outcomes aren't ordered yet, and what is known of their records.
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
+
+#include "storage/replica/context.h"
+#include "storage/replica/messages.h"
+
+namespace metalog::storage {
+
+// What the log says of a link. A checkpoint keeps this much.
+struct StoredLink {
+  Offset offset;
+  Extent batch_start;
+  Location location;
+  LinkHeader header;
+  TagKey home_tag;
+  uint32_t id_hash = 0;
+  std::vector<TagKey> tags;  // Those of this shard.
+};
+
+struct OpenLink : StoredLink {
+  std::optional<Fate> fate;
+  SeqNum not_through;                 // Without a fate: the record has no number up to this one.
+  Offset outcome_at = Offset::max();  // Where the log has its outcome.
+  Time ordered_since = kNever;
+  Backoff asking{5ms, 200ms};
+};
+
+class OpenLinks {
+ public:
+  OpenLinks(Context& context, ShardId shard) : context_(context), shard_(shard) {}
+
+  void add(StoredLink stored);
+  // The log has this entry at `offset`. A link that isn't open lay below the log's base.
+  void add_outcome(const Outcome& outcome, Offset offset);
+  // The entries from `end` on are dead.
+  void truncate(Offset end);
+  // The link's outcome is ordered: indexes its record, and returns that's number, or zero.
+  SeqNum close(Offset link);
+
+  // Learns what the hints show, and asks home shards for the rest.
+  void poll(bool primary);
+  // `complete`: this replica has settled all that is ordered.
+  void on_fate(const TellFate& told, bool complete);
+
+  // Oldest first.
+  std::map<Offset, OpenLink>& all() { return links_; }
+  const std::map<Offset, OpenLink>& all() const { return links_; }
+  template <class Visit>
+  void for_each(const TagKey& tag, Visit visit) const {
+    if (links_.empty()) return;
+    const auto found = by_tag_.find(tag);
+    if (found == by_tag_.end()) return;
+    for (const OpenLink* link : found->second) visit(*link);
+  }
+  // Grows whenever more is known.
+  uint64_t news() const { return news_; }
+
+ private:
+  void learn(OpenLink& link, bool primary);
+  // Whether they show where the record stands.
+  bool read_hints(OpenLink& link);
+  void ask(OpenLink& link);
+  void erase(std::map<Offset, OpenLink>::iterator link);
+
+  Context& context_;
+  const ShardId shard_;
+  std::map<Offset, OpenLink> links_;
+  boost::unordered_flat_map<TagKey, boost::container::small_vector<OpenLink*, 2>> by_tag_;
+  uint64_t news_ = 0;
+  MetaIndex learned_at_;
+  Time next_ask_{};
+};
+
+}  // namespace metalog::storage

@@ -1,0 +1,93 @@
+#include "storage/replica/peer_service.h"
+
+namespace metalog::storage {
+namespace {
+
+// Peers repeat their requests, so these bounds only cost time.
+constexpr size_t kMaxWaiting = 4096;
+constexpr Duration kPatience = 1s;
+constexpr size_t kMaxPullBytes = 4 * kMiB;
+
+}  // namespace
+
+void PeerService::add(Address from, const Request& request) {
+  if (waiting_.size() < kMaxWaiting) waiting_.push_back({from, request, context_.env.now + kPatience});
+}
+
+void PeerService::poll(const Primary* primary) {
+  primary_ = primary;
+  std::erase_if(waiting_, [&](const Waiting& waiting) {
+    return std::visit([&](const auto& request) { return serve(waiting.from, request); }, waiting.request) ||
+           context_.due(waiting.expires);
+  });
+}
+
+bool PeerService::serve(Address from, const Pull& pull) {
+  Pulled pulled{pull.shard, pull.from};
+  Offset next = pull.from;
+  if (next < context_.log.span(pull.shard).begin) {
+    if (next < reclaimer_.base().extent.length) pulled.base = reclaimer_.base();
+    context_.send(from, pulled);
+    return true;
+  }
+  const size_t limit_bytes = std::min<size_t>(pull.limit_bytes, kMaxPullBytes);
+  for (size_t size_bytes = 0; next < ledger_.end().length && size_bytes <= limit_bytes;) {
+    Batch batch;
+    uint64_t position = 0;
+    const Lookup lookup = context_.log.read_batch(pull.shard, next, batch, position);
+    if (lookup == Lookup::kWait && pulled.batches.empty()) return false;
+    if (lookup != Lookup::kReady) break;
+    pulled.batches.push_back(batch);
+    size_bytes += batch.entries.size();
+    next = batch.end();
+  }
+  pulled.more = next < ledger_.end().length;
+  context_.send(from, pulled);
+  return true;
+}
+
+bool PeerService::serve(Address from, const PullMarkers& pull) {
+  // The markers must cover all that lies below the asker's base, and the log all that lies above it.
+  if (pull.base > reclaimer_.base().extent.length || pull.base < context_.log.span(pull.shard).begin)
+    return true;
+  reclaimer_.hold();
+  PulledMarkers page{pull.shard, pull.base, pull.cursor, context_.state().reclaimable().before, pull.cursor};
+  const Lookup lookup = context_.index.markers(pull.shard, page.before, page.next, page.markers);
+  if (lookup == Lookup::kReady) context_.send(from, page);
+  return lookup != Lookup::kWait;
+}
+
+bool PeerService::serve(Address from, const AskFate& ask) {
+  TellFate told{.shard = ask.shard,
+                .link = ask.link,
+                .attempt = ask.attempt,
+                .not_through = ledger_.through(),
+                .reclaimed_before = context_.state().reclaimable().before};
+  std::optional<Identified> found;
+  const auto is_attempt = [&](const Entry& entry) {
+    return entry.kind == EntryKind::kLinkedRecord && entry.link.attempt == ask.attempt;
+  };
+  const Lookup lookup =
+      history_.identify(ask.home_tag, ask.id_hash, told.reclaimed_before, is_attempt, found);
+  if (lookup != Lookup::kReady) return lookup == Lookup::kDamaged;
+  if (found) {
+    told.fate = {found->posting.seq, found->posting.time_ms};
+  } else if (has_given_up(ask)) {
+    told.fate = Fate{};
+  }
+  context_.send(from, told);
+  return true;
+}
+
+// Given that no settled record is the attempt's. Only its own primary knows, until its epoch has ended.
+bool PeerService::has_given_up(const AskFate& ask) const {
+  if (ledger_.settled().length >= ledger_.ordering().end_of(ask.attempt.epoch)) return true;
+  if (primary_ == nullptr || primary_->epoch() != ask.attempt.epoch || primary_->is_trying(ask.attempt))
+    return false;
+  bool maybe_held = false;
+  ledger_.mentions().for_each(ask.home_tag,
+                              [&](const Mention& mention) { maybe_held |= mention.id_hash == ask.id_hash; });
+  return !maybe_held;
+}
+
+}  // namespace metalog::storage

@@ -1,0 +1,43 @@
+// Answers what other storage loops ask of a replica: batches, markers, and the fate of a link's record.
+#pragma once
+
+#include <variant>
+
+#include "storage/replica/primary.h"
+#include "storage/replica/reclaimer.h"
+
+namespace metalog::storage {
+
+class PeerService {
+ public:
+  using Request = std::variant<Pull, PullMarkers, AskFate>;
+
+  PeerService(Context& context, const Ledger& ledger, Reclaimer& reclaimer)
+      : context_(context), ledger_(ledger), reclaimer_(reclaimer), history_(context, ledger) {}
+
+  void add(Address from, const Request& request);
+  // Call it when the primary, if this replica is one, has no staged entries.
+  void poll(const Primary* primary);
+
+ private:
+  struct Waiting {
+    Address from{};
+    Request request;
+    Time expires;
+  };
+
+  // These return false if they wait for the disk.
+  bool serve(Address from, const Pull& pull);
+  bool serve(Address from, const PullMarkers& pull);
+  bool serve(Address from, const AskFate& ask);
+  bool has_given_up(const AskFate& ask) const;
+
+  Context& context_;
+  const Ledger& ledger_;
+  Reclaimer& reclaimer_;
+  TagHistory history_;
+  const Primary* primary_ = nullptr;
+  std::vector<Waiting> waiting_;
+};
+
+}  // namespace metalog::storage

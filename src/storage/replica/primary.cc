@@ -1,0 +1,189 @@
+#include "storage/replica/primary.h"
+
+namespace metalog::storage {
+namespace {
+
+using wire::AppendStatus;
+using wire::ShardAppendReply;
+
+constexpr size_t kMaxAsides = 10'000;
+constexpr size_t kMaxAsideBytes = 64 * kMiB;
+constexpr size_t kMaxAskers = 8;
+// An append that no engine has asked about for this long is dropped.
+constexpr Duration kAsideLifetime = 3s;
+
+}  // namespace
+
+void Primary::on_append(Address from, const wire::ShardAppend& request) {
+  if (!proposal_.parse(context_, ledger_.shard(), request.records, request.if_last)) return;
+  const Asker asker{from, request.route};
+  const Ruling ruling = admission(proposal_);
+  if (ruling.kind == Ruling::Kind::kAnswer) {
+    reply(asker, ruling.reply);
+  } else if (ruling.kind == Ruling::Kind::kAdmit && !needs_links(proposal_)) {
+    reply(asker, write(proposal_, nullptr));
+  } else {
+    set_aside(asker, request);
+  }
+}
+
+Ruling Primary::admission(const Proposal& proposal) {
+  const Ruling ruling = judge_.rule(proposal);
+  if (ruling.kind != Ruling::Kind::kAdmit) return ruling;
+  const bool full = context_.log.full();
+  if (!full && !writer_.overloaded()) return ruling;
+  ++context_.counters.refused;
+  return {Ruling::Kind::kAnswer, {.status = full ? AppendStatus::kDiskFull : AppendStatus::kOverloaded}};
+}
+
+bool Primary::needs_links(const Proposal& proposal) const {
+  return std::ranges::any_of(proposal.records, [&](const RecordView& record) {
+    return storage::needs_links(context_, ledger_.shard(), record);
+  });
+}
+
+ShardAppendReply Primary::write(const Proposal& proposal, const Linking* linking) {
+  const Ordinal first = ledger_.end().records;
+  writer_.make_room(proposal.size_bytes);
+  for (size_t i = 0; i < proposal.records.size(); ++i) {
+    Entry entry{.kind = EntryKind::kRecord, .record = proposal.records[i]};
+    if (linking != nullptr) {
+      entry.kind = EntryKind::kLinkedRecord;
+      entry.link.attempt = linking->attempt(i);
+    }
+    writer_.add(entry);
+  }
+  context_.counters.appended += proposal.records.size();
+  return {.status = AppendStatus::kAppended, .claim = writer_.claim(), .ordinal = first};
+}
+
+void Primary::reply(const Asker& asker, ShardAppendReply answer) {
+  answer.route = asker.route;
+  context_.env.send(asker.via, answer);
+}
+
+void Primary::set_aside(const Asker& asker, const wire::ShardAppend& request) {
+  const Time expires = context_.env.now + kAsideLifetime;
+  const uint64_t hash = hash64(request.records);
+  if (const auto found = aside_by_hash_.find(hash); found != aside_by_hash_.end()) {
+    Aside& twin = *found->second;
+    if (twin.bytes == request.records && twin.proposal.if_last == request.if_last) {
+      if (twin.askers.size() == kMaxAskers) twin.askers.erase(twin.askers.begin());
+      twin.askers.push_back(asker);
+      twin.expires = expires;
+      return;
+    }
+  }
+  if (asides_.size() >= kMaxAsides || aside_bytes_ > kMaxAsideBytes) {
+    ++context_.counters.refused;
+    return reply(asker, {.status = AppendStatus::kOverloaded});
+  }
+  const Age age{context_.state().tail(), {ledger_.shard(), epoch(), next_attempt_++}};
+  Aside& aside = asides_.emplace_back(Aside{std::string(request.records), hash, {}, {asker}, age, expires});
+  CHECK(aside.proposal.parse(context_, ledger_.shard(), aside.bytes, request.if_last));
+  aside_by_hash_[hash] = &aside;
+  aside_bytes_ += aside.bytes.size();
+  advance_at_ = {};
+}
+
+std::optional<ShardAppendReply> Primary::advance(Aside& aside) {
+  if (aside.linking && !aside.linking->poll()) {
+    if (!aside.linking->refused()) return std::nullopt;
+    end_attempt(aside, false);
+    return ShardAppendReply{.status = AppendStatus::kDiskFull};
+  }
+  // The IDs and the condition may have gone stale while the links were being ordered.
+  const Ruling ruling = admission(aside.proposal);
+  if (ruling.kind == Ruling::Kind::kWait) {
+    // Two conditions may each wait for the other's link. The younger yields, and tries again later.
+    if (ruling.rival && *ruling.rival < aside.age) end_attempt(aside, false);
+    return std::nullopt;
+  }
+  if (ruling.kind == Ruling::Kind::kAnswer) {
+    end_attempt(aside, false);
+    return ruling.reply;
+  }
+  if (!aside.linking && needs_links(aside.proposal)) {
+    start_attempt(aside);
+    return std::nullopt;
+  }
+  const ShardAppendReply answer = write(aside.proposal, aside.linking ? &*aside.linking : nullptr);
+  end_attempt(aside, true);
+  return answer;
+}
+
+void Primary::start_attempt(Aside& aside) {
+  const Attempt first{ledger_.shard(), epoch(), next_attempt_};
+  next_attempt_ += aside.proposal.records.size();
+  const LinkHeader header{first, ledger_.end().length, aside.age, aside.proposal.if_last.has_value()};
+  attempts_[first] = &aside.linking.emplace(context_, aside.proposal, header);
+  aside.linking->poll();
+}
+
+void Primary::end_attempt(Aside& aside, bool appended) {
+  if (!aside.linking) return;
+  if (!appended) aside.linking->give_up();
+  attempts_.erase(aside.linking->attempt(0));
+  aside.linking.reset();
+}
+
+Linking* Primary::find(const Attempt& attempt) const {
+  const auto later = attempts_.upper_bound(attempt);
+  if (later == attempts_.begin()) return nullptr;
+  Linking* linking = std::prev(later)->second;
+  return linking->covers(attempt) ? linking : nullptr;
+}
+
+void Primary::on_link(Address from, const AddLink& request) {
+  Entry entry{.kind = EntryKind::kLink, .link = request.header};
+  const Attempt& attempt = request.header.attempt;
+  Bytes rest = request.record;
+  if (rest.size() > kMaxAppendBytes || !take_record(rest, entry.record) ||
+      attempt.home >= context_.state().shard_count() || writer_.overloaded()) {
+    return;
+  }
+  LinkAdded added{attempt.home, ledger_.shard(), attempt};
+  if (!context_.log.full()) {
+    ++context_.counters.links;
+    writer_.make_room(request.record.size());
+    writer_.add(entry);
+    added.claim = writer_.claim();
+  }
+  context_.send(from, added);
+}
+
+void Primary::on_link_added(const LinkAdded& added) {
+  Linking* linking = find(added.attempt);
+  if (linking == nullptr) return;
+  linking->on_added(added);
+  advance_at_ = {};
+}
+
+void Primary::advance_all() {
+  const uint64_t events = context_.state().index().value + ledger_.settled().length.value +
+                          ledger_.links().news() + context_.loads_finished();
+  if (std::exchange(seen_events_, events) == events && !context_.due(advance_at_)) return;
+  // Collects the earliest time that any of them waits for.
+  const Time others = std::exchange(context_.next_turn, kNever);
+  asides_.remove_if([&](Aside& aside) {
+    std::optional<ShardAppendReply> answer = advance(aside);
+    if (!answer && !context_.due(aside.expires)) return false;
+    end_attempt(aside, false);
+    for (size_t i = 0; answer && i < aside.askers.size(); ++i) {
+      reply(aside.askers[i], *answer);
+      if (answer->status == AppendStatus::kAppended) answer->status = AppendStatus::kDuplicate;
+    }
+    aside_by_hash_.erase(aside.hash);
+    aside_bytes_ -= aside.bytes.size();
+    return true;
+  });
+  advance_at_ = context_.next_turn;
+  context_.wake_at(others);
+}
+
+void Primary::poll() {
+  if (!asides_.empty()) advance_all();
+  writer_.poll();
+}
+
+}  // namespace metalog::storage

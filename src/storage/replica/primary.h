@@ -1,0 +1,69 @@
+// A replica's work as the primary of one epoch: it admits appends and links to the log. An append that must
+// wait, for its links or for its ruling, waits aside, and holds up nothing behind it.
+#pragma once
+
+#include <list>
+
+#include "storage/replica/linking.h"
+
+namespace metalog::storage {
+
+class Primary {
+ public:
+  Primary(Context& context, Ledger& ledger)
+      : context_(context), ledger_(ledger), writer_(context, ledger), judge_(context, ledger, writer_) {}
+
+  Epoch epoch() const { return writer_.epoch(); }
+  // Whether an attempt of this epoch is still waiting aside. If not, it never will be again.
+  bool is_trying(const Attempt& attempt) const { return find(attempt) != nullptr; }
+
+  void on_append(Address from, const wire::ShardAppend& request);
+  void on_link(Address from, const AddLink& request);
+  void on_link_added(const LinkAdded& added);
+  void poll();
+
+ private:
+  struct Asker {
+    Address via{};
+    wire::Route route;
+  };
+
+  struct Aside {
+    std::string bytes;
+    uint64_t hash = 0;
+    Proposal proposal;
+    std::vector<Asker> askers;
+    Age age;
+    Time expires;
+    std::optional<Linking> linking;
+  };
+
+  // Either the ruling, or a refusal in place of an admission.
+  Ruling admission(const Proposal& proposal);
+  bool needs_links(const Proposal& proposal) const;
+  wire::ShardAppendReply write(const Proposal& proposal, const Linking* linking);
+  void reply(const Asker& asker, wire::ShardAppendReply answer);
+
+  void set_aside(const Asker& asker, const wire::ShardAppend& request);
+  // The answer, once there is one.
+  std::optional<wire::ShardAppendReply> advance(Aside& aside);
+  void start_attempt(Aside& aside);
+  void end_attempt(Aside& aside, bool appended);
+  void advance_all();
+  Linking* find(const Attempt& attempt) const;
+
+  Context& context_;
+  Ledger& ledger_;
+  BatchWriter writer_;
+  Judge judge_;
+  Proposal proposal_;
+  uint64_t next_attempt_ = 0;
+  std::list<Aside> asides_;
+  boost::unordered_flat_map<uint64_t, Aside*> aside_by_hash_;
+  std::map<Attempt, Linking*> attempts_;
+  size_t aside_bytes_ = 0;
+  uint64_t seen_events_ = 0;
+  Time advance_at_{};
+};
+
+}  // namespace metalog::storage

@@ -1,0 +1,70 @@
+#include "storage/replica/reclaimer.h"
+
+namespace metalog::storage {
+namespace {
+
+// Neighbouring landmarks are at most this share of the log apart, so a trim frees all but that much.
+constexpr uint64_t kLandmarkDensity = 64;
+constexpr Duration kHoldTime = 2s;
+
+}  // namespace
+
+Reclaimer::Reclaimer(Context& context, const Ledger& ledger, std::vector<Landmark> landmarks)
+    : context_(context), ledger_(ledger), landmarks_(std::move(landmarks)), release_after_checkpoint_(0) {}
+
+void Reclaimer::adopt(const Landmark& landmark) {
+  if (landmark.extent.length <= base().extent.length) return;
+  if (landmark.extent.length > ledger_.landmark().extent.length) return;
+  // Its max_seq bounds all that lies before it, too.
+  const auto later = std::ranges::upper_bound(landmarks_, landmark.extent.length, {},
+                                              [](const Landmark& own) { return own.extent.length; });
+  landmarks_.insert(landmarks_.erase(landmarks_.begin() + 1, later), landmark);
+}
+
+void Reclaimer::hold() { held_until_ = context_.env.now + kHoldTime; }
+
+void Reclaimer::poll() {
+  const State& state = context_.state();
+  const Landmark closed = ledger_.landmark();
+  add_landmark(closed);
+  if (arrived(reported_, state.trims(), closed)) reclaimable_before_ = reported_.trims.before;
+  if (arrived(indexed_, state.reclaimable(), closed)) context_.index.reclaim(ledger_.shard(), indexed_.trims);
+  move_base();
+}
+
+bool Reclaimer::arrived(Awaited& awaited, const Trims& newest, const Landmark& closed) const {
+  if (!awaited.waiting && awaited.trims.index != newest.index) {
+    awaited = {newest, ledger_.ordering().ordered.length, true};
+  }
+  if (!awaited.waiting || closed.extent.length < awaited.ordered) return false;
+  awaited.waiting = false;
+  if (awaited.trims.index != newest.index) context_.wake_at(context_.env.now);
+  return true;
+}
+
+void Reclaimer::add_landmark(const Landmark& landmark) {
+  const Offset length = landmark.extent.length;
+  if (length <= landmarks_.back().extent.length) return;
+  const uint64_t spacing = (length - base().extent.length) / kLandmarkDensity;
+  const bool crowded = landmarks_.size() > 1 && length - landmarks_.end()[-2].extent.length <= spacing;
+  if (crowded) landmarks_.pop_back();
+  landmarks_.push_back(landmark);
+}
+
+// A restart checks the log against the checkpoint's base, so the checkpoint moves first.
+void Reclaimer::move_base() {
+  if (release_after_checkpoint_) {
+    if (context_.checkpoints_done < *release_after_checkpoint_ || !context_.due(held_until_)) return;
+    context_.log.release(ledger_.shard(), base().extent.length);
+    release_after_checkpoint_.reset();
+  }
+  const SeqNum before = context_.state().reclaimable().before;
+  auto base = landmarks_.begin();
+  // Without a trim nothing goes, not even links that were given up.
+  while (before > SeqNum(1) && base + 1 != landmarks_.end() && base[1].max_seq < before) ++base;
+  if (base == landmarks_.begin()) return;
+  landmarks_.erase(landmarks_.begin(), base);
+  release_after_checkpoint_ = context_.request_checkpoint();
+}
+
+}  // namespace metalog::storage

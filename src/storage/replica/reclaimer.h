@@ -1,0 +1,47 @@
+// Turns trims into free space: it moves the log's base up, from landmark to landmark, and tells the index
+// what it may drop.
+#pragma once
+
+#include "storage/replica/ledger.h"
+
+namespace metalog::storage {
+
+class Reclaimer {
+ public:
+  // The first landmark is the base. There is always one.
+  Reclaimer(Context& context, const Ledger& ledger, std::vector<Landmark> landmarks);
+
+  const std::vector<Landmark>& landmarks() const { return landmarks_; }
+  const Landmark& base() const { return landmarks_.front(); }
+  // The newest trim point that no open link here can still need.
+  SeqNum reclaimable_before() const { return reclaimable_before_; }
+
+  // A peer's base is a landmark of this log too.
+  void adopt(const Landmark& landmark);
+  // Deletes nothing for a while, since a peer is copying the markers that go with its present base.
+  void hold();
+  void poll();
+
+ private:
+  // Trims that count once every link that was ordered when they were seen has its outcome.
+  struct Awaited {
+    Trims trims;
+    Offset ordered;
+    bool waiting = false;
+  };
+
+  bool arrived(Awaited& awaited, const Trims& newest, const Landmark& closed) const;
+  void add_landmark(const Landmark& landmark);
+  void move_base();
+
+  Context& context_;
+  const Ledger& ledger_;
+  std::vector<Landmark> landmarks_;
+  Awaited reported_;
+  Awaited indexed_;
+  SeqNum reclaimable_before_;
+  Time held_until_{};
+  std::optional<uint64_t> release_after_checkpoint_;
+};
+
+}  // namespace metalog::storage

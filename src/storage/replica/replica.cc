@@ -1,0 +1,226 @@
+#include "storage/replica/replica.h"
+
+#include "storage/replica/fetcher.h"
+#include "storage/replica/peer_service.h"
+#include "storage/replica/puller.h"
+
+namespace metalog::storage {
+namespace {
+
+constexpr size_t kLoadBytesPerTurn = kMiB;
+constexpr size_t kMaxEarlyBytes = 8 * kMiB;
+constexpr Duration kEarlyPatience = 200ms;
+
+}  // namespace
+
+struct Replica::Parts {
+  Parts(Context& context, ShardId shard, SavedReplica saved)
+      : ledger(context, shard, std::move(saved.ledger)),
+        reclaimer(context, ledger, std::move(saved.landmarks)),
+        puller(context, ledger, reclaimer),
+        fetcher(context, ledger),
+        peers(context, ledger, reclaimer) {}
+
+  Ledger ledger;
+  Reclaimer reclaimer;
+  Puller puller;
+  Fetcher fetcher;
+  PeerService peers;
+  std::optional<Primary> primary;
+};
+
+Replica::Replica(Context& context, ShardId shard, const SavedReplica* saved)
+    : context_(context), shard_(shard), epoch_(context.state().shard(shard).epoch) {
+  const Span span = context.log.span(shard);
+  if (saved != nullptr && !saved->landmarks.empty() && span.begin <= saved->landmarks.front().extent.length &&
+      saved->ledger.settled.length <= span.end) {
+    start(*saved);
+    return;
+  }
+  // A whole log can be indexed again. One that has lost its beginning needs a peer's markers.
+  if (saved != nullptr) {
+    discard_index();
+  } else {
+    context.index.drop(shard);
+  }
+  if (span.begin > Offset()) context.log.reset(shard, {});
+  start({});
+}
+
+Replica::~Replica() = default;
+
+void Replica::start(SavedReplica saved) {
+  parts_ = std::make_unique<Parts>(context_, shard_, std::move(saved));
+  loaded_ = false;
+}
+
+// Batches that are fetched again get new positions. So the log must not grow back while a checkpoint that
+// points at the old ones could still be taken for good.
+void Replica::discard_index() {
+  context_.index.drop(shard_);
+  awaited_checkpoint_ = context_.request_checkpoint();
+}
+
+std::optional<SavedReplica> Replica::save() const {
+  if (marker_copy_) return std::nullopt;
+  return SavedReplica{shard_, parts_->ledger.save(), parts_->reclaimer.landmarks()};
+}
+
+wire::ShardReport Replica::report() const {
+  return {.shard = shard_,
+          .epoch = epoch_,
+          .durable = parts_->ledger.durable(),
+          .written = parts_->ledger.end().length,
+          .reclaimable_before = parts_->reclaimer.reclaimable_before(),
+          .damaged = parts_->puller.damage().has_value()};
+}
+
+bool Replica::is_primary() const {
+  const ShardState& shard = context_.state().shard(shard_);
+  // An earlier boot's appointment doesn't count: that boot may have sent entries that this one has lost.
+  return shard.primary == context_.env.self && shard.primary_boot == context_.env.boot;
+}
+
+uint64_t Replica::lag() const {
+  return context_.state().shard(shard_).ordered.length - parts_->ledger.settled().length;
+}
+
+void Replica::receive(Address from, const Message& message) {
+  if (marker_copy_) {
+    if (const auto page = message.as<PulledMarkers>()) marker_copy_->on_page(from, *page);
+  }
+  if (!loaded_) return;
+  Parts& parts = *parts_;
+  if (const auto replicate = message.as<Replicate>()) {
+    if (!parts.primary) parts.puller.on_replicate(replicate->batch);
+  } else if (const auto link = message.as<AddLink>()) {
+    if (parts.primary) parts.primary->on_link(from, *link);
+  } else if (const auto added = message.as<LinkAdded>()) {
+    if (parts.primary) parts.primary->on_link_added(*added);
+  } else if (const auto told = message.as<TellFate>()) {
+    parts.ledger.links().on_fate(*told, parts.ledger.complete());
+  } else if (const auto pulled = message.as<Pulled>()) {
+    on_pulled(from, *pulled);
+  } else if (const auto pull = message.as<Pull>()) {
+    parts.peers.add(from, *pull);
+  } else if (const auto pull_markers = message.as<PullMarkers>()) {
+    parts.peers.add(from, *pull_markers);
+  } else if (const auto ask = message.as<AskFate>()) {
+    parts.peers.add(from, *ask);
+  }
+}
+
+void Replica::on_pulled(Address from, const Pulled& pulled) {
+  const std::optional<Landmark> base = parts_->puller.on_pulled(from, pulled);
+  if (!base || base->max_seq >= context_.state().reclaimable().before ||
+      base->extent.length > context_.state().shard(shard_).ordered.length) {
+    return;
+  }
+  context_.env.log(Severity::kInfo, text("shard ", shard_, " starts again at offset ", base->extent.length,
+                                         ": its peers have trimmed what it lacks"));
+  discard_index();
+  context_.log.reset(shard_, {});
+  start({});
+  marker_copy_.emplace(context_, shard_, from, *base);
+}
+
+void Replica::on_append(Address from, const wire::ShardAppend& request) {
+  if (parts_->primary && request.epoch <= epoch_) return parts_->primary->on_append(from, request);
+  // After a failover the engines often hear of the new primary before it does.
+  if ((request.epoch > epoch_ || is_primary()) && early_bytes_ < kMaxEarlyBytes) {
+    early_appends_.push_back({from, encoded(request), context_.env.now + kEarlyPatience});
+    early_bytes_ += early_appends_.back().request.size();
+    return;
+  }
+  context_.env.send(from, wire::ShardAppendReply{request.route, wire::AppendStatus::kNotPrimary});
+}
+
+void Replica::retry_early_appends() {
+  std::erase_if(early_appends_, [&](const EarlyAppend& early) {
+    const auto request = decode<wire::ShardAppend>(early.request);
+    const bool ready = parts_->primary && request->epoch <= epoch_;
+    if (ready) parts_->primary->on_append(early.from, *request);
+    if (!ready && !context_.due(early.expires)) return false;
+    early_bytes_ -= early.request.size();
+    return true;
+  });
+}
+
+void Replica::on_fetch(Address from, const wire::Fetch& fetch) {
+  if (loaded_) {
+    parts_->fetcher.add(from, fetch);
+  } else {
+    Fetcher::refuse(context_, from, fetch);
+  }
+}
+
+void Replica::follow_epoch() {
+  const Epoch epoch = context_.state().shard(shard_).epoch;
+  if (std::exchange(epoch_, epoch) == epoch) return;
+  parts_->primary.reset();
+  parts_->ledger.drop_dead();
+  take_over();
+}
+
+void Replica::take_over() {
+  if (parts_->primary || !loaded_ || !is_primary()) return;
+  Ledger& ledger = parts_->ledger;
+  if (ledger.end().length == ledger.ordering().ordered.length) parts_->primary.emplace(context_, ledger);
+}
+
+bool Replica::copy_markers() {
+  const MarkerCopy::Progress progress = marker_copy_->poll();
+  if (progress == MarkerCopy::Progress::kRunning) return false;
+  if (progress == MarkerCopy::Progress::kDone) {
+    const Landmark base = marker_copy_->base();
+    context_.log.reset(shard_, base.extent.length);
+    start({shard_, {.settled = base.extent, .max_seq = base.max_seq}, {base}});
+    context_.request_checkpoint();
+  } else {
+    context_.index.drop(shard_);
+  }
+  marker_copy_.reset();
+  return true;
+}
+
+// Whatever is dead or damaged goes, with all that follows it. A peer has the rest.
+bool Replica::load() {
+  if (context_.checkpoints_done < awaited_checkpoint_) return false;
+  Ledger& ledger = parts_->ledger;
+  for (size_t size_bytes = 0; ledger.end().length < context_.log.span(shard_).end;) {
+    if (context_.index.congested()) return false;
+    if (size_bytes > kLoadBytesPerTurn) {
+      context_.wake_at(context_.env.now);
+      return false;
+    }
+    Batch batch;
+    uint64_t position = 0;
+    const Lookup lookup = context_.log.read_batch(shard_, ledger.end().length, batch, position);
+    if (lookup == Lookup::kWait) return false;
+    if (lookup == Lookup::kDamaged || !ledger.add_batch(batch, position)) {
+      context_.log.truncate(shard_, ledger.end().length);
+    }
+    size_bytes += batch.entries.size();
+  }
+  return true;
+}
+
+void Replica::poll() {
+  if (marker_copy_ && !copy_markers()) return;
+  loaded_ = loaded_ || load();
+  Parts& parts = *parts_;
+  parts.ledger.poll();
+  if (loaded_) {
+    take_over();
+    parts.ledger.links().poll(parts.primary.has_value());
+  }
+  retry_early_appends();
+  if (!loaded_) return;
+  if (parts.primary) parts.primary->poll();
+  parts.fetcher.poll();
+  parts.peers.poll(parts.primary ? &*parts.primary : nullptr);
+  parts.puller.poll();
+  parts.reclaimer.poll();
+}
+
+}  // namespace metalog::storage

@@ -1,0 +1,79 @@
+#include "storage/replica/tag_history.h"
+
+namespace metalog::storage {
+
+Reach TagHistory::reach(const TagKey& tag) const {
+  Reach reach{ledger_.through(), ledger_.end().length};
+  if (tag == kWholeShard) return {reach.through, ledger_.settled().length};
+  ledger_.mentions().for_each(tag, [&](const Mention& mention) { reach.clear = mention.offset; });
+
+  const Offset ordered = ledger_.ordering().ordered.length;
+  SeqNum newest;
+  ledger_.links().for_each(tag, [&](const OpenLink& link) {
+    if (link.fate) {
+      newest = std::max(newest, link.fate->seq);
+    } else if (link.offset >= ordered) {
+      reach.clear = std::min(reach.clear, link.offset);
+    } else {
+      reach.through = std::min(reach.through, link.not_through);
+      reach.open_links = true;
+    }
+  });
+  if (newest > reach.through) reach.open_links = true;
+  return reach;
+}
+
+Lookup TagHistory::find(const TagKey& tag, const PostingRange& range, std::vector<Posting>& found) {
+  if (range.after >= range.upto || range.limit == 0) {
+    found.clear();
+    return Lookup::kReady;
+  }
+  const Lookup lookup = context_.index.find(ledger_.shard(), tag, range, found);
+  if (lookup != Lookup::kReady) return lookup;
+
+  // A link stands at its record's number, wherever it lies in this log.
+  const size_t indexed = found.size();
+  ledger_.links().for_each(tag, [&](const OpenLink& link) {
+    if (link.fate && link.fate->seq > range.after && link.fate->seq <= range.upto) {
+      found.push_back({link.fate->seq, link.fate->time_ms, link.location});
+    }
+  });
+  if (found.size() == indexed) return Lookup::kReady;
+  std::sort(found.begin(), found.end(), [&](const Posting& a, const Posting& b) {
+    return range.backward ? a.seq > b.seq : a.seq < b.seq;
+  });
+  const auto repeats = std::ranges::unique(found, {}, &Posting::seq);
+  found.resize(std::min(range.limit, found.size() - repeats.size()));
+  return Lookup::kReady;
+}
+
+Lookup TagHistory::find_one(const TagKey& tag, const PostingRange& range, SeqNum& seq) {
+  const Lookup lookup = find(tag, range, scratch_);
+  seq = lookup == Lookup::kReady && !scratch_.empty() ? scratch_.front().seq : SeqNum();
+  return lookup;
+}
+
+Lookup TagHistory::marker(const TagKey& tag, SeqNum after, SeqNum& marker) {
+  const Trims& trims = context_.state().trims();
+  Lookup lookup = find_one(tag, {after, trims.before - 1, 1, true}, marker);
+  if (marker == SeqNum() || !trims.forgotten(marker, SeqNum::max())) return lookup;
+  SeqNum next;
+  lookup = find_one(tag, {trims.before - 1, SeqNum::max(), 1, false}, next);
+  if (next == SeqNum() || trims.forgotten(marker, next)) marker = {};
+  return lookup;
+}
+
+Lookup TagHistory::last(const TagKey& tag, SeqNum& last) {
+  const Lookup lookup = find_one(tag, {{}, SeqNum::max(), 1, true}, last);
+  if (context_.state().trims().forgotten(last, SeqNum::max())) last = {};
+  return lookup;
+}
+
+Lookup TagHistory::read(Location location, Entry& entry) {
+  Bytes bytes;
+  const Lookup lookup = context_.log.read(location, bytes);
+  if (lookup != Lookup::kReady) return lookup;
+  return take_entry(bytes, entry) ? Lookup::kReady : Lookup::kDamaged;
+}
+
+}  // namespace metalog::storage

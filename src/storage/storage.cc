@@ -1,0 +1,238 @@
+#include "storage/storage.h"
+
+#include <cerrno>
+#include <set>
+
+#include "storage/checkpointer.h"
+#include "storage/replica/fetcher.h"
+
+namespace metalog {
+namespace storage {
+namespace {
+
+constexpr uint64_t kSegmentsPerCheckpoint = 8;
+
+class Storage final : public Actor, private Feed::Listener {
+ public:
+  Storage(Env& env, const StorageOptions& options, std::unique_ptr<Log> log, std::unique_ptr<Index> index)
+      : env_(env),
+        log_(std::move(log)),
+        index_(std::move(index)),
+        feed_(env, {options.seeds, HintLevel::kAttempts}, *this),
+        context_{env, feed_, *log_, *index_},
+        checkpointer_(context_, kSegmentsPerCheckpoint * options.log.segment_bytes,
+                      [this] { return save(); }) {}
+
+  void receive(Address from, const Message& message) override {
+    if (const auto fetch = message.as<wire::Fetch>()) {
+      Replica* replica = find(fetch->shard);
+      return replica != nullptr ? replica->on_fetch(from, *fetch) : Fetcher::refuse(context_, from, *fetch);
+    }
+    if (const auto append = message.as<wire::ShardAppend>()) {
+      if (Replica* replica = find(append->shard)) return replica->on_append(from, *append);
+      return env_.send(from, wire::ShardAppendReply{append->route, wire::AppendStatus::kNotPrimary});
+    }
+    if (feed_.receive(from, message) || role_of(from) != Role::kStorage) return;
+    ShardId shard = 0;
+    if (Bytes body = message.body; take(body, shard) && find(shard) != nullptr)
+      find(shard)->receive(from, message);
+  }
+
+  void lost(Address peer) override { feed_.lost(peer); }
+
+  Time poll() override {
+    context_.next_turn = kNever;
+    if (registered_) {
+      checkpointer_.note_progress();
+      poll_replicas();
+      checkpointer_.poll();
+    }
+    context_.wake_at(log_->poll());
+    context_.wake_at(index_->poll());
+    report();
+    context_.wake_at(feed_.poll());
+    return context_.next_turn;
+  }
+
+  bool hand_over() override {
+    if (!std::exchange(leaving_, true)) report_at_ = {};
+    return std::ranges::none_of(held_, [&](const Held& held) {
+      return held.replica->is_primary() && feed_.state().shard(held.shard).replicas.size() > 1;
+    });
+  }
+
+  void describe(Health& health) const override {
+    uint64_t primaries = 0;
+    uint64_t lag = 0;
+    for (const Held& held : held_) {
+      primaries += held.replica->is_primary() ? 1 : 0;
+      lag += held.replica->lag();
+    }
+    const Counters& counters = context_.counters;
+    health.gauge("storage_replicas", "Shards that have a replica here.", held_.size());
+    health.gauge("storage_primaries", "Shards that have their primary here.", primaries);
+    health.gauge("storage_lag_entries", "Ordered entries that are not settled here yet.", lag);
+    health.counter("storage_appended_records_total", "Records given an offset.", counters.appended);
+    health.counter("storage_refused_appends_total", "Appends refused for load or space.", counters.refused);
+    health.counter("storage_fetches_total", "Fetches received.", counters.fetches);
+    health.counter("storage_held_fetches_total", "Fetches that waited for a cut or the disk.",
+                   counters.fetches_held);
+    health.counter("storage_pulled_bytes_total", "Bytes copied from peers to catch up.",
+                   counters.pulled_bytes);
+    health.counter("storage_links_total", "Links given an offset.", counters.links);
+    health.counter("storage_given_up_attempts_total", "Attempts whose links were given up.",
+                   counters.attempts_given_up);
+    log_->describe(health);
+    index_->describe(health);
+    if (log_->full()) health.problem = "the disk is full";
+    if (!registered_ || !feed_.connected()) health.problem = "no contact with a leading sequencer";
+  }
+
+ private:
+  struct Held {
+    ShardId shard = 0;
+    std::unique_ptr<Replica> replica;
+    wire::ShardReport reported;
+  };
+
+  Replica* find(ShardId shard) const { return shard < by_shard_.size() ? by_shard_[shard] : nullptr; }
+
+  void on_entry(const Change& change) override {
+    if (!change.only_cut || !replaces_) follow_metalog();
+  }
+  void on_snapshot() override { follow_metalog(); }
+  void on_new_upstream() override { report_at_ = {}; }
+
+  // The disk is left alone until the metalog names this boot. From then on the state is newer than
+  // anything that an earlier boot saw, so it can judge what the disk holds.
+  void follow_metalog() {
+    const State& state = feed_.state();
+    const BootId named = state.boot_of(env_.self);
+    if (named != env_.boot) {
+      if (registered_) return env_.reboot("the metalog no longer names this boot");
+      if (std::exchange(replaces_, named) != named) report_at_ = {};
+      return;
+    }
+    std::vector<SavedReplica> saved;
+    if (!std::exchange(registered_, true)) {
+      saved = checkpointer_.saved();
+      by_shard_.resize(state.shard_count());
+      replaces_ = replaces_.value_or(BootId{});
+      for (const ShardId shard : log_->shards()) discard_unless_placed(shard);
+      for (const SavedReplica& replica : saved) discard_unless_placed(replica.shard);
+    }
+    for (size_t shard = 0; shard < state.shard_count(); ++shard) {
+      if (placed_here(shard) && find(shard) == nullptr) add_replica(shard, saved);
+    }
+    std::erase_if(held_, [&](const Held& held) { return discard_unless_placed(held.shard); });
+    for (Held& held : held_) held.replica->follow_epoch();
+  }
+
+  bool placed_here(ShardId shard) const {
+    const State& state = feed_.state();
+    return shard < state.shard_count() && state.shard(shard).has_replica(env_.self);
+  }
+
+  void add_replica(ShardId shard, const std::vector<SavedReplica>& saved) {
+    // A late report of this boot could vouch for the copy that it has since deleted.
+    if (discarded_.contains(shard)) return env_.reboot(text("shard ", shard, " has come back to this node"));
+    const auto found = std::ranges::find(saved, shard, &SavedReplica::shard);
+    held_.push_back(
+        {shard, std::make_unique<Replica>(context_, shard, found != saved.end() ? &*found : nullptr)});
+    by_shard_[shard] = held_.back().replica.get();
+  }
+
+  bool discard_unless_placed(ShardId shard) {
+    if (placed_here(shard)) return false;
+    if (shard < by_shard_.size()) by_shard_[shard] = nullptr;
+    index_->drop(shard);
+    log_->reset(shard, {});
+    discarded_.insert(shard);
+    context_.request_checkpoint();
+    return true;
+  }
+
+  std::vector<SavedReplica> save() const {
+    std::vector<SavedReplica> saved;
+    for (const Held& held : held_) {
+      if (auto replica = held.replica->save()) saved.push_back(std::move(*replica));
+    }
+    return saved;
+  }
+
+  void poll_replicas() {
+    std::swap(from_self_, context_.to_self);
+    Message message;
+    for (Bytes stream = from_self_.view(); take_message(stream, message) == Framing::kWhole;) {
+      receive(env_.self, message);
+    }
+    from_self_.clear();
+    for (Held& held : held_) held.replica->poll();
+    if (!context_.to_self.empty()) context_.wake_at(env_.now);
+  }
+
+  void report() {
+    if (!replaces_) return;
+    const bool all = context_.due(report_at_);
+    report_.shards.clear();
+    for (Held& held : held_) {
+      const wire::ShardReport now = held.replica->report();
+      if (!all && now.epoch == held.reported.epoch && now.durable == held.reported.durable) continue;
+      report_.shards.push_back(held.reported = now);
+    }
+    if (!all && report_.shards.empty()) return;
+    report_.replica = env_.self;
+    report_.boot = env_.boot;
+    report_.replaces = *replaces_;
+    report_.leaving = leaving_;
+    report_.disk_full = log_->full();
+    report_.stored_bytes = log_->stored_bytes();
+    report_.appended_bytes = context_.counters.logged_bytes;
+    feed_.send_report(report_);
+    if (all) context_.wake_at(report_at_ = env_.now + wire::kReportInterval);
+  }
+
+  Env& env_;
+  const std::unique_ptr<Log> log_;
+  const std::unique_ptr<Index> index_;
+  Feed feed_;
+  Context context_;
+  Checkpointer checkpointer_;
+  std::optional<BootId> replaces_;
+  bool registered_ = false;
+  bool leaving_ = false;
+  std::vector<Held> held_;
+  std::vector<Replica*> by_shard_;
+  std::set<ShardId> discarded_;
+  Buffer from_self_;
+  wire::Report report_;
+  Time report_at_{};
+};
+
+// Stands in for a loop whose files can't be opened, until the driver stops it.
+class Unopened final : public Actor {
+ public:
+  Unopened(Env& env, const Failure& failure) : problem_(failure.message) {
+    failure.error_number == EPROTO ? env.halt(problem_) : env.reboot(problem_);
+  }
+
+  void receive(Address /*from*/, const Message& /*message*/) override {}
+  Time poll() override { return kNever; }
+  void describe(Health& health) const override { health.problem = problem_; }
+
+ private:
+  const std::string problem_;
+};
+
+}  // namespace
+}  // namespace storage
+
+std::unique_ptr<Actor> make_storage(Env& env, const StorageOptions& options) {
+  auto log = Log::open(env, options.log);
+  if (!log) return std::make_unique<storage::Unopened>(env, log.failure());
+  auto index = Index::open(env, options.index);
+  if (!index) return std::make_unique<storage::Unopened>(env, index.failure());
+  return std::make_unique<storage::Storage>(env, options, std::move(*log), std::move(*index));
+}
+
+}  // namespace metalog
