@@ -3,4 +3,5 @@ add_executable(metalog ${sources})
 target_compile_definitions(metalog PRIVATE METALOG_VERSION="${PROJECT_VERSION}")
 target_link_libraries(metalog PRIVATE
   metalog_base
+  metalog_history
 )

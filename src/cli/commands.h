@@ -14,4 +14,6 @@ namespace metalog::cli {
 // Runs `action` if `command` is chosen. A failure goes to standard error, and the exit status is 1.
 void on_run(CLI::App& command, std::function<Status()> action);
 
+void add_check_command(CLI::App& app);
+
 }  // namespace metalog::cli

@@ -1,0 +1,40 @@
+// Holds appends and their answers against the known log, and finds the append behind each record.
+#pragma once
+
+#include "history/known_log.h"
+
+namespace metalog::history {
+
+class AppendChecks {
+ public:
+  AppendChecks(const KnownLog& log, Findings& findings);
+
+  void check(const Operation& append);
+  // Reports the records that no append can have made. Only for a history that has every append.
+  void check_origins();
+
+ private:
+  // Why an append can't have made a record. The later ones tell more.
+  enum class Flaw : uint8_t { kNone, kTooLate, kRefused, kCondition, kTornBatch };
+  struct Objection {
+    Flaw flaw = Flaw::kNone;
+    Place append;
+    Place witness;
+  };
+
+  void note_origin(const Operation& op);
+  Objection objection(const Operation& op, uint64_t first_seq) const;
+  std::optional<Place> broken_condition(const Operation& op, uint64_t seq) const;
+  void report(uint64_t seq, const Objection& objection);
+  void check_conflict(const Operation& op);
+  void check_conflict_last(const Operation& op);
+  void check_id_reused(const Operation& op);
+  void check_still_kept(const Operation& op);
+
+  const KnownLog& log_;
+  Findings& findings_;
+  std::vector<bool> explained_;                                // Beside the log's records.
+  boost::unordered_flat_map<uint64_t, Objection> objections_;  // By sequence number.
+};
+
+}  // namespace metalog::history

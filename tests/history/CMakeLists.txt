@@ -1,0 +1,1 @@
+metalog_test(history metalog_history)

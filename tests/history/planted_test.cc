@@ -1,0 +1,202 @@
+// Each story is a history that is right until its last line, which must be caught under the right name.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "base/text.h"
+#include "history/checker.h"
+#include "history/recorder.h"
+
+namespace metalog::history {
+namespace {
+
+using testing::Contains;
+using testing::Field;
+using testing::HasSubstr;
+
+std::string with_header(std::string_view lines) { return text(kHeader, "\n", lines, "\n"); }
+
+// Tag t has records 1 and 3, and tag u has 2 and 3.
+constexpr std::string_view kStart =
+    "append 10 11 e0 tag=t a,x -> ok 1\n"
+    "append 12 13 e0 tag=u a,x -> ok 2\n"
+    "append 14 15 e0 if_last=1 tag=t b,y,u -> ok 3\n";
+constexpr std::string_view kTrim = "trim 20 21 e0 before=3 -> done\n";
+constexpr std::string_view kForget = "trim 20 21 e0 before=4 forget -> done\n";
+constexpr std::string_view kUnknown = "append 20 21 e0 tag=t c,z -> unknown\n";
+
+struct Story {
+  const char* name;
+  Promise promise;
+  std::string_view lead_up;
+  std::string_view wrong;
+  std::string_view right;  // What a correct log could have said in its place.
+};
+
+const Story kStories[] = {
+    {"LostRecordsNumberIsUsedAgain", Promise::kDurable, "", "append 30 31 e0 tag=v a,x -> ok 3",
+     "append 30 31 e0 tag=v a,x -> ok 4"},
+    {"ScanSkipsAnAcknowledgedRecord", Promise::kDurable, "",
+     "read 30 31 e0 limit=9 -> page 3 3 end 1,5,t,a,x 3,5,t,b,y,u",
+     "read 30 31 e0 limit=9 -> page 3 3 end 1,5,t,a,x 2,5,u,a,x 3,5,t,b,y,u"},
+    {"DataChanges", Promise::kDurable, "", "read 30 31 e0 limit=1 -> page 3 1 more 1,5,t,a,flipped",
+     "read 30 31 e0 limit=1 -> page 3 1 more 1,5,t,a,x"},
+    {"TrimThatNoOneAskedFor", Promise::kDurable, "", "read 30 31 e0 limit=1 -> trimmed 2", ""},
+    {"ReadersDisagree", Promise::kOneOrder,
+     "append 20 21 e0 tag=t c,z -> unknown\nappend 20 21 e0 tag=t d,z -> unknown\n"
+     "read 22 23 e0 after=3 limit=1 -> page 4 4 end 4,5,t,c,z\n",
+     "read 30 31 e1 after=3 limit=1 -> page 4 4 end 4,5,t,d,z",
+     "read 30 31 e1 after=3 limit=1 -> page 4 4 end 4,5,t,c,z"},
+    {"RecordAppearsBelowOneThatWasRead", Promise::kOneOrder,
+     "append 20 21 e0 tag=t c,z -> unknown\nread 22 23 e0 limit=0 -> page 4 0 end\n",
+     "append 30 31 e0 tag=v a,x -> ok 4", "append 30 31 e0 tag=v a,x -> ok 5"},
+    {"StaleTail", Promise::kFreshReads, "", "read 30 31 e1 limit=0 -> page 2 0 end",
+     "read 15 31 e1 limit=0 -> page 2 0 end"},
+    {"StaleNothingThere", Promise::kFreshReads, "", "read 30 31 e1 tag=u limit=1 backward -> page 3 0 end",
+     "read 30 31 e1 tag=v limit=1 backward -> page 3 0 end"},
+    {"FurtherTagMissesItsRecord", Promise::kFreshReads, "",
+     "read 30 31 e1 tag=u limit=1 backward -> page 3 1 more 2,5,u,a,x",
+     "read 30 31 e1 tag=u limit=1 backward -> page 3 2 more 3,5,t,b,y,u"},
+    {"ReadByIdFindsNothing", Promise::kFreshReads, "", "read 30 31 e1 tag=t id=b limit=1 -> page 3 3 end",
+     "read 30 31 e1 tag=u id=b limit=1 -> page 3 3 end"},
+    {"StaleBeyondTail", Promise::kFreshReads, "", "read 30 31 e1 upto=3 limit=1 -> beyond_tail 2",
+     "read 30 31 e1 upto=4 limit=1 -> beyond_tail 3"},
+    {"RetryMakesASecondRecord", Promise::kExactlyOnce, "", "append 30 31 e1 tag=t a,x -> ok 4",
+     "append 30 31 e1 tag=t a,x -> duplicate 1"},
+    {"BothTwinsAreFirst", Promise::kExactlyOnce, "", "append 10 31 e1 tag=t a,x -> ok 1",
+     "append 10 31 e1 tag=t a,x -> duplicate 1"},
+    {"OtherContentIsADuplicate", Promise::kExactlyOnce, "", "append 30 31 e1 tag=t b,y -> duplicate 3",
+     "append 30 31 e1 tag=t b,y -> id_reused 3"},
+    {"SameContentIsReused", Promise::kExactlyOnce, "", "append 30 31 e1 tag=t b,y,u,u -> id_reused 3",
+     "append 30 31 e1 tag=t b,y,u,u -> duplicate 3"},
+    {"WinnersRetryConflicts", Promise::kExactlyOnce, "",
+     "append 30 31 e1 if_last=1 tag=t b,y,u -> conflict 3",
+     "append 30 31 e1 if_last=1 tag=t c,y -> conflict 3"},
+    {"CutOffEngineReadsTheTail", Promise::kCutOff, "cutoff 20 40 e1\n",
+     "read 30 31 e1 limit=0 -> page 3 0 end", "read 30 31 e1 upto=1 limit=1 -> page 1 1 end 1,5,t,a,x"},
+    {"CutOffEngineAppends", Promise::kCutOff, "cutoff 20 40 e1\n", "append 30 31 e1 tag=v a,x -> ok 4",
+     "append 30 41 e1 tag=v a,x -> ok 4"},
+    {"NumberIsSkipped", Promise::kDense, kUnknown, "append 30 31 e0 tag=v a,x -> ok 6",
+     "append 30 31 e0 tag=v a,x -> ok 5"},
+    {"ScanHasAGap", Promise::kDense,
+     "append 20 21 e0 tag=t c,z -> unknown\nappend 22 23 e0 tag=v a,x -> ok 5\n",
+     "read 30 31 e0 after=3 limit=9 -> page 5 5 end 5,5,v,a,x",
+     "read 30 31 e0 after=3 limit=9 -> page 5 5 end 4,5,t,c,z 5,5,v,a,x"},
+    {"TwoWinOnlyIfEmpty", Promise::kConditions, "append 20 40 e0 if_last=0 tag=v a,x -> ok 4\n",
+     "append 20 40 e1 if_last=0 tag=v b,x -> ok 5", "append 20 40 e1 if_last=0 tag=v b,x -> conflict 4"},
+    {"ConditionIgnoresAFurtherTag", Promise::kConditions, "", "append 30 31 e0 if_last=2 tag=u c,x -> ok 4",
+     "append 30 31 e0 if_last=3 tag=u c,x -> ok 4"},
+    {"UnknownAppendBreaksItsCondition", Promise::kConditions,
+     "append 20 21 e0 if_last=1 tag=t c,z -> unknown\n",
+     "read 30 31 e0 after=3 limit=1 -> page 4 4 end 4,5,t,c,z",
+     "read 30 31 e0 after=3 limit=1 -> page 3 3 end"},
+    {"ConflictGivesAStaleLast", Promise::kConditions, "", "append 30 31 e0 if_last=0 tag=t c,x -> conflict 1",
+     "append 14 31 e0 if_last=0 tag=t c,x -> conflict 1"},
+    {"ConflictWithAnotherTag", Promise::kConditions, "", "append 30 31 e0 if_last=0 tag=v c,x -> conflict 3",
+     ""},
+    {"NeedlessConflict", Promise::kConditions, "", "append 30 31 e0 if_last=3 tag=t c,x -> conflict 3", ""},
+    {"RefusedAppendIsApplied", Promise::kOutcomes, "append 20 21 e0 tag=t c,z -> not_applied\n",
+     "read 30 31 e0 after=3 limit=1 -> page 4 4 end 4,5,t,c,z", ""},
+    {"BatchIsInterleaved", Promise::kBatches,
+     "append 20 21 e0 tag=t c,z d,z -> unknown\nappend 20 21 e0 tag=v a,x -> unknown\n",
+     "read 30 31 e0 after=3 limit=9 -> page 6 6 end 4,5,t,c,z 5,5,v,a,x 6,5,t,d,z",
+     "read 30 31 e0 after=3 limit=9 -> page 6 6 end 4,5,t,c,z 5,5,t,d,z 6,5,v,a,x"},
+    {"HalfABatchEndsTheLog", Promise::kBatches, "append 20 21 e0 tag=t c,z d,z -> unknown\n",
+     "read 30 31 e0 after=3 limit=9 -> page 4 4 end 4,5,t,c,z",
+     "read 30 31 e0 after=3 upto=4 limit=9 -> page 4 4 end 4,5,t,c,z"},
+    {"SnapshotSplitsABatch", Promise::kBatches, "append 20 40 e0 tag=t c,z d,z -> ok 4\n",
+     "read 30 31 e0 limit=0 -> page 4 0 end", "read 30 31 e0 limit=0 -> page 5 0 end"},
+    {"RecordFromNowhere", Promise::kExactReads, kUnknown,
+     "read 30 31 e0 after=3 limit=1 -> page 4 4 end 4,5,t,c,other",
+     "read 30 31 e0 after=3 limit=1 -> page 4 4 end 4,5,t,c,z"},
+    {"RecordOfAnotherTag", Promise::kExactReads, "", "read 30 31 e0 tag=v limit=9 -> page 3 3 end 1,5,t,a,x",
+     ""},
+    {"RecordPastTheSnapshot", Promise::kExactReads, "",
+     "read 30 31 e0 tag=t upto=2 limit=9 -> page 2 2 end 1,5,t,a,x 3,5,t,b,y,u",
+     "read 30 31 e0 tag=t upto=2 limit=9 -> page 2 2 end 1,5,t,a,x"},
+    {"MoreWithNothingLeft", Promise::kExactReads, "",
+     "read 30 31 e0 tag=t upto=2 limit=1 -> page 2 1 more 1,5,t,a,x",
+     "read 30 31 e0 tag=t upto=3 limit=1 -> page 3 2 more 1,5,t,a,x"},
+    {"CursorStandsStill", Promise::kExactReads, "", "read 30 31 e0 tag=v limit=1 -> page 3 0 end", ""},
+    {"TimeRunsBackward", Promise::kExactReads, "",
+     "read 30 31 e0 limit=2 -> page 3 2 more 1,5,t,a,x 2,4,u,a,x", ""},
+    {"TrimmedHistoryLooksComplete", Promise::kTrim, kTrim,
+     "read 30 31 e0 tag=t limit=9 -> page 3 3 end 3,5,t,b,y,u", "read 30 31 e0 tag=t limit=9 -> trimmed 3"},
+    {"TrimmedTagLooksNew", Promise::kTrim, "trim 20 21 e0 before=4 -> done\n",
+     "read 30 31 e0 tag=t limit=1 backward -> page 3 0 end",
+     "read 30 31 e0 tag=t limit=1 backward -> trimmed 4"},
+    {"OnlyIfEmptyWinsAfterATrim", Promise::kConditions, "trim 20 21 e0 before=4 -> done\n",
+     "append 30 31 e0 if_last=0 tag=t c,x -> ok 4", "append 30 31 e0 if_last=0 tag=t c,x -> conflict 3"},
+    {"ForgettingTakesATagWithKeptRecords", Promise::kTrim, "trim 20 21 e0 before=3 forget -> done\n",
+     "read 30 31 e0 tag=t limit=9 -> page 3 3 end 3,5,t,b,y,u", "read 30 31 e0 tag=t limit=9 -> trimmed 3"},
+    {"TagThatLostNothingIsTrimmed", Promise::kTrim, kTrim, "read 30 31 e0 tag=t after=1 limit=9 -> trimmed 3",
+     "read 30 31 e0 tag=t after=1 limit=9 -> page 3 3 end 3,5,t,b,y,u"},
+    {"KeptLatestIsTrimmed", Promise::kTrim, kTrim, "read 30 31 e0 tag=t limit=1 backward -> trimmed 3",
+     "read 30 31 e0 tag=t limit=2 backward -> trimmed 3"},
+    {"TrimmedRecordIsRead", Promise::kTrim, kTrim, "read 30 31 e0 limit=1 -> page 3 1 more 1,5,t,a,x",
+     "read 30 31 e0 upto=3 limit=1 -> page 3 1 more 1,5,t,a,x"},
+    {"IdOutlivesItsRecord", Promise::kTrim, kTrim, "append 30 31 e0 tag=t a,x -> duplicate 1",
+     "append 30 31 e0 tag=t a,x -> ok 4"},
+    {"ForgottenTagIsStillTrimmed", Promise::kTrim, kForget, "read 30 31 e0 tag=t limit=9 -> trimmed 4",
+     "read 30 31 e0 tag=t limit=9 -> page 3 3 end"},
+    {"ForgottenTagStillConflicts", Promise::kTrim, kForget,
+     "append 30 31 e0 if_last=0 tag=t c,x -> conflict 3", "append 30 31 e0 if_last=0 tag=t c,x -> ok 4"},
+};
+
+class Planted : public testing::TestWithParam<Story> {};
+
+TEST_P(Planted, IsCaught) {
+  const Story& story = GetParam();
+  const Verdict wrong = *check(with_header(text(kStart, story.lead_up, story.wrong)));
+  EXPECT_THAT(wrong.breaches, Contains(Field(&Breach::promise, story.promise))) << describe(wrong);
+  EXPECT_THAT(describe(wrong), HasSubstr(std::string(story.wrong)));
+  const Verdict right = *check(with_header(text(kStart, story.lead_up, story.right)));
+  EXPECT_TRUE(right.ok()) << describe(right);
+}
+
+INSTANTIATE_TEST_SUITE_P(Breach, Planted, testing::ValuesIn(kStories),
+                         [](const auto& story) { return story.param.name; });
+
+TEST(Report, NamesThePromiseAndQuotesBothSides) {
+  const std::string writer = with_header(kStart);
+  const std::string reader = with_header("# A comment.\nread 30 31 e1 limit=0 -> page 2 0 end");
+  const Source sources[] = {{"writer", writer}, {"reader", reader}};
+  EXPECT_EQ(
+      describe(*check(sources)),
+      "Breach of promise 3 (a read sees what was acknowledged before it): an answer is as of 2, but the "
+      "log had reached 3 before the call began\n"
+      "    writer:4: append 14 15 e0 if_last=1 tag=t b,y,u -> ok 3\n"
+      "    reader:3: read 30 31 e1 limit=0 -> page 2 0 end\n"
+      "4 operations, among them 0 appends of unknown outcome. The history shows 3 of the log's 3 records.\n"
+      "Breaches: 1\n");
+}
+
+TEST(Clocks, OnlyAGapWiderThanTheErrorOrdersTwoCalls) {
+  const auto with_error = [](int bound) {
+    return check(with_header(text(kStart, "clock_error ", bound, "\nread 30 31 e1 limit=0 -> page 2 0 end")))
+        ->ok();
+  };
+  EXPECT_FALSE(with_error(14));
+  EXPECT_TRUE(with_error(15));
+}
+
+TEST(Partial, AllowsOtherWriters) {
+  const std::string_view lines = "read 30 31 e1 after=6 limit=1 -> page 7 7 end 7,5,t,a,x";
+  EXPECT_FALSE(check(with_header(lines))->ok());
+  EXPECT_TRUE(check(with_header(text("partial\n", lines)))->ok());
+}
+
+TEST(Format, MistakesAreNamedWithTheirLine) {
+  EXPECT_FALSE(check("read 1 2 e0 limit=0 -> page 0 0 end\n").ok());
+  for (const char* line :
+       {"fetch 1 2 e0", "read 2 1 e0 limit=0 -> unknown", "read 1 2 e0 -> unknown",
+        "read 1 2 e0 limit=1 -> ok 1", "read 1 2 e0 limit=1 limt=2 -> unknown", "append 1 2 e0 tag=t -> ok 1",
+        "append 1 2 e0 tag=t a,x", "append 1 2 e0 tag=t a -> ok 1",
+        "append 1 2 e0 tag=t a,x -> ok 18446744073709551615"}) {
+    const auto verdict = check(with_header(line));
+    ASSERT_FALSE(verdict.ok()) << line;
+    EXPECT_THAT(verdict.failure().message, HasSubstr(text("history:2: ", line)));
+  }
+}
+
+}  // namespace
+}  // namespace metalog::history
