@@ -42,8 +42,9 @@ Lookup TagHistory::find(const TagKey& tag, const PostingRange& range, std::vecto
   std::sort(found.begin(), found.end(), [&](const Posting& a, const Posting& b) {
     return range.backward ? a.seq > b.seq : a.seq < b.seq;
   });
-  const auto repeats = std::ranges::unique(found, {}, &Posting::seq);
-  found.resize(std::min(range.limit, found.size() - repeats.size()));
+  const auto same_record = [](const Posting& a, const Posting& b) { return a.seq == b.seq; };
+  found.erase(std::unique(found.begin(), found.end(), same_record), found.end());
+  found.resize(std::min(range.limit, found.size()));
   return Lookup::kReady;
 }
 
