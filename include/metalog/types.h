@@ -18,9 +18,12 @@ namespace metalog::client {
 using Milliseconds = std::chrono::milliseconds;
 
 struct Options {
-  // Each is `host:port` or `unix:PATH`. The first one that works is used, so put the nearest first.
+  // Each is `host:port`, `tls://host:port` or `unix:PATH`. The first that works is used: put the nearest
+  // first.
   std::vector<std::string> endpoints;
   std::string token;
+  // For TLS: a PEM file with the cluster's certificate authority. No other is trusted.
+  std::string ca_file;
   // How long an operation is retried, unless it has a timeout of its own.
   Milliseconds timeout{10'000};
   // An engine that has work and stays silent this long, even to a probe, is left for the next.

@@ -1,1 +1,2 @@
-metalog_library(client metalog_wire Threads::Threads)
+find_package(OpenSSL REQUIRED)
+metalog_library(client metalog_wire OpenSSL::SSL Threads::Threads)

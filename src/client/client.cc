@@ -1,0 +1,109 @@
+#include "metalog/client.h"
+
+#include <boost/asio/executor_work_guard.hpp>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/post.hpp>
+#include <thread>
+
+#include "client/dispatcher.h"
+
+namespace metalog::client {
+namespace {
+
+template <class T>
+Reply<T> keepable(const Reply<T>& reply) {
+  return reply;
+}
+
+Reply<Page> keepable(const Reply<Page>& reply) { return reply ? Reply<Page>(reply->owned()) : reply; }
+
+}  // namespace
+
+class Client::Worker {
+ public:
+  explicit Worker(Options options)
+      : dispatcher_(Dispatcher::make(context_, std::move(options))), thread_([this] {
+          const auto guard = boost::asio::make_work_guard(context_);
+          context_.run();
+        }) {}
+
+  ~Worker() {
+    boost::asio::post(context_, [this] {
+      dispatcher_->abort();
+      // Refusals that are already posted come first.
+      boost::asio::post(context_, [this] {
+        dispatcher_->close();
+        context_.stop();
+      });
+    });
+    thread_.join();
+  }
+
+  // Encodes on the caller's thread, while the operation's views are valid.
+  template <class T, class Operation>
+  std::future<Reply<T>> start(const Operation& operation) {
+    auto promise = std::make_shared<std::promise<Reply<T>>>();
+    auto future = promise->get_future();
+    Request request;
+    if (auto error = prepare(operation, request)) {
+      promise->set_value(std::move(*error));
+      return future;
+    }
+    Callback<T> done = [promise](const Reply<T>& reply) { promise->set_value(keepable(reply)); };
+    boost::asio::post(context_, [this, request = std::move(request), done = std::move(done)]() mutable {
+      dispatcher_->submit(request, std::move(done));
+    });
+    return future;
+  }
+
+ private:
+  boost::asio::io_context context_{1};
+  std::shared_ptr<Dispatcher> dispatcher_;
+  std::thread thread_;
+};
+
+Client::Client(Options options) : worker_(std::make_unique<Worker>(std::move(options))) {}
+
+Client::~Client() = default;
+
+std::future<Reply<Appended>> Client::append_async(const Append& append) {
+  return worker_->start<Appended>(append);
+}
+
+std::future<Reply<Appended>> Client::append_async(const Batch& batch) {
+  return worker_->start<Appended>(batch);
+}
+
+std::future<Reply<Page>> Client::read_async(const Read& read) { return worker_->start<Page>(read); }
+
+Reply<std::optional<Record>> Client::latest(std::string_view tag) {
+  const Reply<Page> page = read(Read::latest(tag));
+  if (!page) return page.error();
+  return page->first();
+}
+
+Reply<uint64_t> Client::tail() {
+  const Reply<Page> page = read(Read::tail());
+  if (!page) return page.error();
+  return page->upto;
+}
+
+Reply<std::string> Client::trim(const Trim& trim) { return worker_->start<std::string>(trim).get(); }
+
+Reply<std::string> Client::admin(std::string_view command) {
+  return worker_->start<std::string>(Command{command}).get();
+}
+
+std::optional<Error> Client::for_each_page(Cursor& cursor, const std::function<bool(const Page&)>& visit) {
+  if (cursor.done()) return std::nullopt;
+  for (auto coming = read_async(cursor.read()); coming.valid();) {
+    const Reply<Page> page = coming.get();
+    if (!page) return page.error();
+    cursor.advance(*page);
+    if (!cursor.done()) coming = read_async(cursor.read());
+    if (!visit(*page)) break;
+  }
+  return std::nullopt;
+}
+
+}  // namespace metalog::client

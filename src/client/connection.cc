@@ -1,0 +1,211 @@
+#include "client/connection.h"
+
+#include <boost/asio/connect.hpp>
+#include <boost/asio/generic/stream_protocol.hpp>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/local/stream_protocol.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/ssl.hpp>
+
+#include "base/text.h"
+
+namespace metalog::client {
+namespace {
+
+namespace asio = boost::asio;
+using ErrorCode = boost::system::error_code;
+using Protocol = asio::generic::stream_protocol;
+using Socket = asio::basic_stream_socket<Protocol, asio::io_context::executor_type>;
+
+// Every node's certificate has this name, wherever it runs.
+constexpr const char* kServerName = "metalog";
+// Reads start small, since a process may have tens of thousands of quiet connections.
+constexpr size_t kLeastReadBytes = 2 * kKiB;
+constexpr size_t kMostReadBytes = 512 * kKiB;
+
+class SocketConnection final : public Connection, public std::enable_shared_from_this<SocketConnection> {
+ public:
+  SocketConnection(asio::io_context& context, std::weak_ptr<Listener> listener, size_t label)
+      : socket_(context), listener_(std::move(listener)), label_(label) {}
+
+  void connect(const Endpoint& endpoint, asio::ssl::context* trust) {
+    if (endpoint.kind == Endpoint::Kind::kTls) tls_.emplace(socket_, *trust);
+    if (endpoint.kind == Endpoint::Kind::kUnix) {
+      return connect_to({asio::local::stream_protocol::endpoint(endpoint.host)});
+    }
+    ErrorCode not_numeric;
+    const auto address = asio::ip::make_address(endpoint.host, not_numeric);
+    if (!not_numeric) return connect_to({asio::ip::tcp::endpoint(address, endpoint.port)});
+    resolver_.emplace(socket_.get_executor());
+    resolver_->async_resolve(endpoint.host, std::to_string(endpoint.port),
+                             then(&SocketConnection::on_resolved));
+  }
+
+  void adopt(int descriptor) {
+    ErrorCode ignored;  // The first read reports it.
+    socket_.assign(Protocol(AF_INET, IPPROTO_TCP), descriptor, ignored);
+    send_without_delay();
+    begin();
+  }
+
+  Buffer& output() override {
+    if (established_ && !write_is_due_) {
+      write_is_due_ = true;
+      asio::post(socket_.get_executor(), [self = shared_from_this()] { self->write(); });
+    }
+    return output_;
+  }
+
+  size_t unsent_bytes() const override { return output_.size() + sending_.size() - sent_bytes_; }
+  bool was_established() const override { return established_; }
+
+  void close() override {
+    closed_ = true;
+    if (resolver_) resolver_->cancel();
+    ErrorCode ignored;
+    socket_.close(ignored);
+  }
+
+ private:
+  // A handler that keeps the connection alive, and goes on with `next` if all is well.
+  template <class... Values>
+  struct Continuation {
+    void operator()(const ErrorCode& error, Values... values) const {
+      if (self->closed_) return;
+      if (error) return self->fail(error == asio::error::eof ? "the peer closed it" : error.message());
+      ((*self).*next)(values...);
+    }
+
+    std::shared_ptr<SocketConnection> self;
+    void (SocketConnection::*next)(Values...);
+  };
+
+  template <class... Values>
+  Continuation<Values...> then(void (SocketConnection::*next)(Values...)) {
+    return {shared_from_this(), next};
+  }
+
+  void fail(const std::string& reason) {
+    close();
+    if (const auto listener = listener_.lock()) listener->on_lost(label_, reason);
+  }
+
+  void on_resolved(const asio::ip::tcp::resolver::results_type& results) {
+    std::vector<Protocol::endpoint> addresses;
+    for (const auto& result : results) addresses.emplace_back(result.endpoint());
+    connect_to(addresses);
+  }
+
+  void connect_to(const std::vector<Protocol::endpoint>& addresses) {
+    asio::async_connect(socket_, addresses, then(&SocketConnection::on_connected));
+  }
+
+  void send_without_delay() {
+    ErrorCode ignored;  // A Unix socket has no such option.
+    socket_.set_option(asio::ip::tcp::no_delay(true), ignored);
+  }
+
+  void on_connected(const Protocol::endpoint& /*address*/) {
+    send_without_delay();
+    if (!tls_) return begin();
+    if (SSL_set1_host(tls_->native_handle(), kServerName) != 1) return fail("TLS could not be set up");
+    tls_->async_handshake(asio::ssl::stream_base::client, then(&SocketConnection::begin));
+  }
+
+  void begin() {
+    established_ = true;
+    write_is_due_ = true;
+    write();
+    read();
+  }
+
+  void write() {
+    if (closed_) return;
+    if (sent_bytes_ == sending_.size()) {
+      std::swap(sending_, output_);
+      output_.clear();
+      sent_bytes_ = 0;
+    }
+    write_is_due_ = !sending_.empty();
+    if (!write_is_due_) return;
+    const auto rest = asio::buffer(sending_.data() + sent_bytes_, sending_.size() - sent_bytes_);
+    if (tls_) return tls_->async_write_some(rest, then(&SocketConnection::on_written));
+    socket_.async_write_some(rest, then(&SocketConnection::on_written));
+  }
+
+  void on_written(size_t count) {
+    sent_bytes_ += count;
+    if (sent_bytes_ < sending_.size()) {
+      if (const auto listener = listener_.lock()) listener->on_activity(label_);
+    }
+    write();
+  }
+
+  void read() {
+    const auto room = asio::buffer(input_.extend(read_bytes_), read_bytes_);
+    if (tls_) return tls_->async_read_some(room, then(&SocketConnection::on_read));
+    socket_.async_read_some(room, then(&SocketConnection::on_read));
+  }
+
+  void on_read(size_t count) {
+    input_.shrink_to(input_.size() - read_bytes_ + count);
+    if (count == read_bytes_) read_bytes_ = std::min(2 * read_bytes_, kMostReadBytes);
+    const auto listener = listener_.lock();
+    if (!listener) return close();
+    listener->on_activity(label_);
+    Bytes rest = input_.view();
+    for (Message message; !closed_;) {
+      const Framing framing = take_message(rest, message);
+      if (framing == Framing::kMalformed) return fail("the peer doesn't speak Metalog's binary protocol");
+      if (framing == Framing::kPartial) {
+        input_.drop_front(input_.size() - rest.size());
+        return read();
+      }
+      listener->on_message(label_, message);
+    }
+  }
+
+  Socket socket_;
+  std::optional<asio::ssl::stream<Socket&>> tls_;
+  std::optional<asio::ip::tcp::resolver> resolver_;
+  std::weak_ptr<Listener> listener_;
+  size_t label_;
+  Buffer input_;
+  size_t read_bytes_ = kLeastReadBytes;
+  Buffer output_;
+  Buffer sending_;
+  size_t sent_bytes_ = 0;
+  bool write_is_due_ = false;  // Posted or under way.
+  bool established_ = false;
+  bool closed_ = false;
+};
+
+}  // namespace
+
+Result<std::shared_ptr<asio::ssl::context>> load_trust(const std::string& ca_file) {
+  if (ca_file.empty()) return Failure{"a tls:// endpoint needs the cluster's CA file"};
+  auto trust = std::make_shared<asio::ssl::context>(asio::ssl::context::tlsv13_client);
+  ErrorCode error;
+  trust->load_verify_file(ca_file, error);
+  if (!error) trust->set_verify_mode(asio::ssl::verify_peer, error);
+  if (error) return Failure{text("cannot load the CA file ", ca_file, ": ", error.message())};
+  return trust;
+}
+
+std::shared_ptr<Connection> Connection::open(asio::io_context& context, const Endpoint& endpoint,
+                                             asio::ssl::context* trust, std::weak_ptr<Listener> listener,
+                                             size_t label) {
+  auto connection = std::make_shared<SocketConnection>(context, std::move(listener), label);
+  connection->connect(endpoint, trust);
+  return connection;
+}
+
+std::shared_ptr<Connection> Connection::adopt(asio::io_context& context, int descriptor,
+                                              std::weak_ptr<Listener> listener, size_t label) {
+  auto connection = std::make_shared<SocketConnection>(context, std::move(listener), label);
+  connection->adopt(descriptor);
+  return connection;
+}
+
+}  // namespace metalog::client

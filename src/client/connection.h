@@ -1,0 +1,52 @@
+// A stream of messages over TCP, TLS or a Unix socket, on an Asio loop.
+#pragma once
+
+#include <memory>
+
+#include "client/endpoint.h"
+#include "wire/message.h"
+
+namespace boost::asio {
+class io_context;
+namespace ssl {
+class context;
+}
+}  // namespace boost::asio
+
+namespace metalog::client {
+
+// Trusts only the authority in this PEM file.
+Result<std::shared_ptr<boost::asio::ssl::context>> load_trust(const std::string& ca_file);
+
+class Connection {
+ public:
+  // Is called by the loop, never from within a call to the connection. `label` tells its connections apart.
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    // The peer sent bytes, or took part of a long write.
+    virtual void on_activity(size_t /*label*/) {}
+    virtual void on_message(size_t label, const Message& message) = 0;
+    // The connection has closed itself.
+    virtual void on_lost(size_t label, const std::string& reason) = 0;
+  };
+
+  // Starts to connect. `trust` is needed for TLS.
+  static std::shared_ptr<Connection> open(boost::asio::io_context& context, const Endpoint& endpoint,
+                                          boost::asio::ssl::context* trust, std::weak_ptr<Listener> listener,
+                                          size_t label);
+  // Takes over an accepted socket.
+  static std::shared_ptr<Connection> adopt(boost::asio::io_context& context, int descriptor,
+                                           std::weak_ptr<Listener> listener, size_t label);
+  virtual ~Connection() = default;
+
+  // What is added here goes out in one write, at the end of the loop's turn or once connected.
+  virtual Buffer& output() = 0;
+  virtual size_t unsent_bytes() const = 0;
+  // Until then, no output can have reached the peer.
+  virtual bool was_established() const = 0;
+  // The listener hears no more.
+  virtual void close() = 0;
+};
+
+}  // namespace metalog::client

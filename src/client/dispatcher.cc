@@ -1,0 +1,258 @@
+#include "client/dispatcher.h"
+
+#include <algorithm>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/post.hpp>
+#include <random>
+
+#include "base/text.h"
+#include "wire/client.h"
+
+namespace metalog::client {
+namespace {
+
+constexpr size_t kKeptBufferBytes = 8 * kKiB;
+// Finding what has expired means looking at every operation, so it is done no more often than this.
+constexpr Duration kExpiryGrain = 5ms;
+
+void call(const AnyCallback& done, const Error& error) {
+  std::visit([&](const auto& callback) { callback(error); }, done);
+}
+
+std::optional<Page> page_of(const Message& answer) {
+  const auto message = answer.as<wire::Page>();
+  if (!message) return std::nullopt;
+  size_t count = 0;
+  Item item;
+  for (Bytes rest = message->items; !rest.empty(); ++count) {
+    if (!take_item(rest, item)) return std::nullopt;
+  }
+  Page page(message->items, count);
+  page.upto = message->upto.value;
+  page.next = message->next.value;
+  page.more = message->more;
+  return page;
+}
+
+std::optional<Appended> appended_of(const Message& answer) {
+  const auto message = answer.as<wire::Appended>();
+  return message ? std::optional(Appended{message->seq.value, message->duplicate}) : std::nullopt;
+}
+
+std::optional<std::string> result_of(const Message& answer) {
+  const auto message = answer.as<wire::Done>();
+  return message ? std::optional(std::string(message->result)) : std::nullopt;
+}
+
+}  // namespace
+
+std::shared_ptr<Dispatcher> Dispatcher::make(boost::asio::io_context& context, Options options) {
+  auto dispatcher = std::make_shared<Dispatcher>(context, std::move(options));
+  auto engines = Engines::make(context, dispatcher->options_, dispatcher, dispatcher->random_.next());
+  if (engines) {
+    dispatcher->engines_ = *engines;
+  } else {
+    dispatcher->bad_options_ = engines.failure().message;
+  }
+  return dispatcher;
+}
+
+Dispatcher::Dispatcher(boost::asio::io_context& context, Options options)
+    : context_(context),
+      options_(std::move(options)),
+      random_(std::random_device()()),
+      alarm_(context, [this] { on_alarm(); }) {
+  options_.timeout = std::clamp(options_.timeout, Milliseconds::zero(), Milliseconds(INT32_MAX));
+}
+
+void Dispatcher::close() {
+  closed_ = true;
+  if (engines_) engines_->close();
+}
+
+void Dispatcher::abort() {
+  for (const auto& operation : operations_) {
+    if (operation->stage != Stage::kFree) give_up(*operation, "the client was closed");
+  }
+}
+
+void Dispatcher::refuse(Error error, AnyCallback done) {
+  boost::asio::post(context_, [self = shared_from_this(), error = std::move(error), done = std::move(done)] {
+    if (!self->closed_) call(done, error);
+  });
+}
+
+void Dispatcher::submit(Request& request, AnyCallback done) {
+  if (!engines_) return refuse({.code = ErrorCode::kInvalid, .message = bad_options_}, std::move(done));
+  if (pending() >= options_.max_pending || pending_bytes_ >= options_.max_pending_bytes) {
+    return refuse(
+        {.code = ErrorCode::kOverloaded, .retry = true, .message = "the client has too much pending"},
+        std::move(done));
+  }
+  const Time now = clock_now();
+  Operation& operation = allocate();
+  std::swap(operation.request, request);
+  pending_bytes_ += operation.request.message.size();
+  operation.done = std::move(done);
+  operation.wait_until = now + operation.request.wait;
+  operation.deadline = operation.wait_until + operation.request.timeout.value_or(options_.timeout);
+  if (operation.deadline < first_deadline_) {
+    first_deadline_ = operation.deadline;
+    alarm_.ring_by(first_deadline_);
+  }
+  attempt(operation, now);
+}
+
+Dispatcher::Operation& Dispatcher::allocate() {
+  if (free_slots_.empty()) {
+    operations_.push_back(std::make_unique<Operation>());
+    operations_.back()->number = operations_.size() - 1;
+    return *operations_.back();
+  }
+  Operation& operation = *operations_[free_slots_.back()];
+  free_slots_.pop_back();
+  return operation;
+}
+
+AnyCallback Dispatcher::release(Operation& operation) {
+  pending_bytes_ -= operation.request.message.size();
+  if (operation.request.message.capacity() > kKeptBufferBytes) operation.request.message = {};
+  operation.stage = Stage::kFree;
+  operation.maybe_applied = false;
+  operation.failures = 0;
+  operation.last_error.reset();
+  free_slots_.push_back(static_cast<uint32_t>(operation.number));
+  return std::move(operation.done);
+}
+
+Dispatcher::Operation* Dispatcher::find(uint64_t number, Stage stage) {
+  const auto slot = static_cast<uint32_t>(number);
+  if (closed_ || slot >= operations_.size()) return nullptr;
+  Operation& operation = *operations_[slot];
+  return operation.number == number && operation.stage == stage ? &operation : nullptr;
+}
+
+void Dispatcher::attempt(Operation& operation, Time now) {
+  operation.number += Engines::kFirstRequest;
+  if (operation.number < Engines::kFirstRequest) operation.number += Engines::kFirstRequest;
+  const auto engine = engines_->choose(operation.failures == 0 ? 0 : operation.engine + 1, now);
+  if (!engine) return rest(operation, engines_->last_failure());
+  operation.stage = Stage::kInFlight;
+  operation.engine = *engine;
+  operation.sent_at = now;
+  const Time wait_until = std::max(operation.wait_until, now);
+  operation.request.write_attempt(engines_->output_for_request(*engine, now), operation.number,
+                                  attempt_timeout(operation, wait_until),
+                                  std::chrono::ceil<Milliseconds>(wait_until - now));
+}
+
+// A little short of the deadline, so that the engine's own account of a failure arrives in time. If there are
+// other engines it is shorter still, in case this one is cut off from the cluster.
+Milliseconds Dispatcher::attempt_timeout(const Operation& operation, Time from) const {
+  Duration timeout = operation.deadline - from;
+  timeout -= std::min<Duration>(timeout / 10, 50ms);
+  if (options_.retry && engines_->size() > 1 && options_.silence_limit < 1h) {
+    timeout = std::min<Duration>(timeout, options_.silence_limit * (1 << std::min(operation.failures, 2U)));
+  }
+  return std::max(std::chrono::ceil<Milliseconds>(timeout), Milliseconds(1));
+}
+
+void Dispatcher::rest(Operation& operation, const Error& error) {
+  const Duration first = error.code == ErrorCode::kUnavailable ? 5ms : 20ms;
+  const Time at = clock_now() + backoff(random_, first, operation.failures++);
+  operation.stage = Stage::kResting;
+  operation.last_error = std::make_unique<Error>(error);
+  retry_queue_.push({at, operation.number});
+  alarm_.ring_by(at);
+}
+
+bool Dispatcher::on_answer(size_t engine, uint64_t request, const Message& answer) {
+  Operation* operation = find(request, Stage::kInFlight);
+  if (operation == nullptr || operation->engine != engine) return true;
+  if (const auto message = answer.as<wire::Error>()) {
+    const Error error = error_of(*message);
+    if (error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kOverloaded) {
+      engines_->note_refused(engine, operation->sent_at);
+    }
+    on_failed_attempt(*operation, error);
+    return true;
+  }
+  if (std::holds_alternative<Callback<Page>>(operation->done)) return succeed(*operation, page_of(answer));
+  if (std::holds_alternative<Callback<Appended>>(operation->done))
+    return succeed(*operation, appended_of(answer));
+  return succeed(*operation, result_of(answer));
+}
+
+template <class T>
+bool Dispatcher::succeed(Operation& operation, std::optional<T> value) {
+  if (!value) return false;
+  if (operation.request.needs_quorum) engines_->note_served(operation.engine);
+  std::get<Callback<T>>(release(operation))(std::move(*value));
+  return true;
+}
+
+void Dispatcher::on_lost(size_t engine, const Error& error) {
+  // Callbacks may start operations on a new connection to the same engine, and those aren't lost.
+  std::vector<uint64_t> lost;
+  for (const auto& operation : operations_) {
+    if (operation->stage == Stage::kInFlight && operation->engine == engine)
+      lost.push_back(operation->number);
+  }
+  for (const uint64_t number : lost) {
+    if (Operation* operation = find(number, Stage::kInFlight)) on_failed_attempt(*operation, error);
+  }
+}
+
+void Dispatcher::on_failed_attempt(Operation& operation, const Error& error) {
+  operation.maybe_applied |= error.outcome == Outcome::kUnknown;
+  error.retry&& options_.retry ? rest(operation, error) : fail(operation, error);
+}
+
+void Dispatcher::on_alarm() {
+  const auto self = shared_from_this();
+  const Time now = clock_now();
+  if (now >= first_deadline_) expire(now);
+  while (!retry_queue_.empty() && retry_queue_.top().at <= now) {
+    Operation* operation = find(retry_queue_.top().number, Stage::kResting);
+    retry_queue_.pop();
+    if (operation == nullptr || now >= operation->deadline) continue;
+    ++retries_;
+    attempt(*operation, now);
+  }
+  if (closed_) return;
+  alarm_.ring_by(std::min(first_deadline_, retry_queue_.empty() ? kNever : retry_queue_.top().at));
+}
+
+void Dispatcher::expire(Time now) {
+  first_deadline_ = kNever;
+  // Callbacks may add slots. Their operations see to `first_deadline_` themselves.
+  for (size_t slot = 0, count = operations_.size(); slot < count && !closed_; ++slot) {
+    Operation& operation = *operations_[slot];
+    if (operation.stage == Stage::kFree) continue;
+    if (now >= operation.deadline) {
+      give_up(operation, "timed out");
+    } else {
+      first_deadline_ = std::min(first_deadline_, std::max(operation.deadline, now + kExpiryGrain));
+    }
+  }
+}
+
+void Dispatcher::give_up(Operation& operation, const std::string& why) {
+  if (operation.stage == Stage::kInFlight)
+    operation.maybe_applied |= engines_->may_have_received(operation.engine);
+  Error error =
+      operation.last_error
+          ? *operation.last_error
+          : Error{.retry = true, .message = text("no answer from ", engines_->name(operation.engine))};
+  error.message = text(why, ": ", error.message);
+  fail(operation, std::move(error));
+}
+
+// Even a definite refusal speaks only for its own attempt. An earlier one may still be on its way.
+void Dispatcher::fail(Operation& operation, Error error) {
+  const bool unknown = operation.maybe_applied && operation.request.changes_log;
+  error.outcome = unknown ? Outcome::kUnknown : Outcome::kNotApplied;
+  call(release(operation), error);
+}
+
+}  // namespace metalog::client

@@ -1,0 +1,95 @@
+// Carries a session's operations through their attempts, to an answer or to their deadline.
+#pragma once
+
+#include <queue>
+
+#include "client/engines.h"
+#include "client/request.h"
+#include "metalog/session.h"
+
+namespace metalog::client {
+
+using AnyCallback = std::variant<Callback<Appended>, Callback<Page>, Callback<std::string>>;
+
+class Dispatcher final : public Engines::Owner, public std::enable_shared_from_this<Dispatcher> {
+ public:
+  static std::shared_ptr<Dispatcher> make(boost::asio::io_context& context, Options options);
+  Dispatcher(boost::asio::io_context& context, Options options);
+
+  template <class Operation>
+  void start(const Operation& operation, AnyCallback done) {
+    if (auto error = prepare(operation, draft_)) return refuse(std::move(*error), std::move(done));
+    submit(draft_, std::move(done));
+  }
+  // Leaves a spare buffer in `request`.
+  void submit(Request& request, AnyCallback done);
+  // Fails every pending operation now.
+  void abort();
+  // No callback is called after this.
+  void close();
+
+  size_t pending() const { return operations_.size() - free_slots_.size(); }
+  std::optional<uint64_t> cluster_id() const { return engines_ ? engines_->cluster_id() : std::nullopt; }
+  uint64_t retries() const { return retries_; }
+
+ private:
+  enum class Stage : uint8_t { kFree, kInFlight, kResting };
+
+  struct Operation {
+    // An attempt's request number has the slot in its low half. The high half counts the slot's attempts,
+    // so that a late answer matches nothing.
+    uint64_t number = 0;
+    Stage stage = Stage::kFree;
+    bool maybe_applied = false;
+    uint32_t failures = 0;
+    size_t engine = 0;
+    Time wait_until;
+    Time deadline;
+    Time sent_at;
+    Request request;
+    AnyCallback done;
+    std::unique_ptr<Error> last_error;
+  };
+
+  struct Retry {
+    auto operator<=>(const Retry&) const = default;
+
+    Time at;
+    uint64_t number = 0;
+  };
+
+  bool on_answer(size_t engine, uint64_t request, const Message& answer) override;
+  void on_lost(size_t engine, const Error& error) override;
+  void on_alarm();
+
+  void refuse(Error error, AnyCallback done);
+  Operation& allocate();
+  Operation* find(uint64_t number, Stage stage);
+  void attempt(Operation& operation, Time now);
+  Milliseconds attempt_timeout(const Operation& operation, Time from) const;
+  void rest(Operation& operation, const Error& error);
+  void on_failed_attempt(Operation& operation, const Error& error);
+  void expire(Time now);
+  void give_up(Operation& operation, const std::string& why);
+  void fail(Operation& operation, Error error);
+  template <class T>
+  bool succeed(Operation& operation, std::optional<T> value);
+  AnyCallback release(Operation& operation);
+
+  boost::asio::io_context& context_;
+  Options options_;
+  std::shared_ptr<Engines> engines_;  // Null if the options are bad,
+  std::string bad_options_;           // and this says how.
+  Random random_;
+  Alarm alarm_;
+  Request draft_;
+  std::vector<std::unique_ptr<Operation>> operations_;
+  std::vector<uint32_t> free_slots_;
+  std::priority_queue<Retry, std::vector<Retry>, std::greater<>> retry_queue_;
+  Time first_deadline_ = kNever;  // No pending operation's is earlier.
+  size_t pending_bytes_ = 0;
+  uint64_t retries_ = 0;
+  bool closed_ = false;
+};
+
+}  // namespace metalog::client

@@ -1,0 +1,203 @@
+#include "client/engines.h"
+
+#include <algorithm>
+
+#include "base/text.h"
+#include "wire/client.h"
+
+namespace metalog::client {
+namespace {
+
+constexpr uint64_t kPing = 1;
+constexpr uint64_t kTrial = 2;
+constexpr Duration kFirstRest = 20ms;
+
+}  // namespace
+
+Error error_of(const wire::Error& error) {
+  return {.code = static_cast<ErrorCode>(error.code),
+          .outcome = error.maybe_applied ? Outcome::kUnknown : Outcome::kNotApplied,
+          .retry = error.retry,
+          .seq = error.seq.value,
+          .message = std::string(error.message)};
+}
+
+Duration backoff(Random& random, Duration first, uint32_t failures) {
+  const Duration longest = std::min<Duration>(first * (int64_t{1} << std::min(failures, 16U)), 500ms);
+  return random.between(longest / 4, longest);
+}
+
+Result<std::shared_ptr<Engines>> Engines::make(boost::asio::io_context& context, const Options& options,
+                                               std::weak_ptr<Owner> owner, uint64_t seed) {
+  if (options.endpoints.empty()) return Failure{"no endpoint was given"};
+  auto engines = std::make_shared<Engines>(context, options, std::move(owner), seed);
+  for (const std::string& spelling : options.endpoints) {
+    Result<Endpoint> endpoint = Endpoint::parse(spelling);
+    if (!endpoint) return endpoint.failure();
+    if (endpoint->kind == Endpoint::Kind::kTls && !engines->trust_) {
+      auto trust = load_trust(options.ca_file);
+      if (!trust) return trust.failure();
+      engines->trust_ = *trust;
+    }
+    engines->engines_.push_back({.endpoint = std::move(*endpoint)});
+  }
+  return engines;
+}
+
+Engines::Engines(boost::asio::io_context& context, const Options& options, std::weak_ptr<Owner> owner,
+                 uint64_t seed)
+    : context_(context),
+      owner_(std::move(owner)),
+      token_(options.token),
+      silence_limit_(std::clamp<Milliseconds>(options.silence_limit, 2ms, 24h)),
+      max_unsent_bytes_(options.max_pending_bytes),
+      random_(seed),
+      watchdog_(context, [this] { watch(); }) {}
+
+void Engines::close() {
+  for (Engine& engine : engines_) {
+    if (engine.connection) std::exchange(engine.connection, nullptr)->close();
+  }
+}
+
+std::optional<size_t> Engines::choose(size_t first, Time now) {
+  std::optional<size_t> fallback;
+  for (size_t step = 0; step < engines_.size(); ++step) {
+    const size_t index = (first + step) % engines_.size();
+    const Engine& engine = engines_[index];
+    if (!engine.suspect) return index;
+    if (now >= engine.rest_until && !engine.on_trial) start_trial(index, now);
+    if (engine.connection && (!fallback || (engine.welcomed && !engines_[*fallback].welcomed)))
+      fallback = index;
+  }
+  return fallback;
+}
+
+void Engines::start_trial(size_t index, Time now) {
+  engines_[index].on_trial = true;
+  const auto timeout_ms = static_cast<uint32_t>(silence_limit_ / 1ms);
+  append_message(output_for_request(index, now), wire::Read{.request = kTrial, .timeout_ms = timeout_ms});
+}
+
+Buffer& Engines::output_for_request(size_t index, Time now) {
+  Engine& engine = engines_[index];
+  if (!engine.connection) {
+    engine.connection = Connection::open(context_, engine.endpoint, trust_.get(), weak_from_this(), index);
+    append_message(engine.connection->output(), wire::Hello{.token = token_});
+  }
+  if (engine.answers_owed++ == 0) {
+    engine.silent_since = now;
+    watchdog_.ring_by(now + silence_limit_ / 2);
+  }
+  return engine.connection->output();
+}
+
+void Engines::note_served(size_t index) {
+  Engine& engine = engines_[index];
+  engine.served_at = engine.silent_since;
+  engine.suspect = false;
+  engine.failures = 0;
+}
+
+// One shard's trouble brings refusals from every engine, and is no reason to leave one that serves the rest.
+void Engines::note_refused(size_t index, Time asked_at) {
+  Engine& engine = engines_[index];
+  if (engines_.size() > 1 && !engine.suspect && engine.served_at < asked_at) suspect(engine);
+}
+
+bool Engines::may_have_received(size_t index) const {
+  const Engine& engine = engines_[index];
+  return engine.connection && engine.connection->was_established();
+}
+
+void Engines::suspect(Engine& engine) {
+  engine.suspect = true;
+  engine.rest_until = clock_now() + backoff(random_, kFirstRest, engine.failures++);
+}
+
+void Engines::on_activity(size_t label) {
+  engines_[label].silent_since = clock_now();
+  engines_[label].pinged_at = kNever;
+}
+
+void Engines::on_message(size_t label, const Message& message) {
+  Engine& engine = engines_[label];
+  if (!engine.welcomed) return on_greeting(label, message);
+  uint64_t request = 0;
+  Bytes body = message.body;
+  if (!take(body, request) || engine.answers_owed == 0) return on_lost(label, "it sent an answer to nothing");
+  --engine.answers_owed;
+  if (request >= kFirstRequest) {
+    const auto owner = owner_.lock();
+    if (owner && !owner->on_answer(label, request, message)) on_lost(label, "it sent a malformed answer");
+  } else if (request == kTrial) {
+    engine.on_trial = false;
+    // A token that may not read gets a final error, and could not tell a good engine by anything else.
+    const auto error = message.as<wire::Error>();
+    error && error->retry ? suspect(engine) : note_served(label);
+  } else if (request != kPing) {
+    const auto error = message.as<wire::Error>();
+    on_lost(label, error ? std::string(error->message) : "it sent an answer to nothing");
+  }
+}
+
+void Engines::on_greeting(size_t index, const Message& message) {
+  // An engine that refuses the greeting carries out nothing that came after it.
+  if (const auto refusal = message.as<wire::Error>()) return drop(index, error_of(*refusal));
+  const auto welcome = message.as<wire::Welcome>();
+  if (!welcome) return on_lost(index, "the peer doesn't speak Metalog's binary protocol");
+  const auto cluster = static_cast<uint64_t>(welcome->cluster);
+  if (cluster_id_.value_or(cluster) != cluster) {
+    return drop(index,
+                {.code = ErrorCode::kInvalid,
+                 .outcome = Outcome::kUnknown,
+                 .message = text(name(index), " belongs to another cluster than the one first reached")});
+  }
+  cluster_id_ = cluster;
+  engines_[index].welcomed = true;
+}
+
+void Engines::on_lost(size_t label, const std::string& reason) {
+  const bool established = may_have_received(label);
+  drop(label, {.outcome = established ? Outcome::kUnknown : Outcome::kNotApplied,
+               .retry = true,
+               .message = text(established ? "lost the connection to " : "cannot connect to ", name(label),
+                               ": ", reason)});
+}
+
+void Engines::drop(size_t index, const Error& error) {
+  Engine& engine = engines_[index];
+  if (!engine.connection) return;
+  engine.connection->close();
+  engine = {.endpoint = std::move(engine.endpoint), .failures = engine.failures};
+  suspect(engine);
+  last_failure_ = error;
+  last_failure_.outcome = Outcome::kNotApplied;
+  if (const auto owner = owner_.lock()) owner->on_lost(index, error);
+}
+
+// Silence alone proves nothing: the work may be a blocking read, or this process may have been frozen. So an
+// engine is given up only when a ping, which needs no other node, has gone unanswered too.
+void Engines::watch() {
+  const auto self = shared_from_this();
+  const Duration patience = silence_limit_ / 2;
+  const Time now = clock_now();
+  for (size_t index = 0; index < engines_.size(); ++index) {
+    Engine& engine = engines_[index];
+    if (!engine.connection || engine.answers_owed == 0) continue;
+    if (engine.pinged_at == kNever && now >= engine.silent_since + patience) {
+      engine.pinged_at = now;
+      append_message(output_for_request(index, now), wire::Read{.request = kPing, .upto = SeqNum()});
+    }
+    const Time due = (engine.pinged_at == kNever ? engine.silent_since : engine.pinged_at) + patience;
+    if (now >= due) {
+      on_lost(index, text("it was silent for ", silence_limit_ / 1ms, " ms"));
+    } else if (engine.connection->unsent_bytes() / 2 > max_unsent_bytes_) {
+      on_lost(index, "it reads too slowly");
+    } else {
+      watchdog_.ring_by(due);
+    }
+  }
+}
+
+}  // namespace metalog::client

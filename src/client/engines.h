@@ -1,0 +1,95 @@
+// A session's engines: their connections, their health, and which one to use.
+#pragma once
+
+#include <vector>
+
+#include "base/random.h"
+#include "client/alarm.h"
+#include "client/connection.h"
+#include "metalog/types.h"
+
+namespace metalog::wire {
+struct Error;
+}
+
+namespace metalog::client {
+
+Error error_of(const wire::Error& error);
+// A random time up to `first`, doubled for each earlier failure, and at most half a second.
+Duration backoff(Random& random, Duration first, uint32_t failures);
+
+// An engine that was lost, or that refuses and serves nothing, is *suspect*. It is passed over until it
+// answers a strong read, which is tried now and then while there is traffic.
+class Engines final : public Connection::Listener, public std::enable_shared_from_this<Engines> {
+ public:
+  // Lower request numbers are used here, for probes.
+  static constexpr uint64_t kFirstRequest = uint64_t{1} << 32;
+
+  class Owner {
+   public:
+    virtual ~Owner() = default;
+    // False if the answer is malformed.
+    virtual bool on_answer(size_t engine, uint64_t request, const Message& answer) = 0;
+    // Nothing that was sent to this engine will be answered.
+    virtual void on_lost(size_t engine, const Error& error) = 0;
+  };
+
+  // Fails if the options name no engine that could be reached.
+  static Result<std::shared_ptr<Engines>> make(boost::asio::io_context& context, const Options& options,
+                                               std::weak_ptr<Owner> owner, uint64_t seed);
+  Engines(boost::asio::io_context& context, const Options& options, std::weak_ptr<Owner> owner,
+          uint64_t seed);
+  void close();
+
+  size_t size() const { return engines_.size(); }
+  // The best engine from `first` on, going round. None if each has only just failed.
+  std::optional<size_t> choose(size_t first, Time now);
+  // Where to write one request. It connects if need be.
+  Buffer& output_for_request(size_t engine, Time now);
+  void note_served(size_t engine);
+  void note_refused(size_t engine, Time asked_at);
+
+  // Whether what is now in flight to this engine may have arrived.
+  bool may_have_received(size_t engine) const;
+  const std::string& name(size_t engine) const { return engines_[engine].endpoint.spelling; }
+  const Error& last_failure() const { return last_failure_; }
+  std::optional<uint64_t> cluster_id() const { return cluster_id_; }
+
+ private:
+  struct Engine {
+    Endpoint endpoint;
+    std::shared_ptr<Connection> connection;
+    bool welcomed = false;
+    size_t answers_owed = 0;
+    Time silent_since;
+    Time pinged_at = kNever;
+    Time served_at;
+    bool suspect = false;
+    bool on_trial = false;
+    uint32_t failures = 0;  // In a row.
+    Time rest_until;
+  };
+
+  void on_activity(size_t label) override;
+  void on_message(size_t label, const Message& message) override;
+  void on_lost(size_t label, const std::string& reason) override;
+  void on_greeting(size_t index, const Message& message);
+  void start_trial(size_t index, Time now);
+  void suspect(Engine& engine);
+  void drop(size_t index, const Error& error);
+  void watch();
+
+  boost::asio::io_context& context_;
+  std::weak_ptr<Owner> owner_;
+  std::vector<Engine> engines_;
+  std::shared_ptr<boost::asio::ssl::context> trust_;
+  std::string token_;
+  Duration silence_limit_;
+  size_t max_unsent_bytes_;
+  Random random_;
+  Alarm watchdog_;
+  Error last_failure_;
+  std::optional<uint64_t> cluster_id_;
+};
+
+}  // namespace metalog::client

@@ -1,0 +1,151 @@
+#include "client/request.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+
+#include "base/text.h"
+#include "wire/client.h"
+
+namespace metalog::client {
+namespace {
+
+// Longer times are cut to this, so that two of them add up within the wire's 32 bits.
+constexpr Milliseconds kLongestTime{INT32_MAX};
+
+Milliseconds clamped(Milliseconds time) { return std::clamp(time, Milliseconds::zero(), kLongestTime); }
+
+Error invalid(std::string message) { return {.code = ErrorCode::kInvalid, .message = std::move(message)}; }
+Error too_large(std::string message) { return {.code = ErrorCode::kTooLarge, .message = std::move(message)}; }
+Error error_of(const BrokenLimit& broken) {
+  return broken.too_large ? too_large(broken.message) : invalid(broken.message);
+}
+
+using DrawnId = std::array<char, 32>;
+
+// Asks the OS each time: a generator in memory would repeat itself in a forked or snapshotted process.
+bool draw_id(DrawnId& id) {
+  std::array<uint8_t, 16> random{};
+  if (getentropy(random.data(), random.size()) != 0) return false;
+  for (size_t i = 0; i < id.size(); ++i) id[i] = "0123456789abcdef"[(random[i / 2] >> (i % 2 * 4)) & 0xf];
+  return true;
+}
+
+std::optional<Error> repeated_id(std::span<const Batch::Entry> entries) {
+  if (entries.size() == 1) return std::nullopt;
+  std::vector<Bytes> ids;
+  for (const Batch::Entry& entry : entries) {
+    if (!entry.id.empty()) ids.push_back(entry.id);
+  }
+  std::sort(ids.begin(), ids.end());
+  if (std::adjacent_find(ids.begin(), ids.end()) == ids.end()) return std::nullopt;
+  return invalid("two records of the batch have the same request ID");
+}
+
+std::optional<Error> add_record(Buffer& out, Bytes tag, const Batch::Entry& entry) {
+  DrawnId drawn;
+  Bytes id = entry.id;
+  if (id.empty()) {
+    if (!draw_id(drawn)) return Error{.retry = true, .message = "the OS gave no randomness for a request ID"};
+    id = Bytes(drawn.data(), drawn.size());
+  }
+  if (const auto broken = broken_limit(tag, id, entry.also, entry.data)) return error_of(*broken);
+  append_record(out, tag, id, entry.also, entry.data);
+  return std::nullopt;
+}
+
+std::optional<SeqNum> as_seq(std::optional<uint64_t> number) {
+  return number ? std::optional(SeqNum(*number)) : std::nullopt;
+}
+
+template <class WireMessage>
+void fill(Request& request, const WireMessage& message, std::optional<Milliseconds> timeout) {
+  request.message.clear();
+  append_message(request.message, message);
+  request.timeout = timeout ? std::optional(clamped(*timeout)) : std::nullopt;
+  request.wait = {};
+  request.changes_log = WireMessage::kType != wire::Read::kType;
+  request.needs_quorum = true;
+}
+
+}  // namespace
+
+void Request::write_attempt(Buffer& out, uint64_t number, Milliseconds attempt_timeout,
+                            Milliseconds wait_left) const {
+  const size_t start = out.size();
+  if (wait_left == wait) {
+    out.append(message.view());
+  } else {
+    wire::Read read = decode<wire::Read>(message.view().substr(kMessageHeaderBytes)).value_or(wire::Read{});
+    read.wait_ms = static_cast<uint32_t>(wait_left.count());
+    append_message(out, read);
+  }
+  // Every request begins with these two fields.
+  char* body = out.data() + start + kMessageHeaderBytes;
+  store(body, number);
+  store(body + sizeof number, static_cast<uint32_t>(clamped(attempt_timeout).count()));
+}
+
+std::optional<Error> prepare(const Append& append, Request& request) {
+  const Batch::Entry entry{append.data, append.id, append.also};
+  return prepare(Batch{append.tag, {&entry, 1}, append.if_last, append.timeout}, request);
+}
+
+std::optional<Error> prepare(const Batch& batch, Request& request) {
+  if (batch.entries.empty()) return invalid("the batch is empty");
+  if (batch.entries.size() > kMaxAppendRecords) {
+    return too_large(
+        text("the batch has ", batch.entries.size(), " records; the limit is ", kMaxAppendRecords));
+  }
+  if (auto error = repeated_id(batch.entries)) return error;
+  thread_local Buffer records;
+  records.clear();
+  for (const Batch::Entry& entry : batch.entries) {
+    if (auto error = add_record(records, batch.tag, entry)) return error;
+    if (records.size() > kMaxAppendBytes) {
+      return too_large(text("the batch has more bytes than the limit of ", kMaxAppendBytes));
+    }
+  }
+  fill(request, wire::Append{.if_last = as_seq(batch.if_last), .records = records.view()}, batch.timeout);
+  return std::nullopt;
+}
+
+std::optional<Error> prepare(const Read& read, Request& request) {
+  if (!read.tag.empty()) {
+    if (const auto broken = broken_tag_limit(read.tag)) return error_of(*broken);
+  }
+  if (!read.id.empty()) {
+    if (read.tag.empty()) return invalid("a read by request ID needs the record's home tag");
+    if (const auto broken = broken_id_limit(read.id)) return error_of(*broken);
+  }
+  const Milliseconds wait = clamped(read.wait);
+  if (read.upto && wait.count() > 0) return invalid("a read with `upto` can't wait");
+  fill(request,
+       wire::Read{.after = SeqNum(read.after),
+                  .upto = as_seq(read.upto),
+                  .limit = std::min(read.limit, wire::kMaxPageRecords),
+                  .backward = read.backward,
+                  .wait_ms = static_cast<uint32_t>(wait.count()),
+                  .tag = read.tag,
+                  .id = read.id},
+       read.timeout);
+  request.wait = wait;
+  request.needs_quorum = !read.upto;
+  return std::nullopt;
+}
+
+std::optional<Error> prepare(const Trim& trim, Request& request) {
+  fill(request, wire::Trim{.before = SeqNum(trim.before), .forget = trim.forget}, trim.timeout);
+  return std::nullopt;
+}
+
+std::optional<Error> prepare(const Command& command, Request& request) {
+  if (command.encoded.size() > kMaxAppendBytes) {
+    return too_large(text("the command has more bytes than the limit of ", kMaxAppendBytes));
+  }
+  fill(request, wire::Admin{.command = command.encoded}, std::nullopt);
+  return std::nullopt;
+}
+
+}  // namespace metalog::client

@@ -1,0 +1,32 @@
+// An operation that has been checked and encoded once, and can be sent any number of times.
+#pragma once
+
+#include "base/buffer.h"
+#include "metalog/types.h"
+
+namespace metalog::client {
+
+struct Request {
+  // Adds one attempt to a connection's output.
+  void write_attempt(Buffer& out, uint64_t number, Milliseconds attempt_timeout,
+                     Milliseconds wait_left) const;
+
+  Buffer message;
+  std::optional<Milliseconds> timeout;
+  Milliseconds wait{0};
+  bool changes_log = false;
+  bool needs_quorum = false;  // An engine that is cut off can't answer it.
+};
+
+struct Command {
+  Bytes encoded;
+};
+
+// Each overwrites `request`, or says why no engine would take the operation.
+[[nodiscard]] std::optional<Error> prepare(const Append& append, Request& request);
+[[nodiscard]] std::optional<Error> prepare(const Batch& batch, Request& request);
+[[nodiscard]] std::optional<Error> prepare(const Read& read, Request& request);
+[[nodiscard]] std::optional<Error> prepare(const Trim& trim, Request& request);
+[[nodiscard]] std::optional<Error> prepare(const Command& command, Request& request);
+
+}  // namespace metalog::client

@@ -1,0 +1,63 @@
+#include "metalog/session.h"
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/steady_timer.hpp>
+
+#include "client/dispatcher.h"
+
+namespace metalog::client {
+
+Loop::Loop() : context_(std::make_unique<boost::asio::io_context>(1)) {}
+
+Loop::~Loop() = default;
+
+void Loop::poll(std::chrono::nanoseconds timeout) {
+  // A busy loop always has another handler ready, so this bounds the call.
+  constexpr size_t kMostHandlers = 256;
+  context_->restart();
+  size_t handlers = 0;
+  while (handlers < kMostHandlers && context_->poll_one() > 0) ++handlers;
+  if (handlers > 0 || timeout <= 0ns) return;
+  // run_one_for would round the wait up to a millisecond.
+  context_->restart();
+  boost::asio::steady_timer timer(*context_, std::min<Duration>(timeout, 24h));
+  const auto timer_finished = std::make_shared<bool>(false);
+  timer.async_wait([timer_finished](const boost::system::error_code&) { *timer_finished = true; });
+  context_->run_one();
+  // Left for the next call, the timer's handler would pass for work and end that call's wait.
+  timer.cancel();
+  while (!*timer_finished && context_->run_one() > 0) continue;
+}
+
+Session::Session(boost::asio::io_context& context, Options options)
+    : dispatcher_(Dispatcher::make(context, std::move(options))) {}
+
+Session::~Session() {
+  if (dispatcher_) dispatcher_->close();
+}
+
+void Session::append(const Append& append, Callback<Appended> done) {
+  dispatcher_->start(append, std::move(done));
+}
+
+void Session::append(const Batch& batch, Callback<Appended> done) {
+  dispatcher_->start(batch, std::move(done));
+}
+
+void Session::read(const Read& read, Callback<Page> done) { dispatcher_->start(read, std::move(done)); }
+
+void Session::trim(const Trim& trim, Callback<std::string> done) {
+  dispatcher_->start(trim, std::move(done));
+}
+
+void Session::admin(std::string_view command, Callback<std::string> done) {
+  dispatcher_->start(Command{command}, std::move(done));
+}
+
+size_t Session::pending() const { return dispatcher_->pending(); }
+
+std::optional<uint64_t> Session::cluster_id() const { return dispatcher_->cluster_id(); }
+
+uint64_t Session::retries() const { return dispatcher_->retries(); }
+
+}  // namespace metalog::client
