@@ -13,12 +13,14 @@
 namespace metalog {
 
 struct LogOptions {
-  size_t segment_bytes = 64 * kMiB;  // A batch that is larger gets a segment of its own.
-  size_t recent_bytes = 256 * kMiB;  // The newest part of the log is always in memory.
-  size_t cache_bytes = 64 * kMiB;    // For older parts.
-  size_t prepared_segments = 2;      // Kept written beforehand, since overwriting syncs faster.
-  uint64_t capacity_bytes = 0;       // The log counts as full at this size. Zero: when the disk is.
-  size_t scrub_bytes_per_second = 4 * kMiB;
+  size_t segment_bytes = 64 * kMiB;          // A batch that is larger gets a segment of its own.
+  size_t recent_bytes = 256 * kMiB;          // The newest part of the log is always in memory.
+  size_t cache_bytes = 64 * kMiB;            // For older parts.
+  size_t prepared_segments = 2;              // Kept written beforehand, since overwriting syncs faster.
+  uint64_t capacity_bytes = 0;               // The log counts as full at this size. Zero: when the disk is.
+  size_t scrub_bytes_per_second = 4 * kMiB;  // Zero: no scrub.
+  size_t write_depth = 2;                    // Writes in flight, from 1 to 4.
+  Duration linger = 1ms;                     // How long a busy log may wait to fill a block.
 };
 
 // A range of a shard's offsets.
@@ -46,18 +48,24 @@ class Log {
   virtual Span span(ShardId shard) const = 0;
   // How much of the span is synced. Always a boundary between batches.
   virtual Offset durable(ShardId shard) const = 0;
+  // Names the copy of the entry at `offset`, or is zero outside the span. It outlasts restarts and repairs.
+  // If it has changed, the span was shortened and refilled, and positions saved earlier are void.
+  virtual uint64_t stamp(ShardId shard, Offset offset) const = 0;
 
   // Copies a batch in, all or nothing, at the end of its shard's span. Returns the position of its entries.
+  // It must have at least one.
   virtual uint64_t append(const Batch& batch) = 0;
   // Drops the batches from `end` on. They may be back after a restart, unless a later append is durable.
   virtual void truncate(ShardId shard, Offset end) = 0;
   // Drops all of the shard's batches: its next one is at `begin`. The same holds for restarts.
   virtual void reset(ShardId shard, Offset begin) = 0;
   // Lets go of the batches below `begin`. A segment is recycled when no shard needs it. After a restart
-  // the span may begin earlier again.
+  // the span may begin earlier again. Like `end` above, `begin` is a boundary between batches.
   virtual void release(ShardId shard, Offset begin) = 0;
 
-  // The bytes are checked against their checksum, and stay valid until the turn ends.
+  // Any part of a batch that is in its shard's span. The bytes are checked against their checksum, and
+  // stay valid until the turn ends. A caller that was told to wait asks again whenever `loads_finished`
+  // changes: that is what keeps its other blocks in the cache.
   virtual Lookup read(Location location, Bytes& bytes) = 0;
   // The batch that begins at `first`, which is inside the span. kDamaged also if none begins there.
   // It reads ahead.

@@ -1,0 +1,1 @@
+metalog_library(log metalog_actor)

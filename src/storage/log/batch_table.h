@@ -1,0 +1,37 @@
+// Where one segment's batches are. The layout says which of them still count.
+#pragma once
+
+#include <boost/container/flat_map.hpp>
+#include <deque>
+#include <vector>
+
+#include "storage/log/format.h"
+
+namespace metalog::wal {
+
+class BatchTable {
+ public:
+  // One shard's batches, in order and without a gap. A deque grows without a pause.
+  using Row = std::deque<Placement>;
+  struct Range {
+    Row::const_iterator begin;
+    Row::const_iterator end;
+  };
+
+  // Supersedes the shard's batches at the same or a higher offset.
+  void add(const Placement& batch);
+  // The batch that begins at `first`, and its shard's later ones. Empty if none begins there.
+  Range from(ShardId shard, Offset first) const;
+  // The batches that have entries in the block.
+  std::vector<Placement> touching(uint64_t block) const;
+  size_t memory_bytes() const;
+
+  // Never empty.
+  Buffer encode(const Segment& segment) const;
+  static std::optional<BatchTable> decode(Bytes bytes, const Segment& segment);
+
+ private:
+  boost::container::flat_map<ShardId, Row> rows_;
+};
+
+}  // namespace metalog::wal

@@ -1,0 +1,52 @@
+#include "storage/log/block.h"
+
+#include <sys/mman.h>
+
+#include "base/hash.h"
+#include "base/types.h"
+
+namespace metalog::wal {
+namespace {
+
+constexpr size_t kHugePageBytes = 2 * kMiB;
+
+uint64_t checksum(const char* block, uint64_t salt, uint64_t number, BlockKind kind) {
+  return hash64({block, kPayloadBytes}, salt + number * 4 + static_cast<uint64_t>(kind));
+}
+
+}  // namespace
+
+void sign_block(char* block, uint64_t salt, uint64_t number, BlockKind kind) {
+  store(block + kPayloadBytes, checksum(block, salt, number, kind));
+}
+
+bool is_signed(const char* block, uint64_t salt, uint64_t number, BlockKind kind) {
+  return load<uint64_t>(block + kPayloadBytes) == checksum(block, salt, number, kind);
+}
+
+bool is_readable(const char* block, uint64_t salt, uint64_t number) {
+  return is_signed(block, salt, number, BlockKind::kData) ||
+         is_signed(block, salt, number, BlockKind::kPatch);
+}
+
+Blocks::Blocks(size_t count)
+    : memory_(static_cast<char*>(std::aligned_alloc(kBlockBytes, count * kBlockBytes))), count_(count) {
+  CHECK(memory_ != nullptr);
+  if (count * kBlockBytes >= 4 * kHugePageBytes) madvise(memory_.get(), count * kBlockBytes, MADV_HUGEPAGE);
+}
+
+void Blocks::put(uint64_t offset, Bytes bytes) {
+  while (!bytes.empty()) {
+    const size_t copied = bytes.copy(payload_at(offset), kPayloadBytes - offset % kPayloadBytes);
+    bytes.remove_prefix(copied);
+    offset += copied;
+  }
+}
+
+uint64_t Blocks::pad(uint64_t offset) {
+  const uint64_t end = blocks_for(offset) * kPayloadBytes;
+  std::memset(payload_at(offset), 0, end - offset);
+  return end;
+}
+
+}  // namespace metalog::wal

@@ -1,0 +1,143 @@
+#include "storage/log/block_cache.h"
+
+#include <algorithm>
+
+namespace metalog::wal {
+namespace {
+
+constexpr size_t kMaxRunning = 128;
+constexpr size_t kMaxLoadingBlocks = 16384;
+constexpr uint64_t kMaxRunBlocks = 32;
+// Reading this many unwanted blocks is cheaper than another request.
+constexpr uint64_t kMaxGapBlocks = 3;
+constexpr size_t kMaxOpenFiles = 32;
+
+}  // namespace
+
+BlockCache::BlockCache(Shared& shared, size_t capacity_bytes)
+    : shared_(shared), capacity_blocks_(capacity_bytes / kBlockBytes) {}
+
+Lookup BlockCache::get(uint64_t block, const char*& payload) {
+  const auto found = frames_.find(block);
+  if (found == frames_.end()) {
+    if (shared_.catalog.find(block) == nullptr) return Lookup::kDamaged;
+    // Past the bound the caller just asks again, after one of the loads that are ahead of it.
+    if (frames_.size() - settled_.size() < kMaxLoadingBlocks) {
+      frames_.emplace(block, missed_.insert(missed_.end(), {.block = block}));
+    }
+    return Lookup::kWait;
+  }
+  Frame& frame = *found->second;
+  if (frame.loading) return Lookup::kWait;
+  if (frame.used_round != shared_.rounds.current) {
+    frame.used_round = shared_.rounds.current;
+    settled_.splice(settled_.end(), settled_, found->second);
+  }
+  payload = frame.payload.get();
+  return payload != nullptr ? Lookup::kReady : Lookup::kDamaged;
+}
+
+void BlockCache::forget_damage(uint64_t block) {
+  const auto found = frames_.find(block);
+  if (found == frames_.end() || found->second->loading || found->second->payload) return;
+  settled_.erase(found->second);
+  frames_.erase(found);
+}
+
+void BlockCache::poll() {
+  for (; is_overfull() && !shared_.rounds.is_recent(settled_.front().used_round); settled_.pop_front()) {
+    frames_.erase(settled_.front().block);
+  }
+  if (!missed_.empty()) form_wave();
+  start_runs();
+}
+
+void BlockCache::form_wave() {
+  const auto wave = waves_.insert(waves_.end(), {std::exchange(missed_, {})});
+  wave->frames.sort([](const Frame& a, const Frame& b) { return a.block < b.block; });
+  for (auto frame = wave->frames.begin(); frame != wave->frames.end(); ++frame) {
+    if (wave->runs_left > 0) {
+      Run& run = runs_.back();
+      if (frame->block < std::min({run.segment.end_block(), run.first->block + kMaxRunBlocks,
+                                   run.last->block + kMaxGapBlocks + 2})) {
+        run.last = frame;
+        continue;
+      }
+    }
+    const Segment* segment = shared_.catalog.find(frame->block);
+    runs_.push_back({wave, segment != nullptr ? *segment : Segment{}, frame, frame});
+    ++wave->runs_left;
+  }
+}
+
+void BlockCache::start_runs() {
+  for (; !runs_.empty() && running_ < kMaxRunning && !opening_; runs_.pop_front()) {
+    const Run& run = runs_.front();
+    const auto found = files_.find(run.segment.id);
+    if (found != files_.end() && run.segment.end != 0) {
+      found->second.last_use = reads_total_;
+      start(run, found->second.file);
+    } else {
+      return open(run.segment);
+    }
+  }
+}
+
+// If that fails, or the segment has been freed, the first run's blocks count as bad.
+void BlockCache::open(const Segment& segment) {
+  opening_ = true;
+  Disk& disk = shared_.env.disk();
+  auto file = std::make_shared<Result<std::shared_ptr<File>>>();
+  disk.start_job([&disk, file, segment] { *file = disk.open(file_name(segment.file), {.direct = true}); },
+                 [this, file, segment] {
+                   opening_ = false;
+                   if (!*file || segment.end == 0 || shared_.catalog.find(segment.id) == nullptr) {
+                     finish(runs_.front());
+                     return runs_.pop_front();
+                   }
+                   if (files_.size() >= kMaxOpenFiles) {
+                     files_.erase(std::ranges::min_element(
+                         files_, {}, [](const auto& entry) { return entry.second.last_use; }));
+                   }
+                   files_[segment.id] = {**file, reads_total_};
+                 });
+}
+
+void BlockCache::start(const Run& run, const std::shared_ptr<File>& file) {
+  auto blocks = std::make_shared<Blocks>(run.last->block - run.first->block + 1);
+  ++running_;
+  ++reads_total_;
+  read_bytes_total_ += blocks->count() * kBlockBytes;
+  // The callback holds the file, which may leave `files_` meanwhile.
+  file->start_read(run.segment.file_offset(run.first->block), blocks->span(0, blocks->count()),
+                   [this, run, blocks, file](const Status& status) {
+                     --running_;
+                     for (auto frame = run.first; status && frame != std::next(run.last); ++frame) {
+                       const char* block = blocks->at(frame->block - run.first->block);
+                       if (!is_readable(block, run.segment.salt, frame->block)) continue;
+                       frame->payload = std::make_unique_for_overwrite<char[]>(kPayloadBytes);
+                       std::memcpy(frame->payload.get(), block, kPayloadBytes);
+                     }
+                     finish(run);
+                   });
+}
+
+// Callers hear once for a whole wave, since each time they ask for everything again.
+void BlockCache::finish(const Run& run) {
+  if (--run.wave->runs_left > 0) return;
+  for (Frame& frame : run.wave->frames) {
+    frame.loading = false;
+    frame.used_round = shared_.rounds.current;
+  }
+  settled_.splice(settled_.end(), run.wave->frames);
+  waves_.erase(run.wave);
+  ++shared_.rounds.loads_finished;
+}
+
+void BlockCache::describe(Health& health) const {
+  health.counter("log_disk_reads_total", "Reads of the log that went to disk.", reads_total_);
+  health.counter("log_disk_read_bytes_total", "Bytes in those reads.", read_bytes_total_);
+  health.gauge("log_cache_bytes", "Older blocks of the log in memory.", settled_.size() * kBlockBytes);
+}
+
+}  // namespace metalog::wal

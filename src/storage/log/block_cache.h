@@ -1,0 +1,79 @@
+// Verified blocks from older segments. The blocks that one turn misses are loaded together, as a wave of
+// parallel reads in which neighbours are joined.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
+#include <list>
+
+#include "storage/log/shared.h"
+
+namespace metalog::wal {
+
+class BlockCache {
+ public:
+  BlockCache(Shared& shared, size_t capacity_bytes);
+
+  // The payload stays until two polls have passed.
+  Lookup get(uint64_t block, const char*& payload);
+  // Lets go of a block that `get` found damaged.
+  void forget_damage(uint64_t block);
+  void close(SegmentId segment) { files_.erase(segment); }
+
+  // How many blocks this turn has added to the loads.
+  size_t misses() const { return missed_.size(); }
+  bool is_loading() const { return !waves_.empty() || !missed_.empty(); }
+  bool is_overfull() const { return settled_.size() > capacity_blocks_; }
+  void poll();
+  void describe(Health& health) const;
+
+ private:
+  struct Frame {
+    uint64_t block = 0;
+    uint64_t used_round = 0;
+    bool loading = true;
+    std::unique_ptr<char[]> payload;  // Null for a bad block.
+  };
+  using Frames = std::list<Frame>;
+
+  struct Wave {
+    Frames frames;
+    size_t runs_left = 0;
+  };
+
+  // Frames that one read fills.
+  struct Run {
+    std::list<Wave>::iterator wave;
+    Segment segment;
+    Frames::iterator first;
+    Frames::iterator last;
+  };
+
+  struct OpenFile {
+    std::shared_ptr<File> file;
+    uint64_t last_use = 0;
+  };
+
+  void form_wave();
+  void start_runs();
+  void open(const Segment& segment);
+  void start(const Run& run, const std::shared_ptr<File>& file);
+  void finish(const Run& run);
+
+  Shared& shared_;
+  size_t capacity_blocks_;
+  boost::unordered_flat_map<uint64_t, Frames::iterator> frames_;
+  Frames missed_;
+  std::list<Wave> waves_;
+  Frames settled_;  // The least recently used first.
+
+  std::deque<Run> runs_;
+  size_t running_ = 0;
+  std::map<SegmentId, OpenFile> files_;
+  bool opening_ = false;
+
+  uint64_t reads_total_ = 0;
+  uint64_t read_bytes_total_ = 0;
+};
+
+}  // namespace metalog::wal

@@ -1,0 +1,36 @@
+#include "storage/log/catalog.h"
+
+#include <algorithm>
+
+namespace metalog::wal {
+
+const Segment* Catalog::at_or_after(uint64_t block) const {
+  const auto found = std::ranges::upper_bound(segments_, block, {}, &Segment::end_block);
+  return found == segments_.end() ? nullptr : &*found;
+}
+
+const Segment* Catalog::find(uint64_t block) const {
+  const Segment* segment = at_or_after(block);
+  return segment != nullptr && segment->id <= block ? segment : nullptr;
+}
+
+void Catalog::put(const Segment& segment) {
+  size_bytes_ += segment.size_bytes();
+  const auto found = std::ranges::lower_bound(segments_, segment.id, {}, &Segment::id);
+  if (found == segments_.end() || found->id != segment.id) {
+    segments_.insert(found, segment);
+    return;
+  }
+  size_bytes_ -= found->size_bytes();
+  *found = segment;
+}
+
+void Catalog::remove(const std::vector<Segment>& gone) {
+  if (gone.empty()) return;
+  for (const Segment& segment : gone) size_bytes_ -= segment.size_bytes();
+  std::erase_if(segments_, [&](const Segment& segment) {
+    return std::ranges::binary_search(gone, segment.id, {}, &Segment::id);
+  });
+}
+
+}  // namespace metalog::wal

@@ -1,0 +1,65 @@
+// Which offsets each shard holds, and in which segments. It costs 16 bytes for each shard in each segment.
+#pragma once
+
+#include <utility>
+#include <vector>
+
+#include "storage/log/format.h"
+#include "storage/log/log.h"
+
+namespace metalog::wal {
+
+// The offsets from the previous extent's end, or the span's beginning, up to `end`.
+struct Extent {
+  SegmentId segment = 0;
+  Offset end;
+};
+
+struct ShardLayout {
+  Offset end() const { return extents.empty() ? begin : extents.back().end; }
+
+  ShardId shard = 0;
+  Offset begin;
+  Offset durable;
+  std::vector<Extent> extents;
+};
+
+class Layout {
+ public:
+  Layout() = default;
+  explicit Layout(std::vector<ShardLayout> shards) : shards_(std::move(shards)) {}
+
+  // In the order of their IDs.
+  const std::vector<ShardLayout>& shards() const { return shards_; }
+  Span span(ShardId shard) const;
+  Offset durable(ShardId shard) const;
+  // Null outside the span.
+  const Extent* find(ShardId shard, Offset offset) const;
+  bool is_live(const Placement& batch, SegmentId segment) const;
+
+  // The batch is fresh, or at the end of its span.
+  void add(const Placement& batch, SegmentId segment);
+  void mark_durable(ShardId shard, Offset end);
+  void truncate(ShardId shard, Offset end);
+  void reset(ShardId shard, Offset begin);
+  void release(ShardId shard, Offset begin);
+
+  // For recovery: adds a durable batch if it fits, in place of those that it supersedes.
+  void replay(const Placement& batch, SegmentId segment);
+  // For recovery: ends each span where it enters the segment.
+  void lose(SegmentId segment);
+
+  // A copy in which each span ends at its durable offset.
+  Layout durable_part() const;
+  // How many extents have gone. Each may have been the last in its segment.
+  uint64_t extents_dropped() const { return extents_dropped_; }
+
+ private:
+  const ShardLayout* known(ShardId shard) const;
+  ShardLayout& at(ShardId shard);
+
+  std::vector<ShardLayout> shards_;
+  uint64_t extents_dropped_ = 0;
+};
+
+}  // namespace metalog::wal

@@ -1,0 +1,223 @@
+#include "storage/log/log.h"
+
+#include <algorithm>
+
+#include "storage/log/keeper.h"
+#include "storage/log/scratch.h"
+
+namespace metalog::wal {
+namespace {
+
+constexpr size_t kMaxReadAheadBytes = 2 * kMiB;
+// While nothing is being loaded, rounds pass with time.
+constexpr Duration kIdleRound = 100ms;
+
+class SegmentedLog final : public Log {
+ public:
+  SegmentedLog(Shared shared, const Recovered& recovered)
+      : shared_(std::move(shared)),
+        space_(shared_, recovered),
+        writer_(shared_, space_, recovered.next_segment),
+        cache_(shared_, shared_.options.cache_bytes - table_cache_bytes()),
+        repairs_(shared_),
+        keeper_(shared_, space_, writer_, cache_, repairs_) {}
+
+  std::vector<ShardId> shards() const override {
+    std::vector<ShardId> ids;
+    for (const ShardLayout& held : shared_.layout.shards()) ids.push_back(held.shard);
+    return ids;
+  }
+  Span span(ShardId shard) const override { return shared_.layout.span(shard); }
+  Offset durable(ShardId shard) const override { return shared_.layout.durable(shard); }
+
+  uint64_t stamp(ShardId shard, Offset offset) const override {
+    const Extent* extent = shared_.layout.find(shard, offset);
+    if (extent == nullptr) return 0;
+    const Segment* segment = shared_.catalog.find(extent->segment);
+    return segment != nullptr ? segment->salt : writer_.salt(extent->segment);
+  }
+
+  uint64_t append(const Batch& batch) override {
+    CHECK(batch.count > 0);
+    const Span held = span(batch.shard);
+    Placement placement{.first = batch.first,
+                        .size_bytes = static_cast<uint32_t>(batch.entries.size()),
+                        .count = batch.count,
+                        .epoch = batch.epoch,
+                        .shard = batch.shard,
+                        .fresh = held.begin == held.end};
+    if (placement.fresh) writer_.disown(batch.shard, Offset());
+    const SegmentId segment = writer_.append(placement, batch.entries);
+    shared_.layout.add(placement, segment);
+    return placement.position;
+  }
+
+  void truncate(ShardId shard, Offset end) override {
+    shared_.layout.truncate(shard, end);
+    writer_.disown(shard, end);
+    repairs_.drop_dead();
+  }
+
+  void reset(ShardId shard, Offset begin) override {
+    shared_.layout.reset(shard, begin);
+    writer_.disown(shard, Offset());
+    repairs_.drop_dead();
+  }
+
+  void release(ShardId shard, Offset begin) override {
+    shared_.layout.release(shard, begin);
+    repairs_.drop_dead();
+  }
+
+  Lookup read(Location location, Bytes& bytes) override {
+    if (location.size_bytes == 0) {
+      bytes = {};
+      return Lookup::kReady;
+    }
+    const uint64_t first = block_of(location.position);
+    const uint64_t end = blocks_for(end_of(location));
+    payloads_.clear();
+    Lookup result = Lookup::kReady;
+    // It goes on after a miss, so that all the blocks load at once.
+    for (uint64_t block = first; block < end; ++block) {
+      result = std::max(result, find_payload(block, location, payloads_.emplace_back()));
+    }
+    if (result != Lookup::kReady) return result;
+    if (end == first + 1) {
+      bytes = {payloads_[0] + location.position % kPayloadBytes, location.size_bytes};
+      return result;
+    }
+    char* joined = scratch_.allocate(location.size_bytes);
+    for (uint64_t block = first; block < end; ++block) {
+      const Location part = part_in(block, location);
+      std::memcpy(joined + (part.position - location.position),
+                  payloads_[block - first] + part.position % kPayloadBytes, part.size_bytes);
+    }
+    bytes = {joined, location.size_bytes};
+    return result;
+  }
+
+  Lookup read_batch(ShardId shard, Offset first, Batch& batch, uint64_t& position) override {
+    const Extent* extent = shared_.layout.find(shard, first);
+    if (extent == nullptr) return Lookup::kDamaged;
+    const BatchTable* table = keeper_.table(extent->segment);
+    if (table == nullptr) return Lookup::kWait;
+    const BatchTable::Range batches = table->from(shard, first);
+    if (batches.begin == batches.end) return Lookup::kDamaged;
+
+    const Placement& found = *batches.begin;
+    batch = {.shard = shard, .epoch = found.epoch, .first = first, .count = found.count};
+    position = found.position;
+    const uint64_t misses = cache_.misses();
+    const Lookup result = read(found.location(), batch.entries);
+    if (cache_.misses() != misses) read_ahead(batches, *extent);
+    return result;
+  }
+
+  void prefetch(Location location) const override {
+    const char* block = writer_.recent_block(block_of(location.position));
+    if (block == nullptr) return;
+    const size_t begin = location.position % kPayloadBytes;
+    const size_t end = std::min(kPayloadBytes, begin + std::min<size_t>(location.size_bytes, 512));
+    for (size_t line = begin / 64 * 64; line < end; line += 64) __builtin_prefetch(block + line);
+  }
+
+  uint64_t loads_finished() const override { return shared_.rounds.loads_finished; }
+  const std::vector<Damage>& damage() const override { return repairs_.damage(); }
+  void repair(const Batch& batch) override { repairs_.restore(batch); }
+
+  uint64_t end_position() const override { return writer_.end_position(); }
+  uint64_t durable_position() const override { return shared_.durable_position; }
+  bool congested() const override {
+    return writer_.unsynced_bytes() > std::clamp(shared_.options.recent_bytes / 8, 64 * kKiB, 16 * kMiB);
+  }
+  bool full() const override { return space_.full(writer_.unsynced_bytes()); }
+  uint64_t stored_bytes() const override { return shared_.catalog.size_bytes() + writer_.unsynced_bytes(); }
+
+  Time poll() override {
+    if (shared_.failed) return kNever;
+    scratch_.poll();
+    Time wake = writer_.poll();
+    wake = std::min(wake, advance_round());
+    cache_.poll();
+    wake = std::min(wake, keeper_.poll());
+    return std::min(wake, space_.poll());
+  }
+
+  void describe(Health& health) const override {
+    health.gauge("log_stored_bytes", "The size of the log's segments.", stored_bytes());
+    health.gauge("log_segments", "Segments in the log.", shared_.catalog.all().size());
+    health.gauge("log_full", "1 while the log has no room for records.", full() ? 1 : 0);
+    writer_.describe(health);
+    cache_.describe(health);
+    repairs_.describe(health);
+  }
+
+ private:
+  size_t table_cache_bytes() const { return shared_.options.cache_bytes / 4; }
+
+  Lookup find_payload(uint64_t block, Location wanted, const char*& payload) {
+    payload = writer_.recent_block(block);
+    if (payload != nullptr) return Lookup::kReady;
+    const Lookup result = cache_.get(block, payload);
+    if (result != Lookup::kDamaged) return result;
+    repairs_.report(block);
+    const char* restored = repairs_.restored(part_in(block, wanted));
+    if (restored == nullptr) return result;
+    // The repair may finish, and free its copy, within this turn.
+    payload = static_cast<char*>(std::memcpy(scratch_.allocate(kPayloadBytes), restored, kPayloadBytes));
+    return Lookup::kReady;
+  }
+
+  void read_ahead(BatchTable::Range batches, const Extent& extent) {
+    size_t blocks_left = std::min(kMaxReadAheadBytes, shared_.options.cache_bytes / 32) / kBlockBytes;
+    uint64_t block = 0;
+    for (auto batch = batches.begin; batch != batches.end && batch->first < extent.end; ++batch) {
+      block = std::max(block, block_of(batch->position));
+      for (; block < blocks_for(end_of(batch->location())); ++block) {
+        if (blocks_left-- == 0) return;
+        const char* payload = nullptr;
+        cache_.get(block, payload);
+      }
+    }
+    if (const Extent* next = shared_.layout.find(batches.begin->shard, extent.end))
+      keeper_.table(next->segment);
+  }
+
+  Time advance_round() {
+    const Time now = shared_.env.now;
+    const bool is_idle = !cache_.is_loading() && !keeper_.is_loading();
+    if (loads_finished() != loads_at_round_ || (is_idle && now >= round_began_ + kIdleRound)) {
+      ++shared_.rounds.current;
+      loads_at_round_ = loads_finished();
+      round_began_ = now;
+      keeper_.drop_tables(table_cache_bytes());
+    }
+    return is_idle && cache_.is_overfull() ? round_began_ + kIdleRound : kNever;
+  }
+
+  Shared shared_;
+  Space space_;
+  Writer writer_;
+  BlockCache cache_;
+  Repairs repairs_;
+  Keeper keeper_;
+  Scratch scratch_;
+  std::vector<const char*> payloads_;
+  uint64_t loads_at_round_ = 0;
+  Time round_began_{};
+};
+
+}  // namespace
+}  // namespace metalog::wal
+
+namespace metalog {
+
+Result<std::unique_ptr<Log>> Log::open(Env& env, const LogOptions& options) {
+  wal::Shared shared{env, options};
+  const Result<wal::Recovered> recovered = wal::recover(shared);
+  if (!recovered) return recovered.failure();
+  return std::unique_ptr<Log>(std::make_unique<wal::SegmentedLog>(std::move(shared), *recovered));
+}
+
+}  // namespace metalog

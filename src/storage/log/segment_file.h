@@ -1,0 +1,49 @@
+// Blocking work on one segment's file, for boots and jobs.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "storage/log/batch_table.h"
+
+namespace metalog::wal {
+
+// The writer never starts a write further than this beyond what is durable.
+inline constexpr size_t kMaxUnsyncedBlocks = 8 * kMiB / kBlockBytes;
+
+// The result of a repair.
+struct Patch {
+  Segment segment;
+  uint64_t block = 0;
+  std::string payload;
+};
+
+class SegmentFile {
+ public:
+  static Result<SegmentFile> open(Disk& disk, FileId id);
+
+  Result<SegmentHeader> header(ClusterId cluster);
+  // The whole batches before the first bad block, or before `end_block`.
+  std::vector<Placement> scan(const Segment& segment, uint64_t end_block);
+  // Makes durable what was scanned. After a failed sync that takes writing it again.
+  Status harden(const Segment& segment);
+  // Writes the table behind the batches, durably, and sets `table_bytes`.
+  Status seal(Segment& segment, const BatchTable& table);
+  // Gives back the room beyond the table.
+  Status shrink(const Segment& segment) { return file_->resize(segment.size_bytes()); }
+  // A damaged table is rebuilt from the batches. Fails with EBADMSG if those are damaged too.
+  Status load_table(Segment segment, ClusterId cluster, BatchTable& table);
+  std::vector<uint64_t> bad_blocks(const Segment& segment, uint64_t first, size_t count);
+  Status write_patch(const Patch& patch);
+
+ private:
+  explicit SegmentFile(std::shared_ptr<File> file) : file_(std::move(file)) {}
+
+  Blocks read(const Segment& segment, uint64_t first, size_t count);
+  Buffer read_payloads(const Segment& segment, uint64_t first, uint64_t end, BlockKind kind);
+  Status write(const Segment& segment, uint64_t first, Bytes payloads, BlockKind kind);
+
+  std::shared_ptr<File> file_;
+};
+
+}  // namespace metalog::wal

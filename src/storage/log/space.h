@@ -1,0 +1,83 @@
+// The log's use of the disk: files that are ready for new segments, their size, and how much room is left.
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "storage/log/recovery.h"
+
+namespace metalog::wal {
+
+struct Spare {
+  FileId id = 0;
+  std::shared_ptr<File> file;
+  uint64_t size_bytes = 0;
+};
+
+class Space {
+ public:
+  // Blocks.
+  Space(Shared& shared, const Recovered& recovered);
+
+  // The size for a new segment. Segments start small and double, so that a small log stays small.
+  size_t begin_segment();
+  // A file whose name is durable. Empty if none is ready yet.
+  std::optional<Spare> take();
+  // No manifest names the file any more.
+  void recycle(FileId file) { returned_.push_back(file); }
+
+  void on_append(size_t size_bytes) { appended_bytes_ += size_bytes; }
+  void on_no_space();
+  bool full(uint64_t unsynced_bytes) const;
+  uint64_t bytes_per_second() const { return bytes_per_second_; }
+
+  Time poll();
+
+ private:
+  // One job's work and results.
+  struct Errand {
+    std::vector<FileId> to_remove;
+    std::vector<FileId> to_open;
+    std::optional<FileId> to_create;
+    std::vector<Spare> opened;
+    uint64_t free_bytes = 0;
+  };
+
+  static Status run(Disk& disk, Errand& errand);
+  uint64_t free_bytes() const;
+  uint64_t reserve_bytes() const;
+  bool is_tight() const;
+  size_t segment_bytes() const;
+  size_t spares_wanted() const;
+  size_t spares_allowed() const;
+  void measure_rate();
+  Time start_errand();
+  void finish(Errand& errand, const Status& status, uint64_t appended_before);
+  Time prepare();
+
+  Shared& shared_;
+  FileId next_file_;
+  std::vector<Spare> spares_;
+  std::deque<FileId> returned_;
+  size_t ramp_bytes_;
+  Time last_taken_;
+
+  uint64_t appended_bytes_ = 0;
+  uint64_t measured_free_bytes_ = 0;
+  uint64_t appended_when_measured_ = 0;
+  Time next_measure_{};
+  Time exhausted_until_{};
+  Time next_create_{};
+  bool errand_running_ = false;
+
+  Time window_began_;
+  uint64_t appended_before_window_ = 0;
+  uint64_t bytes_per_second_ = 0;
+
+  Blocks zeros_;
+  std::optional<Spare> preparing_;
+  Time next_prepare_{};
+};
+
+}  // namespace metalog::wal

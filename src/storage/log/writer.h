@@ -1,0 +1,101 @@
+// The newest segments, held in memory exactly as they go to disk, and the group commit that takes them there.
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "storage/log/space.h"
+
+namespace metalog::wal {
+
+class Writer {
+ public:
+  Writer(Shared& shared, Space& space, SegmentId next_segment);
+
+  // Sets the batch's position, and returns its segment.
+  SegmentId append(Placement& batch, Bytes entries);
+  // The shard's unsynced batches from `end` on no longer count as its own.
+  void disown(ShardId shard, Offset end);
+
+  // Null unless the block is in memory. It stays until two polls have passed.
+  const char* recent_block(uint64_t block) const {
+    for (size_t i = images_.size(); i-- > 0;) {
+      const Image& image = *images_[i];
+      if (block <= image.segment.id) continue;
+      const uint64_t index = block - image.segment.id;
+      return index < blocks_for(image.used) ? image.blocks.at(index) : nullptr;
+    }
+    return nullptr;
+  }
+  // Zero unless the segment is in memory.
+  uint64_t salt(SegmentId segment) const;
+  // Segments from here on are in memory.
+  SegmentId first_recent() const { return images_.empty() ? next_segment_ : images_.front()->segment.id; }
+  // Segments before this one are complete and durable.
+  SegmentId first_open() const { return open_ < images_.size() ? images_[open_]->segment.id : next_segment_; }
+
+  uint64_t end_position() const { return end_position_; }
+  uint64_t unsynced_bytes() const { return unsynced_bytes_; }
+
+  Time poll();
+  void describe(Health& health) const;
+
+ private:
+  struct Image {
+    Segment segment;  // Its `end` is how far it is durable.
+    std::shared_ptr<BatchTable> table;
+    std::shared_ptr<File> file;
+    Blocks blocks;
+    size_t capacity_blocks = 0;
+    size_t used = 1 * kPayloadBytes;  // Of the payloads, counting the header's block.
+    size_t started_blocks = 0;
+  };
+
+  struct Write {
+    enum class State { kRunning, kRefused, kDone };
+    Image* image = nullptr;
+    size_t first = 0;
+    size_t count = 0;
+    State state = State::kRunning;
+  };
+
+  struct Unsynced {
+    uint64_t end_position = 0;
+    Offset end;
+    uint32_t size_bytes = 0;
+    ShardId shard = 0;
+    bool disowned = false;
+  };
+
+  void roll(size_t needed_bytes);
+  void pad(Image& image);
+  Time start_writes();
+  Time pad_due(const Image& image) const;
+  bool start_next_write(Image& image);
+  void start(Write& write);
+  void on_written(Write& write, const Status& status);
+  void mark_durable(Image& image, size_t end_index);
+  void drop_old_images();
+
+  Shared& shared_;
+  Space& space_;
+  SegmentId next_segment_;
+  uint64_t end_position_;
+
+  std::vector<std::unique_ptr<Image>> images_;
+  size_t open_ = 0;  // The first image that isn't both complete and durable.
+  std::vector<std::unique_ptr<Image>> leaving_;
+  Blocks free_blocks_;
+
+  std::deque<Unsynced> unsynced_;
+  uint64_t unsynced_bytes_ = 0;
+  std::deque<Write> writes_;
+  Time retry_at_ = kNever;
+  Time last_block_began_{};
+  size_t padding_credit_bytes_ = 0;
+
+  uint64_t writes_total_ = 0;
+  uint64_t written_bytes_total_ = 0;
+};
+
+}  // namespace metalog::wal
