@@ -15,11 +15,12 @@ void Checkpointer::note_progress() {
 void Checkpointer::poll() {
   const bool wanted = context_.checkpoints_wanted > context_.checkpoints_begun ||
                       context_.index.wants_checkpoint() ||
-                      context_.log.end_position() - frozen_at_ >= interval_bytes_;
+                      context_.counters.logged_bytes - frozen_bytes_ >= interval_bytes_;
   if (wanted && context_.checkpoints_done == context_.checkpoints_begun) {
     ++context_.checkpoints_begun;
     context_.index.freeze(encoded(save_()));
     frozen_at_ = context_.log.end_position();
+    frozen_bytes_ = context_.counters.logged_bytes;
     awaits_log_ = true;
   }
   // Other replicas may have made a record durable, and so ordered, before this one did.

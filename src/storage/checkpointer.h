@@ -13,10 +13,7 @@ class Checkpointer {
 
   // There is a checkpoint at least every `interval_bytes` of log.
   Checkpointer(Context& context, uint64_t interval_bytes, Save save)
-      : context_(context),
-        interval_bytes_(interval_bytes),
-        save_(std::move(save)),
-        frozen_at_(context.log.end_position()) {}
+      : context_(context), interval_bytes_(interval_bytes), save_(std::move(save)) {}
 
   // What the newest durable checkpoint holds.
   std::vector<SavedReplica> saved() const;
@@ -28,7 +25,8 @@ class Checkpointer {
   Context& context_;
   const uint64_t interval_bytes_;
   const Save save_;
-  uint64_t frozen_at_;  // The log's end at the newest checkpoint.
+  uint64_t frozen_at_ = 0;     // The log's end at the newest checkpoint,
+  uint64_t frozen_bytes_ = 0;  // and how much this boot had logged by then.
   bool awaits_log_ = false;
 };
 

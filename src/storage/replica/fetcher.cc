@@ -49,12 +49,7 @@ void Fetcher::poll() {
 }
 
 bool Fetcher::resume(Request& request, bool advanced, bool loaded) {
-  Bytes unused;
-  const bool worth_trying = request.awaits == Awaits::kCut
-                                ? advanced
-                                : loaded && (request.loading.size_bytes == 0 ||
-                                             context_.log.read(request.loading, unused) != Lookup::kWait);
-  if (worth_trying && serve(request)) return true;
+  if ((request.awaits == Awaits::kCut ? advanced : loaded) && serve(request)) return true;
   if (!context_.due(request.arrived + (request.awaits == Awaits::kCut ? kCutPatience : kDiskPatience))) {
     return false;
   }
@@ -79,10 +74,9 @@ bool Fetcher::serve(Request& request) {
                          .trim_index = trims.index,
                          .trimmed_before = trims.before};
   items_.clear();
-  request.loading = {};
   const SeqNum snapshot = std::min(fetch.upto, reach.through);
-  const Lookup lookup = fetch.tag == kWholeShard ? answer_shard(request, snapshot, reply)
-                                                 : answer_tag(request, snapshot, reply);
+  const Lookup lookup =
+      fetch.tag == kWholeShard ? answer_shard(fetch, snapshot, reply) : answer_tag(request, snapshot, reply);
   if (lookup == Lookup::kWait) {
     request.awaits = Awaits::kDisk;
     return false;
@@ -97,7 +91,7 @@ bool Fetcher::serve(Request& request) {
   return true;
 }
 
-Lookup Fetcher::answer_tag(Request& request, SeqNum snapshot, wire::FetchReply& reply) {
+Lookup Fetcher::answer_tag(const Request& request, SeqNum snapshot, wire::FetchReply& reply) {
   const wire::Fetch& fetch = request.fetch;
   if (!request.id.empty()) {
     const Lookup lookup = answer_id(request, snapshot, reply);
@@ -118,7 +112,7 @@ Lookup Fetcher::answer_tag(Request& request, SeqNum snapshot, wire::FetchReply& 
   }
   const size_t found = postings_.size();
   postings_.resize(std::min<size_t>(found, fetch.limit));
-  if (const Lookup lookup = read_postings(request); lookup != Lookup::kReady) return lookup;
+  if (const Lookup lookup = read_postings(fetch); lookup != Lookup::kReady) return lookup;
   Entry entry;
   for (size_t i = 0; i < stored_.size(); ++i) {
     if (!take_entry(stored_[i], entry)) return Lookup::kDamaged;
@@ -152,26 +146,26 @@ Lookup Fetcher::check_trimmed(const wire::Fetch& fetch, wire::FetchReply& reply)
   return lookup;
 }
 
-Lookup Fetcher::read_postings(Request& request) {
+Lookup Fetcher::read_postings(const wire::Fetch& fetch) {
   stored_.clear();
   size_t total_bytes = 0;
   for (const Posting& posting : postings_) {
-    if (total_bytes > request.fetch.limit_bytes) break;
+    if (total_bytes > fetch.limit_bytes) break;
     total_bytes += posting.location.size_bytes;
     context_.log.prefetch(posting.location);
     stored_.emplace_back();
   }
+  Lookup all = Lookup::kReady;
   for (size_t i = 0; i < stored_.size(); ++i) {
     const Lookup lookup = context_.log.read(postings_[i].location, stored_[i]);
     if (lookup == Lookup::kDamaged) return lookup;
-    if (lookup == Lookup::kWait) request.loading = postings_[i].location;
+    if (lookup == Lookup::kWait) all = lookup;
   }
-  return request.loading.size_bytes == 0 ? Lookup::kReady : Lookup::kWait;
+  return all;
 }
 
 // The index has a posting for each batch's row of records, under the last one's number.
-Lookup Fetcher::answer_shard(Request& request, SeqNum snapshot, wire::FetchReply& reply) {
-  const wire::Fetch& fetch = request.fetch;
+Lookup Fetcher::answer_shard(const wire::Fetch& fetch, SeqNum snapshot, wire::FetchReply& reply) {
   if (fetch.after >= snapshot) return Lookup::kReady;
   if (fetch.after + 1 < context_.state().trims().before) {
     reply.status = wire::FetchStatus::kTrimmed;
@@ -192,7 +186,7 @@ Lookup Fetcher::answer_shard(Request& request, SeqNum snapshot, wire::FetchReply
   for (uint64_t records = 0; rows < found && records < fetch.limit; ++rows)
     records += postings_[rows].id_hash;
   postings_.resize(rows);
-  if (lookup = read_postings(request); lookup != Lookup::kReady) return lookup;
+  if (lookup = read_postings(fetch); lookup != Lookup::kReady) return lookup;
   reply.more = stored_.size() < found;
   uint32_t room = fetch.limit;
   for (size_t i = 0; i < stored_.size() && lookup == Lookup::kReady; ++i) {

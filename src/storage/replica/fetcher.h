@@ -26,19 +26,18 @@ class Fetcher {
     std::string id;
     Time arrived;
     Awaits awaits = Awaits::kNothing;
-    Location loading;  // The last of the reads that it waits for, if any.
   };
 
   // These return whether the request is done with.
   bool serve(Request& request);
   bool resume(Request& request, bool advanced, bool loaded);
 
-  Lookup answer_tag(Request& request, SeqNum snapshot, wire::FetchReply& reply);
+  Lookup answer_tag(const Request& request, SeqNum snapshot, wire::FetchReply& reply);
   Lookup answer_id(const Request& request, SeqNum snapshot, wire::FetchReply& reply);
-  Lookup answer_shard(Request& request, SeqNum snapshot, wire::FetchReply& reply);
+  Lookup answer_shard(const wire::Fetch& fetch, SeqNum snapshot, wire::FetchReply& reply);
   Lookup check_trimmed(const wire::Fetch& fetch, wire::FetchReply& reply);
   // Reads the postings into `stored_`. All the reads start before any is waited for.
-  Lookup read_postings(Request& request);
+  Lookup read_postings(const wire::Fetch& fetch);
   Lookup add_row(const Posting& posting, Bytes entries, const wire::Fetch& fetch, SeqNum snapshot,
                  uint32_t& room, wire::FetchReply& reply);
 

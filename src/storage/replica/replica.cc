@@ -31,19 +31,13 @@ struct Replica::Parts {
 
 Replica::Replica(Context& context, ShardId shard, const SavedReplica* saved)
     : context_(context), shard_(shard), epoch_(context.state().shard(shard).epoch) {
-  const Span span = context.log.span(shard);
-  if (saved != nullptr && !saved->landmarks.empty() && span.begin <= saved->landmarks.front().extent.length &&
-      saved->ledger.settled.length <= span.end) {
+  if (saved != nullptr && matches_log(*saved)) {
     start(*saved);
     return;
   }
   // A whole log can be indexed again. One that has lost its beginning needs a peer's markers.
-  if (saved != nullptr) {
-    discard_index();
-  } else {
-    context.index.drop(shard);
-  }
-  if (span.begin > Offset()) context.log.reset(shard, {});
+  context.index.drop(shard);
+  if (context.log.span(shard).begin > Offset()) context.log.reset(shard, {});
   start({});
 }
 
@@ -54,16 +48,21 @@ void Replica::start(SavedReplica saved) {
   loaded_ = false;
 }
 
-// Batches that are fetched again get new positions. So the log must not grow back while a checkpoint that
-// points at the old ones could still be taken for good.
-void Replica::discard_index() {
-  context_.index.drop(shard_);
-  awaited_checkpoint_ = context_.request_checkpoint();
+// A log that was damaged and fetched again has the same offsets, but not where the index points.
+bool Replica::matches_log(const SavedReplica& saved) const {
+  if (saved.landmarks.empty()) return false;
+  const Span span = context_.log.span(shard_);
+  const Offset base = saved.landmarks.front().extent.length;
+  const Offset settled = saved.ledger.settled.length;
+  return span.begin <= base && settled <= span.end &&
+         (settled == base || context_.log.stamp(shard_, settled - 1) == saved.stamp);
 }
 
 std::optional<SavedReplica> Replica::save() const {
   if (marker_copy_) return std::nullopt;
-  return SavedReplica{shard_, parts_->ledger.save(), parts_->reclaimer.landmarks()};
+  const Ledger& ledger = parts_->ledger;
+  return SavedReplica{shard_, ledger.save(), parts_->reclaimer.landmarks(),
+                      context_.log.stamp(shard_, ledger.settled().length - 1)};
 }
 
 wire::ShardReport Replica::report() const {
@@ -118,7 +117,7 @@ void Replica::on_pulled(Address from, const Pulled& pulled) {
   }
   context_.env.log(Severity::kInfo, text("shard ", shard_, " starts again at offset ", base->extent.length,
                                          ": its peers have trimmed what it lacks"));
-  discard_index();
+  context_.index.drop(shard_);
   context_.log.reset(shard_, {});
   start({});
   marker_copy_.emplace(context_, shard_, from, *base);
@@ -185,7 +184,6 @@ bool Replica::copy_markers() {
 
 // Whatever is dead or damaged goes, with all that follows it. A peer has the rest.
 bool Replica::load() {
-  if (context_.checkpoints_done < awaited_checkpoint_) return false;
   Ledger& ledger = parts_->ledger;
   for (size_t size_bytes = 0; ledger.end().length < context_.log.span(shard_).end;) {
     if (context_.index.congested()) return false;

@@ -14,6 +14,7 @@ struct SavedReplica {
   ShardId shard = 0;
   SavedLedger ledger;
   std::vector<Landmark> landmarks{Landmark{}};
+  uint64_t stamp = 0;  // Of the last settled entry.
 };
 
 class Replica {
@@ -44,7 +45,7 @@ class Replica {
   };
 
   void start(SavedReplica saved);
-  void discard_index();
+  bool matches_log(const SavedReplica& saved) const;
   void on_pulled(Address from, const Pulled& pulled);
   bool copy_markers();
   bool load();
@@ -56,7 +57,6 @@ class Replica {
   Epoch epoch_;
   std::unique_ptr<Parts> parts_;
   bool loaded_ = false;
-  uint64_t awaited_checkpoint_ = 0;
   std::optional<MarkerCopy> marker_copy_;
   std::vector<EarlyAppend> early_appends_;
   size_t early_bytes_ = 0;
