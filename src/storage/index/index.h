@@ -27,7 +27,7 @@ struct Posting {
   uint32_t id_hash = 0;  // Zero unless this is the record's home tag.
 };
 
-// At most `limit` postings in (after, upto], from the low end or the high.
+// At most `limit` postings in (after, upto]: rising from the low end, or falling from the high.
 struct PostingRange {
   SeqNum after;
   SeqNum upto = SeqNum::max();
@@ -49,7 +49,8 @@ class Index {
   virtual ~Index() = default;
 
   // Never reads the disk. A tag's postings come nearly in order: a link's may be late by any amount.
-  // The same sequence number may be added twice, and then counts once.
+  // The same sequence number may be added twice, and then counts once, with the later location.
+  // A posting with an empty location is a marker, and keeps no time.
   virtual void add(ShardId shard, const TagKey& tag, const Posting& posting) = 0;
   // Forgets all that was added for the shard so far, and what `reclaim` said of it.
   virtual void drop(ShardId shard) = 0;
@@ -60,6 +61,7 @@ class Index {
   // These replace the content of `found`. A new tag or a new request ID almost never waits.
   virtual Lookup find(ShardId shard, const TagKey& tag, const PostingRange& range,
                       std::vector<Posting>& found) = 0;
+  // The tag's postings with this hash, rising. A hash of zero finds nothing.
   virtual Lookup find_id(ShardId shard, const TagKey& tag, uint32_t id_hash, std::vector<Posting>& found) = 0;
   // A page of the shard's tags from `cursor` on, in key order, each with its newest posting below
   // `before`, if it has one. Advances `cursor`, or resets it after the last page. A page may be empty.

@@ -1,0 +1,1 @@
+metalog_library(index metalog_actor)

@@ -1,0 +1,112 @@
+#include "storage/index/block_cache.h"
+
+#include "storage/index/block.h"
+
+namespace metalog::tag_index {
+namespace {
+
+constexpr size_t kMaxReadsInFlight = 256;
+constexpr uint64_t kProtectedRounds = 4;
+
+}  // namespace
+
+BlockCache::BlockCache(size_t capacity_bytes, std::function<void(const Failure&)> on_damage)
+    : capacity_bytes_(capacity_bytes), on_damage_(std::move(on_damage)) {}
+
+void BlockCache::begin_lookup() { admitted_ = reads_in_flight_ == 0 || size_bytes_ < capacity_bytes_; }
+
+bool BlockCache::may_load() const { return admitted_ && reads_in_flight_ < kMaxReadsInFlight; }
+
+bool BlockCache::summary(Run& run, Section& section) {
+  if (section.loaded()) return true;
+  if (section.loading || !may_load()) return false;
+  section.loading = true;
+  start_read(run, section.summary_extent(), [&run, &section](const Window& window) -> Status {
+    Result<Summary> summary = run.parse_summary(section, window);
+    if (!summary) return summary.failure();
+    install_summary(run, section, std::move(*summary));
+    return {};
+  });
+  return false;
+}
+
+const std::string* BlockCache::block(Run& run, const Section& section, size_t index) {
+  const Extent extent = section.block(index);
+  const Key key{run.info.number, extent.offset};
+  if (const auto found = blocks_.find(key); found != blocks_.end()) {
+    Block& block = *found->second;
+    if (block.bytes.empty()) return nullptr;
+    block.round = round_;
+    loaded_.splice(loaded_.end(), loaded_, found->second);
+    return &block.bytes;
+  }
+  if (may_load()) {
+    blocks_.emplace(key, loading_.insert(loading_.end(), Block{key}));
+    size_bytes_ += extent.size_bytes;
+    gather(run, section, index);
+  }
+  return nullptr;
+}
+
+void BlockCache::gather(Run& run, const Section& section, size_t index) {
+  if (gathered_.section == &section && index == gathered_.end) {
+    ++gathered_.end;
+  } else if (gathered_.section == &section && index + 1 == gathered_.begin) {
+    --gathered_.begin;
+  } else {
+    start_gathered();
+    gathered_ = {&run, &section, index, index + 1};
+  }
+}
+
+void BlockCache::start_gathered() {
+  if (gathered_.run == nullptr) return;
+  const Stretch stretch = std::exchange(gathered_, {});
+  const uint64_t offset = stretch.section->block(stretch.begin).offset;
+  start_read(*stretch.run, {offset, stretch.section->block(stretch.end - 1).end() - offset},
+             [this, stretch](const Window& window) { return install(stretch, window); });
+}
+
+void BlockCache::start_read(Run& run, Extent extent, std::function<Status(const Window&)> use) {
+  auto window = std::make_shared<Window>();
+  window->cover(extent);
+  ++reads_in_flight_;
+  run.file->start_read(window->offset(), window->memory(),
+                       [this, window, held = run.shared_from_this(), use = std::move(use)](Status status) {
+                         --reads_in_flight_;
+                         ++loads_finished_;
+                         if (status) status = use(*window);
+                         if (!status) on_damage_(status.failure());
+                       });
+}
+
+Status BlockCache::install(const Stretch& stretch, const Window& window) {
+  for (size_t index = stretch.begin; index < stretch.end; ++index) {
+    const Extent extent = stretch.section->block(index);
+    if (!unseal(window.at(extent), stretch.run->seed(extent))) return stretch.run->damaged(extent);
+    const auto block = blocks_.at({stretch.run->info.number, extent.offset});
+    block->bytes = window.at(extent);
+    block->round = round_;
+    loaded_.splice(loaded_.end(), loading_, block);
+  }
+  return {};
+}
+
+void BlockCache::poll() {
+  if (std::exchange(loads_at_round_, loads_finished_) == loads_finished_) return;
+  ++round_;
+  // The last quarter is room for the next turn's loads.
+  while (size_bytes_ > capacity_bytes_ / 4 * 3 && !loaded_.empty() &&
+         loaded_.front().round + kProtectedRounds < round_) {
+    size_bytes_ -= loaded_.front().bytes.size();
+    blocks_.erase(loaded_.front().key);
+    loaded_.pop_front();
+  }
+}
+
+void BlockCache::describe(Health& health) const {
+  health.gauge("index_cache_bytes", "Memory for cached blocks of the index.", size_bytes_);
+  health.counter("index_reads_total", "Disk reads for lookups in the index.", loads_finished_);
+}
+
+}  // namespace metalog::tag_index

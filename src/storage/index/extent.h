@@ -1,0 +1,58 @@
+// Reads any bytes of a direct file, by reading the whole disk blocks around them.
+#pragma once
+
+#include <cstdlib>
+#include <memory>
+#include <span>
+
+#include "actor/disk.h"
+
+namespace metalog::tag_index {
+
+struct Extent {
+  uint64_t end() const { return offset + size_bytes; }
+
+  uint64_t offset = 0;
+  uint64_t size_bytes = 0;
+};
+
+inline uint64_t round_down(uint64_t bytes) { return bytes / kBlockBytes * kBlockBytes; }
+inline uint64_t round_up(uint64_t bytes) { return round_down(bytes + kBlockBytes - 1); }
+
+// Aligned memory that mirrors a stretch of a file.
+class Window {
+ public:
+  // Moves it over `extent`. Its content is unset until it has been read or filled.
+  void cover(Extent extent) {
+    offset_ = round_down(extent.offset);
+    size_bytes_ = round_up(extent.end()) - offset_;
+    if (size_bytes_ <= capacity_) return;
+    capacity_ = size_bytes_;
+    memory_.reset(static_cast<char*>(std::aligned_alloc(kBlockBytes, capacity_)));
+    CHECK(memory_ != nullptr);
+  }
+  // Blocking.
+  Status read(File& file, Extent extent) {
+    cover(extent);
+    return file.read(offset_, memory());
+  }
+
+  uint64_t offset() const { return offset_; }
+  std::span<char> memory() { return {memory_.get(), size_bytes_}; }
+  Bytes at(Extent extent) const {
+    CHECK(extent.offset >= offset_ && extent.end() <= offset_ + size_bytes_);
+    return {memory_.get() + (extent.offset - offset_), extent.size_bytes};
+  }
+
+ private:
+  struct Free {
+    void operator()(char* memory) const { std::free(memory); }
+  };
+
+  std::unique_ptr<char, Free> memory_;
+  size_t capacity_ = 0;
+  uint64_t offset_ = 0;
+  size_t size_bytes_ = 0;
+};
+
+}  // namespace metalog::tag_index

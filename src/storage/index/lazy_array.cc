@@ -1,0 +1,43 @@
+#include "storage/index/lazy_array.h"
+
+#include <sys/mman.h>
+
+#include <cstring>
+#include <new>
+
+#include "base/check.h"
+#include "base/types.h"
+
+namespace metalog::tag_index {
+namespace {
+
+constexpr size_t kLeastMappedBytes = 128 * kKiB;
+constexpr std::align_val_t kCacheLine{64};
+
+}  // namespace
+
+LazyMemory::LazyMemory(size_t size_bytes) : size_bytes_(size_bytes) {
+  if (size_bytes_ < kLeastMappedBytes) {
+    data_ = operator new(size_bytes_, kCacheLine);
+    zero();
+  } else {
+    data_ = mmap(nullptr, size_bytes_, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    CHECK(data_ != MAP_FAILED);
+  }
+}
+
+LazyMemory::~LazyMemory() {
+  if (size_bytes_ < kLeastMappedBytes) {
+    operator delete(data_, kCacheLine);
+  } else {
+    munmap(data_, size_bytes_);
+  }
+}
+
+void LazyMemory::prefer_huge_pages() {
+  if (size_bytes_ >= kLeastMappedBytes) madvise(data_, size_bytes_, MADV_HUGEPAGE);  // Only advice.
+}
+
+void LazyMemory::zero() { std::memset(data_, 0, size_bytes_); }
+
+}  // namespace metalog::tag_index

@@ -1,0 +1,35 @@
+// A zeroed array of fixed size that costs memory only where it is touched.
+#pragma once
+
+#include <cstddef>
+
+namespace metalog::tag_index {
+
+class LazyMemory {
+ public:
+  explicit LazyMemory(size_t size_bytes);
+  LazyMemory(const LazyMemory&) = delete;
+  LazyMemory& operator=(const LazyMemory&) = delete;
+  ~LazyMemory();
+
+  void* data() const { return data_; }
+  // For memory that will be used in full: fewer page faults and TLB misses.
+  void prefer_huge_pages();
+  // Touches every page.
+  void zero();
+
+ private:
+  size_t size_bytes_;
+  void* data_;
+};
+
+template <class T>
+class LazyArray : public LazyMemory {
+ public:
+  explicit LazyArray(size_t count) : LazyMemory(count * sizeof(T)) {}
+
+  T& operator[](size_t index) { return static_cast<T*>(data())[index]; }
+  const T& operator[](size_t index) const { return static_cast<const T*>(data())[index]; }
+};
+
+}  // namespace metalog::tag_index
