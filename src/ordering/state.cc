@@ -68,6 +68,7 @@ bool State::fits(const entry::Cut& cut) const {
 
 bool State::take_in(const entry::Cut& cut) {
   if (!fits(cut)) return false;
+  timeline_.note({time_ms_, tail_}, cut.time_ms);
   time_ms_ = std::max(time_ms_, cut.time_ms);
   for (const entry::Advance& advance : cut.advances) {
     ShardState& shard = shards_[advance.shard];

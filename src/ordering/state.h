@@ -9,6 +9,7 @@
 
 #include "base/result.h"
 #include "ordering/entry.h"
+#include "ordering/timeline.h"
 #include "ordering/trims.h"
 #include "wire/member.h"
 #include "wire/report.h"
@@ -78,6 +79,9 @@ class State {
   // The newest cut's time.
   uint64_t time_ms() const { return time_ms_; }
 
+  // A record that is no younger than this time, and nearly the newest such. Zero if none is known.
+  SeqNum last_by(uint64_t time_ms) const { return time_ms >= time_ms_ ? tail_ : timeline_.last_by(time_ms); }
+
   // How many replicas of a shard may fail.
   size_t f() const { return f_; }
   size_t shard_count() const { return shards_.size(); }
@@ -122,6 +126,7 @@ class State {
   Term term_;
   SeqNum tail_;
   uint64_t time_ms_ = 0;
+  Timeline timeline_;
   uint8_t f_ = 0;
   std::vector<ShardState> shards_;
   std::vector<ShardId> slot_pattern_;

@@ -52,6 +52,7 @@ struct State::Image {
   Term term;
   SeqNum tail;
   uint64_t time_ms = 0;
+  Timeline timeline;
   uint8_t f = 0;
   std::vector<ShardId> slot_pattern;
   std::vector<Member> members;
@@ -64,7 +65,7 @@ struct State::Image {
 };
 
 std::string State::snapshot() const {
-  Image image{index_,        hash_,    origin_,        term_,     tail_,  time_ms_, f_,
+  Image image{index_,        hash_,    origin_,        term_,     tail_,  time_ms_, timeline_, f_,
               slot_pattern_, members_, members_index_, draining_, boots_, trims_,   reclaimable_};
   for (const ShardState& shard : shards_) {
     image.shards.push_back({shard.primary, shard.primary_boot, shard.replicas, shard.last_removal,
@@ -91,6 +92,7 @@ Result<State> State::from_snapshot(Bytes snapshot) {
   state.term_ = image->term;
   state.tail_ = image->tail;
   state.time_ms_ = image->time_ms;
+  state.timeline_ = std::move(image->timeline);
   state.f_ = image->f;
   state.members_ = std::move(image->members);
   state.members_index_ = image->members_index;

@@ -16,15 +16,27 @@ struct Retention {
   Duration forget_age{};
 };
 
+// Keeps a shard on these storage nodes, and shards without a pin off them.
+struct Pin {
+  ShardId shard = 0;
+  std::vector<std::string> nodes;
+};
+
 struct SequencerOptions {
   // These three found the cluster. From then on the metalog has them.
   std::vector<Member> members;
   ShardId shards = 16;
   uint8_t f = 1;
 
+  std::vector<Pin> pins;
   Retention retention;
   Duration rebuild_after = 60s;  // A replica that stays away this long is rebuilt on another node.
   uint64_t snapshot_every_entries = 50'000;
+  size_t file_bytes = 8 * kMiB;  // Of each of its two files. A full one makes a snapshot too.
+
+  // A cut is made as soon as a shard has advanced, unless this many entries await their commit,
+  uint32_t cuts_in_flight = 2;
+  Duration cut_interval = 250us;  // or the last cut is younger than this.
 };
 
 // Its metric "sequencer_leader" is 1 while it leads.

@@ -1,0 +1,59 @@
+// Carries out the commands of wire/admin.h. Each call takes the next step that is possible, and says what
+// it is waiting for.
+#pragma once
+
+#include "sequencer/mover.h"
+#include "sequencer/raft/raft.h"
+#include "wire/admin.h"
+
+namespace metalog {
+
+class Admin {
+ public:
+  Admin(Env& env, const AwakeClock& clock, raft::Raft& raft, const Progress& progress,
+        const SequencerOptions& options);
+
+  void on_request(Address from, const wire::AdminRequest& request);
+  // Sends the answers whose entries have been committed.
+  void poll();
+
+ private:
+  struct Answer {
+    std::optional<wire::ErrorCode> error;
+    SeqNum seq;
+    std::string result;
+  };
+  struct Waiting {
+    Address to{};
+    uint64_t token = 0;
+    MetaIndex index;
+    Answer answer;
+  };
+
+  static Answer refusal(std::string why) { return {.error = wire::ErrorCode::kInvalid, .result = std::move(why)}; }
+  static Answer waiting_for(std::string what);
+  static Answer done() { return waiting_for(""); }
+
+  Answer run(const wire::TrimCommand& command);
+  Answer run(const wire::StatusCommand& command);
+  Answer run(const wire::AddCommand& command);
+  Answer run(const wire::DrainCommand& command);
+  Answer run(const wire::RemoveCommand& command);
+  Answer add_new(const Member& member);
+  Answer change_members(const entry::Membership& membership);
+
+  entry::Membership membership() const { return {raft_.tip().members(), raft_.tip().draining()}; }
+  const Member* named(const std::string& name) const;
+  Mover survey() const { return {clock_, raft_.tip(), progress_, options_}; }
+  void send(Address to, uint64_t token, const Answer& answer);
+
+  Env& env_;
+  const AwakeClock& clock_;
+  raft::Raft& raft_;
+  const Progress& progress_;
+  const SequencerOptions& options_;
+  std::deque<Waiting> waiting_;
+  bool resign_ = false;  // After the next answer.
+};
+
+}  // namespace metalog

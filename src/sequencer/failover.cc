@@ -1,0 +1,191 @@
+#include "sequencer/failover.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace metalog {
+namespace {
+
+constexpr int kMaxDoublings = 5;
+// How long a new shard waits for the primary that the placement meant it to have.
+constexpr Duration kFirstPrimaryWait = 1s;
+// Primaries move for balance one at a time, and only to a loop that has been live for a while.
+constexpr Duration kSpreadInterval = 100ms;
+constexpr Duration kSteady = 2s;
+constexpr Duration kMaxProbation = 64s;
+
+Duration timeout_after(int doublings) { return Progress::kSilence * (1 << doublings); }
+
+}  // namespace
+
+Failover::Failover(Env& env, const AwakeClock& clock, const State& tip, const Progress& progress)
+    : env_(env), clock_(clock), tip_(tip), progress_(progress) {
+  for (ShardId id = 0; id < tip.shard_count(); ++id) {
+    watches_.push_back({.epoch = tip.shard(id).epoch, .since = clock.now(), .moving = clock.now()});
+  }
+}
+
+entry::ShardChanges Failover::review(MetaIndex commit) {
+  loop_primaries_.clear();
+  node_primaries_.clear();
+  for (ShardId id = 0; id < watches_.size(); ++id) add_load(tip_.shard(id).primary, 1);
+
+  entry::ShardChanges entry;
+  for (ShardId id = 0; id < watches_.size(); ++id) {
+    watch(id, commit);
+    const Fault fault = diagnose(id);
+    const std::optional<entry::Boot> primary = fault == Fault::kNone ? std::nullopt : replace(id, fault);
+    if (!primary) continue;
+    if (fault != Fault::kNoPrimary) blame(id, fault);
+    add_load(tip_.shard(id).primary, -1);
+    add_load(primary->address, 1);
+    entry.changes.push_back({.shard = id, .primary = primary});
+  }
+  if (entry.changes.empty() && clock_.now() >= spread_at_) {
+    spread_at_ = clock_.now() + kSpreadInterval;
+    if (auto move = spread()) entry.changes.push_back(std::move(*move));
+  }
+  return entry;
+}
+
+void Failover::watch(ShardId shard, MetaIndex commit) {
+  const ShardState& state = tip_.shard(shard);
+  const Time now = clock_.now();
+  Watch& watch = watches_[shard];
+  const bool new_epoch = std::exchange(watch.epoch, state.epoch) != state.epoch;
+  if (new_epoch) watch.started = tip_.index();
+  if (new_epoch || commit < watch.started) watch.since = watch.moving = now;
+
+  const bool advanced = std::exchange(watch.length, state.ordered.length) != state.ordered.length;
+  const wire::ShardReport* primary = progress_.report(shard, state.primary);
+  const bool idle = primary == nullptr || primary->epoch != state.epoch || primary->written <= watch.length;
+  if (advanced || idle || progress_.durable_on_quorum(shard) != state.ordered) watch.moving = now;
+  const bool rested = idle && now - watch.since > 4 * timeout_after(watch.doublings);
+  if (advanced || rested) watch.doublings = 0;
+}
+
+Failover::Fault Failover::diagnose(ShardId shard) const {
+  const ShardState& state = tip_.shard(shard);
+  const Watch& watch = watches_[shard];
+  if (state.primary == Address{}) return Fault::kNoPrimary;
+  if (state.primary_boot != tip_.boot_of(state.primary)) return Fault::kRestarted;
+  if (unfit(shard, state.primary) && progress_.live(state.primary)) return Fault::kUnfit;
+  const Duration timeout = timeout_after(watch.doublings);
+  if (clock_.now() - watch.since < timeout - Progress::kSilence) return Fault::kNone;
+  if (progress_.absence(state.primary) >= timeout) return Fault::kSilent;
+  return stalled(shard, timeout) ? Fault::kStalled : Fault::kNone;
+}
+
+// The primary has entries that aren't getting ordered, and another primary might do better.
+bool Failover::stalled(ShardId shard, Duration timeout) const {
+  const Duration waited = clock_.now() - watches_[shard].moving;
+  if (waited < timeout) return false;
+  const ShardState& state = tip_.shard(shard);
+  size_t able = 0;
+  size_t writing = 0;
+  for (const Address replica : state.replicas) {
+    if (!progress_.live(replica) || !progress_.holds_ordered(shard, replica)) continue;
+    const wire::ShardReport& report = *progress_.report(shard, replica);
+    if (!progress_.loop(replica).disk_full) ++able;
+    if (report.epoch == state.epoch && report.written > state.ordered.length) ++writing;
+  }
+  // If enough replicas have the entries, they only wait for their disks, and a failover would add to that.
+  return able > tip_.f() && (writing <= tip_.f() || waited >= 16 * timeout);
+}
+
+std::optional<entry::Boot> Failover::replace(ShardId shard, Fault fault) {
+  if (fault == Fault::kNoPrimary) return first_primary(shard);
+  const ShardState& state = tip_.shard(shard);
+  std::vector<Address> others = state.replicas;
+  if (fault != Fault::kRestarted) std::erase(others, state.primary);
+  if (fault == Fault::kUnfit) std::erase_if(others, [&](Address other) { return unfit(shard, other); });
+  return choose(shard, others);
+}
+
+std::optional<entry::Boot> Failover::first_primary(ShardId shard) const {
+  const std::span<const Address> replicas = tip_.shard(shard).replicas;
+  const bool patient = clock_.now() - watches_[shard].since < kFirstPrimaryWait && replicas.size() > 1;
+  return choose(shard, patient ? replicas.first(1) : replicas);
+}
+
+std::optional<entry::Boot> Failover::choose(ShardId shard, std::span<const Address> among) const {
+  const auto cost = [&](Address replica) {
+    const Load load = load_of(replica);
+    // Among those on probation, the one that failed longest ago.
+    const Time probation = on_probation(replica) ? probations_.at(replica).until : Time{};
+    return std::tuple(unfit(shard, replica), probation, load.loop, load.node);
+  };
+  std::optional<entry::Boot> best;
+  for (const Address replica : among) {
+    if (!progress_.live(replica) || !progress_.holds_ordered(shard, replica)) continue;
+    if (!best || cost(replica) < cost(best->address)) best = {replica, tip_.boot_of(replica)};
+  }
+  return best;
+}
+
+// Each move evens out two loops, or leaves the loops as even and evens out two nodes, so the moves end.
+std::optional<entry::ShardChange> Failover::spread() const {
+  const Time now = clock_.now();
+  for (ShardId id = 0; id < watches_.size(); ++id) {
+    const ShardState& state = tip_.shard(id);
+    const Load from = load_of(state.primary);
+    if (state.primary == Address{} || now - watches_[id].since < kSteady) continue;
+    std::vector<Address> lighter = state.replicas;
+    std::erase_if(lighter, [&](Address replica) {
+      const Load to = load_of(replica);
+      const bool evens = to.loop + 1 < from.loop || (to.loop < from.loop && to.node + 1 < from.node);
+      return !evens || unfit(id, replica) || on_probation(replica) ||
+             now - progress_.loop(replica).steady_since < kSteady;
+    });
+    if (const auto primary = choose(id, lighter)) return entry::ShardChange{.shard = id, .primary = primary};
+  }
+  return std::nullopt;
+}
+
+void Failover::blame(ShardId shard, Fault fault) {
+  const Address primary = tip_.shard(shard).primary;
+  const Member* member = tip_.member_at(primary);
+  const char* why = fault == Fault::kRestarted ? "has restarted"
+                    : fault == Fault::kSilent  ? "is silent or slow"
+                    : fault == Fault::kStalled ? "gets nothing ordered"
+                                               : "is leaving, full or damaged";
+  env_.log(Severity::kInfo,
+           text("shard ", shard, " fails over: ", member != nullptr ? member->name : "its primary", " ", why));
+  ++count_;
+  if (fault != Fault::kSilent && fault != Fault::kStalled) return;
+
+  watches_[shard].doublings = std::min(watches_[shard].doublings + 1, kMaxDoublings);
+  Probation& probation = probations_[primary];
+  const Time now = clock_.now();
+  if (now >= probation.until) {
+    const bool relapse = now - probation.until < kMaxProbation;
+    probation.length = relapse ? std::min(2 * probation.length, kMaxProbation) : kSteady;
+  }
+  probation.until = now + probation.length;
+}
+
+bool Failover::unfit(ShardId shard, Address replica) const {
+  const LoopProgress& loop = progress_.loop(replica);
+  const wire::ShardReport* report = progress_.report(shard, replica);
+  return loop.leaving || loop.disk_full || (report != nullptr && report->damaged) ||
+         std::ranges::count(tip_.draining(), with_loop(replica, 0)) > 0;
+}
+
+bool Failover::on_probation(Address loop) const {
+  const auto found = probations_.find(loop);
+  return found != probations_.end() && clock_.now() < found->second.until;
+}
+
+Failover::Load Failover::load_of(Address loop) const {
+  const auto on_loop = loop_primaries_.find(loop);
+  const auto on_node = node_primaries_.find(with_loop(loop, 0));
+  return {on_loop == loop_primaries_.end() ? 0 : on_loop->second,
+          on_node == node_primaries_.end() ? 0 : on_node->second};
+}
+
+void Failover::add_load(Address loop, int primaries) {
+  loop_primaries_[loop] += primaries;
+  node_primaries_[with_loop(loop, 0)] += primaries;
+}
+
+}  // namespace metalog

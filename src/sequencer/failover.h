@@ -1,0 +1,67 @@
+// Decides when a shard gets a new epoch, and who its primary is. A failover only costs the pending entries a
+// retry, so it suspects early.
+#pragma once
+
+#include <map>
+
+#include "actor/env.h"
+#include "sequencer/progress.h"
+
+namespace metalog {
+
+class Failover {
+ public:
+  Failover(Env& env, const AwakeClock& clock, const State& tip, const Progress& progress);
+
+  // The epochs to start now, in the entry that follows `tip`.
+  entry::ShardChanges review(MetaIndex commit);
+  // The best of these replicas that has reported, in its present boot, that it holds the ordered length.
+  std::optional<entry::Boot> choose(ShardId shard, std::span<const Address> among) const;
+  // How many primaries it has replaced because they failed.
+  uint64_t count() const { return count_; }
+
+ private:
+  struct Watch {
+    Epoch epoch;
+    MetaIndex started;  // No earlier than the epoch's entry.
+    Time since{};       // When that was committed.
+    Offset length;
+    Time moving{};  // When it last advanced, or had nothing to wait for.
+    int doublings = 0;
+  };
+  struct Probation {
+    Time until{};
+    Duration length{};
+  };
+  struct Load {
+    int loop = 0;
+    int node = 0;
+  };
+  enum class Fault { kNone, kNoPrimary, kRestarted, kSilent, kStalled, kUnfit };
+
+  void watch(ShardId shard, MetaIndex commit);
+  Fault diagnose(ShardId shard) const;
+  bool stalled(ShardId shard, Duration timeout) const;
+  std::optional<entry::Boot> replace(ShardId shard, Fault fault);
+  std::optional<entry::Boot> first_primary(ShardId shard) const;
+  std::optional<entry::ShardChange> spread() const;
+  void blame(ShardId shard, Fault fault);
+
+  bool unfit(ShardId shard, Address replica) const;
+  bool on_probation(Address loop) const;
+  Load load_of(Address loop) const;
+  void add_load(Address loop, int primaries);
+
+  Env& env_;
+  const AwakeClock& clock_;
+  const State& tip_;
+  const Progress& progress_;
+  std::vector<Watch> watches_;
+  std::map<Address, Probation> probations_;
+  boost::unordered_flat_map<Address, int> loop_primaries_;
+  boost::unordered_flat_map<Address, int> node_primaries_;
+  Time spread_at_{};
+  uint64_t count_ = 0;
+};
+
+}  // namespace metalog

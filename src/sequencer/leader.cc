@@ -1,0 +1,111 @@
+#include "sequencer/leader.h"
+
+#include <algorithm>
+
+namespace metalog {
+namespace {
+
+constexpr Duration kReviewInterval = 10ms;
+constexpr Duration kChoreInterval = 100ms;
+// With this many entries uncommitted, the sequencers' disks are stuck, and more decisions would pile up.
+constexpr uint64_t kMaxInFlight = 4096;
+constexpr Duration kCutOffTimeout = 3s;
+
+}  // namespace
+
+Leader::Leader(Env& env, const AwakeClock& clock, raft::Raft& raft, const SequencerOptions& options)
+    : env_(env),
+      clock_(clock),
+      raft_(raft),
+      options_(options),
+      progress_(clock, raft.tip()),
+      failover_(env, clock, raft.tip(), progress_),
+      trimmer_(env, raft.tip(), progress_, options.retention),
+      admin_(env, clock, raft, progress_, options),
+      in_touch_at_(clock.now()) {}
+
+void Leader::receive(Address from, const Message& message) {
+  if (message.type == wire::Report::kType) {
+    Bytes body = message.body;
+    if (take(body, report_) && body.empty()) on_report(report_);
+  } else if (const auto request = message.as<wire::AdminRequest>()) {
+    admin_.on_request(from, *request);
+  }
+}
+
+void Leader::on_report(const wire::Report& report) {
+  if (role_of(report.replica) != Role::kStorage || report.boot == BootId{}) return;
+  const BootId registered = raft_.tip().boot_of(report.replica);
+  if (report.boot != registered) {
+    // A late report from a boot that has ended can't name the boot that came after it.
+    if (report.replaces != registered || raft_.tip().member_at(report.replica) == nullptr) return;
+    raft_.propose(entry::Registration{{report.replica, report.boot}});
+  }
+  progress_.on_report(report);
+}
+
+Time Leader::poll() {
+  progress_.observe(raft_.log().commit());
+  admin_.poll();
+  const Time next_cut = cut();
+  if (clock_.now() >= review_at_ && in_flight() < kMaxInFlight) review();
+  // Heartbeats and reports bring enough turns for the reviews, except when nothing is heard at all.
+  return std::min(next_cut, clock_.now() + 2 * kReviewInterval);
+}
+
+Time Leader::cut() {
+  if (!progress_.may_cut() || in_flight() >= std::max(options_.cuts_in_flight, 1U)) return kNever;
+  if (clock_.now() < cut_at_) return cut_at_;
+  auto& cut = std::get<entry::Cut>(cut_);
+  progress_.fill_cut(cut);
+  if (cut.advances.empty()) return kNever;
+  cut.time_ms = env_.wall_clock_ms();
+  raft_.propose(cut_);
+  cut_at_ = clock_.now() + options_.cut_interval;
+  return kNever;
+}
+
+void Leader::review() {
+  review_at_ = clock_.now() + kReviewInterval;
+  propose(failover_.review(raft_.log().commit()));
+  if (const auto reclaim = trimmer_.reclaim()) raft_.propose(*reclaim);
+  if (clock_.now() >= chores_at_) do_chores();
+}
+
+void Leader::do_chores() {
+  chores_at_ = clock_.now() + kChoreInterval;
+  if (const auto trim = trimmer_.trim()) raft_.propose(*trim);
+  propose(Mover(clock_, raft_.tip(), progress_, options_).plan(failover_));
+  resign_if_cut_off();
+}
+
+// It may be the leader that storage nodes can't reach, though the other sequencers can.
+void Leader::resign_if_cut_off() {
+  const State& tip = raft_.tip();
+  size_t unheard = 0;
+  for (ShardId id = 0; id < tip.shard_count(); ++id) {
+    const ShardState& shard = tip.shard(id);
+    const size_t live = std::ranges::count_if(shard.replicas, [&](Address loop) { return progress_.live(loop); });
+    if (shard.epoch != Epoch() && live <= tip.f()) ++unheard;
+  }
+  if (2 * unheard <= tip.shard_count()) in_touch_at_ = clock_.now();
+  if (clock_.now() - in_touch_at_ >= kCutOffTimeout && raft_.resign()) {
+    env_.log(Severity::kWarning, "passes the lead on: it hears from too few replicas of most shards");
+  }
+}
+
+void Leader::propose(const entry::ShardChanges& entry) {
+  if (!entry.changes.empty()) raft_.propose(entry);
+}
+
+void Leader::describe(Health& health) const {
+  const Mover mover(clock_, raft_.tip(), progress_, options_);
+  size_t under_replicated = 0;
+  for (ShardId shard = 0; shard < raft_.tip().shard_count(); ++shard) {
+    if (progress_.count_healthy(shard) < mover.wanted_count(shard)) ++under_replicated;
+  }
+  health.gauge("shards_under_replicated", "Shards with too few healthy replicas.", under_replicated);
+  health.counter("shard_failovers_total", "Failed primaries replaced in this term.", failover_.count());
+}
+
+}  // namespace metalog

@@ -1,0 +1,47 @@
+// What a sequencer does for one term while it leads, beyond consensus. It decides everything from the end of
+// its log, uncommitted entries included, and from reports that it has received itself.
+#pragma once
+
+#include "sequencer/admin.h"
+#include "sequencer/trimmer.h"
+
+namespace metalog {
+
+class Leader {
+ public:
+  // `raft` is serving. This must be destroyed as soon as it no longer is.
+  Leader(Env& env, const AwakeClock& clock, raft::Raft& raft, const SequencerOptions& options);
+
+  void receive(Address from, const Message& message);
+  void lost(Address peer) { progress_.lost(peer); }
+  // Proposes what is due. Returns the next deadline, by `clock`.
+  Time poll();
+  void describe(Health& health) const;
+
+ private:
+  void on_report(const wire::Report& report);
+  Time cut();
+  void review();
+  void do_chores();
+  void resign_if_cut_off();
+  void propose(const entry::ShardChanges& entry);
+  uint64_t in_flight() const { return raft_.log().last() - raft_.log().commit(); }
+
+  Env& env_;
+  const AwakeClock& clock_;
+  raft::Raft& raft_;
+  const SequencerOptions& options_;
+  Progress progress_;
+  Failover failover_;
+  Trimmer trimmer_;
+  Admin admin_;
+
+  wire::Report report_;  // These two are kept for their memory.
+  Entry cut_ = entry::Cut{};
+  Time cut_at_{};
+  Time review_at_{};
+  Time chores_at_{};
+  Time in_touch_at_;
+};
+
+}  // namespace metalog

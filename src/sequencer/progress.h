@@ -1,0 +1,95 @@
+// What the leader has heard from storage loops, read against the State at the end of its log.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
+
+#include "ordering/state.h"
+#include "sequencer/awake_clock.h"
+
+namespace metalog {
+
+struct LoopProgress {
+  BootId boot{};  // Zero until it has reported to this leader.
+  Time heard{};
+  Time steady_since{};  // It has been live without a break since then.
+  MetaIndex applied;
+  bool leaving = false;
+  bool disk_full = false;
+  uint64_t stored_bytes = 0;
+  uint64_t appended_bytes = 0;
+};
+
+class Progress {
+ public:
+  // What all replicas together have appended, as far as this leader has seen.
+  struct Appended {
+    uint64_t bytes = 0;
+    uint64_t records = 0;
+  };
+
+  // A loop that is silent for this long is suspected.
+  static constexpr Duration kSilence = 150ms;
+
+  Progress(const AwakeClock& clock, const State& tip);
+
+  // The report is from the boot that `tip` names.
+  void on_report(const wire::Report& report);
+  void lost(Address loop);
+  // Call it every turn, with the newest entry that storage loops have been sent.
+  void observe(MetaIndex commit);
+
+  // Moves each shard that f+1 replicas have got further with into the cut.
+  void fill_cut(entry::Cut& cut);
+  bool may_cut() const { return !advanced_.empty(); }
+  // The longest that f+1 replicas hold of the current epoch, or the ordered extent.
+  Extent durable_on_quorum(ShardId shard) const;
+
+  const LoopProgress& loop(Address address) const;
+  // For how long it has been silent, or has trailed the metalog.
+  Duration absence(Address loop) const;
+  bool live(Address loop) const;
+  // The newest report of its present boot. Null if there is none.
+  const wire::ShardReport* report(ShardId shard, Address replica) const;
+  // How much of the shard's log, dead entries aside, it has reported as durable.
+  Offset held(ShardId shard, Address replica) const;
+  bool holds_ordered(ShardId shard, Address replica) const;
+  // Live, undamaged, and holding what was ordered a moment ago.
+  bool healthy(ShardId shard, Address replica) const;
+  size_t count_healthy(ShardId shard, Address except = {}) const;
+
+  // The lowest, over the shards, of the highest `reclaimable_before` reported.
+  SeqNum reclaimable_before() const;
+  Appended appended() const { return appended_; }
+
+ private:
+  struct Replica {
+    Address address{};
+    BootId boot{};
+    wire::ShardReport report;
+  };
+  struct Shard {
+    std::vector<Replica> replicas;
+    bool advanced = false;
+    SeqNum reclaimable_before;
+    Offset lately_ordered[2];  // At the last two samples, the older first.
+  };
+  struct Commit {
+    MetaIndex index;
+    Time at;
+  };
+
+  void on_shard_report(const wire::Report& sender, const wire::ShardReport& report);
+
+  const AwakeClock& clock_;
+  const State& tip_;
+  const LoopProgress unheard_;
+  boost::unordered_flat_map<Address, LoopProgress> loops_;
+  std::vector<Shard> shards_;
+  std::vector<ShardId> advanced_;
+  std::deque<Commit> commits_;
+  Time sample_at_{};
+  Appended appended_;
+};
+
+}  // namespace metalog

@@ -1,0 +1,116 @@
+// When to campaign, and whom to vote for.
+#include <algorithm>
+#include <tuple>
+
+#include "sequencer/raft/raft.h"
+
+namespace metalog::raft {
+namespace {
+
+constexpr Duration kElectionTimeout = 120ms;
+// No pre-vote is granted this soon after word from a leader.
+constexpr Duration kLoyalty = 90ms;
+constexpr Duration kStagger = 15ms;
+constexpr Duration kAskInterval = 15ms;
+// Pre-votes change nothing, so one round of them can stay open for a slow network.
+constexpr Duration kPreVoteLife = 1s;
+constexpr int kMaxDoublings = 5;
+
+}  // namespace
+
+bool Raft::has_leader() const { return leading() || clock_.now() - leader_heard_ < kLoyalty; }
+
+// An election takes a sync and two round trips, however slow those are.
+Duration Raft::patience(Duration base) const {
+  return base * (1 << std::clamp(fruitless_terms_ - 1, 0, kMaxDoublings));
+}
+
+// Sequencers take turns, beginning after the last leader, so votes seldom split.
+Duration Raft::stagger() const {
+  const auto place = [&](Address address) {
+    return static_cast<size_t>(std::ranges::find(sequencers_, address) - sequencers_.begin());
+  };
+  const size_t count = sequencers_.size() + 1;
+  const size_t turn = (place(env_.self) + count - place(leader_) - 1) % count;
+  return kStagger * static_cast<int>(turn) + env_.random.between(0ms, kStagger / 3);
+}
+
+void Raft::wait_for_leader() { campaign_at_ = clock_.now() + patience(kElectionTimeout + stagger()); }
+
+// A wrong guess does no harm: those who still hear the leader refuse the pre-vote.
+void Raft::miss_leader() {
+  leader_heard_ = Time{};
+  campaign_at_ = clock_.now() + stagger();
+}
+
+void Raft::step_election() {
+  const bool term_durable = log_.durable_term() == log_.term();
+  if (unsent_vote_ && term_durable) {
+    env_.send(voted_for_, vote_reply(*unsent_vote_, true));
+    unsent_vote_.reset();
+  }
+  if (clock_.now() >= campaign_at_) begin_pre_vote();
+  if (!campaign_) return;
+
+  const VoteRequest& request = campaign_->request();
+  if (request.pre || term_durable) campaign_->count(env_.self, vote_reply(request, true));
+  const std::vector<entry::Boot> all = campaign_->won_by_all();
+  if (!all.empty() || campaign_->won_by_voters(env_.self)) {
+    if (!request.pre) return take_office(all);
+    begin_vote();
+  }
+  if (clock_.now() >= ask_at_) {
+    campaign_->ask(env_);
+    ask_at_ = clock_.now() + kAskInterval;
+  }
+}
+
+void Raft::begin_pre_vote() {
+  campaign_.reset();
+  campaign_at_ = clock_.now() + kPreVoteLife;
+  if (retired_ || std::ranges::count(sequencers_, env_.self) == 0) return;
+  campaign_.emplace(VoteRequest{log_.term() + 1, true, env_.boot, ++rounds_, log_.last_term(), log_.last()},
+                    sequencers_);
+  ask_at_ = clock_.now();
+}
+
+void Raft::begin_vote() {
+  Campaign campaign = std::move(*campaign_);
+  campaign.begin_voting(++rounds_);
+  enter_term(campaign.request().term);
+  voted_for_ = env_.self;
+  campaign_ = std::move(campaign);
+  ask_at_ = clock_.now();
+}
+
+void Raft::on_vote_request(Address from, const VoteRequest& request) {
+  const bool up_to_date =
+      std::tuple(request.last_term, request.last) >= std::tuple(log_.last_term(), log_.last());
+  if (request.pre) {
+    env_.send(from, vote_reply(request, up_to_date && request.term > log_.term() && !has_leader()));
+    // The asker can't win, and this one may.
+    const bool undecided = !has_leader() && !campaign_ && following_;
+    if (!up_to_date && undecided) campaign_at_ = clock_.now();
+    return;
+  }
+  enter_term(request.term);
+  if (!up_to_date || request.term < log_.term() || (voted_for_ != Address{} && voted_for_ != from)) {
+    return env_.send(from, vote_reply(request, false));
+  }
+  unsent_vote_ = request;
+  if (std::exchange(voted_for_, from) == from) return;
+  campaign_.reset();
+  wait_for_leader();
+}
+
+void Raft::on_vote_reply(Address from, const VoteReply& reply) {
+  if (reply.asker != env_.boot) return;
+  enter_term(reply.term);
+  if (campaign_) campaign_->count(from, reply);
+}
+
+VoteReply Raft::vote_reply(const VoteRequest& request, bool granted) const {
+  return {log_.term(), request.boot, request.round, granted, voter_, env_.boot};
+}
+
+}  // namespace metalog::raft

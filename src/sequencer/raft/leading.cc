@@ -1,0 +1,82 @@
+// A sequencer that has been elected.
+#include <algorithm>
+
+#include "sequencer/raft/raft.h"
+
+namespace metalog::raft {
+namespace {
+
+constexpr Duration kMajorityTimeout = 150ms;
+
+}  // namespace
+
+void Raft::take_office(const std::vector<entry::Boot>& elected_by_all) {
+  campaign_.reset();
+  State tip = log_.committed();
+  while (tip.index() < log_.last()) {
+    const Result<Change> change = tip.apply(log_.at(tip.index() + 1));
+    if (!change) return env_.halt(change.failure().message);
+  }
+  leader_ = env_.self;
+  office_.emplace(Office{std::move(tip), Followers(env_, clock_, log_), MetaIndex::max(), clock_.now()});
+  office_->followers.set_members(sequencers_);
+  if (log_.last() == MetaIndex()) propose(setup_.founding());
+  office_->first = propose(entry::TermStart{elected_by_all});
+  env_.log(Severity::kInfo, text("leads term ", log_.term(), elected_by_all.empty() ? "" : ", elected by all"));
+}
+
+MetaIndex Raft::propose(const Entry& entry) {
+  const std::string bytes = encode_entry(tip().hash(), entry, log_.term());
+  CHECK(office_->tip.apply(bytes).ok());
+  CHECK(log_.put(log_.last() + 1, bytes));
+  on_new_entry(bytes);
+  return log_.last();
+}
+
+void Raft::step_office() {
+  // An earlier term's entry on a majority can still be overwritten, until one of this term follows it.
+  const MetaIndex durable = office_->followers.durable_on_majority();
+  if (durable >= office_->first) commit_to(durable);
+
+  const Time since = clock_.now() - patience(kMajorityTimeout);
+  if (office_->since < since && !office_->followers.majority_heard_since(since)) {
+    env_.log(Severity::kWarning, text("steps down in term ", log_.term(), ": no majority of voters answers"));
+    step_down(Address{});
+  }
+}
+
+void Raft::on_append_reply(Address from, const AppendReply& reply) {
+  enter_term(reply.term);
+  if (!leading() || reply.term != log_.term() || followers().find(from) == nullptr) return;
+  if (reply.commit > log_.last() ||
+      (reply.commit >= log_.base() && log_.hash_at(reply.commit) != reply.commit_hash)) {
+    return halt_on_other_history(from);
+  }
+  office_->followers.on_reply(from, reply);
+  if (!reply.voter && tip().boot_of(from) != reply.boot) propose(entry::Registration{{from, reply.boot}});
+}
+
+void Raft::invite(const Member& joiner) {
+  env_.introduce(joiner);
+  office_->followers.invite(joiner.address());
+}
+
+bool Raft::resign() {
+  const Follower* best = nullptr;
+  for (const Follower& follower : followers().all()) {
+    const bool fit = follower.member && follower.voter && followers().responsive(follower) &&
+                     follower.durable >= log_.commit();
+    if (fit && (best == nullptr || follower.matched > best->matched)) best = &follower;
+  }
+  if (best != nullptr) office_->successor = best->address;
+  return best != nullptr;
+}
+
+// Followers that still hear this one would stay loyal for a while, so they are told.
+void Raft::step_down(Address successor) {
+  for (const Follower& follower : followers().all()) env_.send(follower.address, Resign{log_.term(), successor});
+  office_.reset();
+  wait_for_leader();
+}
+
+}  // namespace metalog::raft

@@ -1,0 +1,122 @@
+#include "sequencer/raft/raft.h"
+
+#include <algorithm>
+
+namespace metalog::raft {
+
+Raft::Raft(Env& env, const AwakeClock& clock, Log& log, Setup setup)
+    : env_(env), clock_(clock), log_(log), setup_(std::move(setup)), voted_for_(env.self) {
+  read_members();
+  miss_leader();
+}
+
+bool Raft::receive(Address from, const Message& message) {
+  if (role_of(from) != Role::kSequencer || from == env_.self) return false;
+  if (const auto append = message.as<Append>()) {
+    on_append(from, *append);
+  } else if (const auto reply = message.as<AppendReply>()) {
+    on_append_reply(from, *reply);
+  } else if (const auto request = message.as<VoteRequest>()) {
+    on_vote_request(from, *request);
+  } else if (const auto vote = message.as<VoteReply>()) {
+    on_vote_reply(from, *vote);
+  } else if (const auto snapshot = message.as<Snapshot>()) {
+    on_snapshot(from, *snapshot);
+  } else if (const auto resign = message.as<Resign>()) {
+    on_resign(from, *resign);
+  } else {
+    return false;
+  }
+  return true;
+}
+
+void Raft::lost(Address peer) {
+  if (following_ && peer == leader_ && has_leader()) miss_leader();
+}
+
+void Raft::step() {
+  if (!leading()) step_election();
+  if (leading()) step_office();
+}
+
+Time Raft::flush() {
+  log_.flush();
+  if (leading()) {
+    const Time next = office_->followers.send();
+    if (office_->successor == Address{}) return next;
+    step_down(office_->successor);
+  }
+  acknowledge();
+  return campaign_ ? std::min(ask_at_, campaign_at_) : campaign_at_;
+}
+
+wire::FenceReply Raft::fence(const wire::FenceRequest& request) const {
+  wire::FenceReply reply{.boot = request.boot, .round = request.round, .term = log_.term()};
+  if (!serving()) {
+    reply.standing = voter_ ? wire::Standing::kVoter : wire::Standing::kLearner;
+    return reply;
+  }
+  reply.standing = wire::Standing::kLeader;
+  reply.commit = log_.commit();
+  reply.sequencers = sequencers_;
+  return reply;
+}
+
+void Raft::enter_term(Term term) {
+  if (term <= log_.term()) return;
+  log_.set_term(term);
+  ++fruitless_terms_;
+  voted_for_ = Address{};
+  unsent_vote_.reset();
+  following_ = false;
+  leader_heard_ = Time{};
+  matched_ = acknowledged_ = MetaIndex();
+  resend_after_.reset();
+  if (leading() || campaign_) wait_for_leader();
+  office_.reset();
+  campaign_.reset();
+}
+
+// Members count from the moment that their entry is in the log.
+void Raft::on_new_entry(Bytes entry) {
+  const std::optional<Entry> decoded = is_cut(entry) ? std::nullopt : decode_entry(entry);
+  if (!decoded) return;
+  if (const auto* start = std::get_if<entry::TermStart>(&*decoded)) {
+    voter_ |= std::ranges::count(start->admitted, entry::Boot{env_.self, env_.boot}) > 0;
+  } else if (std::holds_alternative<entry::Membership>(*decoded) ||
+             std::holds_alternative<entry::Founding>(*decoded)) {
+    read_members();
+  }
+}
+
+void Raft::read_members() {
+  std::vector<Member> members = log_.members();
+  if (members.empty()) members = setup_.members;
+  sequencers_.clear();
+  for (const Member& member : members) {
+    if (member.role != Role::kSequencer) continue;
+    sequencers_.push_back(member.address());
+    if (member.address() != env_.self) env_.introduce(member);
+  }
+  if (leading()) office_->followers.set_members(sequencers_);
+}
+
+void Raft::commit_to(MetaIndex index) {
+  while (log_.commit() < index) {
+    if (const Status status = log_.commit_next(); !status) return env_.halt(status.failure().message);
+    setup_.on_commit(log_.at(log_.commit()));
+  }
+  if (log_.committed().term() == log_.term()) fruitless_terms_ = 0;
+  if (!voter_ && log_.committed().boot_of(env_.self) == env_.boot) {
+    voter_ = owes_reply_ = true;
+    env_.log(Severity::kInfo, text("admitted as a voter in term ", log_.term()));
+  }
+}
+
+void Raft::halt_on_other_history(Address peer) {
+  const Member* member = log_.committed().member_at(peer);
+  env_.halt(text("sequencer ", member != nullptr ? member->name : text(peer),
+                 " has committed a different metalog: most sequencers' disks must have been lost"));
+}
+
+}  // namespace metalog::raft

@@ -1,0 +1,140 @@
+#include "sequencer/sequencer.h"
+
+#include <cerrno>
+
+#include "ordering/publisher.h"
+#include "sequencer/leader.h"
+
+namespace metalog {
+namespace {
+
+constexpr Duration kHandOverTimeout = 500ms;
+
+class Sequencer final : public Actor {
+ public:
+  Sequencer(Env& env, const SequencerOptions& options)
+      : env_(env),
+        options_(options),
+        clock_(env.now),
+        log_(env, {options.file_bytes, std::max<uint64_t>(options.snapshot_every_entries, 1)}),
+        started_(start()),
+        publisher_(env, log_.committed()),
+        raft_(env, clock_, log_,
+              {.members = options.members,
+               .founding = [this] { return plan_founding(options_, env_.random.next()); },
+               .on_commit = [this](Bytes entry) { on_commit(entry); }}) {}
+
+  void receive(Address from, const Message& message) override {
+    if (!started_) return;
+    clock_.advance(env_.now);
+    if (const auto request = message.as<wire::FenceRequest>()) {
+      ++fences_;
+      env_.send(from, raft_.fence(*request));
+    } else if (raft_.receive(from, message)) {
+      follow_role();
+    } else if (!publisher_.receive(from, message) && leader_) {
+      leader_->receive(from, message);
+    }
+  }
+
+  Time poll() override {
+    if (!started_) return give_up();
+    clock_.advance(env_.now);
+    raft_.step();
+    follow_role();
+    const Time leader_due = leader_ ? leader_->poll() : kNever;
+    const Time raft_due = raft_.flush();
+    follow_role();
+    return std::min(publisher_.poll(), clock_.wake_for(std::min(leader_due, raft_due)));
+  }
+
+  void lost(Address peer) override {
+    clock_.advance(env_.now);
+    publisher_.lost(peer);
+    raft_.lost(peer);
+    if (leader_) leader_->lost(peer);
+  }
+
+  bool hand_over() override {
+    raft_.retire();
+    if (hand_over_by_ == kNever) {
+      if (!raft_.leading() || raft_.sequencers().size() == 1) return true;
+      hand_over_by_ = env_.now + kHandOverTimeout;
+    }
+    if (raft_.leading()) raft_.resign();
+    // Its vote may be needed, so it stays until it hears from its successor.
+    return (!raft_.leading() && raft_.has_leader()) || env_.now >= hand_over_by_;
+  }
+
+  void describe(Health& health) const override {
+    if (!started_) {
+      health.problem = started_.failure().message;
+    } else if (!raft_.has_leader()) {
+      health.problem = "no sequencer leads: that takes a majority of voters, or else all the sequencers";
+    } else if (!raft_.voter()) {
+      health.problem = "it is a learner, and is catching up";
+    }
+    health.gauge("sequencer_leader", "1 while this sequencer leads.", raft_.serving() ? 1 : 0);
+    health.gauge("sequencer_voter", "0 while this sequencer is a learner.", raft_.voter() ? 1 : 0);
+    health.gauge("sequencer_term", "The newest term that it knows.", log_.term().value);
+    health.gauge("sequencer_commit_index", "The newest committed metalog entry.", log_.commit().value);
+    health.gauge("sequencer_tail", "The newest committed sequence number.", log_.committed().tail().value);
+    health.gauge("sequencer_subscribers", "Loops that follow the metalog from here.", publisher_.subscribers());
+    health.counter("sequencer_cuts_total", "Cuts committed.", cuts_);
+    health.counter("sequencer_fences_total", "Fence requests answered.", fences_);
+    if (leader_) leader_->describe(health);
+  }
+
+ private:
+  Status start() {
+    if (Status status = log_.recover(); !status || log_.commit() > MetaIndex()) return status;
+    if (Status status = check_founding(options_); !status) return Failure{status.failure().message, EPROTO};
+    return {};
+  }
+
+  Time give_up() {
+    const Failure& failure = started_.failure();
+    if (failure.error_number == EPROTO) {
+      env_.halt(failure.message);
+    } else {
+      env_.reboot(text("can't open the metalog: ", failure.message));
+    }
+    return kNever;
+  }
+
+  void on_commit(Bytes entry) {
+    if (is_cut(entry)) ++cuts_;
+    publisher_.publish(entry);
+  }
+
+  void follow_role() {
+    if (raft_.serving() == leader_.has_value()) return;
+    if (leader_) {
+      leader_.reset();
+      publisher_.pause();
+    } else {
+      leader_.emplace(env_, clock_, raft_, options_);
+      publisher_.serve(log_.term());
+    }
+  }
+
+  Env& env_;
+  const SequencerOptions options_;
+  AwakeClock clock_;
+  raft::Log log_;
+  const Status started_;
+  Publisher publisher_;
+  raft::Raft raft_;
+  std::optional<Leader> leader_;
+  Time hand_over_by_ = kNever;
+  uint64_t cuts_ = 0;
+  uint64_t fences_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<Actor> make_sequencer(Env& env, const SequencerOptions& options) {
+  return std::make_unique<Sequencer>(env, options);
+}
+
+}  // namespace metalog

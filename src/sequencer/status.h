@@ -1,0 +1,17 @@
+// The cluster's health, as its leading sequencer sees it.
+#pragma once
+
+#include "sequencer/mover.h"
+#include "sequencer/raft/raft.h"
+#include "wire/admin.h"
+
+namespace metalog {
+
+wire::ClusterStatus cluster_status(const raft::Raft& raft, const Progress& progress, const Mover& mover);
+
+// Whether the sequencer is the leader or a voter that answers it.
+bool working_voter(const raft::Raft& raft, Address sequencer);
+// How many of the sequencers, but for one, are working voters.
+size_t count_working_voters(const raft::Raft& raft, Address except = {});
+
+}  // namespace metalog
