@@ -65,7 +65,7 @@ struct State::Image {
 };
 
 std::string State::snapshot() const {
-  Image image{index_,        hash_,    origin_,        term_,     tail_,  time_ms_, timeline_, f_,
+  Image image{index_,        hash_,    origin_,        term_,     tail_,  time_ms_, timeline_,   f_,
               slot_pattern_, members_, members_index_, draining_, boots_, trims_,   reclaimable_};
   for (const ShardState& shard : shards_) {
     image.shards.push_back({shard.primary, shard.primary_boot, shard.replicas, shard.last_removal,

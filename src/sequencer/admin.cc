@@ -78,7 +78,8 @@ const Member* Admin::named(const std::string& name) const {
 Admin::Answer Admin::run(const wire::TrimCommand& command) {
   const SeqNum tail = raft_.tip().tail();
   if (command.before > tail + 1) {
-    return {wire::ErrorCode::kBeyondTail, tail, text("can't trim before ", command.before, ": the tail is ", tail)};
+    return {wire::ErrorCode::kBeyondTail, tail,
+            text("can't trim before ", command.before, ": the tail is ", tail)};
   }
   const entry::Trim trim{command.before, command.forget ? command.before : SeqNum()};
   if (changes_anything(trim, raft_.tip().trims())) raft_.propose(trim);
@@ -116,15 +117,18 @@ Admin::Answer Admin::run(const wire::AddCommand& command) {
 }
 
 Admin::Answer Admin::add_new(const Member& member) {
-  if (raft_.tip().member_at(member.address()) != nullptr) return refusal("the name's hash is taken: choose another");
-  if (raft_.tip().members().size() >= kMaxMembers) return refusal(text("a cluster has at most ", kMaxMembers, " members"));
+  if (raft_.tip().member_at(member.address()) != nullptr)
+    return refusal("the name's hash is taken: choose another");
+  if (raft_.tip().members().size() >= kMaxMembers)
+    return refusal(text("a cluster has at most ", kMaxMembers, " members"));
   if (member.role == Role::kSequencer) {
     if (raft_.sequencers().size() >= kMaxSequencers) {
       return refusal(text("a cluster has at most ", kMaxSequencers, " sequencers"));
     }
     // It raises the majority, so it must be able to vote first.
     raft_.invite(member);
-    if (!working_voter(raft_, member.address())) return waiting_for(text(member.name, " to start and catch up"));
+    if (!working_voter(raft_, member.address()))
+      return waiting_for(text(member.name, " to start and catch up"));
   }
   entry::Membership next = membership();
   next.members.push_back(member);

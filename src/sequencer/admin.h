@@ -30,7 +30,9 @@ class Admin {
     Answer answer;
   };
 
-  static Answer refusal(std::string why) { return {.error = wire::ErrorCode::kInvalid, .result = std::move(why)}; }
+  static Answer refusal(std::string why) {
+    return {.error = wire::ErrorCode::kInvalid, .result = std::move(why)};
+  }
   static Answer waiting_for(std::string what);
   static Answer done() { return waiting_for(""); }
 

@@ -148,9 +148,10 @@ void Failover::blame(ShardId shard, Fault fault) {
   const char* why = fault == Fault::kRestarted ? "has restarted"
                     : fault == Fault::kSilent  ? "is silent or slow"
                     : fault == Fault::kStalled ? "gets nothing ordered"
-                                               : "is leaving, full or damaged";
-  env_.log(Severity::kInfo,
-           text("shard ", shard, " fails over: ", member != nullptr ? member->name : "its primary", " ", why));
+                                               : "is leaving or damaged, or a disk is full";
+  env_.log(
+      Severity::kInfo,
+      text("shard ", shard, " fails over: ", member != nullptr ? member->name : "its primary", " ", why));
   ++count_;
   if (fault != Fault::kSilent && fault != Fault::kStalled) return;
 
@@ -164,10 +165,21 @@ void Failover::blame(ShardId shard, Fault fault) {
   probation.until = now + probation.length;
 }
 
+// Full disks keep records from getting f+1 copies. A full primary is then the right one: it refuses them, so
+// nothing gets stuck in the log ahead of the entries that a trim needs.
+bool Failover::out_of_room(ShardId shard) const {
+  size_t full = 0;
+  size_t roomy = 0;
+  for (const Address replica : tip_.shard(shard).replicas) {
+    if (progress_.live(replica)) ++(progress_.loop(replica).disk_full ? full : roomy);
+  }
+  return full > 0 && roomy <= tip_.f();
+}
+
 bool Failover::unfit(ShardId shard, Address replica) const {
   const LoopProgress& loop = progress_.loop(replica);
   const wire::ShardReport* report = progress_.report(shard, replica);
-  return loop.leaving || loop.disk_full || (report != nullptr && report->damaged) ||
+  return loop.leaving || loop.disk_full != out_of_room(shard) || (report != nullptr && report->damaged) ||
          std::ranges::count(tip_.draining(), with_loop(replica, 0)) > 0;
 }
 

@@ -47,6 +47,7 @@ class Failover {
   std::optional<entry::ShardChange> spread() const;
   void blame(ShardId shard, Fault fault);
 
+  bool out_of_room(ShardId shard) const;
   bool unfit(ShardId shard, Address replica) const;
   bool on_probation(Address loop) const;
   Load load_of(Address loop) const;

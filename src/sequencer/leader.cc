@@ -85,7 +85,8 @@ void Leader::resign_if_cut_off() {
   size_t unheard = 0;
   for (ShardId id = 0; id < tip.shard_count(); ++id) {
     const ShardState& shard = tip.shard(id);
-    const size_t live = std::ranges::count_if(shard.replicas, [&](Address loop) { return progress_.live(loop); });
+    const size_t live =
+        std::ranges::count_if(shard.replicas, [&](Address loop) { return progress_.live(loop); });
     if (shard.epoch != Epoch() && live <= tip.f()) ++unheard;
   }
   if (2 * unheard <= tip.shard_count()) in_touch_at_ = clock_.now();

@@ -61,7 +61,8 @@ bool Mover::draining(Address replica) const {
 
 std::vector<const Member*> Mover::nodes_for(ShardId shard) const {
   std::vector<const Member*> nodes = placement_.nodes_for(shard);
-  if (!tip_.draining().empty()) std::erase_if(nodes, [&](const Member* node) { return draining(node->address()); });
+  if (!tip_.draining().empty())
+    std::erase_if(nodes, [&](const Member* node) { return draining(node->address()); });
   return nodes;
 }
 

@@ -81,8 +81,9 @@ bool Placement::improves(std::span<const Address> replicas, Address newcomer) co
   std::vector<Address> all(replicas.begin(), replicas.end());
   all.push_back(newcomer);
   const std::tuple cost(neighbours(newcomer, all), load(newcomer, 1));
-  return std::ranges::any_of(
-      replicas, [&](Address replica) { return std::tuple(neighbours(replica, all), load(replica, 0)) > cost; });
+  return std::ranges::any_of(replicas, [&](Address replica) {
+    return std::tuple(neighbours(replica, all), load(replica, 0)) > cost;
+  });
 }
 
 Status check_founding(const SequencerOptions& options) {

@@ -123,7 +123,8 @@ void Progress::fill_cut(entry::Cut& cut) {
     const Extent& from = tip_.shard(id).ordered;
     const Extent to = durable_on_quorum(id);
     if (to == from) continue;
-    cut.advances.push_back({id, to.length - from.length, to.records - from.records, to.numbered - from.numbered});
+    cut.advances.push_back(
+        {id, to.length - from.length, to.records - from.records, to.numbered - from.numbered});
   }
   advanced_.clear();
 }
@@ -157,7 +158,8 @@ const wire::ShardReport* Progress::report(ShardId shard, Address replica) const 
 
 Offset Progress::held(ShardId shard, Address replica) const {
   const wire::ShardReport* known = report(shard, replica);
-  return known == nullptr ? Offset() : std::min(known->durable.length, tip_.shard(shard).end_of(known->epoch));
+  return known == nullptr ? Offset()
+                          : std::min(known->durable.length, tip_.shard(shard).end_of(known->epoch));
 }
 
 bool Progress::holds_ordered(ShardId shard, Address replica) const {

@@ -79,7 +79,8 @@ class Sequencer final : public Actor {
     health.gauge("sequencer_term", "The newest term that it knows.", log_.term().value);
     health.gauge("sequencer_commit_index", "The newest committed metalog entry.", log_.commit().value);
     health.gauge("sequencer_tail", "The newest committed sequence number.", log_.committed().tail().value);
-    health.gauge("sequencer_subscribers", "Loops that follow the metalog from here.", publisher_.subscribers());
+    health.gauge("sequencer_subscribers", "Loops that follow the metalog from here.",
+                 publisher_.subscribers());
     health.counter("sequencer_cuts_total", "Cuts committed.", cuts_);
     health.counter("sequencer_fences_total", "Fence requests answered.", fences_);
     if (leader_) leader_->describe(health);

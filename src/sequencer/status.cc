@@ -18,14 +18,16 @@ uint64_t lag_of(const State& state, const Progress& progress, ShardId shard, Add
 std::string problem_of(const State& state, const Progress& progress, ShardId id) {
   const ShardState& shard = state.shard(id);
   const size_t able = std::ranges::count_if(shard.replicas, [&](Address replica) {
-    return progress.live(replica) && progress.report(id, replica) != nullptr && !progress.loop(replica).disk_full;
+    return progress.live(replica) && progress.report(id, replica) != nullptr &&
+           !progress.loop(replica).disk_full;
   });
   if (able <= state.f()) {
     return text("it needs ", state.f() + 1, " replicas that are up and have space, and has ", able);
   }
   if (progress.live(shard.primary) && shard.primary_boot == state.boot_of(shard.primary)) return "";
-  const bool held = std::ranges::any_of(
-      shard.replicas, [&](Address replica) { return progress.live(replica) && progress.holds_ordered(id, replica); });
+  const bool held = std::ranges::any_of(shard.replicas, [&](Address replica) {
+    return progress.live(replica) && progress.holds_ordered(id, replica);
+  });
   return held ? "it is getting a new primary" : "no replica that is up holds all its ordered entries";
 }
 
@@ -69,7 +71,8 @@ wire::NodeStatus storage_status(const State& state, const Progress& progress, co
 }
 
 wire::NodeStatus sequencer_status(const raft::Raft& raft, const Member& member) {
-  const bool safe = count_working_voters(raft, member.address()) >= raft::majority_of(raft.sequencers().size());
+  const bool safe =
+      count_working_voters(raft, member.address()) >= raft::majority_of(raft.sequencers().size());
   const raft::Follower* follower = raft.followers().find(member.address());
   if (follower == nullptr) return {.member = member, .up = true, .leader = true, .safe_to_stop = safe};
   const MetaIndex commit = raft.log().commit();
@@ -107,7 +110,8 @@ wire::ClusterStatus cluster_status(const raft::Raft& raft, const Progress& progr
       status.nodes.push_back({.member = member, .safe_to_stop = true});
     }
   }
-  for (ShardId id = 0; id < tip.shard_count(); ++id) status.shards.push_back(shard_status(tip, progress, mover, id));
+  for (ShardId id = 0; id < tip.shard_count(); ++id)
+    status.shards.push_back(shard_status(tip, progress, mover, id));
   return status;
 }
 

@@ -45,7 +45,9 @@ std::optional<entry::Reclaim> Trimmer::reclaim() {
 }
 
 // A wall clock that jumps ahead must not make the whole log look old.
-uint64_t Trimmer::wall_ms() const { return std::min(env_.wall_clock_ms(), began_ms_ + in_ms(env_.now - began_)); }
+uint64_t Trimmer::wall_ms() const {
+  return std::min(env_.wall_clock_ms(), began_ms_ + in_ms(env_.now - began_));
+}
 
 SeqNum Trimmer::before_by_age(Duration age) const {
   const uint64_t now_ms = wall_ms();

@@ -35,7 +35,7 @@ struct Report {
   Address replica{};
   BootId boot{};
   BootId replaces{};     // Until this boot is registered: the one that the metalog names now, or zero.
-  MetaIndex applied;  // Its State's index. A loop that trails the metalog is a poor primary.
+  MetaIndex applied;     // Its State's index. A loop that trails the metalog is a poor primary.
   bool leaving = false;  // It is about to stop, so its shards should get other primaries now.
   bool disk_full = false;
   uint64_t stored_bytes = 0;

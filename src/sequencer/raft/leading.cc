@@ -22,7 +22,8 @@ void Raft::take_office(const std::vector<entry::Boot>& elected_by_all) {
   office_->followers.set_members(sequencers_);
   if (log_.last() == MetaIndex()) propose(setup_.founding());
   office_->first = propose(entry::TermStart{elected_by_all});
-  env_.log(Severity::kInfo, text("leads term ", log_.term(), elected_by_all.empty() ? "" : ", elected by all"));
+  env_.log(Severity::kInfo,
+           text("leads term ", log_.term(), elected_by_all.empty() ? "" : ", elected by all"));
 }
 
 MetaIndex Raft::propose(const Entry& entry) {
@@ -74,7 +75,8 @@ bool Raft::resign() {
 
 // Followers that still hear this one would stay loyal for a while, so they are told.
 void Raft::step_down(Address successor) {
-  for (const Follower& follower : followers().all()) env_.send(follower.address, Resign{log_.term(), successor});
+  for (const Follower& follower : followers().all())
+    env_.send(follower.address, Resign{log_.term(), successor});
   office_.reset();
   wait_for_leader();
 }

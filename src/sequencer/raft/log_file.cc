@@ -95,7 +95,8 @@ Result<std::vector<std::string>> LogFile::recover() {
     Result<Content> content = read_content(*files_[i], usable_bytes, env_.cluster);
     if (!content) return content.failure();
     // What the last boot wrote may read back and not be durable yet.
-    if (Status status = fill_and_sync(*files_[i], usable_bytes, file_bytes_); !status) return status.failure();
+    if (Status status = fill_and_sync(*files_[i], usable_bytes, file_bytes_); !status)
+      return status.failure();
     if (content->generation <= generation_) continue;
     generation_ = content->generation;
     current_ = i;

@@ -19,7 +19,7 @@ struct VoteRequest {
 struct VoteReply {
   static constexpr uint8_t kType = 113;
   Term term;
-  BootId asker{};  // The request's boot
+  BootId asker{};      // The request's boot
   uint64_t round = 0;  // and round.
   bool granted = false;
   bool voter = false;
