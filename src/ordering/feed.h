@@ -3,11 +3,15 @@
 // breaks, and introduces every member to the Env.
 #pragma once
 
+#include <deque>
 #include <vector>
 
 #include "actor/env.h"
+#include "ordering/fences.h"
+#include "ordering/follower.h"
 #include "ordering/hints.h"
 #include "ordering/state.h"
+#include "ordering/upstream.h"
 #include "wire/feed.h"
 
 namespace metalog {
@@ -15,9 +19,10 @@ namespace metalog {
 struct FeedOptions {
   std::vector<Member> seeds;  // Sequencers to ask first. One that is up is enough.
   HintLevel hints = HintLevel::kAll;
+  bool use_relays = true;  // If the cluster has any.
 };
 
-class Feed {
+class Feed : Follower::Listener {
  public:
   class Listener {
    public:
@@ -28,26 +33,62 @@ class Feed {
     virtual void on_snapshot() = 0;
     // Reports now go elsewhere, so they should be sent again.
     virtual void on_new_upstream() {}
+    // Just before on_entry, for passing the entry on.
+    virtual void on_entry_bytes(Bytes /*entry*/) {}
   };
 
-  Feed(Env& env, FeedOptions options, Listener& listener);
-  ~Feed();
+  Feed(Env& env, const FeedOptions& options, Listener& listener);
 
   // False if the message isn't one of the feed's.
   bool receive(Address from, const Message& message);
-  void lost(Address peer);
+  void lost(Address peer) { upstream_.lost(peer); }
   // Call it last in a turn.
   Time poll();
 
   // These references hold for the feed's life. References into the State don't outlive a snapshot.
-  const State& state() const;
-  const Hints& hints() const;
+  const State& state() const { return follower_.state(); }
+  const Hints& hints() const { return hints_; }
+  const Upstream& upstream() const { return upstream_; }
   // Whether it has lately heard from a working sequencer, directly or through a relay.
-  bool connected() const;
+  bool connected() const { return upstream_.connected(); }
+  // Says that the caller waits for an entry, so that a silent publisher is found out sooner.
+  void expect_entry() { upstream_.expect_entry(); }
 
-  // Toward the leading sequencer. Either may be lost.
+  // Once fenced() reaches the ticket, the State has every entry that anyone had applied at this call.
+  FenceTicket request_fence() { return fences_.request(); }
+  FenceTicket fenced() const { return fenced_; }
+  // No one had seen a later sequence number when fenced() was requested. At most the State's tail.
+  SeqNum fenced_tail() const { return fenced_tail_; }
+  uint64_t fence_rounds() const { return fences_.rounds_begun(); }
+
+  // Toward the leading sequencer. Any of these may be lost.
   void send_report(const wire::Report& report);
-  void send_hints(const Stretch& stretch);
+  void send_hints(const Stretch& stretch) { stretch.append_to(unsent_hints_); }
+  void pass_up(const Message& message);
+
+ private:
+  void applied(Bytes entry, const Change& change) override;
+  void jumped() override;
+  void on_update(Address from, const wire::Update& update);
+  void on_fence_reply(Address from, wire::FenceReply reply);
+  void pass_fences();
+  void notice_members();
+  bool notice_upstream();
+
+  Env& env_;
+  Listener& listener_;
+  Follower follower_;
+  Hints hints_;
+  Upstream upstream_;
+  Fences fences_;
+  MetaIndex members_index_;
+
+  std::deque<Fence> unapplied_;  // By ticket. They wait for their entries.
+  FenceTicket fenced_;
+  SeqNum fenced_tail_;
+
+  Buffer unsent_hints_;
+  Time copied_report_at_;
 };
 
 }  // namespace metalog

@@ -123,9 +123,25 @@ bool Hints::covers(ShardId shard, Offset from, Offset to) const {
   return false;
 }
 
+bool Hints::has_tags(ShardId shard, Offset from, Offset to) const {
+  return shard < rings_.size() && from >= rings_[shard].tags_from && covers(shard, from, to);
+}
+
+bool Hints::list_tags(ShardId shard, Offset from, Offset to, std::vector<Fingerprint>& out) const {
+  out.clear();
+  if (from >= to) return true;
+  if (!has_tags(shard, from, to)) return false;
+  const Ring& ring = rings_[shard];
+  for (Offset at = from; at < to; ++at)
+    out.push_back(ring.fingerprints[at.value & (limits_.fingerprints - 1)]);
+  std::for_each(first_at_or_after(ring.extras, from), first_at_or_after(ring.extras, to),
+                [&](const Extra& extra) { out.push_back(extra.fingerprint); });
+  return true;
+}
+
 bool Hints::may_have_tag(ShardId shard, Offset from, Offset to, Fingerprint fingerprint) const {
   if (from >= to) return false;
-  if (shard >= rings_.size() || from < rings_[shard].tags_from || !covers(shard, from, to)) return true;
+  if (!has_tags(shard, from, to)) return true;
   const Ring& ring = rings_[shard];
   const size_t size = limits_.fingerprints;
   for (Offset end = to; end > from;) {

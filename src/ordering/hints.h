@@ -44,6 +44,8 @@ class Hints {
 
   // False only if no entry in [from, to), which is ordered, has a tag with this fingerprint.
   bool may_have_tag(ShardId shard, Offset from, Offset to, Fingerprint fingerprint) const;
+  // Lists the fingerprints in [from, to), which is ordered. False if some are missing.
+  [[nodiscard]] bool list_tags(ShardId shard, Offset from, Offset to, std::vector<Fingerprint>& out) const;
   // Whether the attempt's record, which can't lie below `from`, is ordered as of the State.
   AttemptHint find(const Attempt& attempt, Offset from) const;
 
@@ -78,6 +80,7 @@ class Hints {
   static void drop_from(Ring& ring, Offset first_dead);
   void add_tags(Ring& ring, const StretchView& stretch) const;
   void add_completions(Ring& ring, const StretchView& stretch) const;
+  bool has_tags(ShardId shard, Offset from, Offset to) const;
   bool covers(ShardId shard, Offset from, Offset to) const;
 
   const State& state_;

@@ -47,7 +47,7 @@ void Publisher::subscribe(Address from, const wire::Subscribe& request) {
   } else {
     subscribers_.erase(from);
   }
-  env_.send(from, wire::Update{.term = term_, .newest = state_.index()});
+  env_.send(from, wire::Update{.term = term_, .newest = state_.index(), .origin = state_.origin()});
 }
 
 void Publisher::catch_up(Address from, const wire::CatchUp& request) {
@@ -62,7 +62,7 @@ void Publisher::catch_up(Address from, const wire::CatchUp& request) {
        ++i) {
     encode(entries, recent_[i]);
   }
-  env_.send(from, wire::Update{term_, newest_, request.have + 1, entries.view()});
+  env_.send(from, wire::Update{term_, newest_, state_.origin(), request.have + 1, entries.view()});
 }
 
 void Publisher::send_snapshot(Address to, const wire::CatchUp& request) {
@@ -130,7 +130,8 @@ void Publisher::pause() {
 }
 
 void Publisher::broadcast() {
-  const wire::Update update{term_, newest_, newest_ + 1 - unsent_count_, unsent_entries_.view()};
+  const wire::Update update{term_, newest_, state_.origin(), newest_ + 1 - unsent_count_,
+                            unsent_entries_.view()};
   for (Buffer& frame : frames_) frame.clear();
   for (const auto& [address, subscriber] : subscribers_) {
     if (env_.backlog_bytes(address) > kMaxBacklogBytes) continue;

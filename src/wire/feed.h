@@ -35,8 +35,9 @@ struct CatchUp {
 // Only ever holds committed entries, so it is true whoever sends it, and however late.
 struct Update {
   static constexpr uint8_t kType = 66;
-  Term term;         // The leader's, if the sender leads or relays for it. Otherwise zero.
-  MetaIndex newest;  // The sender's.
+  Term term;            // The leader's, if the sender leads or relays for it. Otherwise zero.
+  MetaIndex newest;     // The sender's.
+  uint64_t origin = 0;  // Of the sender's hash chain, or zero if it has no entry.
   MetaIndex first;
   Bytes entries;  // (u32 size, entry)...
 };

@@ -1,0 +1,129 @@
+#include "ordering/feed.h"
+
+#include <algorithm>
+
+namespace metalog {
+namespace {
+
+constexpr size_t kMaxUnappliedFences = 1024;
+// A second relay gets a report this often, so that the loss of one never makes a replica look dead.
+constexpr Duration kReportCopyInterval = wire::kReportInterval * 4 / 5;
+
+}  // namespace
+
+Feed::Feed(Env& env, const FeedOptions& options, Listener& listener)
+    : env_(env),
+      listener_(listener),
+      follower_(env, *this),
+      hints_(follower_.state()),
+      upstream_(env, options.seeds, options.hints, options.use_relays),
+      fences_(env, follower_.state(), upstream_) {}
+
+bool Feed::receive(Address from, const Message& message) {
+  if (role_of(from) != Role::kSequencer && role_of(from) != Role::kRelay) return false;
+  switch (message.type) {
+    case wire::Update::kType:
+      if (const auto update = message.as<wire::Update>()) on_update(from, *update);
+      return true;
+    case wire::SnapshotPiece::kType:
+      if (const auto piece = message.as<wire::SnapshotPiece>()) follower_.on_piece(from, *piece);
+      return true;
+    case wire::HintsDown::kType:
+      if (const auto hints = message.as<wire::HintsDown>()) hints_.add(hints->stretches);
+      return true;
+    case wire::FenceReply::kType:
+      if (auto reply = message.as<wire::FenceReply>()) on_fence_reply(from, std::move(*reply));
+      return true;
+    default:
+      return false;
+  }
+}
+
+void Feed::on_update(Address from, const wire::Update& update) {
+  upstream_.on_update(from, update);
+  follower_.on_update(from, update, from == upstream_.current());
+  notice_upstream();
+}
+
+void Feed::on_fence_reply(Address from, wire::FenceReply reply) {
+  // A reply to an earlier boot may carry a round number that this one has used too.
+  if (reply.boot != env_.boot) return;
+  upstream_.on_fence_reply(from, reply.round);
+  const std::optional<Fence> fence = fences_.on_reply(from, std::move(reply));
+  if (!fence) return;
+  if (fence->index < fence->applied_at_start) {
+    return follower_.halt_on_other_history(text("its leader has committed only ", fence->index, " entries"));
+  }
+  if (unapplied_.size() == kMaxUnappliedFences) unapplied_.pop_back();
+  unapplied_.push_back(*fence);
+  follower_.want(fence->index, fence->source);
+  pass_fences();
+}
+
+void Feed::pass_fences() {
+  while (!unapplied_.empty() && unapplied_.front().index <= state().index() && !follower_.halted()) {
+    fenced_ = unapplied_.front().ticket;
+    fenced_tail_ = std::max(fenced_tail_, follower_.tail_at(unapplied_.front().index));
+    unapplied_.pop_front();
+  }
+}
+
+void Feed::applied(Bytes entry, const Change& change) {
+  notice_members();
+  pass_fences();
+  listener_.on_entry_bytes(entry);
+  listener_.on_entry(change);
+}
+
+void Feed::jumped() {
+  notice_members();
+  pass_fences();
+  listener_.on_snapshot();
+}
+
+void Feed::notice_members() {
+  if (members_index_ == state().members_index()) return;
+  members_index_ = state().members_index();
+  upstream_.set_members(state().members());
+  fences_.hurry();
+}
+
+bool Feed::notice_upstream() {
+  if (!upstream_.take_change()) return false;
+  fences_.hurry();
+  listener_.on_new_upstream();
+  return true;
+}
+
+void Feed::send_report(const wire::Report& report) {
+  if (upstream_.current() == Address()) return;
+  env_.send(upstream_.current(), report);
+  if (!upstream_.through_relay() || upstream_.spare() == Address()) return;
+
+  const auto awaits_cut = [&](const wire::ShardReport& shard) {
+    return shard.shard < state().shard_count() &&
+           shard.durable.length > state().shard(shard.shard).ordered.length;
+  };
+  if (std::ranges::any_of(report.shards, awaits_cut)) upstream_.expect_entry();
+  if (upstream_.doubtful() || env_.now - copied_report_at_ >= kReportCopyInterval) {
+    env_.send(upstream_.spare(), report);
+    copied_report_at_ = env_.now;
+  }
+}
+
+void Feed::pass_up(const Message& message) {
+  if (upstream_.current() != Address()) env_.send(upstream_.current(), message);
+}
+
+Time Feed::poll() {
+  if (!unsent_hints_.empty() && upstream_.current() != Address()) {
+    env_.send(upstream_.current(), wire::HintsUp{unsent_hints_.view()});
+  }
+  unsent_hints_.clear();
+  const Time next = upstream_.poll();
+  // The listener may leave work for its own poll, which has run already, so it gets another turn.
+  const Time again = notice_upstream() ? env_.now : kNever;
+  return std::min({next, again, follower_.poll(), fences_.poll()});
+}
+
+}  // namespace metalog

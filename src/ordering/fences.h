@@ -1,0 +1,75 @@
+// Gets fences. A fence is a metalog index at least as new as any that anyone could have applied when its
+// round began. It takes a leader that has committed in its own term, and a majority with no higher term.
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "ordering/patience.h"
+#include "ordering/upstream.h"
+
+namespace metalog {
+
+// Names a round. They rise, and a later round serves whoever waited for an earlier one.
+using FenceTicket = Counter<struct FenceTicketName>;
+
+struct Fence {
+  FenceTicket ticket;
+  MetaIndex index;
+  MetaIndex applied_at_start;  // A fence below this proves that the metalog has been rolled back.
+  Address source{};            // It has the entry.
+};
+
+class Fences {
+ public:
+  Fences(Env& env, const State& state, const Upstream& upstream)
+      : env_(env), state_(state), upstream_(upstream) {}
+
+  // The ticket is always that of a round that hasn't begun: one in flight may predate the caller.
+  FenceTicket request() {
+    ++waiting_;
+    return next_;
+  }
+  // The fence, if this reply completes a round.
+  std::optional<Fence> on_reply(Address from, wire::FenceReply reply);
+  // Asks everyone again at the next poll.
+  void hurry() { retry_at_ = env_.now; }
+  Time poll();
+
+  uint64_t rounds_begun() const { return next_.value - 1; }
+
+ private:
+  struct Vote {
+    Address from{};
+    Term term;
+  };
+  struct Round {
+    FenceTicket ticket;
+    Time began;
+    MetaIndex applied;
+    std::vector<Vote> votes;
+    std::optional<wire::FenceReply> leader;
+    Address leader_address{};
+  };
+
+  static void count(Round& round, Address from, wire::FenceReply reply);
+  static std::vector<Address> supporters(const Round& round);
+  Time next_start() const;
+  void begin_round();
+  void ask(const Round& round);
+
+  Env& env_;
+  const State& state_;
+  const Upstream& upstream_;
+  FenceTicket next_{1};
+  size_t waiting_ = 0;  // For the next round.
+  bool busy_ = false;   // The last round served many.
+  Time began_at_;
+  std::deque<Round> open_;         // By ticket, with no gaps.
+  std::vector<Address> quickest_;  // The last majority. Only they are asked, until they fail to answer.
+  Patience patience_{2ms, 50ms};
+  Time retry_at_ = kNever;
+  unsigned failures_ = 0;
+};
+
+}  // namespace metalog

@@ -1,0 +1,124 @@
+#include "ordering/follower.h"
+
+namespace metalog {
+namespace {
+
+// An entry that another node has is most likely on its way here.
+constexpr Duration kGrace = 3ms;
+constexpr Duration kFirstRetry = 10ms;
+constexpr unsigned kTriesForEachSource = 5;
+constexpr size_t kMaxEarlyBytes = kMiB;
+constexpr size_t kMaxSnapshotBytes = 1024 * kMiB;
+
+}  // namespace
+
+void Follower::on_update(Address from, const wire::Update& update, bool streaming) {
+  if (update.origin != 0 && state_.origin() != 0 && update.origin != state_.origin()) {
+    return halt_on_other_history(text("node ", from, " has a metalog with another first entry"));
+  }
+  const MetaIndex before = state_.index();
+  Bytes entries = update.entries;
+  MetaIndex index = update.first;
+  for (Bytes entry; take(entries, entry); ++index) take_entry(index, entry);
+
+  if (update.newest <= state_.index()) return;
+  want(update.newest, from);
+  const bool answered = state_.index() > before && from == source_;
+  // A stream keeps its order, so what it has passed over is lost.
+  if (answered || (streaming && unanswered_ == 0)) ask_now(from);
+}
+
+void Follower::take_entry(MetaIndex index, Bytes entry) {
+  if (index == state_.index() + 1) {
+    apply(entry);
+    apply_early_entries();
+  } else if (index > state_.index() && early_bytes_ + entry.size() < kMaxEarlyBytes && !entry.empty()) {
+    if (early_.emplace(index, entry).second) early_bytes_ += entry.size();
+  }
+}
+
+void Follower::apply(Bytes entry) {
+  if (halted_) return;
+  const Result<Change> change = state_.apply(entry);
+  if (!change) return halt_on_other_history(change.failure().message);
+  tails_[state_.index().value % tails_.size()] = state_.tail();
+  listener_.applied(entry, *change);
+}
+
+void Follower::apply_early_entries() {
+  while (!early_.empty() && early_.begin()->first <= state_.index() + 1) {
+    const auto entry = early_.extract(early_.begin());
+    early_bytes_ -= entry.mapped().size();
+    if (entry.key() > state_.index()) apply(entry.mapped());
+  }
+}
+
+void Follower::on_piece(Address from, const wire::SnapshotPiece& piece) {
+  if (piece.index <= state_.index() || from != source_ || piece.total_bytes > kMaxSnapshotBytes) return;
+  const bool same = from == download_.from && piece.index == download_.index;
+  if (!same && piece.offset_bytes == 0) {
+    download_ = {from, piece.index};
+  } else if (!same || piece.offset_bytes != download_.bytes.size()) {
+    return;
+  }
+  download_.bytes += piece.piece;
+  if (download_.bytes.size() >= piece.total_bytes) install(std::exchange(download_, {}).bytes);
+  ask_now(from);
+}
+
+void Follower::install(Bytes snapshot) {
+  Result<State> next = State::from_snapshot(snapshot);
+  if (!next) return env_.log(Severity::kWarning, text("ignoring a snapshot: ", next.failure().message));
+  if (next->index() <= state_.index() || halted_) return;
+  if (state_.origin() != 0 && (next->origin() != state_.origin() || next->tail() < state_.tail())) {
+    return halt_on_other_history("a snapshot doesn't continue what this node has applied");
+  }
+  state_ = std::move(*next);
+  tails_.fill(state_.tail());
+  listener_.jumped();
+  apply_early_entries();
+}
+
+void Follower::want(MetaIndex index, Address source) {
+  if (index <= state_.index()) return;
+  if (wanted_ <= state_.index()) {
+    source_ = source;
+    ask_at_ = env_.now + kGrace;
+    unanswered_ = 0;
+    wanted_ = index;
+  } else if (source == source_ || (unanswered_ > 1 && download_.bytes.empty())) {
+    source_ = source;
+    wanted_ = std::max(wanted_, index);
+  }
+}
+
+void Follower::ask_now(Address source) {
+  source_ = source;
+  ask_at_ = env_.now;
+  unanswered_ = 0;
+}
+
+void Follower::halt_on_other_history(const std::string& evidence) {
+  if (std::exchange(halted_, true)) return;
+  env_.halt(text("the sequencers' metalog differs from the one that this node has applied up to entry ",
+                 state_.index(), ": ", evidence));
+}
+
+SeqNum Follower::tail_at(MetaIndex index) const {
+  return state_.index() - index < tails_.size() ? tails_[index.value % tails_.size()] : state_.tail();
+}
+
+Time Follower::poll() {
+  if (wanted_ <= state_.index()) return kNever;
+  if (env_.now < ask_at_) return ask_at_;
+  if (unanswered_ == kTriesForEachSource) {  // The next update from anyone starts over.
+    wanted_ = MetaIndex();
+    download_ = {};
+    return kNever;
+  }
+  if (download_.from != source_) download_ = {};
+  env_.send(source_, wire::CatchUp{state_.index(), download_.index, download_.bytes.size()});
+  return ask_at_ = env_.now + kFirstRetry * (1 << unanswered_++);
+}
+
+}  // namespace metalog

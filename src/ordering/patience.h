@@ -1,0 +1,31 @@
+#pragma once
+
+#include <algorithm>
+
+#include "base/types.h"
+
+namespace metalog {
+
+// How long to wait for an answer before asking again, learned from round trips as TCP does. It stretches
+// under load, so that retries don't add to it.
+class Patience {
+ public:
+  Patience(Duration least, Duration most) : least_(least), most_(most) {}
+
+  void observe(Duration round_trip) {
+    const Duration error = std::min(round_trip, most_) - mean_;
+    mean_ += error / 16;
+    deviation_ += (std::chrono::abs(error) - deviation_) / 16;
+  }
+  Duration wait() const { return std::clamp(2 * mean_ + 4 * deviation_, least_, most_); }
+  // Doubled for each try that went unanswered.
+  Duration wait(unsigned failures) const { return std::min(wait() * (1 << std::min(failures, 10U)), most_); }
+
+ private:
+  Duration least_;
+  Duration most_;
+  Duration mean_{};
+  Duration deviation_{};
+};
+
+}  // namespace metalog

@@ -1,0 +1,85 @@
+// Chooses whom a Feed listens to and sends to: the leading sequencer or, if the cluster has any, a relay.
+// A wrong choice only costs time.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "actor/env.h"
+#include "ordering/state.h"
+#include "wire/feed.h"
+
+namespace metalog {
+
+class Upstream {
+ public:
+  Upstream(Env& env, const std::vector<Member>& seeds, HintLevel hints, bool use_relays);
+
+  void set_members(const std::vector<Member>& members);
+  void on_update(Address from, const wire::Update& update);
+  void on_fence_reply(Address from, uint64_t round);
+  void lost(Address peer);
+  // An entry should come soon. If none does, the other publishers are asked how far they are.
+  void expect_entry();
+  Time poll();
+
+  // Zero until a publisher has been heard to serve.
+  Address current() const { return current_; }
+  bool through_relay() const { return role_of(current_) == Role::kRelay; }
+  // The relay to hedge with, or zero.
+  Address spare() const;
+  const std::vector<Address>& sequencers() const { return sequencers_; }
+  bool connected() const;
+  // Whether an expected entry is overdue.
+  bool doubtful() const { return overdue_probes_ > 0; }
+  // True once after each change of publisher or leader.
+  bool take_change() { return std::exchange(changed_, false); }
+
+ private:
+  // Another relay was this far. Unless the current one gets there in time, it is dropped.
+  struct Challenge {
+    Address by{};
+    MetaIndex newest;
+    uint64_t round = 0;
+    Time deadline;
+  };
+
+  void on_other_relay(Address relay, const wire::Update& update);
+  void challenge(Address by, MetaIndex newest, uint64_t round);
+  void settle_challenge();
+  void switch_to(Address publisher, Term term);
+  void probe();
+  void probe_relays();
+  bool wants_sequencers() const;
+  void tell_sequencers(bool stream);
+  void subscribe(Address publisher, bool stream) { env_.send(publisher, wire::Subscribe{hints_, stream}); }
+  Time next_probe() const;
+
+  Env& env_;
+  const HintLevel hints_;
+  const bool use_relays_;
+  std::vector<Address> seeds_;
+  std::vector<Address> sequencers_;
+  std::vector<Address> relays_;  // In this node's order of preference.
+  size_t spare_ = 0;
+
+  Address current_{};
+  Term term_;
+  bool changed_ = false;
+  bool serving_ = false;  // As it last said.
+  Time served_at_;
+  Time switched_at_;
+  MetaIndex newest_;    // How far the current publisher has been heard to be,
+  uint64_t round_ = 0;  // and the newest fence round that it answered.
+  std::optional<Challenge> challenge_;
+
+  Time probed_at_;
+  bool probe_now_ = true;
+  bool moved_since_probe_ = false;
+  Time expecting_since_ = kNever;
+  unsigned overdue_probes_ = 0;
+  Time spare_asked_at_ = kNever;   // kNever once it has answered.
+  Time relays_asked_at_ = kNever;  // The same for any relay.
+};
+
+}  // namespace metalog
