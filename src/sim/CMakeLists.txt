@@ -1,3 +1,5 @@
 if(METALOG_TESTS)
-  add_subdirectory(world)
+  foreach(part world)
+    add_subdirectory(${part})
+  endforeach()
 endif()

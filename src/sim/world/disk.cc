@@ -177,7 +177,7 @@ void SimDisk::flip_bit(const std::string& name, uint64_t offset, unsigned bit) {
   inode->flip_bit(offset, bit);
 }
 
-std::string SimDisk::flip_random_bit(const std::string& name_part) {
+std::optional<Flip> SimDisk::flip_random_bit(const std::string& name_part) {
   return folder_.flip_random_bit(random_, name_part);
 }
 

@@ -56,14 +56,14 @@ class SimDisk final : public Disk {
   void restore(const Folder& backup) { folder_ = backup.copy(); }
   void flip_bit(const std::string& name, uint64_t offset, unsigned bit = 0);
   // As Folder::flip_random_bit.
-  std::string flip_random_bit(const std::string& name_part = "");
+  std::optional<Flip> flip_random_bit(const std::string& name_part = "");
 
   const Folder& folder() const { return folder_; }
   const DiskCounts& counts() const { return counts_; }
   bool idle() const { return in_flight_.empty(); }
 
   // For the host. After so many more changes to the disk, every call fails until the next boot.
-  void set_fuse(size_t changes) { fuse_ = changes; }
+  void set_fuse(std::optional<size_t> changes) { fuse_ = changes; }
   void finish_work();
   // Ends a boot: some of the writes in flight land, unsynced, and open files stop working.
   void abandon_work();

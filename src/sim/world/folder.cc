@@ -60,20 +60,31 @@ Folder Folder::copy() const {
   return result;
 }
 
-std::string Folder::flip_random_bit(Random& random, const std::string& name_part) {
+std::optional<Flip> Folder::flip_random_bit(Random& random, const std::string& name_part) {
   std::vector<std::pair<const Files::value_type*, uint64_t>> blocks;
   for (const auto& file : visible_) {
     if (file.first.find(name_part) == std::string::npos) continue;
     for (const uint64_t offset : file.second->written_blocks()) blocks.emplace_back(&file, offset);
   }
-  if (blocks.empty()) return "";
+  if (blocks.empty()) return std::nullopt;
   const auto [file, offset] = blocks[random.below(blocks.size())];
   Inode& inode = *file->second;
   std::string block(std::min(kBlockBytes, inode.size() - offset), '\0');
   inode.read(offset, block);
   // Most blocks of a small log are padding, where a flipped bit tests nothing.
-  inode.flip_bit(offset + random.below(block.find_last_not_of('\0') + 1), random.below(8));
-  return file->first;
+  Flip flip{file->first, file->second, offset + random.below(block.find_last_not_of('\0') + 1)};
+  inode.flip_bit(flip.offset, random.below(8));
+  inode.read(flip.offset, {&flip.bad_byte, 1});
+  return flip;
+}
+
+bool Folder::still_has(const Flip& flip) const {
+  const bool kept =
+      std::ranges::any_of(visible_, [&](const auto& file) { return file.second == flip.inode; });
+  if (!kept || flip.offset >= flip.inode->size()) return false;
+  char byte = 0;
+  flip.inode->read(flip.offset, {&byte, 1});
+  return byte == flip.bad_byte;
 }
 
 }  // namespace metalog::sim

@@ -3,12 +3,21 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "sim/world/inode.h"
 
 namespace metalog::sim {
+
+// A byte that was damaged on purpose.
+struct Flip {
+  std::string file;
+  std::shared_ptr<Inode> inode;
+  uint64_t offset = 0;
+  char bad_byte = 0;
+};
 
 class Folder {
  public:
@@ -27,9 +36,10 @@ class Folder {
   void lose_power(Random& random);
   // An independent, fully synced copy of what reads see now.
   Folder copy() const;
-  // Flips a bit among the written bytes of a file whose name contains `name_part`. Returns which file, or
-  // an empty string if there is nothing to damage.
-  std::string flip_random_bit(Random& random, const std::string& name_part);
+  // Flips a bit among the written bytes of a file whose name contains `name_part`, if there is one.
+  std::optional<Flip> flip_random_bit(Random& random, const std::string& name_part);
+  // False once the byte has been overwritten or deleted.
+  bool still_has(const Flip& flip) const;
 
  private:
   // From now on the file has this name only. An empty one removes it.

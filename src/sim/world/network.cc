@@ -118,7 +118,7 @@ void Network::send(Host& from, Address to_address, Bytes stream) {
     const Bytes whole = before.substr(0, before.size() - rest.size());
     ++traffic.messages;
     const Fate fate = judge(from, to, message);
-    if (fate == Fate::kHold) held_.push_back(packet(from, to, to_address, whole));
+    if (fate == Fate::kHold && !cut) held_.push_back(packet(from, to, to_address, whole));
     if (fate != Fate::kDeliver || cut) continue;
     if (trouble > 0 && random_.chance(trouble)) {
       disturb(packet(from, to, to_address, whole));

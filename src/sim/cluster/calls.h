@@ -1,0 +1,78 @@
+// Requests and answers of the client protocol, in forms that own their bytes.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "wire/admin.h"
+#include "wire/client.h"
+
+namespace metalog::sim {
+
+inline constexpr Duration kDefaultTimeout = 10s;
+
+struct NewRecord {
+  std::string id;
+  std::string data;
+  std::vector<std::string> also;
+};
+
+struct Append {
+  std::string tag;
+  std::vector<NewRecord> records;
+  std::optional<SeqNum> if_last;
+};
+
+struct Read {
+  std::string tag;
+  SeqNum after;
+  std::optional<SeqNum> upto;
+  uint32_t limit = 1000;
+  bool backward = false;
+  Duration wait{};
+  std::string id;
+};
+
+struct Trim {
+  SeqNum before;
+  bool forget = false;
+};
+
+using Request = std::variant<Append, Read, Trim, wire::Command>;
+
+struct ReadRecord {
+  SeqNum seq;
+  std::string tag;
+  std::string id;
+};
+
+struct Answer {
+  bool ok() const { return arrived && !error; }
+  // Whether the same request could get another answer.
+  bool retryable() const { return !arrived || (error && (retry || maybe_applied)); }
+  std::vector<SeqNum> seqs() const;
+
+  bool arrived = false;
+  std::optional<wire::ErrorCode> error;  // kUnavailable too if the connection broke.
+  bool maybe_applied = false;
+  bool retry = false;
+  std::string text;  // An error's message, or a command's result.
+
+  SeqNum seq;  // An append's or an error's.
+  bool duplicate = false;
+
+  std::vector<ReadRecord> records;
+  SeqNum upto;
+  SeqNum next;
+  bool more = false;
+};
+
+std::ostream& operator<<(std::ostream& out, const Request& request);
+std::ostream& operator<<(std::ostream& out, const Answer& answer);
+
+// The request for the page after `page`, in the same snapshot.
+Read next_page(Read read, const Answer& page);
+
+}  // namespace metalog::sim

@@ -1,0 +1,81 @@
+// A connection to one engine. It makes one attempt at each request, and records it in the history.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "sim/cluster/calls.h"
+#include "sim/cluster/evidence.h"
+
+namespace metalog::sim {
+
+// Filled in when the answer arrives.
+using Pending = std::shared_ptr<const Answer>;
+
+struct AppendOptions {
+  std::string data;
+  std::vector<std::string> also;
+  std::optional<SeqNum> if_last;
+};
+
+inline Append append_of(std::string tag, std::string id, AppendOptions options = {}) {
+  return {
+      std::move(tag), {{std::move(id), std::move(options.data), std::move(options.also)}}, options.if_last};
+}
+
+class Client {
+ public:
+  using Callback = std::function<void(const Answer&)>;
+
+  Client(World& world, Evidence& evidence, Host& engine);
+
+  // `done` runs later, once.
+  void start(Request request, Duration timeout, Callback done);
+  Pending start(Request request, Duration timeout = kDefaultTimeout);
+
+  // These run the world until the answer comes.
+  Answer await(const Pending& pending);
+  Answer call(Request request, Duration timeout = kDefaultTimeout) {
+    return await(start(std::move(request), timeout));
+  }
+  Answer append(std::string tag, std::string id, AppendOptions options = {}) {
+    return call(append_of(std::move(tag), std::move(id), std::move(options)));
+  }
+  // All pages. An empty tag reads the whole log.
+  Answer read(std::string tag, SeqNum after = {});
+  Answer latest(std::string tag) { return call(Read{.tag = std::move(tag), .limit = 1, .backward = true}); }
+  SeqNum tail() { return call(Read{.limit = 0}).upto; }
+
+  // Closes the connection. What was in flight ends with an unknown outcome.
+  void disconnect();
+  size_t in_flight() const { return calls_.size(); }
+  std::string describe_in_flight() const;
+  Host& host() { return engine_; }
+
+ private:
+  struct Call {
+    Request request;
+    Callback done;
+    uint64_t started = 0;
+    std::string message;  // As it was sent.
+  };
+
+  void listen();
+  void receive(const Message& message);
+  void fail_all();
+  template <class Reply>
+  void take(const Reply& reply);
+  template <class Reply>
+  void finish(const Call& call, const Reply& reply);
+
+  World& world_;
+  Evidence& evidence_;
+  Host& engine_;
+  Host& socket_;
+  Address connected_to_{};
+  uint64_t requests_ = 0;
+  std::map<uint64_t, Call> calls_;
+};
+
+}  // namespace metalog::sim

@@ -1,0 +1,107 @@
+// A whole cluster of the real roles in a simulated world, with a client beside each engine.
+#pragma once
+
+#include <deque>
+
+#include "engine/engine.h"
+#include "sequencer/sequencer.h"
+#include "sim/cluster/client.h"
+#include "sim/cluster/node.h"
+#include "sim/cluster/watcher.h"
+#include "storage/storage.h"
+
+namespace metalog::sim {
+
+// The sizes are tiny, so that a short run rolls segments, misses caches and compacts.
+struct ClusterOptions {
+  uint64_t seed = 1;
+  uint8_t f = 1;
+  size_t sequencers = 3;
+  size_t storage_nodes = 3;
+  uint8_t loops = 1;  // Of each storage node.
+  ShardId shards = 2;
+  size_t engines = 2;
+  size_t relays = 0;
+
+  Duration rebuild_after = 60s;
+  uint64_t snapshot_every_entries = 100;
+  LogOptions log{.segment_bytes = 64 * kKiB, .recent_bytes = 64 * kKiB, .cache_bytes = 4 * kMiB};
+  IndexOptions index{.table_postings = 64, .cache_bytes = 256 * kKiB};
+  size_t engine_memory_bytes = 16 * kMiB;
+};
+
+// Empty lists match everything.
+struct Match {
+  bool operator()(const Host& sender, const Host& receiver, const Message& message) const;
+
+  std::vector<uint8_t> types;
+  std::vector<Host*> from;
+  std::vector<Host*> to;
+};
+
+class SimCluster {
+ public:
+  // The nodes have booted, but no time has passed.
+  explicit SimCluster(const ClusterOptions& options = {});
+
+  const ClusterOptions& options() const { return options_; }
+  World& world() { return world_; }
+  Network& network() { return world_.network(); }
+  Evidence& evidence() { return evidence_; }
+  const Watcher& watcher() const { return watcher_; }
+  const State& state() const { return watcher_.state(); }
+
+  Client& engine(size_t index) { return clients_[index]; }
+  Node& sequencer(size_t index) { return *nodes(Role::kSequencer)[index]; }
+  Node& storage(size_t index) { return *nodes(Role::kStorage)[index]; }
+  Node& relay(size_t index) { return *nodes(Role::kRelay)[index]; }
+  std::deque<Node>& nodes() { return nodes_; }
+  std::vector<Node*> nodes(Role role);
+  std::vector<Host*> hosts(Role role);
+  // Boots a node that the metalog doesn't name yet.
+  Node& add_node(Role role);
+
+  // As of the committed metalog.
+  Node* leader();
+  Node& node_at(Address loop);
+  Host& host_at(Address loop) { return *node_at(loop).loops[loop_of(loop)]; }
+  Node& primary(ShardId shard) { return node_at(state().shard(shard).primary); }
+  std::vector<Node*> followers(ShardId shard);
+  ShardId home_of(Bytes tag) const { return state().home_of(tag_key(world_.cluster(), tag)); }
+  // A tag of this shard that begins with `stem`.
+  std::string tag_on(ShardId shard, Bytes stem = "tag") const;
+
+  void run_for(Duration duration) { world_.run_for(duration); }
+  // It is a problem if `done` doesn't come true in time.
+  bool run_until(const char* what, const std::function<bool()>& done, Duration limit = 30s);
+  // Runs until every member is up to date and every shard has a primary.
+  bool settle(Duration limit = 30s);
+  // Why it hasn't settled. Empty if it has.
+  std::string unsettled();
+
+  // Both return a handle for Network::remove_filter.
+  size_t drop(Match match) { return filter(std::move(match), Fate::kDrop); }
+  size_t hold(Match match) { return filter(std::move(match), Fate::kHold); }
+  void power_cycle_all();
+
+  // Ends the calls in flight, and returns the breaches in the history and the problems. Empty if none.
+  std::string verdict();
+
+ private:
+  Member name_member(Role role);
+  Node& boot_node(const Member& member);
+  ActorFactory factory(Role role) const;
+  size_t filter(Match match, Fate fate);
+  std::string unsettled_shard(ShardId id);
+
+  const ClusterOptions options_;
+  World world_;
+  Evidence evidence_;
+  Watcher watcher_;
+  std::array<size_t, kRoles> named_{};
+  std::vector<Member> founders_;
+  std::deque<Node> nodes_;
+  std::deque<Client> clients_;
+};
+
+}  // namespace metalog::sim

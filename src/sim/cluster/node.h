@@ -1,0 +1,40 @@
+// One simulated process on its own machine: a host for each of its loops.
+#pragma once
+
+#include <vector>
+
+#include "sim/world/host.h"
+
+namespace metalog::sim {
+
+struct Node {
+  // Most nodes have one loop.
+  Host& host() const { return *loops.front(); }
+  SimDisk& disk() const { return host().disk(); }
+  Role role() const { return member.role; }
+
+  void boot() const { each(&Host::boot); }
+  void crash() const { each(&Host::crash); }
+  void power_loss() const { each(&Host::power_loss); }
+  void pause() const { each(&Host::pause); }
+  void resume() const { each(&Host::resume); }
+  void restart() const {
+    crash();
+    boot();
+  }
+  // It is left down.
+  void wipe() const {
+    crash();
+    each([](Host* loop) { loop->disk().wipe(); });
+  }
+
+  template <class Action>
+  void each(Action action) const {
+    for (Host* loop : loops) std::invoke(action, loop);
+  }
+
+  Member member;
+  std::vector<Host*> loops;
+};
+
+}  // namespace metalog::sim

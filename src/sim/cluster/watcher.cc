@@ -1,0 +1,97 @@
+#include "sim/cluster/watcher.h"
+
+#include <algorithm>
+
+#include "sim/cluster/describe.h"
+
+namespace metalog::sim {
+
+Watcher::Watcher(World& world, Evidence& evidence) : world_(world), evidence_(evidence) {
+  world.network().add_filter([this](const Host& from, const Host& to, const Message& message) {
+    if (role_of(from.address()) != Role::kClient && role_of(to.address()) != Role::kClient)
+      see(from, message);
+    return Fate::kDeliver;
+  });
+}
+
+bool Watcher::registered(Host& host) const {
+  return host.up() && state_.boot_of(host.address()) == host.env().boot;
+}
+
+const wire::ShardReport* Watcher::report(Host& host, ShardId shard) const {
+  const auto reports = reports_.find(host.address());
+  if (!host.up() || reports == reports_.end() || reports->second.boot != host.env().boot) return nullptr;
+  const auto found = reports->second.shards.find(shard);
+  return found == reports->second.shards.end() ? nullptr : &found->second;
+}
+
+bool Watcher::holds(Host& host, ShardId shard, Offset length) const {
+  const wire::ShardReport* newest = report(host, shard);
+  if (newest == nullptr || newest->damaged) return false;
+  return std::min(newest->durable.length, state_.shard(shard).end_of(newest->epoch)) >= length;
+}
+
+void Watcher::see(const Host& from, const Message& message) {
+  if (std::ranges::find(types_seen_, message.type) == types_seen_.end()) types_seen_.push_back(message.type);
+  if (const auto update = message.as<wire::Update>()) return see(from, *update);
+  if (const auto piece = message.as<wire::SnapshotPiece>()) return see(*piece);
+  if (role_of(from.address()) != Role::kStorage) return;
+  if (const auto report = message.as<wire::Report>()) see(from, *report);
+}
+
+void Watcher::see(const Host& from, const wire::Update& update) {
+  MetaIndex index = update.first;
+  Bytes entry;
+  for (Bytes rest = update.entries; take(rest, entry); ++index) {
+    const uint64_t hash = header_of(entry).hash;
+    if (hashes_.try_emplace(index, hash).first->second != hash) {
+      return evidence_.problem(from.name(), " published a second metalog entry ", index);
+    }
+    if (index == state_.index() + 1) apply(entry);
+  }
+}
+
+void Watcher::apply(Bytes entry) {
+  const Result<Change> change = state_.apply(entry);
+  if (!change) return evidence_.problem("a published entry doesn't apply: ", change.failure().message);
+  if (world_.tracing != Tracing::kOff) {
+    world_.trace("metalog", state_.index(), " tail=", state_.tail(), " ", describe_entry(world_, entry));
+  }
+  for (const ShardId shard : change->advanced) check_cut_was_durable(shard);
+}
+
+void Watcher::check_cut_was_durable(ShardId id) {
+  const ShardState& shard = state_.shard(id);
+  const size_t copies = std::ranges::count_if(durable_[{id, shard.epoch}], [&](const auto& replica) {
+    return replica.second >= shard.ordered.length;
+  });
+  if (copies <= state_.f()) {
+    evidence_.problem("entry ", state_.index(), " orders what only ", copies, " replicas of shard ", id,
+                      " synced");
+  }
+}
+
+void Watcher::see(const wire::SnapshotPiece& piece) {
+  if (piece.index <= state_.index()) return;
+  std::string& bytes = snapshots_[piece.index];
+  if (piece.offset_bytes == bytes.size()) bytes += piece.piece;
+  if (bytes.size() != piece.total_bytes) return;
+  Result<State> state = State::from_snapshot(bytes);
+  if (!state) return evidence_.problem("a published snapshot doesn't load: ", state.failure().message);
+  if (hashes_.try_emplace(state->index(), state->hash()).first->second != state->hash()) {
+    return evidence_.problem("the snapshot at ", state->index(), " is of another metalog");
+  }
+  state_ = std::move(*state);
+}
+
+void Watcher::see(const Host& from, const wire::Report& report) {
+  Reports& reports = reports_[from.address()];
+  if (reports.boot != report.boot) reports = {report.boot, {}};
+  for (const wire::ShardReport& shard : report.shards) {
+    reports.shards[shard.shard] = shard;
+    Offset& longest = durable_[{shard.shard, shard.epoch}][from.address()];
+    longest = std::max(longest, shard.durable.length);
+  }
+}
+
+}  // namespace metalog::sim

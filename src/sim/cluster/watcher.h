@@ -1,0 +1,53 @@
+// The inside view. It reads every message as it is sent, and so knows the committed metalog and what each
+// replica claims, without taking part. It checks what no client could see.
+#pragma once
+
+#include <map>
+
+#include "ordering/state.h"
+#include "sim/cluster/evidence.h"
+#include "wire/feed.h"
+
+namespace metalog::sim {
+
+class Watcher {
+ public:
+  Watcher(World& world, Evidence& evidence);
+
+  // At least as new as any engine's, relay's or storage loop's.
+  const State& state() const { return state_; }
+  // Whether the host's present boot is in the metalog.
+  bool registered(Host& host) const;
+  // The newest report of the host's present boot on this shard, or null.
+  const wire::ShardReport* report(Host& host, ShardId shard) const;
+  // Whether it has reported an undamaged log of at least this length.
+  bool holds(Host& host, ShardId shard, Offset length) const;
+
+  // Every type of message that one node has sent another.
+  const std::vector<uint8_t>& types_seen() const { return types_seen_; }
+
+ private:
+  struct Reports {
+    BootId boot{};
+    std::map<ShardId, wire::ShardReport> shards;
+  };
+
+  void see(const Host& from, const Message& message);
+  void see(const Host& from, const wire::Update& update);
+  void see(const wire::SnapshotPiece& piece);
+  void see(const Host& from, const wire::Report& report);
+  void apply(Bytes entry);
+  void check_cut_was_durable(ShardId shard);
+
+  World& world_;
+  Evidence& evidence_;
+  State state_;
+  std::vector<uint8_t> types_seen_;
+  std::map<MetaIndex, uint64_t> hashes_;
+  std::map<MetaIndex, std::string> snapshots_;  // The parts seen so far.
+  std::map<Address, Reports> reports_;
+  // The longest log that each replica has ever reported as durable.
+  std::map<std::pair<ShardId, Epoch>, std::map<Address, Offset>> durable_;
+};
+
+}  // namespace metalog::sim

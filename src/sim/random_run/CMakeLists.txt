@@ -1,0 +1,1 @@
+metalog_library(simrun metalog_simcluster)

@@ -1,0 +1,149 @@
+#include "sim/random_run/audit.h"
+
+namespace metalog::sim {
+namespace {
+
+constexpr size_t kMostTagsToRead = 24;
+constexpr size_t kMostRetries = 20;
+
+class Audit {
+ public:
+  Audit(SimCluster& cluster, const Workload& workload, Random& random)
+      : cluster_(cluster), workload_(workload), random_(random) {}
+
+  void run() {
+    for (const auto step :
+         {&Audit::settle, &Audit::finish_calls, &Audit::retry_abandoned, &Audit::append_to_every_shard,
+          &Audit::meet_conditions, &Audit::reclaim, &Audit::settle, &Audit::lose_nodes, &Audit::read_back}) {
+      if (!cluster_.evidence().problems().empty()) return;
+      (this->*step)();
+    }
+  }
+
+ private:
+  Client& any_engine() { return cluster_.engine(random_.below(cluster_.options().engines)); }
+
+  // Returns a final answer.
+  Answer insist(const Request& request) {
+    const Time deadline = cluster_.world().now() + 20s;
+    Answer answer = any_engine().call(request);
+    while (answer.retryable() && cluster_.world().now() < deadline) {
+      cluster_.run_for(100ms);
+      answer = any_engine().call(request);
+    }
+    if (answer.retryable()) cluster_.evidence().problem("no progress: ", request, " -> ", answer);
+    return answer;
+  }
+
+  bool sound() { return cluster_.evidence().problems().empty(); }
+
+  void settle() { cluster_.settle(); }
+
+  void finish_calls() {
+    for (size_t i = 0; i < cluster_.options().engines; ++i) {
+      Client& client = cluster_.engine(i);
+      if (cluster_.world().run_until([&] { return client.in_flight() == 0; })) continue;
+      cluster_.evidence().problem(client.host().name(), " never answered: ", client.describe_in_flight());
+    }
+  }
+
+  void retry_abandoned() {
+    for (size_t i = 0; i < std::min(kMostRetries, workload_.abandoned().size()) && sound(); ++i) {
+      insist(workload_.abandoned()[i]);
+    }
+  }
+
+  // With a link to the next shard, where a reader is waiting.
+  void append_to_every_shard() {
+    const size_t shards = cluster_.options().shards;
+    for (ShardId shard = 0; shard < shards && sound(); ++shard) {
+      const std::string awaited = cluster_.tag_on((shard + 1) % shards, text("awaited", shard));
+      Client& reader = any_engine();
+      const Pending waiter = reader.start(Read{.tag = awaited, .wait = 50s});
+      const Answer appended = insist(append_of(cluster_.tag_on(shard, "audit"), "last", {.also = {awaited}}));
+      cluster_.run_until(
+          "a blocking read to wake", [&] { return waiter->arrived; }, 10s);
+      if (sound() && waiter->seqs() != std::vector{appended.seq}) {
+        cluster_.evidence().problem("a reader that waited for ", appended.seq, " got: ", *waiter);
+      }
+    }
+  }
+
+  // An open link that nobody settles would block these for good.
+  void meet_conditions() {
+    for (size_t i = 0; i < 4 && sound(); ++i) {
+      Append append =
+          append_of(workload_.tags()[i % workload_.tags().size()], text("audit", i), {.if_last = SeqNum()});
+      Answer answer = insist(append);
+      for (size_t tries = 0; answer.error == wire::ErrorCode::kConflict && tries < 20; ++tries) {
+        append.if_last = answer.seq;
+        answer = insist(append);
+      }
+      if (sound() && !answer.ok())
+        cluster_.evidence().problem("a condition never holds: ", append, " -> ", answer);
+    }
+  }
+
+  void reclaim() {
+    cluster_.run_until("trimmed records to become reclaimable", [&] {
+      return cluster_.state().reclaimable().before == cluster_.state().trims().before;
+    });
+  }
+
+  // So that the answers come from disks, and from replicas that haven't given any yet.
+  void lose_nodes() {
+    if (random_.chance(0.3)) cluster_.power_cycle_all();
+    if (random_.chance(0.3)) any_engine().host().crash();
+    cluster_.run_for(1ms);
+    for (Host* engine : cluster_.hosts(Role::kEngine)) engine->boot();
+    if (random_.chance(0.5)) return;
+    for (size_t i = 0; i < cluster_.options().f; ++i) pick(random_, cluster_.nodes(Role::kStorage))->crash();
+  }
+
+  void read_back() {
+    read_all("");
+    const std::vector<std::string>& tags = workload_.tags();
+    for (size_t i = 0; i < std::min(kMostTagsToRead, tags.size()) && sound(); ++i) read_all(tags[i]);
+  }
+
+  void read_all(const std::string& tag) {
+    for (Read read{.tag = tag}; sound();) {
+      const Answer page = insist(read);
+      if (page.error == wire::ErrorCode::kTrimmed && page.seq - 1 > read.after) {
+        read = {.tag = tag, .after = page.seq - 1};
+      } else if (page.ok() && page.more && page.next > read.after) {
+        read = next_page(read, page);
+      } else {
+        if (sound() && (!page.ok() || page.more))
+          cluster_.evidence().problem("can't read on: ", read, " -> ", page);
+        return;
+      }
+    }
+  }
+
+  SimCluster& cluster_;
+  const Workload& workload_;
+  Random& random_;
+};
+
+}  // namespace
+
+void demand_progress(SimCluster& cluster, const Workload& workload, Random& random) {
+  Audit(cluster, workload, random).run();
+}
+
+void read_what_is_left(SimCluster& cluster, const Workload& workload) {
+  constexpr Duration kPatience = 500ms;
+  cluster.run_for(1s);
+  Client& client = cluster.engine(0);
+  const SeqNum kept = cluster.state().trims().before - 1;
+  client.start(Read{.after = kept, .limit = wire::kMaxPageRecords}, kPatience);
+  for (size_t i = 0; i < std::min(kMostTagsToRead, workload.tags().size()); ++i) {
+    client.start(Read{.tag = workload.tags()[i], .after = kept}, kPatience);
+    client.start(append_of(workload.tags()[i], "audit", {.if_last = SeqNum()}), kPatience);
+  }
+  for (const Append& append : workload.abandoned()) client.start(append, kPatience);
+  cluster.run_until("answers or refusals", [&] { return client.in_flight() == 0; });
+}
+
+}  // namespace metalog::sim

@@ -1,0 +1,74 @@
+#include "sim/random_run/damage.h"
+
+#include <algorithm>
+
+namespace metalog::sim {
+
+bool DamageBudget::failed(Address loop, const Node& next) const {
+  return failed_.contains(loop) || with_loop(loop, 0) == next.member.address();
+}
+
+bool DamageBudget::allows(const Node& node) {
+  const State& state = cluster_.state();
+  if (state.index() == MetaIndex()) return false;
+  review();
+  if (node.role() == Role::kSequencer) {
+    const size_t lost = std::ranges::count_if(
+        cluster_.hosts(Role::kSequencer), [&](const Host* host) { return failed(host->address(), node); });
+    return 2 * lost < cluster_.options().sequencers;
+  }
+  for (ShardId shard = 0; shard < state.shard_count(); ++shard) {
+    const size_t lost = std::ranges::count_if(state.shard(shard).replicas,
+                                              [&](Address replica) { return failed(replica, node); });
+    if (lost > state.f()) return false;
+  }
+  return true;
+}
+
+void DamageBudget::note_flip(Host& host, Flip flip) {
+  note_loss(host);
+  failed_[host.address()].flips.push_back(std::move(flip));
+}
+
+DamageBudget::Backup DamageBudget::back_up(Host& host) {
+  const auto loss = failed_.find(host.address());
+  return {host.disk().backup(),
+          loss != failed_.end() && (loss->second.tainted || !loss->second.flips.empty())};
+}
+
+void DamageBudget::restore(Host& host, const Backup& backup) {
+  host.disk().restore(backup.folder);
+  failed_[host.address()] = {.tainted = backup.tainted};
+}
+
+void DamageBudget::review() {
+  for (auto loss = failed_.begin(); loss != failed_.end();) {
+    Host& host = cluster_.host_at(loss->first);
+    if (recovered(host, loss->second)) {
+      cluster_.world().trace(host.name(), "has made good its loss");
+      loss = failed_.erase(loss);
+    } else {
+      ++loss;
+    }
+  }
+}
+
+bool DamageBudget::recovered(Host& host, Loss& loss) const {
+  const State& state = cluster_.state();
+  std::erase_if(loss.flips, [&](const Flip& flip) { return !host.disk().folder().still_has(flip); });
+  if (loss.tainted || !loss.flips.empty() || host.disk().options.failing_reads > 0) return false;
+  if (!cluster_.watcher().registered(host)) return false;
+  if (loss.targets.empty()) {
+    for (ShardId shard = 0; shard < state.shard_count(); ++shard) {
+      loss.targets.push_back(state.shard(shard).ordered.length);
+    }
+    return false;  // Its reports so far may be from before it noticed the damage.
+  }
+  for (ShardId shard = 0; shard < state.shard_count(); ++shard) {
+    if (!state.shard(shard).has_replica(host.address())) continue;
+    if (!cluster_.watcher().holds(host, shard, loss.targets[shard])) return false;
+  }
+  return true;
+}
+
+}  // namespace metalog::sim

@@ -1,0 +1,97 @@
+#include "sim/random_run/run.h"
+
+#include "sim/random_run/audit.h"
+#include "sim/random_run/faults.h"
+
+namespace metalog::sim {
+namespace {
+
+ClusterOptions draw_cluster(Random& random) {
+  ClusterOptions options{.seed = random.next()};
+  options.f = random.chance(0.2) ? 2 : 1;
+  options.sequencers = random.chance(0.25) ? 5 : 3;
+  options.storage_nodes = 2 * options.f + 1 + one_of<size_t>(random, {0, 0, 1, 2});
+  options.loops = random.chance(0.15) ? 2 : 1;
+  options.shards = one_of<ShardId>(random, {1, 2, 2, 3, 3, 5});
+  options.engines = 2 + random.below(2);
+  options.relays = one_of<size_t>(random, {0, 0, 0, 0, 1, 2, 2, 3});
+  options.rebuild_after = one_of<Duration>(random, {200ms, 1s, 60s});
+  options.snapshot_every_entries = any_scale(random, 8, 2000);
+  options.log.segment_bytes = one_of<size_t>(random, {32, 64, 256}) * kKiB;
+  options.log.recent_bytes = one_of<size_t>(random, {16, 64, 1024}) * kKiB;
+  options.log.cache_bytes = one_of<size_t>(random, {64, 4096}) * kKiB;
+  options.log.prepared_segments = 1 + random.below(2);
+  options.log.scrub_bytes_per_second = one_of<size_t>(random, {64, 1024}) * kKiB;
+  options.index.table_postings = any_scale(random, 8, 1000);
+  options.index.cache_bytes = one_of<size_t>(random, {16, 1024}) * kKiB;
+  options.engine_memory_bytes = one_of<size_t>(random, {1, 16}) * kMiB;
+  return options;
+}
+
+void draw_speeds(SimCluster& cluster, Random& random) {
+  NetworkOptions& network = cluster.network().options;
+  network.max_delay = one_of<Duration>(random, {100us, 100us, 500us, 2ms});
+  network.min_delay = network.max_delay / one_of(random, {2, 20});
+  const auto disk_latency = one_of<Duration>(random, {100us, 400us, 400us, 3ms});
+  for (Host* host : cluster.world().hosts()) host->disk().options.max_latency = disk_latency;
+}
+
+// Most faults strike during a burst of work, when the most is at stake. Returns how many there were.
+uint64_t work_under_faults(SimCluster& cluster, Workload& workload, Faults* faults, Random& random) {
+  const size_t rounds = any_scale(random, 4, 16) * (random.chance(0.01) ? 20 : 1);
+  const auto longest_gap = one_of<Duration>(random, {50ms, 200ms, 600ms});
+  uint64_t injected = 0;
+  for (size_t round = 0; round < rounds && cluster.evidence().problems().empty(); ++round) {
+    const Duration burst = any_scale(random, 1ms, 10ms);
+    const Duration gap = random.between(burst, longest_gap);
+    workload.start(any_scale(random, 4, 32), burst);
+    workload.start(random.below(12), gap);
+    for (size_t left = faults == nullptr ? 0 : any_scale(random, 1, 3); left > 0; --left, ++injected) {
+      const Duration delay = random.between(0s, random.chance(0.7) ? burst : gap);
+      cluster.world().scheduler().after(delay, [faults] { faults->inject(); });
+    }
+    cluster.run_for(gap);
+  }
+  return injected;
+}
+
+void report_halts(SimCluster& cluster) {
+  for (const Host* host : cluster.world().hosts()) {
+    if (host->halt_reason()) cluster.evidence().problem(host->name(), " halted: ", *host->halt_reason());
+  }
+}
+
+}  // namespace
+
+RunResult run_seed(const RunOptions& options) {
+  Random random(hash64(encoded(options.seed)));
+  SimCluster cluster(draw_cluster(random));
+  draw_speeds(cluster, random);
+  Workload workload(cluster, random.next());
+  Faults faults(cluster, random.next(), options.mode == Mode::kBeyondF);
+
+  if (random.chance(0.9)) cluster.settle();
+  RunResult result;
+  result.faults =
+      work_under_faults(cluster, workload, options.mode == Mode::kCalm ? nullptr : &faults, random);
+  result.answers = workload.answers();
+  workload.stop();
+  faults.heal();
+  if (options.mode == Mode::kBeyondF) {
+    read_what_is_left(cluster, workload);
+  } else {
+    report_halts(cluster);
+    demand_progress(cluster, workload, random);
+  }
+
+  result.failure = cluster.verdict();
+  result.digest = cluster.world().digest();
+  result.simulated = cluster.world().now().time_since_epoch();
+  if (!options.history_path.empty()) {
+    const Status saved = cluster.evidence().history.move_to(options.history_path);
+    if (!saved) result.failure += saved.failure().message;
+  }
+  return result;
+}
+
+}  // namespace metalog::sim

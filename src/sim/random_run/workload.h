@@ -1,0 +1,79 @@
+// Clients that use every operation on a few tags, so that they race. The history checker judges the answers.
+#pragma once
+
+#include <map>
+
+#include "sim/cluster/cluster.h"
+#include "sim/random_run/draw.h"
+
+namespace metalog::sim {
+
+class Workload {
+ public:
+  Workload(SimCluster& cluster, uint64_t seed);
+
+  // Starts about so many operations at random times in the period.
+  void start(size_t operations, Duration period);
+  void stop() { stopped_ = true; }
+
+  const std::vector<std::string>& tags() const { return tags_; }
+  // The appends whose clients gave up without a final answer.
+  const std::vector<Append>& abandoned() const { return abandoned_; }
+  uint64_t answers() const { return answers_; }
+
+ private:
+  using Operation = void (Workload::*)();
+
+  void append_plain();
+  void append_linked();
+  void append_batch();
+  void append_large();
+  void append_twins();
+  void repeat_append();
+  void reuse_id();
+  void race_on_condition();
+  void cross_conditions();
+  void read_then_append();
+  void read_latest();
+  void read_tail();
+  void read_news();
+  void read_range();
+  void read_by_id();
+  void scan();
+  void follow();
+  void trim();
+
+  const std::string& any_tag();
+  std::string tag_for_append();
+  SeqNum any_position();
+  NewRecord new_record(size_t also_count = 0);
+  Append new_append(std::string tag, size_t also_count = 0);
+  Client& any_engine();
+
+  void send(const Request& request, Client::Callback done);
+  void submit(const Append& append, size_t retries = 3);
+  void read_pages(const Read& read, size_t pages);
+  void keep_following(const Read& read, size_t rounds);
+  void learn(const Request& request, const Answer& answer);
+
+  SimCluster& cluster_;
+  Random random_;
+  Mix<Operation> mix_;
+  size_t max_data_bytes_;
+  double fresh_tag_chance_;
+  bool stopped_ = false;
+
+  std::vector<std::string> tags_;  // The first `hot_tags_` get most of the work.
+  size_t hot_tags_;
+  std::vector<Append> sent_;
+  std::vector<Append> abandoned_;
+  std::map<std::string, SeqNum> last_;  // As far as the answers have shown.
+  SeqNum tail_;
+  SeqNum trimmed_before_{1};
+  uint64_t ids_ = 0;
+  size_t large_left_ = 3;
+  size_t in_flight_ = 0;
+  uint64_t answers_ = 0;
+};
+
+}  // namespace metalog::sim

@@ -1,0 +1,1 @@
+metalog_test(sim_world metalog_sim metalog_runtime)
