@@ -110,6 +110,17 @@ Answer Client::await(const Pending& pending) {
   return *pending;
 }
 
+Answer Client::insist(const Request& request) {
+  const Time deadline = world_.now() + 20s;
+  Answer answer = call(request);
+  while (answer.retryable() && world_.now() < deadline) {
+    world_.run_for(100ms);
+    answer = call(request);
+  }
+  if (answer.retryable()) evidence_.problem("no progress: ", request, " -> ", answer);
+  return answer;
+}
+
 Answer Client::read(std::string tag, SeqNum after) {
   const Read first{.tag = std::move(tag), .after = after};
   Answer all = call(first);

@@ -39,6 +39,8 @@ class Client {
   Answer call(Request request, Duration timeout = kDefaultTimeout) {
     return await(start(std::move(request), timeout));
   }
+  // Repeats the request, for a good while, until it gets a final answer.
+  Answer insist(const Request& request);
   Answer append(std::string tag, std::string id, AppendOptions options = {}) {
     return call(append_of(std::move(tag), std::move(id), std::move(options)));
   }

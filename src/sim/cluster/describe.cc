@@ -5,6 +5,7 @@
 #include <typeinfo>
 
 #include "ordering/entry.h"
+#include "storage/replica/messages.h"
 #include "wire/admin.h"
 #include "wire/feed.h"
 #include "wire/report.h"
@@ -88,11 +89,14 @@ class Printer {
 }  // namespace
 
 std::string describe_message(const World& world, const Message& message) {
+  using namespace storage;
   using namespace wire;
   Printer printer(world);
   const bool known =
       printer.print_as_one_of<Append, Appended, Read, Page, Trim, Admin, Done, Error>(message) ||
       printer.print_as_one_of<ShardAppend, ShardAppendReply, Fetch, FetchReply>(message) ||
+      printer.print_as_one_of<Replicate, Pull, Pulled, PullMarkers, PulledMarkers>(message) ||
+      printer.print_as_one_of<AddLink, LinkAdded, AskFate, TellFate>(message) ||
       printer.print_as_one_of<Subscribe, CatchUp, Update, SnapshotPiece, HintsUp, HintsDown>(message) ||
       printer.print_as_one_of<FenceRequest, FenceReply, Report, AdminRequest, AdminReply>(message);
   return known ? printer.result() : text("type ", int{message.type}, ", ", message.body.size(), " bytes");

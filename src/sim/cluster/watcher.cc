@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sim/cluster/describe.h"
+#include "storage/replica/messages.h"
 
 namespace metalog::sim {
 
@@ -36,7 +37,20 @@ void Watcher::see(const Host& from, const Message& message) {
   if (const auto update = message.as<wire::Update>()) return see(from, *update);
   if (const auto piece = message.as<wire::SnapshotPiece>()) return see(*piece);
   if (role_of(from.address()) != Role::kStorage) return;
-  if (const auto report = message.as<wire::Report>()) see(from, *report);
+  if (const auto report = message.as<wire::Report>()) return see(from, *report);
+  if (const auto replicate = message.as<storage::Replicate>()) return see(from, replicate->batch);
+  if (const auto pulled = message.as<storage::Pulled>()) {
+    for (const Batch& batch : pulled->batches) see(from, batch);
+  }
+}
+
+void Watcher::see(const Host& from, const Batch& batch) {
+  if (batch.count == 0) return;
+  const uint64_t hash = hash64(batch.entries);
+  if (batch_hashes_.try_emplace({batch.shard, batch.epoch, batch.first}, hash).first->second != hash) {
+    evidence_.problem(from.name(), " sent a second batch for shard ", batch.shard, ", epoch ", batch.epoch,
+                      ", offset ", batch.first);
+  }
 }
 
 void Watcher::see(const Host& from, const wire::Update& update) {

@@ -6,6 +6,7 @@
 
 #include "ordering/state.h"
 #include "sim/cluster/evidence.h"
+#include "wire/batch.h"
 #include "wire/feed.h"
 
 namespace metalog::sim {
@@ -36,6 +37,7 @@ class Watcher {
   void see(const Host& from, const wire::Update& update);
   void see(const wire::SnapshotPiece& piece);
   void see(const Host& from, const wire::Report& report);
+  void see(const Host& from, const Batch& batch);
   void apply(Bytes entry);
   void check_cut_was_durable(ShardId shard);
 
@@ -46,6 +48,7 @@ class Watcher {
   std::map<MetaIndex, uint64_t> hashes_;
   std::map<MetaIndex, std::string> snapshots_;  // The parts seen so far.
   std::map<Address, Reports> reports_;
+  std::map<std::tuple<ShardId, Epoch, Offset>, uint64_t> batch_hashes_;
   // The longest log that each replica has ever reported as durable.
   std::map<std::pair<ShardId, Epoch>, std::map<Address, Offset>> durable_;
 };

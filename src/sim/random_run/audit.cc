@@ -23,18 +23,7 @@ class Audit {
  private:
   Client& any_engine() { return cluster_.engine(random_.below(cluster_.options().engines)); }
 
-  // Returns a final answer.
-  Answer insist(const Request& request) {
-    const Time deadline = cluster_.world().now() + 20s;
-    Answer answer = any_engine().call(request);
-    while (answer.retryable() && cluster_.world().now() < deadline) {
-      cluster_.run_for(100ms);
-      answer = any_engine().call(request);
-    }
-    if (answer.retryable()) cluster_.evidence().problem("no progress: ", request, " -> ", answer);
-    return answer;
-  }
-
+  Answer insist(const Request& request) { return any_engine().insist(request); }
   bool sound() { return cluster_.evidence().problems().empty(); }
 
   void settle() { cluster_.settle(); }

@@ -1,0 +1,1 @@
+metalog_test(sim_stories metalog_simrun)

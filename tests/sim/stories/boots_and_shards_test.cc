@@ -1,0 +1,155 @@
+#include <set>
+
+#include "sim/stories/story.h"
+
+namespace metalog::sim {
+namespace {
+
+using Boots = Story;
+
+TEST_F(Boots, AnOldDiskDoesNotBringBackAnOldBootId) {
+  const Node& node = cluster.storage(0);
+  const Folder backup = node.disk().backup();
+  std::set<BootId> boots{cluster.state().boot_of(node.host().address())};
+  for (size_t i = 0; i < 3; ++i) {
+    node.crash();
+    node.disk().restore(backup);
+    node.boot();
+    cluster.settle();
+    EXPECT_TRUE(boots.insert(cluster.state().boot_of(node.host().address())).second);
+  }
+}
+
+TEST_F(Boots, ARestartedPrimaryDoesNotWriteAtAnOffsetThatItHasUsed) {
+  const Node& primary = cluster.primary(0);
+  const Folder before = primary.disk().backup();
+  const Epoch epoch = shard(0).epoch;
+  const size_t filter =
+      cluster.drop({.types = {wire::Report::kType}, .from = cluster.followers(0)[0]->loops});
+  const size_t other_filter = cluster.drop({.types = kEntries, .to = cluster.followers(0)[1]->loops});
+  engine(0).start(append_of(tag, "forgotten"));
+  cluster.run_for(3ms);
+  restart_engine(0);
+  primary.crash();
+  primary.disk().restore(before);
+  primary.boot();
+  network().remove_filter(other_filter);
+
+  const SeqNum seq = append(tag, "second");
+  EXPECT_GT(shard(0).epoch, epoch);
+  network().remove_filter(filter);
+  expect_on_every_replica(tag, {seq});
+}
+
+TEST_F(Boots, AReportOfAnEarlierBootCountsForNothing) {
+  const Node& wiped = *cluster.followers(0)[0];
+  const Node& primary = cluster.primary(0);
+  const size_t no_copies = cluster.drop({.types = kEntries, .to = cluster.followers(0)[1]->loops});
+  const size_t holding = cluster.hold({.types = {wire::Report::kType}, .from = wiped.loops});
+  const Pending pending = engine(0).start(append_of(tag, "charge"));
+  cluster.run_for(3ms);
+  network().remove_filter(holding);
+  const size_t no_more_copies = cluster.drop({.types = kEntries, .from = primary.loops});
+  wiped.wipe();
+  wiped.boot();
+  cluster.run_until("the new boot", [&] { return cluster.watcher().registered(wiped.host()); });
+  ASSERT_EQ(shard(0).epoch, Epoch(1));
+
+  network().release_held();
+  cluster.run_for(5ms);
+  EXPECT_FALSE(pending->arrived);
+  network().remove_filter(no_copies);
+  network().remove_filter(no_more_copies);
+  expect_on_every_replica(tag, {engine(0).await(pending).seq});
+}
+
+TEST_F(Boots, AReportOfAnEarlierBootDoesNotUnseatThePresentOne) {
+  const Node& node = cluster.storage(0);
+  const size_t holding = cluster.hold({.types = {wire::Report::kType}, .from = node.loops});
+  node.restart();
+  cluster.run_for(100ms);
+  network().remove_filter(holding);
+  node.restart();
+  cluster.settle();
+  ASSERT_GT(network().held(), 0);
+  network().release_held();
+  cluster.run_for(100ms);
+  EXPECT_TRUE(cluster.watcher().registered(node.host()));
+  EXPECT_THAT(node.host().reboot_reasons(), IsEmpty());
+}
+
+using Shards = Story;
+
+TEST_F(Shards, LinksAndOutcomesTakeNoSequenceNumbers) {
+  for (uint64_t round = 0; round < 5; ++round) {
+    EXPECT_EQ(append(tag, text("linked", round), {.also = {other_tag}}), SeqNum(2 * round + 1));
+    EXPECT_EQ(append(other_tag, text("plain", round)), SeqNum(2 * round + 2));
+    cluster.run_for(200ms);
+  }
+  EXPECT_EQ(shard(1).ordered.records, Ordinal(5));
+  EXPECT_GE(shard(1).ordered.length, Offset(15));
+}
+
+TEST_F(Shards, AReplicaThatMissedTwoEpochsDropsWhatDiedInTheFirst) {
+  const Node& old_primary = cluster.primary(0);
+  const size_t filter = cluster.drop({.types = kEntries, .from = old_primary.loops});
+  engine(0).start(append_of(tag, "dead"));
+  cluster.run_for(5ms);
+  restart_engine(0);
+  old_primary.crash();
+  network().remove_filter(filter);
+  std::vector<SeqNum> seqs = append_many(tag, 3);
+  fail_over(0);
+  old_primary.boot();
+  cluster.settle();
+  make_primary(0, old_primary);
+
+  const Answer again = engine(0).append(tag, "dead");
+  EXPECT_TRUE(again.ok() && !again.duplicate) << again;
+  seqs.push_back(again.seq);
+  expect_on_every_replica(tag, seqs);
+}
+
+TEST_F(Shards, FailoverDoesNotKeepKillingEntriesThatAreOnlySlow) {
+  for (Host* host : cluster.hosts(Role::kStorage))
+    host->disk().options.min_latency = host->disk().options.max_latency = 700ms;
+  EXPECT_EQ(append(tag, "slow"), SeqNum(1));
+  EXPECT_LT(shard(0).epoch, Epoch(10));
+}
+
+TEST_F(Shards, AFailedSyncIsNeverReportedAsDurable) {
+  cluster.followers(0)[1]->crash();
+  const Node& unlucky = *cluster.followers(0)[0];
+  const Node& primary = cluster.primary(0);
+  unlucky.disk().options.failing_syncs = 1;
+  const SeqNum seq = append(tag, "charge");
+  EXPECT_THAT(unlucky.host().reboot_reasons(), testing::Not(IsEmpty()));
+  primary.wipe();
+  cluster.power_cycle_all();
+  expect_on_every_replica(tag, {seq});
+}
+
+class Rebuilds : public Story {
+ protected:
+  Rebuilds() : Story({.storage_nodes = 4, .shards = 1, .rebuild_after = 200ms}) {}
+};
+
+TEST_F(Rebuilds, AReplicaStaysUntilEnoughOthersHoldTheLog) {
+  const Node& behind = *cluster.followers(0)[0];
+  const Node& gone = *cluster.followers(0)[1];
+  const size_t one_filter = cluster.drop({.types = kEntries, .to = behind.loops});
+  const std::vector<SeqNum> seqs = append_many(tag, 5);
+  const size_t filter = cluster.drop({.types = kEntries});
+  gone.power_loss();
+  cluster.run_for(3s);
+  EXPECT_TRUE(shard(0).has_replica(gone.host().address()));
+
+  network().remove_filter(one_filter);
+  network().remove_filter(filter);
+  cluster.run_until("the rebuild", [&] { return !shard(0).has_replica(gone.host().address()); });
+  gone.boot();
+  expect_on_every_replica(tag, seqs);
+}
+
+}  // namespace
+}  // namespace metalog::sim

@@ -1,0 +1,162 @@
+// Records whose tags are at home on different shards. `tag` is on shard 0, and `other_tag` on shard 1.
+#include "sim/stories/story.h"
+
+namespace metalog::sim {
+namespace {
+
+class Links : public Story {
+ protected:
+  // Each shard has storage nodes of its own.
+  Links() : Story({.storage_nodes = 6}) {}
+
+  // Its link is ordered, but the home shard hasn't heard so.
+  Pending start_with_open_link(const std::string& id, std::optional<SeqNum> if_last = std::nullopt) {
+    const Offset length = shard(1).ordered.length;
+    stall_ = cluster.drop({.types = {storage::LinkAdded::kType}});
+    Pending pending = engine(0).start(append_of(tag, id, {.also = {other_tag}, .if_last = if_last}));
+    cluster.run_until("the link", [&] { return shard(1).ordered.length > length; });
+    return pending;
+  }
+  void let_it_go_on() { network().remove_filter(stall_); }
+
+  std::vector<Host*> replicas_of(ShardId id) {
+    std::vector<Host*> hosts;
+    for (const Address replica : shard(id).replicas) hosts.push_back(&cluster.host_at(replica));
+    return hosts;
+  }
+
+  size_t lose_hints() { return cluster.drop({.types = {wire::HintsDown::kType}}); }
+
+ private:
+  size_t stall_ = 0;
+};
+
+TEST_F(Links, ALinkOfAnEarlierAttemptDoesNotShareTheRetrysRecord) {
+  lose_hints();
+  const Pending pending = start_with_open_link("charge");
+  fail_over(0);
+  let_it_go_on();
+  const SeqNum seq = engine(0).await(pending).seq;
+  cluster.run_for(1s);
+  expect_on_every_replica(other_tag, {seq});
+}
+
+TEST_F(Links, AFollowerThatLacksTheRecordDoesNotSayItWasGivenUp) {
+  lose_hints();
+  const Node& unaware = *cluster.followers(0)[0];
+  const size_t no_copies = cluster.drop({.types = kEntries, .to = unaware.loops});
+  const size_t only_it_answers =
+      network().add_filter([&](const Host& from, const Host&, const Message& message) {
+        return message.type == storage::TellFate::kType && &from != &unaware.host() ? Fate::kDrop
+                                                                                    : Fate::kDeliver;
+      });
+  const SeqNum seq = append(tag, "charge", {.also = {other_tag}});
+  fail_over(0);
+  cluster.run_for(1s);
+  network().remove_filter(only_it_answers);
+  network().remove_filter(no_copies);
+  expect_on_every_replica(other_tag, {seq});
+}
+
+TEST_F(Links, TheIdIsCheckedAgainAfterTheWait) {
+  const Pending linked = start_with_open_link("charge");
+  const SeqNum winner = engine(1).append(tag, "charge").seq;
+  let_it_go_on();
+  const Answer loser = engine(0).await(linked);
+  EXPECT_EQ(loser.error, ErrorCode::kIdReused);
+  EXPECT_EQ(loser.seq, winner);
+  expect_on_every_replica(other_tag, {});
+}
+
+TEST_F(Links, TheConditionIsCheckedAgainAfterTheWait) {
+  const Pending linked = start_with_open_link("seal", SeqNum());
+  const SeqNum winner = engine(1).append(tag, "overtakes").seq;
+  let_it_go_on();
+  const Answer loser = engine(0).await(linked);
+  EXPECT_EQ(loser.error, ErrorCode::kConflict);
+  EXPECT_EQ(loser.seq, winner);
+  expect_on_every_replica(other_tag, {});
+}
+
+TEST_F(Links, ALinkStandsAtItsRecordsNumber) {
+  const Pending linked = start_with_open_link("early link");
+  const SeqNum plain = engine(1).append(other_tag, "plain").seq;
+  let_it_go_on();
+  const SeqNum late = engine(0).await(linked).seq;
+  ASSERT_GT(late, plain);
+
+  EXPECT_THAT(engine(1).latest(other_tag).seqs(), ElementsAre(late));
+  EXPECT_THAT(engine(1).read(other_tag, plain).seqs(), ElementsAre(late));
+  EXPECT_THAT(engine(1).call(Read{.tag = other_tag, .limit = 1}).seqs(), ElementsAre(plain));
+  EXPECT_EQ(engine(1).append(other_tag, "stale", {.if_last = plain}).error, ErrorCode::kConflict);
+  EXPECT_TRUE(engine(1).append(other_tag, "fresh", {.if_last = late}).ok());
+}
+
+TEST_F(Links, AConditionWaitsForAnOpenLink) {
+  const Pending linked = start_with_open_link("arrives");
+  const Pending sealing = engine(1).start(append_of(other_tag, "seal", {.if_last = SeqNum()}));
+  cluster.run_for(10ms);
+  EXPECT_FALSE(sealing->arrived);
+  let_it_go_on();
+  const SeqNum seq = engine(0).await(linked).seq;
+  const Answer sealed = engine(1).await(sealing);
+  EXPECT_EQ(sealed.error, ErrorCode::kConflict);
+  EXPECT_EQ(sealed.seq, seq);
+}
+
+TEST_F(Links, OfTwoConditionsThatWaitForEachOtherOneWins) {
+  const Pending one = engine(0).start(append_of(tag, "one", {.also = {other_tag}, .if_last = SeqNum()}), 1s);
+  const Pending other =
+      engine(1).start(append_of(other_tag, "other", {.also = {tag}, .if_last = SeqNum()}), 1s);
+  const Answer first = engine(0).await(one);
+  const Answer second = engine(1).await(other);
+  EXPECT_NE(first.ok(), second.ok());
+  EXPECT_EQ((first.ok() ? second : first).error, ErrorCode::kConflict);
+}
+
+TEST_F(Links, ALinkWhoseHomeForgotItStopsBlockingConditions) {
+  start_with_open_link("abandoned");
+  restart_engine(0);
+  cluster.primary(0).restart();
+  let_it_go_on();
+  EXPECT_EQ(append(other_tag, "seal", {.if_last = SeqNum()}), SeqNum(1));
+}
+
+TEST_F(Links, APausedHomeShardHoldsUpNoReadOfALinkedTag) {
+  const SeqNum first = append(other_tag, "first");
+  start_with_open_link("stuck");
+  for (Host* replica : replicas_of(0)) replica->pause();
+  for (size_t i = 0; i < 3; ++i) {
+    const SeqNum seq = engine(1).append(other_tag, text("meanwhile", i)).seq;
+    EXPECT_THAT(engine(1).call(Read{.tag = other_tag, .after = seq - 1}, 20ms).seqs(), ElementsAre(seq));
+    cluster.run_for(500ms);
+  }
+  restart_engine(1);
+  EXPECT_THAT(engine(1).call(Read{.tag = other_tag, .limit = 1}, 50ms).seqs(), ElementsAre(first));
+}
+
+TEST_F(Links, ALinkOutlivesATrimThatSparesItsRecord) {
+  const Pending linked = start_with_open_link("early link");
+  const SeqNum last_trimmed = append_many(cluster.tag_on(1, "filler"), 200, 2000).back();
+  trim(last_trimmed + 1);
+  cluster.run_for(500ms);
+  let_it_go_on();
+  const SeqNum seq = engine(0).await(linked).seq;
+  cluster.run_for(1s);
+  cluster.power_cycle_all();
+  expect_on_every_replica(other_tag, {seq});
+}
+
+TEST_F(Links, ARecordIsNotDeletedBeforeItsLinkHasLearnedOfIt) {
+  lose_hints();
+  const size_t no_news = cluster.drop({.types = {storage::TellFate::kType}});
+  const SeqNum seq = append(tag, "charge", {.also = {other_tag}});
+  trim(append_many(tag, 200, 2000).back() + 1);
+  cluster.run_for(1s);
+  network().remove_filter(no_news);
+  EXPECT_EQ(engine(1).read(other_tag).error, ErrorCode::kTrimmed);
+  EXPECT_EQ(engine(1).append(other_tag, "again", {.if_last = SeqNum()}).seq, seq);
+}
+
+}  // namespace
+}  // namespace metalog::sim

@@ -1,0 +1,75 @@
+// Input at the limits, across a power cut.
+#include "sim/stories/story.h"
+
+namespace metalog::sim {
+namespace {
+
+class Lopsided : public Story {
+ protected:
+  Lopsided() : Story({.shards = 8}) {}
+
+  std::vector<SeqNum> await_all(const std::vector<Pending>& appends) {
+    std::vector<SeqNum> seqs;
+    for (const Pending& pending : appends) {
+      const Answer answer = engine(0).await(pending);
+      EXPECT_TRUE(answer.ok()) << answer;
+      seqs.push_back(answer.seq);
+    }
+    std::ranges::sort(seqs);
+    return seqs;
+  }
+};
+
+TEST_F(Lopsided, ThirtyTwoOfTheLongestTagsOnTheLargestRecord) {
+  std::vector<std::string> also;
+  while (also.size() < kMaxAlsoTags)
+    also.push_back(text(100 + also.size(), std::string(kMaxTagBytes - 3, 't')));
+  const SeqNum seq = append(tag, std::string(kMaxIdBytes, 'i'), {std::string(kMaxDataBytes, 'd'), also});
+  cluster.power_cycle_all();
+  for (const std::string& each : also) EXPECT_THAT(engine(1).read(each).seqs(), ElementsAre(seq));
+}
+
+TEST_F(Lopsided, LargeRecordsAmongSmallOnesSpanPages) {
+  std::vector<Pending> appends;
+  for (size_t i = 0; i < 60; ++i) {
+    const size_t size_bytes = i % 6 == 0 ? kMaxDataBytes : i;
+    appends.push_back(engine(i % 2).start(append_of(tag, text(i), {.data = std::string(size_bytes, 'd')})));
+    cluster.run_for(300us);
+  }
+  const std::vector<SeqNum> seqs = await_all(appends);
+  cluster.power_cycle_all();
+  EXPECT_TRUE(engine(0).call(Read{.tag = tag}).more);
+  EXPECT_EQ(engine(0).read("").seqs(), seqs);
+  expect_on_every_replica(tag, seqs);
+}
+
+TEST_F(Lopsided, EveryRecordCarriesOneMoreTagWhileItsShardFailsOver) {
+  std::vector<Pending> appends;
+  for (size_t i = 0; i < 3000; ++i) {
+    if (i == 1000) cluster.primary(0).restart();
+    appends.push_back(engine(i % 2).start(append_of(text("shipment/", i % 500), text(i), {.also = {tag}})));
+    if (i % 20 == 0) engine(1).start(Read{.tag = tag, .limit = 1, .backward = true});
+    cluster.run_for(50us);
+  }
+  const std::vector<SeqNum> seqs = await_all(appends);
+  cluster.power_cycle_all();
+  expect_on_every_replica(tag, seqs);
+}
+
+TEST_F(Lopsided, TheLargestAtomicBatchIsNumberedInARow) {
+  Append batch{.tag = tag};
+  while (batch.records.size() < kMaxAppendRecords) {
+    batch.records.push_back({text(batch.records.size()), std::string(2000, 'd'), {other_tag}});
+  }
+  const Pending pending = engine(0).start(batch);
+  append_many(tag, 20);
+  const SeqNum first = engine(0).await(pending).seq;
+  cluster.power_cycle_all();
+  EXPECT_EQ(engine(1).call(batch).seq, first);
+  const std::vector<SeqNum> seqs = engine(1).read(other_tag).seqs();
+  ASSERT_EQ(seqs.size(), kMaxAppendRecords);
+  EXPECT_EQ(seqs.back(), first + (kMaxAppendRecords - 1));
+}
+
+}  // namespace
+}  // namespace metalog::sim

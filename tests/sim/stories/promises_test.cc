@@ -1,0 +1,78 @@
+// The five promises, each in its plainest case.
+#include "sim/stories/story.h"
+
+namespace metalog::sim {
+namespace {
+
+using Promises = Story;
+
+TEST_F(Promises, RecordsKeepTheirNumbersThroughAPowerCut) {
+  const SeqNum first = append(tag, "reserve");
+  const SeqNum second = append(other_tag, "charge");
+  cluster.power_cycle_all();
+  EXPECT_EQ(engine(1).append(other_tag, "charge").seq, second);
+  EXPECT_THAT(engine(1).read("").seqs(), ElementsAre(first, second));
+  EXPECT_EQ(append(tag, "label"), SeqNum(3));
+}
+
+TEST_F(Promises, AReadOnALaggingEngineSeesWhatWasAcknowledged) {
+  EXPECT_THAT(engine(1).read(tag).seqs(), IsEmpty());
+  const size_t filter =
+      cluster.drop({.types = {wire::Update::kType, wire::HintsDown::kType}, .to = {&engine(1).host()}});
+  const SeqNum seq = append(tag, "charge");
+  const Pending read = engine(1).start(Read{.tag = tag});
+  cluster.run_for(20ms);
+  network().remove_filter(filter);
+  EXPECT_THAT(engine(1).await(read).seqs(), ElementsAre(seq));
+}
+
+TEST_F(Promises, ACutOffEngineRefusesButServesTheOrderedPrefix) {
+  const SeqNum seq = append(tag, "reserve");
+  network().partition({&engine(0).host()}, cluster.hosts(Role::kSequencer));
+  ASSERT_TRUE(engine(1).append(tag, "charge").ok());
+
+  EXPECT_EQ(engine(0).call(Read{.tag = tag}, 500ms).error, ErrorCode::kUnavailable);
+  EXPECT_THAT(engine(0).call(Read{.tag = tag, .upto = seq}).seqs(), ElementsAre(seq));
+}
+
+TEST_F(Promises, NothingIsAcknowledgedWithoutAMajorityOfSequencers) {
+  const Node& leader = *cluster.leader();
+  for (const Node* node : cluster.nodes(Role::kSequencer)) {
+    if (node != &leader) node->pause();
+  }
+  const Answer refused = engine(0).call(append_of(tag, "charge"), 1s);
+  EXPECT_TRUE(refused.error == ErrorCode::kUnavailable && refused.maybe_applied) << refused;
+  for (const Node* node : cluster.nodes(Role::kSequencer)) node->resume();
+  expect_on_every_replica(tag, {append(tag, "charge")});
+}
+
+TEST_F(Promises, ALostShardIsAnOutageAndTheOthersGoOn) {
+  append(tag, "charge");
+  for (const Node* node : cluster.nodes(Role::kStorage)) node->wipe();
+  for (const Node* node : cluster.nodes(Role::kStorage)) node->boot();
+  restart_engine(1);
+  EXPECT_EQ(engine(1).call(Read{.tag = tag}, 2s).error, ErrorCode::kUnavailable);
+  EXPECT_FALSE(engine(1).call(append_of(tag, "charge"), 2s).ok());
+  EXPECT_EQ(append(other_tag, "first of its shard"), SeqNum(2));
+}
+
+class PromisesWithFOfTwo : public Story {
+ protected:
+  PromisesWithFOfTwo() : Story({.f = 2, .sequencers = 5, .storage_nodes = 5, .relays = 2}) {}
+};
+
+TEST_F(PromisesWithFOfTwo, TwoReplicasAndTwoSequencersLoseTheirDisksAtOnce) {
+  std::vector<SeqNum> seqs = append_many(tag, 10);
+  const Node* follower = &cluster.sequencer(cluster.leader() == &cluster.sequencer(0) ? 1 : 0);
+  for (const Node* node :
+       std::vector<const Node*>{&cluster.primary(0), cluster.followers(0)[0], cluster.leader(), follower}) {
+    node->wipe();
+    node->boot();
+  }
+  cluster.relay(0).power_loss();
+  seqs.push_back(append(tag, "after"));
+  expect_on_every_replica(tag, seqs);
+}
+
+}  // namespace
+}  // namespace metalog::sim

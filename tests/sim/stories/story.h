@@ -1,0 +1,54 @@
+// The fixture of the stories. Whatever a story expects itself, its whole history must also pass the checker.
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include "sim/cluster/cluster.h"
+#include "storage/replica/messages.h"
+
+namespace metalog::sim {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using wire::ErrorCode;
+
+// The messages that carry a shard's entries from one replica to another.
+inline const std::vector<uint8_t> kEntries{storage::Replicate::kType, storage::Pulled::kType};
+
+class Story : public testing::Test {
+ protected:
+  explicit Story(const ClusterOptions& options = {});
+  void TearDown() override { EXPECT_EQ(cluster.verdict(), ""); }
+
+  Client& engine(size_t index) { return cluster.engine(index); }
+  Network& network() { return cluster.network(); }
+  const ShardState& shard(ShardId id) { return cluster.state().shard(id); }
+
+  // Expects success, and retries as a client would.
+  SeqNum append(const std::string& tag, const std::string& id, AppendOptions options = {});
+  std::vector<SeqNum> append_many(const std::string& tag, size_t count, size_t data_bytes = 0);
+  void trim(SeqNum before, bool forget = false);
+  // The engine forgets all that it knew, and all that it was doing.
+  void restart_engine(size_t index);
+
+  void await_new_epoch(ShardId id);
+  // Cuts the primary off until the shard has another.
+  void fail_over(ShardId id);
+  void make_primary(ShardId id, const Node& node);
+  void await_new_leader(const Node& old_leader);
+
+  // What a fresh engine gets if only this node may answer.
+  Answer read_from(const Node& node, const std::string& tag);
+  void expect_on_every_replica(const std::string& tag, const std::vector<SeqNum>& seqs);
+  // Flips a bit in the first place where the node's disk has these bytes.
+  static void corrupt(const Node& node, Bytes bytes);
+
+  SimCluster cluster;
+  std::string tag;        // On shard 0.
+  std::string other_tag;  // On the last shard.
+
+ private:
+  size_t ids_ = 0;
+};
+
+}  // namespace metalog::sim

@@ -1,0 +1,87 @@
+#include "sim/stories/story.h"
+
+namespace metalog::sim {
+namespace {
+
+class Trimming : public Story {
+ protected:
+  // Returns the tag's last record, which is then deleted from every disk.
+  SeqNum trim_the_tag_away(bool forget) {
+    const SeqNum last = append_many(tag, 3).back();
+    const SeqNum tail = append_many(cluster.tag_on(0, "filler"), 400, 4000).back();
+    const uint64_t used_bytes = cluster.storage(0).disk().folder().used_bytes();
+    trim(tail + 1, forget);
+    cluster.run_for(2s);
+    EXPECT_LT(cluster.storage(0).disk().folder().used_bytes(), used_bytes / 2);
+    return last;
+  }
+
+  void rebuild_every_replica() {
+    for (const Node* node : cluster.nodes(Role::kStorage)) {
+      node->wipe();
+      node->boot();
+      cluster.settle();
+    }
+  }
+};
+
+TEST_F(Trimming, ATagsLastNumberOutlivesItsRecordsAndEveryDisk) {
+  const SeqNum last = trim_the_tag_away(false);
+  rebuild_every_replica();
+  cluster.power_cycle_all();
+
+  EXPECT_EQ(engine(1).latest(tag).error, ErrorCode::kTrimmed);
+  const Answer again = engine(1).append(tag, "bill again", {.if_last = SeqNum()});
+  EXPECT_EQ(again.error, ErrorCode::kConflict);
+  EXPECT_EQ(again.seq, last);
+  EXPECT_TRUE(engine(1).append(tag, "go on", {.if_last = last}).ok());
+}
+
+TEST_F(Trimming, ForgettingMakesOnlyWhollyTrimmedTagsNew) {
+  const SeqNum partly = append(other_tag, "old");
+  append(tag, "old");
+  const SeqNum kept = append(other_tag, "kept");
+  trim(kept, true);
+
+  EXPECT_TRUE(engine(1).read(tag).ok());
+  EXPECT_EQ(engine(1).read(other_tag).error, ErrorCode::kTrimmed);
+  EXPECT_THAT(engine(1).read(other_tag, partly).seqs(), ElementsAre(kept));
+  expect_on_every_replica(tag, {append(tag, "old", {.if_last = SeqNum()})});
+}
+
+TEST_F(Trimming, AForgottenTagStaysNewOnRebuiltReplicas) {
+  trim_the_tag_away(true);
+  const SeqNum seq = append(tag, "new life", {.if_last = SeqNum()});
+  rebuild_every_replica();
+  expect_on_every_replica(tag, {seq});
+}
+
+TEST_F(Trimming, AReplicaThatSleptThroughATrimCatchesUp) {
+  const Node& sleeper = *cluster.followers(0)[0];
+  sleeper.crash();
+  const SeqNum last = append_many(tag, 400, 4000).back();
+  trim(last + 1);
+  cluster.run_for(2s);
+  sleeper.boot();
+  cluster.settle();
+  make_primary(0, sleeper);
+  EXPECT_EQ(read_from(sleeper, tag).error, ErrorCode::kTrimmed);
+  EXPECT_EQ(engine(0).append(tag, "again", {.if_last = SeqNum()}).seq, last);
+}
+
+TEST_F(Trimming, FullDisksRefuseAppendsButServeReadsAndATrim) {
+  for (Host* host : cluster.hosts(Role::kStorage)) host->disk().options.capacity_bytes = 8 * kMiB;
+  Answer answer;
+  SeqNum last;
+  for (size_t i = 0; i < 1000 && !answer.error; ++i) {
+    last = answer.seq;
+    answer = engine(0).append(tag, text(i), {.data = std::string(20'000, 'd')});
+  }
+  ASSERT_EQ(answer.error, ErrorCode::kDiskFull) << answer;
+  EXPECT_THAT(engine(1).latest(tag).seqs(), ElementsAre(last));
+  trim(last);
+  EXPECT_EQ(append(tag, "room again"), last + 1);
+}
+
+}  // namespace
+}  // namespace metalog::sim
