@@ -33,14 +33,15 @@ Status write_spare_copy(Disk& disk, const std::string& name, const std::string& 
   return disk.sync_folder();
 }
 
-// Empty if it is missing or can't be read.
+// Empty if it is missing.
 Result<std::string> read_copy(Disk& disk, const std::string& name) {
   auto file = disk.open(name, {});
   if (!file) return file.failure().error_number == ENOENT ? Result(std::string()) : file.failure();
   const auto size = (*file)->size();
   if (!size) return size.failure();
   std::string bytes(*size, '\0');
-  return (*file)->read(0, bytes) ? bytes : std::string();
+  if (Status status = (*file)->read(0, bytes); !status) return status.failure();
+  return bytes;
 }
 
 bool is_well_formed(const ShardLayout& shard, const std::vector<Segment>& segments) {
@@ -81,9 +82,14 @@ Status save_manifest(Disk& disk, ClusterId cluster, const Manifest& manifest) {
 }
 
 Result<std::optional<Manifest>> load_manifest(Disk& disk, ClusterId cluster) {
+  // A copy that can't be read may be sound, so that is no reason to go on without one.
+  Result<std::optional<Manifest>> none;
   for (size_t copy = 0; copy < kCopies.size(); ++copy) {
     const Result<std::string> bytes = read_copy(disk, kCopies[copy]);
-    if (!bytes) return bytes.failure();
+    if (!bytes) {
+      none = bytes.failure();
+      continue;
+    }
     const Result<Bytes> content = unwrap(Magic::kManifest, cluster, *bytes);
     if (!content && content.failure().error_number == EPROTO) return content.failure();
     std::optional<Manifest> manifest = content ? parse_manifest(*content) : std::nullopt;
@@ -94,7 +100,7 @@ Result<std::optional<Manifest>> load_manifest(Disk& disk, ClusterId cluster) {
     if (Status status = write_spare_copy(disk, kCopies[1 - copy], used); !status) return status.failure();
     return manifest;
   }
-  return std::optional<Manifest>();
+  return none;
 }
 
 std::vector<Segment> take_unused(Manifest& manifest, SegmentId open) {

@@ -8,6 +8,7 @@ namespace metalog::wal {
 namespace {
 
 constexpr uint64_t kStepBlocks = kMiB / kBlockBytes;
+constexpr int kReadAttempts = 4;
 
 }  // namespace
 
@@ -22,8 +23,10 @@ Blocks SegmentFile::read(const Segment& segment, uint64_t first, size_t count) {
   Blocks blocks(count);
   if (file_->read(segment.file_offset(first), blocks.span(0, count))) return blocks;
   for (size_t i = 0; i < count; ++i) {
-    if (!file_->read(segment.file_offset(first + i), blocks.span(i, 1)))
-      std::memset(blocks.at(i), 0, kBlockBytes);
+    int attempts_left = kReadAttempts;
+    while (attempts_left > 0 && !file_->read(segment.file_offset(first + i), blocks.span(i, 1)))
+      --attempts_left;
+    if (attempts_left == 0) std::memset(blocks.at(i), 0, kBlockBytes);
   }
   return blocks;
 }
@@ -78,6 +81,11 @@ Status SegmentFile::seal(Segment& segment, const BatchTable& table) {
   Status status = write(segment, segment.end_block(), bytes.view(), BlockKind::kTable);
   if (status) segment.table_bytes = bytes.size();
   return status;
+}
+
+Status SegmentFile::shrink(const Segment& segment) {
+  if (Status status = file_->resize(segment.size_bytes()); !status) return status;
+  return file_->sync();
 }
 
 Status SegmentFile::load_table(Segment segment, ClusterId cluster, BatchTable& table) {

@@ -30,7 +30,7 @@ class SegmentFile {
   // Writes the table behind the batches, durably, and sets `table_bytes`.
   Status seal(Segment& segment, const BatchTable& table);
   // Gives back the room beyond the table.
-  Status shrink(const Segment& segment) { return file_->resize(segment.size_bytes()); }
+  Status shrink(const Segment& segment);
   // A damaged table is rebuilt from the batches. Fails with EBADMSG if those are damaged too.
   Status load_table(Segment segment, ClusterId cluster, BatchTable& table);
   std::vector<uint64_t> bad_blocks(const Segment& segment, uint64_t first, size_t count);

@@ -1,0 +1,1 @@
+metalog_test(log metalog_log metalog_sim)

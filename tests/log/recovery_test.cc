@@ -1,0 +1,195 @@
+#include <cerrno>
+
+#include "log/rig.h"
+
+namespace metalog {
+namespace {
+
+// The file and the byte in it where a batch's entries begin.
+std::pair<std::string, uint64_t> find_on_disk(Rig& rig, const Written& batch) {
+  for (const std::string& name : rig.segment_files()) {
+    const auto file = *rig.host.disk().open(name, {});
+    std::string bytes(*file->size(), '\0');
+    CHECK(file->read(0, bytes));
+    if (const size_t at = bytes.find(batch.entries.substr(0, 12)); at != Bytes::npos) return {name, at};
+  }
+  CHECK(false);
+  return {};
+}
+
+void flip(Rig& rig, const Written& batch) {
+  const auto [name, offset] = find_on_disk(rig, batch);
+  rig.host.disk().flip_bit(name, offset);
+}
+
+TEST(LogRecovery, ALaterBatchSupersedesThoseAtItsOffsetAndAbove) {
+  Rig rig;
+  rig.fill(100, 1000);
+  rig.truncate(0, Offset(10));
+  rig.append(0, 50, 3);
+  ASSERT_TRUE(rig.sync());
+  rig.restart();
+  EXPECT_TRUE(rig.holds_all());
+  Epoch found;
+  EXPECT_EQ(rig.read_batch(0, Offset(11), found), Lookup::kDamaged);
+}
+
+TEST(LogRecovery, AResetHoldsEvenIfTheNextBatchWouldFit) {
+  Rig rig;
+  rig.fill(5, 100);
+  rig.reset(0, Offset(5));
+  rig.append(0, 100);
+  ASSERT_TRUE(rig.sync());
+  rig.restart();
+  EXPECT_EQ(rig.log->span(0).begin, Offset(5));
+  EXPECT_TRUE(rig.holds_all());
+}
+
+TEST(LogRecovery, BlocksBehindATornOneNeverComeBack) {
+  Rig rig;
+  rig.fill(1, 100);
+  rig.fill(1, 100);
+  rig.fill(1, 100);
+  rig.host.power_loss();
+  flip(rig, rig.written[1]);
+  rig.restart();
+  ASSERT_EQ(rig.log->span(0).end, Offset(1));
+
+  rig.truncate(0, Offset(1));
+  const Written again = rig.append(0, 100);
+  EXPECT_GT(again.position, rig.written[2].position);
+  EXPECT_NE(again.stamp, rig.written[1].stamp);
+  ASSERT_TRUE(rig.sync());
+  rig.restart();
+  EXPECT_TRUE(rig.holds_all());
+}
+
+TEST(LogRecovery, ABootReadsOnlyTheTail) {
+  Rig rig;
+  rig.fill(3000, 2000);
+  const uint64_t before = rig.host.disk().counts().read_bytes;
+  rig.restart();
+  EXPECT_LT(rig.host.disk().counts().read_bytes - before, 160 * kKiB);
+  EXPECT_TRUE(rig.holds_all());
+}
+
+TEST(LogRecovery, AnUntrimmedLogOutlivesBothManifests) {
+  Rig rig;
+  rig.fill(200, 1000, {0, 1});
+  rig.restart();
+  rig.fill(200, 1000, {0, 1});
+  ASSERT_TRUE(rig.host.disk().remove("manifest-a"));
+  ASSERT_TRUE(rig.host.disk().remove("manifest-b"));
+  rig.restart(sim::Ending::kCrash);
+  EXPECT_TRUE(rig.holds_all());
+}
+
+TEST(LogRecovery, AnotherClustersFilesAreRefusedAndLeftAlone) {
+  Rig ours(1);
+  Rig theirs(2);
+  theirs.fill(100, 1000);
+  theirs.host.crash();
+  const sim::Folder original = theirs.host.disk().backup();
+  ours.host.crash();
+  ours.host.disk().restore(original);
+  EXPECT_EQ(ours.boot().failure().error_number, EPROTO);
+  ASSERT_TRUE(ours.host.disk().remove("manifest-a"));
+  ASSERT_TRUE(ours.host.disk().remove("manifest-b"));
+  EXPECT_EQ(ours.boot().failure().error_number, EPROTO);
+  EXPECT_EQ(ours.host.disk().counts().writes, 0);
+}
+
+TEST(LogRecovery, AFailedSyncRebootsAndReportsNothing) {
+  Rig rig;
+  rig.fill(1, 100);
+  rig.host.disk().options.failing_syncs = 1;
+  rig.append(0, 100);
+  ASSERT_TRUE(rig.world.run_until([&] { return !rig.host.up(); }));
+  EXPECT_EQ(rig.log->durable(0), Offset(1));
+  EXPECT_EQ(rig.host.reboot_reasons().size(), 1);
+}
+
+TEST(LogDamage, AFlippedBitInAnyBlockOfAnyFileLosesNothing) {
+  Rig rig;
+  rig.fill(120, 700, {0, 1, 2});
+  rig.truncate(1, Offset(20));
+  rig.fill(30, 700, {0, 1, 2});
+  rig.restart();
+  rig.world.run_for(200ms);
+  rig.host.power_loss();
+  const sim::Folder sound = rig.host.disk().backup();
+  for (const auto& [name, inode] : sound.files()) {
+    for (uint64_t offset = 30; offset < inode->size(); offset += kBlockBytes) {
+      SCOPED_TRACE(text(name, " at ", offset));
+      rig.host.power_loss();
+      rig.host.disk().restore(sound);
+      rig.host.disk().flip_bit(name, offset);
+      rig.restart();
+      ASSERT_TRUE(rig.holds_all());
+    }
+  }
+}
+
+TEST(LogDamage, TheScrubFindsABadBlockAndTheRepairIsDurable) {
+  Rig rig;
+  rig.fill(300, 700, {0, 1});
+  flip(rig, rig.written[50]);
+  ASSERT_TRUE(rig.world.run_until([&] { return !rig.log->damage().empty(); }, 30s));
+  EXPECT_EQ(rig.read(rig.written[50]), Lookup::kDamaged);
+  rig.repair();
+  EXPECT_TRUE(rig.log->damage().empty());
+  EXPECT_EQ(rig.read(rig.written[50]), Lookup::kReady);
+  rig.world.run_for(200ms);
+  rig.restart();
+  for (const Written& batch : rig.written) EXPECT_EQ(rig.read(batch), Lookup::kReady);
+}
+
+TEST(LogDamage, OneShardsRepairDoesNotWaitForAnothersPeers) {
+  Rig rig;
+  rig.fill(600, 200, {0, 1});
+  const Written batch = rig.written[50];
+  flip(rig, batch);
+  ASSERT_EQ(rig.read(batch), Lookup::kDamaged);
+  rig.world.run_for(10ms);
+  Batch other_epoch = batch.batch();
+  ++other_epoch.epoch;
+  rig.log->repair(other_epoch);
+  EXPECT_EQ(rig.read(batch), Lookup::kDamaged);
+  rig.log->repair(batch.batch());
+  EXPECT_EQ(rig.read(batch), Lookup::kReady);
+  EXPECT_FALSE(rig.log->damage().empty());
+}
+
+TEST(LogDamage, ABatchThatAPatchLeftOutStaysReleased) {
+  Rig rig;
+  rig.fill(600, 200, {0, 1});
+  flip(rig, rig.written[50]);
+  ASSERT_EQ(rig.read(rig.written[50]), Lookup::kDamaged);
+  rig.world.run_for(10ms);
+  rig.release(1, Offset(60));
+  rig.repair();
+  ASSERT_TRUE(rig.world.run_until([&] { return rig.metric("log_repaired_blocks_total") == 1; }));
+  rig.restart();
+  EXPECT_EQ(rig.log->span(1).begin, Offset(60));
+  EXPECT_TRUE(rig.holds_all());
+}
+
+TEST(LogDamage, AMissingFileShortensOnlyItsOwnShards) {
+  Rig rig;
+  rig.fill(200, 1000, {0});
+  rig.fill(200, 1000, {1});
+  ASSERT_TRUE(rig.host.disk().remove(find_on_disk(rig, rig.written[100]).first));
+  EXPECT_NE(rig.read(rig.written[100]), Lookup::kReady);
+  ASSERT_TRUE(rig.world.run_until([&] { return !rig.host.up(); }));
+  rig.restart(sim::Ending::kCrash);
+
+  const Offset end = rig.log->span(0).end;
+  EXPECT_TRUE(end > Offset(60) && end <= Offset(100)) << end;
+  rig.truncate(0, end);
+  rig.fill(10, 1000, {0});
+  rig.restart();
+  EXPECT_TRUE(rig.holds_all());
+}
+
+}  // namespace
+}  // namespace metalog
