@@ -9,9 +9,16 @@
 
 namespace metalog {
 
+// What goes through relays, if the cluster has any.
+enum class RelayUse : uint8_t { kNothing, kMetalog, kEverything };
+
 struct EngineOptions {
   std::vector<Member> seeds;
   size_t memory_bytes = 256 * kMiB;  // For this loop: its index, hints and requests in flight.
+  RelayUse relay_use = RelayUse::kEverything;
+  // Whether a message that is sent once may arrive twice. If it can't, as on TCP, a shard's refusal of an
+  // append that was sent once proves that it wasn't applied.
+  bool network_repeats = true;
 };
 
 // Clients are addresses with Role::kClient. The driver has dealt with their Hello and their rights.

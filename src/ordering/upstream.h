@@ -26,6 +26,8 @@ class Upstream {
   // Zero until a publisher has been heard to serve.
   Address current() const { return current_; }
   bool through_relay() const { return role_of(current_) == Role::kRelay; }
+  // The leader's, as last heard.
+  Term term() const { return term_; }
   // The relay to hedge with, or zero.
   Address spare() const;
   const std::vector<Address>& sequencers() const { return sequencers_; }

@@ -1,0 +1,1 @@
+metalog_library(engine metalog_ordering)

@@ -1,0 +1,264 @@
+#include "engine/appends.h"
+
+#include <algorithm>
+
+namespace metalog::engine {
+namespace {
+
+using wire::AppendStatus;
+using wire::ErrorCode;
+
+// More would only queue behind what the path hasn't taken yet.
+constexpr size_t kMaxBacklogBytes = 8 * kMiB;
+constexpr Duration kTimeForEachKiB = 20us;
+
+}  // namespace
+
+Appends::Appends(const Context& context, Reads& reads, bool network_repeats)
+    : context_(context),
+      reads_(reads),
+      network_repeats_(network_repeats),
+      slots_(Pool::kAppends, static_cast<uint32_t>(context.env.random.next())),
+      fencing_(context.feed) {}
+
+void Appends::start(const Caller& caller, const wire::Append& request, Bytes tag) {
+  ++started_;
+  Append& append = slots_.acquire();
+  static_cast<Progress&>(append) = {
+      .caller = caller, .tag = tag_key(context_.env.cluster, tag), .if_last = request.if_last};
+  append.records.append(request.records);
+  if (context_.founded() && append.if_last <= context_.state().tail()) return send(append);
+  fencing_.add(append.token);
+  set_timer(append, kNever);
+}
+
+void Appends::on_fence(Append& append) {
+  if (append.stage == Stage::kFencing) {
+    // No record had that number when the request began. A retry of one that won is still a duplicate.
+    append.impossible = append.if_last > context_.state().tail();
+    return send(append);
+  }
+  if (append.stage != Stage::kConfirming) return;
+  const SeqNum seq = append.answer.seq;
+
+  if (append.answer.status == AppendStatus::kDuplicate) return acknowledge(append, true);
+  refuse(append, {ErrorCode::kIdReused,
+                  text("record ", seq, " has this tag and request ID, but other content"), seq});
+}
+
+void Appends::send(Append& append) {
+  Env& env = context_.env;
+  append.stage = Stage::kSent;
+  append.shard = context_.state().home_of(append.tag);
+  const auto transfer = kTimeForEachKiB * static_cast<int64_t>(append.records.size() / kKiB);
+  set_timer(append, env.now + patience_.wait(append.timeouts) + transfer);
+
+  const ShardState& shard = context_.state().shard(append.shard);
+  if (shard.epoch == Epoch()) return;
+  const Address path = context_.router.path_to(shard.primary, append.timeouts);
+  if (append.sends > 0 && env.backlog_bytes(path) > kMaxBacklogBytes) return;
+  env.send(path, wire::ShardAppend{.route = {env.self, shard.primary, append.token},
+                                   .shard = append.shard,
+                                   .epoch = shard.epoch,
+                                   .if_last = append.impossible ? SeqNum::max() : append.if_last,
+                                   .records = append.records.view()});
+  resent_ += append.sends > 0 ? 1 : 0;
+  append.sends += append.sends < UINT16_MAX ? 1 : 0;
+  append.sent_at = env.now;
+}
+
+// Sends it again, and at once unless that has happened several times.
+void Appends::back_off(Append& append) {
+  if (append.sends < 4) return send(append);
+  append.stage = Stage::kSent;
+  set_timer(append,
+            context_.env.now + context_.env.random.between(1ms, 1ms * std::min<int>(append.sends, 20)));
+}
+
+void Appends::on_reply(const wire::ShardAppendReply& reply) {
+  Append* append = slots_.find(reply.route.token);
+  // While it holds a claim, another answer could only say the same, or call its own record a duplicate.
+  if (append == nullptr || append->stage != Stage::kSent || append->sends == 0) return;
+  if (reply.status > AppendStatus::kConflict) return on_refusal(*append, reply.status);
+  if (append->sends == 1) patience_.observe(context_.env.now - append->sent_at);
+
+  append->answer = reply;
+  if (reply.seq != SeqNum() && reply.status != AppendStatus::kConflict) return on_numbered(*append);
+  append->stage = Stage::kClaimed;
+  set_timer(*append, kNever);
+  if (settle(*append)) return;
+  std::vector<Claimed>& claims = claims_[append->shard];
+  if (claims.size() > 2 * slots_.size()) {  // A stalled shard keeps the claims of requests that timed out.
+    claim_count_ -=
+        std::erase_if(claims, [&](const Claimed& claimed) { return !slots_.find(claimed.token); });
+  }
+  claims.push_back({append->token, reply.claim});
+  ++claim_count_;
+}
+
+void Appends::on_refusal(Append& append, AppendStatus status) {
+  // The refusal is proof only for the copy that met it. Any other may still arrive, and be taken.
+  const bool maybe_applied = append.sends > 1 || network_repeats_;
+  if (status == AppendStatus::kOverloaded) {
+    refuse(append,
+           {ErrorCode::kOverloaded, text("shard ", append.shard, " is overloaded"), {}, maybe_applied});
+  } else if (status == AppendStatus::kDiskFull) {
+    refuse(append, {ErrorCode::kDiskFull,
+                    text("shard ", append.shard, " has no disk space left; trim the log or add storage"),
+                    {},
+                    maybe_applied});
+  }
+}
+
+// False while the claim is pending.
+bool Appends::settle(Append& append) {
+  const ShardState& shard = context_.state().shard(append.shard);
+  wire::ShardAppendReply& answer = append.answer;
+  const Verdict verdict = shard.judge(answer.claim);
+  if (verdict == Verdict::kPending) return false;
+
+  if (answer.status == AppendStatus::kConflict) {
+    Bytes records = append.records.view();
+    RecordView first;
+    CHECK(take_record(records, first));
+    append.stage = Stage::kChecking;
+    reads_.check(append.token, append.tag, first.id, append.caller.deadline);
+    return true;
+  }
+  const bool ordered = verdict == Verdict::kOrdered;
+  append.appended = append.appended || (ordered && answer.status == AppendStatus::kAppended);
+  const Run* run = ordered ? shard.run_of(answer.ordinal) : nullptr;
+  if (run == nullptr) {  // Dead, or ordered so long ago that only the shard has its number.
+    back_off(append);
+    return true;
+  }
+  answer.seq = run->first_seq + (answer.ordinal - run->first);
+  on_numbered(append);
+  return true;
+}
+
+void Appends::on_numbered(Append& append) {
+  if (append.answer.status == AppendStatus::kAppended ||
+      (append.appended && append.answer.status == AppendStatus::kDuplicate)) {
+    return acknowledge(append, false);
+  }
+  append.stage = Stage::kConfirming;
+  set_timer(append, kNever);
+  fencing_.add(append.token);
+}
+
+void Appends::on_check(const Check& check) {
+  Append* append = slots_.find(check.append);
+  if (append == nullptr || append->stage != Stage::kChecking) return;
+  if (check.has_id) return back_off(*append);
+  if (!append->if_last || check.last == append->if_last) {
+    append->impossible = false;
+    return back_off(*append);
+  }
+  ++conflicts_;
+  refuse(*append, {ErrorCode::kConflict,
+                   text("the tag's last record is ", check.last, ", not ", *append->if_last), check.last});
+}
+
+void Appends::settle_claims(ShardId shard) {
+  const ShardState& ordered = context_.state().shard(shard);
+  claim_count_ -= std::erase_if(claims_[shard], [&](const Claimed& claimed) {
+    if (ordered.judge(claimed.claim) == Verdict::kPending) return false;
+    if (Append* append = slots_.find(claimed.token)) settle(*append);
+    return true;
+  });
+}
+
+void Appends::on_entry(const Change& change) {
+  if (!change.only_cut) notice_epochs();
+  for (const ShardId shard : change.advanced) settle_claims(shard);
+}
+
+void Appends::on_snapshot() {
+  notice_epochs();
+  for (size_t shard = 0; shard < claims_.size(); ++shard) settle_claims(static_cast<ShardId>(shard));
+}
+
+void Appends::notice_epochs() {
+  const State& state = context_.state();
+  claims_.resize(state.shard_count());
+  epochs_.resize(state.shard_count());
+  const auto has_changed = [&](ShardId shard) { return epochs_[shard] != state.shard(shard).epoch; };
+  slots_.for_each([&](Append& append) {
+    if (append.stage == Stage::kSent && has_changed(append.shard)) {
+      append.timeouts = 0;
+      send(append);
+    }
+  });
+  for (ShardId shard = 0; shard < state.shard_count(); ++shard) {
+    if (has_changed(shard)) settle_claims(shard);
+    epochs_[shard] = state.shard(shard).epoch;
+  }
+}
+
+void Appends::resend_unanswered() {
+  slots_.for_each([&](Append& append) {
+    if (append.stage != Stage::kSent) return;
+    append.timeouts = 0;
+    send(append);
+  });
+}
+
+void Appends::set_timer(const Append& append, Time due) {
+  slots_.set_timer(append, std::min(due, append.caller.deadline));
+}
+
+void Appends::on_timer(Append& append) {
+  if (context_.env.now >= append.caller.deadline) {
+    const bool fencing = append.stage == Stage::kFencing || append.stage == Stage::kConfirming;
+    Refusal refusal = context_.timed_out(fencing ? "the sequencers" : text("shard ", append.shard));
+    refusal.maybe_applied = append.sends > 0;
+    return refuse(append, refusal);
+  }
+  ++append.timeouts;
+  context_.feed.expect_entry();  // It may have missed a new epoch.
+  send(append);
+}
+
+void Appends::acknowledge(Append& append, bool duplicate) {
+  duplicates_ += duplicate ? 1 : 0;
+  context_.clients.answer(append.caller, wire::Appended{append.caller.request, append.answer.seq, duplicate});
+  close(append);
+}
+
+void Appends::refuse(Append& append, const Refusal& refusal) {
+  context_.clients.refuse(append.caller, refusal);
+  close(append);
+}
+
+void Appends::close(Append& append) {
+  recycle(append.records);
+  slots_.release(append);
+}
+
+void Appends::drop_client(Address client) {
+  slots_.for_each([&](Append& append) {
+    if (append.caller.client != client) return;
+    context_.clients.release(append.caller);
+    close(append);
+  });
+}
+
+void Appends::poll() {
+  fencing_.drain([&](Token token) {
+    if (Append* append = slots_.find(token)) on_fence(*append);
+  });
+  slots_.fire_timers(context_.env.now, [&](Append& append) { on_timer(append); });
+  fencing_.prune(slots_);
+  if (claim_count_ > 0 && slots_.size() > 0) context_.feed.expect_entry();
+}
+
+void Appends::describe(Health& health) const {
+  health.counter("engine_appends_total", "Appends admitted.", started_);
+  health.counter("engine_duplicates_total", "Appends answered as duplicates.", duplicates_);
+  health.counter("engine_conflicts_total", "Appends whose condition didn't hold.", conflicts_);
+  health.counter("engine_resent_appends_total", "Times that an append was sent again.", resent_);
+  health.gauge("engine_appends_in_flight", "Appends that await their answer.", slots_.size());
+}
+
+}  // namespace metalog::engine

@@ -1,0 +1,92 @@
+// Appends. A primary's answer is only a claim, which is released once the metalog has ordered it. Whatever
+// dies or goes unanswered is sent again: the request ID makes that safe.
+#pragma once
+
+#include <vector>
+
+#include "engine/context.h"
+#include "engine/reads.h"
+
+namespace metalog::engine {
+
+class Appends {
+ public:
+  Appends(const Context& context, Reads& reads, bool network_repeats);
+
+  void start(const Caller& caller, const wire::Append& request, Bytes tag);
+  void on_reply(const wire::ShardAppendReply& reply);
+  void on_check(const Check& check);
+  void on_entry(const Change& change);
+  void on_snapshot();
+  // Whatever was on its way may be lost.
+  void resend_unanswered();
+  void drop_client(Address client);
+  void poll();
+  Time next_timer() const { return slots_.next_timer(); }
+  bool idle() const { return slots_.size() == 0; }
+  void describe(Health& health) const;
+
+ private:
+  enum class Stage : uint8_t {
+    kFencing,     // The engine has yet to learn of the shards, or of `if_last`.
+    kSent,        // Or waiting for a primary to send it to.
+    kClaimed,     // Waiting for the claim's verdict.
+    kChecking,    // A strong read decides whether it conflicts.
+    kConfirming,  // The ID is taken. A fence shows that this engine isn't cut off, and so may say so.
+  };
+
+  struct Progress {
+    Caller caller;
+    TagKey tag;
+    ShardId shard = 0;
+    std::optional<SeqNum> if_last;
+    bool impossible = false;  // `if_last` was beyond the tail.
+    Stage stage{};
+    wire::ShardAppendReply answer;
+    bool appended = false;  // One of its own kAppended claims was ordered.
+    Time sent_at;
+    uint16_t sends = 0;
+    uint16_t timeouts = 0;
+  };
+
+  struct Append : Progress {
+    Token token = 0;
+    Buffer records;
+  };
+
+  struct Claimed {
+    Token token = 0;
+    Claim claim;
+  };
+
+  void on_fence(Append& append);
+  void send(Append& append);
+  void back_off(Append& append);
+  void on_refusal(Append& append, wire::AppendStatus status);
+  bool settle(Append& append);
+  void settle_claims(ShardId shard);
+  void notice_epochs();
+  void on_numbered(Append& append);
+  void on_timer(Append& append);
+  void set_timer(const Append& append, Time due);
+  void acknowledge(Append& append, bool duplicate);
+  void refuse(Append& append, const Refusal& refusal);
+  void close(Append& append);
+
+  Context context_;
+  Reads& reads_;
+  const bool network_repeats_;
+  Slots<Append> slots_;
+  FenceQueue fencing_;
+  std::vector<std::vector<Claimed>> claims_;  // By shard.
+  std::vector<Epoch> epochs_;
+  size_t claim_count_ = 0;
+  Patience patience_{20ms, 500ms};
+
+  uint64_t started_ = 0;
+  uint64_t duplicates_ = 0;
+  uint64_t conflicts_ = 0;
+  uint64_t resent_ = 0;
+};
+
+}  // namespace metalog::engine

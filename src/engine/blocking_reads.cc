@@ -1,0 +1,98 @@
+// The part of Reads that waits for a record. A waiter has had its fence, so when it wakes it needs no other:
+// it reads on from its last snapshot to whatever the engine has applied.
+#include "engine/reads.h"
+
+namespace metalog::engine {
+namespace {
+
+constexpr Duration kFollowPatience = 20ms;
+
+}  // namespace
+
+void Reads::sleep(Read& read, Reach& reach, SeqNum snapshot) {
+  release_followers(read);
+  slots_.rename(read);
+  recycle(read.early_items);
+  read.query.after = snapshot;
+  read.tries = {};
+  read.waited = true;
+  set_timer(read, read.query.wait_until);
+  if (is_current(read, reach)) {
+    read.stage = Stage::kSleeping;
+    waiters_.add(read.shard, read.tag.fingerprint(), read.token);
+    return;
+  }
+  read.stage = Stage::kWatching;
+  (context_.state().tail() > snapshot ? woken_ : watching_).push_back(read.token);
+  if (watching_.size() > 2 * slots_.size()) {
+    std::erase_if(watching_, [&](Token token) { return slots_.find(token) == nullptr; });
+  }
+}
+
+void Reads::on_entry(const Change& change) {
+  const size_t before = woken_.size();
+  waiters_.on_entry(change, woken_);
+  // They have seen that nothing came before this entry. Starting there, they can all share one answer.
+  for (size_t i = before; i < woken_.size(); ++i) {
+    Read& read = *slots_.find(woken_[i]);
+    read.stage = Stage::kWatching;
+    read.query.after = std::max(read.query.after, change.tail_before);
+  }
+  if (context_.state().tail() == change.tail_before) return;
+  woken_.insert(woken_.end(), watching_.begin(), watching_.end());
+  watching_.clear();
+}
+
+void Reads::on_snapshot() {
+  waiters_.wake_all(woken_);
+  woken_.insert(woken_.end(), watching_.begin(), watching_.end());
+  watching_.clear();
+  for (const Token token : woken_) {
+    if (Read* read = slots_.find(token); read != nullptr && read->stage == Stage::kSleeping) {
+      read->stage = Stage::kWatching;
+    }
+  }
+}
+
+void Reads::wake() {
+  Token leader = 0;
+  // Followers that are released meanwhile join the end.
+  for (size_t i = 0; i < woken_.size(); ++i) {
+    Read* read = slots_.find(woken_[i]);
+    if (read == nullptr || (read->stage != Stage::kWatching && read->stage != Stage::kFollowing)) continue;
+    if (read->stage == Stage::kFollowing) {
+      resume(*read);
+      continue;
+    }
+    read->query.least = std::max(read->query.after, context_.state().tail());
+    Read* ahead = slots_.find(leader);
+    if (ahead != nullptr && ahead->tag == read->tag && read->id.empty()) {
+      read->stage = Stage::kFollowing;
+      ahead->followers.push_back(read->token);
+      set_timer(*read, context_.env.now + kFollowPatience);
+    } else {
+      leader = read->token;
+      resume(*read);
+    }
+  }
+  woken_.clear();
+}
+
+void Reads::resume(Read& read) {
+  read.stage = Stage::kFetching;
+  if (!answer_from_index(read)) fetch(read);
+}
+
+void Reads::release_followers(Read& read) {
+  woken_.insert(woken_.end(), read.followers.begin(), read.followers.end());
+  read.followers.clear();
+}
+
+void Reads::end_wait(Read& read) {
+  SeqNum snapshot = read.query.after;
+  if (read.stage == Stage::kSleeping) snapshot = std::max(snapshot, context_.state().tail());
+  context_.clients.answer_page(read.caller, read.query.page(read.caller, snapshot, {}, {}, false));
+  close(read);
+}
+
+}  // namespace metalog::engine

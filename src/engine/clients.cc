@@ -1,0 +1,86 @@
+#include "engine/clients.h"
+
+namespace metalog::engine {
+namespace {
+
+using wire::ErrorCode;
+
+// A slot, with its small buffers.
+constexpr size_t kRequestOverheadBytes = 768;
+constexpr size_t kMaxLargePages = 8;
+constexpr size_t kMaxLargePagesEach = 4;
+constexpr size_t kMaxUnreadBytes = 24 * kMiB;
+// A page this small is cheaper to send than to think about.
+constexpr size_t kTinyPageBytes = 2 * kKiB;
+
+}  // namespace
+
+bool Clients::admit(Caller& caller, size_t request_bytes) {
+  const size_t cost = request_bytes + kRequestOverheadBytes;
+  Account& account = accounts_[caller.client];
+  // An engine with nothing in flight takes any request, however little memory it was given.
+  if (total_.held_bytes > 0 && total_.held_bytes + account.held_bytes + cost > budget_bytes_) {
+    refuse(caller, {ErrorCode::kOverloaded, "the engine has too many requests in flight"});
+    return false;
+  }
+  caller.held_bytes = static_cast<uint32_t>(cost);
+  account.held_bytes += cost;
+  total_.held_bytes += cost;
+  return true;
+}
+
+size_t Clients::unread_bytes(Address client) const {
+  return env_.backlog_bytes(client) + env_.outbox.stream_to(client).size();
+}
+
+bool Clients::permit_large_page(Caller& caller) {
+  if (caller.large_page) return true;
+  if (total_.large_pages == kMaxLargePages) return false;
+  Account& account = accounts_[caller.client];
+  if (account.large_pages == kMaxLargePagesEach ||
+      unread_bytes(caller.client) + (account.large_pages + 1) * wire::kPageBytes > kMaxUnreadBytes) {
+    return false;
+  }
+  ++account.large_pages;
+  ++total_.large_pages;
+  return caller.large_page = true;
+}
+
+void Clients::answer_page(const Caller& caller, const wire::Page& page) {
+  if (page.items.size() > kTinyPageBytes && !caller.large_page &&
+      unread_bytes(caller.client) > kMaxUnreadBytes) {
+    return refuse(caller, {ErrorCode::kOverloaded, "this connection has too many unread answers"});
+  }
+  answer(caller, page);
+}
+
+void Clients::refuse(const Caller& caller, const Refusal& refusal) {
+  overloaded_ += refusal.code == ErrorCode::kOverloaded ? 1 : 0;
+  unavailable_ += refusal.code == ErrorCode::kUnavailable ? 1 : 0;
+  const bool retry = refusal.code == ErrorCode::kOverloaded || refusal.code == ErrorCode::kUnavailable ||
+                     refusal.code == ErrorCode::kDiskFull;
+  answer(caller, wire::Error{caller.request, refusal.code, refusal.maybe_applied, retry, refusal.seq,
+                             refusal.message});
+}
+
+void Clients::release(const Caller& caller) {
+  if (caller.held_bytes == 0) return;
+  for (Account* account : {&accounts_[caller.client], &total_}) {
+    account->held_bytes -= caller.held_bytes;
+    account->large_pages -= caller.large_page ? 1 : 0;
+  }
+}
+
+bool Clients::has_requests(Address client) const {
+  const auto found = accounts_.find(client);
+  return found != accounts_.end() && found->second.held_bytes > 0;
+}
+
+void Clients::describe(Health& health) const {
+  health.gauge("engine_clients", "Connections that have sent a request.", accounts_.size());
+  health.gauge("engine_request_bytes", "Memory held by requests in flight.", total_.held_bytes);
+  health.counter("engine_overloaded_total", "Requests refused because of overload.", overloaded_);
+  health.counter("engine_unavailable_total", "Requests that reached their deadline.", unavailable_);
+}
+
+}  // namespace metalog::engine

@@ -1,0 +1,74 @@
+// Shares an engine's memory for requests among its clients, and carries their answers.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <string>
+
+#include "actor/actor.h"
+#include "actor/env.h"
+#include "wire/client.h"
+
+namespace metalog::engine {
+
+// Whom a request came from, and what it holds until it is answered.
+struct Caller {
+  Address client{};
+  uint64_t request = 0;
+  Time deadline;
+  uint32_t held_bytes = 0;
+  bool large_page = false;
+};
+
+struct Refusal {
+  wire::ErrorCode code{};
+  std::string message;
+  SeqNum seq;
+  bool maybe_applied = false;
+};
+
+// A read that fits this needs no permit.
+inline constexpr uint32_t kSmallPageBytes = 128 * kKiB;
+// How often a read that waits for a permit asks again.
+inline constexpr Duration kPermitRetry = 1ms;
+
+class Clients {
+ public:
+  Clients(Env& env, size_t budget_bytes) : env_(env), budget_bytes_(budget_bytes) {}
+
+  // Reserves memory for a request, or else refuses it. A client may hold no more than is left free, so one
+  // that floods gets at most half, and there is always room for one that doesn't.
+  [[nodiscard]] bool admit(Caller& caller, size_t request_bytes);
+  // A permit to fetch a full page. There are few, and none for a client that isn't reading its answers.
+  [[nodiscard]] bool permit_large_page(Caller& caller);
+
+  // Each of these ends the request.
+  template <class T>
+  void answer(const Caller& caller, const T& message) {
+    env_.send(caller.client, message);
+    release(caller);
+  }
+  void answer_page(const Caller& caller, const wire::Page& page);
+  void refuse(const Caller& caller, const Refusal& refusal);
+  void release(const Caller& caller);
+
+  bool has_requests(Address client) const;
+  void forget(Address client) { accounts_.erase(client); }
+  void describe(Health& health) const;
+
+ private:
+  struct Account {
+    size_t held_bytes = 0;
+    size_t large_pages = 0;
+  };
+
+  size_t unread_bytes(Address client) const;
+
+  Env& env_;
+  const size_t budget_bytes_;
+  Account total_;
+  boost::unordered_flat_map<Address, Account> accounts_;
+  uint64_t overloaded_ = 0;
+  uint64_t unavailable_ = 0;
+};
+
+}  // namespace metalog::engine

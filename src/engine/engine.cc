@@ -1,0 +1,202 @@
+#include "engine/engine.h"
+
+#include "engine/appends.h"
+#include "engine/commands.h"
+#include "engine/reads.h"
+#include "engine/scans.h"
+#include "engine/validate.h"
+
+namespace metalog::engine {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr Duration kDefaultTimeout = 5s;
+constexpr size_t kMaxCommandBytes = 64 * kKiB;
+
+// A quarter of the memory goes to the index and a quarter to requests. The rest is for hints, large pages
+// and the driver's buffers.
+class Engine final : public Actor, Feed::Listener {
+ public:
+  Engine(Env& env, const EngineOptions& options)
+      : env_(env),
+        feed_(env, {options.seeds, HintLevel::kAll, options.relay_use != RelayUse::kNothing}, *this),
+        clients_(env, options.memory_bytes / 4),
+        router_(env, feed_, options.relay_use == RelayUse::kEverything),
+        context_{env, feed_, clients_, router_},
+        reads_(context_, options.memory_bytes / 4),
+        appends_(context_, reads_, options.network_repeats),
+        scans_(context_),
+        commands_(context_) {}
+
+  void receive(Address from, const Message& message) override {
+    if (role_of(from) == Role::kClient) return on_request(from, message);
+    switch (message.type) {
+      case wire::FetchReply::kType:
+        if (const auto reply = message.as<wire::FetchReply>(); reply && reply->route.engine == env_.self) {
+          pool_of(reply->route.token) == Pool::kScans ? scans_.on_reply(*reply) : reads_.on_reply(*reply);
+        }
+        return;
+      case wire::ShardAppendReply::kType:
+        if (const auto reply = message.as<wire::ShardAppendReply>();
+            reply && reply->route.engine == env_.self) {
+          appends_.on_reply(*reply);
+        }
+        return;
+      case wire::AdminReply::kType:
+        if (const auto reply = message.as<wire::AdminReply>()) commands_.on_reply(*reply);
+        return;
+      default:
+        feed_.receive(from, message);
+    }
+  }
+
+  Time poll() override {
+    reads_.poll();
+    for (const Check& check : reads_.checks()) appends_.on_check(check);
+    reads_.checks().clear();
+    appends_.poll();
+    scans_.poll();
+    commands_.poll();
+    const Time next = feed_.poll();
+    return std::min(
+        {next, reads_.next_timer(), appends_.next_timer(), scans_.next_timer(), commands_.next_timer()});
+  }
+
+  void lost(Address peer) override {
+    if (role_of(peer) != Role::kClient) {
+      feed_.lost(peer);
+      router_.lost(peer);
+      return;
+    }
+    if (clients_.has_requests(peer)) {
+      reads_.drop_client(peer);
+      appends_.drop_client(peer);
+      scans_.drop_client(peer);
+      commands_.drop_client(peer);
+    }
+    clients_.forget(peer);
+  }
+
+  // Appends finish, so that their clients learn the outcome. A read is simply asked again elsewhere.
+  bool hand_over() override {
+    stopping_ = true;
+    return appends_.idle();
+  }
+
+  void describe(Health& health) const override {
+    if (stopping_) {
+      health.problem = "the engine is stopping";
+    } else if (!feed_.connected()) {
+      health.problem = "the engine can't reach a leading sequencer";
+    } else if (!context_.founded()) {
+      health.problem = "the engine is still fetching the metalog";
+    }
+    const State& state = feed_.state();
+    health.gauge("engine_tail", "The last sequence number that this engine has applied.", state.tail().value);
+    health.gauge("engine_metalog_index", "The last metalog entry that it has applied.", state.index().value);
+    health.counter("engine_fence_rounds_total", "Fence rounds begun.", feed_.fence_rounds());
+    clients_.describe(health);
+    router_.describe(health);
+    appends_.describe(health);
+    reads_.describe(health);
+    scans_.describe(health);
+  }
+
+ private:
+  void on_entry(const Change& change) override {
+    appends_.on_entry(change);
+    reads_.on_entry(change);
+    scans_.on_entry(change);
+  }
+
+  void on_snapshot() override {
+    appends_.on_snapshot();
+    reads_.on_snapshot();
+    scans_.on_snapshot();
+  }
+
+  void on_new_upstream() override {
+    commands_.resend();
+    const Address before = std::exchange(relay_, router_.relay());
+    if (before != Address() && before != relay_) appends_.resend_unanswered();
+  }
+
+  void on_request(Address client, const Message& message) {
+    if (serve<wire::Read>(client, message) || serve<wire::Append>(client, message) ||
+        serve<wire::Trim>(client, message) || serve<wire::Admin>(client, message)) {
+      return;
+    }
+    const uint64_t request = message.body.size() < sizeof(uint64_t) ? 0 : load<uint64_t>(message.body.data());
+    clients_.refuse({client, request}, {wire::ErrorCode::kInvalid, text("a message of type ", +message.type,
+                                                                        " is malformed or is no request")});
+  }
+
+  template <class Request>
+  bool serve(Address client, const Message& message) {
+    const std::optional<Request> request = message.as<Request>();
+    if (!request) return false;
+    const Duration timeout = request->timeout_ms == 0 ? kDefaultTimeout : milliseconds(request->timeout_ms);
+    start({client, request->request, env_.now + timeout}, *request);
+    return true;
+  }
+
+  bool admit(Caller& caller, size_t request_bytes) {
+    if (!stopping_) return clients_.admit(caller, request_bytes);
+    clients_.refuse(caller, {wire::ErrorCode::kUnavailable, "the engine is stopping"});
+    return false;
+  }
+
+  void start(Caller caller, const wire::Append& request) {
+    RecordView first;
+    if (const auto fault = fault_in(request, first)) return clients_.refuse(caller, *fault);
+    if (admit(caller, request.records.size())) appends_.start(caller, request, first.tag);
+  }
+
+  void start(Caller caller, const wire::Read& request) {
+    if (const auto fault = fault_in(request)) return clients_.refuse(caller, *fault);
+    // The empty prefix needs nothing, so clients use it to see whether the engine is alive.
+    if (request.upto == SeqNum() && request.after == SeqNum())
+      return env_.send(caller.client, wire::Page{caller.request});
+    caller.deadline += milliseconds(request.wait_ms);
+    if (!admit(caller, 0)) return;
+    if (request.tag.empty() || (request.limit == 0 && request.id.empty()))
+      return scans_.start(caller, request);
+    reads_.start(caller, request);
+  }
+
+  void start(Caller caller, const wire::Trim& request) {
+    const std::string command = encoded(wire::Command(wire::TrimCommand{request.before, request.forget}));
+    if (admit(caller, command.size())) commands_.start(caller, command);
+  }
+
+  void start(Caller caller, const wire::Admin& request) {
+    if (request.command.size() > kMaxCommandBytes || !decode<wire::Command>(request.command)) {
+      return clients_.refuse(caller, {wire::ErrorCode::kInvalid, "the admin command is malformed"});
+    }
+    if (admit(caller, request.command.size())) commands_.start(caller, request.command);
+  }
+
+  Env& env_;
+  Feed feed_;
+  Clients clients_;
+  Router router_;
+  Context context_;
+  Reads reads_;
+  Appends appends_;
+  Scans scans_;
+  Commands commands_;
+  Address relay_{};
+  bool stopping_ = false;
+};
+
+}  // namespace
+}  // namespace metalog::engine
+
+namespace metalog {
+
+std::unique_ptr<Actor> make_engine(Env& env, const EngineOptions& options) {
+  return std::make_unique<engine::Engine>(env, options);
+}
+
+}  // namespace metalog

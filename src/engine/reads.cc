@@ -1,0 +1,243 @@
+#include "engine/reads.h"
+
+#include "engine/fetch_reply.h"
+
+namespace metalog::engine {
+namespace {
+
+size_t count_items(Bytes items) {
+  size_t count = 0;
+  for (Item item; take_item(items, item);) ++count;
+  return count;
+}
+
+}  // namespace
+
+Reads::Reads(const Context& context, size_t index_bytes)
+    : context_(context),
+      slots_(Pool::kReads, static_cast<uint32_t>(context.env.random.next())),
+      fencing_(context.feed),
+      index_(index_bytes),
+      waiters_(context.feed) {}
+
+Reads::Read& Reads::open(const Caller& caller, const Query& query, const TagKey& tag, Bytes id) {
+  Read& read = slots_.acquire();
+  static_cast<Progress&>(read) = {.caller = caller, .query = query, .tag = tag};
+  read.id = id;
+  return read;
+}
+
+void Reads::start(const Caller& caller, const wire::Read& request) {
+  ++started_;
+  Query query = Query::from(request, context_.env.now);
+  if (!request.id.empty()) query.limit = 1;
+  begin(open(caller, query, tag_key(context_.env.cluster, request.tag), request.id));
+}
+
+void Reads::check(Token append, const TagKey& tag, Bytes id, Time deadline) {
+  Read& read = open({.deadline = deadline}, {.limit = 1, .backward = true}, tag, id);
+  read.append = append;
+  begin(read);
+}
+
+void Reads::begin(Read& read) {
+  set_timer(read, kNever);
+  if (!read.query.needs_fence(context_)) return pin(read, false);
+  fencing_.add(read.token);
+  if (!context_.founded()) return;
+  read.shard = context_.state().home_of(read.tag);
+  if (!index_may_answer(read)) fetch(read);
+}
+
+void Reads::pin(Read& read, bool fenced) {
+  if (const auto refusal = read.query.pin(context_, fenced)) return refuse(read, *refusal);
+  read.stage = Stage::kFetching;
+  read.shard = context_.state().home_of(read.tag);
+  if (read.early) {
+    const wire::FetchReply reply = *std::exchange(read.early, std::nullopt);
+    judge(read, reply);
+  } else if (read.tries.count == 0 && !answer_from_index(read)) {
+    fetch(read);
+  }
+}
+
+// Whether what reaches this far also holds now. If so, the next check need not look at the same hints.
+bool Reads::is_current(const Read& read, Reach& reach) const {
+  if (reach.open_links) return false;
+  const Offset length = context_.state().shard(read.shard).ordered.length;
+  if (context_.feed.hints().may_have_tag(read.shard, reach.clear, length, read.tag.fingerprint()))
+    return false;
+  reach.clear = length;
+  reach.through = std::max(reach.through, context_.state().tail());
+  return true;
+}
+
+std::optional<SeqNum> Reads::snapshot_for(const Read& read, Reach& reach, SeqNum least) const {
+  if (reach.through < least && !is_current(read, reach)) return std::nullopt;
+  return read.query.upto.value_or(reach.through);
+}
+
+bool Reads::index_may_answer(Read& read) {
+  TagIndex::Entry* entry = index_.find(read.tag);
+  if (entry == nullptr || !read.id.empty()) return false;
+  read.hot = entry->reach.open_links;
+  return index_.select(*entry, read.query, context_.state().trims().before) &&
+         snapshot_for(read, entry->reach, context_.state().tail());
+}
+
+bool Reads::answer_from_index(Read& read) {
+  TagIndex::Entry* entry = index_.find(read.tag);
+  if (entry == nullptr || !read.id.empty()) return false;
+  const std::optional<SeqNum> snapshot = snapshot_for(read, entry->reach, read.query.least);
+  if (!snapshot) return false;
+  const std::optional<Excerpt> excerpt = index_.select(*entry, read.query, context_.state().trims().before);
+  if (!excerpt) return false;
+  local_ += read.waited ? 0 : 1;
+  deliver(read, *excerpt, entry->reach, *snapshot);
+  return true;
+}
+
+void Reads::fetch(Read& read) {
+  const Query& query = read.query;
+  const bool by_id = !read.id.empty() && read.append == 0;
+  // A replica that is cut off from the sequencers may never get to `upto`, and still be able to vouch for it.
+  const bool may_wait = read.stage != Stage::kFencing && !(query.upto && read.tries.count % 2 == 0);
+  wire::Fetch request{.shard = read.shard,
+                      .tag = read.tag,
+                      .after = query.after,
+                      .upto = query.upto.value_or(SeqNum::max()),
+                      .min_through = may_wait ? query.least : SeqNum(),
+                      .limit = by_id ? 0 : query.limit,
+                      .limit_bytes = read.caller.large_page ? uint32_t{wire::kPageBytes} : kSmallPageBytes,
+                      .backward = query.backward,
+                      .id = Bytes(read.id)};
+  set_timer(read, context_.router.fetch(request, read.token, read.tries, read.hot));
+}
+
+void Reads::on_reply(const wire::FetchReply& reply) {
+  Read* read = slots_.find(reply.route.token);
+  if (read == nullptr || read->tries.count == 0) return;
+  context_.router.on_reply(reply, read->tries);
+  if (read->stage == Stage::kFetching) return judge(*read, reply);
+  if (read->stage != Stage::kFencing || read->early) return;
+  if (reply.status == wire::FetchStatus::kUnavailable) return fetch_again(*read);
+  read->early_items.append(reply.items);
+  read->early = reply;
+  read->early->items = read->early_items.view();
+  set_timer(*read, kNever);
+}
+
+void Reads::judge(Read& read, const wire::FetchReply& reply) {
+  const State& state = context_.state();
+  const Query& query = read.query;
+  const bool by_id = !read.id.empty() && read.append == 0;
+  const std::optional<Excerpt> excerpt = usable_excerpt(reply, query, by_id, state.trims());
+  if (!excerpt) return fetch_again(read);
+
+  Reach reach = reach_of(reply, state.shard(read.shard));
+  // Going forward, later records change neither a page that is full nor the start of a history.
+  const bool settled =
+      !query.backward && !by_id && (excerpt->more || reply.status == wire::FetchStatus::kTrimmed);
+  const std::optional<SeqNum> snapshot = settled ? query.upto.value_or(std::max(reply.through, query.least))
+                                                 : snapshot_for(read, reach, query.least);
+  if (!snapshot) return fetch_again(read);
+  accept(read, reply, *excerpt, reach, *snapshot);
+}
+
+void Reads::accept(Read& read, const wire::FetchReply& reply, const Excerpt& excerpt, Reach& reach,
+                   SeqNum snapshot) {
+  const bool is_trimmed = reply.status == wire::FetchStatus::kTrimmed;
+  if (read.append != 0) {
+    checks_.push_back(
+        {read.append, is_trimmed ? reply.last_trimmed : excerpt.last, reply.id_seq != SeqNum()});
+    return close(read);
+  }
+  if (is_trimmed) return refuse(read, trimmed(reply.trimmed_before));
+  if (excerpt.more && !read.caller.large_page && excerpt.items.size() >= kSmallPageBytes &&
+      count_items(excerpt.items) < read.query.limit) {
+    return fetch_large_page(read);
+  }
+  if (read.id.empty() && !read.query.upto) index_.learn(read.tag, read.query, excerpt, reach);
+  deliver(read, excerpt, reach, snapshot);
+}
+
+void Reads::fetch_again(Read& read) {
+  ++refetched_;
+  if (Router::may_hurry(read.tries)) return fetch(read);
+  set_timer(read, context_.router.retry_time(read.tries));
+}
+
+void Reads::fetch_large_page(Read& read) {
+  if (!context_.clients.permit_large_page(read.caller)) {
+    read.stage = Stage::kWantsPermit;
+    recycle(read.early_items);
+    return set_timer(read, context_.env.now + kPermitRetry);
+  }
+  slots_.rename(read);
+  read.stage = Stage::kFetching;
+  read.tries = {};
+  fetch(read);
+}
+
+void Reads::deliver(Read& read, const Excerpt& excerpt, Reach& reach, SeqNum snapshot) {
+  if (excerpt.items.empty() && read.query.waits(context_.env.now)) return sleep(read, reach, snapshot);
+  context_.clients.answer_page(
+      read.caller, read.query.page(read.caller, snapshot, excerpt.items, excerpt.last, excerpt.more));
+  close(read);
+}
+
+void Reads::set_timer(const Read& read, Time due) {
+  slots_.set_timer(read, std::min(due, read.caller.deadline));
+}
+
+void Reads::on_timer(Read& read) {
+  const Time now = context_.env.now;
+  if (read.stage == Stage::kSleeping || read.stage == Stage::kWatching) return end_wait(read);
+  if (now >= read.caller.deadline) {
+    return refuse(read, context_.timed_out(read.stage == Stage::kFencing       ? "the sequencers"
+                                           : read.stage == Stage::kWantsPermit ? "other large reads"
+                                                                               : text("shard ", read.shard)));
+  }
+  if (read.stage == Stage::kWantsPermit) return fetch_large_page(read);
+  if (read.stage == Stage::kFollowing) return resume(read);
+  if (context_.router.may_hedge(read.tries)) return fetch(read);
+  set_timer(read, now + Router::kHedgeRetry);
+}
+
+void Reads::refuse(Read& read, const Refusal& refusal) {
+  if (read.append == 0) context_.clients.refuse(read.caller, refusal);
+  close(read);
+}
+
+void Reads::close(Read& read) {
+  if (read.stage == Stage::kSleeping) waiters_.remove(read.shard, read.tag.fingerprint(), read.token);
+  release_followers(read);
+  recycle(read.early_items);
+  slots_.release(read);
+}
+
+void Reads::drop_client(Address client) {
+  slots_.for_each([&](Read& read) {
+    if (read.caller.client != client) return;
+    context_.clients.release(read.caller);
+    close(read);
+  });
+}
+
+void Reads::poll() {
+  fencing_.drain([&](Token token) {
+    if (Read* read = slots_.find(token)) pin(*read, true);
+  });
+  slots_.fire_timers(context_.env.now, [&](Read& read) { on_timer(read); });
+  wake();
+  fencing_.prune(slots_);
+}
+
+void Reads::describe(Health& health) const {
+  health.counter("engine_reads_total", "Reads by tag.", started_);
+  health.counter("engine_local_reads_total", "Reads by tag that needed no fetch.", local_);
+  health.counter("engine_refetches_total", "Answers from replicas that were too old to use.", refetched_);
+  health.gauge("engine_reads_in_flight", "Reads by tag, blocking ones included.", slots_.size());
+}
+
+}  // namespace metalog::engine

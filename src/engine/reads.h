@@ -1,0 +1,109 @@
+// Reads by tag. The fence and the fetch travel side by side, and the answer is released once it is known to
+// hold at a snapshot that the fence allows.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "engine/query.h"
+#include "engine/tag_index.h"
+#include "engine/waiters.h"
+
+namespace metalog::engine {
+
+// The outcome of a strong look at a tag, on behalf of a conditional append.
+struct Check {
+  Token append = 0;
+  SeqNum last;  // The tag's last record, kept or trimmed.
+  bool has_id = false;
+};
+
+class Reads {
+ public:
+  Reads(const Context& context, size_t index_bytes);
+
+  void start(const Caller& caller, const wire::Read& request);
+  // The outcome appears in checks(), unless the deadline comes first.
+  void check(Token append, const TagKey& tag, Bytes id, Time deadline);
+  std::vector<Check>& checks() { return checks_; }
+
+  void on_reply(const wire::FetchReply& reply);
+  void on_entry(const Change& change);
+  void on_snapshot();
+  void drop_client(Address client);
+  void poll();
+  Time next_timer() const { return slots_.next_timer(); }
+  void describe(Health& health) const;
+
+ private:
+  enum class Stage : uint8_t {
+    kFencing,   // Perhaps fetching too.
+    kFetching,  // `query.least` is set from here on.
+    kWantsPermit,
+    kSleeping,   // Until a fingerprint matches.
+    kWatching,   // Until the tail moves: with a link open, no fingerprint will tell.
+    kFollowing,  // Until another waiter's fetch of the same tag has fed the index.
+  };
+
+  struct Progress {
+    Caller caller;
+    Token append = 0;  // Set for a check, which has no client.
+    Query query;
+    TagKey tag;
+    ShardId shard = 0;
+    Stage stage{};
+    bool hot = false;
+    bool waited = false;
+    Tries tries;
+    std::optional<wire::FetchReply> early;  // It came before the fence.
+  };
+
+  struct Read : Progress {
+    Token token = 0;
+    std::string id;
+    Buffer early_items;
+    std::vector<Token> followers;
+  };
+
+  // reads.cc
+  Read& open(const Caller& caller, const Query& query, const TagKey& tag, Bytes id);
+  void begin(Read& read);
+  void pin(Read& read, bool fenced);
+  std::optional<SeqNum> snapshot_for(const Read& read, Reach& reach, SeqNum least) const;
+  bool is_current(const Read& read, Reach& reach) const;
+  bool index_may_answer(Read& read);
+  bool answer_from_index(Read& read);
+  void fetch(Read& read);
+  void judge(Read& read, const wire::FetchReply& reply);
+  void accept(Read& read, const wire::FetchReply& reply, const Excerpt& excerpt, Reach& reach,
+              SeqNum snapshot);
+  void fetch_again(Read& read);
+  void fetch_large_page(Read& read);
+  void deliver(Read& read, const Excerpt& excerpt, Reach& reach, SeqNum snapshot);
+  void on_timer(Read& read);
+  void set_timer(const Read& read, Time due);
+  void refuse(Read& read, const Refusal& refusal);
+  void close(Read& read);
+
+  // blocking_reads.cc
+  void sleep(Read& read, Reach& reach, SeqNum snapshot);
+  void wake();
+  void resume(Read& read);
+  void release_followers(Read& read);
+  void end_wait(Read& read);
+
+  Context context_;
+  Slots<Read> slots_;
+  FenceQueue fencing_;
+  TagIndex index_;
+  Waiters waiters_;
+  std::vector<Token> watching_;
+  std::vector<Token> woken_;
+  std::vector<Check> checks_;
+
+  uint64_t started_ = 0;
+  uint64_t local_ = 0;
+  uint64_t refetched_ = 0;
+};
+
+}  // namespace metalog::engine

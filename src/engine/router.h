@@ -1,0 +1,63 @@
+// Decides which replica a fetch goes to and by which path, and remembers who is slow.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "actor/actor.h"
+#include "engine/slots.h"
+#include "ordering/feed.h"
+#include "ordering/patience.h"
+
+namespace metalog::engine {
+
+// The tries at one fetch.
+struct Tries {
+  Address replica{};  // The latest one's.
+  Time sent_at;
+  uint16_t count = 0;
+  uint16_t timeouts = 0;
+  bool answered = false;
+};
+
+class Router {
+ public:
+  Router(Env& env, const Feed& feed, bool through_relays)
+      : env_(env), feed_(feed), through_relays_(through_relays) {}
+
+  // Where to send a message for this replica. After a timeout the other relay is tried.
+  Address path_to(Address replica, unsigned timeouts) const;
+  // The relay that first tries go through, or zero.
+  Address relay() const;
+
+  // Fills in the route and sends. Returns when to try again. A `hot` tag is spread over the replicas.
+  Time fetch(wire::Fetch& request, Token token, Tries& tries, bool hot = false);
+  void on_reply(const wire::FetchReply& reply, Tries& tries);
+  // Whether a fetch that has timed out should be sent again now. When everything is slow, doing so for all
+  // would only make it slower.
+  [[nodiscard]] bool may_hedge(Tries& tries);
+  // Whether to go on to another replica at once after a useless answer, and not wait for the timer.
+  static bool may_hurry(const Tries& tries) { return tries.count - tries.timeouts <= kQuickTries; }
+  Time retry_time(const Tries& tries) const { return tries.sent_at + patience_.wait(tries.timeouts); }
+  void lost(Address peer);
+
+  void describe(Health& health) const;
+
+  static constexpr Duration kHedgeRetry = 4ms;
+
+ private:
+  static constexpr int kQuickTries = 3;
+
+  Address choose(const ShardState& shard, const Tries& tries, bool hot);
+  bool is_usable(Address replica);
+
+  Env& env_;
+  const Feed& feed_;
+  const bool through_relays_;
+  Patience patience_{3ms, 200ms};
+  boost::unordered_flat_map<Address, Time> slow_;  // With when each gets its next chance.
+  int hedge_credit_ = 0;                           // Below zero once some has been spent.
+  uint64_t fetches_ = 0;
+  uint64_t hedges_ = 0;
+};
+
+}  // namespace metalog::engine

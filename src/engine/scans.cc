@@ -1,0 +1,246 @@
+#include "engine/scans.h"
+
+#include <algorithm>
+
+namespace metalog::engine {
+namespace {
+
+constexpr size_t kMinPartBytes = 16 * kKiB;
+constexpr size_t kSpareWorkspaces = 4;
+
+}  // namespace
+
+Scans::Scans(const Context& context)
+    : context_(context),
+      slots_(Pool::kScans, 0),
+      parts_(Pool::kScans, static_cast<uint32_t>(context.env.random.next())),
+      fencing_(context.feed) {}
+
+void Scans::start(const Caller& caller, const wire::Read& request) {
+  ++started_;
+  Scan& scan = slots_.acquire();
+  scan = {.token = scan.token, .caller = caller, .query = Query::from(request, context_.env.now)};
+  slots_.set_timer(scan, caller.deadline);
+  if (!scan.query.needs_fence(context_)) return pin(scan, false);
+  fencing_.add(scan.token);
+}
+
+void Scans::pin(Scan& scan, bool fenced) {
+  if (const auto refusal = scan.query.pin(context_, fenced)) return refuse(scan, *refusal);
+  if (scan.query.after < context_.state().tail() || !scan.query.waits(context_.env.now)) return begin(scan);
+  scan.stage = Stage::kWaiting;
+  slots_.set_timer(scan, scan.query.wait_until);
+  if (waiting_.size() > 2 * slots_.size()) {
+    std::erase_if(waiting_, [&](Token token) { return slots_.find(token) == nullptr; });
+  }
+  waiting_.push_back(scan.token);
+  woken_at_ = context_.state().tail();
+}
+
+void Scans::begin(Scan& scan) {
+  scan.snapshot = scan.query.upto.value_or(context_.state().tail());
+  scan.low = std::min(scan.query.after, scan.snapshot);
+  scan.high = scan.snapshot;
+  if (scan.query.limit == 0 || scan.low == scan.high) return finish(scan);
+  if (spare_.empty()) spare_.push_back(std::make_unique<Workspace>());
+  scan.space = std::move(spare_.back());
+  spare_.pop_back();
+  scan.space->page.clear();
+  open_window(scan);
+}
+
+void Scans::open_window(Scan& scan) {
+  const size_t room_bytes = wire::kPageBytes - scan.space->page.size();
+  const size_t size =
+      std::min<size_t>({scan.high - scan.low, scan.query.limit - scan.count, room_bytes / item_bytes_ + 1});
+  scan.window_low = scan.query.backward ? scan.high - size : scan.low;
+  scan.window_high = scan.window_low + size;
+  const SeqNum trimmed_before = context_.state().trims().before;
+  if (scan.window_low + 1 < trimmed_before) return refuse(scan, trimmed(trimmed_before));
+
+  const bool large = scan.space->page.size() + size * item_bytes_ > kSmallPageBytes && size > 1;
+  if (large && !context_.clients.permit_large_page(scan.caller)) {
+    scan.stage = Stage::kWantsPermit;
+    return slots_.set_timer(scan, std::min(context_.env.now + kPermitRetry, scan.caller.deadline));
+  }
+  scan.stage = Stage::kFetching;
+  slots_.set_timer(scan, scan.caller.deadline);
+  scan.space->arrived.clear();
+  scan.space->places.assign(size, {});
+  scan.missing = size;
+
+  const auto may_have_some = [&](SeqNum newest) { return newest > scan.window_low; };
+  scan.unanswered = std::ranges::count_if(newest_, may_have_some);
+  // Twice an even share. If a shard has more than that, the window is cut short and another follows.
+  const size_t share = 2 * (large ? room_bytes : kSmallPageBytes) / std::max<size_t>(scan.unanswered, 2);
+  scan.part_bytes = static_cast<uint32_t>(std::max(share, kMinPartBytes));
+  for (size_t shard = 0; shard < newest_.size(); ++shard) {
+    if (!may_have_some(newest_[shard])) continue;
+    Part& part = parts_.acquire();
+    part = {part.token, &scan, static_cast<ShardId>(shard)};
+    scan.parts.push_back(part.token);
+    fetch(part);
+  }
+}
+
+void Scans::fetch(Part& part) {
+  const Scan& scan = *part.scan;
+  wire::Fetch request{.shard = part.shard,
+                      .tag = kWholeShard,
+                      .after = scan.window_low,
+                      .upto = scan.window_high,
+                      .min_through = std::min(scan.window_high, newest_[part.shard]),
+                      .limit = static_cast<uint32_t>(scan.space->places.size()),
+                      .limit_bytes = scan.part_bytes,
+                      .backward = scan.query.backward};
+  parts_.set_timer(part, context_.router.fetch(request, part.token, part.tries));
+}
+
+bool Scans::take_items(Scan& scan, Bytes items) {
+  Workspace& space = *scan.space;
+  size_t offset = space.arrived.size();
+  space.arrived.append(items);
+  for (Item item; !items.empty();) {
+    if (!take_item(items, item) || item.seq <= scan.window_low || item.seq > scan.window_high) return false;
+    Place& place =
+        space.places[scan.query.backward ? scan.window_high - item.seq : item.seq - scan.window_low - 1];
+    scan.missing -= place.size_bytes == 0 ? 1 : 0;
+    place = {static_cast<uint32_t>(offset),
+             static_cast<uint32_t>(kItemHeaderBytes + item.record.bytes.size())};
+    offset += place.size_bytes;
+  }
+  return true;
+}
+
+void Scans::on_reply(const wire::FetchReply& reply) {
+  Part* part = parts_.find(reply.route.token);
+  if (part == nullptr) return;
+  Scan& scan = *part->scan;
+  context_.router.on_reply(reply, part->tries);
+  // The replica may have trimmed further than this engine knows.
+  if (reply.status != wire::FetchStatus::kUnavailable && scan.window_low + 1 < reply.trimmed_before) {
+    return refuse(scan, trimmed(reply.trimmed_before));
+  }
+  const bool far_enough = reply.through >= std::min(scan.window_high, newest_[part->shard]);
+  if (reply.status != wire::FetchStatus::kOk || !far_enough || !take_items(scan, reply.items)) {
+    if (Router::may_hurry(part->tries)) fetch(*part);
+    return;
+  }
+  parts_.release(*part);
+  // With every record here, a shard that hasn't answered has none, and may as well be down.
+  if (--scan.unanswered == 0 || scan.missing == 0) close_window(scan);
+}
+
+void Scans::close_window(Scan& scan) {
+  drop_parts(scan);
+  Workspace& space = *scan.space;
+  const size_t bytes_before = space.page.size();
+  uint32_t taken = 0;
+  for (const Place& place : space.places) {
+    if (place.size_bytes == 0 || space.page.size() >= wire::kPageBytes) break;
+    space.page.append(space.arrived.view().substr(place.offset, place.size_bytes));
+    ++taken;
+  }
+  if (taken == 0) {
+    return refuse(scan, {wire::ErrorCode::kUnavailable, "the shards' answers lack a record of this range"});
+  }
+  item_bytes_ = (space.page.size() - bytes_before) / taken;
+  scan.count += taken;
+  if (scan.query.backward) {
+    scan.high = scan.high - taken;
+  } else {
+    scan.low += taken;
+  }
+  // The last bit of room on a page isn't worth a round trip.
+  const bool full = scan.count == scan.query.limit || space.page.size() >= wire::kPageBytes * 3 / 4;
+  if (full || scan.low == scan.high) return finish(scan);
+  open_window(scan);
+}
+
+void Scans::drop_parts(Scan& scan) {
+  for (const Token token : scan.parts) {
+    if (Part* part = parts_.find(token)) parts_.release(*part);
+  }
+  scan.parts.clear();
+}
+
+void Scans::finish(Scan& scan) {
+  records_ += scan.count;
+  const SeqNum last = scan.query.backward ? scan.high + 1 : scan.low;
+  const Bytes items = scan.space ? scan.space->page.view() : Bytes();
+  context_.clients.answer_page(
+      scan.caller, scan.query.page(scan.caller, scan.snapshot, items, last, scan.low < scan.high));
+  close(scan);
+}
+
+void Scans::refuse(Scan& scan, const Refusal& refusal) {
+  context_.clients.refuse(scan.caller, refusal);
+  close(scan);
+}
+
+void Scans::close(Scan& scan) {
+  drop_parts(scan);
+  if (scan.space && spare_.size() < kSpareWorkspaces) spare_.push_back(std::move(scan.space));
+  scan.space.reset();
+  slots_.release(scan);
+}
+
+void Scans::on_timer(Scan& scan) {
+  if (scan.stage == Stage::kWaiting) return begin(scan);
+  if (context_.env.now < scan.caller.deadline) return open_window(scan);
+  std::string awaited = scan.stage == Stage::kFencing ? "the sequencers" : "other large reads";
+  for (const Token token : scan.parts) {
+    if (const Part* part = parts_.find(token)) awaited = text("shard ", part->shard);
+  }
+  refuse(scan, context_.timed_out(awaited));
+}
+
+void Scans::on_entry(const Change& change) {
+  const State& state = context_.state();
+  newest_.resize(state.shard_count());
+  for (const ShardId shard : change.advanced) {
+    const std::deque<Run>& runs = state.shard(shard).runs;
+    if (!runs.empty()) newest_[shard] = runs.back().first_seq + (runs.back().count - 1);
+  }
+}
+
+void Scans::on_snapshot() {
+  const State& state = context_.state();
+  newest_.resize(state.shard_count());
+  for (ShardId shard = 0; shard < state.shard_count(); ++shard) {
+    if (state.shard(shard).ordered.records != Ordinal()) newest_[shard] = state.tail();
+  }
+}
+
+void Scans::drop_client(Address client) {
+  slots_.for_each([&](Scan& scan) {
+    if (scan.caller.client != client) return;
+    context_.clients.release(scan.caller);
+    close(scan);
+  });
+}
+
+void Scans::poll() {
+  const Time now = context_.env.now;
+  if (!waiting_.empty() && context_.state().tail() > woken_at_) {
+    for (const Token token : std::exchange(waiting_, {})) {
+      if (Scan* scan = slots_.find(token); scan != nullptr && scan->stage == Stage::kWaiting) begin(*scan);
+    }
+  }
+  fencing_.drain([&](Token token) {
+    if (Scan* scan = slots_.find(token)) pin(*scan, true);
+  });
+  slots_.fire_timers(now, [&](Scan& scan) { on_timer(scan); });
+  parts_.fire_timers(now, [&](Part& part) {
+    if (context_.router.may_hedge(part.tries)) return fetch(part);
+    parts_.set_timer(part, now + Router::kHedgeRetry);
+  });
+  fencing_.prune(slots_);
+}
+
+void Scans::describe(Health& health) const {
+  health.counter("engine_scans_total", "Reads of the whole log or of its tail.", started_);
+  health.counter("engine_scanned_records_total", "Records that those reads returned.", records_);
+}
+
+}  // namespace metalog::engine

@@ -1,0 +1,130 @@
+#include "engine/tag_index.h"
+
+#include <algorithm>
+#include <bit>
+#include <boost/container/static_vector.hpp>
+
+#include "base/check.h"
+
+namespace metalog::engine {
+namespace {
+
+constexpr size_t kMaxItems = 4;
+// A tag's newest record is kept up to the first size, and older ones while all fit the second.
+constexpr size_t kMaxRecordBytes = 16 * kKiB;
+constexpr size_t kMaxHistoryBytes = kKiB;
+constexpr size_t kMinMemoryBytes = 4 * kMaxRecordBytes;
+
+struct Slice {
+  SeqNum seq;
+  Bytes bytes;
+};
+
+bool take_slice(Bytes& items, Slice& slice) {
+  const char* begin = items.data();
+  Item item;
+  if (!take_item(items, item)) return false;
+  slice = {item.seq, Bytes(begin, items.data() - begin)};
+  return true;
+}
+
+// Newest first. One more than are kept, since the next one down marks the floor.
+using Newest = boost::container::static_vector<Slice, kMaxItems + 1>;
+
+Newest newest_of(Bytes items, bool backward) {
+  Newest newest;
+  for (Slice slice; take_slice(items, slice);) {
+    if (newest.size() == Newest::static_capacity) {
+      if (backward) break;
+      newest.pop_back();
+    }
+    newest.insert(backward ? newest.end() : newest.begin(), slice);
+  }
+  return newest;
+}
+
+}  // namespace
+
+TagIndex::TagIndex(size_t memory_bytes) {
+  size_t total = std::max(memory_bytes, kMinMemoryBytes);
+  mask_ = std::bit_floor(total / 4 / sizeof(Entry)) - 1;
+  const size_t table_bytes = (mask_ + 1) * sizeof(Entry);
+  ring_bytes_ = total - table_bytes - alignof(Entry);
+  memory_.reset(std::calloc(total, 1));  // NOLINT(*-no-malloc)
+  void* aligned = memory_.get();
+  CHECK(aligned != nullptr);
+  entries_ = static_cast<Entry*>(std::align(alignof(Entry), table_bytes, aligned, total));
+  ring_ = static_cast<char*>(aligned) + table_bytes;
+}
+
+TagIndex::Entry* TagIndex::find(const TagKey& tag) {
+  Entry& entry = place_of(tag);
+  const bool overwritten = entry.size_bytes > 0 && written_bytes_ - entry.position > ring_bytes_;
+  return entry.tag == tag && !overwritten ? &entry : nullptr;
+}
+
+std::optional<Excerpt> TagIndex::select(const Entry& entry, const Query& query, SeqNum trimmed_before) {
+  const bool whole = query.after >= entry.floor;
+  if (!whole && !query.backward) return std::nullopt;
+
+  Newest wanted;
+  Bytes items(ring_ + entry.position % ring_bytes_, entry.size_bytes);
+  for (Slice slice; take_slice(items, slice);) {
+    if (slice.seq > query.after && slice.seq <= query.upto.value_or(SeqNum::max())) wanted.push_back(slice);
+  }
+  if (!whole && wanted.size() < query.limit) return std::nullopt;
+  if (!query.backward) std::ranges::reverse(wanted);
+
+  Excerpt excerpt{.more = wanted.size() > query.limit || !whole};
+  wanted.resize(std::min<size_t>(wanted.size(), query.limit));
+  selected_.clear();
+  for (const Slice& slice : wanted) {
+    if (slice.seq < trimmed_before) return std::nullopt;  // Only a replica knows whether it is forgotten.
+    if (wanted.size() > 1) selected_.append(slice.bytes);
+    excerpt.last = slice.seq;
+  }
+  excerpt.items = wanted.size() == 1 ? wanted[0].bytes : selected_.view();
+  return excerpt;
+}
+
+char* TagIndex::allocate(Entry& entry, size_t size_bytes) {
+  const size_t left = ring_bytes_ - written_bytes_ % ring_bytes_;
+  if (size_bytes > left) written_bytes_ += left;
+  entry.position = std::exchange(written_bytes_, written_bytes_ + size_bytes);
+  entry.size_bytes = static_cast<uint32_t>(size_bytes);
+  return ring_ + entry.position % ring_bytes_;
+}
+
+void TagIndex::learn(const TagKey& tag, const Query& query, const Excerpt& answer, const Reach& reach) {
+  // A replica that is behind `after` can't say what lies between.
+  if ((answer.more && !query.backward) || reach.through < query.after) return;
+  Entry* known = find(tag);
+  if (known != nullptr && known->reach.through > reach.through) return;
+  if (known != nullptr && answer.items.empty() && known->floor <= query.after &&
+      known->reach.through >= query.after) {
+    known->reach = reach;
+    return;
+  }
+
+  // Going backward, a full page says nothing of what lies below it, not even that nothing is trimmed there.
+  const Newest newest = newest_of(answer.items, query.backward);
+  const bool stopped_short = query.backward && (answer.more || newest.size() >= query.limit);
+  SeqNum floor = stopped_short ? answer.last - 1 : query.after;
+  size_t count = 0;
+  size_t size_bytes = 0;
+  for (const Slice& slice : newest) {
+    if (count == kMaxItems ||
+        size_bytes + slice.bytes.size() > (count == 0 ? kMaxRecordBytes : kMaxHistoryBytes)) {
+      floor = slice.seq;
+      break;
+    }
+    size_bytes += slice.bytes.size();
+    ++count;
+  }
+
+  Entry& entry = place_of(tag) = {tag, reach, floor};
+  char* to = allocate(entry, size_bytes);
+  for (size_t i = 0; i < count; ++i) to = std::ranges::copy(newest[i].bytes, to).out;
+}
+
+}  // namespace metalog::engine

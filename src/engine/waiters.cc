@@ -1,0 +1,46 @@
+#include "engine/waiters.h"
+
+namespace metalog::engine {
+
+void Waiters::add(ShardId shard, Fingerprint fingerprint, Token token) {
+  if (shard >= shards_.size()) shards_.resize(shard + 1);
+  shards_[shard].seen = feed_.state().shard(shard).ordered.length;
+  shards_[shard].tokens[fingerprint].push_back(token);
+}
+
+void Waiters::remove(ShardId shard, Fingerprint fingerprint, Token token) {
+  auto& tokens = shards_[shard].tokens;
+  const auto found = tokens.find(fingerprint);
+  if (found == tokens.end()) return;
+  std::erase(found->second, token);
+  if (found->second.empty()) tokens.erase(found);
+}
+
+void Waiters::on_entry(const Change& change, std::vector<Token>& woken) {
+  for (const ShardId id : change.advanced) {
+    if (id >= shards_.size() || shards_[id].tokens.empty()) continue;
+    Shard& shard = shards_[id];
+    const Offset length = feed_.state().shard(id).ordered.length;
+    if (!feed_.hints().list_tags(id, std::exchange(shard.seen, length), length, fresh_)) {
+      wake_all(shard, woken);
+      continue;
+    }
+    for (const Fingerprint fingerprint : fresh_) {
+      const auto found = shard.tokens.find(fingerprint);
+      if (found == shard.tokens.end()) continue;
+      woken.insert(woken.end(), found->second.begin(), found->second.end());
+      shard.tokens.erase(found);
+    }
+  }
+}
+
+void Waiters::wake_all(Shard& shard, std::vector<Token>& woken) {
+  for (const auto& group : shard.tokens) woken.insert(woken.end(), group.second.begin(), group.second.end());
+  shard.tokens.clear();
+}
+
+void Waiters::wake_all(std::vector<Token>& woken) {
+  for (Shard& shard : shards_) wake_all(shard, woken);
+}
+
+}  // namespace metalog::engine

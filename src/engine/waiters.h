@@ -1,0 +1,37 @@
+// Blocking reads that have found nothing, until their tag may have gained a record.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <vector>
+
+#include "engine/slots.h"
+#include "ordering/feed.h"
+
+namespace metalog::engine {
+
+class Waiters {
+ public:
+  explicit Waiters(const Feed& feed) : feed_(feed) {}
+
+  // Woken by the next entry of the shard that may have this fingerprint.
+  void add(ShardId shard, Fingerprint fingerprint, Token token);
+  void remove(ShardId shard, Fingerprint fingerprint, Token token);
+
+  // Each moves the tokens that it wakes to `woken`. Those with one fingerprint lie together.
+  void on_entry(const Change& change, std::vector<Token>& woken);
+  void wake_all(std::vector<Token>& woken);
+
+ private:
+  struct Shard {
+    Offset seen;
+    boost::unordered_flat_map<Fingerprint, std::vector<Token>> tokens;
+  };
+
+  static void wake_all(Shard& shard, std::vector<Token>& woken);
+
+  const Feed& feed_;
+  std::vector<Shard> shards_;
+  std::vector<Fingerprint> fresh_;
+};
+
+}  // namespace metalog::engine

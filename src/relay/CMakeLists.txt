@@ -1,0 +1,1 @@
+metalog_library(relay metalog_ordering)

@@ -1,0 +1,142 @@
+#include "relay/relay.h"
+
+#include <deque>
+
+#include "ordering/feed.h"
+#include "ordering/publisher.h"
+#include "relay/fetch_merger.h"
+
+namespace metalog::relay {
+namespace {
+
+constexpr size_t kMaxWaitingFences = 1 << 16;
+
+class Relay final : public Actor, Feed::Listener {
+ public:
+  Relay(Env& env, const RelayOptions& options)
+      : env_(env),
+        feed_(env, {options.seeds, HintLevel::kAll, /*use_relays=*/false}, *this),
+        publisher_(env, feed_.state()),
+        merger_(env) {}
+
+  void receive(Address from, const Message& message) override {
+    switch (message.type) {
+      case wire::ShardAppend::kType:
+      case wire::Fetch::kType:
+        return pass_request(from, message);
+      case wire::ShardAppendReply::kType:
+      case wire::FetchReply::kType:
+        return pass_reply(from, message);
+      case wire::Report::kType:
+      case wire::HintsUp::kType:
+        if (role_of(from) == Role::kStorage) feed_.pass_up(message);
+        return;
+      case wire::HintsDown::kType:
+        if (const auto hints = message.as<wire::HintsDown>()) publisher_.add_hints(hints->stretches);
+        return;
+      case wire::FenceRequest::kType:
+        if (const auto request = message.as<wire::FenceRequest>()) await_fence(from, *request);
+        return;
+      default:
+        if (!feed_.receive(from, message)) publisher_.receive(from, message);
+    }
+  }
+
+  Time poll() override {
+    merger_.end_turn();
+    if (feed_.connected()) {
+      publisher_.serve(feed_.upstream().term());
+    } else {
+      publisher_.pause();
+    }
+    const Time next = publisher_.poll();
+    answer_fences();
+    return std::min(next, feed_.poll());
+  }
+
+  void lost(Address peer) override {
+    feed_.lost(peer);
+    publisher_.lost(peer);
+  }
+
+  void describe(Health& health) const override {
+    if (!feed_.connected()) health.problem = "the relay can't reach a leading sequencer";
+    health.gauge("relay_subscribers", "Engines and storage loops that follow the metalog here.",
+                 publisher_.subscribers());
+    health.gauge("relay_metalog_index", "The last metalog entry that it has applied.",
+                 feed_.state().index().value);
+    health.counter("relay_requests_total", "Appends and fetches passed on to replicas.", passed_);
+    health.counter("relay_merged_fetches_total", "Fetches that shared another's answer.", merged_);
+    health.counter("relay_fence_requests_total", "Fences that engines asked for.", fence_requests_);
+    health.counter("relay_fence_rounds_total", "Fence rounds begun for them.", feed_.fence_rounds());
+  }
+
+ private:
+  struct WaitingFence {
+    FenceTicket ticket;
+    Address engine{};
+    wire::FenceRequest request;
+  };
+
+  void on_entry_bytes(Bytes entry) override { publisher_.publish(entry); }
+  void on_entry(const Change& /*change*/) override {}
+  void on_snapshot() override {}
+
+  void pass_request(Address from, const Message& message) {
+    Bytes rest = message.body;
+    wire::Route route;
+    if (!take(rest, route) || route.engine != from || role_of(route.replica) != Role::kStorage) return;
+    if (message.type == wire::Fetch::kType && merger_.join(route, rest)) {
+      ++merged_;
+      return;
+    }
+    ++passed_;
+    env_.send(route.replica, message);
+  }
+
+  void pass_reply(Address from, const Message& message) {
+    Bytes rest = message.body;
+    wire::Route route;
+    if (!take(rest, route) || role_of(from) != Role::kStorage || role_of(route.engine) != Role::kEngine)
+      return;
+    env_.send(route.engine, message);
+    if (message.type == wire::FetchReply::kType) merger_.on_reply(route, rest);
+  }
+
+  // The ticket is of a round that begins after this request arrived, and so after the engine's reads began.
+  void await_fence(Address engine, const wire::FenceRequest& request) {
+    ++fence_requests_;
+    if (fences_.size() == kMaxWaitingFences) fences_.pop_front();
+    fences_.push_back({feed_.request_fence(), engine, request});
+  }
+
+  void answer_fences() {
+    for (; !fences_.empty() && fences_.front().ticket <= feed_.fenced(); fences_.pop_front()) {
+      const WaitingFence& fence = fences_.front();
+      env_.send(fence.engine, wire::FenceReply{.boot = fence.request.boot,
+                                               .round = fence.request.round,
+                                               .standing = wire::Standing::kRelay,
+                                               .commit = feed_.state().index()});
+    }
+  }
+
+  Env& env_;
+  Feed feed_;
+  Publisher publisher_;
+  FetchMerger merger_;
+  std::deque<WaitingFence> fences_;
+  uint64_t passed_ = 0;
+  uint64_t merged_ = 0;
+  uint64_t fence_requests_ = 0;
+};
+
+}  // namespace
+}  // namespace metalog::relay
+
+namespace metalog {
+
+std::unique_ptr<Actor> make_relay(Env& env, const RelayOptions& options) {
+  return std::make_unique<relay::Relay>(env, options);
+}
+
+}  // namespace metalog
