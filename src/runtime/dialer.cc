@@ -1,0 +1,191 @@
+#include "runtime/dialer.h"
+
+#include <set>
+
+#include "runtime/socket.h"
+
+namespace metalog {
+namespace {
+
+// TCP would wait a whole second to repeat a lost SYN. So a fresh socket joins the earlier ones this often,
+// and the first to connect wins: a healed partition is noticed at once, and a long round trip still works.
+constexpr Duration kRedialInterval = 100ms;
+constexpr Duration kConnectTimeout = 1s;
+constexpr Duration kHandshakeTimeout = 3s;
+constexpr Duration kNameLifetime = 2s;
+
+using Outcome = std::optional<Result<Dialed>>;
+
+}  // namespace
+
+// One dial: finding the address, connecting, TLS and the hello. Its sockets' events carry their descriptors.
+class Dialer::Attempt {
+ public:
+  Attempt(Dialer& dialer, Dial dial, Time now)
+      : dialer_(dialer),
+        dial_(std::move(dial)),
+        next_socket_at_(std::max(now, dial_.not_before)),
+        deadline_(next_socket_at_ + kConnectTimeout) {}
+
+  // Returns false once it has given its answer.
+  bool advance(const std::set<int>& ready, Time now) {
+    Outcome outcome;
+    if (!connection_) {
+      outcome = connect(ready, now);
+    } else if (ready.contains(connection_->socket().get())) {
+      outcome = greet();
+    }
+    if (!outcome && now >= deadline_) outcome = Failure{"no answer in time", ETIMEDOUT};
+    if (!outcome) return true;
+    dial_.done(std::move(*outcome));
+    return false;
+  }
+
+  Time due() const { return connection_ ? deadline_ : std::min(deadline_, next_socket_at_); }
+
+ private:
+  Outcome connect(const std::set<int>& ready, Time now) {
+    for (Fd& socket : sockets_) {
+      if (!ready.contains(socket.get())) continue;
+      const Status connected = connect_outcome(socket);
+      if (connected) return begin_greeting(std::move(socket), now);
+      socket = Fd();
+      note_refusal(connected.failure(), now);
+    }
+    while (now >= next_socket_at_) {
+      const Addresses* addresses = dialer_.addresses_of(dial_.endpoint, now);
+      next_socket_at_ = now + (addresses != nullptr ? kRedialInterval : 2ms);
+      if (addresses == nullptr) break;
+      if (!*addresses) return addresses->failure();
+      if (refusals_ >= (*addresses)->size()) return last_refusal_;
+      add_socket((**addresses)[tries_++ % (*addresses)->size()], now);
+    }
+    return std::nullopt;
+  }
+
+  void add_socket(const SocketAddress& address, Time now) {
+    Result<Fd> socket = start_connecting(address);
+    if (!socket) return note_refusal(socket.failure(), now);
+    const Status watched = dialer_.space_.poller.watch(socket->get(), socket->get(), EPOLLOUT);
+    if (!watched) return note_refusal(watched.failure(), now);
+    sockets_.push_back(std::move(*socket));
+  }
+
+  // The host's next address, if it has one, is tried at once.
+  void note_refusal(const Failure& failure, Time now) {
+    last_refusal_ = failure;
+    ++refusals_;
+    next_socket_at_ = now;
+  }
+
+  Outcome begin_greeting(Fd socket, Time now) {
+    tune_for_node(socket);
+    connection_ = std::make_unique<Connection>(std::move(socket));
+    if (dialer_.tls_ != nullptr) connection_->secure(dialer_.tls_->dial_node());
+    sockets_.clear();
+    deadline_ = now + kHandshakeTimeout;
+    return greet();
+  }
+
+  Outcome greet() {
+    Workspace& space = dialer_.space_;
+    Outcome answer;
+    Status status = connection_->receive(space, 64 * kKiB, [&](const Message& message) {
+      answer = judge(message);
+      return false;
+    });
+    if (answer && *answer) {
+      connection_->unwatch(space);
+      (*answer)->connection = std::move(connection_);
+    }
+    if (answer) return answer;
+    if (status) status = connection_->flush(space);
+    const TlsChannel* tls = connection_->tls();
+    if (status && !greeted_ && (tls == nullptr || tls->with_node())) {
+      greeted_ = true;
+      status = connection_->send_one(space, dial_.hello);
+    }
+    if (status) status = connection_->watch(space, connection_->socket().get());
+    if (status) return std::nullopt;
+    if (status.failure().error_number != EPROTO) return status.failure();
+    return Failure{status.failure().message + " (do both nodes have the same secret?)", EPROTO};
+  }
+
+  Result<Dialed> judge(const Message& answer) const {
+    if (const auto refusal = answer.as<wire::PeerRefusal>())
+      return Failure{"refused: " + refusal->reason, EPROTO};
+    std::optional<wire::PeerWelcome> welcome = answer.as<wire::PeerWelcome>();
+    if (!welcome || !greeted_) return Failure{"the answer isn't a Metalog node's", EPROTO};
+    return Dialed{.welcome = std::move(*welcome)};
+  }
+
+  Dialer& dialer_;
+  const Dial dial_;
+  Time next_socket_at_;
+  Time deadline_;
+  std::vector<Fd> sockets_;
+  size_t tries_ = 0;
+  size_t refusals_ = 0;
+  Failure last_refusal_;
+  std::unique_ptr<Connection> connection_;
+  bool greeted_ = false;
+};
+
+Dialer::Dialer(const TlsContext* tls) : tls_(tls), resolvers_("resolver", 8), thread_([this] { run(); }) {}
+
+void Dialer::stop() {
+  if (!thread_.joinable()) return;
+  mailbox_.post(Stop{});
+  thread_.join();
+}
+
+void Dialer::run() {
+  name_this_thread("dialer");
+  CHECK(space_.poller.watch(mailbox_.fd(), mailbox_.fd()));
+  std::vector<std::unique_ptr<Attempt>> attempts;
+  for (Time due = kNever;;) {
+    std::set<int> ready;
+    for (const epoll_event& event : space_.poller.wait(due)) ready.insert(static_cast<int>(event.data.u64));
+    const Time now = monotonic_now();
+    for (auto& letter : mailbox_.take()) {
+      if (auto* dial = std::get_if<Dial>(&letter)) {
+        attempts.push_back(std::make_unique<Attempt>(*this, std::move(*dial), now));
+      } else if (auto* resolved = std::get_if<Resolved>(&letter)) {
+        remember(std::move(*resolved));
+      } else {
+        return;
+      }
+    }
+    std::erase_if(attempts, [&](const auto& attempt) { return !attempt->advance(ready, now); });
+    due = kNever;
+    for (const auto& attempt : attempts) due = std::min(due, attempt->due());
+  }
+}
+
+const Dialer::Addresses* Dialer::addresses_of(const std::string& endpoint, Time now) {
+  Name& name = names_[endpoint];
+  if (now >= name.fresh_until) {
+    name.fresh_until = kNever;
+    const Result<Endpoint> parsed = Endpoint::parse(endpoint);
+    if (!parsed) {
+      name.addresses = parsed.failure();
+    } else if (is_ip_address(parsed->host)) {
+      name.addresses = resolve(*parsed);
+    } else {
+      resolvers_.start([this, endpoint, host = *parsed] {
+        mailbox_.post(Resolved{endpoint, resolve(host)});
+      });
+    }
+  }
+  return name.addresses ? &*name.addresses : nullptr;
+}
+
+void Dialer::remember(Resolved resolved) {
+  Name& name = names_[resolved.endpoint];
+  name.fresh_until = monotonic_now() + kNameLifetime;
+  // The cluster outlives an outage of the name service.
+  const bool had_addresses = name.addresses && *name.addresses;
+  if (resolved.addresses || !had_addresses) name.addresses = std::move(resolved.addresses);
+}
+
+}  // namespace metalog

@@ -1,0 +1,45 @@
+// Hosts and ports: as people write them, and as sockets take them.
+#pragma once
+
+#include <sys/socket.h>
+
+#include <string>
+#include <vector>
+
+#include "base/buffer.h"
+#include "base/result.h"
+
+namespace metalog {
+
+struct Endpoint {
+  // From host:port, or [IPv6 address]:port.
+  static Result<Endpoint> parse(Bytes text);
+  std::string text() const;
+  bool operator==(const Endpoint&) const = default;
+
+  std::string host;
+  uint16_t port = 0;
+};
+
+// Whether it is an IP address, or could be a host name.
+bool is_host(const std::string& host);
+bool is_ip_address(const std::string& host);
+// Judged from the text alone: "localhost", or a loopback address.
+bool is_loopback(const std::string& host);
+// 0.0.0.0 or ::.
+bool is_wildcard(const std::string& host);
+
+struct SocketAddress {
+  const sockaddr* get() const { return reinterpret_cast<const sockaddr*>(&storage); }
+  sockaddr* get() { return reinterpret_cast<sockaddr*>(&storage); }
+  // An IPv4 address is written as such, also if it came through an IPv6 socket.
+  Endpoint endpoint() const;
+
+  sockaddr_storage storage{};
+  socklen_t size = sizeof storage;
+};
+
+// Blocks, unless the host is an IP address. Never empty.
+Result<std::vector<SocketAddress>> resolve(const Endpoint& endpoint);
+
+}  // namespace metalog

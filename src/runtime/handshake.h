@@ -1,0 +1,39 @@
+// How a connection between two loops begins. The side that dials sends a PeerHello, and waits for the answer.
+#pragma once
+
+#include "wire/member.h"
+#include "wire/message.h"
+
+namespace metalog::wire {
+
+inline constexpr uint32_t kPeerMagic = 0x444f4e4d;  // "MNOD"
+inline constexpr uint16_t kPeerVersion = 1;
+
+// Opens every version's hello, so a mismatch can be named.
+struct Greeting {
+  uint32_t magic = 0;
+  uint16_t version = 0;
+};
+
+struct PeerHello {
+  static constexpr uint8_t kType = 240;
+  Greeting greeting{kPeerMagic, kPeerVersion};
+  ClusterId cluster{};
+  Address from{};
+  BootId boot{};
+  Address to{};  // Zero only asks which cluster this is, for an engine that knows nothing but a seed.
+};
+
+struct PeerWelcome {
+  static constexpr uint8_t kType = 241;
+  ClusterId cluster{};
+  BootId boot{};
+  std::vector<Member> seeds;  // Only if asked which cluster this is.
+};
+
+struct PeerRefusal {
+  static constexpr uint8_t kType = 242;
+  std::string reason;
+};
+
+}  // namespace metalog::wire

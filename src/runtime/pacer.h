@@ -1,0 +1,37 @@
+// Decides when a loop should let messages gather before its next turn.
+//
+// A turn's cost is mostly its wake-up and its system calls, whatever they carry. A loop that works less
+// than a quarter of the time answers at once. Beyond that, it starts one turn a period, so that more load
+// makes turns larger and not more frequent. The measure is the time that turns really take, so it suits
+// fast and slow machines alike.
+#pragma once
+
+#include <algorithm>
+
+#include "base/types.h"
+
+namespace metalog {
+
+class Pacer {
+ public:
+  // A period of zero never pauses.
+  explicit Pacer(Duration period) : period_(period) {}
+
+  // Returns the earliest time for the next turn.
+  Time after_turn(Time began, Time ended) {
+    const Duration earned = std::min(ended - std::exchange(last_ended_, ended), 1000 * kBurst);
+    credit_ = std::clamp(credit_ + earned - kTimeForEachWork * (ended - began), -kBurst, kBurst);
+    return credit_ < 0ns ? std::max(ended, began + period_) : ended;
+  }
+
+ private:
+  static constexpr int kTimeForEachWork = 4;
+  // How long it takes to notice that the load has come or gone.
+  static constexpr Duration kBurst = 2ms;
+
+  const Duration period_;
+  Duration credit_ = kBurst;
+  Time last_ended_{};
+};
+
+}  // namespace metalog

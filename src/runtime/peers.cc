@@ -1,0 +1,166 @@
+#include "runtime/peers.h"
+
+namespace metalog {
+namespace {
+
+constexpr size_t kReadBytes = kMiB;
+constexpr size_t kMaxBacklogBytes = 32 * kMiB;
+constexpr Duration kFirstBackoff = 5ms;
+constexpr unsigned kMaxBackoffDoublings = 4;
+// Two dials that cross finish within this of each other.
+constexpr Duration kCrossingTime = 500ms;
+constexpr int kLinkBit = 63;
+
+}  // namespace
+
+size_t Peers::Peer::backlog_bytes() const {
+  return connected() ? links[sending_link()].connection->backlog_bytes() : waiting.size();
+}
+
+void Peers::introduce(const Member& member) {
+  const auto [found, fresh] = nodes_.try_emplace(member.address());
+  if (fresh) found->second = {member.name, {member.endpoint, member.endpoint}};
+  if (member.endpoint != found->second.endpoints[1]) found->second.endpoints[0] = member.endpoint;
+}
+
+void Peers::send(Address to, Bytes messages) {
+  auto found = peers_.find(to);
+  if (found == peers_.end() && nodes_.contains(with_loop(to, 0))) {
+    found = peers_.emplace(to, std::make_unique<Peer>()).first;
+  }
+  if (found == peers_.end() || found->second->backlog_bytes() > kMaxBacklogBytes) {
+    dropped_bytes_ += messages.size();
+    return;
+  }
+  Peer& peer = *found->second;
+  if (peer.connected()) {
+    const size_t link = peer.sending_link();
+    return settle(to, peer, link, peer.links[link].connection->send(space_, messages));
+  }
+  peer.waiting.append(messages);
+  if (!peer.dialing) start_dial(to, peer, nodes_.at(with_loop(to, 0)));
+}
+
+void Peers::start_dial(Address to, Peer& peer, const Whereabouts& node) {
+  peer.dialing = true;
+  dial_({.endpoint = node.endpoints[peer.failed_dials % 2],
+         .hello = {.cluster = env_.cluster, .from = env_.self, .boot = env_.boot, .to = to},
+         .not_before = peer.next_dial_at});
+}
+
+void Peers::on_dialed(Address address, Result<Dialed> outcome, Actor& actor) {
+  Peer& peer = *peers_.at(address);
+  peer.dialing = false;
+  peer.next_dial_at = env_.now + kFirstBackoff * (1 << std::min(peer.failed_dials, kMaxBackoffDoublings));
+  if (outcome) {
+    return adopt(address, env_.self, {std::move(outcome->connection), outcome->welcome.boot, env_.now},
+                 actor);
+  }
+  if (peer.connected()) return;
+  ++peer.failed_dials;
+  dropped_bytes_ += std::exchange(peer.waiting, {}).size();
+  lost_.push_back(address);
+  const Failure& failure = outcome.failure();
+  // A refusal needs a person, so it is worth a line even after other failures.
+  const bool refused = failure.error_number == EPROTO;
+  if (peer.last_complaint.empty() || (refused && peer.last_complaint != failure.message)) {
+    peer.last_complaint = failure.message;
+    env_.log(refused ? Severity::kWarning : Severity::kInfo,
+             text("can't reach ", name_of(address), ": ", failure.message));
+  }
+}
+
+void Peers::on_arrival(PeerArrival arrival, Actor& actor) {
+  const wire::PeerWelcome welcome{.cluster = env_.cluster, .boot = env_.boot};
+  if (!arrival.connection->send_one(space_, welcome)) return;
+  const Address from = arrival.hello.from;
+  adopt(from, from, {std::move(arrival.connection), arrival.hello.boot, env_.now}, actor);
+}
+
+void Peers::adopt(Address address, Address opener, Link link, Actor& actor) {
+  std::unique_ptr<Peer>& entry = peers_[address];
+  if (!entry) entry = std::make_unique<Peer>();
+  Peer& peer = *entry;
+  const size_t index = opener == std::min(address, env_.self) ? 0 : 1;
+  // A loop dials only when it has no link. So unless two dials crossed, the other link is dead at its end.
+  Link& other = peer.links[1 - index];
+  const bool other_dead = other.connection && (other.boot != link.boot ||
+                                               (opener == address && env_.now - other.since > kCrossingTime));
+  if (other_dead) other = {};
+  if (other_dead || peer.links[index].connection) lost_.push_back(address);
+  if (!peer.last_complaint.empty()) env_.log(Severity::kInfo, "reached " + name_of(address));
+  peer.last_complaint.clear();
+  peer.failed_dials = 0;
+  peer.links[index] = std::move(link);
+  const Buffer waiting = std::exchange(peer.waiting, {});
+  if (!waiting.empty()) {
+    const Status sent = peer.links[index].connection->send(space_, waiting.view());
+    if (!sent) return settle(address, peer, index, sent);
+  }
+  // Messages may have come in with the handshake.
+  receive(address, peer, index, actor);
+}
+
+void Peers::on_event(const epoll_event& event, Actor& actor) {
+  const size_t link = event.data.u64 >> kLinkBit;
+  const Address address{event.data.u64 ^ (link << kLinkBit)};
+  const auto found = peers_.find(address);
+  if (found == peers_.end() || !found->second->links[link].connection) return;
+  Peer& peer = *found->second;
+  const Status flushed =
+      (event.events & EPOLLOUT) != 0 ? peer.links[link].connection->flush(space_) : Status();
+  if (!flushed || event.events == EPOLLOUT) return settle(address, peer, link, flushed);
+  receive(address, peer, link, actor);
+}
+
+void Peers::receive(Address from, Peer& peer, size_t link, Actor& actor) {
+  settle(from, peer, link,
+         peer.links[link].connection->receive(space_, kReadBytes, [&](const Message& message) {
+           ++messages_;
+           actor.receive(from, message);
+           return true;
+         }));
+}
+
+void Peers::settle(Address address, Peer& peer, size_t link, Status status) {
+  if (status)
+    status = peer.links[link].connection->watch(space_, static_cast<uint64_t>(address) | link << kLinkBit);
+  if (status) return;
+  const int error_number = status.failure().error_number;
+  env_.log(error_number == ECONNRESET || error_number == EPIPE ? Severity::kDebug : Severity::kInfo,
+           text("lost ", name_of(address), ": ", status.failure().message));
+  ++broken_links_;
+  const bool was_in_use = link == peer.sending_link();
+  peer.links[link] = {};
+  // What silenced one link has silenced the other.
+  if (error_number == ETIMEDOUT) peer.links[1 - link] = {};
+  if (was_in_use || !peer.connected()) lost_.push_back(address);
+  if (!peer.connected() && !nodes_.contains(with_loop(address, 0))) peers_.erase(address);
+}
+
+size_t Peers::backlog_bytes(Address peer) const {
+  const auto found = peers_.find(peer);
+  return found == peers_.end() ? 0 : found->second->backlog_bytes();
+}
+
+std::string Peers::name_of(Address peer) const {
+  const auto found = nodes_.find(with_loop(peer, 0));
+  return found == nodes_.end() ? text(peer) : text(found->second.name, '/', int{loop_of(peer)});
+}
+
+void Peers::describe(Health& health) const {
+  uint64_t connected = 0;
+  uint64_t backlog = 0;
+  for (const auto& [address, peer] : peers_) {
+    connected += peer->connected() ? 1 : 0;
+    backlog += peer->backlog_bytes();
+  }
+  health.gauge("peer_connections", "Other loops that this one is connected to.", connected);
+  health.gauge("peer_backlog_bytes", "Bytes that other loops have yet to take.", backlog);
+  health.counter("peer_messages_total", "Messages received from other loops.", messages_);
+  health.counter("peer_dropped_bytes_total", "Bytes dropped since a loop was away or far behind.",
+                 dropped_bytes_);
+  health.counter("peer_disconnects_total", "Connections to other loops that broke.", broken_links_);
+}
+
+}  // namespace metalog

@@ -1,0 +1,78 @@
+// One boot's connections to other loops, and the messages that wait for one.
+#pragma once
+
+#include <array>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
+
+#include "actor/actor.h"
+#include "actor/env.h"
+#include "runtime/acceptor.h"
+#include "runtime/dialer.h"
+
+namespace metalog {
+
+class Peers {
+ public:
+  // `dial` must bring its outcome to `on_dialed`, in a later turn. Peers whose connection broke or was
+  // refused are added to `lost`.
+  Peers(Env& env, Workspace& space, std::function<void(Dial)> dial, std::vector<Address>& lost)
+      : env_(env), space_(space), dial_(std::move(dial)), lost_(lost) {}
+
+  void introduce(const Member& member);
+  void on_arrival(PeerArrival arrival, Actor& actor);
+  void on_dialed(Address peer, Result<Dialed> outcome, Actor& actor);
+  // The poller's key is the peer's address, and sometimes also the top bit.
+  void on_event(const epoll_event& event, Actor& actor);
+  void send(Address to, Bytes messages);
+
+  size_t backlog_bytes(Address peer) const;
+  void describe(Health& health) const;
+
+ private:
+  struct Link {
+    std::unique_ptr<Connection> connection;
+    BootId boot{};
+    Time since{};
+  };
+
+  // Two loops that dial each other at once get two links. Both then send on the first, which is the one
+  // that the lower address opened.
+  struct Peer {
+    size_t sending_link() const { return links[0].connection ? 0 : 1; }
+    bool connected() const { return links[sending_link()].connection != nullptr; }
+    size_t backlog_bytes() const;
+
+    std::array<Link, 2> links;
+    Buffer waiting;
+    bool dialing = false;
+    unsigned failed_dials = 0;
+    Time next_dial_at{};
+    std::string last_complaint;
+  };
+
+  // The configuration and the metalog may disagree after a move, and either may be right.
+  struct Whereabouts {
+    std::string name;
+    std::array<std::string, 2> endpoints;  // As last introduced, and as first.
+  };
+
+  void start_dial(Address to, Peer& peer, const Whereabouts& node);
+  void adopt(Address address, Address opener, Link link, Actor& actor);
+  void receive(Address from, Peer& peer, size_t link, Actor& actor);
+  // Watches the link, or if anything failed, closes it. That may erase `peer`.
+  void settle(Address address, Peer& peer, size_t link, Status status);
+  std::string name_of(Address peer) const;
+
+  Env& env_;
+  Workspace& space_;
+  const std::function<void(Dial)> dial_;
+  std::vector<Address>& lost_;
+  boost::unordered_flat_map<Address, std::unique_ptr<Peer>> peers_;
+  std::map<Address, Whereabouts> nodes_;
+  uint64_t messages_ = 0;
+  uint64_t dropped_bytes_ = 0;
+  uint64_t broken_links_ = 0;
+};
+
+}  // namespace metalog

@@ -1,0 +1,30 @@
+// Waits for file descriptors (epoll, level-triggered). Closing one stops the watch.
+#pragma once
+
+#include <sys/epoll.h>
+
+#include <span>
+#include <vector>
+
+#include "runtime/system.h"
+
+namespace metalog {
+
+class Poller {
+ public:
+  Poller();
+
+  // Adds the descriptor, or changes what it is watched for. Its events carry `key`.
+  Status watch(int fd, uint64_t key, uint32_t events = EPOLLIN);
+  void forget(int fd);
+  // Returns at the first event or at the deadline, and sometimes earlier with none.
+  std::span<const epoll_event> wait(Time deadline);
+
+ private:
+  Fd epoll_;
+  std::vector<epoll_event> events_;
+  size_t last_count_ = 0;
+  bool fine_timeouts_ = true;
+};
+
+}  // namespace metalog

@@ -1,0 +1,156 @@
+#include "runtime/socket.h"
+
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
+#include <sys/un.h>
+#include <unistd.h>
+
+#include <thread>
+
+#include "base/text.h"
+
+namespace metalog {
+namespace {
+
+// The kernel lowers it to net.core.somaxconn.
+constexpr int kListenBacklog = 65535;
+
+Fd open_socket(int family) { return Fd(socket(family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)); }
+
+// An option only tunes, and some don't apply to Unix sockets, so a failure doesn't matter.
+void set_option(const Fd& socket, int level, int name, int value) {
+  setsockopt(socket.get(), level, name, &value, sizeof value);
+}
+
+int get_option(const Fd& socket, int name) {
+  int value = 0;
+  socklen_t size = sizeof value;
+  getsockopt(socket.get(), SOL_SOCKET, name, &value, &size);
+  return value;
+}
+
+void keep_alive(const Fd& socket, int idle_seconds, int interval_seconds) {
+  set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, idle_seconds);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, interval_seconds);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPCNT, 3);
+}
+
+Result<Fd> listen_once(const Endpoint& endpoint) {
+  const auto addresses = resolve(endpoint);
+  if (!addresses) return addresses.failure();
+  const SocketAddress& address = addresses->front();
+  Fd socket = open_socket(address.storage.ss_family);
+  if (!socket && errno == EAFNOSUPPORT && endpoint.host == "::")
+    return listen_once({"0.0.0.0", endpoint.port});
+  if (!socket) return system_failure("can't listen on " + endpoint.text());
+  set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
+  set_option(socket, IPPROTO_IPV6, IPV6_V6ONLY, 0);
+  if (bind(socket.get(), address.get(), address.size) != 0 || listen(socket.get(), kListenBacklog) != 0) {
+    const int error_number = errno;
+    return system_failure("can't listen on " + endpoint.text(), error_number);
+  }
+  return socket;
+}
+
+bool is_abandoned_socket(const std::string& path, const SocketAddress& address) {
+  struct stat facts {};
+  if (lstat(path.c_str(), &facts) != 0 || !S_ISSOCK(facts.st_mode)) return false;
+  const Result<Fd> probe = start_connecting(address);
+  return !probe && probe.failure().error_number == ECONNREFUSED;
+}
+
+}  // namespace
+
+Result<Fd> listen_on(const Endpoint& endpoint, Duration patience) {
+  const Time deadline = monotonic_now() + patience;
+  while (true) {
+    Result<Fd> socket = listen_once(endpoint);
+    if (socket || socket.failure().error_number != EADDRINUSE || monotonic_now() >= deadline) return socket;
+    std::this_thread::sleep_for(5ms);
+  }
+}
+
+Result<Fd> listen_on_path(const std::string& path) {
+  sockaddr_un name{.sun_family = AF_UNIX};
+  if (path.size() >= sizeof name.sun_path) {
+    return Failure{text("the socket's path ", path, " is longer than ", sizeof name.sun_path - 1, " bytes")};
+  }
+  path.copy(name.sun_path, path.size());
+  SocketAddress address{.size = static_cast<socklen_t>(offsetof(sockaddr_un, sun_path) + path.size())};
+  std::memcpy(address.get(), &name, sizeof name);
+  if (is_abandoned_socket(path, address)) unlink(path.c_str());
+  Fd socket = open_socket(AF_UNIX);
+  if (!socket || bind(socket.get(), address.get(), address.size) != 0 ||
+      listen(socket.get(), kListenBacklog) != 0) {
+    return system_failure("can't listen on " + path);
+  }
+  // As open as the loopback port is. The folder's permissions can narrow that.
+  chmod(path.c_str(), 0666);
+  return socket;
+}
+
+Result<Fd> start_connecting(const SocketAddress& address) {
+  Fd socket = open_socket(address.storage.ss_family);
+  if (!socket) return system_failure("can't make a socket");
+  // Lets a node listen on a port that this connection happens to draw.
+  set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
+  if (connect(socket.get(), address.get(), address.size) != 0 && errno != EINPROGRESS) {
+    return system_failure("can't connect");
+  }
+  return socket;
+}
+
+Status connect_outcome(const Fd& socket) {
+  const int error_number = get_option(socket, SO_ERROR);
+  if (error_number != 0) return system_failure("can't connect", error_number);
+  return {};
+}
+
+void tune_for_node(const Fd& socket) {
+  set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  // TCP doubles its wait with each retransmission, so a connection that lived through a partition could
+  // stay silent for as long again after it. Giving it up early leaves the healing to the dialer.
+  set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, 1000);
+  set_option(socket, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
+  keep_alive(socket, 5, 1);
+}
+
+void tune_for_client(const Fd& socket) {
+  if (get_option(socket, SO_DOMAIN) == AF_UNIX) {
+    // Unlike TCP's, this buffer doesn't grow by itself.
+    set_option(socket, SOL_SOCKET, SO_SNDBUF, static_cast<int>(kMiB));
+    return;
+  }
+  set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  keep_alive(socket, 30, 10);
+}
+
+Endpoint near_end(const Fd& socket) {
+  SocketAddress address;
+  getsockname(socket.get(), address.get(), &address.size);
+  return address.endpoint();
+}
+
+Endpoint far_end(const Fd& socket) {
+  SocketAddress address;
+  getpeername(socket.get(), address.get(), &address.size);
+  return address.endpoint();
+}
+
+bool stays_on_machine(const Fd& socket) {
+  if (get_option(socket, SO_DOMAIN) == AF_UNIX) return true;
+  const std::string host = far_end(socket).host;
+  return is_loopback(host) || (!host.empty() && host == near_end(socket).host);
+}
+
+uint64_t raise_file_limit() {
+  rlimit limit{};
+  CHECK(getrlimit(RLIMIT_NOFILE, &limit) == 0);
+  const rlimit raised{limit.rlim_max, limit.rlim_max};
+  return setrlimit(RLIMIT_NOFILE, &raised) == 0 ? raised.rlim_cur : limit.rlim_cur;
+}
+
+}  // namespace metalog

@@ -1,0 +1,168 @@
+#include "security/tls.h"
+
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+
+#include "base/types.h"
+#include "security/openssl.h"
+
+namespace metalog {
+namespace {
+
+constexpr Bytes kKeyName = "metalog node";
+constexpr size_t kRecordBytes = 16 * kKiB;
+// RFC 8446 allows AES-GCM about 24 million full records under one key, and OpenSSL doesn't count them.
+constexpr uint64_t kRecordsForEachKey = 1 << 22;
+
+TlsChannel::Pipes& pipes_of(BIO* bio) { return *static_cast<TlsChannel::Pipes*>(BIO_get_data(bio)); }
+
+int read_input(BIO* bio, char* into, size_t room, size_t* count) {
+  Bytes& input = pipes_of(bio).input;
+  BIO_clear_retry_flags(bio);
+  *count = input.copy(into, room);
+  input.remove_prefix(*count);
+  if (*count == 0) BIO_set_retry_read(bio);
+  return *count > 0 ? 1 : 0;
+}
+
+int write_output(BIO* bio, const char* from, size_t size, size_t* count) {
+  pipes_of(bio).output->append({from, size});
+  *count = size;
+  return 1;
+}
+
+BIO_METHOD* pipes_method() {
+  static BIO_METHOD* const method = [] {
+    BIO_METHOD* made = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "buffers");
+    CHECK(made);
+    BIO_meth_set_read_ex(made, read_input);
+    BIO_meth_set_write_ex(made, write_output);
+    BIO_meth_set_ctrl(made,
+                      [](BIO*, int command, long, void*) { return command == BIO_CTRL_FLUSH ? 1L : 0L; });
+    return made;
+  }();
+  return method;
+}
+
+Failure tls_failure() {
+  const char* reason = ERR_reason_error_string(ERR_peek_last_error());
+  // OpenSSL would blame what is left in this thread's queue on the next connection.
+  ERR_clear_error();
+  return {std::string("TLS failed: ") + (reason != nullptr ? reason : "unknown reason"), EPROTO};
+}
+
+SSL_SESSION* shared_key_session(SSL* ssl) {
+  constexpr std::array<unsigned char, 2> kAes128GcmSha256{0x13, 0x01};
+  const Key& key = *static_cast<const Key*>(SSL_CTX_get_app_data(SSL_get_SSL_CTX(ssl)));
+  SSL_SESSION* session = SSL_SESSION_new();
+  CHECK(session && SSL_SESSION_set1_master_key(session, key.data(), key.size()) == 1);
+  CHECK(SSL_SESSION_set_cipher(session, SSL_CIPHER_find(ssl, kAes128GcmSha256.data())) == 1);
+  CHECK(SSL_SESSION_set_protocol_version(session, TLS1_3_VERSION) == 1);
+  return session;
+}
+
+int offer_shared_key(SSL* ssl, const EVP_MD* /*hash*/, const unsigned char** name, size_t* size,
+                     SSL_SESSION** session) {
+  *name = octets(kKeyName);
+  *size = kKeyName.size();
+  *session = shared_key_session(ssl);
+  return 1;
+}
+
+int find_shared_key(SSL* ssl, const unsigned char* name, size_t size, SSL_SESSION** session) {
+  *session = Bytes(reinterpret_cast<const char*>(name), size) == kKeyName ? shared_key_session(ssl) : nullptr;
+  return 1;
+}
+
+Owned<BIO, BIO_free> reader_of(const std::string& pem) {
+  return Owned<BIO, BIO_free>(BIO_new_mem_buf(pem.data(), static_cast<int>(pem.size())));
+}
+
+void use_identity(SSL_CTX* context, const ServerIdentity& identity) {
+  const Owned<X509, X509_free> certificate(
+      PEM_read_bio_X509(reader_of(identity.certificate_pem).get(), nullptr, nullptr, nullptr));
+  const Owned<EVP_PKEY, EVP_PKEY_free> key(
+      PEM_read_bio_PrivateKey(reader_of(identity.key_pem).get(), nullptr, nullptr, nullptr));
+  CHECK(SSL_CTX_use_certificate(context, certificate.get()) == 1);
+  CHECK(SSL_CTX_use_PrivateKey(context, key.get()) == 1);
+}
+
+}  // namespace
+
+TlsChannel::TlsChannel(SSL* session) : session_(session) {
+  BIO* bio = BIO_new(pipes_method());
+  CHECK(session_ && bio);
+  BIO_set_data(bio, &pipes_);
+  BIO_set_init(bio, 1);
+  SSL_set_bio(session_, bio, bio);
+}
+
+TlsChannel::~TlsChannel() { SSL_free(session_); }
+
+Status TlsChannel::open(Bytes sealed, Buffer& plain, Buffer& reply) {
+  pipes_ = {sealed, &reply};
+  while (true) {
+    const size_t before = plain.size();
+    size_t count = 0;
+    const int result = SSL_read_ex(session_, plain.extend(kRecordBytes), kRecordBytes, &count);
+    plain.shrink_to(before + count);
+    // The room above holds any record, so with no input left, OpenSSL holds nothing back.
+    if (result == 1 && pipes_.input.empty()) return {};
+    if (result == 1) continue;
+    const int error = SSL_get_error(session_, result);
+    if (error == SSL_ERROR_WANT_READ) return {};
+    if (error == SSL_ERROR_ZERO_RETURN) return Failure{"the connection was closed", ECONNRESET};
+    return tls_failure();
+  }
+}
+
+Status TlsChannel::seal(Bytes plain, Buffer& sealed) {
+  pipes_ = {{}, &sealed};
+  records_with_key_ += 1 + plain.size() / kRecordBytes;
+  if (records_with_key_ > kRecordsForEachKey) {
+    if (SSL_key_update(session_, SSL_KEY_UPDATE_NOT_REQUESTED) != 1) return tls_failure();
+    records_with_key_ = 0;
+  }
+  size_t count = 0;
+  if (SSL_write_ex(session_, plain.data(), plain.size(), &count) != 1) return tls_failure();
+  return {};
+}
+
+bool TlsChannel::established() const { return SSL_is_init_finished(session_) == 1; }
+
+// No ticket is ever issued and no session kept, so only the shared key can resume one.
+bool TlsChannel::with_node() const { return established() && SSL_session_reused(session_) == 1; }
+
+TlsContext::TlsContext(const Secret& secret, const ServerIdentity& identity)
+    : shared_key_(secret.key_for("TLS between nodes, version 1")), context_(SSL_CTX_new(TLS_method())) {
+  CHECK(context_ && SSL_CTX_set_min_proto_version(context_, TLS1_3_VERSION) == 1);
+  CHECK(SSL_CTX_set_ciphersuites(context_, "TLS_AES_128_GCM_SHA256:TLS_CHACHA20_POLY1305_SHA256") == 1);
+  SSL_CTX_set_num_tickets(context_, 0);
+  SSL_CTX_set_options(context_, SSL_OP_NO_TICKET);
+  SSL_CTX_set_session_cache_mode(context_, SSL_SESS_CACHE_OFF);
+  SSL_CTX_set_mode(context_, SSL_MODE_RELEASE_BUFFERS);
+  SSL_CTX_set_app_data(context_, &shared_key_);
+  SSL_CTX_set_psk_use_session_callback(context_, offer_shared_key);
+  SSL_CTX_set_psk_find_session_callback(context_, find_shared_key);
+  use_identity(context_, identity);
+}
+
+TlsContext::~TlsContext() { SSL_CTX_free(context_); }
+
+std::unique_ptr<TlsChannel> TlsContext::accept() const {
+  SSL* session = SSL_new(context_);
+  auto channel = std::make_unique<TlsChannel>(session);
+  SSL_set_accept_state(session);
+  return channel;
+}
+
+std::unique_ptr<TlsChannel> TlsContext::dial_node() const {
+  SSL* session = SSL_new(context_);
+  auto channel = std::make_unique<TlsChannel>(session);
+  // No authority is trusted, so a server that shows a certificate in place of the key is refused.
+  SSL_set_verify(session, SSL_VERIFY_PEER, nullptr);
+  SSL_set_connect_state(session);
+  return channel;
+}
+
+}  // namespace metalog

@@ -1,0 +1,94 @@
+#include "security/token.h"
+
+#include <openssl/crypto.h>
+
+#include <algorithm>
+#include <boost/algorithm/hex.hpp>
+
+#include "base/text.h"
+#include "wire/client.h"
+
+namespace metalog {
+namespace {
+
+// A token is this, and then in hexadecimal the encoded rights and their signature.
+constexpr Bytes kPrefix = "mlt1.";
+
+Key signature_of(const Secret& secret, Bytes rights) {
+  return sign(secret.key_for("tokens, version 1"), rights);
+}
+
+bool covers(const std::vector<std::string>& prefixes, Bytes tag) {
+  return std::ranges::any_of(prefixes, [&](const std::string& prefix) { return tag.starts_with(prefix); });
+}
+
+std::optional<std::string> unhex(Bytes hex) {
+  try {
+    return boost::algorithm::unhex(std::string(hex));
+  } catch (const boost::algorithm::hex_decode_error&) {
+    return std::nullopt;
+  }
+}
+
+std::optional<std::string> append_refusal(const Rights& rights, Bytes records) {
+  if (rights.may_append("")) return std::nullopt;
+  std::optional<Bytes> denied;
+  const auto check = [&](Bytes tag) {
+    if (!denied && !rights.may_append(tag)) denied = tag;
+  };
+  for (RecordView record; !records.empty() && !denied;) {
+    if (!take_record(records, record)) return "the records are malformed";
+    check(record.tag);
+    record.for_each_also(check);
+  }
+  if (!denied) return std::nullopt;
+  // A tag that isn't text can't be shown.
+  return "the token may not append to the tag" + (broken_tag_limit(*denied) ? "" : text(" '", *denied, "'"));
+}
+
+std::optional<std::string> read_refusal(const Rights& rights, const wire::Read& read) {
+  const bool only_tail = read.tag.empty() && read.limit == 0 && read.id.empty();
+  if (only_tail || rights.may_read(read.tag)) return std::nullopt;
+  return read.tag.empty() ? "the token may not read the whole log" : "the token may not read this tag";
+}
+
+}  // namespace
+
+bool Rights::may_read(Bytes tag) const { return covers(read, tag); }
+bool Rights::may_append(Bytes tag) const { return covers(append, tag); }
+
+Result<std::string> mint_token(const Secret& secret, const Rights& rights) {
+  std::string content = encoded(rights);
+  const Key signature = signature_of(secret, content);
+  content.append(signature.begin(), signature.end());
+  std::string token = std::string(kPrefix) + boost::algorithm::hex_lower(content);
+  if (token.size() > kMaxTokenBytes) {
+    return Failure{text("too many prefixes: the token would be longer than ", kMaxTokenBytes, " bytes")};
+  }
+  return token;
+}
+
+Result<Rights> check_token(const Secret& secret, Bytes token, uint64_t now_ms) {
+  if (token.empty()) return Failure{"this cluster needs a token (`metalog token` makes one)"};
+  const Failure invalid{"the token is damaged, or isn't this cluster's"};
+  if (!token.starts_with(kPrefix) || token.size() > kMaxTokenBytes) return invalid;
+  const std::optional<std::string> content = unhex(token.substr(kPrefix.size()));
+  if (!content || content->size() < sizeof(Key)) return invalid;
+  const Bytes claimed(content->data(), content->size() - sizeof(Key));
+  const Key expected = signature_of(secret, claimed);
+  if (CRYPTO_memcmp(expected.data(), claimed.end(), expected.size()) != 0) return invalid;
+  std::optional<Rights> rights = decode<Rights>(claimed);
+  if (!rights) return invalid;
+  if (rights->expired(now_ms)) return Failure{"the token has expired"};
+  return *std::move(rights);
+}
+
+std::optional<std::string> refusal(const Rights& rights, const Message& request) {
+  if (const auto read = request.as<wire::Read>()) return read_refusal(rights, *read);
+  if (const auto append = request.as<wire::Append>()) return append_refusal(rights, append->records);
+  if (!request.as<wire::Trim>() && !request.as<wire::Admin>()) return "the request is malformed";
+  if (!rights.admin) return "the token has no admin right";
+  return std::nullopt;
+}
+
+}  // namespace metalog
