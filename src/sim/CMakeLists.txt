@@ -1,5 +1,5 @@
 if(METALOG_TESTS)
-  foreach(part world)
+  foreach(part world cluster random_run runner)
     add_subdirectory(${part})
   endforeach()
 endif()

@@ -46,27 +46,35 @@ Node& SimCluster::boot_node(const Member& member) {
   Node& node = nodes_.emplace_back(Node{member, {}});
   for (uint8_t loop = 0; loop < member.loops; ++loop) {
     const std::string name = member.loops == 1 ? member.name : text(member.name, ".", int{loop});
-    node.loops.push_back(&world_.add_host(name, member.address(loop), factory(member.role),
+    node.loops.push_back(&world_.add_host(name, member.address(loop), factory(member),
                                           {.fresh_address = member.role == Role::kEngine}));
   }
   return node;
 }
 
-ActorFactory SimCluster::factory(Role role) const {
-  return [this, role](Env& env) {
-    switch (role) {
+// The configuration file follows the metalog, as a careful operator's would.
+std::vector<Member> SimCluster::configured_members(const Member& reader) const {
+  std::vector<Member> members = state().index() == MetaIndex() ? founders_ : state().members();
+  if (reader.role != Role::kEngine && std::ranges::count(members, reader) == 0) members.push_back(reader);
+  return members;
+}
+
+ActorFactory SimCluster::factory(const Member& member) const {
+  return [this, member](Env& env) {
+    const std::vector<Member> members = configured_members(member);
+    switch (member.role) {
       case Role::kSequencer:
-        return make_sequencer(env, {.members = founders_,
+        return make_sequencer(env, {.members = members,
                                     .shards = options_.shards,
                                     .f = options_.f,
                                     .rebuild_after = options_.rebuild_after,
-                                    .snapshot_every_entries = options_.snapshot_every_entries});
+                                    .snapshot_every_entries = options_.snapshot_every_entries, .file_bytes = options_.metalog_file_bytes});
       case Role::kStorage:
-        return make_storage(env, {.seeds = founders_, .log = options_.log, .index = options_.index});
+        return make_storage(env, {.seeds = members, .log = options_.log, .index = options_.index});
       case Role::kRelay:
-        return make_relay(env, {.seeds = founders_});
+        return make_relay(env, {.seeds = members});
       default:
-        return make_engine(env, {.seeds = founders_, .memory_bytes = options_.engine_memory_bytes});
+        return make_engine(env, {.seeds = members, .memory_bytes = options_.engine_memory_bytes});
     }
   };
 }

@@ -25,6 +25,7 @@ struct ClusterOptions {
 
   Duration rebuild_after = 60s;
   uint64_t snapshot_every_entries = 100;
+  size_t metalog_file_bytes = 64 * kKiB;
   LogOptions log{.segment_bytes = 64 * kKiB, .recent_bytes = 64 * kKiB, .cache_bytes = 4 * kMiB};
   IndexOptions index{.table_postings = 64, .cache_bytes = 256 * kKiB};
   size_t engine_memory_bytes = 16 * kMiB;
@@ -90,7 +91,8 @@ class SimCluster {
  private:
   Member name_member(Role role);
   Node& boot_node(const Member& member);
-  ActorFactory factory(Role role) const;
+  ActorFactory factory(const Member& member) const;
+  std::vector<Member> configured_members(const Member& reader) const;
   size_t filter(Match match, Fate fate);
   std::string unsettled_shard(ShardId id);
 

@@ -2,6 +2,7 @@
 
 #include "sim/random_run/audit.h"
 #include "sim/random_run/faults.h"
+#include "sim/random_run/operator.h"
 
 namespace metalog::sim {
 namespace {
@@ -16,6 +17,8 @@ ClusterOptions draw_cluster(Random& random) {
   options.engines = 2 + random.below(2);
   options.relays = one_of<size_t>(random, {0, 0, 0, 0, 1, 2, 2, 3});
   options.rebuild_after = one_of<Duration>(random, {200ms, 1s, 60s});
+  options.metalog_file_bytes = one_of<size_t>(random, {16, 64}) * kKiB;
+  options.log.write_depth = 1 + random.below(4);
   options.snapshot_every_entries = any_scale(random, 8, 2000);
   options.log.segment_bytes = one_of<size_t>(random, {32, 64, 256}) * kKiB;
   options.log.recent_bytes = one_of<size_t>(random, {16, 64, 1024}) * kKiB;
@@ -71,6 +74,10 @@ RunResult run_seed(const RunOptions& options) {
   Faults faults(cluster, random.next(), options.mode == Mode::kBeyondF);
 
   if (random.chance(0.9)) cluster.settle();
+  Operator admin(cluster, random.next());
+  for (size_t left = one_of<size_t>(random, {0, 0, 0, 0, 0, 1, 3}); left > 0; --left) {
+    cluster.world().scheduler().after(any_scale(random, 10ms, 2s), [&admin] { admin.start_change(); });
+  }
   RunResult result;
   result.faults =
       work_under_faults(cluster, workload, options.mode == Mode::kCalm ? nullptr : &faults, random);
@@ -81,6 +88,7 @@ RunResult run_seed(const RunOptions& options) {
     read_what_is_left(cluster, workload);
   } else {
     report_halts(cluster);
+    admin.finish();
     demand_progress(cluster, workload, random);
   }
 

@@ -1,0 +1,66 @@
+#include "sim/random_run/operator.h"
+
+#include "sim/random_run/draw.h"
+
+namespace metalog::sim {
+
+void Operator::start_change() {
+  if (finishing_ || !idle() || cluster_.state().index() == MetaIndex()) return;
+  switch (random_.below(5)) {
+    case 0:
+      plan_ = {wire::AddCommand{cluster_.add_node(one_of(random_, {Role::kStorage, Role::kRelay})).member}};
+      break;
+    case 1: {
+      const Member member = any_member(Role::kStorage);
+      plan_ = {wire::DrainCommand{member.name}, wire::AddCommand{member}};
+      break;
+    }
+    case 2:
+      replace(Role::kStorage);
+      break;
+    default:
+      replace(cluster_.options().relays > 0 && random_.chance(0.3) ? Role::kRelay : Role::kSequencer);
+  }
+  plan_.emplace_back(wire::StatusCommand{});
+  send();
+}
+
+void Operator::finish() {
+  finishing_ = true;
+  if (cluster_.world().run_until([this] { return idle(); }, 30s)) return;
+  cluster_.evidence().problem(Request(plan_.front()), " still waits for: ", waiting_for_);
+}
+
+Member Operator::any_member(Role role) {
+  std::vector<Member> members = cluster_.state().members();
+  std::erase_if(members, [&](const Member& member) { return member.role != role; });
+  return pick(random_, members);
+}
+
+// The old node keeps running, and must do no harm.
+void Operator::replace(Role role) {
+  plan_ = {wire::AddCommand{cluster_.add_node(role).member}, wire::RemoveCommand{any_member(role).name}};
+}
+
+void Operator::send() {
+  cluster_.engine(random_.below(cluster_.options().engines))
+      .start(plan_.front(), 1s, [this](const Answer& answer) { on_answer(answer); });
+}
+
+void Operator::on_answer(const Answer& answer) {
+  const bool status = std::holds_alternative<wire::StatusCommand>(plan_.front());
+  const auto progress = decode<wire::Progress>(answer.text);
+  waiting_for_ = answer.ok() && progress ? progress->waiting_for : answer.text;
+  if (answer.ok() && !(status ? decode<wire::ClusterStatus>(answer.text).has_value() : progress.has_value())) {
+    return cluster_.evidence().problem("a command's result is malformed");
+  }
+  // A drain is refused if too few nodes would be left.
+  const bool refused = answer.error && !answer.retryable();
+  if (refused && !std::holds_alternative<wire::DrainCommand>(plan_.front())) {
+    return cluster_.evidence().problem("a command was refused: ", answer);
+  }
+  if (refused || (answer.ok() && (status || progress->done))) plan_.pop_front();
+  if (!idle()) cluster_.world().scheduler().after(50ms, [this] { send(); });
+}
+
+}  // namespace metalog::sim

@@ -1,0 +1,33 @@
+// Someone who changes the cluster's members while the faults go on, one command at a time.
+#pragma once
+
+#include <deque>
+
+#include "sim/cluster/cluster.h"
+
+namespace metalog::sim {
+
+class Operator {
+ public:
+  Operator(SimCluster& cluster, uint64_t seed) : cluster_(cluster), random_(seed) {}
+
+  // Does nothing while an earlier change is under way.
+  void start_change();
+  // Starts no more changes. It is a problem if the one under way doesn't end.
+  void finish();
+
+ private:
+  bool idle() const { return plan_.empty(); }
+  Member any_member(Role role);
+  void replace(Role role);
+  void send();
+  void on_answer(const Answer& answer);
+
+  SimCluster& cluster_;
+  Random random_;
+  std::deque<wire::Command> plan_;
+  std::string waiting_for_;
+  bool finishing_ = false;
+};
+
+}  // namespace metalog::sim
