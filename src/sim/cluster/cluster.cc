@@ -68,13 +68,16 @@ ActorFactory SimCluster::factory(const Member& member) const {
                                     .shards = options_.shards,
                                     .f = options_.f,
                                     .rebuild_after = options_.rebuild_after,
-                                    .snapshot_every_entries = options_.snapshot_every_entries, .file_bytes = options_.metalog_file_bytes});
+                                    .snapshot_every_entries = options_.snapshot_every_entries,
+                                    .file_bytes = options_.metalog_file_bytes});
       case Role::kStorage:
         return make_storage(env, {.seeds = members, .log = options_.log, .index = options_.index});
       case Role::kRelay:
         return make_relay(env, {.seeds = members});
       default:
-        return make_engine(env, {.seeds = members, .memory_bytes = options_.engine_memory_bytes});
+        return make_engine(env, {.seeds = members,
+                                 .memory_bytes = options_.engine_memory_bytes,
+                                 .relay_use = options_.relay_use});
     }
   };
 }

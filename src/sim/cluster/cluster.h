@@ -29,6 +29,7 @@ struct ClusterOptions {
   LogOptions log{.segment_bytes = 64 * kKiB, .recent_bytes = 64 * kKiB, .cache_bytes = 4 * kMiB};
   IndexOptions index{.table_postings = 64, .cache_bytes = 256 * kKiB};
   size_t engine_memory_bytes = 16 * kMiB;
+  RelayUse relay_use = RelayUse::kEverything;
 };
 
 // Empty lists match everything.

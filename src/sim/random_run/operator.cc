@@ -51,7 +51,8 @@ void Operator::on_answer(const Answer& answer) {
   const bool status = std::holds_alternative<wire::StatusCommand>(plan_.front());
   const auto progress = decode<wire::Progress>(answer.text);
   waiting_for_ = answer.ok() && progress ? progress->waiting_for : answer.text;
-  if (answer.ok() && !(status ? decode<wire::ClusterStatus>(answer.text).has_value() : progress.has_value())) {
+  if (answer.ok() &&
+      !(status ? decode<wire::ClusterStatus>(answer.text).has_value() : progress.has_value())) {
     return cluster_.evidence().problem("a command's result is malformed");
   }
   // A drain is refused if too few nodes would be left.
