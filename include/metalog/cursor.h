@@ -29,6 +29,7 @@ class Cursor {
   Read range_;
   uint64_t records_left_;
   bool follows_;
+  bool started_ = false;
   bool done_ = false;
 };
 

@@ -64,6 +64,9 @@ struct Error {
   std::string message;
 };
 
+// One line for a person: the error's name, its message, and the outcome if that is unknown.
+std::string describe(const Error& error);
+
 // A value or an error. Asking for the one that it doesn't hold throws std::bad_variant_access.
 template <class T>
 class [[nodiscard]] Reply {
@@ -176,6 +179,8 @@ class Page {
   size_t size() const { return count_; }
   bool empty() const { return count_ == 0; }
   std::optional<Record> first() const;
+  // The records in the wire format.
+  std::string_view bytes() const { return items_; }
   // A copy that holds its own bytes.
   Page owned() const;
 

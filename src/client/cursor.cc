@@ -28,11 +28,13 @@ Read Cursor::read() const {
   read.tag = tag_;
   read.id = id_;
   read.limit = static_cast<uint32_t>(std::min<uint64_t>(read.limit, records_left_));
-  if (read.upto) read.wait = {};
+  // A follower's first read doesn't wait, so that a cluster that can't be reached is reported promptly.
+  if (read.upto || (follows_ && !started_)) read.wait = {};
   return read;
 }
 
 void Cursor::advance(const Page& page) {
+  started_ = true;
   records_left_ -= std::min<uint64_t>(page.size(), records_left_);
   if (range_.backward) {
     range_.upto = page.next;

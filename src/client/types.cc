@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "base/text.h"
 #include "wire/client.h"
 
 namespace metalog::client {
@@ -19,6 +20,11 @@ std::string_view name_of(ErrorCode code) {
 
 std::string_view name_of(Outcome outcome) {
   return outcome == Outcome::kNotApplied ? "not_applied" : "unknown";
+}
+
+std::string describe(const Error& error) {
+  return text(name_of(error.code), ": ", error.message,
+              error.outcome == Outcome::kUnknown ? " (it may or may not have taken effect)" : "");
 }
 
 std::vector<std::string_view> Record::also() const {
