@@ -172,7 +172,8 @@ class Storage final : public Actor, private Feed::Listener {
   }
 
   void report() {
-    if (!replaces_) return;
+    // A loop that hears no cuts is no use as a primary, and its silence says so.
+    if (!replaces_ || !feed_.connected()) return;
     const bool all = context_.due(report_at_);
     report_.shards.clear();
     for (Held& held : held_) {
@@ -184,6 +185,7 @@ class Storage final : public Actor, private Feed::Listener {
     report_.replica = env_.self;
     report_.boot = env_.boot;
     report_.replaces = *replaces_;
+    report_.applied = feed_.state().index();
     report_.leaving = leaving_;
     report_.disk_full = log_->full();
     report_.stored_bytes = log_->stored_bytes();
