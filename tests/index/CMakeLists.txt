@@ -1,0 +1,1 @@
+metalog_test(index metalog_index metalog_sim)

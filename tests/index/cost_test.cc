@@ -1,0 +1,135 @@
+// What the index costs in disk reads, files, bytes and memory. Nothing here is timed.
+#include <numeric>
+
+#include "index/rig.h"
+
+namespace metalog {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr IndexOptions kOptions{.table_postings = 8192};
+
+// About 20 records for each tag, spread over 8,000 records.
+uint64_t shipment(uint64_t seq) { return seq / 20 + Random(seq).below(400); }
+uint64_t own_tag(uint64_t seq) { return seq; }
+uint64_t one_tag(uint64_t /*seq*/) { return 0; }
+
+TEST(IndexCost, ALiveTagNeverWaitsForTheDisk) {
+  IndexRig rig(kOptions);
+  for (int i = 0; i < 3000; ++i) {
+    rig.fill(37, shipment);
+    // A checkpoint after a trim writes postings long before their table is full.
+    if (i % 20 == 0) rig.checkpoint();
+    const uint64_t seq = rig.tail - i % std::min<uint64_t>(rig.tail, 8000);
+    EXPECT_THAT(rig.find_id(tag_number(shipment(seq)), id_of(seq) + 1), IsEmpty());
+    EXPECT_GE(rig.find(tag_number(shipment(seq)), kLatest).at(0).seq, SeqNum(seq));
+  }
+  EXPECT_LE(rig.waits, 1);  // Both filters of a file may be wrong at once.
+}
+
+TEST(IndexCost, NewTagsAndNewIdsRarelyReadTheDisk) {
+  for (const auto tag_of : {shipment, own_tag, one_tag}) {
+    IndexRig rig(kOptions);
+    rig.fill(300'000, tag_of);
+    for (uint64_t i = 0; i < 10'000; ++i)
+      EXPECT_THAT(rig.find(tag_number(1'000'000 + i), kLatest), IsEmpty());
+    EXPECT_LT(std::exchange(rig.waits, 0), 100);
+    if (tag_of == own_tag) continue;
+    for (uint64_t i = 1; i < 10'000; ++i)
+      EXPECT_THAT(rig.find_id(tag_number(tag_of(i * 20)), id_of(i) + 1), IsEmpty());
+    EXPECT_LT(rig.waits, 100);
+  }
+}
+
+TEST(IndexCost, MemoryAndDiskForEachPostingAreBounded) {
+  for (const auto tag_of : {shipment, own_tag, one_tag}) {
+    IndexRig rig(kOptions);
+    rig.fill(300'000, tag_of);
+    const double postings = rig.metric("index_postings");
+    EXPECT_LT(rig.metric("index_summary_bytes") / postings, 2.5);
+    EXPECT_LT(rig.metric("index_disk_bytes") / postings, tag_of == own_tag ? 36 : 22);
+  }
+}
+
+TEST(IndexCost, FilesAndRewritesGrowWithTheLogarithm) {
+  IndexRig rig({.table_postings = 64});
+  double most_files = 0;
+  for (int i = 0; i < 1500; ++i) {
+    rig.fill(64, shipment);
+    most_files = std::max(most_files, rig.metric("index_files"));
+  }
+  EXPECT_LE(most_files, 5 * 4 + 3);  // 6^4 < 1500 < 6^5 tables, and those that are in memory.
+  EXPECT_LT(rig.metric("index_merged_bytes_total"), 4 * rig.metric("index_flushed_bytes_total"));
+}
+
+TEST(IndexCost, AHugeTagIsSearchedWithoutReadingIt) {
+  IndexRig rig(kOptions);
+  rig.fill(300'000, one_tag);
+  rig.checkpoint();
+  rig.restart();
+  rig.settle();
+  const uint64_t read_bytes = rig.host.disk().counts().read_bytes;
+  const TagKey tag = tag_number(0);
+  EXPECT_THAT(rig.find_id(tag, id_of(123'456)), ElementsAre(record(123'456)));
+  EXPECT_THAT(rig.find(tag, {.after = SeqNum(70'000), .limit = 2}),
+              ElementsAre(record(70'001), record(70'002)));
+  EXPECT_THAT(rig.find(tag, {.upto = SeqNum(200'000), .limit = 2, .backward = true}),
+              ElementsAre(record(200'000), record(199'999)));
+  EXPECT_LT(rig.host.disk().counts().read_bytes - read_bytes, 200 * kKiB);
+}
+
+TEST(IndexCost, AStartReadsLittleAndAnswersBeforeTheSummariesAreIn) {
+  IndexRig rig(kOptions);
+  rig.fill(300'000, own_tag);
+  const uint64_t read_bytes = rig.host.disk().counts().read_bytes;
+  rig.restart();
+  EXPECT_LE(rig.host.disk().counts().read_bytes - read_bytes,
+            (rig.metric("index_files") + 1) * 3 * kBlockBytes);
+  EXPECT_THAT(rig.find(tag_number(77), kLatest), ElementsAre(record(77)));
+}
+
+TEST(IndexCost, ManyWaitingLookupsAllEndThoughTheCacheIsTiny) {
+  IndexRig rig({.table_postings = 512, .cache_bytes = 2 * kKiB});
+  rig.fill(50'000, [](uint64_t seq) { return seq % 100; });
+  rig.checkpoint();
+  rig.restart();
+  std::vector<uint64_t> waiting(100);
+  std::iota(waiting.begin(), waiting.end(), 0);
+  double most_cached = 0;
+  std::vector<Posting> found;
+  rig.await([&] {
+    std::erase_if(waiting, [&](uint64_t tag) {
+      if (rig.index->find(0, tag_number(tag), kEverything, found) == Lookup::kWait) return false;
+      EXPECT_EQ(found.size(), 500);
+      return true;
+    });
+    most_cached = std::max(most_cached, rig.metric("index_cache_bytes"));
+    return waiting.empty() ? Lookup::kReady : Lookup::kWait;
+  });
+  EXPECT_LT(most_cached, rig.metric("index_disk_bytes") / 5);
+}
+
+TEST(IndexCost, SteadyForgettingKeepsItFlat) {
+  for (const auto tag_of : {shipment, own_tag, one_tag}) {
+    constexpr uint64_t kKept = 20'000;
+    IndexRig rig(kOptions);
+    Trims trims;
+    rig.fill(kKept, tag_of);
+    for (int second = 0; second < 200; ++second) {
+      rig.fill(2000, tag_of);
+      trims.before = SeqNum(rig.tail - kKept);
+      trims.at = SeqNum(rig.tail);
+      trims.forgettings.push_back({trims.at, trims.before});
+      rig.index->reclaim(0, trims);
+      rig.checkpoint();
+      rig.settle();
+      ASSERT_LT(rig.metric("index_postings"), 3 * kKept);
+    }
+    EXPECT_LT(rig.metric("index_merged_bytes_total"), 2 * rig.metric("index_flushed_bytes_total"));
+  }
+}
+
+}  // namespace
+}  // namespace metalog

@@ -1,0 +1,308 @@
+// Seeded runs against a naive map, with trims, crashes, a full disk, failed syncs and flipped bits.
+// METALOG_INDEX_SEEDS=N runs N seeds of each instead of a few.
+#include <cstdlib>
+#include <map>
+
+#include "index/rig.h"
+
+namespace metalog {
+namespace {
+
+using History = std::map<SeqNum, Posting>;
+
+struct ShardModel {
+  std::map<TagKey, History> tags;
+  Trims trims;
+};
+
+struct Model {
+  std::array<ShardModel, 3> shards;
+  Trims trims;
+  SeqNum tail;
+};
+
+struct Late {
+  ShardId shard;
+  TagKey tag;
+  Posting posting;
+};
+
+std::vector<Posting> select(const History& history, const PostingRange& range) {
+  std::vector<Posting> found;
+  for (auto at = history.upper_bound(range.after); at != history.end() && at->first <= range.upto; ++at) {
+    found.push_back(at->second);
+  }
+  if (range.backward) std::ranges::reverse(found);
+  found.resize(std::min(found.size(), range.limit));
+  return found;
+}
+
+// What a replica would make of the newest trimmed posting: zero if the tag looks untrimmed.
+SeqNum effective_marker(SeqNum marker, const History& history, const Trims& trims) {
+  const auto kept = history.lower_bound(trims.before);
+  return trims.forgotten(marker, kept == history.end() ? SeqNum::max() : kept->first) ? SeqNum() : marker;
+}
+
+SeqNum true_marker(const History& history, const Trims& trims) {
+  const auto kept = history.lower_bound(trims.before);
+  return kept == history.begin() ? SeqNum() : effective_marker(std::prev(kept)->first, history, trims);
+}
+
+IndexOptions draw_options(Random& random) {
+  return {.table_postings = size_t{4} << random.below(9), .cache_bytes = random.below(3) * 8 * kKiB};
+}
+
+class Scenario {
+ public:
+  Scenario(uint64_t seed, bool faults) : random_(seed), faults_(faults), rig_(draw_options(random_), seed) {
+    model_.tail = SeqNum(random_.chance(0.3) ? uint64_t{1} << (20 + random_.below(30)) : 0);
+    checkpoints_[""] = model_;
+  }
+
+  void run() {
+    for (int step = 0; step < 400 && !testing::Test::HasFailure(); ++step) {
+      for (uint64_t n = random_.below(40); n > 0; --n) add();
+      if (random_.chance(trim_chance_)) trim();
+      if (random_.chance(0.004)) drop();
+      checkpoint();
+      if (faults_ && random_.chance(0.05)) fault();
+      rig_.world.run_for(random_.between(0us, 2ms));
+      for (int i = 0; i < 3; ++i) check_tag(random_shard(), random_tag());
+      if (random_.chance(0.03)) check_markers(random_shard());
+      if (!rig_.host.up() || rig_.host.boots() != boots_) recover();
+    }
+    finish();
+  }
+
+ private:
+  ShardId random_shard() { return static_cast<ShardId>(random_.below(model_.shards.size())); }
+  // A few are huge, and the others come and go.
+  TagKey random_tag() {
+    if (random_.chance(0.05)) return kWholeShard;
+    if (random_.chance(0.3)) return tag_number(random_.below(2));
+    const uint64_t newest = added_ / 30 + 10;
+    return tag_number(newest - random_.below(random_.chance(0.8) ? 10 : newest));
+  }
+  uint32_t random_id() {
+    return static_cast<uint32_t>(random_.chance(0.2) ? random_.below(4) : random_.next());
+  }
+
+  void put(ShardId shard, const TagKey& tag, const Posting& posting) {
+    rig_.index->add(shard, tag, posting);
+    Posting& held = model_.shards[shard].tags[tag].try_emplace(posting.seq, posting).first->second;
+    if (posting.location.position > held.location.position) held = posting;
+  }
+
+  void add() {
+    ++added_;
+    model_.tail += 1 + random_.below(3);
+    const Location location{position_ += 1 + random_.below(1000),
+                            1 + static_cast<uint32_t>(random_.below(70000))};
+    Late next{random_shard(),
+              random_tag(),
+              {model_.tail, random_.next() >> random_.below(64), location, random_id()}};
+    if (!random_.chance(late_chance_)) put(next.shard, next.tag, next.posting);
+    // Either it comes late, or it comes twice.
+    if (random_.chance(0.02) || !model_.shards[next.shard].tags[next.tag].contains(model_.tail)) {
+      next.posting.location.position += random_.below(2);
+      late_.push_back(next);
+    }
+    if (late_.size() > random_.below(200)) add_late();
+  }
+
+  void add_late() {
+    std::swap(late_[random_.below(late_.size())], late_.back());
+    put(late_.back().shard, late_.back().tag, late_.back().posting);
+    late_.pop_back();
+  }
+
+  void trim() {
+    while (!late_.empty()) add_late();
+    Trims& trims = model_.trims;
+    const SeqNum low = std::max(trims.before, model_.tail - std::min<uint64_t>(model_.tail.value, 4000));
+    trims.before = low + random_.below(model_.tail + 2 - low);
+    trims.at = model_.tail;
+    if (random_.chance(forget_chance_)) trims.forgettings.push_back({trims.at, trims.before});
+    while (trims.forgettings.size() > 1 && trims.forgettings[1].at < trims.before) {
+      trims.forgettings.erase(trims.forgettings.begin());
+    }
+    for (ShardId shard = 0; shard < model_.shards.size(); ++shard) {
+      if (random_.chance(0.2)) continue;
+      rig_.index->reclaim(shard, trims);
+      model_.shards[shard].trims = trims;
+    }
+  }
+
+  // As when a replica starts again from a peer's markers.
+  void drop() {
+    const ShardId shard = random_shard();
+    rig_.index->drop(shard);
+    model_.shards[shard] = {};
+    std::erase_if(late_, [&](const Late& late) { return late.shard == shard; });
+    for (int i = 0; i < 30 && model_.trims.before > SeqNum(1); ++i) {
+      put(shard, random_tag(), {SeqNum(1 + random_.below(model_.trims.before.value - 1))});
+    }
+  }
+
+  void checkpoint() {
+    Index& index = *rig_.index;
+    if (!index.checkpoint_running()) {
+      durable_ = index.checkpoint_state();
+      EXPECT_EQ(durable_, frozen_);
+      if (index.wants_checkpoint() || random_.chance(checkpoint_chance_)) {
+        frozen_ = text("checkpoint ", checkpoints_.size());
+        checkpoints_[frozen_] = model_;
+        index.freeze(frozen_);
+      }
+    }
+    if (random_.chance(0.7)) index.persist();
+  }
+
+  void fault() {
+    sim::SimDisk& disk = rig_.host.disk();
+    const auto ending = random_.chance(0.7) ? sim::Ending::kPowerLoss : sim::Ending::kCrash;
+    const uint64_t kind = random_.below(20);
+    if (kind < 2) {
+      rig_.host.end(ending);
+    } else if (kind < 8) {
+      rig_.host.end_after_disk_changes(random_.below(30), ending);
+    } else if (kind < 10) {
+      disk.options.failing_syncs = 1;
+    } else if (kind < 12) {
+      disk.options.capacity_bytes = random_.below(100 * kKiB);
+    } else if (kind == 12 && random_.chance(0.3)) {
+      damaged_ = true;
+      disk.flip_random_bit();
+    } else {
+      disk.options = {};
+      rig_.host.jump_clock(1s);
+    }
+  }
+
+  void recover() {
+    rig_.end(sim::Ending::kCrash);
+    rig_.host.disk().options.failing_syncs = 0;
+    ASSERT_TRUE(rig_.boot());
+    boots_ = rig_.host.boots();
+    const std::string state = rig_.index->checkpoint_state();
+    ASSERT_TRUE(state == durable_ || state == frozen_ || (damaged_ && state.empty())) << state;
+    durable_ = frozen_ = state;
+    model_ = checkpoints_.at(state);
+    late_.clear();
+  }
+
+  // False if there is no answer to check.
+  template <class Ask>
+  bool answered(Ask ask) {
+    if (!rig_.host.up() || rig_.host.boots() != boots_) return false;
+    const Lookup lookup = rig_.await(ask);
+    EXPECT_TRUE(lookup != Lookup::kDamaged || damaged_);
+    return lookup == Lookup::kReady;
+  }
+
+  void check_tag(ShardId shard, const TagKey& tag) {
+    const History& history = model_.shards[shard].tags[tag];
+    const Trims& trims = model_.shards[shard].trims;
+    std::vector<Posting> found;
+    const auto find = [&](const PostingRange& range) {
+      return answered([&] { return rig_.index->find(shard, tag, range, found); });
+    };
+    const SeqNum floor = trims.before - 1;
+    const auto somewhere = [&] {
+      return std::max(floor, model_.tail - random_.below(std::min<uint64_t>(model_.tail.value, 9000) + 1));
+    };
+    const PostingRange range{
+        random_.chance(0.5) ? floor : somewhere(), random_.chance(0.5) ? SeqNum::max() : somewhere(),
+        random_.chance(0.2) ? SIZE_MAX : size_t{1} << random_.below(3) * 3, random_.chance(0.5)};
+    if (find(range)) {
+      EXPECT_EQ(found, select(history, range));
+    }
+    if (tag == kWholeShard) return;
+
+    if (find({.upto = floor, .limit = 1, .backward = true})) {
+      const SeqNum marker = found.empty() ? SeqNum() : found.front().seq;
+      EXPECT_TRUE(found.empty() || history.contains(marker));
+      EXPECT_EQ(effective_marker(marker, history, trims), true_marker(history, trims));
+    }
+    const auto known = history.lower_bound(somewhere());
+    const uint32_t id_hash = known == history.end() ? random_id() : known->second.id_hash;
+    if (answered([&] { return rig_.index->find_id(shard, tag, id_hash, found); })) {
+      std::erase_if(found, [&](const Posting& posting) { return posting.seq <= floor; });
+      std::vector<Posting> expected = select(history, {.after = floor, .limit = SIZE_MAX});
+      std::erase_if(expected,
+                    [&](const Posting& posting) { return posting.id_hash != id_hash || id_hash == 0; });
+      EXPECT_EQ(found, expected);
+    }
+  }
+
+  void check_markers(ShardId shard) {
+    ShardModel& model = model_.shards[shard];
+    // A peer may ask by a trim that `reclaim` hasn't been told of yet.
+    const Trims& trims = random_.chance(0.5) ? model.trims : model_.trims;
+    std::map<TagKey, SeqNum> listed;
+    std::vector<Marker> page;
+    for (std::optional<TagKey> cursor = TagKey{}; cursor;) {
+      if (!answered([&] { return rig_.index->markers(shard, trims.before, cursor, page); })) return;
+      for (const Marker& marker : page) {
+        ASSERT_TRUE(listed.empty() || listed.rbegin()->first < marker.tag);
+        ASSERT_TRUE(model.tags[marker.tag].contains(marker.seq));
+        listed[marker.tag] = marker.seq;
+      }
+    }
+    for (const auto& [tag, history] : model.tags) {
+      if (tag == kWholeShard) continue;
+      ASSERT_EQ(effective_marker(listed[tag], history, trims), true_marker(history, trims));
+    }
+  }
+
+  // Once the faults are over, a checkpoint gets through, and nothing is left behind.
+  void finish() {
+    if (damaged_ || testing::Test::HasFailure()) return;
+    rig_.host.disk().options = {};
+    rig_.host.end_after_disk_changes(SIZE_MAX, sim::Ending::kCrash);
+    rig_.index->persist();
+    rig_.finish_checkpoint();
+    rig_.checkpoint();
+    rig_.world.run_for(20s);
+    EXPECT_EQ(rig_.files().size(), rig_.metric("index_files") + 1);
+    rig_.restart();
+    boots_ = rig_.host.boots();
+    for (ShardId shard = 0; shard < model_.shards.size(); ++shard) {
+      for (const auto& [tag, history] : model_.shards[shard].tags) check_tag(shard, tag);
+      check_markers(shard);
+    }
+  }
+
+  Random random_;
+  const bool faults_;
+  IndexRig rig_;
+  const double trim_chance_ = random_.below(3) * 0.03;
+  const double forget_chance_ = random_.below(3) * 0.5;
+  const double late_chance_ = random_.below(3) * 0.4;
+  const double checkpoint_chance_ = random_.below(3) * 0.2;
+  Model model_;
+  std::vector<Late> late_;
+  uint64_t added_ = 0;
+  uint64_t position_ = 0;
+  std::map<std::string, Model> checkpoints_;
+  std::string durable_;
+  std::string frozen_;
+  uint64_t boots_ = rig_.host.boots();
+  bool damaged_ = false;
+};
+
+void run_seeds(bool faults) {
+  const char* wanted = std::getenv("METALOG_INDEX_SEEDS");
+  const uint64_t seeds = wanted == nullptr ? 40 : std::strtoull(wanted, nullptr, 10);
+  for (uint64_t seed = 1; seed <= seeds && !testing::Test::HasFailure(); ++seed) {
+    SCOPED_TRACE(text("seed ", seed));
+    Scenario(seed, faults).run();
+  }
+}
+
+TEST(IndexModel, AnswersAsANaiveMapDoes) { run_seeds(false); }
+
+TEST(IndexModel, AFaultLeavesExactlyOneCheckpoint) { run_seeds(true); }
+
+}  // namespace
+}  // namespace metalog
