@@ -153,7 +153,7 @@ void Reads::accept(Read& read, const wire::FetchReply& reply, const Excerpt& exc
     return close(read);
   }
   if (is_trimmed) return refuse(read, trimmed(reply.trimmed_before));
-  if (excerpt.more && !read.caller.large_page && excerpt.items.size() >= kSmallPageBytes &&
+  if (excerpt.more && !read.caller.large_page && read.query.limit > 1 &&
       count_items(excerpt.items) < read.query.limit) {
     return fetch_large_page(read);
   }
