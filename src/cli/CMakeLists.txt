@@ -4,4 +4,5 @@ target_compile_definitions(metalog PRIVATE METALOG_VERSION="${PROJECT_VERSION}")
 target_link_libraries(metalog PRIVATE
   metalog_base
   metalog_history
+  metalog_node
 )

@@ -14,6 +14,8 @@ namespace metalog::cli {
 // Runs `action` if `command` is chosen. A failure goes to standard error, and the exit status is 1.
 void on_run(CLI::App& command, std::function<Status()> action);
 
+void add_local_commands(CLI::App& app);
+void add_node_commands(CLI::App& app);
 void add_check_command(CLI::App& app);
 
 }  // namespace metalog::cli

@@ -21,6 +21,9 @@ int run(int argc, char** argv) {
   app.set_version_flag("--version", "metalog " METALOG_VERSION);
   app.require_subcommand(1);
 
+  add_local_commands(app);
+  add_node_commands(app);
+
   add_check_command(app);
   CLI11_PARSE(app, argc, argv);
   return 0;

@@ -1,5 +1,6 @@
 #include "runtime/dialer.h"
 
+#include <future>
 #include <set>
 
 #include "runtime/socket.h"
@@ -132,6 +133,14 @@ class Dialer::Attempt {
 };
 
 Dialer::Dialer(const TlsContext* tls) : tls_(tls), resolvers_("resolver", 8), thread_([this] { run(); }) {}
+
+Result<Dialed> Dialer::dial_and_wait(Dial request) {
+  const auto outcome = std::make_shared<std::promise<Result<Dialed>>>();
+  std::future<Result<Dialed>> answer = outcome->get_future();
+  request.done = [outcome](Result<Dialed> dialed) { outcome->set_value(std::move(dialed)); };
+  dial(std::move(request));
+  return answer.get();
+}
 
 void Dialer::stop() {
   if (!thread_.joinable()) return;

@@ -36,6 +36,8 @@ class Dialer {
 
   // Any thread may call it.
   void dial(Dial dial) { mailbox_.post(std::move(dial)); }
+  // Blocks, and takes the place of `done`.
+  Result<Dialed> dial_and_wait(Dial request);
   // Dials in flight, and later ones, get no answer.
   void stop();
 

@@ -20,6 +20,8 @@ struct ServerOptions {
   std::function<void(Status)> on_loop_end;
 };
 
+inline std::string loop_folder(const std::string& dir, size_t loop) { return text(dir, "/loop-", loop); }
+
 class Server {
  public:
   static Result<std::unique_ptr<Server>> start(ServerOptions options, std::vector<Fd> listeners);

@@ -1,5 +1,6 @@
 #include "runtime/socket.h"
 
+#include <fcntl.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <sys/resource.h>
@@ -7,6 +8,7 @@
 #include <sys/un.h>
 #include <unistd.h>
 
+#include <filesystem>
 #include <thread>
 
 #include "base/text.h"
@@ -76,6 +78,11 @@ Result<Fd> listen_on(const Endpoint& endpoint, Duration patience) {
 Result<Fd> listen_on_path(const std::string& path) {
   sockaddr_un name{.sun_family = AF_UNIX};
   if (path.size() >= sizeof name.sun_path) {
+    // A socket's address is short, but one that goes through its open folder fits.
+    const std::filesystem::path whole(path);
+    const Fd folder(open(whole.parent_path().c_str(), O_PATH | O_CLOEXEC));
+    const std::string shorter = text("/proc/self/fd/", folder.get(), '/', whole.filename().string());
+    if (folder && shorter.size() < sizeof name.sun_path) return listen_on_path(shorter);
     return Failure{text("the socket's path ", path, " is longer than ", sizeof name.sun_path - 1, " bytes")};
   }
   path.copy(name.sun_path, path.size());

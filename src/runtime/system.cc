@@ -41,13 +41,18 @@ void name_this_thread(const std::string& name) {
   pthread_setname_np(pthread_self(), name.substr(0, 15).c_str());
 }
 
+Status sync_folder_at(const std::string& path) {
+  const Fd folder = open_folder(path);
+  if (!folder || fsync(folder.get()) != 0) return system_failure("can't sync " + path);
+  return {};
+}
+
 Status make_folders(const std::string& path) {
   std::filesystem::path parent = ".";
   for (const auto& part : std::filesystem::path(path)) {
     const std::filesystem::path folder = parent / part;
     if (mkdir(folder.c_str(), 0750) == 0) {
-      const Fd holder = open_folder(parent);
-      if (!holder || fsync(holder.get()) != 0) return system_failure("can't sync " + parent.string());
+      if (Status synced = sync_folder_at(parent); !synced) return synced;
     } else if (errno != EEXIST) {
       return system_failure("can't make the folder " + path);
     }

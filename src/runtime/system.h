@@ -39,6 +39,8 @@ uint64_t random_id();
 // At most 15 bytes of it show in top and perf.
 void name_this_thread(const std::string& name);
 
+// Makes a folder's list of names durable.
+Status sync_folder_at(const std::string& path);
 // Makes the folder and its missing parents, durably.
 Status make_folders(const std::string& path);
 // Opens a folder and locks it against other holders, until the descriptor is closed. A process that was

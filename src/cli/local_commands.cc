@@ -1,0 +1,116 @@
+// `metalog up` and `metalog down`: a cluster on this machine.
+#include <CLI/CLI.hpp>
+#include <iostream>
+
+#include "cli/shape_flags.h"
+#include "node/bring_up.h"
+#include "node/local_endpoints.h"
+
+namespace metalog::cli {
+namespace {
+
+struct UpFlags {
+  std::string dir = kDefaultClusterDir;
+  ShapeFlags shape;
+  int timeout_seconds = 60;
+};
+
+Result<LocalCluster> create(const UpFlags& flags) {
+  Config config;
+
+  if (flags.shape.nodes.at(Role::kStorage) == 1) config.sequencer.f = 0;
+  if (const Status applied = flags.shape.apply(config); !applied) return applied.failure();
+  if (config.sequencer.f == 0) std::cerr << "metalog: f is 0, so losing one storage node's disk loses data\n";
+  Shape shape{{{Role::kSequencer, {3}},
+               {Role::kStorage, {config.sequencer.f + size_t{2}}},
+               {Role::kEngine, {2}},
+               {Role::kRelay, {0}}}};
+  for (const auto& [role, nodes] : flags.shape.nodes) {
+    if (nodes) shape.groups[role].nodes = *nodes;
+  }
+  for (const auto& [role, loops] : flags.shape.loops) shape.groups[role].loops = loops.value_or(1);
+  return LocalCluster::create(flags.dir, std::move(config), shape);
+}
+
+// Flags that an existing cluster would ignore are an error. Repeating those that made it is fine.
+Status check_same_shape(const Config& config, const ShapeFlags& flags) {
+  const auto differs = [&](const std::string& fact) {
+    return Failure{text("the cluster exists already, with ", fact,
+                        ". Leave that flag out, choose another --dir, ", "or edit ", config.file)};
+  };
+  Config wanted = config;
+  if (Status applied = flags.apply(wanted); !applied) return applied;
+  for (const Setting& setting : settings()) {
+    if (setting.get(wanted) == setting.get(config)) continue;
+    return differs(text(setting.key, " = ", setting.format(config)));
+  }
+  for (const auto& [role, nodes] : flags.nodes) {
+    if (nodes && *nodes != static_cast<int>(config.count(role))) {
+      return differs(text(config.count(role), ' ', name_of(role), " nodes"));
+    }
+  }
+  for (const NodeConfig& node : config.nodes) {
+    if (node.role != Role::kSequencer && flags.loops.at(node.role).value_or(node.loops) != node.loops) {
+      return differs(text(int{node.loops}, " loops on ", node.name));
+    }
+  }
+  return {};
+}
+
+void print_summary(const UpFlags& flags, const Config& config, const Started& started) {
+  constexpr size_t kShownEngines = 8;
+  if (!started.warning.empty()) std::cerr << "metalog: it serves, but " << started.warning << '\n';
+  std::cout << "The cluster in " << flags.dir << " serves. Started " << started.nodes << " of its "
+            << config.nodes.size() << " nodes.\n";
+  size_t shown = 0;
+  for (const NodeConfig& node : config.nodes) {
+    if (node.role != Role::kEngine || ++shown > kShownEngines) continue;
+    std::cout << "  " << node.name << "  " << node.address.text() << "  " << config.http_url(node) << '\n';
+  }
+  if (shown > kShownEngines) std::cout << "  and " << shown - kShownEngines << " more engines\n";
+}
+
+Status up(const UpFlags& flags) {
+  const Duration timeout = std::chrono::seconds(flags.timeout_seconds);
+  if (Status made = make_folders(flags.dir); !made) return made;
+  // Keeps two of these commands from starting the same nodes.
+  const Result<Fd> lock = lock_folder(flags.dir, timeout);
+  if (!lock) return lock.failure();
+  Result<LocalCluster> cluster = LocalCluster::open(flags.dir);
+  if (!cluster && cluster.failure().error_number == ENOENT) cluster = create(flags);
+  if (!cluster) return cluster.failure();
+  if (Status same = check_same_shape(cluster->config(), flags.shape); !same) return same;
+  const Result<Started> started = bring_up(*cluster, timeout);
+  if (!started) return started.failure();
+  print_summary(flags, cluster->config(), *started);
+  return {};
+}
+
+Status down(const std::string& dir) {
+  const Result<LocalCluster> cluster = LocalCluster::open(dir);
+  if (!cluster) return cluster.failure();
+  const Result<size_t> stopped = cluster->stop(cluster->config().nodes);
+  if (!stopped) return stopped.failure();
+  std::cout << "Stopped " << *stopped << " nodes. The data stays in " << dir << ".\n";
+  return {};
+}
+
+}  // namespace
+
+void add_local_commands(CLI::App& app) {
+  const auto flags = std::make_shared<UpFlags>();
+  CLI::App& up_command =
+      *app.add_subcommand("up", "Start a local cluster, or those of its nodes that aren't running");
+  CLI::App& down_command = *app.add_subcommand("down", "Stop a local cluster, and keep its data");
+  for (CLI::App* command : {&up_command, &down_command}) {
+    command->add_option("--dir", flags->dir, "The cluster's folder")->capture_default_str();
+  }
+  flags->shape.add_to(up_command);
+  up_command.add_option("--timeout", flags->timeout_seconds, "Seconds to wait until it serves")
+      ->check(CLI::Range(1, 86'400))
+      ->capture_default_str();
+  on_run(up_command, [flags] { return up(*flags); });
+  on_run(down_command, [flags] { return down(flags->dir); });
+}
+
+}  // namespace metalog::cli

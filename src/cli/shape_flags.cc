@@ -1,0 +1,38 @@
+#include "cli/shape_flags.h"
+
+#include <CLI/CLI.hpp>
+
+namespace metalog::cli {
+
+void ShapeFlags::add_to(CLI::App& command) {
+  constexpr int kMaxNodes = 2000;
+  const auto count = [&](const char* flag, Role role, int least, int most, const char* help) {
+    command.add_option(flag, nodes[role], help)->check(CLI::Range(least, most));
+  };
+  count("--sequencers", Role::kSequencer, 1, 9, "Sequencers: 3, or 5 to outlive two failures");
+  count("--storage", Role::kStorage, 1, kMaxNodes, "Storage nodes");
+  count("--engines", Role::kEngine, 1, kMaxNodes, "Engines");
+  count("--relays", Role::kRelay, 0, kMaxNodes, "Relays, which only a large cluster needs");
+  command.add_option("--shards", shards, "Shards (default 16)");
+  command.add_option("--f", f, "How many of a shard's replicas may fail (default 1)");
+  for (const Role role : {Role::kStorage, Role::kEngine, Role::kRelay}) {
+    command
+        .add_option(text("--", name_of(role), "-loops"), loops[role],
+                    text("Threads of each ", name_of(role), " node"))
+        ->check(CLI::Range(1, int{kMaxLoops}));
+  }
+  command.add_option("--set", settings, "A setting, such as retention.age=1h or engine.memory=1GiB")
+      ->type_name("KEY=VALUE");
+}
+
+Status ShapeFlags::apply(Config& config) const {
+  std::vector<std::string> assignments = settings;
+  if (shards) assignments.push_back(text("cluster.shards=", *shards));
+  if (f) assignments.push_back(text("cluster.f=", *f));
+  for (const std::string& assignment : assignments) {
+    if (Status assigned = assign_setting(config, assignment); !assigned) return assigned;
+  }
+  return {};
+}
+
+}  // namespace metalog::cli

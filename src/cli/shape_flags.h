@@ -1,0 +1,24 @@
+// The flags that shape a new cluster, which `up` and `config` share.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "cli/commands.h"
+#include "node/config.h"
+
+namespace metalog::cli {
+
+struct ShapeFlags {
+  void add_to(CLI::App& command);
+  // Changes only what was given.
+  Status apply(Config& config) const;
+
+  std::map<Role, std::optional<int>> nodes;
+  std::map<Role, std::optional<int>> loops;
+  std::optional<int> shards;
+  std::optional<int> f;
+  std::vector<std::string> settings;
+};
+
+}  // namespace metalog::cli

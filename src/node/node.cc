@@ -1,0 +1,223 @@
+#include "node/node.h"
+
+#include <filesystem>
+
+#include "http/server.h"
+#include "node/process.h"
+#include "relay/relay.h"
+#include "runtime/server.h"
+#include "runtime/socket.h"
+
+namespace metalog {
+namespace {
+
+// For a predecessor that was killed to let go of its port and its folder.
+constexpr Duration kPatience = 3s;
+constexpr Duration kHandOverTime = 2s;
+constexpr Duration kJoinTimeout = 30s;
+
+ActorFactory factory_for(const Config& config, const NodeConfig& node, const std::vector<Member>& members) {
+  switch (node.role) {
+    case Role::kSequencer:
+      return [options = config.sequencer_options()](Env& env) { return make_sequencer(env, options); };
+    case Role::kStorage: {
+      StorageOptions options = config.storage;
+      options.seeds = members;
+      return [options](Env& env) { return make_storage(env, options); };
+    }
+    case Role::kEngine: {
+      EngineOptions options = config.engine;
+      options.seeds = members;
+      options.memory_bytes /= node.loops;
+      options.network_repeats = false;
+      return [options](Env& env) { return make_engine(env, options); };
+    }
+    default:
+      return [options = RelayOptions{.seeds = members}](Env& env) { return make_relay(env, options); };
+  }
+}
+
+class Node {
+ public:
+  explicit Node(NodeOptions options) : options_(std::move(options)) {}
+
+  Status run() {
+    using Step = Status (Node::*)();
+    for (const Step step : {&Node::secure, &Node::claim, &Node::join, &Node::serve, &Node::serve_http}) {
+      if (Status status = (this->*step)(); !status) return status;
+    }
+    log(text("running as ", name_of(node_.role), " on ", node_.listening().text(), ", with ",
+             int{node_.loops}, " loops, ", security_ ? "with" : "without", " TLS and tokens"));
+    return wait();
+  }
+
+ private:
+  Status secure() {
+    if (options_.insecure) return {};
+    if (config_.secret_file.empty()) return check_stays_on_loopback();
+    const Result<Secret> secret = Secret::from_file(config_.path_to(config_.secret_file));
+    if (!secret) return secret.failure();
+    std::vector<std::string> hosts{node_.address.host, "localhost", "127.0.0.1", "::1"};
+    if (node_.http) hosts.push_back(node_.http->host);
+    security_.emplace(*secret, hosts);
+    return {};
+  }
+
+  Status check_stays_on_loopback() const {
+    std::vector<std::string> used = options_.seeds;
+    used.push_back(node_.listening().text());
+    if (node_.http) used.push_back(node_.http->text());
+    for (const Member& member : members_) used.push_back(member.endpoint);
+    for (const std::string& endpoint : used) {
+      const Result<Endpoint> parsed = Endpoint::parse(endpoint);
+      if (parsed && is_loopback(parsed->host)) continue;
+      return Failure{text(node_.name, " would use ", endpoint, ", which is beyond loopback, so it needs the ",
+                          "cluster's secret (cluster.secret_file, or --secret-file). --insecure runs it ",
+                          "with no TLS and no tokens")};
+    }
+    return {};
+  }
+
+  Status claim() {
+    if (!node_.pid_file.empty()) {
+      Result<Fd> claimed = claim_pid_file(config_.path_to(node_.pid_file), kPatience);
+      if (!claimed) return claimed.failure();
+      pid_file_ = std::move(*claimed);
+    }
+    if (dir_.empty()) return {};
+    if (Status made = make_folders(dir_); !made) return made;
+    Result<Fd> locked = lock_folder(dir_, kPatience);
+    if (!locked) return locked.failure();
+    dir_lock_ = std::move(*locked);
+    std::error_code ignored;
+    if (std::filesystem::exists(loop_folder(dir_, node_.loops), ignored)) {
+      return Failure{text(dir_, " holds data of more than ", int{node_.loops},
+                          " loops: a storage node's loops are fixed")};
+    }
+    return {};
+  }
+
+  // Asks the seeds in turn which cluster this is.
+  Status join() {
+    if (options_.seeds.empty()) return {};
+    Dialer dialer(security_ ? &security_->tls : nullptr);
+    const Time deadline = monotonic_now() + kJoinTimeout;
+    for (size_t tries = 0;; ++tries) {
+      const std::string& seed = options_.seeds[tries % options_.seeds.size()];
+      const Result<Dialed> answer =
+          dialer.dial_and_wait({.endpoint = seed, .not_before = monotonic_now() + (tries > 0 ? 100ms : 0ms)});
+      if (answer) {
+        config_.cluster = answer->welcome.cluster;
+        members_ = answer->welcome.seeds;
+        return {};
+      }
+      const std::string problem = text("can't join through ", seed, ": ", answer.failure().message);
+      const bool all_asked = tries + 1 >= options_.seeds.size();
+      const bool refused = all_asked && answer.failure().error_number == EPROTO;
+      if (refused || monotonic_now() >= deadline || signals_.take() != 0) return Failure{problem};
+      if (tries < options_.seeds.size()) log(problem);
+    }
+  }
+
+  Result<std::vector<Fd>> listen() const {
+    std::vector<Result<Fd>> sockets;
+    sockets.push_back(listen_on(node_.listening(), kPatience));
+    if (!node_.socket.empty()) sockets.push_back(listen_on_path(config_.path_to(node_.socket)));
+    if (serves_api()) sockets.push_back(listen_on_path(gateway_socket_));
+    std::vector<Fd> listeners;
+    for (Result<Fd>& socket : sockets) {
+      if (!socket) return socket.failure();
+      listeners.push_back(std::move(*socket));
+    }
+    return listeners;
+  }
+
+  Status serve() {
+    Result<std::vector<Fd>> listeners = listen();
+    if (!listeners) return listeners.failure();
+    auto server = Server::start({.cluster = config_.cluster,
+                                 .self = node_.member(),
+                                 .seeds = members_,
+                                 .dir = node_.keeps_data() ? dir_ : "",
+                                 .pace = config_.pace,
+                                 .security = security_ ? &*security_ : nullptr,
+                                 .make_actor = factory_for(config_, node_, members_),
+                                 .on_loop_end = [this](Status end) { ended_loops_.post(std::move(end)); }},
+                                std::move(*listeners));
+    if (!server) return server.failure();
+    server_ = std::move(*server);
+    return {};
+  }
+
+  bool serves_api() const { return node_.role == Role::kEngine && node_.http; }
+
+  Status serve_http() {
+    if (!node_.http) return {};
+    const Endpoint endpoint = listening_for(*node_.http);
+    // Waits for the port to be free.
+    if (const Result<Fd> probe = listen_on(endpoint, kPatience); !probe) return probe.failure();
+    http::ServerOptions http{.host = endpoint.host,
+                             .port = endpoint.port,
+                             .health = [this] { return server_->health(); },
+                             .threads = serves_api() ? config_.http_threads : 1};
+    if (security_) http.secret = security_->secret;
+    if (security_ && !is_loopback(endpoint.host)) http.identity = security_->identity;
+    if (serves_api()) {
+      http.engine = {.endpoints = {"unix:" + gateway_socket_},
+                     .token = security_ ? *mint_token(security_->secret, Rights::all()) : ""};
+    }
+    auto server = http::Server::start(std::move(http));
+    if (!server) return server.failure();
+    http_ = std::move(*server);
+    return {};
+  }
+
+  Status wait() {
+    Poller poller;
+    CHECK(poller.watch(signals_.fd(), 0) && poller.watch(ended_loops_.fd(), 0));
+    bool stopping = false;
+    for (size_t running = node_.loops; running > 0;) {
+      poller.wait(kNever);
+      if (const int signal = signals_.take(); signal != 0) {
+        const bool gently = signal == SIGTERM && !std::exchange(stopping, true);
+        log(gently ? "handing over" : "stopping");
+        server_->stop(gently ? kHandOverTime : 0s);
+      }
+      for (const Status& end : ended_loops_.take()) {
+        if (!end) return Failure{end.failure().message, kHalted};
+        --running;
+      }
+    }
+    log("stopped");
+    return {};
+  }
+
+  void log(const std::string& line) const { log_line(Severity::kInfo, node_.name, line); }
+
+  NodeOptions options_;
+  Config& config_ = options_.config;
+  const NodeConfig& node_ = options_.node;
+  const std::string dir_ = config_.path_to(node_.dir);
+  // How the HTTP side reaches this engine. It is abstract, so it needs no folder.
+  const std::string gateway_socket_ = text('\0', "metalog-", random_id());
+  std::vector<Member> members_ = config_.members();
+  Signals signals_{SIGTERM, SIGINT};
+  Fd pid_file_;
+  Fd dir_lock_;
+  std::optional<Security> security_;
+  Mailbox<Status> ended_loops_;
+  std::unique_ptr<Server> server_;
+  std::unique_ptr<http::Server> http_;
+};
+
+}  // namespace
+
+Status run_node(NodeOptions options) {
+  raise_file_limit();
+  // A closed log pipe or a limit on file sizes then gives an error, and doesn't end the process.
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);
+  return Node(std::move(options)).run();
+}
+
+}  // namespace metalog
