@@ -1,0 +1,1 @@
+metalog_test(engine metalog_engine)

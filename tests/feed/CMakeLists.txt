@@ -1,0 +1,1 @@
+metalog_test(feed metalog_ordering metalog_sim)
