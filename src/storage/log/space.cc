@@ -95,8 +95,7 @@ Time Space::poll() {
 void Space::measure_rate() {
   const Duration elapsed = shared_.env.now - window_began_;
   if (elapsed < kRateWindow) return;
-  bytes_per_second_ = (appended_bytes_ - appended_before_window_) * 1000 / (elapsed / 1ms);
-  appended_before_window_ = appended_bytes_;
+  bytes_per_second_ = std::exchange(window_bytes_, 0) * 1000 / (elapsed / 1ms);
   window_began_ = shared_.env.now;
 }
 

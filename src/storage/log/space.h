@@ -27,7 +27,12 @@ class Space {
   // No manifest names the file any more.
   void recycle(FileId file) { returned_.push_back(file); }
 
-  void on_append(size_t size_bytes) { appended_bytes_ += size_bytes; }
+  void on_append(size_t size_bytes) {
+    appended_bytes_ += size_bytes;
+    window_bytes_ += size_bytes;
+  }
+  // Not part of the rate, or padding would make a quiet log look busy.
+  void on_padding(size_t size_bytes) { appended_bytes_ += size_bytes; }
   void on_no_space();
   bool full(uint64_t unsynced_bytes) const;
   uint64_t bytes_per_second() const { return bytes_per_second_; }
@@ -72,7 +77,7 @@ class Space {
   bool errand_running_ = false;
 
   Time window_began_;
-  uint64_t appended_before_window_ = 0;
+  uint64_t window_bytes_ = 0;
   uint64_t bytes_per_second_ = 0;
 
   Blocks zeros_;

@@ -66,7 +66,7 @@ void Writer::pad(Image& image) {
   const size_t padding = image.blocks.pad(image.used) - image.used;
   image.used += padding;
   padding_credit_bytes_ -= std::min(padding_credit_bytes_, padding);
-  space_.on_append(padding);
+  space_.on_padding(padding);
 }
 
 void Writer::disown(ShardId shard, Offset end) {
