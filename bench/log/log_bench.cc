@@ -30,6 +30,13 @@ struct Settings {
 Time clock_now() { return std::chrono::steady_clock::now(); }
 double seconds_since(Time start) { return std::chrono::duration<double>(clock_now() - start).count(); }
 
+// Of the loop's thread. Jobs and the kernel's workers come on top.
+double cpu_seconds() {
+  timespec used{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
+  return used.tv_sec + used.tv_nsec / 1e9;
+}
+
 class BenchEnv final : public Env {
  public:
   explicit BenchEnv(const std::string& folder)
@@ -98,7 +105,7 @@ std::vector<uint64_t> append_at_rate(BenchEnv& env, Log& log, const Settings& se
   waits.reserve(batches);
   const Time start = env.now;
   const auto arrival = [&](size_t index) { return start + gap * static_cast<int64_t>(index); };
-  const std::clock_t cpu_before = std::clock();
+  const double cpu_before = cpu_seconds();
   while (waits.size() < batches) {
     while (positions.size() < batches && arrival(positions.size()) <= env.now && !log.congested()) {
       const auto shard = static_cast<ShardId>(positions.size() % kShards);
@@ -107,7 +114,7 @@ std::vector<uint64_t> append_at_rate(BenchEnv& env, Log& log, const Settings& se
       if (settings.trim) trim(log, shard, settings.batch_entries);
     }
     const bool has_more = positions.size() < batches && !log.congested();
-    env.turn(log, has_more ? std::max(arrival(positions.size()), env.now + 50us) : kNever);
+    env.turn(log, has_more ? std::max(arrival(positions.size()), env.now + 100us) : kNever);
     while (waits.size() < positions.size() && positions[waits.size()] < log.durable_position()) {
       waits.push_back(env.now - arrival(waits.size()));
     }
@@ -118,10 +125,9 @@ std::vector<uint64_t> append_at_rate(BenchEnv& env, Log& log, const Settings& se
   const auto ms = [&](double rank) { return waits[static_cast<size_t>(rank * (batches - 1))].count() / 1e6; };
   std::printf(
       "append: %.0f entries/s, p50 %.2f p99 %.2f p99.9 %.2f ms, %.0f writes/s, %.0f bytes an entry, %.0f%% "
-      "of a core\n",
+      "of the loop\n",
       count / seconds, ms(0.5), ms(0.99), ms(0.999), metric(log, "log_writes_total") / seconds,
-      metric(log, "log_written_bytes_total") / count,
-      100.0 * (std::clock() - cpu_before) / CLOCKS_PER_SEC / seconds);
+      metric(log, "log_written_bytes_total") / count, 100.0 * (cpu_seconds() - cpu_before) / seconds);
   return positions;
 }
 

@@ -35,6 +35,14 @@ Blocks::Blocks(size_t count)
   if (count * kBlockBytes >= 4 * kHugePageBytes) madvise(memory_.get(), count * kBlockBytes, MADV_HUGEPAGE);
 }
 
+void populate(std::span<char> memory) {
+  // In steps, since each call holds up other threads that map memory.
+  constexpr size_t kStepBytes = 64 * kKiB;
+  for (size_t done = 0; done < memory.size(); done += kStepBytes) {
+    madvise(memory.data() + done, std::min(kStepBytes, memory.size() - done), MADV_POPULATE_WRITE);
+  }
+}
+
 void Blocks::put(uint64_t offset, Bytes bytes) {
   while (!bytes.empty()) {
     const size_t copied = bytes.copy(payload_at(offset), kPayloadBytes - offset % kPayloadBytes);

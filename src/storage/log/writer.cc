@@ -17,6 +17,7 @@ constexpr size_t kOverlapBytes = 128 * kKiB;
 constexpr uint64_t kBusyBytesPerSecond = 1536 * kKiB;
 // A busy log pads at once only while padding stays within one part in this many.
 constexpr size_t kPaddingShare = 12;
+constexpr size_t kPopulateBlocks = 2 * kMiB / kBlockBytes;
 
 }  // namespace
 
@@ -55,7 +56,11 @@ void Writer::roll(size_t needed_bytes) {
   image.segment = {.id = next_segment_, .salt = shared_.env.random.next() | 1};
   image.capacity_blocks = std::max(space_.begin_segment() / kBlockBytes, 1 + blocks_for(needed_bytes));
   image.blocks = std::move(free_blocks_);
-  if (image.blocks.count() < image.capacity_blocks) image.blocks = Blocks(image.capacity_blocks);
+  if (image.blocks.count() < image.capacity_blocks) {
+    image.blocks = Blocks(image.capacity_blocks);
+  } else {
+    image.populated_blocks = image.capacity_blocks;
+  }
   write_segment_header(image.blocks.at(0), shared_.env.cluster,
                        {image.segment.id, image.segment.salt, end_position_});
   image.table = std::make_shared<BatchTable>();
@@ -82,6 +87,7 @@ uint64_t Writer::salt(SegmentId segment) const {
 
 Time Writer::poll() {
   drop_old_images();
+  populate_ahead();
   if (shared_.env.now >= retry_at_) {
     retry_at_ = kNever;
     for (Write& write : writes_) {
@@ -182,6 +188,20 @@ void Writer::drop_old_images() {
     images_.erase(images_.begin());
     --open_;
   }
+}
+
+// A first touch of memory is slow, above all in a virtual machine, so a job does it for a busy log.
+void Writer::populate_ahead() {
+  if (populating_ || images_.empty() || space_.bytes_per_second() < kBusyBytesPerSecond) return;
+  Image& image = *images_.back();
+  const size_t used = blocks_for(image.used);
+  const size_t first = std::max(image.populated_blocks, used + kPopulateBlocks / 16);
+  if (first >= std::min(image.capacity_blocks, used + 4 * kPopulateBlocks)) return;
+  image.populated_blocks = std::min(image.capacity_blocks, first + kPopulateBlocks);
+  populating_ = true;
+  shared_.env.disk().start_job(
+      [memory = image.blocks.span(first, image.populated_blocks - first)] { populate(memory); },
+      [this] { populating_ = false; });
 }
 
 void Writer::describe(Health& health) const {

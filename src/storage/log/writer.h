@@ -49,6 +49,7 @@ class Writer {
     size_t capacity_blocks = 0;
     size_t used = 1 * kPayloadBytes;  // Of the payloads, counting the header's block.
     size_t started_blocks = 0;
+    size_t populated_blocks = 0;
   };
 
   struct Write {
@@ -76,6 +77,7 @@ class Writer {
   void on_written(Write& write, const Status& status);
   void mark_durable(Image& image, size_t end_index);
   void drop_old_images();
+  void populate_ahead();
 
   Shared& shared_;
   Space& space_;
@@ -86,6 +88,7 @@ class Writer {
   size_t open_ = 0;  // The first image that isn't both complete and durable.
   std::vector<std::unique_ptr<Image>> leaving_;
   Blocks free_blocks_;
+  bool populating_ = false;
 
   std::deque<Unsynced> unsynced_;
   uint64_t unsynced_bytes_ = 0;
