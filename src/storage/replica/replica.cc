@@ -32,6 +32,9 @@ struct Replica::Parts {
 Replica::Replica(Context& context, ShardId shard, const SavedReplica* saved)
     : context_(context), shard_(shard), epoch_(context.state().shard(shard).epoch) {
   if (saved != nullptr && matches_log(*saved)) {
+    const Offset base = saved->landmarks.front().extent.length;
+    // A log that has nothing past its base doesn't remember where that is.
+    if (context.log.span(shard).end < base) context.log.reset(shard, base);
     start(*saved);
     return;
   }
@@ -54,8 +57,8 @@ bool Replica::matches_log(const SavedReplica& saved) const {
   const Span span = context_.log.span(shard_);
   const Offset base = saved.landmarks.front().extent.length;
   const Offset settled = saved.ledger.settled.length;
-  return span.begin <= base && settled <= span.end &&
-         (settled == base || context_.log.stamp(shard_, settled - 1) == saved.stamp);
+  if (span.begin > base) return false;
+  return settled == base || (settled <= span.end && context_.log.stamp(shard_, settled - 1) == saved.stamp);
 }
 
 std::optional<SavedReplica> Replica::save() const {
@@ -66,9 +69,11 @@ std::optional<SavedReplica> Replica::save() const {
 }
 
 wire::ShardReport Replica::report() const {
+  // Copied markers are in memory only, and the log that follows them is of no use without them.
+  const bool saved = context_.checkpoints_done >= markers_checkpoint_;
   return {.shard = shard_,
           .epoch = epoch_,
-          .durable = parts_->ledger.durable(),
+          .durable = saved ? parts_->ledger.durable() : Extent{},
           .written = parts_->ledger.end().length,
           .reclaimable_before = parts_->reclaimer.reclaimable_before(),
           .damaged = parts_->puller.damage().has_value()};
@@ -174,7 +179,7 @@ bool Replica::copy_markers() {
     const Landmark base = marker_copy_->base();
     context_.log.reset(shard_, base.extent.length);
     start({shard_, {.settled = base.extent, .max_seq = base.max_seq}, {base}});
-    context_.request_checkpoint();
+    markers_checkpoint_ = context_.request_checkpoint();
   } else {
     context_.index.drop(shard_);
   }

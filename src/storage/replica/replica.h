@@ -57,6 +57,7 @@ class Replica {
   Epoch epoch_;
   std::unique_ptr<Parts> parts_;
   bool loaded_ = false;
+  uint64_t markers_checkpoint_ = 0;
   std::optional<MarkerCopy> marker_copy_;
   std::vector<EarlyAppend> early_appends_;
   size_t early_bytes_ = 0;
