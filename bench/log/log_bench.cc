@@ -160,6 +160,7 @@ void replay(BenchEnv& env, Log& log, const std::vector<uint64_t>& positions) {
 void scan(BenchEnv& env, Log& log) {
   const Time start = clock_now();
   uint64_t entries = 0;
+  uint64_t entries_at_turn = 0;
   Batch batch;
   uint64_t position = 0;
   for (Offset next; next < log.span(kShards - 1).end; next = batch.end()) {
@@ -167,6 +168,9 @@ void scan(BenchEnv& env, Log& log) {
       read_through(env, log, [&] { return log.read_batch(shard, next, batch, position); });
       entries += batch.count;
     }
+    if (entries - entries_at_turn < kRecordsPerRequest / 4) continue;
+    entries_at_turn = entries;
+    env.turn(log, env.now);
   }
   std::printf("scan: %.2fM entries/s\n", entries / seconds_since(start) / 1e6);
 }

@@ -8,8 +8,6 @@
 namespace metalog::wal {
 namespace {
 
-constexpr size_t kHugePageBytes = 2 * kMiB;
-
 uint64_t checksum(const char* block, uint64_t salt, uint64_t number, BlockKind kind) {
   return hash64({block, kPayloadBytes}, salt + number * 4 + static_cast<uint64_t>(kind));
 }
@@ -32,7 +30,6 @@ bool is_readable(const char* block, uint64_t salt, uint64_t number) {
 Blocks::Blocks(size_t count)
     : memory_(static_cast<char*>(std::aligned_alloc(kBlockBytes, count * kBlockBytes))), count_(count) {
   CHECK(memory_ != nullptr);
-  if (count * kBlockBytes >= 4 * kHugePageBytes) madvise(memory_.get(), count * kBlockBytes, MADV_HUGEPAGE);
 }
 
 void populate(std::span<char> memory) {

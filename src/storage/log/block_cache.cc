@@ -8,8 +8,6 @@ namespace {
 constexpr size_t kMaxRunning = 128;
 constexpr size_t kMaxLoadingBlocks = 16384;
 constexpr uint64_t kMaxRunBlocks = 32;
-// Reading this many unwanted blocks is cheaper than another request.
-constexpr uint64_t kMaxGapBlocks = 3;
 constexpr size_t kMaxOpenFiles = 32;
 
 }  // namespace
@@ -104,22 +102,30 @@ void BlockCache::open(const Segment& segment) {
 }
 
 void BlockCache::start(const Run& run, const std::shared_ptr<File>& file) {
-  auto blocks = std::make_shared<Blocks>(run.last->block - run.first->block + 1);
+  if (free_buffers_.empty()) free_buffers_.push_back(std::make_shared<Blocks>(kMaxRunBlocks));
+  const std::shared_ptr<Blocks> buffer = std::move(free_buffers_.back());
+  free_buffers_.pop_back();
+  const std::span<char> into = buffer->span(0, run.last->block - run.first->block + 1);
   ++running_;
   ++reads_total_;
-  read_bytes_total_ += blocks->count() * kBlockBytes;
+  read_bytes_total_ += into.size();
   // The callback holds the file, which may leave `files_` meanwhile.
-  file->start_read(run.segment.file_offset(run.first->block), blocks->span(0, blocks->count()),
-                   [this, run, blocks, file](const Status& status) {
+  file->start_read(run.segment.file_offset(run.first->block), into,
+                   [this, run, buffer, file](const Status& status) {
                      --running_;
-                     for (auto frame = run.first; status && frame != std::next(run.last); ++frame) {
-                       const char* block = blocks->at(frame->block - run.first->block);
-                       if (!is_readable(block, run.segment.salt, frame->block)) continue;
-                       frame->payload = std::make_unique_for_overwrite<char[]>(kPayloadBytes);
-                       std::memcpy(frame->payload.get(), block, kPayloadBytes);
-                     }
+                     if (status) fill(run, *buffer);
+                     free_buffers_.push_back(buffer);
                      finish(run);
                    });
+}
+
+void BlockCache::fill(const Run& run, const Blocks& buffer) {
+  for (auto frame = run.first; frame != std::next(run.last); ++frame) {
+    const char* block = buffer.at(frame->block - run.first->block);
+    if (!is_readable(block, run.segment.salt, frame->block)) continue;
+    frame->payload = std::make_unique_for_overwrite<char[]>(kPayloadBytes);
+    std::memcpy(frame->payload.get(), block, kPayloadBytes);
+  }
 }
 
 // Callers hear once for a whole wave, since each time they ask for everything again.

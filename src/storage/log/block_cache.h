@@ -10,6 +10,9 @@
 
 namespace metalog::wal {
 
+// Reading this many unwanted blocks is cheaper than another request.
+inline constexpr uint64_t kMaxGapBlocks = 3;
+
 class BlockCache {
  public:
   BlockCache(Shared& shared, size_t capacity_bytes);
@@ -58,6 +61,7 @@ class BlockCache {
   void start_runs();
   void open(const Segment& segment);
   void start(const Run& run, const std::shared_ptr<File>& file);
+  static void fill(const Run& run, const Blocks& buffer);
   void finish(const Run& run);
 
   Shared& shared_;
@@ -69,6 +73,7 @@ class BlockCache {
 
   std::deque<Run> runs_;
   size_t running_ = 0;
+  std::vector<std::shared_ptr<Blocks>> free_buffers_;
   std::map<SegmentId, OpenFile> files_;
   bool opening_ = false;
 

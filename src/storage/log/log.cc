@@ -110,7 +110,7 @@ class SegmentedLog final : public Log {
     position = found.position;
     const uint64_t misses = cache_.misses();
     const Lookup result = read(found.location(), batch.entries);
-    if (cache_.misses() != misses) read_ahead(batches, *extent);
+    if (take_mark(shard, first) || cache_.misses() != misses) read_ahead(batches, *extent);
     return result;
   }
 
@@ -169,19 +169,32 @@ class SegmentedLog final : public Log {
     return Lookup::kReady;
   }
 
+  // Loads a window of the shard's next batches, and marks its middle. A reader that gets there starts the
+  // next window, so that the disk works while it does.
   void read_ahead(BatchTable::Range batches, const Extent& extent) {
-    size_t blocks_left = std::min(kMaxReadAheadBytes, shared_.options.cache_bytes / 32) / kBlockBytes;
+    const ShardId shard = batches.begin->shard;
+    const size_t window_blocks = std::min(kMaxReadAheadBytes, shared_.options.cache_bytes / 32) / kBlockBytes;
+    size_t blocks = 0;
     uint64_t block = 0;
     for (auto batch = batches.begin; batch != batches.end && batch->first < extent.end; ++batch) {
-      block = std::max(block, block_of(batch->position));
+      // A small gap is read anyway, and a scan of the whole log wants it for the other shards.
+      if (block == 0 || block_of(batch->position) > block + kMaxGapBlocks) block = block_of(batch->position);
       for (; block < blocks_for(end_of(batch->location())); ++block) {
-        if (blocks_left-- == 0) return;
+        if (++blocks > window_blocks) return;
+        if (blocks == window_blocks / 2) read_ahead_marks_[shard] = batch->first;
         const char* payload = nullptr;
         cache_.get(block, payload);
       }
     }
-    if (const Extent* next = shared_.layout.find(batches.begin->shard, extent.end))
-      keeper_.table(next->segment);
+    read_ahead_marks_.erase(shard);
+    if (const Extent* next = shared_.layout.find(shard, extent.end)) keeper_.table(next->segment);
+  }
+
+  bool take_mark(ShardId shard, Offset first) {
+    const auto mark = read_ahead_marks_.find(shard);
+    if (mark == read_ahead_marks_.end() || mark->second != first) return false;
+    read_ahead_marks_.erase(mark);
+    return true;
   }
 
   Time advance_round() {
@@ -204,6 +217,7 @@ class SegmentedLog final : public Log {
   Keeper keeper_;
   Scratch scratch_;
   std::vector<const char*> payloads_;
+  boost::container::flat_map<ShardId, Offset> read_ahead_marks_;
   uint64_t loads_at_round_ = 0;
   Time round_began_{};
 };

@@ -57,7 +57,7 @@ void Writer::roll(size_t needed_bytes) {
   image.capacity_blocks = std::max(space_.begin_segment() / kBlockBytes, 1 + blocks_for(needed_bytes));
   image.blocks = std::move(free_blocks_);
   if (image.blocks.count() < image.capacity_blocks) {
-    image.blocks = Blocks(image.capacity_blocks);
+    discard(std::exchange(image.blocks, Blocks(image.capacity_blocks)));
   } else {
     image.populated_blocks = image.capacity_blocks;
   }
@@ -174,7 +174,7 @@ void Writer::mark_durable(Image& image, size_t end_index) {
 }
 
 void Writer::drop_old_images() {
-  for (const auto& image : leaving_) free_blocks_ = std::move(image->blocks);
+  for (const auto& image : leaving_) discard(std::exchange(free_blocks_, std::move(image->blocks)));
   leaving_.clear();
 
   for (; open_ + 1 < images_.size(); ++open_) {
@@ -202,6 +202,12 @@ void Writer::populate_ahead() {
   shared_.env.disk().start_job(
       [memory = image.blocks.span(first, image.populated_blocks - first)] { populate(memory); },
       [this] { populating_ = false; });
+}
+
+// Giving many pages back takes milliseconds.
+void Writer::discard(Blocks blocks) {
+  if (blocks.count() < kPopulateBlocks) return;
+  shared_.env.disk().start_job([held = std::make_shared<Blocks>(std::move(blocks))] { *held = {}; }, [] {});
 }
 
 void Writer::describe(Health& health) const {

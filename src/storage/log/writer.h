@@ -78,6 +78,7 @@ class Writer {
   void mark_durable(Image& image, size_t end_index);
   void drop_old_images();
   void populate_ahead();
+  void discard(Blocks blocks);
 
   Shared& shared_;
   Space& space_;
