@@ -97,9 +97,11 @@ std::optional<entry::Boot> Failover::replace(ShardId shard, Fault fault) {
   if (fault == Fault::kNoPrimary) return first_primary(shard);
   const ShardState& state = tip_.shard(shard);
   std::vector<Address> others = state.replicas;
-  if (fault != Fault::kRestarted) std::erase(others, state.primary);
+  std::erase(others, state.primary);
   if (fault == Fault::kUnfit) std::erase_if(others, [&](Address other) { return unfit(shard, other); });
-  return choose(shard, others);
+  const std::optional<entry::Boot> other = choose(shard, others);
+  // One that has just restarted has cold caches, so it is the last resort.
+  return other || fault != Fault::kRestarted ? other : choose(shard, {&state.primary, 1});
 }
 
 std::optional<entry::Boot> Failover::first_primary(ShardId shard) const {

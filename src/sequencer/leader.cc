@@ -9,7 +9,7 @@ constexpr Duration kReviewInterval = 10ms;
 constexpr Duration kChoreInterval = 100ms;
 // With this many entries uncommitted, the sequencers' disks are stuck, and more decisions would pile up.
 constexpr uint64_t kMaxInFlight = 4096;
-constexpr Duration kCutOffTimeout = 3s;
+constexpr Duration kCutOffTimeout = 1s;
 
 }  // namespace
 

@@ -1,0 +1,1 @@
+metalog_test(sequencer metalog_sequencer metalog_sim)

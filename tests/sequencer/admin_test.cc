@@ -1,0 +1,203 @@
+// Status, trims, retention and changes of members.
+#include <gmock/gmock.h>
+
+#include "sequencer/rig.h"
+
+namespace metalog::test {
+namespace {
+
+using testing::HasSubstr;
+
+wire::NodeStatus node_status(Rig& rig, const std::string& name) {
+  for (const wire::NodeStatus& node : rig.status().nodes) {
+    if (node.member.name == name) return node;
+  }
+  return {};
+}
+
+TEST(Status, SaysWhoIsUpAndWhoIsSafeToStop) {
+  Rig rig;
+  rig.load();
+  rig.world.run_for(100ms);
+  for (const wire::NodeStatus& node : rig.status().nodes) {
+    EXPECT_TRUE(node.up && node.safe_to_stop && !node.learner) << node.member.name;
+    EXPECT_EQ(node.leader, node.member.name == rig.leader().name());
+  }
+  rig.stores[0]->crash();
+  rig.followers()[0]->crash();
+  rig.world.run_for(300ms);
+  for (const wire::NodeStatus& node : rig.status().nodes) {
+    EXPECT_EQ(node.up, rig.host(node.member.address()).up());
+    EXPECT_EQ(node.safe_to_stop, !node.up);
+    EXPECT_TRUE(node.up || node.lag > 50);
+  }
+  for (const wire::ShardStatus& shard : rig.status().shards) {
+    EXPECT_TRUE(shard.under_replicated);
+    EXPECT_EQ(shard.problem, "");
+    EXPECT_NE(shard.primary, "store0");
+  }
+}
+
+TEST(Trim, IsIdempotentAndRefusesAPointBeyondTheTail) {
+  Rig rig;
+  rig.load();
+  rig.world.run_for(100ms);
+  rig.load(0ms);
+  rig.world.run_for(50ms);
+  const SeqNum tail = rig.state().tail();
+  const Rig::Answer beyond = rig.command(wire::TrimCommand{tail + 2});
+  EXPECT_EQ(beyond.error, wire::ErrorCode::kBeyondTail);
+  EXPECT_EQ(beyond.seq, tail);
+
+  EXPECT_FALSE(rig.command(wire::TrimCommand{tail + 1}).error);
+  EXPECT_FALSE(rig.command(wire::TrimCommand{SeqNum(7), true}).error);
+  const Trims trims = rig.state().trims();
+  EXPECT_EQ(trims.before, tail + 1);
+  EXPECT_EQ(trims.forgettings, std::vector({Forgetting{tail, SeqNum(7)}}));
+  EXPECT_FALSE(rig.command(wire::TrimCommand{SeqNum(7), true}).error);
+  EXPECT_EQ(rig.state().trims(), trims);
+}
+
+TEST(Retention, DeletesNothingByDefault) {
+  Rig rig;
+  rig.load(20ms);
+  rig.world.run_for(30s);
+  EXPECT_EQ(rig.state().trims(), Trims());
+}
+
+TEST(Retention, TrimsAndForgetsByAgeAcrossLeaders) {
+  Rig rig({.retention = {.age = 4s, .forget_age = 6s}});
+  rig.load(20ms);
+  std::vector<SeqNum> tails;  // Every half second.
+  for (size_t i = 0; i < 24; ++i) {
+    if (i == 13) restart(rig.leader());
+    rig.world.run_for(500ms);
+    tails.push_back(rig.state().tail());
+    const Trims& trims = rig.state().trims();
+    EXPECT_LE(trims.before, (i < 8 ? tails[0] : tails[i - 8]) + 1);
+    if (i < 14) continue;
+    EXPECT_GT(trims.before, tails[i - 9]);
+    EXPECT_LE(trims.forgettings.back().before, tails[i - 12] + 1);
+    EXPECT_GT(trims.forgettings.back().before, tails[i - 13]);
+  }
+}
+
+TEST(Retention, IsNotFooledByAClockThatJumpsAhead) {
+  Rig rig({.retention = {.age = 10s}});
+  rig.load(20ms);
+  rig.world.run_for(2s);
+  rig.leader().jump_wall_clock(24h);
+  rig.world.run_for(2s);
+  EXPECT_EQ(rig.state().trims().before, SeqNum(1));
+}
+
+TEST(Retention, KeepsAboutTheSizeThoughDisksFreeNothing) {
+  Rig rig({.retention = {.size_bytes = 2000 * FakeStore::kRecordBytes}});
+  rig.load();
+  rig.world.run_for(5s);
+  const uint64_t kept = rig.state().tail() + 1 - rig.state().trims().before;
+  EXPECT_GE(kept, 1980);
+  EXPECT_LE(kept, 2250);
+}
+
+TEST(Storage, IsAddedTakesItsShareAndIsRemovedUnderLoad) {
+  Rig rig({.shards = 8});
+  const Member added = rig.start(Role::kStorage, "store3");
+  rig.load();
+  EXPECT_THAT(rig.command(wire::RemoveCommand{"store0"}).result, HasSubstr("add a storage node first"));
+  ASSERT_TRUE(rig.complete(wire::AddCommand{added}));
+  for (const Host* store : rig.stores) EXPECT_EQ(node_status(rig, store->name()).replicas, 6);
+
+  rig.command(wire::RemoveCommand{"store0"});
+  rig.world.run_for(150ms);
+  restart(rig.leader());
+  ASSERT_TRUE(rig.complete(wire::RemoveCommand{"store0"}));
+  EXPECT_EQ(rig.state().member_at(rig.stores[0]->address()), nullptr);
+  rig.stores[0]->crash();
+  EXPECT_TRUE(rig.orders_within(10ms));
+  for (const wire::ShardStatus& shard : rig.status().shards) EXPECT_EQ(shard.replicas.size(), 3);
+}
+
+TEST(Storage, ThatIsDrainedStaysAMemberAndCanComeBack) {
+  Rig rig({.stores = 4, .shards = 4});
+  rig.load();
+  ASSERT_TRUE(rig.complete(wire::DrainCommand{"store1"}));
+  const wire::NodeStatus drained = node_status(rig, "store1");
+  EXPECT_TRUE(drained.draining && drained.safe_to_stop && drained.replicas == 0);
+  ASSERT_TRUE(rig.complete(wire::AddCommand{drained.member}));
+  EXPECT_EQ(node_status(rig, "store1").replicas, 3);
+}
+
+TEST(Storage, ThatStaysAwayIsRebuiltElsewhereIfThereIsRoom) {
+  for (const size_t stores : {3, 4}) {
+    Rig rig({.stores = stores, .shards = 4, .rebuild_after = 2s});
+    rig.load();
+    const uint32_t replicas = node_status(rig, "store0").replicas;
+    rig.stores[0]->power_loss();
+    rig.world.run_for(1900ms);
+    EXPECT_EQ(node_status(rig, "store0").replicas, replicas);
+    rig.world.run_for(2s);
+    EXPECT_EQ(node_status(rig, "store0").replicas, stores == 3 ? replicas : 0);
+    for (const wire::ShardStatus& shard : rig.status().shards) EXPECT_EQ(shard.under_replicated, stores == 3);
+  }
+}
+
+TEST(Sequencers, GrowFromOneToThreeAndLoseTheFirst) {
+  Rig rig({.sequencers = 1});
+  rig.load();
+  for (const char* name : {"seq1", "seq2"})
+    ASSERT_TRUE(rig.complete(wire::AddCommand{rig.start(Role::kSequencer, name)}));
+  EXPECT_EQ(rig.leader().metric("sequencer_term"), 1);
+  rig.world.run_for(200ms);
+  rig.sequencers[0]->power_loss();
+  EXPECT_TRUE(rig.orders_within(200ms));
+  EXPECT_TRUE(rig.gets_fence());
+}
+
+TEST(Sequencers, TheLeaderItselfCanBeReplaced) {
+  Rig rig;
+  rig.load();
+  Host& old = rig.leader();
+  ASSERT_TRUE(rig.complete(wire::AddCommand{rig.start(Role::kSequencer, "seq3")}));
+  ASSERT_TRUE(rig.complete(wire::RemoveCommand{old.name()}));
+  const double term = rig.leader().metric("sequencer_term");
+  rig.world.run_for(2s);
+  EXPECT_EQ(rig.leader().metric("sequencer_term"), term);
+  old.power_loss();
+  rig.leader().power_loss();
+  EXPECT_TRUE(rig.orders_within(200ms));
+}
+
+TEST(Sequencers, OneThatNeverStartsIsNotAdded) {
+  Rig rig({.sequencers = 1});
+  rig.load();
+  EXPECT_FALSE(rig.complete(wire::AddCommand{{"typo", Role::kSequencer, "nowhere:1"}}, 1s));
+  EXPECT_TRUE(rig.orders_within(10ms));
+}
+
+TEST(Relays, ComeAndGo) {
+  Rig rig;
+  const Member relay{"relay0", Role::kRelay, "relay0:1"};
+  ASSERT_TRUE(rig.complete(wire::AddCommand{relay}));
+  EXPECT_NE(rig.state().member_at(relay.address()), nullptr);
+  ASSERT_TRUE(rig.complete(wire::RemoveCommand{"relay0"}));
+  EXPECT_EQ(rig.state().member_at(relay.address()), nullptr);
+}
+
+TEST(BadCommands, AreRefusedWithAReason) {
+  Rig rig({.sequencers = 1});
+  const std::vector<std::pair<wire::Command, std::string>> cases = {
+      {wire::AddCommand{{"e", Role::kEngine, "e:1"}}, "are members"},
+      {wire::AddCommand{{"", Role::kRelay, "r:1"}}, "needs a name"},
+      {wire::AddCommand{{"store0", Role::kRelay, "r:1"}}, "a member already"},
+      {wire::DrainCommand{"seq0"}, "no storage node"},
+      {wire::RemoveCommand{"seq0"}, "only sequencer"}};
+  for (const auto& [command, reason] : cases) {
+    const Rig::Answer answer = rig.command(command);
+    EXPECT_EQ(answer.error, wire::ErrorCode::kInvalid);
+    EXPECT_THAT(answer.result, HasSubstr(reason));
+  }
+}
+
+}  // namespace
+}  // namespace metalog::test

@@ -1,0 +1,134 @@
+// Random faults on the sequencers. The Rig checks commits and fences throughout.
+#include <cstdlib>
+
+#include "sequencer/raft/messages.h"
+#include "sequencer/rig.h"
+
+namespace metalog::test {
+namespace {
+
+class Chaos {
+ public:
+  explicit Chaos(uint64_t seed)
+      : rig_({.seed = seed,
+              .sequencers = seed % 3 == 0 ? 5U : 3U,
+              .shards = 2,
+              .snapshot_every_entries = 5 + seed % 50}) {
+    Random& random = rig_.world.random();
+    rig_.world.network().options = {.max_delay = random.between(100us, 5ms),
+                                    .loss = random.fraction() / 10,
+                                    .duplication = random.fraction() / 10,
+                                    .lateness = random.fraction() / 10,
+                                    .max_lateness = random.between(1ms, 600ms),
+                                    .missing_hints = random.fraction()};
+    for (Host* sequencer : rig_.sequencers) {
+      sequencer->disk().options = {.stall_chance = random.fraction() / 10};
+      backups_[sequencer] = sequencer->disk().backup();
+    }
+    rig_.world.network().add_filter([this](const Host& from, const Host&, const Message& message) {
+      const auto reply = message.as<raft::AppendReply>();
+      if (reply && reply->voter && reply->durable >= rig_.highest_commit()) forgetful_.erase(from.name());
+      return sim::Fate::kDeliver;
+    });
+    rig_.load(10ms);
+  }
+
+  void run() {
+    Random& random = rig_.world.random();
+    for (int step = 0; step < 60; ++step) {
+      disturb(*rig_.sequencers[random.below(rig_.sequencers.size())]);
+      rig_.ask_fence();
+      rig_.world.run_for(random.between(0ms, random.chance(0.5) ? 5ms : 300ms));
+    }
+    rig_.world.network().heal();
+    rig_.world.network().options = {};
+    for (Host* sequencer : rig_.sequencers) revive(*sequencer);
+    // One that was told to stop may take this long to do so.
+    rig_.world.run_for(1s);
+    for (Host* sequencer : rig_.sequencers) revive(*sequencer);
+    EXPECT_TRUE(rig_.orders_within(5s));
+    EXPECT_TRUE(rig_.world.run_until([&] { return rig_.all_vote(); }, 2s));
+    EXPECT_GT(rig_.fences + rig_.gets_fence(), 0);
+  }
+
+ private:
+  static void revive(Host& host) {
+    host.resume();
+    host.boot();
+  }
+
+  void disturb(Host& host) {
+    Random& random = rig_.world.random();
+    switch (random.below(14)) {
+      case 0:
+        return host.crash();
+      case 1:
+        return host.power_loss();
+      case 2:
+        return host.pause();
+      case 3:
+        return rig_.world.network().isolate({&host});
+      case 4:
+        return rig_.world.network().block(host, *rig_.sequencers[random.below(rig_.sequencers.size())]);
+      case 5:
+        return host.stop();
+      case 6:
+        backups_[&host] = host.disk().backup();
+        return;
+      case 7:
+        return forget(host, backups_[&host]);
+      case 8:
+        return forget(host, {});
+      case 9:
+        return restart(*rig_.stores[random.below(rig_.stores.size())]);
+      case 10:
+      case 11:
+        return rig_.world.network().heal();
+      default:
+        for (Host* sequencer : rig_.sequencers) revive(*sequencer);
+    }
+  }
+
+  // Only a minority may lack what they once acknowledged.
+  void forget(Host& host, const sim::Folder& disk) {
+    if (!forgetful_.contains(host.name()) && forgetful_.size() >= rig_.sequencers.size() / 2) return;
+    forgetful_.insert(host.name());
+    restart_with(host, disk);
+  }
+
+  Rig rig_;
+  std::map<const Host*, sim::Folder> backups_;
+  std::set<std::string> forgetful_;
+};
+
+// METALOG_SEEDS=FIRST,COUNT runs others.
+TEST(Chaos, NoCommitIsUndoneAndNoFenceIsStale) {
+  uint64_t first = 0;
+  uint64_t count = 150;
+  if (const char* seeds = std::getenv("METALOG_SEEDS")) {
+    char* rest = nullptr;
+    first = std::strtoull(seeds, &rest, 10);
+    count = *rest == ',' ? std::strtoull(rest + 1, nullptr, 10) : 1;
+  }
+  for (uint64_t seed = first; seed < first + count; ++seed) {
+    Chaos(seed).run();
+    ASSERT_FALSE(HasFailure()) << "seed " << seed;
+  }
+}
+
+TEST(Garbage, OfEveryTypeHarmsNothing) {
+  Rig rig;
+  rig.load();
+  Random random(5);
+  for (int i = 0; i < 20'000; ++i) {
+    std::string body(random.below(80), '\0');
+    for (char& byte : body) byte = static_cast<char>(random.chance(0.6) ? 0 : random.next());
+    const Message message{static_cast<uint8_t>(64 + random.below(56)), body};
+    append_message(rig.probe->env().outbox.stream_to(rig.sequencers[i % 3]->address()), message);
+    if (i % 100 == 0) rig.world.run_for(1ms);
+  }
+  EXPECT_TRUE(rig.orders_within(50ms));
+}
+
+}  // namespace
+}  // namespace metalog::test

@@ -1,0 +1,364 @@
+// Elections, learners, fences and the sequencers' disks.
+#include <gmock/gmock.h>
+
+#include "sequencer/raft/messages.h"
+#include "sequencer/rig.h"
+
+namespace metalog::test {
+namespace {
+
+using sim::Fate;
+using testing::HasSubstr;
+
+class AnySize : public testing::TestWithParam<size_t> {};
+INSTANTIATE_TEST_SUITE_P(Sequencers, AnySize, testing::Values(1, 3, 5));
+
+TEST_P(AnySize, KeepEveryCutThroughAPowerCutOfAll) {
+  Rig rig({.sequencers = GetParam()});
+  rig.load();
+  for (int round = 0; round < 5; ++round) {
+    rig.world.run_for(170ms);
+    const MetaIndex committed = rig.highest_commit();
+    for (Host* sequencer : rig.sequencers) restart(*sequencer);
+    EXPECT_GE(rig.leader().metric("sequencer_commit_index"), committed.value);
+    EXPECT_TRUE(rig.orders_within(300ms));
+  }
+}
+
+TEST_P(AnySize, MakeNoEntriesAndWriteNothingWhileIdle) {
+  Rig rig({.sequencers = GetParam()});
+  rig.world.run_for(100ms);
+  const MetaIndex index = rig.state().index();
+  const uint64_t writes = rig.leader().disk().counts().writes;
+  rig.world.run_for(10s);
+  EXPECT_EQ(rig.state().index(), index);
+  EXPECT_EQ(rig.leader().disk().counts().writes, writes);
+  EXPECT_TRUE(rig.gets_fence());
+}
+
+TEST(LostLeader, IsReplacedInTimeWithNoShardFailover) {
+  const std::vector<std::function<void(Rig&, Host&)>> faults = {
+      [](Rig&, Host& leader) { leader.crash(); }, [](Rig&, Host& leader) { leader.power_loss(); },
+      [](Rig&, Host& leader) { leader.pause(); },
+      [](Rig& rig, Host& leader) { rig.world.network().isolate({&leader}); },
+      [](Rig& rig, Host& leader) {
+        for (const Host* other : rig.world.hosts()) rig.world.network().block(*other, leader);
+      }};
+  for (uint64_t seed = 0; seed < 40; ++seed) {
+    Rig rig({.seed = seed, .sequencers = seed % 2 == 0 ? 3U : 5U});
+    rig.load();
+    rig.world.run_for(100ms);
+    const uint64_t epochs = rig.epochs();
+    faults[seed % faults.size()](rig, rig.leader());
+    EXPECT_TRUE(rig.orders_within(200ms)) << seed;
+    rig.world.run_for(500ms);
+    EXPECT_EQ(rig.epochs(), epochs) << seed;
+  }
+}
+
+TEST(StoppingLeader, PassesTheLeadOnAtOnce) {
+  Rig rig;
+  rig.load();
+  rig.world.run_for(100ms);
+  Host& old = rig.leader();
+  old.stop();
+  EXPECT_TRUE(rig.orders_within(15ms));
+  EXPECT_FALSE(old.up());
+}
+
+TEST(PreVote, AFollowerThatWasCutOffDeposesNoOne) {
+  Rig rig;
+  const double term = rig.leader().metric("sequencer_term");
+  rig.world.network().isolate({rig.followers()[0]});
+  rig.world.run_for(3s);
+  rig.world.network().heal();
+  rig.world.run_for(1s);
+  EXPECT_EQ(rig.leader().metric("sequencer_term"), term);
+}
+
+TEST(PauseOfEverything, CausesNoElectionAndNoFailover) {
+  Rig rig;
+  rig.load();
+  const double term = rig.leader().metric("sequencer_term");
+  const uint64_t epochs = rig.epochs();
+  for (Host* host : rig.world.hosts()) host->pause();
+  rig.world.run_for(2s);
+  for (Host* host : rig.world.hosts()) {
+    host->resume();
+    rig.world.run_for(5ms);
+  }
+  rig.world.run_for(1s);
+  EXPECT_EQ(rig.leader().metric("sequencer_term"), term);
+  EXPECT_EQ(rig.epochs(), epochs);
+}
+
+TEST(SlowSequencers, StillElectALeaderAndOrder) {
+  Rig rig;
+  rig.load(20ms);
+  for (Host* sequencer : rig.sequencers) {
+    sequencer->disk().options.min_latency = 400ms;
+    sequencer->disk().options.max_latency = 500ms;
+  }
+  rig.leader().crash();
+  EXPECT_TRUE(rig.orders_within(8s));
+}
+
+TEST(LeaderWithAStuckDisk, DelaysNoCut) {
+  Rig rig;
+  rig.load();
+  rig.leader().disk().options = {.min_latency = 5s, .max_latency = 5s};
+  for (int i = 0; i < 100; ++i) EXPECT_TRUE(rig.orders_within(10ms));
+}
+
+TEST(Rule1BootsAreRandom, AnOldAdmissionOnDiskMakesNoVoter) {
+  Rig rig;
+  Host& node = *rig.followers()[0];
+  rig.world.run_for(100ms);
+  rig.world.network().isolate({&node});
+  restart(node);
+  rig.world.run_for(1s);
+  EXPECT_FALSE(votes(&node));
+}
+
+TEST(Rule4RepliesEchoTheBoot, VotesForAnEarlierBootElectNoOne) {
+  Rig rig;
+  Host& node = *rig.followers()[0];
+  rig.world.network().isolate({&node});
+  restart(node);
+  std::optional<raft::VoteRequest> request;
+  rig.world.network().heal();
+  rig.world.network().add_filter([&](const Host& from, const Host& to, const Message& message) {
+    if (&from == &node && message.type == raft::VoteRequest::kType) request = message.as<raft::VoteRequest>();
+    return &to == &node && message.type != raft::VoteReply::kType ? Fate::kDrop : Fate::kDeliver;
+  });
+  ASSERT_TRUE(rig.world.run_until([&] { return request.has_value(); }));
+  const auto grant_all = [&](BootId asker, uint64_t round) {
+    for (Host* other : rig.sequencers) {
+      if (other != &node)
+        other->send(node.address(), raft::VoteReply{Term(), asker, round, true, true, BootId{9}});
+    }
+    rig.world.run_for(5ms);
+  };
+  grant_all(BootId{7}, request->round);
+  grant_all(request->boot, request->round + 1);
+  EXPECT_TRUE(request->pre);
+  grant_all(request->boot, request->round);
+  EXPECT_FALSE(request->pre);
+}
+
+// The leader and `helper` commit cuts that `stale` never sees. Then the helper's disk goes back in time.
+struct RolledBack {
+  RolledBack() {
+    const sim::Folder old_disk = helper.disk().backup();
+    rig.world.network().isolate({&stale});
+    rig.load();
+    rig.world.run_for(100ms);
+    leader.pause();
+    rig.world.network().heal();
+    restart_with(helper, old_disk);
+  }
+
+  Rig rig;
+  Host& leader = rig.leader();
+  Host& helper = *rig.followers()[0];
+  Host& stale = *rig.followers()[1];
+};
+
+TEST(Rule5Learners, AnOldDiskCannotUndoACut) {
+  RolledBack story;
+  story.rig.world.run_for(3s);
+  EXPECT_EQ(story.rig.find_leader(), nullptr);
+  EXPECT_THAT(story.stale.health().problem, HasSubstr("no sequencer leads"));
+  story.leader.resume();
+  EXPECT_TRUE(story.rig.orders_within(1s));
+}
+
+TEST(Rule5Learners, KnowingTheCommitIndexIsNotEnough) {
+  Rig rig;
+  Host& node = *rig.followers()[0];
+  restart_with(node, {});
+  const size_t filter =
+      rig.world.network().add_filter([&](const Host&, const Host& to, const Message& message) {
+        const auto append = message.as<raft::Append>();
+        return &to == &node && append && !append->entries.empty() ? Fate::kDrop : Fate::kDeliver;
+      });
+  rig.world.run_for(100ms);
+  EXPECT_EQ(rig.state().boot_of(node.address()), node.env().boot);
+  EXPECT_FALSE(votes(&node));
+  rig.world.network().remove_filter(filter);
+  rig.world.run_for(50ms);
+  EXPECT_TRUE(votes(&node));
+}
+
+TEST(Rule5Learners, DoNotHelpCommitTheirOwnAdmission) {
+  Rig rig;
+  rig.load();
+  const std::vector<Host*> followers = rig.followers();
+  followers[0]->power_loss();
+  restart(*followers[1]);
+  EXPECT_FALSE(rig.orders_within(2s));
+  EXPECT_FALSE(votes(followers[1]));
+  // An empty replacement is enough to go on.
+  restart_with(*followers[0], {});
+  EXPECT_TRUE(rig.orders_within(300ms));
+  EXPECT_TRUE(rig.all_vote());
+}
+
+// A vote that was cast before a learner booted knows nothing of what the learner did and then forgot.
+TEST(Rule5Learners, AnElectionByAllNeedsVotesCastAfterEveryBoot) {
+  Rig rig;
+  Host& forgetful = rig.leader();
+  rig.world.run_for(50ms);
+  const sim::Folder old_disk = forgetful.disk().backup();
+  sim::Network& network = rig.world.network();
+  Host* candidate = nullptr;
+  const size_t filter = network.add_filter([&](const Host& from, const Host&, const Message& message) {
+    const auto reply = message.as<raft::VoteReply>();
+    const auto request = message.as<raft::VoteRequest>();
+    if (request && !request->pre) candidate = &rig.host(from.address());
+    return candidate != nullptr && reply && &from != &forgetful ? Fate::kHold : Fate::kDeliver;
+  });
+  for (Host* sequencer : rig.sequencers) restart(*sequencer);
+  forgetful.disk().options = {.min_latency = 20ms, .max_latency = 20ms};
+  ASSERT_TRUE(rig.world.run_until([&] { return network.held() > 0; }));
+  Host& rebooted = candidate == &forgetful ? *rig.sequencers[1] : forgetful;
+  restart_with(rebooted, &rebooted == &forgetful ? old_disk : sim::Folder{});
+  network.remove_filter(filter);
+  network.release_held();
+  rig.world.run_for(60ms);
+  EXPECT_FALSE(votes(candidate));
+  EXPECT_TRUE(rig.world.run_until([&] { return rig.all_vote(); }, 1s));
+}
+
+TEST(Rule6Fences, ADeposedLeaderAndALearnerGiveNone) {
+  Rig rig;
+  Host& old = rig.leader();
+  Host& helper = *rig.followers()[0];
+  const sim::Folder old_disk = helper.disk().backup();
+  rig.load();
+  old.pause();
+  ASSERT_TRUE(rig.orders_within(1s));
+  for (Host* other : rig.sequencers) {
+    if (other != &old && other != &helper) other->power_loss();
+  }
+  restart_with(helper, old_disk);
+  rig.world.network().partition({&old}, {&helper});
+  rig.world.network().add_filter([&](const Host& from, const Host&, const Message&) {
+    return role_of(from.address()) == Role::kSequencer && &from != &old && &from != &helper ? Fate::kDrop
+                                                                                            : Fate::kDeliver;
+  });
+  old.resume();
+  EXPECT_FALSE(rig.gets_fence());
+}
+
+TEST(Rule6Fences, ALeaderGivesNoneUntilItHasCommittedInItsTerm) {
+  Rig rig;
+  rig.load();
+  rig.world.run_for(50ms);
+  rig.leader().crash();
+  bool elected = false;
+  const size_t filter =
+      rig.world.network().add_filter([&](const Host& from, const Host&, const Message& message) {
+        elected |= from.up() && message.type == raft::Append::kType;
+        return message.type == raft::AppendReply::kType ? Fate::kDrop : Fate::kDeliver;
+      });
+  ASSERT_TRUE(rig.world.run_until([&] { return elected; }));
+  EXPECT_FALSE(rig.gets_fence());
+  rig.world.network().remove_filter(filter);
+  rig.leader();
+  EXPECT_TRUE(rig.gets_fence());
+}
+
+TEST(Rule8HashChain, ASequencerStopsOnMeetingAnotherHistory) {
+  Rig rig;
+  rig.expect_halts = true;
+  rig.world.run_for(100ms);
+  Host& survivor = *rig.sequencers[0];
+  survivor.power_loss();
+  const sim::Folder first_history = survivor.disk().backup();
+  rig.world.network().isolate(rig.stores);
+  rig.world.network().isolate({rig.probe});
+  for (Host* sequencer : rig.sequencers) restart_with(*sequencer, {});
+  // Its old log must not look newer than the second history's.
+  for (int i = 0; i < 3; ++i) {
+    ASSERT_TRUE(rig.world.run_until([&] { return rig.all_vote(); }));
+    restart(rig.leader());
+  }
+  ASSERT_TRUE(rig.world.run_until([&] { return rig.all_vote(); }));
+  restart_with(survivor, first_history);
+  rig.world.run_for(1s);
+  EXPECT_TRUE(std::ranges::any_of(rig.sequencers, [](const Host* host) {
+    return host->halt_reason().value_or("").find("different metalog") != std::string::npos;
+  }));
+}
+
+TEST(Rule9Compaction, AnEmptySequencerLearnsEveryEpochFromASnapshot) {
+  Rig rig({.snapshot_every_entries = 20});
+  rig.load();
+  for (int i = 0; i < 3; ++i) {
+    restart(rig.primary(0));
+    rig.world.run_for(300ms);
+  }
+  const std::vector<EpochStart> epochs = rig.state().shard(0).epochs;
+  ASSERT_GE(epochs.size(), 4);
+  for (Host* sequencer : rig.sequencers) {
+    restart_with(*sequencer, {});
+    ASSERT_TRUE(rig.world.run_until([&] { return rig.all_vote(); }, 1s));
+    rig.world.run_for(50ms);
+  }
+  Host& newcomer = rig.world.add_host("newcomer", make_address(Role::kEngine, 2));
+  Subscriber metalog(newcomer.env(), rig.state().members());
+  newcomer.on_poll = [&] { return metalog.poll(); };
+  newcomer.on_receive = [&](Address from, const Message& message) { metalog.receive(from, message); };
+  rig.world.run_for(20ms);
+  for (const EpochStart& start : epochs)
+    EXPECT_EQ(metalog.state.shard(0).end_of(start.epoch - 1), start.start);
+}
+
+TEST(Disk, DamageAnywhereOnlyMakesALearnerCatchUp) {
+  Rig rig;
+  rig.load();
+  for (int i = 0; i < 30; ++i) {
+    Host& node = *rig.sequencers[i % 3];
+    node.power_loss();
+    node.disk().flip_bit(text("metalog-", i % 2), rig.world.random().below(4) * kBlockBytes + i * 2);
+    node.boot();
+    ASSERT_TRUE(rig.world.run_until([&] { return rig.all_vote(); }, 1s));
+    EXPECT_TRUE(rig.orders_within(50ms));
+  }
+}
+
+TEST(Disk, AFailedSyncRebootsTheSequencer) {
+  Rig rig;
+  rig.load();
+  Host& node = rig.leader();
+  node.disk().options.failing_syncs = 3;
+  rig.world.run_for(500ms);
+  ASSERT_FALSE(node.reboot_reasons().empty());
+  EXPECT_THAT(node.reboot_reasons()[0], HasSubstr("can't write the metalog"));
+  EXPECT_TRUE(rig.all_vote());
+}
+
+TEST(Disk, AFullOneStopsNothingAndFilesDoNotGrow) {
+  Rig rig;
+  rig.load();
+  for (Host* sequencer : rig.sequencers) sequencer->disk().options.capacity_bytes = 256 * kKiB;
+  rig.world.run_for(2s);
+  for (const Host* sequencer : rig.sequencers) EXPECT_EQ(sequencer->boots(), 1);
+  EXPECT_TRUE(rig.orders_within(10ms));
+}
+
+TEST(Disk, AnotherClustersIsLeftAlone) {
+  Rig other({.seed = 2});
+  Rig rig;
+  rig.expect_halts = true;
+  Host& node = *rig.followers()[0];
+  restart_with(node, other.leader().disk().backup());
+  const uint64_t writes = node.disk().counts().writes;
+  rig.world.run_for(100ms);
+  EXPECT_THAT(node.halt_reason().value_or(""), HasSubstr("another cluster"));
+  EXPECT_EQ(node.disk().counts().writes, writes);
+}
+
+}  // namespace
+}  // namespace metalog::test

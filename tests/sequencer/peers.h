@@ -1,0 +1,76 @@
+// Stand-ins for the nodes around the sequencers.
+#pragma once
+
+#include <map>
+
+#include "actor/actor.h"
+#include "actor/env.h"
+#include "ordering/state.h"
+#include "wire/feed.h"
+
+namespace metalog::test {
+
+// Follows the metalog from whichever sequencer serves it.
+class Subscriber {
+ public:
+  Subscriber(Env& env, std::vector<Member> seeds) : env_(env), seeds_(std::move(seeds)) {}
+
+  void receive(Address from, const Message& message);
+  Time poll();
+
+  State state;
+  Address leader{};
+
+ private:
+  Env& env_;
+  std::vector<Member> seeds_;
+  Term term_;
+  Time renew_at_{};
+};
+
+// What a test may change on a FakeStore, across its boots.
+struct StoreKnobs {
+  Duration append_every{};  // How often a primary gives each of its shards a record. Zero for never.
+  Duration sync = 200us;
+  bool catches_up = true;
+  bool damaged = false;
+  bool disk_full = false;
+};
+
+// A storage loop whose logs are only lengths, and whose disk is empty at every boot.
+class FakeStore final : public Actor {
+ public:
+  static constexpr uint64_t kRecordBytes = 100;
+
+  FakeStore(Env& env, const std::vector<Member>& seeds, const StoreKnobs& knobs)
+      : env_(env), knobs_(knobs), metalog_(env, seeds) {}
+
+  void receive(Address from, const Message& message) override;
+  Time poll() override;
+  bool hand_over() override;
+  void describe(Health& /*health*/) const override {}
+
+ private:
+  struct Replica {
+    Epoch epoch;
+    Offset written;
+    Offset syncing;
+    Offset durable;
+    Time synced_at = kNever;
+  };
+
+  void follow(ShardId shard, Replica& replica);
+  void append(ShardId shard, Replica& replica);
+  void report();
+
+  Env& env_;
+  const StoreKnobs& knobs_;
+  Subscriber metalog_;
+  std::map<ShardId, Replica> replicas_;
+  Address reported_to_{};
+  Time report_at_{};
+  Time append_at_{};
+  bool leaving_ = false;
+};
+
+}  // namespace metalog::test

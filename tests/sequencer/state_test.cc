@@ -1,0 +1,116 @@
+#include "ordering/state.h"
+
+#include <gtest/gtest.h>
+
+#include "base/random.h"
+
+namespace metalog {
+namespace {
+
+constexpr Address kStore = make_address(Role::kStorage, 1);
+
+bool add(State& state, const Entry& entry) { return state.apply(encode_entry(state.hash(), entry)).ok(); }
+
+State founded(size_t shards = 3) {
+  State state;
+  EXPECT_TRUE(add(state, entry::Founding{.replicas = {shards, {kStore}}}));
+  return state;
+}
+
+entry::ShardChanges next_epoch(ShardId shard) { return {{{shard, entry::Boot{kStore, BootId{1}}}}}; }
+
+TEST(State, NumbersACutsRecordsShardByShard) {
+  State state = founded();
+  ASSERT_TRUE(add(state, entry::Cut{500, {{0, 4, 2}, {2, 3, 3}}}));
+  ASSERT_TRUE(add(state, entry::Cut{400, {{0, 1, 1}, {1, 1, 0}}}));
+  EXPECT_EQ(state.tail(), SeqNum(6));
+  EXPECT_EQ(state.shard(2).run_of(Ordinal(2))->first_seq, SeqNum(3));
+  EXPECT_EQ(state.shard(0).run_of(Ordinal(2))->first_seq, SeqNum(6));
+  EXPECT_EQ(state.shard(0).run_of(Ordinal(2))->time_ms, 500);
+  EXPECT_EQ(state.shard(0).run_of(Ordinal(3)), nullptr);
+}
+
+TEST(State, JudgesClaimsByWhereTheirEpochEnded) {
+  State state = founded();
+  for (const Entry& entry : std::vector<Entry>{next_epoch(0), entry::Cut{1, {{0, 5}}}, next_epoch(0),
+                                               next_epoch(0), entry::Cut{1, {{0, 2}}}}) {
+    ASSERT_TRUE(add(state, entry));
+  }
+  const ShardState& shard = state.shard(0);
+  EXPECT_EQ(shard.judge({Epoch(1), Offset(5)}), Verdict::kOrdered);
+  EXPECT_EQ(shard.judge({Epoch(1), Offset(6)}), Verdict::kDead);
+  EXPECT_EQ(shard.judge({Epoch(2), Offset(6)}), Verdict::kDead);
+  EXPECT_EQ(shard.judge({Epoch(3), Offset(7)}), Verdict::kOrdered);
+  EXPECT_EQ(shard.judge({Epoch(3), Offset(8)}), Verdict::kPending);
+  EXPECT_EQ(shard.judge({Epoch(4), Offset(1)}), Verdict::kPending);
+  EXPECT_EQ(shard.epoch_at(Offset(4)), Epoch(1));
+  EXPECT_EQ(shard.epoch_at(Offset(5)), Epoch(3));
+}
+
+TEST(Rule9Compaction, RunsStayUntilOneStepAfterTheShardStoresTheirNumbers) {
+  State state = founded();
+  ASSERT_TRUE(add(state, entry::Cut{1, {{0, 2, 2}}}));
+  ASSERT_TRUE(add(state, entry::Cut{1, {{0, 3, 2, 2}}}));
+  EXPECT_NE(State::from_snapshot(state.snapshot())->shard(0).run_of(Ordinal(0)), nullptr);
+  ASSERT_TRUE(add(state, entry::Cut{1, {{0, 1, 0, 1}}}));
+  EXPECT_EQ(state.shard(0).run_of(Ordinal(1)), nullptr);
+  EXPECT_EQ(State::from_snapshot(state.snapshot())->shard(0).run_of(Ordinal(3))->first_seq, SeqNum(3));
+}
+
+TEST(Rule8HashChain, AnEntryOfAnotherChainOrWithAFlippedBitChangesNothing) {
+  State state = founded();
+  const std::string before = state.snapshot();
+  EXPECT_FALSE(state.apply(encode_entry(founded(4).hash(), entry::Cut{})).ok());
+  const std::string entry = encode_entry(state.hash(), entry::Cut{9, {{1, 2, 2}}});
+  for (size_t i = 0; i < entry.size(); ++i) {
+    std::string flipped = entry;
+    flipped[i] ^= 4;
+    EXPECT_FALSE(state.apply(flipped).ok());
+  }
+  EXPECT_EQ(state.snapshot(), before);
+}
+
+TEST(State, GoesPastTwoToTheThirtyTwo) {
+  State state = founded();
+  constexpr uint64_t kMany = uint64_t{5} << 32;
+  ASSERT_TRUE(add(state, entry::Cut{1, {{0, kMany, kMany}, {1, 1, 1}}}));
+  EXPECT_EQ(State::from_snapshot(state.snapshot())->shard(1).run_of(Ordinal(0))->first_seq,
+            SeqNum(kMany + 1));
+}
+
+TEST(State, TakesOrRefusesAnyBodyWholeAndSurvivesSnapshots) {
+  Random random(3);
+  State state = founded();
+  for (int i = 0; i < 30'000; ++i) {
+    std::string entry(kEntryHeaderBytes, '\0');
+    entry += static_cast<char>(random.below(9));
+    for (size_t left = random.below(18); left > 0; --left)
+      entry += static_cast<char>(random.chance(0.9) ? random.below(3) : random.next());
+    store(entry.data(), hash64(Bytes(entry).substr(8), state.hash()));
+    const std::string before = state.snapshot();
+    if (!state.apply(entry)) {
+      ASSERT_EQ(state.snapshot(), before);
+      continue;
+    }
+    Result<State> copy = State::from_snapshot(before);
+    ASSERT_TRUE(copy->apply(entry).ok());
+    ASSERT_EQ(copy->snapshot(), state.snapshot());
+  }
+  EXPECT_GT(state.index(), MetaIndex(200));
+}
+
+TEST(Timeline, StaysSmallAndNeverCallsARecordOlderThanItIs) {
+  constexpr uint64_t kStepMs = 250;
+  constexpr uint64_t kSteps = 100'000;
+  State state = founded(1);
+  for (uint64_t i = 1; i <= kSteps; ++i) ASSERT_TRUE(add(state, entry::Cut{i * kStepMs, {{0, 1, 1, 1}}}));
+  EXPECT_LT(state.snapshot().size(), 10 * kKiB);
+  for (uint64_t age = 0; age < kSteps / 2; age += 7) {
+    const SeqNum found = state.last_by((kSteps - age) * kStepMs);
+    ASSERT_LE(found.value, kSteps - age);
+    ASSERT_GE(found.value, kSteps - age - age / 32 - 1);
+  }
+}
+
+}  // namespace
+}  // namespace metalog
