@@ -7,7 +7,6 @@ AppendChecks::AppendChecks(const KnownLog& log, Findings& findings)
 
 void AppendChecks::check(const Operation& append) {
   if (append.answer == Answer::kOk) report(append.seq, objection(append, append.seq));
-  if (append.answer == Answer::kDuplicate) check_still_kept(append);
   if (append.answer == Answer::kConflict) check_conflict(append);
   if (append.answer == Answer::kIdReused) check_id_reused(append);
   note_origin(append);
@@ -31,9 +30,8 @@ void AppendChecks::note_origin(const Operation& op) {
 }
 
 AppendChecks::Objection AppendChecks::objection(const Operation& op, uint64_t first_seq) const {
-  // An answer that rests on a record holds only while that is kept, so a stray attempt may land afterwards.
   const bool may_have_applied = op.answer == Answer::kUnknown || (op.acknowledged() && op.seq == first_seq) ||
-                                (op.seq > 0 && log_.trims().may_be_trimmed(op.seq, kNoBound, first_seq));
+                                outlived_by_trim(op, first_seq);
   if (!may_have_applied) return {op.acknowledged() ? Flaw::kTooLate : Flaw::kRefused, op.place};
   if (const auto tail = log_.tail_before(op.start); tail.value >= first_seq) {
     return {Flaw::kTooLate, op.place, tail.place};
@@ -54,12 +52,22 @@ AppendChecks::Objection AppendChecks::objection(const Operation& op, uint64_t fi
   return {};
 }
 
+// Attempts of one call are matched only while the record that ties them is kept. That is the one that the
+// answer names, if a stray attempt lands later, or this one, if it was trimmed before the last attempt
+// arrived.
+bool AppendChecks::outlived_by_trim(const Operation& op, uint64_t first_seq) const {
+  if (op.answer == Answer::kNotApplied) return false;
+  const TrimHistory& trims = log_.trims();
+  return (op.seq > 0 && trims.may_be_trimmed(op.seq, kNoBound, first_seq)) ||
+         trims.may_be_trimmed(first_seq, op.end);
+}
+
 std::optional<Place> AppendChecks::broken_condition(const Operation& op, uint64_t seq) const {
   if (!op.if_last || seq == 0) return std::nullopt;
   const uint64_t expected = *op.if_last;
   const SeqList tag = log_.with_tag(*op.tag);
   const uint64_t last = tag.last_upto(seq - 1);
-  if (expected == last) return last == 0 ? std::nullopt : log_.surely_new(tag, last, op.start);
+  if (expected == last) return std::nullopt;
   if (expected == 0 && log_.trims().may_be_forgotten(last, kNoBound, seq)) return std::nullopt;
   if (expected > last && expected < seq && log_.find(expected) == nullptr) return std::nullopt;
   return log_.place_of(last);
@@ -128,7 +136,6 @@ void AppendChecks::check_conflict_last(const Operation& op) {
 }
 
 void AppendChecks::check_id_reused(const Operation& op) {
-  check_still_kept(op);
   const KnownRecord* record = log_.find(op.seq);
   if (record == nullptr) return;
   const auto same_id = std::ranges::find(op.records, record->key, &Mention::key);
@@ -138,13 +145,6 @@ void AppendChecks::check_id_reused(const Operation& op) {
   } else if (op.records.size() == 1 && same_id->content == record->content) {
     findings_.add(Promise::kExactlyOnce, {record->place, op.place}, "id_reused, though record ", op.seq,
                   " has the same content");
-  }
-}
-
-void AppendChecks::check_still_kept(const Operation& op) {
-  if (const auto trim = log_.trims().surely_trimmed(op.start); op.seq < trim.value) {
-    findings_.add(Promise::kTrim, {trim.place, op.place}, "the ID of record ", op.seq,
-                  " was remembered after the record was trimmed");
   }
 }
 

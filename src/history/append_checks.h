@@ -24,12 +24,12 @@ class AppendChecks {
 
   void note_origin(const Operation& op);
   Objection objection(const Operation& op, uint64_t first_seq) const;
+  bool outlived_by_trim(const Operation& op, uint64_t first_seq) const;
   std::optional<Place> broken_condition(const Operation& op, uint64_t seq) const;
   void report(uint64_t seq, const Objection& objection);
   void check_conflict(const Operation& op);
   void check_conflict_last(const Operation& op);
   void check_id_reused(const Operation& op);
-  void check_still_kept(const Operation& op);
 
   const KnownLog& log_;
   Findings& findings_;

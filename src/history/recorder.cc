@@ -78,6 +78,8 @@ void Recorder::clock_error(uint64_t bound) {
   text_ += '\n';
 }
 
+void Recorder::comment(std::string_view line) { text_ += metalog::text("# ", line, "\n"); }
+
 Status Recorder::move_to(const std::string& path) {
   std::ofstream file(path, std::ios::binary | std::ios::app);
   file << text_;

@@ -42,6 +42,8 @@ class Recorder {
   void partial();
   // The times that follow are within this much of the true time.
   void clock_error(uint64_t bound);
+  // One line that the checker skips.
+  void comment(std::string_view line);
 
   // A whole history, header included.
   std::string_view text() const { return text_; }

@@ -1,0 +1,1 @@
+metalog_library(recording metalog_client metalog_history)
