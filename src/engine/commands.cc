@@ -8,17 +8,30 @@ constexpr Duration kResendInterval = 100ms;
 }  // namespace
 
 Commands::Commands(const Context& context)
-    : context_(context), slots_(Pool::kCommands, static_cast<uint32_t>(context.env.random.next())) {}
+    : context_(context),
+      slots_(Pool::kCommands, static_cast<uint32_t>(context.env.random.next())),
+      fencing_(context.feed) {}
 
-void Commands::start(const Caller& caller, Bytes command) {
+void Commands::start(const Caller& caller, const wire::Command& command) {
+  const auto* trim = std::get_if<wire::TrimCommand>(&command);
   Command& slot = slots_.acquire();
-  slot.caller = caller;
-  slot.bytes = command;
-  send(slot);
+  slot = {slot.token, caller, encoded(command), trim == nullptr ? SeqNum() : trim->before};
+  if (slot.trim_before <= context_.state().tail() + 1) return send(slot);
+  fencing_.add(slot.token);
+  slots_.set_timer(slot, caller.deadline);
+}
+
+// A trim past the tail is never sent: one copy could be refused, and a later one meet a longer log.
+void Commands::on_fence(Command& command) {
+  const SeqNum tail = context_.state().tail();
+  if (command.trim_before <= tail + 1) return send(command);
+  refuse(command, {wire::ErrorCode::kBeyondTail,
+                   text("can't trim before ", command.trim_before, ": the log ends at ", tail), tail});
 }
 
 // Only the leader answers, so there is no need to know which it is.
-void Commands::send(const Command& command) {
+void Commands::send(Command& command) {
+  command.sent = true;
   for (const Address sequencer : context_.feed.upstream().sequencers()) {
     context_.env.send(sequencer, wire::AdminRequest{command.token, command.bytes});
   }
@@ -30,16 +43,21 @@ void Commands::on_reply(const wire::AdminReply& reply) {
   if (command == nullptr) return;
   if (reply.error) {
     const bool maybe_applied = *reply.error == wire::ErrorCode::kUnavailable;
-    context_.clients.refuse(command->caller,
-                            {*reply.error, std::string(reply.result), reply.seq, maybe_applied});
-  } else {
-    context_.clients.answer(command->caller, wire::Done{command->caller.request, reply.result});
+    return refuse(*command, {*reply.error, std::string(reply.result), reply.seq, maybe_applied});
   }
+  context_.clients.answer(command->caller, wire::Done{command->caller.request, reply.result});
   slots_.release(*command);
 }
 
+void Commands::refuse(Command& command, const Refusal& refusal) {
+  context_.clients.refuse(command.caller, refusal);
+  slots_.release(command);
+}
+
 void Commands::resend() {
-  slots_.for_each([&](const Command& command) { send(command); });
+  slots_.for_each([&](Command& command) {
+    if (command.sent) send(command);
+  });
 }
 
 void Commands::drop_client(Address client) {
@@ -51,13 +69,16 @@ void Commands::drop_client(Address client) {
 }
 
 void Commands::poll() {
+  fencing_.drain([&](Token token) {
+    if (Command* command = slots_.find(token)) on_fence(*command);
+  });
   slots_.fire_timers(context_.env.now, [&](Command& command) {
     if (context_.env.now < command.caller.deadline) return send(command);
     Refusal refusal = context_.timed_out("the leading sequencer");
-    refusal.maybe_applied = true;
-    context_.clients.refuse(command.caller, refusal);
-    slots_.release(command);
+    refusal.maybe_applied = command.sent;
+    refuse(command, refusal);
   });
+  fencing_.prune(slots_);
 }
 
 }  // namespace metalog::engine

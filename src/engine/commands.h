@@ -12,7 +12,7 @@ class Commands {
  public:
   explicit Commands(const Context& context);
 
-  void start(const Caller& caller, Bytes command);
+  void start(const Caller& caller, const wire::Command& command);
   void on_reply(const wire::AdminReply& reply);
   // There may be a new leader.
   void resend();
@@ -25,12 +25,17 @@ class Commands {
     Token token = 0;
     Caller caller;
     std::string bytes;
+    SeqNum trim_before;
+    bool sent = false;
   };
 
-  void send(const Command& command);
+  void on_fence(Command& command);
+  void send(Command& command);
+  void refuse(Command& command, const Refusal& refusal);
 
   Context context_;
   Slots<Command> slots_;
+  FenceQueue fencing_;
 };
 
 }  // namespace metalog::engine

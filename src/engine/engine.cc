@@ -166,15 +166,15 @@ class Engine final : public Actor, Feed::Listener {
   }
 
   void start(Caller caller, const wire::Trim& request) {
-    const std::string command = encoded(wire::Command(wire::TrimCommand{request.before, request.forget}));
-    if (admit(caller, command.size())) commands_.start(caller, command);
+    if (admit(caller, 0)) commands_.start(caller, wire::TrimCommand{request.before, request.forget});
   }
 
   void start(Caller caller, const wire::Admin& request) {
-    if (request.command.size() > kMaxCommandBytes || !decode<wire::Command>(request.command)) {
+    const auto command = decode<wire::Command>(request.command);
+    if (request.command.size() > kMaxCommandBytes || !command) {
       return clients_.refuse(caller, {wire::ErrorCode::kInvalid, "the admin command is malformed"});
     }
-    if (admit(caller, request.command.size())) commands_.start(caller, request.command);
+    if (admit(caller, request.command.size())) commands_.start(caller, *command);
   }
 
   Env& env_;

@@ -101,17 +101,12 @@ TEST_F(Engines, AFetchDoesNotVouchForOffsetsThatDieBeforeItsFence) {
   cluster.run_for(1ms);
   restart_engine(0);
   deafen(primary);
+  const size_t filter = cluster.drop({.types = {wire::Update::kType}, .to = host_of(1)});
   fail_over(0);
   const SeqNum seq = append(tag, "in their place");
-  // Only the deposed primary is heard at first.
-  std::vector<Host*> others = cluster.hosts(Role::kStorage);
-  std::erase(others, &primary.host());
-  const size_t filter = cluster.drop({.types = {wire::FetchReply::kType}, .from = others});
-  const Pending pending = engine(1).start(Read{.tag = tag});
-  cluster.run_for(50ms);
-  EXPECT_FALSE(pending->arrived);
-  network().remove_filter(filter);
-  EXPECT_THAT(engine(1).await(pending).seqs(), ElementsAre(seq));
+  // The engine still asks the deposed primary, whose claim reaches further than the new epoch's log.
+  const Answer answer = read_around(1, {.tag = tag}, [&] { network().remove_filter(filter); });
+  EXPECT_THAT(answer.seqs(), ElementsAre(seq));
 }
 
 TEST_F(Engines, ItsOwnAppendDoesNotHideAnEarlierOne) {

@@ -11,6 +11,11 @@ class Relays : public Story {
   double total(Bytes name) {
     return cluster.relay(0).host().metric(name) + cluster.relay(1).host().metric(name);
   }
+  bool uses(size_t index, const Node& relay) {
+    const double before = relay.host().metric("relay_fence_requests_total");
+    engine(index).tail();
+    return relay.host().metric("relay_fence_requests_total") > before;
+  }
   // Each engine appends and reads. Returns the longest that any of them took, in simulated time.
   Duration step_everywhere() {
     Duration longest{};
@@ -66,7 +71,13 @@ TEST_F(Relays, ASlowOneIsLeftAndLaterTakenBack) {
 }
 
 TEST_F(Relays, OneThatLostTheSequencersGivesNoStaleFence) {
+  size_t unharmed = 0;
+  while (!uses(unharmed, cluster.relay(1))) ++unharmed;
   network().partition(cluster.relay(0).loops, cluster.hosts(Role::kSequencer));
+  const SeqNum seq = engine(unharmed).append(tag, "unseen").seq;
+  std::vector<Pending> tails;
+  for (size_t i = 0; i < 6; ++i) tails.push_back(engine(i).start(Read{.limit = 0}));
+  for (size_t i = 0; i < 6; ++i) EXPECT_EQ(engine(i).await(tails[i]).upto, seq);
   EXPECT_LT(step_everywhere(), 250ms);
 }
 
