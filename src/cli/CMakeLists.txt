@@ -3,6 +3,9 @@ add_executable(metalog ${sources})
 target_compile_definitions(metalog PRIVATE METALOG_VERSION="${PROJECT_VERSION}")
 target_link_libraries(metalog PRIVATE
   metalog_base
+  metalog_bench
+  metalog_client
+  metalog_json
   metalog_history
   metalog_node
 )

@@ -23,8 +23,10 @@ int run(int argc, char** argv) {
 
   add_local_commands(app);
   add_node_commands(app);
-
+  add_record_commands(app);
+  add_bench_command(app);
   add_check_command(app);
+
   CLI11_PARSE(app, argc, argv);
   return 0;
 }

@@ -109,7 +109,6 @@ class SocketConnection final : public Connection, public std::enable_shared_from
   void on_connected(const Protocol::endpoint& /*address*/) {
     send_without_delay();
     if (!tls_) return begin();
-    if (SSL_set1_host(tls_->native_handle(), kServerName) != 1) return fail("TLS could not be set up");
     tls_->async_handshake(asio::ssl::stream_base::client, then(&SocketConnection::begin));
   }
 
@@ -190,6 +189,9 @@ Result<std::shared_ptr<asio::ssl::context>> load_trust(const std::string& ca_fil
   trust->load_verify_file(ca_file, error);
   if (!error) trust->set_verify_mode(asio::ssl::verify_peer, error);
   if (error) return Failure{text("cannot load the CA file ", ca_file, ": ", error.message())};
+  if (X509_VERIFY_PARAM_set1_host(SSL_CTX_get0_param(trust->native_handle()), kServerName, 0) != 1) {
+    return Failure{"TLS could not be set up"};
+  }
   return trust;
 }
 

@@ -15,7 +15,7 @@ class context;
 
 namespace metalog::client {
 
-// Trusts only the authority in this PEM file.
+// Trusts only the nodes that the authority in this PEM file vouches for.
 Result<std::shared_ptr<boost::asio::ssl::context>> load_trust(const std::string& ca_file);
 
 class Connection {

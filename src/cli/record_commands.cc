@@ -1,0 +1,175 @@
+// append, read, latest, tail and trim.
+#include <CLI/CLI.hpp>
+#include <cstdio>
+#include <iostream>
+
+#include "cli/target.h"
+#include "cli/validators.h"
+#include "json/answers.h"
+#include "wire/client.h"
+
+namespace metalog::cli {
+namespace {
+
+using client::Client;
+
+// What any of these commands may be given.
+struct Arguments {
+  Target target;
+  std::string tag;
+  std::optional<std::string> data;
+  std::string id;
+  std::vector<std::string> also;
+  std::optional<uint64_t> if_last;
+  uint64_t after = 0;
+  std::optional<uint64_t> upto;
+  uint64_t limit = client::Cursor::kAll;
+  uint64_t before = 0;
+  bool backward = false;
+  bool follow = false;
+  bool forget = false;
+  bool json = false;
+};
+
+Status print(const std::string& output) {
+  if (std::fwrite(output.data(), 1, output.size(), stdout) == output.size() && std::fflush(stdout) == 0)
+    return {};
+  return Failure{"cannot write to standard output: " + std::generic_category().message(errno), errno};
+}
+
+// A record can't break its line or send codes to the terminal.
+void append_escaped(std::string& out, std::string_view bytes) {
+  std::string quoted;
+  json::append_string(quoted, bytes);
+  for (size_t i = 1; i + 1 < quoted.size(); ++i) {
+    if (quoted[i] == '\\' && quoted[++i] != '"') out += '\\';
+    out += quoted[i];
+  }
+}
+
+std::string lines_of(const client::Page& page, bool as_json) {
+  std::string out;
+  for (const client::Record& record : page) {
+    if (as_json) {
+      json::append_record(out, record);
+    } else {
+      out += std::to_string(record.seq);
+      for (const std::string_view field : {record.tag, record.id, record.data})
+        append_escaped(out += '\t', field);
+    }
+    out += '\n';
+  }
+  return out;
+}
+
+Result<std::string> data_from_standard_input() {
+  std::string data(kMaxDataBytes + 1, '\0');
+  data.resize(std::fread(data.data(), 1, data.size(), stdin));
+  if (std::ferror(stdin) != 0)
+    return Failure{"cannot read standard input: " + std::generic_category().message(errno)};
+  if (data.size() > kMaxDataBytes) {
+    return Failure{text("too_large: the data has more bytes than the limit of ", kMaxDataBytes)};
+  }
+  return data;
+}
+
+Status append(const Arguments& arguments, Client& client) {
+  const auto data = arguments.data ? Result(*arguments.data) : data_from_standard_input();
+  if (!data) return data.failure();
+  const std::vector<std::string_view> also(arguments.also.begin(), arguments.also.end());
+  const auto appended = client.append(client::Append{
+      .tag = arguments.tag, .data = *data, .id = arguments.id, .also = also, .if_last = arguments.if_last});
+  if (!appended) return failure_of(appended.error());
+  return print((arguments.json ? json::of(*appended) : std::to_string(appended->seq)) + '\n');
+}
+
+Status read(const Arguments& arguments, Client& client) {
+  const client::Read range{.tag = arguments.tag,
+                           .after = arguments.after,
+                           .upto = arguments.upto,
+                           .limit = wire::kMaxPageRecords,
+                           .backward = arguments.backward,
+                           .id = arguments.id};
+  auto cursor =
+      (arguments.follow ? client::Cursor::follow : client::Cursor::snapshot)(range, arguments.limit);
+  std::optional<Status> printed;
+  const auto print_page = [&](const client::Page& page) {
+    return printed.emplace(print(lines_of(page, arguments.json))).ok();
+  };
+  while (const auto error = client.for_each_page(cursor, print_page)) {
+    // Once it has reached the cluster, a follower outlasts any outage.
+    if (!arguments.follow || !error->retry || !printed) return failure_of(*error);
+    std::cerr << "metalog: still trying: " << describe(*error) << '\n';
+  }
+  return printed.value_or(Status());
+}
+
+Status latest(const Arguments& arguments, Client& client) {
+  client::Read read = client::Read::latest(arguments.tag);
+  read.upto = arguments.upto;
+  const auto page = client.read(read);
+  if (!page) return failure_of(page.error());
+  return print(page->empty() && arguments.json ? "null\n" : lines_of(*page, arguments.json));
+}
+
+Status tail(const Arguments& arguments, Client& client) {
+  const auto seq = client.tail();
+  if (!seq) return failure_of(seq.error());
+  return print(arguments.json ? text("{\"seq\":", *seq, "}\n") : text(*seq, '\n'));
+}
+
+Status trim(const Arguments& arguments, Client& client) {
+  const auto done = client.trim({.before = arguments.before, .forget = arguments.forget});
+  return done ? Status() : failure_of(done.error());
+}
+
+}  // namespace
+
+void add_record_commands(CLI::App& app) {
+  const auto arguments = std::make_shared<Arguments>();
+  const auto add = [&](const char* name, const char* description,
+                       Status (*action)(const Arguments&, Client&)) {
+    CLI::App* command = app.add_subcommand(name, description);
+    arguments->target.add_options(*command);
+    if (action != trim) command->add_flag("--json", arguments->json, "Print JSON");
+    on_run(*command, [arguments, action] {
+      return arguments->target.with_client([&](Client& client) { return action(*arguments, client); });
+    });
+    return command;
+  };
+  const auto number = [](CLI::App* command, const char* name, auto& value, const char* description) {
+    return command->add_option(name, value, description)->transform(whole_number());
+  };
+
+  CLI::App* command = add("append", "Append a record, and print its sequence number", append);
+  command->add_option("TAG", arguments->tag, "The record's home tag")->required();
+  command->add_option_function<std::string>(
+      "DATA", [arguments](const std::string& data) { arguments->data = data; }, "Default: standard input");
+  command->add_option("--id", arguments->id, "A request ID, which makes it safe to repeat")
+      ->check(not_empty());
+  command->add_option("--also", arguments->also, "A further tag; may be repeated")->allow_extra_args(false);
+  number(command, "--if-last", arguments->if_last, "Only if this is the tag's last record; 0 means none");
+
+  command = add("read", "Print a tag's records, or the whole log's", read);
+  auto* tag = command->add_option("TAG", arguments->tag, "Default: the whole log")->check(not_empty());
+  number(command, "--after", arguments->after, "Only records after this sequence number");
+  auto* upto = number(command, "--upto", arguments->upto, "Only records up to this sequence number");
+  number(command, "--limit", arguments->limit, "At most this many records");
+  command->add_option("--id", arguments->id, "Only the record with this request ID")
+      ->check(not_empty())
+      ->needs(tag);
+  auto* backward = command->add_flag("--backward", arguments->backward, "Newest first");
+  command->add_flag("--follow", arguments->follow, "Go on to wait for new records")->excludes(backward, upto);
+
+  command = add("latest", "Print a tag's last record, or the whole log's", latest);
+  command->add_option("TAG", arguments->tag, "Default: the whole log")->check(not_empty());
+  number(command, "--upto", arguments->upto, "The last one up to this sequence number");
+
+  add("tail", "Print the last sequence number", tail);
+
+  command = add("trim", "Delete the records below a sequence number, for good", trim);
+  number(command, "--before", arguments->before, "The first sequence number to keep")->required();
+  command->add_flag("--forget", arguments->forget, "Make wholly trimmed tags new again");
+}
+
+}  // namespace metalog::cli

@@ -1,0 +1,72 @@
+#include "cli/target.h"
+
+#include <CLI/CLI.hpp>
+#include <cstdlib>
+
+#include "base/text.h"
+#include "cli/validators.h"
+#include "node/local_endpoints.h"
+
+namespace metalog::cli {
+
+void Target::add_options(CLI::App& command) {
+  auto* dir =
+      command.add_option("--dir", dir_, text("A local cluster's folder (default ", kDefaultClusterDir, ")"))
+          ->check(not_empty());
+  command
+      .add_option("--endpoint", endpoints_,
+                  "Engines, nearest first: host:port, tls://host:port or unix:PATH (Env:METALOG_ENDPOINT)")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->excludes(dir);
+  command.add_option("--token", token_, "An access token")->envname("METALOG_TOKEN");
+  command.add_option("--ca", ca_file_, "The cluster's CA certificate, for TLS")->envname("METALOG_CA");
+  command.add_option("--timeout", timeout_seconds_, "Seconds to keep trying an operation")
+      ->check(between(0.001, 1e6))
+      ->capture_default_str();
+}
+
+// A flag beats the environment, also when the flag is --dir.
+std::vector<std::string> Target::named_endpoints() const {
+  const char* variable = std::getenv("METALOG_ENDPOINT");  // NOLINT(concurrency-mt-unsafe)
+  if (!endpoints_.empty() || !dir_.empty() || variable == nullptr || *variable == '\0') return endpoints_;
+  return CLI::detail::split(variable, ',');
+}
+
+std::string Target::local_dir() const {
+  if (!named_endpoints().empty()) return {};
+  return dir_.empty() ? kDefaultClusterDir : dir_;
+}
+
+Result<client::Options> Target::options() const {
+  client::Options options{.endpoints = named_endpoints(),
+                          .token = token_,
+                          .ca_file = ca_file_,
+                          .timeout = client::Milliseconds(static_cast<int64_t>(timeout_seconds_ * 1000))};
+  if (options.endpoints.empty()) {
+    auto local = local_endpoints(local_dir());
+    if (!local) return local.failure();
+    options.endpoints = *local;
+  }
+  return options;
+}
+
+Status Target::with_client(const std::function<Status(client::Client&)>& action) const {
+  auto found = options();
+  if (!found) return found.failure();
+  client::Client client(*found);
+  return action(client);
+}
+
+Failure failure_of(const client::Error& error) {
+  std::string message = describe(error);
+  if (error.code == client::ErrorCode::kConflict) message += text("; last is ", error.seq);
+  if (error.code == client::ErrorCode::kIdReused) message += text("; its seq is ", error.seq);
+  if (error.code == client::ErrorCode::kBeyondTail) message += text("; the tail is ", error.seq);
+  if (error.code == client::ErrorCode::kTrimmed) {
+    message += text("; trimmed_before is ", error.seq, ", so read on with --after ", error.seq - 1);
+  }
+  return {message};
+}
+
+}  // namespace metalog::cli

@@ -1,0 +1,1 @@
+metalog_test(bench metalog_bench fake_cluster)

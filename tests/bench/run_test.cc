@@ -1,0 +1,165 @@
+// The benchmark against a fake cluster: it passes a truthful one, and catches each kind of lie.
+#include "bench/run.h"
+
+#include <gmock/gmock.h>
+
+#include <future>
+
+#include "bench/report.h"
+#include "client/fake/fake_cluster.h"
+
+namespace metalog::bench {
+namespace {
+
+using fake::FakeCluster;
+using fake::Lie;
+
+Settings settings_for(const FakeCluster& cluster, JobKind job = JobKind::kSteps) {
+  return {.job = job,
+          .client = {.endpoints = cluster.endpoints()},
+          .functions = 16,
+          .seconds = 0.3,
+          .warmup_seconds = 0,
+          .threads = 2,
+          .several_tag_share = 0.2,
+          .stale_share = 0.01,
+          .records = 2000};
+}
+
+// How much a run gets done depends on the machine, so it is lengthened until it has done enough.
+Results run_until(Settings settings, const std::function<bool(const Results&)>& is_enough) {
+  for (;; settings.seconds *= 2) {
+    Results results = *run(settings);
+    if (is_enough(results) || settings.seconds > 30) return results;
+  }
+}
+
+Results run_steps(const Settings& settings, uint64_t steps) {
+  return run_until(settings, [&](const Results& results) { return results.totals.steps >= steps; });
+}
+
+void expect_flawless(const Results& results) {
+  EXPECT_GT(results.totals.steps, 0U);
+  EXPECT_EQ(results.totals.wrong_answers + results.error_count(), 0U) << text_report(results);
+}
+
+TEST(MainJob, HasTheStatedMix) {
+  const FakeCluster cluster(2);
+  const Results results = run_steps(settings_for(cluster), 10'000);
+  expect_flawless(results);
+  const Latencies all = results.windows.at(0).all();
+  const auto share = [&](uint64_t count) {
+    return static_cast<double>(count) / static_cast<double>(all.step.count());
+  };
+  EXPECT_NEAR(share(all.read.count()), 2.5, 0.05);
+  EXPECT_NEAR(share(all.append.count()), 0.8, 0.03);
+  EXPECT_NEAR(share(all.spanning_append.count()), 0.2, 0.03);
+  EXPECT_NEAR(static_cast<double>(results.totals.resends) / static_cast<double>(results.totals.steps), 0.01,
+              0.005);
+}
+
+TEST(MainJob, PassesInEveryMode) {
+  const std::vector<std::function<void(Settings&)>> modes = {
+      [](Settings& settings) { settings.rate = 5000; },
+      [](Settings& settings) { settings.sticky = true; },
+      [](Settings& settings) { settings.connection_per_function = true; },
+      [](Settings& settings) { settings.functions = 1; },
+  };
+  for (const auto& mode : modes) {
+    const FakeCluster cluster(3);
+    Settings settings = settings_for(cluster);
+    mode(settings);
+    expect_flawless(run_steps(settings, 100));
+  }
+}
+
+TEST(MainJob, RidesOutAnEngineThatLosesAnswers) {
+  FakeCluster cluster(2);
+  cluster.set_mood(1, fake::Mood::kAppliesAndHangsUp);
+  const Results results = run_steps(settings_for(cluster), 100);
+  expect_flawless(results);
+  EXPECT_GT(results.totals.retries, 0U);
+}
+
+TEST(MainJob, TrimsNoLiveShipment) {
+  const FakeCluster cluster(2);
+  Settings settings = settings_for(cluster);
+  settings.trim_keep_seconds = 0.1;
+  settings.rate = 2000;
+  const Results results = run_until(settings, [&](const Results& sofar) {
+    return cluster.trimmed_before() > 100 && sofar.totals.shipments_retired > 0;
+  });
+  expect_flawless(results);
+  EXPECT_GT(cluster.trimmed_before(), 100U);
+  EXPECT_GT(results.totals.shipments_retired, 0U);
+}
+
+TEST(MainJob, HandsShipmentsBetweenProcesses) {
+  const FakeCluster cluster(2);
+  const std::array<fake::ClosedPort, 2> ports;
+  Settings settings = settings_for(cluster);
+  settings.generators = {ports[0].endpoint(), ports[1].endpoint()};
+  settings.start_at_unix_seconds = to_seconds(std::chrono::system_clock::now().time_since_epoch());
+  settings.warmup_seconds = 3;
+  settings.rate = 2000;
+  const auto run_part = [&](size_t index) {
+    Settings own = settings;
+    own.index = index;
+    own.client.endpoints = {cluster.endpoints()[index]};
+    return *run(own);
+  };
+  auto second = std::async(std::launch::async, run_part, 1);
+  Results merged = run_part(0);
+  EXPECT_GT(merged.totals.handoffs, 0U);
+  ASSERT_TRUE(merged.merge(second.get()));
+  expect_flawless(merged);
+  EXPECT_EQ(merged.totals.processes, 2U);
+}
+
+TEST(OtherJobs, PassATruthfulCluster) {
+  const FakeCluster cluster(2);
+  for (const JobKind job : {JobKind::kFill, JobKind::kReplay, JobKind::kHotTag, JobKind::kSimple,
+                            JobKind::kWaiters, JobKind::kScan}) {
+    expect_flawless(run_steps(settings_for(cluster, job), 1));
+  }
+}
+
+TEST(OtherJobs, ReplayAndScanMissARecord) {
+  const FakeCluster cluster(1, Lie::kMissingRecord);
+  EXPECT_EQ(run(settings_for(cluster, JobKind::kFill))->totals.steps, 2000U);
+  EXPECT_EQ(run(settings_for(cluster, JobKind::kReplay))->totals.wrong_answers, 2U);
+  Settings scans = settings_for(cluster, JobKind::kScan);
+  scans.functions = 50;
+  EXPECT_EQ(run(scans)->totals.wrong_answers, 1U);
+}
+
+struct PlantedLie {
+  Lie lie{};
+  const char* complaint = "";
+  JobKind job = JobKind::kSteps;
+};
+
+TEST(PlantedLies, AreEachCaught) {
+  const std::vector<PlantedLie> planted = {
+      {Lie::kStaleLatest, "isn't the last acknowledged"},
+      {Lie::kStaleLatest, "latest is older", JobKind::kSimple},
+      {Lie::kStaleLatest, "latest is older", JobKind::kHotTag},
+      {Lie::kStaleSharedTag, "latest is older"},
+      {Lie::kStaleSnapshot, "snapshot is older"},
+      {Lie::kMissingRecord, "record is missing"},
+      {Lie::kFlippedBit, "wrong data"},
+      {Lie::kRenumbering, "number isn't the acknowledged"},
+      {Lie::kNoDeduplication, "sent again"},
+      {Lie::kIgnoredCondition, "stale condition"},
+      {Lie::kFalseConflict, "error can't be right"},
+  };
+  for (const PlantedLie& plant : planted) {
+    const FakeCluster cluster(2, plant.lie);
+    const Results results = run_until(settings_for(cluster, plant.job),
+                                      [](const Results& sofar) { return sofar.totals.wrong_answers >= 10; });
+    EXPECT_THAT(results.wrong_examples, testing::Contains(testing::HasSubstr(plant.complaint)));
+  }
+}
+
+}  // namespace
+}  // namespace metalog::bench

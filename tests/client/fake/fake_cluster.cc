@@ -1,0 +1,171 @@
+#include "client/fake/fake_cluster.h"
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <map>
+#include <mutex>
+#include <thread>
+
+#include "base/text.h"
+#include "client/connection.h"
+
+namespace metalog::fake {
+
+namespace asio = boost::asio;
+using asio::ip::tcp;
+
+class FakeCluster::Server final : public client::Connection::Listener,
+                                  public std::enable_shared_from_this<Server> {
+ public:
+  struct Engine {
+    tcp::acceptor acceptor;
+    Mood mood = Mood::kServes;
+    uint64_t appends = 0;
+  };
+
+  Server(Lie lie, uint64_t cluster_id) : log(lie), cluster_{cluster_id} {}
+
+  void start(size_t count) {
+    while (engines.size() < count)
+      engines.push_back({tcp::acceptor(context_, {asio::ip::address_v4::loopback(), 0})});
+    for (Engine& engine : engines) accept(engine);
+    thread_ = std::thread([this] { context_.run(); });
+  }
+
+  void stop() {
+    context_.stop();
+    thread_.join();
+    engines.clear();
+  }
+
+  std::mutex mutex;
+  FakeLog log;
+  std::vector<Engine> engines;
+
+ private:
+  struct Peer {
+    Engine* engine = nullptr;
+    std::shared_ptr<client::Connection> connection;
+  };
+
+  struct Waiter {
+    size_t label = 0;
+    std::string read;
+  };
+
+  void accept(Engine& engine) {
+    engine.acceptor.async_accept([this, &engine](const boost::system::error_code& error, tcp::socket socket) {
+      if (error) return;
+      ++labels_;
+      peers_[labels_] = {&engine,
+                         client::Connection::adopt(context_, socket.release(), weak_from_this(), labels_)};
+      accept(engine);
+    });
+  }
+
+  void on_lost(size_t label, const std::string& /*reason*/) override { peers_.erase(label); }
+
+  void on_message(size_t label, const Message& message) override {
+    const std::scoped_lock lock(mutex);
+    const Peer& peer = peers_.at(label);
+    const Mood mood = peer.engine->mood;
+    if (message.type == wire::Append::kType) ++peer.engine->appends;
+    if (mood == Mood::kFrozen) return;
+    Buffer& out = peer.connection->output();
+    if (message.type == wire::Hello::kType) {
+      if (mood != Mood::kRejectsToken) return append_message(out, wire::Welcome{.cluster = cluster_});
+      return append_message(out,
+                            wire::Error{.code = wire::ErrorCode::kUnauthenticated, .message = "bad token"});
+    }
+    if (mood == Mood::kServes) return serve(label, message, out);
+    const bool applies = mood == Mood::kAppliesAndDoubts || mood == Mood::kAppliesAndHangsUp;
+    if (Buffer unsent; applies) serve(label, message, unsent);
+    if (mood == Mood::kAppliesAndHangsUp) {
+      peer.connection->close();
+      peers_.erase(label);
+    } else if (mood == Mood::kBabbles) {
+      append_message(out, Message{wire::Appended::kType, message.body.substr(0, 9)});
+    } else if (mood != Mood::kRejectsToken) {
+      append_message(out, wire::Error{.request = load<uint64_t>(message.body.data()),
+                                      .code = wire::ErrorCode::kUnavailable,
+                                      .maybe_applied = applies,
+                                      .retry = true,
+                                      .message = "no quorum"});
+    }
+  }
+
+  void serve(size_t label, const Message& message, Buffer& out) {
+    if (const auto append = message.as<wire::Append>()) {
+      log.answer(*append, out);
+      std::erase_if(waiters_, [&](const Waiter& waiter) { return wake(waiter); });
+    } else if (const auto read = message.as<wire::Read>()) {
+      if (!log.answer(*read, out)) waiters_.push_back({label, std::string(message.body)});
+    } else if (const auto trim = message.as<wire::Trim>()) {
+      log.answer(*trim, out);
+    } else if (const auto admin = message.as<wire::Admin>()) {
+      append_message(out, wire::Done{admin->request, admin->command});
+    }
+  }
+
+  bool wake(const Waiter& waiter) {
+    const auto peer = peers_.find(waiter.label);
+    if (peer == peers_.end()) return true;
+    const auto read = decode<wire::Read>(waiter.read);
+    return read && peer->second.engine->mood == Mood::kServes &&
+           log.answer(*read, peer->second.connection->output());
+  }
+
+  ClusterId cluster_;
+  asio::io_context context_{1};
+  std::map<size_t, Peer> peers_;
+  size_t labels_ = 0;
+  std::vector<Waiter> waiters_;
+  std::thread thread_;
+};
+
+FakeCluster::FakeCluster(size_t engines, Lie lie, uint64_t cluster_id)
+    : server_(std::make_shared<Server>(lie, cluster_id)) {
+  server_->start(engines);
+}
+
+FakeCluster::~FakeCluster() { server_->stop(); }
+
+std::vector<std::string> FakeCluster::endpoints() const {
+  std::vector<std::string> endpoints;
+  endpoints.reserve(server_->engines.size());
+  for (const auto& engine : server_->engines) endpoints.push_back(text(engine.acceptor.local_endpoint()));
+  return endpoints;
+}
+
+void FakeCluster::set_mood(size_t engine, Mood mood) {
+  const std::scoped_lock lock(server_->mutex);
+  server_->engines.at(engine).mood = mood;
+}
+
+uint64_t FakeCluster::appends_at(size_t engine) const {
+  const std::scoped_lock lock(server_->mutex);
+  return server_->engines.at(engine).appends;
+}
+
+uint64_t FakeCluster::tail() const {
+  const std::scoped_lock lock(server_->mutex);
+  return server_->log.tail();
+}
+
+uint64_t FakeCluster::trimmed_before() const {
+  const std::scoped_lock lock(server_->mutex);
+  return server_->log.trimmed_before();
+}
+
+ClosedPort::ClosedPort() {
+  asio::io_context context;
+  tcp::socket socket(context, tcp::v4());
+  socket.set_option(tcp::socket::reuse_address(true));
+  socket.bind({asio::ip::address_v4::loopback(), 0});
+  endpoint_ = text(socket.local_endpoint());
+  socket_ = socket.release();
+}
+
+ClosedPort::~ClosedPort() { close(socket_); }
+
+}  // namespace metalog::fake

@@ -1,0 +1,140 @@
+// How the client meets engines that are dead, frozen, refusing or confused.
+#include <gmock/gmock.h>
+
+#include "client/endpoint.h"
+#include "client/fake/fake_cluster.h"
+#include "metalog/client.h"
+#include "metalog/session.h"
+
+namespace metalog::client {
+namespace {
+
+using fake::ClosedPort;
+using fake::FakeCluster;
+using fake::Mood;
+using testing::HasSubstr;
+
+constexpr Append kAppend{.tag = "shipment/42", .data = "charged"};
+// For operations that are meant to time out.
+constexpr Append kHastyAppend{.tag = "shipment/42", .data = "charged", .timeout = 1s};
+
+TEST(Retry, PassesOverADeadEngine) {
+  const ClosedPort dead;
+  const FakeCluster cluster(1);
+  Client client({.endpoints = {dead.endpoint(), cluster.endpoints()[0]}});
+  EXPECT_EQ(client.append(kAppend)->seq, 1U);
+}
+
+TEST(Retry, LeavesAnEngineThatIsFrozenRefusingOrBabbling) {
+  for (const Mood mood : {Mood::kFrozen, Mood::kRefuses, Mood::kBabbles}) {
+    FakeCluster cluster(2);
+    cluster.set_mood(0, mood);
+    Client client({.endpoints = cluster.endpoints(), .silence_limit = 500ms});
+    EXPECT_EQ(client.append(kAppend)->seq, 1U);
+    EXPECT_EQ(client.append(kAppend)->seq, 2U);
+    EXPECT_EQ(cluster.appends_at(0), 1U);
+  }
+}
+
+TEST(Retry, ReturnsToTheFirstEngineOnceItServes) {
+  FakeCluster cluster(2);
+  cluster.set_mood(0, Mood::kRefuses);
+  Client client({.endpoints = cluster.endpoints()});
+  ASSERT_TRUE(client.append(kAppend));
+  cluster.set_mood(0, Mood::kServes);
+  while (cluster.appends_at(0) == 1) ASSERT_TRUE(client.append(kAppend));
+}
+
+TEST(Retry, KeepsADrawnIdWhenTheAnswerIsLost) {
+  FakeCluster cluster(2);
+  cluster.set_mood(0, Mood::kAppliesAndHangsUp);
+  Client client({.endpoints = cluster.endpoints()});
+  const auto appended = client.append(kAppend);
+  EXPECT_EQ(appended->seq, 1U);
+  EXPECT_TRUE(appended->duplicate);
+  EXPECT_EQ(cluster.tail(), 1U);
+}
+
+TEST(Retry, BacksOff) {
+  FakeCluster cluster(1);
+  cluster.set_mood(0, Mood::kRefuses);
+  EXPECT_FALSE(Client({.endpoints = cluster.endpoints()}).append(kHastyAppend));
+  // Even the shortest pauses that it can draw fill the second by then.
+  EXPECT_LE(cluster.appends_at(0), 16U);
+}
+
+TEST(Retry, CanBeTurnedOff) {
+  FakeCluster cluster(2);
+  cluster.set_mood(0, Mood::kRefuses);
+  EXPECT_TRUE(Client({.endpoints = cluster.endpoints(), .retry = false}).append(kAppend).error().retry);
+  EXPECT_EQ(cluster.tail(), 0U);
+}
+
+TEST(Retry, ABlockingReadIsNotTakenForAFrozenEngine) {
+  const FakeCluster cluster(1);
+  Loop loop;
+  Session session(loop, {.endpoints = cluster.endpoints()});
+  session.read({.tag = "quiet", .wait = 2s, .timeout = 0s}, [](const Reply<Page>&) {});
+  while (session.pending() > 0) loop.poll(1s);
+  EXPECT_EQ(session.retries(), 0U);
+}
+
+TEST(Outcome, IsNotAppliedIfNoEngineWasReached) {
+  const ClosedPort dead;
+  const Error error = Client({.endpoints = {dead.endpoint()}}).append(kHastyAppend).error();
+  EXPECT_EQ(error.code, ErrorCode::kUnavailable);
+  EXPECT_EQ(error.outcome, Outcome::kNotApplied);
+  EXPECT_THAT(error.message, HasSubstr(dead.endpoint()));
+}
+
+TEST(Outcome, IsUnknownIfAnAttemptWentUnanswered) {
+  for (const Mood mood : {Mood::kFrozen, Mood::kAppliesAndHangsUp, Mood::kAppliesAndDoubts, Mood::kBabbles}) {
+    FakeCluster cluster(1);
+    cluster.set_mood(0, mood);
+    EXPECT_EQ(Client({.endpoints = cluster.endpoints()}).append(kHastyAppend).error().outcome,
+              Outcome::kUnknown);
+  }
+}
+
+TEST(Outcome, Rule18ALaterRefusalSaysNothingOfAnEarlierAttempt) {
+  FakeCluster cluster(2);
+  cluster.set_mood(0, Mood::kAppliesAndHangsUp);
+  cluster.set_mood(1, Mood::kRejectsToken);
+  const Error error = Client({.endpoints = cluster.endpoints()}).append(kAppend).error();
+  EXPECT_EQ(error.code, ErrorCode::kUnauthenticated);
+  EXPECT_EQ(error.outcome, Outcome::kUnknown);
+  EXPECT_EQ(cluster.tail(), 1U);
+}
+
+TEST(Outcome, IsNotAppliedIfTheGreetingWasRefused) {
+  FakeCluster cluster(1);
+  cluster.set_mood(0, Mood::kRejectsToken);
+  const Error error = Client({.endpoints = cluster.endpoints()}).append(kAppend).error();
+  EXPECT_EQ(error.code, ErrorCode::kUnauthenticated);
+  EXPECT_EQ(error.outcome, Outcome::kNotApplied);
+  EXPECT_FALSE(error.retry);
+}
+
+TEST(Endpoints, AnotherClustersAnswerIsNotAccepted) {
+  FakeCluster first(1);
+  const FakeCluster second(1, fake::Lie::kNone, 2);
+  Client client({.endpoints = {first.endpoints()[0], second.endpoints()[0]}});
+  ASSERT_TRUE(client.tail());
+  first.set_mood(0, Mood::kRefuses);
+  EXPECT_THAT(client.tail().error().message, HasSubstr("another cluster"));
+}
+
+TEST(Endpoints, AreParsedStrictly) {
+  for (const char* good : {"localhost:1", "[::1]:7000", "tls://engine-3:65535", "unix:/run/metalog.sock"}) {
+    EXPECT_TRUE(Endpoint::parse(good)) << good;
+  }
+  for (const char* bad :
+       {"", "host", ":1", "host:", "host:0", "host:65536", "host:1x", "http://host:1", "unix:"}) {
+    EXPECT_FALSE(Endpoint::parse(bad)) << bad;
+  }
+  EXPECT_EQ(Client({.endpoints = {"host"}}).tail().error().code, ErrorCode::kInvalid);
+  EXPECT_EQ(Client({}).tail().error().code, ErrorCode::kInvalid);
+}
+
+}  // namespace
+}  // namespace metalog::client
