@@ -169,8 +169,9 @@ TEST_F(Engines, AnAppendIsNoDuplicateOfItselfThoughItsRunIsGone) {
 TEST_F(Engines, ATagWithAnOpenLinkIsNotAnsweredFromTheIndex) {
   const size_t filter = cluster.drop({.types = kEntries, .from = cluster.primary(0).loops});
   const Pending linked = engine(0).start(append_of(tag, "linked", {.also = {other_tag}}));
-  const Pending waiter = engine(1).start(Read{.tag = other_tag, .wait = 5s});
+  const Pending waiter = engine(0).start(Read{.tag = other_tag, .wait = 5s});
   cluster.run_until("the link", [&] { return shard(1).ordered.length > Offset(); });
+  append(cluster.tag_on(1, "neighbour"), "moves the tail");
   cluster.run_for(2ms);
   EXPECT_THAT(engine(1).latest(other_tag).seqs(), IsEmpty());
   // The outcome never gets a fingerprint: the linked shard orders nothing more.
@@ -179,7 +180,7 @@ TEST_F(Engines, ATagWithAnOpenLinkIsNotAnsweredFromTheIndex) {
   network().remove_filter(filter);
   const SeqNum seq = engine(0).await(linked).seq;
   EXPECT_THAT(engine(1).latest(other_tag).seqs(), ElementsAre(seq));
-  EXPECT_THAT(engine(1).await(waiter).seqs(), ElementsAre(seq));
+  EXPECT_THAT(engine(0).await(waiter).seqs(), ElementsAre(seq));
   EXPECT_EQ(shard(1).ordered.length, length);
   network().remove_filter(stalled);
 }
