@@ -7,6 +7,8 @@ namespace {
 
 constexpr Duration kReviewInterval = 10ms;
 constexpr Duration kChoreInterval = 100ms;
+// Looking for a better placement tries every shard on every node.
+constexpr Duration kSurveyInterval = 1s;
 // With this many entries uncommitted, the sequencers' disks are stuck, and more decisions would pile up.
 constexpr uint64_t kMaxInFlight = 4096;
 constexpr Duration kCutOffTimeout = 1s;
@@ -75,8 +77,15 @@ void Leader::review() {
 void Leader::do_chores() {
   chores_at_ = clock_.now() + kChoreInterval;
   if (const auto trim = trimmer_.trim()) raft_.propose(*trim);
-  propose(Mover(clock_, raft_.tip(), progress_, options_).plan(failover_));
+  if (clock_.now() >= moves_at_) move_replicas();
   resign_if_cut_off();
+}
+
+void Leader::move_replicas() {
+  Mover mover(clock_, raft_.tip(), progress_, options_);
+  const entry::ShardChanges changes = mover.plan(failover_);
+  if (changes.changes.empty() && !mover.moving()) moves_at_ = clock_.now() + kSurveyInterval;
+  propose(changes);
 }
 
 // It may be the leader that storage nodes can't reach, though the other sequencers can.

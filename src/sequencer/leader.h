@@ -23,6 +23,7 @@ class Leader {
   Time cut();
   void review();
   void do_chores();
+  void move_replicas();
   void resign_if_cut_off();
   void propose(const entry::ShardChanges& entry);
   uint64_t in_flight() const { return raft_.log().last() - raft_.log().commit(); }
@@ -41,6 +42,7 @@ class Leader {
   Time cut_at_{};
   Time review_at_{};
   Time chores_at_{};
+  Time moves_at_{};
   Time in_touch_at_;
 };
 

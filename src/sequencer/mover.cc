@@ -48,9 +48,17 @@ entry::ShardChanges Mover::plan(const Failover& failover) {
   return entry;
 }
 
-bool Mover::settled() const {
+bool Mover::moving() const {
   for (ShardId shard = 0; shard < tip_.shard_count(); ++shard) {
-    if (!whole(shard) || progress_.count_healthy(shard) < wanted_count(shard)) return false;
+    if (!whole(shard)) return true;
+  }
+  return false;
+}
+
+bool Mover::settled() const {
+  if (moving()) return false;
+  for (ShardId shard = 0; shard < tip_.shard_count(); ++shard) {
+    if (progress_.count_healthy(shard) < wanted_count(shard)) return false;
   }
   return !move_for_balance(open_nodes(0ms));
 }

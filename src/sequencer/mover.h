@@ -18,6 +18,8 @@ class Mover {
   std::vector<const Member*> nodes_for(ShardId shard) const;
   // How many replicas the shard should have.
   size_t wanted_count(ShardId shard) const;
+  // Whether some shard has too many replicas or too few, or one that is to go.
+  bool moving() const;
   // Whether no replica is being moved, or is still to be.
   bool settled() const;
 

@@ -46,7 +46,7 @@ void Raft::miss_leader() {
 void Raft::step_election() {
   const bool term_durable = log_.durable_term() == log_.term();
   if (unsent_vote_ && term_durable) {
-    env_.send(voted_for_, vote_reply(*unsent_vote_, true));
+    env_.send(voted_for_->address, vote_reply(*unsent_vote_, true));
     unsent_vote_.reset();
   }
   if (clock_.now() >= campaign_at_) begin_pre_vote();
@@ -78,7 +78,7 @@ void Raft::begin_vote() {
   Campaign campaign = std::move(*campaign_);
   campaign.begin_voting(++rounds_);
   enter_term(campaign.request().term);
-  voted_for_ = env_.self;
+  voted_for_ = {env_.self, env_.boot};
   campaign_ = std::move(campaign);
   ask_at_ = clock_.now();
 }
@@ -94,11 +94,12 @@ void Raft::on_vote_request(Address from, const VoteRequest& request) {
     return;
   }
   enter_term(request.term);
-  if (!up_to_date || request.term < log_.term() || (voted_for_ != Address{} && voted_for_ != from)) {
+  const entry::Boot asker{from, request.boot};
+  if (!up_to_date || request.term < log_.term() || voted_for_.value_or(asker) != asker) {
     return env_.send(from, vote_reply(request, false));
   }
   unsent_vote_ = request;
-  if (std::exchange(voted_for_, from) == from) return;
+  if (std::exchange(voted_for_, asker) == asker) return;
   campaign_.reset();
   wait_for_leader();
 }

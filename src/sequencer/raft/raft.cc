@@ -5,7 +5,7 @@
 namespace metalog::raft {
 
 Raft::Raft(Env& env, const AwakeClock& clock, Log& log, Setup setup)
-    : env_(env), clock_(clock), log_(log), setup_(std::move(setup)), voted_for_(env.self) {
+    : env_(env), clock_(clock), log_(log), setup_(std::move(setup)) {
   read_members();
   miss_leader();
 }
@@ -66,7 +66,7 @@ void Raft::enter_term(Term term) {
   if (term <= log_.term()) return;
   log_.set_term(term);
   ++fruitless_terms_;
-  voted_for_ = Address{};
+  voted_for_.reset();
   unsent_vote_.reset();
   following_ = false;
   leader_heard_ = Time{};

@@ -106,7 +106,7 @@ class Raft {
   bool retired_ = false;
 
   // Only the term is stored, so a boot counts as having voted in the term that it finds.
-  Address voted_for_;
+  std::optional<entry::Boot> voted_for_ = entry::Boot{};
   std::optional<VoteRequest> unsent_vote_;  // Granted, and waiting for the term to be durable.
   std::optional<Campaign> campaign_;
   uint64_t rounds_ = 0;
