@@ -16,6 +16,9 @@ void on_run(CLI::App& command, std::function<Status()> action);
 
 void add_local_commands(CLI::App& app);
 void add_node_commands(CLI::App& app);
+void add_status_command(CLI::App& app);
+void add_member_commands(CLI::App& app);
+void add_setup_commands(CLI::App& app);
 void add_check_command(CLI::App& app);
 void add_record_commands(CLI::App& app);
 void add_bench_command(CLI::App& app);

@@ -22,11 +22,13 @@ int run(int argc, char** argv) {
   app.require_subcommand(1);
 
   add_local_commands(app);
-  add_node_commands(app);
+  add_status_command(app);
   add_record_commands(app);
   add_bench_command(app);
   add_check_command(app);
-
+  add_node_commands(app);
+  add_setup_commands(app);
+  add_member_commands(app);
   CLI11_PARSE(app, argc, argv);
   return 0;
 }

@@ -54,9 +54,7 @@ Status run_node_command(const NodeFlags& flags) {
   for (const std::string& setting : flags.settings) {
     if (Status assigned = assign_setting(options->config, setting); !assigned) return assigned;
   }
-  if (const auto mistake = find_mistake(options->config); mistake && !flags.config.empty()) {
-    return Failure{mistake->key + ": " + mistake->message};
-  }
+  if (Status checked = check_config(options->config); !checked && !flags.config.empty()) return checked;
   if (!flags.secret_file.empty()) options->config.secret_file = std::filesystem::absolute(flags.secret_file);
   options->insecure = flags.insecure;
   if (flags.verbose) set_log_level(Severity::kDebug);

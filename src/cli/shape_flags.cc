@@ -9,7 +9,7 @@ void ShapeFlags::add_to(CLI::App& command) {
   const auto count = [&](const char* flag, Role role, int least, int most, const char* help) {
     command.add_option(flag, nodes[role], help)->check(CLI::Range(least, most));
   };
-  count("--sequencers", Role::kSequencer, 1, 9, "Sequencers: 3, or 5 to outlive two failures");
+  count("--sequencers", Role::kSequencer, 1, 7, "Sequencers: 3, or 5 to outlive two failures");
   count("--storage", Role::kStorage, 1, kMaxNodes, "Storage nodes");
   count("--engines", Role::kEngine, 1, kMaxNodes, "Engines");
   count("--relays", Role::kRelay, 0, kMaxNodes, "Relays, which only a large cluster needs");

@@ -242,6 +242,11 @@ std::optional<Mistake> find_mistake(const Config& config) {
   return std::nullopt;
 }
 
+Status check_config(const Config& config) {
+  const std::optional<Mistake> mistake = find_mistake(config);
+  return mistake ? Failure{mistake->key + ": " + mistake->message} : Status();
+}
+
 Status check_node_name(Bytes name) {
   const auto plain = [](unsigned char letter) { return std::isalnum(letter) != 0; };
   const auto allowed = [&](char letter) {

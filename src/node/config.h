@@ -88,6 +88,8 @@ struct Mistake {
 };
 
 std::optional<Mistake> find_mistake(const Config& config);
+// The same, for a configuration that isn't from a file.
+Status check_config(const Config& config);
 // Letters, digits and "._-", so that it is safe in paths, logs and metrics.
 Status check_node_name(Bytes name);
 

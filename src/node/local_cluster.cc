@@ -106,7 +106,7 @@ Result<Endpoint> LocalCluster::free_port(std::vector<Fd>& held) const {
 }
 
 Status LocalCluster::save() const {
-  if (const auto mistake = find_mistake(config_)) return Failure{mistake->key + ": " + mistake->message};
+  if (Status checked = check_config(config_); !checked) return checked;
   return replace_file(config_.file, format_config(config_));
 }
 

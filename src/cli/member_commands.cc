@@ -1,0 +1,150 @@
+// `metalog member add|drain|remove|replace`. Each repeats a command until the sequencer says that it is done,
+// so it can be interrupted and run again.
+#include <CLI/CLI.hpp>
+#include <iostream>
+#include <thread>
+
+#include "cli/target.h"
+#include "node/admin.h"
+#include "node/config_file.h"
+#include "node/local_cluster.h"
+
+namespace metalog::cli {
+namespace {
+
+struct MemberFlags {
+  Target target;
+  std::string old_name;
+  std::string new_name;
+  std::string config;
+  std::string role;
+};
+
+Status see_through(client::Client& client, const wire::Command& command, const std::string& outcome) {
+  constexpr int kMaxFailuresInARow = 3;
+  std::string shown;
+  for (int failures = 0;; std::this_thread::sleep_for(200ms)) {
+    const Result<wire::Progress> progress = ask_sequencer<wire::Progress>(client, command);
+    failures = progress ? 0 : failures + 1;
+    if (!progress && (progress.failure().error_number != EAGAIN || failures == kMaxFailuresInARow)) {
+      return progress.failure();
+    }
+    if (progress && progress->done) break;
+    const std::string line = progress ? "Waiting for " + progress->waiting_for : progress.failure().message;
+    if (std::exchange(shown, line) != line) std::cout << line << "..." << std::endl;
+  }
+  std::cout << outcome << std::endl;
+  return {};
+}
+
+Result<Member> member_in(const Config& config, const std::string& name) {
+  const NodeConfig* node = config.find(name);
+  if (node == nullptr) return Failure{config.file + " has no node named '" + name + "'"};
+  return node->member();
+}
+
+// In a local cluster the node is also made, if it is new, and started.
+Result<Member> prepare(const MemberFlags& flags, std::optional<Role> role) {
+  if (!flags.config.empty()) {
+    const Result<Config> config = load_config(flags.config);
+    return config ? member_in(*config, flags.new_name) : config.failure();
+  }
+  if (flags.target.local_dir().empty()) return Failure{"give --config, a file that describes the new node"};
+  Result<LocalCluster> local = LocalCluster::open(flags.target.local_dir());
+  if (!local) return local.failure();
+  if (local->config().find(flags.new_name) == nullptr) {
+    if (!role) return Failure{flags.new_name + " is new, so give its --role"};
+    if (const Status added = local->add_node(flags.new_name, *role); !added) return added.failure();
+  }
+  const NodeConfig& node = *local->config().find(flags.new_name);
+  if (!local->pid_of(node)) {
+    if (const Result<pid_t> started = local->start(node); !started) return started.failure();
+    std::cout << "Started " << node.name << ", which logs to " << local->log_file(node) << std::endl;
+  }
+  return node.member();
+}
+
+Status add(const MemberFlags& flags, client::Client& client, std::optional<Role> role) {
+  const Result<Member> member = prepare(flags, role);
+  if (!member) return member.failure();
+  if (role && member->role != *role) return Failure{text(member->name, " isn't a ", name_of(*role), " node")};
+  return see_through(client, wire::AddCommand{*member}, member->name + " is a member.");
+}
+
+// The sequencer takes the removal of a name that it doesn't know as done, which would hide a typing mistake.
+Result<Role> role_of_member(client::Client& client, const std::string& name) {
+  const auto status = ask_sequencer<wire::ClusterStatus>(client, wire::StatusCommand{});
+  if (!status) return status.failure();
+  for (const wire::NodeStatus& node : status->nodes) {
+    if (node.member.name == name) return node.member.role;
+  }
+  return Failure{"no member is named '" + name + "'", ENOENT};
+}
+
+Status retire_local(LocalCluster& local, const NodeConfig node) {
+  if (const Result<size_t> stopped = local.stop({&node, 1}); !stopped) return stopped.failure();
+  if (Status removed = local.remove_node(node.name); !removed) return removed;
+  std::cout << "Stopped " << node.name << ". You may delete " << local.config().path_to(node.dir) << '\n';
+  return {};
+}
+
+Status remove_member(const MemberFlags& flags, client::Client& client) {
+  Result<LocalCluster> local = LocalCluster::open(flags.target.local_dir());
+  const NodeConfig* node = local ? local->config().find(flags.old_name) : nullptr;
+  if (node == nullptr) {
+    if (const Result<Role> role = role_of_member(client, flags.old_name); !role) return role.failure();
+  }
+  Status removed =
+      see_through(client, wire::RemoveCommand{flags.old_name}, flags.old_name + " is no member.");
+  return removed && node != nullptr ? retire_local(*local, *node) : removed;
+}
+
+Status replace(const MemberFlags& flags, client::Client& client) {
+  if (flags.old_name == flags.new_name) {
+    return Failure{
+        "a node that keeps its name needs no replacing: start it, and if it moved, run `member add`"};
+  }
+  const Result<Role> role = role_of_member(client, flags.old_name);
+  if (!role) return role.failure();
+  const Status added = add(flags, client, *role);
+  return added ? remove_member(flags, client) : added;
+}
+
+Status drain(const MemberFlags& flags, client::Client& client) {
+  return see_through(client, wire::DrainCommand{flags.old_name}, flags.old_name + " holds no replica.");
+}
+
+}  // namespace
+
+void add_member_commands(CLI::App& app) {
+  const auto flags = std::make_shared<MemberFlags>();
+  CLI::App& member =
+      *app.add_subcommand("member", "Add, drain, remove or replace a node of a running cluster");
+  member.require_subcommand(1);
+  const auto command = [&](const char* name, const char* help, auto action) {
+    CLI::App* made = member.add_subcommand(name, help);
+    flags->target.add_options(*made);
+    on_run(*made, [flags, action] {
+      return flags->target.with_client([&](client::Client& client) { return action(*flags, client); });
+    });
+    return made;
+  };
+  CLI::App* adding = command("add", "Add a node, give a moved one its new address, or end a drain",
+                             [](const MemberFlags& given, client::Client& client) {
+                               return add(given, client, role_named(given.role));
+                             });
+  CLI::App* draining = command("drain", "Move a storage node's replicas to the others", drain);
+  CLI::App* removing = command("remove", "Drain a node and take it out of the cluster", remove_member);
+  CLI::App* replacing = command("replace", "Add one node, and then remove another", replace);
+  for (CLI::App* each : {draining, removing, replacing}) {
+    each->add_option("name", flags->old_name, "The member")->required();
+  }
+  for (CLI::App* each : {adding, replacing}) {
+    each->add_option("new", flags->new_name, "The new node")->required();
+    each->add_option("--config", flags->config, "A configuration that describes it. Not needed with --dir");
+  }
+  adding->add_option("--role", flags->role, "In a local cluster: makes and starts the node")
+      ->check(CLI::IsMember({"sequencer", "storage", "relay"}));
+}
+
+}  // namespace metalog::cli

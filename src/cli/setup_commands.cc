@@ -1,0 +1,191 @@
+// `metalog config`, `secret`, `token` and `ca`: what a cluster on several machines needs.
+#include <CLI/CLI.hpp>
+#include <filesystem>
+#include <iostream>
+#include <set>
+
+#include "cli/shape_flags.h"
+#include "node/config_file.h"
+#include "node/files.h"
+#include "node/host_list.h"
+#include "runtime/system.h"
+#include "security/certificates.h"
+#include "security/token.h"
+
+namespace metalog::cli {
+namespace {
+
+struct ConfigFlags {
+  std::string hosts_file;
+  std::string out = "cluster.toml";
+  std::string secret_file = "cluster.secret";
+  ShapeFlags shape;
+  Layout layout;
+  bool insecure = false;
+};
+
+Status write_secret(const std::string& path) { return create_file(path, Secret::generate() + "\n", 0600); }
+
+void warn_of_shared_domains(const Config& config) {
+  std::map<Role, std::set<std::string>> domains;
+  for (const NodeConfig& node : config.nodes) domains[node.role].insert(node.domain);
+  if (domains[Role::kStorage].size() < config.sequencer.f + 2U || domains[Role::kSequencer].size() < 3) {
+    std::cerr << "metalog: there are too few failure domains for this cluster to outlive the loss of one\n";
+  }
+}
+
+Status make_config(const ConfigFlags& flags) {
+  const Result<std::string> list = read_text_file(flags.hosts_file == "-" ? "/dev/stdin" : flags.hosts_file);
+  if (!list) return list.failure();
+  const Result<std::vector<Host>> hosts = parse_hosts(*list, flags.hosts_file);
+  if (!hosts) return hosts.failure();
+  Config config{.file = std::filesystem::absolute(flags.out),
+                .cluster = ClusterId{random_id()},
+                .secret_file = flags.insecure ? "" : flags.secret_file};
+  if (Status applied = flags.shape.apply(config); !applied) return applied;
+  Layout layout = flags.layout;
+  layout.nodes = flags.shape.nodes;
+  layout.loops = flags.shape.loops;
+  if (Status laid = lay_out(*hosts, layout, config); !laid) return laid;
+  if (std::filesystem::exists(config.file)) {
+    return Failure{flags.out + " exists already. A new one would describe another cluster, so it is kept"};
+  }
+  const std::string secret = config.path_to(config.secret_file);
+  if (!secret.empty() && !std::filesystem::exists(secret)) {
+    if (Status written = write_secret(secret); !written) return written;
+  }
+  if (Status written = create_file(flags.out, format_config(config)); !written) return written;
+  warn_of_shared_domains(config);
+  std::cout << "Wrote " << flags.out << ": " << config.nodes.size() << " nodes on " << hosts->size()
+            << " hosts.\n"
+            << "Copy it" << (secret.empty() ? "" : " and " + secret) << " to each host, and run there:\n"
+            << "  metalog host --config " << flags.out << (flags.insecure ? " --insecure\n" : "\n");
+  return {};
+}
+
+void add_config_command(CLI::App& app) {
+  const auto flags = std::make_shared<ConfigFlags>();
+  CLI::App& command =
+      *app.add_subcommand("config", "Make a new cluster's configuration from a list of hosts");
+  command.add_option("hosts", flags->hosts_file, "A file with a host on each line, or - for standard input")
+      ->required();
+  command.add_option("--out", flags->out, "The file to write")->capture_default_str();
+  flags->shape.add_to(command);
+  command.add_option("--port", flags->layout.first_port, "Each host's first port")
+      ->check(CLI::Range(1, 65'534))
+      ->capture_default_str();
+  command.add_option("--data-dir", flags->layout.data_dir, "Where the nodes' folders go")
+      ->capture_default_str();
+  auto* secret = command.add_option("--secret-file", flags->secret_file,
+                                    "From the file's folder. Made if it is missing");
+  command.add_flag("--insecure", flags->insecure, "No secret: the nodes then need --insecure too")
+      ->excludes(secret);
+  secret->capture_default_str();
+  on_run(command, [flags] { return make_config(*flags); });
+}
+
+void add_secret_command(CLI::App& app) {
+  const auto file = std::make_shared<std::string>();
+  CLI::App& command = *app.add_subcommand("secret", "Make a new secret");
+  command.add_option("file", *file, "A new file, which only you can read. Default: standard output");
+  on_run(command, [file]() -> Status {
+    if (!file->empty()) return write_secret(*file);
+    std::cout << Secret::generate() << '\n';
+    return {};
+  });
+}
+
+struct SecretSource {
+  void add_to(CLI::App& command) {
+    auto* file = command.add_option("--secret-file", secret_file, "The cluster's secret");
+    command.add_option("--config", config_file, "Or the configuration that names it")
+        ->excludes(file)
+        ->capture_default_str();
+  }
+
+  Result<Secret> load() const {
+    if (!secret_file.empty()) return Secret::from_file(secret_file);
+    const Result<Config> config = load_config(config_file);
+    if (!config) return config.failure();
+    if (config->secret_file.empty())
+      return Failure{config_file + " names no secret, so the cluster needs none"};
+    return Secret::from_file(config->path_to(config->secret_file));
+  }
+
+  std::string secret_file;
+  std::string config_file = "cluster.toml";
+};
+
+struct TokenFlags {
+  SecretSource source;
+  Rights rights;
+  bool all = false;
+  std::optional<std::string> lifetime;
+};
+
+// An empty prefix is more often a shell variable that isn't set than a wish to allow everything.
+Status spell_out(std::vector<std::string>& prefixes) {
+  for (std::string& prefix : prefixes) {
+    if (prefix.empty()) return Failure{"a prefix is empty: write '*' for every tag"};
+    if (prefix.ends_with('*')) prefix.pop_back();
+  }
+  return {};
+}
+
+Status print_token(const TokenFlags& flags) {
+  Rights rights = flags.rights;
+  for (auto* prefixes : {&rights.read, &rights.append}) {
+    if (Status spelled = spell_out(*prefixes); !spelled) return spelled;
+  }
+  if (flags.all) rights = Rights::all();
+  if (rights == Rights()) return Failure{"name a right: --read PREFIX, --append PREFIX, --admin or --all"};
+  if (flags.lifetime) {
+    const Result<uint64_t> lifetime_ns = parse_quantity(*flags.lifetime, Unit::kNanoseconds);
+    if (!lifetime_ns) return Failure{"--expires: " + lifetime_ns.failure().message};
+    rights.expires_ms = unix_time_ms() + *lifetime_ns / 1'000'000;
+  }
+  const Result<Secret> secret = flags.source.load();
+  if (!secret) return secret.failure();
+  const Result<std::string> token = mint_token(*secret, rights);
+  if (!token) return token.failure();
+  std::cout << *token << '\n';
+  return {};
+}
+
+void add_token_command(CLI::App& app) {
+  const auto flags = std::make_shared<TokenFlags>();
+  CLI::App& command = *app.add_subcommand("token", "Make a token for a client");
+  flags->source.add_to(command);
+  auto* read =
+      command.add_option("--read", flags->rights.read, "Read tags with this prefix. '*': the whole log");
+  auto* append =
+      command.add_option("--append", flags->rights.append, "Append to tags with this prefix. '*': to any");
+  for (auto* option : {read, append}) option->type_name("PREFIX")->allow_extra_args(false);
+  command.add_flag("--admin", flags->rights.admin, "Trim, status and membership");
+  command.add_flag("--all", flags->all, "Every right")->excludes(read, append);
+  command.add_option("--expires", flags->lifetime, "After this long, such as 12h or 30d. Default: never");
+  on_run(command, [flags] { return print_token(*flags); });
+}
+
+void add_ca_command(CLI::App& app) {
+  const auto source = std::make_shared<SecretSource>();
+  CLI::App& command = *app.add_subcommand("ca", "Print the certificate by which clients verify the engines");
+  source->add_to(command);
+  on_run(command, [source]() -> Status {
+    const Result<Secret> secret = source->load();
+    if (!secret) return secret.failure();
+    std::cout << authority_certificate(*secret);
+    return {};
+  });
+}
+
+}  // namespace
+
+void add_setup_commands(CLI::App& app) {
+  add_config_command(app);
+  add_secret_command(app);
+  add_token_command(app);
+  add_ca_command(app);
+}
+
+}  // namespace metalog::cli

@@ -1,0 +1,33 @@
+// Making a configuration from a list of hosts.
+#pragma once
+
+#include <map>
+
+#include "node/config.h"
+
+namespace metalog {
+
+struct Host {
+  bool operator==(const Host&) const = default;
+
+  std::string name;
+  std::string domain;
+  std::map<Role, size_t> nodes;  // Empty unless the list names its roles.
+};
+
+// One host on each line, optionally followed by its roles and its domain:
+//   db1.example.com  sequencer storage=2 domain=rack1  # a comment
+// A failure reads "FILE:LINE: what is wrong".
+Result<std::vector<Host>> parse_hosts(Bytes content, const std::string& file);
+
+struct Layout {
+  std::map<Role, std::optional<int>> nodes;  // In all. Only for a list that names no roles.
+  std::map<Role, std::optional<int>> loops;
+  uint16_t first_port = 7400;  // Each node of a host takes the next two.
+  std::string data_dir = "/var/lib/metalog";
+};
+
+// Adds the hosts' nodes to `config`. Roles that the list doesn't name are spread over domains and hosts.
+Status lay_out(std::vector<Host> hosts, const Layout& layout, Config& config);
+
+}  // namespace metalog
