@@ -7,6 +7,7 @@
 #include "node/admin.h"
 #include "node/probe.h"
 #include "node/process.h"
+#include "security/token.h"
 
 namespace metalog {
 namespace {
@@ -29,7 +30,7 @@ std::string end_of_log(const std::string& path) {
 
 class Starter {
  public:
-  explicit Starter(const LocalCluster& cluster) : cluster_(cluster) {}
+  Starter(const LocalCluster& cluster, std::string token) : cluster_(cluster), token_(std::move(token)) {}
 
   Result<Started> run(Duration timeout) {
     const Time deadline = monotonic_now() + timeout;
@@ -72,7 +73,7 @@ class Starter {
   // Why the cluster can't serve. Empty if it can.
   std::string find_outage(std::string& straggler) const {
     if (cluster_.config().count(Role::kEngine) == 0) return find_unhealthy_node();
-    client::Client client({.endpoints = cluster_.engine_endpoints(), .timeout = 500ms});
+    client::Client client({.endpoints = cluster_.engine_endpoints(), .token = token_, .timeout = 500ms});
     const auto status = ask_sequencer<wire::ClusterStatus>(client, wire::StatusCommand{});
     if (!status) return status.failure().message;
     if (status->shards.empty()) return "it isn't founded";
@@ -95,13 +96,18 @@ class Starter {
   }
 
   const LocalCluster& cluster_;
+  const std::string token_;
   std::map<std::string, pid_t> children_;
 };
 
 }  // namespace
 
 Result<Started> bring_up(const LocalCluster& cluster, Duration timeout) {
-  return Starter(cluster).run(timeout);
+  const Config& config = cluster.config();
+  if (config.secret_file.empty()) return Starter(cluster, "").run(timeout);
+  const Result<Secret> secret = Secret::from_file(config.path_to(config.secret_file));
+  if (!secret) return secret.failure();
+  return Starter(cluster, *mint_token(*secret, {.admin = true})).run(timeout);
 }
 
 }  // namespace metalog
