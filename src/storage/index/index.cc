@@ -1,5 +1,6 @@
 #include "storage/index/index.h"
 
+#include "storage/index/prefetcher.h"
 #include "storage/index/run_set.h"
 #include "storage/index/search.h"
 
@@ -30,6 +31,7 @@ class FileIndex final : public Index {
   void add(ShardId id, const TagKey& tag, const Posting& posting) override {
     Shard& shard = enter(id);
     shard.min_unfrozen = std::min(shard.min_unfrozen, posting.seq);
+    prefetcher_.before_add();
     recent_.add(shard.space, tag, posting);
   }
 
@@ -47,10 +49,12 @@ class FileIndex final : public Index {
 
   Lookup find(ShardId id, const TagKey& tag, const PostingRange& range,
               std::vector<Posting>& found) override {
+    prefetcher_.before_lookup(true);
     return look_up(id, found, [&](const Shard& shard) { return search_.find(shard, tag, range, found); });
   }
 
   Lookup find_id(ShardId id, const TagKey& tag, uint32_t id_hash, std::vector<Posting>& found) override {
+    prefetcher_.before_lookup(false);
     return look_up(id, found,
                    [&](const Shard& shard) { return search_.find_id(shard, tag, id_hash, found); });
   }
@@ -66,7 +70,7 @@ class FileIndex final : public Index {
   }
 
   void prefetch(ShardId id, const TagKey& tag) const override {
-    if (known(id)) recent_.tables().front().table->prefetch(shards_[id].space, tag);
+    if (known(id)) prefetcher_.hint(shards_[id].space, tag);
   }
 
   uint64_t loads_finished() const override { return cache_.loads_finished(); }
@@ -198,6 +202,7 @@ class FileIndex final : public Index {
   RunSet files_;
   BlockCache cache_;
   Search search_;
+  mutable Prefetcher prefetcher_{recent_};
 
   std::vector<Shard> shards_;  // By ID.
   Space last_space_ = 0;

@@ -67,7 +67,7 @@ class Index {
   // `before`, if it has one. Advances `cursor`, or resets it after the last page. A page may be empty.
   virtual Lookup markers(ShardId shard, SeqNum before, std::optional<TagKey>& cursor,
                          std::vector<Marker>& found) = 0;
-  // A hint that the tag will be added to or looked up shortly.
+  // A hint that the tag will be added to or looked up shortly. It pays to give a batch of hints first.
   virtual void prefetch(ShardId shard, const TagKey& tag) const = 0;
   virtual uint64_t loads_finished() const = 0;
 

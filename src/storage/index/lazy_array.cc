@@ -2,6 +2,7 @@
 
 #include <sys/mman.h>
 
+#include <algorithm>
 #include <cstring>
 #include <new>
 
@@ -12,6 +13,7 @@ namespace metalog::tag_index {
 namespace {
 
 constexpr size_t kLeastMappedBytes = 128 * kKiB;
+constexpr size_t kPageBytes = 4 * kKiB;
 constexpr std::align_val_t kCacheLine{64};
 
 }  // namespace
@@ -34,8 +36,12 @@ LazyMemory::~LazyMemory() {
   }
 }
 
-void LazyMemory::prefer_huge_pages() {
-  if (size_bytes_ >= kLeastMappedBytes) madvise(data_, size_bytes_, MADV_HUGEPAGE);  // Only advice.
+// The rest stays in small pages: on a virtual machine, the first touch of a huge one takes milliseconds.
+void LazyMemory::populate(size_t size_bytes) {
+  if (size_bytes_ < kLeastMappedBytes) return;
+  size_bytes = std::min(size_bytes, size_bytes_);
+  madvise(data_, size_bytes, MADV_HUGEPAGE);  // Only advice.
+  for (size_t at = 0; at < size_bytes; at += kPageBytes) static_cast<char*>(data_)[at] = 0;
 }
 
 void LazyMemory::zero() { std::memset(data_, 0, size_bytes_); }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 
 namespace metalog::tag_index {
 
@@ -13,9 +14,8 @@ class LazyMemory {
   ~LazyMemory();
 
   void* data() const { return data_; }
-  // For memory that will be used in full: fewer page faults and TLB misses.
-  void prefer_huge_pages();
-  // Touches every page.
+  // Faults the first bytes in now, as huge pages if it can. It may zero some of them.
+  void populate(size_t size_bytes = SIZE_MAX);
   void zero();
 
  private:

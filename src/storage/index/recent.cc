@@ -10,6 +10,7 @@ constexpr size_t kTables = 3;
 
 Recent::Recent(Disk& disk, size_t table_postings) : disk_(disk), table_postings_(table_postings) {
   open_table();
+  tables_.front().table->touch_slots();
 }
 
 void Recent::open_table() {
@@ -19,8 +20,7 @@ void Recent::open_table() {
 }
 
 bool Recent::wants_checkpoint() const {
-  return tables_.front().table->filled_to(4) ||
-         (tables_.size() > 1 && tables_[1].frozen < tables_[1].table->size());
+  return active().filled_to(4) || (tables_.size() > 1 && tables_[1].frozen < tables_[1].table->size());
 }
 
 bool Recent::congested() const {
@@ -29,7 +29,7 @@ bool Recent::congested() const {
 
 std::vector<Slice> Recent::freeze() {
   // Closing it now makes one file of it, instead of a large one and a scrap.
-  if (tables_.front().table->filled_to(4)) open_table();
+  if (active().filled_to(4)) open_table();
   std::vector<Slice> slices;
   for (Held& held : tables_) {
     const uint32_t size = held.table->size();
@@ -46,8 +46,7 @@ void Recent::mark_written() {
 }
 
 void Recent::poll() {
-  const bool spare_due = tables_.front().table->filled_to(3);
-  const size_t keep = spare_due ? kTables - 1 : kTables;
+  const size_t keep = active().filled_to(3) ? kTables - 1 : kTables;
   while (tables_.size() > keep && tables_.back().written == tables_.back().table->size()) {
     std::shared_ptr<Table> old = std::move(tables_.back().table);
     tables_.pop_back();
@@ -57,12 +56,14 @@ void Recent::poll() {
       prepare_spare(std::move(old));
     }
   }
+  // Fresh memory takes far longer to make ready than a used table, so that begins sooner.
+  const bool spare_due = active().filled_to(tables_.size() < kTables ? 2 : 3);
   if (spare_due && !spare_ && !preparing_) prepare_spare(std::make_shared<Table>(table_postings_));
 }
 
 void Recent::prepare_spare(std::shared_ptr<Table> table) {
   preparing_ = true;
-  disk_.start_job([table] { table->prepare(); },
+  disk_.start_job([table, tags = 2 * active().tags()] { table->prepare(tags); },
                   [this, table] {
                     preparing_ = false;
                     spare_ = table;

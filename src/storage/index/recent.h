@@ -34,6 +34,7 @@ class Recent {
     if (tables_.front().table->full()) open_table();
     tables_.front().table->add(space, tag, posting);
   }
+  const Table& active() const { return *tables_.front().table; }
   // Newest first. Never empty.
   const std::vector<Held>& tables() const { return tables_; }
 

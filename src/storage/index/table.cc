@@ -28,12 +28,11 @@ Table::Table(size_t postings)
   older_.reserve(capacity_ / kChainLength + 1);
 }
 
-void Table::prepare() {
-  entries_.prefer_huge_pages();
-  nodes_.prefer_huge_pages();
-  slots_.prefer_huge_pages();
-  id_slots_.prefer_huge_pages();
-  if (size_ == 0) nodes_.zero();
+void Table::prepare(uint32_t expected_tags) {
+  entries_.populate(size_t{expected_tags} * sizeof(Entry));
+  nodes_.populate();
+  slots_.populate();
+  id_slots_.populate();
   slots_.zero();
   id_slots_.zero();
   older_.resize(1);

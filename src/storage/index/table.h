@@ -32,8 +32,10 @@ class Table {
   // It takes an eighth more than `postings`, so that a checkpoint can usually close it before it is full.
   explicit Table(size_t postings);
 
-  // Empties it and touches its memory. That takes milliseconds, so it is for a job.
-  void prepare();
+  // For a table that isn't prepared. Slots are used at random, so its first batch would fault them all in.
+  void touch_slots() { slots_.populate(); }
+  // Empties it and touches the memory that it will need. That takes milliseconds, so it is for a job.
+  void prepare(uint32_t expected_tags);
 
   bool full() const { return size_ == capacity_ || tags_ == tag_capacity_; }
   // Whether it holds this many quarters of what it is meant for.
@@ -44,8 +46,12 @@ class Table {
     const uint32_t slot = slots_[slot_of(space, tag)];
     return slot == 0 ? nullptr : &entries_[slot & kNumberMask];
   }
-  void prefetch(Space space, const TagKey& tag) const {
-    __builtin_prefetch(&entries_[slots_[hash_of(space, tag) & slot_mask_] & kNumberMask]);
+  void prefetch_slot(Space space, const TagKey& tag) const {
+    prefetch_line(&slots_[hash_of(space, tag) & slot_mask_]);
+  }
+  void prefetch_entry(Space space, const TagKey& tag) const {
+    const uint64_t hash = hash_of(space, tag);
+    prefetch_line(&entries_[slots_[next_candidate(hash, hash)] & kNumberMask]);
   }
   // These append to `found`: the first in the range's order, the second in any.
   void collect(const Entry& entry, const PostingRange& range, std::vector<Posting>& found) const;
@@ -60,7 +66,10 @@ class Table {
     const Node& node = nodes_[number];
     return {node.seq, node.time_ms, {node.position, node.size_bytes}, node.id_hash};
   }
-  void prefetch_posting(uint32_t number) const { __builtin_prefetch(&nodes_[number]); }
+  void prefetch_posting(uint32_t number) const {
+    prefetch_line(&nodes_[number]);
+    prefetch_line(&nodes_[number].previous);  // It may lie in the next line.
+  }
   uint32_t tag_of(uint32_t number) const { return nodes_[number].tag; }
   const Entry& entry(uint32_t tag_number) const { return entries_[tag_number]; }
 
@@ -80,15 +89,18 @@ class Table {
   static uint32_t check_bits(uint64_t hash) { return static_cast<uint32_t>(hash >> 32) & ~kNumberMask; }
   static uint64_t hash_of(Space space, const TagKey& tag) { return mix(tag.high + space, tag.low); }
 
+  // The first slot from `at` on that is free or has the hash's check bits.
+  size_t next_candidate(uint64_t hash, size_t at) const {
+    for (at &= slot_mask_; slots_[at] != 0 && (slots_[at] & ~kNumberMask) != check_bits(hash);)
+      at = (at + 1) & slot_mask_;
+    return at;
+  }
   // The tag's slot, or the free one where it belongs.
   size_t slot_of(Space space, const TagKey& tag) const {
     const uint64_t hash = hash_of(space, tag);
-    for (size_t at = hash & slot_mask_;; at = (at + 1) & slot_mask_) {
-      const uint32_t slot = slots_[at];
-      if (slot == 0) return at;
-      if ((slot & ~kNumberMask) != check_bits(hash)) continue;
-      const Entry& entry = entries_[slot & kNumberMask];
-      if (entry.tag == tag && entry.space == space) return at;
+    for (size_t at = next_candidate(hash, hash);; at = next_candidate(hash, at + 1)) {
+      const Entry& entry = entries_[slots_[at] & kNumberMask];
+      if (slots_[at] == 0 || (entry.tag == tag && entry.space == space)) return at;
     }
   }
   uint32_t enter(Space space, const TagKey& tag);
