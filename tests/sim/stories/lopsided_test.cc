@@ -8,16 +8,25 @@ class Lopsided : public Story {
  protected:
   Lopsided() : Story({.shards = 8}) {}
 
-  std::vector<SeqNum> await_all(const std::vector<Pending>& appends) {
+  void start(const Append& append) {
+    appends_.emplace_back(append, engine(appends_.size() % 2).start(append));
+  }
+
+  // A shard may refuse some as too much at once.
+  std::vector<SeqNum> finish_all() {
     std::vector<SeqNum> seqs;
-    for (const Pending& pending : appends) {
-      const Answer answer = engine(0).await(pending);
+    for (const auto& [append, pending] : appends_) {
+      Answer answer = engine(0).await(pending);
+      if (answer.error == ErrorCode::kOverloaded) answer = engine(0).insist(append);
       EXPECT_TRUE(answer.ok()) << answer;
       seqs.push_back(answer.seq);
     }
     std::ranges::sort(seqs);
     return seqs;
   }
+
+ private:
+  std::vector<std::pair<Append, Pending>> appends_;
 };
 
 TEST_F(Lopsided, ThirtyTwoOfTheLongestTagsOnTheLargestRecord) {
@@ -30,13 +39,12 @@ TEST_F(Lopsided, ThirtyTwoOfTheLongestTagsOnTheLargestRecord) {
 }
 
 TEST_F(Lopsided, LargeRecordsAmongSmallOnesSpanPages) {
-  std::vector<Pending> appends;
   for (size_t i = 0; i < 60; ++i) {
     const size_t size_bytes = i % 6 == 0 ? kMaxDataBytes : i;
-    appends.push_back(engine(i % 2).start(append_of(tag, text(i), {.data = std::string(size_bytes, 'd')})));
+    start(append_of(tag, text(i), {.data = std::string(size_bytes, 'd')}));
     cluster.run_for(300us);
   }
-  const std::vector<SeqNum> seqs = await_all(appends);
+  const std::vector<SeqNum> seqs = finish_all();
   cluster.power_cycle_all();
   EXPECT_TRUE(engine(0).call(Read{.tag = tag}).more);
   EXPECT_EQ(engine(0).read("").seqs(), seqs);
@@ -44,14 +52,13 @@ TEST_F(Lopsided, LargeRecordsAmongSmallOnesSpanPages) {
 }
 
 TEST_F(Lopsided, EveryRecordCarriesOneMoreTagWhileItsShardFailsOver) {
-  std::vector<Pending> appends;
   for (size_t i = 0; i < 3000; ++i) {
     if (i == 1000) cluster.primary(0).restart();
-    appends.push_back(engine(i % 2).start(append_of(text("shipment/", i % 500), text(i), {.also = {tag}})));
+    start(append_of(text("shipment/", i % 500), text(i), {.also = {tag}}));
     if (i % 20 == 0) engine(1).start(Read{.tag = tag, .limit = 1, .backward = true});
     cluster.run_for(50us);
   }
-  const std::vector<SeqNum> seqs = await_all(appends);
+  const std::vector<SeqNum> seqs = finish_all();
   cluster.power_cycle_all();
   expect_on_every_replica(tag, seqs);
 }

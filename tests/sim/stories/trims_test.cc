@@ -9,9 +9,10 @@ class Trimming : public Story {
   SeqNum trim_the_tag_away(bool forget) {
     const SeqNum last = append_many(tag, 3).back();
     const SeqNum tail = append_many(cluster.tag_on(0, "filler"), 400, 4000).back();
+    cluster.settle();
     const uint64_t used_bytes = cluster.storage(0).disk().folder().used_bytes();
     trim(tail + 1, forget);
-    cluster.run_for(2s);
+    cluster.run_for(15s);  // Freed segments are kept a while, for reuse.
     EXPECT_LT(cluster.storage(0).disk().folder().used_bytes(), used_bytes / 2);
     return last;
   }
