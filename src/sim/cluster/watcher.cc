@@ -16,6 +16,9 @@ Watcher::Watcher(World& world, Evidence& evidence) : world_(world), evidence_(ev
 }
 
 bool Watcher::registered(Host& host) const {
+  // A late reply can make the leader admit a sequencer's dead boot again, which takes nothing from the live
+  // one.
+  if (role_of(host.address()) == Role::kSequencer) return host.metric("sequencer_voter") == 1;
   return host.up() && state_.boot_of(host.address()) == host.env().boot;
 }
 

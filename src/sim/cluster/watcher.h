@@ -17,7 +17,7 @@ class Watcher {
 
   // At least as new as any engine's, relay's or storage loop's.
   const State& state() const { return state_; }
-  // Whether the host's present boot is in the metalog.
+  // Whether the metalog has taken in the host's present boot.
   bool registered(Host& host) const;
   // The newest report of the host's present boot on this shard, or null.
   const wire::ShardReport* report(Host& host, ShardId shard) const;

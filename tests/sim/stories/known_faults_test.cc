@@ -185,7 +185,7 @@ class KnownLeaks : public Story {
   KnownLeaks()
       : Story({.index = {.table_postings = 1000, .cache_bytes = 256 * kKiB}, .engine_memory_bytes = kMiB}) {}
 
-  // What the process frees when the node dies.
+  // Adds records, and returns what the process then frees when the node dies.
   size_t memory_after(size_t records, Host& host) {
     for (size_t done = 0; done < records; done += 100) {
       for (size_t i = 0; i < 100; ++i) {
@@ -206,10 +206,10 @@ class KnownLeaks : public Story {
   }
 
   void expect_no_pile_up(Host& host) {
-    constexpr size_t kMore = 40'000;
-    const size_t small = memory_after(kMore / 2, host);
+    constexpr size_t kMore = 60'000;
+    const size_t small = memory_after(20'000, host);
     if (small == 0) GTEST_SKIP() << "this allocator keeps no statistics";
-    EXPECT_LT(memory_after(kMore / 2 + kMore, host), small + 8 * kMore);
+    EXPECT_LT(memory_after(kMore, host), small + 8 * kMore);
   }
 
  private:

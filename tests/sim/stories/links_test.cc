@@ -135,6 +135,28 @@ TEST_F(Links, APausedHomeShardHoldsUpNoReadOfALinkedTag) {
   EXPECT_THAT(engine(1).call(Read{.tag = other_tag, .limit = 1}, 50ms).seqs(), ElementsAre(first));
 }
 
+TEST_F(Links, ALaggingReplicaDoesNotHideALinkThatItHasClosed) {
+  const Node& lagging = *cluster.followers(1)[0];
+  const SeqNum seq = append(tag, "charge", {.also = {other_tag}});
+  cluster.run_for(10ms);
+  lagging.crash();
+  append(cluster.tag_on(1, "filler"), "missed");
+  const size_t no_copies = cluster.drop({.types = kEntries, .to = lagging.loops});
+  lagging.boot();
+  cluster.run_for(50ms);
+
+  cluster.drop(
+      {.types = {wire::Fetch::kType}, .to = {&cluster.primary(1).host(), &cluster.followers(1)[1]->host()}});
+  // Until it has its fence, an engine takes an answer from a replica that is behind.
+  const size_t no_fence = cluster.drop({.types = {wire::FenceReply::kType}, .to = {&engine(1).host()}});
+  const Pending read = engine(1).start(Read{.tag = other_tag});
+  cluster.run_for(500ms);
+  network().remove_filter(no_fence);
+  cluster.run_for(500ms);
+  network().remove_filter(no_copies);
+  EXPECT_THAT(engine(1).await(read).seqs(), ElementsAre(seq));
+}
+
 TEST_F(Links, ALinkOutlivesATrimThatSparesItsRecord) {
   const Pending linked = start_with_open_link("early link");
   const SeqNum last_trimmed = append_many(cluster.tag_on(1, "filler"), 200, 2000).back();
