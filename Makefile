@@ -21,7 +21,7 @@ sanitize: packages test-packages
 	ninja -C build-sanitize -j$(JOBS)
 	$(CTEST) --test-dir build-sanitize
 
-lint: build/build.ninja .tools/bin/ruff
+lint: build/build.ninja .tools/ruff
 	tools/install-packages tools/lint-packages.txt
 	tools/lint
 
@@ -31,11 +31,15 @@ clean:
 packages:
 	@tools/install-packages tools/packages.txt
 
-test-packages:
+test-packages: .tools/prometheus
 	@tools/install-packages tools/test-packages.txt
+
+# Unpacked, since installing it would start a server.
+.tools/prometheus: | packages
+	mkdir -p .tools && cd .tools && apt-get download -qq prometheus && dpkg-deb -x prometheus_*.deb prometheus
 
 build/build.ninja: | packages
 	$(CONFIGURE) -B build
 
-.tools/bin/ruff:
-	micromamba create -q -y -p $(CURDIR)/.tools -c conda-forge ruff
+.tools/ruff:
+	micromamba create -q -y -p $(CURDIR)/.tools/ruff -c conda-forge ruff

@@ -1,4 +1,4 @@
-# Compiler settings, and the two functions that every folder's CMakeLists.txt calls.
+# Compiler settings, and the functions that the folders' CMakeLists.txt call.
 set(METALOG_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined")
 
 if(NOT CMAKE_BUILD_TYPE)
@@ -42,4 +42,13 @@ function(metalog_test name)
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
   gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST PROPERTIES LABELS ${name} TIMEOUT 900)
+endfunction()
+
+# Runs the calling folder's test_*.py with Debian's Python, which sees the packages that apt installs.
+function(metalog_python_test name)
+  add_test(NAME ${name} COMMAND /usr/bin/python3 -m unittest discover WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
+  set(paths ${PROJECT_SOURCE_DIR}/tests/support ${ARGN})
+  list(JOIN paths : paths)
+  set_tests_properties(${name} PROPERTIES LABELS ${name} TIMEOUT 900
+    ENVIRONMENT "METALOG_BINARY=$<TARGET_FILE:metalog>;PYTHONPATH=${paths}")
 endfunction()

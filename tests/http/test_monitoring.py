@@ -1,0 +1,65 @@
+import json
+import os
+import signal
+import socket
+import subprocess
+import time
+import unittest
+
+from api import Api
+from local_cluster import ROOT, LocalCluster
+
+PROMETHEUS = ROOT / ".tools/prometheus/usr/bin/prometheus"
+PROMTOOL = PROMETHEUS.with_name("promtool")
+
+
+def eventually(condition):
+    deadline = time.monotonic() + 120
+    while not condition():
+        if time.monotonic() > deadline:
+            raise AssertionError("the condition never held")
+        time.sleep(0.1)
+
+
+class Monitoring(unittest.TestCase):
+    def setUp(self):
+        self.cluster = LocalCluster("--relays", "1", "--storage-loops", "2")
+        self.addCleanup(self.cluster.close)
+        self.nodes = self.cluster.nodes()
+
+    def test_promtool_accepts_every_roles_metrics(self):
+        for node in self.nodes:
+            status, text = Api(node["http"]).raw("GET", "/metrics")
+            self.assertEqual(status, 200)
+            self.assertIn(f"metalog_{node['role']}_".encode(), text)
+            checked = subprocess.run([PROMTOOL, "check", "metrics"], input=text, capture_output=True)
+            self.assertEqual(checked.returncode, 0, checked)
+
+    def test_prometheus_scrapes_every_node(self):
+        targets = [Api(node["http"]).address for node in self.nodes]
+        job = {"job_name": "metalog", "scrape_interval": "1s", "static_configs": [{"targets": targets}]}
+        config = self.cluster.dir / "prometheus.yml"
+        config.write_text(json.dumps({"scrape_configs": [job]}))
+        with socket.create_server(("127.0.0.1", 0)) as probe:
+            address = f"127.0.0.1:{probe.getsockname()[1]}"
+        flags = [f"--config.file={config}", f"--web.listen-address={address}", "--log.level=error"]
+        flags.append(f"--storage.tsdb.path={self.cluster.dir / 'prometheus'}")
+        server = subprocess.Popen([PROMETHEUS, *flags])
+        self.addCleanup(server.wait)
+        self.addCleanup(server.terminate)
+
+        def all_healthy():
+            command = [PROMTOOL, "query", "instant", f"http://{address}", "sum(metalog_healthy)"]
+            return f"=> {len(targets)} @" in subprocess.run(command, capture_output=True, text=True).stdout
+
+        eventually(all_healthy)
+
+    def test_nodes_without_sequencers_say_that_they_are_unhealthy(self):
+        others = [Api(node["http"]) for node in self.nodes if node["role"] != "sequencer"]
+        eventually(lambda: all(api.get("/healthz")[0] == 200 for api in others))
+        for node in self.nodes:
+            if node["role"] == "sequencer":
+                os.kill(node["pid"], signal.SIGKILL)
+        eventually(lambda: all(api.get("/healthz")[0] == 503 for api in others))
+        engine = next(Api(node["http"]) for node in self.nodes if node["role"] == "engine")
+        self.assertEqual(engine.get("/v1/tail", timeout=0.2)[0], 503)

@@ -1,0 +1,145 @@
+import base64
+import json
+import socket
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+
+from api import Api
+from local_cluster import LocalCluster
+
+
+class Records(unittest.TestCase):
+    @classmethod
+    def setUpClass(cls):
+        cluster = LocalCluster("--engines", "2")
+        cls.addClassCleanup(cluster.close)
+        cls.api, cls.other = (Api(node["http"]) for node in cluster.nodes("engine"))
+
+    def seqs(self, **query):
+        status, page = self.other.get("/v1/records", **query)
+        self.assertEqual(status, 200, page)
+        return [record["seq"] for record in page["records"]]
+
+    def assert_refused(self, reply, status, error, **fields):
+        self.assertEqual((reply[0], reply[1]["error"]), (status, error), reply)
+        self.assertEqual({name: reply[1][name] for name in fields}, fields)
+
+    def test_a_retry_through_another_engine_is_a_duplicate(self):
+        status, first = self.api.append(b"x", "charge", tag="once")
+        self.assertEqual((status, first["duplicate"]), (201, False))
+        self.assertEqual(self.other.append(b"x", "charge", tag="once"), (200, {**first, "duplicate": True}))
+        self.assert_refused(self.other.append(b"y", "charge", tag="once"), 422, "id_reused", seq=first["seq"])
+        self.assertEqual(self.seqs(tag="once"), [first["seq"]])
+
+    def test_one_of_many_conditional_appends_wins(self):
+        with ThreadPoolExecutor(16) as pool:
+            replies = list(pool.map(lambda _: self.api.append(b"", tag="race", if_last=0), range(16)))
+        (winner,) = self.seqs(tag="race")
+        self.assertEqual(sorted(status for status, _ in replies), [201] + [409] * 15)
+        self.assertEqual({answer.get("last", winner) for _, answer in replies}, {winner})
+
+    def test_text_and_data_come_back_unchanged(self):
+        tag, also, data = 'a "b"\\ +&=%\n\u00e9\U0001f4e6', ["x/1", "y 2"], bytes(range(256))
+        _, appended = self.api.append(data, 'k"\u00e9', tag=tag, also=also)
+        for name in (tag, *also):
+            record = self.other.get("/v1/records/latest", tag=name)[1]["record"]
+            self.assertEqual((record["tag"], record["also"], record["id"]), (tag, also, 'k"\u00e9'))
+            self.assertEqual((record["seq"], base64.b64decode(record["data"])), (appended["seq"], data))
+
+    def test_pages_stay_in_one_snapshot(self):
+        seqs = [self.api.append(b"", f"id{i}", tag="paged")[1]["seq"] for i in range(5)]
+        _, page = self.api.get("/v1/records", tag="paged", limit=3)
+        later = self.api.append(b"", tag="paged")[1]["seq"]
+        self.assertTrue(page["more"])
+        self.assertEqual(self.seqs(tag="paged", after=page["next"], upto=page["upto"]), seqs[3:])
+        self.assertEqual(self.seqs(tag="paged", backward="true", limit=2), [later, seqs[4]])
+        self.assertEqual(self.seqs(tag="paged", id="id1"), [seqs[1]])
+        self.assertEqual(self.seqs(after=seqs[0], upto=later), list(range(seqs[0] + 1, later + 1)))
+        self.assertEqual(self.other.get("/v1/tail"), (200, {"seq": later}))
+        self.assert_refused(self.api.get("/v1/records", after=later + 1), 400, "beyond_tail", tail=later)
+
+    def test_a_waiting_read_gets_the_next_record(self):
+        self.assertIsNone(self.api.get("/v1/records/latest", tag="awaited")[1]["record"])
+        self.assertEqual(self.seqs(tag="awaited", wait=0.05), [])
+        with ThreadPoolExecutor(1) as pool:
+            waiting = pool.submit(self.seqs, tag="awaited", wait=50)
+            appended = self.api.append(b"", tag="awaited")[1]
+            self.assertEqual(waiting.result(), [appended["seq"]])
+
+    def test_a_mistake_appends_nothing(self):
+        for query in ({"iflast": 0}, {"if_last": ""}, {"if_last": -1}, {"if_last": [0, 1]}, {"also": ""}):
+            self.assert_refused(
+                self.api.append(b"", tag="typo", **query), 400, "invalid", outcome="not_applied"
+            )
+        self.assert_refused(self.api.append(b"", "", tag="typo"), 400, "invalid")
+        self.assert_refused(self.api.append(b"", tag=b"\xff"), 400, "invalid")
+        self.assert_refused(self.api.append(b""), 400, "invalid")
+        self.assert_refused(self.api.get("/v1/records", tag=""), 400, "invalid")
+        self.assertEqual(self.seqs(tag="typo"), [])
+
+    def test_limits_are_named(self):
+        self.assertEqual(self.api.append(bytes(1 << 20), "k" * 128, tag="t" * 255)[0], 201)
+        for reply, limit in (
+            (self.api.append(bytes((1 << 20) + 1), tag="big"), "1048576"),
+            (self.api.append(b"", tag="t" * 256), "255"),
+            (self.api.append(b"", "k" * 129, tag="big"), "128"),
+            (self.api.append(b"", tag="big", also=list(range(32))), "31"),
+        ):
+            self.assert_refused(reply, 413, "too_large")
+            self.assertIn(limit, reply[1]["message"])
+
+    def test_a_web_page_can_not_append_or_read(self):
+        for headers in (
+            {"Origin": "http://a.example"},
+            {"Sec-Fetch-Site": "cross-site"},
+            {"Host": "a.example"},
+        ):
+            for method in ("POST", "GET"):
+                self.assert_refused(
+                    self.api.call(method, "/v1/records", None, headers, {"tag": "web"}), 403, "forbidden"
+                )
+        self.assertEqual(self.seqs(tag="web"), [])
+
+    def test_other_paths_and_methods_are_refused(self):
+        self.assertEqual(self.api.raw("GET", "/v2/records")[0], 404)
+        self.assertEqual(self.api.raw("DELETE", "/v1/records")[0], 405)
+        self.assertEqual(self.api.raw("GET", "/v1/records?tag=%zz")[0], 400)
+
+    def exchange(self, request):
+        host, port = self.api.address.split(":")
+        with socket.create_connection((host, int(port)), timeout=60) as connection:
+            connection.sendall(request)
+            return connection.makefile("rb").read()
+
+    def test_malformed_http_gets_an_error(self):
+        self.assertIn(b" 400 ", self.exchange(b"\x00\x01 nonsense\r\n\r\n"))
+        self.assertIn(
+            b" 413 ", self.exchange(b"POST /v1/records?tag=t HTTP/1.1\r\nContent-Length: 9999999999\r\n\r\n")
+        )
+        self.assertEqual(self.api.get("/healthz"), (200, {"status": "ok"}))
+
+    def test_chunked_bodies_and_pipelining(self):
+        answers = self.exchange(
+            b"POST /v1/records?tag=chunked HTTP/1.1\r\nTransfer-Encoding: chunked\r\n"
+            b"Expect: 100-continue\r\n\r\n"
+            b"2\r\nab\r\n1\r\nc\r\n0\r\n\r\n"
+            b"GET /v1/records/latest?tag=chunked HTTP/1.1\r\nConnection: close\r\n\r\n"
+        )
+        self.assertTrue(answers.startswith(b"HTTP/1.1 100 Continue"))
+        self.assertEqual(json.loads(answers.rsplit(b"\r\n", 1)[1])["record"]["data"], "YWJj")
+
+
+class Trimming(unittest.TestCase):
+    def test_a_trimmed_tag_is_gone_until_it_is_forgotten(self):
+        cluster = LocalCluster()
+        self.addCleanup(cluster.close)
+        api = Api(cluster.nodes("engine")[0]["http"])
+        api.append(b"", tag="old")
+        api.append(b"", tag="kept")
+        self.assertEqual(api.call("POST", "/v1/trim", None, None, {"before": 2}), (200, {}))
+        status, error = api.get("/v1/records", tag="old")
+        self.assertEqual((status, error["trimmed_before"]), (410, 2))
+        self.assertEqual(api.append(b"", tag="old", if_last=0)[1]["last"], 1)
+        self.assertEqual(len(api.get("/v1/records", tag="kept")[1]["records"]), 1)
+        api.call("POST", "/v1/trim", None, None, {"before": 2, "forget": "true"})
+        self.assertEqual(api.append(b"", tag="old", if_last=0), (201, {"seq": 3, "duplicate": False}))

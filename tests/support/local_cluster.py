@@ -1,0 +1,30 @@
+"""A cluster made by `metalog up` in a temporary folder, for tests in Python."""
+
+import json
+import os
+import shutil
+import subprocess
+import tempfile
+from pathlib import Path
+from typing import Any
+
+ROOT = Path(__file__).resolve().parents[2]
+METALOG = os.environ.get("METALOG_BINARY", str(ROOT / "build/bin/metalog"))
+
+
+class LocalCluster:
+    def __init__(self, *up_flags: str) -> None:
+        self.dir = Path(tempfile.mkdtemp(prefix="metalog-"))
+        self.run("up", *up_flags)
+
+    def run(self, *arguments: str) -> str:
+        command = [METALOG, *arguments, "--dir", str(self.dir)]
+        return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
+
+    def nodes(self, role: str | None = None) -> list[dict[str, Any]]:
+        status = json.loads(self.run("status", "--json"))
+        return [node for node in status["nodes"] if role in (None, node["role"])]
+
+    def close(self) -> None:
+        self.run("down")
+        shutil.rmtree(self.dir)
