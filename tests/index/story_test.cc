@@ -123,6 +123,42 @@ TEST(IndexFault, NoFlippedBitGivesAWrongAnswer) {
   EXPECT_THAT(caught, testing::Each(testing::Gt(0)));
 }
 
+TEST(IndexFault, TheScrubFindsDamageThatNoLookupTouches) {
+  IndexRig rig(kOptions);
+  rig.fill(1000, ten_tags);
+  rig.world.run_for(60s);
+  EXPECT_THAT(rig.host.reboot_reasons(), IsEmpty());
+  rig.host.disk().flip_bit("index-2", 2000);
+  ASSERT_TRUE(rig.world.run_until([&] { return !rig.host.up(); }, 60s));
+  EXPECT_THAT(rig.host.reboot_reasons(), ElementsAre(testing::HasSubstr("index-2 is damaged")));
+}
+
+TEST(IndexFault, AMergeNeverCopiesDamageUnderANewChecksum) {
+  IndexRig rig(kOptions);
+  rig.fill(100, ten_tags);
+  rig.checkpoint();
+  rig.settle();
+  rig.host.disk().flip_bit("index-1", 100);
+  rig.index->reclaim(0, {.before = SeqNum(90), .at = SeqNum(100)});
+  rig.begin_checkpoint();
+  ASSERT_TRUE(rig.world.run_until([&] { return !rig.host.up(); }, 100ms));
+  EXPECT_THAT(rig.host.reboot_reasons(), ElementsAre(testing::HasSubstr("index-1 is damaged")));
+}
+
+TEST(IndexFault, ACheckpointThatAStartHasShownSurvivesAPowerLoss) {
+  for (uint64_t seed = 0; seed < 200; ++seed) {
+    IndexRig rig(kOptions, seed);
+    rig.fill(100, ten_tags);
+    rig.host.end_after_disk_changes(seed % 12, sim::Ending::kCrash);
+    rig.begin_checkpoint();
+    rig.world.run_for(10ms);
+    rig.restart(sim::Ending::kCrash);
+    const std::string shown = rig.index->checkpoint_state();
+    rig.restart(sim::Ending::kPowerLoss);
+    ASSERT_EQ(rig.index->checkpoint_state(), shown);
+  }
+}
+
 TEST(IndexFault, AMissingRunIsDamage) {
   IndexRig rig(kOptions);
   rig.fill(100, ten_tags);

@@ -1,7 +1,5 @@
 #include "storage/index/block_cache.h"
 
-#include "storage/index/block.h"
-
 namespace metalog::tag_index {
 namespace {
 
@@ -83,7 +81,7 @@ void BlockCache::start_read(Run& run, Extent extent, std::function<Status(const 
 Status BlockCache::install(const Stretch& stretch, const Window& window) {
   for (size_t index = stretch.begin; index < stretch.end; ++index) {
     const Extent extent = stretch.section->block(index);
-    if (!unseal(window.at(extent), stretch.run->seed(extent))) return stretch.run->damaged(extent);
+    if (Status status = stretch.run->check(extent, window); !status) return status;
     const auto block = blocks_.at({stretch.run->info.number, extent.offset});
     block->bytes = window.at(extent);
     block->round = round_;

@@ -45,7 +45,8 @@ Result<Recovered> open_files(Env& env) {
 
 // Anything else, such as too many open files, says nothing against the files.
 bool is_damage(const Failure& failure) {
-  return failure.error_number == EBADMSG || failure.error_number == ENOENT || failure.error_number == EIO;
+  const int error = failure.error_number;
+  return error == EBADMSG || error == ENOENT || error == EIO || error == ENODATA;
 }
 
 Status remove_strays(Disk& disk, Recovered& recovered) {

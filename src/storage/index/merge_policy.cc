@@ -10,6 +10,8 @@ namespace {
 constexpr size_t kFanIn = 6;
 // After a start or a stall more may be waiting, and one wide merge is cheaper than several.
 constexpr size_t kMaxFanIn = 16;
+// Until a merge ends, its postings take twice the memory and disk. So runs this large merge no further.
+constexpr uint64_t kFinalPostings = uint64_t{1} << 27;
 // A merge that only saves probes leaves room for a few tables' files.
 constexpr uint64_t kReserveBytesPerPosting = 64;
 
@@ -42,6 +44,7 @@ MergePlan plan_merge(const Runs& idle, const Checkpoint& checkpoint, uint64_t ol
     // Waiting for most of a run to be trimmed keeps steady trimming cheap.
     if (3 * reclaimable_postings(*run, checkpoint) > 2 * run->postings)
       consider(plan_for({run}, checkpoint, 0));
+    if (run->postings >= kFinalPostings) continue;
     const bool in_memory = run->generation >= oldest_table;
     const size_t tier = tier_of(run->postings, in_memory ? table_postings / 256 : 2 * table_postings);
     Runs& alike = peers[{in_memory ? run->generation : 0, tier}];

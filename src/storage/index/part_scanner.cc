@@ -41,10 +41,8 @@ bool PartScanner::next_block() {
     return false;
   }
   const Extent extent = section.block(block_);
-  if (!unseal(window_.at(extent), run.seed(extent))) {
-    *status_ = run.damaged(extent);
-    return false;
-  }
+  *status_ = run.check(extent, window_);
+  if (!*status_) return false;
   reader_ = BlockReader(window_.at(extent));
   if (++block_ == section.summary.fences.size()) {
     ++section_;

@@ -111,6 +111,11 @@ Failure Run::damaged(Extent extent) const {
   return {text(run_name(info.number), " is damaged at byte ", extent.offset), EBADMSG};
 }
 
+Status Run::check(Extent sealed, const Window& window) const {
+  if (!unseal(window.at(sealed), seed(sealed))) return damaged(sealed);
+  return {};
+}
+
 Result<Summary> Run::parse_summary(const Section& section, const Window& window) const {
   const Extent extent = section.summary_extent();
   auto stored = decode_sealed<StoredSummary>(window.at(extent), seed(extent));

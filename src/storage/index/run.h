@@ -111,7 +111,8 @@ struct Run : std::enable_shared_from_this<Run> {
   uint64_t seed(Extent extent) const { return info.salt + extent.offset; }
   uint64_t size_bytes() const { return round_up(info.directory.end()); }
   Failure damaged(Extent extent) const;
-  // The window covers the summary.
+  // For these two, the window covers the bytes.
+  Status check(Extent sealed, const Window& window) const;
   Result<Summary> parse_summary(const Section& section, const Window& window) const;
 
   RunInfo info;

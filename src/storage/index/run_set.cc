@@ -3,6 +3,7 @@
 #include <cerrno>
 
 #include "storage/index/flush.h"
+#include "storage/index/job.h"
 #include "storage/index/merge_policy.h"
 
 namespace metalog::tag_index {
@@ -11,14 +12,6 @@ namespace {
 constexpr Duration kRetryDelay = 200ms;
 constexpr Duration kMergeRetryDelay = 5s;
 constexpr size_t kLeastStepPostings = 256;
-
-// Runs `job` off the loop, and hands what it returns to `done` on it.
-template <class Job, class Done>
-void start_job(Disk& disk, Job job, Done done) {
-  auto result = std::make_shared<std::invoke_result_t<Job>>();
-  disk.start_job([job = std::move(job), result] { *result = job(); },
-                 [done = std::move(done), result] { done(std::move(*result)); });
-}
 
 }  // namespace
 
@@ -44,7 +37,8 @@ void RunSet::fail(const Failure& damage) {
 
 Time RunSet::poll(uint64_t oldest_table) {
   if (std::exchange(oldest_table_, oldest_table) != oldest_table) plan_at_ = {};
-  return start_jobs();
+  const Time next = start_jobs();
+  return loading_ || failed() ? next : std::min(next, scrubber_.poll(runs_));
 }
 
 Time RunSet::start_jobs() {

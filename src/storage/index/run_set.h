@@ -8,6 +8,7 @@
 #include "storage/index/checkpoint.h"
 #include "storage/index/merge.h"
 #include "storage/index/recent.h"
+#include "storage/index/scrubber.h"
 #include "storage/index/summary_loader.h"
 
 namespace metalog::tag_index {
@@ -70,6 +71,7 @@ class RunSet {
   uint64_t durable_version_ = 0;
 
   SummaryLoader loader_;
+  Scrubber scrubber_{env_, [this](const Failure& damage) { fail(damage); }};
   std::unique_ptr<Flush> flush_;
   std::vector<Merging> merges_;  // Each is smaller than the one before. Only the last runs.
   Runs replaced_;                // A manifest may still name these,
