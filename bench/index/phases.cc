@@ -205,6 +205,7 @@ void measure_load(Rig& rig, const Workload& workload) {
   report("load_s", ms_of([&] { loader.run(); }) / 1e3);
   loader.print();
   report("background_ns", (cpu_ns(CLOCK_PROCESS_CPUTIME_ID) - cpu_ns(CLOCK_THREAD_CPUTIME_ID)) / count);
+  rig.close();  // Then no replaced file is still there.
   const double stored = folder_bytes(rig.folder());
   report("disk_mib", stored / kMiB);
   report("disk_bytes_per_posting", stored / count);
