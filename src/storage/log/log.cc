@@ -171,7 +171,7 @@ class SegmentedLog final : public Log {
 
   // Loads a window of the shard's next batches, and marks its middle. A reader that gets there starts the
   // next window, so that the disk works while it does.
-  void read_ahead(BatchTable::Range batches, const Extent& extent) {
+  void read_ahead(const BatchTable::Range& batches, const Extent& extent) {
     const ShardId shard = batches.begin->shard;
     const size_t window_blocks = std::min(kMaxReadAheadBytes, shared_.options.cache_bytes / 32) / kBlockBytes;
     size_t blocks = 0;

@@ -16,8 +16,8 @@ constexpr Duration kRateWindow = 20ms;
 // Above this rate writes are large, so growing a file costs less than writing it twice.
 constexpr uint64_t kPrepareBelowBytesPerSecond = 16 * kMiB;
 // Small paced steps, which a sync can't get stuck behind.
-constexpr size_t kPrepareStepBytes = 128 * kKiB;
-constexpr Duration kPrepareGap = 4ms;
+constexpr size_t kPrepareStepBytes = 32 * kKiB;
+constexpr Duration kPrepareGap = 1ms;
 
 }  // namespace
 

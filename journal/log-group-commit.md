@@ -1,0 +1,45 @@
+# When the log writes, and what its memory costs
+
+All figures are measured with `log_bench`, in runs of 3 s on a VM that other work shared. Tails varied severalfold
+between runs, so only large differences count.
+
+## Padding or waiting
+A block is written only once, so a part-filled one either wastes its rest or waits. A record with a 256-byte
+payload may take 384 bytes of disk, of which the index needs about 20.
+
+| one-entry batches a second | always pad (`--linger-us 0`) | wait up to 1 ms when busy |
+| --- | --- | --- |
+| 2,000 | 3,700 bytes, p50 0.36 ms | 3,789 bytes, 0.36 ms |
+| 10,000 | 1,200 bytes, 0.51 ms | 344 bytes, 1.12 ms |
+| 30,000 | 571 bytes, 0.37 ms | 335 bytes, 0.55 ms |
+| 100,000 | 361 bytes, 0.62 ms | 335 bytes, 0.67 ms |
+
+Waiting is the default. Below 1.5 MiB/s latency wins, and a lone append takes a whole block: a quiet log is
+far over the disk target. The first version counted padding toward the rate, so a quiet log made itself look
+busy, and p50 at 2,000 a second was 1.06 ms.
+
+## Writes in flight
+At 2M entries a second, depths 1, 2 and 4 all kept up, with p50 from 0.48 to 0.55 ms. At 500,000 the noise was larger
+than any difference. The default of 2 is a judgement: a second write starts only when 128 KiB wait, so it costs nothing
+until the disk falls behind.
+
+## Huge pages lost
+The guess was that huge pages would help the recent segments. The first profile had 60% of all time in the kernel,
+clearing them: in this VM a first touch also faults in the host, and a huge page took up to about 10 ms.
+
+| while the first 450 MB are written | p99 in three runs |
+| --- | --- |
+| huge pages | 10.2, 11.5, 11.1 ms |
+| small pages | 3.0, 1.2, 3.3 ms |
+| huge pages, faulted in ahead by a job (commit 6848979) | 10.7, 7.9, 9.1 ms |
+| small pages, faulted in ahead by a job (chosen) | 1.7, 1.7, 6.9 ms |
+
+The job stays because it takes the faults off the loop. What huge pages would save on hot reads was not measured.
+
+## Writing spares beforehand
+At 2,000 appends a second it took p50 from 0.68 to 0.36 ms. But with steps of 128 KiB, p99 was about 7 ms against 2.6.
+Steps are now 32 KiB. They had the lower p99 in four of six pairs of runs, on a machine too busy to settle it.
+
+## Read-ahead
+Loading 2 MiB at each miss scanned 1.4M to 2.0M entries a second. Starting the next window from the middle of the
+last, reusing read buffers, and keeping the small gaps that are read anyway, made it 2.1M to 3.8M.
