@@ -162,6 +162,9 @@ void Appends::on_check(const Check& check) {
 
 void Appends::settle_claims(ShardId shard) {
   const ShardState& ordered = context_.state().shard(shard);
+  for (const Claimed& claimed : claims_[shard]) {
+    if (claimed.claim.length <= ordered.ordered.length) slots_.prefetch_slot(claimed.token);
+  }
   claim_count_ -= std::erase_if(claims_[shard], [&](const Claimed& claimed) {
     if (ordered.judge(claimed.claim) == Verdict::kPending) return false;
     if (Append* append = slots_.find(claimed.token)) settle(*append);
@@ -245,11 +248,8 @@ void Appends::drop_client(Address client) {
 }
 
 void Appends::poll() {
-  fencing_.drain([&](Token token) {
-    if (Append* append = slots_.find(token)) on_fence(*append);
-  });
+  fencing_.drain(slots_, [&](Append& append) { on_fence(append); });
   slots_.fire_timers(context_.env.now, [&](Append& append) { on_timer(append); });
-  fencing_.prune(slots_);
   if (claim_count_ > 0 && slots_.size() > 0) context_.feed.expect_entry();
 }
 

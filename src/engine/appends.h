@@ -14,6 +14,7 @@ class Appends {
   Appends(const Context& context, Reads& reads, bool network_repeats);
 
   void start(const Caller& caller, const wire::Append& request, Bytes tag);
+  void prefetch_slot(Token token) const { slots_.prefetch_slot(token); }
   void on_reply(const wire::ShardAppendReply& reply);
   void on_check(const Check& check);
   void on_entry(const Change& change);

@@ -12,7 +12,7 @@ constexpr Duration kFollowPatience = 20ms;
 void Reads::sleep(Read& read, Reach& reach, SeqNum snapshot) {
   release_followers(read);
   slots_.rename(read);
-  recycle(read.early_items);
+  recycle(read.early);
   read.query.after = snapshot;
   read.tries = {};
   read.waited = true;

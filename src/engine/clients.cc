@@ -9,6 +9,7 @@ using wire::ErrorCode;
 constexpr size_t kRequestOverheadBytes = 768;
 constexpr size_t kMaxLargePages = 8;
 constexpr size_t kMaxLargePagesEach = 4;
+constexpr uint8_t kMaxPermitBackoff = 16;
 constexpr size_t kMaxUnreadBytes = 24 * kMiB;
 // A page this small is cheaper to send than to think about.
 constexpr size_t kTinyPageBytes = 2 * kKiB;
@@ -44,6 +45,12 @@ bool Clients::permit_large_page(Caller& caller) {
   ++account.large_pages;
   ++total_.large_pages;
   return caller.large_page = true;
+}
+
+Time Clients::next_permit_try(Caller& caller) {
+  caller.permit_tries = std::min<uint8_t>(caller.permit_tries + 1, kMaxPermitBackoff);
+  return std::min(env_.now + env_.random.between(0ms, 1ms * caller.permit_tries * caller.permit_tries),
+                  caller.deadline);
 }
 
 void Clients::answer_page(const Caller& caller, const wire::Page& page) {

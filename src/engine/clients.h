@@ -17,6 +17,7 @@ struct Caller {
   Time deadline;
   uint32_t held_bytes = 0;
   bool large_page = false;
+  uint8_t permit_tries = 0;
 };
 
 struct Refusal {
@@ -28,8 +29,6 @@ struct Refusal {
 
 // A read that fits this needs no permit.
 inline constexpr uint32_t kSmallPageBytes = 128 * kKiB;
-// How often a read that waits for a permit asks again.
-inline constexpr Duration kPermitRetry = 1ms;
 
 class Clients {
  public:
@@ -40,6 +39,9 @@ class Clients {
   [[nodiscard]] bool admit(Caller& caller, size_t request_bytes);
   // A permit to fetch a full page. There are few, and none for a client that isn't reading its answers.
   [[nodiscard]] bool permit_large_page(Caller& caller);
+
+  // When to ask for one again. It backs off, since one client may have thousands waiting.
+  Time next_permit_try(Caller& caller);
 
   // Each of these ends the request.
   template <class T>

@@ -69,16 +69,13 @@ void Commands::drop_client(Address client) {
 }
 
 void Commands::poll() {
-  fencing_.drain([&](Token token) {
-    if (Command* command = slots_.find(token)) on_fence(*command);
-  });
+  fencing_.drain(slots_, [&](Command& command) { on_fence(command); });
   slots_.fire_timers(context_.env.now, [&](Command& command) {
     if (context_.env.now < command.caller.deadline) return send(command);
     Refusal refusal = context_.timed_out("the leading sequencer");
     refusal.maybe_applied = command.sent;
     refuse(command, refusal);
   });
-  fencing_.prune(slots_);
 }
 
 }  // namespace metalog::engine

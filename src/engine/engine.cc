@@ -12,6 +12,8 @@ namespace {
 using std::chrono::milliseconds;
 
 constexpr Duration kDefaultTimeout = 5s;
+constexpr size_t kMaxStaged = 16;
+constexpr size_t kMaxStagedMessageBytes = 2 * kKiB;
 constexpr size_t kMaxCommandBytes = 64 * kKiB;
 
 // A quarter of the memory goes to the index and a quarter to requests. The rest is for hints, large pages
@@ -29,29 +31,19 @@ class Engine final : public Actor, Feed::Listener {
         scans_(context_),
         commands_(context_) {}
 
+  // Small messages wait for a few more, while what they will touch is fetched into the cache.
   void receive(Address from, const Message& message) override {
-    if (role_of(from) == Role::kClient) return on_request(from, message);
-    switch (message.type) {
-      case wire::FetchReply::kType:
-        if (const auto reply = message.as<wire::FetchReply>(); reply && reply->route.engine == env_.self) {
-          pool_of(reply->route.token) == Pool::kScans ? scans_.on_reply(*reply) : reads_.on_reply(*reply);
-        }
-        return;
-      case wire::ShardAppendReply::kType:
-        if (const auto reply = message.as<wire::ShardAppendReply>();
-            reply && reply->route.engine == env_.self) {
-          appends_.on_reply(*reply);
-        }
-        return;
-      case wire::AdminReply::kType:
-        if (const auto reply = message.as<wire::AdminReply>()) commands_.on_reply(*reply);
-        return;
-      default:
-        feed_.receive(from, message);
+    if (message.body.size() > kMaxStagedMessageBytes) {
+      handle_staged();
+      return handle(from, message);
     }
+    prefetch_for(message);
+    encode(staged_, Staged{from, message});
+    if (++staged_count_ == kMaxStaged) handle_staged();
   }
 
   Time poll() override {
+    handle_staged();
     reads_.poll();
     for (const Check& check : reads_.checks()) appends_.on_check(check);
     reads_.checks().clear();
@@ -64,6 +56,7 @@ class Engine final : public Actor, Feed::Listener {
   }
 
   void lost(Address peer) override {
+    handle_staged();
     if (role_of(peer) != Role::kClient) {
       feed_.lost(peer);
       router_.lost(peer);
@@ -80,6 +73,7 @@ class Engine final : public Actor, Feed::Listener {
 
   // Appends finish, so that their clients learn the outcome. A read is simply asked again elsewhere.
   bool hand_over() override {
+    handle_staged();
     stopping_ = true;
     return appends_.idle();
   }
@@ -104,6 +98,52 @@ class Engine final : public Actor, Feed::Listener {
   }
 
  private:
+  struct Staged {
+    Address from{};
+    Message message;
+  };
+
+  void prefetch_for(const Message& message) {
+    Bytes body = message.body;
+    wire::Route route;
+    if (message.type == wire::FetchReply::kType && take(body, route)) {
+      reads_.prefetch_slot(route.token);
+    } else if (message.type == wire::ShardAppendReply::kType && take(body, route)) {
+      appends_.prefetch_slot(route.token);
+    } else if (const auto read = message.as<wire::Read>()) {
+      reads_.prefetch_tag(read->tag);
+    }
+  }
+
+  void handle_staged() {
+    Bytes rest = staged_.view();
+    for (Staged staged; take(rest, staged);) handle(staged.from, staged.message);
+    staged_.clear();
+    staged_count_ = 0;
+  }
+
+  void handle(Address from, const Message& message) {
+    if (role_of(from) == Role::kClient) return on_request(from, message);
+    switch (message.type) {
+      case wire::FetchReply::kType:
+        if (const auto reply = message.as<wire::FetchReply>(); reply && reply->route.engine == env_.self) {
+          pool_of(reply->route.token) == Pool::kScans ? scans_.on_reply(*reply) : reads_.on_reply(*reply);
+        }
+        return;
+      case wire::ShardAppendReply::kType:
+        if (const auto reply = message.as<wire::ShardAppendReply>();
+            reply && reply->route.engine == env_.self) {
+          appends_.on_reply(*reply);
+        }
+        return;
+      case wire::AdminReply::kType:
+        if (const auto reply = message.as<wire::AdminReply>()) commands_.on_reply(*reply);
+        return;
+      default:
+        feed_.receive(from, message);
+    }
+  }
+
   void on_entry(const Change& change) override {
     appends_.on_entry(change);
     reads_.on_entry(change);
@@ -186,6 +226,8 @@ class Engine final : public Actor, Feed::Listener {
   Appends appends_;
   Scans scans_;
   Commands commands_;
+  Buffer staged_;
+  size_t staged_count_ = 0;
   Address relay_{};
   bool stopping_ = false;
 };

@@ -53,12 +53,11 @@ void Reads::pin(Read& read, bool fenced) {
   if (const auto refusal = read.query.pin(context_, fenced)) return refuse(read, *refusal);
   read.stage = Stage::kFetching;
   read.shard = context_.state().home_of(read.tag);
-  if (read.early) {
-    const wire::FetchReply reply = *std::exchange(read.early, std::nullopt);
-    judge(read, reply);
-  } else if (read.tries.count == 0 && !answer_from_index(read)) {
-    fetch(read);
-  }
+  if (!read.early.empty()) return judge(read, *decode<wire::FetchReply>(read.early.view()));
+  const bool fetching = read.tries.count > 0 && !read.indexed;
+  if (fetching || answer_from_index(read)) return;
+  refetched_ += read.indexed ? 1 : 0;
+  fetch(read);
 }
 
 // Whether what reaches this far also holds now. If so, the next check need not look at the same hints.
@@ -81,7 +80,7 @@ bool Reads::index_may_answer(Read& read) {
   TagIndex::Entry* entry = index_.find(read.tag);
   if (entry == nullptr || !read.id.empty()) return false;
   read.hot = entry->reach.open_links;
-  return index_.select(*entry, read.query, context_.state().trims().before) &&
+  return TagIndex::likely_has(*entry, read.query) &&
          snapshot_for(read, entry->reach, context_.state().tail());
 }
 
@@ -92,7 +91,7 @@ bool Reads::answer_from_index(Read& read) {
   if (!snapshot) return false;
   const std::optional<Excerpt> excerpt = index_.select(*entry, read.query, context_.state().trims().before);
   if (!excerpt) return false;
-  local_ += read.waited ? 0 : 1;
+  local_ += read.waited || read.indexed ? 0 : 1;
   deliver(read, *excerpt, entry->reach, *snapshot);
   return true;
 }
@@ -119,12 +118,19 @@ void Reads::on_reply(const wire::FetchReply& reply) {
   if (read == nullptr || read->tries.count == 0) return;
   context_.router.on_reply(reply, read->tries);
   if (read->stage == Stage::kFetching) return judge(*read, reply);
-  if (read->stage != Stage::kFencing || read->early) return;
-  if (reply.status == wire::FetchStatus::kUnavailable) return fetch_again(*read);
-  read->early_items.append(reply.items);
-  read->early = reply;
-  read->early->items = read->early_items.view();
-  set_timer(*read, kNever);
+  if (read->stage == Stage::kFencing && !read->indexed && read->early.empty()) keep_for_fence(*read, reply);
+}
+
+void Reads::keep_for_fence(Read& read, const wire::FetchReply& reply) {
+  if (reply.status == wire::FetchStatus::kUnavailable) return fetch_again(read);
+  set_timer(read, kNever);
+  if (reply.status == wire::FetchStatus::kOk && read.id.empty() && !read.query.upto) {
+    const State& state = context_.state();
+    const std::optional<Excerpt> excerpt = usable_excerpt(reply, read.query, false, state.trims());
+    read.indexed =
+        excerpt && index_.learn(read.tag, read.query, *excerpt, reach_of(reply, state.shard(read.shard)));
+  }
+  if (!read.indexed) encode(read.early, reply);
 }
 
 void Reads::judge(Read& read, const wire::FetchReply& reply) {
@@ -170,8 +176,8 @@ void Reads::fetch_again(Read& read) {
 void Reads::fetch_large_page(Read& read) {
   if (!context_.clients.permit_large_page(read.caller)) {
     read.stage = Stage::kWantsPermit;
-    recycle(read.early_items);
-    return set_timer(read, context_.env.now + kPermitRetry);
+    recycle(read.early);
+    return set_timer(read, context_.clients.next_permit_try(read.caller));
   }
   slots_.rename(read);
   read.stage = Stage::kFetching;
@@ -212,7 +218,7 @@ void Reads::refuse(Read& read, const Refusal& refusal) {
 void Reads::close(Read& read) {
   if (read.stage == Stage::kSleeping) waiters_.remove(read.shard, read.tag.fingerprint(), read.token);
   release_followers(read);
-  recycle(read.early_items);
+  recycle(read.early);
   slots_.release(read);
 }
 
@@ -225,12 +231,11 @@ void Reads::drop_client(Address client) {
 }
 
 void Reads::poll() {
-  fencing_.drain([&](Token token) {
-    if (Read* read = slots_.find(token)) pin(*read, true);
-  });
+  fencing_.drain(
+      slots_, [&](Read& read) { pin(read, true); },
+      [&](const Read& read) { index_.prefetch_items(read.tag); });
   slots_.fire_timers(context_.env.now, [&](Read& read) { on_timer(read); });
   wake();
-  fencing_.prune(slots_);
 }
 
 void Reads::describe(Health& health) const {

@@ -27,6 +27,8 @@ class Reads {
   void check(Token append, const TagKey& tag, Bytes id, Time deadline);
   std::vector<Check>& checks() { return checks_; }
 
+  void prefetch_tag(Bytes tag) { index_.prefetch_entry(tag_key(context_.env.cluster, tag)); }
+  void prefetch_slot(Token token) const { slots_.prefetch_slot(token); }
   void on_reply(const wire::FetchReply& reply);
   void on_entry(const Change& change);
   void on_snapshot();
@@ -55,13 +57,13 @@ class Reads {
     bool hot = false;
     bool waited = false;
     Tries tries;
-    std::optional<wire::FetchReply> early;  // It came before the fence.
+    bool indexed = false;  // Its answer came before the fence, and waits in the index.
   };
 
   struct Read : Progress {
     Token token = 0;
     std::string id;
-    Buffer early_items;
+    Buffer early;  // Or here, encoded, if the index couldn't take it.
     std::vector<Token> followers;
   };
 
@@ -74,6 +76,7 @@ class Reads {
   bool index_may_answer(Read& read);
   bool answer_from_index(Read& read);
   void fetch(Read& read);
+  void keep_for_fence(Read& read, const wire::FetchReply& reply);
   void judge(Read& read, const wire::FetchReply& reply);
   void accept(Read& read, const wire::FetchReply& reply, const Excerpt& excerpt, Reach& reach,
               SeqNum snapshot);

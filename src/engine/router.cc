@@ -74,8 +74,12 @@ Time Router::fetch(wire::Fetch& request, Token token, Tries& tries, bool hot) {
 }
 
 void Router::on_reply(const wire::FetchReply& reply, Tries& tries) {
-  if (reply.route.replica != tries.replica || reply.status == wire::FetchStatus::kUnavailable) return;
+  if (reply.status == wire::FetchStatus::kUnavailable) return;
   const Duration took = env_.now - tries.sent_at;
+  if (reply.route.replica != tries.replica) {
+    if (tries.timeouts > 0) patience_.observe(patience_.wait() + took);  // The hedge was needless.
+    return;
+  }
   // A replica that was merely asked too early is asked again. After that the next has its turn.
   tries.answered = tries.count == 1;
   if (!slow_.empty() && took < patience_.wait()) slow_.erase(tries.replica);

@@ -61,7 +61,7 @@ void Scans::open_window(Scan& scan) {
   const bool large = scan.space->page.size() + size * item_bytes_ > kSmallPageBytes && size > 1;
   if (large && !context_.clients.permit_large_page(scan.caller)) {
     scan.stage = Stage::kWantsPermit;
-    return slots_.set_timer(scan, std::min(context_.env.now + kPermitRetry, scan.caller.deadline));
+    return slots_.set_timer(scan, context_.clients.next_permit_try(scan.caller));
   }
   scan.stage = Stage::kFetching;
   slots_.set_timer(scan, scan.caller.deadline);
@@ -227,15 +227,12 @@ void Scans::poll() {
       if (Scan* scan = slots_.find(token); scan != nullptr && scan->stage == Stage::kWaiting) begin(*scan);
     }
   }
-  fencing_.drain([&](Token token) {
-    if (Scan* scan = slots_.find(token)) pin(*scan, true);
-  });
+  fencing_.drain(slots_, [&](Scan& scan) { pin(scan, true); });
   slots_.fire_timers(now, [&](Scan& scan) { on_timer(scan); });
   parts_.fire_timers(now, [&](Part& part) {
     if (context_.router.may_hedge(part.tries)) return fetch(part);
     parts_.set_timer(part, now + Router::kHedgeRetry);
   });
-  fencing_.prune(slots_);
 }
 
 void Scans::describe(Health& health) const {

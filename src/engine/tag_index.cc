@@ -13,6 +13,7 @@ constexpr size_t kMaxItems = 4;
 // A tag's newest record is kept up to the first size, and older ones while all fit the second.
 constexpr size_t kMaxRecordBytes = 16 * kKiB;
 constexpr size_t kMaxHistoryBytes = kKiB;
+constexpr size_t kWriteAheadBytes = 2 * kKiB;
 constexpr size_t kMinMemoryBytes = 4 * kMaxRecordBytes;
 
 struct Slice {
@@ -63,6 +64,12 @@ TagIndex::Entry* TagIndex::find(const TagKey& tag) {
   return entry.tag == tag && !overwritten ? &entry : nullptr;
 }
 
+void TagIndex::prefetch_items(const TagKey& tag) {
+  if (const Entry* entry = find(tag)) {
+    prefetch(ring_ + entry->position % ring_bytes_, std::min<size_t>(entry->size_bytes, kMaxHistoryBytes));
+  }
+}
+
 std::optional<Excerpt> TagIndex::select(const Entry& entry, const Query& query, SeqNum trimmed_before) {
   const bool whole = query.after >= entry.floor;
   if (!whole && !query.backward) return std::nullopt;
@@ -92,18 +99,19 @@ char* TagIndex::allocate(Entry& entry, size_t size_bytes) {
   if (size_bytes > left) written_bytes_ += left;
   entry.position = std::exchange(written_bytes_, written_bytes_ + size_bytes);
   entry.size_bytes = static_cast<uint32_t>(size_bytes);
+  prefetch(ring_ + (entry.position + kWriteAheadBytes) % ring_bytes_, std::min(size_bytes, kWriteAheadBytes));
   return ring_ + entry.position % ring_bytes_;
 }
 
-void TagIndex::learn(const TagKey& tag, const Query& query, const Excerpt& answer, const Reach& reach) {
+bool TagIndex::learn(const TagKey& tag, const Query& query, const Excerpt& answer, const Reach& reach) {
   // A replica that is behind `after` can't say what lies between.
-  if ((answer.more && !query.backward) || reach.through < query.after) return;
+  if ((answer.more && !query.backward) || reach.through < query.after) return false;
   Entry* known = find(tag);
-  if (known != nullptr && known->reach.through > reach.through) return;
+  if (known != nullptr && known->reach.through > reach.through) return false;
   if (known != nullptr && answer.items.empty() && known->floor <= query.after &&
       known->reach.through >= query.after) {
     known->reach = reach;
-    return;
+    return true;
   }
 
   // Going backward, a full page says nothing of what lies below it, not even that nothing is trimmed there.
@@ -124,7 +132,8 @@ void TagIndex::learn(const TagKey& tag, const Query& query, const Excerpt& answe
 
   Entry& entry = place_of(tag) = {tag, reach, floor};
   char* to = allocate(entry, size_bytes);
-  for (size_t i = 0; i < count; ++i) to = std::ranges::copy(newest[i].bytes, to).out;
+  for (size_t i = 0; i < count; ++i) to += newest[i].bytes.copy(to, newest[i].bytes.size());
+  return size_bytes == answer.items.size();
 }
 
 }  // namespace metalog::engine

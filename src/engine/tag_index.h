@@ -39,11 +39,19 @@ class TagIndex {
 
   explicit TagIndex(size_t memory_bytes);
 
+  void prefetch_entry(const TagKey& tag) { prefetch(&place_of(tag), sizeof(Entry)); }
+  void prefetch_items(const TagKey& tag);
   Entry* find(const TagKey& tag);
+  // A guess at whether `select` would answer, which doesn't touch the items.
+  static bool likely_has(const Entry& entry, const Query& query) {
+    return query.after >= entry.floor ||
+           (query.backward && query.limit == 1 && entry.size_bytes > 0 && !query.upto);
+  }
   // The query's answer, if the entry has all of it. The items are valid until the next call.
   std::optional<Excerpt> select(const Entry& entry, const Query& query, SeqNum trimmed_before);
   // Takes in a replica's answer to the query, which must not be limited by `upto`.
-  void learn(const TagKey& tag, const Query& query, const Excerpt& answer, const Reach& reach);
+  // True if it has kept the whole answer.
+  bool learn(const TagKey& tag, const Query& query, const Excerpt& answer, const Reach& reach);
 
  private:
   struct Free {

@@ -13,9 +13,11 @@ class Patience {
   Patience(Duration least, Duration most) : least_(least), most_(most) {}
 
   void observe(Duration round_trip) {
-    const Duration error = std::min(round_trip, most_) - mean_;
+    const Duration error = std::min(round_trip, 2 * wait()) - mean_;
     mean_ += error / 16;
-    deviation_ += (std::chrono::abs(error) - deviation_) / 16;
+    // Answers come in batches with one round trip, which would soon make any delay look steady.
+    const Duration surprise = std::chrono::abs(error) - deviation_;
+    deviation_ += surprise / (surprise > Duration() ? 16 : 1024);
   }
   Duration wait() const { return std::clamp(2 * mean_ + 4 * deviation_, least_, most_); }
   // Doubled for each try that went unanswered.
