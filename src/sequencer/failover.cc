@@ -7,6 +7,7 @@ namespace metalog {
 namespace {
 
 constexpr int kMaxDoublings = 5;
+constexpr Duration kRestfulInterval = 250ms;
 // How long a new shard waits for the primary that the placement meant it to have.
 constexpr Duration kFirstPrimaryWait = 1s;
 // Primaries move for balance one at a time, and only to a loop that has been live for a while.
@@ -25,7 +26,25 @@ Failover::Failover(Env& env, const AwakeClock& clock, const State& tip, const Pr
   }
 }
 
+// Going through all the shards at every review would be most of an idle leader's work.
+bool Failover::nothing_new() const {
+  if (!restful_ || news_ != progress_.news() || index_ != tip_.index()) return false;
+  return clock_.now() < reviewed_ + kRestfulInterval &&
+         std::ranges::all_of(loop_primaries_, [&](const auto& item) {
+           return progress_.absence(item.first) < Progress::kSilence;
+         });
+}
+
 entry::ShardChanges Failover::review(MetaIndex commit) {
+  if (nothing_new()) return {};
+  // No shard was waiting in the reviews that were skipped.
+  if (restful_) {
+    for (Watch& watch : watches_) watch.moving = clock_.now();
+  }
+  restful_ = commit == tip_.index();
+  news_ = progress_.news();
+  index_ = tip_.index();
+  reviewed_ = clock_.now();
   loop_primaries_.clear();
   node_primaries_.clear();
   for (ShardId id = 0; id < watches_.size(); ++id) add_load(tip_.shard(id).primary, 1);
@@ -34,6 +53,7 @@ entry::ShardChanges Failover::review(MetaIndex commit) {
   for (ShardId id = 0; id < watches_.size(); ++id) {
     watch(id, commit);
     const Fault fault = diagnose(id);
+    restful_ &= fault == Fault::kNone;
     const std::optional<entry::Boot> primary = fault == Fault::kNone ? std::nullopt : replace(id, fault);
     if (!primary) continue;
     if (fault != Fault::kNoPrimary) blame(id, fault);
@@ -60,6 +80,7 @@ void Failover::watch(ShardId shard, MetaIndex commit) {
   const wire::ShardReport* primary = progress_.report(shard, state.primary);
   const bool idle = primary == nullptr || primary->epoch != state.epoch || primary->written <= watch.length;
   if (advanced || idle || progress_.durable_on_quorum(shard) != state.ordered) watch.moving = now;
+  restful_ &= idle;
   const bool rested = idle && now - watch.since > 4 * timeout_after(watch.doublings);
   if (advanced || rested) watch.doublings = 0;
 }

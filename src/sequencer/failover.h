@@ -39,6 +39,7 @@ class Failover {
   };
   enum class Fault { kNone, kNoPrimary, kRestarted, kSilent, kStalled, kUnfit };
 
+  bool nothing_new() const;
   void watch(ShardId shard, MetaIndex commit);
   Fault diagnose(ShardId shard) const;
   bool stalled(ShardId shard, Duration timeout) const;
@@ -62,6 +63,11 @@ class Failover {
   boost::unordered_flat_map<Address, int> loop_primaries_;
   boost::unordered_flat_map<Address, int> node_primaries_;
   Time spread_at_{};
+  // As of the last review.
+  bool restful_ = false;  // No shard had a fault, or entries that waited.
+  uint64_t news_ = 0;
+  MetaIndex index_;
+  Time reviewed_{};
   uint64_t count_ = 0;
 };
 

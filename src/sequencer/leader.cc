@@ -78,7 +78,7 @@ void Leader::do_chores() {
   chores_at_ = clock_.now() + kChoreInterval;
   if (const auto trim = trimmer_.trim()) raft_.propose(*trim);
   if (clock_.now() >= moves_at_) move_replicas();
-  resign_if_cut_off();
+  if (clock_.now() - in_touch_at_ >= kCutOffTimeout / 4) resign_if_cut_off();
 }
 
 void Leader::move_replicas() {

@@ -38,6 +38,7 @@ void Progress::on_report(const wire::Report& report) {
   LoopProgress& loop = loops_[report.replica];
   if (loop.boot != report.boot) loop = {.boot = report.boot, .appended_bytes = report.appended_bytes};
   if (!was_live) loop.steady_since = clock_.now();
+  if (!was_live || report.leaving || report.disk_full != loop.disk_full) ++news_;
   loop.heard = clock_.now();
   loop.applied = std::max(loop.applied, report.applied);
   loop.leaving |= report.leaving;
@@ -51,13 +52,15 @@ void Progress::on_report(const wire::Report& report) {
 
 void Progress::on_shard_report(const wire::Report& sender, const wire::ShardReport& report) {
   if (report.shard >= shards_.size()) return;
+  Shard& shard = shards_[report.shard];
+  auto replica = std::ranges::find(shard.replicas, sender.replica, &Replica::address);
+  if (replica != shard.replicas.end() && replica->boot == sender.boot && replica->report == report) return;
+
   const ShardState& state = tip_.shard(report.shard);
   // A report from before a removal may describe a copy that has been deleted since.
   if (report.epoch > state.epoch || report.epoch < state.last_removal) return;
   if (!state.has_replica(sender.replica)) return;
-
-  Shard& shard = shards_[report.shard];
-  auto replica = std::ranges::find(shard.replicas, sender.replica, &Replica::address);
+  ++news_;
   if (replica == shard.replicas.end()) {
     std::erase_if(shard.replicas, [&](const Replica& old) { return !state.has_replica(old.address); });
     replica = shard.replicas.insert(shard.replicas.end(), {sender.replica, sender.boot, report});

@@ -39,6 +39,9 @@ class Progress {
   // Call it every turn, with the newest entry that storage loops have been sent.
   void observe(MetaIndex commit);
 
+  // Rises with every report that says something new.
+  uint64_t news() const { return news_; }
+
   // Moves each shard that f+1 replicas have got further with into the cut.
   void fill_cut(entry::Cut& cut);
   bool may_cut() const { return !advanced_.empty(); }
@@ -90,6 +93,7 @@ class Progress {
   std::deque<Commit> commits_;
   Time sample_at_{};
   Appended appended_;
+  uint64_t news_ = 0;
 };
 
 }  // namespace metalog

@@ -20,6 +20,8 @@ struct Extent {
 namespace metalog::wire {
 
 struct ShardReport {
+  bool operator==(const ShardReport&) const = default;
+
   ShardId shard = 0;
   Epoch epoch;     // The newest that the replica has applied. Its log holds no entry that was dead by then.
   Extent durable;  // Below the ordered length while it catches up.
@@ -43,6 +45,6 @@ struct Report {
   std::vector<ShardReport> shards;
 };
 
-inline constexpr Duration kReportInterval = 25ms;
+inline constexpr Duration kReportInterval = 40ms;
 
 }  // namespace metalog::wire

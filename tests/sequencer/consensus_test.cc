@@ -56,6 +56,17 @@ TEST(LostLeader, IsReplacedInTimeWithNoShardFailover) {
   }
 }
 
+// Its pre-votes tell both followers at once that the leader is gone.
+TEST(LostLeader, ThatComesBackWithAnOldDiskCausesNoSplitVote) {
+  for (uint64_t seed = 0; seed < 10; ++seed) {
+    Rig rig({.seed = seed});
+    Host& old = rig.leader();
+    const double term = old.metric("sequencer_term");
+    restart_with(old, {});
+    EXPECT_EQ(rig.leader().metric("sequencer_term"), term + 1) << seed;
+  }
+}
+
 TEST(StoppingLeader, PassesTheLeadOnAtOnce) {
   Rig rig;
   rig.load();
@@ -286,6 +297,7 @@ TEST(Rule8HashChain, ASequencerStopsOnMeetingAnotherHistory) {
   }
   ASSERT_TRUE(rig.world.run_until([&] { return rig.all_vote(); }));
   restart_with(survivor, first_history);
+  ASSERT_GT(survivor.metric("sequencer_commit_index"), 0);
   rig.world.run_for(1s);
   EXPECT_TRUE(std::ranges::any_of(rig.sequencers, [](const Host* host) {
     return host->halt_reason().value_or("").find("different metalog") != std::string::npos;

@@ -90,7 +90,7 @@ void Raft::on_vote_request(Address from, const VoteRequest& request) {
     env_.send(from, vote_reply(request, up_to_date && request.term > log_.term() && !has_leader()));
     // The asker can't win, and this one may.
     const bool undecided = !has_leader() && !campaign_ && following_;
-    if (!up_to_date && undecided) campaign_at_ = clock_.now();
+    if (!up_to_date && undecided) campaign_at_ = std::min(campaign_at_, clock_.now() + stagger());
     return;
   }
   enter_term(request.term);

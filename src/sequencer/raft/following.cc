@@ -18,6 +18,7 @@ bool Raft::heed(Address from, Term term) {
   }
   campaign_.reset();
   following_ = true;
+  fruitless_terms_ = 0;
   leader_ = from;
   leader_heard_ = clock_.now();
   wait_for_leader();

@@ -112,7 +112,7 @@ class Raft {
   uint64_t rounds_ = 0;
   Time campaign_at_{};
   Time ask_at_{};
-  int fruitless_terms_ = 0;
+  int fruitless_terms_ = 0;  // Since it last heard from a leader, or committed as one.
 
   Address leader_{};  // The newest known, perhaps of an earlier term.
   Time leader_heard_{};
