@@ -1,5 +1,6 @@
 #include "client/connection.h"
 
+#include <array>
 #include <boost/asio/connect.hpp>
 #include <boost/asio/generic/stream_protocol.hpp>
 #include <boost/asio/io_context.hpp>
@@ -154,15 +155,23 @@ class SocketConnection final : public Connection, public std::enable_shared_from
     if (!listener) return close();
     listener->on_activity(label_);
     Bytes rest = input_.view();
-    for (Message message; !closed_;) {
-      const Framing framing = take_message(rest, message);
-      if (framing == Framing::kMalformed) return fail("the peer doesn't speak Metalog's binary protocol");
-      if (framing == Framing::kPartial) {
-        input_.drop_front(input_.size() - rest.size());
-        return read();
-      }
-      listener->on_message(label_, message);
-    }
+    Framing framing = Framing::kWhole;
+    while (framing == Framing::kWhole && !closed_) framing = deliver_some(rest, *listener);
+    if (closed_) return;
+    if (framing == Framing::kMalformed) return fail("the peer doesn't speak Metalog's binary protocol");
+    input_.drop_front(input_.size() - rest.size());
+    read();
+  }
+
+  Framing deliver_some(Bytes& stream, Listener& listener) {
+    std::array<Message, 16> messages;
+    size_t count = 0;
+    Framing framing = Framing::kWhole;
+    while (count < messages.size() && (framing = take_message(stream, messages[count])) == Framing::kWhole)
+      ++count;
+    listener.expect({messages.data(), count});
+    for (size_t i = 0; i < count && !closed_; ++i) listener.on_message(label_, messages[i]);
+    return framing;
   }
 
   Socket socket_;

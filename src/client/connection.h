@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <span>
 
 #include "client/endpoint.h"
 #include "wire/message.h"
@@ -26,6 +27,8 @@ class Connection {
     virtual ~Listener() = default;
     // The peer sent bytes, or took part of a long write.
     virtual void on_activity(size_t /*label*/) {}
+    // These are the next few messages. It is a chance to prefetch.
+    virtual void expect(std::span<const Message> /*messages*/) {}
     virtual void on_message(size_t label, const Message& message) = 0;
     // The connection has closed itself.
     virtual void on_lost(size_t label, const std::string& reason) = 0;

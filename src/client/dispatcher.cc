@@ -15,6 +15,17 @@ constexpr size_t kKeptBufferBytes = 8 * kKiB;
 // Finding what has expired means looking at every operation, so it is done no more often than this.
 constexpr Duration kExpiryGrain = 5ms;
 
+constexpr size_t kCacheLineBytes = 64;
+constexpr size_t kCallerStateBytes = 5 * kCacheLineBytes;
+
+void prefetch(const void* address, size_t size) {
+  const auto first = reinterpret_cast<uintptr_t>(address);
+  for (size_t offset = 0; offset <= size; offset += kCacheLineBytes) {
+    __builtin_prefetch(reinterpret_cast<const void*>(first + offset));  // NOLINT(performance-no-int-to-ptr)
+  }
+  asm volatile("");  // Otherwise g++ takes the function for one with no effect, and drops its calls.
+}
+
 void call(const AnyCallback& done, const Error& error) {
   std::visit([&](const auto& callback) { callback(error); }, done);
 }
@@ -164,6 +175,22 @@ void Dispatcher::rest(Operation& operation, const Error& error) {
   operation.last_error = std::make_unique<Error>(error);
   retry_queue_.push({at, operation.number});
   alarm_.ring_by(at);
+}
+
+// With thousands of operations pending, cache misses are most of an answer's cost. These overlap them.
+void Dispatcher::expect(std::span<const Message> answers) {
+  const auto for_each_operation = [&](auto visit) {
+    for (const Message& answer : answers) {
+      uint32_t slot = 0;
+      if (Bytes body = answer.body; take(body, slot) && slot < operations_.size()) visit(*operations_[slot]);
+    }
+  };
+  for_each_operation([](const Operation& operation) { prefetch(&operation, sizeof operation); });
+  for_each_operation([](const Operation& operation) {
+    prefetch(operation.request.message.view().data(), kCacheLineBytes);
+    // A callback's first word is usually the caller's `this`. If it isn't, the prefetch does no harm.
+    prefetch(load<const void*>(reinterpret_cast<const char*>(&operation.done)), kCallerStateBytes);
+  });
 }
 
 bool Dispatcher::on_answer(size_t engine, uint64_t request, const Message& answer) {

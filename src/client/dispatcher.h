@@ -58,6 +58,7 @@ class Dispatcher final : public Engines::Owner, public std::enable_shared_from_t
     uint64_t number = 0;
   };
 
+  void expect(std::span<const Message> answers) override;
   bool on_answer(size_t engine, uint64_t request, const Message& answer) override;
   void on_lost(size_t engine, const Error& error) override;
   void on_alarm();

@@ -120,6 +120,11 @@ void Engines::on_activity(size_t label) {
   engines_[label].pinged_at = kNever;
 }
 
+void Engines::expect(std::span<const Message> messages) {
+  if (messages.size() < 2) return;
+  if (const auto owner = owner_.lock()) owner->expect(messages);
+}
+
 void Engines::on_message(size_t label, const Message& message) {
   Engine& engine = engines_[label];
   if (!engine.welcomed) return on_greeting(label, message);

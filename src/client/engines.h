@@ -28,6 +28,7 @@ class Engines final : public Connection::Listener, public std::enable_shared_fro
   class Owner {
    public:
     virtual ~Owner() = default;
+    virtual void expect(std::span<const Message> answers) = 0;
     // False if the answer is malformed.
     virtual bool on_answer(size_t engine, uint64_t request, const Message& answer) = 0;
     // Nothing that was sent to this engine will be answered.
@@ -71,6 +72,7 @@ class Engines final : public Connection::Listener, public std::enable_shared_fro
   };
 
   void on_activity(size_t label) override;
+  void expect(std::span<const Message> messages) override;
   void on_message(size_t label, const Message& message) override;
   void on_lost(size_t label, const std::string& reason) override;
   void on_greeting(size_t index, const Message& message);
