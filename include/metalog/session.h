@@ -55,6 +55,9 @@ class Session {
   // Passes an encoded command to the leading sequencer, and gives its encoded result.
   void admin(std::string_view command, Callback<std::string> done);
 
+  // Sends what is queued now, not at the end of the turn: worth it before a callback's long work.
+  void flush();
+
   size_t pending() const;
   // Known once an engine has answered.
   std::optional<uint64_t> cluster_id() const;

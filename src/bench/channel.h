@@ -41,7 +41,7 @@ class Channel {
   void read(const client::Read& read, client::Callback<client::Page> done);
   void trim(const client::Trim& trim, client::Callback<std::string> done);
 
-  const client::Session& session() const { return session_; }
+  client::Session& session() { return session_; }
 
  private:
   client::Session session_;

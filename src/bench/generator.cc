@@ -77,7 +77,7 @@ Results Generator::run() {
   alarm_.ring_by(plan_.start);
   context_->run();
   Results& results = meter_.results();
-  for (const Channel& channel : channels_) results.totals.retries += channel.session().retries();
+  for (Channel& channel : channels_) results.totals.retries += channel.session().retries();
   results.totals.functions = functions_.size();
   return std::move(results);
 }

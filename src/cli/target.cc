@@ -60,12 +60,7 @@ Status Target::with_client(const std::function<Status(client::Client&)>& action)
 
 Failure failure_of(const client::Error& error) {
   std::string message = describe(error);
-  if (error.code == client::ErrorCode::kConflict) message += text("; last is ", error.seq);
-  if (error.code == client::ErrorCode::kIdReused) message += text("; its seq is ", error.seq);
-  if (error.code == client::ErrorCode::kBeyondTail) message += text("; the tail is ", error.seq);
-  if (error.code == client::ErrorCode::kTrimmed) {
-    message += text("; trimmed_before is ", error.seq, ", so read on with --after ", error.seq - 1);
-  }
+  if (error.code == client::ErrorCode::kTrimmed) message += text("; read on with --after ", error.seq - 1);
   return {message};
 }
 

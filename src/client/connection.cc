@@ -51,11 +51,17 @@ class SocketConnection final : public Connection, public std::enable_shared_from
   }
 
   Buffer& output() override {
-    if (established_ && !write_is_due_) {
-      write_is_due_ = true;
-      asio::post(socket_.get_executor(), [self = shared_from_this()] { self->write(); });
+    if (!std::exchange(flush_is_posted_, true)) {
+      asio::post(socket_.get_executor(), [self = shared_from_this()] {
+        self->flush_is_posted_ = false;
+        self->flush();
+      });
     }
     return output_;
+  }
+
+  void flush() override {
+    if (established_ && !writing_) write();
   }
 
   size_t unsent_bytes() const override { return output_.size() + sending_.size() - sent_bytes_; }
@@ -115,7 +121,6 @@ class SocketConnection final : public Connection, public std::enable_shared_from
 
   void begin() {
     established_ = true;
-    write_is_due_ = true;
     write();
     read();
   }
@@ -127,8 +132,8 @@ class SocketConnection final : public Connection, public std::enable_shared_from
       output_.clear();
       sent_bytes_ = 0;
     }
-    write_is_due_ = !sending_.empty();
-    if (!write_is_due_) return;
+    writing_ = !sending_.empty();
+    if (!writing_) return;
     const auto rest = asio::buffer(sending_.data() + sent_bytes_, sending_.size() - sent_bytes_);
     if (tls_) return tls_->async_write_some(rest, then(&SocketConnection::on_written));
     socket_.async_write_some(rest, then(&SocketConnection::on_written));
@@ -184,7 +189,8 @@ class SocketConnection final : public Connection, public std::enable_shared_from
   Buffer output_;
   Buffer sending_;
   size_t sent_bytes_ = 0;
-  bool write_is_due_ = false;  // Posted or under way.
+  bool flush_is_posted_ = false;
+  bool writing_ = false;
   bool established_ = false;
   bool closed_ = false;
 };

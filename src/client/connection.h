@@ -45,6 +45,8 @@ class Connection {
 
   // What is added here goes out in one write, at the end of the loop's turn or once connected.
   virtual Buffer& output() = 0;
+  // Starts that write now.
+  virtual void flush() = 0;
   virtual size_t unsent_bytes() const = 0;
   // Until then, no output can have reached the peer.
   virtual bool was_established() const = 0;

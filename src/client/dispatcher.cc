@@ -61,7 +61,7 @@ std::shared_ptr<Dispatcher> Dispatcher::make(boost::asio::io_context& context, O
   auto dispatcher = std::make_shared<Dispatcher>(context, std::move(options));
   auto engines = Engines::make(context, dispatcher->options_, dispatcher, dispatcher->random_.next());
   if (engines) {
-    dispatcher->engines_ = *engines;
+    dispatcher->engines_ = std::move(*engines);
   } else {
     dispatcher->bad_options_ = engines.failure().message;
   }

@@ -23,6 +23,9 @@ class Dispatcher final : public Engines::Owner, public std::enable_shared_from_t
   }
   // Leaves a spare buffer in `request`.
   void submit(Request& request, AnyCallback done);
+  void flush() {
+    if (engines_) engines_->flush();
+  }
   // Fails every pending operation now.
   void abort();
   // No callback is called after this.
@@ -79,7 +82,7 @@ class Dispatcher final : public Engines::Owner, public std::enable_shared_from_t
 
   boost::asio::io_context& context_;
   Options options_;
-  std::shared_ptr<Engines> engines_;  // Null if the options are bad,
+  std::unique_ptr<Engines> engines_;  // Null if the options are bad,
   std::string bad_options_;           // and this says how.
   Random random_;
   Alarm alarm_;

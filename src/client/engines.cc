@@ -27,10 +27,10 @@ Duration backoff(Random& random, Duration first, uint32_t failures) {
   return random.between(longest / 4, longest);
 }
 
-Result<std::shared_ptr<Engines>> Engines::make(boost::asio::io_context& context, const Options& options,
-                                               std::weak_ptr<Owner> owner, uint64_t seed) {
+Result<std::unique_ptr<Engines>> Engines::make(boost::asio::io_context& context, const Options& options,
+                                               const std::shared_ptr<Owner>& owner, uint64_t seed) {
   if (options.endpoints.empty()) return Failure{"no endpoint was given"};
-  auto engines = std::make_shared<Engines>(context, options, std::move(owner), seed);
+  auto engines = std::make_unique<Engines>(context, options, owner, seed);
   for (const std::string& spelling : options.endpoints) {
     Result<Endpoint> endpoint = Endpoint::parse(spelling);
     if (!endpoint) return endpoint.failure();
@@ -44,15 +44,22 @@ Result<std::shared_ptr<Engines>> Engines::make(boost::asio::io_context& context,
   return engines;
 }
 
-Engines::Engines(boost::asio::io_context& context, const Options& options, std::weak_ptr<Owner> owner,
-                 uint64_t seed)
+Engines::Engines(boost::asio::io_context& context, const Options& options,
+                 const std::shared_ptr<Owner>& owner, uint64_t seed)
     : context_(context),
-      owner_(std::move(owner)),
+      owner_(*owner),
+      self_(std::shared_ptr<Listener>(owner, this)),
       token_(options.token),
       silence_limit_(std::clamp<Milliseconds>(options.silence_limit, 2ms, 24h)),
       max_unsent_bytes_(options.max_pending_bytes),
       random_(seed),
       watchdog_(context, [this] { watch(); }) {}
+
+void Engines::flush() {
+  for (const Engine& engine : engines_) {
+    if (engine.connection) engine.connection->flush();
+  }
+}
 
 void Engines::close() {
   for (Engine& engine : engines_) {
@@ -82,7 +89,7 @@ void Engines::start_trial(size_t index, Time now) {
 Buffer& Engines::output_for_request(size_t index, Time now) {
   Engine& engine = engines_[index];
   if (!engine.connection) {
-    engine.connection = Connection::open(context_, engine.endpoint, trust_.get(), weak_from_this(), index);
+    engine.connection = Connection::open(context_, engine.endpoint, trust_.get(), self_, index);
     append_message(engine.connection->output(), wire::Hello{.token = token_});
   }
   if (engine.answers_owed++ == 0) {
@@ -121,8 +128,7 @@ void Engines::on_activity(size_t label) {
 }
 
 void Engines::expect(std::span<const Message> messages) {
-  if (messages.size() < 2) return;
-  if (const auto owner = owner_.lock()) owner->expect(messages);
+  if (messages.size() > 1) owner_.expect(messages);
 }
 
 void Engines::on_message(size_t label, const Message& message) {
@@ -133,8 +139,7 @@ void Engines::on_message(size_t label, const Message& message) {
   if (!take(body, request) || engine.answers_owed == 0) return on_lost(label, "it sent an answer to nothing");
   --engine.answers_owed;
   if (request >= kFirstRequest) {
-    const auto owner = owner_.lock();
-    if (owner && !owner->on_answer(label, request, message)) on_lost(label, "it sent a malformed answer");
+    if (!owner_.on_answer(label, request, message)) on_lost(label, "it sent a malformed answer");
   } else if (request == kTrial) {
     engine.on_trial = false;
     // A token that may not read gets a final error, and could not tell a good engine by anything else.
@@ -178,13 +183,13 @@ void Engines::drop(size_t index, const Error& error) {
   suspect(engine);
   last_failure_ = error;
   last_failure_.outcome = Outcome::kNotApplied;
-  if (const auto owner = owner_.lock()) owner->on_lost(index, error);
+  owner_.on_lost(index, error);
 }
 
 // Silence alone proves nothing: the work may be a blocking read, or this process may have been frozen. So an
 // engine is given up only when a ping, which needs no other node, has gone unanswered too.
 void Engines::watch() {
-  const auto self = shared_from_this();
+  const auto self = self_.lock();
   const Duration patience = silence_limit_ / 2;
   const Time now = clock_now();
   for (size_t index = 0; index < engines_.size(); ++index) {

@@ -20,7 +20,7 @@ Duration backoff(Random& random, Duration first, uint32_t failures);
 
 // An engine that was lost, or that refuses and serves nothing, is *suspect*. It is passed over until it
 // answers a strong read, which is tried now and then while there is traffic.
-class Engines final : public Connection::Listener, public std::enable_shared_from_this<Engines> {
+class Engines final : public Connection::Listener {
  public:
   // Lower request numbers are used here, for probes.
   static constexpr uint64_t kFirstRequest = uint64_t{1} << 32;
@@ -35,11 +35,12 @@ class Engines final : public Connection::Listener, public std::enable_shared_fro
     virtual void on_lost(size_t engine, const Error& error) = 0;
   };
 
-  // Fails if the options name no engine that could be reached.
-  static Result<std::shared_ptr<Engines>> make(boost::asio::io_context& context, const Options& options,
-                                               std::weak_ptr<Owner> owner, uint64_t seed);
-  Engines(boost::asio::io_context& context, const Options& options, std::weak_ptr<Owner> owner,
+  // Fails if the options name no engine that could be reached. `owner` must hold the result.
+  static Result<std::unique_ptr<Engines>> make(boost::asio::io_context& context, const Options& options,
+                                               const std::shared_ptr<Owner>& owner, uint64_t seed);
+  Engines(boost::asio::io_context& context, const Options& options, const std::shared_ptr<Owner>& owner,
           uint64_t seed);
+  void flush();
   void close();
 
   size_t size() const { return engines_.size(); }
@@ -82,7 +83,9 @@ class Engines final : public Connection::Listener, public std::enable_shared_fro
   void watch();
 
   boost::asio::io_context& context_;
-  std::weak_ptr<Owner> owner_;
+  Owner& owner_;
+  // Locking it keeps the owner, and so this, alive through callbacks that end the session.
+  std::weak_ptr<Listener> self_;
   std::vector<Engine> engines_;
   std::shared_ptr<boost::asio::ssl::context> trust_;
   std::string token_;

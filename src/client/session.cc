@@ -54,6 +54,8 @@ void Session::admin(std::string_view command, Callback<std::string> done) {
   dispatcher_->start(Command{command}, std::move(done));
 }
 
+void Session::flush() { dispatcher_->flush(); }
+
 size_t Session::pending() const { return dispatcher_->pending(); }
 
 std::optional<uint64_t> Session::cluster_id() const { return dispatcher_->cluster_id(); }

@@ -80,32 +80,45 @@ class PagingFunction : public Function {
     call_ = send(*route_.channel, cursor_.read(), began, [this](const PageReply& reply) { on_page(reply); });
   }
 
-  Flaw take(const client::Page& page) {
-    if (page.more && page.next <= cursor_.read().after) return "the cursor doesn't advance";
+  Flaw check_page(const client::Page& page) {
     for (const client::Record& record : page) {
       if (record.seq <= last_seq_) return "a record is repeated";
       if (const Flaw flaw = check(record, std::exchange(last_seq_, record.seq))) return flaw;
     }
-    cursor_.advance(page);
     return cursor_.done() ? check_end(page, last_seq_) : nullptr;
   }
 
-  void on_page(const PageReply& reply) {
-    Flaw flaw = receive(call_, reply, clock_now(), /*strong=*/!cursor_.read().upto);
-    if (reply && flaw == nullptr) flaw = take(*reply);
-    const Time now = clock_now();
-    if (flaw != nullptr) {
-      note_wrong(flaw, cursor_.read().tag, reply);
-    } else if (!reply) {
-      tasks_.failed = true;
-    } else if (cursor_.done()) {
-      complete_step(now);
-    } else {
-      return read_page(now);
-    }
-    rest(now);
+  // Asks for the next page, if there is one, so that the servers fetch it while this one is checked.
+  bool read_ahead(const client::Page& page, Time now) {
+    const uint64_t after = cursor_.read().after;
+    cursor_.advance(page);
+    if (cursor_.done() || page.next <= after) return false;
+    read_page(now);
+    route_.channel->session().flush();
+    return true;
   }
 
+  void on_page(const PageReply& reply) {
+    const Time now = clock_now();
+    if (std::exchange(abandoned_, false)) return rest(now);
+    const Call call = call_;
+    const bool strong = !cursor_.read().upto;
+    const bool goes_on = reply && read_ahead(*reply, now);
+    Flaw flaw = receive(call, reply, now, strong);
+    if (reply && flaw == nullptr)
+      flaw = goes_on || cursor_.done() ? check_page(*reply) : "the cursor doesn't advance";
+    if (flaw != nullptr) {
+      note_wrong(flaw, cursor_.read().tag, reply);
+      abandoned_ = goes_on;
+    } else if (!reply) {
+      tasks_.failed = true;
+    } else if (!goes_on) {
+      complete_step(clock_now());
+    }
+    if (!goes_on) rest(clock_now());
+  }
+
+  bool abandoned_ = false;  // The page on its way is of no use.
   client::Cursor cursor_ = client::Cursor::snapshot({});
   uint64_t last_seq_ = 0;
   Call call_;
