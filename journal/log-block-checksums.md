@@ -30,5 +30,5 @@ The price is that a read which spans blocks is copied together: 7% of 300-byte e
 
 ## Evidence
 The model tests ran 8,000 seeds for each of four mixes of faults without a failure (simulated). Of nine bugs that were
-planted by hand, the suite caught eight. The ninth left out the rewrite of the recovered tail. That matters only where a
+planted, the suite caught eight. The ninth left out the rewrite of the recovered tail. That matters only where a
 failed sync leaves bytes in a page cache, and the simulated disk drops those for direct files.

@@ -174,6 +174,14 @@ TEST(LogDamage, ABatchThatAPatchLeftOutStaysReleased) {
   EXPECT_TRUE(rig.holds_all());
 }
 
+TEST(LogDamage, APassingReadErrorIsNotDamage) {
+  Rig rig;
+  rig.fill(200, 1000);
+  rig.host.disk().options.failing_reads = 2;
+  EXPECT_EQ(rig.read(rig.written[0]), Lookup::kReady);
+  EXPECT_EQ(rig.host.disk().options.failing_reads, 0);
+}
+
 TEST(LogDamage, AMissingFileShortensOnlyItsOwnShards) {
   Rig rig;
   rig.fill(200, 1000, {0});

@@ -1,6 +1,7 @@
 #include "storage/log/block_cache.h"
 
 #include <algorithm>
+#include <cerrno>
 
 namespace metalog::wal {
 namespace {
@@ -81,7 +82,7 @@ void BlockCache::start_runs() {
   }
 }
 
-// If that fails, or the segment has been freed, the first run's blocks count as bad.
+// If the file is missing, or the segment has been freed, the first run's blocks count as bad.
 void BlockCache::open(const Segment& segment) {
   opening_ = true;
   Disk& disk = shared_.env.disk();
@@ -89,6 +90,7 @@ void BlockCache::open(const Segment& segment) {
   disk.start_job([&disk, file, segment] { *file = disk.open(file_name(segment.file), {.direct = true}); },
                  [this, file, segment] {
                    opening_ = false;
+                   if (!*file && file->failure().error_number != ENOENT) return shared_.fail(file->failure());
                    if (!*file || segment.end == 0 || shared_.catalog.find(segment.id) == nullptr) {
                      finish(runs_.front());
                      return runs_.pop_front();
@@ -115,7 +117,8 @@ void BlockCache::start(const Run& run, const std::shared_ptr<File>& file) {
                      --running_;
                      if (status) fill(run, *buffer);
                      free_buffers_.push_back(buffer);
-                     finish(run);
+                     if (status || run.failures + 1 == kReadAttempts) return finish(run);
+                     ++runs_.emplace_back(run).failures;
                    });
 }
 

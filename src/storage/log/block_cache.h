@@ -50,6 +50,7 @@ class BlockCache {
     Segment segment;
     Frames::iterator first;
     Frames::iterator last;
+    int failures = 0;
   };
 
   struct OpenFile {

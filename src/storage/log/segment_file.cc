@@ -8,7 +8,6 @@ namespace metalog::wal {
 namespace {
 
 constexpr uint64_t kStepBlocks = kMiB / kBlockBytes;
-constexpr int kReadAttempts = 4;
 
 }  // namespace
 
