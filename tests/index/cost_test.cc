@@ -48,7 +48,7 @@ TEST(IndexCost, MemoryAndDiskForEachPostingAreBounded) {
     IndexRig rig(kOptions);
     rig.fill(300'000, tag_of);
     const double postings = rig.metric("index_postings");
-    EXPECT_LT(rig.metric("index_summary_bytes") / postings, 2.5);
+    EXPECT_LT(rig.metric("index_filter_bytes") / postings, 2.5);
     EXPECT_LT(rig.metric("index_disk_bytes") / postings, tag_of == own_tag ? 36 : 22);
   }
 }

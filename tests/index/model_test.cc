@@ -8,6 +8,8 @@
 namespace metalog {
 namespace {
 
+constexpr ShardId kShards = 3;
+
 using History = std::map<SeqNum, Posting>;
 
 struct ShardModel {
@@ -16,7 +18,7 @@ struct ShardModel {
 };
 
 struct Model {
-  std::array<ShardModel, 3> shards;
+  std::array<ShardModel, kShards> shards;
   Trims trims;
   SeqNum tail;
 };
@@ -75,7 +77,7 @@ class Scenario {
   }
 
  private:
-  ShardId random_shard() { return static_cast<ShardId>(random_.below(model_.shards.size())); }
+  ShardId random_shard() { return static_cast<ShardId>(random_.below(kShards)); }
   // A few are huge, and the others come and go.
   TagKey random_tag() {
     if (random_.chance(0.05)) return kWholeShard;
@@ -126,7 +128,7 @@ class Scenario {
     while (trims.forgettings.size() > 1 && trims.forgettings[1].at < trims.before) {
       trims.forgettings.erase(trims.forgettings.begin());
     }
-    for (ShardId shard = 0; shard < model_.shards.size(); ++shard) {
+    for (ShardId shard = 0; shard < kShards; ++shard) {
       if (random_.chance(0.2)) continue;
       rig_.index->reclaim(shard, trims);
       model_.shards[shard].trims = trims;
@@ -267,7 +269,7 @@ class Scenario {
     EXPECT_EQ(rig_.files().size(), rig_.metric("index_files") + 1);
     rig_.restart();
     boots_ = rig_.host.boots();
-    for (ShardId shard = 0; shard < model_.shards.size(); ++shard) {
+    for (ShardId shard = 0; shard < kShards; ++shard) {
       for (const auto& [tag, history] : model_.shards[shard].tags) check_tag(shard, tag);
       check_markers(shard);
     }

@@ -53,7 +53,7 @@ void Recent::poll() {
     if (spare_ || preparing_) {
       disk_.start_job([old = std::move(old)]() mutable { old.reset(); }, [] {});
     } else {
-      prepare_spare(std::move(old));
+      prepare_spare(old);
     }
   }
   // Fresh memory takes far longer to make ready than a used table, so that begins sooner.
@@ -61,7 +61,7 @@ void Recent::poll() {
   if (spare_due && !spare_ && !preparing_) prepare_spare(std::make_shared<Table>(table_postings_));
 }
 
-void Recent::prepare_spare(std::shared_ptr<Table> table) {
+void Recent::prepare_spare(const std::shared_ptr<Table>& table) {
   preparing_ = true;
   disk_.start_job([table, tags = 2 * active().tags()] { table->prepare(tags); },
                   [this, table] {

@@ -49,7 +49,7 @@ class Recent {
 
  private:
   void open_table();
-  void prepare_spare(std::shared_ptr<Table> table);
+  void prepare_spare(const std::shared_ptr<Table>& table);
 
   Disk& disk_;
   const size_t table_postings_;

@@ -34,7 +34,8 @@ void keep_newest(std::vector<Marker>& markers) {
   std::ranges::sort(markers, [](const Marker& a, const Marker& b) {
     return std::tie(a.tag, b.seq) < std::tie(b.tag, a.seq);
   });
-  markers.erase(std::ranges::unique(markers, {}, &Marker::tag).begin(), markers.end());
+  const auto same_tag = [](const Marker& a, const Marker& b) { return a.tag == b.tag; };
+  markers.erase(std::unique(markers.begin(), markers.end(), same_tag), markers.end());
 }
 
 }  // namespace
