@@ -8,4 +8,5 @@ target_link_libraries(metalog PRIVATE
   metalog_json
   metalog_history
   metalog_node
+  metalog_recording
 )

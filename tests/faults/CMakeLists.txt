@@ -1,0 +1,12 @@
+# Short runs of the fault tests. docs/promises.md describes the long ones.
+function(fault_test name script)
+  add_test(NAME Faults.${name}
+    COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/${script} --binary $<TARGET_FILE:metalog> ${ARGN})
+  set_tests_properties(Faults.${name} PROPERTIES LABELS faults TIMEOUT 900 RESOURCE_LOCK real_cluster)
+endfunction()
+
+set(short --rate 1500 --keep 3000 --longest 1.5)
+fault_test(EveryProcessIsKilledUnderLoad kill_everything.py)
+fault_test(Random random_faults.py ${short} --seed 1 --seconds 20)
+fault_test(RandomWithTwoFailuresAndRelays random_faults.py ${short} --seed 2 --seconds 15
+  --f 2 --sequencers 5 --storage 5 --relays 2 --engines 2)

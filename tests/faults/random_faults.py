@@ -1,0 +1,153 @@
+#!/usr/bin/env python3
+"""Runs load on a cluster of real processes under faults drawn from a seed, and checks what clients saw."""
+
+import argparse
+import sched
+import sys
+import time
+from collections import Counter
+from random import Random
+
+import faults
+from cluster import Cluster, Failed, Node, add_cluster_options, log, open_cluster
+from faults import Fault, Scene, Steps
+from load import Recorder, check
+
+# So that a short run rolls and recycles segments, reads from disk, compacts the metalog and moves replicas.
+SMALL_LIMITS = [
+    "storage.segment=1MiB",
+    "storage.recent=8MiB",
+    "storage.cache=1MiB",
+    "storage.index_postings=4096",
+    "storage.index_cache=1MiB",
+    "sequencer.snapshot_every=2000",
+    "sequencer.rebuild_after=3s",
+]
+
+
+class Rounds:
+    """A round hits up to f storage nodes, a minority of the sequencers and some other nodes, at overlapping
+    times. Then the cluster must heal by itself, so the damage of two rounds never adds up."""
+
+    def __init__(self, cluster: Cluster, seed: int, only: list[str] | None, longest: float) -> None:
+        self.counts: Counter[str] = Counter()
+        self._cluster = cluster
+        self._random = Random(seed)
+        self._only = only
+        self._longest = longest
+        self._scheduler = sched.scheduler()
+
+    def run_one(self) -> None:
+        if self._random.random() < 0.2:
+            self._plan_wide_fault()
+        while self._scheduler.empty():
+            self._plan_node_faults()
+        self._scheduler.run()
+        log(f"healthy again after {self._cluster.wait_until_healthy():.1f} s")
+        time.sleep(self._random.uniform(0, 0.5))
+
+    def _plan_wide_fault(self) -> None:
+        nodes = self._cluster.nodes
+        if self._random.random() < 0.5:
+            self._plan([faults.kill, faults.power_loss], nodes)
+        else:
+            self._plan(faults.ON_NETWORK, self._random.sample(nodes, len(nodes) // 2))
+
+    def _plan_node_faults(self) -> None:
+        cluster = self._cluster
+        stateless = faults.ON_PROCESSES + faults.ON_NETWORK
+        leader = cluster.leader()
+        sequencers = self._random.sample(cluster.of_role("sequencer"), len(cluster.of_role("sequencer")))
+        if self._random.random() < 0.5:
+            sequencers.sort(key=lambda node: node is not leader)
+        candidates = [
+            (self._random.sample(cluster.of_role("storage"), cluster.f), faults.ALL, 0.7),
+            (sequencers[: (len(sequencers) - 1) // 2], faults.ALL, 0.5),
+            (self._random.sample(cluster.of_role("engine"), 1), stateless, 0.3),
+            (
+                self._random.sample(cluster.of_role("relay"), len(cluster.of_role("relay")) // 2),
+                stateless,
+                0.4,
+            ),
+        ]
+        for nodes, choices, chance in candidates:
+            for node in nodes:
+                if self._random.random() < chance:
+                    self._plan(choices, [node])
+
+    def _plan(self, choices: list[Fault], victims: list[Node]) -> None:
+        fault = self._random.choice(choices)
+        seconds = self._longest * self._random.random() ** 2
+        scene = Scene(self._cluster, victims, Random(self._random.getrandbits(64)), seconds)
+        delay = self._random.choice([0, self._random.uniform(0, self._longest / 4)])
+        if is_possible(fault, self._cluster) and (self._only is None or fault.__name__ in self._only):
+            self._scheduler.enter(delay, 0, self._advance, (self._announced(fault, scene),))
+
+    def _announced(self, fault: Fault, scene: Scene) -> Steps:
+        self.counts[fault.__name__] += 1
+        log(f"{fault.__name__} {' '.join(node.name for node in scene.victims)} for {scene.seconds:.2f} s")
+        yield from fault(scene)
+
+    def _advance(self, steps: Steps) -> None:
+        self._cluster.require_no_crash()
+        seconds = next(steps, None)
+        if seconds is not None:
+            self._scheduler.enter(seconds, 0, self._advance, (steps,))
+
+
+def is_possible(fault: Fault, cluster: Cluster) -> bool:
+    if fault in faults.ON_OWN_DISKS:
+        return cluster.has_own_disks
+    return cluster.sandboxed or fault not in faults.ON_NETWORK
+
+
+def parse_arguments() -> argparse.Namespace:
+    names = [fault.__name__ for fault in faults.ALL]
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
+    )
+    add_cluster_options(parser, SMALL_LIMITS)
+    parser.add_argument("--seed", type=int, default=1, help="draws the faults and the workload")
+    parser.add_argument("--seconds", type=float, default=60, help="how long to go on starting faults")
+    parser.add_argument("--rate", type=int, default=4000, help="calls a second, in all")
+    parser.add_argument(
+        "--keep", type=int, default=30000, help="records to keep when trimming; 0 never trims"
+    )
+    parser.add_argument("--longest", type=float, default=4, help="seconds that a fault may last")
+    parser.add_argument("--only", nargs="+", choices=names, help="draw only these faults")
+    return parser.parse_args()
+
+
+def run_faults(cluster: Cluster, arguments: argparse.Namespace) -> None:
+    rounds = Rounds(cluster, arguments.seed, arguments.only, arguments.longest)
+    impossible = {fault.__name__ for fault in faults.ALL if not is_possible(fault, cluster)}
+    if impossible:
+        log(f"without root, namespaces and loop devices, these are left out: {' '.join(sorted(impossible))}")
+    if arguments.only and impossible.issuperset(arguments.only):
+        raise Failed("none of the faults asked for is possible here")
+    recorders = [
+        Recorder(cluster.client, 2 * arguments.seed + index, arguments.rate // 2, "--keep", str(keep))
+        for index, keep in enumerate([arguments.keep, 0])
+    ]
+    try:
+        end = time.monotonic() + arguments.seconds
+        while time.monotonic() < end:
+            rounds.run_one()
+            for recorder in recorders:
+                recorder.require_running()
+        for recorder in recorders:
+            recorder.finish()
+        cluster.require_no_crash()
+    finally:
+        log(f"{rounds.counts.total()} faults: {dict(sorted(rounds.counts.items()))}")
+        ended_well = all([recorder.abandon() for recorder in recorders])
+        check(cluster.client, partial=not ended_well)
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    return open_cluster(arguments, lambda cluster: run_faults(cluster, arguments))
+
+
+if __name__ == "__main__":
+    sys.exit(main())

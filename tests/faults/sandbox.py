@@ -1,0 +1,145 @@
+"""Gives each node its own network and its own disk, inside namespaces that vanish with this process."""
+
+import fcntl
+import itertools
+import os
+import shutil
+import struct
+import subprocess
+import sys
+from collections.abc import Iterable
+from pathlib import Path
+
+Link = tuple[int, int]  # From one host to another.
+
+_INSIDE = "METALOG_FAULTS_SANDBOXED"
+_UNSHARE = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
+_LOOP_MAJOR = 7
+_EXT4_IOC_SHUTDOWN = 0x8004587D
+_EXT4_NO_LOG_FLUSH = 2
+
+
+def run(*command: str | Path, stdin: str | None = None) -> str:
+    done = subprocess.run(command, input=stdin, text=True, capture_output=True, check=False)
+    if done.returncode != 0:
+        raise RuntimeError(f"{' '.join(map(str, command))}: {done.stderr.strip()}")
+    return done.stdout
+
+
+def _works(*command: str | Path) -> bool:
+    try:
+        run(*command)
+    except (OSError, RuntimeError):
+        return False
+    return True
+
+
+def enter() -> bool:
+    """Runs this program again in new namespaces, if it may. Returns whether it is in them."""
+    if _INSIDE in os.environ and os.getpid() == 1:
+        run("mount", "-t", "tmpfs", "none", "/run")  # Where `ip netns` keeps its names.
+        run("ip", "link", "set", "lo", "up")
+        Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
+        return True
+    if not _works(*_UNSHARE, "sh", "-ec", "ip link add type veth; nft add table inet probe"):
+        return False
+    os.execvpe(_UNSHARE[0], [*_UNSHARE, sys.executable, *sys.orig_argv[1:]], {**os.environ, _INSIDE: "1"})
+
+
+class Network:
+    """Hosts that reach each other through a router, which is also where clients run. Only inside `enter`."""
+
+    def __init__(self) -> None:
+        self._table_numbers = itertools.count()
+
+    @staticmethod
+    def address(host: int) -> str:
+        return f"198.18.{host}.2"
+
+    @staticmethod
+    def on_host(host: int) -> list[str]:
+        """What to put before a command."""
+        return ["nsenter", f"--net=/run/netns/host{host}"]
+
+    def add_host(self, host: int) -> None:
+        name, router = f"host{host}", f"198.18.{host}.1"
+        outside = [
+            f"netns add {name}",
+            f"link add {name} type veth peer name eth0 netns {name}",
+            f"addr add {router}/24 dev {name}",
+            f"link set {name} up",
+        ]
+        inside = [
+            f"addr add {self.address(host)}/24 dev eth0",
+            "link set lo up",
+            "link set eth0 up",
+            f"route add default via {router}",
+        ]
+        run("ip", "-batch", "-", stdin="\n".join(outside))
+        run("ip", "-n", name, "-batch", "-", stdin="\n".join(inside))
+
+    def drop(self, links: Iterable[Link], percent: int = 100) -> str:
+        """Drops packets on these links, until `restore` is given the result."""
+        table = f"fault{next(self._table_numbers)}"
+        share = f"numgen random mod 100 < {percent}" if percent < 100 else ""
+        rules = "".join(
+            f"ip saddr {self.address(a)} ip daddr {self.address(b)} {share} drop\n" for a, b in links
+        )
+        chain = f"chain packets {{ type filter hook forward priority 0;\n{rules}}}"
+        run("nft", "-f", "-", stdin=f"table inet {table} {{\n{chain}\n}}\n")
+        return table
+
+    @staticmethod
+    def restore(table: str) -> None:
+        run("nft", "delete", "table", "inet", table)
+
+
+class Disk:
+    """A folder. Where it may, it is a file system of its own, which can fill up and lose power."""
+
+    def __init__(self, path: Path, own: bool, size_bytes: int = 8 << 30) -> None:
+        self.path = path
+        self._image = path.with_suffix(".image")
+        path.mkdir(parents=True)
+        self.is_own = own and self._format(size_bytes)
+
+    def _format(self, size_bytes: int) -> bool:
+        with self._image.open("wb") as image:
+            image.truncate(size_bytes)
+        options = "lazy_itable_init=1,lazy_journal_init=1"
+        return _works("mkfs.ext4", "-q", "-m", "0", "-E", options, self._image) and _works(*self._mount())
+
+    def _mount(self) -> list[str | Path]:
+        return ["mount", "-o", "loop,discard,noinit_itable", self._image, self.path]
+
+    def fail(self) -> None:
+        """Every write and sync fails from now on, and what wasn't synced is lost."""
+        folder = os.open(self.path, os.O_RDONLY | os.O_DIRECTORY)
+        try:
+            if not (
+                self.is_own and self.path.is_mount() and os.major(os.fstat(folder).st_dev) == _LOOP_MAJOR
+            ):
+                raise RuntimeError(f"{self.path} is not a file system of this test's")
+            fcntl.ioctl(folder, _EXT4_IOC_SHUTDOWN, struct.pack("I", _EXT4_NO_LOG_FLUSH))
+        finally:
+            os.close(folder)
+
+    def try_unmount(self) -> bool:
+        """The kernel may hold a killed process's files for a moment."""
+        return _works("umount", self.path)
+
+    def mount(self) -> None:
+        run(*self._mount())
+
+    def fill(self) -> None:
+        with (self.path / "ballast").open("wb") as ballast:
+            size, step = 0, shutil.disk_usage(self.path).free
+            while step >= 4096:
+                try:
+                    os.posix_fallocate(ballast.fileno(), size, step)
+                    size += step
+                except OSError:
+                    step //= 2
+
+    def free(self) -> None:
+        (self.path / "ballast").unlink()
