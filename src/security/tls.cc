@@ -11,8 +11,6 @@ namespace {
 
 constexpr Bytes kKeyName = "metalog node";
 constexpr size_t kRecordBytes = 16 * kKiB;
-// RFC 8446 allows AES-GCM about 24 million full records under one key, and OpenSSL doesn't count them.
-constexpr uint64_t kRecordsForEachKey = 1 << 22;
 
 TlsChannel::Pipes& pipes_of(BIO* bio) { return *static_cast<TlsChannel::Pipes*>(BIO_get_data(bio)); }
 

@@ -13,6 +13,10 @@ namespace metalog {
 
 class TlsChannel {
  public:
+  // RFC 8446 allows AES-GCM about 24 million full records under one key, and OpenSSL doesn't count them.
+  static constexpr uint64_t kRecordsForEachKey = 1 << 20;
+
+  // Takes the session over.
   explicit TlsChannel(ssl_st* session);
   TlsChannel(const TlsChannel&) = delete;
   TlsChannel& operator=(const TlsChannel&) = delete;

@@ -1,0 +1,3 @@
+metalog_test(node metalog_node)
+add_dependencies(node_test metalog)
+target_compile_definitions(node_test PRIVATE METALOG_PROGRAM="$<TARGET_FILE:metalog>")

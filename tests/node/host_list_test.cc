@@ -1,0 +1,77 @@
+#include "node/host_list.h"
+
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "node/files.h"
+#include "runtime/scratch_folder.h"
+
+namespace metalog {
+namespace {
+
+using testing::ElementsAre;
+using testing::StartsWith;
+
+std::vector<std::string> names_in_file(Bytes content) {
+  const ScratchFolder folder;
+  EXPECT_TRUE(create_file(folder.path + "/hosts", content));
+  const Result<std::vector<Host>> hosts = parse_hosts(*read_text_file(folder.path + "/hosts"), "hosts");
+  std::vector<std::string> names;
+  for (const Host& host : *hosts) names.push_back(host.name);
+  return names;
+}
+
+Config laid_out(Bytes list, const Layout& layout = {}) {
+  Config config;
+  EXPECT_TRUE(lay_out(*parse_hosts(list, "hosts"), layout, config));
+  return config;
+}
+
+TEST(HostList, IsReadAsPeopleSaveIt) {
+  for (const Bytes content : {Bytes("a\nb"),
+                              Bytes("\xef\xbb\xbf"
+                                    "a\r\nb\r\n"),
+                              Bytes("a\rb\r"), Bytes("# rack 1\n\n  root@A\t# first\n\"b\",\xc2\xa0\na\n"),
+                              Bytes("\xff\xfe"
+                                    "a\0\r\0\n\0b\0",
+                                    10),
+                              Bytes("\xfe\xff\0a\0\n\0b", 8)}) {
+    EXPECT_THAT(names_in_file(content), ElementsAre("a", "b")) << content;
+  }
+  EXPECT_THAT(names_in_file("[2001:db8::1]\n2001:db8::2\n"), ElementsAre("2001:db8::1", "2001:db8::2"));
+}
+
+TEST(HostList, WhatCouldBeMisreadIsRefusedWithItsLine) {
+  const auto failure = [](Bytes list) { return parse_hosts(list, "hosts").failure().message; };
+  EXPECT_THAT(failure("a\n192.0.2.1 b\n"), StartsWith("hosts:2: 'b' isn't a role"));
+  EXPECT_THAT(failure("a:22\n"), StartsWith("hosts:1: 'a:22' has a port"));
+  EXPECT_THAT(failure("192.0.2.300\n"), StartsWith("hosts:1: '192.0.2.300' isn't a host"));
+  EXPECT_THAT(failure("[web]\na\n"), StartsWith("hosts:1: '[web]' isn't a host"));
+  EXPECT_THAT(failure("a storage=x\n"), StartsWith("hosts:1: 'storage=x' needs a count"));
+  EXPECT_THAT(failure("a storage\r\n\r\nb\r\n"), StartsWith("hosts:3: name the roles of every host"));
+  EXPECT_THAT(failure("a storage\na engine\n"), StartsWith("hosts:2: a is listed twice"));
+  EXPECT_THAT(failure("a\nlocalhost\n"), StartsWith("hosts:2: other machines can't reach"));
+  EXPECT_EQ(failure("# nothing\n"), "hosts lists no host");
+}
+
+TEST(HostList, SequencersAreSpreadOverDomains) {
+  const Config config = laid_out("a domain=x\nb domain=x\nc domain=y\nd domain=z\n");
+  std::set<std::string> domains;
+  for (const NodeConfig& node : config.nodes) {
+    if (node.role == Role::kSequencer) domains.insert(node.domain);
+  }
+  EXPECT_THAT(domains, ElementsAre("x", "y", "z"));
+  EXPECT_EQ(config.count(Role::kStorage), 4);
+  EXPECT_EQ(config.count(Role::kEngine), 4);
+}
+
+TEST(HostList, NamedRolesAreKept) {
+  const Config config =
+      laid_out("a sequencer storage\nb storage=2 engine=3\n", {.loops = {{Role::kStorage, 4}}});
+  EXPECT_EQ(config.count(Role::kEngine), 3);
+  EXPECT_EQ(config.find("storage2")->member(), (Member{"storage2", Role::kStorage, "b:7402", "b", 4}));
+}
+
+}  // namespace
+}  // namespace metalog

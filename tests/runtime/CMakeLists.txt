@@ -1,0 +1,1 @@
+metalog_test(runtime metalog_runtime)

@@ -1,0 +1,138 @@
+// What an engine's driver does for its clients, and with bad ones.
+#include <gmock/gmock.h>
+
+#include "runtime/rig.h"
+
+namespace metalog {
+namespace {
+
+using testing::Each;
+using testing::ElementsAre;
+using wire::ErrorCode;
+
+std::unique_ptr<RawClient> welcomed(const TestNode& node, Bytes token = {}) {
+  auto client = std::make_unique<RawClient>(node.member());
+  client->send(wire::Hello{.token = token});
+  EXPECT_EQ(client->next<wire::Welcome>().value().cluster, kCluster);
+  return client;
+}
+
+bool answers(RawClient& client) {
+  client.send(wire::Read{.request = 77, .limit = 1, .tag = Bytes("ours/1")});
+  const auto page = client.next<wire::Page>();
+  return page && page->request == 77;
+}
+
+ErrorCode refusal_of(const TestNode& node, const auto& first_message) {
+  RawClient client(node.member());
+  client.send(first_message);
+  client.send(wire::Read{.request = 1});
+  const ErrorCode code = client.next<wire::Error>().value().code;
+  EXPECT_TRUE(client.closed());
+  return code;
+}
+
+class Clients : public testing::Test {
+ protected:
+  TestNode engine_{{.name = "engine", .role = Role::kEngine}};
+};
+
+TEST_F(Clients, RequestsMayFollowTheHelloInAnyPieces) {
+  Buffer stream;
+  append_message(stream, wire::Hello{});
+  for (uint64_t i = 1; i <= 3; ++i) append_message(stream, wire::Read{.request = i});
+  for (const size_t piece : {size_t{1}, size_t{7}, stream.size()}) {
+    RawClient client(engine_.member());
+    for (size_t at = 0; at < stream.size(); at += piece) client.send_bytes(stream.view().substr(at, piece));
+    ASSERT_TRUE(client.next<wire::Welcome>());
+    for (uint64_t i = 1; i <= 3; ++i) EXPECT_EQ(client.next<wire::Page>().value().request, i);
+  }
+  EXPECT_TRUE(engine_.sees("0: lost", 3));
+}
+
+TEST_F(Clients, ABadStartGetsAnError) {
+  EXPECT_EQ(refusal_of(engine_, wire::Hello{.version = 9}), ErrorCode::kInvalid);
+  EXPECT_EQ(refusal_of(engine_, wire::Hello{.magic = 9}), ErrorCode::kInvalid);
+  EXPECT_EQ(refusal_of(engine_, wire::Read{}), ErrorCode::kInvalid);
+  EXPECT_EQ(refusal_of(TestNode({.name = "relay"}), wire::Hello{}), ErrorCode::kInvalid);
+}
+
+TEST_F(Clients, AMalformedFrameClosesOnlyItsConnection) {
+  const auto good = welcomed(engine_);
+  for (const Bytes frame :
+       {Bytes("\0\0\0\0", 4), Bytes("\x01\0\0\x01", 4), Bytes("GET / HTTP/1.1\r\n\r\n")}) {
+    RawClient first(engine_.member());
+    first.send_bytes(frame);
+    EXPECT_TRUE(first.closed());
+    const auto later = welcomed(engine_);
+    later->send_bytes(frame);
+    EXPECT_TRUE(later->closed());
+  }
+  EXPECT_TRUE(answers(*good));
+}
+
+TEST_F(Clients, AClientCantSendANodesMessage) {
+  const auto client = welcomed(engine_);
+  client->send(Note{"ping"});
+  EXPECT_TRUE(client->closed());
+  EXPECT_EQ(engine_.count("0: ping"), 0);
+}
+
+TEST_F(Clients, RandomFramesCrashNothing) {
+  Random random(1);
+  for (int round = 0; round < 300; ++round) {
+    std::string body(random.below(60), ' ');
+    for (char& letter : body) letter = static_cast<char>(random.next());
+    constexpr std::array<uint8_t, 4> kTypes{wire::Hello::kType, wire::PeerHello::kType, wire::Read::kType, 0};
+    Buffer stream;
+    if (random.chance(0.5)) append_message(stream, wire::Hello{});
+    append_message(stream, Message{kTypes.at(random.below(kTypes.size())), body});
+    stream.append(body);
+    RawClient(engine_.member()).send_bytes(stream.view());
+  }
+  EXPECT_TRUE(answers(*welcomed(engine_)));
+}
+
+TEST_F(Clients, OneThatTakesNoAnswersIsNotReadFromUntilItDoes) {
+  const auto slow = welcomed(engine_);
+  for (uint64_t i = 1; i <= 4; ++i) slow->send(wire::Read{.request = i, .limit = 12 * kMiB});
+  ASSERT_TRUE(eventually([&] { return engine_.metric("client_buffered_bytes")[0] > 4 * kMiB; }));
+  const double taken = engine_.metric("client_messages_total")[0];
+  slow->send(wire::Read{.request = 5});
+  EXPECT_TRUE(answers(*welcomed(engine_)));
+  EXPECT_THAT(engine_.metric("client_messages_total"), ElementsAre(taken + 1));
+  for (uint64_t i = 1; i <= 5; ++i) EXPECT_EQ(slow->next<wire::Page>().value().request, i);
+}
+
+TEST_F(Clients, TheOneThatHoldsTheMostMemoryIsClosed) {
+  const auto good = welcomed(engine_);
+  const auto greedy = welcomed(engine_);
+  Buffer flood;
+  for (int i = 0; i < 20; ++i) append_message(flood, wire::Read{.limit = 15 * kMiB});
+  greedy->send_bytes(flood.view());
+  ASSERT_TRUE(engine_.sees("0: lost"));
+  EXPECT_THAT(engine_.metric("client_buffered_bytes"), ElementsAre(0));
+  EXPECT_TRUE(answers(*good));
+}
+
+TEST(Loops, ClientsAreSpreadEvenly) {
+  TestNode engine({.name = "engine", .role = Role::kEngine, .loops = 4});
+  std::vector<std::unique_ptr<RawClient>> clients(40);
+  for (auto& client : clients) client = welcomed(engine);
+  EXPECT_THAT(engine.metric("client_connections"), Each(10));
+}
+
+TEST(Tokens, AreCheckedAtTheHelloAndForEachRequest) {
+  const Security security(*Secret::from_text(Secret::generate()), {});
+  const TestNode engine({.name = "engine", .role = Role::kEngine, .security = &security});
+  EXPECT_EQ(refusal_of(engine, wire::Hello{}), ErrorCode::kUnauthenticated);
+  const auto client = welcomed(engine, *mint_token(security.secret, {.read = {"ours/"}}));
+  client->send(wire::Read{.request = 9, .limit = 1, .tag = Bytes("theirs/1")});
+  const wire::Error error = client->next<wire::Error>().value();
+  EXPECT_EQ(error.request, 9);
+  EXPECT_EQ(error.code, ErrorCode::kForbidden);
+  EXPECT_TRUE(answers(*client));
+}
+
+}  // namespace
+}  // namespace metalog

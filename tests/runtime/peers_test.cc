@@ -1,0 +1,180 @@
+// Connections between nodes, with and without TLS.
+#include <gmock/gmock.h>
+
+#include "runtime/rig.h"
+
+namespace metalog {
+namespace {
+
+using testing::HasSubstr;
+
+Security fresh_security() { return {*Secret::from_text(Secret::generate()), {}}; }
+
+std::string refusal_of(const TestNode& node, const wire::PeerHello& hello,
+                       const Security* security = nullptr) {
+  Dialer dialer(security != nullptr ? &security->tls : nullptr);
+  const Result<Dialed> outcome = dialer.dial_and_wait({node.member().endpoint, hello});
+  return outcome ? "" : outcome.failure().message;
+}
+
+wire::PeerHello hello_to(const TestNode& node) {
+  return {.cluster = kCluster,
+          .from = make_address(Role::kEngine, 1),
+          .boot = BootId{1},
+          .to = node.member().address()};
+}
+
+class Peers : public testing::TestWithParam<bool> {
+ protected:
+  const Security security_ = fresh_security();
+  const Security* const used_ = GetParam() ? &security_ : nullptr;
+  TestNode engine_{{.name = "a", .role = Role::kEngine, .security = used_}};
+  TestNode relay_{{.name = "b", .loops = 3, .security = used_}};
+};
+
+INSTANTIATE_TEST_SUITE_P(Tls, Peers, testing::Bool());
+
+TEST_P(Peers, AMessageReachesItsLoopAndTheReplyComesBack) {
+  engine_.send(relay_.member(), "ping", 2);
+  ASSERT_TRUE(engine_.sees("0: pong"));
+  EXPECT_EQ(relay_.count("2: ping"), 1);
+  EXPECT_EQ(relay_.count("0: ping"), 0);
+  EXPECT_EQ(engine_.count("0: lost"), 0);
+}
+
+TEST_P(Peers, ALargeMessageArrivesWhole) {
+  std::string words(kMaxMessageBytes - 5, ' ');
+  Random random(1);
+  for (char& letter : words) letter = static_cast<char>(random.next());
+  engine_.send(relay_.member(), words);
+  engine_.send(relay_.member(), "after");
+  ASSERT_TRUE(relay_.sees("0: after"));
+  EXPECT_EQ(relay_.count("0: " + words), 1);
+}
+
+TEST_P(Peers, AHostNameIsLookedUp) {
+  Member named = relay_.member();
+  named.endpoint = text("localhost:", Endpoint::parse(named.endpoint)->port);
+  engine_.send(named, "ping");
+  EXPECT_TRUE(engine_.sees("0: pong"));
+}
+
+TEST_P(Peers, ARestartedPeerIsLostAndThenReachedAgain) {
+  engine_.send(relay_.member(), "ping");
+  ASSERT_TRUE(engine_.sees("0: pong"));
+  relay_.kill();
+  ASSERT_TRUE(engine_.sees("0: lost"));
+  engine_.send(relay_.member(), "refused");
+  ASSERT_TRUE(engine_.sees("0: lost", 2));
+  relay_.start();
+  engine_.send(relay_.member(), "ping");
+  ASSERT_TRUE(engine_.sees("0: pong", 2));
+  EXPECT_EQ(relay_.count("0: refused"), 0);
+}
+
+TEST_P(Peers, DialsThatCrossLoseNothing) {
+  TestNode other({.name = "c", .security = used_});
+  std::atomic<int> ready = 0;
+  const auto send_with_the_other = [&](TestNode& from, const TestNode& to) {
+    from.run([&](Env& env) {
+      ++ready;
+      CHECK(eventually([&] { return ready == 2; }));
+      env.introduce(to.member());
+      env.send(to.member().address(), Note{"ping"});
+    });
+  };
+  std::jthread second([&] { send_with_the_other(other, relay_); });
+  send_with_the_other(relay_, other);
+  EXPECT_TRUE(relay_.sees("0: pong"));
+  EXPECT_TRUE(other.sees("0: pong"));
+}
+
+TEST_P(Peers, ANodeThatMovedIsFoundAtEitherAddress) {
+  Member stale = relay_.member();
+  stale.endpoint = engine_.member().endpoint;
+  engine_.run([&](Env& env) { env.introduce(relay_.member()); });
+  engine_.send(stale, "ping");
+  ASSERT_TRUE(engine_.sees("0: lost"));
+  engine_.send(stale, "ping");
+  EXPECT_TRUE(engine_.sees("0: pong"));
+}
+
+TEST_P(Peers, TheBacklogToAStuckPeerIsBounded) {
+  engine_.send(relay_.member(), "ping");
+  ASSERT_TRUE(engine_.sees("0: pong"));
+  size_t largest = 0;
+  relay_.run([&](Env& /*stuck*/) {
+    for (int i = 0; i < 100; ++i) {
+      engine_.send(relay_.member(), std::string(kMiB, 'x'));
+      engine_.run(
+          [&](Env& env) { largest = std::max(largest, env.backlog_bytes(relay_.member().address())); });
+    }
+  });
+  EXPECT_GT(largest, 0);
+  EXPECT_LE(largest, 34 * kMiB);
+}
+
+TEST_P(Peers, AWrongHelloIsRefusedWithItsReason) {
+  const auto with = [&](const auto& change) {
+    wire::PeerHello hello = hello_to(relay_);
+    change(hello);
+    return refusal_of(relay_, hello, used_);
+  };
+  EXPECT_EQ(with([](auto&) {}), "");
+  EXPECT_THAT(with([](auto& hello) { hello.cluster = ClusterId{7}; }), HasSubstr("another cluster"));
+  EXPECT_THAT(with([](auto& hello) { hello.greeting.version = 9; }), HasSubstr("version 1"));
+  EXPECT_THAT(with([](auto& hello) { hello.to = with_loop(hello.to, 3); }), HasSubstr("3 loops"));
+  EXPECT_THAT(with([](auto& hello) { hello.to = address_of(Role::kRelay, "c"); }), HasSubstr("this is b"));
+  EXPECT_THAT(with([](auto& hello) { hello.from = make_address(Role::kClient, 1); }),
+              HasSubstr("isn't a node's"));
+}
+
+TEST_P(Peers, ASeedSaysWhichClusterItIs) {
+  Dialer dialer(used_ != nullptr ? &used_->tls : nullptr);
+  const Result<Dialed> answer = dialer.dial_and_wait({relay_.member().endpoint});
+  ASSERT_TRUE(answer);
+  EXPECT_EQ(answer->welcome.cluster, kCluster);
+  EXPECT_EQ(answer->welcome.seeds, std::vector{relay_.member()});
+}
+
+TEST(Secrets, OnlyNodesWithTheSameSecretConnect) {
+  const Security ours = fresh_security();
+  const Security theirs = fresh_security();
+  const TestNode secure({.name = "a", .security = &ours});
+  const TestNode plain({.name = "b"});
+  EXPECT_THAT(refusal_of(secure, hello_to(secure)), HasSubstr("the cluster's secret"));
+  EXPECT_THAT(refusal_of(secure, {}), HasSubstr("the cluster's secret"));
+  EXPECT_THAT(refusal_of(secure, hello_to(secure), &theirs), HasSubstr("same secret"));
+  EXPECT_NE(refusal_of(plain, hello_to(plain), &ours), "");
+}
+
+TEST(Frames, AMalformedOneFromAPeerClosesItsConnection) {
+  TestNode node({.name = "a"});
+  RawClient peer(node.member());
+  peer.send(hello_to(node));
+  ASSERT_TRUE(peer.next<wire::PeerWelcome>());
+  peer.send(Note{"before"});
+  peer.send_bytes("\xff\xff\xff\xff");
+  EXPECT_TRUE(peer.closed());
+  EXPECT_TRUE(node.sees("0: lost"));
+  EXPECT_EQ(node.count("0: before"), 1);
+}
+
+TEST(Frames, ANewBootReplacesAHalfOpenConnection) {
+  TestNode node({.name = "a"});
+  wire::PeerHello hello = hello_to(node);
+  RawClient before(node.member());
+  before.send(hello);
+  ASSERT_TRUE(before.next<wire::PeerWelcome>());
+  hello.boot = BootId{2};
+  RawClient after(node.member());
+  after.send(hello);
+  ASSERT_TRUE(after.next<wire::PeerWelcome>());
+  after.send(Note{"ping"});
+  EXPECT_TRUE(after.next<Note>());
+  EXPECT_TRUE(before.closed());
+  EXPECT_EQ(node.count("0: lost"), 1);
+}
+
+}  // namespace
+}  // namespace metalog

@@ -1,0 +1,1 @@
+metalog_test(security metalog_security)

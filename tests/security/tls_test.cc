@@ -1,0 +1,106 @@
+#include "security/tls.h"
+
+#include <gtest/gtest.h>
+#include <openssl/pem.h>
+#include <openssl/ssl.h>
+
+#include "security/openssl.h"
+
+namespace metalog {
+namespace {
+
+Secret secret_of(char letter) { return *Secret::from_text(std::string(32, letter)); }
+
+TlsContext context_of(char letter) {
+  return {secret_of(letter), make_server_identity(secret_of(letter), {"::1", "db"})};
+}
+
+bool shake_hands(TlsChannel& dialing, TlsChannel& accepting) {
+  Buffer plain;
+  Buffer answer;
+  for (int round = 0; round < 2; ++round) {
+    Buffer question;
+    if (!dialing.open(answer.view(), plain, question)) return false;
+    answer.clear();
+    if (!accepting.open(question.view(), plain, answer)) return false;
+  }
+  return true;
+}
+
+// As a client library would connect: it trusts one authority, and checks one name.
+bool client_accepts(TlsChannel& server, const std::string& authority_pem, const char* name) {
+  const Owned<SSL_CTX, SSL_CTX_free> context(SSL_CTX_new(TLS_client_method()));
+  const Owned<BIO, BIO_free> pem(BIO_new_mem_buf(authority_pem.c_str(), -1));
+  const Owned<X509, X509_free> authority(PEM_read_bio_X509(pem.get(), nullptr, nullptr, nullptr));
+  X509_STORE_add_cert(SSL_CTX_get_cert_store(context.get()), authority.get());
+  X509_STORE_set_flags(SSL_CTX_get_cert_store(context.get()), X509_V_FLAG_X509_STRICT);
+  SSL* session = SSL_new(context.get());
+  SSL_set_verify(session, SSL_VERIFY_PEER, nullptr);
+  SSL_set1_host(session, name);
+  SSL_set_connect_state(session);
+  TlsChannel client(session);
+  return shake_hands(client, server) && client.established();
+}
+
+TEST(Tls, NodesWithOneSecretTalkInPrivate) {
+  const TlsContext context = context_of('a');
+  const auto dialing = context.dial_node();
+  const auto accepting = context.accept();
+  ASSERT_TRUE(shake_hands(*dialing, *accepting));
+  EXPECT_TRUE(dialing->with_node() && accepting->with_node());
+  Buffer sealed;
+  Buffer plain;
+  Buffer reply;
+  ASSERT_TRUE(dialing->seal("a shipment", sealed));
+  EXPECT_EQ(sealed.view().find("shipment"), Bytes::npos);
+  for (size_t i = 0; i < sealed.size(); ++i)
+    ASSERT_TRUE(accepting->open(sealed.view().substr(i, 1), plain, reply));
+  EXPECT_EQ(plain.view(), "a shipment");
+  EXPECT_FALSE(accepting->open(sealed.view(), plain, reply)) << "a replay";
+}
+
+TEST(Tls, AConnectionOutlivesItsFirstKey) {
+  const TlsContext context = context_of('a');
+  const auto dialing = context.dial_node();
+  const auto accepting = context.accept();
+  ASSERT_TRUE(shake_hands(*dialing, *accepting));
+  Buffer sealed;
+  Buffer plain;
+  Buffer reply;
+  size_t key_updates = 0;
+  constexpr size_t kOneLetterSealed = 23;
+  for (size_t i = 0; i <= TlsChannel::kRecordsForEachKey + 1; ++i) {
+    sealed.clear();
+    plain.clear();
+    ASSERT_TRUE(dialing->seal("x", sealed) && accepting->open(sealed.view(), plain, reply) &&
+                plain.view() == "x");
+    key_updates += sealed.size() > kOneLetterSealed ? 1 : 0;
+  }
+  EXPECT_EQ(key_updates, 1);
+}
+
+TEST(Tls, NodesWithDifferentSecretsDont) {
+  const TlsContext ours = context_of('a');
+  const TlsContext theirs = context_of('b');
+  EXPECT_FALSE(shake_hands(*ours.dial_node(), *theirs.accept()));
+}
+
+TEST(Tls, AClientVerifiesTheEngineAndIsNeverTakenForANode) {
+  const TlsContext context = context_of('a');
+  const std::string authority = authority_certificate(secret_of('a'));
+  for (const char* name : {kServerName, "db", "::1"}) {
+    const auto server = context.accept();
+    EXPECT_TRUE(client_accepts(*server, authority, name)) << name;
+    EXPECT_TRUE(server->established());
+    EXPECT_FALSE(server->with_node());
+  }
+  EXPECT_FALSE(client_accepts(*context.accept(), authority, "elsewhere"));
+  EXPECT_FALSE(client_accepts(*context.accept(), authority_certificate(secret_of('b')), kServerName));
+}
+
+TEST(Tls, TheAuthorityIsTheSameEveryTime) {
+  EXPECT_EQ(authority_certificate(secret_of('a')), authority_certificate(secret_of('a')));
+}
+
+}  // namespace
+}  // namespace metalog

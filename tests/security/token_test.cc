@@ -1,0 +1,85 @@
+#include "security/token.h"
+
+#include <gmock/gmock.h>
+
+#include "wire/client.h"
+
+namespace metalog {
+namespace {
+
+using testing::HasSubstr;
+
+Secret secret_of(char letter) { return *Secret::from_text(std::string(32, letter)); }
+
+bool allows(const Rights& rights, const auto& request) {
+  const std::string body = encoded(request);
+  return !refusal(rights, {request.kType, body});
+}
+
+bool allows_append(const Rights& rights, const std::vector<std::vector<Bytes>>& tags_of_records) {
+  Buffer records;
+  for (const auto& tags : tags_of_records)
+    append_record(records, tags[0], "id", std::span(tags).subspan(1), "data");
+  return allows(rights, wire::Append{.records = records.view()});
+}
+
+TEST(Secret, AShortOneIsRefusedAndALineEndDoesntCount) {
+  EXPECT_THAT(Secret::from_text("hunter2" + std::string(40, '\n')).failure().message,
+              HasSubstr("at least 32"));
+  EXPECT_EQ(Secret::from_text(std::string(32, 'a') + "\r\n")->key_for("x"), secret_of('a').key_for("x"));
+  EXPECT_NE(secret_of('a').key_for("x"), secret_of('a').key_for("y"));
+  EXPECT_FALSE(Secret::from_file(testing::TempDir()));
+}
+
+TEST(Token, CarriesItsRights) {
+  const Rights rights{.read = {"a/", "b\xc3\xa9"}, .append = {"a/"}, .expires_ms = 1000};
+  const std::string token = *mint_token(secret_of('a'), rights);
+  EXPECT_EQ(*check_token(secret_of('a'), token, 999), rights);
+  EXPECT_THAT(check_token(secret_of('a'), token, 1000).failure().message, HasSubstr("expired"));
+  EXPECT_FALSE(check_token(secret_of('b'), token, 0));
+}
+
+TEST(Token, AnyChangeOrCutSpoilsIt) {
+  const std::string token = *mint_token(secret_of('a'), {.read = {"a/"}});
+  for (size_t i = 0; i < token.size(); ++i) {
+    std::string changed = token;
+    changed[i] = changed[i] == '0' ? '1' : '0';
+    EXPECT_FALSE(check_token(secret_of('a'), changed, 0)) << i;
+    EXPECT_FALSE(check_token(secret_of('a'), token.substr(0, i), 0)) << i;
+  }
+}
+
+TEST(Token, OneThatNoEngineWouldTakeIsNotMade) {
+  EXPECT_FALSE(mint_token(secret_of('a'), {.read = std::vector<std::string>(20, std::string(200, 'x'))}));
+}
+
+TEST(Rights, AnAppendNeedsEveryTagOfEveryRecord) {
+  const Rights rights{.read = {""}, .append = {"a/", "b/"}, .admin = true};
+  EXPECT_TRUE(allows_append(rights, {{"a/1", "b/1"}, {"a/1"}}));
+  EXPECT_FALSE(allows_append(rights, {{"a"}}));
+  EXPECT_FALSE(allows_append(rights, {{"a/1", "b/1", "c/1"}}));
+  EXPECT_FALSE(allows_append(rights, {{"a/1"}, {"a/1", "c/1"}}));
+  EXPECT_FALSE(allows(rights, wire::Append{.records = "junk"}));
+}
+
+TEST(Rights, TheWholeLogNeedsTheEmptyPrefixButAnyoneGetsTheTail) {
+  const Rights rights{.read = {"a/"}, .append = {""}, .admin = true};
+  EXPECT_TRUE(allows(rights, wire::Read{.limit = 1, .tag = Bytes("a/1")}));
+  EXPECT_FALSE(allows(rights, wire::Read{.limit = 0, .tag = Bytes("b/1")}));
+  EXPECT_FALSE(allows(rights, wire::Read{.limit = 1}));
+  EXPECT_FALSE(allows(rights, wire::Read{.limit = 0, .id = Bytes("id")}));
+  EXPECT_TRUE(allows({}, wire::Read{.limit = 0}));
+  EXPECT_TRUE(allows({.read = {""}}, wire::Read{.limit = 1}));
+}
+
+TEST(Rights, TrimsAndCommandsNeedAdmin) {
+  for (const bool admin : {false, true}) {
+    const Rights rights{.read = {""}, .append = {""}, .admin = admin};
+    EXPECT_EQ(allows(rights, wire::Trim{}), admin);
+    EXPECT_EQ(allows(rights, wire::Admin{}), admin);
+    EXPECT_FALSE(allows(rights, wire::Done{}));
+  }
+}
+
+}  // namespace
+}  // namespace metalog
