@@ -7,6 +7,7 @@ namespace {
 
 constexpr size_t kMinPartBytes = 16 * kKiB;
 constexpr size_t kSpareWorkspaces = 4;
+constexpr Duration kReadAheadLife = 100ms;
 
 }  // namespace
 
@@ -18,8 +19,10 @@ Scans::Scans(const Context& context)
 
 void Scans::start(const Caller& caller, const wire::Read& request) {
   ++started_;
+  const Query query = Query::from(request, context_.env.now);
+  if (claim_page_read_ahead(caller, query)) return;
   Scan& scan = slots_.acquire();
-  scan = {.token = scan.token, .caller = caller, .query = Query::from(request, context_.env.now)};
+  scan = {.token = scan.token, .caller = caller, .query = query};
   slots_.set_timer(scan, caller.deadline);
   if (!scan.query.needs_fence(context_)) return pin(scan, false);
   fencing_.add(scan.token);
@@ -165,20 +168,61 @@ void Scans::drop_parts(Scan& scan) {
 }
 
 void Scans::finish(Scan& scan) {
+  if (scan.ahead) {
+    scan.stage = Stage::kReady;
+    return;
+  }
   records_ += scan.count;
   const SeqNum last = scan.query.backward ? scan.high + 1 : scan.low;
   const Bytes items = scan.space ? scan.space->page.view() : Bytes();
-  context_.clients.answer_page(
-      scan.caller, scan.query.page(scan.caller, scan.snapshot, items, last, scan.low < scan.high));
+  const wire::Page page = scan.query.page(scan.caller, scan.snapshot, items, last, scan.low < scan.high);
+  if (page.more && scan.query.upto && !scan.query.backward && scan.caller.large_page) {
+    context_.env.send(scan.caller.client, page);
+    return read_ahead(scan);
+  }
+  context_.clients.answer_page(scan.caller, page);
   close(scan);
 }
 
+// The client is paging through a snapshot. The shards can work on the next page while it takes in this one.
+void Scans::read_ahead(Scan& scan) {
+  scan.ahead = true;
+  ahead_.push_back(&scan);
+  scan.caller.deadline = context_.env.now + kReadAheadLife;
+  scan.query.after = scan.low;
+  scan.count = 0;
+  scan.space->page.clear();
+  open_window(scan);
+}
+
+bool Scans::claim_page_read_ahead(const Caller& caller, const Query& query) {
+  const auto found = std::ranges::find_if(ahead_, [&](const Scan* scan) {
+    return scan->caller.client == caller.client && scan->query.after == query.after &&
+           scan->query.upto == query.upto && scan->query.limit == query.limit && !query.backward;
+  });
+  if (found == ahead_.end()) return false;
+  Scan& scan = **found;
+  ahead_.erase(found);
+  scan.ahead = false;
+  context_.clients.release(caller);  // The scan still holds what its first request reserved.
+  scan.caller.request = caller.request;
+  scan.caller.deadline = caller.deadline;
+  slots_.set_timer(scan, caller.deadline);
+  if (scan.stage == Stage::kReady) finish(scan);
+  return true;
+}
+
 void Scans::refuse(Scan& scan, const Refusal& refusal) {
-  context_.clients.refuse(scan.caller, refusal);
+  if (scan.ahead) {
+    context_.clients.release(scan.caller);
+  } else {
+    context_.clients.refuse(scan.caller, refusal);
+  }
   close(scan);
 }
 
 void Scans::close(Scan& scan) {
+  if (scan.ahead) std::erase(ahead_, &scan);
   drop_parts(scan);
   if (scan.space && spare_.size() < kSpareWorkspaces) spare_.push_back(std::move(scan.space));
   scan.space.reset();

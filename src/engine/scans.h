@@ -23,7 +23,7 @@ class Scans {
   void describe(Health& health) const;
 
  private:
-  enum class Stage : uint8_t { kFencing, kWaiting, kWantsPermit, kFetching };
+  enum class Stage : uint8_t { kFencing, kWaiting, kWantsPermit, kFetching, kReady };
 
   struct Place {
     uint32_t offset = 0;
@@ -42,6 +42,7 @@ class Scans {
     Caller caller;
     Query query;
     Stage stage{};
+    bool ahead = false;  // It reads the page that its client is expected to ask for next.
     SeqNum snapshot;
     SeqNum low;  // What is left to read is (low, high],
     SeqNum high;
@@ -72,6 +73,8 @@ class Scans {
   void drop_parts(Scan& scan);
   void on_timer(Scan& scan);
   void finish(Scan& scan);
+  void read_ahead(Scan& scan);
+  bool claim_page_read_ahead(const Caller& caller, const Query& query);
   void refuse(Scan& scan, const Refusal& refusal);
   void close(Scan& scan);
 
@@ -81,6 +84,7 @@ class Scans {
   FenceQueue fencing_;
   std::vector<Token> waiting_;
   SeqNum woken_at_;
+  std::vector<Scan*> ahead_;    // Each holds a permit, so there are few.
   std::vector<SeqNum> newest_;  // By shard: none of its records is later.
   std::vector<std::unique_ptr<Workspace>> spare_;
   size_t item_bytes_ = kKiB;  // As last seen.

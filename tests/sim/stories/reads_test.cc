@@ -36,6 +36,20 @@ TEST_F(Reading, APageIsFullThoughItsFirstFetchWasSmall) {
   EXPECT_EQ(engine(1).call(Read{}).seqs(), seqs);
 }
 
+TEST_F(Reading, AScanReadsOnePageAheadAndLetsGoOfOneThatIsNotAskedFor) {
+  const std::vector<SeqNum> seqs = append_many(tag, 16, 40 * kKiB);
+  Host& host = engine(1).host();
+  Read read{.upto = seqs.back(), .limit = 4};
+  read = next_page(read, engine(1).call(read));
+  read = next_page(read, engine(1).call(read));
+  cluster.run_for(10ms);
+  const size_t filter = cluster.drop({.types = {wire::Fetch::kType}});
+  EXPECT_EQ(engine(1).call(read).seqs(), std::vector(seqs.begin() + 8, seqs.begin() + 12));
+  network().remove_filter(filter);
+  cluster.run_for(1s);
+  EXPECT_EQ(host.metric("engine_request_bytes"), 0);
+}
+
 TEST_F(Reading, ARecordIsFoundByItsRequestId) {
   const SeqNum seq = append(tag, "charge");
   append(tag, "ship");
