@@ -1,0 +1,53 @@
+import json
+import os
+import signal
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+
+from command_case import CommandCase
+
+
+class Bench(CommandCase):
+    def bench(self, *arguments: str) -> dict[str, Any]:
+        report: dict[str, Any] = json.loads(self.output("bench", *arguments, "--json"))
+        self.assertEqual((report["wrong_answers"], report["errors"]), (0, 0), report)
+        self.assertGreater(report["steps_per_s"], 0)
+        return report
+
+    def test_reports_the_fields_that_scripts_rely_on(self) -> None:
+        saved = str(self.cluster.dir / "results")
+        config = str(self.cluster.dir / "cluster.toml")
+        for flags in ([], ["--rate", "500", "--config", config]):
+            report = self.bench("--functions", "20", "--seconds", "2", "--out", saved, *flags)
+            for kind in ("append_ms", "read_ms"):
+                latency = report[kind]
+                self.assertTrue(0 < latency["p50"] <= latency["p99"] <= latency["p999"] <= latency["max"])
+                self.assertGreater(latency["mean"], 0)
+            self.assertGreater(report["server_cpu_us_per_step"], 0)
+            self.assertEqual(report["nodes_measured"], len(self.cluster.nodes()))
+            self.assertEqual(self.bench("merge", saved), report)
+        self.assertIn("twice", self.refusal("bench", "merge", saved, saved))
+
+    def test_its_history_passes_the_checker_though_an_engine_dies(self) -> None:
+        history = str(self.cluster.dir / "history")
+        engine = self.cluster.nodes("engine")[0]["pid"]
+        flags = ["--functions", "20", "--seconds", "3", "--trim", "1", "--history", history]
+        with ThreadPoolExecutor() as pool:
+            running = pool.submit(self.bench, *flags)
+            while int(self.output("tail")) == 0 and not running.done():
+                pass
+            os.kill(engine, signal.SIGKILL)
+            self.assertGreater(running.result()["retries"], 0)
+        self.target = []
+        self.assertIn("No breach", self.output("check", *map(str, self.cluster.dir.glob("history.*"))))
+
+    def test_the_other_jobs(self) -> None:
+        self.assertEqual(self.bench("fill", "--records", "2000")["steps"], 2000)
+        self.assertEqual(self.bench("replay", "--records", "2000")["steps"], 100)
+        self.assertEqual(self.bench("scan")["steps"], 1)
+        for job in ("hot", "waiters", "--simple", "--sticky", "--connection-per-function"):
+            self.bench(job, "--functions", "20", "--seconds", "1", "--warmup", "0")
+
+    def test_a_wrong_answer_fails_the_command(self) -> None:
+        result = self.attempt("bench", "replay", "--name", "never-filled", "--records", "20", "--json")
+        self.assertEqual((result.returncode, json.loads(result.stdout)["wrong_answers"]), (1, 1))

@@ -1,0 +1,92 @@
+import base64
+import json
+import subprocess
+import tomllib
+
+from command_case import CommandCase
+from local_cluster import METALOG
+
+
+class Records(CommandCase):
+    def seqs(self, *arguments: str) -> list[int]:
+        return [json.loads(line)["seq"] for line in self.output(*arguments, "--json").splitlines()]
+
+    def engine_addresses(self) -> list[str]:
+        config = tomllib.loads((self.cluster.dir / "cluster.toml").read_text())
+        return [node["address"] for node in config["node"] if node["role"] == "engine"]
+
+    def test_any_bytes_come_back_and_keep_to_their_line(self) -> None:
+        data = bytes(range(256))
+        self.assertEqual(self.output("append", 'a "b"\n', "--id", "é", "--also", "c", stdin=data), "1\n")
+        record = json.loads(self.output("latest", "c", "--json"))
+        self.assertEqual((record["tag"], record["id"], record["also"]), ('a "b"\n', "é", ["c"]))
+        self.assertEqual(base64.b64decode(record["data"]), data)
+        line = self.output("read")
+        self.assertEqual((line.count("\n"), line.count("\t"), line.count("\x1b")), (1, 3, 0))
+
+    def test_ids_and_conditions(self) -> None:
+        for _ in range(2):
+            self.assertEqual(self.output("append", "t", "x", "--id", "one", "--if-last", "0"), "1\n")
+        self.assertIn("id_reused", self.refusal("append", "t", "y", "--id", "one"))
+        self.assertIn("conflict", self.refusal("append", "t", "y", "--if-last", "0"))
+        self.assertEqual(self.output("tail"), "1\n")
+
+    def test_bad_input_appends_nothing(self) -> None:
+        self.assertIn("1048576", self.refusal("append", "t", stdin=bytes(2**20 + 1)))
+        self.assertIn("empty", self.refusal("append", "", "x"))
+        self.assertIn("empty", self.refusal("append", "t", "x", "--id", ""))
+        self.assertIn("whole number", self.refusal("append", "t", "x", "--if-last", ""))
+        self.assertIn("whole number", self.refusal("trim", "--before=-1"))
+        self.assertIn("empty", self.refusal("read", ""))
+        self.assertEqual(self.output("tail"), "0\n")
+
+    def test_ranges_and_trims(self) -> None:
+        for tag in "ababa":
+            self.output("append", tag, "x")
+        self.assertEqual(self.seqs("read", "a", "--after", "1"), [3, 5])
+        self.assertEqual(self.seqs("read", "--upto", "4", "--backward", "--limit", "3"), [4, 3, 2])
+        self.assertEqual(self.seqs("latest", "a", "--upto", "4"), [3])
+        self.output("trim", "--before", "5")
+        self.assertIn("--after 4", self.refusal("read", "a"))
+        self.assertIn("trimmed", self.refusal("latest", "b"))
+        self.output("trim", "--before", "5", "--forget")
+        self.assertEqual(self.output("latest", "b", "--json"), "null\n")
+
+    def test_a_follower_outlasts_a_restart(self) -> None:
+        self.output("append", "t", "before")
+        command = [METALOG, "read", "t", "--follow", "--limit", "2", *self.target]
+        with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as follower:
+            self.addCleanup(follower.kill)
+            assert follower.stdout is not None
+            first = follower.stdout.readline()
+            self.cluster.run("down")
+            self.cluster.run("up")
+            self.output("append", "t", "after")
+            self.assertEqual([line.split()[-1] for line in [first, *follower.stdout]], ["before", "after"])
+
+    def test_a_flag_beats_the_environment(self) -> None:
+        self.environment["METALOG_ENDPOINT"] = "nonsense"
+        self.assertEqual(self.output("tail"), "0\n")
+        self.target = []
+        self.assertIn("nonsense", self.refusal("tail"))
+        self.environment["METALOG_ENDPOINT"] = ",".join(self.engine_addresses())
+        self.assertEqual(self.output("tail"), "0\n")
+
+    def test_tls_trusts_only_the_given_authority(self) -> None:
+        self.target = []
+        for name in ("own", "other"):
+            secret = str(self.cluster.dir / f"{name}.secret")
+            self.output("secret", secret)
+            (self.cluster.dir / f"{name}.pem").write_text(self.output("ca", "--secret-file", secret))
+        self.cluster.run("down")
+        config = self.cluster.dir / "cluster.toml"
+        config.write_text(config.read_text().replace("[cluster]", '[cluster]\nsecret_file = "own.secret"'))
+        self.cluster.run("up")
+        token = self.output("token", "--config", str(config), "--all").strip()
+        self.target = ["--endpoint", f"tls://{self.engine_addresses()[0]}"]
+        own, other = (f"--ca={self.cluster.dir / name}.pem" for name in ("own", "other"))
+        self.assertEqual(self.output("append", "t", own, "--token", token, stdin=bytes(2**20)), "1\n")
+        self.assertEqual(self.seqs("read", own, "--token", token), [1])
+        self.assertIn("unauthenticated", self.refusal("tail", own))
+        self.assertIn("certificate verify failed", self.refusal("tail", other, "--timeout", "2"))
+        self.assertIn("CA file", self.refusal("tail"))
