@@ -7,6 +7,7 @@ namespace metalog {
 namespace {
 
 constexpr int kMaxDoublings = 5;
+constexpr Duration kDiskGrace = 50ms;
 constexpr Duration kRestfulInterval = 250ms;
 // How long a new shard waits for the primary that the placement meant it to have.
 constexpr Duration kFirstPrimaryWait = 1s;
@@ -80,7 +81,12 @@ void Failover::watch(ShardId shard, MetaIndex commit) {
   const wire::ShardReport* primary = progress_.report(shard, state.primary);
   const bool idle = primary == nullptr || primary->epoch != state.epoch || primary->written <= watch.length;
   if (advanced || idle || progress_.durable_on_quorum(shard) != state.ordered) watch.moving = now;
-  restful_ &= idle;
+  const Offset held = progress_.held(shard, state.primary);
+  if (new_epoch || primary == nullptr || held >= watch.owed) {
+    watch.owed = watch.length;
+    watch.owed_at = now;
+  }
+  restful_ &= idle && held >= watch.length;
   const bool rested = idle && now - watch.since > 4 * timeout_after(watch.doublings);
   if (advanced || rested) watch.doublings = 0;
 }
@@ -94,6 +100,8 @@ Failover::Fault Failover::diagnose(ShardId shard) const {
   const Duration timeout = timeout_after(watch.doublings);
   if (clock_.now() - watch.since < timeout - Progress::kSilence) return Fault::kNone;
   if (progress_.absence(state.primary) >= timeout) return Fault::kSilent;
+  // Followers hide this from the cuts, until the primary needs to read its disk or runs out of memory.
+  if (clock_.now() - watch.owed_at >= timeout + kDiskGrace) return Fault::kSlowDisk;
   return stalled(shard, timeout) ? Fault::kStalled : Fault::kNone;
 }
 
@@ -127,7 +135,11 @@ std::optional<entry::Boot> Failover::replace(ShardId shard, Fault fault) {
 
 std::optional<entry::Boot> Failover::first_primary(ShardId shard) const {
   const std::span<const Address> replicas = tip_.shard(shard).replicas;
-  const bool patient = clock_.now() - watches_[shard].since < kFirstPrimaryWait && replicas.size() > 1;
+  // Replicas that hold another metalog's records halt and never report, so they keep this one out of use.
+  const size_t reporting = std::ranges::count_if(
+      replicas, [&](Address replica) { return progress_.report(shard, replica) != nullptr; });
+  if (reporting <= tip_.f()) return std::nullopt;
+  const bool patient = clock_.now() - watches_[shard].since < kFirstPrimaryWait;
   return choose(shard, patient ? replicas.first(1) : replicas);
 }
 
@@ -165,18 +177,28 @@ std::optional<entry::ShardChange> Failover::spread() const {
   return std::nullopt;
 }
 
+const char* Failover::reason(Fault fault) {
+  switch (fault) {
+    case Fault::kRestarted:
+      return "has restarted";
+    case Fault::kSilent:
+      return "is silent or slow";
+    case Fault::kStalled:
+      return "gets nothing ordered";
+    case Fault::kSlowDisk:
+      return "has a slow disk";
+    default:
+      return "is leaving or damaged, or a disk is full";
+  }
+}
+
 void Failover::blame(ShardId shard, Fault fault) {
   const Address primary = tip_.shard(shard).primary;
   const Member* member = tip_.member_at(primary);
-  const char* why = fault == Fault::kRestarted ? "has restarted"
-                    : fault == Fault::kSilent  ? "is silent or slow"
-                    : fault == Fault::kStalled ? "gets nothing ordered"
-                                               : "is leaving or damaged, or a disk is full";
-  env_.log(
-      Severity::kInfo,
-      text("shard ", shard, " fails over: ", member != nullptr ? member->name : "its primary", " ", why));
+  env_.log(Severity::kInfo, text("shard ", shard, " fails over: ",
+                                 member != nullptr ? member->name : "its primary", " ", reason(fault)));
   ++count_;
-  if (fault != Fault::kSilent && fault != Fault::kStalled) return;
+  if (fault == Fault::kRestarted || fault == Fault::kUnfit) return;
 
   watches_[shard].doublings = std::min(watches_[shard].doublings + 1, kMaxDoublings);
   Probation& probation = probations_[primary];

@@ -26,7 +26,9 @@ class Failover {
     MetaIndex started;  // No earlier than the epoch's entry.
     Time since{};       // When that was committed.
     Offset length;
-    Time moving{};  // When it last advanced, or had nothing to wait for.
+    Time moving{};   // When it last advanced, or had nothing to wait for.
+    Offset owed;     // What was ordered
+    Time owed_at{};  // when the primary's disk had last caught up with the `owed` before.
     int doublings = 0;
   };
   struct Probation {
@@ -37,7 +39,7 @@ class Failover {
     int loop = 0;
     int node = 0;
   };
-  enum class Fault { kNone, kNoPrimary, kRestarted, kSilent, kStalled, kUnfit };
+  enum class Fault { kNone, kNoPrimary, kRestarted, kSilent, kStalled, kSlowDisk, kUnfit };
 
   bool nothing_new() const;
   void watch(ShardId shard, MetaIndex commit);
@@ -46,6 +48,7 @@ class Failover {
   std::optional<entry::Boot> replace(ShardId shard, Fault fault);
   std::optional<entry::Boot> first_primary(ShardId shard) const;
   std::optional<entry::ShardChange> spread() const;
+  static const char* reason(Fault fault);
   void blame(ShardId shard, Fault fault);
 
   bool out_of_room(ShardId shard) const;

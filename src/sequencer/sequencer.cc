@@ -29,7 +29,7 @@ class Sequencer final : public Actor {
     clock_.advance(env_.now);
     if (const auto request = message.as<wire::FenceRequest>()) {
       ++fences_;
-      env_.send(from, raft_.fence(*request));
+      env_.send(from, raft_.fence(*request, in_use()));
     } else if (raft_.receive(from, message)) {
       follow_role();
     } else if (!publisher_.receive(from, message) && leader_) {
@@ -73,6 +73,8 @@ class Sequencer final : public Actor {
       health.problem = "no sequencer leads: that takes a majority of voters, or else all the sequencers";
     } else if (!raft_.voter()) {
       health.problem = "it is a learner, and is catching up";
+    } else if (!in_use()) {
+      health.problem = "no shard has begun: storage nodes are down, or have refused this metalog";
     }
     health.gauge("sequencer_leader", "1 while this sequencer leads.", raft_.serving() ? 1 : 0);
     health.gauge("sequencer_voter", "0 while this sequencer is a learner.", raft_.voter() ? 1 : 0);
@@ -101,6 +103,16 @@ class Sequencer final : public Actor {
       env_.reboot(text("can't open the metalog: ", failure.message));
     }
     return kNever;
+  }
+
+  // Sequencers that have all lost their disks found a second metalog. Until storage nodes have accepted it, a
+  // fence could pass a log that has records off as empty.
+  bool in_use() const {
+    const State& state = log_.committed();
+    for (ShardId shard = 0; shard < state.shard_count(); ++shard) {
+      if (state.shard(shard).epoch != Epoch()) return true;
+    }
+    return false;
   }
 
   void on_commit(Bytes entry) {

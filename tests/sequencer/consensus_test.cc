@@ -304,6 +304,12 @@ TEST(Rule8HashChain, ASequencerStopsOnMeetingAnotherHistory) {
   }));
 }
 
+TEST(Rule8HashChain, AMetalogThatNoStorageNodeHasAcceptedGivesNoFence) {
+  Rig rig({.scripted = true});
+  EXPECT_FALSE(rig.gets_fence());
+  EXPECT_THAT(rig.leader().health().problem, HasSubstr("no shard has begun"));
+}
+
 TEST(Rule9Compaction, AnEmptySequencerLearnsEveryEpochFromASnapshot) {
   Rig rig({.snapshot_every_entries = 20});
   rig.load();

@@ -76,6 +76,16 @@ TEST(SlowPrimary, IsReplacedThoughItsReportsKeepComing) {
   EXPECT_EQ(rig.primaries_on(store), 0);
 }
 
+TEST(SlowPrimary, IsReplacedThoughFollowersHideItsHungDisk) {
+  Loaded rig;
+  Host& store = rig.primary(0);
+  rig.knobs(store).sync = 1h;
+  rig.world.run_for(240ms);
+  EXPECT_EQ(rig.primaries_on(store), 0);
+  rig.world.run_for(10s);
+  EXPECT_EQ(rig.primaries_on(store), 0);
+}
+
 TEST(LeavingPrimary, IsReplacedBeforeItStops) {
   Loaded rig;
   Host& store = rig.primary(0);

@@ -40,7 +40,8 @@ class Raft {
   bool has_leader() const;
   const Log& log() const { return log_; }
   const std::vector<Address>& sequencers() const { return sequencers_; }
-  wire::FenceReply fence(const wire::FenceRequest& request) const;
+  // Unless `may_lead`, even a leader answers as a mere voter.
+  wire::FenceReply fence(const wire::FenceRequest& request, bool may_lead) const;
   // Never campaigns again.
   void retire() { retired_ = true; }
 
