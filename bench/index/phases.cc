@@ -16,6 +16,7 @@ namespace {
 using Clock = std::chrono::steady_clock;
 constexpr uint64_t kBatch = 250;
 constexpr uint64_t kTrimEvery = 400'000;
+constexpr PostingRange kLatest{.limit = 1, .backward = true};
 constexpr PostingRange kWholeTag{.limit = SIZE_MAX};
 
 void report(const char* name, double value) { std::printf("%-34s %12.2f\n", name, value); }
@@ -103,10 +104,10 @@ class Loader {
 
  private:
   // Calls `use(seq, target)` for each record, after hinting at them all.
-  template <class Use>
-  double time_batch(uint64_t first, Use use) {
+  template <class Use, class... Hint>
+  double time_batch(uint64_t first, Use use, const Hint&... hint) {
     return cpu_ns_of([&] {
-      for (const Target& target : targets_) index_.prefetch(target.shard, target.key);
+      for (const Target& target : targets_) index_.prefetch(target.shard, target.key, hint...);
       for (uint64_t i = 0; i < kBatch; ++i) use(first + i, targets_[i]);
     });
   }
@@ -121,9 +122,12 @@ class Loader {
       count_wait(index_.find_id(target.shard, target.key, Workload::posting(seq).id_hash, found_));
     });
     aim(first + 80 * kBatch);
-    latest_ns_ += time_batch(first + 80 * kBatch, [&](uint64_t /*seq*/, const Target& target) {
-      count_wait(index_.find(target.shard, target.key, {.limit = 1, .backward = true}, found_));
-    });
+    latest_ns_ += time_batch(
+        first + 80 * kBatch,
+        [&](uint64_t /*seq*/, const Target& target) {
+          count_wait(index_.find(target.shard, target.key, kLatest, found_));
+        },
+        kLatest);
     aim(first);
     add_ns_ += time_batch(first, [&](uint64_t seq, const Target& target) {
       index_.add(target.shard, target.key, Workload::posting(seq));

@@ -1,25 +1,16 @@
 #include "rig.h"
 
 #include <iostream>
-#include <thread>
 
 namespace metalog::bench {
-
-#ifdef METALOG_ROCKSDB
-std::unique_ptr<Index> open_rocks_index(Env& env, const std::string& folder);
-#endif
 
 Rig::Rig(std::unique_ptr<RealDisk> disk, std::string folder)
     : Env(ClusterId{1}, {}, BootId{1}, 1), disk_(std::move(disk)), folder_(std::move(folder)) {}
 
 void Rig::open() {
-#ifdef METALOG_ROCKSDB
-  index_ = open_rocks_index(*this, folder_);
-#else
   auto index = Index::open(*this, {});
   if (!index) halt(index.failure().message);
   index_ = std::move(*index);
-#endif
 }
 
 void Rig::close() {
@@ -41,10 +32,6 @@ void Rig::wait() {
 
 void Rig::settle() {
   for (turn(); disk_->queue().in_flight() > 0;) wait();
-#ifdef METALOG_ROCKSDB
-  for (Health health; index_->describe(health), health.metrics.back().value > 0;)
-    std::this_thread::sleep_for(5ms);
-#endif
 }
 
 void Rig::log(Severity /*severity*/, const std::string& line) { std::cerr << line << '\n'; }

@@ -90,6 +90,7 @@ class Scenario {
   }
 
   void put(ShardId shard, const TagKey& tag, const Posting& posting) {
+    rig_.index->prefetch(shard, tag);
     rig_.index->add(shard, tag, posting);
     Posting& held = model_.shards[shard].tags[tag].try_emplace(posting.seq, posting).first->second;
     if (posting.location.position > held.location.position) held = posting;
@@ -206,7 +207,9 @@ class Scenario {
     const History& history = model_.shards[shard].tags[tag];
     const Trims& trims = model_.shards[shard].trims;
     std::vector<Posting> found;
+    rig_.index->prefetch(shard, tag);
     const auto find = [&](const PostingRange& range) {
+      rig_.index->prefetch(shard, tag, range);
       return answered([&] { return rig_.index->find(shard, tag, range, found); });
     };
     const SeqNum floor = trims.before - 1;

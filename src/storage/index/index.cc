@@ -49,12 +49,12 @@ class FileIndex final : public Index {
 
   Lookup find(ShardId id, const TagKey& tag, const PostingRange& range,
               std::vector<Posting>& found) override {
-    prefetcher_.before_lookup(true);
+    prefetcher_.before_find();
     return look_up(id, found, [&](const Shard& shard) { return search_.find(shard, tag, range, found); });
   }
 
   Lookup find_id(ShardId id, const TagKey& tag, uint32_t id_hash, std::vector<Posting>& found) override {
-    prefetcher_.before_lookup(false);
+    prefetcher_.before_find_id();
     return look_up(id, found,
                    [&](const Shard& shard) { return search_.find_id(shard, tag, id_hash, found); });
   }
@@ -70,7 +70,11 @@ class FileIndex final : public Index {
   }
 
   void prefetch(ShardId id, const TagKey& tag) const override {
-    if (known(id)) prefetcher_.hint(shards_[id].space, tag);
+    if (known(id)) prefetcher_.hint_tag(shards_[id].space, tag);
+  }
+
+  void prefetch(ShardId id, const TagKey& tag, const PostingRange& range) const override {
+    if (known(id)) prefetcher_.hint_range(shards_[id].space, tag, range);
   }
 
   uint64_t loads_finished() const override { return cache_.loads_finished(); }

@@ -67,8 +67,9 @@ class Index {
   // `before`, if it has one. Advances `cursor`, or resets it after the last page. A page may be empty.
   virtual Lookup markers(ShardId shard, SeqNum before, std::optional<TagKey>& cursor,
                          std::vector<Marker>& found) = 0;
-  // A hint that the tag will be added to or looked up shortly. It pays to give a batch of hints first.
+  // Hints that `add` or `find_id`, and that `find`, will follow shortly. They pay when given in batches.
   virtual void prefetch(ShardId shard, const TagKey& tag) const = 0;
+  virtual void prefetch(ShardId shard, const TagKey& tag, const PostingRange& range) const = 0;
   virtual uint64_t loads_finished() const = 0;
 
   // A checkpoint makes all that was added so far durable, together with the caller's own state. One runs

@@ -8,33 +8,58 @@ constexpr size_t kMaxHints = 2048;
 
 }  // namespace
 
-void Prefetcher::hint(Space space, const TagKey& tag) {
-  if (hints_.size() == kMaxHints) return;
-  hints_.push_back({space, tag});
-  recent_.active().prefetch_slot(space, tag);
+void Prefetcher::save(std::vector<Hint>& hints, const Hint& hint) {
+  if (hints.size() == kMaxHints) return;
+  hints.push_back(hint);
+  recent_.active().prefetch_slot(hint.space, hint.tag);
 }
 
-void Prefetcher::fetch_for_adds() {
-  const Table& table = recent_.active();
-  for (const Hint& hint : hints_) table.prefetch_entry(hint.space, hint.tag);
-  hints_.clear();
-}
-
-void Prefetcher::fetch_for_lookups(bool with_postings) {
+// Goes from the newest table to the oldest, with the hints that no entry has settled yet.
+template <class Settles>
+void Prefetcher::fetch_entries(std::vector<Hint>& hints, Settles settles) {
   for (const Recent::Held& held : recent_.tables()) {
     const Table& table = *held.table;
     if (&table != &recent_.active()) {
-      for (const Hint& hint : hints_) table.prefetch_slot(hint.space, hint.tag);
+      std::erase_if(hints, [&](const Hint& hint) { return table.max_seq() <= hint.range.after; });
+      for (const Hint& hint : hints) table.prefetch_slot(hint.space, hint.tag);
     }
-    for (const Hint& hint : hints_) table.prefetch_entry(hint.space, hint.tag);
-    std::erase_if(hints_, [&](const Hint& hint) {
+    for (const Hint& hint : hints) table.prefetch_entry(hint.space, hint.tag);
+    std::erase_if(hints, [&](const Hint& hint) {
       const Table::Entry* entry = table.find(hint.space, hint.tag);
-      if (entry == nullptr) return false;
-      if (with_postings) table.prefetch_posting(entry->newest.head);
-      return with_postings || entry->born_here;
+      return entry != nullptr && (settles(table, *entry, hint.range) || entry->born_here);
     });
   }
-  hints_.clear();
+  hints.clear();
+}
+
+void Prefetcher::fetch_for_adds() {
+  for (const Hint& hint : tags_) recent_.active().prefetch_entry(hint.space, hint.tag);
+  tags_.clear();
+}
+
+void Prefetcher::fetch_for_ids() {
+  fetch_entries(tags_, [](const Table&, const Table::Entry&, const PostingRange&) { return false; });
+}
+
+void Prefetcher::fetch_for_ranges() {
+  fetch_entries(ranges_, [&](const Table& table, const Table::Entry& entry, const PostingRange& range) {
+    if (entry.newest.last <= range.after) return false;
+    table.prefetch_posting(entry.newest.head);
+    if (range.backward && range.limit == 1) return true;
+    walks_.push_back({&table, entry.newest.head, range.after});
+    return false;
+  });
+  while (!walks_.empty()) {
+    size_t kept = 0;
+    for (Walk walk : walks_) {
+      walk.posting =
+          walk.table->posting(walk.posting).seq > walk.after ? walk.table->previous(walk.posting) : 0;
+      if (walk.posting == 0) continue;
+      walk.table->prefetch_posting(walk.posting);
+      walks_[kept++] = walk;
+    }
+    walks_.resize(kept);
+  }
 }
 
 }  // namespace metalog::tag_index

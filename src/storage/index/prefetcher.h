@@ -1,5 +1,5 @@
-// Turns hints into prefetches. A lookup in a table is a chain of cache misses: slot, entry, posting. So the
-// hints are saved up, and then each link of the chain is fetched for all of them at once.
+// Turns hints into prefetches. A lookup in a table is a chain of cache misses: slot, entry, and one posting
+// after another. So the hints are saved up, and then each link is fetched for all of them at once.
 #pragma once
 
 #include "storage/index/recent.h"
@@ -10,26 +10,45 @@ class Prefetcher {
  public:
   explicit Prefetcher(const Recent& recent) : recent_(recent) {}
 
-  void hint(Space space, const TagKey& tag);
-  // What comes next decides how deep to go. These use the hints up.
-  void before_add() {
-    if (!hints_.empty()) fetch_for_adds();
+  void hint_tag(Space space, const TagKey& tag) { save(tags_, {space, tag}); }
+  void hint_range(Space space, const TagKey& tag, const PostingRange& range) {
+    save(ranges_, {space, tag, range});
   }
-  void before_lookup(bool with_postings) {
-    if (!hints_.empty()) fetch_for_lookups(with_postings);
+
+  // Each uses up the hints of its kind.
+  void before_add() {
+    if (!tags_.empty()) fetch_for_adds();
+  }
+  void before_find_id() {
+    if (!tags_.empty()) fetch_for_ids();
+  }
+  void before_find() {
+    if (!ranges_.empty()) fetch_for_ranges();
   }
 
  private:
   struct Hint {
     Space space;
     TagKey tag;
+    PostingRange range;
+  };
+  struct Walk {
+    const Table* table;
+    uint32_t posting;
+    SeqNum after;
   };
 
+  void save(std::vector<Hint>& hints, const Hint& hint);
+  template <class Settles>
+  void fetch_entries(std::vector<Hint>& hints, Settles settles);
   void fetch_for_adds();
-  void fetch_for_lookups(bool with_postings);
+  void fetch_for_ids();
+  void fetch_for_ranges();
 
   const Recent& recent_;
-  std::vector<Hint> hints_;
+  std::vector<Hint> tags_;
+  std::vector<Hint> ranges_;
+  std::vector<Walk> walks_;
 };
 
 }  // namespace metalog::tag_index

@@ -56,6 +56,8 @@ class Table {
   // These append to `found`: the first in the range's order, the second in any.
   void collect(const Entry& entry, const PostingRange& range, std::vector<Posting>& found) const;
   void collect_id(const Entry& entry, uint32_t id_hash, std::vector<Posting>& found) const;
+  // The next lower posting in the same chain, or zero.
+  uint32_t previous(uint32_t number) const { return nodes_[number].previous; }
   SeqNum max_seq() const { return max_seq_; }
 
   // Postings and tags are numbered from 1 as they come. A job may read those that were there when it
