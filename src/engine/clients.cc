@@ -17,16 +17,19 @@ constexpr size_t kTinyPageBytes = 2 * kKiB;
 }  // namespace
 
 bool Clients::admit(Caller& caller, size_t request_bytes) {
-  const size_t cost = request_bytes + kRequestOverheadBytes;
+  if (reserve(caller, request_bytes + kRequestOverheadBytes)) return true;
+  refuse(caller, too_busy());
+  return false;
+}
+
+bool Clients::reserve(Caller& caller, size_t size_bytes) {
   Account& account = accounts_[caller.client];
-  // An engine with nothing in flight takes any request, however little memory it was given.
-  if (total_.held_bytes > 0 && total_.held_bytes + account.held_bytes + cost > budget_bytes_) {
-    refuse(caller, {ErrorCode::kOverloaded, "the engine has too many requests in flight"});
-    return false;
-  }
-  caller.held_bytes = static_cast<uint32_t>(cost);
-  account.held_bytes += cost;
-  total_.held_bytes += cost;
+  // An engine with nothing else in flight takes any request, however little memory it was given.
+  const bool alone = total_.held_bytes == caller.held_bytes;
+  if (!alone && total_.held_bytes + account.held_bytes + size_bytes > budget_bytes_) return false;
+  caller.held_bytes += static_cast<uint32_t>(size_bytes);
+  account.held_bytes += size_bytes;
+  total_.held_bytes += size_bytes;
   return true;
 }
 

@@ -27,6 +27,10 @@ struct Refusal {
   bool maybe_applied = false;
 };
 
+inline Refusal too_busy() {
+  return {wire::ErrorCode::kOverloaded, "the engine has too many requests in flight"};
+}
+
 // A read that fits this needs no permit.
 inline constexpr uint32_t kSmallPageBytes = 128 * kKiB;
 
@@ -37,6 +41,8 @@ class Clients {
   // Reserves memory for a request, or else refuses it. A client may hold no more than is left free, so one
   // that floods gets at most half, and there is always room for one that doesn't.
   [[nodiscard]] bool admit(Caller& caller, size_t request_bytes);
+  // Reserves more for a request that was admitted, if its client's share allows.
+  [[nodiscard]] bool reserve(Caller& caller, size_t size_bytes);
   // A permit to fetch a full page. There are few, and none for a client that isn't reading its answers.
   [[nodiscard]] bool permit_large_page(Caller& caller);
 

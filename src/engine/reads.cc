@@ -54,9 +54,9 @@ void Reads::pin(Read& read, bool fenced) {
   read.stage = Stage::kFetching;
   read.shard = context_.state().home_of(read.tag);
   if (!read.early.empty()) return judge(read, *decode<wire::FetchReply>(read.early.view()));
-  const bool fetching = read.tries.count > 0 && !read.indexed;
+  const bool fetching = read.tries.count > 0 && !read.fetched;
   if (fetching || answer_from_index(read)) return;
-  refetched_ += read.indexed ? 1 : 0;
+  refetched_ += read.fetched ? 1 : 0;
   fetch(read);
 }
 
@@ -91,7 +91,7 @@ bool Reads::answer_from_index(Read& read) {
   if (!snapshot) return false;
   const std::optional<Excerpt> excerpt = index_.select(*entry, read.query, context_.state().trims().before);
   if (!excerpt) return false;
-  local_ += read.waited || read.indexed ? 0 : 1;
+  local_ += read.waited || read.fetched ? 0 : 1;
   deliver(read, *excerpt, entry->reach, *snapshot);
   return true;
 }
@@ -118,7 +118,7 @@ void Reads::on_reply(const wire::FetchReply& reply) {
   if (read == nullptr || read->tries.count == 0) return;
   context_.router.on_reply(reply, read->tries);
   if (read->stage == Stage::kFetching) return judge(*read, reply);
-  if (read->stage == Stage::kFencing && !read->indexed && read->early.empty()) keep_for_fence(*read, reply);
+  if (read->stage == Stage::kFencing && !read->fetched && read->early.empty()) keep_for_fence(*read, reply);
 }
 
 void Reads::keep_for_fence(Read& read, const wire::FetchReply& reply) {
@@ -127,10 +127,16 @@ void Reads::keep_for_fence(Read& read, const wire::FetchReply& reply) {
   if (reply.status == wire::FetchStatus::kOk && read.id.empty() && !read.query.upto) {
     const State& state = context_.state();
     const std::optional<Excerpt> excerpt = usable_excerpt(reply, read.query, false, state.trims());
-    read.indexed =
+    read.fetched =
         excerpt && index_.learn(read.tag, read.query, *excerpt, reach_of(reply, state.shard(read.shard)));
   }
-  if (!read.indexed) encode(read.early, reply);
+  if (read.fetched) return;
+  const size_t size_bytes = reply.items.size();
+  if (size_bytes <= kKiB || (read.append == 0 && context_.clients.reserve(read.caller, size_bytes))) {
+    encode(read.early, reply);
+  } else {
+    read.fetched = true;  // There is no room for it, so it is fetched again after the fence.
+  }
 }
 
 void Reads::judge(Read& read, const wire::FetchReply& reply) {

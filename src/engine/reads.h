@@ -57,13 +57,13 @@ class Reads {
     bool hot = false;
     bool waited = false;
     Tries tries;
-    bool indexed = false;  // Its answer came before the fence, and waits in the index.
+    bool fetched = false;  // Its answer came before the fence, and is best looked for in the index.
   };
 
   struct Read : Progress {
     Token token = 0;
     std::string id;
-    Buffer early;  // Or here, encoded, if the index couldn't take it.
+    Buffer early;  // Such an answer, encoded, if the index couldn't take it.
     std::vector<Token> followers;
   };
 

@@ -66,6 +66,9 @@ void Scans::open_window(Scan& scan) {
     scan.stage = Stage::kWantsPermit;
     return slots_.set_timer(scan, context_.clients.next_permit_try(scan.caller));
   }
+  if (!scan.caller.large_page && !context_.clients.reserve(scan.caller, size * item_bytes_)) {
+    return refuse(scan, too_busy());
+  }
   scan.stage = Stage::kFetching;
   slots_.set_timer(scan, scan.caller.deadline);
   scan.space->arrived.clear();

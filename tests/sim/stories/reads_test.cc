@@ -163,6 +163,19 @@ TEST_F(Requests, AFloodHurtsOnlyItsSenderAndEndsWithItsConnection) {
   EXPECT_EQ(engine(0).host().metric("engine_reads_in_flight"), 0);
 }
 
+TEST_F(Requests, AnswersThatAwaitAFenceCountAgainstTheMemory) {
+  append_many(tag, 3, 30 * kKiB);
+  const size_t filter = cluster.drop({.types = {wire::FenceRequest::kType}});
+  std::vector<Pending> reads;
+  for (int i = 0; i < 200; ++i) reads.push_back(engine(0).start(Read{.tag = tag}));
+  cluster.run_for(100ms);
+  const double held_bytes = engine(0).host().metric("engine_request_bytes");
+  EXPECT_GT(held_bytes, kMiB);
+  EXPECT_LE(held_bytes, cluster.options().engine_memory_bytes / 4);
+  network().remove_filter(filter);
+  for (const Pending& read : reads) EXPECT_EQ(engine(0).await(read).records.size(), 3);
+}
+
 TEST_F(Requests, AClientThatNeverReadsIsSentABoundedAmount) {
   append_many(tag, 8, 256 * kKiB);
   for (int i = 0; i < 200; ++i) send(wire::Read{.limit = 100, .tag = Bytes(tag)});
