@@ -16,7 +16,7 @@ Engine CPU a step with 2,000 functions, measured under the same noise. Repeats d
 | that, with an index of 4 MiB and not 64 | 7.2, 9.5 |
 
 The guess was that page walks dominate, but huge pages changed nothing that could be seen. The small index
-saved about a microsecond in both pairs of runs, and cost 3% more fetches. These runs can't settle its size.
+saved about a microsecond in both pairs of runs, and cost 5% more fetches. These runs can't settle its size.
 
 ## What was chosen
 - Small messages are handled in groups of 16, after a prefetch of the slot or index entry that each needs.

@@ -193,7 +193,7 @@ void Appends::notice_epochs() {
       send(append);
     }
   });
-  for (ShardId shard = 0; shard < state.shard_count(); ++shard) {
+  for (size_t shard = 0; shard < state.shard_count(); ++shard) {
     if (has_changed(shard)) settle_claims(shard);
     epochs_[shard] = state.shard(shard).epoch;
   }

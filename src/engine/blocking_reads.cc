@@ -57,7 +57,7 @@ void Reads::on_snapshot() {
 void Reads::wake() {
   Token leader = 0;
   // Followers that are released meanwhile join the end.
-  for (size_t i = 0; i < woken_.size(); ++i) {
+  for (size_t i = 0; i < woken_.size(); ++i) {  // NOLINT(modernize-loop-convert)
     Read* read = slots_.find(woken_[i]);
     if (read == nullptr || (read->stage != Stage::kWatching && read->stage != Stage::kFollowing)) continue;
     if (read->stage == Stage::kFollowing) {

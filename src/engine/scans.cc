@@ -254,7 +254,7 @@ void Scans::on_entry(const Change& change) {
 void Scans::on_snapshot() {
   const State& state = context_.state();
   newest_.resize(state.shard_count());
-  for (ShardId shard = 0; shard < state.shard_count(); ++shard) {
+  for (size_t shard = 0; shard < state.shard_count(); ++shard) {
     if (state.shard(shard).ordered.records != Ordinal()) newest_[shard] = state.tail();
   }
 }

@@ -112,13 +112,14 @@ void Hints::add_completions(Ring& ring, const StretchView& stretch) const {
 bool Hints::covers(ShardId shard, Offset from, Offset to) const {
   const std::vector<Span>& spans = rings_[shard].spans;
   const ShardState& ordered = state_.shard(shard);
-  for (auto span = spans.rbegin(); span != spans.rend(); ++span) {
-    if (span->begin >= to) continue;
+  for (size_t i = spans.size(); i > 0; --i) {
+    const Span& span = spans[i - 1];
+    if (span.begin >= to) continue;
     const Offset live_end =
-        span->epoch == ordered.epoch ? span->end : std::min(span->end, ordered.end_of(span->epoch));
+        span.epoch == ordered.epoch ? span.end : std::min(span.end, ordered.end_of(span.epoch));
     if (live_end < to) return false;
-    if (span->begin <= from) return true;
-    to = span->begin;
+    if (span.begin <= from) return true;
+    to = span.begin;
   }
   return false;
 }

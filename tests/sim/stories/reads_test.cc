@@ -69,8 +69,8 @@ TEST_F(Reading, APositionBeyondTheTailIsAnError) {
 
 TEST_F(Reading, WaitersWakeOnlyForTheirTagAndShareOneFetch) {
   Host& host = engine(1).host();
-  std::vector<Pending> waiters;
-  for (int i = 0; i < 1000; ++i) waiters.push_back(engine(1).start(Read{.tag = tag, .wait = 5s}));
+  std::vector<Pending> waiters(1000);
+  for (Pending& waiter : waiters) waiter = engine(1).start(Read{.tag = tag, .wait = 5s});
   const Pending bystander = engine(1).start(Read{.tag = other_tag, .wait = 1s});
   cluster.run_for(50ms);
   const double fetches = host.metric("engine_fetches_total");
@@ -166,8 +166,8 @@ TEST_F(Requests, AFloodHurtsOnlyItsSenderAndEndsWithItsConnection) {
 TEST_F(Requests, AnswersThatAwaitAFenceCountAgainstTheMemory) {
   append_many(tag, 3, 30 * kKiB);
   const size_t filter = cluster.drop({.types = {wire::FenceRequest::kType}});
-  std::vector<Pending> reads;
-  for (int i = 0; i < 200; ++i) reads.push_back(engine(0).start(Read{.tag = tag}));
+  std::vector<Pending> reads(200);
+  for (Pending& read : reads) read = engine(0).start(Read{.tag = tag});
   cluster.run_for(100ms);
   const double held_bytes = engine(0).host().metric("engine_request_bytes");
   EXPECT_GT(held_bytes, kMiB);
