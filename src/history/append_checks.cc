@@ -32,7 +32,7 @@ void AppendChecks::note_origin(const Operation& op) {
 AppendChecks::Objection AppendChecks::objection(const Operation& op, uint64_t first_seq) const {
   const bool may_have_applied = op.answer == Answer::kUnknown || (op.acknowledged() && op.seq == first_seq) ||
                                 outlived_by_trim(op, first_seq);
-  if (!may_have_applied) return {op.acknowledged() ? Flaw::kTooLate : Flaw::kRefused, op.place};
+  if (!may_have_applied && op.acknowledged()) return {Flaw::kTooLate, op.place};
   if (const auto tail = log_.tail_before(op.start); tail.value >= first_seq) {
     return {Flaw::kTooLate, op.place, tail.place};
   }
@@ -49,7 +49,7 @@ AppendChecks::Objection AppendChecks::objection(const Operation& op, uint64_t fi
     }
   }
   if (const auto witness = broken_condition(op, first_seq)) return {Flaw::kCondition, op.place, *witness};
-  return {};
+  return {may_have_applied ? Flaw::kNone : Flaw::kRefused, op.place};
 }
 
 // Attempts of one call are matched only while the record that ties them is kept. That is the one that the

@@ -14,8 +14,9 @@ class AppendChecks {
   void check_origins();
 
  private:
-  // Why an append can't have made a record. The later ones tell more.
-  enum class Flaw : uint8_t { kNone, kTooLate, kRefused, kCondition, kTornBatch };
+  // Why an append can't have made a record. Of several appends, the one with the latest flaw here came
+  // nearest.
+  enum class Flaw : uint8_t { kNone, kTooLate, kCondition, kTornBatch, kRefused };
   struct Objection {
     Flaw flaw = Flaw::kNone;
     Place append;

@@ -125,10 +125,16 @@ def corrupt_live(scene: Scene) -> Steps:
 
 
 def fill_disk(scene: Scene) -> Steps:
-    (node,) = scene.victims
-    node.disk.fill()
+    """Lasts longer, since a node has spare segments to use up. At times it must restart on the full disk."""
+    victims = [node for node in scene.victims if node.disk.is_own]
+    for node in victims:
+        node.disk.fill()
     yield 2 * scene.seconds
-    node.disk.free()
+    if scene.random.random() < 0.3:
+        yield from kill(Scene(scene.cluster, victims, scene.random, 0))
+    yield scene.seconds
+    for node in victims:
+        node.disk.free()
 
 
 def _restart_on_remounted_disks(victims: Sequence[Node]) -> Steps:

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Kills every process of a `metalog up` cluster under load, brings it up again, and checks what clients saw.
 
-The recorder ends by repeating its appends and reading the whole log, so the check shows that every acknowledged
-record is there with its number, and that retries return those numbers.
+The recorder ends by repeating its appends and reading the whole log, so the check shows that every
+acknowledged record is there with its number, and that retries return those numbers.
 """
 
 import argparse

@@ -49,7 +49,7 @@ class Rounds:
     def _plan_wide_fault(self) -> None:
         nodes = self._cluster.nodes
         if self._random.random() < 0.5:
-            self._plan([faults.kill, faults.power_loss], nodes)
+            self._plan([faults.kill, faults.power_loss, faults.fill_disk], nodes)
         else:
             self._plan(faults.ON_NETWORK, self._random.sample(nodes, len(nodes) // 2))
 
