@@ -39,8 +39,7 @@ constexpr Setting choice(Bytes key, std::span<const Bytes> names, auto field) {
 
 constexpr std::array<Bytes, 3> kRelayUses{"nothing", "metalog", "everything"};
 
-#define FIELD(path) \
-  [](auto& config) -> auto& { return config.path; }
+#define FIELD(path) ([](auto& config) -> auto& { return config.path; })
 using enum Unit;
 const std::array kSettings{
     setting("cluster.shards", kCount, 1, 4096, FIELD(sequencer.shards)),

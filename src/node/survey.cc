@@ -43,7 +43,7 @@ Survey Survey::of(const Result<wire::ClusterStatus>& answer, const LocalCluster*
       const auto found = std::ranges::find_if(
           survey.nodes, [&](const NodeSurvey& known) { return known.status.member.name == node.name; });
       add_local_facts(
-          found != survey.nodes.end() ? *found : survey.nodes.emplace_back(wire::NodeStatus{node.member()}),
+          found != survey.nodes.end() ? *found : survey.nodes.emplace_back(NodeSurvey{{node.member()}}),
           *local, node);
     }
   }

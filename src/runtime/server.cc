@@ -60,7 +60,8 @@ Server::Server(ServerOptions options, std::vector<Fd> listeners, std::vector<std
           .self = options.self,
           .seeds = std::move(options.seeds),
           .security = options.security,
-          .on_peer = [this](PeerArrival peer) { loops_[loop_of(peer.hello.to)]->admit(std::move(peer)); },
+          .on_peer = [this](PeerArrival peer) { Loop& loop = *loops_[loop_of(peer.hello.to)];
+loop.admit(std::move(peer)); },
           .on_client = [this](ClientArrival client) { least_loaded().admit(std::move(client)); }},
       std::move(listeners));
 }

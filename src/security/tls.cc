@@ -136,7 +136,7 @@ TlsContext::TlsContext(const Secret& secret, const ServerIdentity& identity)
   CHECK(context_ && SSL_CTX_set_min_proto_version(context_, TLS1_3_VERSION) == 1);
   CHECK(SSL_CTX_set_ciphersuites(context_, "TLS_AES_128_GCM_SHA256:TLS_CHACHA20_POLY1305_SHA256") == 1);
   SSL_CTX_set_num_tickets(context_, 0);
-  SSL_CTX_set_options(context_, SSL_OP_NO_TICKET);
+  SSL_CTX_set_options(context_, SSL_OP_NO_TICKET | SSL_OP_CIPHER_SERVER_PREFERENCE);
   SSL_CTX_set_session_cache_mode(context_, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_mode(context_, SSL_MODE_RELEASE_BUFFERS);
   SSL_CTX_set_app_data(context_, &shared_key_);
