@@ -4,6 +4,8 @@ namespace metalog::storage {
 
 using wire::AppendStatus;
 
+constexpr Duration kDiskPatience = 500ms;
+
 bool Proposal::parse(const Context& context, ShardId shard, Bytes bytes, std::optional<SeqNum> condition) {
   if_last = condition;
   size_bytes = bytes.size();
@@ -23,13 +25,26 @@ Ruling Judge::rule(const Proposal& proposal) {
   return rule_on_condition(proposal.tag, *proposal.if_last);
 }
 
+Ruling Judge::wait_for(Lookup lookup) {
+  if (lookup == Lookup::kWait && loads_at_wait_ != context_.loads_finished()) {
+    loads_at_wait_ = context_.loads_finished();
+    waiting_since_ = context_.env.now;
+  }
+  return {Ruling::Kind::kWait};
+}
+
+bool Judge::stuck() const {
+  return loads_at_wait_ == context_.loads_finished() && context_.env.now - waiting_since_ > kDiskPatience;
+}
+
 // Several records are a duplicate only as a whole: each is there, unchanged, and they stand in a row.
 Ruling Judge::rule_on_ids(const Proposal& proposal) {
   std::optional<wire::ShardAppendReply> first;
   bool duplicate = true;
   for (size_t i = 0; i < proposal.records.size(); ++i) {
     std::optional<wire::ShardAppendReply> earlier;
-    if (find_id(proposal.tag, proposal.records[i], earlier) != Lookup::kReady) return {Ruling::Kind::kWait};
+    const Lookup lookup = find_id(proposal.tag, proposal.records[i], earlier);
+    if (lookup != Lookup::kReady) return wait_for(lookup);
     if (!first) first = earlier;
     duplicate =
         duplicate && earlier && earlier->status == AppendStatus::kDuplicate &&
@@ -83,7 +98,8 @@ Ruling Judge::rule_on_condition(const TagKey& tag, SeqNum if_last) {
   ledger_.mentions().for_each(tag, [&](const Mention&) { newer_record = true; });
   if (newer_record) return conflict;
   SeqNum last;
-  if (history_.last(tag, last) != Lookup::kReady) return {Ruling::Kind::kWait};
+  if (const Lookup lookup = history_.last(tag, last); lookup != Lookup::kReady) return wait_for(lookup);
+  conflict.reply.seq = last;
   if (last > if_last) return conflict;
 
   Ruling ruling;

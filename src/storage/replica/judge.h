@@ -38,10 +38,13 @@ class Judge {
 
   // It holds only until the next entry is added.
   Ruling rule(const Proposal& proposal);
+  // A ruling has waited long for a disk that has finished no read since.
+  bool stuck() const;
 
  private:
   // If the ID is taken, `earlier` says by which record, and whether its content is the same.
   Lookup find_id(const TagKey& tag, const RecordView& record, std::optional<wire::ShardAppendReply>& earlier);
+  Ruling wait_for(Lookup lookup);
   Ruling rule_on_ids(const Proposal& proposal);
   Ruling rule_on_condition(const TagKey& tag, SeqNum if_last);
 
@@ -49,6 +52,8 @@ class Judge {
   const Ledger& ledger_;
   BatchWriter& writer_;
   TagHistory history_;
+  std::optional<uint64_t> loads_at_wait_;
+  Time waiting_since_;
 };
 
 }  // namespace metalog::storage

@@ -17,6 +17,9 @@ class Primary {
   // Whether an attempt of this epoch is still waiting aside. If not, it never will be again.
   bool is_trying(const Attempt& attempt) const { return find(attempt) != nullptr; }
 
+  // Appends wait for its disk. They aren't in the log, so the sequencers can't see that by themselves.
+  bool stuck() const { return judge_.stuck(); }
+
   void on_append(Address from, const wire::ShardAppend& request);
   void on_link(Address from, const AddLink& request);
   void on_link_added(const LinkAdded& added);

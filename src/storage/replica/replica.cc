@@ -76,7 +76,7 @@ wire::ShardReport Replica::report() const {
           .durable = saved ? parts_->ledger.durable() : Extent{},
           .written = parts_->ledger.end().length,
           .reclaimable_before = parts_->reclaimer.reclaimable_before(),
-          .damaged = parts_->puller.damage().has_value()};
+          .damaged = parts_->puller.damage().has_value() || (parts_->primary && parts_->primary->stuck())};
 }
 
 bool Replica::is_primary() const {

@@ -129,6 +129,24 @@ TEST_F(Shards, AFailedSyncIsNeverReportedAsDurable) {
   expect_on_every_replica(tag, {seq});
 }
 
+TEST_F(Shards, APrimaryWhoseDiskHangsIsReplaced) {
+  const Node& primary = cluster.primary(0);
+  primary.disk().options.min_latency = primary.disk().options.max_latency = 1h;
+  append_many(tag, 300, 4000);
+  EXPECT_NE(&cluster.primary(0), &primary);
+}
+
+TEST_F(Shards, AnIdlePrimaryWhoseDiskHangsOnAReadIsReplaced) {
+  const SeqNum first = append(tag, "first");
+  append_many(tag, 300, 4000);
+  cluster.power_cycle_all();
+  cluster.settle();
+  cluster.run_for(1s);
+  DiskOptions& disk = cluster.primary(0).disk().options;
+  disk.min_latency = disk.max_latency = 1h;
+  EXPECT_EQ(append(tag, "first"), first);
+}
+
 class Rebuilds : public Story {
  protected:
   Rebuilds() : Story({.storage_nodes = 4, .shards = 1, .rebuild_after = 200ms}) {}
