@@ -24,6 +24,7 @@ SimCluster::SimCluster(const ClusterOptions& options)
     : options_(options), world_(options.seed), evidence_(world_), watcher_(world_, evidence_) {
   world_.describe_message = [this](const Message& message) { return describe_message(world_, message); };
   network().options.needs_introductions = true;
+  if (options.retention.age > 0s || options.retention.size_bytes > 0) watcher_.record_trims();
   for (size_t i = 0; i < options.sequencers; ++i) founders_.push_back(name_member(Role::kSequencer));
   for (size_t i = 0; i < options.storage_nodes; ++i) founders_.push_back(name_member(Role::kStorage));
   for (size_t i = 0; i < options.relays; ++i) founders_.push_back(name_member(Role::kRelay));
@@ -67,6 +68,7 @@ ActorFactory SimCluster::factory(const Member& member) const {
         return make_sequencer(env, {.members = members,
                                     .shards = options_.shards,
                                     .f = options_.f,
+                                    .retention = options_.retention,
                                     .rebuild_after = options_.rebuild_after,
                                     .snapshot_every_entries = options_.snapshot_every_entries,
                                     .file_bytes = options_.metalog_file_bytes});
@@ -150,6 +152,8 @@ std::string SimCluster::unsettled() {
       if (loop->halt_reason()) return text(loop->name(), " has halted: ", *loop->halt_reason());
       if (member.role != Role::kRelay && !watcher_.registered(*loop))
         return text(loop->name(), " isn't registered");
+      if (const Health health = loop->health(); !health.problem.empty())
+        return text(loop->name(), ": ", health.problem);
     }
   }
   for (ShardId shard = 0; shard < state().shard_count(); ++shard) {

@@ -23,6 +23,7 @@ struct ClusterOptions {
   size_t engines = 2;
   size_t relays = 0;
 
+  Retention retention;
   Duration rebuild_after = 60s;
   uint64_t snapshot_every_entries = 100;
   size_t metalog_file_bytes = 64 * kKiB;
@@ -81,7 +82,8 @@ class SimCluster {
   // Why it hasn't settled. Empty if it has.
   std::string unsettled();
 
-  // Both return a handle for Network::remove_filter.
+  // These return a handle for Network::remove_filter.
+  size_t filter(Match match, Fate fate);
   size_t drop(Match match) { return filter(std::move(match), Fate::kDrop); }
   size_t hold(Match match) { return filter(std::move(match), Fate::kHold); }
   void power_cycle_all();
@@ -94,7 +96,6 @@ class SimCluster {
   Node& boot_node(const Member& member);
   ActorFactory factory(const Member& member) const;
   std::vector<Member> configured_members(const Member& reader) const;
-  size_t filter(Match match, Fate fate);
   std::string unsettled_shard(ShardId id);
 
   const ClusterOptions options_;

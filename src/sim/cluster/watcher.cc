@@ -75,12 +75,27 @@ void Watcher::apply(Bytes entry) {
     world_.trace("metalog", state_.index(), " tail=", state_.tail(), " ", describe_entry(world_, entry));
   }
   for (const ShardId shard : change->advanced) check_cut_was_durable(shard);
+  record_new_trims();
+}
+
+void Watcher::record_new_trims() {
+  const Trims& trims = state_.trims();
+  if (!recorded_trims_ || recorded_trims_->index == trims.index) return;
+  const auto record = [&](SeqNum before, bool forget) {
+    const history::Call call{evidence_.tick(), evidence_.tick()};
+    evidence_.history.add(call, wire::Trim{.before = before, .forget = forget}, history::kNoAnswer);
+  };
+  record(trims.before, false);
+  for (const Forgetting& event : trims.forgettings) {
+    if (std::ranges::count(recorded_trims_->forgettings, event) == 0) record(event.before, true);
+  }
+  recorded_trims_ = trims;
 }
 
 void Watcher::check_cut_was_durable(ShardId id) {
   const ShardState& shard = state_.shard(id);
-  const size_t copies = std::ranges::count_if(durable_[{id, shard.epoch}], [&](const auto& replica) {
-    return replica.second >= shard.ordered.length;
+  const size_t copies = std::ranges::count_if(shard.replicas, [&](Address replica) {
+    return durable_[{id, shard.epoch, state_.boot_of(replica)}] >= shard.ordered.length;
   });
   if (copies <= state_.f()) {
     evidence_.problem("entry ", state_.index(), " orders what only ", copies, " replicas of shard ", id,
@@ -99,6 +114,7 @@ void Watcher::see(const wire::SnapshotPiece& piece) {
     return evidence_.problem("the snapshot at ", state->index(), " is of another metalog");
   }
   state_ = std::move(*state);
+  record_new_trims();
 }
 
 void Watcher::see(const Host& from, const wire::Report& report) {
@@ -106,7 +122,7 @@ void Watcher::see(const Host& from, const wire::Report& report) {
   if (reports.boot != report.boot) reports = {report.boot, {}};
   for (const wire::ShardReport& shard : report.shards) {
     reports.shards[shard.shard] = shard;
-    Offset& longest = durable_[{shard.shard, shard.epoch}][from.address()];
+    Offset& longest = durable_[{shard.shard, shard.epoch, report.boot}];
     longest = std::max(longest, shard.durable.length);
   }
 }

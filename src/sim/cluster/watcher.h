@@ -24,6 +24,8 @@ class Watcher {
   // Whether it has reported an undamaged log of at least this length.
   bool holds(Host& host, ShardId shard, Offset length) const;
 
+  // For a cluster that trims by itself: puts each trim in the history, as if someone had asked for it.
+  void record_trims() { recorded_trims_ = state_.trims(); }
   // Every type of message that one node has sent another.
   const std::vector<uint8_t>& types_seen() const { return types_seen_; }
 
@@ -40,17 +42,19 @@ class Watcher {
   void see(const Host& from, const Batch& batch);
   void apply(Bytes entry);
   void check_cut_was_durable(ShardId shard);
+  void record_new_trims();
 
   World& world_;
   Evidence& evidence_;
   State state_;
+  std::optional<Trims> recorded_trims_;
   std::vector<uint8_t> types_seen_;
   std::map<MetaIndex, uint64_t> hashes_;
   std::map<MetaIndex, std::string> snapshots_;  // The parts seen so far.
   std::map<Address, Reports> reports_;
   std::map<std::tuple<ShardId, Epoch, Offset>, uint64_t> batch_hashes_;
-  // The longest log that each replica has ever reported as durable.
-  std::map<std::pair<ShardId, Epoch>, std::map<Address, Offset>> durable_;
+  // The longest log that each boot of a replica has reported as durable.
+  std::map<std::tuple<ShardId, Epoch, BootId>, Offset> durable_;
 };
 
 }  // namespace metalog::sim

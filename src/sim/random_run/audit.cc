@@ -1,5 +1,7 @@
 #include "sim/random_run/audit.h"
 
+#include "sim/random_run/lasting_fault.h"
+
 namespace metalog::sim {
 namespace {
 
@@ -14,7 +16,8 @@ class Audit {
   void run() {
     for (const auto step :
          {&Audit::settle, &Audit::finish_calls, &Audit::retry_abandoned, &Audit::append_to_every_shard,
-          &Audit::meet_conditions, &Audit::reclaim, &Audit::settle, &Audit::lose_nodes, &Audit::read_back}) {
+          &Audit::meet_conditions, &Audit::cross_conditions, &Audit::work_around_a_fault, &Audit::reclaim,
+          &Audit::settle, &Audit::lose_nodes, &Audit::read_back}) {
       if (!cluster_.evidence().problems().empty()) return;
       (this->*step)();
     }
@@ -46,13 +49,16 @@ class Audit {
   void append_to_every_shard() {
     const size_t shards = cluster_.options().shards;
     for (ShardId shard = 0; shard < shards && sound(); ++shard) {
-      const std::string awaited = cluster_.tag_on((shard + 1) % shards, text("awaited", shard));
+      const std::string awaited = cluster_.tag_on((shard + 1) % shards, text("awaited", ++rounds_));
       Client& reader = any_engine();
       const Pending waiter = reader.start(Read{.tag = awaited, .wait = 50s});
-      const Answer appended = insist(append_of(cluster_.tag_on(shard, "audit"), "last", {.also = {awaited}}));
+      const Answer appended =
+          insist(append_of(cluster_.tag_on(shard, "audit"), awaited, {.also = {awaited}}));
+      // Retention may take the record first.
+      const auto trimmed = [&] { return appended.seq < cluster_.state().trims().before; };
       cluster_.run_until(
-          "a blocking read to wake", [&] { return waiter->arrived; }, 10s);
-      if (sound() && waiter->seqs() != std::vector{appended.seq}) {
+          "a blocking read to wake", [&] { return waiter->arrived || trimmed(); }, 10s);
+      if (sound() && !trimmed() && waiter->seqs() != std::vector{appended.seq}) {
         cluster_.evidence().problem("a reader that waited for ", appended.seq, " got: ", *waiter);
       }
     }
@@ -71,6 +77,27 @@ class Audit {
       if (sound() && !answer.ok())
         cluster_.evidence().problem("a condition never holds: ", append, " -> ", answer);
     }
+  }
+
+  // Each waits for the other's link. A deadlock would end only at their deadlines.
+  void cross_conditions() {
+    const std::string one = cluster_.tag_on(0, "cross");
+    const std::string other = cluster_.tag_on(cluster_.options().shards - 1, "crossed");
+    const std::array calls{any_engine().start(append_of(one, "x", {.also = {other}, .if_last = SeqNum()})),
+                           any_engine().start(append_of(other, "x", {.also = {one}, .if_last = SeqNum()}))};
+    for (const Pending& call : calls) {
+      const Answer answer = any_engine().await(call);
+      if (answer.error == wire::ErrorCode::kUnavailable) cluster_.evidence().problem("a deadlock: ", answer);
+    }
+  }
+
+  void work_around_a_fault() {
+    if (random_.chance(0.5) || !cluster_.settle()) return;
+    const LastingFault fault(cluster_, random_);
+    append_to_every_shard();
+    // Now and then long enough for a cure that is unstable to come undone.
+    cluster_.run_for(random_.chance(0.1) ? 4s : 0s);
+    append_to_every_shard();
   }
 
   void reclaim() {
@@ -113,6 +140,7 @@ class Audit {
   SimCluster& cluster_;
   const Workload& workload_;
   Random& random_;
+  size_t rounds_ = 0;
 };
 
 }  // namespace

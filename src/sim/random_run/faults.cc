@@ -9,15 +9,31 @@ Faults::Faults(SimCluster& cluster, uint64_t seed, bool beyond_f)
       longest_(one_of<Duration>(random_, {100ms, 500ms, 500ms, 2s})),
       budget_(cluster) {
   const uint64_t damage = beyond_f ? 20 : 4;
-  const std::initializer_list<std::pair<Fault, uint64_t>> faults{
-      {&Faults::crash, 6},          {&Faults::power_loss, 6},     {&Faults::die_amid_disk_work, 8},
-      {&Faults::power_cut, 1},      {&Faults::stop, 2},           {&Faults::pause, 6},
-      {&Faults::slow_down, 3},      {&Faults::skew_clocks, 2},    {&Faults::disconnect_client, 2},
-      {&Faults::isolate, 5},        {&Faults::split, 3},          {&Faults::cut_one_link, 4},
-      {&Faults::cut_off_engine, 2}, {&Faults::lose_one_type, 6},  {&Faults::degrade_network, 4},
-      {&Faults::slow_disk, 3},      {&Faults::fail_sync, 3},      {&Faults::fill_disk, 2},
-      {&Faults::wipe, damage},      {&Faults::roll_back, damage}, {&Faults::flip_bits, damage},
-      {&Faults::fail_reads, 1}};
+  const std::initializer_list<std::pair<Fault, uint64_t>> faults{{&Faults::crash, 6},
+                                                                 {&Faults::power_loss, 6},
+                                                                 {&Faults::die_amid_disk_work, 8},
+                                                                 {&Faults::power_cut, 1},
+                                                                 {&Faults::stop, 2},
+                                                                 {&Faults::pause, 6},
+                                                                 {&Faults::slow_down, 3},
+                                                                 {&Faults::skew_clocks, 2},
+                                                                 {&Faults::disconnect_client, 2},
+                                                                 {&Faults::isolate, 5},
+                                                                 {&Faults::split, 3},
+                                                                 {&Faults::cut_one_link, 4},
+                                                                 {&Faults::cut_off_engine, 2},
+                                                                 {&Faults::lose_one_type, 6},
+                                                                 {&Faults::degrade_network, 4},
+                                                                 {&Faults::strand_entries, 5},
+                                                                 {&Faults::haunt_next_boot, 5},
+                                                                 {&Faults::make_types_flaky, 4},
+                                                                 {&Faults::slow_disk, 3},
+                                                                 {&Faults::fail_sync, 3},
+                                                                 {&Faults::fill_disk, 2},
+                                                                 {&Faults::wipe, damage},
+                                                                 {&Faults::roll_back, damage},
+                                                                 {&Faults::flip_bits, damage},
+                                                                 {&Faults::fail_reads, 1}};
   while (mix_.empty()) {
     for (const auto& [fault, weight] : faults) mix_.maybe_add(random_, fault, weight);
   }
@@ -48,15 +64,17 @@ void Faults::heal() {
 void Faults::keep_house() {
   if (healed_) return;
   budget_.review();
+  std::ignore = any_node().host().health();  // A node must be able to describe itself in any state.
   if (random_.chance(0.3)) {
     any_node_with_disk().each([&](Host* loop) { backups_[loop->address()] = budget_.back_up(*loop); });
   }
   cluster_.world().scheduler().after(50ms, [this] { keep_house(); });
 }
 
-void Faults::later(std::function<void()> undo) {
+void Faults::after(Duration delay, std::function<void()> undo) {
+  if (healed_) return undo();
   undos_[++begun_] = std::move(undo);
-  cluster_.world().scheduler().after(any_scale(random_, longest_ / 64, longest_), [this, number = begun_] {
+  cluster_.world().scheduler().after(delay, [this, number = begun_] {
     if (const auto due = undos_.extract(number)) due.mapped()();
   });
 }
@@ -111,7 +129,7 @@ void Faults::die_amid_disk_work() {
   if (at_boot) host.boot();
   later([this, &node, &host] {
     host.disk().set_fuse(std::nullopt);
-    if (!healed_) boot_later(node);
+    boot_later(node);
   });
 }
 
@@ -131,7 +149,7 @@ void Faults::stop() {
   node.each([](Host* loop) { loop->stop(200ms); });
   later([this, &node] {
     node.crash();
-    if (!healed_) boot_later(node);
+    boot_later(node);
   });
 }
 

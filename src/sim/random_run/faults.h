@@ -37,6 +37,9 @@ class Faults {
   void cut_off_engine();
   void lose_one_type();
   void degrade_network();
+  void strand_entries();
+  void haunt_next_boot();
+  void make_types_flaky();
 
   // Disks.
   void slow_disk();
@@ -53,7 +56,11 @@ class Faults {
   void trace(const char* fault, const Node& node);
   void boot_later(const Node& node);
   void obstruct(std::vector<Match> matches);
-  void later(std::function<void()> undo);
+  void later(std::function<void()> undo) {
+    after(any_scale(random_, longest_ / 64, longest_), std::move(undo));
+  }
+  // Healing runs it at once.
+  void after(Duration delay, std::function<void()> undo);
   void keep_house();
 
   SimCluster& cluster_;

@@ -1,4 +1,5 @@
 #include "sim/random_run/faults.h"
+#include "storage/replica/messages.h"
 
 namespace metalog::sim {
 namespace {
@@ -100,12 +101,58 @@ void Faults::degrade_network() {
   options.max_lateness = any_scale(random_, 1ms, 2s);
   options.spurious_hints = any_rate() / 10;
   options.missing_hints = 4 * any_rate();
-  // This one lasts for several of the others.
+
   const auto end = [&options] {
     options.loss = options.duplication = options.lateness = options.spurious_hints = options.missing_hints =
         0;
   };
-  later([this, end] { healed_ ? end() : later(end); });
+  after(any_scale(random_, longest_ / 8, 2 * longest_), end);
+}
+
+// The node's entries get no second copy, so they will die, but its claims and hints get out.
+void Faults::strand_entries() {
+  const Node& node = *pick(random_, cluster_.nodes(Role::kStorage));
+  trace("strand the entries of", node);
+  obstruct({{.types = {storage::Replicate::kType, storage::Pulled::kType}, .from = node.loops}});
+  if (random_.chance(0.5)) return;
+  after(any_scale(random_, 500us, 10ms), [this, &node] {
+    node.power_loss();
+    boot_later(node);
+  });
+}
+
+// What one boot of a node sent, or was sent, arrives in its next boot, for the first time or again.
+void Faults::haunt_next_boot() {
+  Node& node = any_node();
+  trace("haunt", node);
+  const std::vector<Host*> others = loops_except(cluster_, &node);
+  const Match match =
+      random_.chance(0.5) ? Match{.from = node.loops, .to = others} : Match{.from = others, .to = node.loops};
+  const size_t filter = cluster_.filter(match, random_.chance(0.5) ? Fate::kHold : Fate::kEcho);
+  after(any_scale(random_, 1ms, 200ms), [this, &node, filter] {
+    cluster_.network().remove_filter(filter);
+    node.power_loss();
+    node.boot();
+    after(any_scale(random_, 100us, 200ms), [this] { cluster_.network().release_held(); });
+  });
+}
+
+// Hints are among them more often than not, since nothing makes up for those.
+void Faults::make_types_flaky() {
+  const std::vector<Host*> everyone = loops_except(cluster_, nullptr);
+  Match match{{one_of(random_, {wire::HintsUp::kType, wire::HintsDown::kType, wire::Update::kType})},
+              everyone,
+              everyone};
+  for (const uint8_t type : cluster_.watcher().types_seen()) {
+    if (random_.chance(0.15)) match.types.push_back(type);
+  }
+  cluster_.world().trace("FAULT", match.types.size(), " types of message become flaky");
+  const size_t filter =
+      cluster_.network().add_filter([this, match](const Host& from, const Host& to, const Message& message) {
+        return match(from, to, message) && random_.chance(0.5) ? Fate::kDrop : Fate::kDeliver;
+      });
+  after(any_scale(random_, longest_ / 8, 2 * longest_),
+        [this, filter] { cluster_.network().remove_filter(filter); });
 }
 
 }  // namespace metalog::sim

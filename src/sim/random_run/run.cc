@@ -17,6 +17,9 @@ ClusterOptions draw_cluster(Random& random) {
   options.engines = 2 + random.below(2);
   options.relays = one_of<size_t>(random, {0, 0, 0, 0, 1, 2, 2, 3});
   if (random.chance(0.2)) options.relay_use = RelayUse::kMetalog;
+  if (random.chance(0.04))
+    options.retention = {.age = 300ms, .forget_age = one_of<Duration>(random, {0s, 600ms})};
+  if (random.chance(0.02)) options.retention.size_bytes = 16 * kKiB;
   options.rebuild_after = one_of<Duration>(random, {200ms, 1s, 60s});
   options.metalog_file_bytes = one_of<size_t>(random, {16, 64}) * kKiB;
   options.log.write_depth = 1 + random.below(4);

@@ -33,6 +33,7 @@ Workload::Workload(SimCluster& cluster, uint64_t seed)
                                                                      {&Workload::trim, 3}};
   for (const auto& [operation, weight] : others) mix_.maybe_add(random_, operation, weight);
   if (random_.chance(0.05)) mix_.add(&Workload::append_large, 3);
+  if (random_.chance(0.03)) mix_.add(&Workload::append_flood, 5);
 }
 
 void Workload::start(size_t operations, Duration period) {
@@ -66,6 +67,19 @@ void Workload::append_large() {
   Append append = new_append(any_tag(), random_.below(2));
   append.records[0].data.resize(random_.chance(0.2) ? kMaxDataBytes : any_scale(random_, 10'000, 300'000),
                                 'L');
+  submit(append);
+}
+
+// Makes a long tag, or a great many short ones.
+void Workload::append_flood() {
+  if (floods_left_ == 0) return;
+  --floods_left_;
+  Append append{.tag = tags_[0]};
+  const bool many_tags = random_.chance(0.5);
+  for (size_t left = any_scale(random_, 100, 400); left > 0; --left) {
+    append.records.push_back(
+        {text("i", ++ids_), "", {many_tags ? tags_.emplace_back(text("t", tags_.size())) : tags_[1]}});
+  }
   submit(append);
 }
 

@@ -28,6 +28,7 @@ class Workload {
   void append_linked();
   void append_batch();
   void append_large();
+  void append_flood();
   void append_twins();
   void repeat_append();
   void reuse_id();
@@ -72,6 +73,7 @@ class Workload {
   SeqNum trimmed_before_{1};
   uint64_t ids_ = 0;
   size_t large_left_ = 3;
+  size_t floods_left_ = 6;
   size_t in_flight_ = 0;
   uint64_t answers_ = 0;
 };

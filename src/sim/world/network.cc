@@ -83,13 +83,15 @@ Packet Network::packet(Host& from, Host& to, Address to_address, Bytes bytes) {
 }
 
 Fate Network::judge(const Host& from, const Host& to, const Message& message) {
+  bool echo = false;
   for (const auto& [handle, filter] : filters_) {
     const Fate fate = filter(from, to, message);
-    if (fate == Fate::kDeliver) continue;
+    echo = echo || fate == Fate::kEcho;
+    if (fate == Fate::kDeliver || fate == Fate::kEcho) continue;
     world_.trace_message(from, to, message, fate == Fate::kDrop ? "misses, from" : "will get, from");
     return fate;
   }
-  return Fate::kDeliver;
+  return echo ? Fate::kEcho : Fate::kDeliver;
 }
 
 void Network::send(Host& from, Address to_address, Bytes stream) {
@@ -118,8 +120,9 @@ void Network::send(Host& from, Address to_address, Bytes stream) {
     const Bytes whole = before.substr(0, before.size() - rest.size());
     ++traffic.messages;
     const Fate fate = judge(from, to, message);
-    if (fate == Fate::kHold && !cut) held_.push_back(packet(from, to, to_address, whole));
-    if (fate != Fate::kDeliver || cut) continue;
+    if ((fate == Fate::kHold || fate == Fate::kEcho) && !cut)
+      held_.push_back(packet(from, to, to_address, whole));
+    if (fate == Fate::kDrop || fate == Fate::kHold || cut) continue;
     if (trouble > 0 && random_.chance(trouble)) {
       disturb(packet(from, to, to_address, whole));
     } else {

@@ -49,7 +49,12 @@ struct Packet {
   std::string bytes;
 };
 
-enum class Fate { kDeliver, kDrop, kHold };
+enum class Fate {
+  kDeliver,
+  kDrop,
+  kHold,
+  kEcho,  // Delivers it, and holds a copy.
+};
 // Sees each message as it is sent. It must not change the world, but may schedule that.
 using Filter = std::function<Fate(const Host& from, const Host& to, const Message& message)>;
 

@@ -105,9 +105,13 @@ TEST_F(Links, AConditionWaitsForAnOpenLink) {
 }
 
 TEST_F(Links, OfTwoConditionsThatWaitForEachOtherOneWins) {
+  const size_t filter = cluster.hold({.types = {storage::AddLink::kType}});
   const Pending one = engine(0).start(append_of(tag, "one", {.also = {other_tag}, .if_last = SeqNum()}), 1s);
   const Pending other =
       engine(1).start(append_of(other_tag, "other", {.also = {tag}, .if_last = SeqNum()}), 1s);
+  cluster.run_for(2ms);
+  network().remove_filter(filter);
+  network().release_held();
   const Answer first = engine(0).await(one);
   const Answer second = engine(1).await(other);
   EXPECT_NE(first.ok(), second.ok());

@@ -71,6 +71,7 @@ TEST_F(PromisesWithFOfTwo, TwoReplicasAndTwoSequencersLoseTheirDisksAtOnce) {
   }
   cluster.relay(0).power_loss();
   seqs.push_back(append(tag, "after"));
+  cluster.relay(0).boot();
   expect_on_every_replica(tag, seqs);
 }
 

@@ -70,6 +70,19 @@ TEST_F(Trimming, AReplicaThatSleptThroughATrimCatchesUp) {
   EXPECT_EQ(engine(0).append(tag, "again", {.if_last = SeqNum()}).seq, last);
 }
 
+TEST_F(Trimming, ARefusedTrimNeverTakesEffectLater) {
+  append(tag, "first");
+  const size_t filter = cluster.hold({.types = {wire::AdminRequest::kType}});
+  const Pending too_far = engine(1).start(Trim{SeqNum(4)});
+  cluster.run_for(10ms);
+  network().remove_filter(filter);
+  ASSERT_EQ(engine(1).await(too_far).error, ErrorCode::kBeyondTail);
+  append_many(tag, 3);
+  network().release_held();
+  cluster.run_for(10ms);
+  EXPECT_EQ(engine(0).read(tag).records.size(), 4);
+}
+
 TEST_F(Trimming, FullDisksRefuseAppendsButServeReadsAndATrim) {
   for (Host* host : cluster.hosts(Role::kStorage)) host->disk().options.capacity_bytes = 8 * kMiB;
   Answer answer;
