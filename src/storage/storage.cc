@@ -3,6 +3,7 @@
 #include <cerrno>
 #include <set>
 
+#include "storage/anchor.h"
 #include "storage/checkpointer.h"
 #include "storage/replica/fetcher.h"
 
@@ -46,6 +47,7 @@ class Storage final : public Actor, private Feed::Listener {
       checkpointer_.note_progress();
       poll_replicas();
       checkpointer_.poll();
+      context_.wake_at(anchor_.poll(feed_.state()));
     }
     context_.wake_at(log_->poll());
     context_.wake_at(index_->poll());
@@ -108,6 +110,7 @@ class Storage final : public Actor, private Feed::Listener {
   void follow_metalog() {
     const State& state = feed_.state();
     const BootId named = state.boot_of(env_.self);
+    if (const auto objection = anchor_.objection(state, named == env_.boot)) return env_.halt(*objection);
     if (named != env_.boot) {
       if (registered_) return env_.reboot("the metalog no longer names this boot");
       if (std::exchange(replaces_, named) != named) report_at_ = {};
@@ -200,6 +203,7 @@ class Storage final : public Actor, private Feed::Listener {
   Feed feed_;
   Context context_;
   Checkpointer checkpointer_;
+  Anchor anchor_{env_};
   std::optional<BootId> replaces_;
   bool registered_ = false;
   bool leaving_ = false;

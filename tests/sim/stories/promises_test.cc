@@ -56,6 +56,18 @@ TEST_F(Promises, ALostShardIsAnOutageAndTheOthersGoOn) {
   EXPECT_EQ(append(other_tag, "first of its shard"), SeqNum(2));
 }
 
+TEST_F(Promises, LosingEverySequencersDiskIsAnOutageEvenIfAllNodesRestart) {
+  append(tag, "charge");
+  for (const Node* node : cluster.nodes(Role::kStorage)) node->power_loss();
+  for (const Node* node : cluster.nodes(Role::kSequencer)) node->wipe();
+  for (const Node* node : cluster.nodes(Role::kSequencer)) node->boot();
+  for (const Node* node : cluster.nodes(Role::kStorage)) node->boot();
+  restart_engine(1);
+  EXPECT_EQ(engine(1).call(Read{.tag = tag}, 2s).error, ErrorCode::kUnavailable);
+  EXPECT_FALSE(engine(1).call(append_of(tag, "label"), 2s).ok());
+  for (const Node* node : cluster.nodes(Role::kStorage)) EXPECT_TRUE(node->host().halt_reason());
+}
+
 class PromisesWithFOfTwo : public Story {
  protected:
   PromisesWithFOfTwo() : Story({.f = 2, .sequencers = 5, .storage_nodes = 5, .relays = 2}) {}

@@ -1,0 +1,35 @@
+// Remembers, across boots, which metalog this loop followed and about how far. Sequencers that have lost most
+// of their disks offer another or a shorter one. Obeying that would delete records and reuse their numbers.
+#pragma once
+
+#include "actor/env.h"
+#include "ordering/state.h"
+
+namespace metalog::storage {
+
+class Anchor {
+ public:
+  // Blocking. A missing or damaged file vouches for nothing.
+  explicit Anchor(Env& env);
+
+  // Why this loop must not follow the metalog, if it mustn't. `current` says that the State is newer than
+  // anything that an earlier boot saw.
+  std::optional<std::string> objection(const State& state, bool current) const;
+  // Call it every turn once the State has been accepted. Returns when to call it again.
+  Time poll(const State& state);
+
+ private:
+  struct Point {
+    bool operator==(const Point&) const = default;
+
+    uint64_t origin = 0;
+    SeqNum tail;
+  };
+
+  Env& env_;
+  Point saved_;
+  bool saving_ = false;
+  Time save_at_{};
+};
+
+}  // namespace metalog::storage
