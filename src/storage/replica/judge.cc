@@ -89,7 +89,8 @@ Lookup Judge::find_id(const TagKey& tag, const RecordView& record,
 }
 
 Ruling Judge::rule_on_condition(const TagKey& tag, SeqNum if_last) {
-  const Ruling conflict{Ruling::Kind::kAnswer, {.status = AppendStatus::kConflict, .claim = writer_.claim()}};
+  Ruling conflict{Ruling::Kind::kAnswer,
+                  {.status = AppendStatus::kConflict, .seq = SeqNum::max(), .claim = writer_.claim()}};
   if (if_last == SeqNum::max()) return conflict;
   // The caller may have seen a cut that is still on its way here.
   if (ledger_.through() < std::max(if_last, context_.state().trims().at)) return {Ruling::Kind::kWait};
