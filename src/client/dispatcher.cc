@@ -85,6 +85,7 @@ void Dispatcher::abort() {
   for (const auto& operation : operations_) {
     if (operation->stage != Stage::kFree) give_up(*operation, "the client was closed");
   }
+  withdraw_given_up();
 }
 
 void Dispatcher::refuse(Error error, AnyCallback done) {
@@ -262,6 +263,13 @@ void Dispatcher::expire(Time now) {
       first_deadline_ = std::min(first_deadline_, std::max(operation.deadline, now + kExpiryGrain));
     }
   }
+  withdraw_given_up();
+}
+
+// An operation that waited behind a connection was reported as not applied, so it must never go out.
+void Dispatcher::withdraw_given_up() {
+  if (!engines_) return;
+  engines_->withdraw_unsent([this](uint64_t request) { return find(request, Stage::kInFlight) != nullptr; });
 }
 
 void Dispatcher::give_up(Operation& operation, const std::string& why) {

@@ -74,7 +74,9 @@ class Dispatcher final : public Engines::Owner, public std::enable_shared_from_t
   void rest(Operation& operation, const Error& error);
   void on_failed_attempt(Operation& operation, const Error& error);
   void expire(Time now);
+  // `withdraw_given_up` must follow before the loop runs again.
   void give_up(Operation& operation, const std::string& why);
+  void withdraw_given_up();
   void fail(Operation& operation, Error error);
   template <class T>
   bool succeed(Operation& operation, std::optional<T> value);

@@ -88,11 +88,13 @@ void Engines::start_trial(size_t index, Time now) {
 
 Buffer& Engines::output_for_request(size_t index, Time now) {
   Engine& engine = engines_[index];
+  const bool was_watched = engine.is_awaited();
   if (!engine.connection) {
     engine.connection = Connection::open(context_, engine.endpoint, trust_.get(), self_, index);
     append_message(engine.connection->output(), wire::Hello{.token = token_});
   }
-  if (engine.answers_owed++ == 0) {
+  ++engine.answers_owed;
+  if (!was_watched) {
     engine.silent_since = now;
     watchdog_.ring_by(now + silence_limit_ / 2);
   }
@@ -115,6 +117,23 @@ void Engines::note_refused(size_t index, Time asked_at) {
 bool Engines::may_have_received(size_t index) const {
   const Engine& engine = engines_[index];
   return engine.connection && engine.connection->was_established();
+}
+
+void Engines::withdraw_unsent(const std::function<bool(uint64_t request)>& is_wanted) {
+  for (Engine& engine : engines_) {
+    if (!engine.connection || engine.connection->was_established()) continue;
+    Buffer& output = engine.connection->output();
+    const Buffer queued = std::exchange(output, {});
+    Message message;
+    for (Bytes rest = queued.view(); take_message(rest, message) == Framing::kWhole;) {
+      const uint64_t request = message.type == wire::Hello::kType ? 0 : load<uint64_t>(message.body.data());
+      if (request < kFirstRequest || is_wanted(request)) {
+        append_message(output, message);
+      } else {
+        --engine.answers_owed;
+      }
+    }
+  }
 }
 
 void Engines::suspect(Engine& engine) {
@@ -194,7 +213,7 @@ void Engines::watch() {
   const Time now = clock_now();
   for (size_t index = 0; index < engines_.size(); ++index) {
     Engine& engine = engines_[index];
-    if (!engine.connection || engine.answers_owed == 0) continue;
+    if (!engine.is_awaited()) continue;
     if (engine.pinged_at == kNever && now >= engine.silent_since + patience) {
       engine.pinged_at = now;
       append_message(output_for_request(index, now), wire::Read{.request = kPing, .upto = SeqNum()});

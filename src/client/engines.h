@@ -53,12 +53,16 @@ class Engines final : public Connection::Listener {
 
   // Whether what is now in flight to this engine may have arrived.
   bool may_have_received(size_t engine) const;
+  // Takes the requests that are no longer wanted out of the connections that are still being established.
+  void withdraw_unsent(const std::function<bool(uint64_t request)>& is_wanted);
   const std::string& name(size_t engine) const { return engines_[engine].endpoint.spelling; }
   const Error& last_failure() const { return last_failure_; }
   std::optional<uint64_t> cluster_id() const { return cluster_id_; }
 
  private:
   struct Engine {
+    bool is_awaited() const { return connection && (answers_owed > 0 || !welcomed); }
+
     Endpoint endpoint;
     std::shared_ptr<Connection> connection;
     bool welcomed = false;
