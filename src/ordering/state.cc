@@ -86,7 +86,7 @@ bool State::take_in(const entry::Cut& cut) {
 
 bool State::take_in(const entry::Founding& founding) {
   const size_t count = founding.replicas.size();
-  if (founding.tag_hash_version != kTagHashVersion || count == 0 || count > kSlots) return false;
+  if (founding.tag_hash_version != kTagHashVersion || count > kSlots) return false;
   std::vector<ShardId> pattern = founding.slots;
   if (pattern.empty()) {
     pattern.resize(count);
@@ -99,7 +99,7 @@ bool State::take_in(const entry::Founding& founding) {
 }
 
 bool State::set_slots(const std::vector<ShardId>& pattern, size_t shard_count) {
-  if (pattern.empty() || std::ranges::max(pattern) >= shard_count) return false;
+  if (shard_count > kSlots || pattern.empty() || std::ranges::max(pattern) >= shard_count) return false;
   slot_pattern_ = pattern;
   slots_.clear();
   slots_.reserve(kSlots + pattern.size());

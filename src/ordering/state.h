@@ -84,7 +84,7 @@ class State {
 
   // How many replicas of a shard may fail.
   size_t f() const { return f_; }
-  size_t shard_count() const { return shards_.size(); }
+  ShardId shard_count() const { return static_cast<ShardId>(shards_.size()); }
   const ShardState& shard(ShardId id) const { return shards_[id]; }
   ShardId home_of(const TagKey& tag) const { return slots_[tag.slot()]; }
 

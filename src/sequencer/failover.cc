@@ -48,10 +48,10 @@ entry::ShardChanges Failover::review(MetaIndex commit) {
   reviewed_ = clock_.now();
   loop_primaries_.clear();
   node_primaries_.clear();
-  for (ShardId id = 0; id < watches_.size(); ++id) add_load(tip_.shard(id).primary, 1);
+  for (ShardId id = 0; id < tip_.shard_count(); ++id) add_load(tip_.shard(id).primary, 1);
 
   entry::ShardChanges entry;
-  for (ShardId id = 0; id < watches_.size(); ++id) {
+  for (ShardId id = 0; id < tip_.shard_count(); ++id) {
     watch(id, commit);
     const Fault fault = diagnose(id);
     restful_ &= fault == Fault::kNone;
@@ -161,7 +161,7 @@ std::optional<entry::Boot> Failover::choose(ShardId shard, std::span<const Addre
 // Each move evens out two loops, or leaves the loops as even and evens out two nodes, so the moves end.
 std::optional<entry::ShardChange> Failover::spread() const {
   const Time now = clock_.now();
-  for (ShardId id = 0; id < watches_.size(); ++id) {
+  for (ShardId id = 0; id < tip_.shard_count(); ++id) {
     const ShardState& state = tip_.shard(id);
     const Load from = load_of(state.primary);
     if (state.primary == Address{} || now - watches_[id].since < kSteady) continue;

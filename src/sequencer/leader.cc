@@ -98,7 +98,7 @@ void Leader::resign_if_cut_off() {
         std::ranges::count_if(shard.replicas, [&](Address loop) { return progress_.live(loop); });
     if (shard.epoch != Epoch() && live <= tip.f()) ++unheard;
   }
-  if (2 * unheard <= tip.shard_count()) in_touch_at_ = clock_.now();
+  if (unheard <= tip.shard_count() / 2U) in_touch_at_ = clock_.now();
   if (clock_.now() - in_touch_at_ >= kCutOffTimeout && raft_.resign()) {
     env_.log(Severity::kWarning, "passes the lead on: it hears from too few replicas of most shards");
   }

@@ -28,7 +28,7 @@ bool leads_to(const Extent& from, const Extent& to) {
 
 Progress::Progress(const AwakeClock& clock, const State& tip)
     : clock_(clock), tip_(tip), unheard_{.heard = clock.now() + kNewLeaderGrace}, shards_(tip.shard_count()) {
-  for (ShardId id = 0; id < shards_.size(); ++id) {
+  for (ShardId id = 0; id < tip_.shard_count(); ++id) {
     std::ranges::fill(shards_[id].lately_ordered, tip.shard(id).ordered.length);
   }
 }
@@ -95,7 +95,7 @@ void Progress::observe(MetaIndex commit) {
   }
   if (now < sample_at_) return;
   sample_at_ = now + kSampleInterval;
-  for (ShardId id = 0; id < shards_.size(); ++id) {
+  for (ShardId id = 0; id < tip_.shard_count(); ++id) {
     auto& samples = shards_[id].lately_ordered;
     samples[0] = std::exchange(samples[1], tip_.shard(id).ordered.length);
   }

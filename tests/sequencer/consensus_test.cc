@@ -121,6 +121,54 @@ TEST(LeaderWithAStuckDisk, DelaysNoCut) {
   for (int i = 0; i < 100; ++i) EXPECT_TRUE(rig.orders_within(10ms));
 }
 
+TEST(Durability, NothingIsCommittedUntilAMajorityHasSyncedIt) {
+  Rig rig;
+  rig.world.run_for(50ms);
+  for (Host* follower : rig.followers()) follower->disk().options = {.min_latency = 1s, .max_latency = 1s};
+  rig.load();
+  EXPECT_FALSE(rig.orders_within(900ms));
+  EXPECT_TRUE(rig.orders_within(300ms));
+}
+
+TEST(Durability, NoVoteIsCastUntilItsTermIsSynced) {
+  Rig rig;
+  for (Host* follower : rig.followers())
+    follower->disk().options = {.min_latency = 50ms, .max_latency = 50ms};
+  Time asked = kNever;
+  Time granted = kNever;
+  rig.world.network().add_filter([&](const Host&, const Host&, const Message& message) {
+    const auto request = message.as<raft::VoteRequest>();
+    const auto reply = message.as<raft::VoteReply>();
+    if (request && !request->pre) asked = std::min(asked, rig.world.now());
+    if (reply && reply->granted && asked != kNever) granted = rig.world.now();
+    return Fate::kDeliver;
+  });
+  rig.leader().crash();
+  ASSERT_TRUE(rig.world.run_until([&] { return granted != kNever; }));
+  EXPECT_GE(granted - asked, 50ms);
+}
+
+// A majority holds the old entries when it acknowledges a heartbeat, but a rival could still replace them.
+TEST(Durability, AnEarlierTermsEntriesCommitOnlyWithOneOfThisTerm) {
+  Rig rig;
+  rig.load();
+  rig.world.run_for(50ms);
+  rig.world.network().add_filter([](const Host&, const Host&, const Message& message) {
+    const auto append = message.as<raft::Append>();
+    return append && append->term > Term(1) && !append->entries.empty() ? Fate::kDrop : Fate::kDeliver;
+  });
+  const std::vector<Host*> followers = rig.followers();
+  rig.leader().crash();
+  rig.world.run_for(1ms);
+  const auto commit = [&] {
+    return std::max(followers[0]->metric("sequencer_commit_index"),
+                    followers[1]->metric("sequencer_commit_index"));
+  };
+  const double known = commit();
+  rig.world.run_for(200ms);
+  EXPECT_EQ(commit(), known);
+}
+
 TEST(Rule1BootsAreRandom, AnOldAdmissionOnDiskMakesNoVoter) {
   Rig rig;
   Host& node = *rig.followers()[0];
@@ -247,19 +295,18 @@ TEST(Rule6Fences, ADeposedLeaderAndALearnerGiveNone) {
   Host& helper = *rig.followers()[0];
   const sim::Folder old_disk = helper.disk().backup();
   rig.load();
+  rig.world.network().isolate({&old});
+  rig.world.run_for(1ms);
   old.pause();
   ASSERT_TRUE(rig.orders_within(1s));
   for (Host* other : rig.sequencers) {
-    if (other != &old && other != &helper) other->power_loss();
+    if (other != &old) other->power_loss();
   }
   restart_with(helper, old_disk);
-  rig.world.network().partition({&old}, {&helper});
-  rig.world.network().add_filter([&](const Host& from, const Host&, const Message&) {
-    return role_of(from.address()) == Role::kSequencer && &from != &old && &from != &helper ? Fate::kDrop
-                                                                                            : Fate::kDeliver;
-  });
+  rig.world.network().heal();
   old.resume();
   EXPECT_FALSE(rig.gets_fence());
+  EXPECT_TRUE(leads(&old));
 }
 
 TEST(Rule6Fences, ALeaderGivesNoneUntilItHasCommittedInItsTerm) {

@@ -123,7 +123,7 @@ bool Rig::orders_within(Duration limit) {
   for (ShardId shard = 0; shard < state().shard_count(); ++shard)
     lengths.push_back(state().shard(shard).ordered.length);
   const auto all_advanced = [&] {
-    for (ShardId shard = 0; shard < lengths.size(); ++shard) {
+    for (size_t shard = 0; shard < lengths.size(); ++shard) {
       if (state().shard(shard).ordered.length == lengths[shard]) return false;
     }
     return true;
