@@ -84,6 +84,8 @@ class Loader {
     for (uint64_t first = 1; first <= workload_.postings; first += kBatch) {
       batch_ns_.push_back(cpu_ns_of([&] { run_batch(first); }));
       while (index_.congested()) rig_.wait();
+      if (first > 1 && (first - 1) % (workload_.postings / 4) == 0)
+        report("resident_mib_each_quarter", resident_mib());
       std::this_thread::sleep_until(start + Duration(1s) * first / workload_.rate);
     }
     checkpoint(rig_);
