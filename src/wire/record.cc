@@ -11,6 +11,9 @@ namespace {
 
 bool is_utf8(Bytes bytes) {
   namespace utf = boost::locale::utf;
+  char high_bits = 0;
+  for (const char byte : bytes) high_bits |= byte;
+  if ((high_bits & 0x80) == 0) return true;
   for (const char* at = bytes.begin(); at != bytes.end();) {
     const utf::code_point point = utf::utf_traits<char>::decode(at, bytes.end());
     if (point == utf::illegal || point == utf::incomplete) return false;

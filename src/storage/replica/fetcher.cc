@@ -26,7 +26,7 @@ void Fetcher::add(Address from, const wire::Fetch& fetch) {
   if (fresh_.size() + held_.size() >= kMaxRequests || (far_behind && fetch.upto > ledger_.through())) {
     return refuse(context_, from, fetch);
   }
-  context_.index.prefetch(ledger_.shard(), fetch.tag);
+  context_.index.prefetch(ledger_.shard(), fetch.tag, {fetch.after, fetch.upto, fetch.limit, fetch.backward});
   Request& request = fresh_.emplace_back(Request{from, fetch, std::string(fetch.id), context_.env.now});
   request.fetch.id = {};
   request.fetch.limit = std::min(fetch.limit, wire::kMaxPageRecords);

@@ -6,13 +6,13 @@ using wire::AppendStatus;
 
 constexpr Duration kDiskPatience = 500ms;
 
-bool Proposal::parse(const Context& context, ShardId shard, Bytes bytes, std::optional<SeqNum> condition) {
+bool Proposal::parse(const Context& context, ShardId shard, Bytes packed, std::optional<SeqNum> condition) {
   if_last = condition;
-  size_bytes = bytes.size();
+  bytes = packed;
   records.clear();
-  if (bytes.empty() || bytes.size() > kMaxAppendBytes) return false;
-  while (!bytes.empty()) {
-    if (records.size() == kMaxAppendRecords || !take_record(bytes, records.emplace_back())) return false;
+  if (packed.empty() || packed.size() > kMaxAppendBytes) return false;
+  while (!packed.empty()) {
+    if (records.size() == kMaxAppendRecords || !take_record(packed, records.emplace_back())) return false;
     if (records.size() > 1 && records.back().tag != records.front().tag) return false;
   }
   tag = context.key_of(records.front().tag);
@@ -45,15 +45,11 @@ Ruling Judge::rule_on_ids(const Proposal& proposal) {
     std::optional<wire::ShardAppendReply> earlier;
     const Lookup lookup = find_id(proposal.tag, proposal.records[i], earlier);
     if (lookup != Lookup::kReady) return wait_for(lookup);
+    // Neighbours in this log may be ordered by different cuts, so only their numbers can tell.
+    if (earlier && earlier->seq == SeqNum() && proposal.records.size() > 1) return {Ruling::Kind::kWait};
     if (!first) first = earlier;
     duplicate =
-        duplicate && earlier && earlier->status == AppendStatus::kDuplicate &&
-        (first->seq != SeqNum() ? earlier->seq == first->seq + i : earlier->ordinal == first->ordinal + i);
-    // The answer rests on every record that was found, so it must wait for the newest of them.
-    if (i > 0 && earlier && earlier->seq == SeqNum() && earlier->claim.length > first->claim.length) {
-      if (first->seq != SeqNum()) return {Ruling::Kind::kWait};
-      first->claim = earlier->claim;
-    }
+        duplicate && earlier && earlier->status == AppendStatus::kDuplicate && earlier->seq == first->seq + i;
   }
   if (!first) return {Ruling::Kind::kAdmit};
   first->status = duplicate ? AppendStatus::kDuplicate : AppendStatus::kIdReused;

@@ -10,12 +10,12 @@ namespace metalog::storage {
 // Views of a request's records, which share a home tag.
 struct Proposal {
   // False if they are malformed, or not at home on this shard.
-  [[nodiscard]] bool parse(const Context& context, ShardId shard, Bytes bytes,
+  [[nodiscard]] bool parse(const Context& context, ShardId shard, Bytes packed,
                            std::optional<SeqNum> condition);
 
   TagKey tag;
   std::optional<SeqNum> if_last;
-  size_t size_bytes = 0;
+  Bytes bytes;
   std::vector<RecordView> records;
 };
 

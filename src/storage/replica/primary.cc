@@ -15,16 +15,32 @@ constexpr Duration kAsideLifetime = 3s;
 }  // namespace
 
 void Primary::on_append(Address from, const wire::ShardAppend& request) {
-  if (!proposal_.parse(context_, ledger_.shard(), request.records, request.if_last)) return;
-  const Asker asker{from, request.route};
-  const Ruling ruling = admission(proposal_);
-  if (ruling.kind == Ruling::Kind::kAnswer) {
-    reply(asker, ruling.reply);
-  } else if (ruling.kind == Ruling::Kind::kAdmit && !needs_links(proposal_)) {
-    reply(asker, write(proposal_, nullptr));
-  } else {
-    set_aside(asker, request);
+  arrivals_.push_back({{from, request.route}, request.if_last, request.records.size()});
+  arrived_bytes_.append(request.records);
+}
+
+void Primary::admit_arrivals() {
+  if (proposals_.size() < arrivals_.size()) proposals_.resize(arrivals_.size());
+  Bytes rest = arrived_bytes_.view();
+  size_t sound = 0;
+  for (const Arrival& arrival : arrivals_) {
+    const Bytes records = std::exchange(rest, rest.substr(arrival.size_bytes)).substr(0, arrival.size_bytes);
+    if (!proposals_[sound].parse(context_, ledger_.shard(), records, arrival.if_last)) continue;
+    context_.index.prefetch(ledger_.shard(), proposals_[sound].tag);
+    arrivals_[sound++] = arrival;
   }
+  for (size_t i = 0; i < sound; ++i) {
+    const Ruling ruling = admission(proposals_[i]);
+    if (ruling.kind == Ruling::Kind::kAnswer) {
+      reply(arrivals_[i].asker, ruling.reply);
+    } else if (ruling.kind == Ruling::Kind::kAdmit && !needs_links(proposals_[i])) {
+      reply(arrivals_[i].asker, write(proposals_[i], nullptr));
+    } else {
+      set_aside(arrivals_[i].asker, proposals_[i]);
+    }
+  }
+  arrivals_.clear();
+  arrived_bytes_.clear();
 }
 
 Ruling Primary::admission(const Proposal& proposal) {
@@ -44,7 +60,7 @@ bool Primary::needs_links(const Proposal& proposal) const {
 
 ShardAppendReply Primary::write(const Proposal& proposal, const Linking* linking) {
   const Ordinal first = ledger_.end().records;
-  writer_.make_room(proposal.size_bytes);
+  writer_.make_room(proposal.bytes.size());
   for (size_t i = 0; i < proposal.records.size(); ++i) {
     Entry entry{.kind = EntryKind::kRecord, .record = proposal.records[i]};
     if (linking != nullptr) {
@@ -62,12 +78,12 @@ void Primary::reply(const Asker& asker, ShardAppendReply answer) {
   context_.env.send(asker.via, answer);
 }
 
-void Primary::set_aside(const Asker& asker, const wire::ShardAppend& request) {
+void Primary::set_aside(const Asker& asker, const Proposal& proposal) {
   const Time expires = context_.env.now + kAsideLifetime;
-  const uint64_t hash = hash64(request.records);
+  const uint64_t hash = hash64(proposal.bytes);
   if (const auto found = aside_by_hash_.find(hash); found != aside_by_hash_.end()) {
     Aside& twin = *found->second;
-    if (twin.bytes == request.records && twin.proposal.if_last == request.if_last) {
+    if (twin.bytes == proposal.bytes && twin.proposal.if_last == proposal.if_last) {
       if (twin.askers.size() == kMaxAskers) twin.askers.erase(twin.askers.begin());
       twin.askers.push_back(asker);
       twin.expires = expires;
@@ -79,8 +95,8 @@ void Primary::set_aside(const Asker& asker, const wire::ShardAppend& request) {
     return reply(asker, {.status = AppendStatus::kOverloaded});
   }
   const Age age{context_.state().tail(), {ledger_.shard(), epoch(), next_attempt_++}};
-  Aside& aside = asides_.emplace_back(Aside{std::string(request.records), hash, {}, {asker}, age, expires});
-  CHECK(aside.proposal.parse(context_, ledger_.shard(), aside.bytes, request.if_last));
+  Aside& aside = asides_.emplace_back(Aside{std::string(proposal.bytes), hash, {}, {asker}, age, expires});
+  CHECK(aside.proposal.parse(context_, ledger_.shard(), aside.bytes, proposal.if_last));
   aside_by_hash_[hash] = &aside;
   aside_bytes_ += aside.bytes.size();
   advance_at_ = {};
@@ -182,6 +198,7 @@ void Primary::advance_all() {
 }
 
 void Primary::poll() {
+  admit_arrivals();
   if (!asides_.empty()) advance_all();
   writer_.poll();
 }

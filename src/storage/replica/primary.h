@@ -20,6 +20,7 @@ class Primary {
   // Appends wait for its disk. They aren't in the log, so the sequencers can't see that by themselves.
   bool stuck() const { return judge_.stuck(); }
 
+  // It is ruled on at the end of the turn, so that the cache misses of a turn's lookups overlap.
   void on_append(Address from, const wire::ShardAppend& request);
   void on_link(Address from, const AddLink& request);
   void on_link_added(const LinkAdded& added);
@@ -29,6 +30,12 @@ class Primary {
   struct Asker {
     Address via{};
     wire::Route route;
+  };
+
+  struct Arrival {
+    Asker asker;
+    std::optional<SeqNum> if_last;
+    size_t size_bytes = 0;
   };
 
   struct Aside {
@@ -41,13 +48,14 @@ class Primary {
     std::optional<Linking> linking;
   };
 
+  void admit_arrivals();
   // Either the ruling, or a refusal in place of an admission.
   Ruling admission(const Proposal& proposal);
   bool needs_links(const Proposal& proposal) const;
   wire::ShardAppendReply write(const Proposal& proposal, const Linking* linking);
   void reply(const Asker& asker, wire::ShardAppendReply answer);
 
-  void set_aside(const Asker& asker, const wire::ShardAppend& request);
+  void set_aside(const Asker& asker, const Proposal& proposal);
   // The answer, once there is one.
   std::optional<wire::ShardAppendReply> advance(Aside& aside);
   void start_attempt(Aside& aside);
@@ -59,7 +67,9 @@ class Primary {
   Ledger& ledger_;
   BatchWriter writer_;
   Judge judge_;
-  Proposal proposal_;
+  std::vector<Arrival> arrivals_;
+  Buffer arrived_bytes_;
+  std::vector<Proposal> proposals_;  // The arrivals'. It never shrinks, so that they keep their memory.
   uint64_t next_attempt_ = 0;
   std::list<Aside> asides_;
   boost::unordered_flat_map<uint64_t, Aside*> aside_by_hash_;

@@ -26,6 +26,20 @@ TEST_F(Promises, AReadOnALaggingEngineSeesWhatWasAcknowledged) {
   EXPECT_THAT(engine(1).await(read).seqs(), ElementsAre(seq));
 }
 
+TEST_F(Promises, RecordsThatWereAppendedApartAreNotADuplicateBatch) {
+  const size_t filter = cluster.drop({.types = {wire::Update::kType}, .to = cluster.primary(0).loops});
+  const SeqNum first = append(tag, "a");
+  append(other_tag, "between");
+  EXPECT_EQ(append(tag, "b"), first + 2);
+
+  Append batch = append_of(tag, "a");
+  batch.records.push_back(append_of(tag, "b").records[0]);
+  const Pending pending = engine(0).start(batch);
+  cluster.run_for(5ms);
+  network().remove_filter(filter);
+  EXPECT_EQ(engine(0).await(pending).error, ErrorCode::kIdReused);
+}
+
 TEST_F(Promises, ACutOffEngineRefusesButServesTheOrderedPrefix) {
   const SeqNum seq = append(tag, "reserve");
   network().partition({&engine(0).host()}, cluster.hosts(Role::kSequencer));
