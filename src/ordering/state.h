@@ -1,6 +1,7 @@
 // What the metalog says, up to some entry. Every node that has applied the same entries has the same State.
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <optional>
 #include <span>
@@ -95,6 +96,7 @@ class State {
   const Member* member_at(Address loop) const;
   // Storage nodes whose replicas are being moved away.
   const std::vector<Address>& draining() const { return draining_; }
+  bool is_draining(Address loop) const { return std::ranges::count(draining_, with_loop(loop, 0)) > 0; }
   // A storage loop's registered boot or a sequencer's admitted one, or zero.
   BootId boot_of(Address replica) const;
 

@@ -142,7 +142,7 @@ Admin::Answer Admin::run(const wire::DrainCommand& command) {
     return refusal(text("no storage node is named ", command.name));
   }
   const State& tip = raft_.tip();
-  if (std::ranges::count(tip.draining(), member->address()) > 0) {
+  if (tip.is_draining(member->address())) {
     const size_t left = replicas_on(tip, member->address());
     return left == 0 ? done() : waiting_for(text(left, " replicas to move off ", command.name));
   }

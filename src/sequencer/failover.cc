@@ -80,7 +80,7 @@ void Failover::watch(ShardId shard, MetaIndex commit) {
   const bool advanced = std::exchange(watch.length, state.ordered.length) != state.ordered.length;
   const wire::ShardReport* primary = progress_.report(shard, state.primary);
   const bool idle = primary == nullptr || primary->epoch != state.epoch || primary->written <= watch.length;
-  if (advanced || idle || progress_.durable_on_quorum(shard) != state.ordered) watch.moving = now;
+  if (advanced || idle || excused(shard)) watch.moving = now;
   const Offset held = progress_.held(shard, state.primary);
   if (new_epoch || primary == nullptr || held >= watch.owed) {
     watch.owed = watch.length;
@@ -110,16 +110,26 @@ bool Failover::stalled(ShardId shard, Duration timeout) const {
   const Duration waited = clock_.now() - watches_[shard].moving;
   if (waited < timeout) return false;
   const ShardState& state = tip_.shard(shard);
-  size_t able = 0;
-  size_t writing = 0;
-  for (const Address replica : state.replicas) {
-    if (!progress_.live(replica) || !progress_.holds_ordered(shard, replica)) continue;
-    const wire::ShardReport& report = *progress_.report(shard, replica);
-    if (!progress_.loop(replica).disk_full) ++able;
-    if (report.epoch == state.epoch && report.written > state.ordered.length) ++writing;
-  }
+  const size_t writing = std::ranges::count_if(state.replicas, [&](Address replica) {
+    const wire::ShardReport* report = progress_.report(shard, replica);
+    return able(shard, replica) && report->epoch == state.epoch && report->written > state.ordered.length;
+  });
   // If enough replicas have the entries, they only wait for their disks, and a failover would add to that.
-  return able > tip_.f() && (writing <= tip_.f() || waited >= 16 * timeout);
+  return writing <= tip_.f() || waited >= 16 * timeout;
+}
+
+// Whether the replica could take the shard's next entries.
+bool Failover::able(ShardId shard, Address replica) const {
+  return progress_.live(replica) && progress_.holds_ordered(shard, replica) &&
+         !progress_.loop(replica).disk_full;
+}
+
+// No primary is to blame for a wait while a cut is due, or too few replicas could make one.
+bool Failover::excused(ShardId shard) const {
+  const ShardState& state = tip_.shard(shard);
+  const size_t count =
+      std::ranges::count_if(state.replicas, [&](Address replica) { return able(shard, replica); });
+  return count <= tip_.f() || progress_.durable_on_quorum(shard) != state.ordered;
 }
 
 std::optional<entry::Boot> Failover::replace(ShardId shard, Fault fault) {
@@ -177,7 +187,7 @@ std::optional<entry::ShardChange> Failover::spread() const {
   return std::nullopt;
 }
 
-const char* Failover::reason(Fault fault) {
+const char* Failover::reason(ShardId shard, Fault fault) const {
   switch (fault) {
     case Fault::kRestarted:
       return "has restarted";
@@ -188,15 +198,21 @@ const char* Failover::reason(Fault fault) {
     case Fault::kSlowDisk:
       return "has a slow disk";
     default:
-      return "is leaving or damaged, or a disk is full";
+      break;
   }
+  const Address primary = tip_.shard(shard).primary;
+  if (progress_.loop(primary).leaving) return "is stopping";
+  if (tip_.is_draining(primary)) return "is draining";
+  if (out_of_room(shard)) return "has too few followers with room";
+  return progress_.loop(primary).disk_full ? "has a full disk" : "reports damage";
 }
 
 void Failover::blame(ShardId shard, Fault fault) {
   const Address primary = tip_.shard(shard).primary;
   const Member* member = tip_.member_at(primary);
-  env_.log(Severity::kInfo, text("shard ", shard, " fails over: ",
-                                 member != nullptr ? member->name : "its primary", " ", reason(fault)));
+  env_.log(Severity::kInfo,
+           text("shard ", shard, " fails over: ", member != nullptr ? member->name : "its primary", " ",
+                reason(shard, fault)));
   ++count_;
   if (fault == Fault::kRestarted || fault == Fault::kUnfit) return;
 
@@ -225,7 +241,7 @@ bool Failover::unfit(ShardId shard, Address replica) const {
   const LoopProgress& loop = progress_.loop(replica);
   const wire::ShardReport* report = progress_.report(shard, replica);
   return loop.leaving || loop.disk_full != out_of_room(shard) || (report != nullptr && report->damaged) ||
-         std::ranges::count(tip_.draining(), with_loop(replica, 0)) > 0;
+         tip_.is_draining(replica);
 }
 
 bool Failover::on_probation(Address loop) const {

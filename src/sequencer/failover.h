@@ -48,9 +48,11 @@ class Failover {
   std::optional<entry::Boot> replace(ShardId shard, Fault fault);
   std::optional<entry::Boot> first_primary(ShardId shard) const;
   std::optional<entry::ShardChange> spread() const;
-  static const char* reason(Fault fault);
+  const char* reason(ShardId shard, Fault fault) const;
   void blame(ShardId shard, Fault fault);
 
+  bool able(ShardId shard, Address replica) const;
+  bool excused(ShardId shard) const;
   bool out_of_room(ShardId shard) const;
   bool unfit(ShardId shard, Address replica) const;
   bool on_probation(Address loop) const;

@@ -63,14 +63,10 @@ bool Mover::settled() const {
   return !move_for_balance(open_nodes(0ms));
 }
 
-bool Mover::draining(Address replica) const {
-  return std::ranges::count(tip_.draining(), with_loop(replica, 0)) > 0;
-}
-
 std::vector<const Member*> Mover::nodes_for(ShardId shard) const {
   std::vector<const Member*> nodes = placement_.nodes_for(shard);
   if (!tip_.draining().empty())
-    std::erase_if(nodes, [&](const Member* node) { return draining(node->address()); });
+    std::erase_if(nodes, [&](const Member* node) { return tip_.is_draining(node->address()); });
   return nodes;
 }
 
@@ -81,7 +77,8 @@ size_t Mover::wanted_count(ShardId shard) const {
 std::vector<Address> Mover::staying(ShardId shard) const {
   std::vector<Address> replicas = tip_.shard(shard).replicas;
   std::erase_if(replicas, [&](Address replica) {
-    return draining(replica) || clock_.now() - progress_.loop(replica).heard >= options_.rebuild_after;
+    return tip_.is_draining(replica) ||
+           clock_.now() - progress_.loop(replica).heard >= options_.rebuild_after;
   });
   return replicas;
 }

@@ -24,7 +24,6 @@ class Mover {
   bool settled() const;
 
  private:
-  bool draining(Address replica) const;
   std::vector<Address> staying(ShardId shard) const;
   bool whole(ShardId shard) const;
   Address newcomer(ShardId shard, const std::vector<const Member*>& open) const;

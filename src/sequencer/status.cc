@@ -48,10 +48,8 @@ wire::ShardStatus shard_status(const State& state, const Progress& progress, con
 
 wire::NodeStatus storage_status(const State& state, const Progress& progress, const Member& member) {
   const Address node = member.address();
-  wire::NodeStatus status{.member = member,
-                          .up = true,
-                          .draining = std::ranges::count(state.draining(), node) > 0,
-                          .safe_to_stop = true};
+  wire::NodeStatus status{
+      .member = member, .up = true, .draining = state.is_draining(node), .safe_to_stop = true};
   for (uint8_t i = 0; i < member.loops; ++i) {
     const Address loop = with_loop(node, i);
     status.up &= progress.live(loop);

@@ -153,20 +153,22 @@ TEST(Durability, AnEarlierTermsEntriesCommitOnlyWithOneOfThisTerm) {
   Rig rig;
   rig.load();
   rig.world.run_for(50ms);
-  rig.world.network().add_filter([](const Host&, const Host&, const Message& message) {
+  std::optional<raft::Append> heartbeat;
+  Host* successor = nullptr;
+  rig.world.network().add_filter([&](const Host& from, const Host&, const Message& message) {
     const auto append = message.as<raft::Append>();
-    return append && append->term > Term(1) && !append->entries.empty() ? Fate::kDrop : Fate::kDeliver;
+    if (!append || append->term == Term(1) || append->entries.empty()) return Fate::kDeliver;
+    heartbeat = {append->term, append->commit, append->previous, append->previous_hash};
+    successor = &rig.host(from.address());
+    return Fate::kDrop;
   });
-  const std::vector<Host*> followers = rig.followers();
   rig.leader().crash();
-  rig.world.run_for(1ms);
-  const auto commit = [&] {
-    return std::max(followers[0]->metric("sequencer_commit_index"),
-                    followers[1]->metric("sequencer_commit_index"));
-  };
-  const double known = commit();
-  rig.world.run_for(200ms);
-  EXPECT_EQ(commit(), known);
+  ASSERT_TRUE(rig.world.run_until([&] { return heartbeat.has_value(); }));
+  ASSERT_LT(heartbeat->commit, heartbeat->previous);
+  const double known = successor->metric("sequencer_commit_index");
+  for (const Host* other : rig.sequencers) successor->send(other->address(), *heartbeat);
+  rig.world.run_for(50ms);
+  EXPECT_EQ(successor->metric("sequencer_commit_index"), known);
 }
 
 TEST(Rule1BootsAreRandom, AnOldAdmissionOnDiskMakesNoVoter) {

@@ -152,6 +152,22 @@ TEST(NoNeedlessFailover, WhileAWholeShardIsPaused) {
   EXPECT_EQ(rig.epochs(), epochs);
 }
 
+TEST(NoNeedlessFailover, WhenFollowersComeBackAfterAnOutage) {
+  Loaded rig({.shards = 1});
+  const uint64_t epochs = rig.epochs();
+  Host& primary = rig.primary(0);
+  for (Host* store : rig.stores) {
+    if (store != &primary) store->crash();
+  }
+  rig.world.run_for(1s);
+  rig.load(0ms);
+  for (Host* store : rig.stores) store->boot();
+  rig.world.run_for(100ms);
+  rig.load();
+  EXPECT_TRUE(rig.orders_within(50ms));
+  EXPECT_EQ(rig.epochs(), epochs);
+}
+
 TEST(Rule13DoublingTimeouts, LetASlowNetworkBetweenReplicasMakeProgress) {
   Loaded rig({.shards = 1});
   // Every epoch's first entries take 700 ms to reach the followers.
