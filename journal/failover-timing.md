@@ -20,6 +20,8 @@ The rejected sides were argued, not built.
   found shards stuck for good once that primary needed to read. It is now replaced after 200 ms.
 - **A hopeless pre-vote woke both followers in the same instant**, and they split the vote. Their timeouts had also
   been doubled by elections that had succeeded, so the outage lasted over a second. A story found it by accident.
+- **A wait without a quorum was held against the primary**, so it was replaced the moment that its followers came
+  back. It showed in the logs of real processes during a change of members.
 - **Reviewing every shard every 10 ms** and hearing every loop every 25 ms took 4.2% of a core on an idle leader of
   200 shards and 6 storage nodes. Skipping reviews while nothing is new, and reporting every 40 ms, made it 2.1%, and
   1.3% for the default cluster. (Measured for 10 s each, on a machine that other work overloaded.)

@@ -38,5 +38,6 @@ The price: with three sequencers, one down and another restarted stops ordering 
 | --- | --- |
 | `models/check --deep` | holds in 29.8M states (3 terms, 3 entries, 2 reboots) and 26.3M with fences (3, 2, 1). Fails without each of ten rules. |
 | random faults on the real code, 3 and 5 sequencers (simulated) | 12,000 seeds, no commit undone and no stale fence |
+| 17 safeguards removed from the code, one at a time | the tests caught 14. One story passed for the wrong reason and two were missing. Now each of the 17 is caught. |
 
 The model has three nodes, one lost disk and no change of members. Those are covered only by the simulator.
