@@ -1,1 +1,1 @@
-metalog_library(bench metalog_client metalog_history)
+metalog_library(bench metalog_client metalog_recording)

@@ -4,11 +4,14 @@
 #include <deque>
 
 #include "base/random.h"
-#include "bench/channel.h"
 #include "bench/meter.h"
 #include "client/alarm.h"
+#include "recording/channel.h"
 
 namespace metalog::bench {
+
+using recording::Channel;
+using recording::HistoryFile;
 
 class Function;
 class Generator;

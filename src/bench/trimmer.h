@@ -3,11 +3,14 @@
 
 #include <deque>
 
-#include "bench/channel.h"
 #include "bench/meter.h"
 #include "client/alarm.h"
+#include "recording/channel.h"
 
 namespace metalog::bench {
+
+using recording::Channel;
+using recording::HistoryFile;
 
 // It trims only up to a tail that it read at least the settings' keep time ago. So whatever was appended
 // within that time is safe.

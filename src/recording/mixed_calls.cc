@@ -27,8 +27,8 @@ std::string draw_data(Random& content) {
 
 }  // namespace
 
-MixedCalls::MixedCalls(Sessions& sessions, uint64_t seed)
-    : sessions_(sessions), random_(seed), id_prefix_(text(seed, ".")), last_seen_(1 << 16) {}
+MixedCalls::MixedCalls(Channels& channels, uint64_t seed)
+    : channels_(channels), random_(seed), id_prefix_(text(seed, ".")), last_seen_(1 << 16) {}
 
 void MixedCalls::start_one() {
   const uint64_t draw = random_.below(100);
@@ -110,7 +110,7 @@ void MixedCalls::append_again() {
 // tag, so that conditions wait on one another.
 void MixedCalls::race_on_last() {
   const std::array<std::string, 2> tags{draw_tag(), draw_tag()};
-  sessions_.any(random_).read(client::Read::latest(tags[0]), [this, tags](const auto& reply) {
+  channels_.any(random_).read(client::Read::latest(tags[0]), [this, tags](const auto& reply) {
     if (!reply) return;
     last_seen(tags[0]) = reply->empty() ? 0 : reply->first()->seq;
     for (size_t rival = 0; rival < 3; ++rival) {
@@ -138,7 +138,7 @@ void MixedCalls::append(const AppendCall& call) {
     // A stale read is likeliest at once, on another engine and another shard.
     if (read_back) read(client::Read::latest(probe));
   };
-  sessions_.any(random_).append(call, done);
+  call.send(channels_.any(random_), done);
 }
 
 void MixedCalls::read_range() {
@@ -163,7 +163,7 @@ void MixedCalls::read_by_id() {
 
 void MixedCalls::read(const client::Read& read) {
   uint64_t* last = read.backward && !read.upto ? &last_seen(read.tag) : nullptr;
-  sessions_.any(random_).read(read, [this, last](const client::Reply<client::Page>& reply) {
+  channels_.any(random_).read(read, [this, last](const client::Reply<client::Page>& reply) {
     if (!reply) {
       if (reply.error().code == client::ErrorCode::kTrimmed) saw_trim(reply.error().seq);
       return;

@@ -2,13 +2,14 @@
 // purpose.
 #pragma once
 
-#include "recording/sessions.h"
+#include "recording/append_call.h"
+#include "recording/channels.h"
 
 namespace metalog::recording {
 
 class MixedCalls {
  public:
-  MixedCalls(Sessions& sessions, uint64_t seed);
+  MixedCalls(Channels& channels, uint64_t seed);
 
   // Starts one call, or a few that race.
   void start_one();
@@ -32,7 +33,7 @@ class MixedCalls {
   void read_by_id();
   void read(const client::Read& read);
 
-  Sessions& sessions_;
+  Channels& channels_;
   Random random_;
   std::string id_prefix_;
   uint64_t next_id_ = 0;

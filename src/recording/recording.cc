@@ -21,40 +21,38 @@ class Recording {
   explicit Recording(const Settings& settings)
       : settings_(settings),
         random_(~settings.seed),
-        sessions_(loop_, settings.client, recorder_),
-        mixed_(sessions_, settings.seed) {}
+        history_(settings.path, settings.probe),
+        channels_(loop_, settings.client, history_),
+        mixed_(channels_, settings.seed) {}
 
   Status run() {
     if (Status started = begin(); !started) return started;
     run_load();
-    while (sessions_.pending() > 0) poll(10ms);
-    flush();
+    while (channels_.pending() > 0) loop_.poll(10ms);
+    if (Status written = history_.finish(); !written) return written;
     const Status read = settings_.probe ? Status{} : read_back();
-    flush();
-    return written_ ? read : written_;
+    const Status written = history_.finish();
+    return written ? read : written;
   }
 
  private:
   Status begin() {
-    if (std::filesystem::exists(settings_.path)) return Failure{text(settings_.path, " exists already")};
-    RecordedSession& session = sessions_.persistent(random_);
+    Channel& channel = channels_.persistent(random_);
     bool done = false;
     Status reached =
         persist([&] { return done; },
-                [&] { session.read(client::Read::tail(), [&](const auto& reply) { done = note(reply); }); });
+                [&] { channel.read(client::Read::tail(), [&](const auto& reply) { done = note(reply); }); });
     if (!reached) return reached;
-    if (settings_.probe) name_probe_tags(ClusterId{session.cluster_id().value_or(0)});
-    flush();
-    return written_;
+    if (settings_.probe) name_probe_tags(ClusterId{channel.session().cluster_id().value_or(0)});
+    return history_.finish();
   }
 
   // Lets a reader of the history tell which shard's work a call was.
   void name_probe_tags(ClusterId cluster) {
-    recorder_.partial();
     for (uint64_t n = 0; n < kProbeTags; ++n) {
       const std::string tag = text("probe/", n);
       probe_tags_.push_back(tag);
-      recorder_.comment(text("slot ", tag, " ", tag_key(cluster, tag).slot()));
+      history_.comment(text("slot ", tag, " ", tag_key(cluster, tag).slot()));
     }
   }
 
@@ -62,10 +60,10 @@ class Recording {
     const Time end = Clock::now() + settings_.length;
     Time next_call = Clock::now();
     Time next_scan = next_call;
-    for (Time now = next_call; now < end && written_ && !settings_.should_stop(); now = Clock::now()) {
+    for (Time now = next_call; now < end && history_.ok() && !settings_.should_stop(); now = Clock::now()) {
       // Calls that are long overdue are dropped, so that a rate beyond this thread's reach still polls.
       for (next_call = std::max(next_call, now - 50ms); next_call <= now; next_call += draw_gap()) {
-        if (sessions_.pending() >= kMaxPending) continue;
+        if (channels_.pending() >= kMaxPending) continue;
         settings_.probe ? probe() : mixed_.start_one();
       }
       if (!settings_.probe && !scanning_ && (scan_behind_ || now >= next_scan)) {
@@ -73,7 +71,7 @@ class Recording {
         scan();
         if (random_.chance(0.1)) trim();
       }
-      poll(std::min<Duration>(next_call - now, 10ms));
+      loop_.poll(std::min<Duration>(next_call - now, 10ms));
     }
   }
 
@@ -82,17 +80,17 @@ class Recording {
   }
 
   void probe() {
-    RecordedSession& session = sessions_.persistent(random_);
+    Channel& channel = channels_.persistent(random_);
     const std::string& tag = probe_tags_[random_.below(kProbeTags)];
-    if (random_.chance(0.5)) return session.read(client::Read::latest(tag), [](const auto&) {});
-    session.append({.tag = tag, .entries = {{.id = text(random_.next())}}}, [](const auto&) {});
+    if (random_.chance(0.5)) return channel.read(client::Read::latest(tag), [](const auto&) {});
+    channel.append(client::Append{.tag = tag, .id = text(random_.next())}, [](const auto&) {});
   }
 
   // Reads on through the whole log, so that the history shows every record, also those that no one was told
   // of.
   void scan() {
     scanning_ = true;
-    sessions_.persistent(random_).read({.after = scanned_, .limit = kScanPageRecords},
+    channels_.persistent(random_).read({.after = scanned_, .limit = kScanPageRecords},
                                        [this](const auto& reply) {
                                          scanning_ = false;
                                          scan_behind_ = false;
@@ -113,7 +111,7 @@ class Recording {
     if (trim.forget && random_.chance(0.5))
       trim.before -= random_.below(std::min(trim.before, settings_.keep_records));
     mixed_.saw_trim(trim.before);
-    sessions_.any(random_).trim(trim, [](const auto&) {});
+    channels_.any(random_).trim(trim, [](const auto&) {});
   }
 
   // Repeats the newest appends, and then reads all that is kept.
@@ -131,7 +129,7 @@ class Recording {
     for (size_t left = std::min<size_t>(unanswered.size(), 500); left > 0; --left) {
       const AppendCall* call = unanswered.front();
       unanswered.pop_front();
-      sessions_.persistent(random_).append(*call, [this, call, &unanswered](const auto& reply) {
+      call->send(channels_.persistent(random_), [this, call, &unanswered](const auto& reply) {
         if (!note(reply) && reply.error().retry) unanswered.push_back(call);
       });
     }
@@ -144,8 +142,8 @@ class Recording {
         return Failure{text("no answer for ", settings_.patience / 1s, " s: ", last_error_)};
       }
       start_calls();
-      while (sessions_.pending() > 0) poll(10ms);
-      if (Clock::now() - last_success_ > 100ms) poll(100ms);
+      while (channels_.pending() > 0) loop_.poll(10ms);
+      if (Clock::now() - last_success_ > 100ms) loop_.poll(100ms);
     }
     return {};
   }
@@ -160,23 +158,13 @@ class Recording {
     return reply.ok();
   }
 
-  void poll(Duration timeout) {
-    loop_.poll(timeout);
-    if (recorder_.text().size() > kMiB / 4) flush();
-  }
-
-  void flush() {
-    if (written_) written_ = recorder_.move_to(settings_.path);
-  }
-
   const Settings& settings_;
   Random random_;
   client::Loop loop_;
-  history::Recorder recorder_;
-  Sessions sessions_;
+  HistoryFile history_;
+  Channels channels_;
   MixedCalls mixed_;
   std::vector<std::string> probe_tags_;
-  Status written_;
   uint64_t scanned_ = 0;
   bool scanning_ = false;
   bool scan_behind_ = false;
@@ -187,6 +175,9 @@ class Recording {
 
 }  // namespace
 
-Status record(const Settings& settings) { return Recording(settings).run(); }
+Status record(const Settings& settings) {
+  if (std::filesystem::exists(settings.path)) return Failure{text(settings.path, " exists already")};
+  return Recording(settings).run();
+}
 
 }  // namespace metalog::recording

@@ -1,11 +1,13 @@
 // A client session that can also write down what it sent and got, for `metalog check`.
 #pragma once
 
+#include <algorithm>
+
 #include "base/result.h"
 #include "history/recorder.h"
 #include "metalog/session.h"
 
-namespace metalog::bench {
+namespace metalog::recording {
 
 // One thread's history.
 class HistoryFile {
@@ -14,10 +16,12 @@ class HistoryFile {
   HistoryFile(std::string path, bool partial);
 
   template <class Request, class Answer>
-  void add(uint64_t start, const Request& request, const Answer& answer) {
-    recorder_.add({.start = start, .end = now()}, request, answer);
+  void add(uint64_t start, std::string_view via, const Request& request, const Answer& answer) {
+    recorder_.add({.start = start, .end = std::max(start, now()), .via = via}, request, answer);
     if (recorder_.text().size() > kMiB) flush();
   }
+  void comment(std::string_view line) { recorder_.comment(line); }
+  bool ok() const { return status_.ok(); }
   // The first failure to write, if any.
   Status finish();
   static uint64_t now();
@@ -34,18 +38,22 @@ class Channel {
  public:
   // `history` may be null.
   Channel(boost::asio::io_context& context, client::Options options, HistoryFile* history)
-      : session_(context, std::move(options)), history_(history) {}
+      : via_(options.endpoints.size() == 1 ? options.endpoints[0] : ""),
+        session_(context, std::move(options)),
+        history_(history) {}
 
-  // The append must have a request ID.
+  // Every record must have a request ID.
   void append(const client::Append& append, client::Callback<client::Appended> done);
+  void append(const client::Batch& batch, client::Callback<client::Appended> done);
   void read(const client::Read& read, client::Callback<client::Page> done);
   void trim(const client::Trim& trim, client::Callback<std::string> done);
 
   client::Session& session() { return session_; }
 
  private:
+  std::string via_;
   client::Session session_;
   HistoryFile* history_;
 };
 
-}  // namespace metalog::bench
+}  // namespace metalog::recording

@@ -1,10 +1,10 @@
-#include "bench/channel.h"
+#include "recording/channel.h"
 
 #include <filesystem>
 
 #include "client/request.h"
 
-namespace metalog::bench {
+namespace metalog::recording {
 namespace {
 
 wire::Appended wire_form(const client::Appended& appended) {
@@ -25,17 +25,18 @@ wire::Error wire_form(const client::Error& error) {
 }
 
 template <class WireRequest, class Operation, class T>
-client::Callback<T> recording(HistoryFile& history, const Operation& operation, client::Callback<T> done) {
+client::Callback<T> recorded(HistoryFile& history, std::string_view via, const Operation& operation,
+                             client::Callback<T> done) {
   auto request = std::make_shared<client::Request>();
   if (prepare(operation, *request)) return done;  // It won't be sent.
-  return
-      [&history, request, done = std::move(done), start = HistoryFile::now()](const client::Reply<T>& reply) {
-        const auto sent = decode<WireRequest>(request->message.view().substr(kMessageHeaderBytes));
-        CHECK(sent);
-        reply ? history.add(start, *sent, wire_form(*reply))
-              : history.add(start, *sent, wire_form(reply.error()));
-        done(reply);
-      };
+  return [&history, via, request, done = std::move(done),
+          start = HistoryFile::now()](const client::Reply<T>& reply) {
+    const auto sent = decode<WireRequest>(request->message.view().substr(kMessageHeaderBytes));
+    CHECK(sent);
+    reply ? history.add(start, via, *sent, wire_form(*reply))
+          : history.add(start, via, *sent, wire_form(reply.error()));
+    done(reply);
+  };
 }
 
 }  // namespace
@@ -59,18 +60,23 @@ Status HistoryFile::finish() {
 }
 
 void Channel::append(const client::Append& append, client::Callback<client::Appended> done) {
-  if (history_ != nullptr) done = recording<wire::Append>(*history_, append, std::move(done));
+  if (history_ != nullptr) done = recorded<wire::Append>(*history_, via_, append, std::move(done));
   session_.append(append, std::move(done));
 }
 
+void Channel::append(const client::Batch& batch, client::Callback<client::Appended> done) {
+  if (history_ != nullptr) done = recorded<wire::Append>(*history_, via_, batch, std::move(done));
+  session_.append(batch, std::move(done));
+}
+
 void Channel::read(const client::Read& read, client::Callback<client::Page> done) {
-  if (history_ != nullptr) done = recording<wire::Read>(*history_, read, std::move(done));
+  if (history_ != nullptr) done = recorded<wire::Read>(*history_, via_, read, std::move(done));
   session_.read(read, std::move(done));
 }
 
 void Channel::trim(const client::Trim& trim, client::Callback<std::string> done) {
-  if (history_ != nullptr) done = recording<wire::Trim>(*history_, trim, std::move(done));
+  if (history_ != nullptr) done = recorded<wire::Trim>(*history_, via_, trim, std::move(done));
   session_.trim(trim, std::move(done));
 }
 
-}  // namespace metalog::bench
+}  // namespace metalog::recording
