@@ -21,6 +21,7 @@ Workload::Workload(SimCluster& cluster, uint64_t seed)
                                                                      {&Workload::append_twins, 8},
                                                                      {&Workload::repeat_append, 10},
                                                                      {&Workload::reuse_id, 4},
+                                                                     {&Workload::regroup, 6},
                                                                      {&Workload::race_on_condition, 8},
                                                                      {&Workload::cross_conditions, 8},
                                                                      {&Workload::read_then_append, 15},
@@ -106,6 +107,24 @@ void Workload::reuse_id() {
     record.also.pop_back();
   }
   submit(append);
+}
+
+// The same records alone and in batches that overlap, all at about the same time.
+void Workload::regroup() {
+  Append all{.tag = tag_for_append()};
+  for (size_t left = 2 + random_.below(3); left > 0; --left)
+    all.records.push_back(new_record(random_.chance(0.1) ? 1 : 0));
+  Duration delay{};
+  const auto submit_part = [&](size_t begin, size_t end) {
+    const Append part{all.tag, {all.records.begin() + begin, all.records.begin() + end}};
+    cluster_.world().scheduler().after(delay += any_scale(random_, 1us, 1ms), [this, part] { submit(part); });
+  };
+  const size_t count = all.records.size();
+  for (size_t i = 0; i < count; ++i) {
+    if (random_.chance(0.8)) submit_part(i, random_.chance(0.8) ? i + 1 : count);
+  }
+  submit_part(0, count);
+  submit_part(random_.below(count), count);
 }
 
 void Workload::race_on_condition() {

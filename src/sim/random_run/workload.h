@@ -32,6 +32,7 @@ class Workload {
   void append_twins();
   void repeat_append();
   void reuse_id();
+  void regroup();
   void race_on_condition();
   void cross_conditions();
   void read_then_append();

@@ -185,8 +185,7 @@ bool Ledger::settle(const HeldBatch& batch) {
     max_seq_ = std::max(max_seq_, last);
   }
   for (const Offset link : batch.outcomes) max_seq_ = std::max(max_seq_, links_.close(link));
-  // The same goes for what follows an outcome. A closed link no longer shows in a tag's Reach.
-  through_ = std::max(through_, max_seq_);
+
   mentions_.drop_before(batch.mentions_end);
   settled_ = batch.end;
   return true;

@@ -29,6 +29,8 @@ class Ledger {
   const Extent& settled() const { return settled_; }
   // Of the records up to this number, all that are at home here are indexed, and all links are held.
   SeqNum through() const { return through_; }
+  // The newest that is indexed. On a replica that lags, a link's record may lie beyond `through`.
+  SeqNum max_seq() const { return max_seq_; }
   bool complete() const { return settled_.length >= ordering().ordered.length; }
   // The newest point that the log could be cut off at.
   Landmark landmark() const;
@@ -78,7 +80,7 @@ class Ledger {
   Extent durable_;
   Extent settled_;
   SeqNum through_;
-  SeqNum max_seq_;  // Of all that is indexed.
+  SeqNum max_seq_;
   std::deque<HeldBatch> held_;
   size_t held_bytes_ = 0;
   std::deque<Extent> unsynced_;

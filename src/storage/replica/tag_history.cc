@@ -8,7 +8,7 @@ Reach TagHistory::reach(const TagKey& tag) const {
   ledger_.mentions().for_each(tag, [&](const Mention& mention) { reach.clear = mention.offset; });
 
   const Offset ordered = ledger_.ordering().ordered.length;
-  SeqNum newest;
+  SeqNum newest = ledger_.max_seq();
   ledger_.links().for_each(tag, [&](const OpenLink& link) {
     if (link.fate) {
       newest = std::max(newest, link.fate->seq);

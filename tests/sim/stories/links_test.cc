@@ -161,6 +161,26 @@ TEST_F(Links, ALaggingReplicaDoesNotHideALinkThatItHasClosed) {
   EXPECT_THAT(engine(1).await(read).seqs(), ElementsAre(seq));
 }
 
+TEST_F(Links, ALaggingReplicasSnapshotDoesNotSplitABatch) {
+  const Node& lagging = *cluster.followers(1)[0];
+  // The engine's fence is from before the batch, so any snapshot from the batch on is new enough.
+  const size_t no_fetch = cluster.drop({.types = {wire::Fetch::kType}});
+  const Pending read = engine(1).start(Read{.tag = other_tag});
+  cluster.run_for(1ms);
+  const SeqNum first = engine(0).call(Append{tag, {{"one", "", {other_tag}}, {"two"}}}).seq;
+  cluster.run_for(10ms);
+  lagging.crash();
+  append(cluster.tag_on(1, "filler"), "missed");
+  cluster.drop({.types = kEntries, .to = lagging.loops});
+  lagging.boot();
+  cluster.run_for(50ms);
+
+  cluster.drop(
+      {.types = {wire::Fetch::kType}, .to = {&cluster.primary(1).host(), &cluster.followers(1)[1]->host()}});
+  network().remove_filter(no_fetch);
+  EXPECT_NE(engine(1).await(read).upto, first);
+}
+
 TEST_F(Links, ALinkOutlivesATrimThatSparesItsRecord) {
   const Pending linked = start_with_open_link("early link");
   const SeqNum last_trimmed = append_many(cluster.tag_on(1, "filler"), 200, 2000).back();
