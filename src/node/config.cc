@@ -37,6 +37,7 @@ constexpr Setting choice(Bytes key, std::span<const Bytes> names, auto field) {
   return result;
 }
 
+constexpr std::array<Bytes, 2> kLocalTransports{"tcp", "unix"};
 constexpr std::array<Bytes, 3> kRelayUses{"nothing", "metalog", "everything"};
 
 #define FIELD(path) ([](auto& config) -> auto& { return config.path; })
@@ -45,6 +46,7 @@ const std::array kSettings{
     setting("cluster.shards", kCount, 1, 4096, FIELD(sequencer.shards)),
     setting("cluster.f", kCount, 0, 3, FIELD(sequencer.f)),
     setting("cluster.pace", kNanoseconds, 0, number_of(5ms), FIELD(pace)),
+    choice("cluster.local_transport", kLocalTransports, FIELD(local_transport)),
     setting("retention.age", kNanoseconds, 0, kCentury, FIELD(sequencer.retention.age)),
     setting("retention.size", kBytes, 0, kAny, FIELD(sequencer.retention.size_bytes)),
     setting("retention.forget_age", kNanoseconds, 0, kCentury, FIELD(sequencer.retention.forget_age)),

@@ -8,6 +8,7 @@
 
 #include "engine/engine.h"
 #include "node/quantity.h"
+#include "runtime/dialer.h"
 #include "runtime/endpoint.h"
 #include "sequencer/sequencer.h"
 #include "storage/storage.h"
@@ -52,6 +53,7 @@ struct Config {
   ClusterId cluster{};
   std::string secret_file;
   Duration pace = 400us;
+  LocalTransport local_transport = LocalTransport::kTcp;
   // Their lists of members stay empty here.
   SequencerOptions sequencer;
   StorageOptions storage;

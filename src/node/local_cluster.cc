@@ -133,7 +133,11 @@ std::optional<pid_t> LocalCluster::pid_of(const NodeConfig& node) const {
 std::vector<std::string> LocalCluster::engine_endpoints() const {
   std::vector<std::string> endpoints;
   for (const NodeConfig& node : config_.nodes) {
-    if (node.role == Role::kEngine) endpoints.push_back(node.address.text());
+    if (node.role != Role::kEngine) continue;
+    const std::string socket = config_.path_to(node.socket);
+    const bool by_socket =
+        config_.local_transport == LocalTransport::kUnix && !socket.empty() && SocketAddress::of_path(socket);
+    endpoints.push_back(by_socket ? "unix:" + socket : node.address.text());
   }
   return endpoints;
 }

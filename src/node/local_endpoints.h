@@ -10,7 +10,7 @@ namespace metalog {
 
 inline constexpr const char* kDefaultClusterDir = ".metalog";
 
-// Its engines, as host:port, whether or not they run. Fails, with advice, if `dir` holds no cluster.
+// Its engines' endpoints, whether or not they run. Fails, with advice, if `dir` holds no cluster.
 Result<std::vector<std::string>> local_endpoints(const std::string& dir);
 
 }  // namespace metalog

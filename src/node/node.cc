@@ -122,8 +122,11 @@ class Node {
   Result<std::vector<Fd>> listen() const {
     std::vector<Result<Fd>> sockets;
     sockets.push_back(listen_on(node_.listening(), kPatience));
-    if (!node_.socket.empty()) sockets.push_back(listen_on_path(config_.path_to(node_.socket)));
-    if (serves_api()) sockets.push_back(listen_on_path(gateway_socket_));
+    if (!node_.socket.empty()) sockets.push_back(listen_on_path(config_.path_to(node_.socket), kPatience));
+    if (serves_api()) sockets.push_back(listen_on_path(gateway_socket_, 0s));
+    if (config_.local_transport == LocalTransport::kUnix && is_loopback(node_.address.host)) {
+      sockets.push_back(listen_on_path(unix_twin_of(node_.address), kPatience));
+    }
     std::vector<Fd> listeners;
     for (Result<Fd>& socket : sockets) {
       if (!socket) return socket.failure();
@@ -140,6 +143,7 @@ class Node {
                                  .seeds = members_,
                                  .dir = node_.keeps_data() ? dir_ : "",
                                  .pace = config_.pace,
+                                 .local_transport = config_.local_transport,
                                  .security = security_ ? &*security_ : nullptr,
                                  .make_actor = factory_for(config_, node_, members_),
                                  .on_loop_end = [this](Status end) { ended_loops_.post(std::move(end)); }},

@@ -132,7 +132,8 @@ class Dialer::Attempt {
   bool greeted_ = false;
 };
 
-Dialer::Dialer(const TlsContext* tls) : tls_(tls), resolvers_("resolver", 8), thread_([this] { run(); }) {}
+Dialer::Dialer(const TlsContext* tls, LocalTransport local)
+    : tls_(tls), local_(local), resolvers_("resolver", 8), thread_([this] { run(); }) {}
 
 Result<Dialed> Dialer::dial_and_wait(Dial request) {
   const auto outcome = std::make_shared<std::promise<Result<Dialed>>>();
@@ -179,14 +180,23 @@ const Dialer::Addresses* Dialer::addresses_of(const std::string& endpoint, Time 
     if (!parsed) {
       name.addresses = parsed.failure();
     } else if (is_ip_address(parsed->host)) {
-      name.addresses = resolve(*parsed);
+      name.addresses = look_up(*parsed);
     } else {
       resolvers_.start([this, endpoint, host = *parsed] {
-        mailbox_.post(Resolved{endpoint, resolve(host)});
+        mailbox_.post(Resolved{endpoint, look_up(host)});
       });
     }
   }
   return name.addresses ? &*name.addresses : nullptr;
+}
+
+Dialer::Addresses Dialer::look_up(const Endpoint& endpoint) const {
+  Addresses addresses = resolve(endpoint);
+  const std::optional<SocketAddress> twin = SocketAddress::of_path(unix_twin_of(endpoint));
+  if (addresses && twin && local_ == LocalTransport::kUnix && is_loopback(endpoint.host)) {
+    addresses->insert(addresses->begin(), *twin);
+  }
+  return addresses;
 }
 
 void Dialer::remember(Resolved resolved) {

@@ -28,10 +28,13 @@ struct Dial {
   std::function<void(Result<Dialed>)> done;
 };
 
+// How loopback endpoints are reached. A node that has no Unix twin is reached by TCP all the same.
+enum class LocalTransport : uint8_t { kTcp, kUnix };
+
 class Dialer {
  public:
   // Without `tls`, connections are plain.
-  explicit Dialer(const TlsContext* tls);
+  explicit Dialer(const TlsContext* tls, LocalTransport local = LocalTransport::kTcp);
   ~Dialer() { stop(); }
 
   // Any thread may call it.
@@ -57,9 +60,11 @@ class Dialer {
   void run();
   // Null while the first look-up is under way.
   const Addresses* addresses_of(const std::string& endpoint, Time now);
+  Addresses look_up(const Endpoint& endpoint) const;
   void remember(Resolved resolved);
 
   const TlsContext* tls_;
+  const LocalTransport local_;
   Workspace space_;
   Mailbox<std::variant<Dial, Resolved, Stop>> mailbox_;
   std::map<std::string, Name> names_;

@@ -1,6 +1,7 @@
 #include "runtime/endpoint.h"
 
 #include <netdb.h>
+#include <sys/un.h>
 
 #include <algorithm>
 #include <array>
@@ -65,6 +66,17 @@ bool is_loopback(const std::string& host) {
 bool is_wildcard(const std::string& host) {
   const auto address = ip_of(host);
   return address && address->is_unspecified();
+}
+
+std::string unix_twin_of(const Endpoint& endpoint) { return text('\0', "metalog-", endpoint.text()); }
+
+std::optional<SocketAddress> SocketAddress::of_path(const std::string& path) {
+  sockaddr_un name{.sun_family = AF_UNIX};
+  if (path.size() >= sizeof name.sun_path) return std::nullopt;
+  path.copy(name.sun_path, path.size());
+  SocketAddress address{.size = static_cast<socklen_t>(offsetof(sockaddr_un, sun_path) + path.size())};
+  std::memcpy(address.get(), &name, sizeof name);
+  return address;
 }
 
 Endpoint SocketAddress::endpoint() const {

@@ -3,6 +3,7 @@
 
 #include <sys/socket.h>
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -29,7 +30,13 @@ bool is_loopback(const std::string& host);
 // 0.0.0.0 or ::.
 bool is_wildcard(const std::string& host);
 
+// The abstract Unix socket on which a node that has this loopback endpoint may listen too.
+std::string unix_twin_of(const Endpoint& endpoint);
+
 struct SocketAddress {
+  // Empty if the path is too long. One that begins with a zero byte is abstract.
+  static std::optional<SocketAddress> of_path(const std::string& path);
+
   const sockaddr* get() const { return reinterpret_cast<const sockaddr*>(&storage); }
   sockaddr* get() { return reinterpret_cast<sockaddr*>(&storage); }
   // An IPv4 address is written as such, also if it came through an IPv6 socket.

@@ -47,7 +47,7 @@ Result<std::unique_ptr<Server>> Server::start(ServerOptions options, std::vector
 }
 
 Server::Server(ServerOptions options, std::vector<Fd> listeners, std::vector<std::unique_ptr<RealDisk>> disks)
-    : dialer_(options.security != nullptr ? &options.security->tls : nullptr) {
+    : dialer_(options.security != nullptr ? &options.security->tls : nullptr, options.local_transport) {
   process_metrics();  // Notes the time of the start.
   for (uint8_t i = 0; i < options.self.loops; ++i) {
     loops_.push_back(std::make_unique<Loop>(
@@ -55,14 +55,16 @@ Server::Server(ServerOptions options, std::vector<Fd> listeners, std::vector<std
         std::move(disks[i]), dialer_));
   }
   acceptor_.emplace(
-      AcceptorOptions{
-          .cluster = options.cluster,
-          .self = options.self,
-          .seeds = std::move(options.seeds),
-          .security = options.security,
-          .on_peer = [this](PeerArrival peer) { Loop& loop = *loops_[loop_of(peer.hello.to)];
-loop.admit(std::move(peer)); },
-          .on_client = [this](ClientArrival client) { least_loaded().admit(std::move(client)); }},
+      AcceptorOptions{.cluster = options.cluster,
+                      .self = options.self,
+                      .seeds = std::move(options.seeds),
+                      .security = options.security,
+                      .on_peer =
+                          [this](PeerArrival peer) {
+                            Loop& loop = *loops_[loop_of(peer.hello.to)];
+                            loop.admit(std::move(peer));
+                          },
+                      .on_client = [this](ClientArrival client) { least_loaded().admit(std::move(client)); }},
       std::move(listeners));
 }
 

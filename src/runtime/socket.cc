@@ -5,7 +5,6 @@
 #include <netinet/tcp.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
-#include <sys/un.h>
 #include <unistd.h>
 
 #include <filesystem>
@@ -40,6 +39,17 @@ void keep_alive(const Fd& socket, int idle_seconds, int interval_seconds) {
   set_option(socket, IPPROTO_TCP, TCP_KEEPCNT, 3);
 }
 
+bool bind_and_listen(const Fd& socket, const SocketAddress& address) {
+  return bind(socket.get(), address.get(), address.size) == 0 && listen(socket.get(), kListenBacklog) == 0;
+}
+
+// Unlike TCP's, a Unix socket's buffer doesn't grow by itself.
+void tune_for_messages(const Fd& socket) {
+  if (get_option(socket, SO_DOMAIN) == AF_UNIX)
+    set_option(socket, SOL_SOCKET, SO_SNDBUF, static_cast<int>(kMiB));
+  set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+}
+
 Result<Fd> listen_once(const Endpoint& endpoint) {
   const auto addresses = resolve(endpoint);
   if (!addresses) return addresses.failure();
@@ -50,7 +60,7 @@ Result<Fd> listen_once(const Endpoint& endpoint) {
   if (!socket) return system_failure("can't listen on " + endpoint.text());
   set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
   set_option(socket, IPPROTO_IPV6, IPV6_V6ONLY, 0);
-  if (bind(socket.get(), address.get(), address.size) != 0 || listen(socket.get(), kListenBacklog) != 0) {
+  if (!bind_and_listen(socket, address)) {
     const int error_number = errno;
     return system_failure("can't listen on " + endpoint.text(), error_number);
   }
@@ -64,39 +74,41 @@ bool is_abandoned_socket(const std::string& path, const SocketAddress& address) 
   return !probe && probe.failure().error_number == ECONNREFUSED;
 }
 
-}  // namespace
+Result<Fd> listen_once(const std::string& path) {
+  const std::optional<SocketAddress> address = SocketAddress::of_path(path);
+  if (!address) {
+    // A socket's address is short, but one that goes through its open folder fits.
+    const std::filesystem::path whole(path);
+    const Fd folder(open(whole.parent_path().c_str(), O_PATH | O_CLOEXEC));
+    const std::string shorter = text("/proc/self/fd/", folder.get(), '/', whole.filename().string());
+    if (folder && SocketAddress::of_path(shorter)) return listen_once(shorter);
+    return Failure{"can't listen on " + path + ": it is too long"};
+  }
+  if (is_abandoned_socket(path, *address)) unlink(path.c_str());
+  Fd socket = open_socket(AF_UNIX);
+  if (!socket || !bind_and_listen(socket, *address)) return system_failure("can't listen on " + path);
+  // As open as the loopback port is. The folder's permissions can narrow that.
+  chmod(path.c_str(), 0666);
+  return socket;
+}
 
-Result<Fd> listen_on(const Endpoint& endpoint, Duration patience) {
+Result<Fd> listen_patiently(const auto& place, Duration patience) {
   const Time deadline = monotonic_now() + patience;
   while (true) {
-    Result<Fd> socket = listen_once(endpoint);
+    Result<Fd> socket = listen_once(place);
     if (socket || socket.failure().error_number != EADDRINUSE || monotonic_now() >= deadline) return socket;
     std::this_thread::sleep_for(5ms);
   }
 }
 
-Result<Fd> listen_on_path(const std::string& path) {
-  sockaddr_un name{.sun_family = AF_UNIX};
-  if (path.size() >= sizeof name.sun_path) {
-    // A socket's address is short, but one that goes through its open folder fits.
-    const std::filesystem::path whole(path);
-    const Fd folder(open(whole.parent_path().c_str(), O_PATH | O_CLOEXEC));
-    const std::string shorter = text("/proc/self/fd/", folder.get(), '/', whole.filename().string());
-    if (folder && shorter.size() < sizeof name.sun_path) return listen_on_path(shorter);
-    return Failure{text("the socket's path ", path, " is longer than ", sizeof name.sun_path - 1, " bytes")};
-  }
-  path.copy(name.sun_path, path.size());
-  SocketAddress address{.size = static_cast<socklen_t>(offsetof(sockaddr_un, sun_path) + path.size())};
-  std::memcpy(address.get(), &name, sizeof name);
-  if (is_abandoned_socket(path, address)) unlink(path.c_str());
-  Fd socket = open_socket(AF_UNIX);
-  if (!socket || bind(socket.get(), address.get(), address.size) != 0 ||
-      listen(socket.get(), kListenBacklog) != 0) {
-    return system_failure("can't listen on " + path);
-  }
-  // As open as the loopback port is. The folder's permissions can narrow that.
-  chmod(path.c_str(), 0666);
-  return socket;
+}  // namespace
+
+Result<Fd> listen_on(const Endpoint& endpoint, Duration patience) {
+  return listen_patiently(endpoint, patience);
+}
+
+Result<Fd> listen_on_path(const std::string& path, Duration patience) {
+  return listen_patiently(path, patience);
 }
 
 Result<Fd> start_connecting(const SocketAddress& address) {
@@ -117,7 +129,7 @@ Status connect_outcome(const Fd& socket) {
 }
 
 void tune_for_node(const Fd& socket) {
-  set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  tune_for_messages(socket);
   // TCP doubles its wait with each retransmission, so a connection that lived through a partition could
   // stay silent for as long again after it. Giving it up early leaves the healing to the dialer.
   set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, 1000);
@@ -126,12 +138,7 @@ void tune_for_node(const Fd& socket) {
 }
 
 void tune_for_client(const Fd& socket) {
-  if (get_option(socket, SO_DOMAIN) == AF_UNIX) {
-    // Unlike TCP's, this buffer doesn't grow by itself.
-    set_option(socket, SOL_SOCKET, SO_SNDBUF, static_cast<int>(kMiB));
-    return;
-  }
-  set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  tune_for_messages(socket);
   keep_alive(socket, 30, 10);
 }
 

@@ -10,7 +10,7 @@ namespace metalog {
 // longer, which is what `patience` is for.
 Result<Fd> listen_on(const Endpoint& endpoint, Duration patience = 0s);
 // Replaces the socket file of a process that is gone. A path that begins with a zero byte is abstract.
-Result<Fd> listen_on_path(const std::string& path);
+Result<Fd> listen_on_path(const std::string& path, Duration patience);
 
 // The socket is writable once it has an outcome, which connect_outcome gives.
 Result<Fd> start_connecting(const SocketAddress& address);

@@ -82,6 +82,14 @@ TEST_F(Commands, UpStartsOnlyWhatWasKilledOnItsOldAddresses) {
   EXPECT_EQ(each_node("address"), addresses);
 }
 
+TEST_F(Commands, UnixSocketsServeAsWellAndOutliveAKill) {
+  run("up --shards 1 --set cluster.local_transport=unix");
+  EXPECT_EQ(run("append a hello"), "1\n");
+  for (const json& pid : each_node("pid")) ASSERT_EQ(kill(pid, SIGKILL), 0);
+  run("up");
+  EXPECT_EQ(run("append a again"), "2\n");
+}
+
 TEST_F(Commands, AStalePidIsNeverSignalled) {
   run("up --shards 1");
   run("down");

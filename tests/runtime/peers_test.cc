@@ -148,6 +148,18 @@ TEST(Secrets, OnlyNodesWithTheSameSecretConnect) {
   EXPECT_NE(refusal_of(plain, hello_to(plain), &ours), "");
 }
 
+TEST(LocalTransport, UnixIsUsedIfTheNodeOffersItAndTcpIfNot) {
+  const auto family_to = [](const TestNode& node) {
+    Dialer dialer(nullptr, LocalTransport::kUnix);
+    const Result<Dialed> dialed = dialer.dial_and_wait({node.member().endpoint, hello_to(node)});
+    SocketAddress address;
+    getsockname(dialed->connection->socket().get(), address.get(), &address.size);
+    return address.storage.ss_family;
+  };
+  EXPECT_EQ(family_to(TestNode({.name = "a", .unix_twin = true})), AF_UNIX);
+  EXPECT_EQ(family_to(TestNode({.name = "a"})), AF_INET);
+}
+
 TEST(Frames, AMalformedOneFromAPeerClosesItsConnection) {
   TestNode node({.name = "a"});
   RawClient peer(node.member());
