@@ -179,11 +179,11 @@ class Node {
   Status wait() {
     Poller poller;
     CHECK(poller.watch(signals_.fd(), 0) && poller.watch(ended_loops_.fd(), 0));
-    bool stopping = false;
+
     for (size_t running = node_.loops; running > 0;) {
       poller.wait(kNever);
       if (const int signal = signals_.take(); signal != 0) {
-        const bool gently = signal == SIGTERM && !std::exchange(stopping, true);
+        const bool gently = signal == SIGTERM;
         log(gently ? "handing over" : "stopping");
         server_->stop(gently ? kHandOverTime : 0s);
       }

@@ -1,5 +1,5 @@
-// Runs one node in this process, until it is told to stop. SIGTERM hands its duties over first. SIGINT, or
-// a second signal, stops it at once.
+// Runs one node in this process, until it is told to stop. SIGTERM hands its duties over first. SIGINT
+// stops it at once.
 #pragma once
 
 #include "node/config.h"

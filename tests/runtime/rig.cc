@@ -58,8 +58,9 @@ void TestNode::start() {
   listeners.push_back(
       std::move(*listen_on(first ? Endpoint{"127.0.0.1", 0} : *Endpoint::parse(member_.endpoint), 60s)));
   member_.endpoint = near_end(listeners[0]).text();
-  if (options_.unix_twin) listeners.push_back(std::move(*listen_on_path(unix_twin_of(near_end(listeners[0])), 60s)));
- const size_t boots = count("0: boot");
+  if (options_.unix_twin)
+    listeners.push_back(std::move(*listen_on_path(unix_twin_of(near_end(listeners[0])), 60s)));
+  const size_t boots = count("0: boot");
   server_ = std::move(*Server::start(
       {.cluster = options_.cluster,
        .self = member_,

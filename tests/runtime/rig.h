@@ -30,7 +30,7 @@ class TestNode {
     ClusterId cluster = kCluster;
     const Security* security = nullptr;
     std::string dir;
- bool unix_twin = false;
+    bool unix_twin = false;
   };
 
   explicit TestNode(Options options);
