@@ -1,7 +1,6 @@
 #include "storage/storage.h"
 
 #include <cerrno>
-#include <set>
 
 #include "storage/anchor.h"
 #include "storage/checkpointer.h"
@@ -137,8 +136,6 @@ class Storage final : public Actor, private Feed::Listener {
   }
 
   void add_replica(ShardId shard, const std::vector<SavedReplica>& saved) {
-    // A late report of this boot could vouch for the copy that it has since deleted.
-    if (discarded_.contains(shard)) return env_.reboot(text("shard ", shard, " has come back to this node"));
     const auto found = std::ranges::find(saved, shard, &SavedReplica::shard);
     held_.push_back(
         {shard, std::make_unique<Replica>(context_, shard, found != saved.end() ? &*found : nullptr)});
@@ -150,7 +147,6 @@ class Storage final : public Actor, private Feed::Listener {
     if (shard < by_shard_.size()) by_shard_[shard] = nullptr;
     index_->drop(shard);
     log_->reset(shard, {});
-    discarded_.insert(shard);
     context_.request_checkpoint();
     return true;
   }
@@ -209,7 +205,6 @@ class Storage final : public Actor, private Feed::Listener {
   bool leaving_ = false;
   std::vector<Held> held_;
   std::vector<Replica*> by_shard_;
-  std::set<ShardId> discarded_;
   Buffer from_self_;
   wire::Report report_;
   Time report_at_{};
