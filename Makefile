@@ -14,6 +14,7 @@ demo: build
 test: build/build.ninja test-packages
 	ninja -C build -j$(JOBS)
 	$(CTEST) --test-dir build
+	models/check
 
 # The same tests under AddressSanitizer and UndefinedBehaviorSanitizer.
 sanitize: packages test-packages
