@@ -12,6 +12,12 @@ using wire::ErrorCode;
 constexpr size_t kMaxBacklogBytes = 8 * kMiB;
 constexpr Duration kTimeForEachKiB = 20us;
 
+RecordView first_of(Bytes valid_records) {
+  RecordView first;
+  CHECK(take_record(valid_records, first));
+  return first;
+}
+
 }  // namespace
 
 Appends::Appends(const Context& context, Reads& reads, bool network_repeats)
@@ -21,11 +27,12 @@ Appends::Appends(const Context& context, Reads& reads, bool network_repeats)
       slots_(Pool::kAppends, static_cast<uint32_t>(context.env.random.next())),
       fencing_(context.feed) {}
 
-void Appends::start(const Caller& caller, const wire::Append& request, Bytes tag) {
+void Appends::start(const Caller& caller, const wire::Append& request) {
   ++started_;
   Append& append = slots_.acquire();
-  static_cast<Progress&>(append) = {
-      .caller = caller, .tag = tag_key(context_.env.cluster, tag), .if_last = request.if_last};
+  static_cast<Progress&>(append) = {.caller = caller,
+                                    .tag = tag_key(context_.env.cluster, first_of(request.records).tag),
+                                    .if_last = request.if_last};
   append.records.append(request.records);
   if (context_.founded() && append.if_last <= context_.state().tail()) return send(append);
   fencing_.add(append.token);
@@ -63,8 +70,8 @@ void Appends::send(Append& append) {
                                    .if_last = append.impossible ? SeqNum::max() : append.if_last,
                                    .records = append.records.view()});
   resent_ += append.sends > 0 ? 1 : 0;
+  if (append.sends == 0) append.first_sent_at = env.now;
   append.sends += append.sends < UINT16_MAX ? 1 : 0;
-  append.sent_at = env.now;
 }
 
 // Sends it again, and at once unless that has happened several times.
@@ -80,7 +87,9 @@ void Appends::on_reply(const wire::ShardAppendReply& reply) {
   // While it holds a claim, another answer could only say the same, or call its own record a duplicate.
   if (append == nullptr || append->stage != Stage::kSent || append->sends == 0) return;
   if (reply.status > AppendStatus::kConflict) return on_refusal(*append, reply.status);
-  if (append->sends == 1) patience_.observe(context_.env.now - append->sent_at);
+  const Duration took = context_.env.now - append->first_sent_at;
+  context_.throttle.observe(append->first_sent_at, context_.env.now);
+  if (append->sends == 1 || append->timeouts > 0) patience_.observe(took);
 
   append->answer = reply;
   if (reply.seq != SeqNum() && reply.status != AppendStatus::kConflict) return on_numbered(*append);
@@ -118,11 +127,8 @@ bool Appends::settle(Append& append) {
   if (verdict == Verdict::kPending) return false;
 
   if (answer.status == AppendStatus::kConflict) {
-    Bytes records = append.records.view();
-    RecordView first;
-    CHECK(take_record(records, first));
     append.stage = Stage::kChecking;
-    reads_.check(append.token, append.tag, first.id, append.caller.deadline);
+    reads_.check(append.token, append.tag, first_of(append.records.view()).id, append.caller.deadline);
     return true;
   }
   const bool ordered = verdict == Verdict::kOrdered;

@@ -13,7 +13,7 @@ class Appends {
  public:
   Appends(const Context& context, Reads& reads, bool network_repeats);
 
-  void start(const Caller& caller, const wire::Append& request, Bytes tag);
+  void start(const Caller& caller, const wire::Append& request);
   void prefetch_slot(Token token) const { slots_.prefetch_slot(token); }
   void on_reply(const wire::ShardAppendReply& reply);
   void on_check(const Check& check);
@@ -24,7 +24,7 @@ class Appends {
   void drop_client(Address client);
   void poll();
   Time next_timer() const { return slots_.next_timer(); }
-  bool idle() const { return slots_.size() == 0; }
+  size_t active() const { return slots_.size(); }
   void describe(Health& health) const;
 
  private:
@@ -45,7 +45,7 @@ class Appends {
     Stage stage{};
     wire::ShardAppendReply answer;
     bool appended = false;  // One of its own kAppended claims was ordered.
-    Time sent_at;
+    Time first_sent_at;
     uint16_t sends = 0;
     uint16_t timeouts = 0;
   };

@@ -15,7 +15,7 @@ void Reads::sleep(Read& read, Reach& reach, SeqNum snapshot) {
   recycle(read.early);
   read.query.after = snapshot;
   read.tries = {};
-  read.waited = true;
+  waiting_ += std::exchange(read.waited, true) ? 0 : 1;
   set_timer(read, read.query.wait_until);
   if (is_current(read, reach)) {
     read.stage = Stage::kSleeping;

@@ -3,6 +3,7 @@
 #include "actor/env.h"
 #include "engine/clients.h"
 #include "engine/router.h"
+#include "engine/throttle.h"
 #include "ordering/feed.h"
 
 namespace metalog::engine {
@@ -22,6 +23,7 @@ struct Context {
   Feed& feed;
   Clients& clients;
   Router& router;
+  Throttle& throttle;
 };
 
 // Requests that wait for a fence, in the order of their tickets.

@@ -1,6 +1,7 @@
 #include "engine/engine.h"
 
 #include "engine/appends.h"
+#include "engine/backlog.h"
 #include "engine/commands.h"
 #include "engine/reads.h"
 #include "engine/scans.h"
@@ -25,7 +26,8 @@ class Engine final : public Actor, Feed::Listener {
         feed_(env, {options.seeds, HintLevel::kAll, options.relay_use != RelayUse::kNothing}, *this),
         clients_(env, options.memory_bytes / 4),
         router_(env, feed_, options.relay_use == RelayUse::kEverything),
-        context_{env, feed_, clients_, router_},
+        context_{env, feed_, clients_, router_, throttle_},
+        backlog_(clients_),
         reads_(context_, options.memory_bytes / 4),
         appends_(context_, reads_, options.network_repeats),
         scans_(context_),
@@ -50,7 +52,8 @@ class Engine final : public Actor, Feed::Listener {
     appends_.poll();
     scans_.poll();
     commands_.poll();
-    const Time next = feed_.poll();
+    const Time backlog_due = work_off_backlog();
+    const Time next = std::min(feed_.poll(), backlog_due);
     return std::min(
         {next, reads_.next_timer(), appends_.next_timer(), scans_.next_timer(), commands_.next_timer()});
   }
@@ -63,6 +66,7 @@ class Engine final : public Actor, Feed::Listener {
       return;
     }
     if (clients_.has_requests(peer)) {
+      backlog_.drop_client(peer);
       reads_.drop_client(peer);
       appends_.drop_client(peer);
       scans_.drop_client(peer);
@@ -75,7 +79,7 @@ class Engine final : public Actor, Feed::Listener {
   bool hand_over() override {
     handle_staged();
     stopping_ = true;
-    return appends_.idle();
+    return appends_.active() == 0 && backlog_.size() == 0;
   }
 
   void describe(Health& health) const override {
@@ -90,6 +94,7 @@ class Engine final : public Actor, Feed::Listener {
     health.gauge("engine_tail", "The last sequence number that this engine has applied.", state.tail().value);
     health.gauge("engine_metalog_index", "The last metalog entry that it has applied.", state.index().value);
     health.counter("engine_fence_rounds_total", "Fence rounds begun.", feed_.fence_rounds());
+    health.gauge("engine_backlog", "Requests held back because storage is slow.", backlog_.size());
     clients_.describe(health);
     router_.describe(health);
     appends_.describe(health);
@@ -181,6 +186,24 @@ class Engine final : public Actor, Feed::Listener {
     return true;
   }
 
+  size_t active() const { return reads_.active() + appends_.active(); }
+  bool has_room() const { return active() < throttle_.limit(); }
+
+  Time work_off_backlog() {
+    throttle_.adjust(env_.now, active());
+    while (backlog_.size() > 0 && has_room()) {
+      const Backlog::Request held = backlog_.pop();
+      if (env_.now >= held.caller.deadline) {
+        clients_.refuse(held.caller, too_busy());
+      } else if (held.type == wire::Append::kType) {
+        appends_.start(held.caller, *decode<wire::Append>(held.body));
+      } else {
+        reads_.start(held.caller, *decode<wire::Read>(held.body));
+      }
+    }
+    return backlog_.size() == 0 ? kNever : throttle_.next_adjustment();
+  }
+
   bool admit(Caller& caller, size_t request_bytes) {
     if (!stopping_) return clients_.admit(caller, request_bytes);
     clients_.refuse(caller, {wire::ErrorCode::kUnavailable, "the engine is stopping"});
@@ -188,9 +211,9 @@ class Engine final : public Actor, Feed::Listener {
   }
 
   void start(Caller caller, const wire::Append& request) {
-    RecordView first;
-    if (const auto fault = fault_in(request, first)) return clients_.refuse(caller, *fault);
-    if (admit(caller, request.records.size())) appends_.start(caller, request, first.tag);
+    if (const auto fault = fault_in(request)) return clients_.refuse(caller, *fault);
+    if (!admit(caller, request.records.size())) return;
+    backlog_.size() == 0 && has_room() ? appends_.start(caller, request) : backlog_.push(caller, request);
   }
 
   void start(Caller caller, const wire::Read& request) {
@@ -202,7 +225,7 @@ class Engine final : public Actor, Feed::Listener {
     if (!admit(caller, 0)) return;
     if (request.tag.empty() || (request.limit == 0 && request.id.empty()))
       return scans_.start(caller, request);
-    reads_.start(caller, request);
+    backlog_.size() == 0 && has_room() ? reads_.start(caller, request) : backlog_.push(caller, request);
   }
 
   void start(Caller caller, const wire::Trim& request) {
@@ -221,7 +244,9 @@ class Engine final : public Actor, Feed::Listener {
   Feed feed_;
   Clients clients_;
   Router router_;
+  Throttle throttle_;
   Context context_;
+  Backlog backlog_;
   Reads reads_;
   Appends appends_;
   Scans scans_;

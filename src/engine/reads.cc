@@ -117,6 +117,7 @@ void Reads::on_reply(const wire::FetchReply& reply) {
   Read* read = slots_.find(reply.route.token);
   if (read == nullptr || read->tries.count == 0) return;
   context_.router.on_reply(reply, read->tries);
+  context_.throttle.observe(read->tries.first_sent_at, context_.env.now);
   if (read->stage == Stage::kFetching) return judge(*read, reply);
   if (read->stage == Stage::kFencing && !read->fetched && read->early.empty()) keep_for_fence(*read, reply);
 }
@@ -223,6 +224,7 @@ void Reads::refuse(Read& read, const Refusal& refusal) {
 
 void Reads::close(Read& read) {
   if (read.stage == Stage::kSleeping) waiters_.remove(read.shard, read.tag.fingerprint(), read.token);
+  waiting_ -= read.waited ? 1 : 0;
   release_followers(read);
   recycle(read.early);
   slots_.release(read);

@@ -35,6 +35,8 @@ class Reads {
   void drop_client(Address client);
   void poll();
   Time next_timer() const { return slots_.next_timer(); }
+  // Not counting those that have begun to wait for a record.
+  size_t active() const { return slots_.size() - waiting_; }
   void describe(Health& health) const;
 
  private:
@@ -103,6 +105,7 @@ class Reads {
   std::vector<Token> watching_;
   std::vector<Token> woken_;
   std::vector<Check> checks_;
+  size_t waiting_ = 0;
 
   uint64_t started_ = 0;
   uint64_t local_ = 0;

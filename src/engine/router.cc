@@ -63,6 +63,7 @@ Time Router::fetch(wire::Fetch& request, Token token, Tries& tries, bool hot) {
   if (shard.replicas.empty()) return env_.now + kAlwaysHedgeAfter;
   tries.replica = choose(shard, tries, hot);
   tries.sent_at = env_.now;
+  if (tries.count == 0) tries.first_sent_at = env_.now;
   tries.answered = false;
   ++tries.count;
   request.route = {env_.self, tries.replica, token};

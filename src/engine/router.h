@@ -14,6 +14,7 @@ namespace metalog::engine {
 struct Tries {
   Address replica{};  // The latest one's.
   Time sent_at;
+  Time first_sent_at;
   uint16_t count = 0;
   uint16_t timeouts = 0;
   bool answered = false;

@@ -39,8 +39,9 @@ std::optional<Refusal> fault_in_batch(const RecordView& first, Bytes rest) {
 
 }  // namespace
 
-std::optional<Refusal> fault_in(const wire::Append& request, RecordView& first) {
+std::optional<Refusal> fault_in(const wire::Append& request) {
   Bytes records = request.records;
+  RecordView first;
   if (records.empty()) return invalid("an append needs at least one record");
   if (auto fault = take_valid_record(records, first)) return fault;
   if (records.empty()) return std::nullopt;

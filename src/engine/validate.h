@@ -7,8 +7,7 @@
 
 namespace metalog::engine {
 
-// If it passes, `first` is its first record.
-std::optional<Refusal> fault_in(const wire::Append& request, RecordView& first);
+std::optional<Refusal> fault_in(const wire::Append& request);
 std::optional<Refusal> fault_in(const wire::Read& request);
 
 }  // namespace metalog::engine

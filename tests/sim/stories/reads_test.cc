@@ -176,6 +176,25 @@ TEST_F(Requests, AnswersThatAwaitAFenceCountAgainstTheMemory) {
   for (const Pending& read : reads) EXPECT_EQ(engine(0).await(read).records.size(), 3);
 }
 
+TEST_F(Requests, WhileStorageIsSlowAFloodWaitsAndOthersGoAhead) {
+  Host& host = engine(0).host();
+  engine(0).latest(tag);
+  for (Host* loop : cluster.hosts(Role::kStorage))
+    loop->options.min_turn_delay = loop->options.max_turn_delay = 30ms;
+  for (int i = 0; i < 300 && host.metric("engine_backlog") < 1000; ++i) {
+    for (int j = 0; j < 20; ++j) send(wire::Read{.limit = 1, .tag = Bytes(text(i, "/", j))});
+    cluster.run_for(1ms);
+  }
+  ASSERT_GE(host.metric("engine_backlog"), 1000);
+  EXPECT_TRUE(engine(0).latest(other_tag).ok());
+  EXPECT_GT(host.metric("engine_backlog"), 0);
+
+  client.crash();
+  cluster.run_for(50ms);
+  EXPECT_EQ(host.metric("engine_backlog"), 0);
+  EXPECT_EQ(host.metric("engine_request_bytes"), 0);
+}
+
 TEST_F(Requests, AClientThatNeverReadsIsSentABoundedAmount) {
   append_many(tag, 8, 256 * kKiB);
   for (int i = 0; i < 200; ++i) send(wire::Read{.limit = 100, .tag = Bytes(tag)});

@@ -1,0 +1,44 @@
+#include "engine/throttle.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace metalog::engine {
+namespace {
+
+constexpr Duration kTolerableQueue = 15ms;
+constexpr Duration kAdjustInterval = 20ms;
+constexpr Duration kPeriod = 10s;
+constexpr size_t kLeast = 256;
+
+}  // namespace
+
+void Throttle::observe(Time sent, Time now) {
+  const Duration round_trip = now - sent;
+  shortest_ = std::min(shortest_, round_trip);
+  // The request waited for the end of one turn here, and its answer for the end of another. If those are
+  // long it is the engine that is busy, and holding requests back would only leave storage idle.
+  const Duration own_delay = 2 * (now - last_turn_);
+  ++(round_trip - own_delay - std::min(shortest_, shortest_before_) > kTolerableQueue ? slow_ : quick_);
+}
+
+// Only most answers being slow counts. One slow or silent node holds its requests, but the limit then grows
+// around them, so other shards' work goes on.
+void Throttle::adjust(Time now, size_t active) {
+  last_turn_ = now;
+  if (now < adjust_at_) return;
+  adjust_at_ = now + kAdjustInterval;
+  if (slow_ > quick_) {
+    limit_ = std::max(std::min(limit_, active) * 7 / 8, kLeast);
+  } else if (active < limit_ / 4) {
+    limit_ = std::min(2 * limit_, kOpen);
+  } else {
+    limit_ = std::min(limit_ + limit_ / 8, kOpen);
+  }
+  slow_ = quick_ = 0;
+  if (now < period_ends_) return;
+  period_ends_ = now + kPeriod;
+  shortest_before_ = std::exchange(shortest_, Duration::max());
+}
+
+}  // namespace metalog::engine
