@@ -32,7 +32,8 @@ void Appends::start(const Caller& caller, const wire::Append& request) {
   Append& append = slots_.acquire();
   static_cast<Progress&>(append) = {.caller = caller,
                                     .tag = tag_key(context_.env.cluster, first_of(request.records).tag),
-                                    .if_last = request.if_last};
+                                    .if_last = request.if_last,
+                                    .tail_at_start = context_.state().tail()};
   append.records.append(request.records);
   if (context_.founded() && append.if_last <= context_.state().tail()) return send(append);
   fencing_.add(append.token);
@@ -48,7 +49,10 @@ void Appends::on_fence(Append& append) {
   if (append.stage != Stage::kConfirming) return;
   const SeqNum seq = append.answer.seq;
 
-  if (append.answer.status == AppendStatus::kDuplicate) return acknowledge(append, true);
+  // After a trim of its own record, the ID may belong to someone else's.
+  const bool own = append.appended && seq > append.tail_at_start &&
+                   context_.state().trims().before <= append.tail_at_start + 1;
+  if (append.answer.status == AppendStatus::kDuplicate) return acknowledge(append, !own);
   refuse(append, {ErrorCode::kIdReused,
                   text("record ", seq, " has this tag and request ID, but other content"), seq});
 }
@@ -144,10 +148,7 @@ bool Appends::settle(Append& append) {
 }
 
 void Appends::on_numbered(Append& append) {
-  if (append.answer.status == AppendStatus::kAppended ||
-      (append.appended && append.answer.status == AppendStatus::kDuplicate)) {
-    return acknowledge(append, false);
-  }
+  if (append.answer.status == AppendStatus::kAppended) return acknowledge(append, false);
   append.stage = Stage::kConfirming;
   set_timer(append, kNever);
   fencing_.add(append.token);
@@ -161,6 +162,11 @@ void Appends::on_check(const Check& check) {
     append->impossible = false;
     return back_off(*append);
   }
+  // A forgetting lowers a tag's last record. A primary that hadn't seen it may have admitted another copy of
+  // this request, which the read can't see yet. So the primary must have found the same, in an ordered log.
+  const bool agreed = append->answer.seq < append->if_last &&
+                      context_.state().shard(append->shard).judge(append->answer.claim) == Verdict::kOrdered;
+  if (check.last < append->if_last && !append->impossible && !agreed) return back_off(*append);
   ++conflicts_;
   refuse(*append, {ErrorCode::kConflict,
                    text("the tag's last record is ", check.last, ", not ", *append->if_last), check.last});

@@ -41,6 +41,7 @@ class Appends {
     TagKey tag;
     ShardId shard = 0;
     std::optional<SeqNum> if_last;
+    SeqNum tail_at_start;
     bool impossible = false;  // `if_last` was beyond the tail.
     Stage stage{};
     wire::ShardAppendReply answer;

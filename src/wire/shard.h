@@ -39,7 +39,9 @@ enum class AppendStatus : uint8_t {
   kAppended,
   kDuplicate,
   kIdReused,
-  kConflict,  // Only a hint. Once the claim is settled, a strong read decides.
+  // Only a hint. Once the claim is settled, a strong read decides. `seq` is the tag's last record as the
+  // primary saw it, or SeqNum::max() if that has no number yet.
+  kConflict,
   kNotPrimary,
   kOverloaded,
   kDiskFull,

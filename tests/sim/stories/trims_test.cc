@@ -83,6 +83,52 @@ TEST_F(Trimming, ARefusedTrimNeverTakesEffectLater) {
   EXPECT_EQ(engine(0).read(tag).records.size(), 4);
 }
 
+TEST_F(Trimming, ForgettingDoesNotTurnAnAdmittedAppendIntoAConflict) {
+  const SeqNum last = append(tag, "first");
+  const size_t no_copies = cluster.drop({.types = kEntries});
+  engine(1).start(append_of(tag, "rival that dies"));
+  cluster.run_for(2ms);
+  restart_engine(1);
+  const size_t holding = cluster.hold({.types = {wire::ShardAppendReply::kType}});
+  const Pending pending = engine(0).start(append_of(tag, "second", {.if_last = last}));
+  cluster.run_for(2ms);
+  network().remove_filter(holding);
+  const size_t no_replies = cluster.drop({.types = {wire::ShardAppendReply::kType}});
+  fail_over(0);
+  cluster.run_for(5ms);
+
+  // The new primary has admitted it, and only now does the old one's hint of a conflict arrive.
+  trim(last + 1, true);
+  network().release_held();
+  cluster.run_for(10ms);
+  network().remove_filter(no_copies);
+  network().remove_filter(no_replies);
+  EXPECT_EQ(engine(0).await(pending).seq, last + 1);
+}
+
+TEST_F(Trimming, OnlyOneAppendIsToldThatItMadeARecord) {
+  Host& slow = engine(1).host();
+  const size_t no_news =
+      cluster.drop({.types = {wire::Update::kType, wire::SnapshotPiece::kType}, .to = {&slow}});
+  const Pending pending = engine(1).start(append_of(tag, "charge"), 60s);
+  cluster.run_for(10ms);
+  slow.pause();
+  ASSERT_THAT(engine(0).read(tag).seqs(), ElementsAre(SeqNum(1)));
+  trim(append_many(tag, 1).back());
+  const SeqNum again = append(tag, "charge");
+  // The metalog forgets the first record's number, and only a snapshot is left to tell the slow engine.
+  for (size_t i = 0; i < 20; ++i) {
+    append_many(tag, 100);
+    cluster.run_for(1s);
+  }
+  for (const Node* node : cluster.nodes(Role::kSequencer)) node->restart();
+  cluster.settle();
+  network().remove_filter(no_news);
+  slow.resume();
+  const Answer answer = engine(1).await(pending);
+  EXPECT_TRUE(answer.duplicate && answer.seq == again) << answer;
+}
+
 TEST_F(Trimming, FullDisksRefuseAppendsButServeReadsAndATrim) {
   for (Host* host : cluster.hosts(Role::kStorage)) host->disk().options.capacity_bytes = 8 * kMiB;
   Answer answer;
