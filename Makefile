@@ -3,7 +3,7 @@ JOBS ?= $(shell nproc)
 CONFIGURE = cmake -G Ninja -DCMAKE_CXX_COMPILER_LAUNCHER=ccache --log-level=WARNING
 CTEST = ctest --output-on-failure --no-tests=error -j$$(( ($(JOBS) + 3) / 4 ))
 
-.PHONY: build demo test sanitize lint clean packages test-packages
+.PHONY: peers build demo test sanitize lint clean packages test-packages
 
 build: build/build.ninja
 	ninja -C build -j$(JOBS) metalog
@@ -25,6 +25,11 @@ sanitize: packages test-packages
 lint: build/build.ninja .tools/ruff
 	tools/install-packages tools/lint-packages.txt
 	tools/lint
+
+# What bench/peers/compare.py needs.
+peers: build
+	ninja -C build -j$(JOBS) peer-load
+	bench/peers/install
 
 clean:
 	rm -rf build build-sanitize
