@@ -64,7 +64,15 @@ void Watcher::see(const Host& from, const wire::Update& update) {
     if (hashes_.try_emplace(index, hash).first->second != hash) {
       return evidence_.problem(from.name(), " published a second metalog entry ", index);
     }
-    if (index == state_.index() + 1) apply(entry);
+    if (index > state_.index()) unapplied_.try_emplace(index, entry);
+  }
+  apply_in_order();
+}
+
+void Watcher::apply_in_order() {
+  while (!unapplied_.empty() && unapplied_.begin()->first <= state_.index() + 1) {
+    const auto next = unapplied_.extract(unapplied_.begin());
+    if (next.key() > state_.index()) apply(next.mapped());
   }
 }
 
@@ -115,6 +123,7 @@ void Watcher::see(const wire::SnapshotPiece& piece) {
   }
   state_ = std::move(*state);
   record_new_trims();
+  apply_in_order();
 }
 
 void Watcher::see(const Host& from, const wire::Report& report) {

@@ -40,6 +40,7 @@ class Watcher {
   void see(const wire::SnapshotPiece& piece);
   void see(const Host& from, const wire::Report& report);
   void see(const Host& from, const Batch& batch);
+  void apply_in_order();
   void apply(Bytes entry);
   void check_cut_was_durable(ShardId shard);
   void record_new_trims();
@@ -50,6 +51,7 @@ class Watcher {
   std::optional<Trims> recorded_trims_;
   std::vector<uint8_t> types_seen_;
   std::map<MetaIndex, uint64_t> hashes_;
+  std::map<MetaIndex, std::string> unapplied_;
   std::map<MetaIndex, std::string> snapshots_;  // The parts seen so far.
   std::map<Address, Reports> reports_;
   std::map<std::tuple<ShardId, Epoch, Offset>, uint64_t> batch_hashes_;
