@@ -17,7 +17,7 @@ class Channels {
     client::Options anywhere = options;
     for (const std::string& endpoint : options.endpoints) {
       channels_.emplace_back(loop.context(), anywhere, &history);
-      std::ranges::rotate(anywhere.endpoints, anywhere.endpoints.begin() + 1);
+      std::rotate(anywhere.endpoints.begin(), anywhere.endpoints.begin() + 1, anywhere.endpoints.end());
       client::Options there = options;
       there.endpoints = {endpoint};
       channels_.emplace_back(loop.context(), there, &history);

@@ -118,7 +118,7 @@ class Recording {
   Status read_back() {
     std::deque<const AppendCall*> unanswered;
     for (const AppendCall& call : mixed_.recent_appends()) unanswered.push_back(&call);
-    const Status repeated = persist([&] { return unanswered.empty(); }, [&] { repeat_some(unanswered); });
+    Status repeated = persist([&] { return unanswered.empty(); }, [&] { repeat_some(unanswered); });
     if (!repeated) return repeated;
     scanned_ = 0;
     scan_ended_ = false;
