@@ -250,9 +250,7 @@ class Cluster:
     def close(self) -> None:
         for node in self.nodes:
             node.destroy()
-        for node in self.nodes:
-            if node.disk.is_own and node.disk.path.is_mount():
-                run("umount", "--lazy", node.disk.path)
+            node.disk.close()
 
 
 def add_common_options(parser: argparse.ArgumentParser) -> None:

@@ -29,16 +29,17 @@ class Rounds:
     """A round hits up to f storage nodes, a minority of the sequencers and some other nodes, at overlapping
     times. Then the cluster must heal by itself, so the damage of two rounds never adds up."""
 
-    def __init__(self, cluster: Cluster, seed: int, only: list[str] | None, longest: float) -> None:
+    def __init__(self, cluster: Cluster, allowed: set[Fault], arguments: argparse.Namespace) -> None:
         self.counts: Counter[str] = Counter()
         self._cluster = cluster
-        self._random = Random(seed)
-        self._only = only
-        self._longest = longest
+        self._random = Random(arguments.seed)
+        self._allowed = allowed
+        self._longest: float = arguments.longest
+        self._wide_share: float = arguments.wide
         self._scheduler = sched.scheduler()
 
     def run_one(self) -> None:
-        if self._random.random() < 0.2:
+        if self._random.random() < self._wide_share:
             self._plan_wide_fault()
         while self._scheduler.empty():
             self._plan_node_faults()
@@ -76,12 +77,14 @@ class Rounds:
                     self._plan(choices, [node])
 
     def _plan(self, choices: list[Fault], victims: list[Node]) -> None:
+        choices = [fault for fault in choices if fault in self._allowed]
+        if not choices:
+            return
         fault = self._random.choice(choices)
         seconds = self._longest * self._random.random() ** 2
         scene = Scene(self._cluster, victims, Random(self._random.getrandbits(64)), seconds)
         delay = self._random.choice([0, self._random.uniform(0, self._longest / 4)])
-        if is_possible(fault, self._cluster) and (self._only is None or fault.__name__ in self._only):
-            self._scheduler.enter(delay, 0, self._advance, (self._announced(fault, scene),))
+        self._scheduler.enter(delay, 0, self._advance, (self._announced(fault, scene),))
 
     def _announced(self, fault: Fault, scene: Scene) -> Steps:
         self.counts[fault.__name__] += 1
@@ -101,6 +104,16 @@ def is_possible(fault: Fault, cluster: Cluster) -> bool:
     return cluster.sandboxed or fault not in faults.ON_NETWORK
 
 
+def allowed_faults(cluster: Cluster, only: list[str] | None) -> set[Fault]:
+    wanted = [fault for fault in faults.ALL if only is None or fault.__name__ in only]
+    left_out = [fault.__name__ for fault in wanted if not is_possible(fault, cluster)]
+    if left_out:
+        log(f"without root, namespaces and loop devices, these are left out: {' '.join(left_out)}")
+    if len(left_out) == len(wanted):
+        raise Failed("none of the faults asked for is possible here")
+    return {fault for fault in wanted if fault.__name__ not in left_out}
+
+
 def parse_arguments() -> argparse.Namespace:
     names = [fault.__name__ for fault in faults.ALL]
     parser = argparse.ArgumentParser(
@@ -114,17 +127,15 @@ def parse_arguments() -> argparse.Namespace:
         "--keep", type=int, default=30000, help="records to keep when trimming; 0 never trims"
     )
     parser.add_argument("--longest", type=float, default=4, help="seconds that a fault may last")
+    parser.add_argument(
+        "--wide", type=float, default=0.2, help="the share of rounds that hit all nodes, or half"
+    )
     parser.add_argument("--only", nargs="+", choices=names, help="draw only these faults")
     return parser.parse_args()
 
 
 def run_faults(cluster: Cluster, arguments: argparse.Namespace) -> None:
-    rounds = Rounds(cluster, arguments.seed, arguments.only, arguments.longest)
-    impossible = {fault.__name__ for fault in faults.ALL if not is_possible(fault, cluster)}
-    if impossible:
-        log(f"without root, namespaces and loop devices, these are left out: {' '.join(sorted(impossible))}")
-    if arguments.only and impossible.issuperset(arguments.only):
-        raise Failed("none of the faults asked for is possible here")
+    rounds = Rounds(cluster, allowed_faults(cluster, arguments.only), arguments)
     recorders = [
         Recorder(cluster.client, 2 * arguments.seed + index, arguments.rate // 2, "--keep", str(keep))
         for index, keep in enumerate([arguments.keep, 0])

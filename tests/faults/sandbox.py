@@ -8,6 +8,7 @@ import struct
 import subprocess
 import sys
 from collections.abc import Iterable
+from dataclasses import dataclass
 from pathlib import Path
 
 Link = tuple[int, int]  # From one host to another.
@@ -94,42 +95,70 @@ class Network:
         run("nft", "delete", "table", "inet", table)
 
 
-class Disk:
-    """A folder. Where it may, it is a file system of its own, which can fill up and lose power."""
+@dataclass(frozen=True)
+class _FileSystem:
+    image: Path
+    path: Path
 
-    def __init__(self, path: Path, own: bool, size_bytes: int = 8 << 30) -> None:
-        self.path = path
-        self._image = path.with_suffix(".image")
-        path.mkdir(parents=True)
-        self.is_own = own and self._format(size_bytes)
+    def is_mounted(self) -> bool:
+        """Asks the kernel, since a file system that was shut down may refuse a `stat`."""
+        return _works("findmnt", "--mountpoint", self.path)
 
-    def _format(self, size_bytes: int) -> bool:
-        with self._image.open("wb") as image:
+    def create(self, size_bytes: int) -> bool:
+        self.path.mkdir(exist_ok=True)
+        with self.image.open("wb") as image:
             image.truncate(size_bytes)
         options = "lazy_itable_init=1,lazy_journal_init=1"
-        return _works("mkfs.ext4", "-q", "-m", "0", "-E", options, self._image) and _works(*self._mount())
+        return _works("mkfs.ext4", "-q", "-m", "0", "-E", options, self.image) and _works(
+            *self.mount_command()
+        )
 
-    def _mount(self) -> list[str | Path]:
-        return ["mount", "-o", "loop,discard,noinit_itable", self._image, self.path]
+    def mount_command(self) -> list[str | Path]:
+        return ["mount", "-o", "loop,discard,noinit_itable", self.image, self.path]
 
-    def fail(self) -> None:
-        """Every write and sync fails from now on, and what wasn't synced is lost."""
+    def shut_down(self) -> None:
         folder = os.open(self.path, os.O_RDONLY | os.O_DIRECTORY)
         try:
-            if not (
-                self.is_own and self.path.is_mount() and os.major(os.fstat(folder).st_dev) == _LOOP_MAJOR
-            ):
+            if not (self.path.is_mount() and os.major(os.fstat(folder).st_dev) == _LOOP_MAJOR):
                 raise RuntimeError(f"{self.path} is not a file system of this test's")
             fcntl.ioctl(folder, _EXT4_IOC_SHUTDOWN, struct.pack("I", _EXT4_NO_LOG_FLUSH))
         finally:
             os.close(folder)
 
+
+class Disk:
+    """A folder. Where it may, it is a file system of its own, which can fill up and lose power.
+
+    That file system's image lies in a second one, whose page cache plays the drive's volatile cache. With one
+    alone, a direct write would survive a power loss without any sync.
+    """
+
+    def __init__(self, path: Path, own: bool, size_bytes: int = 8 << 30) -> None:
+        self.path = path
+        path.mkdir(parents=True)
+        drive = _FileSystem(path.with_suffix(".image"), path.with_suffix(".drive"))
+        files = _FileSystem(drive.path / "image", path)
+        self._layers = [files, drive]
+        self.is_own = own and drive.create(2 * size_bytes) and files.create(size_bytes)
+
+    def fail(self) -> None:
+        """Every write and sync fails from now on, and what wasn't synced is lost."""
+        # The drive goes first, since shutting a file system down flushes its drive's cache.
+        for layer in reversed(self._layers):
+            layer.shut_down()
+
     def try_unmount(self) -> bool:
         """The kernel may hold a killed process's files for a moment."""
-        return _works("umount", self.path)
+        return all(not layer.is_mounted() or _works("umount", layer.path) for layer in self._layers)
 
     def mount(self) -> None:
-        run(*self._mount())
+        for layer in reversed(self._layers):
+            run(*layer.mount_command())
+
+    def close(self) -> None:
+        for layer in self._layers:
+            if layer.is_mounted():
+                run("umount", "--lazy", layer.path)
 
     def fill(self) -> None:
         with (self.path / "ballast").open("wb") as ballast:
