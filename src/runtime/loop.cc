@@ -170,7 +170,10 @@ class Loop::Boot final : public Env {
     const Time ended = monotonic_now();
     busy_ += ended - now;
     const Time until = std::min(due, pacer_.after_turn(now, ended));
-    if (space_.streaming || until - ended < kShortestPause) return;
+    if (messages_before_pause_)
+      yield_.note(space_.messages - *std::exchange(messages_before_pause_, {}), ended);
+    if (space_.streaming || until - ended < kShortestPause || !yield_.worth_pausing(ended)) return;
+    messages_before_pause_ = space_.messages;
     ++pauses_;
     const Duration since_start = until.time_since_epoch();
     const timespec wake{.tv_sec = since_start / 1s, .tv_nsec = (since_start % 1s).count()};
@@ -198,6 +201,8 @@ class Loop::Boot final : public Env {
   Loop& loop_;
   Workspace& space_;
   Pacer pacer_;
+  PauseYield yield_;
+  std::optional<uint64_t> messages_before_pause_;  // Set in the turn after a pause.
   std::vector<Address> lost_;
   Peers peers_;
   Clients clients_;

@@ -34,4 +34,25 @@ class Pacer {
   Time last_ended_{};
 };
 
+// One client that waits for each answer can keep a loop busy too, and pausing would only slow it down. So
+// while pauses gather next to nothing, only one in a while is let through, to notice when that changes.
+class PauseYield {
+ public:
+  bool worth_pausing(Time now) const { return now >= next_trial_; }
+
+  // For the turn that follows a pause.
+  void note(uint64_t messages, Time now) {
+    average_ += (static_cast<double>(std::min(messages, kMostCounted)) - average_) / 4;
+    if (average_ < kLeastMessages) next_trial_ = now + kTrialInterval;
+  }
+
+ private:
+  static constexpr double kLeastMessages = 4;
+  static constexpr uint64_t kMostCounted = 64;
+  static constexpr Duration kTrialInterval = 25ms;
+
+  double average_ = 0;
+  Time next_trial_{};
+};
+
 }  // namespace metalog

@@ -134,6 +134,17 @@ TEST(Pacer, AHeavyLoadIsGatheredUntilItEnds) {
   EXPECT_EQ(loop.pauses_in(100, 10us, 1ms), 0);
 }
 
+TEST(PauseYield, PausesThatGatherNothingStopUntilATrialGathersMuch) {
+  PauseYield yield;
+  const Time now{1h};
+  yield.note(2, now);
+  EXPECT_FALSE(yield.worth_pausing(now + 1ms));
+  ASSERT_TRUE(yield.worth_pausing(now + 1s));
+  yield.note(100, now + 1s);
+  yield.note(0, now + 1s);
+  EXPECT_TRUE(yield.worth_pausing(now + 1s)) << "one empty pause among full ones";
+}
+
 TEST(Pacer, ASaturatedLoopNeverWaits) { EXPECT_EQ(PacedLoop().pauses_in(1000, 500us, 0us), 0); }
 
 }  // namespace
