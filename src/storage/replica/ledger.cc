@@ -168,7 +168,10 @@ bool Ledger::settle(const HeldBatch& batch) {
     // No cut splits a batch, so one run numbers all of it.
     const Run* run = run_of(settled_.records);
     if (run == nullptr) return false;
-    CHECK(batch.end.records <= run->first + run->count);
+    if (batch.end.records > run->first + run->count) {
+      context_.env.halt(text("shard ", shard_, "'s log and the metalog disagree on how many records it has"));
+      return false;
+    }
     const auto seq_of = [&](Ordinal record) { return run->first_seq + (record - run->first); };
     for (uint64_t number = mentions_.begin(); number < batch.mentions_end; ++number) {
       index.prefetch(shard_, mentions_[number].tag);

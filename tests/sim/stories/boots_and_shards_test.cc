@@ -147,6 +147,24 @@ TEST_F(Shards, AnIdlePrimaryWhoseDiskHangsOnAReadIsReplaced) {
   EXPECT_EQ(append(tag, "first"), first);
 }
 
+TEST_F(Shards, AReplicaWhoseLogDisagreesWithTheMetalogHaltsAndSaysWhy) {
+  const Node& primary = cluster.primary(0);
+  cluster.drop({.types = {wire::Report::kType}, .from = cluster.hosts(Role::kStorage)});
+  engine(0).start(Append{tag, {{"one"}, {"two"}}});
+  cluster.run_for(5ms);
+  // A faulty relay passes on reports that miscount the batch's records.
+  Host& relay = cluster.world().add_host("faulty", address_of(Role::kRelay, "faulty"));
+  relay.env().introduce(cluster.leader()->member);
+  for (const Address replica : shard(0).replicas) {
+    const wire::ShardReport miscount{0, shard(0).epoch, {Offset(2), Ordinal(1)}, Offset(2)};
+    relay.send(
+        cluster.leader()->host().address(),
+        wire::Report{.replica = replica, .boot = cluster.state().boot_of(replica), .shards = {miscount}});
+  }
+  cluster.run_for(5ms);
+  EXPECT_THAT(primary.host().halt_reason(), testing::Optional(testing::HasSubstr("disagree")));
+}
+
 class Rebuilds : public Story {
  protected:
   Rebuilds() : Story({.storage_nodes = 4, .shards = 1, .rebuild_after = 200ms}) {}
