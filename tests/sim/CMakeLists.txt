@@ -1,7 +1,7 @@
 add_subdirectory(world)
 add_subdirectory(stories)
 
-# A fixed set of seeds. Sanitizers make a run about ten times slower.
+# A fixed set of seeds. Sanitizers make a run about fifteen times slower.
 if(METALOG_SANITIZE)
   set(seeds 40)
 else()
@@ -12,5 +12,6 @@ math(EXPR few_seeds "${seeds} / 4")
 add_test(NAME sim_seeds_within_f COMMAND metalog-sim --jobs 2 --count ${most_seeds})
 add_test(NAME sim_seeds_beyond_f COMMAND metalog-sim --jobs 2 --count ${seeds} --mode beyond-f)
 add_test(NAME sim_seeds_replay COMMAND metalog-sim --jobs 2 --count ${few_seeds} --first 100000 --twice)
-set_tests_properties(sim_seeds_within_f sim_seeds_beyond_f sim_seeds_replay
+add_test(NAME sim_seeds_garbled COMMAND metalog-sim --jobs 2 --count ${seeds} --mode garbled)
+set_tests_properties(sim_seeds_within_f sim_seeds_beyond_f sim_seeds_garbled sim_seeds_replay
                      PROPERTIES LABELS sim_seeds PROCESSORS 2 TIMEOUT 900)

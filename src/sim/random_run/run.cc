@@ -78,6 +78,7 @@ RunResult run_seed(const RunOptions& options) {
   Faults faults(cluster, random.next(), options.mode == Mode::kBeyondF);
 
   if (random.chance(0.9)) cluster.settle();
+  if (options.mode == Mode::kGarbled) cluster.network().options.garbling = one_of(random, {0.001, 0.01, 0.1});
   Operator admin(cluster, random.next());
   for (size_t left = one_of<size_t>(random, {0, 0, 0, 0, 0, 1, 3}); left > 0; --left) {
     cluster.world().scheduler().after(any_scale(random, 10ms, 2s), [&admin] { admin.start_change(); });
@@ -90,13 +91,13 @@ RunResult run_seed(const RunOptions& options) {
   faults.heal();
   if (options.mode == Mode::kBeyondF) {
     read_what_is_left(cluster, workload);
-  } else {
+  } else if (options.mode != Mode::kGarbled) {
     report_halts(cluster);
     admin.finish();
     demand_progress(cluster, workload, random);
   }
 
-  result.failure = cluster.verdict();
+  if (options.mode != Mode::kGarbled) result.failure = cluster.verdict();
   result.digest = cluster.world().digest();
   result.simulated = cluster.world().now().time_since_epoch();
   if (!options.history_path.empty()) {

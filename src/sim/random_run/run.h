@@ -11,6 +11,7 @@ namespace metalog::sim {
 enum class Mode {
   kWithinF,  // The promises must hold, and the cluster must recover.
   kBeyondF,  // Shards may lose more than f replicas. No answer may be wrong.
+  kGarbled,  // Nodes get damaged messages. Nothing is promised, but that none crashes or spins.
   kCalm,     // No faults.
 };
 

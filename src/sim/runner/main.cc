@@ -18,8 +18,10 @@ int replay(const RunOptions& options) {
 }
 
 int run(int argc, char** argv) {
-  const std::map<std::string, Mode> modes{
-      {"within-f", Mode::kWithinF}, {"beyond-f", Mode::kBeyondF}, {"calm", Mode::kCalm}};
+  const std::map<std::string, Mode> modes{{"within-f", Mode::kWithinF},
+                                          {"beyond-f", Mode::kBeyondF},
+                                          {"garbled", Mode::kGarbled},
+                                          {"calm", Mode::kCalm}};
   SweepOptions options;
   RunOptions one;
   std::string mode = "within-f";

@@ -123,6 +123,8 @@ void Network::send(Host& from, Address to_address, Bytes stream) {
     if ((fate == Fate::kHold || fate == Fate::kEcho) && !cut)
       held_.push_back(packet(from, to, to_address, whole));
     if (fate == Fate::kDrop || fate == Fate::kHold || cut) continue;
+    if (!reliable && options.garbling > 0 && random_.chance(options.garbling))
+      garble(packet(from, to, to_address, whole));
     if (trouble > 0 && random_.chance(trouble)) {
       disturb(packet(from, to, to_address, whole));
     } else {
@@ -141,6 +143,25 @@ void Network::disturb(Packet packet) {
     return world_.trace(packet.to->name(), "misses a packet from ", packet.from->name());
   if (draw < options.loss + options.duplication) launch(packet, false);
   launch(std::move(packet), true);
+}
+
+// The packet holds one message, whose framing stays sound.
+void Network::garble(Packet packet) {
+  constexpr size_t kSizeBytes = 4;
+  std::string& bytes = packet.bytes;
+  const size_t at = kSizeBytes + random_.below(bytes.size() - kSizeBytes);
+  switch (random_.below(3)) {
+    case 0:
+      bytes[at] = static_cast<char>(bytes[at] ^ (1 << random_.below(8)));
+      break;
+    case 1:
+      std::fill_n(&bytes[at], std::min<size_t>(8, bytes.size() - at), random_.chance(0.5) ? '\0' : '\xff');
+      break;
+    default:
+      bytes.resize(at + 1);
+      store(bytes.data(), static_cast<uint32_t>(bytes.size() - kSizeBytes));
+  }
+  launch(std::move(packet), false);
 }
 
 void Network::launch(Packet packet, bool late) {

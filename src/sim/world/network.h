@@ -29,6 +29,7 @@ struct NetworkOptions {
   double duplication = 0;
   double lateness = 0;  // Of arriving up to `max_lateness` late, and so out of order.
   Duration max_lateness = 20ms;
+  double garbling = 0;              // Of a damaged copy of a message arriving too, as from a faulty peer.
   double missing_hints = 0;         // Of Actor::lost not being called for a broken connection between nodes.
   double spurious_hints = 0;        // Of it being called for a sound one.
   size_t socket_bytes = 64 * kKiB;  // So much can be under way without counting as backlog.
@@ -113,6 +114,7 @@ class Network {
   Packet packet(Host& from, Host& to, Address to_address, Bytes bytes);
   Fate judge(const Host& from, const Host& to, const Message& message);
   void disturb(Packet packet);
+  void garble(Packet packet);
   void launch(Packet packet, bool late);
   void arrive(Packet& packet);
   void hint_lost(Host& host, Address peer);

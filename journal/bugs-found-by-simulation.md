@@ -1,0 +1,49 @@
+# Bugs found by simulation
+
+A seed replays only on the commit that it was found on, so each bug has a story. The first 200 seeds without faults passed on the first run of the assembled system.
+
+## In the system
+| effect | cause | found by | fix, and its story |
+| --- | --- | --- | --- |
+| A whole shard lost | A replica rebuilt from a peer's markers reported its base as durable while the markers were only in memory. And at a restart, a log with nothing past its base didn't match its checkpoint, which was discarded. | a story: rebuild each replica in turn, then cut the power | Report after the checkpoint, and accept an empty log. `ATagsLastNumberOutlivesItsRecordsAndEveryDisk` |
+| A stale read, and a conflict with the wrong last record | A lagging replica had closed a link to record 16 but stood at record 9. It clipped 16 from the answer, and still claimed that nothing more lay below its offset. | seed 4358 | See the next row. `ALaggingReplicaDoesNotHideALinkThatItHasClosed` |
+| A snapshot with half of an atomic batch | Our first fix for the last row raised the replica's position to the link's record, which can be in the middle of a batch. | seed 117420 | The replica withholds its claim instead. `ALaggingReplicasSnapshotDoesNotSplitABatch` |
+| Records deleted by a trim that had been refused | The engine resends commands. The leader refused one copy as beyond the tail, and took a later one once the tail had grown. | seed 8774, and about one in 3,000 | The engine takes a fence and refuses by itself. `ARefusedTrimNeverTakesEffectLater` |
+| A conflict, and then the record appeared | A conflict is decided by a strong read, on the argument that a tag's last record only rises. Forgetting lowers it to none, while a copy of the request that a primary had admitted was still pending. | seed 22873 | A conflict with a lower last record needs the primary's word too. `ForgettingDoesNotTurnAnAdmittedAppendIntoAConflict` |
+| Two appends were told that they made one record | The engine took any duplicate for its own record, once one of its claims had been ordered. After a trim it can be a twin's. | seeds 108934 and 113906 | Only if no trim has passed the call's start. `OnlyOneAppendIsToldThatItMadeARecord` |
+| A shard stuck for good | The primary's disk hung. Its followers made the quorum, so it looked well, until an append needed a read or its log filled up. | seed 215, once faults could last | The leader replaces a primary that lags its followers. `APrimaryWhoseDiskHangsIsReplaced` |
+| The same, on an idle shard | The append waited for a read, so it never reached the log, and nothing lagged. | seed 1185 | The primary reports the wait. `AnIdlePrimaryWhoseDiskHangsOnAReadIsReplaced` |
+| An abort on a peer's bad bytes | A replica asserted that the metalog's record count fits its own batch. | garbled seed 7290 | It halts, and says why. `AReplicaWhoseLogDisagreesWithTheMetalogHaltsAndSaysWhy` |
+
+Six of the nine involve a trim or what follows one, or a link on a replica that lags. None was in consensus.
+
+## What it missed
+- **A batch answered as a duplicate of separate records.** Real machines found it. The workload repeated
+  requests whole, and never regrouped their records. It does now.
+- **Hung disks, at first.** Progress was demanded only after every fault had ended, and 30,000 seeds had
+  missed both bugs. With lasting faults they showed in one seed of 600.
+- **A second founding after all sequencers lose their disks.** Real processes found it. Random runs never
+  destroy a majority of sequencers, since a wrong answer can't always be avoided then.
+
+## False alarms
+- The checker first held request IDs to a trim at once, and allowed one record for each call. Of the first
+  1,000 seeds, 25 failed on that. Exactly-once holds only while the record is kept, and the promises now list
+  what may happen around a trim.
+- The final audit wanted the metalog to name each sequencer's present boot. A late reply can make the leader
+  admit a dead boot again, which does no harm. It now asks whether the sequencer votes.
+- Four stories were wrong, and were corrected: two took a retryable refusal for a failure, one measured disk
+  use before recycled segments were given back, and one allowed memory for 40,000 records but added 60,000.
+
+## Whether the checks bite
+So few failures made us doubt the simulator, so we measured line coverage of the roles under 3,000 seeds, and
+took rules out one at a time (`tests/sim/mutations`). Coverage showed that retention and long tags were never
+reached. Of 32 mutations, 5 went unnoticed by 1,100 seeds and by the cluster's stories:
+
+| mutation | why it was missed | what changed |
+| --- | --- | --- |
+| reports of an earlier boot count | the watcher counted them too | it counts registered boots only |
+| votes echo no round; fence replies echo no boot | few messages outlived a boot | a fault that delivers one boot's messages to the next |
+| hints ignore epochs | it needs dead entries and lost hints together | faults that strand entries, and that make hints flaky |
+| the younger condition doesn't yield | clients' deadlines ended the deadlock, and the story never reached it | the audit crosses two conditions, and the story holds both links back |
+
+
