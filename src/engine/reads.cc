@@ -80,7 +80,11 @@ bool Reads::index_may_answer(Read& read) {
   TagIndex::Entry* entry = index_.find(read.tag);
   if (entry == nullptr || !read.id.empty()) return false;
   read.hot = entry->reach.open_links;
-  return TagIndex::likely_has(*entry, read.query) &&
+  // Looking through more hints than this costs as much as a fetch, and probably finds the tag anyway.
+  constexpr uint64_t kMaxHintsChecked = 4096;
+  const bool recent =
+      context_.state().shard(read.shard).ordered.length < entry->reach.clear + kMaxHintsChecked;
+  return recent && TagIndex::likely_has(*entry, read.query) &&
          snapshot_for(read, entry->reach, context_.state().tail());
 }
 

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/buffer.h"
+#include "base/memory.h"
 #include "base/types.h"
 
 namespace metalog::engine {
@@ -14,19 +15,9 @@ namespace metalog::engine {
 // 8 bits that name the pool, 32 that tell a slot's uses apart, and 24 of slot. Never zero.
 using Token = uint64_t;
 
-inline constexpr size_t kCacheLineBytes = 64;
-
 enum class Pool : uint8_t { kAppends = 1, kReads, kScans, kCommands };
 
 constexpr Pool pool_of(Token token) { return static_cast<Pool>(token >> 56); }
-
-// An engine's time goes mostly on cache misses, so it asks for what it will need a few requests ahead.
-inline void prefetch(const void* memory, size_t size_bytes) {
-  for (size_t at = 0; at < size_bytes; at += kCacheLineBytes) {
-    __builtin_prefetch(static_cast<const char*>(memory) + at);
-  }
-  asm volatile("");  // Or g++ takes this for a function without effect, and drops the call.
-}
 
 // Empties a slot's buffer, and frees it if it has grown past what is usual.
 inline void recycle(Buffer& buffer) {
@@ -68,7 +59,7 @@ class Slots {
     return token != 0 && index < slots_.size() && slots_[index]->token == token ? slots_[index] : nullptr;
   }
   void prefetch_slot(Token token) const {
-    if (index_of(token) < slots_.size()) prefetch(slots_[index_of(token)], sizeof(T));
+    if (index_of(token) < slots_.size()) prefetch_memory(slots_[index_of(token)], sizeof(T));
   }
   size_t size() const { return slots_.size() - free_.size(); }
 

@@ -54,6 +54,7 @@ TagIndex::TagIndex(size_t memory_bytes) {
   memory_.reset(std::calloc(total, 1));  // NOLINT(*-no-malloc)
   void* aligned = memory_.get();
   CHECK(aligned != nullptr);
+  advise_huge_pages(aligned, total);
   entries_ = static_cast<Entry*>(std::align(alignof(Entry), table_bytes, aligned, total));
   ring_ = static_cast<char*>(aligned) + table_bytes;
 }
@@ -66,7 +67,8 @@ TagIndex::Entry* TagIndex::find(const TagKey& tag) {
 
 void TagIndex::prefetch_items(const TagKey& tag) {
   if (const Entry* entry = find(tag)) {
-    prefetch(ring_ + entry->position % ring_bytes_, std::min<size_t>(entry->size_bytes, kMaxHistoryBytes));
+    prefetch_memory(ring_ + entry->position % ring_bytes_,
+                    std::min<size_t>(entry->size_bytes, kMaxHistoryBytes));
   }
 }
 
@@ -99,7 +101,8 @@ char* TagIndex::allocate(Entry& entry, size_t size_bytes) {
   if (size_bytes > left) written_bytes_ += left;
   entry.position = std::exchange(written_bytes_, written_bytes_ + size_bytes);
   entry.size_bytes = static_cast<uint32_t>(size_bytes);
-  prefetch(ring_ + (entry.position + kWriteAheadBytes) % ring_bytes_, std::min(size_bytes, kWriteAheadBytes));
+  prefetch_memory(ring_ + (entry.position + kWriteAheadBytes) % ring_bytes_,
+                  std::min(size_bytes, kWriteAheadBytes));
   return ring_ + entry.position % ring_bytes_;
 }
 

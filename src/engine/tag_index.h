@@ -39,7 +39,7 @@ class TagIndex {
 
   explicit TagIndex(size_t memory_bytes);
 
-  void prefetch_entry(const TagKey& tag) { prefetch(&place_of(tag), sizeof(Entry)); }
+  void prefetch_entry(const TagKey& tag) { prefetch_memory(&place_of(tag), sizeof(Entry)); }
   void prefetch_items(const TagKey& tag);
   Entry* find(const TagKey& tag);
   // A guess at whether `select` would answer, which doesn't touch the items.

@@ -21,7 +21,10 @@ bool contains(const Fingerprint* begin, const Fingerprint* end, Fingerprint want
 template <class Items>
 auto first_at_or_after(const Items& items, Offset from) {
   if (items.empty() || items.back().offset < from) return items.end();
-  return std::partition_point(items.begin(), items.end(),
+  // Most questions are about the last few entries.
+  constexpr ptrdiff_t kFew = 8;
+  const bool recent = std::ssize(items) > kFew && items.end()[-kFew].offset < from;
+  return std::partition_point(recent ? items.end() - kFew : items.begin(), items.end(),
                               [&](const auto& item) { return item.offset < from; });
 }
 

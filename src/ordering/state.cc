@@ -101,9 +101,6 @@ bool State::take_in(const entry::Founding& founding) {
 bool State::set_slots(const std::vector<ShardId>& pattern, size_t shard_count) {
   if (shard_count > kSlots || pattern.empty() || std::ranges::max(pattern) >= shard_count) return false;
   slot_pattern_ = pattern;
-  slots_.clear();
-  slots_.reserve(kSlots + pattern.size());
-  while (slots_.size() < kSlots) slots_.insert(slots_.end(), pattern.begin(), pattern.end());
   return true;
 }
 

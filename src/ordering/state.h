@@ -87,7 +87,9 @@ class State {
   size_t f() const { return f_; }
   ShardId shard_count() const { return static_cast<ShardId>(shards_.size()); }
   const ShardState& shard(ShardId id) const { return shards_[id]; }
-  ShardId home_of(const TagKey& tag) const { return slots_[tag.slot()]; }
+  ShardId home_of(const TagKey& tag) const {
+    return slot_pattern_[static_cast<uint32_t>(tag.slot()) % static_cast<uint32_t>(slot_pattern_.size())];
+  }
 
   const std::vector<Member>& members() const { return members_; }
   // The entry that last changed them.
@@ -131,8 +133,7 @@ class State {
   Timeline timeline_;
   uint8_t f_ = 0;
   std::vector<ShardState> shards_;
-  std::vector<ShardId> slot_pattern_;
-  std::vector<ShardId> slots_;
+  std::vector<ShardId> slot_pattern_;  // It repeats. A table of all slots would miss the cache.
   std::vector<Member> members_;
   MetaIndex members_index_;
   std::vector<Address> draining_;

@@ -5,15 +5,10 @@
 #include <span>
 #include <vector>
 
+#include "base/memory.h"
 #include "wire/tag.h"
 
 namespace metalog::tag_index {
-
-// g++ takes a function that only prefetches for one with no effect, and drops the calls to it.
-inline void prefetch_line(const void* address) {
-  __builtin_prefetch(address);
-  asm volatile("");
-}
 
 inline uint64_t mix(uint64_t a, uint64_t b) {
   const __uint128_t product = __uint128_t{a ^ 0x9e3779b97f4a7c15} * (b ^ 0xbf58476d1ce4e5b9);
@@ -48,7 +43,7 @@ class Filter {
     for (size_t word = 0; word < kWords; ++word) all &= line.words[word] >> bit_of(hash, word);
     return all != 0;
   }
-  void prefetch(uint64_t hash) const { prefetch_line(lines_.data() + line_of(hash)); }
+  void prefetch(uint64_t hash) const { prefetch_memory(lines_.data() + line_of(hash)); }
   Bytes bytes() const { return {reinterpret_cast<const char*>(lines_.data()), lines_.size() * sizeof(Line)}; }
 
  private:

@@ -7,13 +7,13 @@
 #include <new>
 
 #include "base/check.h"
+#include "base/memory.h"
 #include "base/types.h"
 
 namespace metalog::tag_index {
 namespace {
 
 constexpr size_t kLeastMappedBytes = 128 * kKiB;
-constexpr size_t kPageBytes = 4 * kKiB;
 constexpr std::align_val_t kCacheLine{64};
 
 }  // namespace
@@ -39,9 +39,7 @@ LazyMemory::~LazyMemory() {
 // The rest stays in small pages: on a virtual machine, the first touch of a huge one takes milliseconds.
 void LazyMemory::populate(size_t size_bytes) {
   if (size_bytes_ < kLeastMappedBytes) return;
-  size_bytes = std::min(size_bytes, size_bytes_);
-  madvise(data_, size_bytes, MADV_HUGEPAGE);  // Only advice.
-  for (size_t at = 0; at < size_bytes; at += kPageBytes) static_cast<char*>(data_)[at] = 0;
+  populate_huge_pages(data_, std::min(size_bytes, size_bytes_));
 }
 
 void LazyMemory::zero() { std::memset(data_, 0, size_bytes_); }

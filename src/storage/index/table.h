@@ -47,11 +47,11 @@ class Table {
     return slot == 0 ? nullptr : &entries_[slot & kNumberMask];
   }
   void prefetch_slot(Space space, const TagKey& tag) const {
-    prefetch_line(&slots_[hash_of(space, tag) & slot_mask_]);
+    prefetch_memory(&slots_[hash_of(space, tag) & slot_mask_]);
   }
   void prefetch_entry(Space space, const TagKey& tag) const {
     const uint64_t hash = hash_of(space, tag);
-    prefetch_line(&entries_[slots_[next_candidate(hash, hash)] & kNumberMask]);
+    prefetch_memory(&entries_[slots_[next_candidate(hash, hash)] & kNumberMask]);
   }
   // These append to `found`: the first in the range's order, the second in any.
   void collect(const Entry& entry, const PostingRange& range, std::vector<Posting>& found) const;
@@ -69,8 +69,8 @@ class Table {
     return {node.seq, node.time_ms, {node.position, node.size_bytes}, node.id_hash};
   }
   void prefetch_posting(uint32_t number) const {
-    prefetch_line(&nodes_[number]);
-    prefetch_line(&nodes_[number].previous);  // It may lie in the next line.
+    prefetch_memory(&nodes_[number]);
+    prefetch_memory(&nodes_[number].previous);  // It may lie in the next line.
   }
   uint32_t tag_of(uint32_t number) const { return nodes_[number].tag; }
   const Entry& entry(uint32_t tag_number) const { return entries_[tag_number]; }

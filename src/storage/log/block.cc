@@ -1,7 +1,5 @@
 #include "storage/log/block.h"
 
-#include <sys/mman.h>
-
 #include "base/hash.h"
 #include "base/types.h"
 
@@ -30,14 +28,6 @@ bool is_readable(const char* block, uint64_t salt, uint64_t number) {
 Blocks::Blocks(size_t count)
     : memory_(static_cast<char*>(std::aligned_alloc(kBlockBytes, count * kBlockBytes))), count_(count) {
   CHECK(memory_ != nullptr);
-}
-
-void populate(std::span<char> memory) {
-  // In steps, since each call holds up other threads that map memory.
-  constexpr size_t kStepBytes = 64 * kKiB;
-  for (size_t done = 0; done < memory.size(); done += kStepBytes) {
-    madvise(memory.data() + done, std::min(kStepBytes, memory.size() - done), MADV_POPULATE_WRITE);
-  }
 }
 
 void Blocks::put(uint64_t offset, Bytes bytes) {

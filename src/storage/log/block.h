@@ -66,7 +66,4 @@ class Blocks {
   size_t count_ = 0;
 };
 
-// Has the kernel back the pages now. It changes no byte, so it is safe while they are in use, or even freed.
-void populate(std::span<char> memory);
-
 }  // namespace metalog::wal

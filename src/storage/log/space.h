@@ -22,6 +22,8 @@ class Space {
 
   // The size for a new segment. Segments start small and double, so that a small log stays small.
   size_t begin_segment();
+  // What the next call of that would say.
+  size_t segment_bytes() const;
   // A file whose name is durable. Empty if none is ready yet.
   std::optional<Spare> take();
   // No manifest names the file any more.
@@ -53,7 +55,6 @@ class Space {
   uint64_t free_bytes() const;
   uint64_t reserve_bytes() const;
   bool is_tight() const;
-  size_t segment_bytes() const;
   size_t spares_wanted() const;
   size_t spares_allowed() const;
   void measure_rate();

@@ -4,6 +4,7 @@
 #include <array>
 #include <cerrno>
 
+#include "base/memory.h"
 #include "storage/log/segment_file.h"
 
 namespace metalog::wal {
@@ -17,7 +18,7 @@ constexpr size_t kOverlapBytes = 128 * kKiB;
 constexpr uint64_t kBusyBytesPerSecond = 1536 * kKiB;
 // A busy log pads at once only while padding stays within one part in this many.
 constexpr size_t kPaddingShare = 12;
-constexpr size_t kPopulateBlocks = 2 * kMiB / kBlockBytes;
+constexpr size_t kHugePageBlocks = 2 * kMiB / kBlockBytes;
 
 }  // namespace
 
@@ -55,12 +56,8 @@ void Writer::roll(size_t needed_bytes) {
   Image& image = *images_.emplace_back(std::make_unique<Image>());
   image.segment = {.id = next_segment_, .salt = shared_.env.random.next() | 1};
   image.capacity_blocks = std::max(space_.begin_segment() / kBlockBytes, 1 + blocks_for(needed_bytes));
-  image.blocks = std::move(free_blocks_);
-  if (image.blocks.count() < image.capacity_blocks) {
-    discard(std::exchange(image.blocks, Blocks(image.capacity_blocks)));
-  } else {
-    image.populated_blocks = image.capacity_blocks;
-  }
+  image.populated = free_blocks_.count() >= image.capacity_blocks;
+  image.blocks = image.populated ? std::move(free_blocks_) : Blocks(image.capacity_blocks);
   write_segment_header(image.blocks.at(0), shared_.env.cluster,
                        {image.segment.id, image.segment.salt, end_position_});
   image.table = std::make_shared<BatchTable>();
@@ -87,7 +84,7 @@ uint64_t Writer::salt(SegmentId segment) const {
 
 Time Writer::poll() {
   drop_old_images();
-  populate_ahead();
+  prepare_memory();
   if (shared_.env.now >= retry_at_) {
     retry_at_ = kNever;
     for (Write& write : writes_) {
@@ -174,7 +171,11 @@ void Writer::mark_durable(Image& image, size_t end_index) {
 }
 
 void Writer::drop_old_images() {
-  for (const auto& image : leaving_) discard(std::exchange(free_blocks_, std::move(image->blocks)));
+  for (const auto& image : leaving_) {
+    if (image->populated && image->blocks.count() > free_blocks_.count())
+      std::swap(image->blocks, free_blocks_);
+    discard(std::move(image->blocks));
+  }
   leaving_.clear();
 
   for (; open_ + 1 < images_.size(); ++open_) {
@@ -190,23 +191,31 @@ void Writer::drop_old_images() {
   }
 }
 
-// A first touch of memory is slow, above all in a virtual machine, so a job does it for a busy log.
-void Writer::populate_ahead() {
+// A first touch of memory is slow, so for a busy log a job gets the next image ready, in huge pages. Once
+// the recent part is full, the oldest image's memory comes free in time.
+void Writer::prepare_memory() {
   if (populating_ || images_.empty() || space_.bytes_per_second() < kBusyBytesPerSecond) return;
-  Image& image = *images_.back();
-  const size_t used = blocks_for(image.used);
-  const size_t first = std::max(image.populated_blocks, used + kPopulateBlocks / 16);
-  if (first >= std::min(image.capacity_blocks, used + 4 * kPopulateBlocks)) return;
-  image.populated_blocks = std::min(image.capacity_blocks, first + kPopulateBlocks);
+  const size_t count = space_.segment_bytes() / kBlockBytes;
+  if (count < kHugePageBlocks || free_blocks_.count() >= count) return;
+  const Image& newest = *images_.back();
+  const uint64_t roll_position = (newest.segment.id + newest.capacity_blocks) * kPayloadBytes;
+  const bool one_comes_free =
+      images_.size() > 1 && images_[0]->populated && images_[0]->blocks.count() >= count &&
+      roll_position - images_[1]->segment.id * kPayloadBytes > shared_.options.recent_bytes;
+  if (one_comes_free) return;
   populating_ = true;
+  auto blocks = std::make_shared<Blocks>(count);
   shared_.env.disk().start_job(
-      [memory = image.blocks.span(first, image.populated_blocks - first)] { populate(memory); },
-      [this] { populating_ = false; });
+      [blocks] { populate_huge_pages(blocks->at(0), blocks->count() * kBlockBytes); },
+      [this, blocks] {
+        populating_ = false;
+        discard(std::exchange(free_blocks_, std::move(*blocks)));
+      });
 }
 
 // Giving many pages back takes milliseconds.
 void Writer::discard(Blocks blocks) {
-  if (blocks.count() < kPopulateBlocks) return;
+  if (blocks.count() < kHugePageBlocks) return;
   shared_.env.disk().start_job([held = std::make_shared<Blocks>(std::move(blocks))] { *held = {}; }, [] {});
 }
 

@@ -49,7 +49,7 @@ class Writer {
     size_t capacity_blocks = 0;
     size_t used = 1 * kPayloadBytes;  // Of the payloads, counting the header's block.
     size_t started_blocks = 0;
-    size_t populated_blocks = 0;
+    bool populated = false;
   };
 
   struct Write {
@@ -77,7 +77,7 @@ class Writer {
   void on_written(Write& write, const Status& status);
   void mark_durable(Image& image, size_t end_index);
   void drop_old_images();
-  void populate_ahead();
+  void prepare_memory();
   void discard(Blocks blocks);
 
   Shared& shared_;
@@ -88,7 +88,7 @@ class Writer {
   std::vector<std::unique_ptr<Image>> images_;
   size_t open_ = 0;  // The first image that isn't both complete and durable.
   std::vector<std::unique_ptr<Image>> leaving_;
-  Blocks free_blocks_;
+  Blocks free_blocks_;  // For the next image. They are populated.
   bool populating_ = false;
 
   std::deque<Unsynced> unsynced_;

@@ -16,7 +16,7 @@ struct Proposal {
   TagKey tag;
   std::optional<SeqNum> if_last;
   Bytes bytes;
-  std::vector<RecordView> records;
+  boost::container::small_vector<RecordView, 1> records;
 };
 
 struct Ruling {

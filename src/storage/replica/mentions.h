@@ -4,6 +4,7 @@
 
 #include <vector>
 
+#include "base/memory.h"
 #include "storage/lookup.h"
 #include "wire/tag.h"
 
@@ -26,8 +27,11 @@ class Mentions {
   Mention& operator[](uint64_t number) { return ring_[number & (ring_.size() - 1)]; }
   const Mention& operator[](uint64_t number) const { return ring_[number & (ring_.size() - 1)]; }
 
+  void prefetch_chain(const TagKey& tag) const { prefetch_memory(&heads_[tag.high % kChains]); }
+
   void push(Mention mention) {
     if (end_ - begin_ == ring_.size()) grow();
+    prefetch_memory(&(*this)[end_ + kWriteAhead]);
     mention.previous = std::exchange(heads_[mention.tag.high % kChains], end_);
     (*this)[end_++] = mention;
   }
@@ -49,7 +53,8 @@ class Mentions {
   }
 
  private:
-  static constexpr size_t kChains = 2048;
+  static constexpr size_t kChains = 1024;
+  static constexpr size_t kWriteAhead = 8;
 
   void grow() {
     std::vector<Mention> larger(2 * ring_.size());

@@ -27,6 +27,7 @@ void Primary::admit_arrivals() {
     const Bytes records = std::exchange(rest, rest.substr(arrival.size_bytes)).substr(0, arrival.size_bytes);
     if (!proposals_[sound].parse(context_, ledger_.shard(), records, arrival.if_last)) continue;
     context_.index.prefetch(ledger_.shard(), proposals_[sound].tag);
+    ledger_.mentions().prefetch_chain(proposals_[sound].tag);
     arrivals_[sound++] = arrival;
   }
   for (size_t i = 0; i < sound; ++i) {

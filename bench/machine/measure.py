@@ -1,0 +1,63 @@
+#!/usr/bin/env python3
+"""Runs `metalog bench` against fresh local clusters, and prints a line for each run.
+
+Each case is "FLAGS OF UP / FLAGS OF BENCH". For example:
+
+    measure.py "--engines 4 / --functions 4000" "--engines 4 / --rate 100000"
+"""
+
+import argparse
+import json
+import shlex
+import subprocess
+import tempfile
+from pathlib import Path
+from typing import Any
+
+ROOT = Path(__file__).resolve().parents[2]
+
+
+def measure(metalog: Path, data: Path, up: str, bench: str) -> dict[str, Any]:
+    with tempfile.TemporaryDirectory(dir=data) as folder:
+
+        def run(command: str, flags: str = "") -> str:
+            arguments = [str(metalog), command, *shlex.split(flags), "--dir", folder]
+            return subprocess.run(arguments, check=True, stdout=subprocess.PIPE, text=True).stdout
+
+        try:
+            run("up", up)
+            result: dict[str, Any] = json.loads(run("bench", f"{bench} --json"))
+            return result
+        finally:
+            run("down")
+
+
+def summary(result: dict[str, Any]) -> str:
+    def latency(kind: str) -> str:
+        return "/".join(f"{result[f'{kind}_ms'][rank]:.2f}" for rank in ("p50", "p99", "p999"))
+
+    by_role = "+".join(f"{cpu:.1f}" for cpu in result["server_cpu_us_per_step_by_role"].values())
+    within = sum(window["within_limits"] for window in result["windows"])
+    return (
+        f"{result['steps_per_s']:.0f} steps/s, append {latency('append')} read {latency('read')} ms, "
+        f"{within}/{len(result['windows'])} windows, {result['server_cpu_us_per_step']:.1f} us ({by_role}), "
+        f"{result['wrong_answers']} wrong"
+    )
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("cases", nargs="+")
+    parser.add_argument("--up", default="", help="flags of `metalog up` for every case")
+    parser.add_argument("--bench", default="", help="flags of `metalog bench` for every case")
+    parser.add_argument("--metalog", type=Path, default=ROOT / "build/bin/metalog")
+    parser.add_argument("--data", type=Path, default=Path("/var/tmp"), help="a folder on the disk to use")
+    options = parser.parse_args()
+    for case in options.cases:
+        up, _, bench = case.partition("/")
+        result = measure(options.metalog, options.data, f"{options.up} {up}", f"{options.bench} {bench}")
+        print(summary(result), flush=True)
+
+
+if __name__ == "__main__":
+    main()

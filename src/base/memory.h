@@ -1,0 +1,23 @@
+// Most of a busy loop's time goes on cache and TLB misses. These two spare it some.
+#pragma once
+
+#include <cstddef>
+
+namespace metalog {
+
+inline constexpr size_t kCacheLineBytes = 64;
+
+inline void prefetch_memory(const void* memory, size_t size_bytes = 1) {
+  for (size_t at = 0; at < size_bytes; at += kCacheLineBytes) {
+    __builtin_prefetch(static_cast<const char*>(memory) + at);
+  }
+  asm volatile("");  // Or g++ takes this for a function without effect, and drops the call.
+}
+
+// For large memory that is read at random, before it is touched. Only advice. On a virtual machine the
+// first touch of a huge page can take milliseconds.
+void advise_huge_pages(void* memory, size_t size_bytes);
+// The same, and then touches every page, which may zero some bytes. It is slow, so it is for a job.
+void populate_huge_pages(void* memory, size_t size_bytes);
+
+}  // namespace metalog
