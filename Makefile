@@ -3,7 +3,7 @@ JOBS ?= $(shell nproc)
 CONFIGURE = cmake -G Ninja -DCMAKE_CXX_COMPILER_LAUNCHER=ccache --log-level=WARNING
 CTEST = ctest --output-on-failure --no-tests=error -j$$(( ($(JOBS) + 3) / 4 ))
 
-.PHONY: peers build demo test sanitize lint clean packages test-packages
+.PHONY: typescript peers build demo test sanitize lint clean packages test-packages
 
 build: build/build.ninja
 	ninja -C build -j$(JOBS) metalog
@@ -22,7 +22,7 @@ sanitize: packages test-packages
 	ninja -C build-sanitize -j$(JOBS)
 	$(CTEST) --test-dir build-sanitize
 
-lint: build/build.ninja .tools/ruff
+lint: build/build.ninja .tools/ruff typescript
 	tools/install-packages tools/lint-packages.txt
 	tools/lint
 
@@ -31,13 +31,22 @@ peers: build
 	ninja -C build -j$(JOBS) peer-load
 	bench/peers/install
 
+# Builds the TypeScript SDK, which also checks its types.
+typescript: node_modules/.package-lock.json
+	node_modules/.bin/tsc -p clients/typescript
+
+# Debian's Node is installed only where there is none.
+node_modules/.package-lock.json: package-lock.json | packages
+	@command -v npm >/dev/null || tools/install-packages tools/node-packages.txt
+	npm ci --ignore-scripts --loglevel=error
+
 clean:
 	rm -rf build build-sanitize
 
 packages:
 	@tools/install-packages tools/packages.txt
 
-test-packages: .tools/prometheus
+test-packages: .tools/prometheus node_modules/.package-lock.json
 	@tools/install-packages tools/test-packages.txt
 
 # Unpacked, since installing it would start a server.

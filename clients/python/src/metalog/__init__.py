@@ -1,0 +1,23 @@
+"""Client and durable workflows for the Metalog shared log."""
+
+from . import request, workflow
+from .async_client import AsyncClient
+from .client import Client
+from .errors import BeyondTail, Conflict, IdReused, MetalogError, Trimmed
+from .values import Appended, Entry, Page, Record
+
+__all__ = [
+    "Appended",
+    "AsyncClient",
+    "BeyondTail",
+    "Client",
+    "Conflict",
+    "Entry",
+    "IdReused",
+    "MetalogError",
+    "Page",
+    "Record",
+    "Trimmed",
+    "request",
+    "workflow",
+]

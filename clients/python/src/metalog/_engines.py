@@ -1,0 +1,49 @@
+"""Which engine to use: the first that isn't under suspicion. The others are tried now and then."""
+
+import math
+import random
+from collections.abc import Callable
+
+from ._link import Link
+
+# Stateless, so that forked processes don't retry in step, and the program's own seed is left alone.
+_jitter = random.SystemRandom()
+
+
+def backoff(first: float, failures: int) -> float:
+    longest = min(first * (1 << min(failures, 16)), 0.5)
+    return _jitter.uniform(longest / 4, longest)
+
+
+class Engine:
+    def __init__(self, index: int) -> None:
+        self.index = index
+        self.link: Link | None = None
+        self.suspect = False
+        self.failures = 0
+        self.rest_until = 0.0
+        self.served_at = -math.inf
+
+    def note_served(self, now: float) -> None:
+        self.served_at = now
+        self.suspect = False
+        self.failures = 0
+
+    def distrust(self, now: float) -> None:
+        self.suspect = True
+        self.rest_until = now + backoff(0.02, self.failures)
+        self.failures += 1
+
+
+def choose(engines: list[Engine], first: int, now: float, try_out: Callable[[Engine], None]) -> Engine | None:
+    """The first trusted engine from `first` on, or else a connected one. Tries suspects that have rested."""
+    suspects = []
+    for step in range(len(engines)):
+        engine = engines[(first + step) % len(engines)]
+        if not engine.suspect:
+            return engine
+        if now >= engine.rest_until and not (engine.link and engine.link.on_trial):
+            try_out(engine)
+        if engine.link:
+            suspects.append((not engine.link.welcomed, step, engine))
+    return min(suspects)[2] if suspects else None

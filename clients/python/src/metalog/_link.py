@@ -1,0 +1,103 @@
+"""One connection to an engine, without I/O: its greeting, its framing, and whether it is alive."""
+
+import math
+from collections.abc import Iterator
+from typing import Any, Protocol
+
+from . import _wire
+from ._settings import Endpoint
+from .errors import MetalogError
+from .request import Request
+
+
+class Waiter(Protocol):
+    """Where an operation's result goes. An asyncio future is one. It is done early if it was cancelled."""
+
+    def done(self) -> bool: ...
+    def set_result(self, result: Any, /) -> None: ...
+    def set_exception(self, error: MetalogError, /) -> None: ...
+
+
+class Operation:
+    __slots__ = ("deadline", "failures", "last_error", "maybe_applied", "request", "sent_at", "waiter")
+
+    def __init__(self, request: Request[Any], waiter: Waiter, deadline: float) -> None:
+        self.request = request
+        self.waiter = waiter
+        self.deadline = deadline
+        self.sent_at = 0.0
+        self.failures = 0
+        self.maybe_applied = False
+        self.last_error: MetalogError | None = None
+
+
+class Transport(Protocol):
+    def write(self, data: bytes, /) -> None: ...
+    def unsent_bytes(self) -> int: ...
+    def close(self) -> None: ...
+
+
+class Link:
+    transport: Transport
+
+    def __init__(self, index: int, endpoint: Endpoint) -> None:
+        self.index = index
+        self.endpoint = endpoint
+        # Until the connection is established, these are held back, so they can't have taken effect.
+        self.operations: dict[int, Operation] = {}
+        self.output: list[bytes] = []
+        self.established = False
+        self.welcomed = False
+        self.on_trial = False
+        self.closed = False
+        self.answers_owed = 0
+        self.silent_since = 0.0
+        self.pinged_at = math.inf
+        self._unsent_bytes = 0
+        self._input: list[bytes] = []
+        self._missing_bytes = 0
+
+    def send(self, request: Request[Any], number: int, timeout: float, body: bytes) -> None:
+        size = _wire.REQUEST_HEAD_BYTES + len(body)
+        self.output += _wire.REQUEST_HEAD.pack(size, request.kind, number, int(timeout * 1000) or 1), body
+        self.answers_owed += 1
+
+    def flush(self) -> None:
+        if self.established and self.output:
+            data = b"".join(self.output)
+            self.output.clear()
+            self.transport.write(data)
+
+    def note_activity(self, now: float) -> None:
+        self.silent_since = now
+        self.pinged_at = math.inf
+
+    def measure_backlog(self, now: float) -> int:
+        """An engine that is taking a long request in is alive, though a ping waits behind that."""
+        before, self._unsent_bytes = self._unsent_bytes, self.transport.unsent_bytes()
+        if self._unsent_bytes < before:
+            self.note_activity(now)
+        return self._unsent_bytes
+
+    def messages(self, data: bytes) -> Iterator[bytes]:
+        """The messages that `data` completes, each from its type on."""
+        if self._input:
+            self._input.append(data)
+            self._missing_bytes -= len(data)
+            if self._missing_bytes > 0:
+                return
+            data = b"".join(self._input)
+            self._input.clear()
+        at, size, end = 0, 0, len(data)
+        while at + 4 <= end:
+            (size,) = _wire.U32.unpack_from(data, at)
+            if not 0 < size <= _wire.MAX_MESSAGE_BYTES:
+                raise ValueError("not a message's size")
+            if at + 4 + size > end:
+                break
+            at += 4 + size
+            yield data[at - size : at]
+            size = 0
+        if at < end:
+            self._input.append(data[at:])
+            self._missing_bytes = at + 4 + size - end

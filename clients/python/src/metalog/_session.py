@@ -1,0 +1,286 @@
+"""The protocol, without I/O: attempts, retries, failover, deadlines and outcomes.
+
+A driver owns the sockets and the clock. It sets `now` before each call, calls `flush` before it sleeps,
+and calls `tick` at `alarm`.
+"""
+
+import heapq
+import math
+from collections.abc import Callable
+from typing import Any
+
+from . import _wire, request
+from ._engines import Engine, backoff, choose
+from ._link import Link, Operation, Transport, Waiter
+from ._settings import Settings
+from .errors import MetalogError, client_closed, error_for
+from .request import Request
+
+_PING, _TRIAL = 1, 2
+_PING_REQUEST = request.read(upto=0, limit=0)  # Needs no other node.
+_TRIAL_REQUEST = request.tail()  # Needs the quorum.
+
+
+class Session:
+    def __init__(self, settings: Settings, connect: Callable[[Link], Transport]) -> None:
+        """`connect` only begins. It reports later, by `on_established`, `on_data` and `on_lost`."""
+        self.now = 0.0
+        self.alarm = math.inf
+        self._settings = settings
+        self._connect = connect
+        self._engines = [Engine(index) for index in range(len(settings.endpoints))]
+        self._fails_over = settings.retry and len(self._engines) > 1
+        self._last_number = _TRIAL
+        self._resting: list[tuple[float, int, int, Operation]] = []  # Time, number, next engine.
+        self._first_deadline = math.inf
+        self._pending = 0
+        self._pending_bytes = 0
+        self._last_failure = MetalogError("unavailable", "no engine could be reached", retry=True)
+
+    def has_room(self) -> bool:
+        settings = self._settings
+        return self._pending < settings.max_pending and self._pending_bytes < settings.max_pending_bytes
+
+    def submit(self, request: Request[Any], waiter: Waiter) -> None:
+        if not self.has_room():
+            waiter.set_exception(MetalogError("overloaded", "the client has too much pending", retry=True))
+            return
+        self._pending += 1
+        self._pending_bytes += len(request.body)
+        timeout = self._settings.timeout if request.timeout is None else request.timeout
+        deadline = self.now + request.wait + timeout
+        if deadline < self._first_deadline:
+            self._first_deadline = deadline
+            self._ring_by(deadline)
+        self._attempt(Operation(request, waiter, deadline), 0)
+
+    def flush(self) -> None:
+        for engine in self._engines:
+            if engine.link:
+                engine.link.flush()
+
+    def close(self) -> None:
+        error = client_closed()
+        for link in self._links():
+            self._close(link)
+            for operation in link.operations.values():
+                operation.maybe_applied |= link.established
+                self._fail(operation, error)
+        while self._resting:
+            self._fail(self._resting.pop()[-1], error)
+
+    def on_established(self, link: Link) -> None:
+        link.established = True
+        link.note_activity(self.now)
+        for number, operation in link.operations.items():
+            self._send(link, number, operation)
+
+    def on_data(self, link: Link, data: bytes) -> None:
+        link.note_activity(self.now)
+        try:
+            for message in link.messages(data):
+                if link.closed:
+                    return
+                if link.welcomed:
+                    self._on_answer(link, message)
+                else:
+                    self._on_greeting(link, message)
+        except _wire.MALFORMED:
+            self.on_lost(link, "the peer doesn't speak Metalog's binary protocol")
+
+    def on_lost(self, link: Link, reason: str) -> None:
+        what = "lost the connection to" if link.established else "cannot connect to"
+        error = MetalogError("unavailable", f"{what} {link.endpoint.name}: {reason}", retry=True)
+        self._drop(link, error, maybe_applied=link.established)
+
+    def tick(self) -> None:
+        self.alarm = math.inf
+        if self.now >= self._first_deadline:
+            self._expire()
+        while self._resting and self._resting[0][0] <= self.now:
+            _, _, first, operation = heapq.heappop(self._resting)
+            if operation.waiter.done() or self.now >= operation.deadline:
+                self._time_out(operation, "")
+            else:
+                self._attempt(operation, first)
+        for link in self._links():
+            self._watch(link)
+        self._ring_by(min(self._first_deadline, self._resting[0][0] if self._resting else math.inf))
+
+    def _ring_by(self, time: float) -> None:
+        if time < self.alarm:
+            self.alarm = time
+
+    def _links(self) -> list[Link]:
+        return [engine.link for engine in self._engines if engine.link]
+
+    def _attempt(self, operation: Operation, first: int) -> None:
+        engine: Engine | None = self._engines[0]
+        if first or self._engines[0].suspect:
+            engine = choose(self._engines, first, self.now, self._try_out)
+        if engine is None:
+            self._rest(operation, self._last_failure, first)
+            return
+        link = self._link_for_request(engine)
+        self._last_number += 1
+        link.operations[self._last_number] = operation
+        if link.established:
+            self._send(link, self._last_number, operation)
+
+    def _link_for_request(self, engine: Engine) -> Link:
+        link = engine.link
+        if link is None:
+            link = engine.link = Link(engine.index, self._settings.endpoints[engine.index])
+            link.output.append(self._settings.hello)
+            link.transport = self._connect(link)
+        if not link.answers_owed and not link.operations:
+            link.note_activity(self.now)
+            self._ring_by(self.now + self._settings.silence_limit / 2)
+        return link
+
+    def _send(self, link: Link, number: int, operation: Operation) -> None:
+        request, settings = operation.request, self._settings
+        operation.sent_at = self.now
+        body, left = request.body, operation.deadline - self.now
+        if request.wait:
+            wait = max(left - (settings.timeout if request.timeout is None else request.timeout), 0)
+            body, left = request.body_waiting(wait), left - wait
+        # A little short of the deadline, so that the engine's own account of a failure arrives in time. If
+        # there are other engines it is shorter still, in case this one is cut off from the cluster.
+        left = left - 0.05 if left > 0.5 else max(left * 0.9, 0)
+        if self._fails_over:
+            left = min(left, settings.silence_limit * (1 << min(operation.failures, 2)))
+        link.send(request, number, left, body)
+
+    def _try_out(self, engine: Engine) -> None:
+        link = self._link_for_request(engine)
+        link.on_trial = True
+        link.send(_TRIAL_REQUEST, _TRIAL, self._settings.silence_limit, _TRIAL_REQUEST.body)
+
+    def _on_greeting(self, link: Link, message: bytes) -> None:
+        if message[0] == _wire.ERROR:
+            # An engine that refuses the greeting carries out nothing that came after it.
+            self._drop(link, _wire.error_of(message), maybe_applied=False)
+        elif self._settings.accepts_cluster(_wire.cluster_of(message)):
+            link.welcomed = True
+        else:
+            problem = f"{link.endpoint.name} belongs to another cluster than the one first reached"
+            self._drop(link, MetalogError("invalid", problem), maybe_applied=True)
+
+    def _on_answer(self, link: Link, message: bytes) -> None:
+        kind, number = _wire.ANSWER_HEAD.unpack_from(message)
+        if not link.answers_owed:
+            raise ValueError("an answer to nothing")
+        link.answers_owed -= 1
+        if kind == _wire.ERROR:
+            self._on_refusal(link, number, _wire.error_of(message))
+        elif operation := link.operations.get(number):
+            result = operation.request.decode(message)
+            del link.operations[number]
+            if operation.request.needs_quorum:
+                self._engines[link.index].note_served(self.now)
+            if self._release(operation):
+                operation.waiter.set_result(result)
+        elif number == _TRIAL:
+            self._end_trial(link, passed=True)
+
+    def _on_refusal(self, link: Link, number: int, error: MetalogError) -> None:
+        engine = self._engines[link.index]
+        if operation := link.operations.pop(number, None):
+            # One shard's trouble brings refusals from every engine: keep one that serves the rest.
+            stalled = error.code in ("unavailable", "overloaded") and engine.served_at < operation.sent_at
+            if stalled and len(self._engines) > 1 and not engine.suspect:
+                engine.distrust(self.now)
+            self._on_failed_attempt(link, operation, error, error.outcome == "unknown")
+        elif number == _TRIAL:
+            self._end_trial(link, passed=not error.retry)
+        elif number == 0:
+            self.on_lost(link, error.message)
+
+    def _end_trial(self, link: Link, passed: bool) -> None:
+        link.on_trial = False
+        if passed:
+            self._engines[link.index].note_served(self.now)
+        else:
+            self._engines[link.index].distrust(self.now)
+
+    def _close(self, link: Link) -> None:
+        link.closed = True
+        link.transport.close()
+        self._engines[link.index].link = None
+
+    def _drop(self, link: Link, error: MetalogError, maybe_applied: bool) -> None:
+        if link.closed:
+            return
+        self._close(link)
+        self._engines[link.index].distrust(self.now)
+        self._last_failure = error
+        for operation in link.operations.values():
+            self._on_failed_attempt(link, operation, error, maybe_applied)
+
+    def _on_failed_attempt(self, link: Link, operation: Operation, error: MetalogError, doubt: bool) -> None:
+        operation.maybe_applied |= doubt
+        if error.retry and self._settings.retry:
+            self._rest(operation, error, link.index + 1)
+        else:
+            self._fail(operation, error)
+
+    def _rest(self, operation: Operation, error: MetalogError, next_engine: int) -> None:
+        pause = backoff(0.005 if error.code == "unavailable" else 0.02, operation.failures)
+        until = min(self.now + pause, operation.deadline)
+        operation.failures += 1
+        operation.last_error = error
+        self._last_number += 1
+        heapq.heappush(self._resting, (until, self._last_number, next_engine, operation))
+        self._ring_by(until)
+
+    def _watch(self, link: Link) -> None:
+        """Silence alone proves nothing: the work may be a blocking read, or this process may have been
+        frozen. So an engine is given up only when a ping has gone unanswered too."""
+        if not link.answers_owed and not link.operations:
+            return
+        if link.measure_backlog(self.now) > 2 * self._settings.max_pending_bytes:
+            self.on_lost(link, "it reads too slowly")
+            return
+        limit = self._settings.silence_limit
+        if link.pinged_at == math.inf and self.now >= link.silent_since + limit / 2:
+            link.pinged_at = self.now
+            link.send(_PING_REQUEST, _PING, limit, _PING_REQUEST.body)
+        due = (link.silent_since if link.pinged_at == math.inf else link.pinged_at) + limit / 2
+        if self.now >= due:
+            self.on_lost(link, f"it was silent for {limit:g} s")
+        else:
+            self._ring_by(due)
+
+    def _expire(self) -> None:
+        first = min((entry[-1].deadline for entry in self._resting), default=math.inf)
+        for link in self._links():
+            for number, operation in list(link.operations.items()):
+                if self.now >= operation.deadline:
+                    del link.operations[number]
+                    operation.maybe_applied |= link.established
+                    self._time_out(operation, f"no answer from {link.endpoint.name}")
+                else:
+                    first = min(first, operation.deadline)
+        # This looks at every operation, so the more there are, the rarer it is.
+        self._first_deadline = max(first, self.now + 0.005 + self._pending * 2e-6)
+
+    def _time_out(self, operation: Operation, otherwise: str) -> None:
+        last = operation.last_error or MetalogError("unavailable", otherwise, retry=True)
+        self._fail(operation, MetalogError(last.code, f"timed out: {last.message}", retry=last.retry))
+
+    def _fail(self, operation: Operation, error: MetalogError) -> None:
+        # Even a definite refusal speaks only for its own attempt. An earlier one may still be on its way.
+        unknown = operation.maybe_applied and operation.request.kind != _wire.READ
+        if self._release(operation):
+            operation.waiter.set_exception(
+                error_for(
+                    error.code, error.message, "unknown" if unknown else "not_applied", error.retry, error.seq
+                )
+            )
+
+    def _release(self, operation: Operation) -> bool:
+        """Returns whether anyone still waits for it."""
+        self._pending -= 1
+        self._pending_bytes -= len(operation.request.body)
+        return not operation.waiter.done()

@@ -1,0 +1,106 @@
+"""The binary protocol's layouts, and decoders for its answers. Decoders raise one of MALFORMED."""
+
+import struct
+from struct import Struct
+
+from .errors import MetalogError, error_for
+from .values import Appended, Page, Record
+
+HELLO, WELCOME, APPEND, APPENDED, READ, PAGE, TRIM, DONE, ERROR = 1, 2, 3, 4, 5, 6, 7, 9, 10
+MAX_MESSAGE_BYTES = 16 << 20
+MALFORMED = (struct.error, ValueError, IndexError)
+
+U32 = Struct("<I")
+ANSWER_HEAD = Struct("<BQ")  # Type, request number.
+REQUEST_HEAD = Struct("<IBQI")  # Size, type, request number, timeout.
+REQUEST_HEAD_BYTES = REQUEST_HEAD.size - U32.size  # What its size field counts.
+
+_HELLO = Struct("<IB4sHI")
+_WELCOME = Struct("<BHQ")
+_APPENDED = Struct("<9xQ?")
+_PAGE = Struct("<9xQQ?I")
+_ITEM = Struct("<QQBBBI")
+_ERROR = Struct("<9xB??QI")
+_ERROR_CODES = {
+    1: "invalid",
+    2: "too_large",
+    3: "conflict",
+    4: "id_reused",
+    5: "trimmed",
+    6: "beyond_tail",
+    7: "unauthenticated",
+    8: "forbidden",
+    9: "overloaded",
+    10: "unavailable",
+    11: "disk_full",
+}
+
+# Skips a named tuple's constructor, which is written in Python and is most of a record's cost.
+_new = tuple.__new__
+
+
+def hello(token: bytes) -> bytes:
+    return _HELLO.pack(_HELLO.size - U32.size + len(token), HELLO, b"MLOG", 1, len(token)) + token
+
+
+def cluster_of(welcome: bytes) -> int:
+    kind, _, cluster = _WELCOME.unpack(welcome)
+    if kind != WELCOME:
+        raise ValueError("not a greeting")
+    return int(cluster)
+
+
+def error_of(message: bytes) -> MetalogError:
+    code, maybe_applied, retry, seq, _ = _ERROR.unpack_from(message)
+    text = message[_ERROR.size :].decode(errors="replace")
+    name = _ERROR_CODES.get(code, "unknown")
+    return error_for(name, text, "unknown" if maybe_applied else "not_applied", retry, seq)
+
+
+def appended_of(message: bytes) -> Appended:
+    if message[0] != APPENDED:
+        raise ValueError("not an append's answer")
+    return _new(Appended, _APPENDED.unpack(message))
+
+
+def done_of(message: bytes) -> None:
+    if message[0] != DONE:
+        raise ValueError("not a trim's answer")
+
+
+def page_of(message: bytes) -> Page:
+    upto, next_seq, more, size = _PAGE.unpack_from(message)
+    at, end = _PAGE.size, len(message)
+    records = []
+    while at < end:
+        seq, time, tag_size, id_size, also_count, data_size = _ITEM.unpack_from(message, at)
+        tag_at = at + _ITEM.size
+        id_at = tag_at + tag_size
+        data_at = id_at + id_size
+        tag, request_id = message[tag_at:id_at].decode(), message[id_at:data_at].decode()
+        also: tuple[str, ...] = ()
+        if also_count:
+            also, data_at = _further_tags(message, data_at, also_count)
+        at = data_at + data_size
+        records.append(_new(Record, (seq, tag, request_id, also, time, message[data_at:at])))
+    if message[0] != PAGE or at != end or size != end - _PAGE.size:
+        raise ValueError("not a whole page")
+    return _new(Page, (records, upto, next_seq, more))
+
+
+def first_record_of(message: bytes) -> Record | None:
+    records = page_of(message).records
+    return records[0] if records else None
+
+
+def tail_of(message: bytes) -> int:
+    return page_of(message).upto
+
+
+def _further_tags(message: bytes, at: int, count: int) -> tuple[tuple[str, ...], int]:
+    tags = []
+    for _ in range(count):
+        end = at + 1 + message[at]
+        tags.append(message[at + 1 : end].decode())
+        at = end
+    return tuple(tags), at

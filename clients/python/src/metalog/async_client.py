@@ -1,0 +1,145 @@
+"""The asyncio client."""
+
+import asyncio
+from collections.abc import AsyncIterator, Iterable, Sequence
+from typing import TypeVar
+
+from . import request
+from ._cursor import OUTAGE_PAUSE_SECONDS, Cursor
+from ._event_loop import LoopDriver
+from ._settings import Configured
+from .errors import MetalogError, client_closed
+from .request import Request
+from .values import Appended, Entry, Page, Record
+
+T = TypeVar("T")
+
+
+class AsyncClient(Configured):
+    """An event loop's tasks share one connection, and what they start in one turn goes out in one write.
+
+    Each loop has its own, so a client outlives `asyncio.run` and a fork. Cancelling a call stops its
+    retries, but an attempt that was sent may still take effect.
+    """
+
+    def _start(self) -> None:
+        self._drivers: dict[asyncio.AbstractEventLoop, LoopDriver] = {}
+
+    async def __aenter__(self) -> "AsyncClient":
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+    async def close(self) -> None:
+        """This loop's pending calls fail as `unavailable`."""
+        self._closed = True
+        if driver := self._drivers.pop(asyncio.get_running_loop(), None):
+            driver.close()
+            await asyncio.sleep(0)  # The loop closes the sockets in its next turn.
+
+    async def call(self, request: Request[T]) -> T:
+        return await self._submit(request)
+
+    async def append(
+        self,
+        tag: str,
+        data: bytes | str,
+        *,
+        id: str | None = None,
+        also: Sequence[str] = (),
+        if_last: int | None = None,
+        timeout: float | None = None,
+    ) -> Appended:
+        """Appends once for each (tag, id). With `if_last`, only if that is the tag's last (0: none)."""
+        return await self._submit(
+            request.append(tag, data, id=id, also=also, if_last=if_last, timeout=timeout)
+        )
+
+    async def append_batch(
+        self, tag: str, entries: Iterable[Entry], *, if_last: int | None = None, timeout: float | None = None
+    ) -> Appended:
+        """Appends all the entries or none, numbered in a row."""
+        return await self._submit(request.append_batch(tag, entries, if_last=if_last, timeout=timeout))
+
+    async def read(
+        self,
+        tag: str | None = None,
+        *,
+        after: int = 0,
+        upto: int | None = None,
+        limit: int = 1000,
+        backward: bool = False,
+        wait: float = 0,
+        timeout: float | None = None,
+    ) -> Page:
+        """One page of (after, upto], of a tag or the whole log. If there is nothing, waits up to `wait`."""
+        return await self._submit(
+            request.read(
+                tag, after=after, upto=upto, limit=limit, backward=backward, wait=wait, timeout=timeout
+            )
+        )
+
+    async def latest(
+        self, tag: str | None = None, *, upto: int | None = None, timeout: float | None = None
+    ) -> Record | None:
+        """The last record of a tag, or of the whole log."""
+        return await self._submit(request.latest(tag, upto=upto, timeout=timeout))
+
+    async def by_id(self, tag: str, id: str, *, timeout: float | None = None) -> Record | None:
+        """The record with this home tag and request ID."""
+        return await self._submit(request.by_id(tag, id, timeout=timeout))
+
+    async def by_seq(self, seq: int, *, timeout: float | None = None) -> Record | None:
+        """The record with this sequence number."""
+        return await self._submit(request.by_seq(seq, timeout=timeout))
+
+    async def tail(self, *, timeout: float | None = None) -> int:
+        """The last sequence number."""
+        return await self._submit(request.tail(timeout=timeout))
+
+    async def trim(self, before: int, *, forget: bool = False, timeout: float | None = None) -> None:
+        """Deletes the records below `before`. `forget` makes wholly trimmed tags new again."""
+        await self._submit(request.trim(before, forget=forget, timeout=timeout))
+
+    def records(
+        self,
+        tag: str | None = None,
+        *,
+        after: int = 0,
+        upto: int | None = None,
+        limit: int | None = None,
+        backward: bool = False,
+        page_size: int = 10_000,
+    ) -> AsyncIterator[Record]:
+        """The records of (after, upto], all from the snapshot of the first page."""
+        return self._iterate(Cursor(tag, after, upto, limit, backward, page_size=page_size))
+
+    def follow(
+        self, tag: str | None = None, *, after: int = 0, page_size: int = 1000
+    ) -> AsyncIterator[Record]:
+        """The records after `after`, and then each new one. Once it has begun, it outlasts any outage."""
+        return self._iterate(Cursor(tag, after, page_size=page_size, follows=True))
+
+    async def _iterate(self, cursor: Cursor) -> AsyncIterator[Record]:
+        while not cursor.done:
+            try:
+                page = await self._submit(cursor.next_read())
+            except MetalogError as error:
+                if not cursor.outlasts(error):
+                    raise
+                await asyncio.sleep(OUTAGE_PAUSE_SECONDS)
+            else:
+                for record in cursor.advance(page):
+                    yield record
+
+    def _submit(self, request: Request[T]) -> "asyncio.Future[T]":
+        if self._closed:
+            raise client_closed()
+        loop = asyncio.get_running_loop()
+        driver = self._drivers.get(loop)
+        if driver is None:
+            for ended in [other for other in list(self._drivers) if other.is_closed()]:
+                self._drivers.pop(ended, None)
+            driver = self._drivers[loop] = LoopDriver(self._settings, loop)
+        return driver.submit(request)

@@ -1,0 +1,175 @@
+"""The blocking client."""
+
+import os
+import time
+import weakref
+from collections.abc import Iterable, Iterator, Sequence
+from typing import TypeVar
+
+from . import request
+from ._blocking import BlockingDriver
+from ._cursor import OUTAGE_PAUSE_SECONDS, Cursor
+from ._settings import Configured
+from .errors import MetalogError, client_closed
+from .request import Request
+from .values import Appended, Entry, Page, Record
+
+T = TypeVar("T")
+
+_clients: "weakref.WeakSet[Client]" = weakref.WeakSet()
+
+
+class Client(Configured):
+    """Any number of threads may share a client: calls that overlap get a connection each.
+
+    It has no thread of its own, and a forked child makes its own connections.
+    """
+
+    def _start(self) -> None:
+        self._drivers: list[BlockingDriver] = []
+        self._idle: list[BlockingDriver] = []
+        _clients.add(self)
+
+    def __enter__(self) -> "Client":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Other threads' calls fail as `unavailable`."""
+        self._closed = True
+        for driver in list(self._drivers):
+            driver.stopping = True
+        while idle := self._take_idle():
+            idle.close()
+
+    def call(self, request: Request[T]) -> T:
+        (result,) = self.gather((request,))
+        if isinstance(result, MetalogError):
+            raise result
+        return result
+
+    def gather(self, requests: Iterable[Request[T]]) -> list[T | MetalogError]:
+        """Pipelines the requests, which may take effect in any order. Gives each one's result or error."""
+        if self._closed:
+            raise client_closed()
+        driver = self._take_idle() or self._new_driver()
+        try:
+            results = driver.run(requests)
+        except BaseException:
+            driver.close()
+            self._drivers.remove(driver)
+            raise
+        self._idle.append(driver)
+        if self._closed:
+            self.close()
+        return results
+
+    def append(
+        self,
+        tag: str,
+        data: bytes | str,
+        *,
+        id: str | None = None,
+        also: Sequence[str] = (),
+        if_last: int | None = None,
+        timeout: float | None = None,
+    ) -> Appended:
+        """Appends once for each (tag, id). With `if_last`, only if that is the tag's last (0: none)."""
+        return self.call(request.append(tag, data, id=id, also=also, if_last=if_last, timeout=timeout))
+
+    def append_batch(
+        self, tag: str, entries: Iterable[Entry], *, if_last: int | None = None, timeout: float | None = None
+    ) -> Appended:
+        """Appends all the entries or none, numbered in a row."""
+        return self.call(request.append_batch(tag, entries, if_last=if_last, timeout=timeout))
+
+    def read(
+        self,
+        tag: str | None = None,
+        *,
+        after: int = 0,
+        upto: int | None = None,
+        limit: int = 1000,
+        backward: bool = False,
+        wait: float = 0,
+        timeout: float | None = None,
+    ) -> Page:
+        """One page of (after, upto], of a tag or the whole log. If there is nothing, waits up to `wait`."""
+        return self.call(
+            request.read(
+                tag, after=after, upto=upto, limit=limit, backward=backward, wait=wait, timeout=timeout
+            )
+        )
+
+    def latest(
+        self, tag: str | None = None, *, upto: int | None = None, timeout: float | None = None
+    ) -> Record | None:
+        """The last record of a tag, or of the whole log."""
+        return self.call(request.latest(tag, upto=upto, timeout=timeout))
+
+    def by_id(self, tag: str, id: str, *, timeout: float | None = None) -> Record | None:
+        """The record with this home tag and request ID."""
+        return self.call(request.by_id(tag, id, timeout=timeout))
+
+    def by_seq(self, seq: int, *, timeout: float | None = None) -> Record | None:
+        """The record with this sequence number."""
+        return self.call(request.by_seq(seq, timeout=timeout))
+
+    def tail(self, *, timeout: float | None = None) -> int:
+        """The last sequence number."""
+        return self.call(request.tail(timeout=timeout))
+
+    def trim(self, before: int, *, forget: bool = False, timeout: float | None = None) -> None:
+        """Deletes the records below `before`. `forget` makes wholly trimmed tags new again."""
+        self.call(request.trim(before, forget=forget, timeout=timeout))
+
+    def records(
+        self,
+        tag: str | None = None,
+        *,
+        after: int = 0,
+        upto: int | None = None,
+        limit: int | None = None,
+        backward: bool = False,
+        page_size: int = 10_000,
+    ) -> Iterator[Record]:
+        """The records of (after, upto], all from the snapshot of the first page."""
+        return self._iterate(Cursor(tag, after, upto, limit, backward, page_size=page_size))
+
+    def follow(self, tag: str | None = None, *, after: int = 0, page_size: int = 1000) -> Iterator[Record]:
+        """The records after `after`, and then each new one. Once it has begun, it outlasts any outage."""
+        return self._iterate(Cursor(tag, after, page_size=page_size, follows=True))
+
+    def _iterate(self, cursor: Cursor) -> Iterator[Record]:
+        while not cursor.done:
+            try:
+                page = self.call(cursor.next_read())
+            except MetalogError as error:
+                if not cursor.outlasts(error):
+                    raise
+                time.sleep(OUTAGE_PAUSE_SECONDS)
+            else:
+                yield from cursor.advance(page)
+
+    def _take_idle(self) -> BlockingDriver | None:
+        try:
+            return self._idle.pop()
+        except IndexError:
+            return None
+
+    def _new_driver(self) -> BlockingDriver:
+        driver = BlockingDriver(self._settings)
+        self._drivers.append(driver)
+        return driver
+
+
+def _leave_connections_to_parent() -> None:
+    for client in list(_clients):
+        for driver in client._drivers:
+            driver.close()
+        client._start()
+
+
+os.register_at_fork(after_in_child=_leave_connections_to_parent)

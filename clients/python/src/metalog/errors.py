@@ -1,0 +1,57 @@
+"""Why an operation failed, and what became of it."""
+
+from typing import Any, Literal
+
+Outcome = Literal["not_applied", "unknown"]
+
+
+class MetalogError(Exception):
+    """`outcome` is "not_applied" only if no attempt can have taken effect.
+
+    `retry` says whether the same request may succeed later. The subclasses say what `seq` is.
+    """
+
+    def __init__(
+        self, code: str, message: str, outcome: Outcome = "not_applied", retry: bool = False, seq: int = 0
+    ) -> None:
+        doubt = " (it may or may not have taken effect)" if outcome == "unknown" else ""
+        super().__init__(f"{code}: {message}{doubt}")
+        self.code = code
+        self.message = message
+        self.outcome = outcome
+        self.retry = retry
+        self.seq = seq
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return type(self), (self.code, self.message, self.outcome, self.retry, self.seq)
+
+
+class Conflict(MetalogError):
+    """`if_last` didn't hold. `seq` is the tag's last record."""
+
+
+class IdReused(MetalogError):
+    """The request ID was used with other content. `seq` is that record."""
+
+
+class Trimmed(MetalogError):
+    """The answer would have included a trimmed record. `seq` is the first number that is kept."""
+
+
+class BeyondTail(MetalogError):
+    """A position lies beyond the log. `seq` is the tail."""
+
+
+_CLASSES = {"conflict": Conflict, "id_reused": IdReused, "trimmed": Trimmed, "beyond_tail": BeyondTail}
+
+
+def error_for(code: str, message: str, outcome: Outcome, retry: bool, seq: int) -> MetalogError:
+    return _CLASSES.get(code, MetalogError)(code, message, outcome, retry, seq)
+
+
+def invalid(message: str) -> MetalogError:
+    return MetalogError("invalid", message)
+
+
+def client_closed() -> MetalogError:
+    return MetalogError("unavailable", "the client was closed")

@@ -1,0 +1,224 @@
+"""Operations as values, checked and encoded, for a client's `call` and `gather`.
+
+A request keeps the ID that it drew, so after an unknown outcome it is safe to call it again.
+"""
+
+import os
+from collections.abc import Callable, Iterable, Sequence
+from struct import Struct
+from typing import Generic, TypeVar
+
+from . import _wire
+from .errors import MetalogError, invalid
+from .values import Appended, Entry, Page, Record
+
+T = TypeVar("T")
+
+MAX_DATA_BYTES = 1 << 20
+MAX_TAG_BYTES = 255
+MAX_ID_BYTES = 128
+MAX_ALSO_TAGS = 31
+MAX_BATCH_RECORDS = 1000
+MAX_BATCH_BYTES = 2 << 20
+MAX_PAGE_RECORDS = 100_000
+# Longer times are cut to this, so that two of them add up within the wire's 32 bits of milliseconds.
+_LONGEST_SECONDS = 2_000_000.0
+
+_RECORD_HEAD = Struct("<BBBI")
+_APPEND = Struct("<xI")
+_APPEND_IF = Struct("<?QI")
+_READ = Struct("<QxI?I")
+_READ_UPTO = Struct("<Q?QI?I")
+_TRIM = Struct("<Q?")
+_WAIT_AT = _READ.size - _wire.U32.size
+_SIZES = [bytes([size]) for size in range(256)]
+
+
+class Request(Generic[T]):
+    """An operation whose result is a T. This module's functions make them."""
+
+    __slots__ = ("body", "decode", "kind", "needs_quorum", "timeout", "wait")
+
+    def __init__(
+        self, kind: int, body: bytes, decode: Callable[[bytes], T], timeout: float | None = None
+    ) -> None:
+        self.kind = kind
+        self.body = body
+        self.decode = decode
+        self.timeout = None if timeout is None else checked_seconds("timeout", timeout)
+        self.wait = 0.0
+        self.needs_quorum = True
+
+    def body_waiting(self, seconds: float) -> bytes:
+        """A blocking read's body, with the wait that is left."""
+        return self.body[:_WAIT_AT] + _wire.U32.pack(int(seconds * 1000 + 0.999)) + self.body[_READ.size :]
+
+
+def append(
+    tag: str,
+    data: bytes | str,
+    *,
+    id: str | None = None,
+    also: Sequence[str] = (),
+    if_last: int | None = None,
+    timeout: float | None = None,
+) -> Request[Appended]:
+    return _append(_record(_tag(tag), data, id, also), if_last, timeout)
+
+
+def append_batch(
+    tag: str, entries: Iterable[Entry], *, if_last: int | None = None, timeout: float | None = None
+) -> Request[Appended]:
+    home = _tag(tag)
+    records = [_record(home, *entry) for entry in entries]
+    if not records:
+        raise invalid("the batch is empty")
+    if len(records) > MAX_BATCH_RECORDS:
+        raise _too_large("the batch", len(records), MAX_BATCH_RECORDS, "records")
+    joined = b"".join(records)
+    if len(joined) > MAX_BATCH_BYTES:
+        raise _too_large("the batch", len(joined), MAX_BATCH_BYTES)
+    return _append(joined, if_last, timeout)
+
+
+def read(
+    tag: str | None = None,
+    *,
+    after: int = 0,
+    upto: int | None = None,
+    limit: int = 1000,
+    backward: bool = False,
+    wait: float = 0,
+    timeout: float | None = None,
+) -> Request[Page]:
+    limit = min(checked_number("limit", limit), MAX_PAGE_RECORDS)
+    request = _read(
+        _wire.page_of, _names(tag), checked_number("after", after), upto, limit, backward, timeout
+    )
+    if wait:
+        if upto is not None:
+            raise invalid("a read with `upto` can't wait")
+        request.wait = checked_seconds("wait", wait)
+    return request
+
+
+def latest(
+    tag: str | None = None, *, upto: int | None = None, timeout: float | None = None
+) -> Request[Record | None]:
+    return _read(_wire.first_record_of, _names(tag), 0, upto, 1, True, timeout)
+
+
+def by_id(tag: str, id: str, *, timeout: float | None = None) -> Request[Record | None]:
+    home, name = _tag(tag), _name("the request ID", id, MAX_ID_BYTES)
+    names = _SIZES[len(home)] + home + _SIZES[len(name)] + name
+    return _read(_wire.first_record_of, names, 0, None, 1, False, timeout)
+
+
+def by_seq(seq: int, *, timeout: float | None = None) -> Request[Record | None]:
+    after = max(checked_number("seq", seq) - 1, 0)
+    return _read(_wire.first_record_of, _names(None), after, seq, 1, False, timeout)
+
+
+def tail(*, timeout: float | None = None) -> Request[int]:
+    return _read(_wire.tail_of, _names(None), 0, None, 0, False, timeout)
+
+
+def trim(before: int, *, forget: bool = False, timeout: float | None = None) -> Request[None]:
+    return Request(_wire.TRIM, _TRIM.pack(checked_number("before", before), forget), _wire.done_of, timeout)
+
+
+def checked_number(what: str, value: int) -> int:
+    if type(value) is not int or not 0 <= value < 1 << 64:
+        raise invalid(f"`{what}` must be a whole number from 0 to 2**64 - 1, not {value!r}")
+    return value
+
+
+def checked_seconds(what: str, value: float) -> float:
+    if not isinstance(value, int | float) or not value >= 0:
+        raise invalid(f"`{what}` must be a number of seconds, not {value!r}")
+    return min(value, _LONGEST_SECONDS)
+
+
+def _append(records: bytes, if_last: int | None, timeout: float | None) -> Request[Appended]:
+    if if_last is None:
+        head = _APPEND.pack(len(records))
+    else:
+        head = _APPEND_IF.pack(True, checked_number("if_last", if_last), len(records))
+    return Request(_wire.APPEND, head + records, _wire.appended_of, timeout)
+
+
+def _read(
+    decode: Callable[[bytes], T],
+    names: bytes,
+    after: int,
+    upto: int | None,
+    limit: int,
+    backward: bool,
+    timeout: float | None,
+) -> Request[T]:
+    if upto is None:
+        return Request(_wire.READ, _READ.pack(after, limit, backward, 0) + names, decode, timeout)
+    head = _READ_UPTO.pack(after, True, checked_number("upto", upto), limit, backward, 0)
+    request = Request(_wire.READ, head + names, decode, timeout)
+    request.needs_quorum = False
+    return request
+
+
+def _record(tag: bytes, data: bytes | str, id: str | None, also: Sequence[str]) -> bytes:
+    # Asks the OS each time: a generator in memory would repeat itself in a forked or snapshotted process.
+    name = os.urandom(16).hex().encode() if id is None else _name("the request ID", id, MAX_ID_BYTES)
+    payload = data if type(data) is bytes else _payload(data)
+    if len(payload) > MAX_DATA_BYTES:
+        raise _too_large("the data", len(payload), MAX_DATA_BYTES)
+    head = _RECORD_HEAD.pack
+    if not also:
+        return b"".join((head(len(tag), len(name), 0, len(payload)), tag, name, payload))
+    further = _further_tags(also)
+    return b"".join((head(len(tag), len(name), len(further), len(payload)), tag, name, *further, payload))
+
+
+def _payload(data: object) -> bytes:
+    if isinstance(data, bytes | bytearray | memoryview):
+        return bytes(data)
+    if not isinstance(data, str):
+        raise invalid(f"the data must be bytes or text, not {type(data).__name__}")
+    try:
+        return data.encode()
+    except UnicodeEncodeError:
+        raise invalid("the data is not valid Unicode") from None
+
+
+def _further_tags(also: Sequence[str]) -> list[bytes]:
+    if isinstance(also, str):
+        raise invalid("`also` must be a list of tags, not one string")
+    tags = [_SIZES[len(tag)] + tag for tag in map(_tag, also)]
+    if len(tags) > MAX_ALSO_TAGS:
+        raise _too_large("the record", len(tags), MAX_ALSO_TAGS, "further tags")
+    return tags
+
+
+def _names(tag: str | None) -> bytes:
+    if tag is None:
+        return b"\0\0"
+    name = _tag(tag)
+    return _SIZES[len(name)] + name + b"\0"
+
+
+def _tag(tag: str) -> bytes:
+    return _name("a tag", tag, MAX_TAG_BYTES)
+
+
+def _name(what: str, text: str, limit: int) -> bytes:
+    try:
+        name = text.encode()
+    except (AttributeError, UnicodeEncodeError):
+        raise invalid(f"{what} is not valid Unicode text") from None
+    if not name:
+        raise invalid(f"{what} is empty")
+    if len(name) > limit:
+        raise _too_large(what, len(name), limit)
+    return name
+
+
+def _too_large(what: str, size: int, limit: int, unit: str = "bytes") -> MetalogError:
+    return MetalogError("too_large", f"{what} has {size} {unit}; the limit is {limit}")

@@ -1,0 +1,100 @@
+import { followedPages, recordsOf, snapshotPages } from "./paging.js";
+import * as request from "./request.js";
+import { Session } from "./session.js";
+import { settingsOf } from "./settings.js";
+import type {
+  Appended,
+  AppendOptions,
+  BatchOptions,
+  CallOptions,
+  ClientOptions,
+  Data,
+  Entry,
+  FollowOptions,
+  LatestOptions,
+  LogRecord,
+  Page,
+  ReadOptions,
+  RecordsOptions,
+  Seq,
+  TrimOptions,
+} from "./values.js";
+import { firstRecordOf, pageOf, tailOf } from "./wire.js";
+
+/**
+ * Connects on first use. Calls share one connection, and what one turn of the event loop starts goes out
+ * together. Where a tag is optional, `undefined` means the whole log. Failures reject with MetalogError.
+ */
+export class Client {
+  readonly #session: Session;
+
+  constructor(options: ClientOptions = {}) {
+    this.#session = new Session(settingsOf(options));
+  }
+
+  /** Appends once for each (tag, id). */
+  append(tag: string, data: Data, options: AppendOptions = {}): Promise<Appended> {
+    return this.#call(() => request.append(tag, data, options, options.ifLast), options);
+  }
+
+  /** Appends all the entries or none, numbered in a row. */
+  appendBatch(tag: string, entries: readonly Entry[], options: BatchOptions = {}): Promise<Appended> {
+    return this.#call(() => request.appendBatch(tag, entries, options.ifLast), options);
+  }
+
+  /** One page of (after, upto]. */
+  read(tag?: string, options: ReadOptions = {}): Promise<Page> {
+    return this.#call(() => request.read(pageOf, tag, options), options);
+  }
+
+  latest(tag?: string, options: LatestOptions = {}): Promise<LogRecord | undefined> {
+    const range = { upto: options.upto, limit: 1, backward: true };
+    return this.#call(() => request.read(firstRecordOf, tag, range), options);
+  }
+
+  /** The record with this home tag and request ID. */
+  byId(tag: string, id: string, options: CallOptions = {}): Promise<LogRecord | undefined> {
+    return this.#call(() => request.read(firstRecordOf, tag, { limit: 1 }, id), options);
+  }
+
+  bySeq(seq: Seq, options: CallOptions = {}): Promise<LogRecord | undefined> {
+    return this.#call(() => {
+      const upto = BigInt(request.checkedWhole("seq", seq));
+      return request.read(firstRecordOf, undefined, { after: upto > 0 ? upto - 1n : 0, upto, limit: 1 });
+    }, options);
+  }
+
+  /** The last sequence number. */
+  tail(options: CallOptions = {}): Promise<bigint> {
+    return this.#call(() => request.read(tailOf, undefined, { limit: 0 }), options);
+  }
+
+  /** Deletes the records below `before`. */
+  trim(before: Seq, options: TrimOptions = {}): Promise<void> {
+    return this.#call(() => request.trim(before, options.forget ?? false), options);
+  }
+
+  /** The pages of (after, upto], all from the snapshot of the first. */
+  pages(tag?: string, options: RecordsOptions = {}): AsyncGenerator<Page> {
+    return snapshotPages((range) => this.read(tag, range), options);
+  }
+
+  /** The records of `pages`, one by one. */
+  records(tag?: string, options: RecordsOptions = {}): AsyncGenerator<LogRecord> {
+    return recordsOf(this.pages(tag, options));
+  }
+
+  /** The records after `after`, and then each new one. Once it has begun, it outlasts any outage. */
+  follow(tag?: string, options: FollowOptions = {}): AsyncGenerator<LogRecord> {
+    return recordsOf(followedPages((range) => this.read(tag, range), options));
+  }
+
+  /** Pending calls fail as `unavailable`. A client with none doesn't keep the process alive anyway. */
+  close(): void {
+    this.#session.close();
+  }
+
+  #call<T>(make: () => request.Request<T>, options: CallOptions): Promise<T> {
+    return new Promise((resolve, reject) => this.#session.submit(make(), options, resolve, reject));
+  }
+}

@@ -1,0 +1,231 @@
+// One endpoint: its connection, the attempts on that, and how far it is trusted.
+import type { Failure } from "./errors.js";
+import { Link } from "./link.js";
+import { read, type Request } from "./request.js";
+import type { Endpoint, Settings } from "./settings.js";
+import { clusterOf, ERROR, failureOf, Malformed, type Reader, tailOf } from "./wire.js";
+
+const PING = 1;
+const TRIAL = 2;
+const PING_REQUEST = read(tailOf, undefined, { upto: 0, limit: 0 }); // Needs no other node.
+const TRIAL_REQUEST = read(tailOf, undefined, { limit: 0 }); // Needs the quorum.
+
+export interface Operation {
+  request: Request<unknown>;
+  resolve: (result: unknown) => void;
+  reject: (error: unknown) => void;
+  timeoutMs: number;
+  deadline: number;
+  sentAt: number;
+  failures: number;
+  maybeApplied: boolean;
+  lastFailure: Failure | undefined;
+  signal: AbortSignal | undefined;
+}
+
+export interface Owner {
+  readonly settings: Settings;
+  ringBy(time: number): void;
+  acceptsCluster(cluster: bigint): boolean;
+  succeed(operation: Operation, result: unknown): void;
+  onFailedAttempt(operation: Operation, failure: Failure, engine: number): void;
+}
+
+export function backoff(firstMs: number, failures: number): number {
+  return Math.min(firstMs * 2 ** failures, 500) * (0.25 + 0.75 * Math.random());
+}
+
+export class Engine {
+  suspect = false;
+  welcomed = false;
+  /** Why its last connection ended. */
+  lastFailure: Failure | undefined;
+  #link: Link | undefined;
+  /** Until the connection is established these are held back, so they can't have taken effect. */
+  #operations = new Map<number, Operation>();
+  #lastNumber = TRIAL;
+  #failures = 0;
+  #restUntil = 0;
+  #servedAt = -Infinity;
+  #onTrial = false;
+
+  constructor(
+    private readonly owner: Owner,
+    private readonly endpoint: Endpoint,
+    private readonly index: number,
+  ) {}
+
+  get connected(): boolean {
+    return this.#link !== undefined;
+  }
+
+  attempt(operation: Operation, now: number): void {
+    const link = this.#linkForRequest(now);
+    this.#operations.set(++this.#lastNumber, operation);
+    if (link.established) this.#send(link, this.#lastNumber, operation, now);
+  }
+
+  /** A suspect that has rested is trusted again once it serves a strong read. */
+  tryOut(now: number): void {
+    if (this.#onTrial || now < this.#restUntil) return;
+    this.#onTrial = true;
+    this.#linkForRequest(now).send(TRIAL_REQUEST, TRIAL, this.owner.settings.silenceLimitMs);
+  }
+
+  /** Removes the attempts that `due` picks, with no answer. */
+  withdraw(due: (operation: Operation) => boolean): Operation[] {
+    const withdrawn = [];
+    for (const [number, operation] of this.#operations) {
+      if (!due(operation)) continue;
+      this.#operations.delete(number);
+      operation.maybeApplied ||= this.#link?.established === true;
+      operation.lastFailure ??= unavailable(`no answer from ${this.endpoint.name}`);
+      withdrawn.push(operation);
+    }
+    return withdrawn;
+  }
+
+  close(): void {
+    this.#link?.close();
+    this.#link = undefined;
+    this.welcomed = this.#onTrial = false;
+  }
+
+  /**
+   * Silence alone proves nothing: the work may be a blocking read, or this process may have been frozen.
+   * So an engine is given up only when a ping has gone unanswered too.
+   */
+  watch(now: number): void {
+    const link = this.#link;
+    if (!link || this.#isIdle(link)) return;
+    const { silenceLimitMs, maxPendingBytes } = this.owner.settings;
+    if (link.measureBacklog(now) > 2 * maxPendingBytes) return this.#onLost("it reads too slowly");
+    if (link.pingedAt === Infinity && now >= link.silentSince + silenceLimitMs / 2) {
+      link.pingedAt = now;
+      link.send(PING_REQUEST, PING, silenceLimitMs);
+    }
+    const due = (link.pingedAt === Infinity ? link.silentSince : link.pingedAt) + silenceLimitMs / 2;
+    if (now >= due) this.#onLost(`it was silent for ${silenceLimitMs} ms`);
+    else this.owner.ringBy(due);
+  }
+
+  #isIdle(link: Link): boolean {
+    return link.answersOwed === 0 && this.#operations.size === 0;
+  }
+
+  #linkForRequest(now: number): Link {
+    const link = (this.#link ??= this.#connect());
+    if (this.#isIdle(link)) {
+      link.noteActivity(now);
+      this.owner.ringBy(now + this.owner.settings.silenceLimitMs / 2);
+    }
+    return link;
+  }
+
+  #connect(): Link {
+    const link: Link = new Link(this.endpoint, this.owner.settings.token, {
+      onEstablished: () => {
+        for (const [number, operation] of this.#operations)
+          this.#send(link, number, operation, link.silentSince);
+      },
+      onMessage: (message) => (this.welcomed ? this.#onAnswer(link, message) : this.#onGreeting(message)),
+      onLost: (reason) => this.#onLost(reason),
+    });
+    return link;
+  }
+
+  #send(link: Link, number: number, operation: Operation, now: number): void {
+    const { retry, endpoints, silenceLimitMs } = this.owner.settings;
+    operation.sentAt = now;
+    let left = operation.deadline - now;
+    const waitMs = operation.request.waitMs > 0 ? Math.max(left - operation.timeoutMs, 0) : 0;
+    left -= waitMs;
+    // A little short of the deadline, so that the engine's own account of a failure arrives in time. If
+    // there are other engines it is shorter still, in case this one is cut off from the cluster.
+    left -= Math.min(left / 10, 50);
+    if (retry && endpoints.length > 1)
+      left = Math.min(left, silenceLimitMs * (1 << Math.min(operation.failures, 2)));
+    link.send(operation.request, number, left, waitMs);
+  }
+
+  #onGreeting(message: Reader): void {
+    if (message.type === ERROR) {
+      message.skip(8);
+      // An engine that refuses the greeting carries out nothing that came after it.
+      this.#drop(failureOf(message));
+    } else if (this.owner.acceptsCluster(clusterOf(message))) {
+      this.welcomed = true;
+    } else {
+      const problem = `${this.endpoint.name} belongs to another cluster than the one first reached`;
+      this.#drop({ code: "invalid", message: problem, maybeApplied: true });
+    }
+  }
+
+  #onAnswer(link: Link, answer: Reader): void {
+    const number = answer.u53();
+    if (link.answersOwed-- === 0) throw new Malformed();
+    const now = link.silentSince;
+    if (answer.type === ERROR) return this.#onRefusal(number, failureOf(answer), now);
+    const operation = this.#operations.get(number);
+    if (operation) {
+      const result = operation.request.decode(answer);
+      this.#operations.delete(number);
+      if (operation.request.needsQuorum) this.#noteServed(now);
+      this.owner.succeed(operation, result);
+    } else if (number === TRIAL) {
+      this.#endTrial(true, now);
+    }
+  }
+
+  #onRefusal(number: number, failure: Failure, now: number): void {
+    const operation = this.#operations.get(number);
+    if (operation) {
+      this.#operations.delete(number);
+      // One shard's trouble brings refusals from every engine: keep one that serves the rest.
+      const refused = failure.code === "unavailable" || failure.code === "overloaded";
+      const stalled = refused && this.#servedAt < operation.sentAt;
+      if (stalled && this.owner.settings.endpoints.length > 1 && !this.suspect) this.#distrust(now);
+      this.owner.onFailedAttempt(operation, failure, this.index);
+    } else if (number === TRIAL) {
+      this.#endTrial(!failure.retry, now);
+    } else if (number === 0) {
+      this.#onLost(failure.message);
+    }
+  }
+
+  #endTrial(passed: boolean, now: number): void {
+    this.#onTrial = false;
+    if (passed) this.#noteServed(now);
+    else this.#distrust(now);
+  }
+
+  #noteServed(now: number): void {
+    this.#servedAt = now;
+    this.suspect = false;
+    this.#failures = 0;
+  }
+
+  #distrust(now: number): void {
+    this.suspect = true;
+    this.#restUntil = now + backoff(20, this.#failures++);
+  }
+
+  #onLost(reason: string): void {
+    const maybeApplied = this.#link?.established === true;
+    const what = maybeApplied ? "lost the connection to" : "cannot connect to";
+    this.#drop({ ...unavailable(`${what} ${this.endpoint.name}: ${reason}`), maybeApplied });
+  }
+
+  #drop(failure: Failure): void {
+    const lost = this.#operations;
+    this.#operations = new Map();
+    this.close();
+    this.#distrust(performance.now());
+    this.lastFailure = { ...failure, maybeApplied: false };
+    for (const operation of lost.values()) this.owner.onFailedAttempt(operation, failure, this.index);
+  }
+}
+
+export function unavailable(message: string): Failure {
+  return { code: "unavailable", message, retry: true };
+}

@@ -1,0 +1,57 @@
+// Why an operation failed, and what became of it.
+
+/** In the order of their numbers on the wire. */
+export const ERROR_CODES = [
+  "unknown",
+  "invalid",
+  "too_large",
+  "conflict",
+  "id_reused",
+  "trimmed",
+  "beyond_tail",
+  "unauthenticated",
+  "forbidden",
+  "overloaded",
+  "unavailable",
+  "disk_full",
+] as const;
+
+export type ErrorCode = (typeof ERROR_CODES)[number];
+
+/** "not_applied" means that no attempt can have taken effect. */
+export type Outcome = "not_applied" | "unknown";
+
+/** One attempt's failure. It is a plain object, since most are retried and a stack trace is dear. */
+export interface Failure {
+  code: ErrorCode;
+  message: string;
+  maybeApplied?: boolean;
+  retry?: boolean;
+  seq?: bigint;
+}
+
+export class MetalogError extends Error {
+  override readonly name = "MetalogError";
+  readonly code: ErrorCode;
+  readonly outcome: Outcome;
+  /** Whether the same request may succeed later. */
+  readonly retry: boolean;
+  /** conflict: the tag's last record. id_reused: the ID's. trimmed: the first kept. beyond_tail: the tail. */
+  readonly seq: bigint;
+
+  constructor({ code, message, maybeApplied = false, retry = false, seq = 0n }: Failure) {
+    super(`${code}: ${message}${maybeApplied ? " (it may or may not have taken effect)" : ""}`);
+    this.code = code;
+    this.outcome = maybeApplied ? "unknown" : "not_applied";
+    this.retry = retry;
+    this.seq = seq;
+  }
+}
+
+export function invalid(message: string): MetalogError {
+  return new MetalogError({ code: "invalid", message });
+}
+
+export function hasCode(error: unknown, code: ErrorCode): error is MetalogError {
+  return error instanceof MetalogError && error.code === code;
+}

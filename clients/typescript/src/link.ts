@@ -1,0 +1,143 @@
+// One connection to an engine: its socket, its greeting, its framing, and whether it is alive.
+import net from "node:net";
+import tls from "node:tls";
+
+import { type Request, WAIT_OFFSET } from "./request.js";
+import type { Endpoint } from "./settings.js";
+import { HELLO, Malformed, Reader } from "./wire.js";
+import { Writer } from "./writer.js";
+
+/** Every engine's certificate has this name, wherever it runs. */
+const SERVER_NAME = "metalog";
+/** The engine starts on this much while a long turn of the event loop makes more. */
+const FLUSH_BYTES = 12 << 10;
+/** Type, request number and timeout. */
+const HEAD_BYTES = 13;
+
+export interface Listener {
+  onEstablished(): void;
+  onMessage(message: Reader): void;
+  onLost(reason: string): void;
+}
+
+export class Link {
+  established = false;
+  closed = false;
+  answersOwed = 0;
+  silentSince = 0;
+  pingedAt = Infinity;
+  readonly #socket: net.Socket;
+  readonly #listener: Listener;
+  readonly #output = new Writer();
+  #flushIsDue = false;
+  #unsentBytes = 0;
+  #input: Buffer[] = [];
+  #missingBytes = 0;
+
+  constructor({ address, ca }: Endpoint, token: string, listener: Listener) {
+    this.#listener = listener;
+    this.#greet(Buffer.from(token));
+    // Node 18 would try only a name's first address.
+    const options = { ...address, autoSelectFamily: true };
+    this.#socket = ca
+      ? tls.connect({
+          ...options,
+          ca,
+          servername: SERVER_NAME,
+          minVersion: "TLSv1.3",
+          rejectUnauthorized: true,
+        })
+      : net.connect(options);
+    // The session's timer keeps the process alive, and only while something is pending.
+    this.#socket
+      .unref()
+      .setNoDelay()
+      .on(ca ? "secureConnect" : "connect", () => this.#begin())
+      .on("data", (data) => this.#receive(data))
+      .on("error", (error: NodeJS.ErrnoException) => this.#lose(error.message || String(error.code)))
+      .on("close", () => this.#lose("the peer closed it"));
+  }
+
+  send({ type, body }: Request<unknown>, number: number, timeoutMs: number, waitMs = 0): void {
+    const output = this.#output;
+    output.u32(HEAD_BYTES + body.length);
+    output.u8(type);
+    output.u64(number);
+    output.u32(Math.max(Math.ceil(timeoutMs), 1));
+    output.bytes(body);
+    if (waitMs > 0) output.setU32(output.size - body.length + WAIT_OFFSET, Math.ceil(waitMs));
+    this.answersOwed++;
+    if (output.size >= FLUSH_BYTES) {
+      this.#flush();
+    } else if (!this.#flushIsDue) {
+      this.#flushIsDue = true;
+      process.nextTick(this.#flushAtTurnEnd);
+    }
+  }
+
+  close(): void {
+    this.closed = true;
+    this.#socket.destroy();
+  }
+
+  noteActivity(now: number): void {
+    this.silentSince = now;
+    this.pingedAt = Infinity;
+  }
+
+  /** An engine that is taking long requests in is alive, though a ping waits behind them. */
+  measureBacklog(now: number): number {
+    const unsent = this.#socket.writableLength;
+    if (unsent < this.#unsentBytes) this.noteActivity(now);
+    return (this.#unsentBytes = unsent);
+  }
+
+  #greet(token: Buffer): void {
+    const magicAndVersion = Buffer.from("MLOG\x01\x00");
+    this.#output.u32(1 + magicAndVersion.length + 4 + token.length);
+    this.#output.u8(HELLO);
+    this.#output.bytes(magicAndVersion);
+    this.#output.u32(token.length);
+    this.#output.bytes(token);
+  }
+
+  #begin(): void {
+    if (this.closed) return;
+    this.established = true;
+    this.noteActivity(performance.now());
+    this.#listener.onEstablished();
+    this.#flush();
+  }
+
+  readonly #flushAtTurnEnd = (): void => {
+    this.#flushIsDue = false;
+    this.#flush();
+  };
+
+  #flush(): void {
+    if (this.established && !this.closed && this.#output.size > 0) this.#socket.write(this.#output.take());
+  }
+
+  #receive(data: Buffer): void {
+    this.noteActivity(performance.now());
+    if (this.#input.length > 0) {
+      this.#input.push(data);
+      this.#missingBytes -= data.length;
+      if (this.#missingBytes > 0) return;
+      data = Buffer.concat(this.#input);
+    }
+    const reader = new Reader(data);
+    try {
+      while (!this.closed && (this.#missingBytes = reader.advance()) === 0) this.#listener.onMessage(reader);
+    } catch (error) {
+      if (!(error instanceof Malformed)) throw error;
+      this.#lose("the peer doesn't speak Metalog's binary protocol");
+    }
+    const rest = reader.rest();
+    this.#input = rest.length > 0 ? [rest] : [];
+  }
+
+  #lose(reason: string): void {
+    if (!this.closed) this.#listener.onLost(reason);
+  }
+}

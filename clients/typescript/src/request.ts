@@ -1,0 +1,160 @@
+// Operations, checked and encoded once for all their attempts.
+import { randomFillSync } from "node:crypto";
+import { existsSync, openSync, readSync } from "node:fs";
+
+import { invalid, MetalogError } from "./errors.js";
+import type { Appended, Data, Entry, ReadOptions, RecordOptions, Seq } from "./values.js";
+import * as wire from "./wire.js";
+import { Writer } from "./writer.js";
+
+const MAX_DATA_BYTES = 1 << 20;
+const MAX_TAG_BYTES = 255;
+const MAX_ID_BYTES = 128;
+const MAX_ALSO_TAGS = 31;
+const MAX_BATCH_RECORDS = 1000;
+const MAX_BATCH_BYTES = 2 << 20;
+const MAX_PAGE_RECORDS = 100_000;
+/** Longer times are cut to this, so that two of them add up to what a timer can hold. */
+export const LONGEST_MS = 1e9;
+/** Where a blocking read's body has its wait. */
+export const WAIT_OFFSET = 14;
+
+export interface Request<T> {
+  type: number;
+  body: Uint8Array;
+  decode: (answer: wire.Reader) => T;
+  waitMs: number;
+  needsQuorum: boolean;
+}
+
+const out = new Writer();
+
+export function append(tag: string, data: Data, options: RecordOptions, ifLast?: Seq): Request<Appended> {
+  const start = beginAppend(ifLast);
+  record(tag, data, options);
+  return finishAppend(start);
+}
+
+export function appendBatch(tag: string, entries: readonly Entry[], ifLast?: Seq): Request<Appended> {
+  if (entries.length === 0) throw invalid("the batch is empty");
+  checkLimit("the batch", entries.length, MAX_BATCH_RECORDS, "records");
+  const start = beginAppend(ifLast);
+  for (const entry of entries) {
+    record(tag, entry.data, entry);
+    checkLimit("the batch", out.size - start, MAX_BATCH_BYTES);
+  }
+  return finishAppend(start);
+}
+
+export function read<T>(
+  decode: (answer: wire.Reader) => T,
+  tag: string | undefined,
+  { after = 0, upto, limit = 1000, backward = false, waitMs = 0 }: ReadOptions,
+  id?: string,
+): Request<T> {
+  waitMs = checkedMs("waitMs", waitMs);
+  if (waitMs > 0 && upto !== undefined) throw invalid("a read with `upto` can't wait");
+  out.discard();
+  out.u64(checkedWhole("after", after));
+  optionalSeq("upto", upto);
+  out.u32(Math.min(Number(checkedWhole("limit", limit)), MAX_PAGE_RECORDS));
+  out.u8(backward ? 1 : 0);
+  out.u32(0);
+  if (tag === undefined) out.u8(0);
+  else sizedName("a tag", tag, MAX_TAG_BYTES);
+  if (id === undefined) out.u8(0);
+  else sizedName("the request ID", id, MAX_ID_BYTES);
+  return { type: wire.READ, body: out.take(), decode, waitMs, needsQuorum: upto === undefined };
+}
+
+export function trim(before: Seq, forget: boolean): Request<void> {
+  out.discard();
+  out.u64(checkedWhole("before", before));
+  out.u8(forget ? 1 : 0);
+  return { type: wire.TRIM, body: out.take(), decode: wire.doneOf, waitMs: 0, needsQuorum: true };
+}
+
+export function checkedWhole<T extends Seq>(what: string, value: T): T {
+  const exact = typeof value === "bigint" ? BigInt.asUintN(64, value) === value : Number.isSafeInteger(value);
+  if (exact && value >= 0) return value;
+  throw invalid(`\`${what}\` must be a bigint below 2^64 or a whole number below 2^53, not ${String(value)}`);
+}
+
+export function checkedMs(what: string, value: number): number {
+  if (typeof value === "number" && value >= 0) return Math.min(value, LONGEST_MS);
+  throw invalid(`\`${what}\` must be a number of milliseconds, not ${String(value)}`);
+}
+
+let urandom: number | undefined;
+const drawn = Buffer.alloc(16);
+
+/** Asks the OS each time: a generator in memory would repeat itself in a snapshotted process. */
+export function drawId(): string {
+  urandom ??= existsSync("/dev/urandom") ? openSync("/dev/urandom", "r") : -1;
+  if (urandom < 0 || readSync(urandom, drawn, 0, drawn.length, null) < drawn.length) randomFillSync(drawn);
+  return drawn.toString("hex");
+}
+
+function beginAppend(ifLast: Seq | undefined): number {
+  out.discard();
+  optionalSeq("ifLast", ifLast);
+  out.u32(0);
+  return out.size;
+}
+
+function finishAppend(start: number): Request<Appended> {
+  out.setU32(start - 4, out.size - start);
+  return { type: wire.APPEND, body: out.take(), decode: wire.appendedOf, waitMs: 0, needsQuorum: true };
+}
+
+function optionalSeq(what: string, value: Seq | undefined): void {
+  out.u8(value === undefined ? 0 : 1);
+  if (value !== undefined) out.u64(checkedWhole(what, value));
+}
+
+function record(tag: string, data: Data, { id = drawId(), also = [] }: RecordOptions): void {
+  if (typeof also === "string") throw invalid("`also` must be a list of tags, not one string");
+  checkLimit("the record", also.length, MAX_ALSO_TAGS, "further tags");
+  const payload = data instanceof Uint8Array ? data : utf8("the data", data);
+  checkLimit("the data", payload.length, MAX_DATA_BYTES);
+  const start = out.size;
+  out.u8(0);
+  out.u8(0);
+  out.u8(also.length);
+  out.u32(payload.length);
+  out.setU8(start, name("a tag", tag, MAX_TAG_BYTES));
+  out.setU8(start + 1, name("the request ID", id, MAX_ID_BYTES));
+  for (const other of also) sizedName("a tag", other, MAX_TAG_BYTES);
+  out.bytes(payload);
+}
+
+function sizedName(what: string, text: string, limit: number): void {
+  const start = out.size;
+  out.u8(0);
+  out.setU8(start, name(what, text, limit));
+}
+
+/** Writes it, and returns its size. */
+function name(what: string, text: string, limit: number): number {
+  if (text === "") throw invalid(`${what} is empty`);
+  if (typeof text === "string" && text.length <= limit && out.ascii(text)) return text.length;
+  const bytes = utf8(what, text);
+  checkLimit(what, bytes.length, limit);
+  out.bytes(bytes);
+  return bytes.length;
+}
+
+/** Node would turn a lone surrogate into U+FFFD, and so two different IDs into one. */
+function utf8(what: string, text: unknown): Buffer {
+  if (typeof text !== "string" || /\p{Surrogate}/u.test(text))
+    throw invalid(`${what} is not valid Unicode text`);
+  return Buffer.from(text);
+}
+
+function checkLimit(what: string, size: number, limit: number, unit = "bytes"): void {
+  if (size <= limit) return;
+  throw new MetalogError({
+    code: "too_large",
+    message: `${what} has ${size} ${unit}; the limit is ${limit}`,
+  });
+}

@@ -1,0 +1,189 @@
+// Takes each operation through its attempts: which engine, when to retry, when to give up, and the outcome.
+import { backoff, Engine, type Operation, type Owner, unavailable } from "./engine.js";
+import { type Failure, MetalogError } from "./errors.js";
+import { checkedMs, type Request } from "./request.js";
+import type { Settings } from "./settings.js";
+import type { CallOptions } from "./values.js";
+import { READ } from "./wire.js";
+
+const CLOSED: Failure = { code: "unavailable", message: "the client was closed" };
+const FULL: Failure = { code: "overloaded", message: "the client has too much pending", retry: true };
+
+export class Session implements Owner {
+  readonly #engines: Engine[];
+  readonly #resting = new Map<Operation, NodeJS.Timeout>();
+  #cluster: bigint | undefined;
+  #pending = 0;
+  #pendingBytes = 0;
+  #firstDeadline = Infinity;
+  #timer: NodeJS.Timeout | undefined;
+  #timerAt = Infinity;
+  #closed = false;
+
+  constructor(readonly settings: Settings) {
+    this.#engines = settings.endpoints.map((endpoint, index) => new Engine(this, endpoint, index));
+  }
+
+  /** Throws if it can't take the request. Otherwise it calls `resolve` or `reject` later. */
+  submit<T>(
+    request: Request<T>,
+    options: CallOptions,
+    resolve: (result: T) => void,
+    reject: Operation["reject"],
+  ): void {
+    const { settings } = this;
+    const { signal } = options;
+    signal?.throwIfAborted();
+    if (this.#closed) throw new MetalogError(CLOSED);
+    if (this.#pending >= settings.maxPending || this.#pendingBytes >= settings.maxPendingBytes) {
+      throw new MetalogError(FULL);
+    }
+    const timeoutMs = checkedMs("timeoutMs", options.timeoutMs ?? settings.timeoutMs);
+    const now = performance.now();
+    const deadline = now + request.waitMs + timeoutMs;
+    const operation: Operation = {
+      request,
+      resolve: resolve as Operation["resolve"],
+      reject,
+      timeoutMs,
+      deadline,
+      sentAt: now,
+      failures: 0,
+      maybeApplied: false,
+      lastFailure: undefined,
+      signal,
+    };
+    if (this.#pending++ === 0) this.#timer?.ref();
+    this.#pendingBytes += request.body.length;
+    if (deadline < this.#firstDeadline) this.ringBy((this.#firstDeadline = deadline));
+    if (signal) this.#abortOn(signal, operation);
+    this.#attempt(operation, 0, now);
+  }
+
+  close(): void {
+    this.#closed = true;
+    clearTimeout(this.#timer);
+    for (const operation of this.#withdraw(() => true)) this.#fail(operation, CLOSED);
+    for (const engine of this.#engines) engine.close();
+  }
+
+  ringBy(time: number): void {
+    if (time >= this.#timerAt) return;
+    clearTimeout(this.#timer);
+    this.#timerAt = time;
+    // After a busy or frozen stretch, the answers that came meanwhile are read before anything is judged.
+    this.#timer = setTimeout(() => setImmediate(() => this.#tick()), Math.ceil(time - performance.now()));
+    if (this.#pending === 0) this.#timer.unref();
+  }
+
+  acceptsCluster(cluster: bigint): boolean {
+    return (this.#cluster ??= cluster) === cluster;
+  }
+
+  succeed(operation: Operation, result: unknown): void {
+    this.#release(operation);
+    operation.resolve(result);
+  }
+
+  onFailedAttempt(operation: Operation, failure: Failure, engine: number): void {
+    operation.maybeApplied ||= failure.maybeApplied === true;
+    if (failure.retry && this.settings.retry) this.#rest(operation, failure, engine + 1);
+    else this.#fail(operation, failure);
+  }
+
+  #attempt(operation: Operation, first: number, now: number): void {
+    const engine = this.#choose(first, now);
+    if (engine) return engine.attempt(operation, now);
+    const failure = this.#engines[first % this.#engines.length]?.lastFailure;
+    this.#rest(operation, failure ?? unavailable("no engine could be reached"), first);
+  }
+
+  /** The first trusted engine from `first` on, or else a connected one. */
+  #choose(first: number, now: number): Engine | undefined {
+    let fallback: Engine | undefined;
+    for (let step = 0; step < this.#engines.length; step++) {
+      const engine = this.#engines[(first + step) % this.#engines.length];
+      if (!engine?.suspect) return engine;
+      engine.tryOut(now);
+      if (engine.connected && (!fallback || (engine.welcomed && !fallback.welcomed))) fallback = engine;
+    }
+    return fallback;
+  }
+
+  #rest(operation: Operation, failure: Failure, nextEngine: number): void {
+    operation.lastFailure = failure;
+    const retry = (): void => {
+      this.#resting.delete(operation);
+      const now = performance.now();
+      if (now >= operation.deadline) this.#timeOut(operation);
+      else this.#attempt(operation, nextEngine, now);
+    };
+    const pauseMs = backoff(failure.code === "unavailable" ? 5 : 20, operation.failures++);
+    this.#resting.set(operation, setTimeout(retry, Math.ceil(pauseMs)));
+  }
+
+  #tick(): void {
+    if (this.#closed) return;
+    this.#timerAt = Infinity;
+    const now = performance.now();
+    if (now >= this.#firstDeadline) this.#expire(now);
+    for (const engine of this.#engines) engine.watch(now);
+    this.ringBy(this.#firstDeadline);
+  }
+
+  #expire(now: number): void {
+    let first = Infinity;
+    const expired = this.#withdraw(({ deadline }) => {
+      if (deadline > now) first = Math.min(first, deadline);
+      return deadline <= now;
+    });
+    for (const operation of expired) this.#timeOut(operation);
+    // This looks at every operation, so the more there are, the rarer it is.
+    this.#firstDeadline = Math.max(first, now + 5 + this.#pending / 2000);
+  }
+
+  #withdraw(due: (operation: Operation) => boolean): Operation[] {
+    const withdrawn = this.#engines.flatMap((engine) => engine.withdraw(due));
+    for (const [operation, timer] of this.#resting) {
+      if (!due(operation)) continue;
+      clearTimeout(timer);
+      this.#resting.delete(operation);
+      withdrawn.push(operation);
+    }
+    return withdrawn;
+  }
+
+  #abortOn(signal: AbortSignal, operation: Operation): void {
+    const { resolve, reject } = operation;
+    const abort = (): void => {
+      for (const aborted of this.#withdraw((other) => other.signal === signal)) {
+        this.#release(aborted);
+        aborted.reject(signal.reason);
+      }
+    };
+    const unhooking = (settle: (value: unknown) => void) => (value: unknown) => {
+      signal.removeEventListener("abort", abort);
+      settle(value);
+    };
+    signal.addEventListener("abort", abort);
+    operation.resolve = unhooking(resolve);
+    operation.reject = unhooking(reject);
+  }
+
+  #timeOut(operation: Operation): void {
+    const last = operation.lastFailure ?? unavailable("no answer");
+    this.#fail(operation, { ...last, message: `timed out: ${last.message}` });
+  }
+
+  /** Even a definite refusal speaks only for its own attempt. An earlier one may still be on its way. */
+  #fail(operation: Operation, failure: Failure): void {
+    this.#release(operation);
+    const maybeApplied = operation.maybeApplied && operation.request.type !== READ;
+    operation.reject(new MetalogError({ ...failure, maybeApplied }));
+  }
+
+  #release(operation: Operation): void {
+    this.#pendingBytes -= operation.request.body.length;
+    if (--this.#pending === 0) this.#timer?.unref();
+  }
+}

@@ -1,0 +1,107 @@
+// What operations take and return.
+
+/** A sequence number. Results are always bigints. A number is taken only if it is exact. */
+export type Seq = bigint | number;
+
+/** Text is stored as UTF-8. */
+export type Data = Uint8Array | string;
+
+export interface LogRecord {
+  seq: bigint;
+  /** The home tag. */
+  tag: string;
+  id: string;
+  also: string[];
+  /** Unix milliseconds, for information only. */
+  time: number;
+  /** A view into the bytes that were received with it. Copy it to keep a few records of many. */
+  data: Buffer;
+}
+
+export interface Page {
+  records: LogRecord[];
+  /** The snapshot. */
+  upto: bigint;
+  /** The next page's `after`, or going backward its `upto`. */
+  next: bigint;
+  /** Forward: the snapshot has more. Backward: it may have. */
+  more: boolean;
+}
+
+export interface Appended {
+  /** For a batch, the first record's. */
+  seq: bigint;
+  /** The record was there already. An earlier attempt of this very call may have put it there. */
+  duplicate: boolean;
+}
+
+export interface RecordOptions {
+  /** Scoped by the home tag. Without it, one is drawn and kept across the client's own retries. */
+  id?: string;
+  also?: readonly string[];
+}
+
+export interface Entry extends RecordOptions {
+  data: Data;
+}
+
+export interface CallOptions {
+  timeoutMs?: number;
+  /** Aborting stops the retries, but an attempt that was sent may still take effect. */
+  signal?: AbortSignal;
+}
+
+export interface BatchOptions extends CallOptions {
+  /** Append only if this is the last record that carries the home tag. Zero means that there is none. */
+  ifLast?: Seq;
+}
+
+export interface AppendOptions extends BatchOptions, RecordOptions {}
+
+export interface LatestOptions extends CallOptions {
+  /** Without it, the read sees every append acknowledged before it began. */
+  upto?: Seq;
+}
+
+export interface RangeOptions extends LatestOptions {
+  after?: Seq;
+  limit?: number;
+  backward?: boolean;
+}
+
+export interface ReadOptions extends RangeOptions {
+  /** How long to wait for a record if there is none, on top of the timeout. Not with `upto`. */
+  waitMs?: number;
+}
+
+export interface RecordsOptions extends RangeOptions {
+  pageSize?: number;
+}
+
+export interface FollowOptions extends CallOptions {
+  after?: Seq;
+  pageSize?: number;
+}
+
+export interface TrimOptions extends CallOptions {
+  /** Makes wholly trimmed tags new again. */
+  forget?: boolean;
+}
+
+export interface ClientOptions {
+  /** Each `host:port`, `tls://host:port` or `unix:PATH`, nearest first. Default: METALOG_ENDPOINT. */
+  endpoints?: string | readonly string[];
+  /** Default: METALOG_TOKEN. */
+  token?: string;
+  /** For TLS, the file that `metalog ca` prints. Default: METALOG_CA. */
+  caFile?: string;
+  /** How long an operation is retried. Default: 10 s. */
+  timeoutMs?: number;
+  /** An engine that has work and stays silent this long, even to a ping, is left. Default: 1 s. */
+  silenceLimitMs?: number;
+  /** False makes one attempt. */
+  retry?: boolean;
+  /** Past either bound, a new operation fails at once as `overloaded`. */
+  maxPending?: number;
+  maxPendingBytes?: number;
+}

@@ -1,0 +1,112 @@
+"""Ships parcels while functions are killed and duplicated and cluster nodes fail, then audits the ledger."""
+
+import argparse
+import os
+import random
+import signal
+import sys
+import tempfile
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from pathlib import Path
+from typing import Any
+
+import audit
+import metalog
+from chaos import Cluster, Platform
+from metalog import workflow
+from outside import Ledger, Service
+
+PARCELS_IN_A_CONTAINER = 4
+CHAOS_SECONDS = 10
+GIVE_UP_SECONDS = 300
+STARTED = time.monotonic()
+
+
+def say(text: str) -> None:
+    sys.stdout.write(f"  {time.monotonic() - STARTED:5.1f} s  {text}\n")
+    sys.stdout.flush()
+
+
+def make_inputs(containers: int) -> dict[str, Any]:
+    inputs: dict[str, Any] = {}
+    for index in range(containers * PARCELS_IN_A_CONTAINER):
+        container = f"container/{index // PARCELS_IN_A_CONTAINER + 1}"
+        inputs[container] = PARCELS_IN_A_CONTAINER
+        inputs[f"shipment/{index + 1}"] = {"container": container, "price": random.randint(5, 60)}
+    return inputs
+
+
+def clear_customs(client: metalog.Client, ledger: Ledger) -> None:
+    """Customs opens the file of each sealed container, and clears the parcels that it lists."""
+    for seal in ledger.deeds("seal"):
+        if ledger.deeds("inspect", "customs/" + seal.subject):
+            continue
+        ledger.enter("inspect " + seal.subject, "inspect", "customs/" + seal.subject)
+        say(f"{seal.subject} is sealed with its {len(seal.detail)} parcels, and clears customs")
+        for label in ledger.deeds("label"):
+            if label.receipt in seal.detail:
+                clearance = ledger.enter("clear " + label.subject, "clear", label.subject)
+                workflow.signal(client, label.subject, "customs", clearance, id="cleared")
+
+
+def ship(cluster: Cluster, ledger: Ledger, inputs: dict[str, Any]) -> Platform:
+    endpoints = ",".join(node["address"] for node in cluster.nodes("engine"))
+    platform = Platform(
+        inputs, {"METALOG_ENDPOINT": endpoints, "PARCELWISE_OUTSIDE": Service(ledger).address}
+    )
+    calm = threading.Event()
+    began = time.monotonic()
+    with ThreadPoolExecutor() as threads, closing(platform), metalog.Client(endpoints, timeout=60) as client:
+        failing = threads.submit(cluster.fail_nodes, calm, say)
+        try:
+            while platform.busy() and time.monotonic() < began + GIVE_UP_SECONDS:
+                if time.monotonic() < began + CHAOS_SECONDS:
+                    platform.misbehave()
+                else:
+                    calm.set()
+                clear_customs(client, ledger)
+                time.sleep(0.15)
+        finally:
+            calm.set()
+        failing.result()
+    return platform
+
+
+def main() -> int:
+    built = Path(__file__).resolve().parents[2] / "build/bin/metalog"
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--containers", type=int, default=3, choices=range(1, 26), metavar="N")
+    parser.add_argument("--metalog", default=os.environ.get("METALOG_BINARY", str(built)), help="the binary")
+    arguments = parser.parse_args()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+
+    inputs, ledger = make_inputs(arguments.containers), Ledger()
+    shipments = [name for name in inputs if name.startswith("shipment/")]
+    print(f"Parcelwise ships {len(shipments)} parcels: reserve, charge, label, wait for customs, deliver.")
+    print("Each function is a process. They are killed and duplicated at random, while cluster nodes fail.\n")
+    with tempfile.TemporaryDirectory(prefix="parcelwise-") as folder:
+        cluster = Cluster(arguments.metalog, folder)
+        try:
+            cluster.run("up")
+            platform = ship(cluster, ledger, inputs)
+        finally:
+            cluster.run("down")
+
+    print("\nThe ledger, which is kept outside the log:\n", *audit.table(ledger, shipments), sep="\n")
+    print(f"\n{platform.started} function processes ran, {platform.twins} of them as twins of another.")
+    print(f"{platform.killed} of them were killed, and so were {cluster.failures} cluster nodes.")
+    problems = list(audit.problems(ledger, inputs, platform.results))
+    for problem in problems:
+        print("WRONG:", problem)
+    if not problems:
+        print(
+            "Each shipment was billed exactly once, and no container was sealed before all its parcels came."
+        )
+    return 1 if problems else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

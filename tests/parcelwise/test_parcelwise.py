@@ -1,0 +1,40 @@
+"""The example passes its audit, and the audit would notice a breach."""
+
+import subprocess
+import sys
+import unittest
+
+import audit
+from local_cluster import ROOT
+from outside import Ledger
+
+INPUTS = {"container/1": 1, "shipment/1": {"container": "container/1", "price": 9}}
+IN_ORDER = ["reserve", "charge", "label", "seal", "clear", "deliver"]
+
+
+def problems_after(actions, twin_result=None):
+    ledger, receipts = Ledger(), {}
+    for index, action in enumerate(actions):
+        subject, detail = (
+            ("container/1", [receipts.get("label", "")]) if action == "seal" else ("shipment/1", 9)
+        )
+        receipts[action] = ledger.enter(f"key{index}", action, subject, detail)
+    delivered = receipts["deliver"]
+    results = {"container/1": [receipts["seal"]], "shipment/1": [delivered, twin_result or delivered]}
+    return list(audit.problems(ledger, INPUTS, results))
+
+
+class Parcelwise(unittest.TestCase):
+    def test_each_shipment_is_billed_once(self):
+        done = subprocess.run(
+            [sys.executable, ROOT / "examples/parcelwise/run.py"], stdout=subprocess.PIPE, text=True
+        )
+        self.assertEqual(done.returncode, 0, done.stdout)
+        self.assertIn("kill -9 engine0", done.stdout)
+        self.assertIn("billed exactly once", done.stdout)
+
+    def test_the_audit_notices_breaches(self):
+        self.assertEqual(problems_after(IN_ORDER), [])
+        self.assertEqual(len(problems_after([*IN_ORDER, "charge"])), 1)
+        self.assertEqual(len(problems_after(["reserve", "charge", "seal", "label", "clear", "deliver"])), 1)
+        self.assertEqual(len(problems_after(IN_ORDER, twin_result="another")), 1)

@@ -1,0 +1,106 @@
+// Makes the conformance cases' calls with the TypeScript SDK.
+import { randomUUID } from "node:crypto";
+import { createInterface } from "node:readline";
+
+import { Client, MetalogError, workflow } from "metalog";
+
+const clients = new Map();
+
+/** From the cases' names and units to this SDK's. */
+function native(written) {
+  const entries = Object.entries(written).map(([key, value]) => {
+    const name = key.replace(/_(.)/g, (_, letter) => letter.toUpperCase());
+    if (["timeout", "wait", "silence_limit"].includes(key)) return [`${name}Ms`, value * 1000];
+    if (key === "data") return [key, Buffer.from(value, "latin1")];
+    if (key === "entries") return [key, value.map(native)];
+    const isBig = ["after", "upto", "if_last"].includes(key) && typeof value === "string";
+    return [name, isBig ? BigInt(value) : value];
+  });
+  return Object.fromEntries(entries);
+}
+
+function plain(key, value) {
+  if (Buffer.isBuffer(this[key])) return this[key].toString("latin1");
+  return typeof value === "bigint" ? Number(value) : (value ?? null);
+}
+
+function described(error) {
+  const { code, name, message, outcome, retry, seq } = error;
+  if (error instanceof MetalogError) return { error: code, message, outcome, retry, seq };
+  return {
+    error: error instanceof workflow.TerminalError || name === "TimeoutError" ? name : "other",
+    message,
+  };
+}
+
+async function collect(client, records, { take, appendEach }) {
+  const found = [];
+  for await (const record of records) {
+    if (appendEach) await client.append(appendEach, "");
+    if (found.push(record) === take) break;
+  }
+  return found;
+}
+
+async function runScript(client, { id, input, script }) {
+  const calls = [];
+  async function work(line, key) {
+    calls.push([line.step, key]);
+    if (line.gate) {
+      await client.append(`${line.gate}/reached`, "");
+      await client.read(line.gate, { waitMs: 600_000 });
+    }
+    if (calls.filter(([name]) => name === line.step).length <= (line.fails ?? 0))
+      throw new Error("it failed");
+    if (line.terminal) throw new workflow.TerminalError(line.terminal);
+    return line.returns ?? randomUUID();
+  }
+  async function begin(context, line) {
+    if (line.step) return context.step(line.step, (key) => work(line, key), { retries: line.retries ?? 0 });
+    if (line.wait) return context.waitFor(line.wait, native(line));
+    if (line.signal) return context.signal(line.signal, line.event, line.value);
+    if (line.sleep) return context.sleep(line.sleep, line.seconds * 1000);
+    throw new Error("crash");
+  }
+  async function body(context, input = null) {
+    const results = [];
+    for (const line of script) {
+      const caught = (error) => (line.catch ? { caught: described(error).error } : Promise.reject(error));
+      results.push(await begin(context, line).catch(caught));
+    }
+    return { input, results };
+  }
+  return { ...(await workflow.run(client, id, body, input).then((value) => ({ value }), described)), calls };
+}
+
+const operations = {
+  append: (client, it) => client.append(it.tag, it.data, it),
+  append_batch: (client, it) => client.appendBatch(it.tag, it.entries, it),
+  read: (client, it) => client.read(it.tag, it),
+  latest: (client, it) => client.latest(it.tag, it),
+  by_id: (client, it) => client.byId(it.tag, it.id, it),
+  by_seq: (client, it) => client.bySeq(it.seq, it),
+  tail: (client, it) => client.tail(it),
+  trim: (client, it) => client.trim(it.before, it),
+  close: (client) => client.close(),
+  records: (client, it) => collect(client, client.records(it.tag, it), it),
+  follow: (client, it) => collect(client, client.follow(it.tag, it), it),
+  async append_many(client, { tag, count }) {
+    const results = await Promise.all(Array.from({ length: count }, () => client.append(tag, "x")));
+    return { distinct: new Set(results.map(({ seq }) => seq)).size };
+  },
+  workflow: runScript,
+  signal: (client, it) => workflow.signal(client, it.workflow, it.event, it.value, it),
+  result: (client, it) => workflow.result(client, it.workflow, it),
+};
+
+async function perform(call) {
+  const name = JSON.stringify(call.client);
+  if (!clients.has(name)) clients.set(name, new Client(native(call.client)));
+  return operations[call.do](clients.get(name), native(call));
+}
+
+createInterface({ input: process.stdin }).on("line", async (line) => {
+  const [number, call] = JSON.parse(line);
+  console.log(JSON.stringify([number, await perform(call).catch(described)], plain));
+});
