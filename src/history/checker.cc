@@ -20,8 +20,8 @@ class Checker {
     verdict_.records = log_.records().size();
     verdict_.tail = log_.tail_before(kNoBound).value;
     check_records();
-    if (!options_.partial) check_density();
     if (const Status checked = check_answers(); !checked) return checked.failure();
+    if (!options_.partial) check_density();
     return std::move(verdict_);
   }
 
@@ -66,8 +66,19 @@ class Checker {
 
   // After a trim, a late attempt of an acknowledged append may make a second record, so holes can't be
   // counted.
+  uint64_t countable_tail() const { return std::min(verdict_.tail, log_.trims().earliest_tail()); }
+
+  // An answered call may have made a record first, which a trim removed before anyone saw it.
+  void note_overtaken(const Operation& append) {
+    if (append.answer == Answer::kUnknown || append.answer == Answer::kNotApplied) return;
+    const uint64_t lowest = log_.tail_before(append.start).value + 1;
+    if (lowest <= countable_tail() && log_.trims().may_be_trimmed(lowest, append.end)) {
+      unknown_records_ += append.records.size();
+    }
+  }
+
   void check_density() {
-    const uint64_t upto = std::min(verdict_.tail, log_.trims().earliest_tail());
+    const uint64_t upto = countable_tail();
     const uint64_t holes = log_.holes(0, upto);
     if (holes <= unknown_records_) return;
     uint64_t first = 1;
@@ -83,6 +94,7 @@ class Checker {
     Status parsed = for_each_operation(sources_, options_, [&](const Operation& op) {
       if (op.verb == Verb::kAppend) {
         appends.check(op);
+        note_overtaken(op);
       } else {
         reads.check(op);
       }

@@ -114,22 +114,19 @@ def disturb_all(cluster: Cluster, arguments: argparse.Namespace) -> list[Period]
 
 def measure(cluster: Cluster, arguments: argparse.Namespace) -> None:
     bench_output = cluster.client.folder / "bench.log"
-    # A pass of 9 faults takes about 30 s. The benchmark has to outlast them all, and end by itself to report.
-    bench_seconds = int(arguments.calm + 35 * arguments.repeats + 3)
-    command = ["bench", "--rate", str(arguments.rate), "--seconds", str(bench_seconds), "--json"]
-    bench = cluster.client.start(command, bench_output)
+    start = time.monotonic()
+    bench = cluster.client.start(["bench", "--rate", str(arguments.rate), "--seconds", "10000"], bench_output)
     probe = Recorder(cluster.client, arguments.seed, 4000, "--probe")
     try:
         periods = disturb_all(cluster, arguments)
         probe.finish()
         if bench.poll() is not None:
             raise Failed(f"the load ended before the faults did: {bench_output.read_text()}")
-        if bench.wait() != 0:
-            raise Failed(f"the benchmark failed: {bench_output.read_text()}")
     finally:
         probe.abandon()
         bench.kill()
-    log(f"the load: {bench_output.read_text().strip()}")
+        bench.wait()
+    log(f"the load was {cluster.status()['tail'] / (time.monotonic() - start):.0f} appends a second")
     report(periods, list(read_calls(probe.path, arguments.shards)))
     check(cluster.client)
 
