@@ -30,6 +30,7 @@ std::vector<Match> between(Random& random, const std::vector<Host*>& side, const
 void Faults::obstruct(std::vector<Match> matches) {
   const bool hold = random_.chance(0.4);
   std::vector<size_t> filters;
+  filters.reserve(matches.size());
   for (Match& match : matches)
     filters.push_back(hold ? cluster_.hold(std::move(match)) : cluster_.drop(std::move(match)));
   later([this, filters, hold] {

@@ -41,6 +41,21 @@ TEST_F(Links, ALinkOfAnEarlierAttemptDoesNotShareTheRetrysRecord) {
   expect_on_every_replica(other_tag, {seq});
 }
 
+TEST_F(Links, ALinkDoesNotTakeAnotherAttemptsRecordWithItsId) {
+  lose_hints();
+  const size_t no_news = cluster.drop({.types = {storage::AskFate::kType}});
+  append(tag, "first");
+  start_with_open_link("charge");
+  append(tag, "unhinted");
+  restart_engine(0);
+  fail_over(0);
+  let_it_go_on();
+  append(tag, "charge", {.also = {cluster.tag_on(1, "third")}});
+  cluster.run_for(500ms);
+  network().remove_filter(no_news);
+  expect_on_every_replica(other_tag, {});
+}
+
 TEST_F(Links, AFollowerThatLacksTheRecordDoesNotSayItWasGivenUp) {
   lose_hints();
   const Node& unaware = *cluster.followers(0)[0];
