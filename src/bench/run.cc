@@ -83,7 +83,7 @@ class Run {
     // One more than the generators, for the trimmer.
     for (size_t i = 0; !settings.history_path.empty() && i <= plan_.threads; ++i) {
       histories_.emplace_back(text(settings.history_path, '.', settings.index, '.', i),
-                              plan_.tail_at_start > 0);
+                              plan_.tail_at_start > 0, settings.history_sample);
       if (Status writable = histories_.back().finish(); !writable) return writable;
     }
     if (Status attending = job_->attend(side_loop_); !attending) return attending;

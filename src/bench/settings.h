@@ -50,6 +50,7 @@ struct Settings {
   double round_trip_ms = 0;
   std::vector<ShardId> focus_shards;
   std::string history_path;
+  uint64_t history_sample = 1;
 
   std::vector<std::string> generators;  // The host:port of every process of the run, if there are several.
   uint64_t index = 0;                   // This one's place among them.

@@ -126,6 +126,7 @@ class BenchCommand {
     command_.add_option("--history", s.history_path, "Record every operation in FILE.*, for `check`")
         ->type_name("FILE")
         ->group(group_);
+    whole("--history-sample", s.history_sample, 1, 1'000'000, "Record the operations of one tag in this many");
     command_.add_option("--config", arguments_.config, "Measure the CPU of this configuration's nodes")
         ->group(group_);
     real("--window", s.window_seconds, 0.1, kMostSeconds, "Seconds in a window")->capture_default_str();

@@ -3,6 +3,7 @@
 #include "engine/appends.h"
 #include "engine/backlog.h"
 #include "engine/commands.h"
+#include "engine/hint_demand.h"
 #include "engine/reads.h"
 #include "engine/scans.h"
 #include "engine/validate.h"
@@ -31,7 +32,8 @@ class Engine final : public Actor, Feed::Listener {
         reads_(context_, options.memory_bytes / 4),
         appends_(context_, reads_, options.network_repeats),
         scans_(context_),
-        commands_(context_) {}
+        commands_(context_),
+        hint_demand_(options.hinted_records_per_read) {}
 
   // Small messages wait for a few more, while what they will touch is fetched into the cache.
   void receive(Address from, const Message& message) override {
@@ -53,6 +55,8 @@ class Engine final : public Actor, Feed::Listener {
     scans_.poll();
     commands_.poll();
     const Time backlog_due = work_off_backlog();
+    if (hint_demand_.is_due(env_.now)) hint_demand_.review(env_.now, feed_.state().tail(), reads_.has_waiters());
+    feed_.want_hints(hint_demand_.gains() ? HintLevel::kAll : HintLevel::kNone);
     const Time next = std::min(feed_.poll(), backlog_due);
     return std::min(
         {next, reads_.next_timer(), appends_.next_timer(), scans_.next_timer(), commands_.next_timer()});
@@ -95,6 +99,7 @@ class Engine final : public Actor, Feed::Listener {
     health.gauge("engine_metalog_index", "The last metalog entry that it has applied.", state.index().value);
     health.counter("engine_fence_rounds_total", "Fence rounds begun.", feed_.fence_rounds());
     health.gauge("engine_backlog", "Requests held back because storage is slow.", backlog_.size());
+    health.gauge("engine_takes_hints", "1 while hints save more than they cost.", hint_demand_.gains() ? 1 : 0);
     clients_.describe(health);
     router_.describe(health);
     appends_.describe(health);
@@ -225,6 +230,7 @@ class Engine final : public Actor, Feed::Listener {
     if (!admit(caller, 0)) return;
     if (request.tag.empty() || (request.limit == 0 && request.id.empty()))
       return scans_.start(caller, request);
+    hint_demand_.note_read(request.wait_ms > 0);
     backlog_.size() == 0 && has_room() ? reads_.start(caller, request) : backlog_.push(caller, request);
   }
 
@@ -251,6 +257,7 @@ class Engine final : public Actor, Feed::Listener {
   Appends appends_;
   Scans scans_;
   Commands commands_;
+  HintDemand hint_demand_;
   Buffer staged_;
   size_t staged_count_ = 0;
   Address relay_{};

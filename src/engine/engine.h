@@ -16,6 +16,8 @@ struct EngineOptions {
   std::vector<Member> seeds;
   size_t memory_bytes = 256 * kMiB;  // For this loop: its index, hints and requests in flight.
   RelayUse relay_use = RelayUse::kEverything;
+  // It takes hints while the log gains fewer records than this for each of its own reads.
+  uint32_t hinted_records_per_read = 16;
   // Whether a message that is sent once may arrive twice. If it can't, as on TCP, a shard's refusal of an
   // append that was sent once proves that it wasn't applied.
   bool network_repeats = true;

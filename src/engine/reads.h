@@ -29,6 +29,7 @@ class Reads {
 
   void prefetch_tag(Bytes tag) { index_.prefetch_entry(tag_key(context_.env.cluster, tag)); }
   void prefetch_slot(Token token) const { slots_.prefetch_slot(token); }
+  bool has_waiters() const { return !waiters_.empty(); }
   void on_reply(const wire::FetchReply& reply);
   void on_entry(const Change& change);
   void on_snapshot();

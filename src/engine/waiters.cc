@@ -16,6 +16,10 @@ void Waiters::remove(ShardId shard, Fingerprint fingerprint, Token token) {
   if (found->second.empty()) tokens.erase(found);
 }
 
+bool Waiters::empty() const {
+  return std::ranges::all_of(shards_, [](const Shard& shard) { return shard.tokens.empty(); });
+}
+
 void Waiters::on_entry(const Change& change, std::vector<Token>& woken) {
   for (const ShardId id : change.advanced) {
     if (id >= shards_.size() || shards_[id].tokens.empty()) continue;

@@ -16,6 +16,7 @@ class Waiters {
   // Woken by the next entry of the shard that may have this fingerprint.
   void add(ShardId shard, Fingerprint fingerprint, Token token);
   void remove(ShardId shard, Fingerprint fingerprint, Token token);
+  bool empty() const;
 
   // Each moves the tokens that it wakes to `woken`. Those with one fingerprint lie together.
   void on_entry(const Change& change, std::vector<Token>& woken);

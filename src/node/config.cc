@@ -45,7 +45,8 @@ using enum Unit;
 const std::array kSettings{
     setting("cluster.shards", kCount, 1, 4096, FIELD(sequencer.shards)),
     setting("cluster.f", kCount, 0, 3, FIELD(sequencer.f)),
-    setting("cluster.pace", kNanoseconds, 0, number_of(5ms), FIELD(pace)),
+    setting("cluster.pace", kNanoseconds, 0, number_of(5ms), FIELD(pace.period)),
+    setting("cluster.pace_from_percent", kCount, 1, 100, FIELD(pace.busy_percent)),
     choice("cluster.local_transport", kLocalTransports, FIELD(local_transport)),
     setting("retention.age", kNanoseconds, 0, kCentury, FIELD(sequencer.retention.age)),
     setting("retention.size", kBytes, 0, kAny, FIELD(sequencer.retention.size_bytes)),
@@ -67,6 +68,7 @@ const std::array kSettings{
     setting("storage.index_cache", kBytes, kMiB, 1024 * kGiB, FIELD(storage.index.cache_bytes)),
     setting("engine.memory", kBytes, 16 * kMiB, 1024 * kGiB, FIELD(engine.memory_bytes)),
     choice("engine.relay_use", kRelayUses, FIELD(engine.relay_use)),
+    setting("engine.hinted_records_per_read", kCount, 0, 1'000'000, FIELD(engine.hinted_records_per_read)),
     setting("engine.http_threads", kCount, 1, kMaxLoops, FIELD(http_threads)),
 };
 #undef FIELD

@@ -10,6 +10,7 @@
 #include "node/quantity.h"
 #include "runtime/dialer.h"
 #include "runtime/endpoint.h"
+#include "runtime/pacer.h"
 #include "sequencer/sequencer.h"
 #include "storage/storage.h"
 
@@ -52,7 +53,7 @@ struct Config {
   std::string file;  // Absolute.
   ClusterId cluster{};
   std::string secret_file;
-  Duration pace = 400us;
+  Pace pace;
   LocalTransport local_transport = LocalTransport::kTcp;
   // Their lists of members stay empty here.
   SequencerOptions sequencer;

@@ -53,6 +53,7 @@ class Feed : Follower::Listener {
   bool connected() const { return upstream_.connected(); }
   // Says that the caller waits for an entry, so that a silent publisher is found out sooner.
   void expect_entry() { upstream_.expect_entry(); }
+  void want_hints(HintLevel level) { upstream_.set_hints(level); }
 
   // Once fenced() reaches the ticket, the State has every entry that anyone had applied at this call.
   FenceTicket request_fence() { return fences_.request(); }

@@ -44,6 +44,7 @@ void Publisher::subscribe(Address from, const wire::Subscribe& request) {
   if (request.hints > HintLevel::kAll) return;
   if (request.stream) {
     subscribers_[from] = {request.hints, env_.now};
+    if (request.hints == HintLevel::kAll) tags_wanted_until_ = env_.now + 2 * wire::kKeepaliveInterval;
   } else {
     subscribers_.erase(from);
   }

@@ -41,6 +41,8 @@ class Publisher {
   // Call it last in a turn.
   Time poll();
   size_t subscribers() const { return subscribers_.size(); }
+  // Whether any subscriber has lately asked for tags' fingerprints.
+  bool tags_wanted() const { return env_.now < tags_wanted_until_; }
 
  private:
   struct Subscriber {
@@ -60,6 +62,7 @@ class Publisher {
   const State& state_;
   const PublisherOptions options_;
   std::map<Address, Subscriber> subscribers_;
+  Time tags_wanted_until_;
   Term term_;
 
   std::deque<std::string> recent_;  // Ends with the entry at newest_.

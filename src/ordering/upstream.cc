@@ -48,6 +48,10 @@ void Upstream::set_members(const std::vector<Member>& members) {
   probe_now_ = true;
 }
 
+void Upstream::set_hints(HintLevel hints) {
+  if (std::exchange(hints_, hints) != hints) probe_now_ = true;
+}
+
 Address Upstream::spare() const {
   for (size_t i = 0; i < relays_.size(); ++i) {
     const Address relay = relays_[(spare_ + i) % relays_.size()];

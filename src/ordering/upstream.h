@@ -16,6 +16,7 @@ class Upstream {
   Upstream(Env& env, const std::vector<Member>& seeds, HintLevel hints, bool use_relays);
 
   void set_members(const std::vector<Member>& members);
+  void set_hints(HintLevel hints);
   void on_update(Address from, const wire::Update& update);
   void on_fence_reply(Address from, uint64_t round);
   void lost(Address peer);
@@ -58,7 +59,7 @@ class Upstream {
   Time next_probe() const;
 
   Env& env_;
-  const HintLevel hints_;
+  HintLevel hints_;
   const bool use_relays_;
   std::vector<Address> seeds_;
   std::vector<Address> sequencers_;

@@ -41,10 +41,10 @@ client::Callback<T> recorded(HistoryFile& history, std::string_view via, const O
 
 }  // namespace
 
-HistoryFile::HistoryFile(std::string path, bool partial) : path_(std::move(path)) {
+HistoryFile::HistoryFile(std::string path, bool partial, uint64_t sample) : path_(std::move(path)), sample_(sample) {
   std::error_code ignored;  // The first write reports a path that can't be used.
   std::filesystem::resize_file(path_, 0, ignored);
-  if (partial) recorder_.partial();
+  if (partial || sample > 1) recorder_.partial();
 }
 
 uint64_t HistoryFile::now() { return std::chrono::system_clock::now().time_since_epoch() / 1ns; }
@@ -60,17 +60,17 @@ Status HistoryFile::finish() {
 }
 
 void Channel::append(const client::Append& append, client::Callback<client::Appended> done) {
-  if (history_ != nullptr) done = recorded<wire::Append>(*history_, via_, append, std::move(done));
+  if (records(append.tag)) done = recorded<wire::Append>(*history_, via_, append, std::move(done));
   session_.append(append, std::move(done));
 }
 
 void Channel::append(const client::Batch& batch, client::Callback<client::Appended> done) {
-  if (history_ != nullptr) done = recorded<wire::Append>(*history_, via_, batch, std::move(done));
+  if (records(batch.tag)) done = recorded<wire::Append>(*history_, via_, batch, std::move(done));
   session_.append(batch, std::move(done));
 }
 
 void Channel::read(const client::Read& read, client::Callback<client::Page> done) {
-  if (history_ != nullptr) done = recorded<wire::Read>(*history_, via_, read, std::move(done));
+  if (records(read.tag)) done = recorded<wire::Read>(*history_, via_, read, std::move(done));
   session_.read(read, std::move(done));
 }
 

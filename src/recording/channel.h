@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "base/hash.h"
 #include "base/result.h"
 #include "history/recorder.h"
 #include "metalog/session.h"
@@ -13,7 +14,10 @@ namespace metalog::recording {
 class HistoryFile {
  public:
   // `partial` says that the log has records that the run doesn't append.
-  HistoryFile(std::string path, bool partial);
+  // Of the tags, it keeps the calls of one in `sample`. Every file picks the same ones.
+  HistoryFile(std::string path, bool partial, uint64_t sample = 1);
+
+  bool keeps(Bytes tag) const { return sample_ == 1 || hash64(tag) % sample_ == 0; }
 
   template <class Request, class Answer>
   void add(uint64_t start, std::string_view via, const Request& request, const Answer& answer) {
@@ -30,6 +34,7 @@ class HistoryFile {
   void flush();
 
   std::string path_;
+  uint64_t sample_;
   history::Recorder recorder_;
   Status status_;
 };
@@ -51,6 +56,8 @@ class Channel {
   client::Session& session() { return session_; }
 
  private:
+  bool records(Bytes tag) const { return history_ != nullptr && history_->keeps(tag); }
+
   std::string via_;
   client::Session session_;
   HistoryFile* history_;

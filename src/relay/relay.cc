@@ -51,6 +51,7 @@ class Relay final : public Actor, Feed::Listener {
     }
     const Time next = publisher_.poll();
     answer_fences();
+    feed_.want_hints(publisher_.tags_wanted() ? HintLevel::kAll : HintLevel::kAttempts);
     return std::min(next, feed_.poll());
   }
 

@@ -4,7 +4,6 @@
 #include <sys/prctl.h>
 
 #include "runtime/clients.h"
-#include "runtime/pacer.h"
 #include "runtime/peers.h"
 
 namespace metalog {

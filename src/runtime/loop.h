@@ -9,6 +9,7 @@
 
 #include "actor/actor.h"
 #include "actor/env.h"
+#include "runtime/pacer.h"
 #include "runtime/acceptor.h"
 #include "runtime/dialer.h"
 #include "runtime/real_disk.h"
@@ -21,7 +22,7 @@ struct LoopOptions {
   ClusterId cluster{};
   Member node;
   uint8_t index = 0;
-  Duration pace{};
+  Pace pace;
   ActorFactory make_actor;
   // Runs on the loop's thread, as its last act. A failure means that the actor halted.
   std::function<void(Status)> on_end;

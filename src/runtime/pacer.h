@@ -12,24 +12,28 @@
 
 namespace metalog {
 
+struct Pace {
+  Duration period = 400us;    // Zero never pauses.
+  uint8_t busy_percent = 25;  // A loop that works less than this answers at once.
+};
+
 class Pacer {
  public:
-  // A period of zero never pauses.
-  explicit Pacer(Duration period) : period_(period) {}
+  explicit Pacer(Pace pace) : period_(pace.period), time_for_each_work_(100 / pace.busy_percent) {}
 
   // Returns the earliest time for the next turn.
   Time after_turn(Time began, Time ended) {
     const Duration earned = std::min(ended - std::exchange(last_ended_, ended), 1000 * kBurst);
-    credit_ = std::clamp(credit_ + earned - kTimeForEachWork * (ended - began), -kBurst, kBurst);
+    credit_ = std::clamp(credit_ + earned - time_for_each_work_ * (ended - began), -kBurst, kBurst);
     return credit_ < 0ns ? std::max(ended, began + period_) : ended;
   }
 
  private:
-  static constexpr int kTimeForEachWork = 4;
   // How long it takes to notice that the load has come or gone.
   static constexpr Duration kBurst = 2ms;
 
   const Duration period_;
+  const int time_for_each_work_;
   Duration credit_ = kBurst;
   Time last_ended_{};
 };

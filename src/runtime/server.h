@@ -13,7 +13,7 @@ struct ServerOptions {
   Member self;
   std::vector<Member> seeds;  // Told to engines that join through this node.
   std::string dir;            // Each loop's folder goes in here. Empty for a role with no disk.
-  Duration pace{};            // See Pacer.
+  Pace pace;
   LocalTransport local_transport{};
   const Security* security = nullptr;  // Must outlive the server. Null: no TLS and no tokens.
   ActorFactory make_actor;             // Runs on each loop's thread.

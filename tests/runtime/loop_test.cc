@@ -119,7 +119,7 @@ struct PacedLoop {
     return pauses;
   }
 
-  Pacer pacer{400us};
+  Pacer pacer{Pace()};
   Time now{1h};
 };
 

@@ -66,7 +66,6 @@ void TestNode::start() {
        .self = member_,
        .seeds = {member_},
        .dir = options_.dir,
-       .pace = 400us,
        .security = options_.security,
        .make_actor = [this](Env& env) { return std::make_unique<Puppet>(*this, env); },
        .on_loop_end = [this](const Status& end) { note(end ? "end" : "halt: " + end.failure().message); }},

@@ -1,0 +1,112 @@
+"""Turns what the machines of a run measured into one report."""
+
+import json
+import statistics
+from collections import defaultdict
+from pathlib import Path
+from typing import Any
+
+from machine import Machine
+
+Json = dict[str, Any]
+
+
+def _sum_by(usages: list[Json], key: str) -> Json:
+    groups: dict[str, list[Json]] = defaultdict(list)
+    for usage in usages:
+        groups[usage[key]].append(usage["rates"])
+    return {
+        group: {
+            "count": len(rates),
+            "sum": {name: round(sum(rate.get(name, 0) for rate in rates), 3) for name in rates[0]},
+            "most": {name: round(max(rate.get(name, 0) for rate in rates), 3) for name in rates[0]},
+        }
+        for group, rates in groups.items()
+    }
+
+
+def _merge_loads(machine: Machine, gathered: Path) -> Json:
+    loads = {}
+    for name in sorted({path.stem for path in gathered.glob("*/*.result")}):
+        merged = machine.ask("bench", "--json", "merge", *map(str, gathered.glob(f"*/{name}.result")))
+        loads[name] = json.loads(merged.stdout)
+    return loads
+
+
+def make_report(machine: Machine, gathered: Path) -> Json:
+    parts = [json.loads(path.read_text()) for path in sorted(gathered.glob("*/part.json"))]
+    notes = {name: max(part["notes"].get(name, 0) for part in parts) for part in parts for name in part["notes"]}
+    report = {
+        "arguments": {key: value for key, value in vars(machine.arguments).items() if not isinstance(value, Path)},
+        "tls": machine.arguments.secret_file is not None,
+        "cores": sum(part["cores"] for part in parts),
+        "round_trip_ms": round(1000 * statistics.median(part["round_trip_s"] for part in parts), 2),
+        "clock_error_ms": round(1000 * max(part["clock_error_s"] for part in parts), 2),
+        "events": parts[0]["events"],
+        "notes": notes,
+        "failures": [failure for part in parts for failure in part["failures"]],
+        "loads": _merge_loads(machine, gathered),
+        "roles": _sum_by([usage for part in parts for usage in part["nodes"]], "role"),
+        "machines": _sum_by([part["machine"] for part in parts], "roles"),
+    }
+    if histories := [str(path) for path in gathered.glob("*/*.history.*")]:
+        checked = machine.ask("check", "--partial", *histories)
+        report["history"] = (checked.stdout + checked.stderr).strip()
+        if checked.returncode != 0:
+            report["failures"].append("the history breaks a promise")
+    return report
+
+
+def _latency_line(name: str, latencies: Json) -> str:
+    cells = (
+        f"{kind} {row['p50']:.1f}/{row['p99']:.1f}/{row['p999']:.1f}/{row['max']:.0f}"
+        for kind in ("append", "spanning_append", "read")
+        if (row := latencies[f"{kind}_ms"])["count"] > 0
+    )
+    return f"  {name:>6}  {'  '.join(cells)}  mean step {latencies['step_ms']['mean']:.1f}"
+
+
+def _load_lines(name: str, load: Json) -> list[str]:
+    counts = ", ".join(f"{key} {load[key]}" for key in ("functions", "wrong_answers", "errors", "shed", "retries"))
+    lines = [f"{name}: {load['steps_per_s']:.0f}/s, {counts}, within limits: {load['within_limits']}"]
+    lines += [*load["wrong_examples"], _latency_line("all", load)]
+    for window in load["windows"] if len(load["windows"]) > 1 else []:
+        lines.append(_latency_line(f"{window['start_s']:.0f} s", window.get("rest", window)))
+        if "focus" in window:
+            lines.append(_latency_line("focus", window["focus"]))
+    return lines
+
+
+def _cpu_lines(report: Json) -> list[str]:
+    steps = sum(load["steps_per_s"] for name, load in report["loads"].items() if name.startswith("steps")) or 1
+    lines = []
+    for role, usage in report["roles"].items():
+        cores, each = usage["sum"]["process_cpu_seconds_total"], usage["count"]
+        lines.append(
+            f"{each:4} {role:10}{1e6 * cores / steps:6.1f} us a step, {cores:6.1f} cores, busiest "
+            f"{usage['most']['process_cpu_seconds_total']:.2f}; each {usage['sum']['loop_turns_total'] / each:.0f} "
+            f"turns/s, {usage['sum']['socket_writes_total'] / each:.0f} writes/s, "
+            f"{usage['sum']['socket_sent_bytes_total'] / each / 1e6:.1f} MB/s out"
+        )
+    cores = sum(usage["sum"]["process_cpu_seconds_total"] for usage in report["roles"].values())
+    lines.append(f"     servers   {1e6 * cores / steps:6.1f} us a step, {cores:6.1f} cores")
+    for roles, usage in report["machines"].items():
+        each = {name: value / usage["count"] for name, value in usage["sum"].items()}
+        lines.append(
+            f"{usage['count']:4} machines ({roles}): each {each['busy_seconds_total']:.2f} cores busy, busiest "
+            f"{usage['most']['busy_seconds_total']:.2f}, {each['stolen_seconds_total']:.2f} stolen, "
+            f"{each['sent_packets_total']:.0f} packets/s, {each['resent_packets_total']:.0f} resent"
+        )
+    return lines
+
+
+def describe(report: Json) -> str:
+    lines = [
+        f"{report['cores']} cores, round trip {report['round_trip_ms']} ms, clocks within "
+        f"{report['clock_error_ms']} ms, TLS {report['tls']}. Latencies are p50/p99/p99.9/max in ms."
+    ]
+    for name, load in report["loads"].items():
+        lines += _load_lines(name, load)
+    lines += _cpu_lines(report)
+    lines += [f"{name}: {value:.2f}" for name, value in report["notes"].items()]
+    return "\n".join([*lines, report.get("history", "no history"), *report["failures"][:10]])

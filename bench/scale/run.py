@@ -1,0 +1,182 @@
+#!/usr/bin/env python3
+"""Runs one machine's part of a cluster, its load and its faults. Start it on every machine of the list.
+
+The first host with engines prints the report, and fails if an answer was wrong. See docs/scale.md.
+"""
+
+import argparse
+import io
+import json
+import os
+import shutil
+import signal
+import statistics
+import sys
+import tarfile
+import threading
+import time
+from pathlib import Path
+
+from machine import Machine, wait_until, whole_machine_counters
+from meeting import Meeting
+from report import Json, describe, make_report
+from scenarios import SCENARIOS, Run
+
+_MEETING_PORT = 7299
+_LEAD_TIME_S = 3  # For the generators to connect.
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    add = parser.add_argument
+    add("scenario", choices=SCENARIOS)
+    add("--hosts", type=Path, required=True, help="as for `metalog config`, with every host's roles")
+    add("--host", required=True, help="this machine's name in that list")
+    add("--binary", type=Path, required=True)
+    add("--dir", type=Path, required=True, help="for the data, which later runs of the same cluster reuse")
+    add("--report", type=Path, help="where to save the report, as JSON")
+    add("--secret-file", type=Path, help="the same on every machine; without it there is no TLS")
+    add("--shards", type=int, default=200)
+    add("--storage-loops", type=int, default=1)
+    add("--own-shard", action="store_true", help="gives shard 0 three storage processes of its own")
+    add("--set", action="append", default=[], metavar="[ROLE:]KEY=VALUE", help="a setting of the nodes")
+    add("--rate", type=float, default=2e6, help="steps a second in all; 0 for a closed loop")
+    add("--hot-rate", type=float, default=2e5, help="reads a second of the hot tag, in its scenario")
+    add("--functions", type=int, default=40_000, help="in all")
+    add("--seconds", type=float, default=20, help="to measure; scenarios with faults need 20")
+    add("--warmup", type=float, default=12, help="longer than --trim, so that segments are being reused")
+    add("--trim", type=float, default=8, help="seconds of the log to keep")
+    add("--history-sample", type=int, default=0, metavar="N", help="checks the history of one tag in N")
+    add("--bench", default="", help="more options for `metalog bench`")
+    arguments = parser.parse_args()
+    if arguments.scenario == "paused-shard" and not arguments.own_shard:
+        parser.error("paused-shard needs --own-shard")
+    return arguments
+
+
+def bring_up(machine: Machine, meeting: Meeting) -> None:
+    for node in machine.nodes:
+        machine.start(node)
+    wait_until("the nodes are healthy", lambda: all(map(machine.is_healthy, machine.nodes)))
+    if meeting.is_chair:
+        status = ["status", "--check", "--endpoint", machine.endpoint_of(machine.of_role("engine")[0])]
+        wait_until("all is well", lambda: machine.ask(*status).returncode == 0)
+
+
+class Usage(threading.Thread):
+    """Reads the counters near both ends of the measured time, and makes rates of them."""
+
+    def __init__(self, run: Run) -> None:
+        super().__init__(daemon=True)
+        self._run = run
+        self.nodes: list[Json] = []
+        self.machine: Json = {}
+
+    def _sample(self, second: float) -> list[tuple[float, dict[str, float]]]:
+        self._run.at(second)
+        machine = self._run.machine
+        return [(time.time(), whole_machine_counters())] + [(time.time(), machine.metrics(n)) for n in machine.nodes]
+
+    def run(self) -> None:
+        machine = self._run.machine
+        first, last = self._sample(-0.5), self._sample(machine.arguments.seconds - 0.5)
+        whole, *rates = (
+            {
+                name: (value - before.get(name, 0)) / (end - start) if name.endswith("_total") else value
+                for name, value in after.items()
+            }
+            for (start, before), (end, after) in zip(first, last, strict=True)
+        )
+        self.machine = {"roles": ", ".join(sorted({node.role for node in machine.nodes})), "rates": whole}
+        # A count that fell is a restarted node's.
+        self.nodes = [
+            {"role": node.role, "rates": rate}
+            for node, rate in zip(machine.nodes, rates, strict=True)
+            if rate and min(rate.values()) >= 0
+        ]
+
+
+def failures_of(run: Run) -> list[str]:
+    machine = run.machine
+    failures = [f"a load failed on {machine.host}" for load in run.loads if load.wait() != 0]
+    run.meeting.share(None)
+    return failures + [f"{n.name} has exited" for n in machine.nodes if n.process and n.process.poll() is not None]
+
+
+def scan_log(machine: Machine) -> tuple[float, list[str]]:
+    """The sampled history can't show a gap in the numbers. Reading all that is kept does."""
+    endpoint = machine.endpoint_of(machine.of_role("engine")[0])
+    scanned = machine.ask("bench", "--json", "--endpoint", endpoint, "scan")
+    if scanned.returncode != 0:
+        return 0, [f"the scan failed: {scanned.stderr.strip()}"]
+    result = json.loads(scanned.stdout)
+    return round(result["records_read_per_s"] * result["seconds"]), []
+
+
+def perform(machine: Machine, meeting: Meeting) -> None:
+    arguments = machine.arguments
+    bring_up(machine, meeting)
+    meeting.share(None)
+    round_trip_s, clock_error_s = meeting.compare_clocks()
+    round_trip_ms = round(1000 * statistics.median(meeting.share(round_trip_s)), 2)
+    run = Run(machine, meeting, meeting.share(time.time())[0] + _LEAD_TIME_S + arguments.warmup, round_trip_ms)
+    usage = Usage(run)
+    usage.start()
+    try:
+        SCENARIOS[arguments.scenario](run)
+        usage.join()
+        failures = failures_of(run)
+    finally:
+        for load in run.loads:
+            load.kill()
+    if meeting.is_chair and arguments.scenario == "lost-leader":
+        run.notes["records_scanned"], gaps = scan_log(machine)
+        failures += gaps
+    meeting.share(None)
+    for path in machine.out.glob("*.history.*"):
+        header, _, calls = path.read_bytes().partition(b"\n")
+        path.write_bytes(b"%s\nclock_error %d\n%s" % (header, int(clock_error_s * 1e9) + 1, calls))
+    part = {"cores": os.cpu_count(), "round_trip_s": round_trip_s, "clock_error_s": clock_error_s}
+    part |= {"events": run.events, "notes": run.notes, "nodes": usage.nodes, "machine": usage.machine}
+    (machine.out / "part.json").write_text(json.dumps({**part, "failures": failures}))
+
+
+def gather_files(machine: Machine, meeting: Meeting) -> Path:
+    """Copies every machine's results and logs to the chair."""
+    packed = io.BytesIO()
+    with tarfile.open(fileobj=packed, mode="w") as archive:
+        archive.add(machine.out, arcname=machine.host)
+    gathered = machine.folder / "gathered"
+    shutil.rmtree(gathered, ignore_errors=True)
+    for data in meeting.gather(packed.getvalue()):
+        with tarfile.open(fileobj=io.BytesIO(data)) as archive:
+            for member in filter(tarfile.TarInfo.isfile, archive):
+                host, name = Path(member.name).parts[-2:]
+                if ".." not in (host, name) and host != "/" and (content := archive.extractfile(member)):
+                    (gathered / host).mkdir(parents=True, exist_ok=True)
+                    (gathered / host / name).write_bytes(content.read())
+    return gathered
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that its nodes are stopped too.
+    machine = Machine(arguments)
+    hosts = list(dict.fromkeys(machine.hosts_with("engine") + [node.host for node in machine.all_nodes]))
+    meeting = Meeting(hosts, machine.host, _MEETING_PORT)
+    try:
+        perform(machine, meeting)
+    finally:
+        machine.stop()
+    gathered = gather_files(machine, meeting)
+    if not meeting.is_chair:
+        return 0
+    report = make_report(machine, gathered)
+    if arguments.report:
+        arguments.report.write_text(json.dumps(report))
+    print(describe(report))
+    return 1 if report["failures"] else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,206 @@
+"""What happens to the cluster under load. Every machine runs the same function, and does its own part."""
+
+import signal
+import subprocess
+import time
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from random import Random
+
+from machine import OWN_SHARD, Machine, Node, wait_until
+from meeting import Meeting
+
+_GENERATOR_PORT = 7300
+_OUTAGE_S = 2
+_HOT_TAG_RECORDS = 100_000
+
+
+@dataclass
+class Run:
+    machine: Machine
+    meeting: Meeting
+    begin: float  # The Unix time at which measuring starts.
+    round_trip_ms: float
+    events: list[tuple[float, float, str]] = field(default_factory=list)  # From, to and what, in seconds.
+    notes: dict[str, float] = field(default_factory=dict)
+    loads: list[subprocess.Popen[bytes]] = field(default_factory=list)
+
+    def at(self, second: float) -> None:
+        time.sleep(max(0, self.begin + second - time.time()))
+
+    def start_load(self, name: str, rate: float, *words: str, group: str = "") -> None:
+        """Starts this machine's share. The results of one `name` and `group` are merged."""
+        machine, arguments = self.machine, self.machine.arguments
+        hosts = machine.hosts_with("engine")
+        if machine.host not in hosts:
+            return
+        index = hosts.index(machine.host)
+        neighbours = [node for node in machine.all_nodes if node.host == hosts[(index + 1) % len(hosts)]]
+        options = {
+            "endpoint": ",".join(map(machine.endpoint_of, machine.of_role("engine"))),
+            "fallback": next(machine.endpoint_of(node) for node in neighbours if node.role == "engine"),
+            "generators": ",".join(f"{host}:{_GENERATOR_PORT + len(self.loads)}" for host in hosts),
+            "listen": f"0.0.0.0:{_GENERATOR_PORT + len(self.loads)}",
+            "index": index,
+            "start-at": self.begin - arguments.warmup,
+            "warmup": arguments.warmup,
+            "seconds": arguments.seconds,
+            "functions": max(arguments.functions // len(hosts), 1),
+            "trim": arguments.trim,
+            "rtt-ms": self.round_trip_ms,
+            "out": f"out/{name}{group}.result",
+        }
+        if rate > 0:
+            options["rate"] = rate / len(hosts)
+        if arguments.history_sample > 0:
+            options["history"] = f"out/{name}.history"
+            options["history-sample"] = arguments.history_sample if name == "steps" else 1
+        flags = [word for key, value in options.items() for word in (f"--{key}", str(value))]
+        self.loads.append(machine.spawn(f"{name}-load", ["bench", *flags, *words]))
+
+    def start_steps(self, *words: str) -> None:
+        arguments = self.machine.arguments
+        self.start_load("steps", arguments.rate, *words, *arguments.bench.split())
+
+    def choose(self, role: str, metric: str, second: float) -> Node:
+        """The node that has the metric above zero, shortly before `second`."""
+        self.at(second - 0.7)
+        machine = self.machine
+        nodes = [node for node in machine.of_role(role) if node.pinned or role != "storage"]
+        names = [node.name for node in nodes if machine.metrics(node).get(metric, 0) > 0]
+        chosen = min(name for shared in self.meeting.share(names) for name in shared)
+        return next(node for node in machine.all_nodes if node.name == chosen)
+
+    def during(self, second: float, length: float, what: str, do: Callable[[], None]) -> None:
+        self.events.append((second, second + length, what))
+        self.at(second)
+        do()
+        self.at(second + length)
+
+    def pause(self, nodes: list[Node], second: float, what: str, length: float = _OUTAGE_S) -> None:
+        def send(number: signal.Signals) -> None:
+            for node in nodes:
+                node.signal(number)
+
+        self.during(second, length, what, lambda: send(signal.SIGSTOP))
+        send(signal.SIGCONT)
+
+    def split(self, side: list[str], second: float, what: str, length: float = _OUTAGE_S) -> None:
+        machine = self.machine
+        rest = {node.host for node in machine.all_nodes} - set(side)
+        self.during(second, length, what, lambda: machine.cut_off_from(rest if machine.host in side else side))
+        machine.heal()
+
+    def destroy(self, host: str, second: float, what: str, length: float) -> None:
+        """No one is told: its connections just fall silent. It comes back with empty disks."""
+        machine = self.machine
+
+        def lose_everything() -> None:
+            if host != machine.host:
+                return machine.cut_off_from([host])
+            for node in machine.nodes:
+                node.signal(signal.SIGSTOP)
+            self.at(second + 0.5)
+            for node in machine.nodes:
+                node.kill()
+            for node in machine.of_role("storage") + machine.of_role("sequencer"):
+                machine.wipe(node)
+
+        self.during(second, length, what, lose_everything)
+        machine.heal()
+        for node in machine.nodes if host == machine.host else []:
+            machine.start(node)
+
+
+def calm(run: Run) -> None:
+    """Nothing fails."""
+    run.start_steps()
+
+
+def paused_shard(run: Run) -> None:
+    """All of one shard's replicas are paused, and later only its primary."""
+    run.start_steps("--focus-shard", str(OWN_SHARD), "--window", str(_OUTAGE_S))
+    run.pause([node for node in run.machine.nodes if node.pinned], 4, "whole shard paused")
+    run.pause([run.choose("storage", "storage_primaries", 12)], 12, "its primary paused")
+
+
+def hot_tag(run: Run) -> None:
+    """All engines read a long tag that is being written, while a sixth of them are paused again and again."""
+    machine, arguments = run.machine, run.machine.arguments
+    pausing = machine.host in machine.hosts_with("engine")[1::6]
+    # Trimming keeps only the last seconds, so the tag is written fast enough to have its length in them.
+    writes = min(_HOT_TAG_RECORDS / arguments.trim / arguments.hot_rate, 0.1)
+    group = "-paused" if pausing else ""
+    run.start_load("steps", arguments.rate, *arguments.bench.split(), group=group)
+    run.start_load("hot", arguments.hot_rate, "hot", "--writes", str(writes), group=group)
+    random = Random(machine.host)
+    for second in range(4, int(arguments.seconds) - 4, 3):
+        run.events.append((second, second + _OUTAGE_S, "engines paused"))
+        engines = machine.of_role("engine") if pausing else []
+        run.at(second)
+        for engine in engines:
+            engine.signal(signal.SIGSTOP)
+        for length, engine in zip(sorted(random.uniform(0.02, _OUTAGE_S) for _ in engines), engines, strict=True):
+            run.at(second + length)
+            engine.signal(signal.SIGCONT)
+
+
+def lost_leader(run: Run) -> None:
+    """The leading sequencer is killed, paused and cut off in turn."""
+    run.start_steps("--window", str(_OUTAGE_S))
+    leader = run.choose("sequencer", "sequencer_leader", 4)
+    run.during(4, _OUTAGE_S, "leader killed", leader.kill)
+    if leader.host == run.machine.host:
+        run.machine.start(leader)
+    run.pause([run.choose("sequencer", "sequencer_leader", 10)], 10, "leader paused")
+    run.split([run.choose("sequencer", "sequencer_leader", 16).host], 16, "leader cut off")
+
+
+def lost_storage(run: Run) -> None:
+    """A storage machine is destroyed, and an empty one takes its place."""
+    run.start_steps("--window", str(_OUTAGE_S))
+    machine = run.machine
+    host = machine.hosts_with("storage")[-1]
+    run.destroy(host, 4, "storage machine destroyed", 6)
+    if run.meeting.is_chair:
+        endpoint = machine.endpoint_of(machine.of_role("engine")[0])
+        wait_until("it is rebuilt", lambda: machine.ask("status", "--check", "--endpoint", endpoint).returncode == 0)
+        run.notes["rebuilt_at_s"] = time.time() - run.begin
+
+
+def partition(run: Run) -> None:
+    """A third of the machines of each role, the leading sequencer's too, are cut off from the rest."""
+    machine = run.machine
+    leader = run.choose("sequencer", "sequencer_leader", -machine.arguments.warmup - 2)
+    third = {host for role in ("storage", "relay", "engine") for host in machine.hosts_with(role)[2::3]}
+    side = sorted(third - set(machine.hosts_with("sequencer")) | {leader.host})
+    group = "-cut-off" if machine.host in side else ""
+    run.start_load("steps", machine.arguments.rate, "--window", str(_OUTAGE_S), group=group)
+    run.split(side, 6, "a third cut off")
+
+
+def lost_relay(run: Run) -> None:
+    """A relay's machine is lost for most of the run."""
+    run.start_steps("--window", str(_OUTAGE_S))
+    run.destroy(run.machine.hosts_with("relay")[-1], 4, "relay machine destroyed", 10)
+
+
+def joining(run: Run) -> None:
+    """On each machine an engine leaves, and a new one joins from a seed."""
+    run.start_steps("--window", str(_OUTAGE_S))
+    machine = run.machine
+    engines = machine.of_role("engine")[-1:]
+    run.during(4, _OUTAGE_S, "engines gone", lambda: engines[0].signal(signal.SIGTERM) if engines else None)
+    for engine in engines:
+        engine.kill()
+        began = time.time()
+        machine.start(engine, seed=Random(machine.host).choice(machine.all_nodes[:3]))
+        if machine.ask("tail", "--endpoint", machine.endpoint_of(engine)).returncode != 0:
+            raise RuntimeError(f"{engine.name} didn't serve after joining")
+        run.notes["joined_in_s"] = time.time() - began
+
+
+SCENARIOS: dict[str, Callable[[Run], None]] = {
+    scenario.__name__.replace("_", "-"): scenario
+    for scenario in (calm, paused_shard, hot_tag, lost_leader, lost_storage, partition, lost_relay, joining)
+}
