@@ -46,4 +46,45 @@ reached. Of 32 mutations, 5 went unnoticed by 1,100 seeds and by the cluster's s
 | hints ignore epochs | it needs dead entries and lost hints together | faults that strand entries, and that make hints flaky |
 | the younger condition doesn't yield | clients' deadlines ended the deadlock, and the story never reached it | the audit crosses two conditions, and the story holds both links back |
 
+After that all 32 were caught (measured with up to 5,000 seeds each, and the sequencer's and the feed's stories
+too). The three rows with no failing story have since been given one, which was seen to fail. Removing a replica
+too early is caught by stories alone.
 
+| mutation | first failing seed | failing stories |
+| --- | --- | --- |
+| boot-ids-repeat | 5 | 13 |
+| a-restarted-primary-keeps-its-epoch | 2 | 22 |
+| reports-of-an-earlier-boot-count | 111 | 3 |
+| votes-echo-no-round | 246 | 1 |
+| fence-replies-echo-no-boot | 3294 | 1 |
+| a-sequencer-boots-as-a-voter | 93 | 7 |
+| a-fence-needs-no-majority | 29 | 4 |
+| a-leader-fences-before-its-first-commit | 3 | 2 |
+| a-read-joins-a-round-in-flight | 14 | 2 |
+| a-cut-needs-only-f-copies | 1 | 37 |
+| a-replica-reports-before-it-syncs | 19 | 1 |
+| links-take-sequence-numbers | 1 | 17 |
+| a-replica-truncates-where-the-newest-epoch-began | 37 | 1 |
+| a-replica-is-removed-before-others-hold-the-log | none | 2 |
+| a-conflict-needs-no-fence | 206 | 0 |
+| a-conflict-ignores-the-request-id | 871 | 0 |
+| hints-ignore-epochs | 757 | 2 |
+| hints-lack-further-tags | 3 | 2 |
+| a-missing-stretch-matches-no-tag | 1 | 12 |
+| the-engines-index-reaches-past-the-ordered-length | 111 | 2 |
+| a-link-goes-by-its-request-id-alone | 103 | 0 |
+| any-replica-may-say-gave-up | 104 | 1 |
+| no-second-check-after-the-links | 1 | 3 |
+| a-link-stands-where-it-lies | 1 | 2 |
+| conditions-ignore-open-links | 1 | 2 |
+| the-younger-condition-does-not-yield | 2 | 1 |
+| the-engine-forgets-open-links | 3 | 3 |
+| a-link-is-deleted-by-its-own-place | 30 | 1 |
+| records-are-deleted-before-their-links-close | 310 | 2 |
+| fetch-answers-carry-no-trim-point | 77 | 1 |
+| a-trimmed-tag-has-no-last-record | 8 | 3 |
+| markers-are-not-copied | 8 | 2 |
+
+## Where it stood
+At 9c1216d, 50,000 new seeds passed within f (`--first 1000000`): 1.1M faults, 16M answers under them and 36
+simulated hours, at 29 ms of CPU a seed.
