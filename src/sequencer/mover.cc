@@ -56,11 +56,21 @@ bool Mover::moving() const {
 }
 
 bool Mover::settled() const {
-  if (moving()) return false;
+  const std::vector<const Member*> open = open_nodes(0ms);
   for (ShardId shard = 0; shard < tip_.shard_count(); ++shard) {
-    if (progress_.count_healthy(shard) < wanted_count(shard)) return false;
+    if (!settled(shard, open)) return false;
   }
-  return !move_for_balance(open_nodes(0ms));
+  return !move_for_balance(open);
+}
+
+bool Mover::settled(ShardId shard, const std::vector<const Member*>& open) const {
+  const std::vector<Address>& replicas = tip_.shard(shard).replicas;
+  const size_t live =
+      std::ranges::count_if(replicas, [&](Address replica) { return progress_.live(replica); });
+  if (progress_.count_healthy(shard) < live) return false;
+  if (live == replicas.size()) return whole(shard);
+  // A node that is down may never return: the one that is being added may be there to replace it.
+  return staying(shard).size() >= wanted_count(shard) || newcomer(shard, open) == Address{};
 }
 
 std::vector<const Member*> Mover::nodes_for(ShardId shard) const {

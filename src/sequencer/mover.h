@@ -25,6 +25,7 @@ class Mover {
 
  private:
   std::vector<Address> staying(ShardId shard) const;
+  bool settled(ShardId shard, const std::vector<const Member*>& open) const;
   bool whole(ShardId shard) const;
   Address newcomer(ShardId shard, const std::vector<const Member*>& open) const;
   std::optional<entry::ShardChange> move_for_balance(const std::vector<const Member*>& open) const;
