@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "sequencer/status.h"
+
 namespace metalog {
 namespace {
 
@@ -110,11 +112,11 @@ void Leader::propose(const entry::ShardChanges& entry) {
 
 void Leader::describe(Health& health) const {
   const Mover mover(clock_, raft_.tip(), progress_, options_);
-  size_t under_replicated = 0;
-  for (ShardId shard = 0; shard < raft_.tip().shard_count(); ++shard) {
-    if (progress_.count_healthy(shard) < mover.wanted_count(shard)) ++under_replicated;
-  }
-  health.gauge("shards_under_replicated", "Shards with too few healthy replicas.", under_replicated);
+  const std::vector<wire::ShardStatus> shards = cluster_status(raft_, progress_, mover).shards;
+  health.gauge("shards_under_replicated", "Shards with too few healthy replicas.",
+               std::ranges::count(shards, true, &wire::ShardStatus::under_replicated));
+  health.gauge("shards_stalled", "Shards that can't take appends.",
+               std::ranges::count_if(shards, [](const auto& shard) { return !shard.problem.empty(); }));
   health.counter("shard_failovers_total", "Failed primaries replaced in this term.", failover_.count());
 }
 

@@ -75,6 +75,8 @@ bool Raft::resign() {
 
 // Followers that still hear this one would stay loyal for a while, so they are told.
 void Raft::step_down(Address successor) {
+  if (const Member* heir = tip().member_at(successor))
+    env_.log(Severity::kInfo, "hands the lead to " + heir->name);
   for (const Follower& follower : followers().all())
     env_.send(follower.address, Resign{log_.term(), successor});
   office_.reset();
