@@ -1,0 +1,1 @@
+metalog_python_test(operations)
