@@ -1,9 +1,10 @@
 # `make demo` and `make test` work from a clean clone on Debian 12: they install what is missing and build.
 JOBS ?= $(shell nproc)
+FUZZ_SECONDS ?= 60
 CONFIGURE = cmake -G Ninja -DCMAKE_CXX_COMPILER_LAUNCHER=ccache --log-level=WARNING
 CTEST = ctest --output-on-failure --no-tests=error -j$$(( ($(JOBS) + 3) / 4 ))
 
-.PHONY: typescript peers build demo test sanitize lint clean packages test-packages
+.PHONY: fuzz deb typescript peers build demo test sanitize lint clean packages test-packages
 
 build: build/build.ninja
 	ninja -C build -j$(JOBS) metalog
@@ -21,6 +22,17 @@ sanitize: packages test-packages
 	$(CONFIGURE) -B build-sanitize -DMETALOG_SANITIZE=address,undefined
 	ninja -C build-sanitize -j$(JOBS)
 	$(CTEST) --test-dir build-sanitize
+
+# Runs each of tests/fuzz for FUZZ_SECONDS, with libFuzzer and the sanitizers.
+fuzz: packages
+	tools/install-packages tools/lint-packages.txt
+	$(CONFIGURE) -B build-fuzz -DCMAKE_CXX_COMPILER=clang++ -DMETALOG_SANITIZE=address,undefined,fuzzer-no-link
+	ninja -C build-fuzz -j$(JOBS) fuzzers
+	JOBS=$(JOBS) tests/fuzz/run $(FUZZ_SECONDS)
+
+# Makes build/metalog_*.deb and build/libmetalog-dev_*.deb.
+deb: build
+	cd build && cpack
 
 lint: build/build.ninja .tools/ruff typescript
 	tools/install-packages tools/lint-packages.txt
@@ -41,7 +53,7 @@ node_modules/.package-lock.json: package-lock.json | packages
 	npm ci --ignore-scripts --loglevel=error
 
 clean:
-	rm -rf build build-sanitize
+	rm -rf build build-sanitize build-fuzz
 
 packages:
 	@tools/install-packages tools/packages.txt

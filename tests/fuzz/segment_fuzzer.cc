@@ -1,4 +1,5 @@
 // The log's decoders, fed directly, since a fuzzer would never get past the checksums.
+#include "fuzz.h"
 #include "storage/log/batch_table.h"
 #include "storage/log/manifest.h"
 
@@ -43,13 +44,16 @@ void use_manifest(Bytes content) {
 }  // namespace
 }  // namespace metalog::wal
 
-extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
-  using namespace metalog;
-  const Bytes bytes(reinterpret_cast<const char*>(data), size);
+namespace metalog::fuzz {
+
+std::vector<std::string> seeds() { return {std::string(64, '\0'), std::string(256, '\1')}; }
+
+void run(Bytes bytes) {
   wal::scan(bytes);
   wal::use_table(bytes);
   wal::use_manifest(bytes);
   (void)wal::parse_segment_header(bytes, ClusterId{1});
   (void)wal::parse_segment_header(wal::wrap(wal::Magic::kSegment, ClusterId{1}, bytes), ClusterId{1});
-  return 0;
 }
+
+}  // namespace metalog::fuzz

@@ -1,0 +1,53 @@
+// The entries of a shard's log, and the records in them.
+#include "fuzz.h"
+#include "storage/replica/entry.h"
+
+namespace metalog::fuzz {
+namespace {
+
+using storage::EntryKind;
+
+void use_record(const RecordView& record) {
+  CHECK(same_content(record, record));
+  if (broken_limit(record)) return;
+  std::vector<Bytes> also;
+  record.for_each_also([&](Bytes tag) { also.push_back(tag); });
+  Buffer again;
+  append_record(again, record.tag, record.id, also, record.data);
+  CHECK(again.view() == record.bytes);
+}
+
+}  // namespace
+
+std::vector<std::string> seeds() {
+  Buffer bytes;
+  const Bytes also = "depot/7";
+  append_record(bytes, "shipment/42", "charge", {&also, 1}, "10 EUR");
+  Bytes rest = bytes.view();
+  storage::Entry entry;
+  CHECK(take_record(rest, entry.record));
+  Buffer runs;
+  entry.numbering =
+      storage::pack_runs({{Ordinal(0), 2, SeqNum(1), 50}, {Ordinal(2), 1, SeqNum(9), 60}}, {}, runs);
+  Buffer entries;
+  for (const EntryKind kind : {EntryKind::kRecord, EntryKind::kLinkedRecord, EntryKind::kLink,
+                               EntryKind::kOutcome, EntryKind::kNumbering}) {
+    entry.kind = kind;
+    append_entry(entries, entry);
+  }
+  return {std::string(entries.view())};
+}
+
+void run(Bytes input) {
+  std::deque<Run> runs;
+  storage::Entry entry;
+  for (size_t left = input.size(); take_entry(input, entry); left = input.size()) {
+    Buffer again;
+    append_entry(again, entry);
+    CHECK(again.size() == left - input.size());
+    if (entry.is_record() || entry.kind == EntryKind::kLink) use_record(entry.record);
+    if (entry.kind == EntryKind::kNumbering && !unpack_runs(entry.numbering, runs)) return;
+  }
+}
+
+}  // namespace metalog::fuzz

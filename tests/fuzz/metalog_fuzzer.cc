@@ -1,0 +1,85 @@
+// The metalog's snapshots, entries and hints. The input is a snapshot and then pieces that are each tried as
+// an entry and as hints. The checksums are added here, since a fuzzer would never find them.
+#include "fuzz.h"
+#include "ordering/hints.h"
+
+namespace metalog::fuzz {
+namespace {
+
+constexpr size_t kHashBytes = sizeof(uint64_t);
+
+void query(const State& state, const Hints& hints) {
+  (void)state.last_by(state.time_ms() / 2);
+  for (ShardId id = 0; id < std::min<ShardId>(state.shard_count(), 8); ++id) {
+    CHECK(state.home_of(TagKey{id, id}) < state.shard_count());
+    const ShardState& shard = state.shard(id);
+    const Offset end = shard.ordered.length;
+    const Offset from(end.value - std::min<uint64_t>(end.value, 1000));
+    (void)shard.judge({shard.epoch_at(from), end});
+    (void)shard.run_of(shard.ordered.numbered);
+    (void)state.member_at(shard.primary);
+    std::vector<Fingerprint> tags;
+    (void)hints.list_tags(id, from, end, tags);
+    (void)hints.may_have_tag(id, from, end, 1);
+    (void)hints.find({id, shard.epoch, 1}, from);
+  }
+}
+
+}  // namespace
+
+std::vector<std::string> seeds() {
+  const Member node{"storage0", Role::kStorage, "host:1", "host"};
+  const entry::Boot boot{node.address(), BootId{5}};
+  const std::vector<Entry> entries{
+      entry::Founding{.members = {node}, .replicas = {{boot.address}, {boot.address}}},
+      entry::TermStart{{boot}},
+      entry::Registration{boot},
+      entry::ShardChanges{{{0, boot}, {1, boot, {boot.address}}}},
+      entry::Cut{1000, {{0, 5, 4, 0}, {1, 1, 1, 0}}},
+      entry::Cut{9000, {{0, 3, 2, 4}}},
+      entry::Trim{SeqNum(3), SeqNum(3)},
+      entry::Reclaim{},
+      entry::Membership{{node}, {node.address()}}};
+  Stretch stretch;
+  stretch.begin(0, Epoch(1), Offset(0));
+  for (Fingerprint tag = 1; tag <= 8; ++tag) {
+    stretch.add_entry();
+    stretch.add_tag(tag);
+    stretch.add_tag(9);
+    stretch.add_attempt(tag, Ordinal(tag));
+  }
+  Buffer hints;
+  stretch.append_to(hints);
+
+  State state;
+  std::string pieces;
+  for (const Entry& entry : entries) {
+    const std::string bytes = encode_entry(state.hash(), entry);
+    CHECK(state.apply(bytes).ok());
+    pieces += encoded(bytes.substr(kHashBytes));
+  }
+  pieces += encoded(hints.view());
+  const std::string snapshot = state.snapshot();
+  return {encoded(Bytes()) + pieces, encoded(snapshot.substr(0, snapshot.size() - kHashBytes)) + pieces};
+}
+
+void run(Bytes input) {
+  const Bytes image = take_piece(input);
+  Result<State> loaded = State::from_snapshot(std::string(image) + encoded(hash64(image)));
+  State state = loaded ? std::move(*loaded) : State();
+  Hints hints(state, {.fingerprints = 64, .extras = 8, .attempts = 8, .spans = 4});
+  while (!input.empty()) {
+    const Bytes piece = take_piece(input);
+    const std::string before = state.snapshot();
+    if (!state.apply(encoded(hash64(piece, state.hash())) + std::string(piece)))
+      CHECK(state.snapshot() == before);
+    hints.add(piece);
+    query(state, hints);
+  }
+  // Entries alone, whatever they are, must make a state that can be saved.
+  if (loaded) return;
+  const Result<State> again = State::from_snapshot(state.snapshot());
+  CHECK(again && again->snapshot() == state.snapshot());
+}
+
+}  // namespace metalog::fuzz
