@@ -29,7 +29,8 @@ find_package(Threads REQUIRED)
 function(metalog_library name)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
   add_library(metalog_${name} STATIC ${sources})
-  target_include_directories(metalog_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/include)
+  target_include_directories(metalog_${name} PUBLIC
+    $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src> $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
   target_link_libraries(metalog_${name} PUBLIC ${ARGN})
 endfunction()
 

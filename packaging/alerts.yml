@@ -1,0 +1,42 @@
+# Prometheus rules for one cluster, scraped as the job "metalog". docs/operations.md says what to do about each.
+groups:
+  - name: metalog
+    rules:
+      - alert: MetalogNoLeader
+        expr: (max(metalog_sequencer_leader) or vector(0)) == 0
+        for: 15s
+        labels: { severity: page }
+        annotations: { summary: "No sequencer leads, so nothing is appended." }
+      - alert: MetalogShardsStalled
+        expr: max(metalog_shards_stalled) > 0
+        for: 15s
+        labels: { severity: page }
+        annotations: { summary: "Some shards take no appends." }
+      - alert: MetalogDiskFull
+        expr: metalog_log_full == 1
+        labels: { severity: page }
+        annotations: { summary: "A storage loop has no room for records." }
+      - alert: MetalogUnderReplicated
+        expr: max(metalog_shards_under_replicated) > 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations: { summary: "Some shards can't bear f more failures." }
+      - alert: MetalogNodeUnhealthy
+        expr: up{job="metalog"} == 0 or metalog_healthy == 0
+        for: 2m
+        labels: { severity: ticket }
+        annotations: { summary: "A node is down or can't do its job." }
+      - alert: MetalogDiskDamage
+        expr: metalog_log_bad_blocks > 0 or increase(metalog_log_repaired_blocks_total[1h]) > 0
+        labels: { severity: ticket }
+        annotations: { summary: "A disk has returned wrong bytes." }
+      - alert: MetalogRefusing
+        expr: rate(metalog_engine_overloaded_total[1m]) + rate(metalog_engine_unavailable_total[1m]) > 1
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "An engine keeps refusing requests." }
+      - alert: MetalogLoopBusy
+        expr: rate(metalog_loop_busy_seconds_total[5m]) > 0.8
+        for: 15m
+        labels: { severity: ticket }
+        annotations: { summary: "A loop is near the limit of its core." }
