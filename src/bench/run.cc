@@ -87,7 +87,7 @@ class Run {
       if (Status writable = histories_.back().finish(); !writable) return writable;
     }
     if (Status attending = job_->attend(side_loop_); !attending) return attending;
-    if (settings.trim_keep_seconds > 0 && settings.index == 0)
+    if (settings.trim_keep_seconds > 0 && !settings.cluster_trims && settings.index == 0)
       trimmer_.emplace(side_loop_, plan_, history(plan_.threads));
     for (size_t i = 0; i < plan_.threads; ++i) {
       parts_.push_back(

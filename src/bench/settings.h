@@ -38,6 +38,7 @@ struct Settings {
   double write_share = 0.001;  // Of the hot tag's steps.
 
   double trim_keep_seconds = 0;  // Zero means no trimming.
+  bool cluster_trims = false;    // Its retention does that trimming, so the benchmark need not.
 
   // The data set of fill, replay and the hot tag.
   std::string name = "default";

@@ -52,7 +52,8 @@ class BenchCommand {
       settings.job = JobKind::kSimple;
     }
     if (settings.job == JobKind::kScan && command_.count("--functions") == 0) settings.functions = 1;
-    if (trims_by_default()) {
+    settings.cluster_trims = command_.count("--retention") > 0;
+    if (!settings.cluster_trims && trims_by_default()) {
       settings.trim_keep_seconds = kDefaultKeepSeconds;
       std::cerr << "metalog: keeping " << kDefaultKeepSeconds << " s of the log; --trim 0 keeps all\n";
     }
@@ -116,6 +117,8 @@ class BenchCommand {
         ->capture_default_str();
     real("--trim", s.trim_keep_seconds, 0, kMostSeconds,
          "DELETE all records older than this many seconds; 0: none");
+    real("--retention", s.trim_keep_seconds, 0, kMostSeconds, "The cluster's retention.age, in seconds")
+        ->excludes("--trim");
   }
 
   void add_report_options() {
