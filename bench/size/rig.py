@@ -20,7 +20,10 @@ Report = dict[str, Any]
 
 
 def show(title: str, **figures: object) -> None:
-    cells = [f"{name}={value:.4g}" if isinstance(value, float) else f"{name}={value}" for name, value in figures.items()]
+    cells = [
+        f"{name}={value:.4g}" if isinstance(value, float) else f"{name}={value}"
+        for name, value in figures.items()
+    ]
     print(f"{title}: {' '.join(cells)} load={os.getloadavg()[0]:.0f}", flush=True)
 
 

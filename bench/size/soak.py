@@ -33,7 +33,10 @@ def main() -> None:
     parser.add_argument("--age", type=int, default=90, help="seconds; tags are forgotten after twice that")
     arguments = parser.parse_args()
 
-    settings: dict[str, object] = {"retention.age": f"{arguments.age}s", "retention.forget_age": f"{2 * arguments.age}s"}
+    settings: dict[str, object] = {
+        "retention.age": f"{arguments.age}s",
+        "retention.forget_age": f"{2 * arguments.age}s",
+    }
     with Rig(settings=settings) as rig, ThreadPoolExecutor() as pool, arguments.out.open("w") as out:
         nodes = rig.nodes()
         bench = rig.start_bench(rate=arguments.rate, seconds=60 * arguments.minutes, retention=arguments.age)

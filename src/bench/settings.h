@@ -44,6 +44,7 @@ struct Settings {
   std::string name = "default";
   uint64_t records = 100'000;
   uint64_t records_per_tag = 20;
+  bool common_tag = false;
   uint64_t replays = 0;  // Zero means each tag once.
   uint64_t after = 0;    // Where a scan starts.
 

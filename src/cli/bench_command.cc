@@ -129,7 +129,8 @@ class BenchCommand {
     command_.add_option("--history", s.history_path, "Record every operation in FILE.*, for `check`")
         ->type_name("FILE")
         ->group(group_);
-    whole("--history-sample", s.history_sample, 1, 1'000'000, "Record the operations of one tag in this many");
+    whole("--history-sample", s.history_sample, 1, 1'000'000,
+          "Record the operations of one tag in this many");
     command_.add_option("--config", arguments_.config, "Measure the CPU of this configuration's nodes")
         ->group(group_);
     real("--window", s.window_seconds, 0.1, kMostSeconds, "Seconds in a window")->capture_default_str();
@@ -169,6 +170,7 @@ class BenchCommand {
       count(job, "--records", s.records, "Records in the data set")->capture_default_str();
       count(job, "--per-tag", s.records_per_tag, "Records of each tag")->capture_default_str();
     }
+    fill->add_flag("--common-tag", s.common_tag, "Every record also carries the tag bench/all/NAME");
     count(replay, "--replays", s.replays, "How many. Default: each tag once");
     hot->add_option("--writes", s.write_share, "Share of steps that append")
         ->check(between(0, 1))

@@ -121,7 +121,11 @@ void Reads::on_reply(const wire::FetchReply& reply) {
   Read* read = slots_.find(reply.route.token);
   if (read == nullptr || read->tries.count == 0) return;
   context_.router.on_reply(reply, read->tries);
-  context_.throttle.observe(read->tries.first_sent_at, context_.env.now);
+  // Reads from disk queue at the replicas. If they closed the throttle, all other work would wait behind
+  // them.
+  if (!reply.from_disk && reply.status != wire::FetchStatus::kUnavailable) {
+    context_.throttle.observe(read->tries.first_sent_at, context_.env.now);
+  }
   if (read->stage == Stage::kFetching) return judge(*read, reply);
   if (read->stage == Stage::kFencing && !read->fetched && read->early.empty()) keep_for_fence(*read, reply);
 }
@@ -218,7 +222,7 @@ void Reads::on_timer(Read& read) {
   if (read.stage == Stage::kWantsPermit) return fetch_large_page(read);
   if (read.stage == Stage::kFollowing) return resume(read);
   if (context_.router.may_hedge(read.tries)) return fetch(read);
-  set_timer(read, now + Router::kHedgeRetry);
+  set_timer(read, context_.router.next_hedge_try(read.tries));
 }
 
 void Reads::refuse(Read& read, const Refusal& refusal) {

@@ -10,7 +10,11 @@ constexpr Duration kProbation = 100ms;
 // Hedges may add a tenth to the fetches, after a burst that covers the loss of a replica.
 constexpr int kHedgeCost = 10;
 constexpr int kHedgeBurst = 2000 * kHedgeCost;
-constexpr Duration kAlwaysHedgeAfter = 100ms;
+// Beyond that a fetch is sent again only if its replica has fallen silent, or after so long that it must be
+// lost.
+constexpr Duration kSilence = 100ms;
+constexpr Duration kAlwaysHedgeAfter = 2s;
+constexpr Duration kHedgeRetry = 4ms;
 constexpr Duration kLargeAnswerTime = 40ms;
 constexpr size_t kLargeAnswerBytes = 256 * kKiB;
 
@@ -60,7 +64,7 @@ Address Router::choose(const ShardState& shard, const Tries& tries, bool hot) {
 
 Time Router::fetch(wire::Fetch& request, Token token, Tries& tries, bool hot) {
   const ShardState& shard = feed_.state().shard(request.shard);
-  if (shard.replicas.empty()) return env_.now + kAlwaysHedgeAfter;
+  if (shard.replicas.empty()) return env_.now + kSilence;
   tries.replica = choose(shard, tries, hot);
   tries.sent_at = env_.now;
   if (tries.count == 0) tries.first_sent_at = env_.now;
@@ -76,6 +80,7 @@ Time Router::fetch(wire::Fetch& request, Token token, Tries& tries, bool hot) {
 
 void Router::on_reply(const wire::FetchReply& reply, Tries& tries) {
   if (reply.status == wire::FetchStatus::kUnavailable) return;
+  if (hedge_credit_ < 0) heard_[reply.route.replica] = env_.now;
   const Duration took = env_.now - tries.sent_at;
   if (reply.route.replica != tries.replica) {
     if (tries.timeouts > 0) patience_.observe(patience_.wait() + took);  // The hedge was needless.
@@ -87,9 +92,20 @@ void Router::on_reply(const wire::FetchReply& reply, Tries& tries) {
   if (reply.items.size() < kLargeAnswerBytes) patience_.observe(took);
 }
 
+bool Router::is_silent(Address replica) const {
+  const auto found = heard_.find(replica);
+  return found == heard_.end() || env_.now - found->second >= kSilence;
+}
+
+Time Router::next_hedge_try(const Tries& tries) const {
+  return env_.now + std::max(kHedgeRetry, (env_.now - tries.sent_at) / 4);
+}
+
 bool Router::may_hedge(Tries& tries) {
   slow_.try_emplace(tries.replica, env_.now + kProbation);
-  if (hedge_credit_ < -kHedgeBurst && env_.now - tries.sent_at < kAlwaysHedgeAfter) return false;
+  const Duration waited = env_.now - tries.sent_at;
+  if (hedge_credit_ < -kHedgeBurst && waited < (is_silent(tries.replica) ? kSilence : kAlwaysHedgeAfter))
+    return false;
   hedge_credit_ = std::max(hedge_credit_ - kHedgeCost, -kHedgeBurst - kHedgeCost);
   ++hedges_;
   ++tries.timeouts;

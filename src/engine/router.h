@@ -36,6 +36,8 @@ class Router {
   // Whether a fetch that has timed out should be sent again now. When everything is slow, doing so for all
   // would only make it slower.
   [[nodiscard]] bool may_hedge(Tries& tries);
+  // When to ask that again, after a no.
+  Time next_hedge_try(const Tries& tries) const;
   // Whether to go on to another replica at once after a useless answer, and not wait for the timer.
   static bool may_hurry(const Tries& tries) { return tries.count - tries.timeouts <= kQuickTries; }
   Time retry_time(const Tries& tries) const { return tries.sent_at + patience_.wait(tries.timeouts); }
@@ -43,20 +45,20 @@ class Router {
 
   void describe(Health& health) const;
 
-  static constexpr Duration kHedgeRetry = 4ms;
-
  private:
   static constexpr int kQuickTries = 3;
 
   Address choose(const ShardState& shard, const Tries& tries, bool hot);
   bool is_usable(Address replica);
+  bool is_silent(Address replica) const;
 
   Env& env_;
   const Feed& feed_;
   const bool through_relays_;
   Patience patience_{3ms, 200ms};
-  boost::unordered_flat_map<Address, Time> slow_;  // With when each gets its next chance.
-  int hedge_credit_ = 0;                           // Below zero once some has been spent.
+  boost::unordered_flat_map<Address, Time> slow_;   // With when each gets its next chance.
+  boost::unordered_flat_map<Address, Time> heard_;  // When each last answered. Kept only while hedging.
+  int hedge_credit_ = 0;                            // Below zero once some has been spent.
   uint64_t fetches_ = 0;
   uint64_t hedges_ = 0;
 };

@@ -278,7 +278,7 @@ void Scans::poll() {
   slots_.fire_timers(now, [&](Scan& scan) { on_timer(scan); });
   parts_.fire_timers(now, [&](Part& part) {
     if (context_.router.may_hedge(part.tries)) return fetch(part);
-    parts_.set_timer(part, now + Router::kHedgeRetry);
+    parts_.set_timer(part, context_.router.next_hedge_try(part.tries));
   });
 }
 

@@ -92,6 +92,7 @@ struct FetchReply {
   SeqNum last_trimmed;
   SeqNum id_seq;      // The kept record with the request ID, or zero.
   bool more = false;  // Forward: the snapshot has more. Backward: it may have.
+  bool from_disk = false;
   Bytes items;
 };
 

@@ -44,9 +44,23 @@ TEST(LogReads, RecentBatchesNeverWait) {
   EXPECT_EQ(rig.log->read(rig.written[0].location(), bytes), Lookup::kWait);
 }
 
+TEST(LogReads, ABootLoadsTheRecentBatchesAgainUntilNewOnesNeedTheMemory) {
+  Rig rig(1, {.segment_bytes = 32 * kKiB, .recent_bytes = 256 * kKiB});
+  rig.fill(1000, 1000);
+  rig.restart();
+  rig.world.run_for(1s);
+  EXPECT_FALSE(rig.log->in_memory(rig.written[0].location()));
+  for (size_t i = 850; i < 1000; ++i) EXPECT_EQ(rig.read(rig.written[i]), Lookup::kReady);
+  EXPECT_EQ(rig.metric("log_disk_reads_total"), 0);
+  rig.fill(300, 1000);
+  EXPECT_EQ(rig.metric("log_warm_bytes"), 0);
+  EXPECT_TRUE(rig.holds_all());
+}
+
 TEST(LogReads, AScanReadsAhead) {
   Rig rig(1, {});
   rig.fill(5000, 500);
+  rig.options.recent_bytes = 0;
   rig.restart();
   EXPECT_TRUE(rig.holds_all());
   EXPECT_LT(rig.log->loads_finished(), 10);

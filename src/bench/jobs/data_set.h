@@ -20,10 +20,13 @@ class DataSet {
   // The count of records is rounded up to whole tags.
   explicit DataSet(const Settings& settings)
       : prefix_(text(kTagPrefix, "fill/", settings.name, '/')),
+        common_tag_(settings.common_tag ? text(kTagPrefix, "all/", settings.name) : ""),
         per_tag_(std::min(settings.records_per_tag, settings.records)),
         tags_((settings.records + per_tag_ - 1) / per_tag_) {}
 
   const std::string& prefix() const { return prefix_; }
+  // The further tag of every record, or empty.
+  Bytes common_tag() const { return common_tag_; }
   uint64_t tags() const { return tags_; }
   uint64_t records_per_tag() const { return per_tag_; }
   uint64_t records() const { return tags_ * per_tag_; }
@@ -49,6 +52,7 @@ class DataSet {
   static constexpr uint64_t kTagsInTurn = 100'000;
 
   std::string prefix_;
+  std::string common_tag_;
   uint64_t per_tag_;
   uint64_t tags_;
 };

@@ -39,8 +39,9 @@ class FillFunction final : public Function {
     const DataSet::Place place = tasks_.data.place_of(*record);
     tag_ = tasks_.data.tag_name(place.tag);
     const Name id = DataSet::id_of(place.index);
-    call_ = send(*route_.channel, client::Append{.tag = tag_.view(), .id = id.view()}, due,
-                 [this](const AppendReply& reply) { on_appended(reply); });
+    const Bytes also = tasks_.data.common_tag();
+    const client::Append append{.tag = tag_.view(), .id = id.view(), .also = {&also, also.empty() ? 0U : 1U}};
+    call_ = send(*route_.channel, append, due, [this](const AppendReply& reply) { on_appended(reply); });
     return true;
   }
 

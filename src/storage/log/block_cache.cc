@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <ranges>
 
 namespace metalog::wal {
 namespace {
@@ -9,7 +10,8 @@ namespace {
 constexpr size_t kMaxRunning = 128;
 constexpr size_t kMaxLoadingBlocks = 16384;
 constexpr uint64_t kMaxRunBlocks = 32;
-constexpr size_t kMaxOpenFiles = 32;
+constexpr size_t kMaxOpenFiles = 256;
+constexpr size_t kMaxOpensAtOnce = kMaxOpenFiles / 4;
 
 }  // namespace
 
@@ -43,6 +45,8 @@ void BlockCache::forget_damage(uint64_t block) {
   frames_.erase(found);
 }
 
+bool BlockCache::is_congested() const { return frames_.size() - settled_.size() > kMaxRunning; }
+
 void BlockCache::poll() {
   for (; is_overfull() && !shared_.rounds.is_recent(settled_.front().used_round); settled_.pop_front()) {
     frames_.erase(settled_.front().block);
@@ -74,33 +78,57 @@ void BlockCache::start_runs() {
     const Run& run = runs_.front();
     const auto found = files_.find(run.segment.id);
     if (found != files_.end() && run.segment.end != 0) {
-      found->second.last_use = reads_total_;
+      found->second.last_use = ++file_uses_;
       start(run, found->second.file);
     } else {
-      return open(run.segment);
+      return open_files();
     }
   }
 }
 
-// If the file is missing, or the segment has been freed, the first run's blocks count as bad.
-void BlockCache::open(const Segment& segment) {
+// In a large log nearly every scattered read is of another file, so one job opens those of many runs.
+void BlockCache::open_files() {
+  const auto openings = std::make_shared<std::vector<Opening>>(1, Opening{runs_.front().segment});
+  for (const Run& run : runs_ | std::views::take(kMaxOpenFiles)) {
+    if (openings->size() == kMaxOpensAtOnce) break;
+    const auto is_same = [&](const Opening& opening) { return opening.segment.id == run.segment.id; };
+    if (!files_.contains(run.segment.id) && std::ranges::none_of(*openings, is_same)) {
+      openings->push_back({run.segment});
+    }
+  }
   opening_ = true;
   Disk& disk = shared_.env.disk();
-  auto file = std::make_shared<Result<std::shared_ptr<File>>>();
-  disk.start_job([&disk, file, segment] { *file = disk.open(file_name(segment.file), {.direct = true}); },
-                 [this, file, segment] {
-                   opening_ = false;
-                   if (!*file && file->failure().error_number != ENOENT) return shared_.fail(file->failure());
-                   if (!*file || segment.end == 0 || shared_.catalog.find(segment.id) == nullptr) {
-                     finish(runs_.front());
-                     return runs_.pop_front();
-                   }
-                   if (files_.size() >= kMaxOpenFiles) {
-                     files_.erase(std::ranges::min_element(
-                         files_, {}, [](const auto& entry) { return entry.second.last_use; }));
-                   }
-                   files_[segment.id] = {**file, reads_total_};
-                 });
+  disk.start_job(
+      [&disk, openings] {
+        for (Opening& opening : *openings)
+          opening.file = disk.open(file_name(opening.segment.file), {.direct = true});
+      },
+      [this, openings] { on_opened(*openings); });
+}
+
+// If its file is missing, or its segment has been freed, the first run's blocks count as bad. The other runs
+// get there in their turn.
+void BlockCache::on_opened(const std::vector<Opening>& openings) {
+  opening_ = false;
+  for (const auto& [segment, file] : openings) {
+    const bool is_first = &segment == &openings.front().segment;
+    if (file && segment.end != 0 && shared_.catalog.find(segment.id) != nullptr) {
+      keep_open(segment.id, *file);
+    } else if (is_first && !file && file.failure().error_number != ENOENT) {
+      return shared_.fail(file.failure());
+    } else if (is_first) {
+      finish(runs_.front());
+      runs_.pop_front();
+    }
+  }
+}
+
+void BlockCache::keep_open(SegmentId segment, std::shared_ptr<File> file) {
+  if (files_.size() >= kMaxOpenFiles) {
+    files_.erase(
+        std::ranges::min_element(files_, {}, [](const auto& entry) { return entry.second.last_use; }));
+  }
+  files_[segment] = {std::move(file), ++file_uses_};
 }
 
 void BlockCache::start(const Run& run, const std::shared_ptr<File>& file) {

@@ -19,6 +19,8 @@ class BlockCache {
 
   // The payload stays until two polls have passed.
   Lookup get(uint64_t block, const char*& payload);
+  // Or is loading it.
+  bool has(uint64_t block) const { return frames_.contains(block); }
   // Lets go of a block that `get` found damaged.
   void forget_damage(uint64_t block);
   void close(SegmentId segment) { files_.erase(segment); }
@@ -26,6 +28,7 @@ class BlockCache {
   // How many blocks this turn has added to the loads.
   size_t misses() const { return missed_.size(); }
   bool is_loading() const { return !waves_.empty() || !missed_.empty(); }
+  bool is_congested() const;
   bool is_overfull() const { return settled_.size() > capacity_blocks_; }
   void poll();
   void describe(Health& health) const;
@@ -58,9 +61,16 @@ class BlockCache {
     uint64_t last_use = 0;
   };
 
+  struct Opening {
+    Segment segment;
+    Result<std::shared_ptr<File>> file;
+  };
+
   void form_wave();
   void start_runs();
-  void open(const Segment& segment);
+  void open_files();
+  void on_opened(const std::vector<Opening>& openings);
+  void keep_open(SegmentId segment, std::shared_ptr<File> file);
   void start(const Run& run, const std::shared_ptr<File>& file);
   static void fill(const Run& run, const Blocks& buffer);
   void finish(const Run& run);
@@ -76,6 +86,7 @@ class BlockCache {
   size_t running_ = 0;
   std::vector<std::shared_ptr<Blocks>> free_buffers_;
   std::map<SegmentId, OpenFile> files_;
+  uint64_t file_uses_ = 0;
   bool opening_ = false;
 
   uint64_t reads_total_ = 0;

@@ -4,6 +4,7 @@
 
 #include "storage/log/keeper.h"
 #include "storage/log/scratch.h"
+#include "storage/log/warm_tail.h"
 
 namespace metalog::wal {
 namespace {
@@ -18,6 +19,7 @@ class SegmentedLog final : public Log {
       : shared_(std::move(shared)),
         space_(shared_, recovered),
         writer_(shared_, space_, recovered.next_segment),
+        warm_tail_(shared_),
         cache_(shared_, shared_.options.cache_bytes - table_cache_bytes()),
         repairs_(shared_),
         keeper_(shared_, space_, writer_, cache_, repairs_) {}
@@ -114,8 +116,15 @@ class SegmentedLog final : public Log {
     return result;
   }
 
+  bool in_memory(Location location) const override {
+    for (uint64_t block = block_of(location.position); block < blocks_for(end_of(location)); ++block) {
+      if (recent_block(block) == nullptr && !cache_.has(block)) return false;
+    }
+    return true;
+  }
+
   void prefetch(Location location) const override {
-    const char* block = writer_.recent_block(block_of(location.position));
+    const char* block = recent_block(block_of(location.position));
     if (block == nullptr) return;
     const size_t begin = location.position % kPayloadBytes;
     const size_t end = std::min(kPayloadBytes, begin + std::min<size_t>(location.size_bytes, 512));
@@ -131,6 +140,7 @@ class SegmentedLog final : public Log {
   bool congested() const override {
     return writer_.unsynced_bytes() > std::clamp(shared_.options.recent_bytes / 8, 64 * kKiB, 16 * kMiB);
   }
+  bool reads_congested() const override { return cache_.is_congested(); }
   bool full() const override { return space_.full(writer_.unsynced_bytes()); }
   uint64_t stored_bytes() const override { return shared_.catalog.size_bytes() + writer_.unsynced_bytes(); }
 
@@ -139,6 +149,7 @@ class SegmentedLog final : public Log {
     scratch_.poll();
     Time wake = writer_.poll();
     wake = std::min(wake, advance_round());
+    warm_tail_.poll(writer_.written_bytes());
     cache_.poll();
     wake = std::min(wake, keeper_.poll());
     return std::min(wake, space_.poll());
@@ -149,6 +160,7 @@ class SegmentedLog final : public Log {
     health.gauge("log_segments", "Segments in the log.", shared_.catalog.all().size());
     health.gauge("log_full", "1 while the log has no room for records.", full() ? 1 : 0);
     writer_.describe(health);
+    warm_tail_.describe(health);
     cache_.describe(health);
     repairs_.describe(health);
   }
@@ -156,8 +168,13 @@ class SegmentedLog final : public Log {
  private:
   size_t table_cache_bytes() const { return shared_.options.cache_bytes / 4; }
 
+  const char* recent_block(uint64_t block) const {
+    const char* payload = writer_.recent_block(block);
+    return payload != nullptr ? payload : warm_tail_.find(block);
+  }
+
   Lookup find_payload(uint64_t block, Location wanted, const char*& payload) {
-    payload = writer_.recent_block(block);
+    payload = recent_block(block);
     if (payload != nullptr) return Lookup::kReady;
     const Lookup result = cache_.get(block, payload);
     if (result != Lookup::kDamaged) return result;
@@ -183,7 +200,7 @@ class SegmentedLog final : public Log {
         if (++blocks > window_blocks) return;
         if (blocks == window_blocks / 2) read_ahead_marks_[shard] = batch->first;
         const char* payload = nullptr;
-        cache_.get(block, payload);
+        if (recent_block(block) == nullptr) cache_.get(block, payload);
       }
     }
     read_ahead_marks_.erase(shard);
@@ -212,6 +229,7 @@ class SegmentedLog final : public Log {
   Shared shared_;
   Space space_;
   Writer writer_;
+  WarmTail warm_tail_;
   BlockCache cache_;
   Repairs repairs_;
   Keeper keeper_;

@@ -70,6 +70,8 @@ class Log {
   // The batch that begins at `first`, which is inside the span. kDamaged also if none begins there.
   // It reads ahead.
   virtual Lookup read_batch(ShardId shard, Offset first, Batch& batch, uint64_t& position) = 0;
+  // Whether `read` would start no load.
+  virtual bool in_memory(Location location) const = 0;
   // A hint that `read` will follow shortly.
   virtual void prefetch(Location location) const = 0;
   virtual uint64_t loads_finished() const = 0;
@@ -84,6 +86,8 @@ class Log {
   virtual uint64_t durable_position() const = 0;
   // Too much is waiting for the disk. Appends are still taken, but the caller should hold back.
   virtual bool congested() const = 0;
+  // More reads are wanted than the disk takes at once.
+  virtual bool reads_congested() const = 0;
   // Records should be refused. Room remains for the small entries and index files that a trim needs.
   virtual bool full() const = 0;
   virtual uint64_t stored_bytes() const = 0;

@@ -22,6 +22,7 @@ class SegmentFile {
  public:
   static Result<SegmentFile> open(Disk& disk, FileId id);
 
+  Blocks read(const Segment& segment, uint64_t first, size_t count);
   Result<SegmentHeader> header(ClusterId cluster);
   // The whole batches before the first bad block, or before `end_block`.
   std::vector<Placement> scan(const Segment& segment, uint64_t end_block);
@@ -39,7 +40,6 @@ class SegmentFile {
  private:
   explicit SegmentFile(std::shared_ptr<File> file) : file_(std::move(file)) {}
 
-  Blocks read(const Segment& segment, uint64_t first, size_t count);
   Buffer read_payloads(const Segment& segment, uint64_t first, uint64_t end, BlockKind kind);
   Status write(const Segment& segment, uint64_t first, Bytes payloads, BlockKind kind);
 

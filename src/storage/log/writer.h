@@ -35,6 +35,7 @@ class Writer {
   SegmentId first_open() const { return open_ < images_.size() ? images_[open_]->segment.id : next_segment_; }
 
   uint64_t end_position() const { return end_position_; }
+  uint64_t written_bytes() const { return written_bytes_total_; }
   uint64_t unsynced_bytes() const { return unsynced_bytes_; }
 
   Time poll();

@@ -6,13 +6,21 @@ namespace metalog::storage {
 namespace {
 
 constexpr size_t kMaxRequests = 20'000;
+// Each load makes all who await the disk look again, and they keep their blocks in the cache meanwhile. So
+// more than it takes to keep the disk busy only get in each other's way.
+constexpr size_t kMaxLoading = 16;
 // After these the engine is better off with another replica.
 constexpr Duration kCutPatience = 100ms;
+constexpr Duration kQueuePatience = 1s;
 constexpr Duration kDiskPatience = 5s;
 constexpr uint64_t kFarBehindEntries = 20'000;
 // An answer is cut short at this size, and none is made for a peer that has much more to collect.
 constexpr uint32_t kMaxAnswerBytes = wire::kPageBytes;
 constexpr size_t kMaxBacklogBytes = 8 * size_t{kMaxAnswerBytes};
+
+std::pair<Address, uint64_t> key_of(const wire::Fetch& fetch) {
+  return {fetch.route.engine, fetch.route.token};
+}
 
 }  // namespace
 
@@ -23,7 +31,8 @@ void Fetcher::refuse(Context& context, Address from, const wire::Fetch& fetch) {
 void Fetcher::add(Address from, const wire::Fetch& fetch) {
   ++context_.counters.fetches;
   const bool far_behind = ledger_.end().length + kFarBehindEntries < ledger_.ordering().ordered.length;
-  if (fresh_.size() + held_.size() >= kMaxRequests || (far_behind && fetch.upto > ledger_.through())) {
+  if (fresh_.size() + held_.size() + queue_.size() >= kMaxRequests ||
+      (far_behind && fetch.upto > ledger_.through())) {
     return refuse(context_, from, fetch);
   }
   context_.index.prefetch(ledger_.shard(), fetch.tag, {fetch.after, fetch.upto, fetch.limit, fetch.backward});
@@ -34,30 +43,66 @@ void Fetcher::add(Address from, const wire::Fetch& fetch) {
 }
 
 void Fetcher::poll() {
-  if (fresh_.empty() && held_.empty()) return;
+  if (fresh_.empty() && held_.empty() && queue_.empty()) return;
   const bool settled = std::exchange(seen_through_, ledger_.through()) != ledger_.through();
   const bool learned = std::exchange(seen_news_, ledger_.links().news()) != ledger_.links().news();
   const bool loaded = std::exchange(seen_loads_, context_.loads_finished()) != context_.loads_finished();
   std::erase_if(held_, [&](Request& request) { return resume(request, settled || learned, loaded); });
+  work_off_queue();
   for (Request& request : fresh_) {
     if (serve(request)) continue;
     ++context_.counters.fetches_held;
-    context_.wake_at(request.arrived + kCutPatience);
-    held_.push_back(std::move(request));
+    keep(std::move(request));
   }
   fresh_.clear();
 }
 
+void Fetcher::keep(Request request) {
+  context_.wake_at(std::max(context_.env.now, request.arrived + kCutPatience));
+  if (request.awaits != Awaits::kTurnAtDisk) return held_.push_back(std::move(request));
+  // An engine that waits sends its fetch again, and one answer does for both.
+  const auto key = key_of(request.fetch);
+  const auto is_twin = [&](const Request& held) {
+    return held.awaits == Awaits::kDisk && key_of(held.fetch) == key;
+  };
+  if (std::ranges::none_of(held_, is_twin) && queued_.insert(key).second)
+    queue_.push_back(std::move(request));
+}
+
+void Fetcher::work_off_queue() {
+  while (!queue_.empty()) {
+    const bool expired = context_.due(queue_.front().arrived + kQueuePatience);
+    if (!expired && loading_ >= kMaxLoading) return;
+    Request request = std::move(queue_.front());
+    queue_.pop_front();
+    queued_.erase(key_of(request.fetch));
+    if (expired) {
+      refuse(context_, request.from, request.fetch);
+    } else if (!serve(request)) {
+      keep(std::move(request));
+    }
+  }
+}
+
 bool Fetcher::resume(Request& request, bool advanced, bool loaded) {
   if ((request.awaits == Awaits::kCut ? advanced : loaded) && serve(request)) return true;
+  if (request.awaits == Awaits::kTurnAtDisk) {
+    keep(std::move(request));
+    return true;
+  }
   if (!context_.due(request.arrived + (request.awaits == Awaits::kCut ? kCutPatience : kDiskPatience))) {
     return false;
   }
+  loading_ -= request.awaits == Awaits::kDisk ? 1 : 0;
   refuse(context_, request.from, request.fetch);
   return true;
 }
 
 bool Fetcher::serve(Request& request) {
+  const bool was_loading = request.awaits == Awaits::kDisk;
+  loading_ -= was_loading ? 1 : 0;
+  const bool is_primary = ledger_.ordering().primary == context_.env.self;
+  may_load_ = was_loading || (loading_ < kMaxLoading && (is_primary || !context_.log.reads_congested()));
   const wire::Fetch& fetch = request.fetch;
   const Trims& trims = context_.state().trims();
   const Reach reach = history_.reach(fetch.tag);
@@ -72,17 +117,20 @@ bool Fetcher::serve(Request& request) {
                          .clear = {ledger_.ordering().epoch, reach.clear},
                          .open_links = reach.open_links,
                          .trim_index = trims.index,
-                         .trimmed_before = trims.before};
+                         .trimmed_before = trims.before,
+                         .from_disk = was_loading || request.awaits == Awaits::kTurnAtDisk};
   items_.clear();
   const SeqNum snapshot = std::min(fetch.upto, reach.through);
   const Lookup lookup =
       fetch.tag == kWholeShard ? answer_shard(fetch, snapshot, reply) : answer_tag(request, snapshot, reply);
-  if (lookup == Lookup::kWait) {
-    request.awaits = Awaits::kDisk;
+  // When the disks are busy every fetch is slow and is tried everywhere. Only one replica should do the work.
+  if (lookup == Lookup::kWait && (may_load_ || is_primary)) {
+    request.awaits = may_load_ ? Awaits::kDisk : Awaits::kTurnAtDisk;
+    loading_ += may_load_ ? 1 : 0;
     return false;
   }
   const bool large = items_.size() > 64 * kKiB;
-  if (lookup == Lookup::kDamaged || (large && context_.env.backlog_bytes(request.from) > kMaxBacklogBytes)) {
+  if (lookup != Lookup::kReady || (large && context_.env.backlog_bytes(request.from) > kMaxBacklogBytes)) {
     refuse(context_, request.from, fetch);
     return true;
   }
@@ -152,6 +200,7 @@ Lookup Fetcher::read_postings(const wire::Fetch& fetch) {
   for (const Posting& posting : postings_) {
     if (total_bytes > fetch.limit_bytes) break;
     total_bytes += posting.location.size_bytes;
+    if (!may_load_ && !context_.log.in_memory(posting.location)) return Lookup::kWait;
     context_.log.prefetch(posting.location);
     stored_.emplace_back();
   }

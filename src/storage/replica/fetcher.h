@@ -1,6 +1,9 @@
 // Answers a replica's fetches. They wait for the end of the turn, when the newest cuts are settled, and
-// longer if they need a later cut or the disk.
+// longer if they need a later cut or the disk. Only a few use the disk at a time, and the others queue.
 #pragma once
+
+#include <deque>
+#include <set>
 
 #include "storage/replica/tag_history.h"
 #include "wire/shard.h"
@@ -18,7 +21,7 @@ class Fetcher {
   static void refuse(Context& context, Address from, const wire::Fetch& fetch);
 
  private:
-  enum class Awaits : uint8_t { kNothing, kCut, kDisk };
+  enum class Awaits : uint8_t { kNothing, kCut, kDisk, kTurnAtDisk };
 
   struct Request {
     Address from{};
@@ -31,6 +34,8 @@ class Fetcher {
   // These return whether the request is done with.
   bool serve(Request& request);
   bool resume(Request& request, bool advanced, bool loaded);
+  void keep(Request request);
+  void work_off_queue();
 
   Lookup answer_tag(const Request& request, SeqNum snapshot, wire::FetchReply& reply);
   Lookup answer_id(const Request& request, SeqNum snapshot, wire::FetchReply& reply);
@@ -46,6 +51,10 @@ class Fetcher {
   TagHistory history_;
   std::vector<Request> fresh_;
   std::vector<Request> held_;
+  size_t loading_ = 0;  // Those of `held_` that await the disk.
+  std::deque<Request> queue_;
+  std::set<std::pair<Address, uint64_t>> queued_;  // Their engines and tokens.
+  bool may_load_ = true;                           // Of the request being served.
   SeqNum seen_through_;
   uint64_t seen_news_ = 0;
   uint64_t seen_loads_ = 0;
