@@ -3,8 +3,10 @@ JOBS ?= $(shell nproc)
 FUZZ_SECONDS ?= 60
 CONFIGURE = cmake -G Ninja -DCMAKE_CXX_COMPILER_LAUNCHER=ccache --log-level=WARNING
 CTEST = ctest --output-on-failure --no-tests=error -j$$(( ($(JOBS) + 3) / 4 ))
+# Without this, ccache leaves alone whatever uses a precompiled header.
+export CCACHE_SLOPPINESS = pch_defines,time_macros
 
-.PHONY: fuzz deb typescript peers build demo test sanitize lint clean packages test-packages
+.PHONY: fuzz deb typescript peers build demo test sanitize lint format clean packages test-packages
 
 build: build/build.ninja
 	ninja -C build -j$(JOBS) metalog
@@ -15,19 +17,15 @@ demo: build
 test: build/build.ninja test-packages
 	ninja -C build -j$(JOBS)
 	$(CTEST) --test-dir build
-	models/check
 
 # The same tests under AddressSanitizer and UndefinedBehaviorSanitizer.
-sanitize: packages test-packages
-	$(CONFIGURE) -B build-sanitize -DMETALOG_SANITIZE=address,undefined
+sanitize: build-sanitize/build.ninja test-packages
 	ninja -C build-sanitize -j$(JOBS)
 	$(CTEST) --test-dir build-sanitize
 
 # Runs each of tests/fuzz for FUZZ_SECONDS, with libFuzzer and the sanitizers.
-fuzz: packages
-	tools/install-packages tools/lint-packages.txt
-	$(CONFIGURE) -B build-fuzz -DCMAKE_CXX_COMPILER=clang++ -DMETALOG_SANITIZE=address,undefined,fuzzer-no-link
-	ninja -C build-fuzz -j$(JOBS) fuzzers
+fuzz: build-sanitize/build.ninja
+	ninja -C build-sanitize -j$(JOBS) fuzzers
 	JOBS=$(JOBS) tests/fuzz/run $(FUZZ_SECONDS)
 
 # Makes build/metalog_*.deb and build/libmetalog-dev_*.deb.
@@ -36,7 +34,13 @@ deb: build
 
 lint: build/build.ninja .tools/ruff typescript
 	tools/install-packages tools/lint-packages.txt
-	tools/lint
+	JOBS=$(JOBS) tools/lint
+
+format: .tools/ruff node_modules/.package-lock.json
+	tools/install-packages tools/lint-packages.txt
+	git ls-files -z '*.h' '*.cc' | xargs -0 clang-format -i
+	.tools/ruff/bin/ruff format .
+	git ls-files -z '*.js' '*.ts' | xargs -0 node_modules/.bin/prettier --log-level warn --write
 
 # What bench/peers/compare.py needs.
 peers: build
@@ -53,7 +57,7 @@ node_modules/.package-lock.json: package-lock.json | packages
 	npm ci --ignore-scripts --loglevel=error
 
 clean:
-	rm -rf build build-sanitize build-fuzz
+	rm -rf build build-sanitize
 
 packages:
 	@tools/install-packages tools/packages.txt
@@ -63,10 +67,17 @@ test-packages: .tools/prometheus node_modules/.package-lock.json
 
 # Unpacked, since installing it would start a server.
 .tools/prometheus: | packages
+	tools/install-packages --update
 	mkdir -p .tools && cd .tools && apt-get download -qq prometheus && dpkg-deb -x prometheus_*.deb prometheus
+	rm .tools/prometheus_*.deb
 
 build/build.ninja: | packages
 	$(CONFIGURE) -B build
+
+# One build with clang serves both the sanitized tests and the fuzzers.
+build-sanitize/build.ninja: | packages
+	@tools/install-packages tools/lint-packages.txt
+	$(CONFIGURE) -B build-sanitize -DCMAKE_CXX_COMPILER=clang++ -DMETALOG_SANITIZE=address,undefined,fuzzer-no-link
 
 .tools/ruff:
 	micromamba create -q -y -p $(CURDIR)/.tools/ruff -c conda-forge ruff

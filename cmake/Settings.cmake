@@ -25,6 +25,8 @@ endif()
 set(OPENSSL_USE_STATIC_LIBS ON)
 find_package(Threads REQUIRED)
 
+include(${CMAKE_CURRENT_LIST_DIR}/Precompiled.cmake)
+
 # Builds the calling folder's sources as the library metalog_NAME. Further arguments are what it links.
 function(metalog_library name)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
@@ -32,6 +34,7 @@ function(metalog_library name)
   target_include_directories(metalog_${name} PUBLIC
     $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src> $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
   target_link_libraries(metalog_${name} PUBLIC ${ARGN})
+  metalog_use_precompiled(metalog_${name} standard)
 endfunction()
 
 # Builds the calling folder's sources as the GoogleTest program NAME_test.
@@ -42,7 +45,9 @@ function(metalog_test name)
   add_executable(${name}_test ${sources})
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
-  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST PROPERTIES LABELS ${name} TIMEOUT 900)
+  metalog_use_precompiled(${name}_test gmock)
+  gtest_discover_tests(${name}_test NO_PRETTY_VALUES DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 120
+    PROPERTIES LABELS ${name} TIMEOUT 900)
 endfunction()
 
 # Runs the calling folder's test_*.py with Debian's Python, which sees the packages that apt installs.
