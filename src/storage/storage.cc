@@ -21,7 +21,9 @@ class Storage final : public Actor, private Feed::Listener {
         feed_(env, {options.seeds, HintLevel::kAttempts}, *this),
         context_{env, feed_, *log_, *index_},
         checkpointer_(context_, kSegmentsPerCheckpoint * options.log.segment_bytes,
-                      [this] { return save(); }) {}
+                      [this] { return save(); }) {
+    index_->on_upcoming([&log = *log_](Location record) { log.prefetch(record); });
+  }
 
   void receive(Address from, const Message& message) override {
     if (const auto fetch = message.as<wire::Fetch>()) {

@@ -77,6 +77,10 @@ class FileIndex final : public Index {
     if (known(id)) prefetcher_.hint_range(shards_[id].space, tag, range);
   }
 
+  void on_upcoming(std::function<void(Location)> upcoming) override {
+    prefetcher_.on_upcoming(std::move(upcoming));
+  }
+
   uint64_t loads_finished() const override { return cache_.loads_finished(); }
 
   bool wants_checkpoint() const override {

@@ -70,6 +70,8 @@ class Index {
   // Hints that `add` or `find_id`, and that `find`, will follow shortly. They pay when given in batches.
   virtual void prefetch(ShardId shard, const TagKey& tag) const = 0;
   virtual void prefetch(ShardId shard, const TagKey& tag, const PostingRange& range) const = 0;
+  // Before a hinted `find`, this is told of the records that the hints probably lead to.
+  virtual void on_upcoming(std::function<void(Location)> upcoming) = 0;
   virtual uint64_t loads_finished() const = 0;
 
   // A checkpoint makes all that was added so far durable, together with the caller's own state. One runs

@@ -45,15 +45,17 @@ void Prefetcher::fetch_for_ranges() {
   fetch_entries(ranges_, [&](const Table& table, const Table::Entry& entry, const PostingRange& range) {
     if (entry.newest.last <= range.after) return false;
     table.prefetch_posting(entry.newest.head);
-    if (range.backward && range.limit == 1) return true;
-    walks_.push_back({&table, entry.newest.head, range.after});
-    return false;
+    const bool latest = range.backward && range.limit == 1;
+    walks_.push_back({&table, entry.newest.head, range.after, latest});
+    return latest;
   });
   while (!walks_.empty()) {
     size_t kept = 0;
     for (Walk walk : walks_) {
-      walk.posting =
-          walk.table->posting(walk.posting).seq > walk.after ? walk.table->previous(walk.posting) : 0;
+      const Posting posting = walk.table->posting(walk.posting);
+      if (posting.seq <= walk.after) continue;
+      upcoming_(posting.location);
+      walk.posting = walk.only_one ? 0 : walk.table->previous(walk.posting);
       if (walk.posting == 0) continue;
       walk.table->prefetch_posting(walk.posting);
       walks_[kept++] = walk;

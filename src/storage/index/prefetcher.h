@@ -15,6 +15,8 @@ class Prefetcher {
     save(ranges_, {space, tag, range});
   }
 
+  void on_upcoming(std::function<void(Location)> upcoming) { upcoming_ = std::move(upcoming); }
+
   // Each uses up the hints of its kind.
   void before_add() {
     if (!tags_.empty()) fetch_for_adds();
@@ -36,6 +38,7 @@ class Prefetcher {
     const Table* table;
     uint32_t posting;
     SeqNum after;
+    bool only_one;
   };
 
   void save(std::vector<Hint>& hints, const Hint& hint);
@@ -49,6 +52,7 @@ class Prefetcher {
   std::vector<Hint> tags_;
   std::vector<Hint> ranges_;
   std::vector<Walk> walks_;
+  std::function<void(Location)> upcoming_ = [](Location) {};
 };
 
 }  // namespace metalog::tag_index
