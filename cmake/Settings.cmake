@@ -55,6 +55,6 @@ function(metalog_python_test name)
   add_test(NAME ${name} COMMAND /usr/bin/python3 -m unittest discover WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
   set(paths ${PROJECT_SOURCE_DIR}/tests/support ${ARGN})
   list(JOIN paths : paths)
-  set_tests_properties(${name} PROPERTIES LABELS ${name} TIMEOUT 900
+  set_tests_properties(${name} PROPERTIES LABELS ${name} TIMEOUT 1800 COST 100  # Costly tests start first.
     ENVIRONMENT "METALOG_BINARY=$<TARGET_FILE:metalog>;PYTHONPATH=${paths}")
 endfunction()

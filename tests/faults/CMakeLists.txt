@@ -2,7 +2,7 @@
 function(fault_test name script)
   add_test(NAME Faults.${name}
     COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/${script} --binary $<TARGET_FILE:metalog> ${ARGN})
-  set_tests_properties(Faults.${name} PROPERTIES LABELS faults TIMEOUT 900 RESOURCE_LOCK real_cluster)
+  set_tests_properties(Faults.${name} PROPERTIES LABELS faults TIMEOUT 900 PROCESSORS 3 COST 20)
 endfunction()
 
 set(short --rate 1500 --keep 3000 --longest 1.5)
