@@ -143,6 +143,8 @@ bool Appends::settle(Append& append) {
     return true;
   }
   answer.seq = run->first_seq + (answer.ordinal - run->first);
+  if (FullIndex* full = reads_.full_index(); full != nullptr && answer.status == AppendStatus::kAppended)
+    full->keep(answer.seq, run->time_ms, append.records.view());
   on_numbered(append);
   return true;
 }

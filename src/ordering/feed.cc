@@ -14,6 +14,7 @@ constexpr Duration kReportCopyInterval = wire::kReportInterval * 4 / 5;
 Feed::Feed(Env& env, const FeedOptions& options, Listener& listener)
     : env_(env),
       listener_(listener),
+      index_kind_(options.index),
       follower_(env, *this),
       hints_(follower_.state()),
       upstream_(env, options.seeds, options.hints, options.use_relays),
@@ -29,7 +30,10 @@ bool Feed::receive(Address from, const Message& message) {
       if (const auto piece = message.as<wire::SnapshotPiece>()) follower_.on_piece(from, *piece);
       return true;
     case wire::HintsDown::kType:
-      if (const auto hints = message.as<wire::HintsDown>()) hints_.add(hints->stretches);
+      if (const auto hints = message.as<wire::HintsDown>()) {
+        hints_.add(hints->stretches);
+        listener_.on_hints(hints->stretches);
+      }
       return true;
     case wire::FenceReply::kType:
       if (auto reply = message.as<wire::FenceReply>()) on_fence_reply(from, std::move(*reply));

@@ -8,6 +8,7 @@
 #include "actor/env.h"
 #include "storage/index/index.h"
 #include "storage/log/log.h"
+#include "wire/feed.h"
 
 namespace metalog {
 
@@ -15,6 +16,7 @@ struct StorageOptions {
   std::vector<Member> seeds;
   LogOptions log;
   IndexOptions index;
+  IndexKind engine_index{};
 };
 
 std::unique_ptr<Actor> make_storage(Env& env, const StorageOptions& options);

@@ -1,0 +1,57 @@
+"""A fresh local cluster to measure."""
+
+import json
+import shlex
+import subprocess
+import tempfile
+import tomllib
+import urllib.request
+from collections import defaultdict
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+ROOT = Path(__file__).resolve().parents[2]
+
+
+@dataclass
+class Cluster:
+    metalog: Path
+    folder: Path
+
+    def run(self, command: str) -> str:
+        arguments = [str(self.metalog), *shlex.split(command), "--dir", str(self.folder)]
+        return subprocess.run(arguments, check=True, stdout=subprocess.PIPE, text=True).stdout
+
+    def bench(self, flags: str) -> dict[str, Any]:
+        result: dict[str, Any] = json.loads(self.run(f"bench {flags} --json"))
+        return result
+
+    def urls(self, role: str) -> list[str]:
+        nodes = tomllib.loads((self.folder / "cluster.toml").read_text())["node"]
+        return [f"http://{node['http']}" for node in nodes if node["role"] == role]
+
+    def metrics(self, role: str) -> dict[str, float]:
+        """Each metric's sum over the role's nodes and loops."""
+        sums: dict[str, float] = defaultdict(float)
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        for url in self.urls(role):
+            with opener.open(f"{url}/metrics") as answer:
+                for line in answer.read().decode().splitlines():
+                    if line and not line.startswith("#"):
+                        name, value = line.rsplit(" ", 1)
+                        sums[name.partition("{")[0].removeprefix("metalog_")] += float(value)
+        return sums
+
+
+@contextmanager
+def fresh_cluster(metalog: Path, data: Path, up: str) -> Iterator[Cluster]:
+    with tempfile.TemporaryDirectory(dir=data) as folder:
+        cluster = Cluster(metalog, Path(folder))
+        try:
+            cluster.run(f"up {up}")
+            yield cluster
+        finally:
+            cluster.run("down")
