@@ -13,7 +13,7 @@ def index(up: Up, routing: str, counts: tuple[int, ...]) -> Iterator[str]:
     for engines in counts:
         rate = 30_000 * min(engines, 16)
         shape = f"--engines {engines} --storage-loops {rate // 150_000 + 1} {SMALL}"
-        for kind in ("none", "fingerprints", "everything"):
+        for kind in ("none", "fingerprints", "own", "everything"):
             with up(f"{shape} --set engine.index={kind} --set engine.hinted_records_per_read=1000") as cluster:
                 result = cluster.bench(f"--rate {rate} --threads {rate // 100_000 + 1} {routing} {TIMES}")
                 engine = cluster.metrics("engine")

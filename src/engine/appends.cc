@@ -145,6 +145,9 @@ bool Appends::settle(Append& append) {
   answer.seq = run->first_seq + (answer.ordinal - run->first);
   if (FullIndex* full = reads_.full_index(); full != nullptr && answer.status == AppendStatus::kAppended)
     full->keep(answer.seq, run->time_ms, append.records.view());
+  if (answer.status == AppendStatus::kAppended && context_.feed.index_kind() == IndexKind::kOwnAppends) {
+    reads_.learn_append(append.tag, answer.claim.length - 1, answer.seq, run->time_ms, append.records.view());
+  }
   on_numbered(append);
   return true;
 }

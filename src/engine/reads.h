@@ -28,6 +28,9 @@ class Reads {
   void check(Token append, const TagKey& tag, Bytes id, Time deadline);
   std::vector<Check>& checks() { return checks_; }
 
+  // Tells the index of an append that is ordered at this offset, so that the next read need not fetch it.
+  void learn_append(const TagKey& tag, Offset offset, SeqNum seq, uint64_t time_ms, Bytes records);
+
   void prefetch_tag(Bytes tag) {
     const TagKey key = tag_key(context_.env.cluster, tag);
     full_ ? full_->prefetch(key) : index_.prefetch_entry(key);
@@ -114,6 +117,7 @@ class Reads {
   std::vector<Token> watching_;
   std::vector<Token> woken_;
   std::vector<Check> checks_;
+  Buffer appended_;
   size_t waiting_ = 0;
 
   uint64_t started_ = 0;

@@ -39,7 +39,7 @@ constexpr Setting choice(Bytes key, std::span<const Bytes> names, auto field) {
 
 constexpr std::array<Bytes, 2> kLocalTransports{"tcp", "unix"};
 constexpr std::array<Bytes, 2> kDiskBackends{"uring", "threads"};
-constexpr std::array<Bytes, 3> kIndexKinds{"fingerprints", "none", "everything"};
+constexpr std::array<Bytes, 4> kIndexKinds{"fingerprints", "none", "everything", "own"};
 constexpr std::array<Bytes, 3> kRelayUses{"nothing", "metalog", "everything"};
 
 #define FIELD(path) ([](auto& config) -> auto& { return config.path; })
