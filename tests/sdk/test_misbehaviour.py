@@ -74,6 +74,16 @@ class WithCluster(unittest.TestCase):
         first, second, third = asyncio.run(overfill())
         self.assertEqual((first, second, third.code), (0, 0, "overloaded"))
 
+    def test_a_burst_past_the_window_waits_and_holds_no_waiter_up(self):
+        async def burst():
+            async with metalog.AsyncClient(self.endpoint, timeout=120, silence_limit=60) as client:
+                waiters = asyncio.gather(*(client.read("last", wait=600) for _ in range(5000)))
+                appended = await asyncio.gather(*(client.append("a", b"") for _ in range(10_000)))
+                await client.append("last", b"")
+                return len({seq for seq, _ in appended}), {page.records[0].seq for page in await waiters}
+
+        self.assertEqual(asyncio.run(burst()), (10_000, {10_001}))
+
     def test_twins_agree_on_concurrent_steps(self):
         seen = []
 

@@ -19,7 +19,16 @@ class Waiter(Protocol):
 
 
 class Operation:
-    __slots__ = ("deadline", "failures", "last_error", "maybe_applied", "request", "sent_at", "waiter")
+    __slots__ = (
+        "deadline",
+        "failures",
+        "in_window",
+        "last_error",
+        "maybe_applied",
+        "request",
+        "sent_at",
+        "waiter",
+    )
 
     def __init__(self, request: Request[Any], waiter: Waiter, deadline: float) -> None:
         self.request = request
@@ -27,6 +36,7 @@ class Operation:
         self.deadline = deadline
         self.sent_at = 0.0
         self.failures = 0
+        self.in_window = False
         self.maybe_applied = False
         self.last_error: MetalogError | None = None
 

@@ -6,6 +6,7 @@ and calls `tick` at `alarm`.
 
 import heapq
 import math
+from collections import deque
 from collections.abc import Callable
 from typing import Any
 
@@ -16,6 +17,9 @@ from ._settings import Settings
 from .errors import MetalogError, client_closed, error_for
 from .request import Request
 
+# A larger burst would outlast its attempts' timeouts, and its retries would then crowd out its answers.
+# The rest waits here. Blocking reads don't count, since they may take any time.
+_WINDOW = 4096
 _PING, _TRIAL = 1, 2
 _PING_REQUEST = request.read(upto=0, limit=0)  # Needs no other node.
 _TRIAL_REQUEST = request.tail()  # Needs the quorum.
@@ -32,6 +36,8 @@ class Session:
         self._fails_over = settings.retry and len(self._engines) > 1
         self._last_number = _TRIAL
         self._resting: list[tuple[float, int, int, Operation]] = []  # Time, number, next engine.
+        self._queued: deque[Operation] = deque()
+        self._in_window = 0
         self._first_deadline = math.inf
         self._pending = 0
         self._pending_bytes = 0
@@ -52,9 +58,17 @@ class Session:
         if deadline < self._first_deadline:
             self._first_deadline = deadline
             self._ring_by(deadline)
-        self._attempt(Operation(request, waiter, deadline), 0)
+        operation = Operation(request, waiter, deadline)
+        if request.wait:
+            self._attempt(operation, 0)
+        elif self._queued or self._in_window >= _WINDOW:
+            self._queued.append(operation)
+        else:
+            self._admit(operation)
 
     def flush(self) -> None:
+        while self._queued and self._in_window < _WINDOW:
+            self._admit(self._queued.popleft())
         for engine in self._engines:
             if engine.link:
                 engine.link.flush()
@@ -68,6 +82,8 @@ class Session:
                 self._fail(operation, error)
         while self._resting:
             self._fail(self._resting.pop()[-1], error)
+        while self._queued:
+            self._fail(self._queued.pop(), error)
 
     def on_established(self, link: Link) -> None:
         link.established = True
@@ -113,6 +129,14 @@ class Session:
 
     def _links(self) -> list[Link]:
         return [engine.link for engine in self._engines if engine.link]
+
+    def _admit(self, operation: Operation) -> None:
+        operation.in_window = True
+        self._in_window += 1
+        if operation.waiter.done():
+            self._release(operation)
+        else:
+            self._attempt(operation, 0)
 
     def _attempt(self, operation: Operation, first: int) -> None:
         engine: Engine | None = self._engines[0]
@@ -253,7 +277,14 @@ class Session:
             self._ring_by(due)
 
     def _expire(self) -> None:
-        first = min((entry[-1].deadline for entry in self._resting), default=math.inf)
+        queued, self._queued = self._queued, deque()
+        for operation in queued:
+            if self.now >= operation.deadline:
+                self._time_out(operation, "it was queued behind other operations")
+            else:
+                self._queued.append(operation)
+        unsent = [*self._queued, *(entry[-1] for entry in self._resting)]
+        first = min((operation.deadline for operation in unsent), default=math.inf)
         for link in self._links():
             for number, operation in list(link.operations.items()):
                 if self.now >= operation.deadline:
@@ -282,5 +313,6 @@ class Session:
     def _release(self, operation: Operation) -> bool:
         """Returns whether anyone still waits for it."""
         self._pending -= 1
+        self._in_window -= operation.in_window
         self._pending_bytes -= len(operation.request.body)
         return not operation.waiter.done()
