@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Starts run.py on every host of a list. This folder, the list and the binary must be at the same paths there."""
+"""Starts run.py on every host of a list. The scripts, the list and the binary need the same paths there."""
 
 import argparse
 import shlex
@@ -19,7 +19,9 @@ def launch(hosts: Path, start: str, arguments: list[str]) -> bool:
 
 
 def main() -> int:
-    parser = argparse.ArgumentParser(description=__doc__, epilog="Other arguments go to run.py.", allow_abbrev=False)
+    parser = argparse.ArgumentParser(
+        description=__doc__, epilog="Other arguments go to run.py.", allow_abbrev=False
+    )
     parser.add_argument("--hosts", type=Path, required=True)
     parser.add_argument("--start", default="ssh {host}", help="runs a shell command on {host} (%(default)s)")
     own, others = parser.parse_known_args()

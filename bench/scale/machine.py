@@ -11,7 +11,7 @@ import subprocess
 import time
 import tomllib
 import urllib.request
-from collections import Counter
+from collections import defaultdict
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from pathlib import Path
@@ -73,7 +73,14 @@ class Machine:
         self.config = self.folder / "cluster.toml"
         self._write_config(identity)
         self.all_nodes = [
-            Node(n["name"], n["role"], n["address"].split(":")[0], n["address"], n["http"], "pinned_shards" in n)
+            Node(
+                n["name"],
+                n["role"],
+                n["address"].split(":")[0],
+                n["address"],
+                n["http"],
+                "pinned_shards" in n,
+            )
             for n in tomllib.loads(self.config.read_text())["node"]
         ]
         self.nodes = [node for node in self.all_nodes if node.host == self.host]
@@ -94,7 +101,9 @@ class Machine:
         text = re.sub(r'(?m)^id = ".*"', f'id = "{identity}"', self.config.read_text())
         text = re.sub(r'(?m)^name = "(engine\d+)"', r'\g<0>\nsocket = "\1.sock"', text)
         if arguments.own_shard:
-            domains = {n["domain"]: n["address"] for n in tomllib.loads(text)["node"] if n["role"] == "storage"}
+            domains = {
+                n["domain"]: n["address"] for n in tomllib.loads(text)["node"] if n["role"] == "storage"
+            }
             text += _own_shard_nodes(address.split(":")[0] for address in list(domains.values())[:3])
         self.config.write_text(text)
 
@@ -173,7 +182,7 @@ class Machine:
 
     def metrics(self, node: Node) -> dict[str, float]:
         """Summed over its loops. Empty if it doesn't answer."""
-        sums: dict[str, float] = Counter()
+        sums: dict[str, float] = defaultdict(float)
         for name, value in re.findall(r"(?m)^(\w+)(?:\{.*\})? (\S+)$", self._get(node, "/metrics") or ""):
             sums[name.removeprefix("metalog_")] += float(value)
         return dict(sums)

@@ -4,11 +4,21 @@ import json
 import socket
 import struct
 import time
+from dataclasses import dataclass
 from typing import Any
 
 _SIZE = struct.Struct("<Q")
 _PATIENCE_S = 240
-_CLOCK_SAMPLES = 20
+_CLOCK_SAMPLES = 12
+
+
+@dataclass(frozen=True)
+class Clock:
+    """How a machine's clock compares with the chair's."""
+
+    round_trip_s: float  # The median.
+    behind_s: float
+    error_s: float
 
 
 def _send(peer: socket.socket, data: bytes) -> None:
@@ -70,14 +80,13 @@ class Meeting:
                 _send(peer, values)
         return list(json.loads(values if self.is_chair else _receive(self._peers[0])))
 
-    def compare_clocks(self) -> tuple[float, float]:
-        """The median round trip to the chair, and a bound on how far the two clocks differ, in seconds."""
+    def compare_clocks(self) -> Clock:
         if self.is_chair:
             for peer in self._peers:
                 for _ in range(_CLOCK_SAMPLES):
                     _send(peer, repr(time.time()).encode())
                     _receive(peer)
-            return 0, 0
+            return Clock(0, 0, 0)
         chair = self._peers[0]
         samples = []
         _receive(chair)
@@ -86,6 +95,9 @@ class Meeting:
             _send(chair, b"")
             theirs = float(_receive(chair))
             after = time.time()
-            samples.append((after - before, max(theirs - before, after - theirs)))
+            samples.append((after - before, theirs - (before + after) / 2))
         _send(chair, b"")
-        return sorted(samples)[len(samples) // 2][0], min(error for _, error in samples)
+        samples.sort()
+        return Clock(
+            round_trip_s=samples[len(samples) // 2][0], behind_s=samples[0][1], error_s=samples[0][0] / 2
+        )

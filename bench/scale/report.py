@@ -18,11 +18,19 @@ def _sum_by(usages: list[Json], key: str) -> Json:
     return {
         group: {
             "count": len(rates),
-            "sum": {name: round(sum(rate.get(name, 0) for rate in rates), 3) for name in rates[0]},
+            "sum": {name: round(sum(rate.get(name, 0) for rate in rates), 3) for name in set().union(*rates)},
             "most": {name: round(max(rate.get(name, 0) for rate in rates), 3) for name in rates[0]},
         }
         for group, rates in groups.items()
     }
+
+
+def _round_trips_under_load(machines: list[Json]) -> Json:
+    samples: dict[str, list[float]] = defaultdict(list)
+    for machine in machines:
+        samples[machine["roles"]] += machine["echoes"]
+    quantiles = {roles: statistics.quantiles(ms, n=100) for roles, ms in samples.items() if len(ms) > 1}
+    return {roles: {"p50": round(ms[49], 1), "p99": round(ms[98], 1)} for roles, ms in quantiles.items()}
 
 
 def _merge_loads(machine: Machine, gathered: Path) -> Json:
@@ -35,12 +43,17 @@ def _merge_loads(machine: Machine, gathered: Path) -> Json:
 
 def make_report(machine: Machine, gathered: Path) -> Json:
     parts = [json.loads(path.read_text()) for path in sorted(gathered.glob("*/part.json"))]
-    notes = {name: max(part["notes"].get(name, 0) for part in parts) for part in parts for name in part["notes"]}
+    notes = {
+        name: max(part["notes"].get(name, 0) for part in parts) for part in parts for name in part["notes"]
+    }
     report = {
-        "arguments": {key: value for key, value in vars(machine.arguments).items() if not isinstance(value, Path)},
+        "arguments": {
+            key: value for key, value in vars(machine.arguments).items() if not isinstance(value, Path)
+        },
         "tls": machine.arguments.secret_file is not None,
         "cores": sum(part["cores"] for part in parts),
         "round_trip_ms": round(1000 * statistics.median(part["round_trip_s"] for part in parts), 2),
+        "loaded_round_trip_ms": _round_trips_under_load([part["machine"] for part in parts]),
         "clock_error_ms": round(1000 * max(part["clock_error_s"] for part in parts), 2),
         "events": parts[0]["events"],
         "notes": notes,
@@ -51,7 +64,8 @@ def make_report(machine: Machine, gathered: Path) -> Json:
     }
     if histories := [str(path) for path in gathered.glob("*/*.history.*")]:
         checked = machine.ask("check", "--partial", *histories)
-        report["history"] = (checked.stdout + checked.stderr).strip()
+        verdict = (checked.stdout + checked.stderr).strip()
+        report["history"] = f"history, with clocks within {report['clock_error_ms']} ms: {verdict}"
         if checked.returncode != 0:
             report["failures"].append("the history breaks a promise")
     return report
@@ -67,7 +81,9 @@ def _latency_line(name: str, latencies: Json) -> str:
 
 
 def _load_lines(name: str, load: Json) -> list[str]:
-    counts = ", ".join(f"{key} {load[key]}" for key in ("functions", "wrong_answers", "errors", "shed", "retries"))
+    counts = ", ".join(
+        f"{key} {load[key]}" for key in ("functions", "wrong_answers", "errors", "shed", "retries")
+    )
     lines = [f"{name}: {load['steps_per_s']:.0f}/s, {counts}, within limits: {load['within_limits']}"]
     lines += [*load["wrong_examples"], _latency_line("all", load)]
     for window in load["windows"] if len(load["windows"]) > 1 else []:
@@ -77,36 +93,51 @@ def _load_lines(name: str, load: Json) -> list[str]:
     return lines
 
 
+def _means(usage: Json) -> dict[str, float]:
+    return {name: value / usage["count"] for name, value in usage["sum"].items()}
+
+
 def _cpu_lines(report: Json) -> list[str]:
-    steps = sum(load["steps_per_s"] for name, load in report["loads"].items() if name.startswith("steps")) or 1
+    steps = (
+        sum(load["steps_per_s"] for name, load in report["loads"].items() if name.startswith("steps")) or 1
+    )
     lines = []
     for role, usage in report["roles"].items():
-        cores, each = usage["sum"]["process_cpu_seconds_total"], usage["count"]
+        cores = usage["sum"]["process_cpu_seconds_total"]
+        each = _means(usage)
         lines.append(
-            f"{each:4} {role:10}{1e6 * cores / steps:6.1f} us a step, {cores:6.1f} cores, busiest "
-            f"{usage['most']['process_cpu_seconds_total']:.2f}; each {usage['sum']['loop_turns_total'] / each:.0f} "
-            f"turns/s, {usage['sum']['socket_writes_total'] / each:.0f} writes/s, "
-            f"{usage['sum']['socket_sent_bytes_total'] / each / 1e6:.1f} MB/s out"
+            f"{usage['count']:4} {role:10}{1e6 * cores / steps:6.1f} us a step, {cores:6.1f} cores, busiest "
+            f"{usage['most']['process_cpu_seconds_total']:.2f}; each {each['loop_turns_total']:.0f} turns/s, "
+            f"{each['socket_writes_total']:.0f} writes/s, {each['socket_sent_bytes_total'] / 1e6:.1f} MB/s"
         )
     cores = sum(usage["sum"]["process_cpu_seconds_total"] for usage in report["roles"].values())
     lines.append(f"     servers   {1e6 * cores / steps:6.1f} us a step, {cores:6.1f} cores")
     for roles, usage in report["machines"].items():
-        each = {name: value / usage["count"] for name, value in usage["sum"].items()}
+        each = _means(usage)
         lines.append(
-            f"{usage['count']:4} machines ({roles}): each {each['busy_seconds_total']:.2f} cores busy, busiest "
+            f"{usage['count']:4} machines ({roles}): each {each['busy_seconds_total']:.2f} cores busy, most "
             f"{usage['most']['busy_seconds_total']:.2f}, {each['stolen_seconds_total']:.2f} stolen, "
             f"{each['sent_packets_total']:.0f} packets/s, {each['resent_packets_total']:.0f} resent"
         )
     return lines
 
 
+def _traffic_line(report: Json) -> str:
+    sums = {name: value for usage in report["roles"].values() for name, value in usage["sum"].items()}
+    names = "engine_reads engine_fetches engine_refetches engine_hedges engine_resent_appends storage_fetches"
+    names += " relay_merged_fetches storage_refused_appends sequencer_cuts shard_failovers"
+    return "each second: " + ", ".join(f"{name} {sums.get(f'{name}_total', 0):.0f}" for name in names.split())
+
+
 def describe(report: Json) -> str:
     lines = [
-        f"{report['cores']} cores, round trip {report['round_trip_ms']} ms, clocks within "
-        f"{report['clock_error_ms']} ms, TLS {report['tls']}. Latencies are p50/p99/p99.9/max in ms."
+        f"{report['cores']} cores, round trip {report['round_trip_ms']} ms, "
+        f"TLS {report['tls']}. Latencies are p50/p99/p99.9/max in ms."
     ]
     for name, load in report["loads"].items():
         lines += _load_lines(name, load)
     lines += _cpu_lines(report)
+    lines.append(f"round trips under load, in ms, from: {report['loaded_round_trip_ms']}")
+    lines.append(_traffic_line(report))
     lines += [f"{name}: {value:.2f}" for name, value in report["notes"].items()]
     return "\n".join([*lines, report.get("history", "no history"), *report["failures"][:10]])

@@ -8,6 +8,7 @@ import argparse
 import io
 import json
 import os
+import re
 import shutil
 import signal
 import statistics
@@ -17,8 +18,9 @@ import threading
 import time
 from pathlib import Path
 
+from echo import answer_echoes, round_trips_ms
 from machine import Machine, wait_until, whole_machine_counters
-from meeting import Meeting
+from meeting import Clock, Meeting
 from report import Json, describe, make_report
 from scenarios import SCENARIOS, Run
 
@@ -27,7 +29,9 @@ _LEAD_TIME_S = 3  # For the generators to connect.
 
 
 def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
+    )
     add = parser.add_argument
     add("scenario", choices=SCENARIOS)
     add("--hosts", type=Path, required=True, help="as for `metalog config`, with every host's roles")
@@ -75,11 +79,20 @@ class Usage(threading.Thread):
     def _sample(self, second: float) -> list[tuple[float, dict[str, float]]]:
         self._run.at(second)
         machine = self._run.machine
-        return [(time.time(), whole_machine_counters())] + [(time.time(), machine.metrics(n)) for n in machine.nodes]
+        return [(time.time(), whole_machine_counters())] + [
+            (time.time(), machine.metrics(n)) for n in machine.nodes
+        ]
 
     def run(self) -> None:
         machine = self._run.machine
-        first, last = self._sample(-0.5), self._sample(machine.arguments.seconds - 0.5)
+        first = self._sample(-0.5)
+        others = [
+            host
+            for host in machine.hosts_with("relay") or machine.hosts_with("storage")
+            if host != machine.host
+        ]
+        echoes = round_trips_ms(others or [machine.host], self._run.begin + machine.arguments.seconds - 0.6)
+        last = self._sample(machine.arguments.seconds - 0.5)
         whole, *rates = (
             {
                 name: (value - before.get(name, 0)) / (end - start) if name.endswith("_total") else value
@@ -87,7 +100,11 @@ class Usage(threading.Thread):
             }
             for (start, before), (end, after) in zip(first, last, strict=True)
         )
-        self.machine = {"roles": ", ".join(sorted({node.role for node in machine.nodes})), "rates": whole}
+        self.machine = {
+            "roles": ", ".join(sorted({node.role for node in machine.nodes})),
+            "rates": whole,
+            "echoes": echoes,
+        }
         # A count that fell is a restarted node's.
         self.nodes = [
             {"role": node.role, "rates": rate}
@@ -100,7 +117,9 @@ def failures_of(run: Run) -> list[str]:
     machine = run.machine
     failures = [f"a load failed on {machine.host}" for load in run.loads if load.wait() != 0]
     run.meeting.share(None)
-    return failures + [f"{n.name} has exited" for n in machine.nodes if n.process and n.process.poll() is not None]
+    return failures + [
+        f"{n.name} has exited" for n in machine.nodes if n.process and n.process.poll() is not None
+    ]
 
 
 def scan_log(machine: Machine) -> tuple[float, list[str]]:
@@ -113,13 +132,30 @@ def scan_log(machine: Machine) -> tuple[float, list[str]]:
     return round(result["records_read_per_s"] * result["seconds"]), []
 
 
+def correct_histories(machine: Machine, before: Clock, after: Clock) -> float:
+    """Puts their times on the chair's clock, taking the drift to be steady. Returns the error left."""
+    shift_ns = int(1e9 * (before.behind_s + after.behind_s) / 2)
+    error_s = abs(after.behind_s - before.behind_s) / 2 + max(before.error_s, after.error_s)
+
+    def shift(call: re.Match[bytes]) -> bytes:
+        return b"%s %d %d" % (call[1], int(call[2]) + shift_ns, int(call[3]) + shift_ns)
+
+    for path in machine.out.glob("*.history.*"):
+        header, _, calls = path.read_bytes().partition(b"\n")
+        calls = re.sub(rb"(?m)^(append|read|trim) (\d+) (\d+)", shift, calls)
+        path.write_bytes(b"%s\nclock_error %d\n%s" % (header, int(error_s * 1e9) + 1, calls))
+    return error_s
+
+
 def perform(machine: Machine, meeting: Meeting) -> None:
     arguments = machine.arguments
     bring_up(machine, meeting)
     meeting.share(None)
-    round_trip_s, clock_error_s = meeting.compare_clocks()
-    round_trip_ms = round(1000 * statistics.median(meeting.share(round_trip_s)), 2)
-    run = Run(machine, meeting, meeting.share(time.time())[0] + _LEAD_TIME_S + arguments.warmup, round_trip_ms)
+    clock = meeting.compare_clocks()
+    round_trip_ms = round(1000 * statistics.median(meeting.share(clock.round_trip_s)), 2)
+    run = Run(
+        machine, meeting, meeting.share(time.time())[0] + _LEAD_TIME_S + arguments.warmup, round_trip_ms
+    )
     usage = Usage(run)
     usage.start()
     try:
@@ -133,10 +169,10 @@ def perform(machine: Machine, meeting: Meeting) -> None:
         run.notes["records_scanned"], gaps = scan_log(machine)
         failures += gaps
     meeting.share(None)
-    for path in machine.out.glob("*.history.*"):
-        header, _, calls = path.read_bytes().partition(b"\n")
-        path.write_bytes(b"%s\nclock_error %d\n%s" % (header, int(clock_error_s * 1e9) + 1, calls))
-    part = {"cores": os.cpu_count(), "round_trip_s": round_trip_s, "clock_error_s": clock_error_s}
+    clock_error_s = (
+        correct_histories(machine, clock, meeting.compare_clocks()) if arguments.history_sample else 0
+    )
+    part: Json = {"cores": os.cpu_count(), "round_trip_s": clock.round_trip_s, "clock_error_s": clock_error_s}
     part |= {"events": run.events, "notes": run.notes, "nodes": usage.nodes, "machine": usage.machine}
     (machine.out / "part.json").write_text(json.dumps({**part, "failures": failures}))
 
@@ -164,6 +200,7 @@ def main() -> int:
     machine = Machine(arguments)
     hosts = list(dict.fromkeys(machine.hosts_with("engine") + [node.host for node in machine.all_nodes]))
     meeting = Meeting(hosts, machine.host, _MEETING_PORT)
+    answer_echoes()
     try:
         perform(machine, meeting)
     finally:

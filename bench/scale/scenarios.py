@@ -88,7 +88,9 @@ class Run:
     def split(self, side: list[str], second: float, what: str, length: float = _OUTAGE_S) -> None:
         machine = self.machine
         rest = {node.host for node in machine.all_nodes} - set(side)
-        self.during(second, length, what, lambda: machine.cut_off_from(rest if machine.host in side else side))
+        self.during(
+            second, length, what, lambda: machine.cut_off_from(rest if machine.host in side else side)
+        )
         machine.heal()
 
     def destroy(self, host: str, second: float, what: str, length: float) -> None:
@@ -140,7 +142,9 @@ def hot_tag(run: Run) -> None:
         run.at(second)
         for engine in engines:
             engine.signal(signal.SIGSTOP)
-        for length, engine in zip(sorted(random.uniform(0.02, _OUTAGE_S) for _ in engines), engines, strict=True):
+        for length, engine in zip(
+            sorted(random.uniform(0.02, _OUTAGE_S) for _ in engines), engines, strict=True
+        ):
             run.at(second + length)
             engine.signal(signal.SIGCONT)
 
@@ -164,7 +168,9 @@ def lost_storage(run: Run) -> None:
     run.destroy(host, 4, "storage machine destroyed", 6)
     if run.meeting.is_chair:
         endpoint = machine.endpoint_of(machine.of_role("engine")[0])
-        wait_until("it is rebuilt", lambda: machine.ask("status", "--check", "--endpoint", endpoint).returncode == 0)
+        wait_until(
+            "it is rebuilt", lambda: machine.ask("status", "--check", "--endpoint", endpoint).returncode == 0
+        )
         run.notes["rebuilt_at_s"] = time.time() - run.begin
 
 

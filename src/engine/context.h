@@ -12,6 +12,8 @@ namespace metalog::engine {
 struct Context {
   const State& state() const { return feed.state(); }
   bool founded() const { return state().index() != MetaIndex(); }
+  // Without hints, what the index holds is out of date by the next cut.
+  bool hinted() const { return feed.upstream().hints() == HintLevel::kAll; }
   // Names the likeliest reason why a request reached its deadline.
   Refusal timed_out(const std::string& waiting_for) const {
     return {wire::ErrorCode::kUnavailable,

@@ -19,7 +19,7 @@ struct EngineOptions {
   RelayUse relay_use = RelayUse::kEverything;
   IndexKind index{};
   // It takes hints while the log gains fewer records than this for each of its own reads.
-  uint32_t hinted_records_per_read = 16;
+  uint32_t hinted_records_per_read = 64;
   // Whether a message that is sent once may arrive twice. If it can't, as on TCP, a shard's refusal of an
   // append that was sent once proves that it wasn't applied.
   bool network_repeats = true;

@@ -8,6 +8,7 @@ namespace metalog::engine {
 
 class HintDemand {
  public:
+  // With zero, only blocking reads bring hints.
   explicit HintDemand(uint32_t records_per_read) : records_per_read_(records_per_read) {}
 
   // Without hints, every cut of its shard would wake a blocking read.
@@ -20,7 +21,7 @@ class HintDemand {
   void review(Time now, SeqNum tail, bool has_waiters) {
     // The margin keeps an engine near the line from changing its mind in every period.
     const uint64_t affordable = (kFreeRecords + reads_ * records_per_read_) * (gains_ ? 5 : 4) / 4;
-    gains_ = waited_ || has_waiters || tail - period_tail_ <= affordable;
+    gains_ = waited_ || has_waiters || (records_per_read_ > 0 && tail - period_tail_ <= affordable);
     period_end_ = now + kPeriod;
     period_tail_ = tail;
     reads_ = 0;

@@ -113,7 +113,7 @@ bool Reads::index_may_answer(Read& read) {
   constexpr uint64_t kMaxHintsChecked = 4096;
   const bool recent =
       context_.state().shard(read.shard).ordered.length < entry->reach.clear + kMaxHintsChecked;
-  return recent && TagIndex::likely_has(*entry, read.query) &&
+  return recent && context_.hinted() && TagIndex::likely_has(*entry, read.query) &&
          snapshot_for(read, entry->reach, context_.state().tail());
 }
 
@@ -173,7 +173,8 @@ void Reads::keep_for_fence(Read& read, const wire::FetchReply& reply) {
     full_->keep_items(reply.items);
     read.fetched = full_->has(read.tag, read.query);
   } else if (reply.status == wire::FetchStatus::kOk && read.id.empty() && !read.query.upto &&
-             uses_index(read)) {
+             uses_index(read) && context_.hinted()) {
+    // The index keeps only the ordered part of a claim. With no hints, the fence would need the rest.
     const State& state = context_.state();
     const std::optional<Excerpt> excerpt = usable_excerpt(reply, read.query, false, state.trims());
     read.fetched =
@@ -219,7 +220,8 @@ void Reads::accept(Read& read, const wire::FetchReply& reply, const Excerpt& exc
     return fetch_large_page(read);
   }
   if (is_in_full_index(read)) full_->keep_items(excerpt.items);
-  if (read.id.empty() && !read.query.upto && uses_index(read))
+  const bool worth_keeping = context_.hinted() || reach.open_links || read.hot;
+  if (worth_keeping && read.id.empty() && !read.query.upto && uses_index(read))
     index_.learn(read.tag, read.query, excerpt, reach);
   deliver(read, excerpt, reach, snapshot);
 }

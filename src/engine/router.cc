@@ -41,6 +41,9 @@ bool Router::is_usable(Address replica) {
   return true;
 }
 
+// The engines of one relay agree, so that it can merge their fetches.
+uint64_t Router::hot_choice() { return relay() == Address() ? env_.random.next() : hash64(encoded(relay())); }
+
 // The primary comes first: it never lags its shard, its caches have just seen the tag, and primaries are
 // spread over the nodes already.
 Address Router::choose(const ShardState& shard, const Tries& tries, bool hot) {
@@ -50,7 +53,7 @@ Address Router::choose(const ShardState& shard, const Tries& tries, bool hot) {
   };
   size_t first = 0;
   if (tries.count == 0) {
-    first = hot ? env_.random.below(replicas.size()) : place_of(shard.primary);
+    first = hot ? hot_choice() % replicas.size() : place_of(shard.primary);
   } else {
     first = place_of(tries.replica) + (tries.answered ? 0 : 1);
   }
@@ -70,6 +73,10 @@ Time Router::fetch(wire::Fetch& request, Token token, Tries& tries, bool hot) {
   if (tries.count == 0) tries.first_sent_at = env_.now;
   tries.answered = false;
   ++tries.count;
+  // A hot tag gains a record between its fetch and its fence. The relay can put them in turn, a hop sooner.
+  const bool before_fence = request.min_through == SeqNum() && request.upto == SeqNum::max();
+  if (hot && before_fence && tries.count == 1 && relay() != Address())
+    request.min_through = wire::kThroughNextFence;
   request.route = {env_.self, tries.replica, token};
   env_.send(path_to(tries.replica, tries.timeouts), request);
   ++fetches_;

@@ -49,6 +49,7 @@ class Router {
   static constexpr int kQuickTries = 3;
 
   Address choose(const ShardState& shard, const Tries& tries, bool hot);
+  uint64_t hot_choice();
   bool is_usable(Address replica);
   bool is_silent(Address replica) const;
 

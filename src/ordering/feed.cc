@@ -35,6 +35,9 @@ bool Feed::receive(Address from, const Message& message) {
         listener_.on_hints(hints->stretches);
       }
       return true;
+    case wire::RelayLoad::kType:
+      if (const auto load = message.as<wire::RelayLoad>()) upstream_.on_load(from, load->engines);
+      return true;
     case wire::FenceReply::kType:
       if (auto reply = message.as<wire::FenceReply>()) on_fence_reply(from, std::move(*reply));
       return true;

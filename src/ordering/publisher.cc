@@ -40,6 +40,11 @@ bool Publisher::receive(Address from, const Message& message) {
 
 void Publisher::lost(Address peer) { subscribers_.erase(peer); }
 
+uint32_t Publisher::subscribed_engines() const {
+  return static_cast<uint32_t>(std::ranges::count_if(
+      subscribers_, [](const auto& item) { return role_of(item.first) == Role::kEngine; }));
+}
+
 void Publisher::subscribe(Address from, const wire::Subscribe& request) {
   if (request.hints > HintLevel::kAll) return;
   if (request.stream) {

@@ -41,6 +41,7 @@ class Publisher {
   // Call it last in a turn.
   Time poll();
   size_t subscribers() const { return subscribers_.size(); }
+  uint32_t subscribed_engines() const;
   // Whether any subscriber has lately asked for tags' fingerprints.
   bool tags_wanted() const { return env_.now < tags_wanted_until_; }
 

@@ -13,6 +13,7 @@ constexpr Duration kEntryPatience = 10ms;
 constexpr Duration kChallengePatience = 15ms;
 constexpr Duration kSparePatience = 30ms;
 constexpr Duration kStayAway = 2s;  // From the preferred relay, after leaving it.
+constexpr uint32_t kCrowd = 8;      // Fewer engines at a relay aren't worth a move.
 // When to go past the relays. While they answer but have no leader, the sequencers are most likely
 // electing one, and are better left alone.
 constexpr Duration kRelaysSilent = 80ms;
@@ -95,6 +96,18 @@ void Upstream::on_other_relay(Address relay, const wire::Update& update) {
   } else if (update.newest > newest_) {
     challenge(relay, update.newest, 0);
   }
+}
+
+// Hashing alone gives the busiest of 30 relays half as many engines again as the mean, and it sets the p99.
+void Upstream::on_load(Address relay, uint32_t engines) {
+  if (relays_.size() < 2 || current_ != relays_[0]) return;
+  if (relay == relays_[0]) engines_at_first_ = engines;
+  if (relay != relays_[1] || engines_at_first_ < std::max(engines + 2, kCrowd)) return;
+  // All of a crowded relay's engines hear the same, and only a few of them should go.
+  if (env_.now - switched_at_ < kStayAway || env_.random.below(engines_at_first_) != 0) return;
+  std::swap(relays_[0], relays_[1]);
+  engines_at_first_ = 0;
+  switch_to(relay, term_);
 }
 
 void Upstream::on_fence_reply(Address from, uint64_t round) {

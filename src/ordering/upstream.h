@@ -17,7 +17,9 @@ class Upstream {
 
   void set_members(const std::vector<Member>& members);
   void set_hints(HintLevel hints);
+  HintLevel hints() const { return hints_; }
   void on_update(Address from, const wire::Update& update);
+  void on_load(Address relay, uint32_t engines);
   void on_fence_reply(Address from, uint64_t round);
   void lost(Address peer);
   // An entry should come soon. If none does, the other publishers are asked how far they are.
@@ -65,6 +67,7 @@ class Upstream {
   std::vector<Address> sequencers_;
   std::vector<Address> relays_;  // In this node's order of preference.
   size_t spare_ = 0;
+  uint32_t engines_at_first_ = 0;
 
   Address current_{};
   Term term_;

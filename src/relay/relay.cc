@@ -22,8 +22,9 @@ class Relay final : public Actor, Feed::Listener {
   void receive(Address from, const Message& message) override {
     switch (message.type) {
       case wire::ShardAppend::kType:
-      case wire::Fetch::kType:
         return pass_request(from, message);
+      case wire::Fetch::kType:
+        return asks_for_fence(message) ? hold_for_fence(from, message) : pass_request(from, message);
       case wire::ShardAppendReply::kType:
       case wire::FetchReply::kType:
         return pass_reply(from, message);
@@ -37,12 +38,17 @@ class Relay final : public Actor, Feed::Listener {
       case wire::FenceRequest::kType:
         if (const auto request = message.as<wire::FenceRequest>()) await_fence(from, *request);
         return;
+      case wire::Subscribe::kType:
+        if (role_of(from) == Role::kEngine && feed_.connected())
+          env_.send(from, wire::RelayLoad{publisher_.subscribed_engines()});
+        [[fallthrough]];
       default:
         if (!feed_.receive(from, message)) publisher_.receive(from, message);
     }
   }
 
   Time poll() override {
+    release_fetches();
     merger_.end_turn();
     if (feed_.connected()) {
       publisher_.serve(feed_.upstream().term());
@@ -64,6 +70,7 @@ class Relay final : public Actor, Feed::Listener {
     if (!feed_.connected()) health.problem = "the relay can't reach a leading sequencer";
     health.gauge("relay_subscribers", "Engines and storage loops that follow the metalog here.",
                  publisher_.subscribers());
+    health.gauge("relay_engines", "The engines among them.", publisher_.subscribed_engines());
     health.gauge("relay_metalog_index", "The last metalog entry that it has applied.",
                  feed_.state().index().value);
     health.counter("relay_requests_total", "Appends and fetches passed on to replicas.", passed_);
@@ -77,6 +84,12 @@ class Relay final : public Actor, Feed::Listener {
     FenceTicket ticket;
     Address engine{};
     wire::FenceRequest request;
+  };
+
+  struct HeldFetch {
+    FenceTicket ticket;
+    Address engine{};
+    std::string body;
   };
 
   void on_entry_bytes(Bytes entry) override { publisher_.publish(entry); }
@@ -93,6 +106,25 @@ class Relay final : public Actor, Feed::Listener {
     }
     ++passed_;
     env_.send(route.replica, message);
+  }
+
+  static bool asks_for_fence(const Message& message) {
+    const auto fetch = message.as<wire::Fetch>();
+    return fetch && fetch->min_through == wire::kThroughNextFence;
+  }
+
+  void hold_for_fence(Address engine, const Message& message) {
+    if (fetches_.size() == kMaxWaitingFences) fetches_.pop_front();
+    fetches_.push_back({feed_.request_fence(), engine, std::string(message.body)});
+  }
+
+  // The tail is the one that answer_fences gives the engines in this turn.
+  void release_fetches() {
+    for (; !fetches_.empty() && fetches_.front().ticket <= feed_.fenced(); fetches_.pop_front()) {
+      wire::Fetch fetch = *decode<wire::Fetch>(fetches_.front().body);
+      fetch.min_through = feed_.state().tail();
+      pass_request(fetches_.front().engine, {wire::Fetch::kType, encoded(fetch)});
+    }
   }
 
   void pass_reply(Address from, const Message& message) {
@@ -126,6 +158,7 @@ class Relay final : public Actor, Feed::Listener {
   Publisher publisher_;
   FetchMerger merger_;
   std::deque<WaitingFence> fences_;
+  std::deque<HeldFetch> fetches_;
   uint64_t passed_ = 0;
   uint64_t merged_ = 0;
   uint64_t fence_requests_ = 0;

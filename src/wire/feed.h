@@ -44,6 +44,12 @@ struct Update {
   Bytes entries;  // (u32 size, entry)...
 };
 
+// From a relay that serves to an engine, just before its answer to a Subscribe.
+struct RelayLoad {
+  static constexpr uint8_t kType = 72;
+  uint32_t engines = 0;  // That subscribe there.
+};
+
 struct SnapshotPiece {
   static constexpr uint8_t kType = 67;
   MetaIndex index;

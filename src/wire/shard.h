@@ -56,6 +56,9 @@ struct ShardAppendReply {
   Ordinal ordinal;  // and this is the record.
 };
 
+// As a fetch's `min_through`, only toward a relay: it takes a fence, and puts that here.
+inline constexpr SeqNum kThroughNextFence = SeqNum::max();
+
 struct Fetch {
   static constexpr uint8_t kType = 34;
   Route route;

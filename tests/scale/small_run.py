@@ -18,7 +18,9 @@ from launch import launch  # noqa: E402
 
 SKIPPED = 77
 MACHINES = ["engine=2 relay"] * 3 + ["sequencer"] * 3 + ["storage"] * 3
-LOAD = "--shards 6 --own-shard --rate 600 --hot-rate 600 --functions 30 --warmup 1 --trim 30 --history-sample 1"
+LOAD = (
+    "--shards 6 --own-shard --rate 600 --hot-rate 600 --functions 30 --warmup 1 --trim 30 --history-sample 1"
+)
 
 
 def main() -> int:

@@ -71,7 +71,8 @@ ActorFactory SimCluster::factory(const Member& member) const {
                                     .retention = options_.retention,
                                     .rebuild_after = options_.rebuild_after,
                                     .snapshot_every_entries = options_.snapshot_every_entries,
-                                    .file_bytes = options_.metalog_file_bytes});
+                                    .file_bytes = options_.metalog_file_bytes,
+                                    .cuts_in_flight = options_.cuts_in_flight});
       case Role::kStorage:
         return make_storage(env, {.seeds = members, .log = options_.log, .index = options_.index});
       case Role::kRelay:
@@ -79,7 +80,8 @@ ActorFactory SimCluster::factory(const Member& member) const {
       default:
         return make_engine(env, {.seeds = members,
                                  .memory_bytes = options_.engine_memory_bytes,
-                                 .relay_use = options_.relay_use});
+                                 .relay_use = options_.relay_use,
+                                 .hinted_records_per_read = options_.hinted_records_per_read});
     }
   };
 }

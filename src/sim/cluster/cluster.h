@@ -27,10 +27,12 @@ struct ClusterOptions {
   Duration rebuild_after = 60s;
   uint64_t snapshot_every_entries = 100;
   size_t metalog_file_bytes = 64 * kKiB;
+  uint32_t cuts_in_flight = SequencerOptions().cuts_in_flight;
   LogOptions log{.segment_bytes = 64 * kKiB, .recent_bytes = 64 * kKiB, .cache_bytes = 4 * kMiB};
   IndexOptions index{.table_postings = 64, .cache_bytes = 256 * kKiB};
   size_t engine_memory_bytes = 16 * kMiB;
   RelayUse relay_use = RelayUse::kEverything;
+  uint32_t hinted_records_per_read = EngineOptions().hinted_records_per_read;
 };
 
 // Empty lists match everything.

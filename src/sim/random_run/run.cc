@@ -31,6 +31,7 @@ ClusterOptions draw_cluster(Random& random) {
   options.log.scrub_bytes_per_second = one_of<size_t>(random, {64, 1024}) * kKiB;
   options.index.table_postings = any_scale(random, 8, 1000);
   options.index.cache_bytes = one_of<size_t>(random, {16, 1024}) * kKiB;
+  if (random.chance(0.3)) options.hinted_records_per_read = 0;
   options.engine_memory_bytes = one_of<size_t>(random, {1, 16}) * kMiB;
   return options;
 }

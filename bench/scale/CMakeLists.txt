@@ -1,0 +1,2 @@
+add_executable(traffic_sim traffic_sim.cc)
+target_link_libraries(traffic_sim PRIVATE metalog_simcluster metalog_bench)

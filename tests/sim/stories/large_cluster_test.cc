@@ -1,0 +1,78 @@
+// What engines and relays do differently when there are many engines, far from the shards.
+#include "sim/stories/story.h"
+
+namespace metalog::sim {
+namespace {
+
+class LargeCluster : public Story {
+ protected:
+  LargeCluster() : Story({.engines = 3, .relays = 1, .hinted_records_per_read = 0}) {
+    network().options.min_delay = network().options.max_delay = 500us;
+    cluster.run_for(1s);
+  }
+
+  // Starts an append each 250 us, without waiting for the answers.
+  void keep_appending(int count, const std::string& home, const std::vector<std::string>& also = {}) {
+    for (int i = 0; i < count; ++i) {
+      engine(2).start(append_of(home, text("busy", ++ids_), {.also = also}));
+      cluster.run_for(250us);
+    }
+  }
+  double metric(Bytes name) { return engine(0).host().metric(name); }
+
+  const Read latest{.tag = tag, .limit = 1, .backward = true};
+
+ private:
+  int ids_ = 0;
+};
+
+TEST_F(LargeCluster, WithoutHintsAReadOnABusyShardTakesOneFetch) {
+  const SeqNum seq = append(tag, "only");
+  ASSERT_EQ(metric("engine_takes_hints"), 0);
+  const std::string neighbour = cluster.tag_on(0, "neighbour");
+  keep_appending(40, neighbour);
+  for (int i = 0; i < 10; ++i) {
+    const Pending read = engine(0).start(latest);
+    keep_appending(20, neighbour);
+    EXPECT_THAT(engine(0).await(read).seqs(), ElementsAre(seq));
+  }
+  EXPECT_EQ(metric("engine_refetches_total"), 0);
+}
+
+TEST_F(LargeCluster, ABlockingReadIsWokenWhileHintsAreStillOnTheirWay) {
+  const Pending read = engine(0).start(Read{.tag = tag, .wait = 3s});
+  const Answer appended = engine(1).append(tag, "first");
+  EXPECT_THAT(engine(0).await(read).seqs(), ElementsAre(appended.seq));
+  EXPECT_EQ(metric("engine_takes_hints"), 1);
+}
+
+TEST_F(LargeCluster, ATagThatAlwaysHasOpenLinksIsFetchedOnceForAllOfARelaysEngines) {
+  const auto read_on_two_engines = [&] {
+    engine(0).start(latest);
+    engine(0).start(latest);
+    engine(1).start(latest);
+    keep_appending(40, other_tag, {tag});
+  };
+  for (int i = 0; i < 3; ++i) read_on_two_engines();
+  const double refetches = metric("engine_refetches_total");
+  const double merged = cluster.relay(0).host().metric("relay_merged_fetches_total");
+  for (int i = 0; i < 10; ++i) read_on_two_engines();
+  EXPECT_EQ(metric("engine_refetches_total"), refetches);
+  EXPECT_GE(cluster.relay(0).host().metric("relay_merged_fetches_total"), merged + 10);
+}
+
+class ManyEngines : public Story {
+ protected:
+  ManyEngines() : Story({.engines = 120, .relays = 6, .engine_memory_bytes = kMiB}) {}
+};
+
+TEST_F(ManyEngines, SpreadEvenlyOverTheRelays) {
+  for (int i = 0; i < 100; ++i) {
+    append(tag, text(i));
+    cluster.run_for(100ms);
+  }
+  for (Host* relay : cluster.hosts(Role::kRelay)) EXPECT_NEAR(relay->metric("relay_engines"), 20, 2);
+}
+
+}  // namespace
+}  // namespace metalog::sim
