@@ -1,5 +1,6 @@
 #include "http/connection.h"
 
+#include <boost/asio/steady_timer.hpp>
 #include <boost/asio/write.hpp>
 #include <boost/beast/core.hpp>
 #include <boost/beast/http.hpp>
@@ -20,16 +21,33 @@ constexpr uint32_t kMaxHeaderBytes = 32 * kKiB;
 constexpr Duration kPatience = 120s;
 constexpr Duration kLingerTime = 2s;
 
-using TlsStream = beast::ssl_stream<beast::tcp_stream>;
+using Clock = asio::steady_timer::clock_type;
+using Socket = asio::ip::tcp::socket;
+using TlsStream = beast::ssl_stream<Socket>;
+
+// Beast's serializer costs more than all the rest of a small request.
+void write_header(std::string& out, const Response& response, bool old_client, bool closing) {
+  const auto add = [&](const auto&... parts) { (out.append(parts), ...); };
+  add(old_client ? "HTTP/1.0 " : "HTTP/1.1 ", std::to_string(response.status), " ",
+      beast::http::obsolete_reason(beast::http::int_to_status(response.status)));
+  add("\r\nContent-Type: ", response.content_type, "\r\nCache-Control: no-store");
+  if (response.allow != nullptr) add("\r\nAllow: ", response.allow);
+  if (response.status == 401) add("\r\nWWW-Authenticate: Bearer");
+  if (response.status == 429 || response.status == 503) add("\r\nRetry-After: 1");
+  if (closing || old_client) add("\r\nConnection: ", closing ? "close" : "keep-alive");
+  add("\r\nContent-Length: ", std::to_string(response.body.size()), "\r\n\r\n");
+}
 
 template <class Stream>
 class Connection : public std::enable_shared_from_this<Connection<Stream>> {
  public:
-  Connection(Stream stream, Handler handler) : stream_(std::move(stream)), handler_(std::move(handler)) {}
+  Connection(Stream stream, Handler handler)
+      : stream_(std::move(stream)), handler_(std::move(handler)), timer_(stream_.get_executor()) {}
 
   void start() {
+    expire_after(kPatience);
+    watch();
     if constexpr (std::is_same_v<Stream, TlsStream>) {
-      tcp().expires_after(kPatience);
       stream_.async_handshake(asio::ssl::stream_base::server, then(&Connection::read_header));
     } else {
       read_header();
@@ -37,7 +55,20 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
   }
 
  private:
-  beast::tcp_stream& tcp() { return beast::get_lowest_layer(stream_); }
+  Socket& socket() { return beast::get_lowest_layer(stream_); }
+
+  // The timer only catches up with the deadline when it fires, so a request costs it nothing.
+  void expire_after(Duration wait) { deadline_ = Clock::now() + wait; }
+
+  void watch() {
+    timer_.expires_at(std::min(deadline_, Clock::now() + kPatience));
+    timer_.async_wait([weak = this->weak_from_this()](beast::error_code error) {
+      const auto self = weak.lock();
+      if (error || !self) return;
+      if (Clock::now() < self->deadline_) return self->watch();
+      self->socket().close(error);
+    });
+  }
 
   // A completion that goes on with `step`, or else lets the connection go.
   auto then(void (Connection::*step)()) {
@@ -65,7 +96,7 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
     parser_.emplace();
     parser_->header_limit(kMaxHeaderBytes);
     parser_->body_limit(kMaxDataBytes);
-    tcp().expires_after(kPatience);
+    expire_after(kPatience);
     beast::http::async_read_header(stream_, buffer_, *parser_, then(&Connection::invite_body));
   }
 
@@ -99,45 +130,41 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
       request.idempotency_keys.push_back(key->value());
     }
     closing_ = !message.keep_alive();
+    deadline_ = Clock::time_point::max();  // The request has a timeout of its own.
     handler_(request,
              [self = this->shared_from_this()](Response response) { self->respond(std::move(response)); });
   }
 
   void respond(Response response) {
-    response_ = {};
-    response_.result(response.status);
-    response_.set(field::content_type, response.content_type);
-    response_.set(field::cache_control, "no-store");
-    if (response.allow != nullptr) response_.set(field::allow, response.allow);
-    if (response.status == 401) response_.set(field::www_authenticate, "Bearer");
-    if (response.status == 429 || response.status == 503) response_.set(field::retry_after, "1");
-    if (!closing_) response_.version(parser_->get().version());
-    response_.keep_alive(!closing_);
-    response_.body() = std::move(response.body);
-    response_.prepare_payload();
-    if (parser_->is_header_done() && parser_->get().method() == beast::http::verb::head)
-      response_.body().clear();
-    tcp().expires_after(kPatience);
-    beast::http::async_write(stream_, response_,
-                             then(closing_ ? &Connection::close : &Connection::read_header));
+    header_.clear();
+    write_header(header_, response, !closing_ && parser_->get().version() == 10, closing_);
+    const bool head = parser_->is_header_done() && parser_->get().method() == beast::http::verb::head;
+    body_ = head ? std::string() : std::move(response.body);
+    expire_after(kPatience);
+    asio::async_write(stream_, std::array{asio::buffer(header_), asio::buffer(body_)},
+                      then(closing_ ? &Connection::close : &Connection::read_header));
   }
 
   // Closing with a refused body unread would reset the connection, and the caller might never see why.
   void close() {
     beast::error_code ignored;
-    tcp().socket().shutdown(asio::socket_base::shutdown_send, ignored);
-    tcp().expires_after(kLingerTime);
+    socket().shutdown(asio::socket_base::shutdown_send, ignored);
+    expire_after(kLingerTime);
+    watch();
     buffer_.clear();
     linger();
   }
 
-  void linger() { tcp().async_read_some(buffer_.prepare(16 * kKiB), then(&Connection::linger)); }
+  void linger() { socket().async_read_some(buffer_.prepare(16 * kKiB), then(&Connection::linger)); }
 
   Stream stream_;
   const Handler handler_;
   beast::flat_buffer buffer_;
   std::optional<beast::http::request_parser<beast::http::string_body>> parser_;
-  beast::http::response<beast::http::string_body> response_;
+  std::string header_;  // These two are being sent.
+  std::string body_;
+  asio::steady_timer timer_;
+  Clock::time_point deadline_;
   bool closing_ = false;
 };
 
@@ -151,9 +178,8 @@ void start(Stream stream, Handler handler) {
 void serve_connection(asio::ip::tcp::socket socket, asio::ssl::context* tls, Handler handler) {
   beast::error_code ignored;
   socket.set_option(asio::ip::tcp::no_delay(true), ignored);
-  beast::tcp_stream stream(std::move(socket));
-  if (tls == nullptr) return start(std::move(stream), std::move(handler));
-  start(TlsStream(std::move(stream), *tls), std::move(handler));
+  if (tls == nullptr) return start(std::move(socket), std::move(handler));
+  start(TlsStream(std::move(socket), *tls), std::move(handler));
 }
 
 }  // namespace metalog::http
