@@ -54,13 +54,10 @@ void BatchWriter::poll() {
 }
 
 void BatchWriter::log_outcomes() {
-  if (seen_news_ == ledger_.links().news()) return;
-  for (const auto& [offset, link] : ledger_.links().all()) {
-    if (!link.fate || link.outcome_at != Offset::max()) continue;
+  for (const Outcome& outcome : ledger_.links().take_outcomes()) {
     make_room(sizeof(Outcome));
-    add({.kind = EntryKind::kOutcome, .outcome = {offset, *link.fate}});
+    add({.kind = EntryKind::kOutcome, .outcome = outcome});
   }
-  seen_news_ = ledger_.links().news();
 }
 
 void BatchWriter::log_numbers() {

@@ -9,7 +9,9 @@ namespace metalog::storage {
 class BatchWriter {
  public:
   BatchWriter(Context& context, Ledger& ledger)
-      : context_(context), ledger_(ledger), epoch_(ledger.ordering().epoch) {}
+      : context_(context), ledger_(ledger), epoch_(ledger.ordering().epoch) {
+    ledger.links().recall_outcomes();
+  }
 
   Epoch epoch() const { return epoch_; }
   // All that was added so far.
@@ -36,7 +38,6 @@ class BatchWriter {
   Buffer entries_;
   uint32_t count_ = 0;
   Stretch hints_;
-  uint64_t seen_news_ = ~uint64_t{0};
   Time number_at_ = kNever;
   Offset seen_ordered_;
   Time remind_at_ = kNever;

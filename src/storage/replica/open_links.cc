@@ -17,6 +17,9 @@ void OpenLinks::add(StoredLink stored) {
   const bool ordered = link.offset < state.shard(shard_).ordered.length;
   link.not_through = ordered ? link.header.age.tail : state.tail();
   if (ordered) next_ask_ = {};
+  link.home_searched = link.header.home_from;
+  link.place = undecided_.size();
+  undecided_.push_back(&link);
   for (const TagKey& tag : link.tags) by_tag_[tag].push_back(&link);
 }
 
@@ -33,7 +36,26 @@ void OpenLinks::truncate(Offset end) {
   for (auto& [offset, link] : links_) {
     if (link.outcome_at >= end) link.outcome_at = Offset::max();
   }
+  recall_outcomes();
   ++news_;
+}
+
+void OpenLinks::recall_outcomes() {
+  unlogged_.clear();
+  for (const auto& [offset, link] : links_) {
+    if (link.fate) unlogged_.push_back(offset);
+  }
+}
+
+std::vector<Outcome> OpenLinks::take_outcomes() {
+  std::vector<Outcome> outcomes;
+  for (const Offset offset : unlogged_) {
+    const auto found = links_.find(offset);
+    if (found == links_.end() || found->second.outcome_at != Offset::max()) continue;
+    outcomes.push_back({offset, *found->second.fate});
+  }
+  unlogged_.clear();
+  return outcomes;
 }
 
 SeqNum OpenLinks::close(Offset link) {
@@ -56,17 +78,25 @@ void OpenLinks::erase(std::map<Offset, OpenLink>::iterator link) {
     links.erase(std::find(links.begin(), links.end(), &link->second));
     if (links.empty()) by_tag_.erase(found);
   }
+  if (link->second.place != SIZE_MAX) undecided_[link->second.place] = nullptr;
   links_.erase(link);
+  if (links_.empty()) undecided_.clear();
 }
 
 void OpenLinks::poll(bool primary) {
+  if (!primary) unlogged_.clear();
   if (links_.empty()) return;
   if (learned_at_ == context_.state().index() && !context_.due(next_ask_)) return;
   learned_at_ = context_.state().index();
   next_ask_ = kNever;
-  for (auto& [offset, link] : links_) {
-    if (!link.fate) learn(link, primary);
+  size_t kept = 0;
+  for (OpenLink* link : undecided_) {
+    if (link == nullptr) continue;
+    if (!link->fate) learn(*link, primary);
+    link->place = link->fate ? SIZE_MAX : kept;
+    if (!link->fate) undecided_[kept++] = link;
   }
+  undecided_.resize(kept);
   context_.wake_at(next_ask_);
   ++news_;
 }
@@ -78,7 +108,7 @@ void OpenLinks::learn(OpenLink& link, bool primary) {
     return;
   }
   const bool known = read_hints(link);
-  if (link.fate) return;
+  if (link.fate) return unlogged_.push_back(link.offset);
   const Time now = context_.env.now;
   link.ordered_since = std::min(link.ordered_since, now);
   const Duration patience = primary ? kPrimaryPatience : kFollowerPatience;
@@ -90,9 +120,10 @@ void OpenLinks::learn(OpenLink& link, bool primary) {
 bool OpenLinks::read_hints(OpenLink& link) {
   const Attempt& attempt = link.header.attempt;
   const ShardState& home = context_.state().shard(attempt.home);
-  const AttemptHint hint = context_.feed.hints().find(attempt, link.header.home_from);
+  const AttemptHint hint = context_.feed.hints().find(attempt, link.home_searched);
   if (hint.kind == AttemptHint::Kind::kNotOrdered) {
     link.not_through = context_.state().tail();
+    link.home_searched = std::max(link.home_searched, home.ordered.length);
     if (home.epoch > attempt.epoch) link.fate = Fate{};
     return true;
   }
@@ -120,6 +151,7 @@ void OpenLinks::on_fate(const TellFate& told, bool complete) {
   const bool up_to_date = complete && context_.state().reclaimable().before >= told.reclaimed_before;
   if (!found_record && maybe_deleted && !up_to_date) return;
   link.fate = told.fate;
+  if (link.fate) unlogged_.push_back(link.offset);
   link.not_through = std::max(link.not_through, told.not_through);
   ++news_;
 }

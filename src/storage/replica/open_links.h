@@ -25,6 +25,8 @@ struct OpenLink : StoredLink {
   std::optional<Fate> fate;
   SeqNum not_through;                 // Without a fate: the record has no number up to this one.
   Offset outcome_at = Offset::max();  // Where the log has its outcome.
+  Offset home_searched;               // The record is not in its home shard below this.
+  size_t place = SIZE_MAX;            // In OpenLinks::undecided_.
   Time ordered_since = kNever;
   Backoff asking{5ms, 200ms};
 };
@@ -45,6 +47,10 @@ class OpenLinks {
   void poll(bool primary);
   // `complete`: this replica has settled all that is ordered.
   void on_fate(const TellFate& told, bool complete);
+
+  // For a primary: outcomes that the log lacks, each given once. A new one must call recall_outcomes first.
+  std::vector<Outcome> take_outcomes();
+  void recall_outcomes();
 
   // Oldest first.
   std::map<Offset, OpenLink>& all() { return links_; }
@@ -70,6 +76,9 @@ class OpenLinks {
   const ShardId shard_;
   std::map<Offset, OpenLink> links_;
   boost::unordered_flat_map<TagKey, boost::container::small_vector<OpenLink*, 2>> by_tag_;
+  // These two spare a turn the walk over all links. Either may name links that no longer belong in it.
+  std::vector<OpenLink*> undecided_;  // Null for one that is erased.
+  std::vector<Offset> unlogged_;
   uint64_t news_ = 0;
   MetaIndex learned_at_;
   Time next_ask_{};
