@@ -53,7 +53,8 @@ void Scans::begin(Scan& scan) {
 }
 
 void Scans::open_window(Scan& scan) {
-  const size_t room_bytes = wire::kPageBytes - scan.space->page.size();
+  // With some room to spare a window is seldom cut short, so the next can be asked for early.
+  const size_t room_bytes = (wire::kPageBytes - scan.space->page.size()) * 7 / 8;
   const size_t size =
       std::min<size_t>({scan.high - scan.low, scan.query.limit - scan.count, room_bytes / item_bytes_ + 1});
   scan.window_low = scan.query.backward ? scan.high - size : scan.low;
@@ -159,7 +160,9 @@ void Scans::close_window(Scan& scan) {
   }
   // The last bit of room on a page isn't worth a round trip.
   const bool full = scan.count == scan.query.limit || space.page.size() >= wire::kPageBytes * 3 / 4;
-  if (full || scan.low == scan.high) return finish(scan);
+  const Scan* successor = successor_of(scan);
+  const bool followed = successor != nullptr && successor->query.after == scan.low;
+  if (full || followed || scan.low == scan.high) return finish(scan);
   open_window(scan);
 }
 
@@ -179,23 +182,31 @@ void Scans::finish(Scan& scan) {
   const SeqNum last = scan.query.backward ? scan.high + 1 : scan.low;
   const Bytes items = scan.space ? scan.space->page.view() : Bytes();
   const wire::Page page = scan.query.page(scan.caller, scan.snapshot, items, last, scan.low < scan.high);
-  if (page.more && scan.query.upto && !scan.query.backward && scan.caller.large_page) {
-    context_.env.send(scan.caller.client, page);
-    return read_ahead(scan);
-  }
   context_.clients.answer_page(scan.caller, page);
+  read_ahead(scan, scan.low);
   close(scan);
 }
 
-// The client is paging through a snapshot. The shards can work on the next page while it takes in this one.
-void Scans::read_ahead(Scan& scan) {
-  scan.ahead = true;
-  ahead_.push_back(&scan);
-  scan.caller.deadline = context_.env.now + kReadAheadLife;
-  scan.query.after = scan.low;
-  scan.count = 0;
-  scan.space->page.clear();
-  open_window(scan);
+Scans::Scan* Scans::successor_of(const Scan& scan) {
+  Scan* successor = scan.successor == 0 ? nullptr : slots_.find(scan.successor);
+  return successor != nullptr && successor->ahead ? successor : nullptr;
+}
+
+// The client is paging through a snapshot. The shards can work on the next page while this one is on its way.
+void Scans::read_ahead(Scan& scan, SeqNum after) {
+  if (Scan* guessed = successor_of(scan)) {
+    if (guessed->query.after == after) return;
+    refuse(*guessed, too_busy());
+  }
+  if (!scan.query.upto || scan.query.backward || !scan.caller.large_page || after >= scan.high) return;
+  Caller caller{.client = scan.caller.client, .deadline = context_.env.now + kReadAheadLife};
+  if (!context_.clients.reserve(caller, sizeof(Scan))) return;
+  Scan& next = slots_.acquire();
+  next = {.token = next.token, .caller = caller, .query = scan.query, .ahead = true};
+  next.query.after = after;
+  scan.successor = next.token;
+  ahead_.push_back(&next);
+  begin(next);
 }
 
 bool Scans::claim_page_read_ahead(const Caller& caller, const Query& query) {
@@ -207,10 +218,11 @@ bool Scans::claim_page_read_ahead(const Caller& caller, const Query& query) {
   Scan& scan = **found;
   ahead_.erase(found);
   scan.ahead = false;
-  context_.clients.release(caller);  // The scan still holds what its first request reserved.
+  context_.clients.release(caller);  // The scan has reserved its own.
   scan.caller.request = caller.request;
   scan.caller.deadline = caller.deadline;
   slots_.set_timer(scan, caller.deadline);
+  if (scan.stage == Stage::kFetching) read_ahead(scan, scan.window_high);
   if (scan.stage == Stage::kReady) finish(scan);
   return true;
 }

@@ -42,7 +42,8 @@ class Scans {
     Caller caller;
     Query query;
     Stage stage{};
-    bool ahead = false;  // It reads the page that its client is expected to ask for next.
+    bool ahead = false;   // It reads the page that its client is expected to ask for next.
+    Token successor = 0;  // The scan that does so for this one.
     SeqNum snapshot;
     SeqNum low;  // What is left to read is (low, high],
     SeqNum high;
@@ -73,7 +74,8 @@ class Scans {
   void drop_parts(Scan& scan);
   void on_timer(Scan& scan);
   void finish(Scan& scan);
-  void read_ahead(Scan& scan);
+  void read_ahead(Scan& scan, SeqNum after);
+  Scan* successor_of(const Scan& scan);
   bool claim_page_read_ahead(const Caller& caller, const Query& query);
   void refuse(Scan& scan, const Refusal& refusal);
   void close(Scan& scan);
@@ -84,7 +86,7 @@ class Scans {
   FenceQueue fencing_;
   std::vector<Token> waiting_;
   SeqNum woken_at_;
-  std::vector<Scan*> ahead_;    // Each holds a permit, so there are few.
+  std::vector<Scan*> ahead_;    // Each follows one with a permit, so there are few.
   std::vector<SeqNum> newest_;  // By shard: none of its records is later.
   std::vector<std::unique_ptr<Workspace>> spare_;
   size_t item_bytes_ = kKiB;  // As last seen.

@@ -3,12 +3,14 @@
 
 #include <csignal>
 #include <filesystem>
+#include <fstream>
 #include <set>
 #include <thread>
 
 #include "base/text.h"
 #include "metalog/client.h"
 #include "node/local_cluster.h"
+#include "support/aged_disk.h"
 #include "wire/record.h"
 
 namespace metalog::client {
@@ -59,6 +61,33 @@ TEST_F(RealCluster, AppendsExactlyOnceAndOnConditions) {
   EXPECT_EQ(std::pair(conflict.code, conflict.seq), std::pair(ErrorCode::kConflict, uint64_t{1}));
   EXPECT_EQ(conflict.outcome, Outcome::kNotApplied);
   EXPECT_EQ(*client.tail(), 1U);
+}
+
+TEST_F(RealCluster, NumbersPassThirtyTwoBits) {
+  constexpr uint64_t kStart = (uint64_t{1} << 32) - 1;
+  ASSERT_EQ(command("down"), 0);
+  const Config config = LocalCluster::open(dir_)->config();
+  sim::World world(1, config.cluster);
+  const auto files = sim::aged_files(world, {kStart, 0, 0, 0});
+  for (const char* node : {"storage0", "storage1", "storage2"}) {
+    const std::filesystem::path folder = text(dir_, '/', node, "/loop-0");
+    for (const auto& [name, content] : files) std::ofstream(folder / name) << content;
+  }
+  ASSERT_EQ(command("up"), 0);
+
+  Client client(options_);
+  while (*client.tail() < kStart) std::this_thread::sleep_for(10ms);
+  ASSERT_TRUE(client.trim({.before = kStart + 1}));
+  EXPECT_EQ(client.append(Append{.tag = "shipment", .id = "a"})->seq, kStart + 1);
+  const Append second{.tag = "shipment", .id = "b", .if_last = kStart + 1};
+  EXPECT_EQ(client.append(second)->seq, kStart + 2);
+  ASSERT_EQ(command("down"), 0);
+  ASSERT_EQ(command("up"), 0);
+  EXPECT_EQ(client.append(second)->seq, kStart + 2);
+  EXPECT_EQ(client.append(Append{.tag = "shipment", .if_last = 1}).error().seq, kStart + 2);
+  EXPECT_THAT(seqs_in(client.read({.tag = "shipment"})), ElementsAre(kStart + 1, kStart + 2));
+  EXPECT_THAT(seqs_in(client.read({.after = kStart + 1})), ElementsAre(kStart + 2));
+  EXPECT_EQ(client.read({}).error().seq, kStart + 1);
 }
 
 TEST_F(RealCluster, ReadsInEveryWay) {

@@ -5,7 +5,8 @@
 
 namespace metalog::sim {
 
-World::World(uint64_t seed) : random_(seed), cluster_(ClusterId{random_.next()}), network_(*this) {
+World::World(uint64_t seed, std::optional<ClusterId> cluster)
+    : random_(seed), cluster_(cluster.value_or(ClusterId{random_.next()})), network_(*this) {
   if (const char* level = std::getenv("METALOG_SIM_TRACE")) {
     tracing = Bytes(level) == "2"   ? Tracing::kMessages
               : Bytes(level) == "1" ? Tracing::kEvents

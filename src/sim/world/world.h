@@ -24,7 +24,8 @@ enum class Tracing { kOff, kEvents, kMessages };
 
 class World {
  public:
-  explicit World(uint64_t seed);
+  // The seed draws the cluster's ID, unless one is given.
+  explicit World(uint64_t seed, std::optional<ClusterId> cluster = std::nullopt);
 
   // The host boots at once.
   Host& add_host(std::string name, Address address, ActorFactory factory = nullptr, HostOptions options = {});

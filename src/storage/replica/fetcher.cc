@@ -14,6 +14,7 @@ constexpr Duration kCutPatience = 100ms;
 constexpr Duration kQueuePatience = 1s;
 constexpr Duration kDiskPatience = 5s;
 constexpr uint64_t kFarBehindEntries = 20'000;
+constexpr size_t kSamplePostings = 256;
 // An answer is cut short at this size, and none is made for a peer that has much more to collect.
 constexpr uint32_t kMaxAnswerBytes = wire::kPageBytes;
 constexpr size_t kMaxBacklogBytes = 8 * size_t{kMaxAnswerBytes};
@@ -153,8 +154,7 @@ Lookup Fetcher::answer_tag(const Request& request, SeqNum snapshot, wire::FetchR
   // Going forward, one more posting tells whether there are more. Going back it would often be a cold one.
   const SeqNum kept_after = std::max(fetch.after, context_.state().trims().before - 1);
   const size_t wanted = size_t{fetch.limit} + (fetch.backward ? 0 : 1);
-  if (const Lookup lookup =
-          history_.find(fetch.tag, {kept_after, snapshot, wanted, fetch.backward}, postings_);
+  if (const Lookup lookup = find_page(fetch, {kept_after, snapshot, wanted, fetch.backward});
       lookup != Lookup::kReady) {
     return lookup;
   }
@@ -168,6 +168,20 @@ Lookup Fetcher::answer_tag(const Request& request, SeqNum snapshot, wire::FetchR
   }
   reply.more = stored_.size() < found || found == wanted;
   return fetch.backward && !reply.more ? check_trimmed(fetch, reply) : Lookup::kReady;
+}
+
+// The limit may be far more than fits in an answer, so the first postings' sizes say how many to look for.
+Lookup Fetcher::find_page(const wire::Fetch& fetch, PostingRange range) {
+  const size_t wanted = range.limit;
+  for (range.limit = std::min(wanted, kSamplePostings);;) {
+    const Lookup lookup = history_.find(fetch.tag, range, postings_);
+    if (lookup != Lookup::kReady || range.limit == wanted || postings_.size() < range.limit) return lookup;
+    size_t size_bytes = 0;
+    for (size_t i = 0; i + 1 < postings_.size(); ++i) size_bytes += postings_[i].location.size_bytes;
+    if (size_bytes > fetch.limit_bytes) return lookup;
+    const size_t fitting = range.limit * fetch.limit_bytes / std::max<size_t>(size_bytes, 1);
+    range.limit = std::min(wanted, std::max(2 * range.limit, fitting + fitting / 8));
+  }
 }
 
 Lookup Fetcher::answer_id(const Request& request, SeqNum snapshot, wire::FetchReply& reply) {

@@ -38,6 +38,7 @@ class Fetcher {
   void work_off_queue();
 
   Lookup answer_tag(const Request& request, SeqNum snapshot, wire::FetchReply& reply);
+  Lookup find_page(const wire::Fetch& fetch, PostingRange range);
   Lookup answer_id(const Request& request, SeqNum snapshot, wire::FetchReply& reply);
   Lookup answer_shard(const wire::Fetch& fetch, SeqNum snapshot, wire::FetchReply& reply);
   Lookup check_trimmed(const wire::Fetch& fetch, wire::FetchReply& reply);

@@ -51,6 +51,15 @@ TEST_F(Lopsided, LargeRecordsAmongSmallOnesSpanPages) {
   expect_on_every_replica(tag, seqs);
 }
 
+TEST_F(Lopsided, AScanOfOneBusyShardAmongQuietOnesLetsGoOfPagesThatItGuessedWrong) {
+  std::vector<SeqNum> seqs;
+  for (ShardId id = 0; id < 8; ++id) seqs.push_back(append(cluster.tag_on(id), "first"));
+  for (size_t i = 0; i < 400; ++i) seqs.push_back(append_many(tag, 1, (i % 7) * 32 * kKiB).front());
+  for (ShardId id = 0; id < 8; ++id) seqs.push_back(append(cluster.tag_on(id), "last"));
+  EXPECT_EQ(engine(1).read("").seqs(), seqs);
+  EXPECT_EQ(engine(1).host().metric("engine_request_bytes"), 0);
+}
+
 TEST_F(Lopsided, EveryRecordCarriesOneMoreTagWhileItsShardFailsOver) {
   for (size_t i = 0; i < 3000; ++i) {
     if (i == 1000) cluster.primary(0).restart();
