@@ -111,23 +111,48 @@ def replay_ms(rig: Rig, data: dict[str, object], seed: int) -> float:
 
 def reads(_: argparse.Namespace) -> None:
     """A tag of 100,000 records, lying together or among others, and a scan of the whole log."""
+    shapes: dict[int, dict[str, object]] = {
+        tags: {"name": f"one-in-{tags}", "records": tags * 100_000, "per_tag": 100_000} for tags in (1, 5, 20)
+    }
     with Rig() as rig:
-        for tags in (1, 5, 20):
-            data: dict[str, object] = {
-                "name": f"one-in-{tags}",
-                "records": tags * 100_000,
-                "per_tag": 100_000,
-            }
-            rig.bench("fill", functions=8000, **data)
-            # Only the smaller data sets fit in the memory for the newest part of the log.
-            warm = [replay_ms(rig, data, 1) for _repeat in range(5)] if tags < 20 else None
-            cold = []
-            for seed in range(3):
-                power_cycle(rig)
-                cold.append(replay_ms(rig, data, seed))
-            show(f"replay, 1 record in {tags}", warm_ms=warm and spread(warm), cold_ms=spread(cold))
-        rates = [rig.bench("scan")["records_read_per_s"] / 1e6 for _repeat in range(3)]
-        show("scan from disk", million_per_s=spread(rates))
+        for tags in (1, 5):
+            rig.bench("fill", functions=8000, **shapes[tags])
+            show(
+                f"warm replay, 1 record in {tags}",
+                ms=spread([replay_ms(rig, shapes[tags], 1) for _repeat in range(5)]),
+            )
+        show("warm scan", million_per_s=scan_rates(rig))
+        rig.bench("fill", functions=8000, **shapes[20])
+        # A boot loads the newest part of the log into memory, so something else must be newest.
+        rig.bench("fill", functions=8000, records=900_000)
+        cold: dict[int, list[float]] = {tags: [] for tags in shapes}
+        for seed in range(3):
+            power_cycle(rig)
+            for tags, data in shapes.items():
+                cold[tags].append(replay_ms(rig, data, seed))
+        show("cold replay, ms", **{f"one_in_{tags}": spread(times) for tags, times in cold.items()})
+        show("scan, 3/4 from disk", million_per_s=scan_rates(rig))
+
+
+def scan_rates(rig: Rig) -> str:
+    return spread([rig.bench("scan")["records_read_per_s"] / 1e6 for _repeat in range(3)])
+
+
+def flood(_: argparse.Namespace) -> None:
+    """What 10,000 steps/s see while many old shipments replay from disk."""
+    old: dict[str, object] = {"records": 2_000_000, "per_tag": PER_TAG}
+    with Rig(settings=SMALL_MEMORY) as rig:
+        rig.bench("fill", functions=8000, **old)
+        for functions in (100, 10_000):
+            bench = rig.start_bench(rate=10_000, seconds=2, warmup=0.5)
+            cold = rig.bench("replay", functions=functions, replays=10_000, seed=functions, **old)
+            warm = report_of(bench)
+            show(
+                f"{functions} cold replays at once",
+                per_s=round(cold["steps_per_s"]),
+                warm_read_ms=p50_p99(warm["read_ms"]),
+                warm_append_ms=p50_p99(warm["append_ms"]),
+            )
 
 
 def tags(_: argparse.Namespace) -> None:
@@ -176,27 +201,30 @@ def huge_tag(options: argparse.Namespace) -> None:
 def overload(_: argparse.Namespace) -> None:
     """Half the peak, then twice the peak for 5 s, then half again."""
     with Rig() as rig:
-        rig.need_room(8 << 30)
+        rig.need_room(20 << 30)
         peak = rig.bench(functions=16_000, seconds=3, warmup=2)["steps_per_s"]
-        report = rig.bench(
-            rate=round(peak / 2),
-            burst_rate=round(2 * peak),
-            burst_at=3,
-            burst_seconds=5,
-            seconds=15,
-            window=1,
-            threads=6,
-        )
-        goodput = statistics.mean(report["timeline"]["steps_per_s"][30:80])
-        show(
-            "overload",
-            peak=round(peak),
-            goodput=goodput / peak,
-            shed=report["shed"],
-            retries=report["retries"],
-            engine_mib=most_mib(rig, "engine"),
-            step_p99_ms_each_s=",".join(f"{window['step_ms']['p99']:.0f}" for window in report["windows"]),
-        )
+        # The engines take all the requests of the first number of functions. With the second they refuse.
+        for functions in (80_000, 400_000):
+            report = rig.bench(
+                rate=round(peak / 2),
+                burst_rate=round(2 * peak),
+                burst_at=1,
+                burst_seconds=5,
+                seconds=12,
+                window=1,
+                threads=6,
+                max_functions=functions,
+            )
+            show(
+                f"overload, {functions} functions",
+                peak=round(peak),
+                goodput=statistics.mean(report["timeline"]["steps_per_s"][10:60]) / peak,
+                retries=report["retries"],
+                engine_mib=most_mib(rig, "engine"),
+                step_p99_ms_each_s=",".join(
+                    f"{window['step_ms']['p99']:.0f}" for window in report["windows"]
+                ),
+            )
 
 
 def rude(_: argparse.Namespace) -> None:
@@ -261,8 +289,8 @@ def quiet(_: argparse.Namespace) -> None:
         show("log bytes a record, append p50", **figures)
 
 
-SHORT = [growth, resume, reads, tags, overload, rude, waiters]
-JOBS = {job.__name__: job for job in [*SHORT, huge_tag, retention, quiet]}
+SHORT = [growth, resume, reads, tags, overload, rude]
+JOBS = {job.__name__: job for job in [*SHORT, flood, waiters, huge_tag, retention, quiet]}
 
 
 def main() -> None:
@@ -272,7 +300,7 @@ def main() -> None:
         formatter_class=argparse.RawDescriptionHelpFormatter,
     )
     parser.add_argument(
-        "jobs", nargs="+", choices=["short", *JOBS], metavar="JOB", help="or `short` for the first seven"
+        "jobs", nargs="+", choices=["short", *JOBS], metavar="JOB", help="or `short` for the first six"
     )
     parser.add_argument(
         "--millions", type=float, nargs="+", default=[1], help="sizes for growth and huge_tag"
