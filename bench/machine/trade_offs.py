@@ -9,12 +9,14 @@ SMALL = "--set storage.recent=32MiB"
 
 
 def index(up: Up, routing: str, counts: tuple[int, ...]) -> Iterator[str]:
-    """Adds fetches a step, bytes that the sequencers send and the engines receive a step, and MiB an engine."""
+    """Adds, for a step, fetches and the bytes that sequencers send and engines receive; and MiB an engine."""
     for engines in counts:
         rate = 30_000 * min(engines, 16)
         shape = f"--engines {engines} --storage-loops {rate // 150_000 + 1} {SMALL}"
         for kind in ("none", "fingerprints", "own", "everything"):
-            with up(f"{shape} --set engine.index={kind} --set engine.hinted_records_per_read=1000") as cluster:
+            with up(
+                f"{shape} --set engine.index={kind} --set engine.hinted_records_per_read=1000"
+            ) as cluster:
                 result = cluster.bench(f"--rate {rate} --threads {rate // 100_000 + 1} {routing} {TIMES}")
                 engine = cluster.metrics("engine")
                 steps = engine["engine_appends_total"]
@@ -49,7 +51,9 @@ LOADS = ["--rate 200", "--rate 100000", "--functions 8000 --threads 6"]
 
 
 def cuts(up: Up) -> Iterator[str]:
-    return compare(up, [f"sequencer.cut_period={period}" for period in ("0s", "100us", "300us", "1ms", "5ms")], LOADS)
+    return compare(
+        up, [f"sequencer.cut_period={period}" for period in ("0s", "100us", "300us", "1ms", "5ms")], LOADS
+    )
 
 
 def plumbing(up: Up) -> Iterator[str]:

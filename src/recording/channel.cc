@@ -41,7 +41,8 @@ client::Callback<T> recorded(HistoryFile& history, std::string_view via, const O
 
 }  // namespace
 
-HistoryFile::HistoryFile(std::string path, bool partial, uint64_t sample) : path_(std::move(path)), sample_(sample) {
+HistoryFile::HistoryFile(std::string path, bool partial, uint64_t sample)
+    : path_(std::move(path)), sample_(sample) {
   std::error_code ignored;  // The first write reports a path that can't be used.
   std::filesystem::resize_file(path_, 0, ignored);
   if (partial || sample > 1) recorder_.partial();

@@ -9,9 +9,9 @@
 
 #include "actor/actor.h"
 #include "actor/env.h"
-#include "runtime/pacer.h"
 #include "runtime/acceptor.h"
 #include "runtime/dialer.h"
+#include "runtime/pacer.h"
 #include "runtime/real_disk.h"
 
 namespace metalog {

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cerrno>
-#include <ranges>
 
 namespace metalog::wal {
 namespace {
@@ -89,8 +88,9 @@ void BlockCache::start_runs() {
 // In a large log nearly every scattered read is of another file, so one job opens those of many runs.
 void BlockCache::open_files() {
   const auto openings = std::make_shared<std::vector<Opening>>(1, Opening{runs_.front().segment});
-  for (const Run& run : runs_ | std::views::take(kMaxOpenFiles)) {
-    if (openings->size() == kMaxOpensAtOnce) break;
+  const size_t count = std::min<size_t>(runs_.size(), kMaxOpenFiles);
+  for (size_t i = 0; i < count && openings->size() < kMaxOpensAtOnce; ++i) {
+    const Run& run = runs_[i];
     const auto is_same = [&](const Opening& opening) { return opening.segment.id == run.segment.id; };
     if (!files_.contains(run.segment.id) && std::ranges::none_of(*openings, is_same)) {
       openings->push_back({run.segment});

@@ -1,7 +1,7 @@
 #include "storage/log/warm_tail.h"
 
 #include <algorithm>
-#include <ranges>
+#include <boost/range/adaptor/reversed.hpp>
 
 #include "storage/log/segment_file.h"
 
@@ -16,7 +16,7 @@ constexpr size_t kMaxLoading = 2;
 
 WarmTail::WarmTail(Shared& shared) : shared_(shared) {
   uint64_t room_blocks = shared.options.recent_bytes / kBlockBytes;
-  for (const Segment& segment : std::views::reverse(shared.catalog.all())) {
+  for (const Segment& segment : boost::adaptors::reverse(shared.catalog.all())) {
     for (uint64_t end = segment.end_block(); end > segment.id + 1 && room_blocks > 0;) {
       const uint64_t count = std::min({kPieceBlocks, room_blocks, end - segment.id - 1});
       end -= count;
