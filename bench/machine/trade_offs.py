@@ -3,13 +3,13 @@
 
 from collections.abc import Iterator
 
-from paths import TIMES, Up, main, summary
+from paths import Up, main, summary
 
 SMALL = "--set storage.recent=32MiB"
 
 
 def index(up: Up, routing: str, counts: tuple[int, ...]) -> Iterator[str]:
-    """Adds, for a step, fetches and the bytes that sequencers send and engines receive; and MiB an engine."""
+    """Adds fetches, bytes that sequencers send and engines receive (all a step), and MiB an engine."""
     for engines in counts:
         rate = 30_000 * min(engines, 16)
         shape = f"--engines {engines} --storage-loops {rate // 150_000 + 1} {SMALL}"
@@ -17,7 +17,9 @@ def index(up: Up, routing: str, counts: tuple[int, ...]) -> Iterator[str]:
             with up(
                 f"{shape} --set engine.index={kind} --set engine.hinted_records_per_read=1000"
             ) as cluster:
-                result = cluster.bench(f"--rate {rate} --threads {rate // 100_000 + 1} {routing} {TIMES}")
+                result = cluster.bench(
+                    f"--rate {rate} --threads {rate // 100_000 + 1} {routing} --warmup 1 --seconds 1.5"
+                )
                 engine = cluster.metrics("engine")
                 steps = engine["engine_appends_total"]
                 sent = cluster.metrics("sequencer")["socket_sent_bytes_total"]
