@@ -6,7 +6,7 @@ import json
 import statistics
 from pathlib import Path
 
-import matplotlib.pyplot as plt
+import matplotlib.pyplot as plt  # type: ignore
 from soak import WINDOW_SECONDS
 
 PANELS = {
