@@ -36,7 +36,10 @@ class Driver:
 
     def start(self, call):
         self._calls += 1
-        print(json.dumps([self._calls, call]), file=self.process.stdin, flush=True)
+        try:
+            print(json.dumps([self._calls, call]), file=self.process.stdin, flush=True)
+        except BrokenPipeError as error:
+            raise AssertionError(f"the driver has ended, with status {self.process.wait()}") from error
         return self._calls
 
     def result(self, number):
