@@ -11,10 +11,23 @@ import json
 import shlex
 import subprocess
 import tempfile
+import urllib.request
+from collections import Counter, defaultdict
 from pathlib import Path
 from typing import Any
 
 ROOT = Path(__file__).resolve().parents[2]
+
+
+def metrics_by_role(status: dict[str, Any]) -> dict[str, Counter[str]]:
+    totals: dict[str, Any] = defaultdict(Counter)
+    for node in status["nodes"]:
+        with urllib.request.urlopen(f"{node['http']}/metrics") as page:
+            for line in page.read().decode().splitlines():
+                if not line.startswith("#"):
+                    name, value = line.split()
+                    totals[node["role"]][name.partition("{")[0].removeprefix("metalog_")] += float(value)
+    return totals
 
 
 def measure(metalog: Path, data: Path, up: str, bench: str) -> dict[str, Any]:
@@ -27,6 +40,7 @@ def measure(metalog: Path, data: Path, up: str, bench: str) -> dict[str, Any]:
         try:
             run("up", up)
             result: dict[str, Any] = json.loads(run("bench", f"{bench} --json"))
+            result["metrics"] = metrics_by_role(json.loads(run("status", "--json")))
             return result
         finally:
             run("down")
@@ -45,6 +59,19 @@ def summary(result: dict[str, Any]) -> str:
     )
 
 
+def stalls(result: dict[str, Any]) -> str:
+    """Where the slowest requests may come from. The counts include the warm-up."""
+    lines = []
+    for role, total in result["metrics"].items():
+        line = f"  {role}: {total['loop_slow_turns_total']:.0f} slow turns"
+        if syncs := total["disk_syncs_total"]:
+            line += f", {syncs:.0f} syncs of {1000 * total['disk_sync_seconds_total'] / syncs:.2f} ms"
+            line += f", {total['disk_slow_syncs_total']:.0f} slow"
+        lines.append(line)
+    worst = result["timeline"]["worst_append_ms"][:40]
+    return "\n".join([*lines, "  worst append in each 100 ms: " + " ".join(f"{ms:.0f}" for ms in worst)])
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("cases", nargs="+")
@@ -52,11 +79,14 @@ def main() -> None:
     parser.add_argument("--bench", default="", help="flags of `metalog bench` for every case")
     parser.add_argument("--metalog", type=Path, default=ROOT / "build/bin/metalog")
     parser.add_argument("--data", type=Path, default=Path("/var/tmp"), help="a folder on the disk to use")
+    parser.add_argument("--stalls", action="store_true", help="also count slow turns and slow syncs")
     options = parser.parse_args()
     for case in options.cases:
         up, _, bench = case.partition("/")
         result = measure(options.metalog, options.data, f"{options.up} {up}", f"{options.bench} {bench}")
         print(summary(result), flush=True)
+        if options.stalls:
+            print(stalls(result), flush=True)
 
 
 if __name__ == "__main__":

@@ -23,6 +23,9 @@ struct Health {
   void counter(const char* name, const char* help, uint64_t value) {
     metrics.push_back({name, help, Metric::Kind::kCounter, static_cast<double>(value)});
   }
+  void counter(const char* name, const char* help, Duration time) {
+    metrics.push_back({name, help, Metric::Kind::kCounter, std::chrono::duration<double>(time).count()});
+  }
   void gauge(const char* name, const char* help, uint64_t value) {
     metrics.push_back({name, help, Metric::Kind::kGauge, static_cast<double>(value)});
   }

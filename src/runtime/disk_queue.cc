@@ -14,6 +14,7 @@ constexpr size_t kTransferThreads = 8;
 constexpr size_t kJobThreads = 4;
 // A third of a loop's share of a busy core: jobs give way, but a flush can't starve.
 constexpr int kJobNiceness = 5;
+constexpr Duration kSlowSync = 5ms;
 constexpr size_t kMaxPartBytes = 1024 * kMiB;
 
 bool can_read_and_write(io_uring& ring) {
@@ -27,6 +28,7 @@ struct DiskQueue::Work {
   Transfer transfer;
   std::function<void()> job;
   std::function<void(Status)> done;
+  Time began = monotonic_now();
 };
 
 DiskQueue::DiskQueue(DiskBackend wanted)
@@ -123,10 +125,25 @@ size_t DiskQueue::deliver() {
   reap(finished);
   for (std::unique_ptr<Work>& work : finished) {
     --in_flight_;
+    count(*work);
     if (!abandoning_ && work->done) work->done(work->transfer.status());
     work.reset();
   }
   return finished.size();
+}
+
+void DiskQueue::count(const Work& work) {
+  if (work.job || work.transfer.kind != Transfer::Kind::kDurableWrite) return;
+  const Duration took = monotonic_now() - work.began;
+  ++syncs_;
+  slow_syncs_ += took > kSlowSync ? 1 : 0;
+  sync_time_ += took;
+}
+
+void DiskQueue::describe(Health& health) const {
+  health.counter("disk_syncs_total", "Durable writes.", syncs_);
+  health.counter("disk_slow_syncs_total", "Durable writes that took over 5 ms.", slow_syncs_);
+  health.counter("disk_sync_seconds_total", "Time that durable writes took.", sync_time_);
 }
 
 void DiskQueue::wait() {

@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "actor/actor.h"
 #include "runtime/mailbox.h"
 #include "runtime/transfer.h"
 #include "runtime/workers.h"
@@ -25,6 +26,7 @@ class DiskQueue {
   // One of these is readable while there is something to deliver.
   std::vector<int> fds() const;
   size_t in_flight() const { return in_flight_; }
+  void describe(Health& health) const;
 
   void start_transfer(const Transfer& transfer, std::function<void(Status)> done);
   void start_job(std::function<void()> job, std::function<void()> done);
@@ -42,6 +44,7 @@ class DiskQueue {
  private:
   struct Work;
 
+  void count(const Work& work);
   void start_on(Workers& workers, std::unique_ptr<Work> work);
   void put_on_ring(std::unique_ptr<Work> work);
   void reap(std::vector<std::unique_ptr<Work>>& finished);
@@ -50,6 +53,9 @@ class DiskQueue {
   size_t on_ring_ = 0;
   size_t in_flight_ = 0;
   bool abandoning_ = false;
+  uint64_t syncs_ = 0;
+  uint64_t slow_syncs_ = 0;
+  Duration sync_time_{};
   Mailbox<std::unique_ptr<Work>> finished_;
   Workers transfer_threads_;
   Workers job_threads_;

@@ -16,6 +16,7 @@ constexpr uint64_t kWakeKey = 0;
 constexpr Duration kOverslept = 2ms;
 // Less isn't worth a timer.
 constexpr Duration kShortestPause = 20us;
+constexpr Duration kSlowTurn = 3ms;
 constexpr Duration kHandOverInterval = 2ms;
 constexpr Duration kFirstRebootDelay = 50ms;
 constexpr Duration kLastRebootDelay = 5s;
@@ -168,6 +169,7 @@ class Loop::Boot final : public Env {
   void pause(Time due) {
     const Time ended = monotonic_now();
     busy_ += ended - now;
+    slow_turns_ += ended - now > kSlowTurn ? 1 : 0;
     const Time until = std::min(due, pacer_.after_turn(now, ended));
     if (messages_before_pause_)
       yield_.note(space_.messages - *std::exchange(messages_before_pause_, {}), ended);
@@ -186,8 +188,9 @@ class Loop::Boot final : public Env {
     health.counter("loop_boots_total", "Times that this loop's role has started.", loop_.boots_);
     health.counter("loop_turns_total", "Turns of the event loop.", turns_);
     health.counter("loop_pauses_total", "Turns that waited for messages to gather.", pauses_);
-    health.metrics.push_back({"loop_busy_seconds_total", "Time spent in turns.", Metric::Kind::kCounter,
-                              std::chrono::duration<double>(busy_).count()});
+    health.counter("loop_busy_seconds_total", "Time spent in turns.", busy_);
+    health.counter("loop_slow_turns_total", "Turns that took over 3 ms.", slow_turns_);
+    if (loop_.disk_) loop_.disk_->queue().describe(health);
     health.counter("socket_reads_total", "System calls that read a socket.", space_.reads);
     health.counter("socket_writes_total", "System calls that wrote a socket.", space_.writes);
     health.counter("socket_received_bytes_total", "Bytes read from sockets.", space_.received_bytes);
@@ -213,6 +216,7 @@ class Loop::Boot final : public Env {
   std::string reason_;
   uint64_t turns_ = 0;
   uint64_t pauses_ = 0;
+  uint64_t slow_turns_ = 0;
   Duration busy_{};
 };
 

@@ -22,11 +22,14 @@ class Checkpointer {
   void poll();
 
  private:
+  bool is_due();
+
   Context& context_;
   const uint64_t interval_bytes_;
   const Save save_;
   uint64_t frozen_at_ = 0;     // The log's end at the newest checkpoint,
   uint64_t frozen_bytes_ = 0;  // and how much this boot had logged by then.
+  Time begin_at_ = kNever;
   bool awaits_log_ = false;
 };
 

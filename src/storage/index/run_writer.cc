@@ -5,7 +5,8 @@
 namespace metalog::tag_index {
 namespace {
 
-constexpr size_t kWriteBytes = kMiB;
+// The log's next sync may have to wait for one such write.
+constexpr size_t kWriteBytes = 256 * kKiB;
 
 // At 16 bits a key, a filter is wrong about once in a thousand. Both filters share a budget for each
 // posting, which bounds memory. Tags come first, so IDs run short only where nearly every tag has one record.
