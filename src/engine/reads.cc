@@ -141,13 +141,15 @@ void Reads::fetch(Read& read) {
   const bool by_id = !read.id.empty() && read.append == 0;
   // A replica that is cut off from the sequencers may never get to `upto`, and still be able to vouch for it.
   const bool may_wait = read.stage != Stage::kFencing && !(query.upto && read.tries.count % 2 == 0);
+  // A check has no client that could hold a permit.
+  const bool large = read.caller.large_page || read.append != 0;
   wire::Fetch request{.shard = read.shard,
                       .tag = read.tag,
                       .after = query.after,
                       .upto = query.upto.value_or(SeqNum::max()),
                       .min_through = may_wait ? query.least : SeqNum(),
                       .limit = by_id ? 0 : query.limit,
-                      .limit_bytes = read.caller.large_page ? uint32_t{wire::kPageBytes} : kSmallPageBytes,
+                      .limit_bytes = large ? uint32_t{wire::kPageBytes} : kSmallPageBytes,
                       .backward = query.backward,
                       .id = Bytes(read.id)};
   set_timer(read, context_.router.fetch(request, read.token, read.tries, read.hot));
@@ -190,6 +192,7 @@ void Reads::keep_for_fence(Read& read, const wire::FetchReply& reply) {
 }
 
 void Reads::judge(Read& read, const wire::FetchReply& reply) {
+  if (reply.status == wire::FetchStatus::kTooLarge) return fetch_large_page(read);
   const State& state = context_.state();
   const Query& query = read.query;
   const bool by_id = !read.id.empty() && read.append == 0;

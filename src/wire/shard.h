@@ -77,6 +77,7 @@ enum class FetchStatus : uint8_t {
   kOk,
   kTrimmed,      // The answer would have included a trimmed record.
   kUnavailable,  // Catching up, damaged or overloaded: ask another replica.
+  kTooLarge,     // The tag's first record alone exceeds `limit_bytes`.
 };
 
 // The exact answer at the snapshot min(upto, through). It holds only ordered records.
@@ -93,9 +94,9 @@ struct FetchReply {
   SeqNum trimmed_before;    // and its point.
   // The tag's newest trimmed record, if a backward fetch got that far, or the status is kTrimmed.
   SeqNum last_trimmed;
-  SeqNum id_seq;      // The kept record with the request ID, or zero.
-  bool more = false;  // Forward: the snapshot has more. Backward: it may have.
-  bool from_disk = false;
+  SeqNum id_seq;           // The kept record with the request ID, or zero.
+  bool more = false;       // Forward: the snapshot has more. Backward: it may have.
+  bool from_disk = false;  // It waited for the disk, so its delay says nothing of the load.
   Bytes items;
 };
 

@@ -17,10 +17,22 @@ constexpr uint64_t kFarBehindEntries = 20'000;
 constexpr size_t kSamplePostings = 256;
 // An answer is cut short at this size, and none is made for a peer that has much more to collect.
 constexpr uint32_t kMaxAnswerBytes = wire::kPageBytes;
-constexpr size_t kMaxBacklogBytes = 8 * size_t{kMaxAnswerBytes};
+constexpr size_t kMaxBacklogBytes = 6 * size_t{kMaxAnswerBytes};
+// The rest waits for the next turn, so that reports and other shards' work get their chance.
+constexpr size_t kMaxTurnBytes = wire::kPageBytes;
 
 std::pair<Address, uint64_t> key_of(const wire::Fetch& fetch) {
   return {fetch.route.engine, fetch.route.token};
+}
+
+size_t unsent_bytes(Env& env, Address peer) {
+  return env.backlog_bytes(peer) + env.outbox.stream_to(peer).size();
+}
+
+// A record beyond the limit is not sent: the engine must first make room for it.
+bool fits(const Posting& posting, const wire::Fetch& fetch, wire::FetchReply& reply) {
+  if (posting.location.size_bytes > fetch.limit_bytes) reply.status = wire::FetchStatus::kTooLarge;
+  return reply.status == wire::FetchStatus::kOk;
 }
 
 }  // namespace
@@ -48,14 +60,17 @@ void Fetcher::poll() {
   const bool settled = std::exchange(seen_through_, ledger_.through()) != ledger_.through();
   const bool learned = std::exchange(seen_news_, ledger_.links().news()) != ledger_.links().news();
   const bool loaded = std::exchange(seen_loads_, context_.loads_finished()) != context_.loads_finished();
+  turn_bytes_ = 0;
   std::erase_if(held_, [&](Request& request) { return resume(request, settled || learned, loaded); });
   work_off_queue();
-  for (Request& request : fresh_) {
-    if (serve(request)) continue;
+  auto request = fresh_.begin();
+  for (; request != fresh_.end() && turn_bytes_ < kMaxTurnBytes; ++request) {
+    if (serve(*request)) continue;
     ++context_.counters.fetches_held;
-    keep(std::move(request));
+    keep(std::move(*request));
   }
-  fresh_.clear();
+  fresh_.erase(fresh_.begin(), request);
+  if (turn_bytes_ >= kMaxTurnBytes) context_.wake_at(context_.env.now);
 }
 
 void Fetcher::keep(Request request) {
@@ -71,7 +86,7 @@ void Fetcher::keep(Request request) {
 }
 
 void Fetcher::work_off_queue() {
-  while (!queue_.empty()) {
+  while (!queue_.empty() && turn_bytes_ < kMaxTurnBytes) {
     const bool expired = context_.due(queue_.front().arrived + kQueuePatience);
     if (!expired && loading_ >= kMaxLoading) return;
     Request request = std::move(queue_.front());
@@ -86,6 +101,10 @@ void Fetcher::work_off_queue() {
 }
 
 bool Fetcher::resume(Request& request, bool advanced, bool loaded) {
+  if (request.awaits == Awaits::kCut && advanced && turn_bytes_ >= kMaxTurnBytes) {
+    fresh_.push_back(std::move(request));
+    return true;
+  }
   if ((request.awaits == Awaits::kCut ? advanced : loaded) && serve(request)) return true;
   if (request.awaits == Awaits::kTurnAtDisk) {
     keep(std::move(request));
@@ -130,8 +149,9 @@ bool Fetcher::serve(Request& request) {
     loading_ += may_load_ ? 1 : 0;
     return false;
   }
+  turn_bytes_ += items_.size();
   const bool large = items_.size() > 64 * kKiB;
-  if (lookup != Lookup::kReady || (large && context_.env.backlog_bytes(request.from) > kMaxBacklogBytes)) {
+  if (lookup != Lookup::kReady || (large && unsent_bytes(context_.env, request.from) > kMaxBacklogBytes)) {
     refuse(context_, request.from, fetch);
     return true;
   }
@@ -160,6 +180,7 @@ Lookup Fetcher::answer_tag(const Request& request, SeqNum snapshot, wire::FetchR
   }
   const size_t found = postings_.size();
   postings_.resize(std::min<size_t>(found, fetch.limit));
+  if (!postings_.empty() && !fits(postings_[0], fetch, reply)) return Lookup::kReady;
   if (const Lookup lookup = read_postings(fetch); lookup != Lookup::kReady) return lookup;
   Entry entry;
   for (size_t i = 0; i < stored_.size(); ++i) {
@@ -195,7 +216,7 @@ Lookup Fetcher::answer_id(const Request& request, SeqNum snapshot, wire::FetchRe
   if (fetch.limit > 0) return Lookup::kReady;
   // A trimmed record's ID is gone with it, so any of them might have been this one.
   if (!found || reply.id_seq > snapshot) return check_trimmed(fetch, reply);
-  if (reply.id_seq > fetch.after) {
+  if (reply.id_seq > fetch.after && fits(found->posting, fetch, reply)) {
     append_item(items_, reply.id_seq, found->posting.time_ms, found->entry.record.bytes);
   }
   return Lookup::kReady;

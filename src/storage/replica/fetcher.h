@@ -56,6 +56,7 @@ class Fetcher {
   std::deque<Request> queue_;
   std::set<std::pair<Address, uint64_t>> queued_;  // Their engines and tokens.
   bool may_load_ = true;                           // Of the request being served.
+  size_t turn_bytes_ = 0;
   SeqNum seen_through_;
   uint64_t seen_news_ = 0;
   uint64_t seen_loads_ = 0;

@@ -60,6 +60,26 @@ TEST_F(Lopsided, AScanOfOneBusyShardAmongQuietOnesLetsGoOfPagesThatItGuessedWron
   EXPECT_EQ(engine(1).host().metric("engine_request_bytes"), 0);
 }
 
+TEST_F(Lopsided, ManyReadsOfAHugeRecordAreAnsweredAFewAtATime) {
+  const SeqNum seq = append(tag, "huge", {std::string(kMaxDataBytes, 'd')});
+  size_t sent = 0;
+  const size_t filter = network().add_filter([&](const Host&, const Host&, const Message& message) {
+    sent += message.type == wire::FetchReply::kType && message.body.size() > kMaxDataBytes ? 1 : 0;
+    return Fate::kDeliver;
+  });
+  std::vector<Pending> reads;
+  for (size_t i = 0; i < 50; ++i) {
+    reads.push_back(engine(1).start(Read{.tag = tag, .limit = 1, .backward = true}));
+    reads.push_back(engine(1).start(Read{.tag = tag, .id = "huge"}));
+  }
+  cluster.run_until("an answer", [&] { return sent > 0; });
+  EXPECT_LE(sent, 4);
+  for (const Pending& read : reads) EXPECT_THAT(engine(1).await(read).seqs(), ElementsAre(seq));
+  EXPECT_EQ(sent, reads.size());
+  network().remove_filter(filter);
+  EXPECT_EQ(engine(1).append(tag, "late", {.if_last = SeqNum()}).seq, seq);
+}
+
 TEST_F(Lopsided, EveryRecordCarriesOneMoreTagWhileItsShardFailsOver) {
   for (size_t i = 0; i < 3000; ++i) {
     if (i == 1000) cluster.primary(0).restart();
