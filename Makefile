@@ -2,7 +2,8 @@
 JOBS ?= $(shell nproc)
 FUZZ_SECONDS ?= 60
 CONFIGURE = cmake -G Ninja -DCMAKE_CXX_COMPILER_LAUNCHER=ccache --log-level=WARNING
-CTEST = ctest --output-on-failure --no-tests=error -j$$(( ($(JOBS) + 3) / 4 ))
+# Many tests run a cluster, so each gets two cores.
+CTEST = ctest --output-on-failure --no-tests=error -j$$(( ($(JOBS) + 1) / 2 ))
 # Without this, ccache leaves alone whatever uses a precompiled header.
 export CCACHE_SLOPPINESS = pch_defines,time_macros
 
