@@ -18,6 +18,8 @@ using beast::http::field;
 
 // Enough for 32 tags of the greatest size, every byte escaped, and a token.
 constexpr uint32_t kMaxHeaderBytes = 32 * kKiB;
+// The parser has no limit for a chunk's header or a trailer, and would gather either without end.
+constexpr size_t kMaxUnparsedBytes = 4 * size_t{kMaxHeaderBytes};
 constexpr Duration kPatience = 120s;
 constexpr Duration kLingerTime = 2s;
 
@@ -102,8 +104,14 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
 
   void invite_body() {
     static constexpr std::string_view kContinue = "HTTP/1.1 100 Continue\r\n\r\n";
-    if (parser_->is_done() || !beast::iequals(parser_->get()[field::expect], "100-continue"))
-      return read_body();
+    const auto& message = parser_->get();
+    // The parser would take such a body for empty, or leave it encoded.
+    if (message.count(field::transfer_encoding) >
+        (beast::iequals(message[field::transfer_encoding], "chunked") ? 1 : 0)) {
+      return on_error(beast::http::error::bad_transfer_encoding);
+    }
+    const bool waits = message.version() > 10 && beast::iequals(message[field::expect], "100-continue");
+    if (parser_->is_done() || !waits) return read_body();
     asio::async_write(stream_, asio::buffer(kContinue), then(&Connection::read_body));
   }
 
@@ -159,7 +167,7 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
 
   Stream stream_;
   const Handler handler_;
-  beast::flat_buffer buffer_;
+  beast::flat_buffer buffer_{kMaxUnparsedBytes};
   std::optional<beast::http::request_parser<beast::http::string_body>> parser_;
   std::string header_;  // These two are being sent.
   std::string body_;

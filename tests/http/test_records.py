@@ -118,6 +118,20 @@ class Records(unittest.TestCase):
         )
         self.assertEqual(self.api.get("/healthz"), (200, {"status": "ok"}))
 
+    def test_a_chunk_header_that_never_ends_is_refused(self):
+        start = b"POST /v1/records?tag=t HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n1;"
+        self.assertIn(b" 400 ", self.exchange(start + b"x" * 200_000))
+
+    def test_an_unknown_transfer_coding_appends_nothing(self):
+        start = b"POST /v1/records?tag=coded HTTP/1.1\r\nConnection: close\r\nTransfer-Encoding: "
+        for coding in (b"gzip", b"gzip, chunked"):
+            self.assertIn(b" 400 ", self.exchange(start + coding + b"\r\n\r\n1\r\nx\r\n0\r\n\r\n"))
+        self.assertEqual(self.api.get("/v1/records", tag="coded")[1]["records"], [])
+
+    def test_an_old_client_is_not_told_to_continue(self):
+        request = b"POST /v1/records?tag=t HTTP/1.0\r\nExpect: 100-continue\r\nContent-Length: 1\r\n\r\nx"
+        self.assertNotIn(b"100 Continue", self.exchange(request))
+
     def test_chunked_bodies_and_pipelining(self):
         answers = self.exchange(
             b"POST /v1/records?tag=chunked HTTP/1.1\r\nTransfer-Encoding: chunked\r\n"
