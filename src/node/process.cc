@@ -76,6 +76,8 @@ Result<pid_t> spawn_self(std::vector<std::string> arguments, const std::string& 
   const Fd nothing(open("/dev/null", O_RDONLY));
   const Fd log(log_file.empty() ? -1 : open(log_file.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0644));
   if (!log && !log_file.empty()) return system_failure("can't open " + log_file);
+  // A program inherits an ignored SIGCHLD, and its children would then end unseen.
+  std::signal(SIGCHLD, SIG_DFL);
   const pid_t parent = getpid();
   const pid_t child = fork();
   if (child < 0) return system_failure("can't start a process");

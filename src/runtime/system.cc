@@ -23,7 +23,9 @@ Fd::~Fd() {
 }
 
 Failure system_failure(const std::string& what, int error_number) {
-  return {what + ": " + std::generic_category().message(error_number), error_number};
+  // To its user, a quota that is used up is a full disk.
+  return {what + ": " + std::generic_category().message(error_number),
+          error_number == EDQUOT ? ENOSPC : error_number};
 }
 
 uint64_t unix_time_ms() {
