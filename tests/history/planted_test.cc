@@ -80,6 +80,8 @@ const Story kStories[] = {
     {"NumberIsSkippedBeforeATrim", Promise::kDense, "trim 32 33 e0 before=6 -> done\n",
      "append 30 31 e0 tag=v a,x -> ok 6",
      "append 30 31 e0 tag=w a,x -> ok 4\nappend 30 34 e0 tag=v a,x -> ok 6"},
+    {"NumberIsSkippedByACallThatATrimDidNotOvertake", Promise::kDense, "append 30 34 e0 tag=v a,x -> ok 5\n",
+     "trim 32 33 e0 before=6 -> done", "trim 32 33 e0 before=5 -> done"},
     {"ScanHasAGap", Promise::kDense,
      "append 20 21 e0 tag=t c,z -> unknown\nappend 22 23 e0 tag=v a,x -> ok 5\n",
      "read 30 31 e0 after=3 limit=9 -> page 5 5 end 5,5,v,a,x",
