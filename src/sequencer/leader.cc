@@ -24,7 +24,7 @@ Leader::Leader(Env& env, const AwakeClock& clock, raft::Raft& raft, const Sequen
       options_(options),
       progress_(clock, raft.tip()),
       failover_(env, clock, raft.tip(), progress_),
-      trimmer_(env, raft.tip(), progress_, options.retention),
+      trimmer_(env, raft, progress_, options.retention),
       admin_(env, clock, raft, progress_, options),
       in_touch_at_(clock.now()) {}
 
@@ -34,6 +34,9 @@ void Leader::receive(Address from, const Message& message) {
     if (take(body, report_) && body.empty()) on_report(report_);
   } else if (const auto request = message.as<wire::AdminRequest>()) {
     admin_.on_request(from, *request);
+  } else if (auto seekers = message.as<Seekers>(); seekers && raft_.followers().find(from) != nullptr) {
+    std::ranges::sort(seekers->loops);
+    sought_[from] = {clock_.now(), std::move(seekers->loops)};
   }
 }
 
@@ -68,7 +71,7 @@ Time Leader::cut() {
   progress_.fill_cut(cut);
   if (period != 0s) cut_at_ = Time();
   if (cut.advances.empty()) return kNever;
-  cut.time_ms = env_.wall_clock_ms();
+  cut.time_ms = raft_.followers().agreed_wall_clock_ms();
   raft_.propose(cut_);
   if (period == 0s) cut_at_ = clock_.now() + options_.cut_interval;
   return kNever;
@@ -95,19 +98,34 @@ void Leader::move_replicas() {
   propose(changes);
 }
 
-// It may be the leader that storage nodes can't reach, though the other sequencers can.
-void Leader::resign_if_cut_off() {
+size_t Leader::count_unheard(const std::vector<Address>& seekers) const {
   const State& tip = raft_.tip();
   size_t unheard = 0;
   for (ShardId id = 0; id < tip.shard_count(); ++id) {
     const ShardState& shard = tip.shard(id);
-    const size_t live =
-        std::ranges::count_if(shard.replicas, [&](Address loop) { return progress_.live(loop); });
-    if (shard.epoch != Epoch() && live <= tip.f()) ++unheard;
+    const size_t heard = std::ranges::count_if(shard.replicas, [&](Address loop) {
+      return progress_.live(loop) || std::ranges::binary_search(seekers, loop);
+    });
+    if (shard.epoch != Epoch() && heard <= tip.f()) ++unheard;
   }
-  if (unheard <= tip.shard_count() / 2U) in_touch_at_ = clock_.now();
-  if (clock_.now() - in_touch_at_ >= kCutOffTimeout && raft_.resign()) {
-    env_.log(Severity::kWarning, "passes the lead on: it hears from too few replicas of most shards");
+  return unheard;
+}
+
+// It may be the leader that storage nodes can't reach, though the other sequencers can.
+void Leader::resign_if_cut_off() {
+  size_t unheard = count_unheard();
+  std::optional<Address> heir;
+  std::erase_if(sought_,
+                [&](const auto& item) { return clock_.now() - item.second.at > 2 * kSeekersInterval; });
+  for (const auto& [sequencer, sought] : sought_) {
+    const size_t left = count_unheard(sought.loops);
+    if (left >= unheard) continue;
+    unheard = left;
+    heir = sequencer;
+  }
+  if (!heir && unheard <= raft_.tip().shard_count() / 2U) in_touch_at_ = clock_.now();
+  if (clock_.now() - in_touch_at_ >= kCutOffTimeout && (raft_.resign(heir) || raft_.resign())) {
+    env_.log(Severity::kWarning, "passes the lead on: it hears from too few replicas of some shards");
   }
 }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "sequencer/admin.h"
+#include "sequencer/seekers.h"
 #include "sequencer/trimmer.h"
 
 namespace metalog {
@@ -19,12 +20,19 @@ class Leader {
   void describe(Health& health) const;
 
  private:
+  struct Sought {
+    Time at;
+    std::vector<Address> loops;
+  };
+
   void on_report(const wire::Report& report);
   Time cut();
   void review();
   void do_chores();
   void move_replicas();
   void resign_if_cut_off();
+  // How many shards have too few replicas that are live or among `seekers`.
+  size_t count_unheard(const std::vector<Address>& seekers = {}) const;
   void propose(const entry::ShardChanges& entry);
   uint64_t in_flight() const { return raft_.log().last() - raft_.log().commit(); }
 
@@ -44,6 +52,7 @@ class Leader {
   Time chores_at_{};
   Time moves_at_{};
   Time in_touch_at_;
+  std::map<Address, Sought> sought_;  // By the sequencer that was asked.
 };
 
 }  // namespace metalog

@@ -27,6 +27,8 @@ class Sequencer final : public Actor {
   void receive(Address from, const Message& message) override {
     if (!started_) return;
     clock_.advance(env_.now);
+    if (message.type == wire::Subscribe::kType && role_of(from) == Role::kStorage)
+      seekers_.on_subscribe(from);
     if (const auto request = message.as<wire::FenceRequest>()) {
       ++fences_;
       env_.send(from, raft_.fence(*request, in_use()));
@@ -42,6 +44,7 @@ class Sequencer final : public Actor {
     clock_.advance(env_.now);
     raft_.step();
     follow_role();
+    seekers_.poll(raft_.sequencers());
     const Time leader_due = leader_ ? leader_->poll() : kNever;
     const Time raft_due = raft_.flush();
     follow_role();
@@ -138,6 +141,7 @@ class Sequencer final : public Actor {
   const Status started_;
   Publisher publisher_;
   raft::Raft raft_;
+  SeekerCount seekers_{env_};
   std::optional<Leader> leader_;
   Time hand_over_by_ = kNever;
   uint64_t cuts_ = 0;

@@ -17,13 +17,15 @@ bool changes_anything(const entry::Trim& trim, const Trims& trims) {
   return trim.before > trims.before || trim.forget_before > forgotten;
 }
 
-Trimmer::Trimmer(const Env& env, const State& tip, const Progress& progress, const Retention& retention)
+Trimmer::Trimmer(const Env& env, const raft::Raft& raft, const Progress& progress, const Retention& retention)
     : env_(env),
-      tip_(tip),
+      followers_(raft.followers()),
+      tip_(raft.tip()),
       progress_(progress),
       retention_(retention),
       began_(env.now),
-      began_ms_(env.wall_clock_ms()) {}
+      began_ms_(followers_.agreed_wall_clock_ms()),
+      began_tail_(tip_.tail()) {}
 
 std::optional<entry::Trim> Trimmer::trim() {
   entry::Trim trim{.before = std::max(tip_.trims().before, before_by_size())};
@@ -46,7 +48,7 @@ std::optional<entry::Reclaim> Trimmer::reclaim() {
 
 // A wall clock that jumps ahead must not make the whole log look old.
 uint64_t Trimmer::wall_ms() const {
-  return std::min(env_.wall_clock_ms(), began_ms_ + in_ms(env_.now - began_));
+  return std::min(followers_.agreed_wall_clock_ms(), began_ms_ + in_ms(env_.now - began_));
 }
 
 SeqNum Trimmer::before_by_age(Duration age) const {
@@ -67,12 +69,25 @@ SeqNum Trimmer::before_by_size() {
   const double fading = limit / (limit + bytes / static_cast<double>(tip_.f() + 1));
   recent_bytes_ = recent_bytes_ * fading + bytes;
   recent_records_ = recent_records_ * fading + records;
+  const double at_least = surely_fitting_records();
   if (recent_bytes_ < 1 || recent_records_ < 1 || stored_bytes() <= limit) return SeqNum(1);
 
-  const double kept = limit * recent_records_ / recent_bytes_;
+  const double kept = std::max(limit * recent_records_ / recent_bytes_, at_least);
   const uint64_t held = tip_.tail() + 1 - tip_.trims().before;
   if (static_cast<double>(held) <= kept + kept / kTrimsPerAge) return SeqNum(1);
   return tip_.tail() + 1 - static_cast<uint64_t>(kept);
+}
+
+// A new leader's first few records may be far larger than the rest. So until its own fill the limit, the
+// room that they leave goes to earlier ones, at the size that the disks showed for those.
+double Trimmer::surely_fitting_records() {
+  const uint64_t held = tip_.tail() + 1 - tip_.trims().before;
+  if (inherited_record_bytes_ == 0 && held > 0)
+    inherited_record_bytes_ = stored_bytes() / static_cast<double>(held);
+  const uint64_t own_bytes = counted_.bytes / tip_.shard(0).replicas.size();
+  if (inherited_record_bytes_ == 0 || own_bytes >= retention_.size_bytes) return 0;
+  return static_cast<double>(tip_.tail() - began_tail_) +
+         static_cast<double>(retention_.size_bytes - own_bytes) / inherited_record_bytes_;
 }
 
 // Of one replica of every shard, judging by the loops that are live.

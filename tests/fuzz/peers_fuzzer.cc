@@ -8,7 +8,7 @@ namespace {
 
 // The types that nodes send each other, as ranges.
 constexpr std::array<std::pair<uint8_t, uint8_t>, 5> kTypes{
-    {{32, 35}, {48, 56}, {64, 71}, {96, 98}, {112, 117}}};
+    {{32, 35}, {48, 56}, {64, 71}, {96, 99}, {112, 117}}};
 
 struct Spoil {
   enum class Way : uint8_t { kOverwrite, kNudge, kCut, kExtend, kRetype, kMisdeliver, kCount };

@@ -1,6 +1,7 @@
 // Status, trims, retention and changes of members.
 #include <gmock/gmock.h>
 
+#include "sequencer/raft/messages.h"
 #include "sequencer/rig.h"
 
 namespace metalog::test {
@@ -91,6 +92,42 @@ TEST(Retention, IsNotFooledByAClockThatJumpsAhead) {
   EXPECT_EQ(rig.state().trims().before, SeqNum(1));
 }
 
+TEST(Retention, IsNotFooledByALeaderThatIsElectedWithAWrongClock) {
+  for (const auto error : {24h, -24h}) {
+    Rig rig({.retention = {.age = 10s}});
+    rig.load(20ms);
+    rig.world.run_for(1s);
+    Host& wrong = *rig.followers()[0];
+    wrong.jump_wall_clock(error);
+    rig.world.network().add_filter([&](const Host& from, const Host&, const Message& message) {
+      const bool rival = message.type == raft::VoteRequest::kType && &from != &wrong;
+      return rival ? sim::Fate::kDrop : sim::Fate::kDeliver;
+    });
+    rig.world.run_for(7ms);
+    restart(rig.leader());
+    rig.world.run_for(3s);
+    ASSERT_EQ(&rig.leader(), &wrong);
+    EXPECT_EQ(rig.state().trims().before, SeqNum(1));
+    const auto time_ms = static_cast<double>(rig.state().time_ms());
+    EXPECT_NEAR(time_ms, static_cast<double>(rig.probe->env().wall_clock_ms()), 100);
+  }
+}
+
+TEST(Retention, ANewLeaderDoesNotTakeItsFirstRecordsForTypical) {
+  constexpr uint64_t kLimitBytes = 2000 * FakeStore::kRecordBytes;
+  Rig rig({.retention = {.size_bytes = kLimitBytes}});
+  rig.load();
+  ASSERT_TRUE(rig.world.run_until([&] { return rig.state().tail() > SeqNum(2000); }));
+  rig.load(1s);
+  restart(rig.leader());
+  rig.world.run_for(950ms);
+  for (const Host* store : rig.stores) rig.knobs(*store).extra_bytes = kLimitBytes / 10;
+  rig.world.run_for(1s);
+  const uint64_t kept = rig.state().tail() + 1 - rig.state().trims().before;
+  EXPECT_GE(kept, 1750);
+  EXPECT_LE(kept, 1850);
+}
+
 TEST(Retention, KeepsAboutTheSizeThoughDisksFreeNothing) {
   Rig rig({.retention = {.size_bytes = 2000 * FakeStore::kRecordBytes}});
   rig.load();
@@ -116,6 +153,11 @@ TEST(Storage, IsAddedTakesItsShareAndIsRemovedUnderLoad) {
   rig.stores[0]->crash();
   EXPECT_TRUE(rig.orders_within(10ms));
   for (const wire::ShardStatus& shard : rig.status().shards) EXPECT_EQ(shard.replicas.size(), 3);
+  // A shard's primary moves for balance only once its epoch is 2 s old.
+  rig.world.run_for(3s);
+  for (const char* name : {"store1", "store2", "store3"}) {
+    EXPECT_THAT(node_status(rig, name).primaries, testing::AnyOf(2, 3)) << name;
+  }
 }
 
 TEST(Storage, ThatIsDrainedStaysAMemberAndCanComeBack) {

@@ -43,16 +43,26 @@ class Chaos {
     rig_.world.network().heal();
     rig_.world.network().options = {};
     for (Host* sequencer : rig_.sequencers) revive(*sequencer);
-    // One that was told to stop may take this long to do so.
-    rig_.world.run_for(1s);
-    for (Host* sequencer : rig_.sequencers) revive(*sequencer);
-    EXPECT_TRUE(rig_.orders_within(5s));
+    const Time healed = rig_.world.now();
+    // Those that are still handing over start again as soon as they have stopped. No other may go down.
+    for (; !stopping_.empty(); rig_.world.run_for(1ms)) {
+      ASSERT_LE(rig_.world.now() - healed, 2s) << "a sequencer doesn't stop";
+      for (Host* sequencer : rig_.sequencers) {
+        if (stopping_.contains(sequencer)) revive(*sequencer);
+      }
+    }
+    EXPECT_TRUE(rig_.orders_within(healed + 5s - rig_.world.now()));
     EXPECT_TRUE(rig_.world.run_until([&] { return rig_.all_vote(); }, 2s));
     EXPECT_GT(rig_.fences + rig_.gets_fence(), 0);
   }
 
  private:
-  static void revive(Host& host) {
+  // A boot would hide a halt.
+  static void expect_no_halt(const Host& host) { EXPECT_EQ(host.halt_reason(), std::nullopt); }
+
+  void revive(Host& host) {
+    expect_no_halt(host);
+    if (!host.up()) stopping_.erase(&host);
     host.resume();
     host.boot();
   }
@@ -71,6 +81,7 @@ class Chaos {
       case 4:
         return rig_.world.network().block(host, *rig_.sequencers[random.below(rig_.sequencers.size())]);
       case 5:
+        stopping_.insert(&host);
         return host.stop();
       case 6:
         backups_[&host] = host.disk().backup();
@@ -93,12 +104,15 @@ class Chaos {
   void forget(Host& host, const sim::Folder& disk) {
     if (!forgetful_.contains(host.name()) && forgetful_.size() >= rig_.sequencers.size() / 2) return;
     forgetful_.insert(host.name());
+    expect_no_halt(host);
+    stopping_.erase(&host);
     restart_with(host, disk);
   }
 
   Rig rig_;
   std::map<const Host*, sim::Folder> backups_;
   std::set<std::string> forgetful_;
+  std::set<const Host*> stopping_;
 };
 
 // METALOG_SEEDS=FIRST,COUNT runs others.

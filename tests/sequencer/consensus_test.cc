@@ -359,6 +359,20 @@ TEST(Rule8HashChain, AMetalogThatNoStorageNodeHasAcceptedGivesNoFence) {
   EXPECT_THAT(rig.leader().health().problem, HasSubstr("no shard has begun"));
 }
 
+TEST(Rule9Compaction, ASnapshotNeedNotFitOneMessage) {
+  Rig rig({.shards = 5000, .scripted = true, .snapshot_every_entries = 5});
+  for (int i = 0; i < 10; ++i) rig.command(wire::TrimCommand{SeqNum(1)});
+  size_t largest_bytes = 0;
+  rig.world.network().add_filter([&](const Host&, const Host&, const Message& message) {
+    if (message.type == raft::Snapshot::kType) largest_bytes = std::max(largest_bytes, message.body.size());
+    return Fate::kDeliver;
+  });
+  restart_with(*rig.followers()[0], {});
+  EXPECT_TRUE(rig.world.run_until([&] { return rig.all_vote(); }, 2s));
+  EXPECT_GT(largest_bytes, 0);
+  EXPECT_LT(largest_bytes, rig.state().snapshot().size());
+}
+
 TEST(Rule9Compaction, AnEmptySequencerLearnsEveryEpochFromASnapshot) {
   Rig rig({.snapshot_every_entries = 20});
   rig.load();

@@ -1,6 +1,7 @@
 #include "sequencer/raft/followers.h"
 
 #include <algorithm>
+#include <boost/container/small_vector.hpp>
 
 namespace metalog::raft {
 namespace {
@@ -9,6 +10,8 @@ constexpr size_t kMaxAppendBytes = 256 * kKiB;
 // A follower with more than this unread gets only heartbeats.
 constexpr size_t kMaxBacklogBytes = kMiB;
 constexpr Duration kSnapshotInterval = 200ms;
+// The others' readings are late by a message's delay, so a clock this close to them is the better one.
+constexpr uint64_t kClockToleranceMs = 1000;
 constexpr Duration kResponsiveWithin = 5 * kHeartbeatInterval;
 
 }  // namespace
@@ -47,6 +50,8 @@ void Followers::on_reply(Address from, const AppendReply& reply) {
     *follower = {.address = from, .member = follower->member, .boot = reply.boot, .sent = follower->sent};
   }
   follower->heard = clock_.now();
+  follower->wall_clock_ms = reply.wall_clock_ms;
+  follower->wall_clock_at = env_.now;
   follower->voter |= reply.voter;
   follower->matched = std::max(follower->matched, reply.matched);
   follower->durable = std::max(follower->durable, reply.durable);
@@ -86,7 +91,11 @@ void Followers::send_to(Follower& follower) {
 
 void Followers::send_snapshot(Follower& follower) {
   if (clock_.now() < follower.snapshot_at) return;
-  env_.send(follower.address, Snapshot{log_.term(), log_.committed().snapshot()});
+  const std::string snapshot = log_.committed().snapshot();
+  for (size_t offset = 0; offset < snapshot.size(); offset += kMaxAppendBytes) {
+    env_.send(follower.address, Snapshot{log_.term(), snapshot.size(), offset,
+                                         Bytes(snapshot).substr(offset, kMaxAppendBytes)});
+  }
   follower.sent = log_.commit();
   follower.snapshot_at = clock_.now() + kSnapshotInterval;
 }
@@ -107,6 +116,18 @@ MetaIndex Followers::durable_on_majority() const {
     if (follower.durable > best && on_majority(follower.durable)) best = follower.durable;
   }
   return best;
+}
+
+uint64_t Followers::agreed_wall_clock_ms() const {
+  const uint64_t own_ms = env_.wall_clock_ms();
+  boost::container::small_vector<uint64_t, 8> readings{own_ms};
+  for (const Follower& follower : followers_) {
+    if (!follower.member || follower.boot == BootId{}) continue;
+    readings.push_back(follower.wall_clock_ms + (env_.now - follower.wall_clock_at) / 1ms);
+  }
+  std::ranges::sort(readings, std::greater());
+  const uint64_t agreed_ms = readings[std::min(majority(), readings.size()) - 1];
+  return std::max(own_ms, agreed_ms) - std::min(own_ms, agreed_ms) <= kClockToleranceMs ? own_ms : agreed_ms;
 }
 
 bool Followers::majority_heard_since(Time since) const {

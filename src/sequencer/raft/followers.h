@@ -15,6 +15,8 @@ struct Follower {
   MetaIndex matched;
   MetaIndex durable;
   Time heard{};
+  uint64_t wall_clock_ms = 0;
+  Time wall_clock_at{};  // When that came, in real time.
 
   MetaIndex sent;
   MetaIndex sent_commit;
@@ -33,9 +35,11 @@ class Followers {
   // Returns when to call it again.
   Time send();
 
-  // These two count the leader in.
+  // These three count the leader in.
   MetaIndex durable_on_majority() const;
   bool majority_heard_since(Time since) const;
+  // The time that a majority's wall clocks have reached, so a minority of wrong ones misleads no one.
+  uint64_t agreed_wall_clock_ms() const;
 
   const std::vector<Follower>& all() const { return followers_; }
   const Follower* find(Address address) const;

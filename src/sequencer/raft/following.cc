@@ -58,7 +58,12 @@ void Raft::on_append(Address from, const Append& append) {
 void Raft::on_snapshot(Address from, const Snapshot& snapshot) {
   if (!heed(from, snapshot.term)) return;
   owes_reply_ = true;
-  Result<State> state = State::from_snapshot(snapshot.state);
+  if (snapshot.offset_bytes == 0) snapshot_.clear();
+  if (snapshot.offset_bytes != snapshot_.size()) return;
+  snapshot_ += snapshot.piece;
+  if (snapshot_.size() < snapshot.total_bytes) return;
+  // Its checksum fails if the pieces are of two snapshots.
+  Result<State> state = State::from_snapshot(std::exchange(snapshot_, {}));
   if (!state || state->index() <= log_.commit()) return;
   if (log_.commit() > MetaIndex() && state->origin() != log_.committed().origin()) {
     return halt_on_other_history(from);
@@ -91,7 +96,8 @@ AppendReply Raft::append_reply() const {
           .durable = std::min(matched_, log_.durable()),
           .commit = log_.commit(),
           .commit_hash = log_.committed().hash(),
-          .resend_after = resend_after_};
+          .resend_after = resend_after_,
+          .wall_clock_ms = env_.wall_clock_ms()};
 }
 
 void Raft::acknowledge() {

@@ -62,11 +62,11 @@ void Raft::invite(const Member& joiner) {
   office_->followers.invite(joiner.address());
 }
 
-bool Raft::resign() {
+bool Raft::resign(std::optional<Address> heir) {
   const Follower* best = nullptr;
   for (const Follower& follower : followers().all()) {
     const bool fit = follower.member && follower.voter && followers().responsive(follower) &&
-                     follower.durable >= log_.commit();
+                     follower.durable >= log_.commit() && heir.value_or(follower.address) == follower.address;
     if (fit && (best == nullptr || follower.matched > best->matched)) best = &follower;
   }
   if (best != nullptr) office_->successor = best->address;

@@ -36,11 +36,13 @@ struct Append {
   std::vector<Bytes> entries;
 };
 
-// For a follower that needs entries that the leader has dropped.
+// For a follower that needs entries that the leader has dropped. A snapshot's pieces are sent in a row.
 struct Snapshot {
   static constexpr uint8_t kType = 115;
   Term term;
-  Bytes state;
+  uint64_t total_bytes = 0;
+  uint64_t offset_bytes = 0;
+  Bytes piece;
 };
 
 // Answers both. It is absolute, so it may be lost, repeated or late.
@@ -54,6 +56,7 @@ struct AppendReply {
   MetaIndex commit;
   uint64_t commit_hash = 0;
   std::optional<MetaIndex> resend_after;  // An Append didn't fit.
+  uint64_t wall_clock_ms = 0;
 };
 
 // The leader gives up. The successor, if there is one, campaigns with no pre-vote.

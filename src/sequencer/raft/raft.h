@@ -54,7 +54,8 @@ class Raft {
   const Followers& followers() const { return office_->followers; }
   void invite(const Member& joiner);
   // Passes the lead to a voter that is up to date, in `flush`. False if there is none.
-  bool resign();
+  // With `heir`, no other will do.
+  bool resign(std::optional<Address> heir = std::nullopt);
 
  private:
   struct Office {
@@ -119,6 +120,7 @@ class Raft {
   Time leader_heard_{};
   MetaIndex matched_;  // With this term's leader.
   std::optional<MetaIndex> resend_after_;
+  std::string snapshot_;    // The pieces so far.
   bool following_ = false;  // `leader_` is this term's.
   bool owes_reply_ = false;
   MetaIndex acknowledged_;
