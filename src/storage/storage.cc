@@ -4,6 +4,7 @@
 
 #include "storage/anchor.h"
 #include "storage/checkpointer.h"
+#include "storage/congestion.h"
 #include "storage/replica/fetcher.h"
 
 namespace metalog {
@@ -173,12 +174,14 @@ class Storage final : public Actor, private Feed::Listener {
   }
 
   void report() {
+    const bool stuck = congestion_.stuck();
     // A loop that hears no cuts is no use as a primary, and its silence says so.
     if (!replaces_ || !feed_.connected()) return;
     const bool all = context_.due(report_at_);
     report_.shards.clear();
     for (Held& held : held_) {
-      const wire::ShardReport now = held.replica->report();
+      wire::ShardReport now = held.replica->report();
+      now.damaged |= stuck;
       if (!all && now.epoch == held.reported.epoch && now.durable == held.reported.durable) continue;
       report_.shards.push_back(held.reported = now);
     }
@@ -202,6 +205,7 @@ class Storage final : public Actor, private Feed::Listener {
   Context context_;
   Checkpointer checkpointer_;
   Anchor anchor_{env_};
+  Congestion congestion_{context_};
   std::optional<BootId> replaces_;
   bool registered_ = false;
   bool leaving_ = false;

@@ -28,7 +28,7 @@ struct ShardReport {
   Offset written;  // The log's length, synced or not. Beyond the ordered length, something waits.
   // No link on this shard without an ordered outcome can belong to a record below this trim point.
   SeqNum reclaimable_before;
-  bool damaged = false;  // Part of its log awaits repair, so it is a poor primary and no full copy.
+  bool damaged = false;  // Its log awaits repair, or its disk hangs: a poor primary, and no full copy.
 };
 
 // Sent on progress, with the shards that changed, and with all of them every kReportInterval.

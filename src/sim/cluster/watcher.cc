@@ -16,10 +16,11 @@ Watcher::Watcher(World& world, Evidence& evidence) : world_(world), evidence_(ev
 }
 
 bool Watcher::registered(Host& host) const {
+  if (!host.up()) return false;
+  if (role_of(host.address()) != Role::kSequencer) return state_.boot_of(host.address()) == host.env().boot;
   // A late reply can make the leader admit a sequencer's dead boot again, which takes nothing from the live
-  // one.
-  if (role_of(host.address()) == Role::kSequencer) return host.metric("sequencer_voter") == 1;
-  return host.up() && state_.boot_of(host.address()) == host.env().boot;
+  // one. So it is enough that some entry has named it.
+  return admitted_.contains(host.env().boot) && host.metric("sequencer_voter") == 1;
 }
 
 const wire::ShardReport* Watcher::report(Host& host, ShardId shard) const {
@@ -83,7 +84,14 @@ void Watcher::apply(Bytes entry) {
     world_.trace("metalog", state_.index(), " tail=", state_.tail(), " ", describe_entry(world_, entry));
   }
   for (const ShardId shard : change->advanced) check_cut_was_durable(shard);
+  if (!change->only_cut) note_admissions();
   record_new_trims();
+}
+
+void Watcher::note_admissions() {
+  for (const Member& member : state_.members()) {
+    if (member.role == Role::kSequencer) admitted_.insert(state_.boot_of(member.address()));
+  }
 }
 
 void Watcher::record_new_trims() {
@@ -122,6 +130,7 @@ void Watcher::see(const wire::SnapshotPiece& piece) {
     return evidence_.problem("the snapshot at ", state->index(), " is of another metalog");
   }
   state_ = std::move(*state);
+  note_admissions();
   record_new_trims();
   apply_in_order();
 }

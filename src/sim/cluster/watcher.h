@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "ordering/state.h"
 #include "sim/cluster/evidence.h"
@@ -44,11 +45,13 @@ class Watcher {
   void apply(Bytes entry);
   void check_cut_was_durable(ShardId shard);
   void record_new_trims();
+  void note_admissions();
 
   World& world_;
   Evidence& evidence_;
   State state_;
   std::optional<Trims> recorded_trims_;
+  std::set<BootId> admitted_;  // Every boot of a sequencer that the metalog has named.
   std::vector<uint8_t> types_seen_;
   std::map<MetaIndex, uint64_t> hashes_;
   std::map<MetaIndex, std::string> unapplied_;

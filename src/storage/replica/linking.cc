@@ -29,8 +29,10 @@ Attempt Linking::attempt(size_t record) const {
 bool Linking::covers(const Attempt& other) const { return attempt(0) <= other && other < attempt(records_); }
 
 void Linking::on_added(const LinkAdded& added) {
-  for (Link& link : links_) {
-    if (link.shard != added.shard || attempt(link.record) != added.attempt || link.claim) continue;
+  // An append may have 31,000 links, and each is answered.
+  const size_t record = added.attempt.counter - first_.attempt.counter;
+  for (Link& link : std::ranges::equal_range(links_, record, {}, &Link::record)) {
+    if (link.shard != added.shard || link.claim) continue;
     link.claim = added.claim;
     refused_ |= !added.claim;
   }

@@ -16,6 +16,7 @@ class Linking {
   Attempt attempt(size_t record) const;
   bool covers(const Attempt& attempt) const;
 
+  // It must cover the attempt.
   void on_added(const LinkAdded& added);
   // Sends the links that are missing or dead. True once all are ordered.
   bool poll();
@@ -39,7 +40,7 @@ class Linking {
   Context& context_;
   const LinkHeader first_;
   const size_t records_;
-  std::vector<Link> links_;
+  std::vector<Link> links_;  // By rising record.
   bool refused_ = false;
 };
 

@@ -9,6 +9,8 @@ constexpr Duration kOvertakeTime = 5ms;
 constexpr Duration kFirstTimeout = 40ms;
 constexpr uint32_t kMaxDoublings = 5;
 constexpr Duration kNoRoomPause = 20ms;
+// Twice what a primary holds. A follower that hears no cuts would otherwise hold entries without end.
+constexpr uint64_t kMaxUnorderedEntries = 100'000;
 // A long catch-up reads from a follower, to spare the primary.
 constexpr uint64_t kLongWayEntries = 10'000;
 
@@ -28,9 +30,14 @@ Address next_peer(const Context& context, ShardId shard, Address previous) {
   return next != context.env.self ? next : replicas[(at + 2) % replicas.size()];
 }
 
+bool Puller::must_pause() const {
+  return context_.log.congested() || context_.index.congested() ||
+         ledger_.end().length > ledger_.ordering().ordered.length + kMaxUnorderedEntries;
+}
+
 // A full disk still takes outcomes and numbers: a trim needs them.
 bool Puller::has_room(const Batch& batch) const {
-  if (context_.log.congested() || context_.index.congested()) return false;
+  if (must_pause()) return false;
   return !context_.log.full() || !has_payload(batch.entries);
 }
 
@@ -111,8 +118,7 @@ void Puller::poll() {
   }
   // Damage that no peer can cure must not stop the log from growing, so the two take turns.
   if (damaged && (!lacks_end || context_.env.random.chance(0.5))) return pull(*damaged, 0);
-  if (context_.log.congested() || context_.index.congested())
-    return context_.wake_at(context_.env.now + kNoRoomPause);
+  if (must_pause()) return context_.wake_at(context_.env.now + kNoRoomPause);
   pull(ledger_.end().length, context_.log.full() ? 0 : kPullBytes);
 }
 

@@ -23,6 +23,7 @@ class Puller {
   std::optional<Offset> damage() const;
 
  private:
+  bool must_pause() const;
   bool has_room(const Batch& batch) const;
   bool behind();
   void repair(const Batch& batch);

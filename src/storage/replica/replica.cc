@@ -40,8 +40,18 @@ Replica::Replica(Context& context, ShardId shard, const SavedReplica* saved)
   }
   // A whole log can be indexed again. One that has lost its beginning needs a peer's markers.
   context.index.drop(shard);
-  if (context.log.span(shard).begin > Offset()) context.log.reset(shard, {});
+  if (context.log.span(shard).begin > Offset()) discard_trimmed_log();
   start({});
+}
+
+void Replica::discard_trimmed_log() {
+  const std::string trouble = text("shard ", shard_, " has a trimmed log and no index for it");
+  stranded_ = context_.state().shard(shard_).replicas.size() == 1;
+  if (stranded_) {
+    return context_.env.halt(trouble + ", and no other replica: restore this node's folder from a backup");
+  }
+  context_.env.log(Severity::kWarning, trouble + ", so it is copied again from its peers");
+  context_.log.reset(shard_, {});
 }
 
 Replica::~Replica() = default;
@@ -209,7 +219,7 @@ bool Replica::load() {
 }
 
 void Replica::poll() {
-  if (marker_copy_ && !copy_markers()) return;
+  if (stranded_ || (marker_copy_ && !copy_markers())) return;
   loaded_ = loaded_ || load();
   Parts& parts = *parts_;
   parts.ledger.poll();

@@ -45,6 +45,7 @@ class Replica {
   };
 
   void start(SavedReplica saved);
+  void discard_trimmed_log();
   bool matches_log(const SavedReplica& saved) const;
   void on_pulled(Address from, const Pulled& pulled);
   bool copy_markers();
@@ -57,6 +58,7 @@ class Replica {
   Epoch epoch_;
   std::unique_ptr<Parts> parts_;
   bool loaded_ = false;
+  bool stranded_ = false;  // The loop halts after this turn, which must leave the log as it is.
   uint64_t markers_checkpoint_ = 0;
   std::optional<MarkerCopy> marker_copy_;
   std::vector<EarlyAppend> early_appends_;

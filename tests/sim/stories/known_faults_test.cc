@@ -187,8 +187,8 @@ class KnownLeaks : public Story {
 
   // Adds records, and returns what the process then frees when the node dies.
   size_t memory_after(size_t records, Host& host) {
-    for (size_t done = 0; done < records; done += 100) {
-      for (size_t i = 0; i < 100; ++i) {
+    for (size_t done = 0; done < records; done += 50) {
+      for (size_t i = 0; i < 50; ++i) {
         const std::string unique = text("unique/", ++uniques_);
         engine(0).start(append_of(unique, unique));
         engine(0).start(Read{.tag = unique});
@@ -205,11 +205,13 @@ class KnownLeaks : public Story {
            std::min(before.uordblks + before.hblkhd, after.uordblks + after.hblkhd);
   }
 
-  void expect_no_pile_up(Host& host) {
-    constexpr size_t kMore = 60'000;
+  // The second measurement has `more` records behind it than the first.
+  void expect_no_pile_up(Host& host, size_t more) {
     const size_t small = memory_after(20'000, host);
     if (small == 0) GTEST_SKIP() << "this allocator keeps no statistics";
-    EXPECT_LT(memory_after(kMore, host), small + 8 * kMore);
+    EXPECT_LT(memory_after(60'000, host), small + 8 * more);
+    // A refused append would leave nothing behind.
+    EXPECT_EQ(cluster.state().tail(), SeqNum(uniques_));
   }
 
  private:
@@ -217,10 +219,11 @@ class KnownLeaks : public Story {
 };
 
 TEST_F(KnownLeaks, UniqueTagsAndIdsDoNotPileUpInAStorageNode) {
-  expect_no_pile_up(cluster.storage(0).host());
+  expect_no_pile_up(cluster.storage(0).host(), 60'000);
 }
 
-TEST_F(KnownLeaks, UniqueTagsAndIdsDoNotPileUpInAnEngine) { expect_no_pile_up(engine(0).host()); }
+// An engine forgets the first records when it dies.
+TEST_F(KnownLeaks, UniqueTagsAndIdsDoNotPileUpInAnEngine) { expect_no_pile_up(engine(0).host(), 40'000); }
 
 }  // namespace
 }  // namespace metalog::sim

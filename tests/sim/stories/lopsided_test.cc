@@ -12,15 +12,20 @@ class Lopsided : public Story {
     appends_.emplace_back(append, engine(appends_.size() % 2).start(append));
   }
 
-  // A shard may refuse some as too much at once.
+  // A shard may refuse some as too much at once, but must invite a retry, and take most.
   std::vector<SeqNum> finish_all() {
     std::vector<SeqNum> seqs;
+    size_t refused = 0;
     for (const auto& [append, pending] : appends_) {
       Answer answer = engine(0).await(pending);
-      if (answer.error == ErrorCode::kOverloaded) answer = engine(0).insist(append);
+      if (answer.error == ErrorCode::kOverloaded && answer.retry) {
+        ++refused;
+        answer = engine(0).insist(append);
+      }
       EXPECT_TRUE(answer.ok()) << answer;
       seqs.push_back(answer.seq);
     }
+    EXPECT_LT(refused, appends_.size() / 2);
     std::ranges::sort(seqs);
     return seqs;
   }
@@ -36,6 +41,18 @@ TEST_F(Lopsided, ThirtyTwoOfTheLongestTagsOnTheLargestRecord) {
   const SeqNum seq = append(tag, std::string(kMaxIdBytes, 'i'), {std::string(kMaxDataBytes, 'd'), also});
   cluster.power_cycle_all();
   for (const std::string& each : also) EXPECT_THAT(engine(1).read(each).seqs(), ElementsAre(seq));
+}
+
+TEST_F(Lopsided, TheLargestBatchWithTheMostTags) {
+  Append batch{tag};
+  for (size_t i = 0; i < kMaxAppendRecords; ++i) {
+    NewRecord& record = batch.records.emplace_back(NewRecord{text(i)});
+    while (record.also.size() < kMaxAlsoTags) record.also.push_back(text("also/", record.also.size()));
+  }
+  EXPECT_EQ(engine(0).insist(batch).seq, SeqNum(1));
+  for (const std::string& also : batch.records[0].also) {
+    EXPECT_EQ(engine(1).read(also).records.size(), kMaxAppendRecords) << also;
+  }
 }
 
 TEST_F(Lopsided, LargeRecordsAmongSmallOnesSpanPages) {

@@ -12,7 +12,7 @@ class Trimming : public Story {
     cluster.settle();
     const uint64_t used_bytes = cluster.storage(0).disk().folder().used_bytes();
     trim(tail + 1, forget);
-    cluster.run_for(15s);  // Freed segments are kept a while, for reuse.
+    cluster.run_for(12s);  // Freed segments are kept for 10 s, for reuse.
     EXPECT_LT(cluster.storage(0).disk().folder().used_bytes(), used_bytes / 2);
     return last;
   }
@@ -36,6 +36,37 @@ TEST_F(Trimming, ATagsLastNumberOutlivesItsRecordsAndEveryDisk) {
   EXPECT_EQ(again.error, ErrorCode::kConflict);
   EXPECT_EQ(again.seq, last);
   EXPECT_TRUE(engine(1).append(tag, "go on", {.if_last = last}).ok());
+}
+
+struct OnlyCopy : Story {
+  OnlyCopy() : Story({.f = 0, .storage_nodes = 1}) {}
+};
+
+TEST_F(OnlyCopy, OfATrimmedLogIsNotDeletedForALostIndex) {
+  const SeqNum last_trimmed = append_many(tag, 400, 4000).back();
+  append(tag, "kept", {.data = "the only copy"});
+  trim(last_trimmed + 1);
+  cluster.run_for(2s);
+  const Node& node = cluster.storage(0);
+  node.crash();
+  const Folder sound = node.disk().backup();
+  node.disk().flip_bit("index.manifest", 30);
+  for (int boots = 0; boots < 2; ++boots) {
+    node.boot();
+    cluster.run_for(15s);
+    EXPECT_THAT(node.host().halt_reason(), testing::Optional(testing::HasSubstr("no other replica")));
+  }
+  size_t copies = 0;
+  for (const auto& [name, inode] : node.disk().folder().files()) {
+    std::string content(inode->size(), '\0');
+    inode->read(0, content);
+    copies += content.find("the only copy") != std::string::npos ? 1 : 0;
+  }
+  EXPECT_EQ(copies, 1);
+
+  node.disk().restore(sound);
+  node.boot();
+  EXPECT_EQ(engine(0).read(tag, last_trimmed).records.size(), 1);
 }
 
 TEST_F(Trimming, ForgettingMakesOnlyWhollyTrimmedTagsNew) {

@@ -1,0 +1,59 @@
+// Faults that leave every node alive and heard by someone, and must still not stop a shard for good.
+#include "sim/stories/story.h"
+
+namespace metalog::sim {
+namespace {
+
+struct Stalls : Story {
+  Stalls() : Story({.storage_nodes = 9, .shards = 3}) {}
+
+  // Two of shard 0's three replicas, which hold no other shard.
+  std::vector<Host*> most_of_a_shard() {
+    return {&cluster.primary(0).host(), &cluster.followers(0)[0]->host()};
+  }
+};
+
+TEST_F(Stalls, ALeaderThatOneShardCannotReachPassesTheLeadOn) {
+  cluster.drop({.from = most_of_a_shard(), .to = cluster.leader()->loops});
+  cluster.drop({.from = cluster.leader()->loops, .to = most_of_a_shard()});
+  EXPECT_TRUE(engine(0).call(append_of(tag, "waits"), 3s).ok());
+}
+
+TEST_F(Stalls, AShardThatIsDownMovesTheLeadNowhere) {
+  const Term term = cluster.state().term();
+  for (Host* host : most_of_a_shard()) host->crash();
+  cluster.run_for(5s);
+  EXPECT_EQ(cluster.state().term(), term);
+}
+
+using HungDisks = Story;
+
+TEST_F(HungDisks, APrimaryThatAnotherShardsEntriesHaveCongestedIsReplaced) {
+  const Node& hung = cluster.primary(0);
+  ASSERT_NE(&cluster.primary(1), &hung);
+  DiskOptions& disk = hung.disk().options;
+  disk.min_latency = disk.max_latency = 1h;
+  append_many(other_tag, 1000);
+  EXPECT_TRUE(engine(0).insist(append_of(tag, "first")).ok());
+  EXPECT_NE(&cluster.primary(0), &hung);
+}
+
+struct NoCuts : Story {
+  NoCuts() : Story({.shards = 1, .index = {.table_postings = 1 << 16, .cache_bytes = 4 * kMiB}}) {}
+};
+
+TEST_F(NoCuts, AFollowerThatHearsOnlyItsPrimaryStopsHoldingEntries) {
+  const Node& deaf = *cluster.followers(0)[0];
+  const size_t filter = cluster.drop({.from = cluster.hosts(Role::kSequencer), .to = deaf.loops});
+  for (size_t batches = 0; batches < 250; ++batches) {
+    Append batch{tag};
+    for (size_t i = 0; i < kMaxAppendRecords; ++i) batch.records.push_back({text(batches, "/", i)});
+    ASSERT_TRUE(engine(0).insist(batch).ok());
+  }
+  EXPECT_LT(deaf.host().metric("log_stored_bytes"), cluster.primary(0).host().metric("log_stored_bytes") / 2);
+  network().remove_filter(filter);
+  EXPECT_TRUE(cluster.settle());
+}
+
+}  // namespace
+}  // namespace metalog::sim
