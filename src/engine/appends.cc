@@ -142,7 +142,7 @@ bool Appends::settle(Append& append) {
     back_off(append);
     return true;
   }
-  answer.seq = run->first_seq + (answer.ordinal - run->first);
+  answer.seq = run->seq_of(answer.ordinal);
   if (FullIndex* full = reads_.full_index(); full != nullptr && answer.status == AppendStatus::kAppended)
     full->keep(answer.seq, run->time_ms, append.records.view());
   if (answer.status == AppendStatus::kAppended && context_.feed.index_kind() == IndexKind::kOwnAppends) {

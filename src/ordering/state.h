@@ -10,6 +10,7 @@
 
 #include "base/result.h"
 #include "ordering/entry.h"
+#include "ordering/run.h"
 #include "ordering/timeline.h"
 #include "ordering/trims.h"
 #include "wire/member.h"
@@ -17,14 +18,6 @@
 #include "wire/shard.h"
 
 namespace metalog {
-
-// The records of one shard that one cut ordered. They are numbered in a row.
-struct Run {
-  Ordinal first;
-  uint64_t count = 0;
-  SeqNum first_seq;
-  uint64_t time_ms = 0;
-};
 
 struct EpochStart {
   Epoch epoch;

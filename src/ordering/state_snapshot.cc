@@ -1,7 +1,6 @@
 // A snapshot is a State::Image in the common encoding, and then a u64 checksum.
 #include <algorithm>
 
-#include "base/varint.h"
 #include "ordering/state.h"
 
 namespace metalog {
@@ -14,16 +13,14 @@ struct ShardImage {
   Epoch last_removal;
   Extent ordered;
   std::vector<EpochStart> epochs;
-  std::string runs;  // Varints, for each run: its count, and how far its first_seq and time_ms have grown.
+  std::string runs;  // As `append_run` writes them.
 };
 
 std::string pack_runs(const std::deque<Run>& runs) {
   Buffer out;
   Run last;
   for (const Run& run : runs) {
-    append_varint(out, run.count);
-    append_varint(out, run.first_seq - last.first_seq);
-    append_varint(out, run.time_ms - last.time_ms);
+    append_run(out, run, last);
     last = run;
   }
   return std::string(out.view());
@@ -32,11 +29,8 @@ std::string pack_runs(const std::deque<Run>& runs) {
 bool unpack_runs(Bytes in, ShardState& shard) {
   uint64_t total = 0;
   for (Run run; !in.empty(); total += run.count) {
-    uint64_t seqs = 0;
-    uint64_t time_ms = 0;
-    if (!take_varint(in, run.count) || !take_varint(in, seqs) || !take_varint(in, time_ms)) return false;
+    if (!take_run(in, run)) return false;
     if (run.count == 0 || run.count > shard.ordered.records.value - total) return false;
-    run = {Ordinal(total), run.count, run.first_seq + seqs, run.time_ms + time_ms};
     shard.runs.push_back(run);
   }
   for (Run& run : shard.runs) run.first += shard.ordered.records.value - total;

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/varint.h"
-
 namespace metalog::storage {
 
 bool take_entry(Bytes& in, Entry& entry) {
@@ -49,9 +47,7 @@ Numbering pack_runs(const std::deque<Run>& runs, Ordinal first, Buffer& packed) 
   auto run = std::partition_point(runs.begin(), runs.end(), [&](const Run& r) { return r.first < first; });
   for (; run != runs.end() && packed.size() < kEnoughBytes; ++run) {
     CHECK(run->first == previous.first + previous.count);
-    append_varint(packed, run->count);
-    append_varint(packed, run->first_seq - previous.first_seq);
-    append_varint(packed, run->time_ms - previous.time_ms);
+    append_run(packed, *run, previous);
     previous = *run;
   }
   return {first, previous.first + previous.count, packed.view()};
@@ -59,17 +55,11 @@ Numbering pack_runs(const std::deque<Run>& runs, Ordinal first, Buffer& packed) 
 
 bool unpack_runs(const Numbering& numbering, std::deque<Run>& runs) {
   Run run{.first = numbering.first};
-  for (Bytes in = numbering.runs; !in.empty(); run.first += run.count) {
-    uint64_t seq_growth = 0;
-    uint64_t time_growth = 0;
-    if (!take_varint(in, run.count) || !take_varint(in, seq_growth) || !take_varint(in, time_growth)) {
-      return false;
-    }
-    run.first_seq += seq_growth;
-    run.time_ms += time_growth;
+  for (Bytes in = numbering.runs; !in.empty();) {
+    if (!take_run(in, run)) return false;
     if (runs.empty() || runs.back().first < run.first) runs.push_back(run);
   }
-  return run.first == numbering.end;
+  return run.first + run.count == numbering.end;
 }
 
 uint32_t id_hash(ClusterId cluster, Bytes id) {

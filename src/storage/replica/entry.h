@@ -48,7 +48,7 @@ struct Outcome {
 struct Numbering {
   Ordinal first;
   Ordinal end;
-  Bytes runs;  // For each run, as varints: its count, and the growth of its first number and of its time.
+  Bytes runs;  // As `append_run` writes them.
 };
 
 // A view. Only the fields of its kind are set.

@@ -172,16 +172,15 @@ bool Ledger::settle(const HeldBatch& batch) {
       context_.env.halt(text("shard ", shard_, "'s log and the metalog disagree on how many records it has"));
       return false;
     }
-    const auto seq_of = [&](Ordinal record) { return run->first_seq + (record - run->first); };
     for (uint64_t number = mentions_.begin(); number < batch.mentions_end; ++number) {
       index.prefetch(shard_, mentions_[number].tag);
     }
     for (uint64_t number = mentions_.begin(); number < batch.mentions_end; ++number) {
       const Mention& mention = mentions_[number];
       index.add(shard_, mention.tag,
-                {seq_of(mention.ordinal), run->time_ms, mention.location, mention.id_hash});
+                {run->seq_of(mention.ordinal), run->time_ms, mention.location, mention.id_hash});
     }
-    const SeqNum last = seq_of(batch.end.records - 1);
+    const SeqNum last = run->seq_of(batch.end.records - 1);
     index.add(shard_, kWholeShard, {last, run->time_ms, batch.location, static_cast<uint32_t>(count)});
     // Whatever follows in this log, a link's record too, gets a higher number.
     through_ = std::max(through_, last);

@@ -128,7 +128,7 @@ bool OpenLinks::read_hints(OpenLink& link) {
     return true;
   }
   const Run* run = hint.kind == AttemptHint::Kind::kOrdered ? home.run_of(hint.record) : nullptr;
-  if (run != nullptr) link.fate = Fate{run->first_seq + (hint.record - run->first), run->time_ms};
+  if (run != nullptr) link.fate = Fate{run->seq_of(hint.record), run->time_ms};
   return run != nullptr;
 }
 
