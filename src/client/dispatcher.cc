@@ -5,6 +5,8 @@
 #include <boost/asio/post.hpp>
 #include <random>
 
+#include "base/backoff.h"
+#include "base/memory.h"
 #include "base/text.h"
 #include "wire/client.h"
 
@@ -15,16 +17,7 @@ constexpr size_t kKeptBufferBytes = 8 * kKiB;
 // Finding what has expired means looking at every operation, so it is done no more often than this.
 constexpr Duration kExpiryGrain = 5ms;
 
-constexpr size_t kCacheLineBytes = 64;
-constexpr size_t kCallerStateBytes = 5 * kCacheLineBytes;
-
-void prefetch(const void* address, size_t size) {
-  const auto first = reinterpret_cast<uintptr_t>(address);
-  for (size_t offset = 0; offset <= size; offset += kCacheLineBytes) {
-    __builtin_prefetch(reinterpret_cast<const void*>(first + offset));  // NOLINT(performance-no-int-to-ptr)
-  }
-  asm volatile("");  // Otherwise g++ takes the function for one with no effect, and drops its calls.
-}
+constexpr size_t kCallerStateBytes = 6 * kCacheLineBytes;
 
 void call(const AnyCallback& done, const Error& error) {
   std::visit([&](const auto& callback) { callback(error); }, done);
@@ -164,7 +157,7 @@ Milliseconds Dispatcher::attempt_timeout(const Operation& operation, Time from) 
   Duration timeout = operation.deadline - from;
   timeout -= std::min<Duration>(timeout / 10, 50ms);
   if (options_.retry && engines_->size() > 1 && options_.silence_limit < 1h) {
-    timeout = std::min<Duration>(timeout, options_.silence_limit * (1 << std::min(operation.failures, 2U)));
+    timeout = std::min<Duration>(timeout, doubled(options_.silence_limit, operation.failures, 2));
   }
   return std::max(std::chrono::ceil<Milliseconds>(timeout), Milliseconds(1));
 }
@@ -186,11 +179,11 @@ void Dispatcher::expect(std::span<const Message> answers) {
       if (Bytes body = answer.body; take(body, slot) && slot < operations_.size()) visit(*operations_[slot]);
     }
   };
-  for_each_operation([](const Operation& operation) { prefetch(&operation, sizeof operation); });
+  for_each_operation([](const Operation& operation) { prefetch_memory(&operation, sizeof operation); });
   for_each_operation([](const Operation& operation) {
-    prefetch(operation.request.message.view().data(), kCacheLineBytes);
+    prefetch_memory(operation.request.message.view().data(), 2 * kCacheLineBytes);
     // A callback's first word is usually the caller's `this`. If it isn't, the prefetch does no harm.
-    prefetch(load<const void*>(reinterpret_cast<const char*>(&operation.done)), kCallerStateBytes);
+    prefetch_memory(load<const void*>(reinterpret_cast<const char*>(&operation.done)), kCallerStateBytes);
   });
 }
 

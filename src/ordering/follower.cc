@@ -1,5 +1,7 @@
 #include "ordering/follower.h"
 
+#include "base/backoff.h"
+
 namespace metalog {
 namespace {
 
@@ -118,7 +120,7 @@ Time Follower::poll() {
   }
   if (download_.from != source_) download_ = {};
   env_.send(source_, wire::CatchUp{state_.index(), download_.index, download_.bytes.size()});
-  return ask_at_ = env_.now + kFirstRetry * (1 << unanswered_++);
+  return ask_at_ = env_.now + doubled(kFirstRetry, unanswered_++, kTriesForEachSource);
 }
 
 }  // namespace metalog

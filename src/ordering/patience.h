@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/backoff.h"
 #include "base/types.h"
 
 namespace metalog {
@@ -21,7 +22,7 @@ class Patience {
   }
   Duration wait() const { return std::clamp(2 * mean_ + 4 * deviation_, least_, most_); }
   // Doubled for each try that went unanswered.
-  Duration wait(unsigned failures) const { return std::min(wait() * (1 << std::min(failures, 10U)), most_); }
+  Duration wait(unsigned failures) const { return std::min(doubled(wait(), failures, 10), most_); }
 
  private:
   Duration least_;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/backoff.h"
+
 namespace metalog {
 namespace {
 
@@ -202,7 +204,7 @@ Time Upstream::next_probe() const {
   const bool comparing = moved_since_probe_ && !relays_.empty();
   const Time routine = probed_at_ + (comparing ? kCompareInterval : wire::kKeepaliveInterval);
   if (expecting_since_ == kNever) return routine;
-  const Duration patience = kEntryPatience * (1 << std::min(overdue_probes_, 7U));
+  const Duration patience = doubled(kEntryPatience, overdue_probes_, 7);
   return std::min(routine, std::max(expecting_since_, probed_at_) + patience);
 }
 

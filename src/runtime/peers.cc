@@ -1,5 +1,7 @@
 #include "runtime/peers.h"
 
+#include "base/backoff.h"
+
 namespace metalog {
 namespace {
 
@@ -51,7 +53,7 @@ void Peers::start_dial(Address to, Peer& peer, const Whereabouts& node) {
 void Peers::on_dialed(Address address, Result<Dialed> outcome, Actor& actor) {
   Peer& peer = *peers_.at(address);
   peer.dialing = false;
-  peer.next_dial_at = env_.now + kFirstBackoff * (1 << std::min(peer.failed_dials, kMaxBackoffDoublings));
+  peer.next_dial_at = env_.now + doubled(kFirstBackoff, peer.failed_dials, kMaxBackoffDoublings);
   if (outcome) {
     return adopt(address, env_.self, {std::move(outcome->connection), outcome->welcome.boot, env_.now},
                  actor);

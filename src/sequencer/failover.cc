@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <tuple>
 
+#include "base/backoff.h"
+
 namespace metalog {
 namespace {
 
@@ -16,7 +18,7 @@ constexpr Duration kSpreadInterval = 100ms;
 constexpr Duration kSteady = 2s;
 constexpr Duration kMaxProbation = 64s;
 
-Duration timeout_after(int doublings) { return Progress::kSilence * (1 << doublings); }
+Duration timeout_after(int doublings) { return doubled(Progress::kSilence, doublings, kMaxDoublings); }
 
 }  // namespace
 

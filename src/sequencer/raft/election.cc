@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "base/backoff.h"
 #include "sequencer/raft/raft.h"
 
 namespace metalog::raft {
@@ -22,7 +23,7 @@ bool Raft::has_leader() const { return leading() || clock_.now() - leader_heard_
 
 // An election takes a sync and two round trips, however slow those are.
 Duration Raft::patience(Duration base) const {
-  return base * (1 << std::clamp(fruitless_terms_ - 1, 0, kMaxDoublings));
+  return doubled(base, std::max(fruitless_terms_ - 1, 0), kMaxDoublings);
 }
 
 // Sequencers take turns, beginning after the last leader, so votes seldom split.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/memory.h"
 #include "storage/log/keeper.h"
 #include "storage/log/scratch.h"
 #include "storage/log/warm_tail.h"
@@ -128,7 +129,8 @@ class SegmentedLog final : public Log {
     if (block == nullptr) return;
     const size_t begin = location.position % kPayloadBytes;
     const size_t end = std::min(kPayloadBytes, begin + std::min<size_t>(location.size_bytes, 512));
-    for (size_t line = begin / 64 * 64; line < end; line += 64) __builtin_prefetch(block + line);
+    const size_t line = begin / kCacheLineBytes * kCacheLineBytes;
+    prefetch_memory(block + line, end - line);
   }
 
   uint64_t loads_finished() const override { return shared_.rounds.loads_finished; }

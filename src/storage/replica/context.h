@@ -54,21 +54,4 @@ struct Context {
   uint64_t checkpoints_done = 0;
 };
 
-// When to try something again: the wait doubles, up to a limit.
-class Backoff {
- public:
-  Backoff(Duration first, Duration longest) : wait_(first), longest_(longest) {}
-
-  Time next() const { return next_; }
-  void tried(Time now) {
-    next_ = now + wait_;
-    wait_ = std::min(2 * wait_, longest_);
-  }
-
- private:
-  Time next_{};
-  Duration wait_;
-  Duration longest_;
-};
-
 }  // namespace metalog::storage

@@ -1,6 +1,7 @@
 // One attempt at putting an append's links in other shards' logs. Record i's attempt is the first's plus i.
 #pragma once
 
+#include "base/backoff.h"
 #include "storage/replica/judge.h"
 
 namespace metalog::storage {

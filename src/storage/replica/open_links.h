@@ -5,6 +5,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 
+#include "base/backoff.h"
 #include "storage/replica/context.h"
 #include "storage/replica/messages.h"
 

@@ -1,5 +1,7 @@
 #include "storage/replica/puller.h"
 
+#include "base/backoff.h"
+
 namespace metalog::storage {
 namespace {
 
@@ -64,7 +66,7 @@ std::optional<Landmark> Puller::on_pulled(Address from, const Pulled& pulled) {
   }
   if (!awaited) return std::nullopt;
   failures_ = useful ? 0 : failures_ + 1;
-  ask_at_ = context_.env.now + (useful ? 0ms : 1ms * (1 << std::min(failures_, kMaxDoublings + 2)));
+  ask_at_ = context_.env.now + (useful ? 0ms : doubled(1ms, failures_, kMaxDoublings + 2));
   if (!useful) {
     source_ = next_peer(context_, ledger_.shard(), source_);
   } else if (!pulled.more) {
@@ -132,7 +134,7 @@ void Puller::pull(Offset from, uint32_t limit_bytes) {
     source_ = next_peer(context_, ledger_.shard(), source_);
   context_.send(source_, Pull{ledger_.shard(), from, limit_bytes});
   asked_ = from;
-  ask_at_ = context_.env.now + kFirstTimeout * (1 << std::min(failures_ / 2, kMaxDoublings));
+  ask_at_ = context_.env.now + doubled(kFirstTimeout, failures_ / 2, kMaxDoublings);
   context_.wake_at(ask_at_);
 }
 
