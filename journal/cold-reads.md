@@ -1,0 +1,37 @@
+# A flood of cold reads
+
+## The problem
+After a power cut every shipment replays at once. The parts had each been measured alone, and were fast. Together,
+40,000 replays of 20 records took 25 to 34 s after a kill of all nodes, against 1.5 s before it, with 4.3M hedges.
+On a log of 4M records, mostly outside memory, they never ended: 39,992 of 40,000 timed out.
+
+Three things fed each other. Every finished load made all waiting fetches look for all their blocks again. Engines
+repeated each slow fetch on every replica, ten times a second. And a boot began with empty memory, so each live
+record cost a disk read.
+
+## What was tried
+Measured with `bench/size/measure.py resume` and `metalog bench replay`, on a 32-core VM at a load of 50 to 140,
+whose disk does about 55,000 random reads a second. Each row adds to those above. The second column has three
+repeats, and the others one.
+
+| change | resume | 2,000 at once, outside memory | 40,000 at once, outside memory |
+| --- | --- | --- | --- |
+| none | 25 to 34 s | | |
+| the engine's throttle, built for overload | 22 to 30 s | | |
+| a boot loads the newest 256 MiB; files open in batches | 1.3 to 1.7 s | 590 a second | never ends |
+| few fetches load at once, the rest queue; no hedge past the budget unless the replica is silent | | 870 a second, 2.5 reads a record | |
+| a follower with a busy disk refuses | | 2,400 a second, 1.04 reads a record | 12 s, and warm work stops for 9 s |
+| the throttle ignores answers from disk (`ec22158`) | 1.0 to 1.6 s | | 17 s, and warm work goes on at 89% of its rate |
+
+## Wrong guesses
+- **The throttle would cure it.** It learns from answers, and the whole flood is sent before the first.
+- **Stricter hedging would stop the repeats.** A replica hears of its loads in waves, and so looks silent for over
+  100 ms at a time. The replica that is asked second had to be the one to say no.
+- **Holding requests back is harmless.** With the throttle shut by cold reads, warm ones waited behind them.
+
+## What was chosen
+All of them. The last makes the flood itself slower, since its fetches are refused and repeated instead of waiting
+in the engine. Work that is running matters more.
+
+An answer that says "queued, don't ask again" would spare those repeats. It wasn't built, because relays and scans
+take any answer as final. Nor do writes get priority at the disk, so appends slow down while it is saturated.
