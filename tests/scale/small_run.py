@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""Runs a scenario of bench/scale on a small cluster, with a network namespace for each machine.
+"""Runs a scenario of bench/scale on this machine, with a network namespace for each host.
 
-It judges answers and the recorded history, and no latency.
+It judges answers and the recorded history, and no latency. Other arguments go to run.py.
 """
 
 import argparse
@@ -17,30 +17,35 @@ import sandbox  # noqa: E402
 from launch import launch  # noqa: E402
 
 SKIPPED = 77
-MACHINES = ["engine=2 relay"] * 3 + ["sequencer"] * 3 + ["storage"] * 3
+SMALL_CLUSTER = "3*engine=2 relay,3*sequencer,3*storage"
 LOAD = (
     "--shards 6 --own-shard --rate 600 --hot-rate 600 --functions 30 --warmup 1 --trim 30 --history-sample 1"
 )
 
 
 def main() -> int:
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
     parser.add_argument("scenario")
     parser.add_argument("--binary", required=True)
-    arguments = parser.parse_args()
+    parser.add_argument("--machines", default=SMALL_CLUSTER, help="their counts and roles (%(default)s)")
+    parser.add_argument("--report", type=Path)
+    arguments, others = parser.parse_known_args()
+    groups = (group.split("*") for group in arguments.machines.split(","))
+    machines = [roles for count, roles in groups for _ in range(int(count))]
     if not sandbox.enter():
         print("skipped: it needs the right to make network namespaces, and nft")
         return SKIPPED
     network = sandbox.Network()
-    for host in range(len(MACHINES)):
+    for host in range(len(machines)):
         network.add_host(host)
         Path(f"/run/netns/{network.address(host)}").symlink_to(f"host{host}")
     with tempfile.TemporaryDirectory() as name:
-        hosts, secret, report = (Path(name) / file for file in ("hosts", "secret", "report"))
-        hosts.write_text("".join(f"{network.address(i)} {roles}\n" for i, roles in enumerate(MACHINES)))
+        hosts, secret = Path(name, "hosts"), Path(name, "secret")
+        report = arguments.report or Path(name, "report")
+        hosts.write_text("".join(f"{network.address(i)} {roles}\n" for i, roles in enumerate(machines)))
         sandbox.run(arguments.binary, "secret", secret)
         words = [arguments.scenario, "--binary", arguments.binary, "--dir", name, *LOAD.split()]
-        words += ["--secret-file", str(secret), "--report", str(report)]
+        words += ["--secret-file", str(secret), "--report", str(report), *others]
         if not launch(hosts, "nsenter --net=/run/netns/{host} sh -c", words):
             return 1
         result = json.loads(report.read_text())
