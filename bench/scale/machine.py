@@ -133,6 +133,9 @@ class Machine:
                 [self.binary, *words], cwd=self.folder, env=self.environment, stdout=log, stderr=log
             )
 
+    def last_words(self, log_name: str) -> str:
+        return (self.out / f"{log_name}.log").read_text().strip().rpartition("\n")[2]
+
     def ask(self, *words: str) -> subprocess.CompletedProcess[str]:
         """Runs a command of the binary to its end."""
         return subprocess.run(

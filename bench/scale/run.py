@@ -115,11 +115,10 @@ class Usage(threading.Thread):
 
 def failures_of(run: Run) -> list[str]:
     machine = run.machine
-    failures = [f"a load failed on {machine.host}" for load in run.loads if load.wait() != 0]
+    failed = [name for name, load in run.loads.items() if load.wait() != 0]
     run.meeting.share(None)
-    return failures + [
-        f"{n.name} has exited" for n in machine.nodes if n.process and n.process.poll() is not None
-    ]
+    failed += [node.name for node in machine.nodes if node.process and node.process.poll() is not None]
+    return [f"{name} failed on {machine.host}: {machine.last_words(name)}" for name in failed]
 
 
 def scan_log(machine: Machine) -> tuple[float, list[str]]:
@@ -163,7 +162,7 @@ def perform(machine: Machine, meeting: Meeting) -> None:
         usage.join()
         failures = failures_of(run)
     finally:
-        for load in run.loads:
+        for load in run.loads.values():
             load.kill()
     if meeting.is_chair and arguments.scenario == "lost-leader":
         run.notes["records_scanned"], gaps = scan_log(machine)

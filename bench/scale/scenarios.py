@@ -23,7 +23,7 @@ class Run:
     round_trip_ms: float
     events: list[tuple[float, float, str]] = field(default_factory=list)  # From, to and what, in seconds.
     notes: dict[str, float] = field(default_factory=dict)
-    loads: list[subprocess.Popen[bytes]] = field(default_factory=list)
+    loads: dict[str, subprocess.Popen[bytes]] = field(default_factory=dict)
 
     def at(self, second: float) -> None:
         time.sleep(max(0, self.begin + second - time.time()))
@@ -56,7 +56,7 @@ class Run:
             options["history"] = f"out/{name}.history"
             options["history-sample"] = arguments.history_sample if name == "steps" else 1
         flags = [word for key, value in options.items() for word in (f"--{key}", str(value))]
-        self.loads.append(machine.spawn(f"{name}-load", ["bench", *flags, *words]))
+        self.loads[name] = machine.spawn(name, ["bench", *flags, *words])
 
     def start_steps(self, *words: str) -> None:
         arguments = self.machine.arguments
