@@ -99,6 +99,8 @@ TlsChannel::~TlsChannel() { SSL_free(session_); }
 
 Status TlsChannel::open(Bytes sealed, Buffer& plain, Buffer& reply) {
   pipes_ = {sealed, &reply};
+  // SSL_get_error would take anything in this thread's queue for this connection's failure.
+  if (ERR_peek_error() != 0) ERR_clear_error();
   while (true) {
     const size_t before = plain.size();
     size_t count = 0;

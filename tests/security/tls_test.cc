@@ -1,6 +1,7 @@
 #include "security/tls.h"
 
 #include <gtest/gtest.h>
+#include <openssl/err.h>
 #include <openssl/pem.h>
 #include <openssl/ssl.h>
 
@@ -40,6 +41,19 @@ bool client_accepts(TlsChannel& server, const std::string& authority_pem, const 
   SSL_set_connect_state(session);
   TlsChannel client(session);
   return shake_hands(client, server) && client.established();
+}
+
+TEST(Tls, AnErrorThatOtherCodeLeftInTheThreadBreaksNoConnection) {
+  const TlsContext context = context_of('a');
+  const auto dialing = context.dial_node();
+  const auto accepting = context.accept();
+  ASSERT_TRUE(shake_hands(*dialing, *accepting));
+  Buffer sealed;
+  Buffer plain;
+  Buffer reply;
+  ASSERT_TRUE(dialing->seal("a shipment", sealed));
+  ERR_raise(ERR_LIB_PEM, PEM_R_NO_START_LINE);
+  EXPECT_TRUE(accepting->open(sealed.view().substr(0, 1), plain, reply));
 }
 
 TEST(Tls, NodesWithOneSecretTalkInPrivate) {
