@@ -1,0 +1,21 @@
+# Fault tests that were changed
+
+A fault test that is changed after it failed may have been right. So each change was read again, from the history, by
+a model that had not made it. The question was whether the replacement is as strict as the promise allows.
+
+| change | was the old test wrong? | was the new one as strict? | now |
+| --- | --- | --- | --- |
+| The sequencers' chaos test revives them a second time, 1 s after the healing. | Yes. A sequencer that was told to stop may still be handing over at the first revival, and then stays down. | No. It revived any sequencer, whatever had ended it, and gave 6 s where there were 5. Both revivals also wiped out a halt before anything looked at it. | Only those told to stop are revived again, the 5 s count from the healing, and a halt fails the run at every revival. |
+| Two stories retry an append that was refused as `overloaded` (721676c). | Yes. That answer is allowed, and invites a retry. | Nearly. They would have passed with every append refused. | The refusal must say `retry`, and most appends must be taken at once. About 680 of 3,000 are refused in one story, and none of 60 in the other (simulated). |
+| A trim story waits 15 s and not 2 s before it measures the disk (721676c). | Yes. Freed segments are kept for 10 s. | It gave 3 s too many. | 12 s. |
+| The leak stories allow 8 bytes for each of 60,000 records, not 40,000 (3d321c6). | For a storage node, which keeps its first records across the restart. | Not for an engine: it starts empty, so it does see only 40,000 more. And 12,800 of the 80,000 appends were being refused unnoticed, each with its 8 bytes. | 40,000 for the engine. Appends go 50 at a time, and all must be in the log. |
+| A sequencer counts as settled by its `sequencer_voter` metric (3d321c6). | Yes. A late reply can make the metalog name a dead boot again, which is harmless. | No. It took the node's own word, so a node that wrongly called itself a voter was settled. | Some committed entry must also have named its present boot. |
+| The checker accepts a duplicate, an `id_reused` or an `if_last` that rests on a record that was just trimmed or forgotten (7f294b8). | Yes. An append takes no fence, and such an answer is true of the log's history. | Yes. A client can't see when a shard applied a trim, so no bound can be checked. | Unchanged. |
+| The checker accepts a second record of a call that a trim overtook (7f294b8). | Yes. Promise 4 holds while the record is kept. | Yes. It needs a trim past the very record, in time, and the condition must still hold at the new place. `not_applied` gets no such excuse. | Unchanged. |
+| The checker allows a hole in the numbering for each call that overlaps a trim (48129f2). | Yes. | No. A call whose record was ordered before any trim can't have made an earlier one. | Those get no hole. `NumberIsSkippedByACallThatATrimDidNotOvertake` passed the old checker. |
+
+All the stricter tests pass on the system as it was, apart from the refused appends in the leak stories, which were the
+stories' fault.
+
+One tightening was itself wrong, and was taken back before it was pushed: it allowed an overloaded append a single,
+immediate retry. Nothing promises that the second try finds room.
