@@ -31,9 +31,10 @@ bool Linking::covers(const Attempt& other) const { return attempt(0) <= other &&
 void Linking::on_added(const LinkAdded& added) {
   // An append may have 31,000 links, and each is answered.
   const size_t record = added.attempt.counter - first_.attempt.counter;
-  for (Link& link : std::ranges::equal_range(links_, record, {}, &Link::record)) {
-    if (link.shard != added.shard || link.claim) continue;
-    link.claim = added.claim;
+  for (auto link = std::ranges::lower_bound(links_, record, {}, &Link::record);
+       link != links_.end() && link->record == record; ++link) {
+    if (link->shard != added.shard || link->claim) continue;
+    link->claim = added.claim;
     refused_ |= !added.claim;
   }
 }
