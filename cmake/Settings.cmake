@@ -37,17 +37,22 @@ function(metalog_library name)
   metalog_use_precompiled(metalog_${name} standard)
 endfunction()
 
-# Builds the calling folder's sources as the GoogleTest program NAME_test.
+# For tests that start a local cluster. A stopped node's ports are free, so a second cluster could draw them.
+set(METALOG_PORT_LOCK RESOURCE_LOCK local_ports)
+
+# Builds the calling folder's sources as the GoogleTest program NAME_test. Further arguments are what it links,
+# and then PROPERTIES and those of its tests.
 function(metalog_test name)
+  cmake_parse_arguments(PARSE_ARGV 1 test "" "" PROPERTIES)
   find_package(GTest REQUIRED)
   include(GoogleTest)
   file(GLOB sources CONFIGURE_DEPENDS *.cc)
   add_executable(${name}_test ${sources})
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
-  target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
+  target_link_libraries(${name}_test PRIVATE ${test_UNPARSED_ARGUMENTS} GTest::gmock GTest::gtest_main)
   metalog_use_precompiled(${name}_test gmock)
   gtest_discover_tests(${name}_test NO_PRETTY_VALUES DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 120
-    PROPERTIES LABELS ${name} TIMEOUT 900)
+    PROPERTIES LABELS ${name} TIMEOUT 900 ${test_PROPERTIES})
 endfunction()
 
 # Runs the calling folder's test_*.py with Debian's Python, which sees the packages that apt installs.
@@ -55,6 +60,7 @@ function(metalog_python_test name)
   add_test(NAME ${name} COMMAND /usr/bin/python3 -m unittest discover WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
   set(paths ${PROJECT_SOURCE_DIR}/tests/support ${ARGN})
   list(JOIN paths : paths)
-  set_tests_properties(${name} PROPERTIES LABELS ${name} TIMEOUT 1800 COST 100  # Costly tests start first.
+  set_tests_properties(${name} PROPERTIES LABELS ${name} TIMEOUT 1800 ${METALOG_PORT_LOCK}
+    COST 100  # Costly tests start first.
     ENVIRONMENT "METALOG_BINARY=$<TARGET_FILE:metalog>;PYTHONPATH=${paths}")
 endfunction()
