@@ -34,4 +34,14 @@ All of them. The last makes the flood itself slower, since its fetches are refus
 in the engine. Work that is running matters more.
 
 An answer that says "queued, don't ask again" would spare those repeats. It wasn't built, because relays and scans
-take any answer as final. Nor do writes get priority at the disk, so appends slow down while it is saturated.
+take any answer as final.
+
+## Reads in flight
+Appends still slowed down, since their writes queued behind the reads. From `measure.py flood`, with 100 replays at
+once, in two runs of each:
+
+| reads that a loop has at the disk | replays a second | append p50 / p99 beside them, ms |
+| --- | --- | --- |
+| 128 | 4,600 to 4,700 | 28 to 29 / 60 to 74 |
+| 32 | 2,700 to 2,800 | 10 to 12 / 18 to 24 |
+| 32 while it is writing, otherwise 128 (chosen) | 3,200 to 3,600 | 6.8 to 8.1 / 12 to 15 |

@@ -7,6 +7,8 @@ namespace metalog::wal {
 namespace {
 
 constexpr size_t kMaxRunning = 128;
+// A write waits behind the reads that the disk already has.
+constexpr size_t kMaxRunningBesideWrites = 32;
 constexpr size_t kMaxLoadingBlocks = 16384;
 constexpr uint64_t kMaxRunBlocks = 32;
 constexpr size_t kMaxOpenFiles = 256;
@@ -46,12 +48,12 @@ void BlockCache::forget_damage(uint64_t block) {
 
 bool BlockCache::is_congested() const { return frames_.size() - settled_.size() > kMaxRunning; }
 
-void BlockCache::poll() {
+void BlockCache::poll(bool writing) {
   for (; is_overfull() && !shared_.rounds.is_recent(settled_.front().used_round); settled_.pop_front()) {
     frames_.erase(settled_.front().block);
   }
   if (!missed_.empty()) form_wave();
-  start_runs();
+  start_runs(writing ? kMaxRunningBesideWrites : kMaxRunning);
 }
 
 void BlockCache::form_wave() {
@@ -72,8 +74,8 @@ void BlockCache::form_wave() {
   }
 }
 
-void BlockCache::start_runs() {
-  for (; !runs_.empty() && running_ < kMaxRunning && !opening_; runs_.pop_front()) {
+void BlockCache::start_runs(size_t most_running) {
+  for (; !runs_.empty() && running_ < most_running && !opening_; runs_.pop_front()) {
     const Run& run = runs_.front();
     const auto found = files_.find(run.segment.id);
     if (found != files_.end() && run.segment.end != 0) {

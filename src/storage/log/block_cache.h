@@ -30,7 +30,7 @@ class BlockCache {
   bool is_loading() const { return !waves_.empty() || !missed_.empty(); }
   bool is_congested() const;
   bool is_overfull() const { return settled_.size() > capacity_blocks_; }
-  void poll();
+  void poll(bool writing);
   void describe(Health& health) const;
 
  private:
@@ -67,7 +67,7 @@ class BlockCache {
   };
 
   void form_wave();
-  void start_runs();
+  void start_runs(size_t most_running);
   void open_files();
   void on_opened(const std::vector<Opening>& openings);
   void keep_open(SegmentId segment, std::shared_ptr<File> file);

@@ -152,7 +152,7 @@ class SegmentedLog final : public Log {
     Time wake = writer_.poll();
     wake = std::min(wake, advance_round());
     warm_tail_.poll(writer_.written_bytes());
-    cache_.poll();
+    cache_.poll(writer_.unsynced_bytes() > 0);
     wake = std::min(wake, keeper_.poll());
     return std::min(wake, space_.poll());
   }
