@@ -143,9 +143,7 @@ bool Appends::settle(Append& append) {
     return true;
   }
   answer.seq = run->seq_of(answer.ordinal);
-  if (FullIndex* full = reads_.full_index(); full != nullptr && answer.status == AppendStatus::kAppended)
-    full->keep(answer.seq, run->time_ms, append.records.view());
-  if (answer.status == AppendStatus::kAppended && context_.feed.index_kind() == IndexKind::kOwnAppends) {
+  if (answer.status == AppendStatus::kAppended && context_.hinted()) {
     reads_.learn_append(append.tag, answer.claim.length - 1, answer.seq, run->time_ms, append.records.view());
   }
   on_numbered(append);

@@ -30,8 +30,6 @@ void Reads::sleep(Read& read, Reach& reach, SeqNum snapshot) {
 }
 
 void Reads::on_entry(const Change& change) {
-  if (full_)
-    for (const ShardId shard : change.advanced) full_->advance(shard);
   const size_t before = woken_.size();
   waiters_.on_entry(change, woken_);
   // They have seen that nothing came before this entry. Starting there, they can all share one answer.

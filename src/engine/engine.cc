@@ -24,8 +24,7 @@ class Engine final : public Actor, Feed::Listener {
  public:
   Engine(Env& env, const EngineOptions& options)
       : env_(env),
-        feed_(env, {options.seeds, HintLevel::kAll, options.relay_use != RelayUse::kNothing, options.index},
-              *this),
+        feed_(env, {options.seeds, HintLevel::kAll, options.relay_use != RelayUse::kNothing}, *this),
         clients_(env, options.memory_bytes / 4),
         router_(env, feed_, options.relay_use == RelayUse::kEverything),
         context_{env, feed_, clients_, router_, throttle_},
@@ -56,10 +55,8 @@ class Engine final : public Actor, Feed::Listener {
     scans_.poll();
     commands_.poll();
     const Time backlog_due = work_off_backlog();
-    if (hint_demand_.is_due(env_.now))
-      hint_demand_.review(env_.now, feed_.state().tail(), reads_.has_waiters());
-    feed_.want_hints(hint_demand_.gains() && feed_.index_kind() != IndexKind::kNone ? HintLevel::kAll
-                                                                                    : HintLevel::kNone);
+    if (hint_demand_.is_due(env_.now)) hint_demand_.review(env_.now, feed_.state().tail(), reads_.has_waiters());
+    feed_.want_hints(hint_demand_.gains() ? HintLevel::kAll : HintLevel::kNone);
     const Time next = std::min(feed_.poll(), backlog_due);
     return std::min(
         {next, reads_.next_timer(), appends_.next_timer(), scans_.next_timer(), commands_.next_timer()});
@@ -102,8 +99,7 @@ class Engine final : public Actor, Feed::Listener {
     health.gauge("engine_metalog_index", "The last metalog entry that it has applied.", state.index().value);
     health.counter("engine_fence_rounds_total", "Fence rounds begun.", feed_.fence_rounds());
     health.gauge("engine_backlog", "Requests held back because storage is slow.", backlog_.size());
-    health.gauge("engine_takes_hints", "1 while hints save more than they cost.",
-                 hint_demand_.gains() ? 1 : 0);
+    health.gauge("engine_takes_hints", "1 while hints save more than they cost.", hint_demand_.gains() ? 1 : 0);
     clients_.describe(health);
     router_.describe(health);
     appends_.describe(health);
@@ -168,10 +164,6 @@ class Engine final : public Actor, Feed::Listener {
     appends_.on_snapshot();
     reads_.on_snapshot();
     scans_.on_snapshot();
-  }
-
-  void on_hints(Bytes stretches) override {
-    if (FullIndex* full = reads_.full_index()) full->add_hints(stretches);
   }
 
   void on_new_upstream() override {

@@ -6,7 +6,6 @@
 
 #include "actor/actor.h"
 #include "actor/env.h"
-#include "wire/feed.h"
 
 namespace metalog {
 
@@ -17,7 +16,6 @@ struct EngineOptions {
   std::vector<Member> seeds;
   size_t memory_bytes = 256 * kMiB;  // For this loop: its index, hints and requests in flight.
   RelayUse relay_use = RelayUse::kEverything;
-  IndexKind index{};
   // It takes hints while the log gains fewer records than this for each of its own reads.
   uint32_t hinted_records_per_read = 64;
   // Whether a message that is sent once may arrive twice. If it can't, as on TCP, a shard's refusal of an

@@ -18,18 +18,7 @@ Reads::Reads(const Context& context, size_t index_bytes)
       slots_(Pool::kReads, static_cast<uint32_t>(context.env.random.next())),
       fencing_(context.feed),
       index_(index_bytes),
-      waiters_(context.feed) {
-  if (context.feed.index_kind() == IndexKind::kEverything)
-    full_ = std::make_unique<FullIndex>(context.state(), index_bytes);
-}
-
-bool Reads::is_in_full_index(const Read& read) {
-  return full_ && read.id.empty() && !read.query.upto && !read.waited && full_->knows(read.tag);
-}
-
-bool Reads::uses_index(const Read& read) {
-  return context_.feed.index_kind() != IndexKind::kNone && !is_in_full_index(read);
-}
+      waiters_(context.feed) {}
 
 Reads::Read& Reads::open(const Caller& caller, const Query& query, const TagKey& tag, Bytes id) {
   Read& read = slots_.acquire();
@@ -105,7 +94,6 @@ std::optional<SeqNum> Reads::snapshot_for(const Read& read, Reach& reach, SeqNum
 }
 
 bool Reads::index_may_answer(Read& read) {
-  if (!uses_index(read)) return is_in_full_index(read) && full_->has(read.tag, read.query);
   TagIndex::Entry* entry = index_.find(read.tag);
   if (entry == nullptr || !read.id.empty()) return false;
   read.hot = entry->reach.open_links;
@@ -118,13 +106,6 @@ bool Reads::index_may_answer(Read& read) {
 }
 
 bool Reads::answer_from_index(Read& read) {
-  if (!uses_index(read)) {
-    if (!is_in_full_index(read) || !full_->has(read.tag, read.query)) return false;
-    local_ += read.fetched ? 0 : 1;
-    Reach reach{context_.state().tail(), context_.state().shard(read.shard).ordered.length};
-    deliver(read, full_->select(read.query), reach, reach.through);
-    return true;
-  }
   TagIndex::Entry* entry = index_.find(read.tag);
   if (entry == nullptr || !read.id.empty()) return false;
   const std::optional<SeqNum> snapshot = snapshot_for(read, entry->reach, read.query.least);
@@ -171,12 +152,8 @@ void Reads::on_reply(const wire::FetchReply& reply) {
 void Reads::keep_for_fence(Read& read, const wire::FetchReply& reply) {
   if (reply.status == wire::FetchStatus::kUnavailable) return fetch_again(read);
   set_timer(read, kNever);
-  if (reply.status == wire::FetchStatus::kOk && is_in_full_index(read)) {
-    full_->keep_items(reply.items);
-    read.fetched = full_->has(read.tag, read.query);
-  } else if (reply.status == wire::FetchStatus::kOk && read.id.empty() && !read.query.upto &&
-             uses_index(read) && context_.hinted()) {
-    // The index keeps only the ordered part of a claim. With no hints, the fence would need the rest.
+  // The index keeps only the ordered part of a claim. With no hints, the fence would need the rest.
+  if (reply.status == wire::FetchStatus::kOk && read.id.empty() && !read.query.upto && context_.hinted()) {
     const State& state = context_.state();
     const std::optional<Excerpt> excerpt = usable_excerpt(reply, read.query, false, state.trims());
     read.fetched =
@@ -222,9 +199,8 @@ void Reads::accept(Read& read, const wire::FetchReply& reply, const Excerpt& exc
       count_items(excerpt.items) < read.query.limit) {
     return fetch_large_page(read);
   }
-  if (is_in_full_index(read)) full_->keep_items(excerpt.items);
   const bool worth_keeping = context_.hinted() || reach.open_links || read.hot;
-  if (worth_keeping && read.id.empty() && !read.query.upto && uses_index(read))
+  if (worth_keeping && read.id.empty() && !read.query.upto)
     index_.learn(read.tag, read.query, excerpt, reach);
   deliver(read, excerpt, reach, snapshot);
 }
@@ -296,7 +272,7 @@ void Reads::drop_client(Address client) {
 void Reads::poll() {
   fencing_.drain(
       slots_, [&](Read& read) { pin(read, true); },
-      [&](const Read& read) { full_ ? full_->prefetch(read.tag) : index_.prefetch_items(read.tag); });
+      [&](const Read& read) { index_.prefetch_items(read.tag); });
   slots_.fire_timers(context_.env.now, [&](Read& read) { on_timer(read); });
   wake();
 }

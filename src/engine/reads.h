@@ -5,7 +5,6 @@
 #include <string>
 #include <vector>
 
-#include "engine/full_index.h"
 #include "engine/query.h"
 #include "engine/tag_index.h"
 #include "engine/waiters.h"
@@ -28,15 +27,12 @@ class Reads {
   void check(Token append, const TagKey& tag, Bytes id, Time deadline);
   std::vector<Check>& checks() { return checks_; }
 
-  // Tells the index of an append that is ordered at this offset, so that the next read need not fetch it.
+  // Tells the index of an append that has just been ordered, so that the next read need not fetch it.
+  // `offset` is its last record's. The index passes over a batch, and over a tag that it doesn't have.
   void learn_append(const TagKey& tag, Offset offset, SeqNum seq, uint64_t time_ms, Bytes records);
 
-  void prefetch_tag(Bytes tag) {
-    const TagKey key = tag_key(context_.env.cluster, tag);
-    full_ ? full_->prefetch(key) : index_.prefetch_entry(key);
-  }
+  void prefetch_tag(Bytes tag) { index_.prefetch_entry(tag_key(context_.env.cluster, tag)); }
   void prefetch_slot(Token token) const { slots_.prefetch_slot(token); }
-  FullIndex* full_index() { return full_.get(); }
   bool has_waiters() const { return !waiters_.empty(); }
   void on_reply(const wire::FetchReply& reply);
   void on_entry(const Change& change);
@@ -84,8 +80,6 @@ class Reads {
   void pin(Read& read, bool fenced);
   std::optional<SeqNum> snapshot_for(const Read& read, Reach& reach, SeqNum least) const;
   bool is_current(const Read& read, Reach& reach) const;
-  bool is_in_full_index(const Read& read);
-  bool uses_index(const Read& read);
   bool index_may_answer(Read& read);
   bool answer_from_index(Read& read);
   void fetch(Read& read);
@@ -113,7 +107,6 @@ class Reads {
   FenceQueue fencing_;
   TagIndex index_;
   Waiters waiters_;
-  std::unique_ptr<FullIndex> full_;
   std::vector<Token> watching_;
   std::vector<Token> woken_;
   std::vector<Check> checks_;

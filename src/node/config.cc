@@ -38,8 +38,6 @@ constexpr Setting choice(Bytes key, std::span<const Bytes> names, auto field) {
 }
 
 constexpr std::array<Bytes, 2> kLocalTransports{"tcp", "unix"};
-constexpr std::array<Bytes, 2> kDiskBackends{"uring", "threads"};
-constexpr std::array<Bytes, 4> kIndexKinds{"fingerprints", "none", "everything", "own"};
 constexpr std::array<Bytes, 3> kRelayUses{"nothing", "metalog", "everything"};
 
 #define FIELD(path) ([](auto& config) -> auto& { return config.path; })
@@ -50,7 +48,6 @@ const std::array kSettings{
     setting("cluster.pace", kNanoseconds, 0, number_of(5ms), FIELD(pace.period)),
     setting("cluster.pace_from_percent", kCount, 1, 100, FIELD(pace.busy_percent)),
     choice("cluster.local_transport", kLocalTransports, FIELD(local_transport)),
-    choice("cluster.disk", kDiskBackends, FIELD(disk)),
     setting("retention.age", kNanoseconds, 0, kCentury, FIELD(sequencer.retention.age)),
     setting("retention.size", kBytes, 0, kAny, FIELD(sequencer.retention.size_bytes)),
     setting("retention.forget_age", kNanoseconds, 0, kCentury, FIELD(sequencer.retention.forget_age)),
@@ -59,7 +56,6 @@ const std::array kSettings{
     setting("sequencer.file", kBytes, 64 * kKiB, kGiB, FIELD(sequencer.file_bytes)),
     setting("sequencer.cuts_in_flight", kCount, 1, 64, FIELD(sequencer.cuts_in_flight)),
     setting("sequencer.cut_interval", kNanoseconds, 0, number_of(20ms), FIELD(sequencer.cut_interval)),
-    setting("sequencer.cut_period", kNanoseconds, 0, number_of(20ms), FIELD(sequencer.cut_period)),
     setting("storage.write_depth", kCount, 1, 4, FIELD(storage.log.write_depth)),
     setting("storage.linger", kNanoseconds, 0, number_of(20ms), FIELD(storage.log.linger)),
     setting("storage.segment", kBytes, 64 * kKiB, kGiB, FIELD(storage.log.segment_bytes)),
@@ -71,7 +67,6 @@ const std::array kSettings{
     setting("storage.index_postings", kCount, 64, 1 << 26, FIELD(storage.index.table_postings)),
     setting("storage.index_cache", kBytes, kMiB, 1024 * kGiB, FIELD(storage.index.cache_bytes)),
     setting("engine.memory", kBytes, 16 * kMiB, 1024 * kGiB, FIELD(engine.memory_bytes)),
-    choice("engine.index", kIndexKinds, FIELD(engine.index)),
     choice("engine.relay_use", kRelayUses, FIELD(engine.relay_use)),
     setting("engine.hinted_records_per_read", kCount, 0, 1'000'000, FIELD(engine.hinted_records_per_read)),
     setting("engine.http_threads", kCount, 1, kMaxLoops, FIELD(http_threads)),

@@ -9,7 +9,6 @@
 #include "engine/engine.h"
 #include "node/quantity.h"
 #include "runtime/dialer.h"
-#include "runtime/disk_queue.h"
 #include "runtime/endpoint.h"
 #include "runtime/pacer.h"
 #include "sequencer/sequencer.h"
@@ -56,7 +55,6 @@ struct Config {
   std::string secret_file;
   Pace pace;
   LocalTransport local_transport = LocalTransport::kTcp;
-  DiskBackend disk{};
   // Their lists of members stay empty here.
   SequencerOptions sequencer;
   StorageOptions storage;

@@ -22,7 +22,6 @@ ActorFactory factory_for(const Config& config, const NodeConfig& node, const std
       return [options = config.sequencer_options()](Env& env) { return make_sequencer(env, options); };
     case Role::kStorage: {
       StorageOptions options = config.storage;
-      options.engine_index = config.engine.index;
       options.seeds = members;
       return [options](Env& env) { return make_storage(env, options); };
     }
@@ -145,7 +144,6 @@ class Node {
                                  .dir = node_.keeps_data() ? dir_ : "",
                                  .pace = config_.pace,
                                  .local_transport = config_.local_transport,
-                                 .disk = config_.disk,
                                  .security = security_ ? &*security_ : nullptr,
                                  .make_actor = factory_for(config_, node_, members_),
                                  .on_loop_end = [this](Status end) { ended_loops_.post(std::move(end)); }},

@@ -14,7 +14,6 @@ constexpr Duration kReportCopyInterval = wire::kReportInterval * 4 / 5;
 Feed::Feed(Env& env, const FeedOptions& options, Listener& listener)
     : env_(env),
       listener_(listener),
-      index_kind_(options.index),
       follower_(env, *this),
       hints_(follower_.state()),
       upstream_(env, options.seeds, options.hints, options.use_relays),
@@ -30,10 +29,7 @@ bool Feed::receive(Address from, const Message& message) {
       if (const auto piece = message.as<wire::SnapshotPiece>()) follower_.on_piece(from, *piece);
       return true;
     case wire::HintsDown::kType:
-      if (const auto hints = message.as<wire::HintsDown>()) {
-        hints_.add(hints->stretches);
-        listener_.on_hints(hints->stretches);
-      }
+      if (const auto hints = message.as<wire::HintsDown>()) hints_.add(hints->stretches);
       return true;
     case wire::RelayLoad::kType:
       if (const auto load = message.as<wire::RelayLoad>()) upstream_.on_load(from, load->engines);

@@ -20,7 +20,6 @@ struct FeedOptions {
   std::vector<Member> seeds;  // Sequencers to ask first. One that is up is enough.
   HintLevel hints = HintLevel::kAll;
   bool use_relays = true;  // If the cluster has any.
-  IndexKind index{};
 };
 
 class Feed : Follower::Listener {
@@ -34,7 +33,6 @@ class Feed : Follower::Listener {
     virtual void on_snapshot() = 0;
     // Reports now go elsewhere, so they should be sent again.
     virtual void on_new_upstream() {}
-    virtual void on_hints(Bytes /*stretches*/) {}
     // Just before on_entry, for passing the entry on.
     virtual void on_entry_bytes(Bytes /*entry*/) {}
   };
@@ -49,7 +47,6 @@ class Feed : Follower::Listener {
 
   // These references hold for the feed's life. References into the State don't outlive a snapshot.
   const State& state() const { return follower_.state(); }
-  IndexKind index_kind() const { return index_kind_; }
   const Hints& hints() const { return hints_; }
   const Upstream& upstream() const { return upstream_; }
   // Whether it has lately heard from a working sequencer, directly or through a relay.
@@ -81,7 +78,6 @@ class Feed : Follower::Listener {
 
   Env& env_;
   Listener& listener_;
-  const IndexKind index_kind_;
   Follower follower_;
   Hints hints_;
   Upstream upstream_;

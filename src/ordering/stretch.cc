@@ -32,16 +32,11 @@ bool names_rising_entries(Bytes items, uint32_t count) {
 }
 
 void append_stretch(Buffer& out, const StretchView& stretch) {
-  const uint64_t header[] = {stretch.shard,
-                             stretch.epoch.value,
-                             stretch.first.value,
-                             stretch.count,
-                             stretch.fingerprints.size() + stretch.keys.size(),
-                             stretch.extras.size(),
+  const uint64_t header[] = {stretch.shard,          stretch.epoch.value,         stretch.first.value,
+                             stretch.count,          stretch.fingerprints.size(), stretch.extras.size(),
                              stretch.attempts.size()};
   for (const uint64_t number : header) append_varint(out, number);
   out.append(stretch.fingerprints);
-  out.append(stretch.keys);
   out.append(stretch.extras);
   out.append(stretch.attempts);
 }
@@ -59,9 +54,6 @@ bool take_stretch(Bytes& in, StretchView& stretch) {
     return false;
   }
   stretch.bytes = whole.substr(0, whole.size() - in.size());
-  stretch.keys = stretch.fingerprints.substr(std::min(sizes[0], size_t{stretch.count} * sizeof(Fingerprint)));
-  stretch.fingerprints.remove_suffix(stretch.keys.size());
-  sizes[0] -= stretch.keys.size() / sizeof(TagMention) * sizeof(TagMention);
   return stretch.count > 0 && stretch.count <= Offset::max() - stretch.first &&
          (sizes[0] == 0 || sizes[0] == size_t{stretch.count} * sizeof(Fingerprint)) &&
          names_rising_entries<ExtraTag>(stretch.extras, stretch.count) &&
@@ -69,7 +61,7 @@ bool take_stretch(Bytes& in, StretchView& stretch) {
 }
 
 void append_without_tags(Buffer& out, StretchView stretch) {
-  stretch.fingerprints = stretch.extras = stretch.keys = {};
+  stretch.fingerprints = stretch.extras = {};
   append_stretch(out, stretch);
 }
 
@@ -80,12 +72,6 @@ void Stretch::begin(ShardId shard, Epoch epoch, Offset first) {
   fingerprints_.clear();
   extras_.clear();
   attempts_.clear();
-  keys_.clear();
-}
-
-void Stretch::add_tag(const TagKey& tag, Ordinal record) {
-  if (kind != IndexKind::kNone) add_tag(tag.fingerprint());
-  if (kind == IndexKind::kEverything) encode(keys_, TagMention{tag.low, record});
 }
 
 void Stretch::add_tag(Fingerprint fingerprint) {
@@ -105,15 +91,8 @@ void Stretch::add_attempt(uint64_t counter, Ordinal record) {
 
 void Stretch::append_to(Buffer& out) const {
   if (count() == 0) return;
-  append_stretch(out, {{},
-                       shard_,
-                       epoch_,
-                       first_,
-                       count(),
-                       kind == IndexKind::kNone ? Bytes() : fingerprints_.view(),
-                       extras_.view(),
-                       attempts_.view(),
-                       keys_.view()});
+  append_stretch(
+      out, {{}, shard_, epoch_, first_, count(), fingerprints_.view(), extras_.view(), attempts_.view()});
 }
 
 }  // namespace metalog

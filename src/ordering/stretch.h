@@ -7,7 +7,6 @@
 
 #include "base/buffer.h"
 #include "base/types.h"
-#include "wire/feed.h"
 #include "wire/tag.h"
 
 namespace metalog {
@@ -23,12 +22,6 @@ struct AttemptRecord {
   Ordinal record;
 };
 
-// These follow the fingerprints, for IndexKind::kEverything. A link has Ordinal::max().
-struct TagMention {
-  uint64_t key = 0;
-  Ordinal record;
-};
-
 struct StretchView {
   bool has_tags() const { return !fingerprints.empty(); }
 
@@ -40,7 +33,6 @@ struct StretchView {
   Bytes fingerprints;
   Bytes extras;
   Bytes attempts;
-  Bytes keys;
 };
 
 // Takes a stretch off the front of `in`. False at the end, or if it is malformed.
@@ -50,8 +42,6 @@ void append_without_tags(Buffer& out, StretchView stretch);
 // Gathers the hints for one batch.
 class Stretch {
  public:
-  IndexKind kind{};
-
   // Forgets what it held.
   void begin(ShardId shard, Epoch epoch, Offset first);
   // Starts the next entry. It may have no tags.
@@ -60,7 +50,6 @@ class Stretch {
     tagged_ = false;
   }
   void add_tag(Fingerprint fingerprint);
-  void add_tag(const TagKey& tag, Ordinal record);
   // The entry is the record of this attempt.
   void add_attempt(uint64_t counter, Ordinal record);
 
@@ -77,7 +66,6 @@ class Stretch {
   Buffer fingerprints_;
   Buffer extras_;
   Buffer attempts_;
-  Buffer keys_;
 };
 
 }  // namespace metalog

@@ -36,7 +36,7 @@ Health await(std::future<Health>& answer, Time deadline) {
 Result<std::unique_ptr<Server>> Server::start(ServerOptions options, std::vector<Fd> listeners) {
   std::vector<std::unique_ptr<RealDisk>> disks(options.self.loops);
   for (size_t i = 0; i < disks.size() && !options.dir.empty(); ++i) {
-    auto disk = RealDisk::in_folder(loop_folder(options.dir, i), options.disk);
+    auto disk = RealDisk::in_folder(loop_folder(options.dir, i));
     if (!disk) return disk.failure();
     disks[i] = std::move(*disk);
   }

@@ -15,7 +15,6 @@ struct ServerOptions {
   std::string dir;            // Each loop's folder goes in here. Empty for a role with no disk.
   Pace pace;
   LocalTransport local_transport{};
-  DiskBackend disk{};
   const Security* security = nullptr;  // Must outlive the server. Null: no TLS and no tokens.
   ActorFactory make_actor;             // Runs on each loop's thread.
   // Runs on a loop's thread when it ends. A failure means that its actor halted.

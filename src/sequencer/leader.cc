@@ -61,19 +61,14 @@ Time Leader::poll() {
 }
 
 Time Leader::cut() {
-  const Duration period = options_.cut_period;
-  const uint64_t most_in_flight = period == 0s ? std::max(options_.cuts_in_flight, 1U) : kMaxInFlight;
-  if (!progress_.may_cut() || in_flight() >= most_in_flight) return kNever;
-  if (period != 0s && cut_at_ == Time())
-    cut_at_ = clock_.now() + (period - clock_.now().time_since_epoch() % period);
+  if (!progress_.may_cut() || in_flight() >= std::max(options_.cuts_in_flight, 1U)) return kNever;
   if (clock_.now() < cut_at_) return cut_at_;
   auto& cut = std::get<entry::Cut>(cut_);
   progress_.fill_cut(cut);
-  if (period != 0s) cut_at_ = Time();
   if (cut.advances.empty()) return kNever;
   cut.time_ms = raft_.followers().agreed_wall_clock_ms();
   raft_.propose(cut_);
-  if (period == 0s) cut_at_ = clock_.now() + options_.cut_interval;
+  cut_at_ = clock_.now() + options_.cut_interval;
   return kNever;
 }
 

@@ -37,7 +37,6 @@ struct SequencerOptions {
   // A cut is made as soon as a shard has advanced, unless this many entries await their commit,
   uint32_t cuts_in_flight = 2;
   Duration cut_interval = 250us;  // or the last cut is younger than this.
-  Duration cut_period{};          // If set, cuts are made only at its multiples, however many are in flight.
 };
 
 // Its metric "sequencer_leader" is 1 while it leads.

@@ -19,7 +19,7 @@ class Storage final : public Actor, private Feed::Listener {
       : env_(env),
         log_(std::move(log)),
         index_(std::move(index)),
-        feed_(env, {options.seeds, HintLevel::kAttempts, true, options.engine_index}, *this),
+        feed_(env, {options.seeds, HintLevel::kAttempts}, *this),
         context_{env, feed_, *log_, *index_},
         checkpointer_(context_, kSegmentsPerCheckpoint * options.log.segment_bytes,
                       [this] { return save(); }) {

@@ -8,7 +8,6 @@
 #include "actor/env.h"
 #include "storage/index/index.h"
 #include "storage/log/log.h"
-#include "wire/feed.h"
 
 namespace metalog {
 
@@ -16,7 +15,6 @@ struct StorageOptions {
   std::vector<Member> seeds;
   LogOptions log;
   IndexOptions index;
-  IndexKind engine_index{};
 };
 
 std::unique_ptr<Actor> make_storage(Env& env, const StorageOptions& options);

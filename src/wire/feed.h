@@ -8,8 +8,6 @@ namespace metalog {
 
 // Which hints a subscriber is sent.
 enum class HintLevel : uint8_t { kNone, kAttempts, kAll };
-// What engines know of new records.
-enum class IndexKind : uint8_t { kFingerprints, kNone, kEverything, kOwnAppends };
 
 }  // namespace metalog
 

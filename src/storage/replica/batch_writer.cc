@@ -23,7 +23,6 @@ void BatchWriter::make_room(size_t size_bytes) {
 }
 
 void BatchWriter::add(const Entry& entry) {
-  hints_.kind = context_.feed.index_kind();
   if (count_++ == 0) hints_.begin(ledger_.shard(), epoch_, ledger_.end().length);
   const size_t at = entries_.size();
   append_entry(entries_, entry);

@@ -84,7 +84,7 @@ bool Ledger::note(const Entry& entry, Location at, Stretch* hints) {
 void Ledger::note_record(const RecordView& record, Location at, Stretch* hints) {
   const auto mention = [&](const TagKey& tag, uint32_t id) {
     mentions_.push({tag, end_.length, end_.records, at, id});
-    if (hints != nullptr) hints->add_tag(tag, end_.records);
+    if (hints != nullptr) hints->add_tag(tag.fingerprint());
   };
   mention(context_.key_of(record.tag), id_hash(context_.env.cluster, record.id));
   record.for_each_also([&](Bytes also) {
@@ -106,7 +106,7 @@ bool Ledger::note_link(const Entry& entry, Location at, Stretch* hints) {
     const TagKey tag = context_.key_of(also);
     if (context_.state().home_of(tag) != shard_ || std::ranges::count(link.tags, tag) > 0) return;
     link.tags.push_back(tag);
-    if (hints != nullptr) hints->add_tag(tag, Ordinal::max());
+    if (hints != nullptr) hints->add_tag(tag.fingerprint());
   });
   links_.add(std::move(link));
   return true;

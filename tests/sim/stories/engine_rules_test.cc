@@ -74,6 +74,36 @@ TEST_F(Engines, AMissingHintCostsAFetchAndNoRecord) {
   EXPECT_THAT(engine(1).latest(tag).seqs(), ElementsAre(seq));
 }
 
+TEST_F(Engines, ItsOwnAppendIsReadWithoutAFetch) {
+  const SeqNum first = append(tag, "first");
+  engine(1).latest(tag);
+  const SeqNum second = engine(1).append(tag, "second").seq;
+  const double fetches = metric(1, "engine_fetches_total");
+  EXPECT_THAT(engine(1).latest(tag).seqs(), ElementsAre(second));
+  EXPECT_THAT(engine(1).read(tag, first).seqs(), ElementsAre(second));
+  EXPECT_EQ(metric(1, "engine_fetches_total"), fetches);
+  EXPECT_THAT(engine(1).read(tag).seqs(), ElementsAre(first, second));
+}
+
+TEST_F(Engines, ItsOwnAppendHidesNoEarlierRecord) {
+  engine(1).latest(tag);
+  const SeqNum other = engine(0).append(tag, "other").seq;
+  const SeqNum own = engine(1).append(tag, "own").seq;
+  EXPECT_THAT(engine(1).read(tag).seqs(), ElementsAre(other, own));
+}
+
+TEST_F(Engines, ItsOwnAppendHidesNoLaterRecord) {
+  engine(1).latest(tag);
+  const size_t filter = cluster.drop({.types = {wire::Report::kType}});
+  const Pending own = engine(1).start(append_of(tag, "own"));
+  cluster.run_for(2ms);
+  const Pending other = engine(0).start(append_of(tag, "other"));
+  cluster.run_for(5ms);
+  network().remove_filter(filter);  // One cut orders both.
+  const std::vector seqs{engine(1).await(own).seq, engine(0).await(other).seq};
+  EXPECT_EQ(engine(1).read(tag).seqs(), seqs);
+}
+
 TEST_F(Engines, HintsCoverARecordsFurtherTagsOnItsShard) {
   const std::string further = cluster.tag_on(0, "further");
   engine(1).latest(further);
