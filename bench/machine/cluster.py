@@ -14,6 +14,7 @@ from pathlib import Path
 from typing import Any
 
 ROOT = Path(__file__).resolve().parents[2]
+ROLES = ("sequencer", "storage", "engine")
 
 
 @dataclass

@@ -7,43 +7,15 @@ Each case is "FLAGS OF UP / FLAGS OF BENCH". For example:
 """
 
 import argparse
-import json
-import shlex
-import subprocess
-import tempfile
-import urllib.request
-from collections import Counter, defaultdict
 from pathlib import Path
 from typing import Any
 
-ROOT = Path(__file__).resolve().parents[2]
-
-
-def metrics_by_role(status: dict[str, Any]) -> dict[str, Counter[str]]:
-    totals: dict[str, Any] = defaultdict(Counter)
-    for node in status["nodes"]:
-        with urllib.request.urlopen(f"{node['http']}/metrics") as page:
-            for line in page.read().decode().splitlines():
-                if not line.startswith("#"):
-                    name, value = line.split()
-                    totals[node["role"]][name.partition("{")[0].removeprefix("metalog_")] += float(value)
-    return totals
+from cluster import ROLES, ROOT, fresh_cluster
 
 
 def measure(metalog: Path, data: Path, up: str, bench: str) -> dict[str, Any]:
-    with tempfile.TemporaryDirectory(dir=data) as folder:
-
-        def run(command: str, flags: str = "") -> str:
-            arguments = [str(metalog), command, *shlex.split(flags), "--dir", folder]
-            return subprocess.run(arguments, check=True, stdout=subprocess.PIPE, text=True).stdout
-
-        try:
-            run("up", up)
-            result: dict[str, Any] = json.loads(run("bench", f"{bench} --json"))
-            result["metrics"] = metrics_by_role(json.loads(run("status", "--json")))
-            return result
-        finally:
-            run("down")
+    with fresh_cluster(metalog, data, up) as cluster:
+        return cluster.bench(bench) | {"metrics": {role: cluster.metrics(role) for role in ROLES}}
 
 
 def summary(result: dict[str, Any]) -> str:

@@ -15,11 +15,10 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-from cluster import ROOT, Cluster, fresh_cluster
+from cluster import ROLES, ROOT, Cluster, fresh_cluster
 
 Up = Callable[[str], AbstractContextManager[Cluster]]
 
-ROLES = ("sequencer", "storage", "engine")
 SHAPE = "--engines 4 --storage-loops 2"
 TIMES = "--warmup 1.5 --seconds 2"
 JOBS = {
@@ -96,8 +95,8 @@ def loops(up: Up) -> Iterator[str]:
                 yield f"{role} x{count}: {summary(result)}"
 
 
-def main(sections: list[Callable[[Up], Iterator[str]]]) -> None:
-    by_name = {section.__name__: section for section in sections}
+def main() -> None:
+    by_name = {section.__name__: section for section in (jobs, http, cli, loops)}
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--only", nargs="+", choices=list(by_name), default=list(by_name))
     parser.add_argument("--metalog", type=Path, default=ROOT / "build/bin/metalog")
@@ -109,4 +108,4 @@ def main(sections: list[Callable[[Up], Iterator[str]]]) -> None:
 
 
 if __name__ == "__main__":
-    main([jobs, http, cli, loops])
+    main()

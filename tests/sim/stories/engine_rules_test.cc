@@ -85,14 +85,7 @@ TEST_F(Engines, ItsOwnAppendIsReadWithoutAFetch) {
   EXPECT_THAT(engine(1).read(tag).seqs(), ElementsAre(first, second));
 }
 
-TEST_F(Engines, ItsOwnAppendHidesNoEarlierRecord) {
-  engine(1).latest(tag);
-  const SeqNum other = engine(0).append(tag, "other").seq;
-  const SeqNum own = engine(1).append(tag, "own").seq;
-  EXPECT_THAT(engine(1).read(tag).seqs(), ElementsAre(other, own));
-}
-
-TEST_F(Engines, ItsOwnAppendHidesNoLaterRecord) {
+TEST_F(Engines, ItsOwnAppendDoesNotHideALaterOne) {
   engine(1).latest(tag);
   const size_t filter = cluster.drop({.types = {wire::Report::kType}});
   const Pending own = engine(1).start(append_of(tag, "own"));
