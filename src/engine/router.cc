@@ -75,14 +75,14 @@ Time Router::fetch(wire::Fetch& request, Token token, Tries& tries, bool hot) {
   ++tries.count;
   // A hot tag gains a record between its fetch and its fence. The relay can put them in turn, a hop sooner.
   const bool before_fence = request.min_through == SeqNum() && request.upto == SeqNum::max();
-  if (hot && before_fence && tries.count == 1 && relay() != Address())
-    request.min_through = wire::kThroughNextFence;
+  const bool fenced = hot && before_fence && tries.count == 1 && relay() != Address();
+  if (fenced) request.min_through = wire::kThroughNextFence;
   request.route = {env_.self, tries.replica, token};
   env_.send(path_to(tries.replica, tries.timeouts), request);
   ++fetches_;
   hedge_credit_ = std::min(hedge_credit_ + 1, 0);
   const Duration transfer = request.limit_bytes > kLargeAnswerBytes ? kLargeAnswerTime : Duration();
-  return retry_time(tries) + transfer;
+  return retry_time(tries) + transfer + (fenced ? patience_.wait() / 2 : Duration());
 }
 
 void Router::on_reply(const wire::FetchReply& reply, Tries& tries) {

@@ -90,7 +90,8 @@ void Upstream::on_update(Address from, const wire::Update& update) {
 }
 
 void Upstream::on_other_relay(Address relay, const wire::Update& update) {
-  const bool level = update.term >= term_ && update.newest >= newest_;
+  // Its answer has aged on the way, and under load the metalog has moved on since.
+  const bool level = update.term >= term_ && update.newest >= newest_at_probe_;
   const bool rested = env_.now - switched_at_ >= kStayAway;
   const bool better = through_relay() ? relay == relays_.front() && rested : rested || switched_at_ == Time();
   if (!connected() || (level && better)) {
@@ -196,6 +197,7 @@ void Upstream::probe() {
   if (!relays_.empty()) probe_relays();
   if (expecting_since_ != kNever && env_.now - expecting_since_ >= kEntryPatience) ++overdue_probes_;
   probed_at_ = env_.now;
+  newest_at_probe_ = newest_;
   probe_now_ = moved_since_probe_ = false;
 }
 

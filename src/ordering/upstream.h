@@ -80,6 +80,7 @@ class Upstream {
   std::optional<Challenge> challenge_;
 
   Time probed_at_;
+  MetaIndex newest_at_probe_;
   bool probe_now_ = true;
   bool moved_since_probe_ = false;
   Time expecting_since_ = kNever;

@@ -6,7 +6,7 @@ namespace {
 
 class LargeCluster : public Story {
  protected:
-  LargeCluster() : Story({.engines = 3, .relays = 1, .hinted_records_per_read = 0}) {
+  LargeCluster() : Story({.engines = 3, .relays = 1, .cuts_in_flight = 8, .hinted_records_per_read = 0}) {
     network().options.min_delay = network().options.max_delay = 500us;
     cluster.run_for(1s);
   }
@@ -59,6 +59,16 @@ TEST_F(LargeCluster, ATagThatAlwaysHasOpenLinksIsFetchedOnceForAllOfARelaysEngin
   for (int i = 0; i < 10; ++i) read_on_two_engines();
   EXPECT_EQ(metric("engine_refetches_total"), refetches);
   EXPECT_GE(cluster.relay(0).host().metric("relay_merged_fetches_total"), merged + 10);
+}
+
+TEST_F(LargeCluster, NodesReturnToARelayThoughItAlwaysTrailsTheLeader) {
+  Host& relay = cluster.relay(0).host();
+  const double subscribers = relay.metric("relay_subscribers");
+  relay.crash();
+  keep_appending(2000, tag);
+  relay.boot();
+  keep_appending(10'000, tag);
+  EXPECT_EQ(relay.metric("relay_subscribers"), subscribers);
 }
 
 class ManyEngines : public Story {
