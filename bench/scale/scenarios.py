@@ -68,7 +68,9 @@ class Run:
         machine = self.machine
         nodes = [node for node in machine.of_role(role) if node.pinned or role != "storage"]
         names = [node.name for node in nodes if machine.metrics(node).get(metric, 0) > 0]
-        chosen = min(name for shared in self.meeting.share(names) for name in shared)
+        chosen = min((name for shared in self.meeting.share(names) for name in shared), default=None)
+        if chosen is None:
+            raise RuntimeError(f"no node has {metric} at {second} s: the cluster failed before its fault")
         return next(node for node in machine.all_nodes if node.name == chosen)
 
     def during(self, second: float, length: float, what: str, do: Callable[[], None]) -> None:

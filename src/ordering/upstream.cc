@@ -14,6 +14,7 @@ constexpr Duration kCompareInterval = 100ms;
 constexpr Duration kEntryPatience = 10ms;
 constexpr Duration kChallengePatience = 15ms;
 constexpr Duration kSparePatience = 30ms;
+constexpr unsigned kMaxSpareDoublings = 7;
 constexpr Duration kStayAway = 2s;  // From the preferred relay, after leaving it.
 constexpr uint32_t kCrowd = 8;      // Fewer engines at a relay aren't worth a move.
 // When to go past the relays. While they answer but have no leader, the sequencers are most likely
@@ -70,6 +71,7 @@ void Upstream::on_update(Address from, const wire::Update& update) {
   if (role_of(from) == Role::kRelay) {
     if (std::ranges::find(relays_, from) == relays_.end()) return;
     relays_asked_at_ = kNever;
+    if (from == spare()) silent_spares_ = 0;
     if (serves && from == spare()) spare_asked_at_ = kNever;
     if (serves && from != current_) on_other_relay(from, update);
   } else if (role_of(from) == Role::kSequencer && serves && from != current_) {
@@ -180,7 +182,11 @@ void Upstream::probe_relays() {
   relays_asked_at_ = std::min(relays_asked_at_, env_.now);
   if (through_relay()) subscribe(current_, true);
   if (spare() == Address()) return;
-  if (spare_asked_at_ != kNever && env_.now - spare_asked_at_ >= kSparePatience) {
+  // Each new spare costs a handshake. If those are what is slow, hurrying on would have every node dial every
+  // relay.
+  const Duration patience = kSparePatience * (1 << std::min(silent_spares_, kMaxSpareDoublings));
+  if (spare_asked_at_ != kNever && env_.now - spare_asked_at_ >= patience) {
+    ++silent_spares_;
     spare_ = std::ranges::find(relays_, spare()) - relays_.begin() + 1;
     spare_asked_at_ = kNever;
   }

@@ -67,6 +67,7 @@ class Upstream {
   std::vector<Address> sequencers_;
   std::vector<Address> relays_;  // In this node's order of preference.
   size_t spare_ = 0;
+  unsigned silent_spares_ = 0;  // In a row.
   uint32_t engines_at_first_ = 0;
 
   Address current_{};

@@ -1,5 +1,7 @@
 #include "runtime/acceptor.h"
 
+#include <poll.h>
+
 #include <array>
 
 #include "runtime/socket.h"
@@ -127,6 +129,9 @@ bool Acceptor::sniff(Visitor& visitor) {
     warn(text(far_end(visitor.connection->socket()).host, " wants TLS, but this node has no secret"));
     return false;
   }
+  // In a crowd, answering those who have given up would make the next ones give up too.
+  pollfd hung_up{.fd = socket, .events = POLLRDHUP};
+  if (poll(&hung_up, 1, 0) > 0) return false;
   visitor.connection->secure(options_.security->tls.accept());
   return true;
 }

@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kRedialInterval = 100ms;
 constexpr Duration kConnectTimeout = 1s;
 constexpr Duration kHandshakeTimeout = 3s;
+// When hundreds of nodes dial one at once, starting again would only put this dial at the back of the queue.
+constexpr Duration kRepeatedHandshakeTimeout = 30s;
 constexpr Duration kNameLifetime = 2s;
 
 using Outcome = std::optional<Result<Dialed>>;
@@ -84,7 +86,7 @@ class Dialer::Attempt {
     connection_ = std::make_unique<Connection>(std::move(socket));
     if (dialer_.tls_ != nullptr) connection_->secure(dialer_.tls_->dial_node());
     sockets_.clear();
-    deadline_ = now + kHandshakeTimeout;
+    deadline_ = now + (dial_.repeated ? kRepeatedHandshakeTimeout : kHandshakeTimeout);
     return greet();
   }
 

@@ -24,7 +24,8 @@ struct Dial {
   std::string endpoint;
   wire::PeerHello hello;
   Time not_before{};
-  // Runs on the dialer's thread, within a few seconds. A node that answers and refuses is EPROTO.
+  bool repeated = false;  // The last one failed.
+  // Runs on the dialer's thread, within a minute. A node that answers and refuses is EPROTO.
   std::function<void(Result<Dialed>)> done;
 };
 

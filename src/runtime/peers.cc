@@ -47,7 +47,8 @@ void Peers::start_dial(Address to, Peer& peer, const Whereabouts& node) {
   peer.dialing = true;
   dial_({.endpoint = node.endpoints[peer.failed_dials % 2],
          .hello = {.cluster = env_.cluster, .from = env_.self, .boot = env_.boot, .to = to},
-         .not_before = peer.next_dial_at});
+         .not_before = peer.next_dial_at,
+         .repeated = peer.failed_dials > 0});
 }
 
 void Peers::on_dialed(Address address, Result<Dialed> outcome, Actor& actor) {
