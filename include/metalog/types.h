@@ -127,7 +127,7 @@ struct Read {
   std::string_view tag{};  // Empty for the whole log.
   uint64_t after = 0;
   std::optional<uint64_t> upto{};  // Without it, the read sees every append acknowledged before it began.
-  uint32_t limit = 1000;           // A page also ends at 100,000 records, or at about 4 MiB.
+  uint32_t limit = 1000;           // A page also ends at 100,000 records, or by about 4 MiB.
   bool backward = false;
   Milliseconds wait{0};                   // How long to wait for a record if there is none. Not with `upto`.
   std::string_view id{};                  // Only the record with this request ID, and `tag` as its home tag.

@@ -2,15 +2,19 @@
 
 namespace metalog::engine {
 
-Backlog::Request Backlog::pop() {
+std::optional<Backlog::Request> Backlog::pop() {
   auto queue = queues_.upper_bound(served_);
-  if (queue == queues_.end()) queue = queues_.begin();
-  served_ = queue->first;
-  Request request = std::move(queue->second.front());
-  queue->second.pop_front();
-  if (queue->second.empty()) queues_.erase(queue);
-  --size_;
-  return request;
+  for (size_t left = queues_.size(); left > 0; --left, ++queue) {
+    if (queue == queues_.end()) queue = queues_.begin();
+    if (clients_.window_is_full(queue->first)) continue;
+    served_ = queue->first;
+    Request request = std::move(queue->second.front());
+    queue->second.pop_front();
+    if (queue->second.empty()) queues_.erase(queue);
+    --size_;
+    return request;
+  }
+  return std::nullopt;
 }
 
 void Backlog::drop_client(Address client) {

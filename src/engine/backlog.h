@@ -1,9 +1,10 @@
-// Requests that were admitted but that the Throttle holds back. Their clients take turns, so one that has
-// few waits for few.
+// Requests that were admitted but that the Throttle or a Window holds back. Their clients take turns, so
+// one that has few waits for few.
 #pragma once
 
 #include <deque>
 #include <map>
+#include <optional>
 #include <string>
 
 #include "engine/clients.h"
@@ -25,10 +26,11 @@ class Backlog {
     queues_[caller.client].push_back({caller, T::kType, encoded(request)});
     ++size_;
   }
-  // It must not be empty.
-  Request pop();
+  // Passes over the clients whose Window is full.
+  std::optional<Request> pop();
   void drop_client(Address client);
 
+  bool holds(Address client) const { return size_ > 0 && queues_.contains(client); }
   size_t size() const { return size_; }
 
  private:

@@ -9,6 +9,12 @@ using wire::ErrorCode;
 constexpr size_t kRequestOverheadBytes = 768;
 constexpr size_t kMaxLargePages = 8;
 constexpr size_t kMaxLargePagesEach = 4;
+// A client has neighbours for this long after another's request.
+constexpr Duration kCompany = 100ms;
+// For a client that has neighbours, and has lately asked for more large pages than it may have.
+constexpr size_t kMaxLargePagesIfGreedy = 2;
+constexpr size_t kScanPageBytesIfGreedy = 512 * kKiB;
+constexpr Duration kGreedyFor = 100ms;
 constexpr uint8_t kMaxPermitBackoff = 16;
 constexpr size_t kMaxUnreadBytes = 24 * kMiB;
 // A page this small is cheaper to send than to think about.
@@ -17,6 +23,9 @@ constexpr size_t kTinyPageBytes = 2 * kKiB;
 }  // namespace
 
 bool Clients::admit(Caller& caller, size_t request_bytes) {
+  if (std::exchange(latest_client_, caller.client) != caller.client)
+    earlier_company_until_ = latest_company_until_;
+  latest_company_until_ = env_.now + kCompany;
   if (reserve(caller, request_bytes + kRequestOverheadBytes)) return true;
   refuse(caller, too_busy());
   return false;
@@ -33,15 +42,44 @@ bool Clients::reserve(Caller& caller, size_t size_bytes) {
   return true;
 }
 
+bool Clients::has_neighbours(Address client) const {
+  return env_.now < (client == latest_client_ ? earlier_company_until_ : latest_company_until_);
+}
+
+bool Clients::is_greedy(Address client) const {
+  const auto found = accounts_.find(client);
+  return found != accounts_.end() && env_.now < found->second.greedy_until && has_neighbours(client);
+}
+
+bool Clients::window_is_full(Address client) const {
+  if (!has_neighbours(client)) return false;
+  const auto found = accounts_.find(client);
+  return found != accounts_.end() && found->second.window.is_full(env_.now);
+}
+
+void Clients::enter_window(Caller& caller) {
+  caller.window_bytes = caller.held_bytes;
+  caller.window_period = accounts_[caller.client].window.enter(env_.now, caller.window_bytes);
+}
+
+size_t Clients::scan_page_bytes(Address client, size_t record_bytes) const {
+  if (!is_greedy(client)) return wire::kPageBytes;
+  // A page of a single record would be fetched without a permit.
+  return std::clamp<size_t>(2 * record_bytes, kScanPageBytesIfGreedy, wire::kPageBytes);
+}
+
 size_t Clients::unread_bytes(Address client) const {
   return env_.backlog_bytes(client) + env_.outbox.stream_to(client).size();
 }
 
 bool Clients::permit_large_page(Caller& caller) {
   if (caller.large_page) return true;
-  if (total_.large_pages == kMaxLargePages) return false;
   Account& account = accounts_[caller.client];
-  if (account.large_pages == kMaxLargePagesEach ||
+  if (account.large_pages >= (is_greedy(caller.client) ? kMaxLargePagesIfGreedy : kMaxLargePagesEach)) {
+    account.greedy_until = env_.now + kGreedyFor;
+    return false;
+  }
+  if (total_.large_pages == kMaxLargePages ||
       unread_bytes(caller.client) + (account.large_pages + 1) * wire::kPageBytes > kMaxUnreadBytes) {
     return false;
   }
@@ -75,7 +113,9 @@ void Clients::refuse(const Caller& caller, const Refusal& refusal) {
 
 void Clients::release(const Caller& caller) {
   if (caller.held_bytes == 0) return;
-  for (Account* account : {&accounts_[caller.client], &total_}) {
+  Account& own = accounts_[caller.client];
+  own.window.leave(caller.window_period, caller.window_bytes);
+  for (Account* account : {&own, &total_}) {
     account->held_bytes -= caller.held_bytes;
     account->large_pages -= caller.large_page ? 1 : 0;
   }

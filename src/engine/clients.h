@@ -6,6 +6,7 @@
 
 #include "actor/actor.h"
 #include "actor/env.h"
+#include "engine/window.h"
 #include "wire/client.h"
 
 namespace metalog::engine {
@@ -18,6 +19,8 @@ struct Caller {
   uint32_t held_bytes = 0;
   bool large_page = false;
   uint8_t permit_tries = 0;
+  uint32_t window_period = 0;  // When it entered its client's Window, if it has.
+  uint32_t window_bytes = 0;
 };
 
 struct Refusal {
@@ -46,8 +49,14 @@ class Clients {
   // A permit to fetch a full page. There are few, and none for a client that isn't reading its answers.
   [[nodiscard]] bool permit_large_page(Caller& caller);
 
-  // When to ask for one again. It backs off, since one client may have thousands waiting.
+  // How full to make a page of the whole log. Others' answers queue behind it, so a flood gets small ones.
+  size_t scan_page_bytes(Address client, size_t record_bytes) const;
+  // When to ask for a permit again. It backs off, since one client may have thousands waiting.
   Time next_permit_try(Caller& caller);
+
+  // While others use the engine too, a client's appends go to storage only as its Window allows.
+  bool window_is_full(Address client) const;
+  void enter_window(Caller& caller);
 
   // Each of these ends the request.
   template <class T>
@@ -67,14 +76,21 @@ class Clients {
   struct Account {
     size_t held_bytes = 0;
     size_t large_pages = 0;
+    Time greedy_until;
+    Window window;
   };
 
+  bool has_neighbours(Address client) const;
+  bool is_greedy(Address client) const;
   size_t unread_bytes(Address client) const;
 
   Env& env_;
   const size_t budget_bytes_;
   Account total_;
   boost::unordered_flat_map<Address, Account> accounts_;
+  Address latest_client_{};
+  Time latest_company_until_;   // For all but `latest_client_`, who last sent a request.
+  Time earlier_company_until_;  // For that one.
   uint64_t overloaded_ = 0;
   uint64_t unavailable_ = 0;
 };

@@ -55,7 +55,8 @@ class Engine final : public Actor, Feed::Listener {
     scans_.poll();
     commands_.poll();
     const Time backlog_due = work_off_backlog();
-    if (hint_demand_.is_due(env_.now)) hint_demand_.review(env_.now, feed_.state().tail(), reads_.has_waiters());
+    if (hint_demand_.is_due(env_.now))
+      hint_demand_.review(env_.now, feed_.state().tail(), reads_.has_waiters());
     feed_.want_hints(hint_demand_.gains() ? HintLevel::kAll : HintLevel::kNone);
     const Time next = std::min(feed_.poll(), backlog_due);
     return std::min(
@@ -98,8 +99,10 @@ class Engine final : public Actor, Feed::Listener {
     health.gauge("engine_tail", "The last sequence number that this engine has applied.", state.tail().value);
     health.gauge("engine_metalog_index", "The last metalog entry that it has applied.", state.index().value);
     health.counter("engine_fence_rounds_total", "Fence rounds begun.", feed_.fence_rounds());
-    health.gauge("engine_backlog", "Requests held back because storage is slow.", backlog_.size());
-    health.gauge("engine_takes_hints", "1 while hints save more than they cost.", hint_demand_.gains() ? 1 : 0);
+    health.gauge("engine_backlog", "Requests held back, because storage is slow or their client floods.",
+                 backlog_.size());
+    health.gauge("engine_takes_hints", "1 while hints save more than they cost.",
+                 hint_demand_.gains() ? 1 : 0);
     clients_.describe(health);
     router_.describe(health);
     appends_.describe(health);
@@ -193,17 +196,28 @@ class Engine final : public Actor, Feed::Listener {
 
   size_t active() const { return reads_.active() + appends_.active(); }
   bool has_room() const { return active() < throttle_.limit(); }
+  // A client with nothing held back may go a little past the limit, so that it doesn't wait for a flood to
+  // drain.
+  bool may_skip_backlog(Address client) const {
+    return !backlog_.holds(client) && active() < throttle_.limit() + throttle_.limit() / 4;
+  }
+
+  void begin_append(Caller caller, const wire::Append& request) {
+    clients_.enter_window(caller);
+    appends_.start(caller, request);
+  }
 
   Time work_off_backlog() {
     throttle_.adjust(env_.now, active());
-    while (backlog_.size() > 0 && has_room()) {
-      const Backlog::Request held = backlog_.pop();
-      if (env_.now >= held.caller.deadline) {
-        clients_.refuse(held.caller, too_busy());
-      } else if (held.type == wire::Append::kType) {
-        appends_.start(held.caller, *decode<wire::Append>(held.body));
+    while (has_room()) {
+      const std::optional<Backlog::Request> held = backlog_.pop();
+      if (!held) break;
+      if (env_.now >= held->caller.deadline) {
+        clients_.refuse(held->caller, too_busy());
+      } else if (held->type == wire::Append::kType) {
+        begin_append(held->caller, *decode<wire::Append>(held->body));
       } else {
-        reads_.start(held.caller, *decode<wire::Read>(held.body));
+        reads_.start(held->caller, *decode<wire::Read>(held->body));
       }
     }
     return backlog_.size() == 0 ? kNever : throttle_.next_adjustment();
@@ -218,7 +232,8 @@ class Engine final : public Actor, Feed::Listener {
   void start(Caller caller, const wire::Append& request) {
     if (const auto fault = fault_in(request)) return clients_.refuse(caller, *fault);
     if (!admit(caller, request.records.size())) return;
-    backlog_.size() == 0 && has_room() ? appends_.start(caller, request) : backlog_.push(caller, request);
+    const bool at_once = may_skip_backlog(caller.client) && !clients_.window_is_full(caller.client);
+    at_once ? begin_append(caller, request) : backlog_.push(caller, request);
   }
 
   void start(Caller caller, const wire::Read& request) {
@@ -231,7 +246,7 @@ class Engine final : public Actor, Feed::Listener {
     if (request.tag.empty() || (request.limit == 0 && request.id.empty()))
       return scans_.start(caller, request);
     hint_demand_.note_read(request.wait_ms > 0);
-    backlog_.size() == 0 && has_room() ? reads_.start(caller, request) : backlog_.push(caller, request);
+    may_skip_backlog(caller.client) ? reads_.start(caller, request) : backlog_.push(caller, request);
   }
 
   void start(Caller caller, const wire::Trim& request) {

@@ -53,8 +53,9 @@ void Scans::begin(Scan& scan) {
 }
 
 void Scans::open_window(Scan& scan) {
+  if (scan.count == 0) scan.page_bytes = context_.clients.scan_page_bytes(scan.caller.client, item_bytes_);
   // With some room to spare a window is seldom cut short, so the next can be asked for early.
-  const size_t room_bytes = (wire::kPageBytes - scan.space->page.size()) * 7 / 8;
+  const size_t room_bytes = (scan.page_bytes - scan.space->page.size()) * 7 / 8;
   const size_t size =
       std::min<size_t>({scan.high - scan.low, scan.query.limit - scan.count, room_bytes / item_bytes_ + 1});
   scan.window_low = scan.query.backward ? scan.high - size : scan.low;
@@ -79,7 +80,9 @@ void Scans::open_window(Scan& scan) {
   const auto may_have_some = [&](SeqNum newest) { return newest > scan.window_low; };
   scan.unanswered = std::ranges::count_if(newest_, may_have_some);
   // Twice an even share. If a shard has more than that, the window is cut short and another follows.
-  const size_t share = 2 * (large ? room_bytes : kSmallPageBytes) / std::max<size_t>(scan.unanswered, 2);
+  // A shard's records come in runs, so a page that was made smaller keeps the shares of a full one.
+  const size_t shared_bytes = large ? room_bytes + (wire::kPageBytes - scan.page_bytes) : kSmallPageBytes;
+  const size_t share = 2 * shared_bytes / std::max<size_t>(scan.unanswered, 2);
   scan.part_bytes = static_cast<uint32_t>(std::max(share, kMinPartBytes));
   for (size_t shard = 0; shard < newest_.size(); ++shard) {
     if (!may_have_some(newest_[shard])) continue;
@@ -159,7 +162,7 @@ void Scans::close_window(Scan& scan) {
     scan.low += taken;
   }
   // The last bit of room on a page isn't worth a round trip.
-  const bool full = scan.count == scan.query.limit || space.page.size() >= wire::kPageBytes * 3 / 4;
+  const bool full = scan.count == scan.query.limit || space.page.size() >= scan.page_bytes * 3 / 4;
   const Scan* successor = successor_of(scan);
   const bool followed = successor != nullptr && successor->query.after == scan.low;
   if (full || followed || scan.low == scan.high) return finish(scan);

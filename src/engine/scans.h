@@ -49,6 +49,7 @@ class Scans {
     SeqNum high;
     SeqNum window_low;  // and the shards are asked for this part of it.
     SeqNum window_high;
+    size_t page_bytes = 0;  // How full to make the page.
     uint32_t part_bytes = 0;
     uint32_t count = 0;  // On the page.
     size_t missing = 0;  // Of the window's records.

@@ -7,6 +7,9 @@ namespace {
 
 // Small enough that one client can't fill a turn.
 constexpr size_t kReadBytes = 256 * kKiB;
+// The same for tiny requests: a read takes about this many, judging by the sizes in the last one.
+constexpr size_t kReadRequests = 1024;
+constexpr size_t kLeastReadBytes = 32 * kKiB;
 // Past this, a client's requests stay in its socket until it has taken its answers.
 constexpr size_t kMaxBacklogBytes = 4 * kMiB;
 constexpr size_t kMaxHeldBytes = 256 * kMiB;
@@ -36,13 +39,21 @@ void Clients::on_event(const epoll_event& event, Actor& actor) {
 void Clients::receive(Address from, Client& client, Actor& actor) {
   const uint64_t now_ms = client.rights ? env_.wall_clock_ms() : 0;
   bool sound = true;
-  const Status status = client.connection->receive(space_, kReadBytes, [&](const Message& request) {
+  const uint64_t requests_before = requests_;
+  size_t request_bytes = 0;
+  const size_t limit_bytes =
+      std::clamp(kReadRequests * client.usual_request_bytes, kLeastReadBytes, kReadBytes);
+  const Status status = client.connection->receive(space_, limit_bytes, [&](const Message& request) {
     sound = is_request(request);
     if (!sound) return false;
     ++requests_;
+    request_bytes += request.body.size();
     if (!client.rights || permits(from, *client.rights, request, now_ms)) actor.receive(from, request);
     return true;
   });
+  const uint64_t count = requests_ - requests_before;
+  // A few requests say little about the next ones.
+  client.usual_request_bytes = count < kReadRequests / 4 ? kReadBytes : request_bytes / count;
   settle(from, client, sound ? status : Failure{"a message isn't a request", EBADMSG});
 }
 

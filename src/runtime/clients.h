@@ -30,6 +30,7 @@ class Clients {
     std::unique_ptr<Connection> connection;
     std::unique_ptr<Rights> rights;
     size_t held_bytes = 0;
+    size_t usual_request_bytes = 0;
   };
 
   void receive(Address from, Client& client, Actor& actor);
