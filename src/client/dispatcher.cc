@@ -272,7 +272,8 @@ void Dispatcher::give_up(Operation& operation, const std::string& why) {
       operation.last_error
           ? *operation.last_error
           : Error{.retry = true, .message = text("no answer from ", engines_->name(operation.engine))};
-  error.message = text(why, ": ", error.message);
+  // The engine's own deadline may have passed first, and then its message says so already.
+  if (!error.message.starts_with(why)) error.message = text(why, ": ", error.message);
   fail(operation, std::move(error));
 }
 

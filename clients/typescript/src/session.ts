@@ -172,7 +172,8 @@ export class Session implements Owner {
 
   #timeOut(operation: Operation): void {
     const last = operation.lastFailure ?? unavailable("no answer");
-    this.#fail(operation, { ...last, message: `timed out: ${last.message}` });
+    const message = last.message.startsWith("timed out") ? last.message : `timed out: ${last.message}`;
+    this.#fail(operation, { ...last, message });
   }
 
   /** Even a definite refusal speaks only for its own attempt. An earlier one may still be on its way. */

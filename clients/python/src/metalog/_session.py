@@ -298,7 +298,8 @@ class Session:
 
     def _time_out(self, operation: Operation, otherwise: str) -> None:
         last = operation.last_error or MetalogError("unavailable", otherwise, retry=True)
-        self._fail(operation, MetalogError(last.code, f"timed out: {last.message}", retry=last.retry))
+        message = last.message if last.message.startswith("timed out") else f"timed out: {last.message}"
+        self._fail(operation, MetalogError(last.code, message, retry=last.retry))
 
     def _fail(self, operation: Operation, error: MetalogError) -> None:
         # Even a definite refusal speaks only for its own attempt. An earlier one may still be on its way.
