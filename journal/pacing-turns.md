@@ -44,7 +44,8 @@ One function's read p50 went from 0.32 to 0.28 ms, against 0.29 with no pacing, 
 ## Cheaper sockets
 `cluster.local_transport = "unix"` spares nodes of one machine the TCP stack. One series gave 53 to 57 µs a step against
 38 to 64 for TCP, and another 43 (30–45) against 40 (35–42): no difference that this machine could show. It is off by
-default, also because firewall rules and traffic shaping wouldn't reach it.
+default, also because firewall rules and traffic shaping wouldn't reach it. A quiet machine
+[later showed](disk-and-socket-plumbing.md) a saving of 18%.
 
 TLS works on buffers and not on the socket, so that a turn stays one read and one write. Between nodes it cost no
 measurable CPU at 100,000 steps/s: 40 (39–51) µs against 40 (35–42). One function's read p50 was 0.43 ms against 0.30.
