@@ -6,6 +6,10 @@ namespace metalog::raft {
 
 Raft::Raft(Env& env, const AwakeClock& clock, Log& log, Setup setup)
     : env_(env), clock_(clock), log_(log), setup_(std::move(setup)) {
+  // If most sequencers have moved, only the configuration knows where to, and the metalog can't be told.
+  for (const Member& member : setup_.members) {
+    if (member.role == Role::kSequencer && member.address() != env_.self) env_.introduce(member);
+  }
   read_members();
   miss_leader();
 }
