@@ -1,0 +1,44 @@
+# Keeping a flood from its neighbours
+
+## The problem
+An engine shared its memory fairly, but not its place in the queues. With one flooding connection, other clients' reads had
+a p99 of up to 126 ms beside appends and 262 ms beside scans (`bench/size/measure.py rude`).
+
+The queues were found by reading the code, not by tracing. The changes were measured together, so their shares aren't known.
+
+| queue | what one client could put in it | now |
+| --- | --- | --- |
+| the sockets to storage, and its turns | 31,000 appends, since the throttle starts only at 15 ms of queueing | a window of 4 MiB |
+| the throttle's backlog | enough that everyone waited for the limit to drain | who has nothing waiting may pass it by a quarter |
+| storage's answers, and the engine's copying of them | four pages of 4 MiB | two of 512 KiB |
+| the engine's turn | 7,000 small reads | about 1,024 |
+
+## What was measured
+Read p99 of the neighbours in ms, in three runs of each build, taken alternately on a 32-core VM at a load of 70 to 115.
+
+| the bad client | before | after (9b79bcb) |
+| --- | --- | --- |
+| none | 3.9, 2.5, 2.3 | 2.2, 2.5, 2.4 |
+| floods reads | 6.4, 8.3, 4.3 | 3.5, 3.3, 3.5 |
+| floods appends | 15, 13, 27 | 10, 7.2, 8.1 |
+| floods scans | 50, 44, 52 | 5.2, 5.8, 4.5 |
+| never reads | 10, 18, 4.5 | 3.3, 2.6, 3.4 |
+
+Their appends' p99 beside an append flood went from 44, 85, 50 to 79, 14, 16. The cause of the 79 wasn't found.
+
+The peak, with 16,000 functions at a load of 155 to 230, was 327, 291 and 260 thousand steps/s before, and 224, 332 and 385
+after. CPU a step was 16.0 to 18.5 µs before, and 13.2 to 16.4 after. That is too noisy to show a small change. A count says
+more: the backlog was empty in 23 of 24 samples, so the window hardly touches that load.
+
+## What failed
+The first version gave small pages to every scan that had neighbours, and divided the shards' shares to match. One honest
+scan then fell from 1.5M records/s to 0.25M. The likely cause is that a shard's records come in runs longer than such a share,
+so most windows were cut short. Now only a client that asks for more pages than it may have gets small ones, and the shares
+stay large. An honest scan runs as before.
+
+## Not built
+| option | why not |
+| --- | --- |
+| a limit on each client's rate | It needs a number from the operator, and wastes an idle cluster. |
+| a window that counts an append until it is answered | One dead shard would fill it, and stop the client's appends to the others. |
+| a second connection to storage for large answers | It shortens neither storage's turn nor the engine's. |
