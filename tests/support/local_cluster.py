@@ -5,6 +5,7 @@ import os
 import shutil
 import subprocess
 import tempfile
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -13,9 +14,16 @@ METALOG = os.environ.get("METALOG_BINARY", str(ROOT / "build/bin/metalog"))
 
 
 class LocalCluster:
-    def __init__(self, *up_flags: str) -> None:
+    def __init__(self, *up_flags: str, prepare: Callable[[Path], None] | None = None) -> None:
         self.dir = Path(tempfile.mkdtemp(prefix="metalog-"))
-        self.run("up", *up_flags)
+        if prepare:
+            prepare(self.dir)
+        try:
+            self.run("up", *up_flags)
+        except subprocess.CalledProcessError:
+            # It leaves its nodes running. The logs stay, for whoever looks into it.
+            subprocess.run([METALOG, "down", "--dir", str(self.dir)], check=False)
+            raise
 
     def run(self, *arguments: str) -> str:
         command = [METALOG, *arguments, "--dir", str(self.dir)]
