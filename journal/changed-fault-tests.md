@@ -19,3 +19,13 @@ stories' fault.
 
 One tightening was itself wrong, and was taken back before it was pushed: it allowed an overloaded append a single,
 immediate retry. Nothing promises that the second try finds room.
+
+## A tightening that asked too much
+The demand that a *committed* entry names each sequencer's boot failed 10 seeds of 201,897. In each, the sequencer had
+won an election by all, and in the three that we read through, the next leader had replaced its first entry. It stays a
+voter, as the protocol and the model say, since every sequencer had found its log up to date.
+
+Leaders could have named every unnamed voter again. That would have passed the check, and also blinded it to a node
+that wrongly calls itself a voter. So the check now follows both ways of becoming one: a committed entry names the
+boot, or a winner's first entry does and the watcher saw every other sequencer vote for that winner in that term. It
+still takes no node's word. The story is `AWinnerOfAllVotesStaysAVoterThoughItsFirstEntryIsReplaced`.

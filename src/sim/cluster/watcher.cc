@@ -40,6 +40,8 @@ void Watcher::see(const Host& from, const Message& message) {
   if (std::ranges::find(types_seen_, message.type) == types_seen_.end()) types_seen_.push_back(message.type);
   if (const auto update = message.as<wire::Update>()) return see(from, *update);
   if (const auto piece = message.as<wire::SnapshotPiece>()) return see(*piece);
+  if (const auto vote = message.as<raft::VoteReply>()) return see(*vote);
+  if (const auto append = message.as<raft::Append>()) return see(from, *append);
   if (role_of(from.address()) != Role::kStorage) return;
   if (const auto report = message.as<wire::Report>()) return see(from, *report);
   if (const auto replicate = message.as<storage::Replicate>()) return see(from, replicate->batch);
@@ -91,6 +93,28 @@ void Watcher::apply(Bytes entry) {
 void Watcher::note_admissions() {
   for (const Member& member : state_.members()) {
     if (member.role == Role::kSequencer) admitted_.insert(state_.boot_of(member.address()));
+  }
+}
+
+void Watcher::see(const raft::VoteReply& vote) {
+  if (vote.granted) votes_.emplace(vote.term, vote.asker, vote.boot);
+}
+
+// An election by all admits its voters even if the winner's first entry is replaced before it commits.
+void Watcher::see(const Host& from, const raft::Append& append) {
+  for (const Bytes bytes : append.entries) {
+    const std::optional<Entry> decoded = is_cut(bytes) ? std::nullopt : decode_entry(bytes);
+    const auto* start = decoded ? std::get_if<entry::TermStart>(&*decoded) : nullptr;
+    if (start == nullptr) continue;
+    const auto winner = std::ranges::find(start->admitted, from.address(), &entry::Boot::address);
+    if (winner == start->admitted.end()) continue;
+    const size_t votes = std::ranges::count_if(start->admitted, [&](const entry::Boot& voter) {
+      return votes_.contains({append.term, winner->id, voter.id});
+    });
+    const size_t sequencers = std::ranges::count(state_.members(), Role::kSequencer, &Member::role);
+    // The winner sends itself no vote.
+    if (votes + 1 < std::max(start->admitted.size(), sequencers)) continue;
+    for (const entry::Boot& voter : start->admitted) admitted_.insert(voter.id);
   }
 }
 

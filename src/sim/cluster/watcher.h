@@ -6,6 +6,7 @@
 #include <set>
 
 #include "ordering/state.h"
+#include "sequencer/raft/messages.h"
 #include "sim/cluster/evidence.h"
 #include "wire/batch.h"
 #include "wire/feed.h"
@@ -41,6 +42,8 @@ class Watcher {
   void see(const wire::SnapshotPiece& piece);
   void see(const Host& from, const wire::Report& report);
   void see(const Host& from, const Batch& batch);
+  void see(const raft::VoteReply& vote);
+  void see(const Host& from, const raft::Append& append);
   void apply_in_order();
   void apply(Bytes entry);
   void check_cut_was_durable(ShardId shard);
@@ -51,7 +54,8 @@ class Watcher {
   Evidence& evidence_;
   State state_;
   std::optional<Trims> recorded_trims_;
-  std::set<BootId> admitted_;  // Every boot of a sequencer that the metalog has named.
+  std::set<BootId> admitted_;  // Sequencers' boots, named by a committed entry or an election by all.
+  std::set<std::tuple<Term, BootId, BootId>> votes_;  // The term, the candidate and the voter.
   std::vector<uint8_t> types_seen_;
   std::map<MetaIndex, uint64_t> hashes_;
   std::map<MetaIndex, std::string> unapplied_;

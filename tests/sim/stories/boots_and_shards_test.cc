@@ -165,6 +165,34 @@ TEST_F(Shards, AReplicaWhoseLogDisagreesWithTheMetalogHaltsAndSaysWhy) {
   EXPECT_THAT(primary.host().halt_reason(), testing::Optional(testing::HasSubstr("disagree")));
 }
 
+class Elections : public Story {};
+
+TEST_F(Elections, AWinnerOfAllVotesStaysAVoterThoughItsFirstEntryIsReplaced) {
+  std::vector<SeqNum> seqs = append_many(tag, 3);
+  cluster.run_for(50ms);
+  const Node& winner = *cluster.leader();
+  std::vector<Host*> others = cluster.hosts(Role::kSequencer);
+  std::erase(others, &winner.host());
+  const size_t rivals = cluster.drop({.types = {raft::VoteRequest::kType}, .from = others});
+  const size_t entries = cluster.drop({.types = {raft::Append::kType}, .from = winner.loops});
+  winner.power_loss();
+  winner.boot();
+  cluster.run_until("the election by all", [&] { return winner.host().metric("sequencer_voter") == 1; });
+  network().remove_filter(rivals);
+  await_new_leader(winner);
+  seqs.push_back(append(tag, "without the winner"));
+  network().remove_filter(entries);
+  EXPECT_TRUE(cluster.settle());
+  EXPECT_NE(cluster.state().boot_of(winner.host().address()), winner.host().env().boot);
+
+  // Now there is no majority without it.
+  const Node& successor = *cluster.leader();
+  successor.power_loss();
+  seqs.push_back(append(tag, "with the winner"));
+  successor.boot();
+  expect_on_every_replica(tag, seqs);
+}
+
 class Rebuilds : public Story {
  protected:
   Rebuilds() : Story({.storage_nodes = 4, .shards = 1, .rebuild_after = 200ms}) {}
