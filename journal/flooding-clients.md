@@ -30,6 +30,12 @@ The peak, with 16,000 functions at a load of 155 to 230, was 327, 291 and 260 th
 after. CPU a step was 16.0 to 18.5 µs before, and 13.2 to 16.4 after. That is too noisy to show a small change. A count says
 more: the backlog was empty in 23 of 24 samples, so the window hardly touches that load.
 
+Two more runs of each, at a load of 100, gave 400 and 290 before, and 363 and 385 after, with an empty backlog throughout.
+
+With a burst of 640,000 steps/s, at a load of 125 to 170, goodput was 158, 176 and 212 thousand before, and 197, 229 and 186
+after. `measure.py overload` had stalls of seconds after its burst with the new build. Its one run with the old build failed
+with timeouts, so they are probably older than this change. They weren't traced.
+
 ## What failed
 The first version gave small pages to every scan that had neighbours, and divided the shards' shares to match. One honest
 scan then fell from 1.5M records/s to 0.25M. The likely cause is that a shard's records come in runs longer than such a share,

@@ -27,3 +27,7 @@ records from disk, 16 shards, on a 32-core VM that other work kept at a load of 
 
 The guess was a doubling. Storage took 1.2 µs a record and the engine 0.36, so the shards are the longest stage.
 The target of 2M records/s was not met in these runs.
+
+Later, with the same reading ahead and a load of 48, warm scans ran at 2.3 to 3.1M records/s. The engine then took 0.27 µs a
+record and the three storage loops together about 0.33, and copying was the largest part of the profile. From disk it stays
+near 1.1M.
