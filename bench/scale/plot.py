@@ -21,7 +21,7 @@ def main() -> None:
     for name, load in report["loads"].items():
         timeline = load["timeline"]
         seconds = [i * timeline["tick_ms"] / 1000 for i in range(len(timeline["steps_per_s"]))]
-        rates.plot(seconds, [rate / 1e6 for rate in timeline["steps_per_s"]], linewidth=1, label=name)
+        rates.plot(seconds, [rate / 1e3 for rate in timeline["steps_per_s"]], linewidth=1, label=name)
         columns = _FOCUSED_WAITS if "worst_focus_ms" in timeline else _WAITS
         if len(report["loads"]) > 1:
             waits.plot(
@@ -37,7 +37,7 @@ def main() -> None:
             (begin + end) / 2, 1.02, what, ha="center", fontsize=8, transform=rates.get_xaxis_transform()
         )
     rates.set(
-        ylabel="millions finished a second", ylim=(0, None), xlim=(0, report["arguments"]["seconds"] - 0.1)
+        ylabel="thousands finished a second", ylim=(0, None), xlim=(0, report["arguments"]["seconds"] - 0.1)
     )
     waits.set(ylabel="longest wait that ended, ms", yscale="log", ylim=(10, None), xlabel="seconds")
     for axes in (rates, waits):

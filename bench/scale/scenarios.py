@@ -133,7 +133,7 @@ def hot_tag(run: Run) -> None:
     machine, arguments = run.machine, run.machine.arguments
     pausing = machine.host in machine.hosts_with("engine")[1::6]
     # Trimming keeps only the last seconds, so the tag is written fast enough to have its length in them.
-    writes = min(_HOT_TAG_RECORDS / arguments.trim / arguments.hot_rate, 0.1)
+    writes = min(_HOT_TAG_RECORDS / arguments.trim / arguments.hot_rate, 0.5)
     group = "-paused" if pausing else ""
     run.start_load("steps", arguments.rate, *arguments.bench.split(), group=group)
     run.start_load("hot", arguments.hot_rate, "hot", "--writes", str(writes), group=group)

@@ -64,8 +64,8 @@ Lookup Judge::find_id(const TagKey& tag, const RecordView& record,
   };
 
   Lookup lookup = Lookup::kReady;
-  ledger_.mentions().for_each(tag, [&](const Mention& mention) {
-    if (mention.id_hash != hash || earlier || lookup != Lookup::kReady) return;
+  ledger_.mentions().for_each_with_id(tag, hash, [&](const Mention& mention) {
+    if (earlier || lookup != Lookup::kReady) return;
     if (ledger_.staged(mention.offset)) writer_.flush();
     Entry entry;
     lookup = history_.read(mention.location, entry);
@@ -91,9 +91,7 @@ Ruling Judge::rule_on_condition(const TagKey& tag, SeqNum if_last) {
   // The caller may have seen a cut that is still on its way here.
   if (ledger_.through() < std::max(if_last, context_.state().trims().at)) return {Ruling::Kind::kWait};
 
-  bool newer_record = false;
-  ledger_.mentions().for_each(tag, [&](const Mention&) { newer_record = true; });
-  if (newer_record) return conflict;
+  if (ledger_.mentions().has(tag)) return conflict;
   SeqNum last;
   if (const Lookup lookup = history_.last(tag, last); lookup != Lookup::kReady) return wait_for(lookup);
   conflict.reply.seq = last;

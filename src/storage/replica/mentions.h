@@ -17,6 +17,7 @@ struct Mention {
   Location location;
   uint32_t id_hash = 0;  // Zero unless this is the record's home tag.
   uint64_t previous = 0;
+  uint64_t previous_by_id = 0;
 };
 
 class Mentions {
@@ -33,6 +34,7 @@ class Mentions {
     if (end_ - begin_ == ring_.size()) grow();
     prefetch_memory(&(*this)[end_ + kWriteAhead]);
     mention.previous = std::exchange(heads_[mention.tag.high % kChains], end_);
+    mention.previous_by_id = std::exchange(id_heads_[id_chain(mention.tag, mention.id_hash)], end_);
     (*this)[end_++] = mention;
   }
   void drop_before(uint64_t number) { begin_ = number; }
@@ -40,21 +42,49 @@ class Mentions {
     while (end_ > number) {
       const Mention& last = (*this)[--end_];
       heads_[last.tag.high % kChains] = last.previous;
+      id_heads_[id_chain(last.tag, last.id_hash)] = last.previous_by_id;
     }
+  }
+
+  // None of these walks all of a tag's mentions: behind a stall, a hot tag has thousands.
+  bool has(const TagKey& tag) const {
+    if (begin_ == end_) return false;
+    for (uint64_t number = heads_[tag.high % kChains]; number >= begin_; number = (*this)[number].previous) {
+      if ((*this)[number].tag == tag) return true;
+    }
+    return false;
+  }
+
+  // The tag has no mention below this. It is the oldest one's offset, unless there are many.
+  Offset none_below(const TagKey& tag, Offset if_none) const {
+    if (begin_ == end_) return if_none;
+    Offset oldest = if_none;
+    size_t seen = 0;
+    for (uint64_t number = heads_[tag.high % kChains]; number >= begin_; number = (*this)[number].previous) {
+      if ((*this)[number].tag != tag) continue;
+      if (++seen > kLongestWalk) return (*this)[begin_].offset;
+      oldest = (*this)[number].offset;
+    }
+    return oldest;
   }
 
   // Newest first.
   template <class Visit>
-  void for_each(const TagKey& tag, Visit visit) const {
+  void for_each_with_id(const TagKey& tag, uint32_t id_hash, Visit visit) const {
     if (begin_ == end_) return;
-    for (uint64_t number = heads_[tag.high % kChains]; number >= begin_; number = (*this)[number].previous) {
-      if ((*this)[number].tag == tag) visit((*this)[number]);
+    for (uint64_t number = id_heads_[id_chain(tag, id_hash)]; number >= begin_;) {
+      const Mention& mention = (*this)[number];
+      number = mention.previous_by_id;
+      if (mention.tag == tag && mention.id_hash == id_hash) visit(mention);
     }
   }
 
  private:
   static constexpr size_t kChains = 1024;
   static constexpr size_t kWriteAhead = 8;
+  static constexpr size_t kLongestWalk = 32;
+
+  static size_t id_chain(const TagKey& tag, uint32_t id_hash) { return (tag.high ^ id_hash) % kChains; }
 
   void grow() {
     std::vector<Mention> larger(2 * ring_.size());
@@ -66,6 +96,7 @@ class Mentions {
 
   std::vector<Mention> ring_ = std::vector<Mention>(16);
   std::vector<uint64_t> heads_ = std::vector<uint64_t>(kChains);
+  std::vector<uint64_t> id_heads_ = std::vector<uint64_t>(kChains);
   uint64_t begin_ = 1;
   uint64_t end_ = 1;
 };

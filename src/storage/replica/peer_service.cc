@@ -85,8 +85,7 @@ bool PeerService::has_given_up(const AskFate& ask) const {
   if (primary_ == nullptr || primary_->epoch() != ask.attempt.epoch || primary_->is_trying(ask.attempt))
     return false;
   bool maybe_held = false;
-  ledger_.mentions().for_each(ask.home_tag,
-                              [&](const Mention& mention) { maybe_held |= mention.id_hash == ask.id_hash; });
+  ledger_.mentions().for_each_with_id(ask.home_tag, ask.id_hash, [&](const Mention&) { maybe_held = true; });
   return !maybe_held;
 }
 

@@ -5,7 +5,7 @@ namespace metalog::storage {
 Reach TagHistory::reach(const TagKey& tag) const {
   Reach reach{ledger_.through(), ledger_.end().length};
   if (tag == kWholeShard) return {reach.through, ledger_.settled().length};
-  ledger_.mentions().for_each(tag, [&](const Mention& mention) { reach.clear = mention.offset; });
+  reach.clear = ledger_.mentions().none_below(tag, reach.clear);
 
   const Offset ordered = ledger_.ordering().ordered.length;
   SeqNum newest = ledger_.max_seq();

@@ -71,6 +71,19 @@ TEST_F(LargeCluster, NodesReturnToARelayThoughItAlwaysTrailsTheLeader) {
   EXPECT_EQ(relay.metric("relay_subscribers"), subscribers);
 }
 
+TEST_F(LargeCluster, ALongRowOfOneTagsPendingRecordsHidesNoneAndRepeatsNone) {
+  const SeqNum first = append(tag, "first");
+  const size_t stall = cluster.hold({.types = {wire::Report::kType}});
+  const Pending oldest = engine(0).start(append_of(tag, "oldest"));
+  keep_appending(100, tag);
+  const Pending again = engine(1).start(append_of(tag, "oldest"));
+  EXPECT_THAT(engine(0).latest(tag).seqs(), ElementsAre(first));
+  network().remove_filter(stall);
+  EXPECT_EQ(engine(1).await(again).seq, engine(0).await(oldest).seq);
+  cluster.run_for(1s);
+  EXPECT_EQ(engine(0).read(tag).seqs().size(), 102);
+}
+
 class ManyEngines : public Story {
  protected:
   ManyEngines() : Story({.engines = 120, .relays = 6, .engine_memory_bytes = kMiB}) {}
