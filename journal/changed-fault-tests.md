@@ -13,6 +13,9 @@ a model that had not made it. The question was whether the replacement is as str
 | The checker accepts a duplicate, an `id_reused` or an `if_last` that rests on a record that was just trimmed or forgotten (7f294b8). | Yes. An append takes no fence, and such an answer is true of the log's history. | Yes. A client can't see when a shard applied a trim, so no bound can be checked. | Unchanged. |
 | The checker accepts a second record of a call that a trim overtook (7f294b8). | Yes. Promise 4 holds while the record is kept. | Yes. It needs a trim past the very record, in time, and the condition must still hold at the new place. `not_applied` gets no such excuse. | Unchanged. |
 | The checker allows a hole in the numbering for each call that overlaps a trim (48129f2). | Yes. | No. A call whose record was ordered before any trim can't have made an earlier one. | Those get no hole. `NumberIsSkippedByACallThatATrimDidNotOvertake` passed the old checker. |
+| `test_beyond_f_shards_stop_and_say_why` makes its refused append after the history is checked (324e496 has only the new form). | Yes. An append that failed as `unknown` may land later, and a record that no recorded call made is rightly a breach. | Yes. The recorded load still goes through the loss of two nodes and the recovery, and is checked without `--partial`. The refusal is asserted in a second outage. | Unchanged. |
+| `AgedShard` expects one finding from the checker, and not none (ec22158). | Yes. Its 2^32 and more old records are written straight to the disks, so no call made them. | Yes. The finding must be that gap, of exactly that size, and the only one. The story also asserts each new record's number itself. | Unchanged. |
+| `AScanReadsAhead` sets `recent_bytes` to 0 (ec22158). | Yes. A boot now loads recent records, so the test no longer described a scan from disk. | Yes, with the same bound. But it would also have passed with no read of the disk at all. | It must make at least one. |
 
 All the stricter tests pass on the system as it was, apart from the refused appends in the leak stories, which were the
 stories' fault.

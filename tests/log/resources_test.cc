@@ -60,9 +60,10 @@ TEST(LogReads, ABootLoadsTheRecentBatchesAgainUntilNewOnesNeedTheMemory) {
 TEST(LogReads, AScanReadsAhead) {
   Rig rig(1, {});
   rig.fill(5000, 500);
-  rig.options.recent_bytes = 0;
+  rig.options.recent_bytes = 0;  // Or the boot would load it all, and the scan would need no disk.
   rig.restart();
   EXPECT_TRUE(rig.holds_all());
+  EXPECT_GT(rig.log->loads_finished(), 0);
   EXPECT_LT(rig.log->loads_finished(), 10);
 }
 
