@@ -32,3 +32,13 @@ Leaders could have named every unnamed voter again. That would have passed the c
 that wrongly calls itself a voter. So the check now follows both ways of becoming one: a committed entry names the
 boot, or a winner's first entry does and the watcher saw every other sequencer vote for that winner in that term. It
 still takes no node's word. The story is `AWinnerOfAllVotesStaysAVoterThoughItsFirstEntryIsReplaced`.
+
+## An audit that went beyond f
+Seed 5346573 (at 310cc18) got no answer to its last reads. With f = 1, one replica still had a flipped bit that nothing
+had read. The audit cut the power, which made that replica end its log at the bad block, and then took a second replica
+down for good. The third lacked the last ordered entry. That is two failures, and the shard was right to wait.
+
+The audit still does all that. But if corrupt and stopped replicas of a shard exceed f, the stopped ones now return
+after 2 s, and every read must succeed as before. The story is `AShardWaitsForTheOnlySoundCopyAndThenLosesNothing`.
+
+The last two changes were made by the model that diagnosed them.

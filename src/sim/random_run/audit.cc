@@ -10,8 +10,8 @@ constexpr size_t kMostRetries = 20;
 
 class Audit {
  public:
-  Audit(SimCluster& cluster, const Workload& workload, Random& random)
-      : cluster_(cluster), workload_(workload), random_(random) {}
+  Audit(SimCluster& cluster, const Workload& workload, const DamageBudget& damage, Random& random)
+      : cluster_(cluster), workload_(workload), damage_(damage), random_(random) {}
 
   void run() {
     for (const auto step :
@@ -108,12 +108,27 @@ class Audit {
 
   // So that the answers come from disks, and from replicas that haven't given any yet.
   void lose_nodes() {
+    const std::set<Address> corrupt = damage_.corrupt_loops();
     if (random_.chance(0.3)) cluster_.power_cycle_all();
     if (random_.chance(0.3)) any_engine().host().crash();
     cluster_.run_for(1ms);
     for (Host* engine : cluster_.hosts(Role::kEngine)) engine->boot();
     if (random_.chance(0.5)) return;
     for (size_t i = 0; i < cluster_.options().f; ++i) pick(random_, cluster_.nodes(Role::kStorage))->crash();
+    if (within_f(corrupt)) return;
+    // Some entry's only sound copy may be on a node that is down, so its shard may wait for that node.
+    cluster_.world().scheduler().after(2s, [nodes = cluster_.nodes(Role::kStorage)] {
+      for (const Node* node : nodes) node->boot();
+    });
+  }
+
+  bool within_f(const std::set<Address>& corrupt) {
+    const auto failed = [&](Address loop) { return corrupt.contains(loop) || !cluster_.host_at(loop).up(); };
+    for (ShardId shard = 0; shard < cluster_.state().shard_count(); ++shard) {
+      const size_t count = std::ranges::count_if(cluster_.state().shard(shard).replicas, failed);
+      if (count > cluster_.state().f()) return false;
+    }
+    return true;
   }
 
   void read_back() {
@@ -139,14 +154,16 @@ class Audit {
 
   SimCluster& cluster_;
   const Workload& workload_;
+  const DamageBudget& damage_;
   Random& random_;
   size_t rounds_ = 0;
 };
 
 }  // namespace
 
-void demand_progress(SimCluster& cluster, const Workload& workload, Random& random) {
-  Audit(cluster, workload, random).run();
+void demand_progress(SimCluster& cluster, const Workload& workload, const DamageBudget& damage,
+                     Random& random) {
+  Audit(cluster, workload, damage, random).run();
 }
 
 void read_what_is_left(SimCluster& cluster, const Workload& workload) {

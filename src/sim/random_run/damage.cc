@@ -53,6 +53,16 @@ void DamageBudget::review() {
   }
 }
 
+std::set<Address> DamageBudget::corrupt_loops() const {
+  std::set<Address> loops;
+  for (const auto& [loop, loss] : failed_) {
+    const Folder& folder = cluster_.host_at(loop).disk().folder();
+    const auto remains = [&](const Flip& flip) { return folder.still_has(flip); };
+    if (loss.tainted || std::ranges::any_of(loss.flips, remains)) loops.insert(loop);
+  }
+  return loops;
+}
+
 bool DamageBudget::recovered(Host& host, Loss& loss) const {
   const State& state = cluster_.state();
   std::erase_if(loss.flips, [&](const Flip& flip) { return !host.disk().folder().still_has(flip); });

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "sim/cluster/cluster.h"
 
@@ -25,6 +26,8 @@ class DamageBudget {
   void restore(Host& host, const Backup& backup);
   // Looks for loops that have recovered. That takes two looks under load.
   void review();
+  // The loops whose disks may still hold flipped bits, noticed or not.
+  std::set<Address> corrupt_loops() const;
 
  private:
   struct Loss {

@@ -15,6 +15,7 @@ class Faults {
   void inject();
   // Ends them all, and boots whatever is down.
   void heal();
+  const DamageBudget& damage() const { return budget_; }
 
  private:
   using Fault = void (Faults::*)();

@@ -95,7 +95,7 @@ RunResult run_seed(const RunOptions& options) {
   } else if (options.mode != Mode::kGarbled) {
     report_halts(cluster);
     admin.finish();
-    demand_progress(cluster, workload, random);
+    demand_progress(cluster, workload, faults.damage(), random);
   }
 
   if (options.mode != Mode::kGarbled) result.failure = cluster.verdict();

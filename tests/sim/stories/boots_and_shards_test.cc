@@ -166,6 +166,26 @@ TEST_F(Shards, AReplicaWhoseLogDisagreesWithTheMetalogHaltsAndSaysWhy) {
   EXPECT_THAT(primary.host().halt_reason(), testing::Optional(testing::HasSubstr("disagree")));
 }
 
+using Corruption = Story;
+
+TEST_F(Corruption, AShardWaitsForTheOnlySoundCopyAndThenLosesNothing) {
+  const Node& corrupted = cluster.primary(0);
+  const Node& sound = *cluster.followers(0)[0];
+  const size_t filter = cluster.drop({.types = kEntries, .to = cluster.followers(0)[1]->loops});
+  const Answer appended = engine(0).append(tag, "on two disks");
+  ASSERT_TRUE(appended.ok());
+  sound.crash();
+  corrupted.crash();
+  corrupt(corrupted, "on two disks");
+  corrupted.boot();
+  network().remove_filter(filter);
+  restart_engine(1);
+  EXPECT_EQ(engine(1).await(engine(1).start(Read{.tag = tag}, 2s)).error, ErrorCode::kUnavailable);
+
+  sound.boot();
+  expect_on_every_replica(tag, {appended.seq});
+}
+
 class Elections : public Story {};
 
 TEST_F(Elections, AWinnerOfAllVotesStaysAVoterThoughItsFirstEntryIsReplaced) {
