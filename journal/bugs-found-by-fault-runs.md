@@ -59,3 +59,8 @@ text, also in the simulator, so a report can quote its evidence. 100 million ope
 | 1 of 6 minutes | 174 | 1.5M | no breach |
 | 4 of 130 s with the volatile write cache, two of them mostly power cuts | 301 | 2.0M | no breach |
 | every storage disk full for 30 s, with a restart and a trim (twice) | | 1.1M | appends refused, reads and the trim served, no breach |
+
+## An hour of faults
+`tests/faults/random_faults.py --seed 1000 --seconds 3600 --rate 3000`, at commit b843c65, on a busy machine: about
+1,570 faults and 13,183,063 operations, of which 83,460 were appends of unknown outcome. The history showed all
+3,250,222 records of the log. There was no breach, crash or hang.

@@ -1,5 +1,7 @@
 #include "storage/anchor.h"
 
+#include <cerrno>
+
 #include "actor/small_file.h"
 
 namespace metalog::storage {
@@ -15,12 +17,16 @@ FileFormat format_of(const Env& env) {
 }  // namespace
 
 Anchor::Anchor(Env& env) : env_(env) {
-  if (const auto content = read_small_file(env.disk(), kName, format_of(env))) {
+  const auto content = read_small_file(env.disk(), kName, format_of(env));
+  if (content) {
     saved_ = decode<Point>(*content).value_or(Point{});
+  } else if (content.failure().error_number == EPROTO) {
+    foreign_ = content.failure().message;
   }
 }
 
 std::optional<std::string> Anchor::objection(const State& state, bool current) const {
+  if (foreign_) return foreign_;
   if (saved_.origin == 0 || state.origin() == 0) return std::nullopt;
   if (state.origin() != saved_.origin) {
     return "the sequencers have founded a new metalog, and this disk belongs to the one before: restore "

@@ -28,6 +28,7 @@ class Anchor {
 
   Env& env_;
   Point saved_;
+  std::optional<std::string> foreign_;  // The file is of another cluster or version.
   bool saving_ = false;
   Time save_at_{};
 };
