@@ -62,8 +62,16 @@ Measured on one 32-core VM that was busy with other work. A seed draws the fault
 | baf5545 | outside | 9301 | A | 70 | 17 | 56,253 | 1,303,598 | no breach |
 | baf5545 | outside | 9302 | B | 70 | 17 | 54,004 | 336,969 | no breach |
 | baf5545 | outside | 9303 | C | 70 | 16 | 60,878 | 328,135 | no breach |
+| ac79611 | random_faults | 82001 | A | 420 | 129 | 1,990,775 | 441,165 | no breach |
+| ac79611 | random_faults | 82002 | B | 420 | 143 | 2,015,634 | 436,314 | no breach |
+| ac79611 | random_faults | 82003 | C | 420 | 158 | 2,010,463 | 451,251 | no breach |
+| ac79611 | outside | 9401 | A | 380 | 83 | 226,816 | 6,465,741 | no breach |
+| ac79611 | outside | 9402 | B | 380 | 88 | 220,070 | 1,730,949 | no breach |
+| ac79611 | outside | 9403 | C | 380 | 87 | 229,451 | 1,746,441 | no breach |
 
-These are all the runs that were made. Every planted breach was reported, and the benchmark had no wrong answer and no error.
+These are all the runs that were made, and ac79611 is the code as it was frozen for the release. Every planted breach was
+reported. The benchmark had no wrong answer and no error, but shed 9 to 16% of its arrivals, since the faults include whole
+outages. From baf5545 on, `outside` also looks for nodes that ended by themselves before each restart, and found none.
 
 ## The manual, followed as a new user
 `make demo` worked from a clean clone, on a machine that had the packages and a warm compiler cache. So did the examples of
