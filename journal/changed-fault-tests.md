@@ -41,4 +41,9 @@ down for good. The third lacked the last ordered entry. That is two failures, an
 The audit still does all that. But if corrupt and stopped replicas of a shard exceed f, the stopped ones now return
 after 2 s, and every read must succeed as before. The story is `AShardWaitsForTheOnlySoundCopyAndThenLosesNothing`.
 
-The last two changes were made by the model that diagnosed them.
+## A watcher that missed an admission
+In seed 5689967 (at 310cc18), a committed entry named a new sequencer's boot before it joined, and a late reply then
+made the metalog name its dead boot. The watcher noted the boots of members only, so it never saw the first entry's. It
+now notes every sequencer's. The demand is the same. The story is `AJoinerStaysAVoterThoughALateReplyNamesItsDeadBoot`.
+
+The last three changes were made by the model that diagnosed them.

@@ -90,9 +90,10 @@ void Watcher::apply(Bytes entry) {
   record_new_trims();
 }
 
+// A new sequencer is admitted before it is a member.
 void Watcher::note_admissions() {
-  for (const Member& member : state_.members()) {
-    if (member.role == Role::kSequencer) admitted_.insert(state_.boot_of(member.address()));
+  for (const Host* host : world_.hosts()) {
+    if (role_of(host->address()) == Role::kSequencer) admitted_.insert(state_.boot_of(host->address()));
   }
 }
 

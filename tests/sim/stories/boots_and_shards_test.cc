@@ -214,6 +214,25 @@ TEST_F(Elections, AWinnerOfAllVotesStaysAVoterThoughItsFirstEntryIsReplaced) {
   expect_on_every_replica(tag, seqs);
 }
 
+TEST_F(Elections, AJoinerStaysAVoterThoughALateReplyNamesItsDeadBoot) {
+  const Node& joiner = cluster.add_node(Role::kSequencer);
+  Host& host = joiner.host();
+  const BootId dead = host.env().boot;
+  const size_t late = cluster.hold({.types = {raft::AppendReply::kType}, .from = joiner.loops});
+  engine(0).insist(wire::AddCommand{joiner.member});
+  cluster.run_until("its reply", [&] { return network().held() > 0; });
+  joiner.power_loss();
+  network().remove_filter(late);
+  joiner.boot();
+  cluster.run_until("its admission", [&] { return host.metric("sequencer_voter") == 1; });
+  network().release_held();
+  cluster.run_for(100ms);
+  engine(0).insist(wire::AddCommand{joiner.member});
+  EXPECT_TRUE(cluster.settle());
+  EXPECT_NE(cluster.state().member_at(host.address()), nullptr);
+  EXPECT_EQ(cluster.state().boot_of(host.address()), dead);
+}
+
 class Rebuilds : public Story {
  protected:
   Rebuilds() : Story({.storage_nodes = 4, .shards = 1, .rebuild_after = 200ms}) {}
