@@ -36,6 +36,10 @@ bool Watcher::holds(Host& host, ShardId shard, Offset length) const {
   return std::min(newest->durable.length, state_.shard(shard).end_of(newest->epoch)) >= length;
 }
 
+bool Watcher::reported_since(Host& host, ShardId shard, Time time) const {
+  return report(host, shard) != nullptr && reports_.at(host.address()).sent_at.at(shard) > time;
+}
+
 void Watcher::see(const Host& from, const Message& message) {
   if (std::ranges::find(types_seen_, message.type) == types_seen_.end()) types_seen_.push_back(message.type);
   if (const auto update = message.as<wire::Update>()) return see(from, *update);
@@ -162,9 +166,10 @@ void Watcher::see(const wire::SnapshotPiece& piece) {
 
 void Watcher::see(const Host& from, const wire::Report& report) {
   Reports& reports = reports_[from.address()];
-  if (reports.boot != report.boot) reports = {report.boot, {}};
+  if (reports.boot != report.boot) reports = {report.boot, {}, {}};
   for (const wire::ShardReport& shard : report.shards) {
     reports.shards[shard.shard] = shard;
+    reports.sent_at[shard.shard] = world_.now();
     Offset& longest = durable_[{shard.shard, shard.epoch, report.boot}];
     longest = std::max(longest, shard.durable.length);
   }

@@ -25,6 +25,7 @@ class Watcher {
   const wire::ShardReport* report(Host& host, ShardId shard) const;
   // Whether it has reported an undamaged log of at least this length.
   bool holds(Host& host, ShardId shard, Offset length) const;
+  bool reported_since(Host& host, ShardId shard, Time time) const;
 
   // For a cluster that trims by itself: puts each trim in the history, as if someone had asked for it.
   void record_trims() { recorded_trims_ = state_.trims(); }
@@ -35,6 +36,7 @@ class Watcher {
   struct Reports {
     BootId boot{};
     std::map<ShardId, wire::ShardReport> shards;
+    std::map<ShardId, Time> sent_at;
   };
 
   void see(const Host& from, const Message& message);

@@ -72,10 +72,13 @@ bool DamageBudget::recovered(Host& host, Loss& loss) const {
     for (ShardId shard = 0; shard < state.shard_count(); ++shard) {
       loss.targets.push_back(state.shard(shard).ordered.length);
     }
-    return false;  // Its reports so far may be from before it noticed the damage.
+    loss.targets_at = cluster_.world().now();
+    return false;
   }
   for (ShardId shard = 0; shard < state.shard_count(); ++shard) {
     if (!state.shard(shard).has_replica(host.address())) continue;
+    // Earlier reports may be from before it noticed the damage, and it sends none while no one leads.
+    if (!cluster_.watcher().reported_since(host, shard, loss.targets_at)) return false;
     if (!cluster_.watcher().holds(host, shard, loss.targets[shard])) return false;
   }
   return true;

@@ -35,6 +35,7 @@ class DamageBudget {
     bool tainted = false;     // It has flips that can't be traced.
     // The ordered lengths once nothing more could be ordered on the strength of the lost data.
     std::vector<Offset> targets;
+    Time targets_at{};
   };
 
   bool recovered(Host& host, Loss& loss) const;
