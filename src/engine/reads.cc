@@ -11,6 +11,12 @@ size_t count_items(Bytes items) {
   return count;
 }
 
+// Its tag may be forgotten there, and an empty answer must not vouch for a history that the index still
+// serves.
+bool knows_later_trim(const wire::FetchReply& reply, const State& state) {
+  return reply.trim_index > state.trims().index;
+}
+
 }  // namespace
 
 Reads::Reads(const Context& context, size_t index_bytes)
@@ -156,8 +162,8 @@ void Reads::keep_for_fence(Read& read, const wire::FetchReply& reply) {
   if (reply.status == wire::FetchStatus::kOk && read.id.empty() && !read.query.upto && context_.hinted()) {
     const State& state = context_.state();
     const std::optional<Excerpt> excerpt = usable_excerpt(reply, read.query, false, state.trims());
-    read.fetched =
-        excerpt && index_.learn(read.tag, read.query, *excerpt, reach_of(reply, state.shard(read.shard)));
+    read.fetched = excerpt && !knows_later_trim(reply, state) &&
+                   index_.learn(read.tag, read.query, *excerpt, reach_of(reply, state.shard(read.shard)));
   }
   if (read.fetched) return;
   const size_t size_bytes = reply.items.size();
@@ -200,7 +206,7 @@ void Reads::accept(Read& read, const wire::FetchReply& reply, const Excerpt& exc
     return fetch_large_page(read);
   }
   const bool worth_keeping = context_.hinted() || reach.open_links || read.hot;
-  if (worth_keeping && read.id.empty() && !read.query.upto)
+  if (worth_keeping && read.id.empty() && !read.query.upto && !knows_later_trim(reply, context_.state()))
     index_.learn(read.tag, read.query, excerpt, reach);
   deliver(read, excerpt, reach, snapshot);
 }

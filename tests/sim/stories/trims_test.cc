@@ -137,6 +137,29 @@ TEST_F(Trimming, ForgettingDoesNotTurnAnAdmittedAppendIntoAConflict) {
   EXPECT_EQ(engine(0).await(pending).seq, last + 1);
 }
 
+TEST_F(Trimming, AnEngineThatMissedAForgettingDoesNotServeHalfOfAHistory) {
+  const SeqNum first = append(tag, "first");
+  // The first read may only make the engine ask for hints.
+  for (int round = 0; round < 3; ++round) {
+    EXPECT_THAT(engine(1).read(tag).seqs(), ElementsAre(first));
+    cluster.run_for(10ms);
+  }
+  const SeqNum second = engine(0).append(tag, "second").seq;
+  cluster.run_for(10ms);
+  const size_t no_news =
+      cluster.drop({.types = {wire::Update::kType, wire::SnapshotPiece::kType}, .to = {&engine(1).host()}});
+  trim(second + 1, true);
+  cluster.run_for(5ms);
+
+  // It waits for its fence, but its fetch finds a tag with no records.
+  engine(1).start(Read{.tag = tag});
+  cluster.run_for(5ms);
+  const Answer page = engine(1).await(engine(1).start(Read{.tag = tag, .upto = second}));
+  EXPECT_TRUE(page.ok());
+  EXPECT_THAT(page.seqs(), IsEmpty());
+  network().remove_filter(no_news);
+}
+
 TEST_F(Trimming, OnlyOneAppendIsToldThatItMadeARecord) {
   Host& slow = engine(1).host();
   const size_t no_news =
