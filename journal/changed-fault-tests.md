@@ -46,4 +46,13 @@ In seed 5689967 (at 310cc18), a committed entry named a new sequencer's boot bef
 made the metalog name its dead boot. The watcher noted the boots of members only, so it never saw the first entry's. It
 now notes every sequencer's. The demand is the same. The story is `AJoinerStaysAVoterThoughALateReplyNamesItsDeadBoot`.
 
-The last three changes were made by the model that diagnosed them.
+The last three changes were made by the model that diagnosed them. Another model read the first, the watcher's, and the
+two small changes to when a damaged loop counts as recovered and whose boots the watcher notes. It found each as strict as
+the promise allows. No one else has read the audit's change.
+
+## A victim chosen by one look
+`Scale.paused-shard` failed once, sanitized, at a load of about 100: no node said that it was the primary at the instant
+when the script picked one to pause. An epoch always names a primary, so the look must have missed it: the nodes are asked
+one by one, and a starved one doesn't answer. Which of the two it was isn't known. The script now looks up to three times,
+without waiting, and fails as before if it finds none. A fault that starts late now lasts its whole length; it used to
+be cut short.

@@ -50,3 +50,28 @@ that has time to spare spends it on more turns, and a turn costs a wake-up and a
 a dozen connections, whatever they carry. Longer turns are cheaper but slower: at a pace of 700 µs, 800k steps/s
 cost 14 µs and reads took 3.4 ms at the median. So on this VM the CPU target and the latency limits pull against
 each other, and the default pace favours latency.
+
+## Against the baseline
+7d5ffbd and ac79611, alternately, three times each, with the baseline's own two commands. The host was busy, and less so
+in each round, so read the rows in pairs.
+
+| | round | baseline: steps/s, µs, append p99 | ac79611 |
+| --- | --- | --- | --- |
+| 4 engines, 4,000 functions | 1 | 213k, 27.9, 21 ms | 264k, 24.2, 16 ms |
+| | 2 | 281k, 22.8, 16 ms | 312k, 19.4, 15 ms |
+| | 3 | 290k, 22.4, 15 ms | 319k, 19.3, 17 ms |
+| 8 engine and 12 storage loops, 12,000 functions | 1 | 258k, 44.5, 68 ms | 380k, 34.8, 39 ms |
+| | 2 | 425k, 30.8, 44 ms | 490k, 26.8, 25 ms |
+| | 3 | 466k, 30.2, 36 ms | 617k, 23.2, 21 ms |
+
+That is 13 to 15% less CPU for the small shape, and 13 to 23% for the large, in every pair. The rest of the way from 21 µs to
+14 or 16 came from a better shape (one shard's primary for each storage loop) and from Unix sockets, not from code.
+
+A longer pace didn't raise the peak: 709k to 748k steps/s at 1.5 ms, against 764k to 817k at the default, on that busy host.
+Eight cuts in flight with four writes in flight, tried together on a larger shape, showed no gain either.
+
+## The three things that most hold it back
+1. **The fixed cost of a turn**, above. Rings in shared memory between nodes of one machine would remove it there. They
+   were not built.
+2. **Two syncs in a row on one disk.** On a RAM disk, append p99 at 600k steps/s was 5 ms, not 10.
+3. **Every replica indexes every record**, at about three cache misses each.

@@ -11,6 +11,7 @@ from machine import OWN_SHARD, Machine, Node, wait_until
 from meeting import Meeting
 
 _GENERATOR_PORT = 7300
+_LOOKS = 3
 _OUTAGE_S = 2
 _HOT_TAG_RECORDS = 100_000
 
@@ -67,13 +68,15 @@ class Run:
         self.at(second - 0.7)
         machine = self.machine
         nodes = [node for node in machine.of_role(role) if node.pinned or role != "storage"]
-        names = [node.name for node in nodes if machine.metrics(node).get(metric, 0) > 0]
-        chosen = min((name for shared in self.meeting.share(names) for name in shared), default=None)
-        if chosen is None:
-            raise RuntimeError(f"no node has {metric} at {second} s: the cluster failed before its fault")
-        return next(node for node in machine.all_nodes if node.name == chosen)
+        # The nodes are asked one by one, so a look can miss a role that is moving, or a busy node.
+        for _ in range(_LOOKS):
+            names = [node.name for node in nodes if machine.metrics(node).get(metric, 0) > 0]
+            if chosen := min((name for shared in self.meeting.share(names) for name in shared), default=None):
+                return next(node for node in machine.all_nodes if node.name == chosen)
+        raise RuntimeError(f"no node has {metric} at {second} s: the cluster failed before its fault")
 
     def during(self, second: float, length: float, what: str, do: Callable[[], None]) -> None:
+        second = max(second, time.time() - self.begin)  # A fault that starts late still lasts its length.
         self.events.append((second, second + length, what))
         self.at(second)
         do()
