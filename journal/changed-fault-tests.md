@@ -48,7 +48,9 @@ now notes every sequencer's. The demand is the same. The story is `AJoinerStaysA
 
 The last three changes were made by the model that diagnosed them. Another model read the first, the watcher's, and the
 two small changes to when a damaged loop counts as recovered and whose boots the watcher notes. It found each as strict as
-the promise allows. No one else has read the audit's change.
+the promise allows. A third read the audit's change (e420520), and found it sound: progress isn't promised beyond f, and
+no check of an answer is relaxed. It is a little generous: a flipped bit counts against all of its loop's shards, and all
+stopped nodes return, so those seeds no longer show that the other shards go on without them.
 
 ## A victim chosen by one look
 `Scale.paused-shard` failed once, sanitized, at a load of about 100: no node said that it was the primary at the instant
@@ -56,3 +58,6 @@ when the script picked one to pause. An epoch always names a primary, so the loo
 one by one, and a starved one doesn't answer. Which of the two it was isn't known. The script now looks up to three times,
 without waiting, and fails as before if it finds none. A fault that starts late now lasts its whole length; it used to
 be cut short.
+
+Another model read this change (496ca51), and found it sound: it only picks the victim, and relaxes no check of an answer. A
+primary that is really missing for less than three looks would now pass unremarked.

@@ -68,10 +68,20 @@ Measured on one 32-core VM that was busy with other work. A seed draws the fault
 | ac79611 | outside | 9401 | A | 380 | 83 | 226,816 | 6,465,741 | no breach |
 | ac79611 | outside | 9402 | B | 380 | 88 | 220,070 | 1,730,949 | no breach |
 | ac79611 | outside | 9403 | C | 380 | 87 | 229,451 | 1,746,441 | no breach |
+| 57eef80 | random_faults | 83001 | A | 170 | 53 | 915,591 | 228,330 | no breach |
+| 57eef80 | random_faults | 83002 | B | 170 | 56 | 914,686 | 225,649 | no breach |
+| 57eef80 | random_faults | 83003 | C | 170 | 68 | 897,379 | 222,764 | no breach |
+| 57eef80 | outside | 9501 | A | 170 | 39 | 120,187 | 3,144,369 | no breach |
+| 57eef80 | outside | 9502 | B | 170 | 43 | 119,444 | 805,157 | no breach |
+| 57eef80 | outside | 9503 | C | 170 | 42 | 125,921 | 796,174 | no breach |
 
-These are all the runs that were made, and ac79611 is the code as it was frozen for the release. Every planted breach was
-reported. The benchmark had no wrong answer and no error, but shed 9 to 16% of its arrivals, since the faults include whole
+These are all the runs that were made, and 57eef80 is the code as it was frozen for the release. Every planted breach was
+reported. The benchmark had no wrong answer and no error, but shed 8 to 16% of its arrivals, since the faults include whole
 outages. From baf5545 on, `outside` also looks for nodes that ended by themselves before each restart, and found none.
+
+**These runs missed a real bug.** Every commit above but the last had the one that 57eef80 fixes, which the simulator found: an
+engine that had missed a `trim --forget` could serve half a history. `tests/outside` never forgets, so its clean runs
+on 57eef80 say nothing about that fix.
 
 ## The manual, followed as a new user
 `make demo` worked from a clean clone, on a machine that had the packages and a warm compiler cache. So did the examples of
