@@ -14,8 +14,9 @@ A seed replays only on the commit that it was found on, so each bug has a story.
 | A shard stuck for good | The primary's disk hung. Its followers made the quorum, so it looked well, until an append needed a read or its log filled up. | seed 215, once faults could last | The leader replaces a primary that lags its followers. `APrimaryWhoseDiskHangsIsReplaced` |
 | The same, on an idle shard | The append waited for a read, so it never reached the log, and nothing lagged. | seed 1185 | The primary reports the wait. `AnIdlePrimaryWhoseDiskHangsOnAReadIsReplaced` |
 | An abort on a peer's bad bytes | A replica asserted that the metalog's record count fits its own batch. | garbled seed 7290 | It halts, and says why. `AReplicaWhoseLogDisagreesWithTheMetalogHaltsAndSaysWhy` |
+| A read that left out records | A replica knew of a forgetting that the engine had yet to apply, and found the tag empty. The engine took that to mean that its own older history of the tag was complete, and served it. | seeds 5743504 and 5917878, two in a million | The engine keeps no answer from a replica that knows a later trim. `AnEngineThatMissedAForgettingDoesNotServeHalfOfAHistory` |
 
-Six of the nine involve a trim or what follows one, or a link on a replica that lags. None was in consensus.
+Seven of the ten involve a trim or what follows one, or a link on a replica that lags. None was in consensus.
 
 ## What it missed
 - **A batch answered as a duplicate of separate records.** Real machines found it. The workload repeated
@@ -86,5 +87,30 @@ too early is caught by stories alone.
 | markers-are-not-copied | 8 | 2 |
 
 ## Where it stood
-At 9c1216d, 50,000 new seeds passed within f (`--first 1000000`): 1.1M faults, 16M answers under them and 36
-simulated hours, at 29 ms of CPU a seed.
+All figures are simulated. A seed takes about 30 ms of CPU.
+
+| commit | mode | `--first` | seeds | failed |
+| --- | --- | --- | --- | --- |
+| 9c1216d | within f | 1000000 | 50,000 | 0 |
+| cf75dc4 | within f | 5000000 | 201,897, when it stopped at its tenth failure | 10 |
+| 310cc18 | within f | 5000000 | 1,000,000 | 6 |
+| 310cc18 | beyond f | 5000000 | 20,000 | 0 |
+| 57eef80 | within f | 6000000 | 300,000 | 0 |
+| 57eef80 | beyond f | 6000000 | 20,000 | 0 |
+
+The ten at cf75dc4 were one mistake in the settle check. The million at 310cc18 had 23M faults, 334M answers under
+them and 725 simulated hours. It has not been repeated since the fixes below, and a bug as rare as the one that it found
+could well be missed by the shorter run.
+
+| seed | whose fault | cause | fixed in |
+| --- | --- | --- | --- |
+| 5743504, 5917878 | the engine's | the read that left out records, above | 57eef80 |
+| 5346573 | the audit's | It demanded progress with one replica corrupt and another down, at f = 1. | e420520 |
+| 5689967 | the watcher's | It missed the admission of a sequencer that had yet to join. | be6cddb |
+| 5699685 | the fault budget's | It took an old report for a damaged replica's recovery, and wiped the only other copy. | 4715e25 |
+| 5996731 | the watcher's | The entry that admitted a sequencer reached subscribers only inside a snapshot, by when a late reply had named its dead boot again. | **not fixed**: it still fails at 57eef80 |
+
+[The changes to the checks](changed-fault-tests.md) have their reasons.
+
+Seed 5699685 also shows a weakness beyond f. Its damage was a read that failed once, and the block was sound. The
+replica waited 30 s for a peer's copy, to the end of the run, and never cured the block by reading it again.

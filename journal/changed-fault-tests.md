@@ -46,7 +46,12 @@ In seed 5689967 (at 310cc18), a committed entry named a new sequencer's boot bef
 made the metalog name its dead boot. The watcher noted the boots of members only, so it never saw the first entry's. It
 now notes every sequencer's. The demand is the same. The story is `AJoinerStaysAVoterThoughALateReplyNamesItsDeadBoot`.
 
-The last three changes were made by the model that diagnosed them. Another model read the first, the watcher's, and the
+## A fault budget that went beyond f
+In seed 5699685 (at 310cc18), a read failed on one of the two replicas that held an ordered entry. No sequencer led, so
+it sent no report of the damage, and the budget took its last one for a recovery. The other copy was then wiped, at
+f = 1. A loop now counts as failed until it has reported afresh. This change has no story.
+
+The last four changes were made by the model that diagnosed them. Another model read the first, the watcher's, and the
 two small changes to when a damaged loop counts as recovered and whose boots the watcher notes. It found each as strict as
 the promise allows. A third read the audit's change (e420520), and found it sound: progress isn't promised beyond f, and
 no check of an answer is relaxed. It is a little generous: a flipped bit counts against all of its loop's shards, and all
