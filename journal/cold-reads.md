@@ -45,3 +45,10 @@ once, in two runs of each:
 | 128 | 4,600 to 4,700 | 28 to 29 / 60 to 74 |
 | 32 | 2,700 to 2,800 | 10 to 12 / 18 to 24 |
 | 32 while it is writing, otherwise 128 (chosen) | 3,200 to 3,600 | 6.8 to 8.1 / 12 to 15 |
+
+## Open: refused cold fetches starve
+Found at the end, at e980c7d. In `bench --functions 4000 --seconds 30` on one loop for each node, the slowest read took
+12.8 s and 17.4 s in two runs, against 0.8 s at the baseline on a busier machine. One node made 267,000 disk reads in the
+second. The likely cause is the choice above: a cold fetch that finds the disk congested is refused, and its retry
+competes with new ones. That is reasoned from the counters, not traced. Serving cold fetches oldest first, with the
+"queued" answer, is the next thing to try.
