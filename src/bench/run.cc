@@ -45,9 +45,9 @@ Status allow_connections(const Settings& settings) {
 }
 
 // One process's part: generator threads, a loop beside them, and the caller's thread, which reads the CPU.
-class Run {
+class Benchmark {
  public:
-  Run(const Plan& plan, const JobType& type) : plan_(plan), job_(type.make(plan)) {
+  Benchmark(const Plan& plan, const JobType& type) : plan_(plan), job_(type.make(plan)) {
     results_.identity = {
         .job = type.name,
         .start_unix_ms = plan.unix_ms(plan.begin),
@@ -142,7 +142,7 @@ Result<Results> run(const Settings& settings, const std::vector<ServerNode>& ser
   if (const Status allowed = allow_connections(settings); !allowed) return allowed.failure();
   const Result<Plan> plan = Plan::make(settings);
   if (!plan) return plan.failure();
-  return Run(*plan, kJobTypes.at(static_cast<size_t>(settings.job))).perform(servers);
+  return Benchmark(*plan, kJobTypes.at(static_cast<size_t>(settings.job))).perform(servers);
 }
 
 }  // namespace metalog::bench

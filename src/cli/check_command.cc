@@ -35,7 +35,7 @@ Status check_files(const CheckArguments& arguments) {
     sources.push_back({path, {static_cast<const char*>(region->get_address()), region->get_size()}});
     regions.push_back(std::move(*region));
   }
-  const Result<history::Verdict> verdict = history::check(sources, arguments.options);
+  const Result<history::CheckResult> verdict = history::check(sources, arguments.options);
   if (!verdict) return verdict.failure();
   std::cout << describe(*verdict);
   return verdict->ok() ? Status{} : Failure{"the history breaks a promise"};

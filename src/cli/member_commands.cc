@@ -24,7 +24,7 @@ Status see_through(client::Client& client, const wire::Command& command, const s
   constexpr int kMaxFailuresInARow = 3;
   std::string shown;
   for (int failures = 0;; std::this_thread::sleep_for(200ms)) {
-    const Result<wire::Progress> progress = ask_sequencer<wire::Progress>(client, command);
+    const Result<wire::Completion> progress = ask_sequencer<wire::Completion>(client, command);
     failures = progress ? 0 : failures + 1;
     if (!progress && (progress.failure().error_number != EAGAIN || failures == kMaxFailuresInARow)) {
       return progress.failure();

@@ -20,7 +20,7 @@ struct ConfigFlags {
   std::string out = "cluster.toml";
   std::string secret_file = "cluster.secret";
   ShapeFlags shape;
-  Layout layout;
+  HostPlan layout;
   bool insecure = false;
 };
 
@@ -50,7 +50,7 @@ Status make_config(const ConfigFlags& flags) {
                 .cluster = ClusterId{random_id()},
                 .secret_file = flags.insecure ? "" : flags.secret_file};
   if (Status applied = flags.shape.apply(config); !applied) return applied;
-  Layout layout = flags.layout;
+  HostPlan layout = flags.layout;
   layout.nodes = flags.shape.nodes;
   layout.loops = flags.shape.loops;
   if (Status laid = lay_out(*hosts, layout, config); !laid) return laid;

@@ -30,10 +30,10 @@ Appends::Appends(const Context& context, Reads& reads, bool network_repeats)
 void Appends::start(const Caller& caller, const wire::Append& request) {
   ++started_;
   Append& append = slots_.acquire();
-  static_cast<Progress&>(append) = {.caller = caller,
-                                    .tag = tag_key(context_.env.cluster, first_of(request.records).tag),
-                                    .if_last = request.if_last,
-                                    .tail_at_start = context_.state().tail()};
+  static_cast<AppendState&>(append) = {.caller = caller,
+                                       .tag = tag_key(context_.env.cluster, first_of(request.records).tag),
+                                       .if_last = request.if_last,
+                                       .tail_at_start = context_.state().tail()};
   append.records.append(request.records);
   if (context_.founded() && append.if_last <= context_.state().tail()) return send(append);
   fencing_.add(append.token);
@@ -137,14 +137,15 @@ bool Appends::settle(Append& append) {
   }
   const bool ordered = verdict == Verdict::kOrdered;
   append.appended = append.appended || (ordered && answer.status == AppendStatus::kAppended);
-  const Run* run = ordered ? shard.run_of(answer.ordinal) : nullptr;
-  if (run == nullptr) {  // Dead, or ordered so long ago that only the shard has its number.
+  const Streak* streak = ordered ? shard.streak_of(answer.ordinal) : nullptr;
+  if (streak == nullptr) {  // Dead, or ordered so long ago that only the shard has its number.
     back_off(append);
     return true;
   }
-  answer.seq = run->seq_of(answer.ordinal);
+  answer.seq = streak->seq_of(answer.ordinal);
   if (answer.status == AppendStatus::kAppended && context_.hinted()) {
-    reads_.learn_append(append.tag, answer.claim.length - 1, answer.seq, run->time_ms, append.records.view());
+    reads_.learn_append(append.tag, answer.claim.length - 1, answer.seq, streak->time_ms,
+                        append.records.view());
   }
   on_numbered(append);
   return true;

@@ -36,7 +36,7 @@ class Appends {
     kConfirming,  // The ID is taken. A fence shows that this engine isn't cut off, and so may say so.
   };
 
-  struct Progress {
+  struct AppendState {
     Caller caller;
     TagKey tag;
     ShardId shard = 0;
@@ -51,7 +51,7 @@ class Appends {
     uint16_t timeouts = 0;
   };
 
-  struct Append : Progress {
+  struct Append : AppendState {
     Token token = 0;
     Buffer records;
   };

@@ -10,7 +10,7 @@ constexpr Duration kFollowPatience = 20ms;
 }  // namespace
 
 void Reads::sleep(Read& read, Reach& reach, SeqNum snapshot) {
-  release_followers(read);
+  release_riders(read);
   slots_.rename(read);
   recycle(read.early);
   read.query.after = snapshot;
@@ -56,19 +56,19 @@ void Reads::on_snapshot() {
 
 void Reads::wake() {
   Token leader = 0;
-  // Followers that are released meanwhile join the end.
+  // Riders that are released meanwhile join the end.
   for (size_t i = 0; i < woken_.size(); ++i) {  // NOLINT(modernize-loop-convert)
     Read* read = slots_.find(woken_[i]);
-    if (read == nullptr || (read->stage != Stage::kWatching && read->stage != Stage::kFollowing)) continue;
-    if (read->stage == Stage::kFollowing) {
+    if (read == nullptr || (read->stage != Stage::kWatching && read->stage != Stage::kRiding)) continue;
+    if (read->stage == Stage::kRiding) {
       resume(*read);
       continue;
     }
     read->query.least = std::max(read->query.after, context_.state().tail());
     Read* ahead = slots_.find(leader);
     if (ahead != nullptr && ahead->tag == read->tag && read->id.empty()) {
-      read->stage = Stage::kFollowing;
-      ahead->followers.push_back(read->token);
+      read->stage = Stage::kRiding;
+      ahead->riders.push_back(read->token);
       set_timer(*read, context_.env.now + kFollowPatience);
     } else {
       leader = read->token;
@@ -83,9 +83,9 @@ void Reads::resume(Read& read) {
   if (!answer_from_index(read)) fetch(read);
 }
 
-void Reads::release_followers(Read& read) {
-  woken_.insert(woken_.end(), read.followers.begin(), read.followers.end());
-  read.followers.clear();
+void Reads::release_riders(Read& read) {
+  woken_.insert(woken_.end(), read.riders.begin(), read.riders.end());
+  read.riders.clear();
 }
 
 void Reads::end_wait(Read& read) {

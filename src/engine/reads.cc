@@ -28,7 +28,7 @@ Reads::Reads(const Context& context, size_t index_bytes)
 
 Reads::Read& Reads::open(const Caller& caller, const Query& query, const TagKey& tag, Bytes id) {
   Read& read = slots_.acquire();
-  static_cast<Progress&>(read) = {.caller = caller, .query = query, .tag = tag};
+  static_cast<ReadState&>(read) = {.caller = caller, .query = query, .tag = tag};
   read.id = id;
   return read;
 }
@@ -249,7 +249,7 @@ void Reads::on_timer(Read& read) {
                                                                                : text("shard ", read.shard)));
   }
   if (read.stage == Stage::kWantsPermit) return fetch_large_page(read);
-  if (read.stage == Stage::kFollowing) return resume(read);
+  if (read.stage == Stage::kRiding) return resume(read);
   if (context_.router.may_hedge(read.tries)) return fetch(read);
   set_timer(read, context_.router.next_hedge_try(read.tries));
 }
@@ -262,7 +262,7 @@ void Reads::refuse(Read& read, const Refusal& refusal) {
 void Reads::close(Read& read) {
   if (read.stage == Stage::kSleeping) waiters_.remove(read.shard, read.tag.fingerprint(), read.token);
   waiting_ -= read.waited ? 1 : 0;
-  release_followers(read);
+  release_riders(read);
   recycle(read.early);
   slots_.release(read);
 }

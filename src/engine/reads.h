@@ -49,12 +49,12 @@ class Reads {
     kFencing,   // Perhaps fetching too.
     kFetching,  // `query.least` is set from here on.
     kWantsPermit,
-    kSleeping,   // Until a fingerprint matches.
-    kWatching,   // Until the tail moves: with a link open, no fingerprint will tell.
-    kFollowing,  // Until another waiter's fetch of the same tag has fed the index.
+    kSleeping,  // Until a fingerprint matches.
+    kWatching,  // Until the tail moves: with a link open, no fingerprint will tell.
+    kRiding,    // Until another waiter's fetch of the same tag has fed the index.
   };
 
-  struct Progress {
+  struct ReadState {
     Caller caller;
     Token append = 0;  // Set for a check, which has no client.
     Query query;
@@ -67,11 +67,11 @@ class Reads {
     bool fetched = false;  // Its answer came before the fence, and is best looked for in the index.
   };
 
-  struct Read : Progress {
+  struct Read : ReadState {
     Token token = 0;
     std::string id;
     Buffer early;  // Such an answer, encoded, if the index couldn't take it.
-    std::vector<Token> followers;
+    std::vector<Token> riders;
   };
 
   // reads.cc
@@ -99,7 +99,7 @@ class Reads {
   void sleep(Read& read, Reach& reach, SeqNum snapshot);
   void wake();
   void resume(Read& read);
-  void release_followers(Read& read);
+  void release_riders(Read& read);
   void end_wait(Read& read);
 
   Context context_;

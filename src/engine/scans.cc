@@ -80,7 +80,7 @@ void Scans::open_window(Scan& scan) {
   const auto may_have_some = [&](SeqNum newest) { return newest > scan.window_low; };
   scan.unanswered = std::ranges::count_if(newest_, may_have_some);
   // Twice an even share. If a shard has more than that, the window is cut short and another follows.
-  // A shard's records come in runs, so a page that was made smaller keeps the shares of a full one.
+  // A shard's records come in streaks, so a page that was made smaller keeps the shares of a full one.
   const size_t shared_bytes = large ? room_bytes + (wire::kPageBytes - scan.page_bytes) : kSmallPageBytes;
   const size_t share = 2 * shared_bytes / std::max<size_t>(scan.unanswered, 2);
   scan.part_bytes = static_cast<uint32_t>(std::max(share, kMinPartBytes));
@@ -261,8 +261,8 @@ void Scans::on_entry(const Change& change) {
   const State& state = context_.state();
   newest_.resize(state.shard_count());
   for (const ShardId shard : change.advanced) {
-    const std::deque<Run>& runs = state.shard(shard).runs;
-    if (!runs.empty()) newest_[shard] = runs.back().first_seq + (runs.back().count - 1);
+    const std::deque<Streak>& streaks = state.shard(shard).streaks;
+    if (!streaks.empty()) newest_[shard] = streaks.back().first_seq + (streaks.back().count - 1);
   }
 }
 

@@ -16,30 +16,30 @@ constexpr size_t kMaxHistoryBytes = kKiB;
 constexpr size_t kWriteAheadBytes = 2 * kKiB;
 constexpr size_t kMinMemoryBytes = 4 * kMaxRecordBytes;
 
-struct Slice {
+struct RecordBytes {
   SeqNum seq;
   Bytes bytes;
 };
 
-bool take_slice(Bytes& items, Slice& slice) {
+bool take_record_bytes(Bytes& items, RecordBytes& record) {
   const char* begin = items.data();
   Item item;
   if (!take_item(items, item)) return false;
-  slice = {item.seq, Bytes(begin, items.data() - begin)};
+  record = {item.seq, Bytes(begin, items.data() - begin)};
   return true;
 }
 
 // Newest first. One more than are kept, since the next one down marks the floor.
-using Newest = boost::container::static_vector<Slice, kMaxItems + 1>;
+using Newest = boost::container::static_vector<RecordBytes, kMaxItems + 1>;
 
 Newest newest_of(Bytes items, bool backward) {
   Newest newest;
-  for (Slice slice; take_slice(items, slice);) {
+  for (RecordBytes record; take_record_bytes(items, record);) {
     if (newest.size() == Newest::static_capacity) {
       if (backward) break;
       newest.pop_back();
     }
-    newest.insert(backward ? newest.end() : newest.begin(), slice);
+    newest.insert(backward ? newest.end() : newest.begin(), record);
   }
   return newest;
 }
@@ -82,8 +82,9 @@ std::optional<Excerpt> TagIndex::select(const Entry& entry, const Query& query, 
 
   Newest wanted;
   Bytes items(ring_ + entry.position % ring_bytes_, entry.size_bytes);
-  for (Slice slice; take_slice(items, slice);) {
-    if (slice.seq > query.after && slice.seq <= query.upto.value_or(SeqNum::max())) wanted.push_back(slice);
+  for (RecordBytes record; take_record_bytes(items, record);) {
+    if (record.seq > query.after && record.seq <= query.upto.value_or(SeqNum::max()))
+      wanted.push_back(record);
   }
   if (!whole && wanted.size() < query.limit) return std::nullopt;
   if (!query.backward) std::ranges::reverse(wanted);
@@ -91,10 +92,10 @@ std::optional<Excerpt> TagIndex::select(const Entry& entry, const Query& query, 
   Excerpt excerpt{.more = wanted.size() > query.limit || !whole};
   wanted.resize(std::min<size_t>(wanted.size(), query.limit));
   selected_.clear();
-  for (const Slice& slice : wanted) {
-    if (slice.seq < trimmed_before) return std::nullopt;  // Only a replica knows whether it is forgotten.
-    if (wanted.size() > 1) selected_.append(slice.bytes);
-    excerpt.last = slice.seq;
+  for (const RecordBytes& record : wanted) {
+    if (record.seq < trimmed_before) return std::nullopt;  // Only a replica knows whether it is forgotten.
+    if (wanted.size() > 1) selected_.append(record.bytes);
+    excerpt.last = record.seq;
   }
   excerpt.items = wanted.size() == 1 ? wanted[0].bytes : selected_.view();
   return excerpt;
@@ -127,13 +128,13 @@ bool TagIndex::learn(const TagKey& tag, const Query& query, const Excerpt& answe
   SeqNum floor = stopped_short ? answer.last - 1 : query.after;
   size_t count = 0;
   size_t size_bytes = 0;
-  for (const Slice& slice : newest) {
+  for (const RecordBytes& record : newest) {
     if (count == kMaxItems ||
-        size_bytes + slice.bytes.size() > (count == 0 ? kMaxRecordBytes : kMaxHistoryBytes)) {
-      floor = slice.seq;
+        size_bytes + record.bytes.size() > (count == 0 ? kMaxRecordBytes : kMaxHistoryBytes)) {
+      floor = record.seq;
       break;
     }
-    size_bytes += slice.bytes.size();
+    size_bytes += record.bytes.size();
     ++count;
   }
 

@@ -62,7 +62,7 @@ bool AppendChecks::outlived_by_trim(const Operation& op, uint64_t first_seq) con
          trims.may_be_trimmed(first_seq, op.end);
 }
 
-std::optional<Place> AppendChecks::broken_condition(const Operation& op, uint64_t seq) const {
+std::optional<LinePosition> AppendChecks::broken_condition(const Operation& op, uint64_t seq) const {
   if (!op.if_last || seq == 0) return std::nullopt;
   const uint64_t expected = *op.if_last;
   const SeqList tag = log_.with_tag(*op.tag);
@@ -74,7 +74,7 @@ std::optional<Place> AppendChecks::broken_condition(const Operation& op, uint64_
 }
 
 void AppendChecks::report(uint64_t seq, const Objection& objection) {
-  const std::initializer_list<Place> places{objection.witness, objection.append, log_.place_of(seq)};
+  const std::initializer_list<LinePosition> places{objection.witness, objection.append, log_.place_of(seq)};
   switch (objection.flaw) {
     case Flaw::kNone:
       return;
@@ -138,7 +138,7 @@ void AppendChecks::check_conflict_last(const Operation& op) {
 void AppendChecks::check_id_reused(const Operation& op) {
   const KnownRecord* record = log_.find(op.seq);
   if (record == nullptr) return;
-  const auto same_id = std::ranges::find(op.records, record->key, &Mention::key);
+  const auto same_id = std::ranges::find(op.records, record->key, &Sighting::key);
   if (same_id == op.records.end()) {
     findings_.add(Promise::kExactlyOnce, {record->place, op.place}, "id_reused names record ", op.seq,
                   ", which has another ID");

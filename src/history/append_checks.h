@@ -19,14 +19,14 @@ class AppendChecks {
   enum class Flaw : uint8_t { kNone, kTooLate, kCondition, kTornBatch, kRefused };
   struct Objection {
     Flaw flaw = Flaw::kNone;
-    Place append;
-    Place witness;
+    LinePosition append;
+    LinePosition witness;
   };
 
   void note_origin(const Operation& op);
   Objection objection(const Operation& op, uint64_t first_seq) const;
   bool outlived_by_trim(const Operation& op, uint64_t first_seq) const;
-  std::optional<Place> broken_condition(const Operation& op, uint64_t seq) const;
+  std::optional<LinePosition> broken_condition(const Operation& op, uint64_t seq) const;
   void report(uint64_t seq, const Objection& objection);
   void check_conflict(const Operation& op);
   void check_conflict_last(const Operation& op);

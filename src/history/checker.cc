@@ -13,7 +13,7 @@ class Checker {
   Checker(std::span<const Source> sources, const CheckOptions& options)
       : sources_(sources), options_(options), findings_(sources, verdict_), log_(findings_) {}
 
-  Result<Verdict> run() {
+  Result<CheckResult> run() {
     const Status parsed = for_each_operation(sources_, options_, [&](const Operation& op) { learn(op); });
     if (!parsed) return parsed.failure();
     log_.finish();
@@ -29,7 +29,7 @@ class Checker {
   struct CutOff {
     uint64_t start = 0;
     uint64_t end = 0;
-    Place place;
+    LinePosition place;
   };
 
   void learn(const Operation& op) {
@@ -55,7 +55,7 @@ class Checker {
         findings_.add(Promise::kExactlyOnce, {log_.place_of(earlier), record.place}, "records ", earlier,
                       " and ", record.seq, " have the same home tag and request ID");
       }
-      if (record.read_at == Place{}) continue;
+      if (record.read_at == LinePosition{}) continue;
       if (last_read != nullptr && record.time_ms < last_read->time_ms) {
         findings_.add(Promise::kExactReads, {last_read->read_at, record.read_at}, "record ", record.seq,
                       " has an earlier time than record ", last_read->seq);
@@ -121,7 +121,7 @@ class Checker {
 
   std::span<const Source> sources_;
   CheckOptions options_;
-  Verdict verdict_;
+  CheckResult verdict_;
   Findings findings_;
   KnownLog log_;
   std::map<std::string_view, std::vector<CutOff>> cut_offs_;  // By engine.
@@ -130,11 +130,11 @@ class Checker {
 
 }  // namespace
 
-Result<Verdict> check(std::span<const Source> sources, const CheckOptions& options) {
+Result<CheckResult> check(std::span<const Source> sources, const CheckOptions& options) {
   return Checker(sources, options).run();
 }
 
-Result<Verdict> check(std::string_view text) {
+Result<CheckResult> check(std::string_view text) {
   const Source source{"history", text};
   return check({&source, 1});
 }

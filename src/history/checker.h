@@ -34,7 +34,7 @@ struct Breach {
   std::vector<std::string> evidence;  // The lines that show it, each as "file:line: text".
 };
 
-struct Verdict {
+struct CheckResult {
   bool ok() const { return breach_count == 0; }
 
   uint64_t operations = 0;
@@ -46,7 +46,7 @@ struct Verdict {
 };
 
 // For a person.
-std::string describe(const Verdict& verdict);
+std::string describe(const CheckResult& verdict);
 
 struct Source {
   std::string name;
@@ -59,7 +59,7 @@ struct CheckOptions {
 };
 
 // Fails if a source is malformed.
-Result<Verdict> check(std::span<const Source> sources, const CheckOptions& options = {});
-Result<Verdict> check(std::string_view text);
+Result<CheckResult> check(std::span<const Source> sources, const CheckOptions& options = {});
+Result<CheckResult> check(std::string_view text);
 
 }  // namespace metalog::history

@@ -4,11 +4,11 @@
 
 namespace metalog::history {
 
-void Findings::keep(Promise promise, std::initializer_list<Place> places, std::string message) {
+void Findings::keep(Promise promise, std::initializer_list<LinePosition> places, std::string message) {
   Breach breach{.promise = promise, .message = std::move(message)};
-  for (const Place* place = places.begin(); place != places.end(); ++place) {
+  for (const LinePosition* place = places.begin(); place != places.end(); ++place) {
     // The default place is a header, and stands for a witness that there is none of.
-    if (*place == Place{} || std::find(places.begin(), place, *place) != place) continue;
+    if (*place == LinePosition{} || std::find(places.begin(), place, *place) != place) continue;
     breach.evidence.push_back(quote(sources_, *place));
   }
   verdict_.breaches.push_back(std::move(breach));
@@ -42,7 +42,7 @@ std::string_view describe(Promise promise) {
   return {};
 }
 
-std::string describe(const Verdict& verdict) {
+std::string describe(const CheckResult& verdict) {
   std::string out;
   for (const Breach& breach : verdict.breaches) {
     out += text("Breach of ", describe(breach.promise), ": ", breach.message, "\n");

@@ -11,10 +11,10 @@ namespace metalog::history {
 
 class Findings {
  public:
-  Findings(std::span<const Source> sources, Verdict& verdict) : sources_(sources), verdict_(verdict) {}
+  Findings(std::span<const Source> sources, CheckResult& verdict) : sources_(sources), verdict_(verdict) {}
 
   template <class... Parts>
-  void add(Promise promise, std::initializer_list<Place> places, const Parts&... message) {
+  void add(Promise promise, std::initializer_list<LinePosition> places, const Parts&... message) {
     ++verdict_.breach_count;
     if (++counts_[static_cast<size_t>(promise)] <= kShownForEachPromise)
       keep(promise, places, text(message...));
@@ -23,10 +23,10 @@ class Findings {
  private:
   static constexpr uint64_t kShownForEachPromise = 3;
 
-  void keep(Promise promise, std::initializer_list<Place> places, std::string message);
+  void keep(Promise promise, std::initializer_list<LinePosition> places, std::string message);
 
   std::span<const Source> sources_;
-  Verdict& verdict_;
+  CheckResult& verdict_;
   std::array<uint64_t, static_cast<size_t>(Promise::kTrim) + 1> counts_{};
 };
 

@@ -40,37 +40,37 @@ void KnownLog::learn_acknowledgement(const Operation& op) {
 
 void KnownLog::learn_page(const Operation& op) {
   if (op.strong() && op.seq > last_strong_snapshot_.value) last_strong_snapshot_ = {op.end, op.seq, op.place};
-  for (const Mention& mention : op.records) {
-    KnownRecord* record = sight(op, mention, mention.seq);
+  for (const Sighting& sighting : op.records) {
+    KnownRecord* record = sight(op, sighting, sighting.seq);
     if (record == nullptr) continue;
-    if (record->read_at == Place{}) {
-      record->time_ms = mention.time_ms;
+    if (record->read_at == LinePosition{}) {
+      record->time_ms = sighting.time_ms;
       record->read_at = op.place;
-    } else if (record->time_ms != mention.time_ms) {
+    } else if (record->time_ms != sighting.time_ms) {
       findings_.add(Promise::kExactReads, {record->read_at, op.place}, "record ", record->seq,
-                    " has two times, ", record->time_ms, " and ", mention.time_ms);
+                    " has two times, ", record->time_ms, " and ", sighting.time_ms);
     }
   }
 }
 
-KnownRecord* KnownLog::sight(const Operation& op, const Mention& mention, uint64_t seq) {
+KnownRecord* KnownLog::sight(const Operation& op, const Sighting& sighting, uint64_t seq) {
   if (seq == 0) {
     findings_.add(Promise::kDense, {op.place}, "a record has the number 0");
     return nullptr;
   }
   const auto [slot, is_new] = index_of_seq_.try_emplace(seq, records_.size());
   if (is_new) {
-    records_.push_back({.seq = seq, .key = mention.key, .content = mention.content, .place = op.place});
-    by_key_.add(mention.key, seq);
-    by_tag_.add(mention.tag, seq);
-    hash_also(mention.also, also_);
+    records_.push_back({.seq = seq, .key = sighting.key, .content = sighting.content, .place = op.place});
+    by_key_.add(sighting.key, seq);
+    by_tag_.add(sighting.tag, seq);
+    hash_also(sighting.also, also_);
     for (const uint64_t tag : also_) {
-      if (tag != mention.tag) by_tag_.add(tag, seq);
+      if (tag != sighting.tag) by_tag_.add(tag, seq);
     }
   }
   KnownRecord& record = records_[slot->second];
-  if (record.key == mention.key && record.content == mention.content) return &record;
-  if (record.key == mention.key && op.answer == Answer::kDuplicate) {
+  if (record.key == sighting.key && record.content == sighting.content) return &record;
+  if (record.key == sighting.key && op.answer == Answer::kDuplicate) {
     findings_.add(Promise::kExactlyOnce, {record.place, op.place},
                   "an append with other content than record ", seq, " was called its duplicate");
   } else {
@@ -104,9 +104,9 @@ const KnownRecord* KnownLog::find(uint64_t seq) const {
   return count > 0 && records_[count - 1].seq == seq ? &records_[count - 1] : nullptr;
 }
 
-Place KnownLog::place_of(uint64_t seq) const {
+LinePosition KnownLog::place_of(uint64_t seq) const {
   const KnownRecord* record = find(seq);
-  return record == nullptr ? Place{} : record->place;
+  return record == nullptr ? LinePosition{} : record->place;
 }
 
 uint64_t KnownLog::holes(uint64_t after, uint64_t upto) const {
@@ -122,7 +122,7 @@ bool KnownLog::may_be_new(SeqList tag, uint64_t from, uint64_t below, uint64_t t
   return false;
 }
 
-std::optional<Place> KnownLog::surely_new(SeqList tag, uint64_t seq, uint64_t time) const {
+std::optional<LinePosition> KnownLog::surely_new(SeqList tag, uint64_t seq, uint64_t time) const {
   const KnownRecord* next = find(tag.first_after(seq));
   if (holes(seq, next != nullptr ? next->seq : tail_before(kNoBound).value) > 0) return std::nullopt;
   return trims_.surely_forgotten(seq, next != nullptr ? std::min(time, next->not_before) : time);

@@ -16,8 +16,8 @@ struct KnownRecord {
   uint64_t content = 0;
   uint64_t time_ms = 0;     // Zero until it is read.
   uint64_t not_before = 0;  // The start of the append that made it, if one said so.
-  Place place;              // An acknowledgement if there is one, or else a read.
-  Place read_at;
+  LinePosition place;       // An acknowledgement if there is one, or else a read.
+  LinePosition read_at;
   bool acknowledged = false;
   bool made = false;           // Acknowledged as no duplicate.
   bool batch_goes_on = false;  // The next record is of the same atomic batch.
@@ -35,7 +35,7 @@ class KnownLog {
   // Sorted by sequence number.
   std::span<const KnownRecord> records() const { return records_; }
   const KnownRecord* find(uint64_t seq) const;
-  Place place_of(uint64_t seq) const;
+  LinePosition place_of(uint64_t seq) const;
   // In (after, upto].
   uint64_t holes(uint64_t after, uint64_t upto) const;
   SeqList with_tag(uint64_t tag) const { return by_tag_.of(tag); }
@@ -49,10 +49,10 @@ class KnownLog {
   // Whether a forgetting that began by `time` may have made the tag new somewhere in [from, below).
   bool may_be_new(SeqList tag, uint64_t from, uint64_t below, uint64_t time) const;
   // A forgetting, done before `time`, that found `seq` to be the tag's last record.
-  std::optional<Place> surely_new(SeqList tag, uint64_t seq, uint64_t time) const;
+  std::optional<LinePosition> surely_new(SeqList tag, uint64_t seq, uint64_t time) const;
 
  private:
-  KnownRecord* sight(const Operation& op, const Mention& mention, uint64_t seq);
+  KnownRecord* sight(const Operation& op, const Sighting& sighting, uint64_t seq);
   void learn_acknowledgement(const Operation& op);
   void learn_page(const Operation& op);
   // How many known records are at or below `seq`.

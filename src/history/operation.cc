@@ -44,7 +44,7 @@ class Parser {
   explicit Parser(uint64_t extra_clock_error) : extra_clock_error_(extra_clock_error) {}
 
   // Null if the line holds no operation, or if there is a `mistake`.
-  const Operation* parse(std::string_view line, Place place) {
+  const Operation* parse(std::string_view line, LinePosition place) {
     rest_ = line;
     const std::string_view verb = word();
     if (verb.empty() || verb.front() == '#' || line == kHeader) return nullptr;
@@ -52,7 +52,7 @@ class Parser {
       clock_error_ = number(rest_);
       return nullptr;
     }
-    std::vector<Mention> records = std::move(op_.records);
+    std::vector<Sighting> records = std::move(op_.records);
     records.clear();
     op_ = {.verb = parse_verb(verb), .place = place, .records = std::move(records)};
     if (op_.verb != Verb::kPartial) parse_call();
@@ -143,7 +143,7 @@ class Parser {
     }
   }
 
-  void parse_record(Mention record, std::string_view fields) {
+  void parse_record(Sighting record, std::string_view fields) {
     record.key = hash64(take_until(fields, ','), record.tag);
     const std::string_view digest = take_until(fields, ',');
     require(!digest.empty(), "a record needs an ID and a digest");
@@ -171,9 +171,9 @@ class Parser {
     op_.more = more == "more";
     while (!rest_.empty() && mistake_.empty()) {
       std::string_view fields = word();
-      const Mention record{.seq = number(take_until(fields, ',')),
-                           .time_ms = number(take_until(fields, ',')),
-                           .tag = hash64(take_until(fields, ','))};
+      const Sighting record{.seq = number(take_until(fields, ',')),
+                            .time_ms = number(take_until(fields, ',')),
+                            .tag = hash64(take_until(fields, ','))};
       parse_record(record, fields);
     }
   }
@@ -205,7 +205,7 @@ Status for_each_operation(std::span<const Source> sources, const CheckOptions& o
     }
     Parser parser(options.clock_error);
     for (std::string_view rest = whole; !rest.empty();) {
-      const Place place{.source = index, .offset = whole.size() - rest.size()};
+      const LinePosition place{.source = index, .offset = whole.size() - rest.size()};
       if (const Operation* op = parser.parse(take_until(rest, '\n'), place)) visit(*op);
       if (!parser.mistake().empty()) return Failure{text(parser.mistake(), ", in ", quote(sources, place))};
     }
@@ -213,7 +213,7 @@ Status for_each_operation(std::span<const Source> sources, const CheckOptions& o
   return {};
 }
 
-std::string quote(std::span<const Source> sources, Place place) {
+std::string quote(std::span<const Source> sources, LinePosition place) {
   constexpr size_t kMaxBytes = 600;
   const Source& source = sources[place.source];
   std::string_view rest = source.text.substr(place.offset);

@@ -10,8 +10,8 @@
 namespace metalog::history {
 
 // Where a line begins.
-struct Place {
-  bool operator==(const Place&) const = default;
+struct LinePosition {
+  bool operator==(const LinePosition&) const = default;
 
   uint64_t source : 16 = 0;
   uint64_t offset : 48 = 0;
@@ -33,7 +33,7 @@ enum class Answer : uint8_t {
 };
 
 // A record in an append or in a page.
-struct Mention {
+struct Sighting {
   uint64_t seq = 0;  // In a page only, as is the time.
   uint64_t time_ms = 0;
   uint64_t tag = 0;
@@ -50,7 +50,7 @@ struct Operation {
   bool strong() const { return !upto; }
 
   Verb verb{};
-  Place place;
+  LinePosition place;
   // Widened by the clock's error, or for a cut-off narrowed.
   uint64_t start = 0;
   uint64_t end = 0;
@@ -70,7 +70,7 @@ struct Operation {
   uint64_t seq = 0;  // The answer's number. For a page, its snapshot.
   uint64_t next = 0;
   bool more = false;
-  std::vector<Mention> records;
+  std::vector<Sighting> records;
 };
 
 // Stops at the first malformed line. A last line without its newline is taken for one that a crash tore.
@@ -78,6 +78,6 @@ Status for_each_operation(std::span<const Source> sources, const CheckOptions& o
                           const std::function<void(const Operation&)>& visit);
 
 // "file:line: text", shortened if it is long.
-std::string quote(std::span<const Source> sources, Place place);
+std::string quote(std::span<const Source> sources, LinePosition place);
 
 }  // namespace metalog::history

@@ -100,7 +100,7 @@ void ReadChecks::check_nothing_left_out(const Operation& op, uint64_t after, uin
 
 void ReadChecks::report_left_out(const Operation& op, uint64_t seq) {
   const KnownRecord* record = log_.find(seq);
-  const std::initializer_list<Place> places{log_.place_of(seq), op.place};
+  const std::initializer_list<LinePosition> places{log_.place_of(seq), op.place};
   if (log_.trims().may_be_trimmed(seq, op.end)) {
     findings_.add(Promise::kTrim, places, "a read left out the trimmed record ", seq, ", with no error");
   } else if (record == nullptr) {

@@ -66,7 +66,7 @@ bool TrimHistory::may_be_forgotten(uint64_t seq, uint64_t time, uint64_t next) c
   return bounds != nullptr && bounds->start <= time && bounds->tail < next;
 }
 
-std::optional<Place> TrimHistory::surely_forgotten(uint64_t seq, uint64_t time) const {
+std::optional<LinePosition> TrimHistory::surely_forgotten(uint64_t seq, uint64_t time) const {
   const Bounds* bounds = past(forgettings_, seq);
   if (bounds == nullptr || bounds->done >= time) return std::nullopt;
   return bounds->place;

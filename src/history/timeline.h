@@ -16,7 +16,7 @@ class Watermark {
   struct Mark {
     uint64_t time = 0;
     uint64_t value = 0;
-    Place place;
+    LinePosition place;
   };
 
   void add(const Mark& mark);
@@ -42,7 +42,7 @@ class TrimHistory {
   // on.
   bool may_be_forgotten(uint64_t seq, uint64_t time, uint64_t next) const;
   // A trim past `seq` that forgot, and was done before `time`.
-  std::optional<Place> surely_forgotten(uint64_t seq, uint64_t time) const;
+  std::optional<LinePosition> surely_forgotten(uint64_t seq, uint64_t time) const;
   // No trim can have taken effect while the tail was lower.
   uint64_t earliest_tail() const { return trims_.empty() ? kNoBound : trims_.front().tail; }
 
@@ -53,7 +53,7 @@ class TrimHistory {
     uint64_t start = 0;
     uint64_t tail = 0;
     uint64_t done = kNoBound;
-    Place place;  // Of the one that was done first.
+    LinePosition place;  // Of the one that was done first.
   };
 
   static void take_minima(std::vector<Bounds>& trims, const Watermark& tail);

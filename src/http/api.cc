@@ -46,7 +46,7 @@ Response failure(ErrorCode code, std::string message) {
   return failure({.code = code, .message = std::move(message)});
 }
 
-std::optional<Response> mistake_in(Query& query) {
+std::optional<Response> mistake_in(QueryString& query) {
   std::optional<std::string> mistake = query.finish();
   if (!mistake) return std::nullopt;
   return failure(ErrorCode::kInvalid, std::move(*mistake));
@@ -75,11 +75,11 @@ std::string render_tail(const client::Page& page) { return R"({"seq":)" + std::t
 
 }  // namespace
 
-void Api::serve(const Request& request, Query& query, const Respond& respond) {
+void Api::serve(const Request& request, QueryString& query, const Respond& respond) {
   if (std::optional<Response> refused = route(request, query, respond)) respond(std::move(*refused));
 }
 
-std::optional<Response> Api::route(const Request& request, Query& query, const Respond& respond) {
+std::optional<Response> Api::route(const Request& request, QueryString& query, const Respond& respond) {
   struct Route {
     std::string_view path;
     Handler get;
@@ -122,7 +122,7 @@ std::optional<Response> Api::authenticate(const Request& request) {
   return std::nullopt;
 }
 
-std::optional<Response> Api::append(const Request& request, Query& query, const Respond& respond) {
+std::optional<Response> Api::append(const Request& request, QueryString& query, const Respond& respond) {
   const std::optional<std::string> tag = query.take("tag");
   const std::vector<std::string> also = query.take_all("also");
   const std::vector<std::string_view> also_views(also.begin(), also.end());
@@ -149,7 +149,7 @@ std::optional<Response> Api::append(const Request& request, Query& query, const 
   return std::nullopt;
 }
 
-std::optional<Response> Api::read(const Request& /*request*/, Query& query, const Respond& respond) {
+std::optional<Response> Api::read(const Request& /*request*/, QueryString& query, const Respond& respond) {
   const std::string id = query.take("id").value_or("");
   client::Read read{.after = query.take_number("after").value_or(0),
                     .upto = query.take_number("upto"),
@@ -160,13 +160,13 @@ std::optional<Response> Api::read(const Request& /*request*/, Query& query, cons
   return start_read(query, read, respond, json::of);
 }
 
-std::optional<Response> Api::latest(const Request& /*request*/, Query& query, const Respond& respond) {
+std::optional<Response> Api::latest(const Request& /*request*/, QueryString& query, const Respond& respond) {
   client::Read read = client::Read::latest();
   read.upto = query.take_number("upto");
   return start_read(query, read, respond, render_latest);
 }
 
-std::optional<Response> Api::start_read(Query& query, client::Read read, const Respond& respond,
+std::optional<Response> Api::start_read(QueryString& query, client::Read read, const Respond& respond,
                                         std::string (*render)(const client::Page&)) {
   const bool only_tail = render == render_tail;
   const std::string tag = only_tail ? "" : query.take("tag").value_or("");
@@ -183,11 +183,11 @@ std::optional<Response> Api::start_read(Query& query, client::Read read, const R
   return std::nullopt;
 }
 
-std::optional<Response> Api::tail(const Request& /*request*/, Query& query, const Respond& respond) {
+std::optional<Response> Api::tail(const Request& /*request*/, QueryString& query, const Respond& respond) {
   return start_read(query, client::Read::tail(), respond, render_tail);
 }
 
-std::optional<Response> Api::trim(const Request& /*request*/, Query& query, const Respond& respond) {
+std::optional<Response> Api::trim(const Request& /*request*/, QueryString& query, const Respond& respond) {
   const std::optional<uint64_t> before = query.take_number("before");
   const client::Trim trim{before.value_or(0), query.take_flag("forget"), query.take_seconds("timeout")};
   if (std::optional<Response> refused = mistake_in(query)) return refused;

@@ -15,20 +15,20 @@ class Api {
       : session_(std::move(session)), secret_(secret), loopback_(loopback) {}
 
   // Calls `respond` once, perhaps before it returns.
-  void serve(const Request& request, Query& query, const Respond& respond);
+  void serve(const Request& request, QueryString& query, const Respond& respond);
 
  private:
   // These return a refusal, or nothing once the request is on its way.
-  using Handler = std::optional<Response> (Api::*)(const Request&, Query&, const Respond&);
-  std::optional<Response> route(const Request& request, Query& query, const Respond& respond);
+  using Handler = std::optional<Response> (Api::*)(const Request&, QueryString&, const Respond&);
+  std::optional<Response> route(const Request& request, QueryString& query, const Respond& respond);
   std::optional<Response> authenticate(const Request& request);
-  std::optional<Response> append(const Request& request, Query& query, const Respond& respond);
-  std::optional<Response> read(const Request& request, Query& query, const Respond& respond);
-  std::optional<Response> latest(const Request& request, Query& query, const Respond& respond);
-  std::optional<Response> tail(const Request& request, Query& query, const Respond& respond);
-  std::optional<Response> trim(const Request& request, Query& query, const Respond& respond);
+  std::optional<Response> append(const Request& request, QueryString& query, const Respond& respond);
+  std::optional<Response> read(const Request& request, QueryString& query, const Respond& respond);
+  std::optional<Response> latest(const Request& request, QueryString& query, const Respond& respond);
+  std::optional<Response> tail(const Request& request, QueryString& query, const Respond& respond);
+  std::optional<Response> trim(const Request& request, QueryString& query, const Respond& respond);
 
-  std::optional<Response> start_read(Query& query, client::Read read, const Respond& respond,
+  std::optional<Response> start_read(QueryString& query, client::Read read, const Respond& respond,
                                      std::string (*render)(const client::Page&));
 
   client::Session session_;

@@ -26,7 +26,7 @@ std::string decoded(boost::urls::pct_string_view encoded) {
 
 }  // namespace
 
-Query::Query(std::string_view target) {
+QueryString::QueryString(std::string_view target) {
   const auto url = boost::urls::parse_origin_form(target);
   if (!url) {
     path_ = target.substr(0, target.find('?'));
@@ -41,7 +41,7 @@ Query::Query(std::string_view target) {
   }
 }
 
-std::vector<std::string> Query::take_all(std::string_view name) {
+std::vector<std::string> QueryString::take_all(std::string_view name) {
   std::vector<std::string> values;
   std::erase_if(parameters_, [&](const auto& parameter) {
     if (parameter.first != name) return false;
@@ -52,14 +52,14 @@ std::vector<std::string> Query::take_all(std::string_view name) {
   return values;
 }
 
-std::optional<std::string> Query::take(std::string_view name) {
+std::optional<std::string> QueryString::take(std::string_view name) {
   std::vector<std::string> values = take_all(name);
   if (values.empty()) return std::nullopt;
   if (values.size() > 1) fail(text("the parameter ", name, " is given more than once"));
   return std::move(values.front());
 }
 
-std::optional<uint64_t> Query::take_number(std::string_view name) {
+std::optional<uint64_t> QueryString::take_number(std::string_view name) {
   const std::optional<std::string> digits = take(name);
   if (!digits) return std::nullopt;
   uint64_t number = 0;
@@ -67,7 +67,7 @@ std::optional<uint64_t> Query::take_number(std::string_view name) {
   return number;
 }
 
-std::optional<std::chrono::milliseconds> Query::take_seconds(std::string_view name) {
+std::optional<std::chrono::milliseconds> QueryString::take_seconds(std::string_view name) {
   const std::optional<std::string> digits = take(name);
   if (!digits) return std::nullopt;
   double seconds = 0;
@@ -78,17 +78,17 @@ std::optional<std::chrono::milliseconds> Query::take_seconds(std::string_view na
   return std::chrono::ceil<std::chrono::milliseconds>(std::chrono::duration<double>(seconds));
 }
 
-bool Query::take_flag(std::string_view name) {
+bool QueryString::take_flag(std::string_view name) {
   const std::optional<std::string> word = take(name);
   if (word && word != "true" && word != "false") fail(text("the parameter ", name, " must be true or false"));
   return word == "true";
 }
 
-void Query::fail(std::string message) {
+void QueryString::fail(std::string message) {
   if (!mistake_) mistake_ = std::move(message);
 }
 
-std::optional<std::string> Query::finish() {
+std::optional<std::string> QueryString::finish() {
   if (!mistake_ && !parameters_.empty()) fail(text("unknown parameter \"", parameters_.front().first, "\""));
   return mistake_;
 }

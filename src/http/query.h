@@ -10,9 +10,9 @@
 
 namespace metalog::http {
 
-class Query {
+class QueryString {
  public:
-  explicit Query(std::string_view target);
+  explicit QueryString(std::string_view target);
 
   const std::string& path() const { return path_; }
 

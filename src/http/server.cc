@@ -89,7 +89,7 @@ class RealServer final : public Server {
   }
 
   void route(Worker& worker, const Request& request, const Respond& respond) {
-    Query query(request.target);
+    QueryString query(request.target);
     const auto render = query.path() == "/healthz"   ? render_health
                         : query.path() == "/metrics" ? render_metrics
                                                      : nullptr;

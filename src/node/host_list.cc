@@ -96,7 +96,7 @@ size_t default_count(Role role, size_t hosts, size_t f) {
   return role == Role::kEngine ? hosts : 0;
 }
 
-void spread_roles(std::vector<Host>& hosts, const Layout& layout, size_t f) {
+void spread_roles(std::vector<Host>& hosts, const HostPlan& layout, size_t f) {
   const std::vector<Host*> order = across_domains(hosts);
   size_t next = 0;
   for (const Role role : kRoles) {
@@ -126,7 +126,7 @@ Result<std::vector<Host>> parse_hosts(Bytes content, const std::string& file) {
   return hosts;
 }
 
-Status lay_out(std::vector<Host> hosts, const Layout& layout, Config& config) {
+Status lay_out(std::vector<Host> hosts, const HostPlan& layout, Config& config) {
   if (hosts[0].nodes.empty()) {
     spread_roles(hosts, layout, config.sequencer.f);
   } else if (std::ranges::any_of(layout.nodes, [](const auto& entry) { return entry.second.has_value(); })) {

@@ -20,7 +20,7 @@ struct Host {
 // A failure reads "FILE:LINE: what is wrong".
 Result<std::vector<Host>> parse_hosts(Bytes content, const std::string& file);
 
-struct Layout {
+struct HostPlan {
   std::map<Role, std::optional<int>> nodes;  // In all. Only for a list that names no roles.
   std::map<Role, std::optional<int>> loops;
   uint16_t first_port = 7400;  // Each node of a host takes the next two.
@@ -28,6 +28,6 @@ struct Layout {
 };
 
 // Adds the hosts' nodes to `config`. Roles that the list doesn't name are spread over domains and hosts.
-Status lay_out(std::vector<Host> hosts, const Layout& layout, Config& config);
+Status lay_out(std::vector<Host> hosts, const HostPlan& layout, Config& config);
 
 }  // namespace metalog

@@ -14,10 +14,10 @@ constexpr Duration kReportCopyInterval = wire::kReportInterval * 4 / 5;
 Feed::Feed(Env& env, const FeedOptions& options, Listener& listener)
     : env_(env),
       listener_(listener),
-      follower_(env, *this),
-      hints_(follower_.state()),
+      applier_(env, *this),
+      hints_(applier_.state()),
       upstream_(env, options.seeds, options.hints, options.use_relays),
-      fences_(env, follower_.state(), upstream_) {}
+      fences_(env, applier_.state(), upstream_) {}
 
 bool Feed::receive(Address from, const Message& message) {
   if (role_of(from) != Role::kSequencer && role_of(from) != Role::kRelay) return false;
@@ -26,7 +26,7 @@ bool Feed::receive(Address from, const Message& message) {
       if (const auto update = message.as<wire::Update>()) on_update(from, *update);
       return true;
     case wire::SnapshotPiece::kType:
-      if (const auto piece = message.as<wire::SnapshotPiece>()) follower_.on_piece(from, *piece);
+      if (const auto piece = message.as<wire::SnapshotPiece>()) applier_.on_piece(from, *piece);
       return true;
     case wire::HintsDown::kType:
       if (const auto hints = message.as<wire::HintsDown>()) hints_.add(hints->stretches);
@@ -44,7 +44,7 @@ bool Feed::receive(Address from, const Message& message) {
 
 void Feed::on_update(Address from, const wire::Update& update) {
   upstream_.on_update(from, update);
-  follower_.on_update(from, update, from == upstream_.current());
+  applier_.on_update(from, update, from == upstream_.current());
   notice_upstream();
 }
 
@@ -55,18 +55,18 @@ void Feed::on_fence_reply(Address from, wire::FenceReply reply) {
   const std::optional<Fence> fence = fences_.on_reply(from, std::move(reply));
   if (!fence) return;
   if (fence->index < fence->applied_at_start) {
-    return follower_.halt_on_other_history(text("its leader has committed only ", fence->index, " entries"));
+    return applier_.halt_on_other_history(text("its leader has committed only ", fence->index, " entries"));
   }
   if (unapplied_.size() == kMaxUnappliedFences) unapplied_.pop_back();
   unapplied_.push_back(*fence);
-  follower_.want(fence->index, fence->source);
+  applier_.want(fence->index, fence->source);
   pass_fences();
 }
 
 void Feed::pass_fences() {
-  while (!unapplied_.empty() && unapplied_.front().index <= state().index() && !follower_.halted()) {
+  while (!unapplied_.empty() && unapplied_.front().index <= state().index() && !applier_.halted()) {
     fenced_ = unapplied_.front().ticket;
-    fenced_tail_ = std::max(fenced_tail_, follower_.tail_at(unapplied_.front().index));
+    fenced_tail_ = std::max(fenced_tail_, applier_.tail_at(unapplied_.front().index));
     unapplied_.pop_front();
   }
 }
@@ -126,7 +126,7 @@ Time Feed::poll() {
   const Time next = upstream_.poll();
   // The listener may leave work for its own poll, which has run already, so it gets another turn.
   const Time again = notice_upstream() ? env_.now : kNever;
-  return std::min({next, again, follower_.poll(), fences_.poll()});
+  return std::min({next, again, applier_.poll(), fences_.poll()});
 }
 
 }  // namespace metalog

@@ -7,8 +7,8 @@
 #include <vector>
 
 #include "actor/env.h"
+#include "ordering/applier.h"
 #include "ordering/fences.h"
-#include "ordering/follower.h"
 #include "ordering/hints.h"
 #include "ordering/state.h"
 #include "ordering/upstream.h"
@@ -22,7 +22,7 @@ struct FeedOptions {
   bool use_relays = true;  // If the cluster has any.
 };
 
-class Feed : Follower::Listener {
+class Feed : Applier::Listener {
  public:
   class Listener {
    public:
@@ -46,7 +46,7 @@ class Feed : Follower::Listener {
   Time poll();
 
   // These references hold for the feed's life. References into the State don't outlive a snapshot.
-  const State& state() const { return follower_.state(); }
+  const State& state() const { return applier_.state(); }
   const Hints& hints() const { return hints_; }
   const Upstream& upstream() const { return upstream_; }
   // Whether it has lately heard from a working sequencer, directly or through a relay.
@@ -78,7 +78,7 @@ class Feed : Follower::Listener {
 
   Env& env_;
   Listener& listener_;
-  Follower follower_;
+  Applier applier_;
   Hints hints_;
   Upstream upstream_;
   Fences fences_;

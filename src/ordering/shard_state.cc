@@ -20,11 +20,11 @@ Verdict ShardState::judge(const Claim& claim) const {
   return claim.epoch == epoch && claim.length <= ordered.length ? Verdict::kOrdered : Verdict::kPending;
 }
 
-const Run* ShardState::run_of(Ordinal record) const {
-  if (record >= ordered.records || runs.empty()) return nullptr;
-  if (record >= runs.back().first) return &runs.back();
-  const auto next = std::ranges::upper_bound(runs, record, {}, &Run::first);
-  return next == runs.begin() ? nullptr : &*std::prev(next);
+const Streak* ShardState::streak_of(Ordinal record) const {
+  if (record >= ordered.records || streaks.empty()) return nullptr;
+  if (record >= streaks.back().first) return &streaks.back();
+  const auto next = std::ranges::upper_bound(streaks, record, {}, &Streak::first);
+  return next == streaks.begin() ? nullptr : &*std::prev(next);
 }
 
 bool ShardState::has_replica(Address replica) const {

@@ -11,10 +11,11 @@ namespace {
 // Far beyond any real log, and low enough that no sum over all shards overflows.
 constexpr uint64_t kMaxLength = uint64_t{1} << 47;
 
-// Runs outlive their numbering by one step of `numbered`, for answers that are still on their way.
-void drop_numbered_runs(ShardState& shard) {
-  auto& runs = shard.runs;
-  while (!runs.empty() && runs.front().first + runs.front().count <= shard.ordered.numbered) runs.pop_front();
+// Streaks outlive their numbering by one step of `numbered`, for answers that are still on their way.
+void drop_numbered_streaks(ShardState& shard) {
+  auto& streaks = shard.streaks;
+  while (!streaks.empty() && streaks.front().first + streaks.front().count <= shard.ordered.numbered)
+    streaks.pop_front();
 }
 
 void change_shard(ShardState& shard, const entry::ShardChange& change) {
@@ -72,9 +73,9 @@ bool State::take_in(const entry::Cut& cut) {
   time_ms_ = std::max(time_ms_, cut.time_ms);
   for (const entry::Advance& advance : cut.advances) {
     ShardState& shard = shards_[advance.shard];
-    if (advance.numbered > 0) drop_numbered_runs(shard);
+    if (advance.numbered > 0) drop_numbered_streaks(shard);
     if (advance.records > 0)
-      shard.runs.push_back({shard.ordered.records, advance.records, tail_ + 1, time_ms_});
+      shard.streaks.push_back({shard.ordered.records, advance.records, tail_ + 1, time_ms_});
     tail_ += advance.records;
     shard.ordered.length += advance.length;
     shard.ordered.records += advance.records;

@@ -10,7 +10,7 @@
 
 #include "base/result.h"
 #include "ordering/entry.h"
-#include "ordering/run.h"
+#include "ordering/streak.h"
 #include "ordering/timeline.h"
 #include "ordering/trims.h"
 #include "wire/member.h"
@@ -33,8 +33,8 @@ struct ShardState {
   Epoch epoch_at(Offset offset) const;
   // A claim of an epoch that hasn't begun yet is pending.
   Verdict judge(const Claim& claim) const;
-  // The run with this record. Null if it isn't ordered, or was ordered too long ago.
-  const Run* run_of(Ordinal record) const;
+  // The streak with this record. Null if it isn't ordered, or was ordered too long ago.
+  const Streak* streak_of(Ordinal record) const;
   bool has_replica(Address replica) const;
 
   Epoch epoch;
@@ -44,8 +44,8 @@ struct ShardState {
   Epoch last_removal;  // The epoch that began when a replica was last removed, or zero.
   Extent ordered;
   std::vector<EpochStart> epochs;  // Rising.
-  // Every run from `ordered.numbered` on, and some before, for answers that are still on their way.
-  std::deque<Run> runs;
+  // Every streak from `ordered.numbered` on, and some before, for answers that are still on their way.
+  std::deque<Streak> streaks;
 };
 
 // What one entry did, for those who react to it.

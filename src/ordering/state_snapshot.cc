@@ -13,27 +13,27 @@ struct ShardImage {
   Epoch last_removal;
   Extent ordered;
   std::vector<EpochStart> epochs;
-  std::string runs;  // As `append_run` writes them.
+  std::string streaks;  // As `append_streak` writes them.
 };
 
-std::string pack_runs(const std::deque<Run>& runs) {
+std::string pack_streaks(const std::deque<Streak>& streaks) {
   Buffer out;
-  Run last;
-  for (const Run& run : runs) {
-    append_run(out, run, last);
-    last = run;
+  Streak last;
+  for (const Streak& streak : streaks) {
+    append_streak(out, streak, last);
+    last = streak;
   }
   return std::string(out.view());
 }
 
-bool unpack_runs(Bytes in, ShardState& shard) {
+bool unpack_streaks(Bytes in, ShardState& shard) {
   uint64_t total = 0;
-  for (Run run; !in.empty(); total += run.count) {
-    if (!take_run(in, run)) return false;
-    if (run.count == 0 || run.count > shard.ordered.records.value - total) return false;
-    shard.runs.push_back(run);
+  for (Streak streak; !in.empty(); total += streak.count) {
+    if (!take_streak(in, streak)) return false;
+    if (streak.count == 0 || streak.count > shard.ordered.records.value - total) return false;
+    shard.streaks.push_back(streak);
   }
-  for (Run& run : shard.runs) run.first += shard.ordered.records.value - total;
+  for (Streak& streak : shard.streaks) streak.first += shard.ordered.records.value - total;
   return true;
 }
 
@@ -63,7 +63,7 @@ std::string State::snapshot() const {
               slot_pattern_, members_, members_index_, draining_, boots_, trims_,   reclaimable_};
   for (const ShardState& shard : shards_) {
     image.shards.push_back({shard.primary, shard.primary_boot, shard.replicas, shard.last_removal,
-                            shard.ordered, shard.epochs, pack_runs(shard.runs)});
+                            shard.ordered, shard.epochs, pack_streaks(shard.streaks)});
   }
   const std::string content = encoded(image);
   return content + encoded(hash64(content));
@@ -102,7 +102,7 @@ Result<State> State::from_snapshot(Bytes snapshot) {
                              .last_removal = shard.last_removal,
                              .ordered = shard.ordered,
                              .epochs = std::move(shard.epochs)});
-    if (!unpack_runs(shard.runs, state.shards_.back())) return damaged;
+    if (!unpack_streaks(shard.streaks, state.shards_.back())) return damaged;
   }
   return state;
 }

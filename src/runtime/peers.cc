@@ -11,12 +11,12 @@ constexpr Duration kFirstBackoff = 5ms;
 constexpr unsigned kMaxBackoffDoublings = 4;
 // Two dials that cross finish within this of each other.
 constexpr Duration kCrossingTime = 500ms;
-constexpr int kLinkBit = 63;
+constexpr int kLineBit = 63;
 
 }  // namespace
 
 size_t Peers::Peer::backlog_bytes() const {
-  return connected() ? links[sending_link()].connection->backlog_bytes() : waiting.size();
+  return connected() ? lines[sending_line()].connection->backlog_bytes() : waiting.size();
 }
 
 void Peers::introduce(const Member& member) {
@@ -36,8 +36,8 @@ void Peers::send(Address to, Bytes messages) {
   }
   Peer& peer = *found->second;
   if (peer.connected()) {
-    const size_t link = peer.sending_link();
-    return settle(to, peer, link, peer.links[link].connection->send(space_, messages));
+    const size_t line = peer.sending_line();
+    return settle(to, peer, line, peer.lines[line].connection->send(space_, messages));
   }
   peer.waiting.append(messages);
   if (!peer.dialing) start_dial(to, peer, nodes_.at(with_loop(to, 0)));
@@ -80,24 +80,24 @@ void Peers::on_arrival(PeerArrival arrival, Actor& actor) {
   adopt(from, from, {std::move(arrival.connection), arrival.hello.boot, env_.now}, actor);
 }
 
-void Peers::adopt(Address address, Address opener, Link link, Actor& actor) {
+void Peers::adopt(Address address, Address opener, Line line, Actor& actor) {
   std::unique_ptr<Peer>& entry = peers_[address];
   if (!entry) entry = std::make_unique<Peer>();
   Peer& peer = *entry;
   const size_t index = opener == std::min(address, env_.self) ? 0 : 1;
-  // A loop dials only when it has no link. So unless two dials crossed, the other link is dead at its end.
-  Link& other = peer.links[1 - index];
-  const bool other_dead = other.connection && (other.boot != link.boot ||
+  // A loop dials only when it has no line. So unless two dials crossed, the other line is dead at its end.
+  Line& other = peer.lines[1 - index];
+  const bool other_dead = other.connection && (other.boot != line.boot ||
                                                (opener == address && env_.now - other.since > kCrossingTime));
   if (other_dead) other = {};
-  if (other_dead || peer.links[index].connection) lost_.push_back(address);
+  if (other_dead || peer.lines[index].connection) lost_.push_back(address);
   if (!peer.last_complaint.empty()) env_.log(Severity::kInfo, "reached " + name_of(address));
   peer.last_complaint.clear();
   peer.failed_dials = 0;
-  peer.links[index] = std::move(link);
+  peer.lines[index] = std::move(line);
   const Buffer waiting = std::exchange(peer.waiting, {});
   if (!waiting.empty()) {
-    const Status sent = peer.links[index].connection->send(space_, waiting.view());
+    const Status sent = peer.lines[index].connection->send(space_, waiting.view());
     if (!sent) return settle(address, peer, index, sent);
   }
   // Messages may have come in with the handshake.
@@ -105,38 +105,38 @@ void Peers::adopt(Address address, Address opener, Link link, Actor& actor) {
 }
 
 void Peers::on_event(const epoll_event& event, Actor& actor) {
-  const size_t link = event.data.u64 >> kLinkBit;
-  const Address address{event.data.u64 ^ (link << kLinkBit)};
+  const size_t line = event.data.u64 >> kLineBit;
+  const Address address{event.data.u64 ^ (line << kLineBit)};
   const auto found = peers_.find(address);
-  if (found == peers_.end() || !found->second->links[link].connection) return;
+  if (found == peers_.end() || !found->second->lines[line].connection) return;
   Peer& peer = *found->second;
   const Status flushed =
-      (event.events & EPOLLOUT) != 0 ? peer.links[link].connection->flush(space_) : Status();
-  if (!flushed || event.events == EPOLLOUT) return settle(address, peer, link, flushed);
-  receive(address, peer, link, actor);
+      (event.events & EPOLLOUT) != 0 ? peer.lines[line].connection->flush(space_) : Status();
+  if (!flushed || event.events == EPOLLOUT) return settle(address, peer, line, flushed);
+  receive(address, peer, line, actor);
 }
 
-void Peers::receive(Address from, Peer& peer, size_t link, Actor& actor) {
-  settle(from, peer, link,
-         peer.links[link].connection->receive(space_, kReadBytes, [&](const Message& message) {
+void Peers::receive(Address from, Peer& peer, size_t line, Actor& actor) {
+  settle(from, peer, line,
+         peer.lines[line].connection->receive(space_, kReadBytes, [&](const Message& message) {
            ++messages_;
            actor.receive(from, message);
            return true;
          }));
 }
 
-void Peers::settle(Address address, Peer& peer, size_t link, Status status) {
+void Peers::settle(Address address, Peer& peer, size_t line, Status status) {
   if (status)
-    status = peer.links[link].connection->watch(space_, static_cast<uint64_t>(address) | link << kLinkBit);
+    status = peer.lines[line].connection->watch(space_, static_cast<uint64_t>(address) | line << kLineBit);
   if (status) return;
   const int error_number = status.failure().error_number;
   env_.log(error_number == ECONNRESET || error_number == EPIPE ? Severity::kDebug : Severity::kInfo,
            text("lost ", name_of(address), ": ", status.failure().message));
-  ++broken_links_;
-  const bool was_in_use = link == peer.sending_link();
-  peer.links[link] = {};
-  // What silenced one link has silenced the other.
-  if (error_number == ETIMEDOUT) peer.links[1 - link] = {};
+  ++broken_lines_;
+  const bool was_in_use = line == peer.sending_line();
+  peer.lines[line] = {};
+  // What silenced one line has silenced the other.
+  if (error_number == ETIMEDOUT) peer.lines[1 - line] = {};
   if (was_in_use || !peer.connected()) lost_.push_back(address);
   if (!peer.connected() && !nodes_.contains(with_loop(address, 0))) peers_.erase(address);
 }
@@ -163,7 +163,7 @@ void Peers::describe(Health& health) const {
   health.counter("peer_messages_total", "Messages received from other loops.", messages_);
   health.counter("peer_dropped_bytes_total", "Bytes dropped since a loop was away or far behind.",
                  dropped_bytes_);
-  health.counter("peer_disconnects_total", "Connections to other loops that broke.", broken_links_);
+  health.counter("peer_disconnects_total", "Connections to other loops that broke.", broken_lines_);
 }
 
 }  // namespace metalog

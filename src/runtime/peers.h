@@ -30,20 +30,20 @@ class Peers {
   void describe(Health& health) const;
 
  private:
-  struct Link {
+  struct Line {
     std::unique_ptr<Connection> connection;
     BootId boot{};
     Time since{};
   };
 
-  // Two loops that dial each other at once get two links. Both then send on the first, which is the one
+  // Two loops that dial each other at once get two lines. Both then send on the first, which is the one
   // that the lower address opened.
   struct Peer {
-    size_t sending_link() const { return links[0].connection ? 0 : 1; }
-    bool connected() const { return links[sending_link()].connection != nullptr; }
+    size_t sending_line() const { return lines[0].connection ? 0 : 1; }
+    bool connected() const { return lines[sending_line()].connection != nullptr; }
     size_t backlog_bytes() const;
 
-    std::array<Link, 2> links;
+    std::array<Line, 2> lines;
     Buffer waiting;
     bool dialing = false;
     unsigned failed_dials = 0;
@@ -58,10 +58,10 @@ class Peers {
   };
 
   void start_dial(Address to, Peer& peer, const Whereabouts& node);
-  void adopt(Address address, Address opener, Link link, Actor& actor);
-  void receive(Address from, Peer& peer, size_t link, Actor& actor);
-  // Watches the link, or if anything failed, closes it. That may erase `peer`.
-  void settle(Address address, Peer& peer, size_t link, Status status);
+  void adopt(Address address, Address opener, Line line, Actor& actor);
+  void receive(Address from, Peer& peer, size_t line, Actor& actor);
+  // Watches the line, or if anything failed, closes it. That may erase `peer`.
+  void settle(Address address, Peer& peer, size_t line, Status status);
   std::string name_of(Address peer) const;
 
   Env& env_;
@@ -72,7 +72,7 @@ class Peers {
   std::map<Address, Whereabouts> nodes_;
   uint64_t messages_ = 0;
   uint64_t dropped_bytes_ = 0;
-  uint64_t broken_links_ = 0;
+  uint64_t broken_lines_ = 0;
 };
 
 }  // namespace metalog

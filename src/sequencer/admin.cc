@@ -68,7 +68,7 @@ void Admin::send(Address to, uint64_t token, const Answer& answer) {
 
 Admin::Answer Admin::waiting_for(std::string what) {
   const bool done = what.empty();
-  return {.result = encoded(wire::Progress{.done = done, .waiting_for = std::move(what)})};
+  return {.result = encoded(wire::Completion{.done = done, .waiting_for = std::move(what)})};
 }
 
 const Member* Admin::named(const std::string& name) const {

@@ -17,7 +17,7 @@ struct StatusCommand {
   uint8_t version = 1;
 };
 
-// The next three change the members, and their result is an encoded Progress. Repeat one until it is done.
+// The next three change the members, and their result is an encoded Completion. Repeat one until it is done.
 
 // A storage node takes its share of the replicas. A draining one stops draining. For a member with this
 // name, the endpoint and the domain are updated.
@@ -37,7 +37,7 @@ struct RemoveCommand {
 
 using Command = std::variant<TrimCommand, StatusCommand, AddCommand, DrainCommand, RemoveCommand>;
 
-struct Progress {
+struct Completion {
   bool done = false;
   std::string waiting_for;  // For a person. Empty if done.
 };

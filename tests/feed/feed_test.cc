@@ -75,7 +75,7 @@ class FeedTest : public testing::Test, Feed::Listener {
   }
   size_t drop_updates() {
     return world.network().add_filter([](const sim::Host&, const sim::Host&, const Message& message) {
-      return message.type == wire::Update::kType ? sim::Fate::kDrop : sim::Fate::kDeliver;
+      return message.type == wire::Update::kType ? sim::Treatment::kDrop : sim::Treatment::kDeliver;
     });
   }
 

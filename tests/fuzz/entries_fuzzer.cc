@@ -26,9 +26,9 @@ std::vector<std::string> seeds() {
   Bytes rest = bytes.view();
   storage::Entry entry;
   CHECK(take_record(rest, entry.record));
-  Buffer runs;
+  Buffer streaks;
   entry.numbering =
-      storage::pack_runs({{Ordinal(0), 2, SeqNum(1), 50}, {Ordinal(2), 1, SeqNum(9), 60}}, {}, runs);
+      storage::pack_streaks({{Ordinal(0), 2, SeqNum(1), 50}, {Ordinal(2), 1, SeqNum(9), 60}}, {}, streaks);
   Buffer entries;
   for (const EntryKind kind : {EntryKind::kRecord, EntryKind::kLinkedRecord, EntryKind::kLink,
                                EntryKind::kOutcome, EntryKind::kNumbering}) {
@@ -39,14 +39,14 @@ std::vector<std::string> seeds() {
 }
 
 void run(Bytes input) {
-  std::deque<Run> runs;
+  std::deque<Streak> streaks;
   storage::Entry entry;
   for (size_t left = input.size(); take_entry(input, entry); left = input.size()) {
     Buffer again;
     append_entry(again, entry);
     CHECK(again.size() == left - input.size());
     if (entry.is_record() || entry.kind == EntryKind::kLink) use_record(entry.record);
-    if (entry.kind == EntryKind::kNumbering && !unpack_runs(entry.numbering, runs)) return;
+    if (entry.kind == EntryKind::kNumbering && !unpack_streaks(entry.numbering, streaks)) return;
   }
 }
 

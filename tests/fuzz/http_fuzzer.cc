@@ -1,4 +1,4 @@
-// The bytes of an HTTP connection, through the parser, Query and Api, to a fake engine.
+// The bytes of an HTTP connection, through the parser, QueryString and Api, to a fake engine.
 #include <sys/socket.h>
 #include <unistd.h>
 
@@ -36,7 +36,7 @@ class Gateway {
 
  private:
   static void handle(http::Api& api, const http::Request& request, const http::Respond& respond) {
-    http::Query query(request.target);
+    http::QueryString query(request.target);
     api.serve(request, query, [respond](http::Response response) {
       CHECK(nlohmann::json::accept(response.body));
       respond(std::move(response));

@@ -18,7 +18,7 @@ struct RunFile {
     seal(bytes, 0, 0);
   }
 
-  Extent add(Bytes content) {
+  Region add(Bytes content) {
     const size_t begin = bytes.size();
     bytes.append(content);
     seal(bytes, begin, kSalt + begin);
@@ -43,17 +43,17 @@ void read_block(Bytes sealed) {
 }
 
 void read_section(Run& run, Section& section) {
-  Window window;
-  if (!window.read(*run.file, section.summary_extent())) return;
-  Result<Summary> summary = run.parse_summary(section, window);
+  Mirror mirror;
+  if (!mirror.read(*run.file, section.summary_region())) return;
+  Result<Summary> summary = run.parse_summary(section, mirror);
   if (!summary) return;
   install_summary(run, section, std::move(*summary));
   (void)section.summary.tags.may_hold(tag_hash(section.info.first.tag));
   (void)section.summary.ids.may_hold(UINT64_MAX);
-  for (size_t i = 0; i < section.summary.fences.size(); ++i) {
-    const Extent block = section.block(i);
+  for (size_t i = 0; i < section.summary.signposts.size(); ++i) {
+    const Region block = section.block(i);
     CHECK(block.end() <= section.info.blocks.end());
-    if (window.read(*run.file, block) && run.check(block, window)) read_block(window.at(block));
+    if (mirror.read(*run.file, block) && run.check(block, mirror)) read_block(mirror.at(block));
   }
 }
 

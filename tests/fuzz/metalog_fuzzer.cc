@@ -16,7 +16,7 @@ void query(const State& state, const Hints& hints) {
     const Offset end = shard.ordered.length;
     const Offset from(end.value - std::min<uint64_t>(end.value, 1000));
     (void)shard.judge({shard.epoch_at(from), end});
-    (void)shard.run_of(shard.ordered.numbered);
+    (void)shard.streak_of(shard.ordered.numbered);
     (void)state.member_at(shard.primary);
     std::vector<Fingerprint> tags;
     (void)hints.list_tags(id, from, end, tags);

@@ -26,11 +26,11 @@ class Spoiler {
     for (Spoil spoil; take(input, spoil);) spoils_.emplace(std::pair(spoil.type, spoil.skip), spoil);
     cluster.network().add_filter([this](const sim::Host& from, const sim::Host& to, const Message& message) {
       if (role_of(from.address()) == Role::kClient || role_of(to.address()) == Role::kClient)
-        return sim::Fate::kDeliver;
+        return sim::Treatment::kDeliver;
       const auto [begin, end] = spoils_.equal_range({message.type, seen_[message.type]++});
       for (auto found = begin; found != end; ++found)
         deliver(found->second, from.address(), to.index(), message);
-      return sim::Fate::kDeliver;
+      return sim::Treatment::kDeliver;
     });
   }
 

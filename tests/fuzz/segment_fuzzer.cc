@@ -12,7 +12,7 @@ void scan(Bytes payloads) {
   segment.end = segment.begin() + payloads.size();
   BatchTable table;
   Layout layout;
-  parse_batches(payloads, segment.begin(), [&](const Placement& batch) {
+  parse_batches(payloads, segment.begin(), [&](const StoredBatch& batch) {
     CHECK(batch.position > segment.begin() && end_of(batch.location()) <= segment.end);
     table.add(batch);
     layout.replay(batch, segment.id);
@@ -27,7 +27,7 @@ void use_table(Bytes bytes) {
   const Segment segment{.id = 7, .end = 64 * kMiB};
   const std::optional<BatchTable> table = BatchTable::decode(bytes, segment);
   if (!table) return;
-  for (const Placement& batch : table->touching(segment.id + 1)) {
+  for (const StoredBatch& batch : table->touching(segment.id + 1)) {
     CHECK(table->from(batch.shard, batch.first).begin->position == batch.position);
   }
 }
@@ -37,7 +37,7 @@ void use_manifest(Bytes content) {
   if (!manifest) return;
   Layout layout(manifest->shards);
   for (const Segment& segment : manifest->segments) layout.lose(segment.id);
-  for (const ShardLayout& held : layout.shards()) CHECK(held.extents.empty());
+  for (const ShardLayout& held : layout.shards()) CHECK(held.shares.empty());
   take_unused(*manifest, UINT64_MAX);
 }
 

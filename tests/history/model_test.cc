@@ -184,7 +184,7 @@ class RandomCalls {
 TEST(Model, ACorrectLogIsNeverAccused) {
   for (uint64_t seed = 0; seed < 3000; ++seed) {
     RandomCalls calls(seed);
-    const Result<Verdict> verdict = check(calls.history(200));
+    const Result<CheckResult> verdict = check(calls.history(200));
     ASSERT_TRUE(verdict.ok()) << verdict.failure().message;
     ASSERT_TRUE(verdict->ok()) << "seed " << seed << "\n" << describe(*verdict);
     ASSERT_EQ(verdict->operations, 200);
@@ -221,7 +221,7 @@ TEST(Scale, DISABLED_OneStaleReadIn100MillionOperations) {
     item.assign(stored.data(), stored.size());
   }
   const auto start = std::chrono::steady_clock::now();
-  const Verdict verdict = *check(recorder.text());
+  const CheckResult verdict = *check(recorder.text());
   std::cout << describe(verdict) << recorder.text().size() << " bytes, checked in "
             << (std::chrono::steady_clock::now() - start) / 1s << " s\n";
   EXPECT_GE(verdict.operations, 100'000'000);

@@ -155,10 +155,10 @@ class Planted : public testing::TestWithParam<Story> {};
 
 TEST_P(Planted, IsCaught) {
   const Story& story = GetParam();
-  const Verdict wrong = *check(with_header(text(kStart, story.lead_up, story.wrong)));
+  const CheckResult wrong = *check(with_header(text(kStart, story.lead_up, story.wrong)));
   EXPECT_THAT(wrong.breaches, Contains(Field(&Breach::promise, story.promise))) << describe(wrong);
   EXPECT_THAT(describe(wrong), HasSubstr(std::string(story.wrong)));
-  const Verdict right = *check(with_header(text(kStart, story.lead_up, story.right)));
+  const CheckResult right = *check(with_header(text(kStart, story.lead_up, story.right)));
   EXPECT_TRUE(right.ok()) << describe(right);
 }
 

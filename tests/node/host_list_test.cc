@@ -22,7 +22,7 @@ std::vector<std::string> names_in_file(Bytes content) {
   return names;
 }
 
-Config laid_out(Bytes list, const Layout& layout = {}) {
+Config laid_out(Bytes list, const HostPlan& layout = {}) {
   Config config;
   EXPECT_TRUE(lay_out(*parse_hosts(list, "hosts"), layout, config));
   return config;

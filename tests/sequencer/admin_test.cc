@@ -101,7 +101,7 @@ TEST(Retention, IsNotFooledByALeaderThatIsElectedWithAWrongClock) {
     wrong.jump_wall_clock(error);
     rig.world.network().add_filter([&](const Host& from, const Host&, const Message& message) {
       const bool rival = message.type == raft::VoteRequest::kType && &from != &wrong;
-      return rival ? sim::Fate::kDrop : sim::Fate::kDeliver;
+      return rival ? sim::Treatment::kDrop : sim::Treatment::kDeliver;
     });
     rig.world.run_for(7ms);
     restart(rig.leader());

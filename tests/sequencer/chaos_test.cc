@@ -26,9 +26,9 @@ class Chaos {
       backups_[sequencer] = sequencer->disk().backup();
     }
     rig_.world.network().add_filter([this](const Host& from, const Host&, const Message& message) {
-      const auto reply = message.as<raft::AppendReply>();
+      const auto reply = message.as<raft::AppendEntriesReply>();
       if (reply && reply->voter && reply->durable >= rig_.highest_commit()) forgetful_.erase(from.name());
-      return sim::Fate::kDeliver;
+      return sim::Treatment::kDeliver;
     });
     rig_.load(10ms);
   }

@@ -7,7 +7,7 @@
 namespace metalog::test {
 namespace {
 
-using sim::Fate;
+using sim::Treatment;
 using testing::HasSubstr;
 
 class AnySize : public testing::TestWithParam<size_t> {};
@@ -141,7 +141,7 @@ TEST(Durability, NoVoteIsCastUntilItsTermIsSynced) {
     const auto reply = message.as<raft::VoteReply>();
     if (request && !request->pre) asked = std::min(asked, rig.world.now());
     if (reply && reply->granted && asked != kNever) granted = rig.world.now();
-    return Fate::kDeliver;
+    return Treatment::kDeliver;
   });
   rig.leader().crash();
   ASSERT_TRUE(rig.world.run_until([&] { return granted != kNever; }));
@@ -153,14 +153,14 @@ TEST(Durability, AnEarlierTermsEntriesCommitOnlyWithOneOfThisTerm) {
   Rig rig;
   rig.load();
   rig.world.run_for(50ms);
-  std::optional<raft::Append> heartbeat;
+  std::optional<raft::AppendEntries> heartbeat;
   Host* successor = nullptr;
   rig.world.network().add_filter([&](const Host& from, const Host&, const Message& message) {
-    const auto append = message.as<raft::Append>();
-    if (!append || append->term == Term(1) || append->entries.empty()) return Fate::kDeliver;
+    const auto append = message.as<raft::AppendEntries>();
+    if (!append || append->term == Term(1) || append->entries.empty()) return Treatment::kDeliver;
     heartbeat = {append->term, append->commit, append->previous, append->previous_hash};
     successor = &rig.host(from.address());
-    return Fate::kDrop;
+    return Treatment::kDrop;
   });
   rig.leader().crash();
   ASSERT_TRUE(rig.world.run_until([&] { return heartbeat.has_value(); }));
@@ -190,7 +190,7 @@ TEST(Rule4RepliesEchoTheBoot, VotesForAnEarlierBootElectNoOne) {
   rig.world.network().heal();
   rig.world.network().add_filter([&](const Host& from, const Host& to, const Message& message) {
     if (&from == &node && message.type == raft::VoteRequest::kType) request = message.as<raft::VoteRequest>();
-    return &to == &node && message.type != raft::VoteReply::kType ? Fate::kDrop : Fate::kDeliver;
+    return &to == &node && message.type != raft::VoteReply::kType ? Treatment::kDrop : Treatment::kDeliver;
   });
   ASSERT_TRUE(rig.world.run_until([&] { return request.has_value(); }));
   const auto grant_all = [&](BootId asker, uint64_t round) {
@@ -240,8 +240,8 @@ TEST(Rule5Learners, KnowingTheCommitIndexIsNotEnough) {
   restart_with(node, {});
   const size_t filter =
       rig.world.network().add_filter([&](const Host&, const Host& to, const Message& message) {
-        const auto append = message.as<raft::Append>();
-        return &to == &node && append && !append->entries.empty() ? Fate::kDrop : Fate::kDeliver;
+        const auto append = message.as<raft::AppendEntries>();
+        return &to == &node && append && !append->entries.empty() ? Treatment::kDrop : Treatment::kDeliver;
       });
   rig.world.run_for(100ms);
   EXPECT_EQ(rig.state().boot_of(node.address()), node.env().boot);
@@ -277,7 +277,7 @@ TEST(Rule5Learners, AnElectionByAllNeedsVotesCastAfterEveryBoot) {
     const auto reply = message.as<raft::VoteReply>();
     const auto request = message.as<raft::VoteRequest>();
     if (request && !request->pre) candidate = &rig.host(from.address());
-    return candidate != nullptr && reply && &from != &forgetful ? Fate::kHold : Fate::kDeliver;
+    return candidate != nullptr && reply && &from != &forgetful ? Treatment::kHold : Treatment::kDeliver;
   });
   for (Host* sequencer : rig.sequencers) restart(*sequencer);
   forgetful.disk().options = {.min_latency = 20ms, .max_latency = 20ms};
@@ -319,8 +319,8 @@ TEST(Rule6Fences, ALeaderGivesNoneUntilItHasCommittedInItsTerm) {
   bool elected = false;
   const size_t filter =
       rig.world.network().add_filter([&](const Host& from, const Host&, const Message& message) {
-        elected |= from.up() && message.type == raft::Append::kType;
-        return message.type == raft::AppendReply::kType ? Fate::kDrop : Fate::kDeliver;
+        elected |= from.up() && message.type == raft::AppendEntries::kType;
+        return message.type == raft::AppendEntriesReply::kType ? Treatment::kDrop : Treatment::kDeliver;
       });
   ASSERT_TRUE(rig.world.run_until([&] { return elected; }));
   EXPECT_FALSE(rig.gets_fence());
@@ -365,7 +365,7 @@ TEST(Rule9Compaction, ASnapshotNeedNotFitOneMessage) {
   size_t largest_bytes = 0;
   rig.world.network().add_filter([&](const Host&, const Host&, const Message& message) {
     if (message.type == raft::Snapshot::kType) largest_bytes = std::max(largest_bytes, message.body.size());
-    return Fate::kDeliver;
+    return Treatment::kDeliver;
   });
   restart_with(*rig.followers()[0], {});
   EXPECT_TRUE(rig.world.run_until([&] { return rig.all_vote(); }, 2s));

@@ -152,7 +152,7 @@ TEST(Rule7FromTheEndOfTheLog, AnEpochStartsAfterAnUncommittedCut) {
   script.hold({2, 2, 2});
   sim::Network& network = script.rig.world.network();
   const size_t filter = network.add_filter([](const Host&, const Host&, const Message& message) {
-    return message.type == raft::AppendReply::kType ? sim::Fate::kHold : sim::Fate::kDeliver;
+    return message.type == raft::AppendEntriesReply::kType ? sim::Treatment::kHold : sim::Treatment::kDeliver;
   });
   script.hold({8, 2, 8});
   script.reboot(0);

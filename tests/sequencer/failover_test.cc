@@ -70,7 +70,7 @@ TEST(SlowPrimary, IsReplacedThoughItsReportsKeepComing) {
   Loaded rig;
   Host& store = rig.primary(0);
   rig.world.network().add_filter([&](const Host&, const Host& to, const Message&) {
-    return &to == &store ? sim::Fate::kHold : sim::Fate::kDeliver;
+    return &to == &store ? sim::Treatment::kHold : sim::Treatment::kDeliver;
   });
   rig.world.run_for(200ms);
   EXPECT_EQ(rig.primaries_on(store), 0);
@@ -176,7 +176,7 @@ TEST(Rule13DoublingTimeouts, LetASlowNetworkBetweenReplicasMakeProgress) {
   rig.world.network().add_filter([&](const Host& from, const Host& to, const Message&) {
     if (std::exchange(epoch, rig.state().shard(0).epoch) != epoch) began = rig.world.now();
     const bool between = role_of(from.address()) == Role::kStorage && role_of(to.address()) == Role::kStorage;
-    return between && rig.world.now() - began < 700ms ? sim::Fate::kDrop : sim::Fate::kDeliver;
+    return between && rig.world.now() - began < 700ms ? sim::Treatment::kDrop : sim::Treatment::kDeliver;
   });
   EXPECT_TRUE(rig.orders_within(3s));
   EXPECT_EQ(rig.state().shard(0).epoch, Epoch(4));

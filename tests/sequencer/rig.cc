@@ -36,7 +36,7 @@ Rig::Rig(RigOptions options)
   };
   world.network().add_filter([this](const Host&, const Host&, const Message& message) {
     watch(message);
-    return sim::Fate::kDeliver;
+    return sim::Treatment::kDeliver;
   });
   EXPECT_TRUE(world.run_until([&] {
     return all_vote() && state().shard_count() > 0 && (options.scripted || epochs() >= options.shards);
@@ -68,7 +68,8 @@ void Rig::note_commit(MetaIndex index, uint64_t hash) {
 }
 
 void Rig::watch(const Message& message) {
-  if (const auto reply = message.as<raft::AppendReply>()) note_commit(reply->commit, reply->commit_hash);
+  if (const auto reply = message.as<raft::AppendEntriesReply>())
+    note_commit(reply->commit, reply->commit_hash);
   const auto update = message.as<wire::Update>();
   if (!update) return;
   MetaIndex index = update->first;
@@ -180,7 +181,7 @@ bool Rig::complete(const wire::Command& change, Duration limit) {
   for (const Time end = world.now() + limit; world.now() < end; world.run_for(50ms)) {
     const Answer answer = command(change);
     if (answer.error) return false;
-    if (decode<wire::Progress>(answer.result).value().done) return true;
+    if (decode<wire::Completion>(answer.result).value().done) return true;
   }
   return false;
 }

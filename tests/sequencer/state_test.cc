@@ -24,10 +24,10 @@ TEST(State, NumbersACutsRecordsShardByShard) {
   ASSERT_TRUE(add(state, entry::Cut{500, {{0, 4, 2}, {2, 3, 3}}}));
   ASSERT_TRUE(add(state, entry::Cut{400, {{0, 1, 1}, {1, 1, 0}}}));
   EXPECT_EQ(state.tail(), SeqNum(6));
-  EXPECT_EQ(state.shard(2).run_of(Ordinal(2))->first_seq, SeqNum(3));
-  EXPECT_EQ(state.shard(0).run_of(Ordinal(2))->first_seq, SeqNum(6));
-  EXPECT_EQ(state.shard(0).run_of(Ordinal(2))->time_ms, 500);
-  EXPECT_EQ(state.shard(0).run_of(Ordinal(3)), nullptr);
+  EXPECT_EQ(state.shard(2).streak_of(Ordinal(2))->first_seq, SeqNum(3));
+  EXPECT_EQ(state.shard(0).streak_of(Ordinal(2))->first_seq, SeqNum(6));
+  EXPECT_EQ(state.shard(0).streak_of(Ordinal(2))->time_ms, 500);
+  EXPECT_EQ(state.shard(0).streak_of(Ordinal(3)), nullptr);
 }
 
 TEST(State, JudgesClaimsByWhereTheirEpochEnded) {
@@ -47,14 +47,14 @@ TEST(State, JudgesClaimsByWhereTheirEpochEnded) {
   EXPECT_EQ(shard.epoch_at(Offset(5)), Epoch(3));
 }
 
-TEST(Rule9Compaction, RunsStayUntilOneStepAfterTheShardStoresTheirNumbers) {
+TEST(Rule9Compaction, StreaksStayUntilOneStepAfterTheShardStoresTheirNumbers) {
   State state = founded();
   ASSERT_TRUE(add(state, entry::Cut{1, {{0, 2, 2}}}));
   ASSERT_TRUE(add(state, entry::Cut{1, {{0, 3, 2, 2}}}));
-  EXPECT_NE(State::from_snapshot(state.snapshot())->shard(0).run_of(Ordinal(0)), nullptr);
+  EXPECT_NE(State::from_snapshot(state.snapshot())->shard(0).streak_of(Ordinal(0)), nullptr);
   ASSERT_TRUE(add(state, entry::Cut{1, {{0, 1, 0, 1}}}));
-  EXPECT_EQ(state.shard(0).run_of(Ordinal(1)), nullptr);
-  EXPECT_EQ(State::from_snapshot(state.snapshot())->shard(0).run_of(Ordinal(3))->first_seq, SeqNum(3));
+  EXPECT_EQ(state.shard(0).streak_of(Ordinal(1)), nullptr);
+  EXPECT_EQ(State::from_snapshot(state.snapshot())->shard(0).streak_of(Ordinal(3))->first_seq, SeqNum(3));
 }
 
 TEST(Rule8HashChain, AnEntryOfAnotherChainOrWithAFlippedBitChangesNothing) {
@@ -74,7 +74,7 @@ TEST(State, GoesPastTwoToTheThirtyTwo) {
   State state = founded();
   constexpr uint64_t kMany = uint64_t{5} << 32;
   ASSERT_TRUE(add(state, entry::Cut{1, {{0, kMany, kMany}, {1, 1, 1}}}));
-  EXPECT_EQ(State::from_snapshot(state.snapshot())->shard(1).run_of(Ordinal(0))->first_seq,
+  EXPECT_EQ(State::from_snapshot(state.snapshot())->shard(1).streak_of(Ordinal(0))->first_seq,
             SeqNum(kMany + 1));
 }
 

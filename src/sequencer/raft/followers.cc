@@ -42,7 +42,7 @@ bool Followers::responsive(const Follower& follower) const {
   return clock_.now() - follower.heard < kResponsiveWithin;
 }
 
-void Followers::on_reply(Address from, const AppendReply& reply) {
+void Followers::on_reply(Address from, const AppendEntriesReply& reply) {
   const auto follower = std::ranges::find(followers_, from, &Follower::address);
   if (follower == followers_.end() || reply.durable > reply.matched || reply.matched > log_.last()) return;
   // What an earlier boot held says nothing about this one's disk.
@@ -73,7 +73,7 @@ void Followers::send_to(Follower& follower) {
   if (listening && follower.sent < log_.base()) send_snapshot(follower);
 
   const MetaIndex previous = std::max(follower.sent, log_.base());
-  Append append{log_.term(), log_.commit(), previous, log_.hash_at(previous)};
+  AppendEntries append{log_.term(), log_.commit(), previous, log_.hash_at(previous)};
   // One that hasn't answered yet is most likely up to date, and a new leader's first entry is urgent.
   const bool untried = follower.heartbeat_at == Time{};
   if ((listening || untried) && follower.sent == previous) {

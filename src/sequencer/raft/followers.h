@@ -31,7 +31,7 @@ class Followers {
   void set_members(const std::vector<Address>& sequencers);
   // Replicates to one more, which counts toward nothing. It replaces the one invited before.
   void invite(Address joiner);
-  void on_reply(Address from, const AppendReply& reply);
+  void on_reply(Address from, const AppendEntriesReply& reply);
   // Returns when to call it again.
   Time send();
 

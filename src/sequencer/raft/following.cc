@@ -27,7 +27,7 @@ bool Raft::heed(Address from, Term term) {
   return true;
 }
 
-void Raft::on_append(Address from, const Append& append) {
+void Raft::on_append(Address from, const AppendEntries& append) {
   if (!heed(from, append.term)) return;
   if (append.previous > log_.last()) {
     resend_after_ = log_.last();
@@ -88,7 +88,7 @@ void Raft::on_resign(Address from, const Resign& resign) {
   }
 }
 
-AppendReply Raft::append_reply() const {
+AppendEntriesReply Raft::append_reply() const {
   return {.term = log_.term(),
           .boot = env_.boot,
           .voter = voter_,
@@ -102,7 +102,7 @@ AppendReply Raft::append_reply() const {
 
 void Raft::acknowledge() {
   if (!following_) return;
-  const AppendReply reply = append_reply();
+  const AppendEntriesReply reply = append_reply();
   if (!owes_reply_ && !resend_after_ && reply.durable == acknowledged_) return;
   env_.send(leader_, reply);
   owes_reply_ = false;

@@ -46,7 +46,7 @@ void Raft::step_office() {
   }
 }
 
-void Raft::on_append_reply(Address from, const AppendReply& reply) {
+void Raft::on_append_reply(Address from, const AppendEntriesReply& reply) {
   enter_term(reply.term);
   if (!leading() || reply.term != log_.term() || followers().find(from) == nullptr) return;
   if (reply.commit > log_.last() ||

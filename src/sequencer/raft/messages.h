@@ -27,7 +27,7 @@ struct VoteReply {
 };
 
 // With no entries it is a heartbeat.
-struct Append {
+struct AppendEntries {
   static constexpr uint8_t kType = 114;
   Term term;
   MetaIndex commit;
@@ -46,7 +46,7 @@ struct Snapshot {
 };
 
 // Answers both. It is absolute, so it may be lost, repeated or late.
-struct AppendReply {
+struct AppendEntriesReply {
   static constexpr uint8_t kType = 116;
   Term term;
   BootId boot{};
@@ -55,7 +55,7 @@ struct AppendReply {
   MetaIndex durable;  // and this much of that is synced.
   MetaIndex commit;
   uint64_t commit_hash = 0;
-  std::optional<MetaIndex> resend_after;  // An Append didn't fit.
+  std::optional<MetaIndex> resend_after;  // An AppendEntries didn't fit.
   uint64_t wall_clock_ms = 0;
 };
 

@@ -16,9 +16,9 @@ Raft::Raft(Env& env, const AwakeClock& clock, Log& log, Setup setup)
 
 bool Raft::receive(Address from, const Message& message) {
   if (role_of(from) != Role::kSequencer || from == env_.self) return false;
-  if (const auto append = message.as<Append>()) {
+  if (const auto append = message.as<AppendEntries>()) {
     on_append(from, *append);
-  } else if (const auto reply = message.as<AppendReply>()) {
+  } else if (const auto reply = message.as<AppendEntriesReply>()) {
     on_append_reply(from, *reply);
   } else if (const auto request = message.as<VoteRequest>()) {
     on_vote_request(from, *request);

@@ -75,11 +75,11 @@ class Raft {
 
   // following.cc
   bool heed(Address from, Term term);
-  void on_append(Address from, const Append& append);
+  void on_append(Address from, const AppendEntries& append);
   void on_snapshot(Address from, const Snapshot& snapshot);
   void on_resign(Address from, const Resign& resign);
   void acknowledge();
-  AppendReply append_reply() const;
+  AppendEntriesReply append_reply() const;
 
   // election.cc
   Duration patience(Duration base) const;
@@ -96,7 +96,7 @@ class Raft {
   // leading.cc
   void take_office(const std::vector<entry::Boot>& elected_by_all);
   void step_office();
-  void on_append_reply(Address from, const AppendReply& reply);
+  void on_append_reply(Address from, const AppendEntriesReply& reply);
   void step_down(Address successor);
 
   Env& env_;

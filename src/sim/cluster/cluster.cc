@@ -176,10 +176,10 @@ std::string SimCluster::unsettled_shard(ShardId id) {
   return "";
 }
 
-size_t SimCluster::filter(Match match, Fate fate) {
+size_t SimCluster::filter(Match match, Treatment treatment) {
   return network().add_filter(
-      [match = std::move(match), fate](const Host& from, const Host& to, const Message& message) {
-        return match(from, to, message) ? fate : Fate::kDeliver;
+      [match = std::move(match), treatment](const Host& from, const Host& to, const Message& message) {
+        return match(from, to, message) ? treatment : Treatment::kDeliver;
       });
 }
 

@@ -85,9 +85,9 @@ class SimCluster {
   std::string unsettled();
 
   // These return a handle for Network::remove_filter.
-  size_t filter(Match match, Fate fate);
-  size_t drop(Match match) { return filter(std::move(match), Fate::kDrop); }
-  size_t hold(Match match) { return filter(std::move(match), Fate::kHold); }
+  size_t filter(Match match, Treatment treatment);
+  size_t drop(Match match) { return filter(std::move(match), Treatment::kDrop); }
+  size_t hold(Match match) { return filter(std::move(match), Treatment::kHold); }
   void power_cycle_all();
 
   // Ends the calls in flight, and returns the breaches in the history and the problems. Empty if none.

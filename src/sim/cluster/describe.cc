@@ -98,8 +98,9 @@ std::string describe_message(const World& world, const Message& message) {
       printer.print_as_one_of<ShardAppend, ShardAppendReply, Fetch, FetchReply>(message) ||
       printer.print_as_one_of<Replicate, Pull, Pulled, PullMarkers, PulledMarkers>(message) ||
       printer.print_as_one_of<AddLink, LinkAdded, AskFate, TellFate>(message) ||
-      printer.print_as_one_of<raft::VoteRequest, raft::VoteReply, raft::Append, raft::Snapshot>(message) ||
-      printer.print_as_one_of<raft::AppendReply, raft::Resign>(message) ||
+      printer.print_as_one_of<raft::VoteRequest, raft::VoteReply, raft::AppendEntries, raft::Snapshot>(
+          message) ||
+      printer.print_as_one_of<raft::AppendEntriesReply, raft::Resign>(message) ||
       printer.print_as_one_of<Subscribe, CatchUp, Update, SnapshotPiece, HintsUp, HintsDown>(message) ||
       printer.print_as_one_of<FenceRequest, FenceReply, RelayLoad, Report, AdminRequest, AdminReply>(message);
   return known ? printer.result() : text("type ", int{message.type}, ", ", message.body.size(), " bytes");

@@ -11,7 +11,7 @@ Watcher::Watcher(World& world, Evidence& evidence) : world_(world), evidence_(ev
   world.network().add_filter([this](const Host& from, const Host& to, const Message& message) {
     if (role_of(from.address()) != Role::kClient && role_of(to.address()) != Role::kClient)
       see(from, message);
-    return Fate::kDeliver;
+    return Treatment::kDeliver;
   });
 }
 
@@ -45,7 +45,7 @@ void Watcher::see(const Host& from, const Message& message) {
   if (const auto update = message.as<wire::Update>()) return see(from, *update);
   if (const auto piece = message.as<wire::SnapshotPiece>()) return see(*piece);
   if (const auto vote = message.as<raft::VoteReply>()) return see(*vote);
-  if (const auto append = message.as<raft::Append>()) return see(from, *append);
+  if (const auto append = message.as<raft::AppendEntries>()) return see(from, *append);
   if (role_of(from.address()) != Role::kStorage) return;
   if (const auto report = message.as<wire::Report>()) return see(from, *report);
   if (const auto replicate = message.as<storage::Replicate>()) return see(from, replicate->batch);
@@ -106,7 +106,7 @@ void Watcher::see(const raft::VoteReply& vote) {
 }
 
 // An election by all admits its voters even if the winner's first entry is replaced before it commits.
-void Watcher::see(const Host& from, const raft::Append& append) {
+void Watcher::see(const Host& from, const raft::AppendEntries& append) {
   for (const Bytes bytes : append.entries) {
     const std::optional<Entry> decoded = is_cut(bytes) ? std::nullopt : decode_entry(bytes);
     const auto* start = decoded ? std::get_if<entry::TermStart>(&*decoded) : nullptr;

@@ -45,7 +45,7 @@ class Watcher {
   void see(const Host& from, const wire::Report& report);
   void see(const Host& from, const Batch& batch);
   void see(const raft::VoteReply& vote);
-  void see(const Host& from, const raft::Append& append);
+  void see(const Host& from, const raft::AppendEntries& append);
   void apply_in_order();
   void apply(Bytes entry);
   void check_cut_was_durable(ShardId shard);

@@ -129,7 +129,7 @@ void Faults::haunt_next_boot() {
   const std::vector<Host*> others = loops_except(cluster_, &node);
   const Match match =
       random_.chance(0.5) ? Match{.from = node.loops, .to = others} : Match{.from = others, .to = node.loops};
-  const size_t filter = cluster_.filter(match, random_.chance(0.5) ? Fate::kHold : Fate::kEcho);
+  const size_t filter = cluster_.filter(match, random_.chance(0.5) ? Treatment::kHold : Treatment::kEcho);
   after(any_scale(random_, 1ms, 200ms), [this, &node, filter] {
     cluster_.network().remove_filter(filter);
     node.power_loss();
@@ -150,7 +150,7 @@ void Faults::make_types_flaky() {
   cluster_.world().trace("FAULT", match.types.size(), " types of message become flaky");
   const size_t filter =
       cluster_.network().add_filter([this, match](const Host& from, const Host& to, const Message& message) {
-        return match(from, to, message) && random_.chance(0.5) ? Fate::kDrop : Fate::kDeliver;
+        return match(from, to, message) && random_.chance(0.5) ? Treatment::kDrop : Treatment::kDeliver;
       });
   after(any_scale(random_, longest_ / 8, 2 * longest_),
         [this, filter] { cluster_.network().remove_filter(filter); });

@@ -49,7 +49,7 @@ void Operator::send() {
 
 void Operator::on_answer(const Answer& answer) {
   const bool status = std::holds_alternative<wire::StatusCommand>(plan_.front());
-  const auto progress = decode<wire::Progress>(answer.text);
+  const auto progress = decode<wire::Completion>(answer.text);
   waiting_for_ = answer.ok() && progress ? progress->waiting_for : answer.text;
   if (answer.ok() &&
       !(status ? decode<wire::ClusterStatus>(answer.text).has_value() : progress.has_value())) {

@@ -33,7 +33,7 @@ void Network::isolate(const std::vector<Host*>& side) {
 }
 
 void Network::heal() {
-  for (auto& [key, link] : links_) link.blocked = false;
+  for (auto& [key, path] : paths_) path.blocked = false;
 }
 
 size_t Network::add_filter(Filter filter) {
@@ -51,11 +51,11 @@ void Network::detach(Host& host) {
   for (Host* peer : world_.hosts()) {
     bool connected = false;
     for (const uint64_t way : {key(host, *peer), key(*peer, host)}) {
-      const auto found = links_.find(way);
-      if (found == links_.end()) continue;
-      Link& link = found->second;
-      connected = connected || (!link.blocked && (link.heard || link.untaken_bytes > 0));
-      link = {.blocked = link.blocked, .connection = link.connection + 1, .last_arrival = link.last_arrival};
+      const auto found = paths_.find(way);
+      if (found == paths_.end()) continue;
+      Path& path = found->second;
+      connected = connected || (!path.blocked && (path.heard || path.untaken_bytes > 0));
+      path = {.blocked = path.blocked, .connection = path.connection + 1, .last_arrival = path.last_arrival};
     }
     // A client runs on its engine's machine.
     if (connected && (host.powered() || is_client(peer->address()))) hint_lost(*peer, host.address());
@@ -72,26 +72,27 @@ void Network::hint_lost(Host& host, Address peer) {
 size_t Network::backlog_bytes(const Host& from, Address to) const {
   const auto host = hosts_.find(to);
   if (host == hosts_.end()) return 0;
-  const auto found = links_.find(key(from, *host->second));
-  if (found == links_.end()) return 0;
+  const auto found = paths_.find(key(from, *host->second));
+  if (found == paths_.end()) return 0;
   return found->second.untaken_bytes - std::min(found->second.untaken_bytes, options.socket_bytes);
 }
 
 Packet Network::packet(Host& from, Host& to, Address to_address, Bytes bytes) {
   return {
-      &from, &to, from.address(), to_address, from.boots(), link(from, to).connection, std::string(bytes)};
+      &from, &to, from.address(), to_address, from.boots(), path(from, to).connection, std::string(bytes)};
 }
 
-Fate Network::judge(const Host& from, const Host& to, const Message& message) {
+Treatment Network::judge(const Host& from, const Host& to, const Message& message) {
   bool echo = false;
   for (const auto& [handle, filter] : filters_) {
-    const Fate fate = filter(from, to, message);
-    echo = echo || fate == Fate::kEcho;
-    if (fate == Fate::kDeliver || fate == Fate::kEcho) continue;
-    world_.trace_message(from, to, message, fate == Fate::kDrop ? "misses, from" : "will get, from");
-    return fate;
+    const Treatment treatment = filter(from, to, message);
+    echo = echo || treatment == Treatment::kEcho;
+    if (treatment == Treatment::kDeliver || treatment == Treatment::kEcho) continue;
+    world_.trace_message(from, to, message,
+                         treatment == Treatment::kDrop ? "misses, from" : "will get, from");
+    return treatment;
   }
-  return echo ? Fate::kEcho : Fate::kDeliver;
+  return echo ? Treatment::kEcho : Treatment::kDeliver;
 }
 
 void Network::send(Host& from, Address to_address, Bytes stream) {
@@ -100,7 +101,7 @@ void Network::send(Host& from, Address to_address, Bytes stream) {
   if (found == hosts_.end()) return hint_lost(from, to_address);
   Host& to = *found->second;
   const bool reliable = is_client(from.address()) || is_client(to_address) || &from == &to;
-  if (options.needs_introductions && !reliable && !from.introduced_to(to_address) && !link(to, from).heard) {
+  if (options.needs_introductions && !reliable && !from.introduced_to(to_address) && !path(to, from).heard) {
     return world_.trace(from.name(), "has no connection to ", to.name());
   }
 
@@ -109,7 +110,7 @@ void Network::send(Host& from, Address to_address, Bytes stream) {
   ++traffic.packets;
   traffic.bytes += stream.size();
   const bool cut =
-      link(from, to).blocked || (!reliable && backlog_bytes(from, to_address) > options.max_backlog_bytes);
+      path(from, to).blocked || (!reliable && backlog_bytes(from, to_address) > options.max_backlog_bytes);
   const double trouble = reliable ? 0 : options.loss + options.duplication + options.lateness;
   Packet together = packet(from, to, to_address, {});
   together.bytes.reserve(stream.size());
@@ -119,10 +120,10 @@ void Network::send(Host& from, Address to_address, Bytes stream) {
     CHECK(take_message(rest, message) == Framing::kWhole);
     const Bytes whole = before.substr(0, before.size() - rest.size());
     ++traffic.messages;
-    const Fate fate = judge(from, to, message);
-    if ((fate == Fate::kHold || fate == Fate::kEcho) && !cut)
+    const Treatment treatment = judge(from, to, message);
+    if ((treatment == Treatment::kHold || treatment == Treatment::kEcho) && !cut)
       held_.push_back(packet(from, to, to_address, whole));
-    if (fate == Fate::kDrop || fate == Fate::kHold || cut) continue;
+    if (treatment == Treatment::kDrop || treatment == Treatment::kHold || cut) continue;
     if (!reliable && options.garbling > 0 && random_.chance(options.garbling))
       garble(packet(from, to, to_address, whole));
     if (trouble > 0 && random_.chance(trouble)) {
@@ -165,7 +166,7 @@ void Network::garble(Packet packet) {
 }
 
 void Network::launch(Packet packet, bool late) {
-  Link& way = link(*packet.from, *packet.to);
+  Path& way = path(*packet.from, *packet.to);
   if (packet.connection == way.connection) way.untaken_bytes += packet.bytes.size();
   Time arrival = world_.now() + random_.between(options.min_delay, options.max_delay);
   if (late) {
@@ -180,7 +181,7 @@ void Network::launch(Packet packet, bool late) {
 void Network::arrive(Packet& packet) {
   Host& to = *packet.to;
   if (to.up() && to.address() == packet.to_address) return to.arrive(std::move(packet));
-  Link& way = link(*packet.from, to);
+  Path& way = path(*packet.from, to);
   if (packet.connection == way.connection) way.untaken_bytes -= packet.bytes.size();
   if (packet.from->boots() == packet.from_boot && (to.powered() || is_client(packet.from_address))) {
     hint_lost(*packet.from, packet.to_address);
@@ -188,7 +189,7 @@ void Network::arrive(Packet& packet) {
 }
 
 bool Network::take(const Packet& packet) {
-  Link& way = link(*packet.from, *packet.to);
+  Path& way = path(*packet.from, *packet.to);
   if (packet.connection != way.connection)
     return !is_client(packet.from_address) && !is_client(packet.to_address);
   const bool congested = way.untaken_bytes > options.socket_bytes;

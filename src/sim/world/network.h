@@ -50,14 +50,14 @@ struct Packet {
   std::string bytes;
 };
 
-enum class Fate {
+enum class Treatment {
   kDeliver,
   kDrop,
   kHold,
   kEcho,  // Delivers it, and holds a copy.
 };
 // Sees each message as it is sent. It must not change the world, but may schedule that.
-using Filter = std::function<Fate(const Host& from, const Host& to, const Message& message)>;
+using Filter = std::function<Treatment(const Host& from, const Host& to, const Message& message)>;
 
 struct Traffic {
   uint64_t packets = 0;  // Writes to a socket.
@@ -70,8 +70,8 @@ class Network {
   explicit Network(World& world);
 
   // One way: drops what `from` sends to `to` from now on.
-  void block(const Host& from, const Host& to) { link(from, to).blocked = true; }
-  void unblock(const Host& from, const Host& to) { link(from, to).blocked = false; }
+  void block(const Host& from, const Host& to) { path(from, to).blocked = true; }
+  void unblock(const Host& from, const Host& to) { path(from, to).blocked = false; }
   // Both ways, between each of `side` and each of `other_side`.
   void partition(const std::vector<Host*>& side, const std::vector<Host*>& other_side);
   // Cuts these hosts off from all others but clients.
@@ -101,7 +101,7 @@ class Network {
   NetworkOptions options;
 
  private:
-  struct Link {
+  struct Path {
     bool blocked = false;
     bool heard = false;       // The receiver has had a packet over it.
     uint64_t connection = 0;  // Rises when either end goes down.
@@ -110,9 +110,9 @@ class Network {
   };
 
   static uint64_t key(const Host& from, const Host& to);
-  Link& link(const Host& from, const Host& to) { return links_[key(from, to)]; }
+  Path& path(const Host& from, const Host& to) { return paths_[key(from, to)]; }
   Packet packet(Host& from, Host& to, Address to_address, Bytes bytes);
-  Fate judge(const Host& from, const Host& to, const Message& message);
+  Treatment judge(const Host& from, const Host& to, const Message& message);
   void disturb(Packet packet);
   void garble(Packet packet);
   void launch(Packet packet, bool late);
@@ -122,7 +122,7 @@ class Network {
   World& world_;
   Random random_;
   boost::unordered_flat_map<Address, Host*> hosts_;
-  boost::unordered_flat_map<uint64_t, Link> links_;
+  boost::unordered_flat_map<uint64_t, Path> paths_;
   std::map<size_t, Filter> filters_;
   size_t filters_added_ = 0;
   std::vector<Packet> held_;

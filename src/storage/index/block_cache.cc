@@ -19,8 +19,8 @@ bool BlockCache::summary(Run& run, Section& section) {
   if (section.loaded()) return true;
   if (section.loading || !may_load()) return false;
   section.loading = true;
-  start_read(run, section.summary_extent(), [&run, &section](const Window& window) -> Status {
-    Result<Summary> summary = run.parse_summary(section, window);
+  start_read(run, section.summary_region(), [&run, &section](const Mirror& mirror) -> Status {
+    Result<Summary> summary = run.parse_summary(section, mirror);
     if (!summary) return summary.failure();
     install_summary(run, section, std::move(*summary));
     return {};
@@ -29,8 +29,8 @@ bool BlockCache::summary(Run& run, Section& section) {
 }
 
 const std::string* BlockCache::block(Run& run, const Section& section, size_t index) {
-  const Extent extent = section.block(index);
-  const Key key{run.info.number, extent.offset};
+  const Region region = section.block(index);
+  const Key key{run.info.number, region.offset};
   if (const auto found = blocks_.find(key); found != blocks_.end()) {
     Block& block = *found->second;
     if (block.bytes.empty()) return nullptr;
@@ -40,7 +40,7 @@ const std::string* BlockCache::block(Run& run, const Section& section, size_t in
   }
   if (may_load()) {
     blocks_.emplace(key, loading_.insert(loading_.end(), Block{key}));
-    size_bytes_ += extent.size_bytes;
+    size_bytes_ += region.size_bytes;
     gather(run, section, index);
   }
   return nullptr;
@@ -59,31 +59,31 @@ void BlockCache::gather(Run& run, const Section& section, size_t index) {
 
 void BlockCache::start_gathered() {
   if (gathered_.run == nullptr) return;
-  const Stretch stretch = std::exchange(gathered_, {});
-  const uint64_t offset = stretch.section->block(stretch.begin).offset;
-  start_read(*stretch.run, {offset, stretch.section->block(stretch.end - 1).end() - offset},
-             [this, stretch](const Window& window) { return install(stretch, window); });
+  const Neighbours neighbours = std::exchange(gathered_, {});
+  const uint64_t offset = neighbours.section->block(neighbours.begin).offset;
+  start_read(*neighbours.run, {offset, neighbours.section->block(neighbours.end - 1).end() - offset},
+             [this, neighbours](const Mirror& mirror) { return install(neighbours, mirror); });
 }
 
-void BlockCache::start_read(Run& run, Extent extent, std::function<Status(const Window&)> use) {
-  auto window = std::make_shared<Window>();
-  window->cover(extent);
+void BlockCache::start_read(Run& run, Region region, std::function<Status(const Mirror&)> use) {
+  auto mirror = std::make_shared<Mirror>();
+  mirror->cover(region);
   ++reads_in_flight_;
-  run.file->start_read(window->offset(), window->memory(),
-                       [this, window, held = run.shared_from_this(), use = std::move(use)](Status status) {
+  run.file->start_read(mirror->offset(), mirror->memory(),
+                       [this, mirror, held = run.shared_from_this(), use = std::move(use)](Status status) {
                          --reads_in_flight_;
                          ++loads_finished_;
-                         if (status) status = use(*window);
+                         if (status) status = use(*mirror);
                          if (!status) on_damage_(status.failure());
                        });
 }
 
-Status BlockCache::install(const Stretch& stretch, const Window& window) {
-  for (size_t index = stretch.begin; index < stretch.end; ++index) {
-    const Extent extent = stretch.section->block(index);
-    if (Status status = stretch.run->check(extent, window); !status) return status;
-    const auto block = blocks_.at({stretch.run->info.number, extent.offset});
-    block->bytes = window.at(extent);
+Status BlockCache::install(const Neighbours& neighbours, const Mirror& mirror) {
+  for (size_t index = neighbours.begin; index < neighbours.end; ++index) {
+    const Region region = neighbours.section->block(index);
+    if (Status status = neighbours.run->check(region, mirror); !status) return status;
+    const auto block = blocks_.at({neighbours.run->info.number, region.offset});
+    block->bytes = mirror.at(region);
     block->round = round_;
     loaded_.splice(loaded_.end(), loading_, block);
   }

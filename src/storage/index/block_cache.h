@@ -39,7 +39,7 @@ class BlockCache {
     std::string bytes;  // Empty while it is loading.
   };
   // Neighbouring blocks of one section, for one read.
-  struct Stretch {
+  struct Neighbours {
     Run* run = nullptr;
     const Section* section = nullptr;
     size_t begin = 0;
@@ -49,8 +49,8 @@ class BlockCache {
   bool may_load() const;
   void gather(Run& run, const Section& section, size_t index);
   void start_gathered();
-  void start_read(Run& run, Extent extent, std::function<Status(const Window&)> use);
-  Status install(const Stretch& stretch, const Window& window);
+  void start_read(Run& run, Region region, std::function<Status(const Mirror&)> use);
+  Status install(const Neighbours& neighbours, const Mirror& mirror);
 
   const size_t capacity_bytes_;
   const std::function<void(const Failure&)> on_damage_;
@@ -58,7 +58,7 @@ class BlockCache {
   std::list<Block> loading_;
   boost::unordered_flat_map<Key, std::list<Block>::iterator> blocks_;
   size_t size_bytes_ = 0;  // With those that are loading.
-  Stretch gathered_;
+  Neighbours gathered_;
   bool admitted_ = false;
   size_t reads_in_flight_ = 0;
   uint64_t loads_finished_ = 0;

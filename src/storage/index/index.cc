@@ -70,11 +70,11 @@ class FileIndex final : public Index {
   }
 
   void prefetch(ShardId id, const TagKey& tag) const override {
-    if (known(id)) prefetcher_.hint_tag(shards_[id].space, tag);
+    if (known(id)) prefetcher_.wish_tag(shards_[id].space, tag);
   }
 
   void prefetch(ShardId id, const TagKey& tag, const PostingRange& range) const override {
-    if (known(id)) prefetcher_.hint_range(shards_[id].space, tag, range);
+    if (known(id)) prefetcher_.wish_range(shards_[id].space, tag, range);
   }
 
   void on_upcoming(std::function<void(Location)> upcoming) override {

@@ -67,10 +67,10 @@ class Index {
   // `before`, if it has one. Advances `cursor`, or resets it after the last page. A page may be empty.
   virtual Lookup markers(ShardId shard, SeqNum before, std::optional<TagKey>& cursor,
                          std::vector<Marker>& found) = 0;
-  // Hints that `add` or `find_id`, and that `find`, will follow shortly. They pay when given in batches.
+  // Announces that `add` or `find_id`, and that `find`, will follow shortly. They pay when given in batches.
   virtual void prefetch(ShardId shard, const TagKey& tag) const = 0;
   virtual void prefetch(ShardId shard, const TagKey& tag, const PostingRange& range) const = 0;
-  // Before a hinted `find`, this is told of the records that the hints probably lead to.
+  // Before an announced `find`, this is told of the records that it will probably lead to.
   virtual void on_upcoming(std::function<void(Location)> upcoming) = 0;
   virtual uint64_t loads_finished() const = 0;
 

@@ -36,15 +36,15 @@ bool PartScanner::next_block() {
   if (!*status_ || section_ == part_->sections.size()) return false;
   const Run& run = *part_->run;
   const Section& section = part_->sections[section_];
-  if (block_ == 0 && !window_.read(*run.file, section.info.blocks)) {
+  if (block_ == 0 && !mirror_.read(*run.file, section.info.blocks)) {
     *status_ = run.damaged(section.info.blocks);
     return false;
   }
-  const Extent extent = section.block(block_);
-  *status_ = run.check(extent, window_);
+  const Region region = section.block(block_);
+  *status_ = run.check(region, mirror_);
   if (!*status_) return false;
-  reader_ = BlockReader(window_.at(extent));
-  if (++block_ == section.summary.fences.size()) {
+  reader_ = BlockReader(mirror_.at(region));
+  if (++block_ == section.summary.signposts.size()) {
     ++section_;
     block_ = 0;
   }

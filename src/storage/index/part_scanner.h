@@ -33,7 +33,7 @@ class PartScanner {
 
   const Part* part_;
   Status* status_;
-  Window window_;
+  Mirror mirror_;
   size_t section_ = 0;
   size_t block_ = 0;
   BlockReader reader_;

@@ -22,8 +22,8 @@ class Stretches {
 };
 
 size_t blocks_upto(const Section& section, const Place& place) {
-  const std::vector<Fence>& fences = section.summary.fences;
-  return std::ranges::upper_bound(fences, place, {}, &Fence::first) - fences.begin();
+  const std::vector<Signpost>& signposts = section.summary.signposts;
+  return std::ranges::upper_bound(signposts, place, {}, &Signpost::first) - signposts.begin();
 }
 
 template <class Use>
@@ -75,7 +75,7 @@ bool PartSearch::find(Part& part, const TagKey& tag, const PostingRange& range, 
     if (const std::string* block = cache_.block(*part.run, section, index)) {
       take_range(*block, tag, range, found);
     } else {
-      awaited += awaited == 0 ? 1 : section.summary.fences[index].postings;
+      awaited += awaited == 0 ? 1 : section.summary.signposts[index].postings;
     }
     return found.size() - begin + awaited < range.limit;
   };
@@ -88,7 +88,7 @@ bool PartSearch::find(Part& part, const TagKey& tag, const PostingRange& range, 
 bool PartSearch::find_id(Part& part, const TagKey& tag, uint32_t id_hash, std::vector<Posting>& found) {
   const uint64_t hash = tag_hash(tag);
   const uint64_t request = request_hash(hash, id_hash);
-  // Nearly every search ends here, before it has touched a fence.
+  // Nearly every search ends here, before it has touched a signpost.
   const Place low = Place::of_id(tag, id_hash, false);
   const Place high = Place::of_id(tag, id_hash, true);
   const size_t sections = part.sections_upto(high);
@@ -125,7 +125,7 @@ bool PartSearch::limit_page(Part& part, const TagKey& from, std::optional<TagKey
   return for_blocks(part, Place::start_of(from), kEndOfPart, false,
                     [&](const Section& section, size_t index) {
                       if (blocks++ < kPageBlocks) return true;
-                      const TagKey& tag = section.summary.fences[index].first.tag;
+                      const TagKey& tag = section.summary.signposts[index].first.tag;
                       if (!end || tag < *end) end = tag;
                       return false;
                     });

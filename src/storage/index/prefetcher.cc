@@ -4,36 +4,36 @@ namespace metalog::tag_index {
 namespace {
 
 // More would leave the processor's cache before they were used.
-constexpr size_t kMaxHints = 2048;
+constexpr size_t kMaxWishes = 2048;
 
 }  // namespace
 
-void Prefetcher::save(std::vector<Hint>& hints, const Hint& hint) {
-  if (hints.size() == kMaxHints) return;
-  hints.push_back(hint);
-  recent_.active().prefetch_slot(hint.space, hint.tag);
+void Prefetcher::save(std::vector<Wish>& wishes, const Wish& wish) {
+  if (wishes.size() == kMaxWishes) return;
+  wishes.push_back(wish);
+  recent_.active().prefetch_slot(wish.space, wish.tag);
 }
 
-// Goes from the newest table to the oldest, with the hints that no entry has settled yet.
+// Goes from the newest table to the oldest, with the wishes that no entry has settled yet.
 template <class Settles>
-void Prefetcher::fetch_entries(std::vector<Hint>& hints, Settles settles) {
+void Prefetcher::fetch_entries(std::vector<Wish>& wishes, Settles settles) {
   for (const Recent::Held& held : recent_.tables()) {
     const Table& table = *held.table;
     if (&table != &recent_.active()) {
-      std::erase_if(hints, [&](const Hint& hint) { return table.max_seq() <= hint.range.after; });
-      for (const Hint& hint : hints) table.prefetch_slot(hint.space, hint.tag);
+      std::erase_if(wishes, [&](const Wish& wish) { return table.max_seq() <= wish.range.after; });
+      for (const Wish& wish : wishes) table.prefetch_slot(wish.space, wish.tag);
     }
-    for (const Hint& hint : hints) table.prefetch_entry(hint.space, hint.tag);
-    std::erase_if(hints, [&](const Hint& hint) {
-      const Table::Entry* entry = table.find(hint.space, hint.tag);
-      return entry != nullptr && (settles(table, *entry, hint.range) || entry->born_here);
+    for (const Wish& wish : wishes) table.prefetch_entry(wish.space, wish.tag);
+    std::erase_if(wishes, [&](const Wish& wish) {
+      const Table::Entry* entry = table.find(wish.space, wish.tag);
+      return entry != nullptr && (settles(table, *entry, wish.range) || entry->born_here);
     });
   }
-  hints.clear();
+  wishes.clear();
 }
 
 void Prefetcher::fetch_for_adds() {
-  for (const Hint& hint : tags_) recent_.active().prefetch_entry(hint.space, hint.tag);
+  for (const Wish& wish : tags_) recent_.active().prefetch_entry(wish.space, wish.tag);
   tags_.clear();
 }
 

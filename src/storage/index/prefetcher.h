@@ -1,5 +1,5 @@
-// Turns hints into prefetches. A lookup in a table is a chain of cache misses: slot, entry, and one posting
-// after another. So the hints are saved up, and then each link is fetched for all of them at once.
+// Turns wishes into prefetches. A lookup in a table is a chain of cache misses: slot, entry, and one posting
+// after another. So the wishes are saved up, and then each link is fetched for all of them at once.
 #pragma once
 
 #include "storage/index/recent.h"
@@ -10,14 +10,14 @@ class Prefetcher {
  public:
   explicit Prefetcher(const Recent& recent) : recent_(recent) {}
 
-  void hint_tag(Space space, const TagKey& tag) { save(tags_, {space, tag}); }
-  void hint_range(Space space, const TagKey& tag, const PostingRange& range) {
+  void wish_tag(Space space, const TagKey& tag) { save(tags_, {space, tag}); }
+  void wish_range(Space space, const TagKey& tag, const PostingRange& range) {
     save(ranges_, {space, tag, range});
   }
 
   void on_upcoming(std::function<void(Location)> upcoming) { upcoming_ = std::move(upcoming); }
 
-  // Each uses up the hints of its kind.
+  // Each uses up the wishes of its kind.
   void before_add() {
     if (!tags_.empty()) fetch_for_adds();
   }
@@ -29,7 +29,7 @@ class Prefetcher {
   }
 
  private:
-  struct Hint {
+  struct Wish {
     Space space;
     TagKey tag;
     PostingRange range;
@@ -41,16 +41,16 @@ class Prefetcher {
     bool only_one;
   };
 
-  void save(std::vector<Hint>& hints, const Hint& hint);
+  void save(std::vector<Wish>& wishes, const Wish& wish);
   template <class Settles>
-  void fetch_entries(std::vector<Hint>& hints, Settles settles);
+  void fetch_entries(std::vector<Wish>& wishes, Settles settles);
   void fetch_for_adds();
   void fetch_for_ids();
   void fetch_for_ranges();
 
   const Recent& recent_;
-  std::vector<Hint> tags_;
-  std::vector<Hint> ranges_;
+  std::vector<Wish> tags_;
+  std::vector<Wish> ranges_;
   std::vector<Walk> walks_;
   std::function<void(Location)> upcoming_ = [](Location) {};
 };

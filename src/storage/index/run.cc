@@ -12,7 +12,7 @@ namespace {
 constexpr uint32_t kRunMagic = 0x52494c4d;  // "MLIR"
 
 struct StoredSummary {
-  std::vector<Fence> fences;
+  std::vector<Signpost> signposts;
   Bytes tags;
   Bytes ids;
 };
@@ -25,11 +25,11 @@ std::optional<T> decode_sealed(Bytes sealed, uint64_t seed) {
 
 Status check_header(const Run& run, ClusterId cluster) {
   const FileFormat expected = run_format(cluster);
-  const Extent extent{0, encoded_size(expected) + kChecksumBytes};
-  Window window;
-  if (Status status = window.read(*run.file, extent); !status) return status;
-  const auto format = decode_sealed<FileFormat>(window.at(extent), 0);
-  if (!format || format->magic != expected.magic) return run.damaged(extent);
+  const Region region{0, encoded_size(expected) + kChecksumBytes};
+  Mirror mirror;
+  if (Status status = mirror.read(*run.file, region); !status) return status;
+  const auto format = decode_sealed<FileFormat>(mirror.at(region), 0);
+  if (!format || format->magic != expected.magic) return run.damaged(region);
   const std::string name = run_name(run.info.number);
   if (format->cluster != cluster) return Failure{text(name, " belongs to another cluster"), EPROTO};
   if (format->version != expected.version) {
@@ -48,12 +48,12 @@ bool lies_before(const PartInfo& part, uint64_t end) {
 }  // namespace
 
 size_t Summary::memory_bytes() const {
-  return sizeof(Section) + tags.bytes().size() + ids.bytes().size() + fences.size() * sizeof(Fence);
+  return sizeof(Section) + tags.bytes().size() + ids.bytes().size() + signposts.size() * sizeof(Signpost);
 }
 
-Extent Section::block(size_t index) const {
-  const uint32_t begin = index == 0 ? 0 : summary.fences[index - 1].end_bytes;
-  return {info.blocks.offset + begin, summary.fences[index].end_bytes - begin};
+Region Section::block(size_t index) const {
+  const uint32_t begin = index == 0 ? 0 : summary.signposts[index - 1].end_bytes;
+  return {info.blocks.offset + begin, summary.signposts[index].end_bytes - begin};
 }
 
 size_t Part::sections_upto(const Place& place) const {
@@ -85,10 +85,10 @@ Result<std::shared_ptr<Run>> Run::open(Disk& disk, ClusterId cluster, const RunI
   if (Status status = check_header(*run, cluster); !status) return status.failure();
   if (*size != run->size_bytes() || info.directory.size_bytes > *size) return run->damaged(info.directory);
 
-  Window window;
-  if (Status status = window.read(*run->file, info.directory); !status) return status.failure();
+  Mirror mirror;
+  if (Status status = mirror.read(*run->file, info.directory); !status) return status.failure();
   const auto parts =
-      decode_sealed<std::vector<PartInfo>>(window.at(info.directory), run->seed(info.directory));
+      decode_sealed<std::vector<PartInfo>>(mirror.at(info.directory), run->seed(info.directory));
   if (!parts) return run->damaged(info.directory);
   for (const PartInfo& part : *parts) {
     if (!lies_before(part, info.directory.offset)) return run->damaged(info.directory);
@@ -107,25 +107,25 @@ void Run::add_part(const PartInfo& part) {
   postings += part.stats.postings;
 }
 
-Failure Run::damaged(Extent extent) const {
-  return {text(run_name(info.number), " is damaged at byte ", extent.offset), EBADMSG};
+Failure Run::damaged(Region region) const {
+  return {text(run_name(info.number), " is damaged at byte ", region.offset), EBADMSG};
 }
 
-Status Run::check(Extent sealed, const Window& window) const {
-  if (!unseal(window.at(sealed), seed(sealed))) return damaged(sealed);
+Status Run::check(Region sealed, const Mirror& mirror) const {
+  if (!unseal(mirror.at(sealed), seed(sealed))) return damaged(sealed);
   return {};
 }
 
-Result<Summary> Run::parse_summary(const Section& section, const Window& window) const {
-  const Extent extent = section.summary_extent();
-  auto stored = decode_sealed<StoredSummary>(window.at(extent), seed(extent));
-  if (!stored || stored->fences.empty() ||
-      stored->fences.back().end_bytes != section.info.blocks.size_bytes ||
-      !std::ranges::is_sorted(stored->fences, {}, &Fence::end_bytes)) {
-    return damaged(extent);
+Result<Summary> Run::parse_summary(const Section& section, const Mirror& mirror) const {
+  const Region region = section.summary_region();
+  auto stored = decode_sealed<StoredSummary>(mirror.at(region), seed(region));
+  if (!stored || stored->signposts.empty() ||
+      stored->signposts.back().end_bytes != section.info.blocks.size_bytes ||
+      !std::ranges::is_sorted(stored->signposts, {}, &Signpost::end_bytes)) {
+    return damaged(region);
   }
-  stored->fences.shrink_to_fit();
-  return Summary{Filter(stored->tags), Filter(stored->ids), std::move(stored->fences)};
+  stored->signposts.shrink_to_fit();
+  return Summary{Filter(stored->tags), Filter(stored->ids), std::move(stored->signposts)};
 }
 
 std::vector<Part*> parts_of(const Runs& runs, Space space) {
@@ -142,7 +142,7 @@ std::string run_name(uint64_t number) { return text(kRunPrefix, number); }
 FileFormat run_format(ClusterId cluster) { return {kRunMagic, kFormatVersion, cluster}; }
 
 void encode_summary(Buffer& out, const Summary& summary) {
-  encode(out, StoredSummary{summary.fences, summary.tags.bytes(), summary.ids.bytes()});
+  encode(out, StoredSummary{summary.signposts, summary.tags.bytes(), summary.ids.bytes()});
 }
 
 void install_summary(Run& run, Section& section, Summary summary) {

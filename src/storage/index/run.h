@@ -8,8 +8,8 @@
 #include <vector>
 
 #include "actor/small_file.h"
-#include "storage/index/extent.h"
 #include "storage/index/filter.h"
+#include "storage/index/mirror.h"
 #include "storage/index/order.h"
 
 namespace metalog::tag_index {
@@ -33,7 +33,7 @@ struct Place {
 };
 
 // Describes one block. If the block begins a tag, `first` is that tag's start.
-struct Fence {
+struct Signpost {
   Place first;
   uint32_t end_bytes = 0;  // From the section's start.
   uint32_t postings = 0;
@@ -44,19 +44,19 @@ struct Summary {
 
   Filter tags;
   Filter ids;
-  std::vector<Fence> fences;
+  std::vector<Signpost> signposts;
 };
 
 struct SectionInfo {
   Place first;
-  Extent blocks;
+  Region blocks;
   uint32_t summary_bytes = 0;  // It follows the blocks.
 };
 
 struct Section {
-  bool loaded() const { return !summary.fences.empty(); }
-  Extent summary_extent() const { return {info.blocks.end(), info.summary_bytes}; }
-  Extent block(size_t index) const;
+  bool loaded() const { return !summary.signposts.empty(); }
+  Region summary_region() const { return {info.blocks.end(), info.summary_bytes}; }
+  Region block(size_t index) const;
 
   // After a restart it arrives later. Once it has, it never changes.
   Summary summary;
@@ -100,7 +100,7 @@ struct PartInfo {
 struct RunInfo {
   uint64_t number = 0;
   uint64_t salt = 0;  // Random, and in every checksum, so that no other file's bytes pass for this one's.
-  Extent directory;
+  Region directory;
 };
 
 struct Run : std::enable_shared_from_this<Run> {
@@ -108,12 +108,12 @@ struct Run : std::enable_shared_from_this<Run> {
   static Result<std::shared_ptr<Run>> open(Disk& disk, ClusterId cluster, const RunInfo& info);
 
   void add_part(const PartInfo& part);
-  uint64_t seed(Extent extent) const { return info.salt + extent.offset; }
+  uint64_t seed(Region region) const { return info.salt + region.offset; }
   uint64_t size_bytes() const { return round_up(info.directory.end()); }
-  Failure damaged(Extent extent) const;
-  // For these two, the window covers the bytes.
-  Status check(Extent sealed, const Window& window) const;
-  Result<Summary> parse_summary(const Section& section, const Window& window) const;
+  Failure damaged(Region region) const;
+  // For these two, the mirror covers the bytes.
+  Status check(Region sealed, const Mirror& mirror) const;
+  Result<Summary> parse_summary(const Section& section, const Mirror& mirror) const;
 
   RunInfo info;
   std::shared_ptr<File> file;

@@ -229,7 +229,7 @@ void RunSet::describe(Health& health) const {
   health.gauge("index_files", "Sorted files in the index.", runs_.size());
   health.gauge("index_postings", "Postings and markers in the index's files.", postings);
   health.gauge("index_disk_bytes", "Size of the index's files.", disk_bytes);
-  health.gauge("index_filter_bytes", "Memory for the filters and fences of the index's files.",
+  health.gauge("index_filter_bytes", "Memory for the filters and signposts of the index's files.",
                summary_bytes);
   health.gauge("index_merges", "Merges of index files under way.", merges_.size());
   health.counter("index_checkpoints_total", "Checkpoints of the index.", flushes_);

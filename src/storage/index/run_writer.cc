@@ -61,15 +61,15 @@ void RunWriter::write_group() {
   if (group_.empty()) return;
   if (!block_.open()) {
     block_offset_ = position();
-    if (fences_.empty()) section_offset_ = block_offset_;
-    fences_.push_back({group_place()});
+    if (signposts_.empty()) section_offset_ = block_offset_;
+    signposts_.push_back({group_place()});
   }
   block_.add(out_, tag_, kind_, group_);
   note_group();
   group_.clear();
   if (position() - block_offset_ < target_.geometry.block_bytes) return;
   end_block();
-  if (fences_.size() == target_.geometry.section_blocks) end_section();
+  if (signposts_.size() == target_.geometry.section_blocks) end_section();
 }
 
 Place RunWriter::group_place() const {
@@ -81,7 +81,7 @@ Place RunWriter::group_place() const {
 void RunWriter::note_group() {
   const uint64_t hash = tag_hash(tag_);
   if (!std::exchange(tag_begun_, true) || tag_hashes_.empty()) tag_hashes_.push_back(hash);
-  fences_.back().postings += group_.size();
+  signposts_.back().postings += group_.size();
   // An ID goes in the filter of the section where a search for it will look.
   if (kind_ != GroupKind::kBySeq) {
     budget_postings_ += group_.size();
@@ -102,21 +102,21 @@ void RunWriter::note_group() {
 void RunWriter::end_block() {
   if (!block_.open()) return;
   block_.end_block();
-  fences_.back().end_bytes = static_cast<uint32_t>(seal_from(block_offset_).end() - section_offset_);
+  signposts_.back().end_bytes = static_cast<uint32_t>(seal_from(block_offset_).end() - section_offset_);
 }
 
 void RunWriter::end_section() {
-  if (fences_.empty()) return;
+  if (signposts_.empty()) return;
   const size_t id_bits = id_filter_bits(budget_postings_, tag_hashes_.size(), id_hashes_.size());
   Summary summary{Filter(tag_hashes_, tag_hashes_.size() * kBitsPerKey), Filter(id_hashes_, id_bits),
-                  fences_};
-  const Extent blocks{section_offset_, position() - section_offset_};
+                  signposts_};
+  const Region blocks{section_offset_, position() - section_offset_};
   encode_summary(out_, summary);
   const auto summary_bytes = static_cast<uint32_t>(seal_from(blocks.end()).size_bytes);
-  part_.sections.push_back({fences_.front().first, blocks, summary_bytes});
+  part_.sections.push_back({signposts_.front().first, blocks, summary_bytes});
   summaries_.push_back(std::move(summary));
 
-  fences_.clear();
+  signposts_.clear();
   tag_hashes_.clear();
   id_hashes_.clear();
   budget_postings_ = 0;
@@ -135,7 +135,7 @@ void RunWriter::end_part() {
   directory_.push_back(std::move(part_));
 }
 
-Extent RunWriter::seal_from(uint64_t offset) {
+Region RunWriter::seal_from(uint64_t offset) {
   seal(out_, offset - written_bytes_, run_->seed({offset}));
   return {offset, position() - offset};
 }
@@ -150,9 +150,9 @@ Status RunWriter::open_file() {
 void RunWriter::write_out(size_t size_bytes) {
   if (status_ && !run_->file) status_ = open_file();
   if (status_) {
-    window_.cover({written_bytes_, size_bytes});
-    std::memcpy(window_.memory().data(), out_.data(), size_bytes);
-    status_ = run_->file->write(written_bytes_, window_.at({written_bytes_, size_bytes}));
+    mirror_.cover({written_bytes_, size_bytes});
+    std::memcpy(mirror_.memory().data(), out_.data(), size_bytes);
+    status_ = run_->file->write(written_bytes_, mirror_.at({written_bytes_, size_bytes}));
   }
   written_bytes_ += size_bytes;
   out_.drop_front(size_bytes);

@@ -62,7 +62,7 @@ class RunWriter {
   void note_group();
   void end_block();
   void end_section();
-  Extent seal_from(uint64_t offset);
+  Region seal_from(uint64_t offset);
   uint64_t position() const { return written_bytes_ + out_.size(); }
   void write_out(size_t size_bytes);
   Status open_file();
@@ -72,14 +72,14 @@ class RunWriter {
   Status status_;
   Buffer out_;  // What follows the written bytes.
   uint64_t written_bytes_ = 0;
-  Window window_;
+  Mirror mirror_;
   std::vector<PartInfo> directory_;
 
   PartInfo part_;
   std::vector<Summary> summaries_;
 
   uint64_t section_offset_ = 0;
-  std::vector<Fence> fences_;
+  std::vector<Signpost> signposts_;
   std::vector<uint64_t> tag_hashes_;
   std::vector<uint64_t> id_hashes_;
   size_t budget_postings_ = 0;

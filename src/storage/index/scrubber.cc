@@ -9,17 +9,17 @@ namespace {
 constexpr Duration kSectionInterval = 500ms;
 
 Status check(const Run& run, const Section& section) {
-  const Extent summary = section.summary_extent();
-  Window window;
+  const Region summary = section.summary_region();
+  Mirror mirror;
   if (Status status =
-          window.read(*run.file, {section.info.blocks.offset, summary.end() - section.info.blocks.offset});
+          mirror.read(*run.file, {section.info.blocks.offset, summary.end() - section.info.blocks.offset});
       !status) {
     return status;
   }
-  for (size_t index = 0; index < section.summary.fences.size(); ++index) {
-    if (Status status = run.check(section.block(index), window); !status) return status;
+  for (size_t index = 0; index < section.summary.signposts.size(); ++index) {
+    if (Status status = run.check(section.block(index), mirror); !status) return status;
   }
-  return run.check(summary, window);
+  return run.check(summary, mirror);
 }
 
 }  // namespace

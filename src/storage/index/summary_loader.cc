@@ -16,11 +16,11 @@ SummaryLoader::SummaryLoader(const Runs& runs) {
 }
 
 void SummaryLoader::read_batch() {
-  Window window;
+  Mirror mirror;
   for (auto next = waiting_.rbegin(); next != waiting_.rend() && batch_.size() < kBatchSections; ++next) {
     const auto [run, section] = *next;
-    const Status status = window.read(*run->file, section->summary_extent());
-    batch_.push_back(status ? run->parse_summary(*section, window) : status.failure());
+    const Status status = mirror.read(*run->file, section->summary_region());
+    batch_.push_back(status ? run->parse_summary(*section, mirror) : status.failure());
   }
 }
 

@@ -6,7 +6,7 @@ namespace metalog::wal {
 namespace {
 
 bool take_row(Bytes& in, ShardId shard, const Segment& segment, BatchTable::Row& row) {
-  Placement batch{.position = segment.begin(), .shard = shard};
+  StoredBatch batch{.position = segment.begin(), .shard = shard};
   uint64_t batches = 0;
   if (!take_varint(in, batch.first.value) || !take_varint(in, batches) || batches == 0) return false;
   while (row.size() < batches) {
@@ -23,7 +23,7 @@ bool take_row(Bytes& in, ShardId shard, const Segment& segment, BatchTable::Row&
 
 }  // namespace
 
-void BatchTable::add(const Placement& batch) {
+void BatchTable::add(const StoredBatch& batch) {
   Row& row = rows_[batch.shard];
   while (!row.empty() && (batch.fresh || row.back().end() != batch.first)) row.pop_back();
   row.push_back(batch);
@@ -33,15 +33,15 @@ BatchTable::Range BatchTable::from(ShardId shard, Offset first) const {
   const auto found = rows_.find(shard);
   if (found == rows_.end()) return {};
   const Row& row = found->second;
-  const auto batch = std::ranges::lower_bound(row, first, {}, &Placement::first);
+  const auto batch = std::ranges::lower_bound(row, first, {}, &StoredBatch::first);
   if (batch == row.end() || batch->first != first) return {};
   return {batch, row.end()};
 }
 
-std::vector<Placement> BatchTable::touching(uint64_t block) const {
-  std::vector<Placement> found;
+std::vector<StoredBatch> BatchTable::touching(uint64_t block) const {
+  std::vector<StoredBatch> found;
   for (const auto& [shard, row] : rows_) {
-    auto batch = std::partition_point(row.begin(), row.end(), [&](const Placement& earlier) {
+    auto batch = std::partition_point(row.begin(), row.end(), [&](const StoredBatch& earlier) {
       return end_of(earlier.location()) <= block * kPayloadBytes;
     });
     for (; batch != row.end() && block_of(batch->position) <= block; ++batch) found.push_back(*batch);
@@ -51,7 +51,7 @@ std::vector<Placement> BatchTable::touching(uint64_t block) const {
 
 size_t BatchTable::memory_bytes() const {
   size_t bytes = 0;
-  for (const auto& [shard, row] : rows_) bytes += kKiB + row.size() * sizeof(Placement);
+  for (const auto& [shard, row] : rows_) bytes += kKiB + row.size() * sizeof(StoredBatch);
   return bytes;
 }
 
@@ -63,7 +63,7 @@ Buffer BatchTable::encode(const Segment& segment) const {
     append_varint(out, row.front().first.value);
     append_varint(out, row.size());
     uint64_t position = segment.begin();
-    for (const Placement& batch : row) {
+    for (const StoredBatch& batch : row) {
       append_varint(out, batch.position - position);
       const char* end = write_shape(out.extend(kMaxBatchHeaderBytes), batch);
       out.shrink_to(end - out.data());

@@ -12,18 +12,18 @@ namespace metalog::wal {
 class BatchTable {
  public:
   // One shard's batches, in order and without a gap. A deque grows without a pause.
-  using Row = std::deque<Placement>;
+  using Row = std::deque<StoredBatch>;
   struct Range {
     Row::const_iterator begin;
     Row::const_iterator end;
   };
 
   // Supersedes the shard's batches at the same or a higher offset.
-  void add(const Placement& batch);
+  void add(const StoredBatch& batch);
   // The batch that begins at `first`, and its shard's later ones. Empty if none begins there.
   Range from(ShardId shard, Offset first) const;
   // The batches that have entries in the block.
-  std::vector<Placement> touching(uint64_t block) const;
+  std::vector<StoredBatch> touching(uint64_t block) const;
   size_t memory_bytes() const;
 
   // Never empty.

@@ -10,7 +10,7 @@ constexpr size_t kMaxRunning = 128;
 // A write waits behind the reads that the disk already has.
 constexpr size_t kMaxRunningBesideWrites = 32;
 constexpr size_t kMaxLoadingBlocks = 16384;
-constexpr uint64_t kMaxRunBlocks = 32;
+constexpr uint64_t kMaxLoadBlocks = 32;
 constexpr size_t kMaxOpenFiles = 256;
 constexpr size_t kMaxOpensAtOnce = kMaxOpenFiles / 4;
 
@@ -53,49 +53,49 @@ void BlockCache::poll(bool writing) {
     frames_.erase(settled_.front().block);
   }
   if (!missed_.empty()) form_wave();
-  start_runs(writing ? kMaxRunningBesideWrites : kMaxRunning);
+  start_loads(writing ? kMaxRunningBesideWrites : kMaxRunning);
 }
 
 void BlockCache::form_wave() {
   const auto wave = waves_.insert(waves_.end(), {std::exchange(missed_, {})});
   wave->frames.sort([](const Frame& a, const Frame& b) { return a.block < b.block; });
   for (auto frame = wave->frames.begin(); frame != wave->frames.end(); ++frame) {
-    if (wave->runs_left > 0) {
-      Run& run = runs_.back();
-      if (frame->block < std::min({run.segment.end_block(), run.first->block + kMaxRunBlocks,
-                                   run.last->block + kMaxGapBlocks + 2})) {
-        run.last = frame;
+    if (wave->loads_left > 0) {
+      Load& load = loads_.back();
+      if (frame->block < std::min({load.segment.end_block(), load.first->block + kMaxLoadBlocks,
+                                   load.last->block + kMaxGapBlocks + 2})) {
+        load.last = frame;
         continue;
       }
     }
     const Segment* segment = shared_.catalog.find(frame->block);
-    runs_.push_back({wave, segment != nullptr ? *segment : Segment{}, frame, frame});
-    ++wave->runs_left;
+    loads_.push_back({wave, segment != nullptr ? *segment : Segment{}, frame, frame});
+    ++wave->loads_left;
   }
 }
 
-void BlockCache::start_runs(size_t most_running) {
-  for (; !runs_.empty() && running_ < most_running && !opening_; runs_.pop_front()) {
-    const Run& run = runs_.front();
-    const auto found = files_.find(run.segment.id);
-    if (found != files_.end() && run.segment.end != 0) {
+void BlockCache::start_loads(size_t most_running) {
+  for (; !loads_.empty() && running_ < most_running && !opening_; loads_.pop_front()) {
+    const Load& load = loads_.front();
+    const auto found = files_.find(load.segment.id);
+    if (found != files_.end() && load.segment.end != 0) {
       found->second.last_use = ++file_uses_;
-      start(run, found->second.file);
+      start(load, found->second.file);
     } else {
       return open_files();
     }
   }
 }
 
-// In a large log nearly every scattered read is of another file, so one job opens those of many runs.
+// In a large log nearly every scattered read is of another file, so one job opens those of many loads.
 void BlockCache::open_files() {
-  const auto openings = std::make_shared<std::vector<Opening>>(1, Opening{runs_.front().segment});
-  const size_t count = std::min<size_t>(runs_.size(), kMaxOpenFiles);
+  const auto openings = std::make_shared<std::vector<Opening>>(1, Opening{loads_.front().segment});
+  const size_t count = std::min<size_t>(loads_.size(), kMaxOpenFiles);
   for (size_t i = 0; i < count && openings->size() < kMaxOpensAtOnce; ++i) {
-    const Run& run = runs_[i];
-    const auto is_same = [&](const Opening& opening) { return opening.segment.id == run.segment.id; };
-    if (!files_.contains(run.segment.id) && std::ranges::none_of(*openings, is_same)) {
-      openings->push_back({run.segment});
+    const Load& load = loads_[i];
+    const auto is_same = [&](const Opening& opening) { return opening.segment.id == load.segment.id; };
+    if (!files_.contains(load.segment.id) && std::ranges::none_of(*openings, is_same)) {
+      openings->push_back({load.segment});
     }
   }
   opening_ = true;
@@ -108,8 +108,8 @@ void BlockCache::open_files() {
       [this, openings] { on_opened(*openings); });
 }
 
-// If its file is missing, or its segment has been freed, the first run's blocks count as bad. The other runs
-// get there in their turn.
+// If its file is missing, or its segment has been freed, the first load's blocks count as bad. The other
+// loads get there in their turn.
 void BlockCache::on_opened(const std::vector<Opening>& openings) {
   opening_ = false;
   for (const auto& [segment, file] : openings) {
@@ -119,8 +119,8 @@ void BlockCache::on_opened(const std::vector<Opening>& openings) {
     } else if (is_first && !file && file.failure().error_number != ENOENT) {
       return shared_.fail(file.failure());
     } else if (is_first) {
-      finish(runs_.front());
-      runs_.pop_front();
+      finish(loads_.front());
+      loads_.pop_front();
     }
   }
 }
@@ -133,43 +133,43 @@ void BlockCache::keep_open(SegmentId segment, std::shared_ptr<File> file) {
   files_[segment] = {std::move(file), ++file_uses_};
 }
 
-void BlockCache::start(const Run& run, const std::shared_ptr<File>& file) {
-  if (free_buffers_.empty()) free_buffers_.push_back(std::make_shared<Blocks>(kMaxRunBlocks));
+void BlockCache::start(const Load& load, const std::shared_ptr<File>& file) {
+  if (free_buffers_.empty()) free_buffers_.push_back(std::make_shared<Blocks>(kMaxLoadBlocks));
   const std::shared_ptr<Blocks> buffer = std::move(free_buffers_.back());
   free_buffers_.pop_back();
-  const std::span<char> into = buffer->span(0, run.last->block - run.first->block + 1);
+  const std::span<char> into = buffer->span(0, load.last->block - load.first->block + 1);
   ++running_;
   ++reads_total_;
   read_bytes_total_ += into.size();
   // The callback holds the file, which may leave `files_` meanwhile.
-  file->start_read(run.segment.file_offset(run.first->block), into,
-                   [this, run, buffer, file](const Status& status) {
+  file->start_read(load.segment.file_offset(load.first->block), into,
+                   [this, load, buffer, file](const Status& status) {
                      --running_;
-                     if (status) fill(run, *buffer);
+                     if (status) fill(load, *buffer);
                      free_buffers_.push_back(buffer);
-                     if (status || run.failures + 1 == kReadAttempts) return finish(run);
-                     ++runs_.emplace_back(run).failures;
+                     if (status || load.failures + 1 == kReadAttempts) return finish(load);
+                     ++loads_.emplace_back(load).failures;
                    });
 }
 
-void BlockCache::fill(const Run& run, const Blocks& buffer) {
-  for (auto frame = run.first; frame != std::next(run.last); ++frame) {
-    const char* block = buffer.at(frame->block - run.first->block);
-    if (!is_readable(block, run.segment.salt, frame->block)) continue;
+void BlockCache::fill(const Load& load, const Blocks& buffer) {
+  for (auto frame = load.first; frame != std::next(load.last); ++frame) {
+    const char* block = buffer.at(frame->block - load.first->block);
+    if (!is_readable(block, load.segment.salt, frame->block)) continue;
     frame->payload = std::make_unique_for_overwrite<char[]>(kPayloadBytes);
     std::memcpy(frame->payload.get(), block, kPayloadBytes);
   }
 }
 
 // Callers hear once for a whole wave, since each time they ask for everything again.
-void BlockCache::finish(const Run& run) {
-  if (--run.wave->runs_left > 0) return;
-  for (Frame& frame : run.wave->frames) {
+void BlockCache::finish(const Load& load) {
+  if (--load.wave->loads_left > 0) return;
+  for (Frame& frame : load.wave->frames) {
     frame.loading = false;
     frame.used_round = shared_.rounds.current;
   }
-  settled_.splice(settled_.end(), run.wave->frames);
-  waves_.erase(run.wave);
+  settled_.splice(settled_.end(), load.wave->frames);
+  waves_.erase(load.wave);
   ++shared_.rounds.loads_finished;
 }
 

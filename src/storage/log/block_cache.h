@@ -44,11 +44,11 @@ class BlockCache {
 
   struct Wave {
     Frames frames;
-    size_t runs_left = 0;
+    size_t loads_left = 0;
   };
 
   // Frames that one read fills.
-  struct Run {
+  struct Load {
     std::list<Wave>::iterator wave;
     Segment segment;
     Frames::iterator first;
@@ -67,13 +67,13 @@ class BlockCache {
   };
 
   void form_wave();
-  void start_runs(size_t most_running);
+  void start_loads(size_t most_running);
   void open_files();
   void on_opened(const std::vector<Opening>& openings);
   void keep_open(SegmentId segment, std::shared_ptr<File> file);
-  void start(const Run& run, const std::shared_ptr<File>& file);
-  static void fill(const Run& run, const Blocks& buffer);
-  void finish(const Run& run);
+  void start(const Load& load, const std::shared_ptr<File>& file);
+  static void fill(const Load& load, const Blocks& buffer);
+  void finish(const Load& load);
 
   Shared& shared_;
   size_t capacity_blocks_;
@@ -82,7 +82,7 @@ class BlockCache {
   std::list<Wave> waves_;
   Frames settled_;  // The least recently used first.
 
-  std::deque<Run> runs_;
+  std::deque<Load> loads_;
   size_t running_ = 0;
   std::vector<std::shared_ptr<Blocks>> free_buffers_;
   std::map<SegmentId, OpenFile> files_;

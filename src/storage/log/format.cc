@@ -24,7 +24,7 @@ struct Envelope {
   Bytes content;
 };
 
-bool take_batch_header(Bytes& in, Placement& batch) {
+bool take_batch_header(Bytes& in, StoredBatch& batch) {
   Mark mark{};
   if (!take(in, mark) || (mark != Mark::kBatch && mark != Mark::kFreshBatch)) return false;
   batch.fresh = mark == Mark::kFreshBatch;
@@ -84,21 +84,21 @@ Result<SegmentHeader> parse_segment_header(Bytes block, ClusterId cluster) {
   return *header;
 }
 
-char* write_shape(char* to, const Placement& batch) {
+char* write_shape(char* to, const StoredBatch& batch) {
   return write_varint(write_varint(write_varint(to, batch.epoch.value), batch.count), batch.size_bytes);
 }
 
-bool take_shape(Bytes& in, Placement& batch) {
+bool take_shape(Bytes& in, StoredBatch& batch) {
   return take_number(in, batch.epoch.value) && take_number(in, batch.count) &&
          take_number(in, batch.size_bytes) && batch.end() > batch.first;
 }
 
-char* write_batch_header(char* to, const Placement& batch) {
+char* write_batch_header(char* to, const StoredBatch& batch) {
   store(to, batch.fresh ? Mark::kFreshBatch : Mark::kBatch);
   return write_shape(write_varint(write_varint(to + 1, batch.shard), batch.first.value), batch);
 }
 
-void parse_batches(Bytes payloads, uint64_t position, const std::function<void(const Placement&)>& visit) {
+void parse_batches(Bytes payloads, uint64_t position, const std::function<void(const StoredBatch&)>& visit) {
   const uint64_t end = position + payloads.size();
   while (!payloads.empty()) {
     if (load<Mark>(payloads.data()) == Mark::kPadding) {
@@ -106,7 +106,7 @@ void parse_batches(Bytes payloads, uint64_t position, const std::function<void(c
           std::min(payloads.size(), kPayloadBytes - (end - payloads.size()) % kPayloadBytes));
       continue;
     }
-    Placement batch;
+    StoredBatch batch;
     if (!take_batch_header(payloads, batch) || batch.size_bytes > payloads.size()) return;
     batch.position = end - payloads.size();
     payloads.remove_prefix(batch.size_bytes);

@@ -56,7 +56,7 @@ void write_segment_header(char* block, ClusterId cluster, const SegmentHeader& h
 Result<SegmentHeader> parse_segment_header(Bytes block, ClusterId cluster);
 
 // What a batch is, and where its entries are.
-struct Placement {
+struct StoredBatch {
   Offset end() const { return first + count; }
   Location location() const { return {position, size_bytes}; }
 
@@ -72,10 +72,10 @@ struct Placement {
 inline constexpr size_t kMaxBatchHeaderBytes = 1 + 5 * kMaxVarintBytes;
 
 // Returns the byte after the header.
-char* write_batch_header(char* to, const Placement& batch);
+char* write_batch_header(char* to, const StoredBatch& batch);
 
 // Visits the whole batches in the joined payloads of a segment's blocks. The first byte is at `position`.
-void parse_batches(Bytes payloads, uint64_t position, const std::function<void(const Placement&)>& visit);
+void parse_batches(Bytes payloads, uint64_t position, const std::function<void(const StoredBatch&)>& visit);
 
 // Takes a varint that must fit in `value`.
 template <class Integer>
@@ -87,7 +87,7 @@ template <class Integer>
 }
 
 // Takes a batch's epoch, count and size. Its first offset must be set.
-[[nodiscard]] bool take_shape(Bytes& in, Placement& batch);
-char* write_shape(char* to, const Placement& batch);
+[[nodiscard]] bool take_shape(Bytes& in, StoredBatch& batch);
+char* write_shape(char* to, const StoredBatch& batch);
 
 }  // namespace metalog::wal

@@ -18,7 +18,7 @@ constexpr Duration kScrubRest = 10s;
 
 }  // namespace
 
-Keeper::Keeper(Shared& shared, Space& space, const Writer& writer, BlockCache& cache, Repairs& repairs)
+Keeper::Keeper(Shared& shared, DiskSpace& space, const Writer& writer, BlockCache& cache, Repairs& repairs)
     : shared_(shared), space_(space), writer_(writer), cache_(cache), repairs_(repairs) {}
 
 const BatchTable* Keeper::table(SegmentId segment) {
@@ -111,7 +111,7 @@ Time Keeper::seal() {
 }
 
 Time Keeper::save() {
-  const uint64_t changes = changes_ + shared_.layout.extents_dropped();
+  const uint64_t changes = changes_ + shared_.layout.shares_dropped();
   if (changes == saved_changes_ && repairs_.patches().empty()) return kNever;
   if (shared_.env.now < next_save_) return next_save_;
   const auto segments = static_cast<int64_t>(shared_.catalog.all().size());

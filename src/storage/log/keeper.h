@@ -13,7 +13,7 @@ namespace metalog::wal {
 
 class Keeper {
  public:
-  Keeper(Shared& shared, Space& space, const Writer& writer, BlockCache& cache, Repairs& repairs);
+  Keeper(Shared& shared, DiskSpace& space, const Writer& writer, BlockCache& cache, Repairs& repairs);
 
   // Null while it is being loaded.
   const BatchTable* table(SegmentId segment);
@@ -36,7 +36,7 @@ class Keeper {
                 std::function<void()> on_success);
 
   Shared& shared_;
-  Space& space_;
+  DiskSpace& space_;
   const Writer& writer_;
   BlockCache& cache_;
   Repairs& repairs_;

@@ -24,23 +24,23 @@ Offset Layout::durable(ShardId shard) const {
   return held != nullptr ? held->durable : Offset();
 }
 
-const Extent* Layout::find(ShardId shard, Offset offset) const {
+const Share* Layout::find(ShardId shard, Offset offset) const {
   const ShardLayout* held = known(shard);
   if (held == nullptr || offset < held->begin || offset >= held->end()) return nullptr;
-  return &*std::ranges::upper_bound(held->extents, offset, {}, &Extent::end);
+  return &*std::ranges::upper_bound(held->shares, offset, {}, &Share::end);
 }
 
-bool Layout::is_live(const Placement& batch, SegmentId segment) const {
-  const Extent* extent = find(batch.shard, batch.end() - 1);
-  return extent != nullptr && extent->segment == segment;
+bool Layout::is_live(const StoredBatch& batch, SegmentId segment) const {
+  const Share* share = find(batch.shard, batch.end() - 1);
+  return share != nullptr && share->segment == segment;
 }
 
-void Layout::add(const Placement& batch, SegmentId segment) {
+void Layout::add(const StoredBatch& batch, SegmentId segment) {
   if (batch.fresh) reset(batch.shard, batch.first);
   ShardLayout& held = at(batch.shard);
   CHECK(batch.first == held.end());
-  if (held.extents.empty() || held.extents.back().segment != segment) held.extents.push_back({segment});
-  held.extents.back().end = batch.end();
+  if (held.shares.empty() || held.shares.back().segment != segment) held.shares.push_back({segment});
+  held.shares.back().end = batch.end();
 }
 
 void Layout::mark_durable(ShardId shard, Offset end) {
@@ -52,16 +52,16 @@ void Layout::truncate(ShardId shard, Offset end) {
   if (end >= span(shard).end) return;
   ShardLayout& held = at(shard);
   if (end <= held.begin) return reset(shard, end);
-  const auto last = std::ranges::lower_bound(held.extents, end, {}, &Extent::end);
+  const auto last = std::ranges::lower_bound(held.shares, end, {}, &Share::end);
   last->end = end;
-  extents_dropped_ += held.extents.end() - (last + 1);
-  held.extents.erase(last + 1, held.extents.end());
+  shares_dropped_ += held.shares.end() - (last + 1);
+  held.shares.erase(last + 1, held.shares.end());
   held.durable = std::min(held.durable, end);
 }
 
 void Layout::reset(ShardId shard, Offset begin) {
   ShardLayout& held = at(shard);
-  extents_dropped_ += held.extents.size();
+  shares_dropped_ += held.shares.size();
   held = {.shard = shard, .begin = begin, .durable = begin};
 }
 
@@ -70,14 +70,14 @@ void Layout::release(ShardId shard, Offset begin) {
   begin = std::min(begin, old.end);
   if (begin <= old.begin) return;
   ShardLayout& held = at(shard);
-  const auto kept = std::ranges::upper_bound(held.extents, begin, {}, &Extent::end);
-  extents_dropped_ += kept - held.extents.begin();
-  held.extents.erase(held.extents.begin(), kept);
+  const auto kept = std::ranges::upper_bound(held.shares, begin, {}, &Share::end);
+  shares_dropped_ += kept - held.shares.begin();
+  held.shares.erase(held.shares.begin(), kept);
   held.begin = begin;
   held.durable = std::max(held.durable, begin);
 }
 
-void Layout::replay(const Placement& batch, SegmentId segment) {
+void Layout::replay(const StoredBatch& batch, SegmentId segment) {
   if (!batch.fresh) {
     const Span held = span(batch.shard);
     truncate(batch.shard, std::max(batch.first, held.begin));
@@ -90,9 +90,9 @@ void Layout::replay(const Placement& batch, SegmentId segment) {
 
 void Layout::lose(SegmentId segment) {
   for (const ShardLayout& held : shards_) {
-    const auto lost = std::ranges::find(held.extents, segment, &Extent::segment);
-    if (lost == held.extents.end()) continue;
-    truncate(held.shard, lost == held.extents.begin() ? held.begin : (lost - 1)->end);
+    const auto lost = std::ranges::find(held.shares, segment, &Share::segment);
+    if (lost == held.shares.end()) continue;
+    truncate(held.shard, lost == held.shares.begin() ? held.begin : (lost - 1)->end);
   }
 }
 

@@ -34,25 +34,25 @@ class SegmentedLog final : public Log {
   Offset durable(ShardId shard) const override { return shared_.layout.durable(shard); }
 
   uint64_t stamp(ShardId shard, Offset offset) const override {
-    const Extent* extent = shared_.layout.find(shard, offset);
-    if (extent == nullptr) return 0;
-    const Segment* segment = shared_.catalog.find(extent->segment);
-    return segment != nullptr ? segment->salt : writer_.salt(extent->segment);
+    const Share* share = shared_.layout.find(shard, offset);
+    if (share == nullptr) return 0;
+    const Segment* segment = shared_.catalog.find(share->segment);
+    return segment != nullptr ? segment->salt : writer_.salt(share->segment);
   }
 
   uint64_t append(const Batch& batch) override {
     CHECK(batch.count > 0);
     const Span held = span(batch.shard);
-    Placement placement{.first = batch.first,
-                        .size_bytes = static_cast<uint32_t>(batch.entries.size()),
-                        .count = batch.count,
-                        .epoch = batch.epoch,
-                        .shard = batch.shard,
-                        .fresh = held.begin == held.end};
-    if (placement.fresh) writer_.disown(batch.shard, Offset());
-    const SegmentId segment = writer_.append(placement, batch.entries);
-    shared_.layout.add(placement, segment);
-    return placement.position;
+    StoredBatch stored{.first = batch.first,
+                       .size_bytes = static_cast<uint32_t>(batch.entries.size()),
+                       .count = batch.count,
+                       .epoch = batch.epoch,
+                       .shard = batch.shard,
+                       .fresh = held.begin == held.end};
+    if (stored.fresh) writer_.disown(batch.shard, Offset());
+    const SegmentId segment = writer_.append(stored, batch.entries);
+    shared_.layout.add(stored, segment);
+    return stored.position;
   }
 
   void truncate(ShardId shard, Offset end) override {
@@ -101,19 +101,19 @@ class SegmentedLog final : public Log {
   }
 
   Lookup read_batch(ShardId shard, Offset first, Batch& batch, uint64_t& position) override {
-    const Extent* extent = shared_.layout.find(shard, first);
-    if (extent == nullptr) return Lookup::kDamaged;
-    const BatchTable* table = keeper_.table(extent->segment);
+    const Share* share = shared_.layout.find(shard, first);
+    if (share == nullptr) return Lookup::kDamaged;
+    const BatchTable* table = keeper_.table(share->segment);
     if (table == nullptr) return Lookup::kWait;
     const BatchTable::Range batches = table->from(shard, first);
     if (batches.begin == batches.end) return Lookup::kDamaged;
 
-    const Placement& found = *batches.begin;
+    const StoredBatch& found = *batches.begin;
     batch = {.shard = shard, .epoch = found.epoch, .first = first, .count = found.count};
     position = found.position;
     const uint64_t misses = cache_.misses();
     const Lookup result = read(found.location(), batch.entries);
-    if (take_mark(shard, first) || cache_.misses() != misses) read_ahead(batches, *extent);
+    if (take_mark(shard, first) || cache_.misses() != misses) read_ahead(batches, *share);
     return result;
   }
 
@@ -190,12 +190,12 @@ class SegmentedLog final : public Log {
 
   // Loads a window of the shard's next batches, and marks its middle. A reader that gets there starts the
   // next window, so that the disk works while it does.
-  void read_ahead(const BatchTable::Range& batches, const Extent& extent) {
+  void read_ahead(const BatchTable::Range& batches, const Share& share) {
     const ShardId shard = batches.begin->shard;
     const size_t window_blocks = std::min(kMaxReadAheadBytes, shared_.options.cache_bytes / 32) / kBlockBytes;
     size_t blocks = 0;
     uint64_t block = 0;
-    for (auto batch = batches.begin; batch != batches.end && batch->first < extent.end; ++batch) {
+    for (auto batch = batches.begin; batch != batches.end && batch->first < share.end; ++batch) {
       // A small gap is read anyway, and a scan of the whole log wants it for the other shards.
       if (block == 0 || block_of(batch->position) > block + kMaxGapBlocks) block = block_of(batch->position);
       for (; block < blocks_for(end_of(batch->location())); ++block) {
@@ -206,7 +206,7 @@ class SegmentedLog final : public Log {
       }
     }
     read_ahead_marks_.erase(shard);
-    if (const Extent* next = shared_.layout.find(shard, extent.end)) keeper_.table(next->segment);
+    if (const Share* next = shared_.layout.find(shard, share.end)) keeper_.table(next->segment);
   }
 
   bool take_mark(ShardId shard, Offset first) {
@@ -229,7 +229,7 @@ class SegmentedLog final : public Log {
   }
 
   Shared shared_;
-  Space space_;
+  DiskSpace space_;
   Writer writer_;
   WarmTail warm_tail_;
   BlockCache cache_;

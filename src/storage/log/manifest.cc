@@ -46,10 +46,10 @@ Result<std::string> read_copy(Disk& disk, const std::string& name) {
 
 bool is_well_formed(const ShardLayout& shard, const std::vector<Segment>& segments) {
   Offset end = shard.begin;
-  for (const Extent& extent : shard.extents) {
-    if (extent.end <= end || !std::ranges::binary_search(segments, extent.segment, {}, &Segment::id))
+  for (const Share& share : shard.shares) {
+    if (share.end <= end || !std::ranges::binary_search(segments, share.segment, {}, &Segment::id))
       return false;
-    end = extent.end;
+    end = share.end;
   }
   return shard.durable == end;
 }
@@ -106,7 +106,7 @@ Result<std::optional<Manifest>> load_manifest(Disk& disk, ClusterId cluster) {
 std::vector<Segment> take_unused(Manifest& manifest, SegmentId open) {
   std::vector<SegmentId> used;
   for (const ShardLayout& shard : manifest.shards) {
-    for (const Extent& extent : shard.extents) used.push_back(extent.segment);
+    for (const Share& share : shard.shares) used.push_back(share.segment);
   }
   std::ranges::sort(used);
   std::vector<Segment> kept;

@@ -16,7 +16,7 @@ struct Manifest {
   std::vector<ShardLayout> shards;
 };
 
-// Empty unless it is well formed: in order, and with every extent in a listed segment.
+// Empty unless it is well formed: in order, and with every share in a listed segment.
 std::optional<Manifest> parse_manifest(Bytes content);
 
 Status save_manifest(Disk& disk, ClusterId cluster, const Manifest& manifest);

@@ -115,11 +115,12 @@ class Recovery {
     auto file = SegmentFile::open(disk_, segment.file);
     if (!file) return file.failure();
     const bool is_closed = segment.end != 0 && segment.end < shared_.durable_position;
-    const std::vector<Placement> batches = file->scan(segment, is_closed ? segment.end_block() : UINT64_MAX);
+    const std::vector<StoredBatch> batches =
+        file->scan(segment, is_closed ? segment.end_block() : UINT64_MAX);
     if (batches.empty() || end_of(batches.back().location()) < segment.end) return false;
 
     auto table = std::make_shared<BatchTable>();
-    for (const Placement& batch : batches) {
+    for (const StoredBatch& batch : batches) {
       table->add(batch);
       segment.end = end_of(batch.location());
       if (segment.end <= shared_.durable_position) continue;

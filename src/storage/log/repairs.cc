@@ -8,7 +8,7 @@ namespace {
 
 constexpr size_t kMaxBadBlocks = 256;
 
-bool is_copy(const Batch& batch, const Placement& of) {
+bool is_copy(const Batch& batch, const StoredBatch& of) {
   return batch.shard == of.shard && batch.first == of.first && batch.epoch == of.epoch &&
          batch.count == of.count && batch.entries.size() == of.size_bytes;
 }
@@ -43,7 +43,7 @@ void Repairs::drop_dead() {
   for (auto& entry : blocks_) {
     BadBlock& bad = entry.second;
     std::erase_if(bad.missing,
-                  [&](const Placement& batch) { return !shared_.layout.is_live(batch, bad.segment); });
+                  [&](const StoredBatch& batch) { return !shared_.layout.is_live(batch, bad.segment); });
   }
   list_damage();
 }
@@ -52,7 +52,7 @@ void Repairs::list_damage() {
   damage_.clear();
   std::set<uint64_t> listed;
   for (const auto& [block, bad] : blocks_) {
-    for (const Placement& batch : bad.missing) {
+    for (const StoredBatch& batch : bad.missing) {
       if (listed.insert(batch.position).second) damage_.push_back({batch.shard, batch.first});
     }
   }
@@ -62,7 +62,7 @@ void Repairs::restore(const Batch& batch) {
   bool changed = false;
   for (auto& [block, bad] : blocks_) {
     const auto found =
-        std::ranges::find_if(bad.missing, [&](const Placement& of) { return is_copy(batch, of); });
+        std::ranges::find_if(bad.missing, [&](const StoredBatch& of) { return is_copy(batch, of); });
     if (found == bad.missing.end()) continue;
     const Location part = part_in(block, found->location());
     batch.entries.copy(&bad.payload[part.position % kPayloadBytes], part.size_bytes,

@@ -38,7 +38,7 @@ class Repairs {
   struct BadBlock {
     SegmentId segment = 0;
     std::string payload;  // Empty until its batches are known.
-    std::vector<Placement> missing;
+    std::vector<StoredBatch> missing;
     std::vector<Location> present;
   };
 

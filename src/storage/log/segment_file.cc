@@ -59,10 +59,10 @@ Result<SegmentHeader> SegmentFile::header(ClusterId cluster) {
   return parse_segment_header(read(Segment{}, 0, 1).view(0, 1), cluster);
 }
 
-std::vector<Placement> SegmentFile::scan(const Segment& segment, uint64_t end_block) {
-  std::vector<Placement> batches;
+std::vector<StoredBatch> SegmentFile::scan(const Segment& segment, uint64_t end_block) {
+  std::vector<StoredBatch> batches;
   parse_batches(read_payloads(segment, segment.id + 1, end_block, BlockKind::kData).view(), segment.begin(),
-                [&](const Placement& batch) { batches.push_back(batch); });
+                [&](const StoredBatch& batch) { batches.push_back(batch); });
   return batches;
 }
 
@@ -96,11 +96,11 @@ Status SegmentFile::load_table(Segment segment, ClusterId cluster, BatchTable& t
     return {};
   }
   if (auto found = header(cluster); !found && found.failure().error_number == EPROTO) return found.failure();
-  const std::vector<Placement> batches = scan(segment, first);
+  const std::vector<StoredBatch> batches = scan(segment, first);
   if (batches.empty() || end_of(batches.back().location()) != segment.end) {
     return Failure{text(file_name(segment.file), " is damaged beyond repair"), EBADMSG};
   }
-  for (const Placement& batch : batches) table.add(batch);
+  for (const StoredBatch& batch : batches) table.add(batch);
   const Status status = seal(segment, table);
   return status || status.failure().error_number == ENOSPC ? Status() : status;
 }

@@ -25,7 +25,7 @@ class SegmentFile {
   Blocks read(const Segment& segment, uint64_t first, size_t count);
   Result<SegmentHeader> header(ClusterId cluster);
   // The whole batches before the first bad block, or before `end_block`.
-  std::vector<Placement> scan(const Segment& segment, uint64_t end_block);
+  std::vector<StoredBatch> scan(const Segment& segment, uint64_t end_block);
   // Makes durable what was scanned. After a failed sync that takes writing it again.
   Status harden(const Segment& segment);
   // Writes the table behind the batches, durably, and sets `table_bytes`.

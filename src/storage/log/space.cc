@@ -21,7 +21,7 @@ constexpr Duration kPrepareGap = 1ms;
 
 }  // namespace
 
-Space::Space(Shared& shared, const Recovered& recovered)
+DiskSpace::DiskSpace(Shared& shared, const Recovered& recovered)
     : shared_(shared),
       next_file_(recovered.next_file),
       returned_(recovered.unused_files.begin(), recovered.unused_files.end()),
@@ -31,47 +31,47 @@ Space::Space(Shared& shared, const Recovered& recovered)
   if (const auto free = shared.env.disk().free_bytes()) measured_free_bytes_ = *free;
 }
 
-uint64_t Space::free_bytes() const {
+uint64_t DiskSpace::free_bytes() const {
   return measured_free_bytes_ - std::min(measured_free_bytes_, appended_bytes_ - appended_when_measured_);
 }
 
 // For the index, for trims, and for what the disk's other users write between two measurements.
-uint64_t Space::reserve_bytes() const {
+uint64_t DiskSpace::reserve_bytes() const {
   const uint64_t largest = shared_.options.segment_bytes;
   const uint64_t room = free_bytes() + shared_.catalog.size_bytes();
   return std::clamp(room / 8, std::min(2 * largest, 4 * kMiB), std::max(8 * largest, room / 64));
 }
 
-bool Space::is_tight() const {
+bool DiskSpace::is_tight() const {
   return shared_.env.now < exhausted_until_ || free_bytes() < 2 * reserve_bytes();
 }
 
-bool Space::full(uint64_t unsynced_bytes) const {
+bool DiskSpace::full(uint64_t unsynced_bytes) const {
   const uint64_t capacity = shared_.options.capacity_bytes;
   return (capacity != 0 && shared_.catalog.size_bytes() + unsynced_bytes >= capacity) ||
          shared_.env.now < exhausted_until_ || free_bytes() < reserve_bytes() + unsynced_bytes;
 }
 
-void Space::on_no_space() {
+void DiskSpace::on_no_space() {
   exhausted_until_ = shared_.env.now + 4 * kRetryDelay;
   next_measure_ = shared_.env.now;
 }
 
 // The open segment can't be freed, so it must be a small part of the room.
-size_t Space::segment_bytes() const {
+size_t DiskSpace::segment_bytes() const {
   uint64_t room = free_bytes() + shared_.catalog.size_bytes();
   if (shared_.options.capacity_bytes != 0) room = std::min(room, shared_.options.capacity_bytes);
   const size_t bytes = std::min({ramp_bytes_, shared_.options.segment_bytes, room / 16});
   return std::max(kMinSegmentBytes, bytes / kBlockBytes * kBlockBytes);
 }
 
-size_t Space::begin_segment() {
+size_t DiskSpace::begin_segment() {
   const size_t bytes = segment_bytes();
   ramp_bytes_ = 2 * bytes;
   return bytes;
 }
 
-std::optional<Spare> Space::take() {
+std::optional<Spare> DiskSpace::take() {
   if (spares_.empty()) return std::nullopt;
   const auto largest = std::ranges::max_element(spares_, {}, &Spare::size_bytes);
   Spare spare = std::move(*largest);
@@ -80,26 +80,26 @@ std::optional<Spare> Space::take() {
   return spare;
 }
 
-size_t Space::spares_wanted() const { return std::max<size_t>(1, shared_.options.prepared_segments); }
+size_t DiskSpace::spares_wanted() const { return std::max<size_t>(1, shared_.options.prepared_segments); }
 
-size_t Space::spares_allowed() const {
+size_t DiskSpace::spares_allowed() const {
   const bool in_demand = shared_.env.now < last_taken_ + kSpareLife;
   return in_demand ? std::max(kMaxSpares, spares_wanted()) : spares_wanted();
 }
 
-Time Space::poll() {
+Time DiskSpace::poll() {
   measure_rate();
   return std::min(start_errand(), prepare());
 }
 
-void Space::measure_rate() {
+void DiskSpace::measure_rate() {
   const Duration elapsed = shared_.env.now - window_began_;
   if (elapsed < kRateWindow) return;
   bytes_per_second_ = std::exchange(window_bytes_, 0) * 1000 / (elapsed / 1ms);
   window_began_ = shared_.env.now;
 }
 
-Time Space::start_errand() {
+Time DiskSpace::start_errand() {
   if (errand_running_) return kNever;
   const Time now = shared_.env.now;
   const bool lacks_spare = spares_.size() + (preparing_ ? 1 : 0) < spares_wanted();
@@ -130,7 +130,7 @@ Time Space::start_errand() {
   return kNever;
 }
 
-Status Space::run(Disk& disk, Errand& errand) {
+Status DiskSpace::run(Disk& disk, Errand& errand) {
   for (const FileId id : errand.to_remove) {
     Status status = disk.remove(file_name(id));
     if (!status && status.failure().error_number != ENOENT) return status;
@@ -153,7 +153,7 @@ Status Space::run(Disk& disk, Errand& errand) {
   return {};
 }
 
-void Space::finish(Errand& errand, const Status& status, uint64_t appended_before) {
+void DiskSpace::finish(Errand& errand, const Status& status, uint64_t appended_before) {
   errand_running_ = false;
   if (!status) {
     if (status.failure().error_number != ENOSPC) return shared_.fail(status.failure());
@@ -168,7 +168,7 @@ void Space::finish(Errand& errand, const Status& status, uint64_t appended_befor
 }
 
 // Writes zeros into a spare, a step at a time.
-Time Space::prepare() {
+Time DiskSpace::prepare() {
   if (preparing_ || bytes_per_second_ > kPrepareBelowBytesPerSecond) return kNever;
   const size_t goal = segment_bytes();
   const auto is_ready = [&](const Spare& spare) { return spare.size_bytes >= goal; };

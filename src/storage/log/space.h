@@ -15,10 +15,10 @@ struct Spare {
   uint64_t size_bytes = 0;
 };
 
-class Space {
+class DiskSpace {
  public:
   // Blocks.
-  Space(Shared& shared, const Recovered& recovered);
+  DiskSpace(Shared& shared, const Recovered& recovered);
 
   // The size for a new segment. Segments start small and double, so that a small log stays small.
   size_t begin_segment();

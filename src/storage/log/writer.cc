@@ -22,10 +22,10 @@ constexpr size_t kHugePageBlocks = 2 * kMiB / kBlockBytes;
 
 }  // namespace
 
-Writer::Writer(Shared& shared, Space& space, SegmentId next_segment)
+Writer::Writer(Shared& shared, DiskSpace& space, SegmentId next_segment)
     : shared_(shared), space_(space), next_segment_(next_segment), end_position_(shared.durable_position) {}
 
-SegmentId Writer::append(Placement& batch, Bytes entries) {
+SegmentId Writer::append(StoredBatch& batch, Bytes entries) {
   std::array<char, kMaxBatchHeaderBytes> buffer;
   const Bytes header(buffer.data(), write_batch_header(buffer.data(), batch));
   const size_t size = header.size() + entries.size();

@@ -10,10 +10,10 @@ namespace metalog::wal {
 
 class Writer {
  public:
-  Writer(Shared& shared, Space& space, SegmentId next_segment);
+  Writer(Shared& shared, DiskSpace& space, SegmentId next_segment);
 
   // Sets the batch's position, and returns its segment.
-  SegmentId append(Placement& batch, Bytes entries);
+  SegmentId append(StoredBatch& batch, Bytes entries);
   // The shard's unsynced batches from `end` on no longer count as its own.
   void disown(ShardId shard, Offset end);
 
@@ -82,7 +82,7 @@ class Writer {
   void discard(Blocks blocks);
 
   Shared& shared_;
-  Space& space_;
+  DiskSpace& space_;
   SegmentId next_segment_;
   uint64_t end_position_;
 

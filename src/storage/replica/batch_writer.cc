@@ -6,7 +6,7 @@ namespace {
 constexpr size_t kBatchBytes = 256 * kKiB;
 constexpr size_t kMaxHeldBytes = 64 * kMiB;
 constexpr uint64_t kMaxHeldEntries = 50'000;
-// The metalog keeps a shard's runs until they are in its log.
+// The metalog keeps a shard's streaks until they are in its log.
 constexpr Duration kNumberingInterval = 100ms;
 constexpr Duration kReminderInterval = 15ms;
 
@@ -64,7 +64,7 @@ void BatchWriter::log_numbers() {
   number_at_ = std::min(number_at_, context_.env.now + kNumberingInterval);
   if (!context_.due(number_at_)) return;
   Buffer packed;
-  const Numbering numbering = pack_runs(ledger_.ordering().runs, ledger_.end().numbered, packed);
+  const Numbering numbering = pack_streaks(ledger_.ordering().streaks, ledger_.end().numbered, packed);
   make_room(packed.size());
   add({.kind = EntryKind::kNumbering, .numbering = numbering});
   number_at_ = kNever;

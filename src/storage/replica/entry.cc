@@ -40,26 +40,27 @@ void append_entry(Buffer& out, const Entry& entry) {
   out.append(entry.record.bytes);
 }
 
-Numbering pack_runs(const std::deque<Run>& runs, Ordinal first, Buffer& packed) {
+Numbering pack_streaks(const std::deque<Streak>& streaks, Ordinal first, Buffer& packed) {
   constexpr size_t kEnoughBytes = 64 * kKiB;
   packed.clear();
-  Run previous{.first = first};
-  auto run = std::partition_point(runs.begin(), runs.end(), [&](const Run& r) { return r.first < first; });
-  for (; run != runs.end() && packed.size() < kEnoughBytes; ++run) {
-    CHECK(run->first == previous.first + previous.count);
-    append_run(packed, *run, previous);
-    previous = *run;
+  Streak previous{.first = first};
+  auto streak =
+      std::partition_point(streaks.begin(), streaks.end(), [&](const Streak& r) { return r.first < first; });
+  for (; streak != streaks.end() && packed.size() < kEnoughBytes; ++streak) {
+    CHECK(streak->first == previous.first + previous.count);
+    append_streak(packed, *streak, previous);
+    previous = *streak;
   }
   return {first, previous.first + previous.count, packed.view()};
 }
 
-bool unpack_runs(const Numbering& numbering, std::deque<Run>& runs) {
-  Run run{.first = numbering.first};
-  for (Bytes in = numbering.runs; !in.empty();) {
-    if (!take_run(in, run)) return false;
-    if (runs.empty() || runs.back().first < run.first) runs.push_back(run);
+bool unpack_streaks(const Numbering& numbering, std::deque<Streak>& streaks) {
+  Streak streak{.first = numbering.first};
+  for (Bytes in = numbering.streaks; !in.empty();) {
+    if (!take_streak(in, streak)) return false;
+    if (streaks.empty() || streaks.back().first < streak.first) streaks.push_back(streak);
   }
-  return run.first + run.count == numbering.end;
+  return streak.first + streak.count == numbering.end;
 }
 
 uint32_t id_hash(ClusterId cluster, Bytes id) {

@@ -48,7 +48,7 @@ struct Outcome {
 struct Numbering {
   Ordinal first;
   Ordinal end;
-  Bytes runs;  // As `append_run` writes them.
+  Bytes streaks;  // As `append_streak` writes them.
 };
 
 // A view. Only the fields of its kind are set.
@@ -65,10 +65,10 @@ struct Entry {
 [[nodiscard]] bool take_entry(Bytes& in, Entry& entry);
 void append_entry(Buffer& out, const Entry& entry);
 
-// Packs the runs that begin at `first` or later, as many as suit one entry, into `packed`.
-Numbering pack_runs(const std::deque<Run>& runs, Ordinal first, Buffer& packed);
-// Adds the runs that lie beyond the last of `runs`.
-[[nodiscard]] bool unpack_runs(const Numbering& numbering, std::deque<Run>& runs);
+// Packs the streaks that begin at `first` or later, as many as suit one entry, into `packed`.
+Numbering pack_streaks(const std::deque<Streak>& streaks, Ordinal first, Buffer& packed);
+// Adds the streaks that lie beyond the last of `streaks`.
+[[nodiscard]] bool unpack_streaks(const Numbering& numbering, std::deque<Streak>& streaks);
 
 // Never zero. It only narrows a search: IDs are compared in full.
 uint32_t id_hash(ClusterId cluster, Bytes id);

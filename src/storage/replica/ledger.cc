@@ -73,7 +73,8 @@ bool Ledger::note(const Entry& entry, Location at, Stretch* hints) {
       staged_outcomes_.push_back(entry.outcome.link);
       break;
     case EntryKind::kNumbering:
-      if (entry.numbering.end > settled_.records && !unpack_runs(entry.numbering, logged_runs_)) return false;
+      if (entry.numbering.end > settled_.records && !unpack_streaks(entry.numbering, logged_streaks_))
+        return false;
       end_.numbered = entry.numbering.end;
       break;
   }
@@ -165,10 +166,10 @@ void Ledger::poll() {
 bool Ledger::settle(const HeldBatch& batch) {
   Index& index = context_.index;
   if (const uint64_t count = batch.end.records - settled_.records; count > 0) {
-    // No cut splits a batch, so one run numbers all of it.
-    const Run* run = run_of(settled_.records);
-    if (run == nullptr) return false;
-    if (batch.end.records > run->first + run->count) {
+    // No cut splits a batch, so one streak numbers all of it.
+    const Streak* streak = streak_of(settled_.records);
+    if (streak == nullptr) return false;
+    if (batch.end.records > streak->first + streak->count) {
       context_.env.halt(text("shard ", shard_, "'s log and the metalog disagree on how many records it has"));
       return false;
     }
@@ -178,10 +179,10 @@ bool Ledger::settle(const HeldBatch& batch) {
     for (uint64_t number = mentions_.begin(); number < batch.mentions_end; ++number) {
       const Mention& mention = mentions_[number];
       index.add(shard_, mention.tag,
-                {run->seq_of(mention.ordinal), run->time_ms, mention.location, mention.id_hash});
+                {streak->seq_of(mention.ordinal), streak->time_ms, mention.location, mention.id_hash});
     }
-    const SeqNum last = run->seq_of(batch.end.records - 1);
-    index.add(shard_, kWholeShard, {last, run->time_ms, batch.location, static_cast<uint32_t>(count)});
+    const SeqNum last = streak->seq_of(batch.end.records - 1);
+    index.add(shard_, kWholeShard, {last, streak->time_ms, batch.location, static_cast<uint32_t>(count)});
     // Whatever follows in this log, a link's record too, gets a higher number.
     through_ = std::max(through_, last);
     max_seq_ = std::max(max_seq_, last);
@@ -193,12 +194,13 @@ bool Ledger::settle(const HeldBatch& batch) {
   return true;
 }
 
-const Run* Ledger::run_of(Ordinal record) {
-  while (!logged_runs_.empty() && logged_runs_.front().first + logged_runs_.front().count <= record) {
-    logged_runs_.pop_front();
+const Streak* Ledger::streak_of(Ordinal record) {
+  while (!logged_streaks_.empty() &&
+         logged_streaks_.front().first + logged_streaks_.front().count <= record) {
+    logged_streaks_.pop_front();
   }
-  if (!logged_runs_.empty() && logged_runs_.front().first <= record) return &logged_runs_.front();
-  return ordering().run_of(record);
+  if (!logged_streaks_.empty() && logged_streaks_.front().first <= record) return &logged_streaks_.front();
+  return ordering().streak_of(record);
 }
 
 }  // namespace metalog::storage

@@ -72,7 +72,7 @@ class Ledger {
   void hold(const Batch& batch, uint64_t position);
   void drop_staged();
   bool settle(const HeldBatch& batch);
-  const Run* run_of(Ordinal record);
+  const Streak* streak_of(Ordinal record);
 
   Context& context_;
   const ShardId shard_;
@@ -85,7 +85,7 @@ class Ledger {
   size_t held_bytes_ = 0;
   std::deque<Extent> unsynced_;
   std::vector<Offset> staged_outcomes_;
-  std::deque<Run> logged_runs_;  // For records that were ordered too long ago for the metalog to tell.
+  std::deque<Streak> logged_streaks_;  // For records that were ordered too long ago for the metalog to tell.
   Mentions mentions_;
   OpenLinks links_;
 };

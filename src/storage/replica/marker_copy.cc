@@ -20,16 +20,16 @@ void MarkerCopy::on_page(Address from, const PulledMarkers& page) {
   heard_at_ = ask_at_ = context_.env.now;
 }
 
-MarkerCopy::Progress MarkerCopy::poll() {
-  if (!cursor_) return Progress::kDone;
+MarkerCopy::Stage MarkerCopy::poll() {
+  if (!cursor_) return Stage::kDone;
   if (context_.index.congested()) heard_at_ = context_.env.now;
-  if (context_.due(heard_at_ + kPatience)) return Progress::kFailed;
+  if (context_.due(heard_at_ + kPatience)) return Stage::kFailed;
   if (context_.due(ask_at_) && !context_.index.congested()) {
     context_.env.send(source_, PullMarkers{shard_, base_.extent.length, *cursor_});
     ask_at_ = context_.env.now + kResendTime;
     context_.wake_at(ask_at_);
   }
-  return Progress::kRunning;
+  return Stage::kRunning;
 }
 
 }  // namespace metalog::storage

@@ -9,14 +9,14 @@ namespace metalog::storage {
 
 class MarkerCopy {
  public:
-  enum class Progress { kRunning, kDone, kFailed };
+  enum class Stage { kRunning, kDone, kFailed };
 
   MarkerCopy(Context& context, ShardId shard, Address source, const Landmark& base)
       : context_(context), shard_(shard), source_(source), base_(base), heard_at_(context.env.now) {}
 
   const Landmark& base() const { return base_; }
   void on_page(Address from, const PulledMarkers& page);
-  Progress poll();
+  Stage poll();
 
  private:
   Context& context_;

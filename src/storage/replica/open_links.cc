@@ -127,9 +127,9 @@ bool OpenLinks::read_hints(OpenLink& link) {
     if (home.epoch > attempt.epoch) link.fate = Fate{};
     return true;
   }
-  const Run* run = hint.kind == AttemptHint::Kind::kOrdered ? home.run_of(hint.record) : nullptr;
-  if (run != nullptr) link.fate = Fate{run->seq_of(hint.record), run->time_ms};
-  return run != nullptr;
+  const Streak* streak = hint.kind == AttemptHint::Kind::kOrdered ? home.streak_of(hint.record) : nullptr;
+  if (streak != nullptr) link.fate = Fate{streak->seq_of(hint.record), streak->time_ms};
+  return streak != nullptr;
 }
 
 void OpenLinks::ask(OpenLink& link) {

@@ -183,9 +183,9 @@ void Replica::take_over() {
 }
 
 bool Replica::copy_markers() {
-  const MarkerCopy::Progress progress = marker_copy_->poll();
-  if (progress == MarkerCopy::Progress::kRunning) return false;
-  if (progress == MarkerCopy::Progress::kDone) {
+  const MarkerCopy::Stage progress = marker_copy_->poll();
+  if (progress == MarkerCopy::Stage::kRunning) return false;
+  if (progress == MarkerCopy::Stage::kDone) {
     const Landmark base = marker_copy_->base();
     context_.log.reset(shard_, base.extent.length);
     start({shard_, {.settled = base.extent, .max_seq = base.max_seq}, {base}});

@@ -195,7 +195,7 @@ TEST_F(Elections, AWinnerOfAllVotesStaysAVoterThoughItsFirstEntryIsReplaced) {
   std::vector<Host*> others = cluster.hosts(Role::kSequencer);
   std::erase(others, &winner.host());
   const size_t rivals = cluster.drop({.types = {raft::VoteRequest::kType}, .from = others});
-  const size_t entries = cluster.drop({.types = {raft::Append::kType}, .from = winner.loops});
+  const size_t entries = cluster.drop({.types = {raft::AppendEntries::kType}, .from = winner.loops});
   winner.power_loss();
   winner.boot();
   cluster.run_until("the election by all", [&] { return winner.host().metric("sequencer_voter") == 1; });
@@ -218,7 +218,7 @@ TEST_F(Elections, AJoinerStaysAVoterThoughALateReplyNamesItsDeadBoot) {
   const Node& joiner = cluster.add_node(Role::kSequencer);
   Host& host = joiner.host();
   const BootId dead = host.env().boot;
-  const size_t late = cluster.hold({.types = {raft::AppendReply::kType}, .from = joiner.loops});
+  const size_t late = cluster.hold({.types = {raft::AppendEntriesReply::kType}, .from = joiner.loops});
   engine(0).insist(wire::AddCommand{joiner.member});
   cluster.run_until("its reply", [&] { return network().held() > 0; });
   joiner.power_loss();

@@ -181,7 +181,7 @@ TEST_F(Engines, AnAppendIsNoDuplicateOfItselfThoughItsRunIsGone) {
   cluster.run_for(3ms);
   network().remove_filter(filter);
   const size_t no_retries = cluster.drop({.types = {wire::ShardAppend::kType}, .from = host_of(1)});
-  while (shard(0).run_of(Ordinal(0)) != nullptr && !HasFailure()) append_many(tag, 1);
+  while (shard(0).streak_of(Ordinal(0)) != nullptr && !HasFailure()) append_many(tag, 1);
   cluster.run_for(1ms);
   network().remove_filter(no_retries);
   network().release_held();

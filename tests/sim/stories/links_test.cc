@@ -62,8 +62,8 @@ TEST_F(Links, AFollowerThatLacksTheRecordDoesNotSayItWasGivenUp) {
   const size_t no_copies = cluster.drop({.types = kEntries, .to = unaware.loops});
   const size_t only_it_answers =
       network().add_filter([&](const Host& from, const Host&, const Message& message) {
-        return message.type == storage::TellFate::kType && &from != &unaware.host() ? Fate::kDrop
-                                                                                    : Fate::kDeliver;
+        return message.type == storage::TellFate::kType && &from != &unaware.host() ? Treatment::kDrop
+                                                                                    : Treatment::kDeliver;
       });
   const SeqNum seq = append(tag, "charge", {.also = {other_tag}});
   fail_over(0);

@@ -82,7 +82,7 @@ TEST_F(Lopsided, ManyReadsOfAHugeRecordAreAnsweredAFewAtATime) {
   size_t sent = 0;
   const size_t filter = network().add_filter([&](const Host&, const Host&, const Message& message) {
     sent += message.type == wire::FetchReply::kType && message.body.size() > kMaxDataBytes ? 1 : 0;
-    return Fate::kDeliver;
+    return Treatment::kDeliver;
   });
   std::vector<Pending> reads;
   for (size_t i = 0; i < 50; ++i) {

@@ -63,7 +63,7 @@ Answer Story::read_from(const Node& node, const std::string& of_tag) {
   restart_engine(1);
   const size_t filter = network().add_filter([&](const Host&, const Host& to, const Message& message) {
     const bool elsewhere = role_of(to.address()) == Role::kStorage && &cluster.node_at(to.address()) != &node;
-    return message.type == wire::Fetch::kType && elsewhere ? Fate::kDrop : Fate::kDeliver;
+    return message.type == wire::Fetch::kType && elsewhere ? Treatment::kDrop : Treatment::kDeliver;
   });
   Answer answer = engine(1).read(of_tag);
   network().remove_filter(filter);

@@ -91,7 +91,7 @@ TEST(SimNetwork, ABlockWorksOneWay) {
 TEST(SimNetwork, HeldMessagesComeLate) {
   Pair pair;
   pair.network.add_filter([](const Host&, const Host&, const Message& message) {
-    return message.as<Note>()->number == 1 ? Fate::kHold : Fate::kDeliver;
+    return message.as<Note>()->number == 1 ? Treatment::kHold : Treatment::kDeliver;
   });
   pair.send(1);
   pair.send(2);

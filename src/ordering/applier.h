@@ -12,7 +12,7 @@
 
 namespace metalog {
 
-class Follower {
+class Applier {
  public:
   class Listener {
    public:
@@ -21,7 +21,7 @@ class Follower {
     virtual void jumped() = 0;
   };
 
-  Follower(Env& env, Listener& listener) : env_(env), listener_(listener) {}
+  Applier(Env& env, Listener& listener) : env_(env), listener_(listener) {}
 
   // `streaming`: the sender is the publisher whose stream this node takes.
   void on_update(Address from, const wire::Update& update, bool streaming);

@@ -1,4 +1,4 @@
-#include "ordering/follower.h"
+#include "ordering/applier.h"
 
 #include "base/backoff.h"
 
@@ -14,7 +14,7 @@ constexpr size_t kMaxSnapshotBytes = 1024 * kMiB;
 
 }  // namespace
 
-void Follower::on_update(Address from, const wire::Update& update, bool streaming) {
+void Applier::on_update(Address from, const wire::Update& update, bool streaming) {
   if (update.origin != 0 && state_.origin() != 0 && update.origin != state_.origin()) {
     return halt_on_other_history(text("node ", from, " has a metalog with another first entry"));
   }
@@ -30,7 +30,7 @@ void Follower::on_update(Address from, const wire::Update& update, bool streamin
   if (answered || (streaming && unanswered_ == 0)) ask_now(from);
 }
 
-void Follower::take_entry(MetaIndex index, Bytes entry) {
+void Applier::take_entry(MetaIndex index, Bytes entry) {
   if (index == state_.index() + 1) {
     apply(entry);
     apply_early_entries();
@@ -39,7 +39,7 @@ void Follower::take_entry(MetaIndex index, Bytes entry) {
   }
 }
 
-void Follower::apply(Bytes entry) {
+void Applier::apply(Bytes entry) {
   if (halted_) return;
   const Result<Change> change = state_.apply(entry);
   if (!change) return halt_on_other_history(change.failure().message);
@@ -47,7 +47,7 @@ void Follower::apply(Bytes entry) {
   listener_.applied(entry, *change);
 }
 
-void Follower::apply_early_entries() {
+void Applier::apply_early_entries() {
   while (!early_.empty() && early_.begin()->first <= state_.index() + 1) {
     const auto entry = early_.extract(early_.begin());
     early_bytes_ -= entry.mapped().size();
@@ -55,7 +55,7 @@ void Follower::apply_early_entries() {
   }
 }
 
-void Follower::on_piece(Address from, const wire::SnapshotPiece& piece) {
+void Applier::on_piece(Address from, const wire::SnapshotPiece& piece) {
   if (piece.index <= state_.index() || from != source_ || piece.total_bytes > kMaxSnapshotBytes) return;
   const bool same = from == download_.from && piece.index == download_.index;
   if (!same && piece.offset_bytes == 0) {
@@ -68,7 +68,7 @@ void Follower::on_piece(Address from, const wire::SnapshotPiece& piece) {
   ask_now(from);
 }
 
-void Follower::install(Bytes snapshot) {
+void Applier::install(Bytes snapshot) {
   Result<State> next = State::from_snapshot(snapshot);
   if (!next) return env_.log(Severity::kWarning, text("ignoring a snapshot: ", next.failure().message));
   if (next->index() <= state_.index() || halted_) return;
@@ -81,7 +81,7 @@ void Follower::install(Bytes snapshot) {
   apply_early_entries();
 }
 
-void Follower::want(MetaIndex index, Address source) {
+void Applier::want(MetaIndex index, Address source) {
   if (index <= state_.index()) return;
   if (wanted_ <= state_.index()) {
     source_ = source;
@@ -94,23 +94,23 @@ void Follower::want(MetaIndex index, Address source) {
   }
 }
 
-void Follower::ask_now(Address source) {
+void Applier::ask_now(Address source) {
   source_ = source;
   ask_at_ = env_.now;
   unanswered_ = 0;
 }
 
-void Follower::halt_on_other_history(const std::string& evidence) {
+void Applier::halt_on_other_history(const std::string& evidence) {
   if (std::exchange(halted_, true)) return;
   env_.halt(text("the sequencers' metalog differs from the one that this node has applied up to entry ",
                  state_.index(), ": ", evidence));
 }
 
-SeqNum Follower::tail_at(MetaIndex index) const {
+SeqNum Applier::tail_at(MetaIndex index) const {
   return state_.index() - index < tails_.size() ? tails_[index.value % tails_.size()] : state_.tail();
 }
 
-Time Follower::poll() {
+Time Applier::poll() {
   if (wanted_ <= state_.index()) return kNever;
   if (env_.now < ask_at_) return ask_at_;
   if (unanswered_ == kTriesForEachSource) {  // The next update from anyone starts over.

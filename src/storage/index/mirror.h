@@ -9,7 +9,7 @@
 
 namespace metalog::tag_index {
 
-struct Extent {
+struct Region {
   uint64_t end() const { return offset + size_bytes; }
 
   uint64_t offset = 0;
@@ -20,28 +20,28 @@ inline uint64_t round_down(uint64_t bytes) { return bytes / kBlockBytes * kBlock
 inline uint64_t round_up(uint64_t bytes) { return round_down(bytes + kBlockBytes - 1); }
 
 // Aligned memory that mirrors a stretch of a file.
-class Window {
+class Mirror {
  public:
-  // Moves it over `extent`. Its content is unset until it has been read or filled.
-  void cover(Extent extent) {
-    offset_ = round_down(extent.offset);
-    size_bytes_ = round_up(extent.end()) - offset_;
+  // Moves it over `region`. Its content is unset until it has been read or filled.
+  void cover(Region region) {
+    offset_ = round_down(region.offset);
+    size_bytes_ = round_up(region.end()) - offset_;
     if (size_bytes_ <= capacity_) return;
     capacity_ = size_bytes_;
     memory_.reset(static_cast<char*>(std::aligned_alloc(kBlockBytes, capacity_)));
     CHECK(memory_ != nullptr);
   }
   // Blocking.
-  Status read(File& file, Extent extent) {
-    cover(extent);
+  Status read(File& file, Region region) {
+    cover(region);
     return file.read(offset_, memory());
   }
 
   uint64_t offset() const { return offset_; }
   std::span<char> memory() { return {memory_.get(), size_bytes_}; }
-  Bytes at(Extent extent) const {
-    CHECK(extent.offset >= offset_ && extent.end() <= offset_ + size_bytes_);
-    return {memory_.get() + (extent.offset - offset_), extent.size_bytes};
+  Bytes at(Region region) const {
+    CHECK(region.offset >= offset_ && region.end() <= offset_ + size_bytes_);
+    return {memory_.get() + (region.offset - offset_), region.size_bytes};
   }
 
  private:
