@@ -108,7 +108,7 @@ could well be missed by the shorter run.
 | 5346573 | the audit's | It demanded progress with one replica corrupt and another down, at f = 1. | e420520 |
 | 5689967 | the watcher's | It missed the admission of a sequencer that had yet to join. | be6cddb |
 | 5699685 | the fault budget's | It took an old report for a damaged replica's recovery, and wiped the only other copy. | 4715e25 |
-| 5996731 | the watcher's | The entry that admitted a sequencer reached subscribers only inside a snapshot, by when a late reply had named its dead boot again. | **not fixed**: it still fails at 57eef80 |
+| 5996731 | the watcher's | The entry that admitted a sequencer reached subscribers only inside a snapshot, by when a late reply had named its dead boot again. | "Let the watcher apply the entries behind a snapshot" |
 
 [The changes to the checks](changed-fault-tests.md) have their reasons.
 

@@ -46,12 +46,20 @@ In seed 5689967 (at 310cc18), a committed entry named a new sequencer's boot bef
 made the metalog name its dead boot. The watcher noted the boots of members only, so it never saw the first entry's. It
 now notes every sequencer's. The demand is the same. The story is `AJoinerStaysAVoterThoughALateReplyNamesItsDeadBoot`.
 
+## A watcher that skipped entries
+In seed 5996731 (at 57eef80), entry 42 admitted a sequencer's boot, and entry 44 named its dead boot again after a late
+reply. Nobody was subscribed just then, so both were published only inside a snapshot, and the watcher jumped over them.
+
+It now keeps the entries that leaders send their followers. When a snapshot is published, it follows the hash chain back
+from the snapshot's hash, and applies the entries on that chain, which are thereby committed. The demand is the same, and
+the cuts among those entries are now checked too. The story is `AnAdmissionCountsThoughItIsPublishedOnlyInsideASnapshot`.
+
 ## A fault budget that went beyond f
 In seed 5699685 (at 310cc18), a read failed on one of the two replicas that held an ordered entry. No sequencer led, so
 it sent no report of the damage, and the budget took its last one for a recovery. The other copy was then wiped, at
 f = 1. A loop now counts as failed until it has reported afresh. This change has no story.
 
-The last four changes were made by the model that diagnosed them. Another model read the first, the watcher's, and the
+Four of these changes (all but the one for seed 5996731) were made by the model that diagnosed them. Another model read the first, the watcher's, and the
 two small changes to when a damaged loop counts as recovered and whose boots the watcher notes. It found each as strict as
 the promise allows. A third read the audit's change (e420520), and found it sound: progress isn't promised beyond f, and
 no check of an answer is relaxed. It is a little generous: a flipped bit counts against all of its loop's shards, and all

@@ -81,6 +81,7 @@ void Watcher::apply_in_order() {
     const auto next = unapplied_.extract(unapplied_.begin());
     if (next.key() > state_.index()) apply(next.mapped());
   }
+  proposals_.erase(proposals_.begin(), proposals_.lower_bound({state_.index() + 1, 0}));
 }
 
 void Watcher::apply(Bytes entry) {
@@ -107,6 +108,7 @@ void Watcher::see(const raft::VoteReply& vote) {
 
 // An election by all admits its voters even if the winner's first entry is replaced before it commits.
 void Watcher::see(const Host& from, const raft::AppendEntries& append) {
+  note_proposals(append);
   for (const Bytes bytes : append.entries) {
     const std::optional<Entry> decoded = is_cut(bytes) ? std::nullopt : decode_entry(bytes);
     const auto* start = decoded ? std::get_if<entry::TermStart>(&*decoded) : nullptr;
@@ -121,6 +123,29 @@ void Watcher::see(const Host& from, const raft::AppendEntries& append) {
     if (votes + 1 < std::max(start->admitted.size(), sequencers)) continue;
     for (const entry::Boot& voter : start->admitted) admitted_.insert(voter.id);
   }
+}
+
+void Watcher::note_proposals(const raft::AppendEntries& append) {
+  MetaIndex index = append.previous;
+  uint64_t previous_hash = append.previous_hash;
+  for (const Bytes entry : append.entries) {
+    const std::optional<EntryHeader> header = verify_entry(entry, previous_hash);
+    if (!header) return;
+    if (++index > state_.index()) proposals_.try_emplace({index, header->hash}, previous_hash, entry);
+    previous_hash = header->hash;
+  }
+}
+
+// A published state is committed, and so is every entry of the hash chain that leads to it.
+void Watcher::apply_proposals_behind(const State& published) {
+  uint64_t hash = published.hash();
+  for (MetaIndex index = published.index(); index > state_.index(); index = index - 1) {
+    const auto found = proposals_.find({index, hash});
+    if (found == proposals_.end()) break;
+    unapplied_.try_emplace(index, found->second.second);
+    hash = found->second.first;
+  }
+  apply_in_order();
 }
 
 void Watcher::record_new_trims() {
@@ -158,6 +183,8 @@ void Watcher::see(const wire::SnapshotPiece& piece) {
   if (hashes_.try_emplace(state->index(), state->hash()).first->second != state->hash()) {
     return evidence_.problem("the snapshot at ", state->index(), " is of another metalog");
   }
+  apply_proposals_behind(*state);
+  if (state_.index() >= state->index()) return;
   state_ = std::move(*state);
   note_admissions();
   record_new_trims();

@@ -46,6 +46,8 @@ class Watcher {
   void see(const Host& from, const Batch& batch);
   void see(const raft::VoteReply& vote);
   void see(const Host& from, const raft::AppendEntries& append);
+  void note_proposals(const raft::AppendEntries& append);
+  void apply_proposals_behind(const State& published);
   void apply_in_order();
   void apply(Bytes entry);
   void check_cut_was_durable(ShardId shard);
@@ -61,6 +63,9 @@ class Watcher {
   std::vector<uint8_t> types_seen_;
   std::map<MetaIndex, uint64_t> hashes_;
   std::map<MetaIndex, std::string> unapplied_;
+  // What leaders have sent their followers, committed or not. By index and hash: the hash before, and the
+  // entry.
+  std::map<std::pair<MetaIndex, uint64_t>, std::pair<uint64_t, std::string>> proposals_;
   std::map<MetaIndex, std::string> snapshots_;  // The parts seen so far.
   std::map<Address, Reports> reports_;
   std::map<std::tuple<ShardId, Epoch, Offset>, uint64_t> batch_hashes_;

@@ -233,6 +233,35 @@ TEST_F(Elections, AJoinerStaysAVoterThoughALateReplyNamesItsDeadBoot) {
   EXPECT_EQ(cluster.state().boot_of(host.address()), dead);
 }
 
+TEST_F(Elections, AnAdmissionCountsThoughItIsPublishedOnlyInsideASnapshot) {
+  // The watcher follows what is published, and with no subscribers nothing is.
+  for (const Node& each : cluster.nodes()) {
+    if (each.role() != Role::kSequencer) each.power_loss();
+  }
+  const Node* first_leader = cluster.leader();
+  await_new_leader(*first_leader);
+  cluster.run_for(100ms);
+  const Node& node = *first_leader;
+  Host& host = node.host();
+  node.power_loss();
+  const size_t late = cluster.hold({.types = {raft::AppendEntriesReply::kType}, .from = node.loops});
+  node.boot();
+  const BootId dead = host.env().boot;
+  cluster.run_until("its reply", [&] { return network().held() > 0; });
+  node.power_loss();
+  network().remove_filter(late);
+  node.boot();
+  cluster.run_until("its admission", [&] { return host.metric("sequencer_voter") == 1; });
+  network().release_held();
+  cluster.run_for(100ms);
+
+  for (const Node& each : cluster.nodes()) {
+    if (each.role() != Role::kSequencer) each.boot();
+  }
+  EXPECT_TRUE(cluster.settle());
+  EXPECT_EQ(cluster.state().boot_of(host.address()), dead);
+}
+
 class Rebuilds : public Story {
  protected:
   Rebuilds() : Story({.storage_nodes = 4, .shards = 1, .rebuild_after = 200ms}) {}
