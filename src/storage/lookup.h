@@ -12,6 +12,9 @@ enum class Lookup : uint8_t {
   kDamaged,  // Never the same as "not there".
 };
 
+// What can't be read in so many attempts counts as damaged.
+inline constexpr int kReadAttempts = 4;
+
 // Some bytes of one batch in this loop's log. Positions only grow, also across restarts.
 struct Location {
   uint64_t position = 0;

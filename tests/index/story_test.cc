@@ -133,6 +133,20 @@ TEST(IndexFault, TheScrubFindsDamageThatNoLookupTouches) {
   EXPECT_THAT(rig.host.reboot_reasons(), ElementsAre(testing::HasSubstr("index-2 is damaged")));
 }
 
+TEST(IndexFault, APassingReadErrorIsNotDamage) {
+  IndexRig rig(kOptions);
+  rig.fill(1000, ten_tags);
+  rig.settle();
+  size_t& failing_reads = rig.host.disk().options.failing_reads;
+  failing_reads = kReadAttempts - 1;
+  ASSERT_TRUE(rig.world.run_until([&] { return failing_reads == 0; })) << "the scrub reads nothing";
+  rig.settle();
+  failing_reads = kReadAttempts - 1;
+  EXPECT_EQ(rig.find(tag_number(1), kEverything).size(), 100);
+  EXPECT_EQ(failing_reads, 0);
+  EXPECT_THAT(rig.host.reboot_reasons(), IsEmpty());
+}
+
 TEST(IndexFault, AMergeNeverCopiesDamageUnderANewChecksum) {
   IndexRig rig(kOptions);
   rig.fill(100, ten_tags);

@@ -182,6 +182,18 @@ TEST(LogDamage, APassingReadErrorIsNotDamage) {
   EXPECT_EQ(rig.host.disk().options.failing_reads, 0);
 }
 
+TEST(LogDamage, ABlockIsReadAgainAfterTheDiskHasRecovered) {
+  Rig rig;
+  rig.fill(200, 1000);
+  rig.host.disk().options.failing_reads = kReadAttempts;
+  ASSERT_EQ(rig.read(rig.written[0]), Lookup::kDamaged);
+  ASSERT_TRUE(rig.world.run_until([&] { return !rig.log->damage().empty(); }));
+  // No peer repairs it.
+  ASSERT_TRUE(rig.world.run_until([&] { return rig.log->damage().empty(); }));
+  EXPECT_EQ(rig.read(rig.written[0]), Lookup::kReady);
+  EXPECT_EQ(rig.metric("log_bad_blocks"), 0);
+}
+
 TEST(LogDamage, AMissingFileShortensOnlyItsOwnShards) {
   Rig rig;
   rig.fill(200, 1000, {0});

@@ -65,13 +65,15 @@ void BlockCache::start_gathered() {
              [this, neighbours](const Mirror& mirror) { return install(neighbours, mirror); });
 }
 
-void BlockCache::start_read(Run& run, Region region, std::function<Status(const Mirror&)> use) {
+void BlockCache::start_read(Run& run, Region region, std::function<Status(const Mirror&)> use, int attempt) {
   auto mirror = std::make_shared<Mirror>();
   mirror->cover(region);
   ++reads_in_flight_;
   run.file->start_read(mirror->offset(), mirror->memory(),
-                       [this, mirror, held = run.shared_from_this(), use = std::move(use)](Status status) {
+                       [=, this, held = run.shared_from_this(), use = std::move(use)](Status status) {
                          --reads_in_flight_;
+                         if (!status && attempt < kReadAttempts)
+                           return start_read(*held, region, use, attempt + 1);
                          ++loads_finished_;
                          if (status) status = use(*mirror);
                          if (!status) on_damage_(status.failure());

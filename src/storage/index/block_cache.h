@@ -49,7 +49,7 @@ class BlockCache {
   bool may_load() const;
   void gather(Run& run, const Section& section, size_t index);
   void start_gathered();
-  void start_read(Run& run, Region region, std::function<Status(const Mirror&)> use);
+  void start_read(Run& run, Region region, std::function<Status(const Mirror&)> use, int attempt = 1);
   Status install(const Neighbours& neighbours, const Mirror& mirror);
 
   const size_t capacity_bytes_;

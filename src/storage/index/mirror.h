@@ -6,6 +6,7 @@
 #include <span>
 
 #include "actor/disk.h"
+#include "storage/lookup.h"
 
 namespace metalog::tag_index {
 
@@ -34,7 +35,10 @@ class Mirror {
   // Blocking.
   Status read(File& file, Region region) {
     cover(region);
-    return file.read(offset_, memory());
+    Status status = file.read(offset_, memory());
+    for (int attempt = 1; !status && attempt < kReadAttempts; ++attempt)
+      status = file.read(offset_, memory());
+    return status;
   }
 
   uint64_t offset() const { return offset_; }

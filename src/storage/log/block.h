@@ -12,8 +12,6 @@
 namespace metalog::wal {
 
 inline constexpr size_t kPayloadBytes = kBlockBytes - sizeof(uint64_t);
-// A block that can't be read in so many attempts counts as bad.
-inline constexpr int kReadAttempts = 4;
 
 // Part of a checksum's seed, so that one kind of block never passes for another.
 enum class BlockKind : uint8_t {

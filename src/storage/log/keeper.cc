@@ -13,6 +13,7 @@ constexpr Duration kSaveGapPerSegment = 100us;
 constexpr Duration kMinSaveGap = 50ms;
 constexpr Duration kMaxSaveGap = 5s;
 constexpr size_t kMaxWantedTables = 64;
+constexpr Duration kRereadGap = 1s;
 constexpr size_t kScrubStepBlocks = 64;
 constexpr Duration kScrubRest = 10s;
 
@@ -53,7 +54,8 @@ Time Keeper::poll() {
     repairs_.identify(*segment, *loaded);
   }
   Time wake = kNever;
-  for (const auto task : {&Keeper::seal, &Keeper::save, &Keeper::load_table, &Keeper::scrub}) {
+  for (const auto task :
+       {&Keeper::seal, &Keeper::save, &Keeper::load_table, &Keeper::reread, &Keeper::scrub}) {
     if (!running_) wake = std::min(wake, (this->*task)());
   }
   return wake;
@@ -175,6 +177,32 @@ Time Keeper::load_table() {
         shared_.tables[id] = {table, shared_.rounds.current};
         wanted_tables_.pop_front();
         ++shared_.rounds.loads_finished;
+      });
+  return kNever;
+}
+
+// A read may have failed for a passing reason, and no peer may have the block's batches.
+Time Keeper::reread() {
+  std::optional<uint64_t> block = repairs_.next_bad(reread_block_);
+  if (!block) block = repairs_.next_bad(0);
+  if (!block) return next_reread_ = kNever;
+  next_reread_ = std::min(next_reread_, shared_.env.now + kRereadGap);
+  if (shared_.env.now < next_reread_) return next_reread_;
+
+  reread_block_ = *block + 1;
+  const Segment segment = *shared_.catalog.find(*block);
+  auto sound = std::make_shared<bool>();
+  start_on(
+      segment,
+      [segment, block = *block, sound](SegmentFile& file) {
+        *sound = file.bad_blocks(segment, block, 1).empty();
+        return Status();
+      },
+      [this, block = *block, sound] {
+        next_reread_ = *sound ? shared_.env.now : kNever;
+        if (!*sound) return;
+        repairs_.withdraw(block);
+        cache_.forget_damage(block);
       });
   return kNever;
 }

@@ -28,6 +28,7 @@ class Keeper {
   Time seal();
   Time save();
   Time load_table();
+  Time reread();
   Time scrub();
 
   void on_saved(const std::vector<Segment>& unused, const std::vector<Patch>& patches);
@@ -48,6 +49,8 @@ class Keeper {
   uint64_t saved_changes_ = 0;
   Time next_save_{};
   std::deque<SegmentId> wanted_tables_;
+  uint64_t reread_block_ = 0;
+  Time next_reread_ = kNever;
   uint64_t scrub_block_ = 0;
   Time next_scrub_{};
 };

@@ -96,6 +96,17 @@ std::vector<Patch> Repairs::patches() const {
   return patches;
 }
 
+std::optional<uint64_t> Repairs::next_bad(uint64_t block) const {
+  const auto found = blocks_.lower_bound(block);
+  return found != blocks_.end() ? std::optional(found->first) : std::nullopt;
+}
+
+void Repairs::withdraw(uint64_t block) {
+  blocks_.erase(block);
+  list_damage();
+  ++shared_.rounds.loads_finished;
+}
+
 void Repairs::forget(const Segment& segment) {
   blocks_.erase(blocks_.lower_bound(segment.id), blocks_.lower_bound(segment.end_block()));
 }

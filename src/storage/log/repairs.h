@@ -31,6 +31,10 @@ class Repairs {
   // The blocks that lack nothing more.
   std::vector<Patch> patches() const;
   void on_patched(uint64_t block) { patched_total_ += blocks_.erase(block); }
+  // The first bad block from this one on.
+  std::optional<uint64_t> next_bad(uint64_t block) const;
+  // It has turned out to be sound.
+  void withdraw(uint64_t block);
   void forget(const Segment& segment);
   void describe(Health& health) const;
 
