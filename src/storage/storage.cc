@@ -20,7 +20,8 @@ class Storage final : public Actor, private Feed::Listener {
         log_(std::move(log)),
         index_(std::move(index)),
         feed_(env, {options.seeds, HintLevel::kAttempts}, *this),
-        context_{env, feed_, *log_, *index_},
+        live_(*log_, options.log.recent_bytes, options.live_bytes),
+        context_{env, feed_, *log_, *index_, live_},
         checkpointer_(context_, kSegmentsPerCheckpoint * options.log.segment_bytes,
                       [this] { return save(); }) {
     index_->on_upcoming([&log = *log_](Location record) { log.prefetch(record); });
@@ -48,6 +49,7 @@ class Storage final : public Actor, private Feed::Listener {
     if (registered_) {
       checkpointer_.note_progress();
       poll_replicas();
+      live_.poll();
       checkpointer_.poll();
       context_.wake_at(anchor_.poll(feed_.state()));
     }
@@ -86,6 +88,9 @@ class Storage final : public Actor, private Feed::Listener {
     health.counter("storage_links_total", "Links given an offset.", counters.links);
     health.counter("storage_given_up_attempts_total", "Attempts whose links were given up.",
                    counters.attempts_given_up);
+    health.gauge("storage_queued_fetches", "Fetches that wait for their turn at the disk.",
+                 context_.disk_line.size());
+    live_.describe(health);
     log_->describe(health);
     index_->describe(health);
     if (log_->full()) health.problem = "the disk is full";
@@ -170,7 +175,7 @@ class Storage final : public Actor, private Feed::Listener {
     }
     from_self_.clear();
     for (Held& held : held_) held.replica->poll();
-    if (!context_.to_self.empty()) context_.wake_at(env_.now);
+    if (!context_.disk_line.advance() || !context_.to_self.empty()) context_.wake_at(env_.now);
   }
 
   void report() {
@@ -202,6 +207,7 @@ class Storage final : public Actor, private Feed::Listener {
   const std::unique_ptr<Log> log_;
   const std::unique_ptr<Index> index_;
   Feed feed_;
+  LiveRecords live_;
   Context context_;
   Checkpointer checkpointer_;
   Anchor anchor_{env_};

@@ -15,6 +15,7 @@ struct StorageOptions {
   std::vector<Member> seeds;
   LogOptions log;
   IndexOptions index;
+  size_t live_bytes = 128 * kMiB;  // For older records of tags that are still in use.
 };
 
 std::unique_ptr<Actor> make_storage(Env& env, const StorageOptions& options);

@@ -74,7 +74,10 @@ ActorFactory SimCluster::factory(const Member& member) const {
                                     .file_bytes = options_.metalog_file_bytes,
                                     .cuts_in_flight = options_.cuts_in_flight});
       case Role::kStorage:
-        return make_storage(env, {.seeds = members, .log = options_.log, .index = options_.index});
+        return make_storage(env, {.seeds = members,
+                                  .log = options_.log,
+                                  .index = options_.index,
+                                  .live_bytes = options_.live_bytes});
       case Role::kRelay:
         return make_relay(env, {.seeds = members});
       default:

@@ -24,7 +24,7 @@ Lookup BlockCache::get(uint64_t block, const char*& payload) {
   if (found == frames_.end()) {
     if (shared_.catalog.find(block) == nullptr) return Lookup::kDamaged;
     // Past the bound the caller just asks again, after one of the loads that are ahead of it.
-    if (frames_.size() - settled_.size() < kMaxLoadingBlocks) {
+    if (loading_blocks() < kMaxLoadingBlocks) {
       frames_.emplace(block, missed_.insert(missed_.end(), {.block = block}));
     }
     return Lookup::kWait;
@@ -45,8 +45,6 @@ void BlockCache::forget_damage(uint64_t block) {
   settled_.erase(found->second);
   frames_.erase(found);
 }
-
-bool BlockCache::is_congested() const { return frames_.size() - settled_.size() > kMaxRunning; }
 
 void BlockCache::poll(bool writing) {
   for (; is_overfull() && !shared_.rounds.is_recent(settled_.front().used_round); settled_.pop_front()) {

@@ -28,7 +28,7 @@ class BlockCache {
   // How many blocks this turn has added to the loads.
   size_t misses() const { return missed_.size(); }
   bool is_loading() const { return !waves_.empty() || !missed_.empty(); }
-  bool is_congested() const;
+  size_t loading_blocks() const { return frames_.size() - settled_.size(); }
   bool is_overfull() const { return settled_.size() > capacity_blocks_; }
   void poll(bool writing);
   void describe(Health& health) const;

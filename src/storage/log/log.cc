@@ -142,7 +142,7 @@ class SegmentedLog final : public Log {
   bool congested() const override {
     return writer_.unsynced_bytes() > std::clamp(shared_.options.recent_bytes / 8, 64 * kKiB, 16 * kMiB);
   }
-  bool reads_congested() const override { return cache_.is_congested(); }
+  size_t loading_blocks() const override { return cache_.loading_blocks(); }
   bool full() const override { return space_.full(writer_.unsynced_bytes()); }
   uint64_t stored_bytes() const override { return shared_.catalog.size_bytes() + writer_.unsynced_bytes(); }
 

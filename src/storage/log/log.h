@@ -86,8 +86,8 @@ class Log {
   virtual uint64_t durable_position() const = 0;
   // Too much is waiting for the disk. Appends are still taken, but the caller should hold back.
   virtual bool congested() const = 0;
-  // More reads are wanted than the disk takes at once.
-  virtual bool reads_congested() const = 0;
+  // How many blocks have been asked for, and aren't there yet.
+  virtual size_t loading_blocks() const = 0;
   // Records should be refused. Room remains for the small entries and index files that a trim needs.
   virtual bool full() const = 0;
   virtual uint64_t stored_bytes() const = 0;

@@ -6,6 +6,8 @@
 #include "ordering/feed.h"
 #include "storage/index/index.h"
 #include "storage/log/log.h"
+#include "storage/replica/disk_line.h"
+#include "storage/replica/live_records.h"
 
 namespace metalog::storage {
 
@@ -46,6 +48,8 @@ struct Context {
   Feed& feed;
   Log& log;
   Index& index;
+  LiveRecords& live;
+  DiskLine disk_line{log};
   Counters counters;
   Buffer to_self;  // Messages between shards of this loop.
   Time next_turn = kNever;

@@ -1,19 +1,22 @@
-// Answers a replica's fetches. They wait for the end of the turn, when the newest cuts are settled, and
-// longer if they need a later cut or the disk. Only a few use the disk at a time, and the others queue.
+// Decides when a replica answers each fetch. They wait for the end of the turn, when the newest cuts are
+// settled, and longer if they need a later cut or their turn at the disk.
 #pragma once
 
 #include <deque>
-#include <set>
+#include <map>
+#include <tuple>
 
-#include "storage/replica/tag_history.h"
-#include "wire/shard.h"
+#include "storage/replica/answerer.h"
 
 namespace metalog::storage {
 
-class Fetcher {
+class Fetcher final : private DiskLine::Member {
  public:
   Fetcher(Context& context, const Ledger& ledger)
-      : context_(context), ledger_(ledger), history_(context, ledger) {}
+      : context_(context), ledger_(ledger), history_(context, ledger), answerer_(context, history_) {}
+  Fetcher(const Fetcher&) = delete;
+  Fetcher& operator=(const Fetcher&) = delete;
+  ~Fetcher() override;
 
   void add(Address from, const wire::Fetch& fetch);
   void poll();
@@ -21,50 +24,51 @@ class Fetcher {
   static void refuse(Context& context, Address from, const wire::Fetch& fetch);
 
  private:
-  enum class Awaits : uint8_t { kNothing, kCut, kDisk, kTurnAtDisk };
+  enum class Awaits : uint8_t { kNothing, kCut, kDisk };
 
   struct Request {
     Address from{};
     wire::Fetch fetch;
     std::string id;
     Time arrived;
-    Awaits awaits = Awaits::kNothing;
+    bool counted = false;
+    bool waited_for_disk = false;
   };
 
-  // These return whether the request is done with.
-  bool serve(Request& request);
-  bool resume(Request& request, bool advanced, bool loaded);
-  void keep(Request request);
-  void work_off_queue();
+  // The fetches that read a tag from one point on share a place at the disk. So a read keeps its place when
+  // it is sent again, also by a client that has gone on to another engine.
+  using Question = std::tuple<TagKey, SeqNum, bool>;  // With whether it goes backward.
+  struct Place {
+    std::vector<Request> requests;
+    Time asked_at;
+  };
+  using Places = std::map<Question, Place>;
 
-  Lookup answer_tag(const Request& request, SeqNum snapshot, wire::FetchReply& reply);
-  Lookup find_page(const wire::Fetch& fetch, PostingRange range);
-  Lookup answer_id(const Request& request, SeqNum snapshot, wire::FetchReply& reply);
-  Lookup answer_shard(const wire::Fetch& fetch, SeqNum snapshot, wire::FetchReply& reply);
-  Lookup check_trimmed(const wire::Fetch& fetch, wire::FetchReply& reply);
-  // Reads the postings into `stored_`. All the reads start before any is waited for.
-  Lookup read_postings(const wire::Fetch& fetch);
-  Lookup add_row(const Posting& posting, Bytes entries, const wire::Fetch& fetch, SeqNum snapshot,
-                 uint32_t& room, wire::FetchReply& reply);
+  void begin(Request& request);
+  Awaits serve(Request& request, bool may_load);
+  void wait_for_cut(Request& request);
+  void resume_held(bool advanced);
+  void wait_for_disk(Request& request, bool may_load);
+  bool take_turn() override;
+  void begin_loading(Places::iterator place);
+  // Removes the place if nobody is left waiting in it, and says so.
+  bool resume(Places::iterator place, bool look);
+  bool is_primary() const { return ledger_.ordering().primary == context_.env.self; }
 
   Context& context_;
   const Ledger& ledger_;
   TagHistory history_;
+  Answerer answerer_;
   std::vector<Request> fresh_;
-  std::vector<Request> held_;
-  size_t loading_ = 0;  // Those of `held_` that await the disk.
-  std::deque<Request> queue_;
-  std::set<std::pair<Address, uint64_t>> queued_;  // Their engines and tokens.
-  bool may_load_ = true;                           // Of the request being served.
+  std::vector<Request> held_;  // For a cut.
+  Places places_;
+  std::deque<Places::iterator> queued_;
+  std::vector<Places::iterator> loading_;
+  size_t placed_requests_ = 0;
   size_t turn_bytes_ = 0;
   SeqNum seen_through_;
   uint64_t seen_news_ = 0;
   uint64_t seen_loads_ = 0;
-  std::vector<Posting> postings_;
-  std::vector<Posting> straddling_;
-  std::vector<Bytes> stored_;
-  std::vector<Bytes> row_;
-  Buffer items_;
 };
 
 }  // namespace metalog::storage

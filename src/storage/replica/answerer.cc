@@ -1,0 +1,182 @@
+#include "storage/replica/answerer.h"
+
+namespace metalog::storage {
+namespace {
+
+constexpr size_t kSamplePostings = 256;
+// A longer page would push many workflows' records out of memory.
+constexpr size_t kMaxKeptRecords = 4096;
+
+// A record beyond the limit is not sent: the engine must first make room for it.
+bool fits(const Posting& posting, const wire::Fetch& fetch, wire::FetchReply& reply) {
+  if (posting.location.size_bytes > fetch.limit_bytes) reply.status = wire::FetchStatus::kTooLarge;
+  return reply.status == wire::FetchStatus::kOk;
+}
+
+}  // namespace
+
+Lookup Answerer::answer(const wire::Fetch& fetch, bool may_load, wire::FetchReply& reply) {
+  may_load_ = may_load;
+  items_.clear();
+  const SeqNum snapshot = std::min(fetch.upto, reply.through);
+  const Lookup lookup =
+      fetch.tag == kWholeShard ? answer_shard(fetch, snapshot, reply) : answer_tag(fetch, snapshot, reply);
+  if (reply.status == wire::FetchStatus::kOk) reply.items = items_.view();
+  return lookup;
+}
+
+Lookup Answerer::answer_tag(const wire::Fetch& fetch, SeqNum snapshot, wire::FetchReply& reply) {
+  if (!fetch.id.empty()) {
+    const Lookup lookup = answer_id(fetch, snapshot, reply);
+    if (lookup != Lookup::kReady || fetch.limit == 0) return lookup;
+  }
+  if (!fetch.backward && fetch.limit > 0) {
+    const Lookup lookup = check_trimmed(fetch, reply);
+    if (lookup != Lookup::kReady || reply.status != wire::FetchStatus::kOk) return lookup;
+  }
+
+  // Going forward, one more posting tells whether there are more. Going back it would often be a cold one.
+  const SeqNum kept_after = std::max(fetch.after, context_.state().trims().before - 1);
+  const size_t wanted = size_t{fetch.limit} + (fetch.backward ? 0 : 1);
+  if (const Lookup lookup = find_page(fetch, {kept_after, snapshot, wanted, fetch.backward});
+      lookup != Lookup::kReady) {
+    return lookup;
+  }
+  const size_t found = postings_.size();
+  postings_.resize(std::min<size_t>(found, fetch.limit));
+  if (!postings_.empty() && !fits(postings_[0], fetch, reply)) return Lookup::kReady;
+  if (const Lookup lookup = read_postings(fetch); lookup != Lookup::kReady) return lookup;
+  Entry entry;
+  for (size_t i = 0; i < stored_.size(); ++i) {
+    if (Bytes bytes = stored_[i]; !take_entry(bytes, entry)) return Lookup::kDamaged;
+    append_item(items_, postings_[i].seq, postings_[i].time_ms, entry.record.bytes);
+  }
+  keep_live(fetch);
+  reply.more = stored_.size() < found || found == wanted;
+  return fetch.backward && !reply.more ? check_trimmed(fetch, reply) : Lookup::kReady;
+}
+
+// The limit may be far more than fits in an answer, so the first postings' sizes say how many to look for.
+Lookup Answerer::find_page(const wire::Fetch& fetch, PostingRange range) {
+  const size_t wanted = range.limit;
+  for (range.limit = std::min(wanted, kSamplePostings);;) {
+    const Lookup lookup = history_.find(fetch.tag, range, postings_);
+    if (lookup != Lookup::kReady || range.limit == wanted || postings_.size() < range.limit) return lookup;
+    size_t size_bytes = 0;
+    for (size_t i = 0; i + 1 < postings_.size(); ++i) size_bytes += postings_[i].location.size_bytes;
+    if (size_bytes > fetch.limit_bytes) return lookup;
+    const size_t fitting = range.limit * fetch.limit_bytes / std::max<size_t>(size_bytes, 1);
+    range.limit = std::min(wanted, std::max(2 * range.limit, fitting + fitting / 8));
+  }
+}
+
+Lookup Answerer::answer_id(const wire::Fetch& fetch, SeqNum snapshot, wire::FetchReply& reply) {
+  std::optional<Identified> found;
+  const Lookup lookup = history_.identify(
+      fetch.tag, id_hash(context_.env.cluster, fetch.id), context_.state().trims().before,
+      [&](const Entry& entry) { return entry.record.id == fetch.id; }, found);
+  if (lookup != Lookup::kReady) return lookup;
+  if (found) reply.id_seq = found->posting.seq;
+  if (fetch.limit > 0) return Lookup::kReady;
+  // A trimmed record's ID is gone with it, so any of them might have been this one.
+  if (!found || reply.id_seq > snapshot) return check_trimmed(fetch, reply);
+  if (reply.id_seq > fetch.after && fits(found->posting, fetch, reply)) {
+    append_item(items_, reply.id_seq, found->posting.time_ms, found->entry.record.bytes);
+  }
+  return Lookup::kReady;
+}
+
+Lookup Answerer::check_trimmed(const wire::Fetch& fetch, wire::FetchReply& reply) {
+  if (fetch.after >= fetch.upto) return Lookup::kReady;
+  const Lookup lookup = history_.marker(fetch.tag, fetch.after, reply.last_trimmed);
+  if (reply.last_trimmed != SeqNum()) reply.status = wire::FetchStatus::kTrimmed;
+  return lookup;
+}
+
+Lookup Answerer::read_postings(const wire::Fetch& fetch) {
+  stored_.clear();
+  from_log_.clear();
+  size_t total_bytes = 0;
+  for (const Posting& posting : postings_) {
+    if (total_bytes > fetch.limit_bytes) break;
+    const Location location = posting.location;
+    total_bytes += location.size_bytes;
+    // A row of the whole shard begins where its first record does.
+    const bool may_be_live = fetch.tag != kWholeShard && context_.live.is_old(location);
+    if (!stored_.emplace_back(may_be_live ? context_.live.find(location) : Bytes()).empty()) continue;
+    if (!may_load_ && !context_.log.in_memory(location)) return Lookup::kWait;
+    context_.log.prefetch(location);
+    from_log_.push_back(stored_.size() - 1);
+  }
+  Lookup all = Lookup::kReady;
+  for (const size_t i : from_log_) {
+    const Lookup lookup = context_.log.read(postings_[i].location, stored_[i]);
+    if (lookup == Lookup::kDamaged) return lookup;
+    if (lookup == Lookup::kWait) all = lookup;
+  }
+  return all;
+}
+
+void Answerer::keep_live(const wire::Fetch& fetch) {
+  if (stored_.empty() || stored_.size() > kMaxKeptRecords) return;
+  LiveRecords& live = context_.live;
+  if (!fetch.backward && stored_.size() > 1) live.on_replay(postings_[0].location);
+  if (live.is_old(postings_[0].location)) live.touch(fetch.tag);
+  for (const size_t i : from_log_) {
+    if (live.is_old(postings_[i].location)) live.keep(fetch.tag, postings_[i].location, stored_[i]);
+  }
+}
+
+// The index has a posting for each batch's row of records, under the last one's number.
+Lookup Answerer::answer_shard(const wire::Fetch& fetch, SeqNum snapshot, wire::FetchReply& reply) {
+  if (fetch.after >= snapshot) return Lookup::kReady;
+  if (fetch.after + 1 < context_.state().trims().before) {
+    reply.status = wire::FetchStatus::kTrimmed;
+    return Lookup::kReady;
+  }
+  Lookup lookup =
+      history_.find(kWholeShard, {fetch.after, snapshot, fetch.limit + 1, fetch.backward}, postings_);
+  if (lookup == Lookup::kReady)
+    lookup = history_.find(kWholeShard, {snapshot, SeqNum::max(), 1}, straddling_);
+  if (lookup != Lookup::kReady) return lookup;
+  if (!straddling_.empty() && straddling_[0].seq - straddling_[0].id_hash < snapshot) {
+    postings_.insert(fetch.backward ? postings_.begin() : postings_.end(), straddling_[0]);
+  }
+
+  // The first row may lie mostly outside the range, so it isn't counted.
+  const size_t found = postings_.size();
+  size_t rows = std::min<size_t>(found, 1);
+  for (uint64_t records = 0; rows < found && records < fetch.limit; ++rows)
+    records += postings_[rows].id_hash;
+  postings_.resize(rows);
+  if (lookup = read_postings(fetch); lookup != Lookup::kReady) return lookup;
+  reply.more = stored_.size() < found;
+  uint32_t room = fetch.limit;
+  for (size_t i = 0; i < stored_.size() && lookup == Lookup::kReady; ++i) {
+    lookup = add_row(postings_[i], stored_[i], fetch, snapshot, room, reply);
+  }
+  return lookup;
+}
+
+Lookup Answerer::add_row(const Posting& posting, Bytes entries, const wire::Fetch& fetch, SeqNum snapshot,
+                         uint32_t& room, wire::FetchReply& reply) {
+  row_.clear();
+  for (Entry entry; !entries.empty();) {
+    if (!take_entry(entries, entry)) return Lookup::kDamaged;
+    if (entry.is_record()) row_.push_back(entry.record.bytes);
+  }
+  for (size_t i = 0; i < row_.size(); ++i) {
+    const size_t from_last = fetch.backward ? i : row_.size() - 1 - i;
+    const SeqNum seq = posting.seq - from_last;
+    if (seq <= fetch.after || seq > snapshot) continue;
+    if (room == 0 || items_.size() > fetch.limit_bytes) {
+      reply.more = true;
+      break;
+    }
+    --room;
+    append_item(items_, seq, posting.time_ms, row_[row_.size() - 1 - from_last]);
+  }
+  return Lookup::kReady;
+}
+
+}  // namespace metalog::storage

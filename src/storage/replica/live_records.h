@@ -1,0 +1,63 @@
+// Keeps the records of tags that are still in use in memory, after the log's newest part has moved past them.
+// A long workflow's records lie far apart, so each of its replays would otherwise read a block for each.
+#pragma once
+
+#include <deque>
+
+#include "storage/log/log.h"
+#include "storage/replica/record_ring.h"
+#include "wire/tag.h"
+
+namespace metalog::storage {
+
+class LiveRecords {
+ public:
+  // `recent_bytes` is the log's own. With no memory it keeps nothing.
+  LiveRecords(Log& log, size_t recent_bytes, size_t memory_bytes);
+
+  // A record has been settled. Only a primary's appends make a tag live, since reads go there. A follower
+  // still notes the place, for when it takes over.
+  void on_settled(const TagKey& tag, Location location, bool as_primary);
+  // A tag's history is being read from here on. Nothing is copied unless old records are in demand.
+  void on_replay(Location oldest);
+
+  // Whether the log may have let it go.
+  bool is_old(Location location) const { return location.position < old_before_; }
+  // Empty if it isn't here. The bytes stay until the next `keep` or `poll`.
+  Bytes find(Location location) { return ring_.find(location.position); }
+  // Takes an old record that had to come from the log.
+  void keep(const TagKey& tag, Location location, Bytes entry);
+  // Counts the tag as live.
+  void touch(const TagKey& tag) { touched_at_[owner_of(tag)] = tick_; }
+
+  // Call it before the log's own, which lets go of memory.
+  void poll();
+  void describe(Health& health) const;
+
+ private:
+  struct Note {
+    uint64_t position = 0;
+    uint32_t size_bytes = 0;
+    uint32_t owner = 0;
+  };
+
+  uint32_t owner_of(const TagKey& tag) const { return static_cast<uint32_t>(tag.high) & owner_mask_; }
+  bool is_live(uint32_t owner) const;
+  void carry_leaving();
+  void store(const Note& note, Bytes entry);
+
+  Log& log_;
+  const size_t recent_bytes_;
+  const bool enabled_;
+  const uint32_t owner_mask_;
+  RecordRing ring_;
+  tag_index::LazyArray<uint16_t> touched_at_;  // Tags that share a hash share their fate.
+  std::deque<Note> notes_;                     // The records in the newest part, roughly in its order.
+  std::vector<Note> leaving_;
+  uint16_t tick_ = 0;  // Time is measured by the log's growth.
+  uint64_t old_before_ = 0;
+  uint64_t demand_ends_ = 0;
+  uint64_t copied_bytes_total_ = 0;
+};
+
+}  // namespace metalog::storage

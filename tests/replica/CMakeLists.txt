@@ -1,0 +1,1 @@
+metalog_test(replica metalog_replica)

@@ -1,0 +1,103 @@
+// Reads of records that the log's newest part has moved past.
+#include "sim/stories/story.h"
+
+namespace metalog::sim {
+namespace {
+
+class ColdFlood : public Story {
+ protected:
+  ColdFlood() : Story({.shards = 1, .log = {.segment_bytes = kMiB, .recent_bytes = 64 * kKiB}}) {}
+
+  // As the real client does, it gives each attempt a short while, and then goes to the other engine.
+  void replay(size_t number, size_t attempt = 0) {
+    engine(attempt % 2).start(Read{.tag = text("old", number)}, 1s, [=, this](const Answer& answer) {
+      if (!answer.ok()) return replay(number, attempt + 1);
+      EXPECT_EQ(answer.records.size(), 1);
+      finished.push_back(number);
+      most_attempts = std::max(most_attempts, attempt + 1);
+    });
+  }
+
+  std::vector<size_t> finished;
+  size_t most_attempts = 0;
+};
+
+TEST_F(ColdFlood, IsServedOldestFirstThoughClientsRetryElsewhere) {
+  constexpr size_t kTags = 1500;
+  for (size_t i = 0; i < kTags; ++i) append(text("old", i), "only", {.data = std::string(4 * kKiB, 'd')});
+  append_many(tag, 40, 64 * kKiB);
+  cluster.run_for(1s);
+  for (const Node* follower : cluster.followers(0)) {
+    cluster.drop({.types = {wire::Fetch::kType}, .to = follower->loops});
+  }
+  DiskOptions& disk = cluster.primary(0).disk().options;
+  disk.min_latency = disk.max_latency = 300ms;
+
+  for (size_t i = 0; i < kTags; ++i) {
+    replay(i);
+    cluster.run_for(1ms);
+  }
+  ASSERT_TRUE(cluster.run_until("the replays", [&] { return finished.size() == kTags; }, 120s));
+  EXPECT_GE(most_attempts, 3) << "the line was too short to tell";
+  // Only those that load beside a read may pass it.
+  size_t most_passing = 0;
+  for (size_t rank = 0; rank < kTags; ++rank) {
+    most_passing = std::max(most_passing, rank - std::min(rank, finished[rank]));
+  }
+  EXPECT_LE(most_passing, 256);
+}
+
+class LongWorkflows : public Story {
+ protected:
+  static constexpr size_t kWorkflows = 10;
+
+  // The cache holds next to nothing.
+  LongWorkflows()
+      : Story({.shards = 1,
+               .log = {.segment_bytes = 64 * kKiB, .recent_bytes = 256 * kKiB, .cache_bytes = 16 * kKiB},
+               .live_bytes = 128 * kKiB}) {}
+
+  // Each running workflow takes a step, among other work.
+  void step(size_t first_running = 0) {
+    for (size_t i = first_running; i < kWorkflows; ++i) seqs[i].push_back(append_many(text("flow", i), 1, 200)[0]);
+    append_many(text("short", ++rounds), 4, 2 * kKiB);
+  }
+
+  double disk_reads_to_replay(size_t workflow) {
+    const auto disk_reads = [&] { return cluster.primary(0).host().metric("log_disk_reads_total"); };
+    const double before = disk_reads();
+    EXPECT_EQ(engine(1).read(text("flow", workflow)).seqs(), seqs[workflow]);
+    return disk_reads() - before;
+  }
+
+  double copied_bytes() { return cluster.primary(0).host().metric("storage_live_copied_bytes_total"); }
+
+  std::array<std::vector<SeqNum>, kWorkflows> seqs;
+  size_t rounds = 0;
+};
+
+TEST_F(LongWorkflows, ReplayWithoutTheDiskWhileTheyRunAndThenMakeRoom) {
+  while (rounds < 30) {
+    step();
+    EXPECT_EQ(disk_reads_to_replay(0), 0);
+  }
+  for (size_t i = 0; i < kWorkflows; ++i) EXPECT_EQ(disk_reads_to_replay(i), 0);
+
+  // All but two end, and those two fill the ring.
+  while (rounds < 180) {
+    step(kWorkflows - 2);
+    EXPECT_EQ(disk_reads_to_replay(kWorkflows - 1 - rounds % 2), 0);
+  }
+  EXPECT_GT(disk_reads_to_replay(0), 0);
+}
+
+TEST_F(LongWorkflows, CostNoCopyUntilOneReplaysAndThenOneTripToTheDisk) {
+  while (rounds < 30) step();
+  EXPECT_EQ(copied_bytes(), 0);
+  EXPECT_GT(disk_reads_to_replay(0), 0);
+  cluster.run_for(1s);
+  EXPECT_EQ(disk_reads_to_replay(0), 0);
+}
+
+}  // namespace
+}  // namespace metalog::sim
