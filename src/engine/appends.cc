@@ -53,8 +53,10 @@ void Appends::on_fence(Append& append) {
   const bool own = append.appended && seq > append.tail_at_start &&
                    context_.state().trims().before <= append.tail_at_start + 1;
   if (append.answer.status == AppendStatus::kDuplicate) return acknowledge(append, !own);
-  refuse(append, {ErrorCode::kIdReused,
-                  text("record ", seq, " has this tag and request ID, but other content"), seq});
+  const bool maybe_applied = has_other_copies(append) && append.trim_index == wire::kAnyTrim;
+  refuse(append,
+         {ErrorCode::kIdReused, text("record ", seq, " has this tag and request ID, but other content"), seq,
+          maybe_applied});
 }
 
 void Appends::send(Append& append) {
@@ -68,9 +70,11 @@ void Appends::send(Append& append) {
   if (shard.epoch == Epoch()) return;
   const Address path = context_.router.path_to(shard.primary, append.timeouts);
   if (append.sends > 0 && env.backlog_bytes(path) > kMaxBacklogBytes) return;
+  if (append.sends == 0) append.trim_index = std::max(append.trim_index, context_.state().trims().index);
   env.send(path, wire::ShardAppend{.route = {env.self, shard.primary, append.token},
                                    .shard = append.shard,
                                    .epoch = shard.epoch,
+                                   .trim_index = append.trim_index,
                                    .if_last = append.impossible ? SeqNum::max() : append.if_last,
                                    .records = append.records.view()});
   resent_ += append.sends > 0 ? 1 : 0;
@@ -110,8 +114,8 @@ void Appends::on_reply(const wire::ShardAppendReply& reply) {
 }
 
 void Appends::on_refusal(Append& append, AppendStatus status) {
-  // The refusal is proof only for the copy that met it. Any other may still arrive, and be taken.
-  const bool maybe_applied = append.sends > 1 || network_repeats_;
+  if (status == AppendStatus::kOutdated) return on_outdated(append);
+  const bool maybe_applied = has_other_copies(append);
   if (status == AppendStatus::kOverloaded) {
     refuse(append,
            {ErrorCode::kOverloaded, text("shard ", append.shard, " is overloaded"), {}, maybe_applied});
@@ -121,6 +125,14 @@ void Appends::on_refusal(Append& append, AppendStatus status) {
                     {},
                     maybe_applied});
   }
+}
+
+// Its next copies heed no trim, or frequent trims could keep it out for ever.
+void Appends::on_outdated(Append& append) {
+  if (std::exchange(append.trim_index, wire::kAnyTrim) == wire::kAnyTrim) return;
+  if (!has_other_copies(append)) append.sends = 0;
+  ++outdated_;
+  send(append);
 }
 
 // False while the claim is pending.
@@ -172,8 +184,12 @@ void Appends::on_check(const Check& check) {
                       context_.state().shard(append->shard).judge(append->answer.claim) == Verdict::kOrdered;
   if (check.last < append->if_last && !append->impossible && !agreed) return back_off(*append);
   ++conflicts_;
-  refuse(*append, {ErrorCode::kConflict,
-                   text("the tag's last record is ", check.last, ", not ", *append->if_last), check.last});
+  // The read would have missed a record that another copy made, if that is trimmed already.
+  const bool in_doubt =
+      append->trim_index == wire::kAnyTrim || check.trimmed_before > append->tail_at_start + 1;
+  refuse(*append,
+         {ErrorCode::kConflict, text("the tag's last record is ", check.last, ", not ", *append->if_last),
+          check.last, in_doubt && has_other_copies(*append)});
 }
 
 void Appends::settle_claims(ShardId shard) {
@@ -274,6 +290,7 @@ void Appends::describe(Health& health) const {
   health.counter("engine_duplicates_total", "Appends answered as duplicates.", duplicates_);
   health.counter("engine_conflicts_total", "Appends whose condition didn't hold.", conflicts_);
   health.counter("engine_resent_appends_total", "Times that an append was sent again.", resent_);
+  health.counter("engine_outdated_appends_total", "Appends sent again because they met a trim.", outdated_);
   health.gauge("engine_appends_in_flight", "Appends that await their answer.", slots_.size());
 }
 

@@ -42,6 +42,7 @@ class Appends {
     ShardId shard = 0;
     std::optional<SeqNum> if_last;
     SeqNum tail_at_start;
+    MetaIndex trim_index;     // The same in all its copies, until a trim outdates them. Then wire::kAnyTrim.
     bool impossible = false;  // `if_last` was beyond the tail.
     Stage stage{};
     wire::ShardAppendReply answer;
@@ -65,6 +66,9 @@ class Appends {
   void send(Append& append);
   void back_off(Append& append);
   void on_refusal(Append& append, wire::AppendStatus status);
+  void on_outdated(Append& append);
+  // An answer is proof only for the copy that met it. Any other may have been taken, or may still be.
+  bool has_other_copies(const Append& append) const { return append.sends > 1 || network_repeats_; }
   bool settle(Append& append);
   void settle_claims(ShardId shard);
   void notice_epochs();
@@ -89,6 +93,7 @@ class Appends {
   uint64_t duplicates_ = 0;
   uint64_t conflicts_ = 0;
   uint64_t resent_ = 0;
+  uint64_t outdated_ = 0;
 };
 
 }  // namespace metalog::engine

@@ -196,8 +196,8 @@ void Reads::accept(Read& read, const wire::FetchReply& reply, const Excerpt& exc
                    SeqNum snapshot) {
   const bool is_trimmed = reply.status == wire::FetchStatus::kTrimmed;
   if (read.append != 0) {
-    checks_.push_back(
-        {read.append, is_trimmed ? reply.last_trimmed : excerpt.last, reply.id_seq != SeqNum()});
+    checks_.push_back({read.append, is_trimmed ? reply.last_trimmed : excerpt.last, reply.id_seq != SeqNum(),
+                       reply.trimmed_before});
     return close(read);
   }
   if (is_trimmed) return refuse(read, trimmed(reply.trimmed_before));

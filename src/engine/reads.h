@@ -16,6 +16,7 @@ struct Check {
   Token append = 0;
   SeqNum last;  // The tag's last record, kept or trimmed.
   bool has_id = false;
+  SeqNum trimmed_before;  // No record below this was searched for the ID.
 };
 
 class Reads {

@@ -52,14 +52,13 @@ AppendChecks::Objection AppendChecks::objection(const Operation& op, uint64_t fi
   return {may_have_applied ? Flaw::kNone : Flaw::kRefused, op.place};
 }
 
-// Attempts of one call are matched only while the record that ties them is kept. That is the one that the
-// answer names, if a stray attempt lands later, or this one, if it was trimmed before the last attempt
-// arrived.
+// Attempts of an acknowledged call are matched only while the record that ties them is kept. That is the one
+// that the answer names, if a stray attempt lands later, or this one, if it was trimmed before the last
+// attempt arrived. A refusal has no such excuse.
 bool AppendChecks::outlived_by_trim(const Operation& op, uint64_t first_seq) const {
-  if (op.answer == Answer::kNotApplied) return false;
+  if (!op.acknowledged()) return false;
   const TrimHistory& trims = log_.trims();
-  return (op.seq > 0 && trims.may_be_trimmed(op.seq, kNoBound, first_seq)) ||
-         trims.may_be_trimmed(first_seq, op.end);
+  return trims.may_be_trimmed(op.seq, kNoBound, first_seq) || trims.may_be_trimmed(first_seq, op.end);
 }
 
 std::optional<LinePosition> AppendChecks::broken_condition(const Operation& op, uint64_t seq) const {

@@ -68,11 +68,11 @@ class Checker {
   // counted.
   uint64_t countable_tail() const { return std::min(verdict_.tail, log_.trims().earliest_tail()); }
 
-  // An answered call may have made a record first, which a trim removed before anyone saw it.
+  // An acknowledged call may have made a record first, which a trim removed before anyone saw it.
   void note_overtaken(const Operation& append) {
-    if (append.answer == Answer::kUnknown || append.answer == Answer::kNotApplied) return;
+    if (!append.acknowledged()) return;
     // The record that the answer names came before any trim, so its ID can't have had an earlier one.
-    if (append.answer != Answer::kConflict && append.seq <= countable_tail()) return;
+    if (append.seq <= countable_tail()) return;
     const uint64_t lowest = log_.tail_before(append.start).value + 1;
     if (lowest <= countable_tail() && log_.trims().may_be_trimmed(lowest, append.end)) {
       unknown_records_ += append.records.size();

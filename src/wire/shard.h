@@ -24,11 +24,17 @@ struct Route {
   uint64_t token = 0;
 };
 
+// As an append's `trim_index`: it holds whatever has been trimmed.
+inline constexpr MetaIndex kAnyTrim = MetaIndex::max();
+
 struct ShardAppend {
   static constexpr uint8_t kType = 32;
   Route route;
   ShardId shard = 0;
   Epoch epoch;  // As the engine knows it. A primary that hasn't seen this epoch yet keeps the request.
+  // The newest trim that the engine knew at the first copy. The primary waits for that one, and rules on
+  // nothing after a later one, which may have removed the reason why another copy was refused.
+  MetaIndex trim_index;
   // The primary judges this once it has applied that sequence number, which must be ordered already.
   // SeqNum::max() is a condition that can't hold, so only the request ID is looked up.
   std::optional<SeqNum> if_last;
@@ -45,6 +51,7 @@ enum class AppendStatus : uint8_t {
   kNotPrimary,
   kOverloaded,
   kDiskFull,
+  kOutdated,  // There has been a trim since `trim_index`.
 };
 
 struct ShardAppendReply {

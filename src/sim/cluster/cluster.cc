@@ -84,7 +84,8 @@ ActorFactory SimCluster::factory(const Member& member) const {
         return make_engine(env, {.seeds = members,
                                  .memory_bytes = options_.engine_memory_bytes,
                                  .relay_use = options_.relay_use,
-                                 .hinted_records_per_read = options_.hinted_records_per_read});
+                                 .hinted_records_per_read = options_.hinted_records_per_read,
+                                 .network_repeats = options_.network_repeats});
     }
   };
 }

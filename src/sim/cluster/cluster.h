@@ -33,6 +33,7 @@ struct ClusterOptions {
   size_t live_bytes = 0;  // So that stories about the disk reach it.
   size_t engine_memory_bytes = 16 * kMiB;
   RelayUse relay_use = RelayUse::kEverything;
+  bool network_repeats = true;  // If not, engines rely on it, and random faults repeat no message.
   uint32_t hinted_records_per_read = EngineOptions().hinted_records_per_read;
 };
 

@@ -97,7 +97,7 @@ void Faults::degrade_network() {
   NetworkOptions& options = cluster_.network().options;
   const auto any_rate = [&] { return one_of(random_, {0.0, 0.01, 0.05, 0.2}); };
   options.loss = any_rate();
-  options.duplication = any_rate();
+  options.duplication = any_rate() * (cluster_.options().network_repeats ? 1 : 0);
   options.lateness = any_rate();
   options.max_lateness = any_scale(random_, 1ms, 2s);
   options.spurious_hints = any_rate() / 10;
@@ -129,7 +129,8 @@ void Faults::haunt_next_boot() {
   const std::vector<Host*> others = loops_except(cluster_, &node);
   const Match match =
       random_.chance(0.5) ? Match{.from = node.loops, .to = others} : Match{.from = others, .to = node.loops};
-  const size_t filter = cluster_.filter(match, random_.chance(0.5) ? Treatment::kHold : Treatment::kEcho);
+  const bool hold = random_.chance(0.5) || !cluster_.options().network_repeats;
+  const size_t filter = cluster_.filter(match, hold ? Treatment::kHold : Treatment::kEcho);
   after(any_scale(random_, 1ms, 200ms), [this, &node, filter] {
     cluster_.network().remove_filter(filter);
     node.power_loss();

@@ -6,8 +6,8 @@ using wire::AppendStatus;
 
 constexpr Duration kDiskPatience = 500ms;
 
-bool Proposal::parse(const Context& context, ShardId shard, Bytes packed, std::optional<SeqNum> condition) {
-  if_last = condition;
+bool Proposal::parse(const Context& context, ShardId shard, Bytes packed, const Conditions& wanted) {
+  conditions = wanted;
   bytes = packed;
   records.clear();
   if (packed.empty() || packed.size() > kMaxAppendBytes) return false;
@@ -20,9 +20,14 @@ bool Proposal::parse(const Context& context, ShardId shard, Bytes packed, std::o
 }
 
 Ruling Judge::rule(const Proposal& proposal) {
+  const auto& [trim_index, if_last] = proposal.conditions;
+  if (const MetaIndex applied = context_.state().trims().index; trim_index != wire::kAnyTrim) {
+    if (applied < trim_index) return {Ruling::Kind::kWait};
+    if (applied > trim_index) return {Ruling::Kind::kAnswer, {.status = AppendStatus::kOutdated}};
+  }
   const Ruling ruling = rule_on_ids(proposal);
-  if (ruling.kind != Ruling::Kind::kAdmit || !proposal.if_last) return ruling;
-  return rule_on_condition(proposal.tag, *proposal.if_last);
+  if (ruling.kind != Ruling::Kind::kAdmit || !if_last) return ruling;
+  return rule_on_condition(proposal.tag, *if_last);
 }
 
 Ruling Judge::wait_for(Lookup lookup) {

@@ -7,14 +7,21 @@
 
 namespace metalog::storage {
 
+// What must hold for an append to be admitted, as in wire::ShardAppend.
+struct Conditions {
+  bool operator==(const Conditions&) const = default;
+
+  MetaIndex trim_index;
+  std::optional<SeqNum> if_last;
+};
+
 // Views of a request's records, which share a home tag.
 struct Proposal {
   // False if they are malformed, or not at home on this shard.
-  [[nodiscard]] bool parse(const Context& context, ShardId shard, Bytes packed,
-                           std::optional<SeqNum> condition);
+  [[nodiscard]] bool parse(const Context& context, ShardId shard, Bytes packed, const Conditions& wanted);
 
   TagKey tag;
-  std::optional<SeqNum> if_last;
+  Conditions conditions;
   Bytes bytes;
   boost::container::small_vector<RecordView, 1> records;
 };

@@ -15,7 +15,7 @@ constexpr Duration kAsideLifetime = 3s;
 }  // namespace
 
 void Primary::on_append(Address from, const wire::ShardAppend& request) {
-  arrivals_.push_back({{from, request.route}, request.if_last, request.records.size()});
+  arrivals_.push_back({{from, request.route}, {request.trim_index, request.if_last}, request.records.size()});
   arrived_bytes_.append(request.records);
 }
 
@@ -25,7 +25,7 @@ void Primary::admit_arrivals() {
   size_t sound = 0;
   for (const Arrival& arrival : arrivals_) {
     const Bytes records = std::exchange(rest, rest.substr(arrival.size_bytes)).substr(0, arrival.size_bytes);
-    if (!proposals_[sound].parse(context_, ledger_.shard(), records, arrival.if_last)) continue;
+    if (!proposals_[sound].parse(context_, ledger_.shard(), records, arrival.conditions)) continue;
     context_.index.prefetch(ledger_.shard(), proposals_[sound].tag);
     ledger_.mentions().prefetch_chain(proposals_[sound].tag);
     arrivals_[sound++] = arrival;
@@ -84,7 +84,7 @@ void Primary::set_aside(const Asker& asker, const Proposal& proposal) {
   const uint64_t hash = hash64(proposal.bytes);
   if (const auto found = aside_by_hash_.find(hash); found != aside_by_hash_.end()) {
     Aside& twin = *found->second;
-    if (twin.bytes == proposal.bytes && twin.proposal.if_last == proposal.if_last) {
+    if (twin.bytes == proposal.bytes && twin.proposal.conditions == proposal.conditions) {
       if (twin.askers.size() == kMaxAskers) twin.askers.erase(twin.askers.begin());
       twin.askers.push_back(asker);
       twin.expires = expires;
@@ -97,7 +97,7 @@ void Primary::set_aside(const Asker& asker, const Proposal& proposal) {
   }
   const Age age{context_.state().tail(), {ledger_.shard(), epoch(), next_attempt_++}};
   Aside& aside = asides_.emplace_back(Aside{std::string(proposal.bytes), hash, {}, {asker}, age, expires});
-  CHECK(aside.proposal.parse(context_, ledger_.shard(), aside.bytes, proposal.if_last));
+  CHECK(aside.proposal.parse(context_, ledger_.shard(), aside.bytes, proposal.conditions));
   aside_by_hash_[hash] = &aside;
   aside_bytes_ += aside.bytes.size();
   advance_at_ = {};
@@ -132,7 +132,8 @@ std::optional<ShardAppendReply> Primary::advance(Aside& aside) {
 void Primary::start_attempt(Aside& aside) {
   const Attempt first{ledger_.shard(), epoch(), next_attempt_};
   next_attempt_ += aside.proposal.records.size();
-  const LinkHeader header{first, ledger_.end().length, aside.age, aside.proposal.if_last.has_value()};
+  const LinkHeader header{first, ledger_.end().length, aside.age,
+                          aside.proposal.conditions.if_last.has_value()};
   attempts_[first] = &aside.linking.emplace(context_, aside.proposal, header);
   aside.linking->poll();
 }

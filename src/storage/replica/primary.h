@@ -34,7 +34,7 @@ class Primary {
 
   struct Arrival {
     Asker asker;
-    std::optional<SeqNum> if_last;
+    Conditions conditions;
     size_t size_bytes = 0;
   };
 
