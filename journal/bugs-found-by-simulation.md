@@ -72,7 +72,7 @@ too early is caught by stories alone.
 | hints-ignore-epochs | 757 | 2 |
 | hints-lack-further-tags | 3 | 2 |
 | a-missing-stretch-matches-no-tag | 1 | 12 |
-| the-engines-index-reaches-past-the-ordered-length | 111 | 2 |
+| the-engines-cache-reaches-past-the-ordered-length | 111 | 2 |
 | a-link-goes-by-its-request-id-alone | 103 | 0 |
 | any-replica-may-say-gave-up | 104 | 1 |
 | no-second-check-after-the-links | 1 | 3 |

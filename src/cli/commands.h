@@ -19,7 +19,7 @@ void add_node_commands(CLI::App& app);
 void add_status_command(CLI::App& app);
 void add_member_commands(CLI::App& app);
 void add_setup_commands(CLI::App& app);
-void add_record_command(CLI::App& app);
+void add_recording_command(CLI::App& app);
 void add_check_command(CLI::App& app);
 void add_record_commands(CLI::App& app);
 void add_bench_command(CLI::App& app);

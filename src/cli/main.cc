@@ -25,7 +25,7 @@ int run(int argc, char** argv) {
   add_status_command(app);
   add_record_commands(app);
   add_bench_command(app);
-  add_record_command(app);
+  add_recording_command(app);
   add_check_command(app);
   add_node_commands(app);
   add_setup_commands(app);

@@ -226,7 +226,8 @@ void Dispatcher::on_lost(size_t engine, const Error& error) {
 
 void Dispatcher::on_failed_attempt(Operation& operation, const Error& error) {
   operation.maybe_applied |= error.outcome == Outcome::kUnknown;
-  error.retry&& options_.retry ? rest(operation, error) : fail(operation, error);
+  if (error.retry && options_.retry) return rest(operation, error);
+  fail(operation, error);
 }
 
 void Dispatcher::on_alarm() {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "engine/context.h"
+#include "engine/fence_queue.h"
 #include "engine/reads.h"
 
 namespace metalog::engine {

@@ -80,7 +80,7 @@ void Reads::wake() {
 
 void Reads::resume(Read& read) {
   read.stage = Stage::kFetching;
-  if (!answer_from_index(read)) fetch(read);
+  if (!answer_from_cache(read)) fetch(read);
 }
 
 void Reads::release_riders(Read& read) {

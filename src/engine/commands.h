@@ -4,6 +4,7 @@
 #include <string>
 
 #include "engine/context.h"
+#include "engine/fence_queue.h"
 #include "wire/admin.h"
 
 namespace metalog::engine {

@@ -1,3 +1,4 @@
+// What every kind of request works with.
 #pragma once
 
 #include "actor/env.h"
@@ -8,11 +9,10 @@
 
 namespace metalog::engine {
 
-// What every kind of request works with.
 struct Context {
   const State& state() const { return feed.state(); }
   bool founded() const { return state().index() != MetaIndex(); }
-  // Without hints, what the index holds is out of date by the next cut.
+  // Without hints, what the cache holds is out of date by the next cut.
   bool hinted() const { return feed.upstream().hints() == HintLevel::kAll; }
   // Names the likeliest reason why a request reached its deadline.
   Refusal timed_out(const std::string& waiting_for) const {
@@ -26,51 +26,6 @@ struct Context {
   Clients& clients;
   Router& router;
   Throttle& throttle;
-};
-
-// Requests that wait for a fence, in the order of their tickets.
-class FenceQueue {
- public:
-  explicit FenceQueue(Feed& feed) : feed_(feed) {}
-
-  void add(Token token) { waiting_.push_back({feed_.request_fence(), token}); }
-  // Calls `pass` for each request whose fence has come. It may add. `prepare` sees a request a little
-  // earlier, to prefetch for it.
-  template <class T, class Pass, class Prepare>
-  void drain(Slots<T>& slots, Pass pass, Prepare prepare) {
-    const auto is_due = [&](const Waiting& waiting) { return waiting.ticket <= feed_.fenced(); };
-    const auto due = static_cast<size_t>(std::ranges::partition_point(waiting_, is_due) - waiting_.begin());
-    for (size_t begin = 0; begin < due; begin += kGroup) {
-      const size_t end = std::min(begin + kGroup, due);
-      for (size_t i = end; i < std::min(end + kGroup, due); ++i) slots.prefetch_slot(waiting_[i].token);
-      for (size_t i = begin; i < end; ++i) {
-        if (const T* request = slots.find(waiting_[i].token)) prepare(*request);
-      }
-      for (size_t i = begin; i < end; ++i) {
-        if (T* request = slots.find(waiting_[i].token)) pass(*request);
-      }
-    }
-    waiting_.erase(waiting_.begin(), waiting_.begin() + static_cast<ptrdiff_t>(due));
-    // While no fence comes, requests time out and leave their tokens behind.
-    if (waiting_.size() > 2 * slots.size() + 1024) {
-      std::erase_if(waiting_, [&](const Waiting& waiting) { return slots.find(waiting.token) == nullptr; });
-    }
-  }
-  template <class T, class Pass>
-  void drain(Slots<T>& slots, Pass pass) {
-    drain(slots, pass, [](const T& /*request*/) {});
-  }
-
- private:
-  static constexpr size_t kGroup = 8;
-
-  struct Waiting {
-    FenceTicket ticket;
-    Token token = 0;
-  };
-
-  Feed& feed_;
-  std::vector<Waiting> waiting_;
 };
 
 }  // namespace metalog::engine

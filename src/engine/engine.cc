@@ -18,7 +18,7 @@ constexpr size_t kMaxStaged = 16;
 constexpr size_t kMaxStagedMessageBytes = 2 * kKiB;
 constexpr size_t kMaxCommandBytes = 64 * kKiB;
 
-// A quarter of the memory goes to the index and a quarter to requests. The rest is for hints, large pages
+// A quarter of the memory goes to the cache and a quarter to requests. The rest is for hints, large pages
 // and the driver's buffers.
 class Engine final : public Actor, Feed::Listener {
  public:

@@ -14,7 +14,7 @@ enum class RelayUse : uint8_t { kNothing, kMetalog, kEverything };
 
 struct EngineOptions {
   std::vector<Member> seeds;
-  size_t memory_bytes = 256 * kMiB;  // For this loop: its index, hints and requests in flight.
+  size_t memory_bytes = 256 * kMiB;  // For this loop: its cache, hints and requests in flight.
   RelayUse relay_use = RelayUse::kEverything;
   // It takes hints while the log gains fewer records than this for each of its own reads.
   uint32_t hinted_records_per_read = 64;

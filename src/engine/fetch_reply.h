@@ -1,7 +1,7 @@
 // Judges a replica's answer to a fetch by tag against what this engine has applied.
 #pragma once
 
-#include "engine/tag_index.h"
+#include "engine/tag_cache.h"
 
 namespace metalog::engine {
 

@@ -11,7 +11,7 @@ size_t count_items(Bytes items) {
   return count;
 }
 
-// Its tag may be forgotten there, and an empty answer must not vouch for a history that the index still
+// Its tag may be forgotten there, and an empty answer must not vouch for a history that the cache still
 // serves.
 bool knows_later_trim(const wire::FetchReply& reply, const State& state) {
   return reply.trim_index > state.trims().index;
@@ -19,11 +19,11 @@ bool knows_later_trim(const wire::FetchReply& reply, const State& state) {
 
 }  // namespace
 
-Reads::Reads(const Context& context, size_t index_bytes)
+Reads::Reads(const Context& context, size_t cache_bytes)
     : context_(context),
       slots_(Pool::kReads, static_cast<uint32_t>(context.env.random.next())),
       fencing_(context.feed),
-      index_(index_bytes),
+      cache_(cache_bytes),
       waiters_(context.feed) {}
 
 Reads::Read& Reads::open(const Caller& caller, const Query& query, const TagKey& tag, Bytes id) {
@@ -47,7 +47,7 @@ void Reads::check(Token append, const TagKey& tag, Bytes id, Time deadline) {
 }
 
 void Reads::learn_append(const TagKey& tag, Offset offset, SeqNum seq, uint64_t time_ms, Bytes records) {
-  const TagIndex::Entry* entry = index_.find(tag);
+  const TagCache::Entry* entry = cache_.find(tag);
   if (entry == nullptr || entry->reach.open_links || entry->reach.through >= seq) return;
   // It must be the tag's only record since the entry was made.
   const State& state = context_.state();
@@ -60,7 +60,7 @@ void Reads::learn_append(const TagKey& tag, Offset offset, SeqNum seq, uint64_t 
   }
   appended_.clear();
   append_item(appended_, seq, time_ms, records);
-  index_.learn(tag, {.after = index_.newest_in(*entry)}, {appended_.view(), seq}, {state.tail(), length});
+  cache_.learn(tag, {.after = cache_.newest_in(*entry)}, {appended_.view(), seq}, {state.tail(), length});
 }
 
 void Reads::begin(Read& read) {
@@ -69,7 +69,7 @@ void Reads::begin(Read& read) {
   fencing_.add(read.token);
   if (!context_.founded()) return;
   read.shard = context_.state().home_of(read.tag);
-  if (!index_may_answer(read)) fetch(read);
+  if (!cache_may_answer(read)) fetch(read);
 }
 
 void Reads::pin(Read& read, bool fenced) {
@@ -78,7 +78,7 @@ void Reads::pin(Read& read, bool fenced) {
   read.shard = context_.state().home_of(read.tag);
   if (!read.early.empty()) return judge(read, *decode<wire::FetchReply>(read.early.view()));
   const bool fetching = read.tries.count > 0 && !read.fetched;
-  if (fetching || answer_from_index(read)) return;
+  if (fetching || answer_from_cache(read)) return;
   refetched_ += read.fetched ? 1 : 0;
   fetch(read);
 }
@@ -99,24 +99,24 @@ std::optional<SeqNum> Reads::snapshot_for(const Read& read, Reach& reach, SeqNum
   return read.query.upto.value_or(reach.through);
 }
 
-bool Reads::index_may_answer(Read& read) {
-  TagIndex::Entry* entry = index_.find(read.tag);
+bool Reads::cache_may_answer(Read& read) {
+  TagCache::Entry* entry = cache_.find(read.tag);
   if (entry == nullptr || !read.id.empty()) return false;
   read.hot = entry->reach.open_links;
   // Looking through more hints than this costs as much as a fetch, and probably finds the tag anyway.
   constexpr uint64_t kMaxHintsChecked = 4096;
   const bool recent =
       context_.state().shard(read.shard).ordered.length < entry->reach.clear + kMaxHintsChecked;
-  return recent && context_.hinted() && TagIndex::likely_has(*entry, read.query) &&
+  return recent && context_.hinted() && TagCache::likely_has(*entry, read.query) &&
          snapshot_for(read, entry->reach, context_.state().tail());
 }
 
-bool Reads::answer_from_index(Read& read) {
-  TagIndex::Entry* entry = index_.find(read.tag);
+bool Reads::answer_from_cache(Read& read) {
+  TagCache::Entry* entry = cache_.find(read.tag);
   if (entry == nullptr || !read.id.empty()) return false;
   const std::optional<SeqNum> snapshot = snapshot_for(read, entry->reach, read.query.least);
   if (!snapshot) return false;
-  const std::optional<Excerpt> excerpt = index_.select(*entry, read.query, context_.state().trims().before);
+  const std::optional<Excerpt> excerpt = cache_.select(*entry, read.query, context_.state().trims().before);
   if (!excerpt) return false;
   local_ += read.waited || read.fetched ? 0 : 1;
   deliver(read, *excerpt, entry->reach, *snapshot);
@@ -158,12 +158,12 @@ void Reads::on_reply(const wire::FetchReply& reply) {
 void Reads::keep_for_fence(Read& read, const wire::FetchReply& reply) {
   if (reply.status == wire::FetchStatus::kUnavailable) return fetch_again(read);
   set_timer(read, kNever);
-  // The index keeps only the ordered part of a claim. With no hints, the fence would need the rest.
+  // The cache keeps only the ordered part of a claim. With no hints, the fence would need the rest.
   if (reply.status == wire::FetchStatus::kOk && read.id.empty() && !read.query.upto && context_.hinted()) {
     const State& state = context_.state();
     const std::optional<Excerpt> excerpt = usable_excerpt(reply, read.query, false, state.trims());
     read.fetched = excerpt && !knows_later_trim(reply, state) &&
-                   index_.learn(read.tag, read.query, *excerpt, reach_of(reply, state.shard(read.shard)));
+                   cache_.learn(read.tag, read.query, *excerpt, reach_of(reply, state.shard(read.shard)));
   }
   if (read.fetched) return;
   const size_t size_bytes = reply.items.size();
@@ -207,7 +207,7 @@ void Reads::accept(Read& read, const wire::FetchReply& reply, const Excerpt& exc
   }
   const bool worth_keeping = context_.hinted() || reach.open_links || read.hot;
   if (worth_keeping && read.id.empty() && !read.query.upto && !knows_later_trim(reply, context_.state()))
-    index_.learn(read.tag, read.query, excerpt, reach);
+    cache_.learn(read.tag, read.query, excerpt, reach);
   deliver(read, excerpt, reach, snapshot);
 }
 
@@ -278,7 +278,7 @@ void Reads::drop_client(Address client) {
 void Reads::poll() {
   fencing_.drain(
       slots_, [&](Read& read) { pin(read, true); },
-      [&](const Read& read) { index_.prefetch_items(read.tag); });
+      [&](const Read& read) { cache_.prefetch_items(read.tag); });
   slots_.fire_timers(context_.env.now, [&](Read& read) { on_timer(read); });
   wake();
 }

@@ -5,8 +5,9 @@
 #include <string>
 #include <vector>
 
+#include "engine/fence_queue.h"
 #include "engine/query.h"
-#include "engine/tag_index.h"
+#include "engine/tag_cache.h"
 #include "engine/waiters.h"
 
 namespace metalog::engine {
@@ -21,18 +22,18 @@ struct Check {
 
 class Reads {
  public:
-  Reads(const Context& context, size_t index_bytes);
+  Reads(const Context& context, size_t cache_bytes);
 
   void start(const Caller& caller, const wire::Read& request);
   // The outcome appears in checks(), unless the deadline comes first.
   void check(Token append, const TagKey& tag, Bytes id, Time deadline);
   std::vector<Check>& checks() { return checks_; }
 
-  // Tells the index of an append that has just been ordered, so that the next read need not fetch it.
-  // `offset` is its last record's. The index passes over a batch, and over a tag that it doesn't have.
+  // Tells the cache of an append that has just been ordered, so that the next read need not fetch it.
+  // `offset` is its last record's. The cache passes over a batch, and over a tag that it doesn't have.
   void learn_append(const TagKey& tag, Offset offset, SeqNum seq, uint64_t time_ms, Bytes records);
 
-  void prefetch_tag(Bytes tag) { index_.prefetch_entry(tag_key(context_.env.cluster, tag)); }
+  void prefetch_tag(Bytes tag) { cache_.prefetch_entry(tag_key(context_.env.cluster, tag)); }
   void prefetch_slot(Token token) const { slots_.prefetch_slot(token); }
   bool has_waiters() const { return !waiters_.empty(); }
   void on_reply(const wire::FetchReply& reply);
@@ -52,7 +53,7 @@ class Reads {
     kWantsPermit,
     kSleeping,  // Until a fingerprint matches.
     kWatching,  // Until the tail moves: with a link open, no fingerprint will tell.
-    kRiding,    // Until another waiter's fetch of the same tag has fed the index.
+    kRiding,    // Until another waiter's fetch of the same tag has fed the cache.
   };
 
   struct ReadState {
@@ -65,13 +66,13 @@ class Reads {
     bool hot = false;
     bool waited = false;
     Tries tries;
-    bool fetched = false;  // Its answer came before the fence, and is best looked for in the index.
+    bool fetched = false;  // Its answer came before the fence, and is best looked for in the cache.
   };
 
   struct Read : ReadState {
     Token token = 0;
     std::string id;
-    Buffer early;  // Such an answer, encoded, if the index couldn't take it.
+    Buffer early;  // Such an answer, encoded, if the cache couldn't take it.
     std::vector<Token> riders;
   };
 
@@ -81,8 +82,8 @@ class Reads {
   void pin(Read& read, bool fenced);
   std::optional<SeqNum> snapshot_for(const Read& read, Reach& reach, SeqNum least) const;
   bool is_current(const Read& read, Reach& reach) const;
-  bool index_may_answer(Read& read);
-  bool answer_from_index(Read& read);
+  bool cache_may_answer(Read& read);
+  bool answer_from_cache(Read& read);
   void fetch(Read& read);
   void keep_for_fence(Read& read, const wire::FetchReply& reply);
   void judge(Read& read, const wire::FetchReply& reply);
@@ -106,7 +107,7 @@ class Reads {
   Context context_;
   Slots<Read> slots_;
   FenceQueue fencing_;
-  TagIndex index_;
+  TagCache cache_;
   Waiters waiters_;
   std::vector<Token> watching_;
   std::vector<Token> woken_;

@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "engine/fence_queue.h"
 #include "engine/query.h"
 
 namespace metalog::engine {

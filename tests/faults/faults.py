@@ -10,7 +10,7 @@ from dataclasses import dataclass
 from random import Random
 
 from cluster import Cluster, Node
-from sandbox import Link, run
+from sandbox import Direction, run
 
 Steps = Iterator[float]
 
@@ -172,16 +172,16 @@ def power_loss(scene: Scene) -> Steps:
     yield from _restart_on_remounted_disks(scene.victims)
 
 
-def _one_way(senders: Sequence[Node], receivers: Sequence[Node]) -> list[Link]:
+def _one_way(senders: Sequence[Node], receivers: Sequence[Node]) -> list[Direction]:
     return [(a.host, b.host) for a, b in itertools.product(senders, receivers)]
 
 
-def _both_ways(one: Sequence[Node], other: Sequence[Node]) -> list[Link]:
+def _both_ways(one: Sequence[Node], other: Sequence[Node]) -> list[Direction]:
     return _one_way(one, other) + _one_way(other, one)
 
 
-def _dropping(scene: Scene, links: list[Link], percent: int = 100) -> Steps:
-    table = scene.cluster.network.drop(links, percent)
+def _dropping(scene: Scene, directions: list[Direction], percent: int = 100) -> Steps:
+    table = scene.cluster.network.drop(directions, percent)
     yield scene.seconds
     scene.cluster.network.restore(table)
 

@@ -11,7 +11,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 from pathlib import Path
 
-Link = tuple[int, int]  # From one host to another.
+Direction = tuple[int, int]  # From one host to another.
 
 _INSIDE = "METALOG_FAULTS_SANDBOXED"
 _UNSHARE = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
@@ -79,12 +79,12 @@ class Network:
         run("ip", "-batch", "-", stdin="\n".join(outside))
         run("ip", "-n", name, "-batch", "-", stdin="\n".join(inside))
 
-    def drop(self, links: Iterable[Link], percent: int = 100) -> str:
-        """Drops packets on these links, until `restore` is given the result."""
+    def drop(self, directions: Iterable[Direction], percent: int = 100) -> str:
+        """Drops packets in these directions, until `restore` is given the result."""
         table = f"fault{next(self._table_numbers)}"
         share = f"numgen random mod 100 < {percent}" if percent < 100 else ""
         rules = "".join(
-            f"ip saddr {self.address(a)} ip daddr {self.address(b)} {share} drop\n" for a, b in links
+            f"ip saddr {self.address(a)} ip daddr {self.address(b)} {share} drop\n" for a, b in directions
         )
         chain = f"chain packets {{ type filter hook forward priority 0;\n{rules}}}"
         run("nft", "-f", "-", stdin=f"table inet {table} {{\n{chain}\n}}\n")

@@ -1,5 +1,6 @@
 // The index's files. The input is a run's blocks, summary and directory, and a manifest. The checksums are
 // added here, since a fuzzer would never find them.
+#include "actor/small_file.h"
 #include "fuzz.h"
 #include "sim/world/world.h"
 #include "storage/index/block.h"

@@ -1,6 +1,6 @@
 // One endpoint: its connection, the attempts on that, and how far it is trusted.
 import type { Failure } from "./errors.js";
-import { Link } from "./link.js";
+import { Connection } from "./connection.js";
 import { read, type Request } from "./request.js";
 import type { Endpoint, Settings } from "./settings.js";
 import { clusterOf, ERROR, failureOf, Malformed, type Reader, tailOf } from "./wire.js";
@@ -40,7 +40,7 @@ export class Engine {
   welcomed = false;
   /** Why its last connection ended. */
   lastFailure: Failure | undefined;
-  #link: Link | undefined;
+  #connection: Connection | undefined;
   /** Until the connection is established these are held back, so they can't have taken effect. */
   #operations = new Map<number, Operation>();
   #lastNumber = TRIAL;
@@ -56,20 +56,20 @@ export class Engine {
   ) {}
 
   get connected(): boolean {
-    return this.#link !== undefined;
+    return this.#connection !== undefined;
   }
 
   attempt(operation: Operation, now: number): void {
-    const link = this.#linkForRequest(now);
+    const connection = this.#connectionForRequest(now);
     this.#operations.set(++this.#lastNumber, operation);
-    if (link.established) this.#send(link, this.#lastNumber, operation, now);
+    if (connection.established) this.#send(connection, this.#lastNumber, operation, now);
   }
 
   /** A suspect that has rested is trusted again once it serves a strong read. */
   tryOut(now: number): void {
     if (this.#onTrial || now < this.#restUntil) return;
     this.#onTrial = true;
-    this.#linkForRequest(now).send(TRIAL_REQUEST, TRIAL, this.owner.settings.silenceLimitMs);
+    this.#connectionForRequest(now).send(TRIAL_REQUEST, TRIAL, this.owner.settings.silenceLimitMs);
   }
 
   /** Removes the attempts that `due` picks, with no answer. */
@@ -78,7 +78,7 @@ export class Engine {
     for (const [number, operation] of this.#operations) {
       if (!due(operation)) continue;
       this.#operations.delete(number);
-      operation.maybeApplied ||= this.#link?.established === true;
+      operation.maybeApplied ||= this.#connection?.established === true;
       operation.lastFailure ??= unavailable(`no answer from ${this.endpoint.name}`);
       withdrawn.push(operation);
     }
@@ -86,8 +86,8 @@ export class Engine {
   }
 
   close(): void {
-    this.#link?.close();
-    this.#link = undefined;
+    this.#connection?.close();
+    this.#connection = undefined;
     this.welcomed = this.#onTrial = false;
   }
 
@@ -96,45 +96,47 @@ export class Engine {
    * So an engine is given up only when a ping has gone unanswered too.
    */
   watch(now: number): void {
-    const link = this.#link;
-    if (!link || this.#isIdle(link)) return;
+    const connection = this.#connection;
+    if (!connection || this.#isIdle(connection)) return;
     const { silenceLimitMs, maxPendingBytes } = this.owner.settings;
-    if (link.measureBacklog(now) > 2 * maxPendingBytes) return this.#onLost("it reads too slowly");
-    if (link.pingedAt === Infinity && now >= link.silentSince + silenceLimitMs / 2) {
-      link.pingedAt = now;
-      link.send(PING_REQUEST, PING, silenceLimitMs);
+    if (connection.measureBacklog(now) > 2 * maxPendingBytes) return this.#onLost("it reads too slowly");
+    if (connection.pingedAt === Infinity && now >= connection.silentSince + silenceLimitMs / 2) {
+      connection.pingedAt = now;
+      connection.send(PING_REQUEST, PING, silenceLimitMs);
     }
-    const due = (link.pingedAt === Infinity ? link.silentSince : link.pingedAt) + silenceLimitMs / 2;
+    const due =
+      (connection.pingedAt === Infinity ? connection.silentSince : connection.pingedAt) + silenceLimitMs / 2;
     if (now >= due) this.#onLost(`it was silent for ${silenceLimitMs} ms`);
     else this.owner.ringBy(due);
   }
 
-  #isIdle(link: Link): boolean {
-    return link.answersOwed === 0 && this.#operations.size === 0;
+  #isIdle(connection: Connection): boolean {
+    return connection.answersOwed === 0 && this.#operations.size === 0;
   }
 
-  #linkForRequest(now: number): Link {
-    const link = (this.#link ??= this.#connect());
-    if (this.#isIdle(link)) {
-      link.noteActivity(now);
+  #connectionForRequest(now: number): Connection {
+    const connection = (this.#connection ??= this.#connect());
+    if (this.#isIdle(connection)) {
+      connection.noteActivity(now);
       this.owner.ringBy(now + this.owner.settings.silenceLimitMs / 2);
     }
-    return link;
+    return connection;
   }
 
-  #connect(): Link {
-    const link: Link = new Link(this.endpoint, this.owner.settings.token, {
+  #connect(): Connection {
+    const connection: Connection = new Connection(this.endpoint, this.owner.settings.token, {
       onEstablished: () => {
         for (const [number, operation] of this.#operations)
-          this.#send(link, number, operation, link.silentSince);
+          this.#send(connection, number, operation, connection.silentSince);
       },
-      onMessage: (message) => (this.welcomed ? this.#onAnswer(link, message) : this.#onGreeting(message)),
+      onMessage: (message) =>
+        this.welcomed ? this.#onAnswer(connection, message) : this.#onGreeting(message),
       onLost: (reason) => this.#onLost(reason),
     });
-    return link;
+    return connection;
   }
 
-  #send(link: Link, number: number, operation: Operation, now: number): void {
+  #send(connection: Connection, number: number, operation: Operation, now: number): void {
     const { retry, endpoints, silenceLimitMs } = this.owner.settings;
     operation.sentAt = now;
     let left = operation.deadline - now;
@@ -145,7 +147,7 @@ export class Engine {
     left -= Math.min(left / 10, 50);
     if (retry && endpoints.length > 1)
       left = Math.min(left, silenceLimitMs * (1 << Math.min(operation.failures, 2)));
-    link.send(operation.request, number, left, waitMs);
+    connection.send(operation.request, number, left, waitMs);
   }
 
   #onGreeting(message: Reader): void {
@@ -161,10 +163,10 @@ export class Engine {
     }
   }
 
-  #onAnswer(link: Link, answer: Reader): void {
+  #onAnswer(connection: Connection, answer: Reader): void {
     const number = answer.u53();
-    if (link.answersOwed-- === 0) throw new Malformed();
-    const now = link.silentSince;
+    if (connection.answersOwed-- === 0) throw new Malformed();
+    const now = connection.silentSince;
     if (answer.type === ERROR) return this.#onRefusal(number, failureOf(answer), now);
     const operation = this.#operations.get(number);
     if (operation) {
@@ -211,7 +213,7 @@ export class Engine {
   }
 
   #onLost(reason: string): void {
-    const maybeApplied = this.#link?.established === true;
+    const maybeApplied = this.#connection?.established === true;
     const what = maybeApplied ? "lost the connection to" : "cannot connect to";
     this.#drop({ ...unavailable(`${what} ${this.endpoint.name}: ${reason}`), maybeApplied });
   }

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cerrno>
 
+#include "actor/file_format.h"
+
 namespace metalog::raft {
 namespace {
 
@@ -23,12 +25,10 @@ struct Frame {
 size_t whole_blocks(size_t bytes) { return (bytes + kBlockBytes - 1) / kBlockBytes * kBlockBytes; }
 size_t stored_size(const Frame& frame) { return whole_blocks(sizeof(uint64_t) + encoded_size(frame)); }
 
-// Zeros, aligned for a direct file.
-std::span<char> allocate_blocks(std::unique_ptr<char[]>& memory, size_t bytes) {
-  size_t space = bytes + kBlockBytes;
-  memory = std::make_unique<char[]>(space);
-  void* start = memory.get();
-  return {static_cast<char*>(std::align(kBlockBytes, bytes, start, space)), bytes};
+std::span<char> allocate_zeros(BlockMemory& memory, size_t size_bytes) {
+  memory = allocate_block_memory(whole_blocks(size_bytes));
+  std::memset(memory.get(), 0, size_bytes);
+  return {memory.get(), size_bytes};
 }
 
 std::optional<Frame> take_frame(Bytes& in) {
@@ -48,17 +48,15 @@ struct Content {
 
 // What can't be read counts as lost: the other sequencers have it.
 Result<Content> read_content(File& file, uint64_t size_bytes, ClusterId cluster) {
-  std::unique_ptr<char[]> memory;
-  const std::span<char> blocks = allocate_blocks(memory, size_bytes);
+  BlockMemory memory;
+  const std::span<char> blocks = allocate_zeros(memory, size_bytes);
   if (blocks.empty() || !file.read(0, blocks)) return Content{};
   Bytes rest(blocks.data(), blocks.size());
   const std::optional<Frame> first = take_frame(rest);
   if (!first) return Content{};
-  if (first->cluster != cluster) return Failure{"the metalog on this disk is another cluster's", EPROTO};
-  if (first->magic != kMagic || first->version != kVersion) {
-    return Failure{text("the metalog on this disk has format version ", first->version, ", not ", kVersion),
-                   EPROTO};
-  }
+  const Status own = check_format({first->magic, first->version, first->cluster}, {kMagic, kVersion, cluster},
+                                  "the metalog on this disk");
+  if (!own) return own.failure();
   Content content{.generation = first->generation};
   for (auto frame = first; frame && frame->nonce == first->nonce; frame = take_frame(rest)) {
     content.bodies.emplace_back(frame->body);
@@ -68,8 +66,8 @@ Result<Content> read_content(File& file, uint64_t size_bytes, ClusterId cluster)
 
 // A sync into blocks that exist needs no change to the file system's own records, and no free space.
 Status fill_and_sync(File& file, uint64_t from, uint64_t to) {
-  std::unique_ptr<char[]> memory;
-  const std::span<char> zeros = allocate_blocks(memory, std::min(kMiB, to - std::min(from, to)));
+  BlockMemory memory;
+  const std::span<char> zeros = allocate_zeros(memory, std::min(kMiB, to - std::min(from, to)));
   for (; from < to; from += zeros.size()) {
     if (Status status = file.write(from, {zeros.data(), std::min(zeros.size(), to - from)}); !status) {
       return status;
@@ -123,7 +121,7 @@ void LogFile::write(Bytes body, bool checkpoint) {
   }
   const Frame frame{.cluster = env_.cluster, .generation = generation_, .nonce = nonce_, .body = body};
   Write& write = writes_.emplace_back(Write{.checkpoint = checkpoint});
-  const std::span<char> blocks = allocate_blocks(write.memory, stored_size(frame));
+  const std::span<char> blocks = allocate_zeros(write.memory, stored_size(frame));
   char* const content = blocks.data() + sizeof(uint64_t);
   const char* const end = encode_at(content, frame);
   store(blocks.data(), hash64(Bytes(content, end - content)));

@@ -5,6 +5,7 @@
 #include <array>
 #include <deque>
 
+#include "actor/block_memory.h"
 #include "actor/env.h"
 
 namespace metalog::raft {
@@ -25,7 +26,7 @@ class LogFile {
 
  private:
   struct Write {
-    std::unique_ptr<char[]> memory;
+    BlockMemory memory;
     bool checkpoint = false;
     bool finished = false;
   };

@@ -71,7 +71,6 @@ class Network {
 
   // One way: drops what `from` sends to `to` from now on.
   void block(const Host& from, const Host& to) { path(from, to).blocked = true; }
-  void unblock(const Host& from, const Host& to) { path(from, to).blocked = false; }
   // Both ways, between each of `side` and each of `other_side`.
   void partition(const std::vector<Host*>& side, const std::vector<Host*>& other_side);
   // Cuts these hosts off from all others but clients.

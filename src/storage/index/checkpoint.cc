@@ -3,6 +3,7 @@
 #include <cerrno>
 #include <charconv>
 
+#include "actor/small_file.h"
 #include "wire/codec.h"
 
 namespace metalog::tag_index {

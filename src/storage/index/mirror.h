@@ -1,11 +1,9 @@
 // Reads any bytes of a direct file, by reading the whole disk blocks around them.
 #pragma once
 
-#include <cstdlib>
-#include <memory>
 #include <span>
 
-#include "actor/disk.h"
+#include "actor/block_memory.h"
 #include "storage/lookup.h"
 
 namespace metalog::tag_index {
@@ -29,8 +27,7 @@ class Mirror {
     size_bytes_ = round_up(region.end()) - offset_;
     if (size_bytes_ <= capacity_) return;
     capacity_ = size_bytes_;
-    memory_.reset(static_cast<char*>(std::aligned_alloc(kBlockBytes, capacity_)));
-    CHECK(memory_ != nullptr);
+    memory_ = allocate_block_memory(capacity_);
   }
   // Blocking.
   Status read(File& file, Region region) {
@@ -49,11 +46,7 @@ class Mirror {
   }
 
  private:
-  struct Free {
-    void operator()(char* memory) const { std::free(memory); }
-  };
-
-  std::unique_ptr<char, Free> memory_;
+  BlockMemory memory_;
   size_t capacity_ = 0;
   uint64_t offset_ = 0;
   size_t size_bytes_ = 0;

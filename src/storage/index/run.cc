@@ -30,12 +30,7 @@ Status check_header(const Run& run, ClusterId cluster) {
   if (Status status = mirror.read(*run.file, region); !status) return status;
   const auto format = decode_sealed<FileFormat>(mirror.at(region), 0);
   if (!format || format->magic != expected.magic) return run.damaged(region);
-  const std::string name = run_name(run.info.number);
-  if (format->cluster != cluster) return Failure{text(name, " belongs to another cluster"), EPROTO};
-  if (format->version != expected.version) {
-    return Failure{text(name, " has format version ", format->version, ", not ", expected.version), EPROTO};
-  }
-  return {};
+  return check_format(*format, expected, run_name(run.info.number));
 }
 
 bool lies_before(const PartInfo& part, uint64_t end) {

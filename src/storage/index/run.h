@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "actor/small_file.h"
+#include "actor/file_format.h"
 #include "storage/index/filter.h"
 #include "storage/index/mirror.h"
 #include "storage/index/order.h"

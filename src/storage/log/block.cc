@@ -25,10 +25,7 @@ bool is_readable(const char* block, uint64_t salt, uint64_t number) {
          is_signed(block, salt, number, BlockKind::kPatch);
 }
 
-Blocks::Blocks(size_t count)
-    : memory_(static_cast<char*>(std::aligned_alloc(kBlockBytes, count * kBlockBytes))), count_(count) {
-  CHECK(memory_ != nullptr);
-}
+Blocks::Blocks(size_t count) : memory_(allocate_block_memory(count * kBlockBytes)), count_(count) {}
 
 void Blocks::put(uint64_t offset, Bytes bytes) {
   while (!bytes.empty()) {

@@ -2,11 +2,9 @@
 #pragma once
 
 #include <algorithm>
-#include <cstdlib>
-#include <memory>
 #include <span>
 
-#include "actor/disk.h"
+#include "actor/block_memory.h"
 #include "storage/lookup.h"
 
 namespace metalog::wal {
@@ -37,7 +35,7 @@ bool is_signed(const char* block, uint64_t salt, uint64_t number, BlockKind kind
 // Whether entries may be read from it.
 bool is_readable(const char* block, uint64_t salt, uint64_t number);
 
-// Memory for direct reads and writes. Its bytes are unset, and cost nothing until they are touched.
+// Memory for direct reads and writes. Its bytes are unset at first.
 class Blocks {
  public:
   Blocks() = default;
@@ -56,11 +54,7 @@ class Blocks {
   uint64_t pad(uint64_t offset);
 
  private:
-  struct Free {
-    void operator()(char* memory) const { std::free(memory); }
-  };
-
-  std::unique_ptr<char, Free> memory_;
+  BlockMemory memory_;
   size_t count_ = 0;
 };
 

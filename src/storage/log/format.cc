@@ -3,8 +3,7 @@
 #include <cerrno>
 #include <charconv>
 
-#include "actor/small_file.h"
-#include "base/hash.h"
+#include "actor/file_format.h"
 #include "base/text.h"
 #include "wire/codec.h"
 
@@ -19,10 +18,9 @@ constexpr SegmentId kMaxSegmentId = uint64_t{1} << 51;
 
 enum class Mark : uint8_t { kPadding = 0, kBatch = 1, kFreshBatch = 2 };
 
-struct Envelope {
-  FileFormat format;
-  Bytes content;
-};
+FileFormat format_of(Magic magic, ClusterId cluster) {
+  return {static_cast<uint32_t>(magic), kVersion, cluster};
+}
 
 bool take_batch_header(Bytes& in, StoredBatch& batch) {
   Mark mark{};
@@ -47,25 +45,17 @@ std::optional<FileId> parse_file_name(const std::string& name) {
 }
 
 std::string wrap(Magic magic, ClusterId cluster, Bytes content) {
-  std::string bytes = encoded(Envelope{{static_cast<uint32_t>(magic), kVersion, cluster}, content});
-  bytes += encoded(hash64(bytes));
-  return bytes;
+  return with_checksum({format_of(magic, cluster), content});
 }
 
 Result<Bytes> unwrap(Magic magic, ClusterId cluster, Bytes bytes) {
-  Bytes rest = bytes;
+  const FileFormat wanted = format_of(magic, cluster);
   Envelope envelope;
-  uint64_t checksum = 0;
-  if (!take(rest, envelope) || !take(rest, checksum) ||
-      checksum != hash64(bytes.substr(0, encoded_size(envelope))) ||
-      envelope.format.magic != static_cast<uint32_t>(magic)) {
+  if (!take_envelope(bytes, envelope) || envelope.format.magic != wanted.magic) {
     return Failure{"a file of the log is damaged", EBADMSG};
   }
-  if (envelope.format.cluster != cluster) return Failure{"the log's files belong to another cluster", EPROTO};
-  if (envelope.format.version != kVersion) {
-    return Failure{text("the log's files have format version ", envelope.format.version, ", not ", kVersion),
-                   EPROTO};
-  }
+  if (Status status = check_format(envelope.format, wanted, "a file of the log"); !status)
+    return status.failure();
   return envelope.content;
 }
 

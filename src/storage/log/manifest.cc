@@ -5,6 +5,7 @@
 #include <bit>
 #include <cerrno>
 
+#include "actor/small_file.h"
 #include "wire/codec.h"
 
 namespace metalog::wal {
@@ -35,12 +36,8 @@ Status write_spare_copy(Disk& disk, const std::string& name, const std::string& 
 
 // Empty if it is missing.
 Result<std::string> read_copy(Disk& disk, const std::string& name) {
-  auto file = disk.open(name, {});
-  if (!file) return file.failure().error_number == ENOENT ? Result(std::string()) : file.failure();
-  const auto size = (*file)->size();
-  if (!size) return size.failure();
-  std::string bytes(*size, '\0');
-  if (Status status = (*file)->read(0, bytes); !status) return status.failure();
+  Result<std::string> bytes = read_whole_file(disk, name);
+  if (!bytes && bytes.failure().error_number == ENOENT) return std::string();
   return bytes;
 }
 

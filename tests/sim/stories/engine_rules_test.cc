@@ -104,7 +104,7 @@ TEST_F(Engines, HintsCoverARecordsFurtherTagsOnItsShard) {
   EXPECT_THAT(engine(1).latest(further).seqs(), ElementsAre(seq));
 }
 
-TEST_F(Engines, TheIndexDoesNotVouchForOffsetsThatDie) {
+TEST_F(Engines, TheCacheDoesNotVouchForOffsetsThatDie) {
   const Node& primary = cluster.primary(0);
   const size_t filter = cluster.drop({.types = kEntries, .from = primary.loops});
   for (int i = 0; i < 5; ++i) engine(0).start(append_of(cluster.tag_on(0, "neighbour"), text(i)));
@@ -189,7 +189,7 @@ TEST_F(Engines, AnAppendIsNoDuplicateOfItselfThoughItsRunIsGone) {
   EXPECT_FALSE(pending->duplicate);
 }
 
-TEST_F(Engines, ATagWithAnOpenLinkIsNotAnsweredFromTheIndex) {
+TEST_F(Engines, ATagWithAnOpenLinkIsNotAnsweredFromTheCache) {
   const size_t filter = cluster.drop({.types = kEntries, .from = cluster.primary(0).loops});
   const Pending linked = engine(0).start(append_of(tag, "linked", {.also = {other_tag}}));
   const Pending waiter = engine(0).start(Read{.tag = other_tag, .wait = 5s});
@@ -221,7 +221,7 @@ TEST_F(Engines, OneThatMissedATrimDoesNotServeAShortHistory) {
   }
 }
 
-TEST_F(Engines, NeitherTheIndexNorAReplicaThatMissedATrimServesWhatIsGone) {
+TEST_F(Engines, NeitherTheCacheNorAReplicaThatMissedATrimServesWhatIsGone) {
   const SeqNum seq = append(tag, "gone");
   engine(1).latest(tag);
   deafen(cluster.primary(0));

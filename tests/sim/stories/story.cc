@@ -29,10 +29,6 @@ void Story::restart_engine(size_t index) {
   engine(index).host().boot();
 }
 
-void Story::await_new_epoch(ShardId id) {
-  cluster.run_until("a new epoch", [&, old = shard(id).epoch] { return shard(id).epoch > old; });
-}
-
 void Story::fail_over(ShardId id) {
   const Node& primary = cluster.primary(id);
   const size_t filter = cluster.drop({.from = primary.loops});

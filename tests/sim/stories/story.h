@@ -31,7 +31,6 @@ class Story : public testing::Test {
   // The engine forgets all that it knew, and all that it was doing.
   void restart_engine(size_t index);
 
-  void await_new_epoch(ShardId id);
   // Cuts the primary off until the shard has another.
   void fail_over(ShardId id);
   void make_primary(ShardId id, const Node& node);

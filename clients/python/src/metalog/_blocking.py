@@ -10,7 +10,7 @@ from collections import deque
 from collections.abc import Iterable
 from typing import Any
 
-from ._link import Link
+from ._connection import Connection
 from ._session import Session
 from ._settings import SERVER_NAME, Endpoint, Settings
 from .errors import MetalogError
@@ -74,13 +74,13 @@ class BlockingDriver:
 
     def close(self) -> None:
         """Sends nothing, so a forked child may close its copies while the parent goes on."""
-        for connection in self._sockets:
-            connection.close()
+        for transport in self._sockets:
+            transport.close()
 
-    def _connect(self, link: Link) -> "_Socket":
-        connection = _Socket(self._session, link)
-        self._sockets = [other for other in self._sockets if not other.link.closed] + [connection]
-        return connection
+    def _connect(self, connection: Connection) -> "_Socket":
+        transport = _Socket(self._session, connection)
+        self._sockets = [other for other in self._sockets if not other.connection.closed] + [transport]
+        return transport
 
     def _turn(self) -> None:
         session = self._session
@@ -95,15 +95,15 @@ class BlockingDriver:
     def _poll(self, seconds: float) -> None:
         poller = select.poll()
         watched = {}
-        for connection in self._sockets:
-            if connection.link.closed:
+        for transport in self._sockets:
+            if transport.connection.closed:
                 continue
-            if connection.socket is None:
+            if transport.socket is None:
                 self._session.now = time.monotonic()
-                connection.advance()
+                transport.advance()
                 return
-            watched[connection.socket.fileno()] = connection
-            poller.register(connection.socket, connection.events())
+            watched[transport.socket.fileno()] = transport
+            poller.register(transport.socket, transport.events())
         ready = poller.poll(seconds * 1000)
         self._session.now = time.monotonic()
         for descriptor, _ in ready:
@@ -111,8 +111,8 @@ class BlockingDriver:
 
 
 class _Socket:
-    def __init__(self, session: Session, link: Link) -> None:
-        self.link = link
+    def __init__(self, session: Session, connection: Connection) -> None:
+        self.connection = connection
         self.socket: socket.socket | None = None
         self._session = session
         self._addresses: deque[tuple[int, Any]] = deque()
@@ -139,15 +139,15 @@ class _Socket:
     def advance(self) -> None:
         try:
             if self.socket is None:
-                self._addresses = _resolve(self.link.endpoint)
+                self._addresses = _resolve(self.connection.endpoint)
                 self._dial()
-            elif not self.link.established:
+            elif not self.connection.established:
                 self._establish(self.socket)
             else:
                 self._receive(self.socket)
                 self._send()
         except (OSError, UnicodeError) as error:
-            self._session.on_lost(self.link, str(error))
+            self._session.on_lost(self.connection, str(error))
 
     def _dial(self) -> None:
         self.close()
@@ -173,7 +173,7 @@ class _Socket:
             if code := stream.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR):
                 self._dial_next(code)
                 return
-            if tls := self.link.endpoint.tls:
+            if tls := self.connection.endpoint.tls:
                 stream = tls.wrap_socket(stream, server_hostname=SERVER_NAME, do_handshake_on_connect=False)
                 self.socket = stream
         self._awaited = select.POLLIN
@@ -185,7 +185,7 @@ class _Socket:
         except ssl.SSLWantReadError:
             return
         else:
-            self._session.on_established(self.link)
+            self._session.on_established(self.connection)
 
     def _receive(self, stream: socket.socket) -> None:
         # A chunk is larger than a TLS record, so nothing stays behind in OpenSSL, unseen by poll.
@@ -195,10 +195,10 @@ class _Socket:
             return
         if not data:
             raise ConnectionError("the peer closed it")
-        self._session.on_data(self.link, data)
+        self._session.on_data(self.connection, data)
 
     def _send(self) -> None:
-        while self._output and self.socket and not self.link.closed:
+        while self._output and self.socket and not self.connection.closed:
             try:
                 sent = self.socket.send(self._output[0])
             except _WOULD_BLOCK:

@@ -4,7 +4,7 @@ import math
 import random
 from collections.abc import Callable
 
-from ._link import Link
+from ._connection import Connection
 
 # Stateless, so that forked processes don't retry in step, and the program's own seed is left alone.
 _jitter = random.SystemRandom()
@@ -18,7 +18,7 @@ def backoff(first: float, failures: int) -> float:
 class Engine:
     def __init__(self, index: int) -> None:
         self.index = index
-        self.link: Link | None = None
+        self.connection: Connection | None = None
         self.suspect = False
         self.failures = 0
         self.rest_until = 0.0
@@ -42,8 +42,8 @@ def choose(engines: list[Engine], first: int, now: float, try_out: Callable[[Eng
         engine = engines[(first + step) % len(engines)]
         if not engine.suspect:
             return engine
-        if now >= engine.rest_until and not (engine.link and engine.link.on_trial):
+        if now >= engine.rest_until and not (engine.connection and engine.connection.on_trial):
             try_out(engine)
-        if engine.link:
-            suspects.append((not engine.link.welcomed, step, engine))
+        if engine.connection:
+            suspects.append((not engine.connection.welcomed, step, engine))
     return min(suspects)[2] if suspects else None

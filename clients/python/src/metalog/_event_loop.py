@@ -5,7 +5,7 @@ import math
 import time
 from typing import Any, cast
 
-from ._link import Link
+from ._connection import Connection
 from ._session import Session
 from ._settings import SERVER_NAME, Settings
 from .request import Request
@@ -16,7 +16,7 @@ _FLUSH_EVERY = 128
 
 class LoopDriver:
     def __init__(self, settings: Settings, loop: asyncio.AbstractEventLoop) -> None:
-        self.session = Session(settings, lambda link: _Stream(self, link))
+        self.session = Session(settings, lambda connection: _Stream(self, connection))
         self.loop = loop
         self._unflushed = 0
         self._timer: asyncio.TimerHandle | None = None
@@ -59,9 +59,9 @@ class LoopDriver:
 
 
 class _Stream(asyncio.Protocol):
-    def __init__(self, driver: LoopDriver, link: Link) -> None:
+    def __init__(self, driver: LoopDriver, connection: Connection) -> None:
         self._driver = driver
-        self._link = link
+        self._connection = connection
         self._transport: asyncio.Transport | None = None
         self._connecting = driver.loop.create_task(self._connect())
 
@@ -79,23 +79,23 @@ class _Stream(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
-        if self._link.closed:
+        if self._connection.closed:
             self._transport.abort()
             return
-        self._driver.current_session().on_established(self._link)
+        self._driver.current_session().on_established(self._connection)
         self._driver.settle()
 
     def data_received(self, data: bytes) -> None:
-        self._driver.current_session().on_data(self._link, data)
+        self._driver.current_session().on_data(self._connection, data)
         self._driver.settle()
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._transport = None
-        self._driver.current_session().on_lost(self._link, str(exc or "the peer closed it"))
+        self._driver.current_session().on_lost(self._connection, str(exc or "the peer closed it"))
         self._driver.settle()
 
     async def _connect(self) -> None:
-        _, host, port, tls = self._link.endpoint
+        _, host, port, tls = self._connection.endpoint
         loop = self._driver.loop
         try:
             if port is None:

@@ -11,8 +11,8 @@ from collections.abc import Callable
 from typing import Any
 
 from . import _wire, request
+from ._connection import Connection, Operation, Transport, Waiter
 from ._engines import Engine, backoff, choose
-from ._link import Link, Operation, Transport, Waiter
 from ._settings import Settings
 from .errors import MetalogError, client_closed, error_for
 from .request import Request
@@ -26,7 +26,7 @@ _TRIAL_REQUEST = request.tail()  # Needs the quorum.
 
 
 class Session:
-    def __init__(self, settings: Settings, connect: Callable[[Link], Transport]) -> None:
+    def __init__(self, settings: Settings, connect: Callable[[Connection], Transport]) -> None:
         """`connect` only begins. It reports later, by `on_established`, `on_data` and `on_lost`."""
         self.now = 0.0
         self.alarm = math.inf
@@ -70,44 +70,44 @@ class Session:
         while self._queued and self._in_window < _WINDOW:
             self._admit(self._queued.popleft())
         for engine in self._engines:
-            if engine.link:
-                engine.link.flush()
+            if engine.connection:
+                engine.connection.flush()
 
     def close(self) -> None:
         error = client_closed()
-        for link in self._links():
-            self._close(link)
-            for operation in link.operations.values():
-                operation.maybe_applied |= link.established
+        for connection in self._connections():
+            self._close(connection)
+            for operation in connection.operations.values():
+                operation.maybe_applied |= connection.established
                 self._fail(operation, error)
         while self._resting:
             self._fail(self._resting.pop()[-1], error)
         while self._queued:
             self._fail(self._queued.pop(), error)
 
-    def on_established(self, link: Link) -> None:
-        link.established = True
-        link.note_activity(self.now)
-        for number, operation in link.operations.items():
-            self._send(link, number, operation)
+    def on_established(self, connection: Connection) -> None:
+        connection.established = True
+        connection.note_activity(self.now)
+        for number, operation in connection.operations.items():
+            self._send(connection, number, operation)
 
-    def on_data(self, link: Link, data: bytes) -> None:
-        link.note_activity(self.now)
+    def on_data(self, connection: Connection, data: bytes) -> None:
+        connection.note_activity(self.now)
         try:
-            for message in link.messages(data):
-                if link.closed:
+            for message in connection.messages(data):
+                if connection.closed:
                     return
-                if link.welcomed:
-                    self._on_answer(link, message)
+                if connection.welcomed:
+                    self._on_answer(connection, message)
                 else:
-                    self._on_greeting(link, message)
+                    self._on_greeting(connection, message)
         except _wire.MALFORMED:
-            self.on_lost(link, "the peer doesn't speak Metalog's binary protocol")
+            self.on_lost(connection, "the peer doesn't speak Metalog's binary protocol")
 
-    def on_lost(self, link: Link, reason: str) -> None:
-        what = "lost the connection to" if link.established else "cannot connect to"
-        error = MetalogError("unavailable", f"{what} {link.endpoint.name}: {reason}", retry=True)
-        self._drop(link, error, maybe_applied=link.established)
+    def on_lost(self, connection: Connection, reason: str) -> None:
+        what = "lost the connection to" if connection.established else "cannot connect to"
+        error = MetalogError("unavailable", f"{what} {connection.endpoint.name}: {reason}", retry=True)
+        self._drop(connection, error, maybe_applied=connection.established)
 
     def tick(self) -> None:
         self.alarm = math.inf
@@ -119,16 +119,16 @@ class Session:
                 self._time_out(operation, "")
             else:
                 self._attempt(operation, first)
-        for link in self._links():
-            self._watch(link)
+        for connection in self._connections():
+            self._watch(connection)
         self._ring_by(min(self._first_deadline, self._resting[0][0] if self._resting else math.inf))
 
     def _ring_by(self, time: float) -> None:
         if time < self.alarm:
             self.alarm = time
 
-    def _links(self) -> list[Link]:
-        return [engine.link for engine in self._engines if engine.link]
+    def _connections(self) -> list[Connection]:
+        return [engine.connection for engine in self._engines if engine.connection]
 
     def _admit(self, operation: Operation) -> None:
         operation.in_window = True
@@ -145,24 +145,24 @@ class Session:
         if engine is None:
             self._rest(operation, self._last_failure, first)
             return
-        link = self._link_for_request(engine)
+        connection = self._connection_for_request(engine)
         self._last_number += 1
-        link.operations[self._last_number] = operation
-        if link.established:
-            self._send(link, self._last_number, operation)
+        connection.operations[self._last_number] = operation
+        if connection.established:
+            self._send(connection, self._last_number, operation)
 
-    def _link_for_request(self, engine: Engine) -> Link:
-        link = engine.link
-        if link is None:
-            link = engine.link = Link(engine.index, self._settings.endpoints[engine.index])
-            link.output.append(self._settings.hello)
-            link.transport = self._connect(link)
-        if not link.answers_owed and not link.operations:
-            link.note_activity(self.now)
+    def _connection_for_request(self, engine: Engine) -> Connection:
+        connection = engine.connection
+        if connection is None:
+            connection = engine.connection = Connection(engine.index, self._settings.endpoints[engine.index])
+            connection.output.append(self._settings.hello)
+            connection.transport = self._connect(connection)
+        if not connection.answers_owed and not connection.operations:
+            connection.note_activity(self.now)
             self._ring_by(self.now + self._settings.silence_limit / 2)
-        return link
+        return connection
 
-    def _send(self, link: Link, number: int, operation: Operation) -> None:
+    def _send(self, connection: Connection, number: int, operation: Operation) -> None:
         request, settings = operation.request, self._settings
         operation.sent_at = self.now
         body, left = request.body, operation.deadline - self.now
@@ -174,78 +174,80 @@ class Session:
         left = left - 0.05 if left > 0.5 else max(left * 0.9, 0)
         if self._fails_over:
             left = min(left, settings.silence_limit * (1 << min(operation.failures, 2)))
-        link.send(request, number, left, body)
+        connection.send(request, number, left, body)
 
     def _try_out(self, engine: Engine) -> None:
-        link = self._link_for_request(engine)
-        link.on_trial = True
-        link.send(_TRIAL_REQUEST, _TRIAL, self._settings.silence_limit, _TRIAL_REQUEST.body)
+        connection = self._connection_for_request(engine)
+        connection.on_trial = True
+        connection.send(_TRIAL_REQUEST, _TRIAL, self._settings.silence_limit, _TRIAL_REQUEST.body)
 
-    def _on_greeting(self, link: Link, message: bytes) -> None:
+    def _on_greeting(self, connection: Connection, message: bytes) -> None:
         if message[0] == _wire.ERROR:
             # An engine that refuses the greeting carries out nothing that came after it.
-            self._drop(link, _wire.error_of(message), maybe_applied=False)
+            self._drop(connection, _wire.error_of(message), maybe_applied=False)
         elif self._settings.accepts_cluster(_wire.cluster_of(message)):
-            link.welcomed = True
+            connection.welcomed = True
         else:
-            problem = f"{link.endpoint.name} belongs to another cluster than the one first reached"
-            self._drop(link, MetalogError("invalid", problem), maybe_applied=True)
+            problem = f"{connection.endpoint.name} belongs to another cluster than the one first reached"
+            self._drop(connection, MetalogError("invalid", problem), maybe_applied=True)
 
-    def _on_answer(self, link: Link, message: bytes) -> None:
+    def _on_answer(self, connection: Connection, message: bytes) -> None:
         kind, number = _wire.ANSWER_HEAD.unpack_from(message)
-        if not link.answers_owed:
+        if not connection.answers_owed:
             raise ValueError("an answer to nothing")
-        link.answers_owed -= 1
+        connection.answers_owed -= 1
         if kind == _wire.ERROR:
-            self._on_refusal(link, number, _wire.error_of(message))
-        elif operation := link.operations.get(number):
+            self._on_refusal(connection, number, _wire.error_of(message))
+        elif operation := connection.operations.get(number):
             result = operation.request.decode(message)
-            del link.operations[number]
+            del connection.operations[number]
             if operation.request.needs_quorum:
-                self._engines[link.index].note_served(self.now)
+                self._engines[connection.index].note_served(self.now)
             if self._release(operation):
                 operation.waiter.set_result(result)
         elif number == _TRIAL:
-            self._end_trial(link, passed=True)
+            self._end_trial(connection, passed=True)
 
-    def _on_refusal(self, link: Link, number: int, error: MetalogError) -> None:
-        engine = self._engines[link.index]
-        if operation := link.operations.pop(number, None):
+    def _on_refusal(self, connection: Connection, number: int, error: MetalogError) -> None:
+        engine = self._engines[connection.index]
+        if operation := connection.operations.pop(number, None):
             # One shard's trouble brings refusals from every engine: keep one that serves the rest.
             stalled = error.code in ("unavailable", "overloaded") and engine.served_at < operation.sent_at
             if stalled and len(self._engines) > 1 and not engine.suspect:
                 engine.distrust(self.now)
-            self._on_failed_attempt(link, operation, error, error.outcome == "unknown")
+            self._on_failed_attempt(connection, operation, error, error.outcome == "unknown")
         elif number == _TRIAL:
-            self._end_trial(link, passed=not error.retry)
+            self._end_trial(connection, passed=not error.retry)
         elif number == 0:
-            self.on_lost(link, error.message)
+            self.on_lost(connection, error.message)
 
-    def _end_trial(self, link: Link, passed: bool) -> None:
-        link.on_trial = False
+    def _end_trial(self, connection: Connection, passed: bool) -> None:
+        connection.on_trial = False
         if passed:
-            self._engines[link.index].note_served(self.now)
+            self._engines[connection.index].note_served(self.now)
         else:
-            self._engines[link.index].distrust(self.now)
+            self._engines[connection.index].distrust(self.now)
 
-    def _close(self, link: Link) -> None:
-        link.closed = True
-        link.transport.close()
-        self._engines[link.index].link = None
+    def _close(self, connection: Connection) -> None:
+        connection.closed = True
+        connection.transport.close()
+        self._engines[connection.index].connection = None
 
-    def _drop(self, link: Link, error: MetalogError, maybe_applied: bool) -> None:
-        if link.closed:
+    def _drop(self, connection: Connection, error: MetalogError, maybe_applied: bool) -> None:
+        if connection.closed:
             return
-        self._close(link)
-        self._engines[link.index].distrust(self.now)
+        self._close(connection)
+        self._engines[connection.index].distrust(self.now)
         self._last_failure = error
-        for operation in link.operations.values():
-            self._on_failed_attempt(link, operation, error, maybe_applied)
+        for operation in connection.operations.values():
+            self._on_failed_attempt(connection, operation, error, maybe_applied)
 
-    def _on_failed_attempt(self, link: Link, operation: Operation, error: MetalogError, doubt: bool) -> None:
+    def _on_failed_attempt(
+        self, connection: Connection, operation: Operation, error: MetalogError, doubt: bool
+    ) -> None:
         operation.maybe_applied |= doubt
         if error.retry and self._settings.retry:
-            self._rest(operation, error, link.index + 1)
+            self._rest(operation, error, connection.index + 1)
         else:
             self._fail(operation, error)
 
@@ -258,21 +260,23 @@ class Session:
         heapq.heappush(self._resting, (until, self._last_number, next_engine, operation))
         self._ring_by(until)
 
-    def _watch(self, link: Link) -> None:
+    def _watch(self, connection: Connection) -> None:
         """Silence alone proves nothing: the work may be a blocking read, or this process may have been
         frozen. So an engine is given up only when a ping has gone unanswered too."""
-        if not link.answers_owed and not link.operations:
+        if not connection.answers_owed and not connection.operations:
             return
-        if link.measure_backlog(self.now) > 2 * self._settings.max_pending_bytes:
-            self.on_lost(link, "it reads too slowly")
+        if connection.measure_backlog(self.now) > 2 * self._settings.max_pending_bytes:
+            self.on_lost(connection, "it reads too slowly")
             return
         limit = self._settings.silence_limit
-        if link.pinged_at == math.inf and self.now >= link.silent_since + limit / 2:
-            link.pinged_at = self.now
-            link.send(_PING_REQUEST, _PING, limit, _PING_REQUEST.body)
-        due = (link.silent_since if link.pinged_at == math.inf else link.pinged_at) + limit / 2
+        if connection.pinged_at == math.inf and self.now >= connection.silent_since + limit / 2:
+            connection.pinged_at = self.now
+            connection.send(_PING_REQUEST, _PING, limit, _PING_REQUEST.body)
+        due = (
+            connection.silent_since if connection.pinged_at == math.inf else connection.pinged_at
+        ) + limit / 2
         if self.now >= due:
-            self.on_lost(link, f"it was silent for {limit:g} s")
+            self.on_lost(connection, f"it was silent for {limit:g} s")
         else:
             self._ring_by(due)
 
@@ -285,12 +289,12 @@ class Session:
                 self._queued.append(operation)
         unsent = [*self._queued, *(entry[-1] for entry in self._resting)]
         first = min((operation.deadline for operation in unsent), default=math.inf)
-        for link in self._links():
-            for number, operation in list(link.operations.items()):
+        for connection in self._connections():
+            for number, operation in list(connection.operations.items()):
                 if self.now >= operation.deadline:
-                    del link.operations[number]
-                    operation.maybe_applied |= link.established
-                    self._time_out(operation, f"no answer from {link.endpoint.name}")
+                    del connection.operations[number]
+                    operation.maybe_applied |= connection.established
+                    self._time_out(operation, f"no answer from {connection.endpoint.name}")
                 else:
                     first = min(first, operation.deadline)
         # This looks at every operation, so the more there are, the rarer it is.

@@ -27,7 +27,7 @@ struct Excerpt {
   bool more = false;
 };
 
-class TagIndex {
+class TagCache {
  public:
   struct alignas(64) Entry {
     TagKey tag;
@@ -37,7 +37,7 @@ class TagIndex {
     uint32_t size_bytes = 0;
   };
 
-  explicit TagIndex(size_t memory_bytes);
+  explicit TagCache(size_t memory_bytes);
 
   void prefetch_entry(const TagKey& tag) { prefetch_memory(&place_of(tag), sizeof(Entry)); }
   void prefetch_items(const TagKey& tag);

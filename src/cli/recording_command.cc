@@ -36,7 +36,7 @@ Status record(const RecordArguments& arguments) {
 
 }  // namespace
 
-void add_record_command(CLI::App& app) {
+void add_recording_command(CLI::App& app) {
   const auto arguments = std::make_shared<RecordArguments>();
   recording::Settings& settings = arguments->settings;
   settings.seed = std::random_device()();

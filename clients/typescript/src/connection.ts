@@ -20,7 +20,7 @@ export interface Listener {
   onLost(reason: string): void;
 }
 
-export class Link {
+export class Connection {
   established = false;
   closed = false;
   answersOwed = 0;

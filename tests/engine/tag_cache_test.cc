@@ -1,4 +1,4 @@
-#include "engine/tag_index.h"
+#include "engine/tag_cache.h"
 
 #include <gtest/gtest.h>
 
@@ -43,9 +43,9 @@ Query draw_query(Random& random, SeqNum tail) {
           .backward = random.chance(0.5)};
 }
 
-TEST(TagIndex, AnswersAsAReplicaWouldOrNotAtAll) {
+TEST(TagCache, AnswersAsAReplicaWouldOrNotAtAll) {
   Random random(1);
-  TagIndex index(0);
+  TagCache cache(0);
   std::vector<History> histories(40);
   SeqNum tail;
   std::string items;
@@ -60,13 +60,13 @@ TEST(TagIndex, AnswersAsAReplicaWouldOrNotAtAll) {
     }
     Query query = draw_query(random, tail);
     if (random.chance(0.5)) {
-      index.learn(tag, query, read(history, query, tail, items), {.through = tail});
+      cache.learn(tag, query, read(history, query, tail, items), {.through = tail});
       continue;
     }
-    const TagIndex::Entry* entry = index.find(tag);
+    const TagCache::Entry* entry = cache.find(tag);
     if (entry == nullptr) continue;
     if (random.chance(0.3)) query.upto = SeqNum(random.below(entry->reach.through.value + 1));
-    const std::optional<Excerpt> local = index.select(*entry, query, SeqNum(1));
+    const std::optional<Excerpt> local = cache.select(*entry, query, SeqNum(1));
     if (!local) continue;
     ++hits;
     const Excerpt expected = read(history, query, entry->reach.through, items);
@@ -77,14 +77,14 @@ TEST(TagIndex, AnswersAsAReplicaWouldOrNotAtAll) {
   EXPECT_GT(hits, 2000);
 }
 
-TEST(TagIndex, DoesNotAnswerWithATrimmedRecord) {
-  TagIndex index(0);
+TEST(TagCache, DoesNotAnswerWithATrimmedRecord) {
+  TagCache cache(0);
   const TagKey tag = tag_key(ClusterId{1}, "tag");
   const Query latest{.limit = 1, .backward = true};
   const std::string item = item_of(SeqNum(5), 1);
-  index.learn(tag, latest, {item, SeqNum(5), true}, {.through = SeqNum(9)});
-  EXPECT_TRUE(index.select(*index.find(tag), latest, SeqNum(5)));
-  EXPECT_FALSE(index.select(*index.find(tag), latest, SeqNum(6)));
+  cache.learn(tag, latest, {item, SeqNum(5), true}, {.through = SeqNum(9)});
+  EXPECT_TRUE(cache.select(*cache.find(tag), latest, SeqNum(5)));
+  EXPECT_FALSE(cache.select(*cache.find(tag), latest, SeqNum(6)));
 }
 
 }  // namespace

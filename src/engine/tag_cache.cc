@@ -1,4 +1,4 @@
-#include "engine/tag_index.h"
+#include "engine/tag_cache.h"
 
 #include <algorithm>
 #include <bit>
@@ -46,7 +46,7 @@ Newest newest_of(Bytes items, bool backward) {
 
 }  // namespace
 
-TagIndex::TagIndex(size_t memory_bytes) {
+TagCache::TagCache(size_t memory_bytes) {
   size_t total = std::max(memory_bytes, kMinMemoryBytes);
   mask_ = std::bit_floor(total / 4 / sizeof(Entry)) - 1;
   const size_t table_bytes = (mask_ + 1) * sizeof(Entry);
@@ -59,24 +59,24 @@ TagIndex::TagIndex(size_t memory_bytes) {
   ring_ = static_cast<char*>(aligned) + table_bytes;
 }
 
-TagIndex::Entry* TagIndex::find(const TagKey& tag) {
+TagCache::Entry* TagCache::find(const TagKey& tag) {
   Entry& entry = place_of(tag);
   const bool overwritten = entry.size_bytes > 0 && written_bytes_ - entry.position > ring_bytes_;
   return entry.tag == tag && !overwritten ? &entry : nullptr;
 }
 
-void TagIndex::prefetch_items(const TagKey& tag) {
+void TagCache::prefetch_items(const TagKey& tag) {
   if (const Entry* entry = find(tag)) {
     prefetch_memory(ring_ + entry->position % ring_bytes_,
                     std::min<size_t>(entry->size_bytes, kMaxHistoryBytes));
   }
 }
 
-SeqNum TagIndex::newest_in(const Entry& entry) const {
+SeqNum TagCache::newest_in(const Entry& entry) const {
   return entry.size_bytes == 0 ? entry.floor : SeqNum(load<uint64_t>(ring_ + entry.position % ring_bytes_));
 }
 
-std::optional<Excerpt> TagIndex::select(const Entry& entry, const Query& query, SeqNum trimmed_before) {
+std::optional<Excerpt> TagCache::select(const Entry& entry, const Query& query, SeqNum trimmed_before) {
   const bool whole = query.after >= entry.floor;
   if (!whole && !query.backward) return std::nullopt;
 
@@ -101,7 +101,7 @@ std::optional<Excerpt> TagIndex::select(const Entry& entry, const Query& query, 
   return excerpt;
 }
 
-char* TagIndex::allocate(Entry& entry, size_t size_bytes) {
+char* TagCache::allocate(Entry& entry, size_t size_bytes) {
   const size_t left = ring_bytes_ - written_bytes_ % ring_bytes_;
   if (size_bytes > left) written_bytes_ += left;
   entry.position = std::exchange(written_bytes_, written_bytes_ + size_bytes);
@@ -111,7 +111,7 @@ char* TagIndex::allocate(Entry& entry, size_t size_bytes) {
   return ring_ + entry.position % ring_bytes_;
 }
 
-bool TagIndex::learn(const TagKey& tag, const Query& query, const Excerpt& answer, const Reach& reach) {
+bool TagCache::learn(const TagKey& tag, const Query& query, const Excerpt& answer, const Reach& reach) {
   // A replica that is behind `after` can't say what lies between.
   if ((answer.more && !query.backward) || reach.through < query.after) return false;
   Entry* known = find(tag);

@@ -47,7 +47,7 @@ class Transport(Protocol):
     def close(self) -> None: ...
 
 
-class Link:
+class Connection:
     transport: Transport
 
     def __init__(self, index: int, endpoint: Endpoint) -> None:
