@@ -27,6 +27,9 @@ class Env {
   // Says where a member listens. The first message to one of its loops then opens a connection.
   // Engines and clients are reached only over connections that they opened.
   virtual void introduce(const Member& member) = 0;
+  // Closes the connection to a loop that this one no longer needs, if there is one. What is on its way may be
+  // lost. A later message opens another. Call it only from `poll`.
+  virtual void hang_up(Address /*peer*/) {}
   // Bytes sent to `peer` in earlier turns that it hasn't taken yet. Past a bound, the driver drops what is
   // sent to a node, and stops reading a client's requests.
   virtual size_t backlog_bytes(Address peer) const = 0;

@@ -29,6 +29,7 @@ Appends::Appends(const Context& context, Reads& reads, bool network_repeats)
 
 void Appends::start(const Caller& caller, const wire::Append& request) {
   ++started_;
+  budget_.earn(context_.env.now);
   Append& append = slots_.acquire();
   static_cast<AppendState&>(append) = {.caller = caller,
                                        .tag = tag_key(context_.env.cluster, first_of(request.records).tag),
@@ -59,14 +60,21 @@ void Appends::on_fence(Append& append) {
           maybe_applied});
 }
 
+void Appends::await_answer(Append& append) {
+  append.stage = Stage::kSent;
+  append.resting = false;
+  const auto transfer = kTimeForEachKiB * static_cast<int64_t>(append.records.size() / kKiB);
+  set_timer(append, append.sent_at + patience_.wait(append.timeouts) + transfer);
+}
+
 void Appends::send(Append& append) {
   Env& env = context_.env;
-  append.stage = Stage::kSent;
+  append.sent_at = env.now;
   append.shard = context_.state().home_of(append.tag);
-  const auto transfer = kTimeForEachKiB * static_cast<int64_t>(append.records.size() / kKiB);
-  set_timer(append, env.now + patience_.wait(append.timeouts) + transfer);
+  await_answer(append);
 
   const ShardState& shard = context_.state().shard(append.shard);
+  append.epoch = shard.epoch;
   if (shard.epoch == Epoch()) return;
   const Address path = context_.router.path_to(shard.primary, append.timeouts);
   if (append.sends > 0 && env.backlog_bytes(path) > kMaxBacklogBytes) return;
@@ -86,17 +94,29 @@ void Appends::send(Append& append) {
 void Appends::back_off(Append& append) {
   if (append.sends < 4) return send(append);
   append.stage = Stage::kSent;
+  append.resting = true;
   set_timer(append,
             context_.env.now + context_.env.random.between(1ms, 1ms * std::min<int>(append.sends, 20)));
+}
+
+// Overload can make primaries look dead. If each failover brought all appends again, the next would follow.
+void Appends::send_to_new_primary(Append& append) {
+  append.timeouts = 0;
+  const bool first = append.sends == 0 || !std::exchange(append.met_failover, true);
+  if (first || budget_.spend(append.sent_at, context_.env.now, true)) return send(append);
+  append.stage = Stage::kSent;
+  set_timer(append, RepeatBudget::next_try(append.sent_at, context_.env.now));
 }
 
 void Appends::on_reply(const wire::ShardAppendReply& reply) {
   Append* append = slots_.find(reply.route.token);
   // While it holds a claim, another answer could only say the same, or call its own record a duplicate.
   if (append == nullptr || append->stage != Stage::kSent || append->sends == 0) return;
+  newest_answered_[append->shard] = std::max(newest_answered_[append->shard], append->first_sent_at);
   if (reply.status > AppendStatus::kConflict) return on_refusal(*append, reply.status);
   const Duration took = context_.env.now - append->first_sent_at;
   context_.throttle.observe(append->first_sent_at, context_.env.now);
+  if (append->sends == 1) budget_.observe(took);
   if (append->sends == 1 || append->timeouts > 0) patience_.observe(took);
 
   append->answer = reply;
@@ -147,10 +167,14 @@ bool Appends::settle(Append& append) {
     reads_.check(append.token, append.tag, first_of(append.records.view()).id, append.caller.deadline);
     return true;
   }
-  const bool ordered = verdict == Verdict::kOrdered;
-  append.appended = append.appended || (ordered && answer.status == AppendStatus::kAppended);
-  const Streak* streak = ordered ? shard.streak_of(answer.ordinal) : nullptr;
-  if (streak == nullptr) {  // Dead, or ordered so long ago that only the shard has its number.
+  if (verdict != Verdict::kOrdered) {
+    // An earlier copy's claim may come after the new primary has been sent its own.
+    append.epoch == shard.epoch ? await_answer(append) : send_to_new_primary(append);
+    return true;
+  }
+  append.appended = append.appended || answer.status == AppendStatus::kAppended;
+  const Streak* streak = shard.streak_of(answer.ordinal);
+  if (streak == nullptr) {  // Ordered so long ago that only the shard has its number.
     back_off(append);
     return true;
   }
@@ -218,12 +242,10 @@ void Appends::notice_epochs() {
   const State& state = context_.state();
   claims_.resize(state.shard_count());
   epochs_.resize(state.shard_count());
+  newest_answered_.resize(state.shard_count());
   const auto has_changed = [&](ShardId shard) { return epochs_[shard] != state.shard(shard).epoch; };
   slots_.for_each([&](Append& append) {
-    if (append.stage == Stage::kSent && has_changed(append.shard)) {
-      append.timeouts = 0;
-      send(append);
-    }
+    if (append.stage == Stage::kSent && has_changed(append.shard)) send_to_new_primary(append);
   });
   for (size_t shard = 0; shard < state.shard_count(); ++shard) {
     if (has_changed(shard)) settle_claims(shard);
@@ -233,7 +255,7 @@ void Appends::notice_epochs() {
 
 void Appends::resend_unanswered() {
   slots_.for_each([&](Append& append) {
-    if (append.stage != Stage::kSent) return;
+    if (append.stage != Stage::kSent || !budget_.spend(append.sent_at, context_.env.now, true)) return;
     append.timeouts = 0;
     send(append);
   });
@@ -243,6 +265,14 @@ void Appends::set_timer(const Append& append, Time due) {
   slots_.set_timer(append, std::min(due, append.caller.deadline));
 }
 
+// A primary answers most appends in their order. One that answers none is soon replaced.
+bool Appends::looks_lost(const Append& append) const {
+  return context_.router.sent_by_old_relay(append.sent_at) ||
+         append.epoch != context_.state().shard(append.shard).epoch ||
+         (newest_answered_[append.shard] > append.sent_at &&
+          context_.env.now - append.sent_at >= RepeatBudget::kLikelyLost);
+}
+
 void Appends::on_timer(Append& append) {
   if (context_.env.now >= append.caller.deadline) {
     const bool fencing = append.stage == Stage::kFencing || append.stage == Stage::kConfirming;
@@ -250,8 +280,12 @@ void Appends::on_timer(Append& append) {
     refusal.maybe_applied = append.sends > 0;
     return refuse(append, refusal);
   }
-  ++append.timeouts;
   context_.feed.expect_entry();  // It may have missed a new epoch.
+  const Time now = context_.env.now;
+  if (!append.resting && !budget_.spend(append.sent_at, now, looks_lost(append))) {
+    return set_timer(append, RepeatBudget::next_try(append.sent_at, now));
+  }
+  ++append.timeouts;
   send(append);
 }
 

@@ -20,7 +20,7 @@ class Appends {
   void on_check(const Check& check);
   void on_entry(const Change& change);
   void on_snapshot();
-  // Whatever was on its way may be lost.
+  // Whatever was on its way may be lost. What the budget doesn't cover waits for its timer.
   void resend_unanswered();
   void drop_client(Address client);
   void poll();
@@ -49,8 +49,12 @@ class Appends {
     wire::ShardAppendReply answer;
     bool appended = false;  // One of its own kAppended claims was ordered.
     Time first_sent_at;
+    Time sent_at;  // The latest copy,
+    Epoch epoch;   // and to whose primary.
+    bool met_failover = false;
     uint16_t sends = 0;
     uint16_t timeouts = 0;
+    bool resting = false;  // Its timer is a pause after an answer, and no timeout.
   };
 
   struct Append : AppendState {
@@ -64,7 +68,9 @@ class Appends {
   };
 
   void on_fence(Append& append);
+  void await_answer(Append& append);
   void send(Append& append);
+  void send_to_new_primary(Append& append);
   void back_off(Append& append);
   void on_refusal(Append& append, wire::AppendStatus status);
   void on_outdated(Append& append);
@@ -74,6 +80,7 @@ class Appends {
   void settle_claims(ShardId shard);
   void notice_epochs();
   void on_numbered(Append& append);
+  bool looks_lost(const Append& append) const;
   void on_timer(Append& append);
   void set_timer(const Append& append, Time due);
   void acknowledge(Append& append, bool duplicate);
@@ -87,8 +94,10 @@ class Appends {
   FenceQueue fencing_;
   std::vector<std::vector<Claimed>> claims_;  // By shard.
   std::vector<Epoch> epochs_;
+  std::vector<Time> newest_answered_;  // By shard: when its newest append that has an answer was first sent.
   size_t claim_count_ = 0;
   Patience patience_{20ms, 500ms};
+  RepeatBudget budget_;
 
   uint64_t started_ = 0;
   uint64_t duplicates_ = 0;

@@ -48,6 +48,7 @@ class Engine final : public Actor, Feed::Listener {
 
   Time poll() override {
     handle_staged();
+    if (router_.poll()) appends_.resend_unanswered();
     reads_.poll();
     for (const Check& check : reads_.checks()) appends_.on_check(check);
     reads_.checks().clear();
@@ -169,11 +170,7 @@ class Engine final : public Actor, Feed::Listener {
     scans_.on_snapshot();
   }
 
-  void on_new_upstream() override {
-    commands_.resend();
-    const Address before = std::exchange(relay_, router_.relay());
-    if (before != Address() && before != relay_) appends_.resend_unanswered();
-  }
+  void on_new_upstream() override { commands_.resend(); }
 
   void on_request(Address client, const Message& message) {
     if (serve<wire::Read>(client, message) || serve<wire::Append>(client, message) ||
@@ -275,7 +272,6 @@ class Engine final : public Actor, Feed::Listener {
   HintDemand hint_demand_;
   Buffer staged_;
   size_t staged_count_ = 0;
-  Address relay_{};
   bool stopping_ = false;
 };
 

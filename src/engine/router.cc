@@ -7,29 +7,47 @@ namespace {
 
 // A slow replica gets one fetch this often, and is trusted again once it answers in time.
 constexpr Duration kProbation = 100ms;
-// Hedges may add a tenth to the fetches, after a burst that covers the loss of a replica.
-constexpr int kHedgeCost = 10;
-constexpr int kHedgeBurst = 2000 * kHedgeCost;
-// Beyond that a fetch is sent again only if its replica has fallen silent, or after so long that it must be
-// lost.
 constexpr Duration kSilence = 100ms;
-constexpr Duration kAlwaysHedgeAfter = 2s;
-constexpr Duration kHedgeRetry = 4ms;
+// Back with a relay, an engine keeps its connections to replicas this long, for the answers on their way.
+constexpr Duration kLinger = 2s;
 constexpr Duration kLargeAnswerTime = 40ms;
 constexpr size_t kLargeAnswerBytes = 256 * kKiB;
 
 }  // namespace
 
-Address Router::relay() const {
-  return through_relays_ && feed_.upstream().through_relay() ? feed_.upstream().current() : Address();
+Address Router::relay() const { return through_relays_ ? feed_.upstream().gateway() : Address(); }
+
+bool Router::poll() {
+  const Address before = std::exchange(relay_, relay());
+  if (relay_ == Address()) {
+    hang_up_at_ = kNever;
+  } else if (before == Address()) {
+    hang_up_at_ = env_.now + kLinger;
+  } else if (env_.now >= hang_up_at_) {
+    hang_up_on_replicas();
+  }
+  if (before == Address() || before == relay_) return false;
+  left_relay_at_ = env_.now;
+  return true;
 }
 
+void Router::hang_up_on_replicas() {
+  hang_up_at_ = kNever;
+  for (const Member& member : feed_.state().members()) {
+    if (member.role != Role::kStorage) continue;
+    for (uint8_t loop = 0; loop < member.loops; ++loop) env_.hang_up(member.address(loop));
+  }
+}
+
+// A repeat through the spare is a packet of its own each way. So while the usual relay is plainly alive, the
+// replica is suspected first.
 Address Router::path_to(Address replica, unsigned timeouts) const {
   const Address usual = relay();
   if (usual == Address()) return replica;
-  if (timeouts % 2 == 0) return usual;
+  if (timeouts == 0) return usual;
+  const bool alive = env_.now - feed_.upstream().served_at() < patience_.wait() / 2;
   const Address spare = feed_.upstream().spare();
-  return spare == Address() ? usual : spare;
+  return spare != Address() && timeouts % 2 == (alive ? 0 : 1) ? spare : usual;
 }
 
 bool Router::is_usable(Address replica) {
@@ -70,7 +88,10 @@ Time Router::fetch(wire::Fetch& request, Token token, Tries& tries, bool hot) {
   if (shard.replicas.empty()) return env_.now + kSilence;
   tries.replica = choose(shard, tries, hot);
   tries.sent_at = env_.now;
-  if (tries.count == 0) tries.first_sent_at = env_.now;
+  if (tries.count == 0) {
+    tries.first_sent_at = env_.now;
+    budget_.earn(env_.now);
+  }
   tries.answered = false;
   ++tries.count;
   // A hot tag gains a record between its fetch and its fence. The relay can put them in turn, a hop sooner.
@@ -80,40 +101,46 @@ Time Router::fetch(wire::Fetch& request, Token token, Tries& tries, bool hot) {
   request.route = {env_.self, tries.replica, token};
   env_.send(path_to(tries.replica, tries.timeouts), request);
   ++fetches_;
-  hedge_credit_ = std::min(hedge_credit_ + 1, 0);
   const Duration transfer = request.limit_bytes > kLargeAnswerBytes ? kLargeAnswerTime : Duration();
   return retry_time(tries) + transfer + (fenced ? patience_.wait() / 2 : Duration());
 }
 
 void Router::on_reply(const wire::FetchReply& reply, Tries& tries) {
   if (reply.status == wire::FetchStatus::kUnavailable) return;
-  if (hedge_credit_ < 0) heard_[reply.route.replica] = env_.now;
+  if (!slow_.empty()) heard_[reply.route.replica] = env_.now;
   const Duration took = env_.now - tries.sent_at;
   if (reply.route.replica != tries.replica) {
     if (tries.timeouts > 0) patience_.observe(patience_.wait() + took);  // The hedge was needless.
     return;
   }
+  if (tries.count == 1) budget_.observe(took);
+  if (tries.count <= 2) newest_answered_ = std::max(newest_answered_, tries.sent_at);
+  if (tries.count == 2 && tries.timeouts == 1) budget_.refund();
   // A replica that was merely asked too early is asked again. After that the next has its turn.
   tries.answered = tries.count == 1;
   if (!slow_.empty() && took < patience_.wait()) slow_.erase(tries.replica);
   if (reply.items.size() < kLargeAnswerBytes) patience_.observe(took);
 }
 
+// A replica's silence says nothing while the others are no further on: then the queue is on the way to all.
+bool Router::looks_lost(const Tries& tries) const {
+  if (sent_by_old_relay(tries.sent_at)) return true;
+  if (env_.now - tries.sent_at < RepeatBudget::kLikelyLost || newest_answered_ <= tries.sent_at) return false;
+  return is_silent(tries.replica);
+}
+
 bool Router::is_silent(Address replica) const {
-  const auto found = heard_.find(replica);
-  return found == heard_.end() || env_.now - found->second >= kSilence;
+  const auto heard = heard_.find(replica);
+  return heard == heard_.end() || env_.now - heard->second >= kSilence;
 }
 
 Time Router::next_hedge_try(const Tries& tries) const {
-  return env_.now + std::max(kHedgeRetry, (env_.now - tries.sent_at) / 4);
+  return RepeatBudget::next_try(tries.sent_at, env_.now);
 }
 
 bool Router::may_hedge(Tries& tries) {
   slow_.try_emplace(tries.replica, env_.now + kProbation);
-  const Duration waited = env_.now - tries.sent_at;
-  if (hedge_credit_ < -kHedgeBurst && waited < (is_silent(tries.replica) ? kSilence : kAlwaysHedgeAfter))
-    return false;
-  hedge_credit_ = std::max(hedge_credit_ - kHedgeCost, -kHedgeBurst - kHedgeCost);
+  if (!budget_.spend(tries.sent_at, env_.now, looks_lost(tries))) return false;
   ++hedges_;
   ++tries.timeouts;
   tries.answered = false;

@@ -4,6 +4,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "actor/actor.h"
+#include "engine/repeat_budget.h"
 #include "engine/slots.h"
 #include "ordering/feed.h"
 #include "ordering/patience.h"
@@ -25,10 +26,14 @@ class Router {
   Router(Env& env, const Feed& feed, bool through_relays)
       : env_(env), feed_(feed), through_relays_(through_relays) {}
 
-  // Where to send a message for this replica. After a timeout the other relay is tried.
+  // Where to send a message for this replica. After timeouts the other relay is tried.
   Address path_to(Address replica, unsigned timeouts) const;
   // The relay that first tries go through, or zero.
   Address relay() const;
+  // Call it early in each turn. True if that relay has been left, so that what was sent through it may be
+  // lost.
+  [[nodiscard]] bool poll();
+  bool sent_by_old_relay(Time sent) const { return sent < left_relay_at_; }
 
   // Fills in the route and sends. Returns when to try again. A `hot` tag is spread over the replicas.
   Time fetch(wire::Fetch& request, Token token, Tries& tries, bool hot = false);
@@ -52,14 +57,20 @@ class Router {
   uint64_t hot_choice();
   bool is_usable(Address replica);
   bool is_silent(Address replica) const;
+  bool looks_lost(const Tries& tries) const;
+  void hang_up_on_replicas();
 
   Env& env_;
   const Feed& feed_;
   const bool through_relays_;
   Patience patience_{3ms, 200ms};
   boost::unordered_flat_map<Address, Time> slow_;   // With when each gets its next chance.
-  boost::unordered_flat_map<Address, Time> heard_;  // When each last answered. Kept only while hedging.
-  int hedge_credit_ = 0;                            // Below zero once some has been spent.
+  boost::unordered_flat_map<Address, Time> heard_;  // When each last answered. Kept only while some are slow.
+  RepeatBudget budget_;
+  Time newest_answered_;  // When the newest fetch that has its answer was sent.
+  Address relay_{};       // As of the last poll.
+  Time left_relay_at_;
+  Time hang_up_at_ = kNever;
   uint64_t fetches_ = 0;
   uint64_t hedges_ = 0;
 };

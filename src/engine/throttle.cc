@@ -19,7 +19,9 @@ void Throttle::observe(Time sent, Time now) {
   // The request waited for the end of one turn here, and its answer for the end of another. If those are
   // long it is the engine that is busy, and holding requests back would only leave storage idle.
   const Duration own_delay = 2 * (now - last_turn_);
-  ++(round_trip - own_delay - std::min(shortest_, shortest_before_) > kTolerableQueue ? slow_ : quick_);
+  // A long way has more hops, each with its own pace and its own ordinary queue.
+  const Duration distance = std::min(shortest_, shortest_before_);
+  ++(round_trip - own_delay - 3 * distance > kTolerableQueue ? slow_ : quick_);
 }
 
 // Only most answers being slow counts. One slow or silent node holds its requests, but the limit then grows

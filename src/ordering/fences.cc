@@ -58,7 +58,8 @@ std::optional<Fence> Fences::on_reply(Address from, wire::FenceReply reply) {
   patience_.observe(env_.now - round->began);
   open_.erase(open_.begin(), round + 1);
   failures_ = 0;
-  retry_at_ = open_.empty() ? kNever : open_.front().began + patience_.wait();
+  // While answers keep coming, the later rounds are only queueing behind this one.
+  retry_at_ = open_.empty() ? kNever : env_.now + patience_.wait();
   return fence;
 }
 

@@ -6,6 +6,8 @@
 #include <vector>
 
 #include "actor/env.h"
+#include "ordering/patience.h"
+#include "ordering/restraint.h"
 #include "ordering/state.h"
 #include "wire/feed.h"
 
@@ -31,6 +33,10 @@ class Upstream {
   bool through_relay() const { return role_of(current_) == Role::kRelay; }
   // The leader's, as last heard.
   Term term() const { return term_; }
+  // The relay that carries requests to replicas, or zero if they go directly.
+  Address gateway() const;
+  // When the current publisher was last heard to serve.
+  Time served_at() const { return served_at_; }
   // The relay to hedge with, or zero.
   Address spare() const;
   const std::vector<Address>& sequencers() const { return sequencers_; }
@@ -52,9 +58,12 @@ class Upstream {
   void on_other_relay(Address relay, const wire::Update& update);
   void challenge(Address by, MetaIndex newest, uint64_t round);
   void settle_challenge();
+  Duration challenge_patience() const;
   void switch_to(Address publisher, Term term);
   void probe();
   void probe_relays();
+  Duration spare_patience() const;
+  void pass_over(Address relay);
   bool wants_sequencers() const;
   void tell_sequencers(bool stream);
   void subscribe(Address publisher, bool stream) { env_.send(publisher, wire::Subscribe{hints_, stream}); }
@@ -67,7 +76,13 @@ class Upstream {
   std::vector<Address> sequencers_;
   std::vector<Address> relays_;  // In this node's order of preference.
   size_t spare_ = 0;
-  unsigned silent_spares_ = 0;  // In a row.
+  unsigned useless_spares_ = 0;  // In a row.
+  bool spare_answered_ = false;  // Though perhaps only to say that it has no leader.
+  Restraint restraint_;
+  Address last_serving_relay_{};
+  Time relay_served_at_;
+  bool found_relay_ = false;  // Ever.
+  bool subscribed_to_sequencers_ = false;
   uint32_t engines_at_first_ = 0;
 
   Address current_{};
@@ -79,15 +94,18 @@ class Upstream {
   MetaIndex newest_;    // How far the current publisher has been heard to be,
   uint64_t round_ = 0;  // and the newest fence round that it answered.
   std::optional<Challenge> challenge_;
+  unsigned challenges_won_ = 0;  // Lately.
+  Time challenge_won_at_;
 
   Time probed_at_;
   MetaIndex newest_at_probe_;
   bool probe_now_ = true;
   bool moved_since_probe_ = false;
   Time expecting_since_ = kNever;
+  Patience entry_patience_{10ms, 50ms};
   unsigned overdue_probes_ = 0;
-  Time spare_asked_at_ = kNever;   // kNever once it has answered.
-  Time relays_asked_at_ = kNever;  // The same for any relay.
+  Time spare_asked_at_ = kNever;   // kNever once it has said that it serves.
+  Time relays_asked_at_ = kNever;  // kNever once any has answered.
 };
 
 }  // namespace metalog

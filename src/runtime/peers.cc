@@ -43,6 +43,10 @@ void Peers::send(Address to, Bytes messages) {
   if (!peer.dialing) start_dial(to, peer, nodes_.at(with_loop(to, 0)));
 }
 
+void Peers::hang_up(Address peer) {
+  if (const auto found = peers_.find(peer); found != peers_.end()) found->second->lines = {};
+}
+
 void Peers::start_dial(Address to, Peer& peer, const Whereabouts& node) {
   peer.dialing = true;
   dial_({.endpoint = node.endpoints[peer.failed_dials % 2],

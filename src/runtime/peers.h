@@ -25,6 +25,8 @@ class Peers {
   // The poller's key is the peer's address, and sometimes also the top bit.
   void on_event(const epoll_event& event, Actor& actor);
   void send(Address to, Bytes messages);
+  // Not while the actor is receiving.
+  void hang_up(Address peer);
 
   size_t backlog_bytes(Address peer) const;
   void describe(Health& health) const;

@@ -72,6 +72,16 @@ TEST_P(Peers, ARestartedPeerIsLostAndThenReachedAgain) {
   EXPECT_EQ(relay_.count("0: refused"), 0);
 }
 
+TEST_P(Peers, AfterHangingUpTheNextMessageDialsAgain) {
+  engine_.send(relay_.member(), "ping");
+  ASSERT_TRUE(engine_.sees("0: pong"));
+  engine_.run([&](Env& env) { env.hang_up(relay_.member().address()); });
+  ASSERT_TRUE(relay_.sees("0: lost"));
+  engine_.send(relay_.member(), "ping");
+  EXPECT_TRUE(engine_.sees("0: pong", 2));
+  EXPECT_EQ(engine_.count("0: lost"), 0);
+}
+
 TEST_P(Peers, DialsThatCrossLoseNothing) {
   TestNode other({.name = "c", .security = used_});
   std::atomic<int> ready = 0;

@@ -6,6 +6,9 @@
 
 namespace metalog::sim {
 
+// With costs, what a turn of this length hasn't reached waits for the next.
+constexpr Duration kLongestTurn = 5ms;
+
 class Host::HostEnv final : public Env {
  public:
   explicit HostEnv(Host& host)
@@ -13,6 +16,7 @@ class Host::HostEnv final : public Env {
         host_(host) {}
 
   void introduce(const Member& member) override { host_.introduced_.insert(member.address()); }
+  void hang_up(Address peer) override { host_.world_.network().hang_up(host_, peer); }
   size_t backlog_bytes(Address peer) const override {
     return host_.world_.network().backlog_bytes(host_, peer);
   }
@@ -109,6 +113,7 @@ void Host::end(Ending ending) {
     on_poll = nullptr;
     paused_ = fuse_blown_ = quitting_ = false;
     turn_at_ = kNever;
+    busy_until_ = {};
     stop_by_.reset();
     introduced_.clear();
     world_.network().detach(*this);
@@ -177,7 +182,8 @@ void Host::wake() {
 }
 
 void Host::schedule_turn(Time time) {
-  turn_at_ = std::min(turn_at_, time + random_.between(options.min_turn_delay, options.max_turn_delay));
+  const Time due = time + random_.between(options.min_turn_delay, options.max_turn_delay);
+  turn_at_ = std::min(turn_at_, std::max(due, busy_until_));
   // An earlier alarm sets the next one when it rings, so a timer that keeps moving costs no events.
   if (!alarms_.empty() && alarms_.back() <= turn_at_) return;
   set_alarm();
@@ -197,7 +203,8 @@ void Host::turn() {
   if (paused_ || fuse_blown_) return;
   world_.count_turn(*this);
   env();
-  for (size_t left = inbox_.size(); left > 0; --left) {
+  busy_until_ = world_.now();
+  for (size_t left = inbox_.size(); left > 0 && busy_until_ < world_.now() + kLongestTurn; --left) {
     Arrival arrival = std::move(inbox_.front());
     inbox_.pop_front();
     take(arrival);
@@ -206,10 +213,13 @@ void Host::turn() {
   const Time next = actor_ ? actor_->poll() : on_poll ? on_poll() : kNever;
   if (fuse_blown_) return;
   if (quitting_) return quit();
-  envs_.back()->outbox.drain(
-      [&](Address to, Buffer& stream) { world_.network().send(*this, to, stream.view()); });
+  envs_.back()->outbox.drain([&](Address to, Buffer& stream) {
+    busy_until_ += options.packet_cost;
+    world_.network().send(*this, to, stream.view());
+  });
   if (stopped) return stop_cleanly();
   if (stop_by_) schedule_turn(*stop_by_);
+  if (!inbox_.empty()) wake();
   if (next == kNever) return;
   const auto wait = static_cast<double>((std::clamp(next, clock(), clock() + 1000h) - clock()).count());
   schedule_turn(world_.now() + Duration(static_cast<int64_t>(wait / clock_rate_) + 1));
@@ -227,8 +237,10 @@ void Host::take(Arrival& arrival) {
 
 void Host::receive(const Packet& packet) {
   if (!world_.network().take(packet)) return;
+  busy_until_ += options.packet_cost;
   Message message;
   for (Bytes rest = packet.bytes; take_message(rest, message) == Framing::kWhole;) {
+    busy_until_ += options.message_cost;
     world_.trace_message(*packet.from, *this, message, "<-");
     if (actor_) actor_->receive(packet.from_address, message);
     if (on_receive) on_receive(packet.from_address, message);

@@ -30,6 +30,9 @@ struct HostOptions {
   // From the first reason for a turn to the turn. Large values make a slow node.
   Duration min_turn_delay = 2us;
   Duration max_turn_delay = 20us;
+  // The CPU for each message that arrives, and for each packet either way. It puts off the next turn.
+  Duration message_cost{};
+  Duration packet_cost{};
   Duration reboot_delay = 10ms;
   bool fresh_address = false;  // Draws another at every boot, as engines and client connections do.
 };
@@ -127,6 +130,7 @@ class Host final : private SimDisk::Owner {
   uint64_t boots_ = 0;
   std::deque<Arrival> inbox_;
   Time turn_at_ = kNever;
+  Time busy_until_{};
   std::vector<Time> alarms_;  // The times of its events in the scheduler, falling.
   boost::unordered_flat_set<Address> introduced_;
 

@@ -47,19 +47,38 @@ void Network::release_held() {
 
 void Network::attach(Host& host) { hosts_[host.address()] = &host; }
 
+// False if `other` can't notice.
+bool Network::disconnect(const Host& one, const Host& other) {
+  bool connected = false;
+  for (const uint64_t way : {key(one, other), key(other, one)}) {
+    const auto found = paths_.find(way);
+    if (found == paths_.end()) continue;
+    Path& path = found->second;
+    connected = connected || (!path.blocked && (path.heard || path.untaken_bytes > 0));
+    path = {.blocked = path.blocked, .connection = path.connection + 1, .last_arrival = path.last_arrival};
+  }
+  return connected;
+}
+
 void Network::detach(Host& host) {
   for (Host* peer : world_.hosts()) {
-    bool connected = false;
-    for (const uint64_t way : {key(host, *peer), key(*peer, host)}) {
-      const auto found = paths_.find(way);
-      if (found == paths_.end()) continue;
-      Path& path = found->second;
-      connected = connected || (!path.blocked && (path.heard || path.untaken_bytes > 0));
-      path = {.blocked = path.blocked, .connection = path.connection + 1, .last_arrival = path.last_arrival};
-    }
     // A client runs on its engine's machine.
-    if (connected && (host.powered() || is_client(peer->address()))) hint_lost(*peer, host.address());
+    if (disconnect(host, *peer) && (host.powered() || is_client(peer->address())))
+      hint_lost(*peer, host.address());
   }
+}
+
+void Network::hang_up(Host& host, Address peer) {
+  const auto found = hosts_.find(peer);
+  if (found != hosts_.end() && disconnect(host, *found->second)) hint_lost(*found->second, host.address());
+}
+
+size_t Network::connections(Role from, Role to) const {
+  const auto& hosts = world_.hosts();
+  return std::ranges::count_if(paths_, [&](const auto& item) {
+    return item.second.heard && role_of(hosts[item.first >> 32]->address()) == from &&
+           role_of(hosts[item.first & UINT32_MAX]->address()) == to;
+  });
 }
 
 void Network::hint_lost(Host& host, Address peer) {

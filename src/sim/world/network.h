@@ -88,11 +88,14 @@ class Network {
   const Traffic& traffic(Role from, Role to) const {
     return traffic_[static_cast<size_t>(from)][static_cast<size_t>(to)];
   }
+  // The pairs of hosts in which the second has heard from the first, and neither has hung up since.
+  size_t connections(Role from, Role to) const;
 
   // For hosts.
   void attach(Host& host);
   void detach(Host& host);
   void send(Host& from, Address to, Bytes stream);
+  void hang_up(Host& host, Address peer);
   // The receiver is about to read the packet. False if it must not.
   bool take(const Packet& packet);
   size_t backlog_bytes(const Host& from, Address to) const;
@@ -110,6 +113,7 @@ class Network {
 
   static uint64_t key(const Host& from, const Host& to);
   Path& path(const Host& from, const Host& to) { return paths_[key(from, to)]; }
+  bool disconnect(const Host& one, const Host& other);
   Packet packet(Host& from, Host& to, Address to_address, Bytes bytes);
   Treatment judge(const Host& from, const Host& to, const Message& message);
   void disturb(Packet packet);

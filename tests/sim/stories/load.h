@@ -1,0 +1,39 @@
+// Steps that arrive at a steady rate, on each engine in turn. A step reads a tag of its own and appends to
+// it, and repeats what fails.
+#pragma once
+
+#include "sim/cluster/cluster.h"
+
+namespace metalog::sim {
+
+// Six storage nodes, with room enough that nothing is read from disk.
+ClusterOptions large_cluster(size_t engines, size_t relays);
+// Gives it the delays of separate machines.
+void spread_out(SimCluster& cluster);
+
+class Load {
+ public:
+  explicit Load(SimCluster& cluster) : cluster_(cluster) {}
+
+  void start(size_t steps);
+  void run_for(Duration duration, size_t steps_per_ms);
+  // Runs until every step has ended. Returns the longest that any took since the last call.
+  Duration finish();
+
+  size_t started() const { return started_; }
+  size_t unfinished() const { return started_ - finished_; }
+  // Over all engines.
+  double total(Bytes metric) const;
+
+ private:
+  void insist(Client& client, const Request& request, const std::function<void()>& then);
+
+  SimCluster& cluster_;
+  size_t started_ = 0;
+  size_t finished_ = 0;
+  Duration longest_{};
+  // The cluster may end calls after this is gone.
+  const std::shared_ptr<bool> alive_ = std::make_shared<bool>();
+};
+
+}  // namespace metalog::sim
