@@ -80,13 +80,14 @@ Address Router::choose(const ShardState& shard, const Tries& tries, bool hot) {
     const Address replica = replicas[(first + i) % replicas.size()];
     if (is_usable(replica)) return replica;
   }
-  return replicas[first % replicas.size()];
+  return replicas[(tries.detour ? place_of(shard.primary) : first) % replicas.size()];
 }
 
 Time Router::fetch(wire::Fetch& request, Token token, Tries& tries, bool hot) {
   const ShardState& shard = feed_.state().shard(request.shard);
   if (shard.replicas.empty()) return env_.now + kSilence;
   tries.replica = choose(shard, tries, hot);
+  tries.detour = (tries.count == 0 ? !hot : tries.detour) && tries.replica != shard.primary;
   tries.sent_at = env_.now;
   if (tries.count == 0) {
     tries.first_sent_at = env_.now;
@@ -140,7 +141,9 @@ Time Router::next_hedge_try(const Tries& tries) const {
 
 bool Router::may_hedge(Tries& tries) {
   slow_.try_emplace(tries.replica, env_.now + kProbation);
-  if (!budget_.spend(tries.sent_at, env_.now, looks_lost(tries))) return false;
+  // Only the primary keeps a line for its disk. Few fetches take a detour to a follower that is slow too.
+  const bool free = tries.detour && tries.timeouts < 2;
+  if (!free && !budget_.spend(tries.sent_at, env_.now, looks_lost(tries))) return false;
   ++hedges_;
   ++tries.timeouts;
   tries.answered = false;

@@ -19,6 +19,7 @@ struct Tries {
   uint16_t count = 0;
   uint16_t timeouts = 0;
   bool answered = false;
+  bool detour = false;  // It has passed the primary over as slow, and has yet to ask it.
 };
 
 class Router {

@@ -37,7 +37,8 @@ TEST_F(ColdFlood, IsServedOldestFirstThoughClientsRetryElsewhere) {
     replay(i);
     cluster.run_for(1ms);
   }
-  ASSERT_TRUE(cluster.run_until("the replays", [&] { return finished.size() == kTags; }, 120s));
+  ASSERT_TRUE(cluster.run_until(
+      "the replays", [&] { return finished.size() == kTags; }, 120s));
   EXPECT_GE(most_attempts, 3) << "the line was too short to tell";
   // Only those that load beside a read may pass it.
   size_t most_passing = 0;
@@ -59,7 +60,8 @@ class LongWorkflows : public Story {
 
   // Each running workflow takes a step, among other work.
   void step(size_t first_running = 0) {
-    for (size_t i = first_running; i < kWorkflows; ++i) seqs[i].push_back(append_many(text("flow", i), 1, 200)[0]);
+    for (size_t i = first_running; i < kWorkflows; ++i)
+      seqs[i].push_back(append_many(text("flow", i), 1, 200)[0]);
     append_many(text("short", ++rounds), 4, 2 * kKiB);
   }
 
