@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/backoff.h"
 #include "sequencer/status.h"
 
 namespace metalog {
@@ -14,19 +15,28 @@ constexpr Duration kSurveyInterval = 1s;
 // With this many entries uncommitted, the sequencers' disks are stuck, and more decisions would pile up.
 constexpr uint64_t kMaxInFlight = 4096;
 constexpr Duration kCutOffTimeout = 1s;
+constexpr int kMaxDoublings = 3;
 
 }  // namespace
 
-Leader::Leader(Env& env, const AwakeClock& clock, raft::Raft& raft, const SequencerOptions& options)
+Leader::Leader(Env& env, const AwakeClock& clock, raft::Raft& raft, const SequencerOptions& options,
+               Outage& outage)
     : env_(env),
       clock_(clock),
       raft_(raft),
       options_(options),
+      outage_(outage),
       progress_(clock, raft.tip()),
       failover_(env, clock, raft.tip(), progress_),
       trimmer_(env, raft, progress_, options.retention),
       admin_(env, clock, raft, progress_, options),
-      in_touch_at_(clock.now()) {}
+      in_touch_at_(clock.now()) {
+  // Past this the lead hasn't just gone round: someone kept it, and may have heard those loops.
+  const Duration longest_round =
+      doubled(kCutOffTimeout, kMaxDoublings, kMaxDoublings) * std::ssize(raft.sequencers());
+  if (clock.now() - outage.resigned_at > longest_round) outage = {};
+  progress_.inherit_absences(outage.away_since);
+}
 
 void Leader::receive(Address from, const Message& message) {
   if (message.type == wire::Report::kType) {
@@ -118,10 +128,20 @@ void Leader::resign_if_cut_off() {
     unheard = left;
     heir = sequencer;
   }
-  if (!heir && unheard <= raft_.tip().shard_count() / 2U) in_touch_at_ = clock_.now();
-  if (clock_.now() - in_touch_at_ >= kCutOffTimeout && (raft_.resign(heir) || raft_.resign())) {
-    env_.log(Severity::kWarning, "passes the lead on: it hears from too few replicas of some shards");
+  if (!heir && unheard <= raft_.tip().shard_count() / 2U) {
+    in_touch_at_ = clock_.now();
+    outage_ = {};
   }
+  const Duration patience = doubled(kCutOffTimeout, heir ? 0 : outage_.resignations, kMaxDoublings);
+  if (clock_.now() - in_touch_at_ < patience || !pass_the_lead(heir)) return;
+  env_.log(Severity::kWarning, "passes the lead on: it hears from too few replicas of some shards");
+  outage_ = {clock_.now(), std::min(outage_.resignations + 1, kMaxDoublings), progress_.absences()};
+}
+
+bool Leader::pass_the_lead(std::optional<Address> heir) {
+  const std::vector<Address>& all = raft_.sequencers();
+  const Address next = all[(std::ranges::find(all, env_.self) - all.begin() + 1) % all.size()];
+  return raft_.resign(heir.value_or(next)) || raft_.resign();
 }
 
 void Leader::propose(const entry::ShardChanges& entry) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "sequencer/admin.h"
+#include "sequencer/outage.h"
 #include "sequencer/seekers.h"
 #include "sequencer/trimmer.h"
 
@@ -11,7 +12,9 @@ namespace metalog {
 class Leader {
  public:
   // `raft` is serving. This must be destroyed as soon as it no longer is.
-  Leader(Env& env, const AwakeClock& clock, raft::Raft& raft, const SequencerOptions& options);
+  // `outage` lasts from term to term.
+  Leader(Env& env, const AwakeClock& clock, raft::Raft& raft, const SequencerOptions& options,
+         Outage& outage);
 
   void receive(Address from, const Message& message);
   void lost(Address peer) { progress_.lost(peer); }
@@ -31,6 +34,8 @@ class Leader {
   void do_chores();
   void move_replicas();
   void resign_if_cut_off();
+  // To the heir, or else to the next sequencer in turn, or else to any. False if none is fit.
+  bool pass_the_lead(std::optional<Address> heir);
   // How many shards have too few replicas that are live or among `seekers`.
   size_t count_unheard(const std::vector<Address>& seekers = {}) const;
   void propose(const entry::ShardChanges& entry);
@@ -40,6 +45,7 @@ class Leader {
   const AwakeClock& clock_;
   raft::Raft& raft_;
   const SequencerOptions& options_;
+  Outage& outage_;
   Progress progress_;
   Failover failover_;
   Trimmer trimmer_;

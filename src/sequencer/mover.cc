@@ -88,7 +88,7 @@ std::vector<Address> Mover::staying(ShardId shard) const {
   std::vector<Address> replicas = tip_.shard(shard).replicas;
   std::erase_if(replicas, [&](Address replica) {
     return tip_.is_draining(replica) ||
-           clock_.now() - progress_.loop(replica).heard >= options_.rebuild_after;
+           clock_.now() - progress_.away_since(replica) >= options_.rebuild_after;
   });
   return replicas;
 }

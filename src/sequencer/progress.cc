@@ -152,6 +152,22 @@ bool Progress::live(Address address) const {
   return boot != BootId{} && boot == tip_.boot_of(address) && absence(address) < kLiveWithin;
 }
 
+Time Progress::away_since(Address address) const {
+  const LoopProgress& progress = loop(address);
+  const auto found = progress.boot == BootId{} ? inherited_.find(address) : inherited_.end();
+  return found == inherited_.end() ? progress.heard : found->second;
+}
+
+std::map<Address, Time> Progress::absences() const {
+  std::map<Address, Time> away;
+  for (ShardId id = 0; id < tip_.shard_count(); ++id) {
+    for (const Address replica : tip_.shard(id).replicas) {
+      if (!live(replica)) away[replica] = away_since(replica);
+    }
+  }
+  return away;
+}
+
 const wire::ShardReport* Progress::report(ShardId shard, Address replica) const {
   const std::vector<Replica>& replicas = shards_[shard].replicas;
   const auto found = std::ranges::find(replicas, replica, &Replica::address);

@@ -3,6 +3,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
+#include <map>
 
 #include "ordering/state.h"
 #include "sequencer/awake_clock.h"
@@ -52,6 +53,11 @@ class Progress {
   // For how long it has been silent, or has trailed the metalog.
   Duration absence(Address loop) const;
   bool live(Address loop) const;
+  // When it was last heard. That may have been in an earlier term, if absences were inherited.
+  Time away_since(Address loop) const;
+  // The same for every replica that isn't live.
+  std::map<Address, Time> absences() const;
+  void inherit_absences(std::map<Address, Time> absences) { inherited_ = std::move(absences); }
   // The newest report of its present boot. Null if there is none.
   const wire::ShardReport* report(ShardId shard, Address replica) const;
   // How much of the shard's log, dead entries aside, it has reported as durable.
@@ -88,6 +94,7 @@ class Progress {
   const State& tip_;
   const LoopProgress unheard_;
   boost::unordered_flat_map<Address, LoopProgress> loops_;
+  std::map<Address, Time> inherited_;
   std::vector<Shard> shards_;
   std::vector<ShardId> advanced_;
   std::deque<Commit> commits_;

@@ -129,7 +129,7 @@ class Sequencer final : public Actor {
       leader_.reset();
       publisher_.pause();
     } else {
-      leader_.emplace(env_, clock_, raft_, options_);
+      leader_.emplace(env_, clock_, raft_, options_, outage_);
       publisher_.serve(log_.term());
     }
   }
@@ -142,6 +142,7 @@ class Sequencer final : public Actor {
   Publisher publisher_;
   raft::Raft raft_;
   SeekerCount seekers_{env_};
+  Outage outage_;
   std::optional<Leader> leader_;
   Time hand_over_by_ = kNever;
   uint64_t cuts_ = 0;

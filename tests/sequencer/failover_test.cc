@@ -202,5 +202,27 @@ TEST(LeaderThatStorageCannotReach, PassesTheLeadOn) {
   EXPECT_TRUE(rig.orders_within(1500ms));
 }
 
+TEST(LeaderThatStorageCannotReach, PassesTheLeadToEachOfTheOthersInTurn) {
+  for (size_t reachable = 0; reachable < 3; ++reachable) {
+    Loaded rig;
+    // Loops that hear the leader ask no one for another, so nothing tells it who would do better.
+    rig.world.network().add_filter([&](const Host&, const Host& to, const Message& message) {
+      const bool lost = message.type == wire::Report::kType && &to != rig.sequencers[reachable];
+      return lost ? sim::Treatment::kDrop : sim::Treatment::kDeliver;
+    });
+    EXPECT_TRUE(rig.orders_within(3s)) << reachable;
+  }
+}
+
+TEST(MostShardsDown, TheLeadMovesLessAndLessOften) {
+  Loaded rig;
+  rig.stores[0]->power_loss();
+  rig.stores[1]->power_loss();
+  rig.world.run_for(30s);
+  const Term term = rig.state().term();
+  rig.world.run_for(40s);
+  EXPECT_LE(rig.state().term() - term, 5);
+}
+
 }  // namespace
 }  // namespace metalog::test

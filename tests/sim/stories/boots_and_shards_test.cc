@@ -284,5 +284,19 @@ TEST_F(Rebuilds, AReplicaStaysUntilEnoughOthersHoldTheLog) {
   expect_on_every_replica(tag, seqs);
 }
 
+struct MostShardsDown : Story {
+  MostShardsDown() : Story({.storage_nodes = 5, .shards = 1}) {}
+};
+
+TEST_F(MostShardsDown, TheyAreRebuiltThoughTheLeadGoesRound) {
+  const SeqNum seq = append(tag, "first");
+  cluster.settle();
+  for (const Node* node : cluster.followers(0)) node->power_loss();
+  cluster.run_for(cluster.options().rebuild_after - 1s);
+  EXPECT_EQ(shard(0).replicas.size(), 3);
+  cluster.run_for(10s);
+  EXPECT_EQ(engine(0).append(tag, "second").seq, seq + 1);
+}
+
 }  // namespace
 }  // namespace metalog::sim
