@@ -11,6 +11,12 @@ size_t count_items(Bytes items) {
   return count;
 }
 
+SeqNum newest_of(const Excerpt& excerpt, const Query& query) {
+  Bytes items = excerpt.items;
+  Item first;
+  return query.backward && query.limit > 1 && take_item(items, first) ? first.seq : excerpt.last;
+}
+
 // Its tag may be forgotten there, and an empty answer must not vouch for a history that the cache still
 // serves.
 bool knows_later_trim(const wire::FetchReply& reply, const State& state) {
@@ -69,7 +75,14 @@ void Reads::begin(Read& read) {
   fencing_.add(read.token);
   if (!context_.founded()) return;
   read.shard = context_.state().home_of(read.tag);
-  if (!cache_may_answer(read)) fetch(read);
+  read.tail_at_start = context_.state().tail();
+  if (busy_.has(read.tag)) {
+    // Its fetch has to follow the fence. A relay can see to that a hop sooner.
+    read.hot = true;
+    if (context_.router.relay() != Address()) fetch(read);
+  } else if (!cache_may_answer(read)) {
+    fetch(read);
+  }
 }
 
 void Reads::pin(Read& read, bool fenced) {
@@ -231,6 +244,8 @@ void Reads::fetch_large_page(Read& read) {
 
 void Reads::deliver(Read& read, const Excerpt& excerpt, Reach& reach, SeqNum snapshot) {
   if (excerpt.items.empty() && read.query.waits(context_.env.now)) return sleep(read, reach, snapshot);
+  if (!read.waited && !read.query.upto)
+    busy_.note_read(read.tag, newest_of(excerpt, read.query) > read.tail_at_start);
   context_.clients.answer_page(
       read.caller, read.query.page(read.caller, snapshot, excerpt.items, excerpt.last, excerpt.more));
   close(read);

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "engine/busy_tags.h"
 #include "engine/fence_queue.h"
 #include "engine/query.h"
 #include "engine/tag_cache.h"
@@ -63,6 +64,7 @@ class Reads {
     TagKey tag;
     ShardId shard = 0;
     Stage stage{};
+    SeqNum tail_at_start = SeqNum::max();  // Only for a read with a fence.
     bool hot = false;
     bool waited = false;
     Tries tries;
@@ -108,6 +110,7 @@ class Reads {
   Slots<Read> slots_;
   FenceQueue fencing_;
   TagCache cache_;
+  BusyTags busy_;
   Waiters waiters_;
   std::vector<Token> watching_;
   std::vector<Token> woken_;

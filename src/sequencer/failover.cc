@@ -10,6 +10,7 @@ namespace {
 
 constexpr int kMaxDoublings = 5;
 constexpr Duration kDiskGrace = 50ms;
+constexpr Duration kMaxAllowance = 2s;
 constexpr Duration kRestfulInterval = 250ms;
 // How long a new shard waits for the primary that the placement meant it to have.
 constexpr Duration kFirstPrimaryWait = 1s;
@@ -99,12 +100,24 @@ Failover::Fault Failover::diagnose(ShardId shard) const {
   if (state.primary == Address{}) return Fault::kNoPrimary;
   if (state.primary_boot != tip_.boot_of(state.primary)) return Fault::kRestarted;
   if (unfit(shard, state.primary) && progress_.live(state.primary)) return Fault::kUnfit;
-  const Duration timeout = timeout_after(watch.doublings);
-  if (clock_.now() - watch.since < timeout - Progress::kSilence) return Fault::kNone;
+  const Duration base = timeout_after(watch.doublings);
+  if (clock_.now() - watch.since < base - Progress::kSilence) return Fault::kNone;
+  const Duration timeout = base + allowance_for_load(state);
   if (progress_.absence(state.primary) >= timeout) return Fault::kSilent;
   // Followers hide this from the cuts, until the primary needs to read its disk or runs out of memory.
   if (clock_.now() - watch.owed_at >= timeout + kDiskGrace) return Fault::kSlowDisk;
   return stalled(shard, timeout) ? Fault::kStalled : Fault::kNone;
+}
+
+// When the other replicas trail too, all are overloaded. A failover would bring every pending append again,
+// to a loop that then falls behind in its turn.
+Duration Failover::allowance_for_load(const ShardState& shard) const {
+  if (!progress_.lag(shard.primary)) return {};
+  Duration most{};
+  for (const Address replica : shard.replicas) {
+    if (replica != shard.primary) most = std::max(most, progress_.lag(replica).value_or(Duration()));
+  }
+  return std::min(4 * most, kMaxAllowance);
 }
 
 // The primary has entries that aren't getting ordered, and another primary might do better.

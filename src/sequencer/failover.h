@@ -44,6 +44,7 @@ class Failover {
   bool nothing_new() const;
   void watch(ShardId shard, MetaIndex commit);
   Fault diagnose(ShardId shard) const;
+  Duration allowance_for_load(const ShardState& shard) const;
   bool stalled(ShardId shard, Duration timeout) const;
   std::optional<entry::Boot> replace(ShardId shard, Fault fault);
   std::optional<entry::Boot> first_primary(ShardId shard) const;

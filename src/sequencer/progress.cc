@@ -147,6 +147,12 @@ Duration Progress::absence(Address address) const {
   return clock_.now() - since;
 }
 
+std::optional<Duration> Progress::lag(Address address) const {
+  const Duration silence = clock_.now() - loop(address).heard;
+  if (silence >= kSilence) return std::nullopt;
+  return absence(address) - silence;
+}
+
 bool Progress::live(Address address) const {
   const BootId boot = loop(address).boot;
   return boot != BootId{} && boot == tip_.boot_of(address) && absence(address) < kLiveWithin;

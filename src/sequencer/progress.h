@@ -52,6 +52,8 @@ class Progress {
   const LoopProgress& loop(Address address) const;
   // For how long it has been silent, or has trailed the metalog.
   Duration absence(Address loop) const;
+  // How far it trailed the metalog when it last reported. Nothing if it has been silent for kSilence.
+  std::optional<Duration> lag(Address loop) const;
   bool live(Address loop) const;
   // When it was last heard. That may have been in an earlier term, if absences were inherited.
   Time away_since(Address loop) const;

@@ -61,6 +61,42 @@ TEST_F(LargeCluster, ATagThatAlwaysHasOpenLinksIsFetchedOnceForAllOfARelaysEngin
   EXPECT_GE(cluster.relay(0).host().metric("relay_merged_fetches_total"), merged + 10);
 }
 
+TEST_F(LargeCluster, ATagThatIsWrittenAllTheTimeIsFetchedOnceForAllOfARelaysEngines) {
+  const auto read_on_two_engines = [&] {
+    engine(0).start(latest);
+    engine(1).start(latest);
+    keep_appending(40, tag);
+  };
+  const auto fetches_at_replicas = [&] {
+    double sum = 0;
+    for (const Host* host : cluster.hosts(Role::kStorage)) sum += host->metric("storage_fetches_total");
+    return sum;
+  };
+  for (int i = 0; i < 4; ++i) read_on_two_engines();
+  const double refetches = metric("engine_refetches_total");
+  const double fetches = fetches_at_replicas();
+  for (int i = 0; i < 20; ++i) read_on_two_engines();
+  EXPECT_EQ(metric("engine_refetches_total"), refetches);
+  EXPECT_LT(fetches_at_replicas(), fetches + 40);
+}
+
+TEST_F(LargeCluster, ATagThatHasGoneQuietIsReadAsQuicklyAsBefore) {
+  const auto time_a_read = [&] {
+    const Time began = cluster.world().now();
+    EXPECT_TRUE(engine(0).call(latest).ok());
+    return cluster.world().now() - began;
+  };
+  const Duration before = time_a_read();
+  for (int i = 0; i < 10; ++i) {
+    engine(0).start(latest);
+    keep_appending(40, tag);
+  }
+  cluster.run_for(100ms);
+  EXPECT_GT(time_a_read(), before + 500us);
+  for (int i = 0; i < 6; ++i) time_a_read();
+  EXPECT_LT(time_a_read(), before + 500us);
+}
+
 TEST_F(LargeCluster, NodesReturnToARelayThoughItAlwaysTrailsTheLeader) {
   Host& relay = cluster.relay(0).host();
   const double subscribers = relay.metric("relay_subscribers");

@@ -39,5 +39,39 @@ TEST_F(Overload, BusyRelaysBringFewRepeats) {
   expect_calm();
 }
 
+TEST_F(Overload, BusyStorageBringsNoRowOfFailovers) {
+  set_cost(Role::kStorage, 140us);
+  load.run_for(1s, kStepsPerMs);
+  EXPECT_LT(load.finish(), 1500ms);
+  EXPECT_LT(repeats_for_each_request(), 0.25);
+  expect_calm();
+}
+
+// Each message to a relay other than the usual one is a packet of its own.
+TEST_F(Overload, AReplicasHiccupsSendLittleThroughSpareRelays) {
+  std::map<const Host*, std::map<const Host*, size_t>> sent;
+  const size_t filter = network().add_filter([&](const Host& from, const Host& to, const Message&) {
+    if (role_of(to.address()) == Role::kRelay && role_of(from.address()) == Role::kEngine) ++sent[&from][&to];
+    return Treatment::kDeliver;
+  });
+  for (size_t i = 0; i < 10; ++i) {
+    cluster.storage(i % 6).pause();
+    load.run_for(40ms, kStepsPerMs);
+    cluster.storage(i % 6).resume();
+    load.run_for(60ms, kStepsPerMs);
+  }
+  network().remove_filter(filter);
+  size_t to_spares = 0;
+  for (const auto& [engine, counts] : sent) {
+    size_t most = 0;
+    for (const auto& [relay, count] : counts) {
+      to_spares += count;
+      most = std::max(most, count);
+    }
+    to_spares -= most;
+  }
+  EXPECT_LE(to_spares / sent.size(), 12) << "ten are the comparisons of a second";
+}
+
 }  // namespace
 }  // namespace metalog::sim
