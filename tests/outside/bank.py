@@ -1,190 +1,243 @@
-"""The workload: tellers move money between accounts, and two auditors read the whole log."""
+"""The workload: tellers move money between busy accounts, and come back to ones that trims have reached."""
 
-import array
 import collections
 import dataclasses
-import functools
-import pickle
 import random
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import metalog
-from calls import TIMEOUT_S, Call, Transport, by_http, by_sdk, digest, now, perform
+from calls import OPENING_BALANCE, PREFIX, REFUSALS, Call, Entry, as_row, gain, save
+from clocks import now
+from ways import Access, Engine
 
-PREFIX = "bank/"
-OPENING_BALANCE = 100
-ACCOUNTS = 24
-# Accounts are replaced this often, and records kept much longer, so that no trim overtakes a call.
-GENERATION_S = 5
-KEEP_S = 45
+ACCOUNTS = 40
+GENERATION_S = 2  # Busy accounts are replaced this often.
+# These get records now and then, so some are wholly trimmed between two, and some only partly.
+DORMANT = [f"{PREFIX}dormant/é +&%/{number}" for number in range(150)]
 
 
 @dataclasses.dataclass
 class Site:
+    """One recorder. Files in its folder tell it when to stop."""
+
+    name: str
     folder: Path
-    endpoints: list[str]
-    urls: list[str]
-    began: float
+    access: Access
+    seed: int
+    keep_s: float
+    rest_s: float
 
     def reached(self, stage: str) -> bool:
         return (self.folder / stage).exists()
 
-    def save(self, name: str, value: object) -> None:
-        (self.folder / name).write_bytes(pickle.dumps(value))
+    def engines(self) -> list[Engine]:
+        return [Engine(self.access, index, self.name) for index in range(len(self.access.endpoints))]
 
-
-@dataclasses.dataclass
-class Archive:
-    """One reading of the whole log: the digest of record n at n - 1, and the bank's records in full."""
-
-    digests: "array.array[int]" = dataclasses.field(default_factory=lambda: array.array("I"))
-    records: list[metalog.Record] = dataclasses.field(default_factory=list)
-    flaws: list[str] = dataclasses.field(default_factory=list)
-    time: int = 0
-
-    def add(self, record: metalog.Record) -> None:
-        if record.seq != len(self.digests) + 1 or record.time < self.time:
-            self.flaws.append(f"{record} follows {len(self.digests)}, of time {self.time}")
-        self.time = record.time
-        self.digests.append(digest(record))
-        if record.tag.startswith(PREFIX):
-            self.records.append(record)
-
-
-def gain(account: str, record: metalog.Record) -> int:
-    amount = int(record.data.split()[0])
-    return -amount if record.tag == account else amount
+    def save_calls(self, name: str, calls: list[Call]) -> None:
+        save(self.folder / f"{name}.calls", list(map(as_row, calls)))
 
 
 class Teller:
-    def __init__(self, site: Site, name: str) -> None:
-        self.site, self.name = site, name
-        self.random = random.Random(name)
+    """With one engine it keeps trying that, cut off or not. With several it prefers those that answer."""
+
+    def __init__(self, site: Site, name: str, engines: list[Engine]) -> None:
+        self.site, self.name, self.engines = site, name, engines
+        self.random = random.Random(f"{site.seed}/{name}")
         self.calls: list[Call] = []
-        self.sent: collections.deque[Call] = collections.deque(maxlen=200)
+        self.recent: collections.deque[Call] = collections.deque(maxlen=50)
+        self.old: collections.deque[Call] = collections.deque(maxlen=200)
+        self.refused_at: dict[Engine, float] = {}
         self.twins = ThreadPoolExecutor(2)
-        self.transports: dict[str, Transport] = {}
-        for index, (endpoint, url) in enumerate(zip(site.endpoints, site.urls, strict=True)):
-            rotated = site.endpoints[index:] + site.endpoints[:index]
-            once = metalog.Client([endpoint], timeout=TIMEOUT_S, retry=False)
-            self.transports[f"sdk{index}"] = functools.partial(by_sdk, metalog.Client(rotated, timeout=8))
-            self.transports[f"once{index}"] = functools.partial(by_sdk, once)
-            self.transports[f"http{index}"] = functools.partial(by_http, url)
+        self.known = self.trimmed_before = self.ids = 0
 
-    def run(self) -> list[Call]:
-        tasks = [self.transfer] * 5 + [self.look] * 4 + [self.resend, self.scan, self.revisit]
+    def run(self) -> None:
+        tasks: dict[Callable[[], None], float] = {
+            self.transfer: 10,
+            self.announce: 1,
+            self.resend: 2,
+            self.look: 4,
+            self.look_back: 2,
+            self.scan: 2,
+            self.revisit: 8,
+            self.misbehave: 0.2,
+        }
         while not self.site.reached("closed"):
-            self.random.choice(tasks)()
-            time.sleep(0.01)
-        return self.calls
+            self.random.choices(list(tasks), list(tasks.values()))[0]()
+            if len(self.engines) == 1 and self.calls and self.calls[-1].error in REFUSALS:
+                self.read_prefix()
+            time.sleep(self.site.rest_s)
+            if len(self.calls) > 1000:
+                self.site.save_calls(self.name, self.calls)
+                self.calls = []
+        self.site.save_calls(self.name, self.calls)
 
-    def do(self, call: Call, engine: int | None = None) -> list[metalog.Record]:
-        ways = ["sdk", "once"] + (["http"] if len(call.entries) < 2 and call.kind != "by_id" else [])
-        engines = len(self.site.urls)
-        index = self.random.randrange(engines) if engine is None else engine % engines
-        via = f"{self.random.choice(ways)}{index}"
+    def do(self, call: Call) -> list[metalog.Record]:
+        answering = [engine for engine in self.engines if self.refused_at.get(engine, 0) < now() - 2]
+        engine = self.random.choice(answering or self.engines)
+        ways = ["once"] * 2 + ["http"] * (len(call.entries) < 2)
+        way = self.random.choice(ways + ["sdk"] * 2 * (len(self.engines) > 1 and not call.deserves))
+        # The shortest leaves appends in doubt even on a calm cluster.
+        call.timeout = 5 if way == "sdk" else self.random.choices([0.002, 0.3, 2.0], [1, 90, 9])[0]
+        records = engine.perform(call, way)
         self.calls.append(call)
-        return perform(call, via, self.transports[via])
+        self.known = max(self.known, call.position)
+        if call.error == "trimmed":
+            self.trimmed_before = call.seq
+        if call.error in REFUSALS and call.timeout > 0.1:
+            self.refused_at[engine] = now()
+            time.sleep(0.02)
+        return records
 
     def account(self, age_s: float = 0) -> str:
-        generation = int((now() - self.site.began - age_s) // GENERATION_S)
-        return f"{PREFIX}{generation}/{self.random.randrange(ACCOUNTS)}"
+        # The wall clock only makes the machines pick the same accounts.
+        return f"{PREFIX}{int((time.time() - age_s) // GENERATION_S)}/{self.random.randrange(ACCOUNTS)}"
+
+    def entry(self, also: list[str], amount: int = 0) -> Entry:
+        self.ids += 1
+        [padding] = self.random.choices([0, 100, 5000, 300_000], [1000, 1000, 40, 0.3])
+        return f"{self.name}/{self.ids}", also, f"{amount} " + "x" * padding
+
+    def append(self, tag: str, entries: list[Entry], if_last: int | None) -> None:
+        """Sometimes twice at once. Then it looks for the record, mostly through another engine."""
+        call = Call("append", tag, entries, if_last)
+        if self.random.random() < 0.25:
+            list(self.twins.map(self.do, [call, dataclasses.replace(call)]))
+        else:
+            self.do(call)
+        self.recent.append(call)
+        if len(entries) == 1 and (not self.old or call.start > self.old[-1].start + 0.5):
+            self.old.append(call)
+        self.do(Call("latest", self.random.choice([tag, *entries[-1][1]])))
 
     def transfer(self) -> None:
         """Pays from what the account's history shows, on condition that the history is still whole."""
-        source = self.account()
-        read = Call("read", source)
+        read = Call("read", source := self.account())
         history = self.do(read)
-        targets = [
-            target for _ in range(self.random.choice([1, 1, 1, 4])) if (target := self.account()) != source
-        ]
+        targets = [it for _ in range(self.random.choice([1, 1, 1, 4])) if (it := self.account()) != source]
         if read.error or read.more or not targets:
             return
         balance = OPENING_BALANCE + sum(gain(source, record) for record in history)
         amount = self.random.randint(0, max(balance, 0)) // len(targets)
-        data = f"{amount} " + "x" * self.random.choice([0, 100, 5000])
-        entries = [(f"{self.name}/{len(self.calls)}/{n}", [target], data) for n, target in enumerate(targets)]
-        call = Call("append", source, entries, history[-1].seq if history else 0)
-        engine = self.random.randrange(100)
-        copies = [call, dataclasses.replace(call)][: self.random.choice([1, 1, 2])]
-        list(self.twins.map(self.do, copies, [engine, engine + 1]))
-        self.sent.append(call)
-        self.do(Call("latest", self.random.choice([source, *targets])), engine + 2)
+        self.append(source, [self.entry([it], amount) for it in targets], history[-1].seq if history else 0)
+
+    def announce(self) -> None:
+        """No condition, and up to the most tags that a record may have."""
+        tag, *also = {self.account(): 0 for _ in range(self.random.choice([1, 1, 1, 3, 3, 70]))}
+        self.append(tag, [self.entry(also[:31])], None)
 
     def resend(self) -> None:
-        if not self.sent or now() - (old := self.random.choice(self.sent)).start > 15:
+        """An append again, with the same or other content, at times after its record is trimmed."""
+        if not self.old:
             return
-        entries = old.entries
-        if len(entries) == 1 and self.random.random() < 0.3:
-            entries = [(id, also, data + "!") for id, also, data in entries]
-        self.do(Call("append", old.tag, entries, old.if_last))
-        self.do(Call("by_id", old.tag, id=entries[0][0]))
+        first = self.random.choice(self.old if self.random.random() < 0.1 else self.recent)
+        id, also, data = first.entries[0]
+        changed = [[(id, also, data + "!")], [(id, also[1:], data)], [(id, also[::-1], data)]]
+        change = len(first.entries) == 1 and self.random.random() < 0.4
+        self.do(
+            Call("append", first.tag, self.random.choice(changed) if change else first.entries, first.if_last)
+        )
+        self.do(Call("by_id", self.random.choice([first.tag, first.tag, *also[:1]]), id=id))
+
+    def page_through(self, call: Call) -> None:
+        for _ in range(4):
+            self.do(call)
+            if call.error or not call.more:
+                return
+            after, upto = (call.after, call.next) if call.backward else (call.next, call.snapshot)
+            call = Call("read", call.tag, after=after, upto=upto, limit=call.limit, backward=call.backward)
 
     def look(self) -> None:
         """Pages through one snapshot of an account, or follows it."""
-        style = self.random.choice(["forward", "backward", "follow"])
-        call = Call(
-            "read", self.account(), limit=self.random.choice([1, 7, 1000]), backward=style == "backward"
-        )
-        for _ in range(4):
-            self.do(call)
-            if call.error or not (call.more or style == "follow"):
+        tag, limit = self.account(), self.random.choice([1, 7, 1000])
+        if self.random.random() < 0.8:
+            self.page_through(Call("read", tag, limit=limit, backward=self.random.random() < 0.5))
+            return
+        after = self.random.choice([0, self.known])
+        for _ in range(3):
+            self.do(call := Call("read", tag, after=after, limit=limit, wait=0.04))
+            after = max(after, call.next)
+
+    def look_back(self) -> None:
+        """The ordered prefix, which a cut-off engine may serve, and positions just past it."""
+        upto = max(1, self.known + self.random.choice([0, 0, -30, -3000, 50, 10**9]))
+        tag = self.account(self.random.choice([0, GENERATION_S]))
+        choices = [
+            Call("read", tag, upto=upto),
+            Call("read", tag, after=upto),
+            Call("latest", tag, upto=upto),
+            Call("by_seq", after=upto - 1, upto=upto),
+        ]
+        self.do(self.random.choice(choices))
+
+    def read_prefix(self) -> None:
+        """An engine that refuses may be missing trims, and be asking replicas that know of them."""
+        for _ in range(10):
+            tag = self.account(self.site.keep_s + self.random.uniform(0, 8))
+            tag = self.random.choice([tag, tag, self.random.choice(DORMANT)])
+            self.do(
+                call := Call(self.random.choice(["read", "read", "latest"]), tag, upto=max(1, self.known))
+            )
+            if call.error in REFUSALS:
                 return
-            ranges = {
-                "forward": (call.next, call.snapshot),
-                "backward": (0, call.next),
-                "follow": (call.next, None),
-            }
-            after, upto = ranges[style]
-            call = Call("read", call.tag, after=after, upto=upto, limit=call.limit, backward=call.backward)
-            call.wait = 0.05 if style == "follow" else 0
 
     def scan(self) -> None:
-        self.do(tail := Call("tail"))
-        back = self.random.choice([20, 5000, self.random.randint(0, tail.snapshot)])
-        self.do(Call("read", after=max(0, tail.snapshot - back), limit=40))
+        """The whole log: its end, its first kept records, or anywhere."""
+        self.do(Call(self.random.choice(["tail", "latest"])))
+        near = [self.known - 10, self.trimmed_before - 1, self.random.randint(0, self.known)]
+        after = max(0, self.random.choice(near))
+        self.page_through(Call("read", after=after, limit=8, backward=self.random.random() < 0.3))
+
+    def is_awake(self, number: int) -> bool:
+        period_s = self.site.keep_s * (0.4 + 2 * number / len(DORMANT))
+        return (time.time() + 7 * number) % period_s < 0.5
 
     def revisit(self) -> None:
-        """An account that may be trimmed by now must never look new."""
-        account = self.account(self.random.uniform(0, 2 * KEEP_S))
-        self.do(Call(self.random.choice(["read", "latest"]), account))
-        self.do(Call("append", account, [(f"{self.name}/{len(self.calls)}", [], "0")], if_last=0))
+        """An account that trims have reached must look new if it was forgotten, and only then."""
+        numbers = self.random.sample(range(len(DORMANT)), 3)
+        if awake := [DORMANT[number] for number in numbers if self.is_awake(number)]:
+            self.wake(awake[0])
+            return
+        tag = self.random.choice(
+            [DORMANT[numbers[0]], self.account(self.site.keep_s + self.random.uniform(-1, 9))]
+        )
+        after = self.random.choice([0, 0, 0, max(0, self.trimmed_before - 1)])
+        choices = [
+            Call("read", tag, after=after),
+            Call("read", tag, after=after, limit=self.random.choice([1, 3, 1000]), backward=True),
+            Call("read", tag, upto=max(1, self.known)),
+            Call("latest", tag),
+            Call("append", tag, [self.entry([])], if_last=self.random.choice([0, 1, 1])),
+        ]
+        self.do(self.random.choices(choices, [8, 2, 1, 2, 1])[0])
+
+    def wake(self, tag: str) -> None:
+        """Continues a history: by its last number as a conflict tells it, blindly, or as a further tag."""
+        style = self.random.choice(["condition", "blind", "further"])
+        if style == "condition":
+            self.do(probe := Call("append", tag, [self.entry([])], if_last=0))
+            if probe.error == "conflict":
+                self.append(tag, [self.entry([])], probe.seq)
+        elif style == "blind":
+            self.append(tag, [self.entry([])], None)
+        else:
+            self.append(self.account(), [self.entry([tag])], None)
+
+    def misbehave(self) -> None:
+        """A bad request must get its error and leave no record."""
+        error = self.random.choice(list(self.site.access.tokens()))
+        also = [] if error else DORMANT[:32]
+        self.do(Call("append", self.account(), [self.entry(also)], deserves=error or "too_large"))
+        if error:
+            self.do(Call("read", self.random.choice([None, self.account()]), limit=1, deserves=error))
 
 
-def serve(site: Site, name: str) -> None:
-    with ThreadPoolExecutor(6) as pool:
-        histories = pool.map(Teller.run, [Teller(site, f"{name}.{index}") for index in range(6)])
-        site.save(f"{name}.calls", [call for history in histories for call in history])
-
-
-def follow(site: Site) -> None:
-    """The first reading, of each record as it appears."""
-    archive = Archive()
-    for record in metalog.Client(site.endpoints).follow(page_size=10_000):
-        archive.add(record)
-        if record.tag == "end":
-            break
-    site.save("first.archive", archive)
-
-
-def reread_and_trim(site: Site) -> None:
-    """The second reading, of each record just before it is trimmed or after the last fault."""
-    archive, trims = Archive(), []
-    client = metalog.Client(site.endpoints[::-1], timeout=120)
-    tails: collections.deque[tuple[float, int]] = collections.deque()
-    while not site.reached("ended"):
-        tail = client.tail()
-        tails.append((now(), tail))
-        if now() - tails[0][0] > KEEP_S:
-            upto = tails.popleft()[1]
-            for record in client.records(after=len(archive.digests), upto=upto, page_size=10_000):
-                archive.add(record)
-            trims.append(Call("trim", before=upto + 1))
-            perform(trims[-1], "sdk", functools.partial(by_sdk, client))
-        time.sleep(1)
-    for record in client.records(after=len(archive.digests), page_size=10_000):
-        archive.add(record)
-    site.save("second.archive", archive)
-    site.save("trims.calls", trims)
+def serve(site: Site, process: int, processes: int) -> None:
+    """Six tellers that roam, and this process's share of those that stay with one engine each."""
+    engines = site.engines()
+    choices = [engines] * 6 + [[engine] for engine in engines[process::processes]]
+    tellers = [Teller(site, f"{site.name}.{process}.{index}", it) for index, it in enumerate(choices)]
+    with ThreadPoolExecutor(len(tellers)) as pool:
+        list(pool.map(Teller.run, tellers))

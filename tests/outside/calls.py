@@ -1,26 +1,31 @@
-"""What a client sent and got back, and the two ways of sending it."""
+"""What a client sent and got back, and the files that keep it."""
 
-import base64
+import array
 import dataclasses
-import http.client
-import json
-import time
-import urllib.parse
+import gzip
+import operator
+import pickle
 import zlib
-from collections.abc import Callable
+from collections.abc import Iterator
+from pathlib import Path
 from typing import Any
 
 import metalog
+from clocks import Moment
 
-TIMEOUT_S = 3
-now = time.monotonic  # One clock for all processes of a Linux machine.
+PREFIX = "bank/"
+OPENING_BALANCE = 100
+REFUSALS = ("unavailable", "overloaded", "disk_full")
+NEVER_ANSWERED = "never answered"  # The auditor's own error, once it has tried for minutes.
+
+Entry = tuple[str, list[str], str]  # ID, further tags and data.
 
 
 @dataclasses.dataclass(slots=True)
 class Call:
-    kind: str  # append, read, latest, by_id, tail or trim
+    kind: str  # append, read, latest, by_id, by_seq, tail or trim
     tag: str | None = None
-    entries: list[tuple[str, list[str], str]] = dataclasses.field(default_factory=list)  # ID, also, data
+    entries: list[Entry] = dataclasses.field(default_factory=list)
     if_last: int | None = None
     id: str = ""
     after: int = 0
@@ -29,106 +34,82 @@ class Call:
     backward: bool = False
     wait: float = 0
     before: int = 0
+    forget: bool = False
+    timeout: float = 120
+    deserves: str = ""  # The error that a bad request must get. It also selects the bad token.
 
-    via: str = ""
+    way: str = ""  # sdk (with retries and failover), once or http
+    engine: str = ""  # The endpoint. With failover, the first of them.
+    clock: str = ""
     start: float = 0
     end: float = 0
+
     error: str = ""
     outcome: str = ""
-    seq: int = 0  # Of an append, the tail, or an error.
+    seq: int = 0  # Of an append or an error.
     duplicate: bool = False
-    seen: list[tuple[int, int]] = dataclasses.field(default_factory=list)  # Numbers and digests.
-    snapshot: int = 0
+    seen: list[int] = dataclasses.field(default_factory=list)
+    digest: int = 0  # The sum for the records seen.
+    snapshot: int | None = None  # The SDK's calls for one record don't name it.
     next: int = 0
     more: bool = False
 
+    @property
+    def began(self) -> Moment:
+        return Moment(self.clock, self.start)
 
-Transport = Callable[[Call], list[metalog.Record]]
+    @property
+    def ended(self) -> Moment:
+        return Moment(self.clock, self.end)
+
+    @property
+    def position(self) -> int:
+        """How far the answer shows that the log had got."""
+        if self.error:
+            return self.seq - 1 if self.error == "trimmed" else self.seq
+        if self.kind == "append":
+            return self.seq + len(self.entries) - 1
+        return max([self.snapshot or 0, self.before - 1, *self.seen])
+
+
+as_row = operator.attrgetter(*(field.name for field in dataclasses.fields(Call)))
 
 
 def digest(record: metalog.Record) -> int:
-    fields = (record.tag, record.id, sorted(record.also), record.time)
+    fields = (record.seq, record.tag, record.id, sorted(record.also), record.time)
     return zlib.crc32(record.data, zlib.crc32(repr(fields).encode()))
 
 
-def perform(call: Call, via: str, transport: Transport) -> list[metalog.Record]:
-    """Fills in the call's answer, and gives the records that came with it."""
-    records = []
-    call.via, call.start = via, now()
-    try:
-        records = transport(call)
-    except metalog.MetalogError as error:
-        call.error, call.outcome, call.seq = error.code, error.outcome, error.seq
-    call.end = now()
-    call.seen = [(record.seq, digest(record)) for record in records]
-    return records
+def gain(account: str, record: metalog.Record) -> int:
+    amount = int(record.data.partition(b" ")[0])
+    return -amount if record.tag == account else amount
 
 
-def by_sdk(client: metalog.Client, call: Call) -> list[metalog.Record]:
-    tag = call.tag or ""
-    record = None
-    if call.kind == "append" and len(call.entries) == 1:
-        id, also, data = call.entries[0]
-        call.seq, call.duplicate = client.append(tag, data, id=id, also=also, if_last=call.if_last)
-    elif call.kind == "append":
-        entries = [metalog.Entry(data, id, also) for id, also, data in call.entries]
-        call.seq, call.duplicate = client.append_batch(tag, entries, if_last=call.if_last)
-    elif call.kind == "read":
-        page = client.read(
-            call.tag,
-            after=call.after,
-            upto=call.upto,
-            limit=call.limit,
-            backward=call.backward,
-            wait=call.wait,
-        )
-        call.snapshot, call.next, call.more = page.upto, page.next, page.more
-        return list(page.records)
-    elif call.kind == "latest":
-        record = client.latest(call.tag)
-    elif call.kind == "by_id":
-        record = client.by_id(tag, call.id)
-    elif call.kind == "tail":
-        call.snapshot = client.tail()
-    else:
-        client.trim(call.before)
-    return [record] if record else []
+@dataclasses.dataclass
+class Archive:
+    """One reading of the whole log: the digest of record n at n - 1, and the bank's records in full."""
+
+    digests: "array.array[int]" = dataclasses.field(default_factory=lambda: array.array("I"))
+    records: list[metalog.Record] = dataclasses.field(default_factory=list)
+    flaws: list[str] = dataclasses.field(default_factory=list)
+    time: int = 0
+
+    def add(self, record: metalog.Record) -> None:
+        if record.seq != len(self.digests) + 1 or record.time < self.time:
+            self.flaws.append(f"{record} follows {len(self.digests)}, of time {self.time}")
+        self.time = record.time
+        self.digests.append(digest(record))
+        if record.tag.startswith(PREFIX):
+            self.records.append(record)
 
 
-def by_http(url: str, call: Call) -> list[metalog.Record]:
-    """One attempt at a single append, a read, a latest or a tail."""
-    query: dict[str, Any] = {"tag": call.tag, "timeout": TIMEOUT_S}
-    if call.kind == "append":
-        [(id, also, data)] = call.entries
-        answer = exchange(url, "records", query | {"also": also, "if_last": call.if_last}, data, id)
-        call.seq, call.duplicate = answer["seq"], answer["duplicate"]
-        return []
-    if call.kind == "tail":
-        call.snapshot = exchange(url, "tail", query)["seq"]
-        return []
-    if call.kind == "latest":
-        answer = exchange(url, "records/latest", query)
-        found = [answer["record"]] if answer["record"] else []
-    else:
-        query |= {"after": call.after, "upto": call.upto, "limit": call.limit, "wait": call.wait or None}
-        answer = exchange(url, "records", query | {"backward": str(call.backward).lower()})
-        found, call.next, call.more = answer["records"], answer["next"], answer["more"]
-    call.snapshot = answer["upto"]
-    return [metalog.Record(**fields | {"data": base64.b64decode(fields["data"])}) for fields in found]
+def save(path: Path, value: object) -> None:
+    """Adds a value to the file."""
+    with gzip.open(path, "ab", compresslevel=4) as file:
+        file.write(pickle.dumps(value))
 
 
-def exchange(url: str, path: str, query: dict[str, Any], data: str | None = None, id: str = "") -> Any:
-    text = urllib.parse.urlencode({key: value for key, value in query.items() if value is not None}, True)
-    connection = http.client.HTTPConnection(urllib.parse.urlsplit(url).netloc, timeout=TIMEOUT_S + 1)
-    try:
-        headers = {"Idempotency-Key": id} if id else {}
-        connection.request("GET" if data is None else "POST", f"/v1/{path}?{text}", data, headers)
-        answer = json.load(connection.getresponse())
-    except (OSError, http.client.HTTPException) as error:
-        raise metalog.MetalogError("unavailable", str(error), "unknown") from error
-    finally:
-        connection.close()
-    if "error" in answer:
-        seq = next((answer[key] for key in ("last", "seq", "trimmed_before", "tail") if key in answer), 0)
-        raise metalog.MetalogError(answer["error"], answer["message"], answer["outcome"], seq=seq)
-    return answer
+def load(path: Path) -> Iterator[Any]:
+    with gzip.open(path) as file:
+        while file.peek(1):
+            yield pickle.load(file)

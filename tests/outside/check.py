@@ -1,76 +1,29 @@
 """Judges every call against the log as it was read, by the wording of docs/promises.md."""
 
-import bisect
 import collections
-import dataclasses
 import itertools
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 
 import metalog
-from bank import OPENING_BALANCE, Archive, gain
-from calls import Call
+from calls import NEVER_ANSWERED, OPENING_BALANCE, REFUSALS, Call, gain
+from facts import Evidence, Facts, has_content
 
 Breaches = Iterator[tuple[str, object]]
-REFUSALS = ("unavailable", "overloaded")
-
-
-@dataclasses.dataclass
-class Evidence:
-    calls: list[Call]
-    first: Archive
-    second: Archive
-    outages: list[tuple[float, float]]  # While most sequencers were stopped.
-
-
-def position(call: Call) -> int:
-    """How far the call's answer shows that the log had got."""
-    if call.kind == "append":
-        return call.seq if call.error else call.seq + len(call.entries) - 1
-    return max([call.snapshot, *(seq for seq, _ in call.seen)])
-
-
-def same(record: metalog.Record, also: list[str], data: str) -> bool:
-    return (set(record.also), record.data) == (set(also), data.encode())
 
 
 class Checker:
     def __init__(self, evidence: Evidence) -> None:
-        self.evidence = evidence
-        self.digests = evidence.first.digests
-        self.by_id = {(record.tag, record.id): record for record in evidence.first.records}
-        self.by_tag: dict[str, list[int]] = collections.defaultdict(list)
-        for record in evidence.first.records:
-            for tag in (record.tag, *record.also):
-                self.by_tag[tag].append(record.seq)
-        answered = sorted(evidence.calls, key=lambda call: call.end)
-        self.ends = [call.end for call in answered]
-        self.floors: list[int] = list(itertools.accumulate(map(position, answered), max, initial=0))
-        self.trims = [call for call in evidence.calls if call.kind == "trim"]
-        self.attempts: dict[tuple[str | None, str], list[tuple[Call, int]]] = collections.defaultdict(list)
-        self.inside_batches: set[int] = set()
-        for call in evidence.calls:
-            for index, (id, _, _) in enumerate(call.entries):
-                self.attempts[call.tag, id].append((call, index))
-                if index > 0 and (call.tag, id) in self.by_id:
-                    self.inside_batches.add(self.by_id[call.tag or "", id].seq - 1)
-
-    def floor(self, call: Call) -> int:
-        """How far anyone knew the log to reach when the call began."""
-        return self.floors[bisect.bisect_left(self.ends, call.start)]
-
-    def between(self, tag: str | None, after: int, upto: int) -> Sequence[int]:
-        if tag is None:
-            return range(after + 1, upto + 1)
-        seqs = self.by_tag[tag]
-        return seqs[bisect.bisect_right(seqs, after) : bisect.bisect_right(seqs, upto)]
-
-    def last(self, tag: str | None, upto: int) -> int:
-        return max(self.between(tag, 0, upto), default=0)
+        self.evidence, self.facts = evidence, Facts(evidence)
+        # How often the rarer situations were judged: a clean run says nothing about those it never met.
+        self.met: collections.Counter[str] = collections.Counter()
+        # Where a forget raced a tag's next record, whether the first reader afterwards found the tag new.
+        self.found_new: dict[tuple[str | None, int], bool] = {}
 
     def breaches(self) -> Breaches:
         yield from self.check_log()
+        yield from self.check_balances()
         for record in self.evidence.first.records:
-            yield from self.check_origin(record)
+            yield from ((promise, record) for promise in self.check_origin(record))
         for call in self.evidence.calls:
             yield from ((promise, call) for promise in self.check_call(call))
 
@@ -79,118 +32,204 @@ class Checker:
         yield from (("dense numbers, rising time", flaw) for flaw in first.flaws + second.flaws)
         if first.digests != second.digests:
             yield "2: one order", "the two readings of the log differ"
-        balances: dict[str, int] = collections.defaultdict(lambda: OPENING_BALANCE)
-        for record in first.records:
-            if self.by_id[record.tag, record.id] is not record:
-                yield "4: one record", record
-            for tag in (record.tag, *record.also):
-                balances[tag] += gain(tag, record)
-            if balances[record.tag] < 0:
-                yield "no overdraft", record
+        for key, seqs in self.facts.by_id.items():
+            for earlier, later in itertools.pairwise(seqs):
+                self.met["an ID used again after a trim"] += 1
+                if not self.facts.trims.may_come_between(earlier, later):
+                    yield "4: one record", (key, earlier, later)
 
-    def check_origin(self, record: metalog.Record) -> Breaches:
+    def check_balances(self) -> Breaches:
+        for tag, seqs in self.facts.by_tag.items():
+            balance = OPENING_BALANCE
+            for seq in seqs:
+                balance += gain(tag, self.facts.records[seq])
+                if balance < 0:
+                    yield "no overdraft", self.facts.records[seq]
+                if self.facts.may_be_forgotten(tag, seq):
+                    balance = max(balance, OPENING_BALANCE)
+
+    def check_origin(self, record: metalog.Record) -> Iterator[str]:
         """Some call must have been able to put the record just there."""
-        attempts = self.attempts[record.tag, record.id]
-        if sum(not call.error and not call.duplicate for call, _ in attempts) > 1:
-            yield "4: one maker", record
-        makers = [
+        makers = [it for it in self.facts.attempts_at(record) if self.may_have_made(record.seq, *it)]
+        told = [
             (call, index)
-            for call, index in attempts
-            if call.outcome != "not_applied" and same(record, *call.entries[index][1:])
+            for call, index in makers
+            if not call.error and not call.duplicate and call.seq + index == record.seq
         ]
-        if not makers:
-            yield "truthful outcomes", record
-        elif all(record.seq <= self.floor(call) for call, _ in makers):
-            yield "2: nothing new below", record
-        elif all(call.if_last != self.last(record.tag, record.seq - index - 1) for call, index in makers):
-            yield "conditions", record
+        if len(told) > 1:
+            yield "4: one maker"
+        if makers and all(call.error for call, _ in makers):
+            self.met["a record that no caller was told of"] += 1
+        if not (makers := told or makers):
+            yield "truthful outcomes"
+        elif all(record.seq <= self.facts.floor(call) for call, _ in makers):
+            yield "2: nothing new below"
+        elif not any(self.condition_holds(call, record.seq - index) for call, index in makers):
+            yield "conditions"
         elif not any(self.is_stored(call, record.seq - index) for call, index in makers):
-            yield "atomic batches", record
+            yield "atomic batches"
+
+    def may_have_made(self, seq: int, call: Call, index: int) -> bool:
+        if call.outcome == "unknown" or (not call.error and call.seq + index == seq):
+            return True
+        if call.error not in ("", "conflict", "id_reused"):
+            return False
+        # A trim may overtake the call, or take the record that its answer names before a stray attempt lands.
+        trims = self.facts.trims
+        return trims.may_reach(seq, call) or (call.seq > 0 and trims.may_come_between(call.seq, seq))
+
+    def condition_holds(self, call: Call, first: int) -> bool:
+        last = self.facts.last(call.tag, first - 1)
+        if call.if_last in (None, last):
+            return True
+        self.met["a forgotten tag begun anew"] += 1
+        return call.if_last == 0 and self.facts.may_be_forgotten(call.tag, last)
 
     def is_stored(self, call: Call, first: int) -> bool:
         return all(
-            (record := self.by_id.get((call.tag or "", id)))
-            and record.seq == seq
-            and same(record, also, data)
-            for seq, (id, also, data) in enumerate(call.entries, first)
+            (record := self.facts.records.get(first + index)) and has_content(record, call, index)
+            for index in range(len(call.entries))
         )
 
     def check_call(self, call: Call) -> Iterator[str]:
+        if self.facts.is_cut_off(call):
+            self.met[f"a call {'refused' if call.error in REFUSALS else 'answered'} without a quorum"] += 1
+            # A repeated append may be answered from the ordered prefix, as may a read with `upto`.
+            if call.upto is None and not call.error and not call.duplicate:
+                yield "5: no answer without a quorum"
         if call.error in REFUSALS:
             return
-        # A repeated append may be answered from the ordered prefix, as may a read with `upto`.
-        needs_quorum = call.upto is None and not call.error and not call.duplicate
-        if needs_quorum and any(
-            start < call.start and call.end < end for start, end in self.evidence.outages
-        ):
-            yield "5: no answer without a quorum"
-        if position(call) > len(self.digests):
+        if call.error == NEVER_ANSWERED:
+            yield "it heals by itself"
+        elif call.deserves:
+            self.met[f"a request that deserves {call.deserves}"] += 1
+            if (call.error, call.outcome) != (call.deserves, "not_applied"):
+                yield "bad requests are refused"
+        elif call.position > len(self.facts.digests):
             yield "1: kept"
         elif call.kind == "append":
             yield from self.check_append(call)
         elif call.error == "trimmed":
             yield from self.check_trimmed(call)
+        elif call.error == "beyond_tail":
+            if not self.facts.floor(call) <= call.seq < max(call.after, call.upto or 0):
+                yield "beyond the tail"
         elif call.error:
             yield "no other error"
-        else:
+        elif call.kind != "trim":
             yield from self.check_read(call)
 
     def check_append(self, call: Call) -> Iterator[str]:
-        id, also, data = call.entries[0]
-        record = self.by_id.get((call.tag or "", id))
         if not call.error:
             if not self.is_stored(call, call.seq):
                 yield "1: kept"
         elif call.error == "conflict":
-            moment = max(call.seq, self.floor(call))
-            if call.seq == call.if_last or call.seq != self.last(call.tag, moment):
-                yield "conditions"
-            if record and record.seq <= moment:
-                yield "4: a retry is a duplicate"
+            yield from self.check_conflict(call)
         elif call.error != "id_reused":
             yield "no other error"
-        elif not record or record.seq != call.seq or same(record, also, data):
+        elif call.seq not in self.facts.by_id[call.tag, call.entries[0][0]] or self.is_stored(call, call.seq):
             yield "request IDs"
 
+    def check_conflict(self, call: Call) -> Iterator[str]:
+        facts = self.facts
+        moment = max(call.seq, facts.floor(call))
+        last = facts.last(call.tag, moment)
+        forgotten = call.seq == 0 and self.new_after(call, last) is not None
+        if call.if_last in (None, call.seq) or (call.seq != last and not forgotten):
+            yield "conditions"
+        if 0 < call.seq < facts.forgets.acknowledged(call):
+            yield "forget makes a tag new"
+        if 0 < call.seq < facts.trims.acknowledged(call):
+            self.met["a conflict with a trimmed record"] += 1
+        same_id = facts.by_id[call.tag, call.entries[0][0]]
+        if any(seq <= moment and not facts.trims.may_reach(seq, call) for seq in same_id):
+            yield "4: a retry is a duplicate"
+
+    def new_after(self, call: Call, seq: int) -> int | None:
+        """The first of the tag's records, from this one on, after which the call may find the tag new."""
+        for later in self.facts.between(call.tag, seq - 1, len(self.facts.digests)):
+            if call.tag is None or not self.facts.forgets.may_reach(later, call):
+                break
+            if self.facts.may_be_forgotten(call.tag, later, call):
+                return later
+        return None
+
+    def check_agreement(self, call: Call, seq: int, new: bool) -> Iterator[str]:
+        """Whichever of a forget and a tag's next record came first, it did so for all strong readers."""
+        facts = self.facts
+        if call.upto is None and seq < facts.forgets.acknowledged(call):
+            self.met["a forgotten tag read as new" if new else "a tag that outlived a forget"] += 1
+            if self.found_new.setdefault((call.tag, seq), new) != new:
+                yield "readers agree on a forget"
+
     def check_trimmed(self, call: Call) -> Iterator[str]:
-        asked = any(trim.before == call.seq and trim.start < call.end for trim in self.trims)
-        if (
-            not asked
-            or not self.between(call.tag, call.after, call.seq - 1)
-            or (call.kind == "latest" and self.last(call.tag, self.floor(call)) >= call.seq)
-        ):
+        facts, strong = self.facts, call.upto is None
+        marker = facts.last(call.tag, call.seq - 1)
+        kept = facts.between(call.tag, call.seq - 1, call.upto or facts.floor(call))
+        if call.kind == "by_id":
+            answerable = any(seq in kept for seq in facts.by_id[call.tag, call.id])
+        else:
+            answerable = len(kept) >= (1 if call.kind == "latest" else call.limit)
+            answerable &= call.kind == "latest" or call.backward
+        asked = call.seq in facts.trims.befores and facts.trims.may_reach(call.seq - 1, call)
+        if not asked or marker <= call.after or answerable:
             yield "trimmed only by a trim"
+        elif strong and call.seq < facts.trims.acknowledged(call):
+            yield "a trim holds"
+        elif strong and facts.is_forgotten(call.tag, marker, call):
+            yield "forget makes a tag new"
+        elif call.tag:
+            yield from self.check_agreement(call, marker, new=False)
 
     def check_read(self, call: Call) -> Iterator[str]:
-        seqs = [seq for seq, _ in call.seen]
-        if any(self.digests[seq - 1] != digest for seq, digest in call.seen):
+        facts = self.facts
+        if sum(facts.digests[seq - 1] for seq in call.seen) != call.digest:
             yield "2: one order"
-        if call.upto is None and call.kind != "trim":
-            # The SDK's `latest` and `by_id` don't name their snapshot.
-            named = call.kind in ("read", "tail") or call.via.startswith("http")
-            if named and call.snapshot < self.floor(call):
+        if call.upto is None:
+            if call.snapshot is not None and call.snapshot < facts.floor(call):
                 yield "3: fresh"
-            if named and call.snapshot in self.inside_batches:
+            if call.snapshot in facts.inside_batches:
                 yield "atomic batches"
-            if seqs and any(min(seqs) < t.before for t in self.trims if not t.error and t.end < call.start):
+            if call.seen and min(call.seen) < facts.trims.acknowledged(call):
                 yield "a trim holds"
-        moment = max(position(call), self.floor(call))
+        if call.wait and not call.seen and call.end - call.start < 0.9 * call.wait:
+            yield "a blocking read waits"
         if call.kind == "read":
-            yield from self.check_page(call, seqs)
-        elif call.kind == "latest" and max(seqs, default=0) != self.last(call.tag, moment):
-            yield "3: fresh"
-        elif call.kind == "by_id":
-            record = self.by_id.get((call.tag or "", call.id))
-            if seqs != ([record.seq] if record and record.seq <= moment else []):
-                yield "3: fresh"
+            yield from self.check_page(call)
+        elif call.kind != "tail":
+            yield from self.check_one(call)
 
-    def check_page(self, call: Call, seqs: list[int]) -> Iterator[str]:
-        below = self.between(call.tag, call.after, call.next)
-        above = self.between(call.tag, call.next, call.snapshot)
-        if call.backward:
-            exact = seqs == list(reversed(above)) and (call.more or not below)
+    def check_one(self, call: Call) -> Iterator[str]:
+        moment = call.upto or max(call.position, self.facts.floor(call))
+        if call.kind == "by_id":
+            expected = max((seq for seq in self.facts.by_id[call.tag, call.id] if seq <= moment), default=0)
         else:
-            exact = seqs == list(below) and call.more == bool(above)
-        in_range = call.after <= call.next <= call.snapshot and call.upto in (None, call.snapshot)
-        if not exact or not in_range or len(seqs) > call.limit:
+            expected = self.facts.last(call.tag, moment)
+        if call.seen == ([expected] if expected else []):
+            return
+        if call.seen or self.new_after(call, expected) is None:
+            yield self.name_omission(call, expected, "exact reads" if call.upto else "3: fresh")
+
+    def name_omission(self, call: Call, seq: int, otherwise: str) -> str:
+        trimmed = seq and self.facts.trims.may_reach(seq, call)
+        return "a trimmed history never looks whole" if trimmed else otherwise
+
+    def check_page(self, call: Call) -> Iterator[str]:
+        facts, snapshot = self.facts, call.snapshot or 0
+        in_range = call.after <= call.next <= snapshot and call.upto in (None, snapshot)
+        if call.backward:
+            due = facts.between(call.tag, call.next if call.more else call.after, snapshot)
+            seen, more = call.seen[::-1], call.more
+        else:
+            due = facts.between(call.tag, call.after, call.next)
+            seen, more = call.seen, bool(facts.between(call.tag, call.next, snapshot))
+        missing = max(0, len(due) - len(seen))
+        if not in_range or len(seen) > call.limit or list(due[missing:]) != seen or call.more != more:
             yield "exact reads"
+        elif missing:
+            # The start of a history may be missing, but only up to a point where the tag was forgotten.
+            start = self.new_after(call, due[missing - 1])
+            if start is None or (seen and start >= seen[0]):
+                yield self.name_omission(call, due[missing - 1], "exact reads")
+            elif start == due[missing - 1]:
+                yield from self.check_agreement(call, start, new=True)

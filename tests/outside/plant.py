@@ -1,68 +1,53 @@
-"""Spoils a real run's evidence in one way at a time, to show that the checker can fail."""
+"""Spoils a real run's answers one at a time, to show that its evidence is sharp enough to convict them."""
 
-import copy
 import dataclasses
 from collections.abc import Callable, Iterator
 from typing import Any
 
 from calls import Call
-from check import Checker, Evidence
+from check import Checker
 
 
-def spoiled(evidence: Evidence) -> Iterator[tuple[str, Evidence]]:
-    """Gives the breach that must be reported, and the evidence for it."""
+def spoiled(checker: Checker) -> Iterator[tuple[str, Call]]:
+    """Gives the breach that must be reported, and a call that shows it, where the run has one to spoil."""
+    facts = checker.facts
 
-    def first(test: Callable[[Call], object]) -> Call:
-        return next(call for call in evidence.calls if test(call))
+    def spoil(promise: str, test: Callable[[Call], object], **changes: Any) -> Iterator[tuple[str, Call]]:
+        if call := next((call for call in checker.evidence.calls if test(call)), None):
+            values = {key: it(call) if callable(it) else it for key, it in changes.items()}
+            yield promise, dataclasses.replace(call, **values)
 
-    def adding(call: Call, **changes: Any) -> Evidence:
-        return dataclasses.replace(evidence, calls=[*evidence.calls, dataclasses.replace(call, **changes)])
+    def made(call: Call) -> bool:
+        return call.kind == "append" and not call.error and not facts.trims.may_reach(call.seq, call)
 
-    def changing(old: Call, **changes: Any) -> Evidence:
-        """Changes every attempt at that append."""
-        calls = [
-            dataclasses.replace(call, **changes) if call.entries[:1] == old.entries[:1] else call
-            for call in evidence.calls
-        ]
-        return dataclasses.replace(evidence, calls=calls)
+    def page(call: Call) -> bool:
+        return call.kind == "read" and call.upto is None and len(call.seen) > 2
 
-    made = first(
-        lambda call: call.kind == "append" and not call.error and not call.duplicate and call.if_last
+    def trimmed(call: Call) -> bool:
+        if call.kind != "latest" or call.error != "trimmed":
+            return False
+        return not facts.forgets.may_reach(facts.last(call.tag, facts.floor(call)), call)
+
+    def forgotten(call: Call) -> bool:
+        if call.kind != "latest" or call.upto or call.error or call.seen:
+            return False
+        return 0 < facts.last(call.tag, len(facts.digests)) < facts.forgets.acknowledged(call)
+
+    yield from spoil("1: kept", made, seq=lambda call: call.seq + 1)
+    yield from spoil("2: one order", page, digest=0)
+    yield from spoil("3: fresh", page, snapshot=lambda call: facts.floor(call) - 1)
+    yield from spoil("4: a retry is a duplicate", made, error="conflict")
+    yield from spoil(
+        "5: no answer without a quorum", lambda call: call.kind == "tail" and facts.is_cut_off(call), error=""
     )
-    batch = first(lambda call: len(call.entries) > 1 and not call.error)
-    page = first(lambda call: call.kind == "read" and call.tag and call.upto is None and len(call.seen) > 2)
-    tail = first(lambda call: call.kind == "tail" and not call.error)
-    later = {"start": made.end + page.end, "end": made.end + page.end + 1}
-    log = evidence.first
-
-    lost = dataclasses.replace(log, records=[record for record in log.records if record.seq != made.seq])
-    yield "1: kept", dataclasses.replace(evidence, first=lost)
-    swapped = copy.copy(log.digests)
-    swapped[0], swapped[1] = swapped[1], swapped[0]
-    yield "2: one order", dataclasses.replace(evidence, second=dataclasses.replace(log, digests=swapped))
-    yield "2: nothing new below", changing(made, **later)
-    yield "3: fresh", adding(page, **later)
-    twice = dataclasses.replace(log, records=[*log.records, log.records[0]._replace(seq=len(log.digests))])
-    yield "4: one record", dataclasses.replace(evidence, first=twice)
-    yield "4: one maker", adding(made)
-    yield "4: a retry is a duplicate", adding(made, error="conflict", outcome="not_applied")
-    yield (
-        "5: no answer without a quorum",
-        dataclasses.replace(evidence, outages=[(made.start - 1, made.end + 1)]),
-    )
-    yield "conditions", changing(made, if_last=0)
-    yield "truthful outcomes", changing(made, error="unavailable", outcome="not_applied")
-    yield "request IDs", adding(made, error="id_reused", outcome="not_applied")
-    yield "atomic batches", adding(tail, snapshot=batch.seq)
-    yield "exact reads", adding(page, seen=page.seen[:1] + page.seen[2:])
-    yield "trimmed only by a trim", adding(page, error="trimmed", seq=2)
-    yield "a trim holds", adding(Call("trim", before=page.snapshot + 1))
+    yield from spoil("conditions", lambda call: call.error == "conflict", seq=lambda call: call.if_last)
+    yield from spoil("request IDs", made, error="id_reused")
+    yield from spoil("atomic batches", page, snapshot=min(facts.inside_batches, default=0))
+    yield from spoil("exact reads", page, seen=lambda call: call.seen[:1] + call.seen[2:])
+    yield from spoil("trimmed only by a trim", page, error="trimmed", seq=2)
+    yield from spoil("a trimmed history never looks whole", trimmed, error="", seq=0)
+    yield from spoil("forget makes a tag new", forgotten, error="trimmed", seq=facts.trims.acknowledged)
 
 
-def noticed(evidence: Evidence) -> dict[str, bool]:
-    """For each planted breach, whether it is reported, and wasn't before it was planted."""
-    before = {promise for promise, _ in Checker(evidence).breaches()}
-    return {
-        promise: promise not in before and any(found == promise for found, _ in Checker(spoilt).breaches())
-        for promise, spoilt in spoiled(evidence)
-    }
+def noticed(checker: Checker) -> dict[str, bool]:
+    return {promise: promise in checker.check_call(call) for promise, call in spoiled(checker)}

@@ -10,7 +10,7 @@ import time
 from pathlib import Path
 from typing import Any
 
-from calls import now
+from clocks import now
 
 Node = dict[str, Any]
 

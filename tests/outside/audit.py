@@ -1,0 +1,106 @@
+"""Two readings of the whole log, the trims behind them, and the last look after the faults."""
+
+import collections
+import dataclasses
+import itertools
+import random
+import time
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+
+from bank import DORMANT, Site
+from calls import NEVER_ANSWERED, REFUSALS, Archive, Call, save
+from clocks import now
+from ways import Engine
+
+PATIENCE_S = 120
+WAYS = ("once", "http")
+
+
+class Auditor:
+    def __init__(self, site: Site) -> None:
+        self.site, self.engines = site, site.engines()
+        self.random = random.Random(site.seed)
+        self.first, self.second = Archive(), Archive()
+        self.calls: list[Call] = []
+        self.forgotten_before = 1
+        self.gave_up = False
+        self.end: int | None = None
+
+    def run(self) -> None:
+        with ThreadPoolExecutor(1) as pool:
+            following = pool.submit(self.follow)
+            try:
+                self.reread_and_trim()
+                while not self.site.reached("ended"):
+                    time.sleep(0.1)
+                self.sweep()
+                self.end = self.engines[0].retrying.tail(timeout=PATIENCE_S)
+            finally:
+                self.end = self.end or 0
+            following.result()
+        del self.first.digests[self.end :]
+        self.first.records = [record for record in self.first.records if record.seq <= self.end]
+        self.reread(self.end)
+        self.site.save_calls("audit", self.calls)
+        for archive in (self.first, self.second):
+            save(self.site.folder / "archives", archive)
+
+    def read_on(self, archive: Archive, engine: Engine, upto: int | None) -> None:
+        after, wait = len(archive.digests), 0.5 if upto is None else 0
+        page = engine.retrying.read(after=after, upto=upto, limit=5000, wait=wait, timeout=PATIENCE_S)
+        for record in page.records:
+            archive.add(record)
+
+    def follow(self) -> None:
+        """The first reading, of each record as it appears."""
+        while self.end is None or len(self.first.digests) < self.end:
+            self.read_on(self.first, self.engines[0], None)
+
+    def reread(self, upto: int) -> None:
+        """The second reading, of each record just before it is trimmed or after the last fault."""
+        while len(self.second.digests) < upto:
+            self.read_on(self.second, self.random.choice(self.engines), upto)
+        self.second.records.clear()
+
+    def reread_and_trim(self) -> None:
+        tails: collections.deque[tuple[float, int]] = collections.deque()
+        while not self.site.reached("closed"):
+            tails.append((now(), len(self.first.digests)))
+            upto = 0
+            while now() - tails[0][0] > self.site.keep_s:
+                upto = tails.popleft()[1]
+            if upto:
+                self.reread(upto)
+                self.trim(upto + 1)
+            time.sleep(0.5)
+
+    def trim(self, before: int) -> None:
+        """Most trims leave markers. Some forget too, and some forget what an earlier one trimmed."""
+        style = self.random.choices(["mark", "forget", "forget older"], [8, 1, 1])[0]
+        self.insist(Call("trim", before=before, forget=style == "forget"), self.engines)
+        if style == "forget older":
+            older = self.random.randint(self.forgotten_before, before)
+            self.insist(Call("trim", before=older, forget=True), self.engines)
+        if style != "mark":
+            self.forgotten_before = self.calls[-1].before
+
+    def insist(self, request: Call, engines: list[Engine], ways: Sequence[str] = WAYS) -> None:
+        deadline = now() + PATIENCE_S
+        while not self.gave_up:
+            self.calls.append(call := dataclasses.replace(request, timeout=1))
+            self.random.choice(engines).perform(call, self.random.choice(ways))
+            if call.error not in REFUSALS:
+                return
+            if now() > deadline:
+                call.error, self.gave_up = NEVER_ANSWERED, True
+            time.sleep(0.05)
+
+    def sweep(self) -> None:
+        """Every engine must serve again, both ways: the dormant and the last accounts, and a long page."""
+        tags = {record.tag for record in self.first.records[-300:]}.union(DORMANT)
+        reads = [Call("read", after=max(0, len(self.first.digests) - 500))]
+        reads += [Call("read", tag) for tag in sorted(tags)]
+        visits = itertools.product(reads, ([engine] for engine in self.engines), ([way] for way in WAYS))
+        with ThreadPoolExecutor(16) as pool:
+            list(pool.map(lambda visit: self.insist(*visit), visits))

@@ -1,0 +1,303 @@
+"""Each test tells a lawful history, and plants one breach in it."""
+
+import contextlib
+import copy
+import unittest
+from collections.abc import Iterator
+
+from calls import NEVER_ANSWERED, Entry
+from clocks import DRIFT, Moment
+from facts import Outage
+from story import A, B, Story
+
+
+class Case(unittest.TestCase):
+    def setUp(self) -> None:
+        """A has records 1 and 3, and B has 2 and, as a further tag, 3."""
+        self.story = Story()
+        self.story.append(A, if_last=0)
+        self.story.append(B)
+        self.story.append(A, also=B, if_last=1)
+
+    @contextlib.contextmanager
+    def breach(self, promise: str) -> Iterator[Story]:
+        """All that came before must be lawful. The block gets a copy of it."""
+        self.assertEqual(self.story.breaches(), set())
+        yield (spoiled := copy.deepcopy(self.story))
+        self.assertIn(promise, spoiled.breaches())
+
+
+class Promises(Case):
+    def test_an_acknowledged_record_is_kept(self) -> None:
+        for seq in (2, 4):
+            with self.breach("1: kept") as story:
+                story.attempt(A, seq=seq)
+
+    def test_all_see_one_order(self) -> None:
+        self.story.read(A, [1, 3])
+        with self.breach("2: one order") as story:
+            story.read(A, [1, 3], digest=7)
+        with self.breach("2: one order") as story:
+            story.evidence.second = copy.deepcopy(story.log)
+            story.evidence.second.digests.reverse()
+        with self.breach("2: nothing new below") as story:
+            story.call("tail", snapshot=4)
+            story.append(A)
+
+    def test_numbers_are_dense_and_time_rises(self) -> None:
+        for changes in ({"seq": 5}, {"seq": 4, "time": -1}):
+            with self.breach("dense numbers, rising time") as story:
+                story.log.add(story.log.records[0]._replace(tag="other", **changes))  # type: ignore[arg-type]
+
+    def test_strong_reads_are_fresh(self) -> None:
+        self.story.read(A, [1], snapshot=2, start=3.05)
+        self.story.read(A, [1], upto=2)
+        with self.breach("3: fresh") as story:
+            story.read(A, [1], snapshot=2)
+        with self.breach("3: fresh") as story:
+            story.call("tail", snapshot=2)
+        with self.breach("3: fresh") as story:
+            story.read(B, [2], "latest", snapshot=None)
+        with self.breach("3: fresh") as story:
+            story.read(A, [], "by_id", id="id3", snapshot=None)
+
+    def test_a_read_sees_what_another_has_read(self) -> None:
+        self.story.append(A, error="unavailable", outcome="unknown")
+        self.story.read(A, [1, 3], snapshot=3)
+        self.story.read(A, [1, 3, 4])
+        with self.breach("3: fresh") as story:
+            story.read(A, [1, 3], snapshot=3)
+
+    def test_an_id_makes_one_record(self) -> None:
+        self.story.attempt(A, "id1", seq=1, duplicate=True)
+        self.story.attempt(A, "id1", "0 other", error="id_reused", seq=1)
+        self.story.append(B, id="id1")
+        with self.breach("4: one record") as story:
+            story.append(A, id="id1")
+        with self.breach("4: one maker") as story:
+            story.attempt(A, "id1", seq=1)
+        with self.breach("4: a retry is a duplicate") as story:
+            story.attempt(A, "id1", if_last=0, error="conflict", seq=3)
+        with self.breach("request IDs") as story:
+            story.attempt(A, "id1", error="id_reused", seq=1)
+        with self.breach("1: kept") as story:
+            story.attempt(A, "id1", "0 other", seq=1, duplicate=True)
+
+    def test_a_cut_off_engine_serves_only_the_prefix(self) -> None:
+        self.story.evidence.outages.append(Outage(Moment("here", 3.5), Moment("here", 99), ["cut"]))
+        self.story.read(A, [1, 3], upto=3, engine="cut")
+        self.story.read(A, [1, 3], engine="other")
+        self.story.read(A, [1, 3], engine="cut", way="sdk")
+        self.story.read(A, [1, 3], engine="cut", end=100)
+        with self.breach("5: no answer without a quorum") as story:
+            story.read(A, [1, 3], engine="cut")
+        with self.breach("5: no answer without a quorum") as story:
+            story.append(A, engine="cut")
+
+
+class FinePrint(Case):
+    def test_conditions_count_further_tags(self) -> None:
+        self.story.attempt(B, if_last=2, error="conflict", seq=3)
+        with self.breach("conditions") as story:
+            story.append(B, if_last=2)
+        for if_last, last in ((0, 2), (3, 3), (2, 0), (None, 3)):
+            with self.breach("conditions") as story:
+                story.attempt(B, if_last=if_last, error="conflict", seq=last)
+
+    def test_outcomes_are_truthful(self) -> None:
+        self.story.append(A, error="unavailable", outcome="unknown")
+        with self.breach("truthful outcomes") as story:
+            story.append(A, error="unavailable")
+        with self.breach("truthful outcomes") as story:
+            story.append(A, if_last=0, error="conflict", seq=4)
+        with self.breach("truthful outcomes") as story:
+            story.store(A, ("never sent", [], "0"))
+        with self.breach("conditions") as story:
+            story.append(A, if_last=3, error="unavailable", outcome="unknown")
+
+    def test_batches_are_atomic(self) -> None:
+        entries: list[Entry] = [("x", [], "0"), ("y", [], "0")]
+        self.story.call("append", A, entries=entries[:], error="unavailable", outcome="unknown")
+        with self.breach("atomic batches") as story:
+            story.store(A, entries[0])
+        for entry in entries:
+            self.story.store(A, entry)
+        with self.breach("atomic batches") as story:
+            story.call("tail", snapshot=4)
+
+    def test_pages_are_exact(self) -> None:
+        self.story.read(B, [2], limit=1, next=2, more=True)
+        self.story.read(B, [3], limit=1, next=2, more=True, backward=True)
+        self.story.read(None, [2, 3], after=1)
+        self.story.read(B, [2], "latest", upto=2)
+        for tag, seen in ((B, [2]), (B, [3]), (B, [3, 2]), (B, [1, 2, 3]), (None, [1, 3])):
+            with self.breach("exact reads") as story:
+                story.read(tag, seen)
+        with self.breach("exact reads") as story:
+            story.read(B, [2], limit=1, next=2, more=False)
+        with self.breach("exact reads") as story:
+            story.read(B, [3], limit=1, next=2, more=False, backward=True)
+        with self.breach("exact reads") as story:
+            story.read(B, [2, 3], limit=1)
+        with self.breach("exact reads") as story:
+            story.read(B, [3], "latest", upto=2)
+
+    def test_a_blocking_read_waits(self) -> None:
+        self.story.read(A, [], after=3, wait=0.1)
+        with self.breach("a blocking read waits") as story:
+            story.read(A, [], after=3, wait=5)
+
+    def test_beyond_tail_names_the_tail(self) -> None:
+        self.story.call("read", A, upto=4, error="beyond_tail", seq=3)
+        for upto, tail in ((3, 3), (3, 2), (9, 2)):
+            with self.breach("beyond the tail") as story:
+                story.call("read", A, upto=upto, error="beyond_tail", seq=tail)
+
+    def test_only_bad_requests_are_refused(self) -> None:
+        self.story.attempt(A, deserves="forbidden", error="forbidden")
+        with self.breach("bad requests are refused") as story:
+            story.read(A, [1, 3], deserves="unauthenticated")
+        with self.breach("truthful outcomes") as story:
+            story.append(A, deserves="forbidden", error="forbidden")
+        with self.breach("no other error") as story:
+            story.attempt(A, error="forbidden")
+
+    def test_engines_serve_again(self) -> None:
+        self.story.call("read", A, error="unavailable")
+        with self.breach("it heals by itself") as story:
+            story.call("read", A, error=NEVER_ANSWERED)
+
+    def test_no_account_is_overdrawn(self) -> None:
+        self.story.append(A, also=B, data="100")
+        with self.breach("no overdraft") as story:
+            story.append(A, also=B, data="1")
+
+
+class Trims(Case):
+    def test_only_a_trim_trims(self) -> None:
+        with self.breach("trimmed only by a trim") as story:
+            story.trimmed(A, 2)
+            story.trim(2)
+        self.story.trim(2)
+        self.story.trimmed(A, 2)
+        self.story.read(B, [2, 3])
+        with self.breach("trimmed only by a trim") as story:
+            story.trimmed(B, 2)
+        with self.breach("trimmed only by a trim") as story:
+            story.trimmed(A, 2, after=1)
+        with self.breach("trimmed only by a trim") as story:
+            story.trimmed(A, 2, "latest")
+        with self.breach("trimmed only by a trim") as story:
+            story.trimmed(A, 2, "by_id", id="id3")
+
+    def test_strong_reads_know_of_a_trim(self) -> None:
+        self.story.trim(2)
+        self.story.read(A, [1, 3], upto=3)
+        with self.breach("a trim holds") as story:
+            story.read(A, [1, 3])
+        with self.breach("a trim holds") as story:
+            story.trim(3)
+            story.trimmed(A, 2)
+
+    def test_a_marker_outlives_the_records(self) -> None:
+        self.story.trim(4)
+        self.story.attempt(A, if_last=0, error="conflict", seq=3)
+        for kind in ("read", "latest", "by_id"):
+            with self.breach("a trimmed history never looks whole") as story:
+                story.read(A, [], kind, id="id3")
+        with self.breach("conditions") as story:
+            story.append(A, if_last=0)
+        self.story.append(A, if_last=3)
+        with self.breach("a trimmed history never looks whole") as story:
+            story.read(A, [4])
+
+    def test_an_id_protects_while_its_record_is_kept(self) -> None:
+        self.story.trim(2)
+        self.story.append(A, id="id1")
+        with self.breach("4: one record") as story:
+            story.append(B, id="id2")
+
+    def test_a_forgotten_tag_is_new(self) -> None:
+        self.story.trim(4, forget=True)
+        self.story.read(A, [])
+        self.story.attempt(A, if_last=3, error="conflict", seq=0)
+        with self.breach("forget makes a tag new") as story:
+            story.attempt(A, if_last=0, error="conflict", seq=3)
+        self.story.append(A, if_last=0)
+        self.story.append(B)
+        for tag in (A, B):
+            with self.breach("forget makes a tag new") as story:
+                story.trimmed(tag, 4)
+
+    def test_no_other_tag_is_forgotten(self) -> None:
+        self.story.append(A)
+        self.story.trim(4, forget=True)
+        self.story.trimmed(A, 4)
+        with self.breach("a trimmed history never looks whole") as story:
+            story.read(A, [4])
+
+    def test_a_prefix_read_gets_all_of_a_forgotten_history_or_none(self) -> None:
+        self.story.trim(4, forget=True)
+        self.story.read(A, [1, 3], upto=3)
+        self.story.read(A, [], upto=3)
+        with self.breach("exact reads") as story:
+            story.read(A, [1], upto=3)
+        with self.breach("a trimmed history never looks whole") as story:
+            story.read(A, [3], upto=3)
+
+    def test_a_forget_that_races_an_append_goes_one_way(self) -> None:
+        trim = self.story.trim(4, forget=True)
+        self.story.append(A, also=B, start=trim.start)
+        self.story.read(A, [4])
+        self.story.trimmed(B, 4)
+        with self.breach("readers agree on a forget") as story:
+            story.trimmed(A, 4)
+        with self.breach("readers agree on a forget") as story:
+            story.read(B, [4])
+
+    def test_an_unanswered_forget_may_happen_or_not(self) -> None:
+        with self.breach("exact reads") as story:
+            story.read(A, [])
+            story.trim(4, forget=True)
+        self.story.trim(4, forget=True, error="unavailable", outcome="unknown")
+        self.story.read(A, [1, 3])
+        self.story.read(A, [])
+
+
+class TwoMachines(Case):
+    """The other clock is 500 s behind. Beacons take 1 ms, and stop once record 3 is acknowledged."""
+
+    ACKNOWLEDGED = 3.1 - 500
+
+    def setUp(self) -> None:
+        super().setUp()
+        for time, delay in ((1, 0.05), (3, 0.001), (3.05, 0.2)):
+            self.story.evidence.beacons += [
+                (Moment("here", time), Moment("there", time - 500 + delay)),
+                (Moment("there", time - 500), Moment("here", time + delay)),
+            ]
+
+    def stale_read(self, story: Story, start: float) -> None:
+        story.read(A, [1], snapshot=2, clock="there", start=start, end=start + 0.1)
+
+    def test_a_stale_read_is_noticed_just_after_a_beacons_delay(self) -> None:
+        self.stale_read(self.story, self.ACKNOWLEDGED + 0.0009)
+        with self.breach("3: fresh") as story:
+            self.stale_read(story, self.ACKNOWLEDGED + 0.0012)
+
+    def test_doubt_grows_while_the_recorders_are_apart(self) -> None:
+        self.story.append(A, start=13, end=13)
+        self.story.read(A, [1, 3], snapshot=3, clock="there", start=13 - 500 + 10 * DRIFT, end=14 - 500)
+        with self.breach("3: fresh") as story:
+            story.read(A, [1, 3], snapshot=3, clock="there", start=13.01 - 500, end=14 - 500)
+
+    def test_an_outage_applies_to_the_other_machine(self) -> None:
+        self.story.evidence.outages.append(Outage(Moment("here", 4), Moment("here", 6), []))
+        self.story.call("tail", snapshot=3, clock="there", start=5 - 500, end=6 - 500)
+        with self.breach("5: no answer without a quorum") as story:
+            story.call("tail", snapshot=3, clock="there", start=5 - 500, end=5.9 - 500)
+
+    def test_a_clock_that_jumped_stops_the_check(self) -> None:
+        self.story.evidence.beacons.append((Moment("here", 4), Moment("there", 3.9 - 500)))
+        with self.assertRaisesRegex(ValueError, "jumped"):
+            self.story.breaches()
