@@ -36,7 +36,7 @@ TEST(RecordRing, FindsNearlyAllThatAQueueWouldHoldAndNothingElse) {
         model.push_back(model.front());
       } else {
         ring.drop_oldest();
-        ASSERT_EQ(ring.find(model.front().position), "");
+        ASSERT_EQ(ring.find(model.front().position, 0), "");
       }
     }
     ring.push({.position = copy.position, .size_bytes = static_cast<uint16_t>(copy.bytes.size())},
@@ -45,7 +45,7 @@ TEST(RecordRing, FindsNearlyAllThatAQueueWouldHoldAndNothingElse) {
     ASSERT_LE(ring.size_bytes(), 64 * kKiB);
 
     const Copy& held = model[random.below(model.size())];
-    const Bytes found = ring.find(held.position);
+    const Bytes found = ring.find(held.position, 0);
     missed += found.empty() ? 1 : 0;
     ASSERT_TRUE(found.empty() || found == held.bytes);
   }

@@ -11,9 +11,10 @@ constexpr uint64_t kTicksPerWindow = 16;
 constexpr uint16_t kLiveTicks = kTicksPerWindow / 2;
 constexpr uint64_t kDemandWindows = 4;
 // A queue's tag is live for good, but nobody reads its old records.
-constexpr uint16_t kMaxUnreadLaps = 4;
-// Bounds the work for one record when more is live than fits.
-constexpr int kMaxRenewalsInARow = 256;
+constexpr uint16_t kMaxUnreadTicks = 8 * kTicksPerWindow;
+// These bound the copying when more is live than fits.
+constexpr size_t kRenewalsPerRecord = 6;
+constexpr size_t kMaxRenewalsSaved = 4096;
 constexpr size_t kBytesPerNote = 128;
 constexpr size_t kBytesPerOwner = 256;
 constexpr size_t kCarriedAtOnce = 32;
@@ -29,7 +30,7 @@ LiveRecords::LiveRecords(Log& log, size_t recent_bytes, size_t memory_bytes)
       touched_at_(owner_mask_ + 1) {}
 
 bool LiveRecords::is_live(uint32_t owner) const {
-  return static_cast<uint16_t>(tick_ - touched_at_[owner]) <= kLiveTicks;
+  return ticks_since(touched_at_[owner]) <= kLiveTicks;
 }
 
 void LiveRecords::on_settled(const TagKey& tag, Location location, bool as_primary) {
@@ -75,9 +76,11 @@ void LiveRecords::carry_leaving() {
 }
 
 void LiveRecords::store(const Note& note, Bytes entry) {
-  for (int renewals = 0; !ring_.has_room(entry.size());) {
+  renewals_allowed_ = std::min(renewals_allowed_ + kRenewalsPerRecord, kMaxRenewalsSaved);
+  while (!ring_.has_room(entry.size())) {
     const RecordRing::Label& oldest = ring_.oldest();
-    if (oldest.laps < kMaxUnreadLaps && is_live(oldest.owner) && ++renewals <= kMaxRenewalsInARow) {
+    if (renewals_allowed_ > 0 && ticks_since(oldest.used_at) <= kMaxUnreadTicks && is_live(oldest.owner)) {
+ --renewals_allowed_;
       copied_bytes_total_ += oldest.size_bytes;
       ring_.renew_oldest();
     } else {
@@ -85,7 +88,7 @@ void LiveRecords::store(const Note& note, Bytes entry) {
     }
   }
   copied_bytes_total_ += entry.size();
-  ring_.push({note.position, note.owner, static_cast<uint16_t>(entry.size())}, entry.data());
+  ring_.push({note.position, note.owner, static_cast<uint16_t>(entry.size()), tick_}, entry.data());
 }
 
 void LiveRecords::describe(Health& health) const {

@@ -24,7 +24,7 @@ class LiveRecords {
   // Whether the log may have let it go.
   bool is_old(Location location) const { return location.position < old_before_; }
   // Empty if it isn't here. The bytes stay until the next `keep` or `poll`.
-  Bytes find(Location location) { return ring_.find(location.position); }
+  Bytes find(Location location) { return ring_.find(location.position, tick_); }
   // Takes an old record that had to come from the log.
   void keep(const TagKey& tag, Location location, Bytes entry);
   // Counts the tag as live.
@@ -42,6 +42,7 @@ class LiveRecords {
   };
 
   uint32_t owner_of(const TagKey& tag) const { return static_cast<uint32_t>(tag.high) & owner_mask_; }
+  uint16_t ticks_since(uint16_t then) const { return tick_ - then; }
   bool is_live(uint32_t owner) const;
   void carry_leaving();
   void store(const Note& note, Bytes entry);
@@ -55,6 +56,7 @@ class LiveRecords {
   std::deque<Note> notes_;                     // The records in the newest part, roughly in its order.
   std::vector<Note> leaving_;
   uint16_t tick_ = 0;  // Time is measured by the log's growth.
+  size_t renewals_allowed_ = 0;
   uint64_t old_before_ = 0;
   uint64_t demand_ends_ = 0;
   uint64_t copied_bytes_total_ = 0;

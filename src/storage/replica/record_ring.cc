@@ -37,7 +37,7 @@ size_t RecordRing::bucket_of(uint64_t hash) const { return (hash * kBucketCells)
 
 void RecordRing::prefetch(uint64_t position) const { prefetch_memory(&table_[bucket_of(hash_of(position))]); }
 
-Bytes RecordRing::find(uint64_t position) {
+Bytes RecordRing::find(uint64_t position, uint16_t now) {
   if (begin_ == end_) return {};
   const uint64_t hash = hash_of(position);
   for (const uint64_t cell : std::span(&table_[bucket_of(hash)], kBucketCells)) {
@@ -45,7 +45,7 @@ Bytes RecordRing::find(uint64_t position) {
     if (cell != cell_of(offset, hash) || offset < begin_) continue;
     Label& label = label_at(offset);
     if (label.position != position) continue;
-    label.laps = 0;
+    label.used_at = now;
     return {reinterpret_cast<const char*>(&label + 1), label.size_bytes};
   }
   return {};
@@ -69,10 +69,8 @@ void RecordRing::drop_oldest() {
 
 void RecordRing::renew_oldest() {
   const Label& old = oldest();
-  Label label = old;
-  ++label.laps;
   drop_oldest();
-  push(label, reinterpret_cast<const char*>(&old + 1));
+  push(old, reinterpret_cast<const char*>(&old + 1));
 }
 
 }  // namespace metalog::storage

@@ -14,15 +14,15 @@ class RecordRing {
 
   struct Label {
     uint64_t position = 0;
-    uint32_t owner = 0;  // The caller's to choose.
+    uint32_t owner = 0;  // This and `used_at` are the caller's to choose.
     uint16_t size_bytes = 0;
-    uint16_t laps = 0;  // How often it has been renewed since it was last found.
+    uint16_t used_at = 0;
   };
 
   explicit RecordRing(size_t memory_bytes);
 
   // Empty if it isn't here. The bytes stay until the next change.
-  Bytes find(uint64_t position);
+  Bytes find(uint64_t position, uint16_t now);
   void prefetch(uint64_t position) const;
 
   // An empty ring has room for any entry within the limit.
