@@ -195,6 +195,7 @@ void Writer::drop_old_images() {
 // the recent part is full, the oldest image's memory comes free in time.
 void Writer::prepare_memory() {
   if (populating_ || images_.empty() || space_.bytes_per_second() < kBusyBytesPerSecond) return;
+  if (!leaving_.empty()) return;  // Its memory comes free in the next turn.
   const size_t count = space_.segment_bytes() / kBlockBytes;
   if (count < kHugePageBlocks || free_blocks_.count() >= count) return;
   const Image& newest = *images_.back();
