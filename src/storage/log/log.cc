@@ -124,6 +124,12 @@ class SegmentedLog final : public Log {
     return true;
   }
 
+  void start_loading(Location location) override {
+    for (uint64_t block = block_of(location.position); block < blocks_for(end_of(location)); ++block) {
+      start_loading_block(block);
+    }
+  }
+
   void prefetch(Location location) const override {
     const char* block = recent_block(block_of(location.position));
     if (block == nullptr) return;
@@ -175,6 +181,11 @@ class SegmentedLog final : public Log {
     return payload != nullptr ? payload : warm_tail_.find(block);
   }
 
+  void start_loading_block(uint64_t block) {
+    const char* payload = nullptr;
+    if (recent_block(block) == nullptr) cache_.get(block, payload);
+  }
+
   Lookup find_payload(uint64_t block, Location wanted, const char*& payload) {
     payload = recent_block(block);
     if (payload != nullptr) return Lookup::kReady;
@@ -201,8 +212,7 @@ class SegmentedLog final : public Log {
       for (; block < blocks_for(end_of(batch->location())); ++block) {
         if (++blocks > window_blocks) return;
         if (blocks == window_blocks / 2) read_ahead_marks_[shard] = batch->first;
-        const char* payload = nullptr;
-        if (recent_block(block) == nullptr) cache_.get(block, payload);
+        start_loading_block(block);
       }
     }
     read_ahead_marks_.erase(shard);

@@ -72,6 +72,8 @@ class Log {
   virtual Lookup read_batch(ShardId shard, Offset first, Batch& batch, uint64_t& position) = 0;
   // Whether `read` would start no load.
   virtual bool in_memory(Location location) const = 0;
+  // Starts the loads that `read` would need.
+  virtual void start_loading(Location location) = 0;
   // A hint that `read` will follow shortly.
   virtual void prefetch(Location location) const = 0;
   virtual uint64_t loads_finished() const = 0;

@@ -155,7 +155,25 @@ Lookup Answerer::answer_shard(const wire::Fetch& fetch, SeqNum snapshot, wire::F
   for (size_t i = 0; i < stored_.size() && lookup == Lookup::kReady; ++i) {
     lookup = add_row(postings_[i], stored_[i], fetch, snapshot, room, reply);
   }
+  if (lookup == Lookup::kReady && !fetch.backward && !reply.more && rows > 0) read_ahead(fetch, snapshot);
   return lookup;
+}
+
+// An engine that scans has asked for the next window already, so this loads the one after it.
+void Answerer::read_ahead(const wire::Fetch& fetch, SeqNum snapshot) {
+  const uint64_t width = snapshot - fetch.after;
+  const SeqNum last_end = std::exchange(scanned_upto_, snapshot);
+  const bool in_a_row =
+      last_end != snapshot && last_end + 2 * width >= fetch.after && last_end <= snapshot + 2 * width;
+  if (!in_a_row || !context_.live.is_old(postings_[0].location) || !context_.disk_line.is_open()) return;
+  const PostingRange later{snapshot + width, snapshot + 2 * width, fetch.limit};
+  if (history_.find(kWholeShard, later, postings_) != Lookup::kReady) return;
+  size_t total_bytes = 0;
+  for (const Posting& row : postings_) {
+    total_bytes += row.location.size_bytes;
+    if (total_bytes > fetch.limit_bytes) return;
+    context_.log.start_loading(row.location);
+  }
 }
 
 Lookup Answerer::add_row(const Posting& posting, Bytes entries, const wire::Fetch& fetch, SeqNum snapshot,

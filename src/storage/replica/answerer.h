@@ -19,6 +19,7 @@ class Answerer {
   Lookup find_page(const wire::Fetch& fetch, PostingRange range);
   Lookup answer_id(const wire::Fetch& fetch, SeqNum snapshot, wire::FetchReply& reply);
   Lookup answer_shard(const wire::Fetch& fetch, SeqNum snapshot, wire::FetchReply& reply);
+  void read_ahead(const wire::Fetch& fetch, SeqNum snapshot);
   Lookup check_trimmed(const wire::Fetch& fetch, wire::FetchReply& reply);
   // Reads the postings into `stored_`. All the reads start before any is waited for.
   Lookup read_postings(const wire::Fetch& fetch);
@@ -30,6 +31,7 @@ class Answerer {
   Context& context_;
   TagHistory& history_;
   bool may_load_ = true;
+  SeqNum scanned_upto_;
   std::vector<Posting> postings_;
   std::vector<Posting> straddling_;
   std::vector<Bytes> stored_;

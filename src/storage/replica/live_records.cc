@@ -29,9 +29,7 @@ LiveRecords::LiveRecords(Log& log, size_t recent_bytes, size_t memory_bytes)
       ring_(memory_bytes),
       touched_at_(owner_mask_ + 1) {}
 
-bool LiveRecords::is_live(uint32_t owner) const {
-  return ticks_since(touched_at_[owner]) <= kLiveTicks;
-}
+bool LiveRecords::is_live(uint32_t owner) const { return ticks_since(touched_at_[owner]) <= kLiveTicks; }
 
 void LiveRecords::on_settled(const TagKey& tag, Location location, bool as_primary) {
   if (!enabled_) return;
@@ -80,7 +78,7 @@ void LiveRecords::store(const Note& note, Bytes entry) {
   while (!ring_.has_room(entry.size())) {
     const RecordRing::Label& oldest = ring_.oldest();
     if (renewals_allowed_ > 0 && ticks_since(oldest.used_at) <= kMaxUnreadTicks && is_live(oldest.owner)) {
- --renewals_allowed_;
+      --renewals_allowed_;
       copied_bytes_total_ += oldest.size_bytes;
       ring_.renew_oldest();
     } else {

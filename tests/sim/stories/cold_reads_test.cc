@@ -48,6 +48,25 @@ TEST_F(ColdFlood, IsServedOldestFirstThoughClientsRetryElsewhere) {
   EXPECT_LE(most_passing, 256);
 }
 
+class ColdScan : public Story {
+ protected:
+  ColdScan() : Story({.shards = 1, .index = {.table_postings = 4096}}) {}
+};
+
+TEST_F(ColdScan, FindsItsNextPagesLoadedAlready) {
+  const std::vector<SeqNum> seqs = append_many(tag, 80, 40 * kKiB);
+  const Host& primary = cluster.primary(0).host();
+  const double held_before = primary.metric("storage_held_fetches_total");
+  Read read{.upto = seqs.back(), .limit = 4};
+  for (auto seq = seqs.begin(); seq != seqs.end(); seq += 4) {
+    const Answer page = engine(1).call(read);
+    ASSERT_EQ(page.seqs(), std::vector(seq, seq + 4));
+    read = next_page(read, page);
+    cluster.run_for(10ms);
+  }
+  EXPECT_LE(primary.metric("storage_held_fetches_total") - held_before, 3);
+}
+
 class LongWorkflows : public Story {
  protected:
   static constexpr size_t kWorkflows = 10;
