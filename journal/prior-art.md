@@ -1,7 +1,7 @@
 # What limits earlier shared logs, and how this design answers it
 
-The figures for Boki (ut-osa/boki 8e8c9ca) and IndiLog (MaxWies/boki 636e44d) were handed to us with the
-project's brief. They were measured on one 32-core VM, and computed from there for 600 engines. We did not
+The figures for Boki (ut-osa/boki 8e8c9ca) and IndiLog (MaxWies/boki 636e44d) come from an earlier study,
+which is not in this repository. They were measured on one 32-core VM, and computed from there for 600 engines. We did not
 rerun them.
 
 ## Scalog

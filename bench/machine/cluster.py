@@ -3,15 +3,17 @@
 import json
 import shlex
 import subprocess
+import sys
 import tempfile
 import tomllib
-import urllib.request
-from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
+
+sys.path.append(str(Path(__file__).resolve().parents[2] / "tests/support"))
+import watching
 
 ROOT = Path(__file__).resolve().parents[2]
 ROLES = ("sequencer", "storage", "engine")
@@ -35,16 +37,7 @@ class Cluster:
         return [f"http://{node['http']}" for node in nodes if node["role"] == role]
 
     def metrics(self, role: str) -> dict[str, float]:
-        """Each metric's sum over the role's nodes and loops."""
-        sums: dict[str, float] = defaultdict(float)
-        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        for url in self.urls(role):
-            with opener.open(f"{url}/metrics") as answer:
-                for line in answer.read().decode().splitlines():
-                    if line and not line.startswith("#"):
-                        name, value = line.rsplit(" ", 1)
-                        sums[name.partition("{")[0].removeprefix("metalog_")] += float(value)
-        return sums
+        return watching.metrics(self.urls(role))
 
 
 @contextmanager

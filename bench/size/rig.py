@@ -7,12 +7,12 @@ import signal
 import subprocess
 import sys
 import time
-import urllib.request
 from collections import Counter
 from pathlib import Path
 from typing import Any
 
 sys.path.append(str(Path(__file__).resolve().parents[2] / "tests/support"))
+import watching
 from local_cluster import METALOG, LocalCluster
 
 MIB = 1 << 20
@@ -39,13 +39,7 @@ def disk_bytes(node: Report) -> int:
 
 def metrics(node: Report) -> Counter[str]:
     """Each metric, summed over its labels."""
-    sums: Counter[str] = Counter()
-    with urllib.request.urlopen(node["http"] + "/metrics", timeout=30) as answer:
-        for line in answer.read().decode().splitlines():
-            if not line.startswith("#"):
-                name, value = line.rsplit(" ", 1)
-                sums[name.split("{")[0].removeprefix("metalog_")] += round(float(value))
-    return sums
+    return Counter({name: round(value) for name, value in watching.metrics([node["http"]]).items()})
 
 
 def memory_bytes(node: Report) -> int:

@@ -3,22 +3,14 @@ import os
 import signal
 import socket
 import subprocess
-import time
 import unittest
 
 from api import Api
 from local_cluster import ROOT, LocalCluster
+from watching import eventually
 
 PROMETHEUS = ROOT / ".tools/prometheus/usr/bin/prometheus"
 PROMTOOL = PROMETHEUS.with_name("promtool")
-
-
-def eventually(condition):
-    deadline = time.monotonic() + 120
-    while not condition():
-        if time.monotonic() > deadline:
-            raise AssertionError("the condition never held")
-        time.sleep(0.1)
 
 
 class Monitoring(unittest.TestCase):
@@ -52,14 +44,14 @@ class Monitoring(unittest.TestCase):
             command = [PROMTOOL, "query", "instant", f"http://{address}", "sum(metalog_healthy)"]
             return f"=> {len(targets)} @" in subprocess.run(command, capture_output=True, text=True).stdout
 
-        eventually(all_healthy)
+        eventually("Prometheus finds all healthy", all_healthy)
 
     def test_nodes_without_sequencers_say_that_they_are_unhealthy(self):
         others = [Api(node["http"]) for node in self.nodes if node["role"] != "sequencer"]
-        eventually(lambda: all(api.get("/healthz")[0] == 200 for api in others))
+        eventually("they are healthy", lambda: all(api.get("/healthz")[0] == 200 for api in others))
         for node in self.nodes:
             if node["role"] == "sequencer":
                 os.kill(node["pid"], signal.SIGKILL)
-        eventually(lambda: all(api.get("/healthz")[0] == 503 for api in others))
+        eventually("they are unhealthy", lambda: all(api.get("/healthz")[0] == 503 for api in others))
         engine = next(Api(node["http"]) for node in self.nodes if node["role"] == "engine")
         self.assertEqual(engine.get("/v1/tail", timeout=0.2)[0], 503)

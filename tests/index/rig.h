@@ -5,6 +5,7 @@
 
 #include "sim/world/world.h"
 #include "storage/index/index.h"
+#include "support/metric.h"
 
 namespace metalog {
 
@@ -115,13 +116,7 @@ class IndexRig {
     return all;
   }
 
-  double metric(Bytes name) const {
-    Health health;
-    index->describe(health);
-    const auto found = std::ranges::find_if(health.metrics, [&](const Metric& m) { return m.name == name; });
-    CHECK(found != health.metrics.end());
-    return found->value;
-  }
+  double metric(Bytes name) const { return metric_of(*index, name); }
   std::vector<std::string> files() { return *host.disk().list(); }
 
   sim::World world;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "support/metric.h"
+
 namespace metalog {
 
 Rig::Rig(uint64_t seed, const LogOptions& log_options)
@@ -131,13 +133,6 @@ std::vector<std::string> Rig::segment_files() {
   return names;
 }
 
-double Rig::metric(Bytes name) const {
-  Health health;
-  log->describe(health);
-  const auto found =
-      std::ranges::find_if(health.metrics, [&](const Metric& metric) { return metric.name == name; });
-  CHECK(found != health.metrics.end());
-  return found->value;
-}
+double Rig::metric(Bytes name) const { return metric_of(*log, name); }
 
 }  // namespace metalog

@@ -4,37 +4,13 @@ import json
 import os
 import signal
 import subprocess
-import time
 import unittest
-import urllib.error
-import urllib.request
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from typing import Any
 
 from local_cluster import METALOG, LocalCluster
-
-# It only keeps a broken test from hanging.
-PATIENCE_S = 120
-
-
-def eventually(what: str, condition: Callable[[], object]) -> None:
-    deadline = time.monotonic() + PATIENCE_S
-    while not condition():
-        if time.monotonic() > deadline:
-            raise AssertionError(f"waited in vain until {what}")
-        time.sleep(0.05)
-
-
-def fetch(url: str) -> tuple[int, str]:
-    """The status is 0 if nothing listens."""
-    try:
-        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url) as response:
-            return response.status, response.read().decode()
-    except urllib.error.HTTPError as error:
-        return error.code, error.read().decode()
-    except OSError:
-        return 0, ""
+from watching import PATIENCE_S, eventually, fetch
 
 
 def metric(node: dict[str, Any], name: str) -> float | None:

@@ -5,7 +5,8 @@ import subprocess
 from pathlib import Path
 
 from local_cluster import METALOG
-from operator_case import PATIENCE_S, OperatorCase, eventually, fetch
+from operator_case import OperatorCase
+from watching import PATIENCE_S, eventually, fetch
 
 
 def free_address() -> str:

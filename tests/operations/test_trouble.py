@@ -4,7 +4,8 @@ import os
 import shutil
 import signal
 
-from operator_case import OperatorCase, eventually, metric
+from operator_case import OperatorCase, metric
+from watching import eventually
 
 
 class Trouble(OperatorCase):
