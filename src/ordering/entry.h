@@ -81,13 +81,19 @@ struct TermStart {
   std::vector<Boot> admitted;  // All the sequencers, if all of them elected it. Otherwise empty.
 };
 
+// Every shard's table keeps only its newest epochs.
+struct EpochLimit {
+  uint32_t count = 0;  // At least 2, so that the oldest has ended and has ordered entries.
+};
+
 }  // namespace metalog::entry
 
 namespace metalog {
 
 // An entry's kind is its place in this list.
-using Entry = std::variant<entry::Cut, entry::Founding, entry::Registration, entry::ShardChanges,
-                           entry::Membership, entry::Trim, entry::Reclaim, entry::TermStart>;
+using Entry =
+    std::variant<entry::Cut, entry::Founding, entry::Registration, entry::ShardChanges, entry::Membership,
+                 entry::Trim, entry::Reclaim, entry::TermStart, entry::EpochLimit>;
 
 struct EntryHeader {
   uint64_t hash = 0;

@@ -38,7 +38,7 @@ Offset keep_newest(Items& items, size_t limit, Offset whole_from) {
 Offset start_of(const ShardState& shard, Epoch epoch) {
   const auto found = std::partition_point(shard.epochs.begin(), shard.epochs.end(),
                                           [&](const EpochStart& start) { return start.epoch < epoch; });
-  return found != shard.epochs.end() && found->epoch == epoch ? found->start : Offset();
+  return found != shard.epochs.end() ? found->start : Offset();
 }
 
 }  // namespace
@@ -167,6 +167,7 @@ AttemptHint Hints::find(const Attempt& attempt, Offset from) const {
   if (attempt.home >= state_.shard_count()) return {};
   const ShardState& home = state_.shard(attempt.home);
   if (attempt.epoch > home.epoch) return {Kind::kNotOrdered};
+  if (home.has_forgotten(attempt.epoch)) return {};
   // Only the attempt's own epoch can hold its record.
   from = std::max(from, start_of(home, attempt.epoch));
   const Offset to = std::min(home.ordered.length, home.end_of(attempt.epoch));

@@ -7,6 +7,7 @@ namespace metalog {
 Offset ShardState::end_of(Epoch ended) const {
   if (ended >= epoch) return Offset::max();
   const auto next = std::ranges::upper_bound(epochs, ended, {}, &EpochStart::epoch);
+  if (next == epochs.begin()) return {};
   return next == epochs.end() ? Offset::max() : next->start;
 }
 
@@ -25,6 +26,12 @@ const Streak* ShardState::streak_of(Ordinal record) const {
   if (record >= streaks.back().first) return &streaks.back();
   const auto next = std::ranges::upper_bound(streaks, record, {}, &Streak::first);
   return next == streaks.begin() ? nullptr : &*std::prev(next);
+}
+
+void ShardState::add_epoch(EpochStart next) {
+  if (!epochs.empty() && epochs.back().start == next.start) epochs.pop_back();
+  epochs.push_back(next);
+  epoch = next.epoch;
 }
 
 bool ShardState::has_replica(Address replica) const {

@@ -20,7 +20,7 @@ void drop_numbered_streaks(ShardState& shard) {
 
 void change_shard(ShardState& shard, const entry::ShardChange& change) {
   if (change.primary) {
-    shard.epochs.push_back({++shard.epoch, shard.ordered.length});
+    shard.add_epoch({shard.epoch + 1, shard.ordered.length});
     shard.primary = change.primary->address;
     shard.primary_boot = change.primary->id;
   }
@@ -119,6 +119,15 @@ bool State::take_in(const entry::ShardChanges& entry) {
   const auto known = [this](const entry::ShardChange& change) { return change.shard < shards_.size(); };
   if (!std::ranges::all_of(entry.changes, known)) return false;
   for (const entry::ShardChange& change : entry.changes) change_shard(shards_[change.shard], change);
+  return true;
+}
+
+bool State::take_in(const entry::EpochLimit& limit) {
+  if (limit.count < 2) return false;
+  for (ShardState& shard : shards_) {
+    auto& epochs = shard.epochs;
+    if (epochs.size() > limit.count) epochs.erase(epochs.begin(), epochs.end() - limit.count);
+  }
   return true;
 }
 

@@ -27,15 +27,21 @@ struct EpochStart {
 enum class Verdict { kPending, kOrdered, kDead };
 
 struct ShardState {
-  // The length at which an epoch ended, or Offset::max() for the current and later ones.
+  // Below this offset the epochs are forgotten. An ordered batch begins here, unless it is zero.
+  Offset known_from() const { return epochs.empty() ? Offset() : epochs.front().start; }
+  bool has_forgotten(Epoch old) const { return known_from() > Offset() && old < epochs.front().epoch; }
+  // The length at which an epoch ended: Offset::max() for the current and later ones, zero for a forgotten
+  // one.
   Offset end_of(Epoch ended) const;
-  // The epoch of the entry at this offset. Past the ordered length, the current one.
+  // The epoch of the entry at this offset, from `known_from` on. Past the ordered length, the current one.
   Epoch epoch_at(Offset offset) const;
-  // A claim of an epoch that hasn't begun yet is pending.
+  // A claim of an epoch that hasn't begun yet is pending. One of a forgotten epoch counts as dead.
   Verdict judge(const Claim& claim) const;
   // The streak with this record. Null if it isn't ordered, or was ordered too long ago.
   const Streak* streak_of(Ordinal record) const;
   bool has_replica(Address replica) const;
+  // It takes the place of the last one, if that ordered nothing.
+  void add_epoch(EpochStart next);
 
   Epoch epoch;
   Address primary{};
@@ -43,7 +49,7 @@ struct ShardState {
   std::vector<Address> replicas;
   Epoch last_removal;  // The epoch that began when a replica was last removed, or zero.
   Extent ordered;
-  std::vector<EpochStart> epochs;  // Rising.
+  std::vector<EpochStart> epochs;  // Rising in both fields.
   // Every streak from `ordered.numbered` on, and some before, for answers that are still on their way.
   std::deque<Streak> streaks;
 };
@@ -112,6 +118,7 @@ class State {
   bool take_in(const entry::Trim& trim);
   bool take_in(const entry::Reclaim& reclaim);
   bool take_in(const entry::TermStart& start);
+  bool take_in(const entry::EpochLimit& limit);
 
   bool fits(const entry::Cut& cut) const;
   bool set_slots(const std::vector<ShardId>& pattern, size_t shard_count);

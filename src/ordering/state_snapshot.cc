@@ -95,13 +95,12 @@ Result<State> State::from_snapshot(Bytes snapshot) {
   state.trims_ = std::move(image->trims);
   state.reclaimable_ = std::move(image->reclaimable);
   for (ShardImage& shard : image->shards) {
-    state.shards_.push_back({.epoch = shard.epochs.empty() ? Epoch() : shard.epochs.back().epoch,
-                             .primary = shard.primary,
+    state.shards_.push_back({.primary = shard.primary,
                              .primary_boot = shard.primary_boot,
                              .replicas = std::move(shard.replicas),
                              .last_removal = shard.last_removal,
-                             .ordered = shard.ordered,
-                             .epochs = std::move(shard.epochs)});
+                             .ordered = shard.ordered});
+    for (const EpochStart& start : shard.epochs) state.shards_.back().add_epoch(start);
     if (!unpack_streaks(shard.streaks, state.shards_.back())) return damaged;
   }
   return state;

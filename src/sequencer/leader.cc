@@ -145,7 +145,13 @@ bool Leader::pass_the_lead(std::optional<Address> heir) {
 }
 
 void Leader::propose(const entry::ShardChanges& entry) {
-  if (!entry.changes.empty()) raft_.propose(entry);
+  if (entry.changes.empty()) return;
+  raft_.propose(entry);
+  const auto has_too_many = [&](const entry::ShardChange& change) {
+    return raft_.tip().shard(change.shard).epochs.size() > 2 * size_t{options_.kept_epochs};
+  };
+  if (std::ranges::any_of(entry.changes, has_too_many))
+    raft_.propose(entry::EpochLimit{options_.kept_epochs});
 }
 
 void Leader::describe(Health& health) const {

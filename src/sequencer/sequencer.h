@@ -31,6 +31,7 @@ struct SequencerOptions {
   std::vector<Pin> pins;
   Retention retention;
   Duration rebuild_after = 60s;  // A replica that stays away this long is rebuilt on another node.
+  uint32_t kept_epochs = 256;    // Of each shard, and up to twice as many. At least 2.
   uint64_t snapshot_every_entries = 50'000;
   size_t file_bytes = 8 * kMiB;  // Of each of its two files. A full one makes a snapshot too.
 

@@ -132,7 +132,7 @@ TEST_P(Peers, AWrongHelloIsRefusedWithItsReason) {
   };
   EXPECT_EQ(with([](auto&) {}), "");
   EXPECT_THAT(with([](auto& hello) { hello.cluster = ClusterId{7}; }), HasSubstr("another cluster"));
-  EXPECT_THAT(with([](auto& hello) { hello.greeting.version = 9; }), HasSubstr("version 1"));
+  EXPECT_THAT(with([](auto& hello) { hello.greeting.version = 9; }), HasSubstr("version 2"));
   EXPECT_THAT(with([](auto& hello) { hello.to = with_loop(hello.to, 3); }), HasSubstr("3 loops"));
   EXPECT_THAT(with([](auto& hello) { hello.to = address_of(Role::kRelay, "c"); }), HasSubstr("this is b"));
   EXPECT_THAT(with([](auto& hello) { hello.from = make_address(Role::kClient, 1); }),

@@ -380,8 +380,9 @@ TEST(Rule9Compaction, AnEmptySequencerLearnsEveryEpochFromASnapshot) {
     restart(rig.primary(0));
     rig.world.run_for(300ms);
   }
-  const std::vector<EpochStart> epochs = rig.state().shard(0).epochs;
-  ASSERT_GE(epochs.size(), 4);
+  const ShardState before = rig.state().shard(0);
+  ASSERT_GE(before.epoch, Epoch(4));
+  ASSERT_GE(before.epochs.size(), 3);
   for (Host* sequencer : rig.sequencers) {
     restart_with(*sequencer, {});
     ASSERT_TRUE(rig.world.run_until([&] { return rig.all_vote(); }, 1s));
@@ -392,8 +393,8 @@ TEST(Rule9Compaction, AnEmptySequencerLearnsEveryEpochFromASnapshot) {
   newcomer.on_poll = [&] { return metalog.poll(); };
   newcomer.on_receive = [&](Address from, const Message& message) { metalog.receive(from, message); };
   rig.world.run_for(20ms);
-  for (const EpochStart& start : epochs)
-    EXPECT_EQ(metalog.state.shard(0).end_of(start.epoch - 1), start.start);
+  for (Epoch epoch; epoch < before.epoch; ++epoch)
+    EXPECT_EQ(metalog.state.shard(0).end_of(epoch), before.end_of(epoch));
 }
 
 TEST(Disk, DamageAnywhereOnlyMakesALearnerCatchUp) {

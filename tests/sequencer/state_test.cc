@@ -47,6 +47,26 @@ TEST(State, JudgesClaimsByWhereTheirEpochEnded) {
   EXPECT_EQ(shard.epoch_at(Offset(5)), Epoch(3));
 }
 
+TEST(State, KeepsNoEpochThatOrderedNothing) {
+  State state = founded();
+  for (int i = 0; i < 100; ++i) ASSERT_TRUE(add(state, next_epoch(0)));
+  EXPECT_EQ(state.shard(0).epochs.size(), 1);
+  EXPECT_FALSE(state.shard(0).has_forgotten(Epoch(7)));
+  EXPECT_EQ(State::from_snapshot(state.snapshot())->shard(0).epoch, Epoch(100));
+}
+
+TEST(State, ConfirmsNoClaimOfAForgottenEpoch) {
+  State state = founded();
+  for (int i = 0; i < 5; ++i) ASSERT_TRUE(add(state, next_epoch(0)) && add(state, entry::Cut{1, {{0, 10}}}));
+  EXPECT_FALSE(add(state, entry::EpochLimit{1}));
+  ASSERT_TRUE(add(state, entry::EpochLimit{2}));
+  const ShardState shard = State::from_snapshot(state.snapshot())->shard(0);
+  EXPECT_EQ(shard.known_from(), Offset(30));
+  EXPECT_TRUE(shard.has_forgotten(Epoch(3)));
+  EXPECT_EQ(shard.judge({Epoch(1), Offset(11)}), Verdict::kDead);
+  EXPECT_EQ(shard.judge({Epoch(4), Offset(40)}), Verdict::kOrdered);
+}
+
 TEST(Rule9Compaction, StreaksStayUntilOneStepAfterTheShardStoresTheirNumbers) {
   State state = founded();
   ASSERT_TRUE(add(state, entry::Cut{1, {{0, 2, 2}}}));

@@ -9,7 +9,8 @@ namespace metalog::raft {
 namespace {
 
 constexpr uint32_t kMagic = 0x5145534d;  // "MSEQ"
-constexpr uint32_t kVersion = 1;
+constexpr uint32_t kVersion = 2;
+constexpr uint32_t kOldestVersion = 1;  // It differs only in having every epoch.
 constexpr size_t kMaxWritesInFlight = 4;
 
 // On disk a u64 checksum of it comes first, and zeros follow up to the next block.
@@ -54,7 +55,8 @@ Result<Content> read_content(File& file, uint64_t size_bytes, ClusterId cluster)
   Bytes rest(blocks.data(), blocks.size());
   const std::optional<Frame> first = take_frame(rest);
   if (!first) return Content{};
-  const Status own = check_format({first->magic, first->version, first->cluster}, {kMagic, kVersion, cluster},
+  const uint32_t readable = std::clamp(first->version, kOldestVersion, kVersion);
+  const Status own = check_format({first->magic, first->version, first->cluster}, {kMagic, readable, cluster},
                                   "the metalog on this disk");
   if (!own) return own.failure();
   Content content{.generation = first->generation};

@@ -70,6 +70,7 @@ ActorFactory SimCluster::factory(const Member& member) const {
                                     .f = options_.f,
                                     .retention = options_.retention,
                                     .rebuild_after = options_.rebuild_after,
+                                    .kept_epochs = options_.kept_epochs,
                                     .snapshot_every_entries = options_.snapshot_every_entries,
                                     .file_bytes = options_.metalog_file_bytes,
                                     .cuts_in_flight = options_.cuts_in_flight});

@@ -25,6 +25,7 @@ struct ClusterOptions {
 
   Retention retention;
   Duration rebuild_after = 60s;
+  uint32_t kept_epochs = SequencerOptions().kept_epochs;
   uint64_t snapshot_every_entries = 100;
   size_t metalog_file_bytes = 64 * kKiB;
   uint32_t cuts_in_flight = SequencerOptions().cuts_in_flight;

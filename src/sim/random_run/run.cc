@@ -10,6 +10,7 @@ namespace {
 ClusterOptions draw_cluster(Random& random) {
   ClusterOptions options{.seed = random.next()};
   options.network_repeats = options.seed % 2 == 0;
+  if (options.seed % 3 != 0) options.kept_epochs = 2;
   options.f = random.chance(0.2) ? 2 : 1;
   options.sequencers = random.chance(0.25) ? 5 : 3;
   options.storage_nodes = 2 * options.f + 1 + one_of<size_t>(random, {0, 0, 1, 2});

@@ -68,7 +68,7 @@ class Log {
   // changes: that is what keeps its other blocks in the cache.
   virtual Lookup read(Location location, Bytes& bytes) = 0;
   // The batch that begins at `first`, which is inside the span. kDamaged also if none begins there.
-  // It reads ahead.
+  // It reads ahead. Once the batch is found, all but its entries are filled in, whatever the result.
   virtual Lookup read_batch(ShardId shard, Offset first, Batch& batch, uint64_t& position) = 0;
   // Whether `read` would start no load.
   virtual bool in_memory(Location location) const = 0;

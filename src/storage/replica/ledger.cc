@@ -28,11 +28,18 @@ Landmark Ledger::landmark() const {
   return {open ? oldest->second.batch_start : settled_, max_seq_};
 }
 
-bool Ledger::add_batch(const Batch& batch, std::optional<uint64_t> position) {
-  // (epoch, offset) names one entry for good, so it doesn't matter who sent it.
+// (epoch, offset) names one entry for good, so it doesn't matter who sent it.
+bool Ledger::is_alive(const Batch& batch, Offset vouched) const {
   const ShardState& shard = ordering();
+  if (batch.first < shard.known_from()) {
+    return shard.has_forgotten(batch.epoch) && batch.end() <= std::min(vouched, shard.known_from());
+  }
+  return batch.epoch == shard.epoch_at(batch.first) && batch.end() <= shard.end_of(batch.epoch);
+}
+
+bool Ledger::add_batch(const Batch& batch, Offset vouched, std::optional<uint64_t> position) {
   if (batch.first != end_.length || batch.count == 0 || batch.entries.size() > kMaxBatchBytes ||
-      batch.epoch != shard.epoch_at(batch.first) || batch.end() > shard.end_of(batch.epoch)) {
+      !is_alive(batch, vouched)) {
     return false;
   }
   Entry entry;
@@ -121,7 +128,8 @@ void Ledger::hold(const Batch& batch, uint64_t position) {
     link->second.location.position += position;
   }
   const Location location{position, static_cast<uint32_t>(batch.entries.size())};
-  held_.push_back({batch.epoch, end_, location, mentions_.end(), std::exchange(staged_outcomes_, {})});
+  held_.push_back({batch.epoch, end_, location, mentions_.end(), std::exchange(staged_outcomes_, {}),
+                   end_.length <= ordering().ordered.length});
   held_bytes_ += location.size_bytes;
   context_.counters.logged_bytes += location.size_bytes;
   unsynced_.push_back(end_);
@@ -137,7 +145,7 @@ void Ledger::drop_staged() {
 void Ledger::drop_dead() {
   // Each batch is judged by its own epoch, which may have ended long before the newest began.
   const Offset logged = closed().length;
-  while (!held_.empty() &&
+  while (!held_.empty() && !held_.back().came_ordered &&
          ordering().judge({held_.back().epoch, held_.back().end.length}) == Verdict::kDead) {
     held_bytes_ -= held_.back().location.size_bytes;
     held_.pop_back();

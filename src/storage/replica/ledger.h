@@ -39,9 +39,12 @@ class Ledger {
   const OpenLinks& links() const { return links_; }
   size_t held_bytes() const { return held_bytes_; }
 
-  // Holds a batch if it comes next and the metalog doesn't say that it is dead. A batch from a peer is
+  // By the metalog. If that has forgotten the batch's epoch, it must lie below `vouched`, up to which its
+  // source is known to be ordered.
+  bool is_alive(const Batch& batch, Offset vouched) const;
+  // Holds a batch if it comes next and is alive. A batch from a peer is
   // added to the log. One that was read from the log comes with its position.
-  bool add_batch(const Batch& batch, std::optional<uint64_t> position = std::nullopt);
+  bool add_batch(const Batch& batch, Offset vouched, std::optional<uint64_t> position = std::nullopt);
 
   // The primary's way: entries count at once, and `close_batch` logs them together. `at` is the place of
   // the entry in its batch.
@@ -62,6 +65,7 @@ class Ledger {
     Location location;
     uint64_t mentions_end = 0;
     std::vector<Offset> outcomes;  // The links that it closes.
+    bool came_ordered = false;     // Then it stays, even if its epoch is forgotten.
   };
 
   const Extent& closed() const { return held_.empty() ? settled_ : held_.back().end; }

@@ -31,6 +31,7 @@ struct Pulled {
   static constexpr uint8_t kType = 50;
   ShardId shard = 0;
   Offset from;
+  Offset settled;                // The sender knows the batches below this to be ordered.
   std::optional<Landmark> base;  // Where the log now begins, if what was asked for is deleted.
   bool more = false;
   std::vector<Batch> batches;

@@ -23,7 +23,7 @@ void PeerService::poll(const Primary* primary) {
 }
 
 bool PeerService::serve(Address from, const Pull& pull) {
-  Pulled pulled{pull.shard, pull.from};
+  Pulled pulled{pull.shard, pull.from, ledger_.settled().length};
   Offset next = pull.from;
   if (next < context_.log.span(pull.shard).begin) {
     if (next < reclaimer_.base().extent.length) pulled.base = reclaimer_.base();
@@ -81,7 +81,8 @@ bool PeerService::serve(Address from, const AskFate& ask) {
 
 // Given that no settled record is the attempt's. Only its own primary knows, until its epoch has ended.
 bool PeerService::has_given_up(const AskFate& ask) const {
-  if (ledger_.settled().length >= ledger_.ordering().end_of(ask.attempt.epoch)) return true;
+  const ShardState& shard = ledger_.ordering();
+  if (ledger_.settled().length >= std::max(shard.end_of(ask.attempt.epoch), shard.known_from())) return true;
   if (primary_ == nullptr || primary_->epoch() != ask.attempt.epoch || primary_->is_trying(ask.attempt))
     return false;
   bool maybe_held = false;

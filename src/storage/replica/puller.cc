@@ -47,7 +47,7 @@ void Puller::on_replicate(const Batch& batch) {
   if (std::pair(batch.epoch, batch.end()) > std::pair(announced_.epoch, announced_.length)) {
     announced_ = {batch.epoch, batch.end()};
   }
-  if (has_room(batch)) ledger_.add_batch(batch);
+  if (has_room(batch)) ledger_.add_batch(batch, Offset());
 }
 
 std::optional<Landmark> Puller::on_pulled(Address from, const Pulled& pulled) {
@@ -61,8 +61,8 @@ std::optional<Landmark> Puller::on_pulled(Address from, const Pulled& pulled) {
   for (const Batch& batch : pulled.batches) {
     if (batch.shard != ledger_.shard() || (batch.end() > ledger_.end().length && !has_room(batch))) break;
     context_.counters.pulled_bytes += batch.entries.size();
-    if (batch.first == damage()) repair(batch);
-    useful |= ledger_.add_batch(batch);
+    if (batch.first == damage()) repair(batch, pulled.settled);
+    useful |= ledger_.add_batch(batch, pulled.settled);
   }
   if (!awaited) return std::nullopt;
   failures_ = useful ? 0 : failures_ + 1;
@@ -76,8 +76,8 @@ std::optional<Landmark> Puller::on_pulled(Address from, const Pulled& pulled) {
   return std::nullopt;
 }
 
-void Puller::repair(const Batch& batch) {
-  if (batch.first < ledger_.end().length && batch.epoch == ledger_.ordering().epoch_at(batch.first)) {
+void Puller::repair(const Batch& batch, Offset vouched) {
+  if (batch.first < ledger_.end().length && ledger_.is_alive(batch, vouched)) {
     context_.log.repair(batch);
     failures_ = 0;
   }

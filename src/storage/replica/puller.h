@@ -26,7 +26,7 @@ class Puller {
   bool must_pause() const;
   bool has_room(const Batch& batch) const;
   bool behind();
-  void repair(const Batch& batch);
+  void repair(const Batch& batch, Offset vouched);
   void pull(Offset from, uint32_t limit_bytes);
 
   Context& context_;

@@ -197,9 +197,25 @@ bool Replica::copy_markers() {
   return true;
 }
 
+// A log takes a batch only on top of live ones. So if it has the first batch of the oldest epoch that the
+// metalog knows, all before that is ordered. If not, it lacks an ordered batch, and the replicas that hold
+// that have the rest.
+std::optional<Offset> Replica::vouched_length() {
+  const ShardState& shard = context_.state().shard(shard_);
+  const Offset known = shard.known_from();
+  if (parts_->ledger.end().length >= known || context_.log.span(shard_).end <= known) return Offset();
+  Batch batch;
+  uint64_t position = 0;
+  const Lookup lookup = context_.log.read_batch(shard_, known, batch, position);
+  if (lookup == Lookup::kWait && batch.count == 0) return std::nullopt;
+  return batch.count > 0 && batch.epoch == shard.epoch_at(known) ? known : Offset();
+}
+
 // Whatever is dead or damaged goes, with all that follows it. A peer has the rest.
 bool Replica::load() {
   Ledger& ledger = parts_->ledger;
+  const std::optional<Offset> vouched = vouched_length();
+  if (!vouched) return false;
   for (size_t size_bytes = 0; ledger.end().length < context_.log.span(shard_).end;) {
     if (context_.index.congested()) return false;
     if (size_bytes > kLoadBytesPerTurn) {
@@ -210,7 +226,7 @@ bool Replica::load() {
     uint64_t position = 0;
     const Lookup lookup = context_.log.read_batch(shard_, ledger.end().length, batch, position);
     if (lookup == Lookup::kWait) return false;
-    if (lookup == Lookup::kDamaged || !ledger.add_batch(batch, position)) {
+    if (lookup == Lookup::kDamaged || !ledger.add_batch(batch, *vouched, position)) {
       context_.log.truncate(shard_, ledger.end().length);
     }
     size_bytes += batch.entries.size();

@@ -49,6 +49,9 @@ class Replica {
   bool matches_log(const SavedReplica& saved) const;
   void on_pulled(Address from, const Pulled& pulled);
   bool copy_markers();
+  // How much of its own log is ordered, though the metalog has forgotten its epochs. Nothing while it waits
+  // for the disk.
+  std::optional<Offset> vouched_length();
   bool load();
   void take_over();
   void retry_early_appends();
