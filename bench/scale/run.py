@@ -42,7 +42,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--secret-file", type=Path, help="the same on every machine; without it there is no TLS")
     add("--shards", type=int, default=200)
     add("--storage-loops", type=int, default=1)
-    add("--own-shard", action="store_true", help="gives shard 0 three storage processes of its own")
+    add("--own-shard", action=argparse.BooleanOptionalAction, help="shard 0 gets three storage processes")
     add("--set", action="append", default=[], metavar="[ROLE:]KEY=VALUE", help="a setting of the nodes")
     add("--rate", type=float, default=2e6, help="steps a second in all; 0 for a closed loop")
     add("--hot-rate", type=float, default=2e5, help="reads a second of the hot tag, in its scenario")

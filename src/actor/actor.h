@@ -49,6 +49,9 @@ class Actor {
   // The node has been told to stop. Called every turn from then on, until it has handed its duties over
   // and returns true, or the driver stops waiting.
   virtual bool hand_over() { return true; }
+  // The peer that nearly all its traffic with other nodes goes through, or zero. A driver may time the turns
+  // by that peer's.
+  virtual Address pacemaker() const { return {}; }
   virtual void describe(Health& health) const = 0;
 };
 

@@ -88,6 +88,8 @@ class Engine final : public Actor, Feed::Listener {
     return appends_.active() == 0 && backlog_.size() == 0;
   }
 
+  Address pacemaker() const override { return router_.relay(); }
+
   void describe(Health& health) const override {
     if (stopping_) {
       health.problem = "the engine is stopping";

@@ -16,6 +16,7 @@ constexpr uint64_t kWakeKey = 0;
 constexpr Duration kOverslept = 2ms;
 // Less isn't worth a timer.
 constexpr Duration kShortestPause = 20us;
+constexpr Duration kClientsAnswerIn = 200us;
 constexpr Duration kSlowTurn = 3ms;
 constexpr Duration kHandOverInterval = 2ms;
 constexpr Duration kFirstRebootDelay = 50ms;
@@ -50,7 +51,7 @@ class Loop::Boot final : public Env {
     for (Time due = now; ending_ == Ending::kNone;) {
       receive(wait(due));
       due = finish_turn();
-      if (ending_ == Ending::kNone) pause(due);
+      if (ending_ == Ending::kNone) due = pause(due);
     }
     loop_.booted_ = false;
     loop_.clients_ = 0;
@@ -166,20 +167,44 @@ class Loop::Boot final : public Env {
     }
   }
 
-  // A plain sleep, and not a wait on the sockets, so those who send meanwhile have no one to wake.
-  void pause(Time due) {
+  // A plain sleep, and not a wait on the sockets, so those who send meanwhile have no one to wake. Returns
+  // when the next turn is due.
+  Time pause(Time due) {
     const Time ended = monotonic_now();
-    busy_ += ended - now;
-    slow_turns_ += ended - now > kSlowTurn ? 1 : 0;
-    const Time until = std::min(due, pacer_.after_turn(now, ended));
+    const Time until = std::min(due, note_turn(ended));
     if (messages_before_pause_)
       yield_.note(space_.messages - *std::exchange(messages_before_pause_, {}), ended);
-    if (space_.streaming || until - ended < kShortestPause || !yield_.worth_pausing(ended)) return;
+    if (space_.streaming || until - ended < kShortestPause || !yield_.worth_pausing(ended)) return due;
     messages_before_pause_ = space_.messages;
     ++pauses_;
-    const Duration since_start = until.time_since_epoch();
-    const timespec wake{.tv_sec = since_start / 1s, .tv_nsec = (since_start % 1s).count()};
-    clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &wake, nullptr);
+    static const bool follow = getenv("METALOG_NO_FOLLOW") == nullptr;
+    if (const Address pacemaker = actor_->pacemaker(); follow && pacemaker != Address())
+      return keep_step_with(pacemaker, until, due);
+    sleep_until(until);
+    return due;
+  }
+
+  // An engine's pause ends with its relay's frame, which is passed on at once. The turn that follows comes
+  // just late enough for the clients' next requests, so neither answers nor requests wait out a period here.
+  Time keep_step_with(Address pacemaker, Time until, Time due) {
+    const Duration period = loop_.options_.pace.period;
+    const std::optional<epoll_event> frame = peers_.await(pacemaker, std::min(due, until + period / 2));
+    if (!frame) return due;
+    now = monotonic_now();
+    receive({&*frame, 1});
+    due = finish_turn();
+    const Time ended = monotonic_now();
+    note_turn(ended);
+    static const Duration settle = getenv("METALOG_SETTLE") ? atoi(getenv("METALOG_SETTLE")) * 1us : kClientsAnswerIn;
+    if (ending_ == Ending::kNone) sleep_until(std::min(due, ended + std::min(settle, period / 2)));
+    return due;
+  }
+
+  // Returns the earliest time for the next turn.
+  Time note_turn(Time ended) {
+    busy_ += ended - now;
+    slow_turns_ += ended - now > kSlowTurn ? 1 : 0;
+    return pacer_.after_turn(now, ended);
   }
 
   Health health() const {

@@ -13,6 +13,8 @@ constexpr unsigned kMaxBackoffDoublings = 4;
 constexpr Duration kCrossingTime = 500ms;
 constexpr int kLineBit = 63;
 
+uint64_t key_of(Address peer, size_t line) { return static_cast<uint64_t>(peer) | line << kLineBit; }
+
 }  // namespace
 
 size_t Peers::Peer::backlog_bytes() const {
@@ -45,6 +47,17 @@ void Peers::send(Address to, Bytes messages) {
 
 void Peers::hang_up(Address peer) {
   if (const auto found = peers_.find(peer); found != peers_.end()) found->second->lines = {};
+}
+
+std::optional<epoll_event> Peers::await(Address peer, Time deadline) const {
+  const auto found = peers_.find(peer);
+  if (found == peers_.end() || !found->second->connected()) {
+    sleep_until(deadline);
+    return std::nullopt;
+  }
+  const size_t line = found->second->sending_line();
+  if (!await_readable(found->second->lines[line].connection->socket(), deadline)) return std::nullopt;
+  return epoll_event{.events = EPOLLIN, .data = {.u64 = key_of(peer, line)}};
 }
 
 void Peers::start_dial(Address to, Peer& peer, const Whereabouts& node) {
@@ -131,7 +144,7 @@ void Peers::receive(Address from, Peer& peer, size_t line, Actor& actor) {
 
 void Peers::settle(Address address, Peer& peer, size_t line, Status status) {
   if (status)
-    status = peer.lines[line].connection->watch(space_, static_cast<uint64_t>(address) | line << kLineBit);
+    status = peer.lines[line].connection->watch(space_, key_of(address, line));
   if (status) return;
   const int error_number = status.failure().error_number;
   env_.log(error_number == ECONNRESET || error_number == EPIPE ? Severity::kDebug : Severity::kInfo,

@@ -23,7 +23,7 @@ std::span<const epoll_event> Poller::wait(Time deadline) {
   const Duration left = std::clamp<Time>(deadline, now, now + 1h) - now;
   int count = 0;
   if (fine_timeouts_) {
-    const timespec timeout{.tv_sec = left / 1s, .tv_nsec = (left % 1s).count()};
+    const timespec timeout = to_timespec(left);
     count =
         epoll_pwait2(epoll_.get(), events_.data(), room, deadline == kNever ? nullptr : &timeout, nullptr);
     // Kernels before 5.11 and some sandboxes lack the call.

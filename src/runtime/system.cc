@@ -1,6 +1,7 @@
 #include "runtime/system.h"
 
 #include <fcntl.h>
+#include <poll.h>
 #include <pthread.h>
 #include <sys/file.h>
 #include <sys/random.h>
@@ -26,6 +27,21 @@ Failure system_failure(const std::string& what, int error_number) {
   // To its user, a quota that is used up is a full disk.
   return {what + ": " + std::generic_category().message(error_number),
           error_number == EDQUOT ? ENOSPC : error_number};
+}
+
+timespec to_timespec(Duration duration) {
+  return {.tv_sec = duration / std::chrono::seconds(1), .tv_nsec = (duration % std::chrono::seconds(1)).count()};
+}
+
+void sleep_until(Time deadline) {
+  const timespec wake = to_timespec(deadline.time_since_epoch());
+  clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &wake, nullptr);
+}
+
+bool await_readable(const Fd& fd, Time deadline) {
+  pollfd watched{.fd = fd.get(), .events = POLLIN};
+  const timespec timeout = to_timespec(std::max(deadline - monotonic_now(), Duration()));
+  return ppoll(&watched, 1, &timeout, nullptr) > 0;
 }
 
 uint64_t unix_time_ms() {

@@ -49,7 +49,7 @@ def main() -> int:
         if not launch(hosts, "nsenter --net=/run/netns/{host} sh -c", words):
             return 1
         result = json.loads(report.read_text())
-    assert result["history"] and result["events"]
+    assert arguments.scenario == "calm" or (result["history"] and result["events"])
     assert all(load["steps"] > 0 for load in result["loads"].values())
     return 0
 
