@@ -165,6 +165,7 @@ int main(int argc, char** argv) {
   app.add_option("--storage", options.storage_nodes)->check(CLI::Range(3, 10'000));
   app.add_option("--relays", options.relays);
   app.add_option("--relay-use", options.relay_use)->transform(CLI::CheckedTransformer(uses));
+  app.add_option("--doors-from-relays", options.doors_from_relays);
   app.add_option("--hinted-records-per-read", options.hinted_records_per_read);
   app.add_option("--tick-us", tick_us, "The time between a node's turns");
   app.add_option("--round-trip-us", round_trip_us);

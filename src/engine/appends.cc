@@ -76,10 +76,13 @@ void Appends::send(Append& append) {
   const ShardState& shard = context_.state().shard(append.shard);
   append.epoch = shard.epoch;
   if (shard.epoch == Epoch()) return;
-  const Address path = context_.router.path_to(shard.primary, append.timeouts);
+  const Address entrance = append.timeouts == 0 ? context_.router.entrance(append.shard) : shard.primary;
+  if (append.timeouts == 0) append.door = entrance == shard.primary ? Address() : entrance;
+  const Address path = context_.router.path_to(entrance, append.timeouts);
   if (append.sends > 0 && env.backlog_bytes(path) > kMaxBacklogBytes) return;
   if (append.sends == 0) append.trim_index = std::max(append.trim_index, context_.state().trims().index);
-  env.send(path, wire::ShardAppend{.route = {env.self, shard.primary, append.token},
+  env.send(path, wire::ShardAppend{.route = {env.self, entrance, append.token},
+                                   .primary = shard.primary,
                                    .shard = append.shard,
                                    .epoch = shard.epoch,
                                    .trim_index = append.trim_index,
@@ -113,6 +116,8 @@ void Appends::on_reply(const wire::ShardAppendReply& reply) {
   // While it holds a claim, another answer could only say the same, or call its own record a duplicate.
   if (append == nullptr || append->stage != Stage::kSent || append->sends == 0) return;
   newest_answered_[append->shard] = std::max(newest_answered_[append->shard], append->first_sent_at);
+  if (append->door != Address() && reply.route.replica != append->door)
+    context_.router.shut_door(append->door);
   if (reply.status > AppendStatus::kConflict) return on_refusal(*append, reply.status);
   const Duration took = context_.env.now - append->first_sent_at;
   context_.throttle.observe(append->first_sent_at, context_.env.now);

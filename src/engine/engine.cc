@@ -26,7 +26,7 @@ class Engine final : public Actor, Feed::Listener {
       : env_(env),
         feed_(env, {options.seeds, HintLevel::kAll, options.relay_use != RelayUse::kNothing}, *this),
         clients_(env, options.memory_bytes / 4),
-        router_(env, feed_, options.relay_use == RelayUse::kEverything),
+        router_(env, feed_, options.relay_use == RelayUse::kEverything, options.doors_from_relays),
         context_{env, feed_, clients_, router_, throttle_},
         backlog_(clients_),
         reads_(context_, options.memory_bytes / 4),

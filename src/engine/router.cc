@@ -19,6 +19,7 @@ Address Router::relay() const { return through_relays_ ? feed_.upstream().gatewa
 
 bool Router::poll() {
   const Address before = std::exchange(relay_, relay());
+  doors_.follow(relay_);
   if (relay_ == Address()) {
     hang_up_at_ = kNever;
   } else if (before == Address()) {
@@ -59,22 +60,29 @@ bool Router::is_usable(Address replica) {
   return true;
 }
 
-// The engines of one relay agree, so that it can merge their fetches.
-uint64_t Router::hot_choice() { return relay() == Address() ? env_.random.next() : hash64(encoded(relay())); }
+Address Router::entrance(ShardId shard) const {
+  const Address door = doors_.open_door(shard, env_.now);
+  return door == Address() || slow_.contains(door) ? feed_.state().shard(shard).primary : door;
+}
 
-// The primary comes first: it never lags its shard, its caches have just seen the tag, and primaries are
-// spread over the nodes already.
-Address Router::choose(const ShardState& shard, const Tries& tries, bool hot) {
+// Without doors the primary comes first: it never lags its shard, its caches have just seen the tag, and
+// primaries are spread over the nodes already. For a hot tag the engines of one relay agree on a replica, so
+// that it can merge their fetches.
+Address Router::usual_replica(ShardId shard, bool hot) {
+  if (const Address door = doors_.open_door(shard, env_.now); door != Address()) return door;
+  const ShardState& state = feed_.state().shard(shard);
+  if (!hot) return state.primary;
+  const uint64_t choice = relay() == Address() ? env_.random.next() : hash64(encoded(relay()));
+  return state.replicas[choice % state.replicas.size()];
+}
+
+Address Router::choose(const ShardState& shard, const Tries& tries, Address usual) {
   const std::vector<Address>& replicas = shard.replicas;
   const auto place_of = [&](Address replica) -> size_t {
     return std::ranges::find(replicas, replica) - replicas.begin();
   };
-  size_t first = 0;
-  if (tries.count == 0) {
-    first = hot ? hot_choice() % replicas.size() : place_of(shard.primary);
-  } else {
-    first = place_of(tries.replica) + (tries.answered ? 0 : 1);
-  }
+  const size_t first =
+      tries.count == 0 ? place_of(usual) : place_of(tries.replica) + (tries.answered ? 0 : 1);
   // Once each has had its turn, a slow one may be the only one that can answer.
   for (size_t i = 0; i < replicas.size() && tries.count < replicas.size(); ++i) {
     const Address replica = replicas[(first + i) % replicas.size()];
@@ -86,8 +94,11 @@ Address Router::choose(const ShardState& shard, const Tries& tries, bool hot) {
 Time Router::fetch(wire::Fetch& request, Token token, Tries& tries, bool hot) {
   const ShardState& shard = feed_.state().shard(request.shard);
   if (shard.replicas.empty()) return env_.now + kSilence;
-  tries.replica = choose(shard, tries, hot);
-  tries.detour = (tries.count == 0 ? !hot : tries.detour) && tries.replica != shard.primary;
+  const Address usual = tries.count == 0 ? usual_replica(request.shard, hot) : Address();
+  tries.shard = request.shard;
+  tries.replica = choose(shard, tries, usual);
+  tries.detour =
+      (tries.count == 0 ? !hot && !doors_.in_use() : tries.detour) && tries.replica != shard.primary;
   tries.sent_at = env_.now;
   if (tries.count == 0) {
     tries.first_sent_at = env_.now;
@@ -107,7 +118,11 @@ Time Router::fetch(wire::Fetch& request, Token token, Tries& tries, bool hot) {
 }
 
 void Router::on_reply(const wire::FetchReply& reply, Tries& tries) {
-  if (reply.status == wire::FetchStatus::kUnavailable) return;
+  if (reply.status == wire::FetchStatus::kUnavailable) {
+    if (reply.route.replica == doors_.open_door(tries.shard, env_.now))
+      doors_.shut_for_shard(tries.shard, env_.now);
+    return;
+  }
   if (!slow_.empty()) heard_[reply.route.replica] = env_.now;
   const Duration took = env_.now - tries.sent_at;
   if (reply.route.replica != tries.replica) {

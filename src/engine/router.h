@@ -4,6 +4,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "actor/actor.h"
+#include "engine/doors.h"
 #include "engine/repeat_budget.h"
 #include "engine/slots.h"
 #include "ordering/feed.h"
@@ -16,6 +17,7 @@ struct Tries {
   Address replica{};  // The latest one's.
   Time sent_at;
   Time first_sent_at;
+  ShardId shard = 0;
   uint16_t count = 0;
   uint16_t timeouts = 0;
   bool answered = false;
@@ -24,8 +26,8 @@ struct Tries {
 
 class Router {
  public:
-  Router(Env& env, const Feed& feed, bool through_relays)
-      : env_(env), feed_(feed), through_relays_(through_relays) {}
+  Router(Env& env, const Feed& feed, bool through_relays, uint32_t doors_from_relays)
+      : env_(env), feed_(feed), through_relays_(through_relays), doors_(feed.state(), doors_from_relays) {}
 
   // Where to send a message for this replica. After timeouts the other relay is tried.
   Address path_to(Address replica, unsigned timeouts) const;
@@ -35,6 +37,10 @@ class Router {
   // lost.
   [[nodiscard]] bool poll();
   bool sent_by_old_relay(Time sent) const { return sent < left_relay_at_; }
+
+  // The replica that the first copy of an append goes to: the primary, or a door to it.
+  Address entrance(ShardId shard) const;
+  void shut_door(Address door) { doors_.shut(door, env_.now); }
 
   // Fills in the route and sends. Returns when to try again. A `hot` tag is spread over the replicas.
   Time fetch(wire::Fetch& request, Token token, Tries& tries, bool hot = false);
@@ -54,8 +60,8 @@ class Router {
  private:
   static constexpr int kQuickTries = 3;
 
-  Address choose(const ShardState& shard, const Tries& tries, bool hot);
-  uint64_t hot_choice();
+  Address choose(const ShardState& shard, const Tries& tries, Address usual);
+  Address usual_replica(ShardId shard, bool hot);
   bool is_usable(Address replica);
   bool is_silent(Address replica) const;
   bool looks_lost(const Tries& tries) const;
@@ -64,6 +70,7 @@ class Router {
   Env& env_;
   const Feed& feed_;
   const bool through_relays_;
+  Doors doors_;
   Patience patience_{3ms, 200ms};
   boost::unordered_flat_map<Address, Time> slow_;   // With when each gets its next chance.
   boost::unordered_flat_map<Address, Time> heard_;  // When each last answered. Kept only while some are slow.

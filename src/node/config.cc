@@ -69,6 +69,7 @@ const std::array kSettings{
     setting("storage.index_cache", kBytes, kMiB, 1024 * kGiB, FIELD(storage.index.cache_bytes)),
     setting("engine.memory", kBytes, 16 * kMiB, 1024 * kGiB, FIELD(engine.memory_bytes)),
     choice("engine.relay_use", kRelayUses, FIELD(engine.relay_use)),
+    setting("engine.doors_from_relays", kCount, 0, 1'000'000, FIELD(engine.doors_from_relays)),
     setting("engine.hinted_records_per_read", kCount, 0, 1'000'000, FIELD(engine.hinted_records_per_read)),
     setting("engine.http_threads", kCount, 1, kMaxLoops, FIELD(http_threads)),
 };

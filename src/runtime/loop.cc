@@ -177,8 +177,7 @@ class Loop::Boot final : public Env {
     if (space_.streaming || until - ended < kShortestPause || !yield_.worth_pausing(ended)) return due;
     messages_before_pause_ = space_.messages;
     ++pauses_;
-    static const bool follow = getenv("METALOG_NO_FOLLOW") == nullptr;
-    if (const Address pacemaker = actor_->pacemaker(); follow && pacemaker != Address())
+    if (const Address pacemaker = actor_->pacemaker(); pacemaker != Address())
       return keep_step_with(pacemaker, until, due);
     sleep_until(until);
     return due;
@@ -195,8 +194,7 @@ class Loop::Boot final : public Env {
     due = finish_turn();
     const Time ended = monotonic_now();
     note_turn(ended);
-    static const Duration settle = getenv("METALOG_SETTLE") ? atoi(getenv("METALOG_SETTLE")) * 1us : kClientsAnswerIn;
-    if (ending_ == Ending::kNone) sleep_until(std::min(due, ended + std::min(settle, period / 2)));
+    if (ending_ == Ending::kNone) sleep_until(std::min(due, ended + std::min(kClientsAnswerIn, period / 2)));
     return due;
   }
 

@@ -143,8 +143,7 @@ void Peers::receive(Address from, Peer& peer, size_t line, Actor& actor) {
 }
 
 void Peers::settle(Address address, Peer& peer, size_t line, Status status) {
-  if (status)
-    status = peer.lines[line].connection->watch(space_, key_of(address, line));
+  if (status) status = peer.lines[line].connection->watch(space_, key_of(address, line));
   if (status) return;
   const int error_number = status.failure().error_number;
   env_.log(error_number == ECONNRESET || error_number == EPIPE ? Severity::kDebug : Severity::kInfo,

@@ -30,7 +30,8 @@ Failure system_failure(const std::string& what, int error_number) {
 }
 
 timespec to_timespec(Duration duration) {
-  return {.tv_sec = duration / std::chrono::seconds(1), .tv_nsec = (duration % std::chrono::seconds(1)).count()};
+  return {.tv_sec = duration / std::chrono::seconds(1),
+          .tv_nsec = (duration % std::chrono::seconds(1)).count()};
 }
 
 void sleep_until(Time deadline) {

@@ -5,6 +5,7 @@
 #include "storage/anchor.h"
 #include "storage/checkpointer.h"
 #include "storage/congestion.h"
+#include "storage/door.h"
 #include "storage/replica/fetcher.h"
 
 namespace metalog {
@@ -33,10 +34,12 @@ class Storage final : public Actor, private Feed::Listener {
       return replica != nullptr ? replica->on_fetch(from, *fetch) : Fetcher::refuse(context_, from, *fetch);
     }
     if (const auto append = message.as<wire::ShardAppend>()) {
+      if (append->primary != env_.self) return door_.pass_append(from, *append, message);
       if (Replica* replica = find(append->shard)) return replica->on_append(from, *append);
       return env_.send(from, wire::ShardAppendReply{append->route, wire::AppendStatus::kNotPrimary});
     }
     if (feed_.receive(from, message) || role_of(from) != Role::kStorage) return;
+    if (message.type == wire::ShardAppendReply::kType) return door_.pass_reply(message);
     ShardId shard = 0;
     if (Bytes body = message.body; take(body, shard) && find(shard) != nullptr)
       find(shard)->receive(from, message);
@@ -46,6 +49,7 @@ class Storage final : public Actor, private Feed::Listener {
 
   Time poll() override {
     context_.next_turn = kNever;
+    context_.followers_are_read = door_.in_use();
     if (registered_) {
       checkpointer_.note_progress();
       poll_replicas();
@@ -80,6 +84,7 @@ class Storage final : public Actor, private Feed::Listener {
     health.gauge("storage_lag_entries", "Ordered entries that are not settled here yet.", lag);
     health.counter("storage_appended_records_total", "Records given an offset.", counters.appended);
     health.counter("storage_refused_appends_total", "Appends refused for load or space.", counters.refused);
+    health.counter("storage_passed_appends_total", "Relays' appends passed on to primaries.", door_.passed());
     health.counter("storage_fetches_total", "Fetches received.", counters.fetches);
     health.counter("storage_held_fetches_total", "Fetches that waited for a cut or the disk.",
                    counters.fetches_held);
@@ -211,6 +216,7 @@ class Storage final : public Actor, private Feed::Listener {
   Context context_;
   Checkpointer checkpointer_;
   Anchor anchor_{env_};
+  Door door_{env_};
   Congestion congestion_{context_};
   std::optional<BootId> replaces_;
   bool registered_ = false;

@@ -30,6 +30,7 @@ inline constexpr MetaIndex kAnyTrim = MetaIndex::max();
 struct ShardAppend {
   static constexpr uint8_t kType = 32;
   Route route;
+  Address primary{};  // If the route ends at another replica, that one passes this on, and the answer back.
   ShardId shard = 0;
   Epoch epoch;  // As the engine knows it. A primary that hasn't seen this epoch yet keeps the request.
   // The newest trim that the engine knew at the first copy. The primary waits for that one, and rules on

@@ -85,6 +85,7 @@ ActorFactory SimCluster::factory(const Member& member) const {
         return make_engine(env, {.seeds = members,
                                  .memory_bytes = options_.engine_memory_bytes,
                                  .relay_use = options_.relay_use,
+                                 .doors_from_relays = options_.doors_from_relays,
                                  .hinted_records_per_read = options_.hinted_records_per_read,
                                  .network_repeats = options_.network_repeats});
     }

@@ -34,6 +34,7 @@ struct ClusterOptions {
   size_t live_bytes = 0;  // So that stories about the disk reach it.
   size_t engine_memory_bytes = 16 * kMiB;
   RelayUse relay_use = RelayUse::kEverything;
+  uint32_t doors_from_relays = EngineOptions().doors_from_relays;
   bool network_repeats = true;  // If not, engines rely on it, and random faults repeat no message.
   uint32_t hinted_records_per_read = EngineOptions().hinted_records_per_read;
 };

@@ -51,7 +51,8 @@ struct Context {
   LiveRecords& live;
   DiskLine disk_line{log};
   Counters counters;
-  Buffer to_self;  // Messages between shards of this loop.
+  bool followers_are_read = false;  // As much as primaries, since relays use this loop as a door.
+  Buffer to_self;                   // Messages between shards of this loop.
   Time next_turn = kNever;
   uint64_t checkpoints_wanted = 0;
   uint64_t checkpoints_begun = 0;

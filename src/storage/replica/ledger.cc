@@ -184,10 +184,10 @@ bool Ledger::settle(const HeldBatch& batch) {
     for (uint64_t number = mentions_.begin(); number < batch.mentions_end; ++number) {
       index.prefetch(shard_, mentions_[number].tag);
     }
-    const bool as_primary = ordering().primary == context_.env.self;
+    const bool read_here = ordering().primary == context_.env.self || context_.followers_are_read;
     for (uint64_t number = mentions_.begin(); number < batch.mentions_end; ++number) {
       const Mention& mention = mentions_[number];
-      if (mention.id_hash != 0) context_.live.on_settled(mention.tag, mention.location, as_primary);
+      if (mention.id_hash != 0) context_.live.on_settled(mention.tag, mention.location, read_here);
       index.add(shard_, mention.tag,
                 {streak->seq_of(mention.ordinal), streak->time_ms, mention.location, mention.id_hash});
     }

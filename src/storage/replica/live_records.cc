@@ -31,9 +31,9 @@ LiveRecords::LiveRecords(Log& log, size_t recent_bytes, size_t memory_bytes)
 
 bool LiveRecords::is_live(uint32_t owner) const { return ticks_since(touched_at_[owner]) <= kLiveTicks; }
 
-void LiveRecords::on_settled(const TagKey& tag, Location location, bool as_primary) {
+void LiveRecords::on_settled(const TagKey& tag, Location location, bool read_here) {
   if (!enabled_) return;
-  if (as_primary) touch(tag);
+  if (read_here) touch(tag);
   if (location.size_bytes > RecordRing::kMaxEntryBytes || notes_.size() > recent_bytes_ / kBytesPerNote)
     return;
   notes_.push_back({location.position, location.size_bytes, owner_of(tag)});

@@ -15,9 +15,9 @@ class LiveRecords {
   // `recent_bytes` is the log's own. With no memory it keeps nothing.
   LiveRecords(Log& log, size_t recent_bytes, size_t memory_bytes);
 
-  // A record has been settled. Only a primary's appends make a tag live, since reads go there. A follower
-  // still notes the place, for when it takes over.
-  void on_settled(const TagKey& tag, Location location, bool as_primary);
+  // A record has been settled. It makes its tag live only where the shard's reads go. Another replica still
+  // notes the place, for when it takes over.
+  void on_settled(const TagKey& tag, Location location, bool read_here);
   // A tag's history is being read from here on. Nothing is copied unless old records are in demand.
   void on_replay(Location oldest);
 
