@@ -1,10 +1,10 @@
 #include "http/connection.h"
 
+#include <boost/asio/ssl/stream.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <boost/asio/write.hpp>
 #include <boost/beast/core.hpp>
 #include <boost/beast/http.hpp>
-#include <boost/beast/ssl.hpp>
 
 #include "base/text.h"
 #include "wire/record.h"
@@ -25,7 +25,9 @@ constexpr Duration kLingerTime = 2s;
 
 using Clock = asio::steady_timer::clock_type;
 using Socket = asio::ip::tcp::socket;
-using TlsStream = beast::ssl_stream<Socket>;
+// Not Beast's wrapper: given an empty buffer and then a large one, it writes nothing, which ends a write as a
+// success.
+using TlsStream = asio::ssl::stream<Socket>;
 
 // Beast's serializer costs more than all the rest of a small request.
 void write_header(std::string& out, const Response& response, bool old_client, bool closing) {
@@ -38,6 +40,17 @@ void write_header(std::string& out, const Response& response, bool old_client, b
   if (response.status == 429 || response.status == 503) add("\r\nRetry-After: 1");
   if (closing || old_client) add("\r\nConnection: ", closing ? "close" : "keep-alive");
   add("\r\nContent-Length: ", std::to_string(response.body.size()), "\r\n\r\n");
+}
+
+// A target may be a whole URL, whose host then counts in place of the header's.
+void split_whole_url(Request& request) {
+  for (const std::string_view scheme : {"http://", "https://"}) {
+    if (!beast::iequals(request.target.substr(0, scheme.size()), scheme)) continue;
+    const std::string_view rest = request.target.substr(scheme.size());
+    request.host = rest.substr(0, rest.find_first_of("/?"));
+    request.target = rest.substr(request.host.size());
+    return;
+  }
 }
 
 template <class Stream>
@@ -134,6 +147,7 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
                     .authorization = message[field::authorization],
                     .from_web_page = message.count(field::origin) > 0 || (!site.empty() && site != "none"),
                     .body = message.body()};
+    split_whole_url(request);
     for (auto [key, end] = message.equal_range("Idempotency-Key"); key != end; ++key) {
       request.idempotency_keys.push_back(key->value());
     }
@@ -153,12 +167,20 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
                       then(closing_ ? &Connection::close : &Connection::read_header));
   }
 
-  // Closing with a refused body unread would reset the connection, and the caller might never see why.
   void close() {
-    beast::error_code ignored;
-    socket().shutdown(asio::socket_base::shutdown_send, ignored);
     expire_after(kLingerTime);
     watch();
+    if constexpr (std::is_same_v<Stream, TlsStream>) {
+      stream_.async_shutdown([self = this->shared_from_this()](beast::error_code) { self->close_socket(); });
+    } else {
+      close_socket();
+    }
+  }
+
+  // Closing with a refused body unread would reset the connection, and the caller might never see why.
+  void close_socket() {
+    beast::error_code ignored;
+    socket().shutdown(asio::socket_base::shutdown_send, ignored);
     buffer_.clear();
     linger();
   }

@@ -128,6 +128,11 @@ class Records(unittest.TestCase):
             self.assertIn(b" 400 ", self.exchange(start + coding + b"\r\n\r\n1\r\nx\r\n0\r\n\r\n"))
         self.assertEqual(self.api.get("/v1/records", tag="coded")[1]["records"], [])
 
+    def test_a_whole_url_is_a_target_and_names_the_host(self):
+        headers = b"/v1/tail HTTP/1.1\r\nConnection: close\r\nHost: localhost\r\n\r\n"
+        self.assertIn(b" 200 ", self.exchange(b"GET http://localhost:1" + headers))
+        self.assertIn(b" 403 ", self.exchange(b"GET http://other.invalid" + headers))
+
     def test_an_old_client_is_not_told_to_continue(self):
         request = b"POST /v1/records?tag=t HTTP/1.0\r\nExpect: 100-continue\r\nContent-Length: 1\r\n\r\nx"
         self.assertNotIn(b"100 Continue", self.exchange(request))
