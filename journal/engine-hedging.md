@@ -25,3 +25,11 @@ a second and not a third of them (a story counts one hedge in 20 reads).
 
 Fetches go to the primary first, not to a random replica. That is reasoned, not measured: a follower may lack
 an ordered batch, which costs a second round trip, and primaries are spread over the nodes already.
+
+## Later changes
+A fixed burst of 2,000 suits two engines, and is 1.2M repeats among 600. And when the queue is on the way to all replicas, each looks silent, which
+allowed every repeat. Both gave way to [a budget](engine-overload.md#a-budget-for-repeats) that follows the engine's rate.
+
+Every first hedge also went through the spare relay, where it is a packet of its own each way. It now takes the usual relay if that has just been heard.
+With a replica pausing for 40 ms in every 100, an engine sends its spare 10 messages a second, all of them comparisons, and sent 17 before (simulated, at 500 steps/s an engine).
+Comparing less often was considered and dropped: it is 0.3% of a large cluster's writes (computed), and the quickest way to find a relay that is steadily slow.

@@ -23,3 +23,16 @@ Second fetches fell from 23,700 to 6,500 a second (measured, in runs with a pace
 reads hardly moved, from 29.9 to 28.8 ms at the same pace: under load the network's own tail is larger than the
 round trip that was saved. The gain that remains is load. A hot tag's shard sees one fetch for each relay and
 round, however many engines read it.
+
+## Tags that are written directly
+Open links were the only sign of a hot tag. With one that took 12,500 appends a second itself, six reads in ten needed a second fetch (measured).
+
+| sign | verdict |
+| --- | --- |
+| a flag in the answer, "this tag has pending records" | exact, but changes the wire format |
+| a second fetch marks the tag for a while | once it works there are none, so the mark expires and the slow reads return |
+| the answer has a record newer than the tail at the read's start | chosen: it shows whether or not the fetch was held |
+
+Only the last was built. It errs toward hot, which costs a read three round trips instead of two, and saves others from four. In a story, 20 rounds
+of two engines' reads went from 20 second fetches on an engine to none, and from 59 fetches at the replicas to under 40 (simulated).
+Fewer than three round trips would need pending records in the answer: a replica hears of a cut a hop after the relay, and its answer takes another.

@@ -19,4 +19,4 @@ failed, but appends still waited up to 21 s. With 6 cores it carried the load. S
 this change does, and its own gain isn't isolated.
 
 What remains in the starved runs is repetition: engines sent 89,000 appends again each second, since their timeout stops
-growing at 500 ms, and clients retried on top. A budget for repeats, like the one for hedges, is the next thing to try.
+growing at 500 ms, and clients retried on top. They now have a [budget](engine-overload.md#a-budget-for-repeats).

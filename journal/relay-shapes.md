@@ -34,7 +34,7 @@ stand for separate hosts and may share nothing.
   gave up after 3 s and queued again. The host's OpenSSL preferred P-384, which is slow. Choosing X25519 in its
   place was tried and taken out: it overrides the operator's policy and only moves the cliff. Slowing the search
   for a spare and skipping dialers that had hung up left it down after 35 s, with 2,700 failed dials to sequencers. Giving a repeated
-  dial 30 s as well brought it up in under 25 s. No test covers this.
+  dial 30 s as well brought it up in under 25 s. A story now covers the slower search. No test covers the 30 s.
 - **Uneven relays.** By hash, 30 relays get 20 ± 4.4 engines each (computed), and the fullest sets the p99. Engines
   now compare their first two choices. With 120 engines, each of 6 relays ends within 2 of the mean (simulated).
 

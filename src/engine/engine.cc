@@ -104,6 +104,8 @@ class Engine final : public Actor, Feed::Listener {
     health.counter("engine_fence_rounds_total", "Fence rounds begun.", feed_.fence_rounds());
     health.gauge("engine_backlog", "Requests held back, because storage is slow or their client floods.",
                  backlog_.size());
+    health.gauge("engine_request_limit",
+                 "How many requests it works on at once. It falls while storage queues.", throttle_.limit());
     health.gauge("engine_takes_hints", "1 while hints save more than they cost.",
                  hint_demand_.gains() ? 1 : 0);
     clients_.describe(health);
