@@ -4,12 +4,13 @@ import collections
 import dataclasses
 import itertools
 import random
+import threading
 import time
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 
 from bank import DORMANT, Site
-from calls import NEVER_ANSWERED, REFUSALS, Archive, Call, save
+from calls import LAST_CALL, NEVER_ANSWERED, REFUSALS, Archive, Call, save
 from clocks import now
 from ways import Engine
 
@@ -25,42 +26,35 @@ class Auditor:
         self.calls: list[Call] = []
         self.forgotten_before = 1
         self.gave_up = False
-        self.end: int | None = None
 
     def run(self) -> None:
-        with ThreadPoolExecutor(1) as pool:
-            following = pool.submit(self.follow)
-            try:
-                self.reread_and_trim()
-                while not self.site.reached("ended"):
-                    time.sleep(0.1)
-                self.sweep()
-                self.end = self.engines[0].retrying.tail(timeout=PATIENCE_S)
-            finally:
-                self.end = self.end or 0
-            following.result()
-        del self.first.digests[self.end :]
-        self.first.records = [record for record in self.first.records if record.seq <= self.end]
-        self.reread(self.end)
+        threading.Thread(target=self.follow, daemon=True).start()
+        self.reread_and_trim()
+        while not self.site.reached("ended"):
+            time.sleep(0.1)
+        self.sweep()
+        self.insist(Call("tail", id=LAST_CALL), self.engines)
+        end = self.calls[-1].position
+        self.reread(end)
+        deadline = now() + PATIENCE_S
+        while len(self.first.digests) < end and now() < deadline:
+            time.sleep(0.1)
+        records = [record for record in self.first.records if record.seq <= end]
         self.site.save_calls("audit", self.calls)
-        for archive in (self.first, self.second):
+        for archive in (Archive(self.first.digests[:end], records, self.first.flaws), self.second):
             save(self.site.folder / "archives", archive)
-
-    def read_on(self, archive: Archive, engine: Engine, upto: int | None) -> None:
-        after, wait = len(archive.digests), 0.5 if upto is None else 0
-        page = engine.retrying.read(after=after, upto=upto, limit=5000, wait=wait, timeout=PATIENCE_S)
-        for record in page.records:
-            archive.add(record)
 
     def follow(self) -> None:
         """The first reading, of each record as it appears."""
-        while self.end is None or len(self.first.digests) < self.end:
-            self.read_on(self.first, self.engines[0], None)
+        for record in self.engines[0].retrying.follow(page_size=5000):
+            self.first.add(record)
 
     def reread(self, upto: int) -> None:
         """The second reading, of each record just before it is trimmed or after the last fault."""
-        while len(self.second.digests) < upto:
-            self.read_on(self.second, self.random.choice(self.engines), upto)
+        while (after := len(self.second.digests)) < upto:
+            client = self.random.choice(self.engines).retrying
+            for record in client.read(after=after, upto=upto, limit=5000, timeout=PATIENCE_S).records:
+                self.second.add(record)
         self.second.records.clear()
 
     def reread_and_trim(self) -> None:
@@ -87,13 +81,14 @@ class Auditor:
 
     def insist(self, request: Call, engines: list[Engine], ways: Sequence[str] = WAYS) -> None:
         deadline = now() + PATIENCE_S
-        while not self.gave_up:
+        while True:
             self.calls.append(call := dataclasses.replace(request, timeout=1))
             self.random.choice(engines).perform(call, self.random.choice(ways))
             if call.error not in REFUSALS:
                 return
             if now() > deadline:
                 call.error, self.gave_up = NEVER_ANSWERED, True
+                return
             time.sleep(0.05)
 
     def sweep(self) -> None:
@@ -103,4 +98,4 @@ class Auditor:
         reads += [Call("read", tag) for tag in sorted(tags)]
         visits = itertools.product(reads, ([engine] for engine in self.engines), ([way] for way in WAYS))
         with ThreadPoolExecutor(16) as pool:
-            list(pool.map(lambda visit: self.insist(*visit), visits))
+            list(pool.map(lambda visit: None if self.gave_up else self.insist(*visit), visits))

@@ -174,13 +174,13 @@ class Teller:
 
     def read_prefix(self) -> None:
         """An engine that refuses may be missing trims, and be asking replicas that know of them."""
-        for _ in range(10):
-            tag = self.account(self.site.keep_s + self.random.uniform(0, 8))
+        for _ in range(5):
+            tag = self.account(self.site.keep_s + self.random.uniform(2, 10))
             tag = self.random.choice([tag, tag, self.random.choice(DORMANT)])
-            self.do(
-                call := Call(self.random.choice(["read", "read", "latest"]), tag, upto=max(1, self.known))
-            )
-            if call.error in REFUSALS:
+            # The first answer may change what the engine has cached.
+            for kind in ("read", "read", "latest"):
+                self.do(Call(kind, tag, upto=max(1, self.known)))
+            if self.calls[-1].error in REFUSALS:
                 return
 
     def scan(self) -> None:

@@ -17,6 +17,7 @@ PREFIX = "bank/"
 OPENING_BALANCE = 100
 REFUSALS = ("unavailable", "overloaded", "disk_full")
 NEVER_ANSWERED = "never answered"  # The auditor's own error, once it has tried for minutes.
+LAST_CALL = "last call"  # The ID of the auditor's look at the tail, where its readings end.
 
 Entry = tuple[str, list[str], str]  # ID, further tags and data.
 
@@ -98,9 +99,9 @@ class Archive:
         if record.seq != len(self.digests) + 1 or record.time < self.time:
             self.flaws.append(f"{record} follows {len(self.digests)}, of time {self.time}")
         self.time = record.time
-        self.digests.append(digest(record))
         if record.tag.startswith(PREFIX):
             self.records.append(record)
+        self.digests.append(digest(record))  # Last, since another thread takes this for the progress.
 
 
 def save(path: Path, value: object) -> None:

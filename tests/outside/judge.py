@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Any
 
 import plant
-from calls import Call, load
+from calls import LAST_CALL, Call, load
 from check import Checker
 from clocks import Moment
 from facts import Evidence, Outage
@@ -54,10 +54,19 @@ def describe_clocks(checker: Checker) -> None:
         print(f"clocks of {one} and {other}: compared to within {usual:.2f} ms, at worst {worst:.2f}")
 
 
+def require_quiet_end(checker: Checker) -> None:
+    """Records past the readings' end would look lost."""
+    calls, clocks = checker.evidence.calls, checker.facts.clocks
+    last = next(call for call in reversed(calls) if call.id == LAST_CALL)
+    if any(clocks.precedes(last.began, call.ended) for call in calls if call.kind == "append"):
+        raise ValueError("tellers were still at work after the audit: close every recorder first")
+
+
 def judge(folders: list[Path]) -> bool:
     gc.disable()  # Millions of calls stay to the end.
     checker = Checker(evidence := gather(folders))
     describe_clocks(checker)
+    require_quiet_end(checker)
     calls = evidence.calls
     tally(
         "calls", (f"{call.kind} {call.error or ('duplicate' if call.duplicate else 'ok')}" for call in calls)
