@@ -22,6 +22,7 @@ class Checker:
     def breaches(self) -> Breaches:
         yield from self.check_log()
         yield from self.check_balances()
+        yield from self.check_waits()
         for record in self.evidence.first.records:
             yield from ((promise, record) for promise in self.check_origin(record))
         for call in self.evidence.calls:
@@ -47,6 +48,14 @@ class Checker:
                     yield "no overdraft", self.facts.records[seq]
                 if self.facts.may_be_forgotten(tag, seq):
                     balance = max(balance, OPENING_BALANCE)
+
+    def check_waits(self) -> Breaches:
+        """An engine reads its clock before its sockets, so one that loses its core there ends a wait early."""
+        empty = [call for call in self.evidence.calls if call.wait and not call.error and not call.seen]
+        early = [call for call in empty if call.end - call.start < 0.9 * call.wait]
+        self.met.update({"a wait that ran out": len(empty), "a wait that ended early": len(early)})
+        if len(early) > max(1, len(empty) / 100):
+            yield from (("a blocking read waits", call) for call in early)
 
     def check_origin(self, record: metalog.Record) -> Iterator[str]:
         """Some call must have been able to put the record just there."""
@@ -192,8 +201,6 @@ class Checker:
                 yield "atomic batches"
             if call.seen and min(call.seen) < facts.trims.acknowledged(call):
                 yield "a trim holds"
-        if call.wait and not call.seen and call.end - call.start < 0.9 * call.wait:
-            yield "a blocking read waits"
         if call.kind == "read":
             yield from self.check_page(call)
         elif call.kind != "tail":

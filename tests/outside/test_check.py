@@ -144,6 +144,7 @@ class FinePrint(Case):
 
     def test_a_blocking_read_waits(self) -> None:
         self.story.read(A, [], after=3, wait=0.1)
+        self.story.read(A, [], after=3, wait=5)
         with self.breach("a blocking read waits") as story:
             story.read(A, [], after=3, wait=5)
 
