@@ -50,7 +50,7 @@ class Checker:
                     balance = max(balance, OPENING_BALANCE)
 
     def check_waits(self) -> Breaches:
-        """An engine reads its clock before its sockets, so one that loses its core there ends a wait early."""
+        """An engine reads its clock before its sockets, so losing its core in between shortens a wait."""
         empty = [call for call in self.evidence.calls if call.wait and not call.error and not call.seen]
         early = [call for call in empty if call.end - call.start < 0.9 * call.wait]
         self.met.update({"a wait that ran out": len(empty), "a wait that ended early": len(early)})
