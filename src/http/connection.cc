@@ -53,6 +53,20 @@ void split_whole_url(Request& request) {
   }
 }
 
+Request request_of(const beast::http::request_header<>& header) {
+  const std::string_view site = header["Sec-Fetch-Site"];
+  Request request{.method = header.method_string(),
+                  .target = header.target(),
+                  .host = header[field::host],
+                  .authorization = header[field::authorization],
+                  .from_web_page = header.count(field::origin) > 0 || (!site.empty() && site != "none")};
+  split_whole_url(request);
+  for (auto [key, end] = header.equal_range("Idempotency-Key"); key != end; ++key) {
+    request.idempotency_keys.push_back(key->value());
+  }
+  return request;
+}
+
 template <class Stream>
 class Connection : public std::enable_shared_from_this<Connection<Stream>> {
  public:
@@ -123,6 +137,8 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
         (beast::iequals(message[field::transfer_encoding], "chunked") ? 1 : 0)) {
       return on_error(beast::http::error::bad_transfer_encoding);
     }
+    // Now, since the parser adds a trailer's fields to the header's.
+    request_ = request_of(message);
     const bool waits = message.version() > 10 && beast::iequals(message[field::expect], "100-continue");
     if (parser_->is_done() || !waits) return read_body();
     asio::async_write(stream_, asio::buffer(kContinue), then(&Connection::read_body));
@@ -140,20 +156,10 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
 
   void handle() {
     const auto& message = parser_->get();
-    const std::string_view site = message["Sec-Fetch-Site"];
-    Request request{.method = message.method_string(),
-                    .target = message.target(),
-                    .host = message[field::host],
-                    .authorization = message[field::authorization],
-                    .from_web_page = message.count(field::origin) > 0 || (!site.empty() && site != "none"),
-                    .body = message.body()};
-    split_whole_url(request);
-    for (auto [key, end] = message.equal_range("Idempotency-Key"); key != end; ++key) {
-      request.idempotency_keys.push_back(key->value());
-    }
+    request_.body = message.body();
     closing_ = !message.keep_alive();
     deadline_ = Clock::time_point::max();  // The request has a timeout of its own.
-    handler_(request,
+    handler_(request_,
              [self = this->shared_from_this()](Response response) { self->respond(std::move(response)); });
   }
 
@@ -191,6 +197,7 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
   const Handler handler_;
   beast::flat_buffer buffer_{kMaxUnparsedBytes};
   std::optional<beast::http::request_parser<beast::http::string_body>> parser_;
+  Request request_;     // Views of the parser's message.
   std::string header_;  // These two are being sent.
   std::string body_;
   asio::steady_timer timer_;

@@ -133,6 +133,11 @@ class Records(unittest.TestCase):
         self.assertIn(b" 200 ", self.exchange(b"GET http://localhost:1" + headers))
         self.assertIn(b" 403 ", self.exchange(b"GET http://other.invalid" + headers))
 
+    def test_a_trailer_is_no_header(self):
+        request = b"POST /v1/records?tag=trailed HTTP/1.1\r\nConnection: close\r\nTransfer-Encoding: chunked\r\n"
+        self.assertIn(b" 201 ", self.exchange(request + b"\r\n1\r\nx\r\n0\r\nIdempotency-Key: late\r\n\r\n"))
+        self.assertNotEqual(self.api.get("/v1/records", tag="trailed")[1]["records"][0]["id"], "late")
+
     def test_an_old_client_is_not_told_to_continue(self):
         request = b"POST /v1/records?tag=t HTTP/1.0\r\nExpect: 100-continue\r\nContent-Length: 1\r\n\r\nx"
         self.assertNotIn(b"100 Continue", self.exchange(request))

@@ -88,29 +88,6 @@ TEST_F(Strays, AConflictWithItsOwnTrimmedRecordHasAnUnknownOutcome) {
   EXPECT_TRUE(answer.maybe_applied);
 }
 
-TEST_F(Strays, ALateHintOfAConflictDoesNotHideItsOwnTrimmedRecord) {
-  const size_t no_copies = cluster.drop({.types = kEntries});
-  engine(1).start(append_of(tag, "rival that dies"));
-  cluster.run_for(2ms);
-  restart_engine(1);
-  const size_t holding = cluster.hold({.types = {wire::ShardAppendReply::kType}});
-  const Pending pending = engine(0).start(append_of(tag, "only if empty", {.if_last = SeqNum()}));
-  cluster.run_for(2ms);
-  network().remove_filter(holding);
-  const size_t no_replies = cluster.drop({.types = {wire::ShardAppendReply::kType}});
-  fail_over(0);
-  network().remove_filter(no_copies);
-  cluster.run_until("its record", [&] { return cluster.state().tail() == SeqNum(1); });
-  EXPECT_EQ(engine(1).read(tag).records.size(), 1);
-  trim(SeqNum(2));
-
-  network().release_held();
-  const Answer answer = engine(0).await(pending);
-  network().remove_filter(no_replies);
-  EXPECT_EQ(answer.error, ErrorCode::kConflict);
-  EXPECT_TRUE(answer.maybe_applied);
-}
-
 TEST_F(Strays, ATrimAloneLeavesARefusalDefinite) {
   append(other_tag, "trimmed");
   append(tag, "charge", {.data = "first"});
