@@ -35,4 +35,6 @@ Open links were the only sign of a hot tag. With one that took 12,500 appends a 
 
 Only the last was built. It errs toward hot, which costs a read three round trips instead of two, and saves others from four. In a story, 20 rounds
 of two engines' reads went from 20 second fetches on an engine to none, and from 59 fetches at the replicas to under 40 (simulated).
+With 60 real engines and 3 relays on one machine, and 25,000 reads and 12,500 appends a second on the tag, 274 of all 37,700 reads a second
+needed a second fetch, and replicas saw 7,500 of the 32,200 fetches (measured, one run).
 Fewer than three round trips would need pending records in the answer: a replica hears of a cut a hop after the relay, and its answer takes another.

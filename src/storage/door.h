@@ -25,7 +25,8 @@ class Door {
   void pass_reply(const Message& message) {
     wire::Route route;
     if (Bytes body = message.body; !take(body, route)) return;
-    if (const auto found = relays_.find(route.engine); found != relays_.end()) env_.send(found->second, message);
+    if (const auto found = relays_.find(route.engine); found != relays_.end())
+      env_.send(found->second, message);
   }
 
   // While it is, fetches come to followers as much as to primaries.

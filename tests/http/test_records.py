@@ -134,7 +134,9 @@ class Records(unittest.TestCase):
         self.assertIn(b" 403 ", self.exchange(b"GET http://other.invalid" + headers))
 
     def test_a_trailer_is_no_header(self):
-        request = b"POST /v1/records?tag=trailed HTTP/1.1\r\nConnection: close\r\nTransfer-Encoding: chunked\r\n"
+        request = (
+            b"POST /v1/records?tag=trailed HTTP/1.1\r\nConnection: close\r\nTransfer-Encoding: chunked\r\n"
+        )
         self.assertIn(b" 201 ", self.exchange(request + b"\r\n1\r\nx\r\n0\r\nIdempotency-Key: late\r\n\r\n"))
         self.assertNotEqual(self.api.get("/v1/records", tag="trailed")[1]["records"][0]["id"], "late")
 

@@ -213,10 +213,8 @@ void Host::turn() {
   const Time next = actor_ ? actor_->poll() : on_poll ? on_poll() : kNever;
   if (fuse_blown_) return;
   if (quitting_) return quit();
-  envs_.back()->outbox.drain([&](Address to, Buffer& stream) {
-    busy_until_ += options.packet_cost;
-    world_.network().send(*this, to, stream.view());
-  });
+  envs_.back()->outbox.drain(
+      [&](Address to, Buffer& stream) { world_.network().send(*this, to, stream.view()); });
   if (stopped) return stop_cleanly();
   if (stop_by_) schedule_turn(*stop_by_);
   if (!inbox_.empty()) wake();
@@ -237,7 +235,6 @@ void Host::take(Arrival& arrival) {
 
 void Host::receive(const Packet& packet) {
   if (!world_.network().take(packet)) return;
-  busy_until_ += options.packet_cost;
   Message message;
   for (Bytes rest = packet.bytes; take_message(rest, message) == Framing::kWhole;) {
     busy_until_ += options.message_cost;

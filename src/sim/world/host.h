@@ -30,9 +30,8 @@ struct HostOptions {
   // From the first reason for a turn to the turn. Large values make a slow node.
   Duration min_turn_delay = 2us;
   Duration max_turn_delay = 20us;
-  // The CPU for each message that arrives, and for each packet either way. It puts off the next turn.
+  // The CPU for each message that arrives. It puts off the next turn.
   Duration message_cost{};
-  Duration packet_cost{};
   Duration reboot_delay = 10ms;
   bool fresh_address = false;  // Draws another at every boot, as engines and client connections do.
 };
