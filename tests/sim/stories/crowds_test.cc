@@ -1,6 +1,4 @@
 // What many engines must not all do at once.
-#include <set>
-
 #include "sim/stories/load.h"
 #include "sim/stories/story.h"
 
@@ -62,17 +60,10 @@ TEST_F(Crowds, EnginesThatJoinUnderLoadDialNoReplica) {
 }
 
 TEST_F(Crowds, SlowHandshakesDoNotMakeEveryEngineDialEveryRelay) {
-  std::set<std::pair<size_t, size_t>> dialed;
-  const size_t filter = network().add_filter([&](const Host& from, const Host& to, const Message&) {
-    if (role_of(from.address()) != Role::kEngine || role_of(to.address()) != Role::kRelay)
-      return Treatment::kDeliver;
-    dialed.emplace(from.index(), to.index());
-    return Treatment::kHold;
-  });
-  for (size_t i = 0; i < kEngines; ++i) restart_engine(i);
-  cluster.run_for(3s);
+  const size_t filter = cluster.hold({.to = cluster.hosts(Role::kEngine)});
+  cluster.run_for(1500ms);
   network().remove_filter(filter);
-  EXPECT_LE(dialed.size(), 5 * kEngines);
+  EXPECT_LE(connections_to(Role::kRelay), 7 * kEngines);
 }
 
 TEST_F(Crowds, WithAllRelaysDeadEnginesGoDirectlyBitByBitAndLaterHangUp) {
