@@ -46,6 +46,7 @@ class Shard {
     return std::string(bytes.view());
   }
   void order(size_t count) { apply(entry::Cut{.advances = {{0, count, count, 0}}}); }
+  void keep_two_epochs() { apply(entry::EpochLimit{2}); }
   void fail_over() {
     apply(entry::ShardChanges{{{.shard = 0, .primary = entry::Boot{primary_, BootId{1}}}}});
     log.resize(ordered());
@@ -96,6 +97,18 @@ TEST(Hints, WithoutTagsTheyStillNameAttempts) {
   EXPECT_TRUE(shard.hints.may_have_tag(0, Offset(0), Offset(2), 9));
   EXPECT_EQ(shard.hints.find({0, Epoch(1), 7}, Offset(0)).record, Ordinal(1));
   EXPECT_EQ(shard.hints.find({0, Epoch(1), 8}, Offset(0)).kind, Kind::kNotOrdered);
+}
+
+TEST(Hints, TheyDoNotDenyAnAttemptOfAForgottenEpoch) {
+  Shard shard;
+  for (int i = 0; i < 3; ++i) {
+    shard.hints.add(shard.write({{.tags = {1}, .attempt = 7}}));
+    shard.order(1);
+    shard.fail_over();
+  }
+  shard.keep_two_epochs();
+  EXPECT_EQ(shard.hints.find({0, Epoch(1), 7}, Offset(0)).kind, Kind::kUnknown);
+  EXPECT_EQ(shard.hints.find({0, Epoch(3), 7}, Offset(0)).kind, Kind::kOrdered);
 }
 
 TEST(Hints, AStretchThatIsCutShortStaysMissing) {

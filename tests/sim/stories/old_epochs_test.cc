@@ -41,6 +41,25 @@ TEST_F(OldEpochs, ALogIsReadFromACheckpointOlderThanTheTable) {
   expect_on_every_replica(tag, seqs);
 }
 
+TEST_F(OldEpochs, AFailoverWhileALogIsReadDropsNoneOfIt) {
+  seqs = append_many(tag, 50, 60'000);
+  cluster.run_for(200ms);  // Their numbers follow them in the log, so they are held until those are read.
+  outlive_this_epoch();
+  cluster.run_for(1s);
+  const Node& node = *cluster.followers(0)[0];
+  node.crash();
+  node.disk().flip_bit("index.manifest", 30);
+  node.disk().options.max_latency = 50ms;
+  cluster.drop({.types = kEntries, .to = node.loops});
+  node.boot();
+  int failovers = 0;
+  for (; failovers < 50 && !cluster.watcher().holds(node.host(), 0, shard(0).known_from()); ++failovers) {
+    fail_over(0);
+  }
+  EXPECT_GT(failovers, 1);
+  EXPECT_TRUE(cluster.settle());
+}
+
 TEST_F(OldEpochs, DeadEntriesOfAForgottenEpochDoNotComeBack) {
   seqs = append_many(tag, 1);
   const Node& sleeper = cluster.primary(0);
