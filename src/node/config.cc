@@ -67,6 +67,7 @@ const std::array kSettings{
     setting("storage.scrub_per_second", kBytes, 0, 16 * kGiB, FIELD(storage.log.scrub_bytes_per_second)),
     setting("storage.index_postings", kCount, 64, 1 << 26, FIELD(storage.index.table_postings)),
     setting("storage.index_cache", kBytes, kMiB, 1024 * kGiB, FIELD(storage.index.cache_bytes)),
+    setting("relay.pace", kNanoseconds, 0, number_of(5ms), FIELD(relay_pace)),
     setting("engine.memory", kBytes, 16 * kMiB, 1024 * kGiB, FIELD(engine.memory_bytes)),
     choice("engine.relay_use", kRelayUses, FIELD(engine.relay_use)),
     setting("engine.doors_from_relays", kCount, 0, 1'000'000, FIELD(engine.doors_from_relays)),
@@ -184,6 +185,11 @@ SequencerOptions Config::sequencer_options() const {
   }
   for (auto& [shard, names] : holders) options.pins.push_back({shard, std::move(names)});
   return options;
+}
+
+Pace Config::pace_of(Role role) const {
+  const bool with_relays = role == Role::kRelay || (role == Role::kEngine && engine.relay_use == RelayUse::kEverything);
+  return {with_relays && relay_pace > 0s ? relay_pace : pace.period, pace.busy_percent};
 }
 
 std::string Config::http_url(const NodeConfig& node) const {

@@ -45,6 +45,7 @@ struct Config {
   std::vector<Member> members() const;
   // With the members and their pins filled in.
   SequencerOptions sequencer_options() const;
+  Pace pace_of(Role role) const;
   // Empty if it has none.
   std::string http_url(const NodeConfig& node) const;
   // A path in the file counts from the file's folder.
@@ -54,6 +55,7 @@ struct Config {
   ClusterId cluster{};
   std::string secret_file;
   Pace pace;
+  Duration relay_pace{};  // Zero leaves relays to `pace`.
   LocalTransport local_transport = LocalTransport::kTcp;
   // Their lists of members stay empty here.
   SequencerOptions sequencer;

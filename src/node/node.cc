@@ -142,7 +142,7 @@ class Node {
                                  .self = node_.member(),
                                  .seeds = members_,
                                  .dir = node_.keeps_data() ? dir_ : "",
-                                 .pace = config_.pace,
+                                 .pace = config_.pace_of(node_.role),
                                  .local_transport = config_.local_transport,
                                  .security = security_ ? &*security_ : nullptr,
                                  .make_actor = factory_for(config_, node_, members_),
