@@ -1,2 +1,8 @@
 add_executable(traffic_sim traffic_sim.cc)
 target_link_libraries(traffic_sim PRIVATE metalog_simcluster metalog_bench)
+
+# The sanitizers hide the same functions.
+if(NOT METALOG_SANITIZE)
+  add_library(slow_clock MODULE slow_clock.cc)
+  set_target_properties(slow_clock PROPERTIES PREFIX "" LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
+endif()

@@ -1,6 +1,7 @@
 """Turns what the machines of a run measured into one report."""
 
 import json
+import os
 import statistics
 from collections import defaultdict
 from pathlib import Path
@@ -51,6 +52,7 @@ def make_report(machine: Machine, gathered: Path) -> Json:
             key: value for key, value in vars(machine.arguments).items() if not isinstance(value, Path)
         },
         "tls": machine.arguments.secret_file is not None,
+        "slowed_by": int(os.environ.get("SLOW_CLOCK", "1").split()[0]),
         "cores": sum(part["cores"] for part in parts),
         "round_trip_ms": round(1000 * statistics.median(part["round_trip_s"] for part in parts), 2),
         "loaded_round_trip_ms": _round_trips_under_load([part["machine"] for part in parts]),
@@ -134,6 +136,8 @@ def describe(report: Json) -> str:
         f"{report['cores']} cores, round trip {report['round_trip_ms']} ms, "
         f"TLS {report['tls']}. Latencies are p50/p99/p99.9/max in ms."
     ]
+    if report["slowed_by"] > 1:
+        lines.append(f"All clocks ran {report['slowed_by']} times too slowly: times and rates are by them.")
     for name, load in report["loads"].items():
         lines += _load_lines(name, load)
     lines += _cpu_lines(report)

@@ -36,7 +36,8 @@ void warn_of_shared_domains(const Config& config) {
 
 // Among many machines a write costs far more than what it carries, and a cut is several hops from its commit.
 void tune_for_relays(Config& config) {
-  config.pace = {.period = 1ms, .busy_percent = 2};
+  config.pace = {.period = 500us, .busy_percent = 2};
+  config.relay_pace = 2ms;
   config.sequencer.cut_interval = 1ms;
   config.sequencer.cuts_in_flight = 8;
 }

@@ -46,7 +46,7 @@ const std::array kSettings{
     setting("cluster.shards", kCount, 1, 4096, FIELD(sequencer.shards)),
     setting("cluster.f", kCount, 0, 3, FIELD(sequencer.f)),
     setting("cluster.pace", kNanoseconds, 0, number_of(5ms), FIELD(pace.period)),
-    setting("cluster.pace_from_percent", kCount, 1, 100, FIELD(pace.busy_percent)),
+    setting("cluster.pace_from_percent", kCount, 0, 100, FIELD(pace.busy_percent)),
     choice("cluster.local_transport", kLocalTransports, FIELD(local_transport)),
     setting("retention.age", kNanoseconds, 0, kCentury, FIELD(sequencer.retention.age)),
     setting("retention.size", kBytes, 0, kAny, FIELD(sequencer.retention.size_bytes)),
@@ -188,7 +188,8 @@ SequencerOptions Config::sequencer_options() const {
 }
 
 Pace Config::pace_of(Role role) const {
-  const bool with_relays = role == Role::kRelay || (role == Role::kEngine && engine.relay_use == RelayUse::kEverything);
+  const bool with_relays =
+      role == Role::kRelay || (role == Role::kEngine && engine.relay_use == RelayUse::kEverything);
   return {with_relays && relay_pace > 0s ? relay_pace : pace.period, pace.busy_percent};
 }
 

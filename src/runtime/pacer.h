@@ -19,12 +19,13 @@ struct Pace {
 
 class Pacer {
  public:
-  explicit Pacer(Pace pace) : period_(pace.period), time_for_each_work_(100 / pace.busy_percent) {}
+  explicit Pacer(Pace pace) : period_(pace.period), busy_percent_(pace.busy_percent) {}
 
   // Returns the earliest time for the next turn.
   Time after_turn(Time began, Time ended) {
+    if (busy_percent_ == 0) return std::max(ended, began + period_);
     const Duration earned = std::min(ended - std::exchange(last_ended_, ended), 1000 * kBurst);
-    credit_ = std::clamp(credit_ + earned - time_for_each_work_ * (ended - began), -kBurst, kBurst);
+    credit_ = std::clamp(credit_ + earned - (ended - began) * 100 / busy_percent_, -kBurst, kBurst);
     return credit_ < 0ns ? std::max(ended, began + period_) : ended;
   }
 
@@ -33,7 +34,7 @@ class Pacer {
   static constexpr Duration kBurst = 2ms;
 
   const Duration period_;
-  const int time_for_each_work_;
+  const int busy_percent_;
   Duration credit_ = kBurst;
   Time last_ended_{};
 };

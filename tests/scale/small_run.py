@@ -6,8 +6,10 @@ It judges answers and the recorded history, and no latency. Other arguments go t
 
 import argparse
 import json
+import shlex
 import sys
 import tempfile
+import time
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
@@ -23,12 +25,23 @@ LOAD = (
 )
 
 
+def slowing(binary: str, factor: int) -> str:
+    """What to put before a command."""
+    if factor == 1:
+        return ""
+    library = Path(binary).with_name("slow_clock.so").resolve(strict=True)
+    return shlex.join(
+        ["env", f"LD_PRELOAD={library}", f"SLOW_CLOCK={factor} {time.monotonic_ns()} {time.time_ns()}"]
+    )
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
     parser.add_argument("scenario")
     parser.add_argument("--binary", required=True)
     parser.add_argument("--machines", default=SMALL_CLUSTER, help="their counts and roles (%(default)s)")
     parser.add_argument("--report", type=Path)
+    parser.add_argument("--slow", type=int, default=1, help="slows all clocks by this factor")
     arguments, others = parser.parse_known_args()
     groups = (group.split("*") for group in arguments.machines.split(","))
     machines = [roles for count, roles in groups for _ in range(int(count))]
@@ -46,7 +59,8 @@ def main() -> int:
         sandbox.run(arguments.binary, "secret", secret)
         words = [arguments.scenario, "--binary", arguments.binary, "--dir", name, *LOAD.split()]
         words += ["--secret-file", str(secret), "--report", str(report), *others]
-        if not launch(hosts, "nsenter --net=/run/netns/{host} sh -c", words):
+        start = f"nsenter --net=/run/netns/{{host}} {slowing(arguments.binary, arguments.slow)} sh -c"
+        if not launch(hosts, start, words):
             return 1
         result = json.loads(report.read_text())
     assert arguments.scenario == "calm" or (result["history"] and result["events"])
