@@ -121,7 +121,8 @@ void Answerer::keep_live(const wire::Fetch& fetch) {
   if (stored_.empty() || stored_.size() > kMaxKeptRecords) return;
   LiveRecords& live = context_.live;
   if (!fetch.backward && stored_.size() > 1) live.on_replay(postings_[0].location);
-  if (live.is_old(postings_[0].location)) live.touch(fetch.tag);
+  // A flood of replays that are never repeated would only push out what is in use.
+  if (!live.is_old(postings_[0].location) || !live.touch(fetch.tag)) return;
   for (const size_t i : from_log_) {
     if (live.is_old(postings_[i].location)) live.keep(fetch.tag, postings_[i].location, stored_[i]);
   }

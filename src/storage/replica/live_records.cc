@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <utility>
 
 namespace metalog::storage {
 namespace {
@@ -30,6 +31,10 @@ LiveRecords::LiveRecords(Log& log, size_t recent_bytes, size_t memory_bytes)
       touched_at_(owner_mask_ + 1) {}
 
 bool LiveRecords::is_live(uint32_t owner) const { return ticks_since(touched_at_[owner]) <= kLiveTicks; }
+
+bool LiveRecords::touch(const TagKey& tag) {
+  return ticks_since(std::exchange(touched_at_[owner_of(tag)], tick_)) <= kLiveTicks;
+}
 
 void LiveRecords::on_settled(const TagKey& tag, Location location, bool read_here) {
   if (!enabled_) return;

@@ -27,8 +27,8 @@ class LiveRecords {
   Bytes find(Location location) { return ring_.find(location.position, tick_); }
   // Takes an old record that had to come from the log.
   void keep(const TagKey& tag, Location location, Bytes entry);
-  // Counts the tag as live.
-  void touch(const TagKey& tag) { touched_at_[owner_of(tag)] = tick_; }
+  // Counts the tag as live, and says whether it was already.
+  bool touch(const TagKey& tag);
 
   // Call it before the log's own, which lets go of memory.
   void poll();
