@@ -5,18 +5,33 @@ recorder and checker, by a model that had read only the promises and the user do
 system, and none of `metalog check`.
 
 ## The run
-`tests/outside/run.py` starts a `metalog up` cluster. 18 tellers move money between accounts, through every engine: by
-the Python SDK with retries, by the SDK with one attempt, and by HTTP. A transfer reads the paying account, and appends
-on condition that it is unchanged, with the receiving account as a further tag. Some are batches, some are sent as twins
-through two engines at once, and some are sent again later, with the same or other content. `metalog bench` runs beside them.
+[Its page](../tests/outside/README.md) says how to run it. Tellers move money between accounts, through every engine: by the
+Python SDK with retries, by the SDK with one attempt, and by HTTP. A transfer reads the paying account, and appends on condition
+that it is unchanged, with the receiving account as a further tag. Some are batches, some are sent as twins, and some are sent
+again later, with the same or other content. Some tellers stay with one engine even while it refuses. 150 dormant accounts get
+a record now and then, so that trims take all of some histories and part of others. `metalog bench` runs beside them.
 
-One auditor follows the whole log. Another reads it again 45 s later and trims behind itself, and reads the rest after a
-last kill of all nodes. Every call is then judged against that log.
+An auditor follows the whole log, reads it again 15 s later, and trims behind itself. One trim in five forgets. After a last
+kill of all nodes it reads the rest, and asks every engine for some hundred histories. Every call is then judged against that log.
 
-The faults come one after another, and the cluster must heal after each: SIGKILL, SIGTERM or SIGSTOP of up to f storage
-nodes, a minority of the sequencers and an engine or relay; an empty disk on f storage nodes and that minority at once; a
+On one machine the faults come one after another, and the cluster must heal after each: SIGKILL, SIGTERM or SIGSTOP of up to f
+storage nodes, a minority of the sequencers and an engine or relay; an empty disk on f storage nodes and that minority at once; a
 kill of all nodes, also with those empty disks; a pause of most sequencers; adding, draining and removing a storage node; and
-replacing a sequencer.
+replacing a sequencer. On several machines, someone else makes the faults.
+
+## Ordering calls across machines
+Promise 3 is about what happened before what, and the machines' wall clocks may differ by tens of milliseconds: the time of
+several appends. Only the last of these ways was built.
+
+| way | why, or why not |
+| --- | --- |
+| wall clocks, with an allowance | Blind to any staleness shorter than the allowance. |
+| only messages between recorders | Assumes nothing, but orders nothing while they are cut off from each other, which is when it matters. |
+| messages, and a bound on drift | Recorders send each other their raw monotonic time every 20 ms. A datagram arrives after it was sent, which bounds the clocks' difference, and the bound loosens by 0.5 ms for each second without one. |
+
+Measured between network namespaces whose clocks were 1,000 s apart, on busy cores: the doubt was 0.3 to 0.7 ms at the median, and
+at most 5.7 ms while tellers ran. Calls of one recorder share a clock, whichever engines they use. If the bounds contradict each
+other, the judge refuses the run.
 
 ## The promises, and how each was tested
 | promise | test |
@@ -24,21 +39,26 @@ replacing a sequencer.
 | 1. An acknowledged append is kept | Its number has its content in the log. Both readings agree, on the benchmark's records too. |
 | 2. One order, and nothing new below | Every record that any call got matches the log, `time` included. A record lies above all that was known before its call began. |
 | 3. Reads are fresh | A snapshot, a `latest` or a search by ID reaches all that any client knew before it began, also for "nothing there". |
-| 4. One record for an ID | IDs are unique in the log, at most one caller is told that it made the record, and a retry gets no conflict. |
-| 5. No answer without a quorum | No new append and no strong read both begins and succeeds while most sequencers are stopped. |
+| 4. One record for an ID | An ID comes again only after its record is trimmed, at most one caller is told that it made the record, and a retry gets no conflict. |
+| 5. No answer without a quorum | No new append and no strong read both begins and succeeds while its engine is cut off, or most sequencers are stopped. What it serves of the prefix is exact. |
 | dense numbers, rising `time` | Both readings. |
-| conditions | Each record's `if_last` is its tag's previous record. A conflict's `last` was true during the call. No account is overdrawn. |
-| request IDs | `duplicate` and `id_reused` name the first record, and fit its content. |
-| truthful outcomes | Each record has a call that wasn't answered `not_applied`. |
+| conditions | Each record's `if_last` is its tag's previous record, trimmed or not. A conflict's `last` was true during the call. No account is overdrawn. |
+| request IDs | `duplicate` and `id_reused` name the first record, and fit its data and its set of further tags. An ID isn't found under a further tag. |
+| truthful outcomes | Each record has a call that wasn't answered `not_applied`, but for the documented cases of a trim. Timeouts of 2 ms leave appends in doubt. |
 | atomic batches | They are numbered in a row, and no strong snapshot ends inside one. |
-| several tags, exact reads | Each page, forward, backward, blocking or of the whole log, has exactly its range's records, with the right `next` and `more`. |
-| trim | `trimmed` needs a trim and a lost record. No strong read gives a trimmed record or a shortened history, and `if_last=0` still conflicts. |
-| it heals by itself | `metalog status --check` passes after each fault, with no help but restarting the processes. |
-| `forget`, `beyond_tail`, size limits, unknown parameters, tokens, TLS, restoring a backup | Once each by hand, without faults. |
+| several tags, exact reads | Each page, forward, backward, blocking, with `upto` or of the whole log, has exactly its range's records, with the right `next` and `more`. A record has up to 32 tags and 300 kB. |
+| `beyond_tail` | Only for a position past the tail, and it names a fresh tail. |
+| blocking reads | At most 1 in 100 that find nothing ends before its time. The SDK's `follow` outlasts every fault. |
+| trim | `trimmed` needs a trim and a lost record that the read needs. No strong read gives a trimmed record, no read gives a shortened history, and `if_last=0` still conflicts. |
+| forget | A tag whose records were all below the point is new for strong reads and conflicts, and no other tag is. If its next record raced the forget, all readers agree on which came first. |
+| tokens and limits | A forged token, one without the right, and a 33rd tag get their errors as `not_applied`, and leave no record. |
+| TLS, HTTPS, relays, engines from a seed | The same checks, on a cluster that has them. |
+| it heals by itself | `metalog status --check` passes after each fault, with no help but restarting the processes. At the end every engine answers, by the SDK and by HTTP. |
+| unknown parameters, restoring a backup | Once each by hand, without faults. |
 | a workflow's steps take effect once | `make demo`, and the first workflow of the manual: run in Python, and replayed in TypeScript. |
 
-After each clean run, `plant.py` spoils that run's evidence in 15 ways, one at a time. The run fails unless each is reported
-under the right name.
+`test_check.py` plants each kind of breach in a short lawful history. After each run, `plant.py` also spoils that run's own
+answers in 12 ways, and the run fails unless each is reported under the right name.
 
 ## Results
 Measured on one 32-core VM that was busy with other work. A seed draws the faults, but timing differs from run to run.
@@ -49,6 +69,9 @@ Measured on one 32-core VM that was busy with other work. A seed draws the fault
 | A | none | `--storage 4 --engines 3`, with the benchmark at 20,000 steps/s |
 | B | `--f 2 --sequencers 5 --storage 6` | `--engines 3 --rate 5000` |
 | C | `--relays 2` | `--engines 3 --rate 5000 --storage-loops 2 --engine-loops 2 --set cluster.local_transport=unix` |
+
+### The first version
+It ran on one machine, kept records for 45 s, never forgot, and planted 15 breaches in each run's evidence.
 
 | commit | run | seed | shape | seconds | faults | calls judged | records | result |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -75,13 +98,44 @@ Measured on one 32-core VM that was busy with other work. A seed draws the fault
 | 57eef80 | outside | 9502 | B | 170 | 43 | 119,444 | 805,157 | no breach |
 | 57eef80 | outside | 9503 | C | 170 | 42 | 125,921 | 796,174 | no breach |
 
-These are all the runs that were made, and 57eef80 is the code as it was frozen for the release. Every planted breach was
+These are all the runs that were made with it, and 57eef80 is the code as it was frozen for the release. Every planted breach was
 reported. The benchmark had no wrong answer and no error, but shed 8 to 16% of its arrivals, since the faults include whole
 outages. From baf5545 on, `outside` also looks for nodes that ended by themselves before each restart, and found none.
 
 **These runs missed a real bug.** Every commit above but the last had the one that 57eef80 fixes, which the simulator found: an
-engine that had missed a `trim --forget` could serve half a history. `tests/outside` never forgets, so its clean runs
+engine that had missed a `trim --forget` could serve half a history. `tests/outside` never forgot, so its clean runs
 on 57eef80 say nothing about that fix.
+
+### The present version
+Shape D is ten network namespaces with TLS and tokens: 3 sequencers, 3 relays, 4 storage nodes, 4 engines, and 3 recorders that
+each have an engine from a seed. Its faults were partitions (two-way, one-way and partial, with a recorder on the small side), lost
+packets, pauses, kills of some or all nodes, and an empty disk on a sequencer and a storage node. Each run had six shared cores,
+and the benchmark ran at 3,000 to 10,000 steps/s.
+
+| commit | seed | shape | seconds | faults | calls judged | records | result |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 0760218 | 9601 | A | 40 | 11 | 57,527 | 128,227 | no breach |
+| 0760218 | 9701 | D | 280 | 23 | 436,312 | 895,223 | no breach, but HTTPS hung: see below |
+| c98b11f | 9611 | A | 120 | 32 | 160,970 | 575,913 | **failed**: one wait ended early, see below |
+| 0289312 | 9704 | D | 280 | 23 | 417,949 | 904,886 | no breach |
+| 0289312 | 9621 | A | 150 | 41 | 259,009 | 1,444,323 | no breach |
+| 19aeb54 | 9622 | B | 150 | 39 | 169,042 | 723,219 | no breach |
+| 19aeb54 | 9623 | C | 150 | 36 | 180,627 | 738,124 | no breach |
+
+**A bug in the release.** Over HTTPS, an answer of more than 16 KiB sent its headers and never its body. 2781704 fixes it. Run 9701
+passed all the same, since a timeout is a lawful answer and the audit fell back on the SDK: the bug showed only as an audit that
+took minutes. Now each engine must answer a long page both ways, and code with the bug fails.
+
+**A rule that was loosened.** At first every blocking read that found nothing had to last 90% of its wait. In run 9611, one of
+1,727 ended after 32 ms of 40, with a correct page. The manual says that a loop reads its clock before its sockets, so an engine
+that loses its core in between would do just that. This cause is inferred, not traced. No promise depends on a timer, so the rule
+is now about the share of such reads, and their count is printed: 3 of 11,417 in the four later runs.
+
+**The old bug in forget is still out of reach.** Two runs of shape D (seeds 9702 and 9703) used the parent of 57eef80, and cut
+an engine off from the sequencers six times while storage went on forgetting. They judged 700,000 calls, and found the HTTPS bug
+but not that one. Neither did 16 scripted sequences of reads. The checker reports such an answer when it is planted, so it is the
+workload or the faults that fall short, and only the simulator vouches for that fix. Run 9702 also reported 10,067 lost records,
+wrongly: its tellers hadn't been stopped before the audit. The judge now refuses such a run.
 
 ## The manual, followed as a new user
 `make demo` worked from a clean clone, on a machine that had the packages and a warm compiler cache. So did the examples of
@@ -91,8 +145,10 @@ the README and of the pages on workflows, both SDKs, the command line, HTTP, con
 - The Python SDK's install without an index failed where `python3` wasn't Debian's own. The page now names that one.
 
 ## Not covered
-- Partitions, power loss, and full, old or damaged disks were judged only by `metalog check`. A kill leaves the page cache
-  intact, so `tests/outside` can't notice a missing sync. It tests promise 5 with pauses alone.
+- Power loss, and full, old or damaged disks were judged only by `metalog check`. A kill leaves the page cache intact, so the
+  runs above can't notice a missing sync.
 - All nodes were on one machine, and the runs took minutes.
-- A trim that overtakes a call, `forget` under faults, and retention. A bank's record has at most two tags and 5 kB.
-- The TypeScript SDK under faults, the Debian packages and systemd, and `pip install` with an index.
+- A lost wake-up of a blocking read looks like a slow one. Records are trimmed after 15 s, so few reads are of old files.
+- A trim that overtakes a call is allowed for, but not provoked. Retention by age or size, and tokens that expire, aren't used.
+- The TypeScript SDK, `AsyncClient` and Unix sockets for clients under faults, the Debian packages and systemd, and `pip install`
+  with an index.
