@@ -6,6 +6,8 @@ namespace {
 constexpr size_t kSamplePostings = 256;
 // A longer page would push many workflows' records out of memory.
 constexpr size_t kMaxKeptRecords = 4096;
+// A page that lacks so many comes from the disk anyway, and looking for the rest would only slow it.
+constexpr size_t kMaxLiveMisses = 1024;
 
 // A record beyond the limit is not sent: the engine must first make room for it.
 bool fits(const Posting& posting, const wire::Fetch& fetch, wire::FetchReply& reply) {
@@ -102,7 +104,8 @@ Lookup Answerer::read_postings(const wire::Fetch& fetch) {
     const Location location = posting.location;
     total_bytes += location.size_bytes;
     // A row of the whole shard begins where its first record does.
-    const bool may_be_live = fetch.tag != kWholeShard && context_.live.is_old(location);
+    const bool may_be_live =
+        fetch.tag != kWholeShard && from_log_.size() < kMaxLiveMisses && context_.live.is_old(location);
     if (!stored_.emplace_back(may_be_live ? context_.live.find(location) : Bytes()).empty()) continue;
     if (!may_load_ && !context_.log.in_memory(location)) return Lookup::kWait;
     context_.log.prefetch(location);
