@@ -24,10 +24,10 @@
 #include <cstdlib>
 
 // The function that this library hides.
-#define REAL(name)                                                                     \
-  ([] {                                                                                \
+#define REAL(name)                                                                         \
+  ([] {                                                                                    \
     static const auto real = reinterpret_cast<decltype(&(name))>(dlsym(RTLD_NEXT, #name)); \
-    return real;                                                                       \
+    return real;                                                                           \
   }())
 
 namespace {
@@ -51,7 +51,9 @@ const Slowing& slowing() {
   return parsed;
 }
 
-int64_t nanoseconds(const timespec& time) { return std::min(time.tv_sec, 4 * kSecond) * kSecond + time.tv_nsec; }
+int64_t nanoseconds(const timespec& time) {
+  return std::min(time.tv_sec, 4 * kSecond) * kSecond + time.tv_nsec;
+}
 timespec to_timespec(int64_t time) { return {time / kSecond, time % kSecond}; }
 
 // Not every call names its clock, but only the wall clock is decades old.
@@ -109,7 +111,9 @@ int nanosleep(const timespec* time, timespec* /*left*/) {
   return REAL(nanosleep)(RealTimeout(time, false).get(), nullptr);
 }
 
-int poll(pollfd* fds, nfds_t count, int timeout_ms) { return REAL(poll)(fds, count, stretched_count(timeout_ms)); }
+int poll(pollfd* fds, nfds_t count, int timeout_ms) {
+  return REAL(poll)(fds, count, stretched_count(timeout_ms));
+}
 
 int ppoll(pollfd* fds, nfds_t count, const timespec* timeout, const sigset_t* mask) {
   return REAL(ppoll)(fds, count, RealTimeout(timeout, false).get(), mask);
@@ -152,9 +156,11 @@ long syscall(long number, ...) {
   va_start(list, number);
   for (void*& word : words) word = va_arg(list, void*);
   va_end(list);
-  const bool waits = number == SYS_futex && (reinterpret_cast<intptr_t>(words[1]) & FUTEX_CMD_MASK & INT_MAX) == FUTEX_WAIT_BITSET;
+  const bool waits = number == SYS_futex &&
+                     (reinterpret_cast<intptr_t>(words[1]) & FUTEX_CMD_MASK & INT_MAX) == FUTEX_WAIT_BITSET;
   const RealTimeout deadline(waits ? static_cast<const timespec*>(words[3]) : nullptr, true);
-  return REAL(syscall)(number, words[0], words[1], words[2], waits ? deadline.get() : words[3], words[4], words[5]);
+  return REAL(syscall)(number, words[0], words[1], words[2], waits ? deadline.get() : words[3], words[4],
+                       words[5]);
 }
 
 }  // extern "C"

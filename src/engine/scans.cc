@@ -1,6 +1,7 @@
 #include "engine/scans.h"
 
 #include <algorithm>
+#include <numeric>
 
 namespace metalog::engine {
 namespace {
@@ -83,11 +84,18 @@ void Scans::open_window(Scan& scan) {
   // A shard's records come in streaks, so a page that was made smaller keeps the shares of a full one.
   const size_t shared_bytes = large ? room_bytes + (wire::kPageBytes - scan.page_bytes) : kSmallPageBytes;
   const size_t share = 2 * shared_bytes / std::max<size_t>(scan.unanswered, 2);
-  scan.part_bytes = static_cast<uint32_t>(std::max(share, kMinPartBytes));
+  given_bytes_.resize(newest_.size());
+  const size_t all_given_bytes = std::reduce(given_bytes_.begin(), given_bytes_.end(), size_t{1});
   for (size_t shard = 0; shard < newest_.size(); ++shard) {
-    if (!may_have_some(newest_[shard])) continue;
+    if (!may_have_some(newest_[shard])) {
+      given_bytes_[shard] = 0;
+      continue;
+    }
     Part& part = parts_.acquire();
-    part = {part.token, &scan, static_cast<ShardId>(shard)};
+    // A shard that lately had more than its share probably has again.
+    const size_t usual = shared_bytes * given_bytes_[shard] / all_given_bytes;
+    part = {part.token, &scan, static_cast<ShardId>(shard),
+            static_cast<uint32_t>(std::max({share, usual * 3 / 2, kMinPartBytes}))};
     scan.parts.push_back(part.token);
     fetch(part);
   }
@@ -101,7 +109,7 @@ void Scans::fetch(Part& part) {
                       .upto = scan.window_high,
                       .min_through = std::min(scan.window_high, newest_[part.shard]),
                       .limit = static_cast<uint32_t>(scan.space->places.size()),
-                      .limit_bytes = scan.part_bytes,
+                      .limit_bytes = part.limit_bytes,
                       .backward = scan.query.backward};
   parts_.set_timer(part, context_.router.fetch(request, part.token, part.tries));
 }
@@ -136,6 +144,7 @@ void Scans::on_reply(const wire::FetchReply& reply) {
     if (Router::may_hurry(part->tries)) fetch(*part);
     return;
   }
+  given_bytes_[part->shard] = reply.items.size();
   parts_.release(*part);
   // With every record here, a shard that hasn't answered has none, and may as well be down.
   if (--scan.unanswered == 0 || scan.missing == 0) close_window(scan);

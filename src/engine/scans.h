@@ -51,9 +51,8 @@ class Scans {
     SeqNum window_low;  // and the shards are asked for this part of it.
     SeqNum window_high;
     size_t page_bytes = 0;  // How full to make the page.
-    uint32_t part_bytes = 0;
-    uint32_t count = 0;  // On the page.
-    size_t missing = 0;  // Of the window's records.
+    uint32_t count = 0;     // On the page.
+    size_t missing = 0;     // Of the window's records.
     size_t unanswered = 0;
     std::vector<Token> parts;
     std::unique_ptr<Workspace> space;
@@ -64,6 +63,7 @@ class Scans {
     Token token = 0;
     Scan* scan = nullptr;
     ShardId shard = 0;
+    uint32_t limit_bytes = 0;
     Tries tries;
   };
 
@@ -88,8 +88,9 @@ class Scans {
   FenceQueue fencing_;
   std::vector<Token> waiting_;
   SeqNum woken_at_;
-  std::vector<Scan*> ahead_;    // Each follows one with a permit, so there are few.
-  std::vector<SeqNum> newest_;  // By shard: none of its records is later.
+  std::vector<Scan*> ahead_;         // Each follows one with a permit, so there are few.
+  std::vector<SeqNum> newest_;       // By shard: none of its records is later.
+  std::vector<size_t> given_bytes_;  // By shard, in its last answer.
   std::vector<std::unique_ptr<Workspace>> spare_;
   size_t item_bytes_ = kKiB;  // As last seen.
 
