@@ -46,9 +46,64 @@ once, in two runs of each:
 | 32 | 2,700 to 2,800 | 10 to 12 / 18 to 24 |
 | 32 while it is writing, otherwise 128 (chosen) | 3,200 to 3,600 | 6.8 to 8.1 / 12 to 15 |
 
-## Open: refused cold fetches starve
-Found at the end, at e980c7d. In `bench --functions 4000 --seconds 30` on one loop for each node, the slowest read took
-12.8 s and 17.4 s in two runs, against 0.8 s at the baseline on a busier machine. One node made 267,000 disk reads in the
-second. The likely cause is the choice above: a cold fetch that finds the disk congested is refused, and its retry
-competes with new ones. That is reasoned from the counters, not traced. Serving cold fetches oldest first, with the
-"queued" answer, is the next thing to try.
+## Refused cold fetches starved
+In `bench --functions 4000 --seconds 30` on one loop for each node, the slowest read took 13 to 17 s. The guess was that a
+refused fetch loses its place. That was right, but the refusals that mattered weren't those of congested followers. From a
+trace of every decision in one run:
+
+- **The primary's queue refused whatever had waited 1 s,** and the repeat went to the back. That befell 16,855 of 38,616
+  queued fetches. So service was a lottery: one tag was queued 20 times, and expired 16 times.
+- **A client gives an attempt 1, 2 and then 4 s,** and goes on to another engine, where the read is a new request.
+
+| option | verdict |
+| --- | --- |
+| a "queued" answer | It changes the wire, and does nothing for a client that changes engines. Not built. |
+| no expiry, with a queue for each shard | Shards are polled in order, so the first would get the cache's free room. Not built. |
+| one line for each loop, in which a place belongs to the question and not to the request | chosen |
+
+`ColdFlood.IsServedOldestFirstThoughClientsRetryElsewhere` has 1,500 reads. Before, one was passed by at least 1,149 later ones.
+The test allows 256. But on the real job the line alone (`storage.live=0`) only took the slowest read from 17.3 to 7.9 s, in one
+run each: 2,400 functions stood in it. The disk was the limit.
+
+The line holds 8,192 places. A fetch that finds it full is refused and has no place, since a longer line would serve only
+clients that have given up.
+
+## Why ordinary steps went to the disk
+40,000 shipments are live, so 256 MiB of log hold each one's last 20 records. Lengths have a long tail, and a long shipment takes
+more steps, so the average replay wants 14.6 older records, each in a block of its own. That is 0.73 disk reads a step
+(computed), or 730,000 a second at the target rate, on a disk that does 55,000. Yet all those records together are only 170 MB.
+
+| option | disk reads a step | |
+| --- | --- | --- |
+| cache blocks, as before | 0.73 wanted | computed; 0.3 measured, as waiting functions ask for no more |
+| give followers' memory to the primaries' shards | 0.3 | computed |
+| cache single records once they have been read | 0.1 to 0.3 | computed |
+| copy live tags' records into a ring as they leave memory (chosen) | 0.003 to 0.018 | measured |
+
+Measured on a quiet 32-core VM, three runs of each in turn. Latencies are in ms.
+
+| | 9fa5230, before | after |
+| --- | --- | --- |
+| `up --shards 16 --engines 4`, `bench --functions 4000 --seconds 20`; after is 35a2bc5: steps/s | 215,000 to 227,000 | 354,000 to 365,000 |
+| read p99; p99.9; slowest | 10 to 13; 352 to 461; 8,000 to 11,700 | 6.2 to 6.7; 11 to 14; 35 to 58 |
+| append p99 | 20 to 24 | 13 to 14 |
+| 8 engines, 9 loops, 16,000 functions, 600,000 steps/s offered for 30 s, a busy host; after is 97cc939: steps/s | 479,000 to 501,000 | 554,000 to 600,000 |
+| reads of the log from disk | 1.7M to 1.8M | 61,000 to 122,000 |
+| read p99; p99.9; slowest | 9.4 to 10.5; 1,100 to 1,240; 16,600 to 17,700 | 8.9 to 14; 24 to 27; 79 to 178 |
+| append p99 | 67 to 70 | 25 to 124 |
+
+Neither shape is within the latency limits yet. The two worst append figures come from the last window, in which trims began, of
+runs whose CPUs waited 42 and 96 s for the host. Which of the two caused them wasn't found.
+
+What went wrong on the way:
+- **The remaining disk reads were blamed on the ring,** and its ageing was changed from laps to the log's growth. That gained
+  little. Counters then showed that four in five were at followers, which get the hedged fetches and have no ring.
+- **Records read from the disk were kept empty,** since parsing had used up their bytes. A story found it.
+- **Looking in the ring slowed a cold replay of 100,000 records by a quarter.** A page now stops looking after 1,024 misses.
+- **Every cold replay was kept,** which filled the ring with tags that nobody used again. Now the tag must be live.
+
+The profile also showed 7% of a storage node's CPU in zeroing pages: the writer asked for fresh memory for each segment,
+one turn before the oldest segment's came free.
+
+A new primary's ring is empty, so after a failover each long workflow goes to the disk once. Rings on followers would cure
+that, for three times the memory and copying. They weren't tried.

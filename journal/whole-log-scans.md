@@ -31,3 +31,18 @@ The target of 2M records/s was not met in these runs.
 Later, with the same reading ahead and a load of 48, warm scans ran at 2.3 to 3.1M records/s. The engine then took 0.27 µs a
 record and the three storage loops together about 0.33, and copying was the largest part of the profile. From disk it stays
 near 1.1M.
+
+## From disk
+No stage was busy for more than two thirds of a cold scan, so the guess that copying was the limit was dropped. Two waits
+were found. Measured on 12 cores of the same VM at a load of 15 to 35, in turn with the commit before:
+
+| cause | cure | records/s before | after |
+| --- | --- | --- | --- |
+| each of the two pages in flight waited for the disk | a replica loads the window after the next (35a2bc5) | 1.3 to 1.6M | 1.7 to 2.4M |
+| with 20 tags on 16 shards, some shard nearly always had more than twice an even share, so a page took 3.3 windows | a shard's share follows its last answer (db72dad) | 1.1 to 1.4M | 1.6 to 2.7M |
+
+The first cure alone gained nothing on the second row's data. The low figures are each boot's first scan, which runs while the
+nodes load their newest segments.
+
+On a quiet VM, scanning what the main job had written went from 1.7M to between 2.2 and 2.4M with the first cure. Two of the three scans
+before it ran at only 0.17M. That wasn't traced, and hasn't been seen since.
