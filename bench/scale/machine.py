@@ -19,6 +19,7 @@ from pathlib import Path
 OWN_SHARD = 0  # With --own-shard, it has three storage processes to itself.
 _OWN_SHARD_PORT = 7390
 _FIREWALL_TABLE = "inet metalog_scale"
+SLOWED_BY = int(os.environ.get("SLOW_CLOCK", "1").split()[0])  # See slow_clock.cc.
 
 
 @dataclass

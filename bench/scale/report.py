@@ -1,13 +1,12 @@
 """Turns what the machines of a run measured into one report."""
 
 import json
-import os
 import statistics
 from collections import defaultdict
 from pathlib import Path
 from typing import Any
 
-from machine import Machine
+from machine import SLOWED_BY, Machine
 
 Json = dict[str, Any]
 
@@ -52,7 +51,7 @@ def make_report(machine: Machine, gathered: Path) -> Json:
             key: value for key, value in vars(machine.arguments).items() if not isinstance(value, Path)
         },
         "tls": machine.arguments.secret_file is not None,
-        "slowed_by": int(os.environ.get("SLOW_CLOCK", "1").split()[0]),
+        "slowed_by": SLOWED_BY,
         "cores": sum(part["cores"] for part in parts),
         "round_trip_ms": round(1000 * statistics.median(part["round_trip_s"] for part in parts), 2),
         "loaded_round_trip_ms": _round_trips_under_load([part["machine"] for part in parts]),

@@ -19,13 +19,13 @@ import time
 from pathlib import Path
 
 from echo import answer_echoes, round_trips_ms
-from machine import Machine, wait_until, whole_machine_counters
+from machine import SLOWED_BY, Machine, wait_until, whole_machine_counters
 from meeting import Clock, Meeting
 from report import Json, describe, make_report
 from scenarios import SCENARIOS, Run
 
 _MEETING_PORT = 7299
-_LEAD_TIME_S = 3  # For the generators to connect.
+_LEAD_TIME_S = max(3 / SLOWED_BY, 0.5)  # For the generators to connect.
 
 
 def parse_arguments() -> argparse.Namespace:

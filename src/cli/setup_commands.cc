@@ -38,6 +38,7 @@ void warn_of_shared_domains(const Config& config) {
 void tune_for_relays(Config& config) {
   config.pace = {.period = 500us, .busy_percent = 2};
   config.relay_pace = 2ms;
+  config.engine.hinted_records_per_read = 16;  // Through a relay, a fetch takes no longer than the fence.
   config.sequencer.cut_interval = 1ms;
   config.sequencer.cuts_in_flight = 8;
 }
