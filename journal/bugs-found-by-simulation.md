@@ -29,7 +29,7 @@ Seven of the ten involve a trim or what follows one, or a link on a replica that
 ## False alarms
 - The checker first held request IDs to a trim at once, and allowed one record for each call. Of the first
   1,000 seeds, 25 failed on that. Exactly-once holds only while the record is kept, and the promises now list
-  what may happen around a trim.
+  what may happen around a trim. For refused calls that was no false alarm, and [it is fixed](strays-and-trims.md).
 - The final audit wanted the metalog to name each sequencer's present boot. A late reply can make the leader
   admit a dead boot again, which does no harm. It now asks whether the sequencer votes.
 - Four stories were wrong, and were corrected: two took a retryable refusal for a failure, one measured disk
@@ -97,6 +97,8 @@ All figures are simulated. A seed takes about 30 ms of CPU.
 | 310cc18 | beyond f | 5000000 | 20,000 | 0 |
 | 57eef80 | within f | 6000000 | 300,000 | 0 |
 | 57eef80 | beyond f | 6000000 | 20,000 | 0 |
+| e457865 | within f | 7000000 | 55,000 | 0 |
+| e457865 | beyond f | 7000000 | 3,000 | 0 |
 
 The ten at cf75dc4 were one mistake in the settle check. The million at 310cc18 had 23M faults, 334M answers under
 them and 725 simulated hours. It has not been repeated since the fixes below, and a bug as rare as the one that it found

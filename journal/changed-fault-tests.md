@@ -54,12 +54,16 @@ It now keeps the entries that leaders send their followers. When a snapshot is p
 from the snapshot's hash, and applies the entries on that chain, which are thereby committed. The demand is the same, and
 the cuts among those entries are now checked too. The story is `AnAdmissionCountsThoughItIsPublishedOnlyInsideASnapshot`.
 
+## A count of epochs
+`AnEmptySequencerLearnsEveryEpochFromASnapshot` wanted four rows in a shard's table of epochs. An epoch that ordered nothing
+no longer has a row. It now wants four epochs and three rows, and compares the end of every epoch, with a row or without.
+
 ## A fault budget that went beyond f
 In seed 5699685 (at 310cc18), a read failed on one of the two replicas that held an ordered entry. No sequencer led, so
 it sent no report of the damage, and the budget took its last one for a recovery. The other copy was then wiped, at
 f = 1. A loop now counts as failed until it has reported afresh. This change has no story.
 
-Four of these changes (all but the one for seed 5996731) were made by the model that diagnosed them. Another model read the first, the watcher's, and the
+The changes for the tightening and for seeds 5346573, 5689967 and 5699685 were made by the model that diagnosed them. Another model read the first, the watcher's, and the
 two small changes to when a damaged loop counts as recovered and whose boots the watcher notes. It found each as strict as
 the promise allows. A third read the audit's change (e420520), and found it sound: progress isn't promised beyond f, and
 no check of an answer is relaxed. It is a little generous: a flipped bit counts against all of its loop's shards, and all

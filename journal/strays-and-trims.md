@@ -26,6 +26,8 @@ nothing behind, or after `unknown`, which it then reports whatever the later att
 It costs 8 bytes in each append, and one more round for those in flight at a trim. The checker no longer excuses any
 record of a refused call, nor a hole in the numbering for one.
 
+With the primary's check taken out, the stricter checker fails seed 142, and with the engine's, seed 312 (simulated).
+
 ## What stays open
 | exception | closing it would take |
 | --- | --- |

@@ -152,7 +152,7 @@ const Story kStories[] = {
      "append 16 17 e0 tag=t a,z -> id_reused 1", "append 16 17 e0 tag=t a,z -> unknown"},
     {"RefusalAccountsForASkippedNumber", Promise::kDense,
      "append 20 34 e0 if_last=2 tag=t c,z -> conflict 3\ntrim 32 33 e0 before=6 -> done\n",
-     "append 30 31 e0 tag=v a,x -> ok 5", "append 30 31 e0 tag=v a,x -> ok 4"},
+     "append 30 31 e0 tag=v a,x -> ok 5", "append 30 31 e0 tag=v a,x b,x -> ok 4"},
     {"ForgottenTagIsStillTrimmed", Promise::kTrim, kForget, "read 30 31 e0 tag=t limit=9 -> trimmed 4",
      "read 30 31 e0 tag=t limit=9 -> page 3 3 end"},
     {"ForgottenTagStillConflicts", Promise::kTrim, kForget,
