@@ -2,6 +2,7 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
 
 #include "actor/env.h"
 #include "wire/shard.h"
@@ -12,33 +13,27 @@ class Door {
  public:
   explicit Door(Env& env) : env_(env) {}
 
-  void pass_append(Address from, const wire::ShardAppend& append, const Message& message) {
-    if (role_of(from) != Role::kRelay || role_of(append.primary) != Role::kStorage) return;
-    // Engines come and go. An answer that finds no way back is only a lost message.
-    if (relays_.size() == kMaxEngines) relays_.clear();
-    relays_[append.route.engine] = from;
-    env_.send(append.primary, message);
-    ++passed_;
-    in_use_until_ = env_.now + kIdleAfter;
-  }
-
-  void pass_reply(const Message& message) {
-    wire::Route route;
-    if (Bytes body = message.body; !take(body, route)) return;
-    if (const auto found = relays_.find(route.engine); found != relays_.end())
-      env_.send(found->second, message);
-  }
+  void pass_append(Address from, const wire::ShardAppend& append, const Message& message);
+  void pass_reply(const Message& message);
+  // Call it after all else that a turn sends to relays. Returns when it needs another.
+  Time poll();
 
   // While it is, fetches come to followers as much as to primaries.
   bool in_use() const { return env_.now < in_use_until_; }
   uint64_t passed() const { return passed_; }
 
  private:
-  static constexpr size_t kMaxEngines = 1 << 16;
-  static constexpr Duration kIdleAfter = 10s;
+  // An engine needs a claim only once its cut comes. So while a relay sends steadily, claims wait for the
+  // answers to its next frame, and cost no write of their own.
+  struct Caller {
+    Time last_frame{};
+    Time hold_until{};
+    Buffer replies;
+  };
 
   Env& env_;
-  boost::unordered_flat_map<Address, Address> relays_;  // Through which each engine last came.
+  boost::unordered_flat_map<Address, Address> relay_of_;  // Through which each engine last came.
+  std::map<Address, Caller> callers_;
   Time in_use_until_{};
   uint64_t passed_ = 0;
 };

@@ -61,6 +61,7 @@ class Storage final : public Actor, private Feed::Listener {
     context_.wake_at(index_->poll());
     report();
     context_.wake_at(feed_.poll());
+    context_.wake_at(door_.poll());
     return context_.next_turn;
   }
 
