@@ -20,12 +20,12 @@ Flaw flaw_in_records(const client::Page& page) {
 
 void Function::enlist(size_t number) {
   number_ = number;
-  route_ = generator_.route_for(number_);
+  outlet_ = generator_.outlet_for(number_);
   on_enlisted();
 }
 
 bool Function::start(Time due) {
-  route_ = generator_.route_for(number_);
+  outlet_ = generator_.outlet_for(number_);
   step_ = {.began = due};
   return begin_step(due);
 }

@@ -56,14 +56,14 @@ class Function {
 
   Generator& generator_;
   const Plan& plan_;
-  Route route_;
+  Outlet outlet_;
 
  private:
   template <class T>
   void note_wrong(Flaw flaw, Bytes tag, const client::Reply<T>& reply, const std::string& answer);
 
   size_t number_ = 0;
-  Span step_;
+  Timing step_;
 };
 
 }  // namespace metalog::bench

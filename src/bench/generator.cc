@@ -42,7 +42,7 @@ Generator::Generator(const Plan& plan, Job& job, size_t index, HistoryFile* hist
       plan.settings.connection_per_function ? share_of(plan.settings.functions) : engines / groups;
   for (size_t i = 0; i < count; ++i) {
     const size_t engine = (index + i * groups) % engines;
-    routes_.push_back({engine, &open_channel(engine)});
+    outlets_.push_back({engine, &open_channel(engine)});
   }
 }
 
@@ -56,14 +56,14 @@ Channel& Generator::open_channel(size_t first_engine) {
   return channels_.emplace_back(*context_, plan_.options_from(first_engine), history_);
 }
 
-Route Generator::route_for(size_t function) {
-  return routes_[plan_.settings.connection_per_function ? function % routes_.size()
-                                                        : random_.below(routes_.size())];
+Outlet Generator::outlet_for(size_t function) {
+  return outlets_[plan_.settings.connection_per_function ? function % outlets_.size()
+                                                         : random_.below(outlets_.size())];
 }
 
-Channel& Generator::detour(const Route& route) {
-  Channel*& channel = detours_[route.engine];
-  if (channel == nullptr) channel = &open_channel(route.engine + 1);
+Channel& Generator::detour(const Outlet& outlet) {
+  Channel*& channel = detours_[outlet.engine];
+  if (channel == nullptr) channel = &open_channel(outlet.engine + 1);
   return *channel;
 }
 

@@ -29,7 +29,7 @@ class Job {
 };
 
 // Where a step's operations go.
-struct Route {
+struct Outlet {
   size_t engine = 0;  // Its place in the settings' endpoints.
   Channel* channel = nullptr;
 };
@@ -51,9 +51,9 @@ class Generator {
   uint64_t known_tail() const { return known_tail_; }
   void note_ordered(uint64_t seq) { known_tail_ = std::max(known_tail_, seq); }
 
-  Route route_for(size_t function);
-  // To another engine than the route's, if there is one.
-  Channel& detour(const Route& route);
+  Outlet outlet_for(size_t function);
+  // To another engine than the outlet's, if there is one.
+  Channel& detour(const Outlet& outlet);
   // How long an operation that starts now is retried.
   client::Milliseconds patience(Time now) const;
   void on_idle(Function& function, Time now);
@@ -80,7 +80,7 @@ class Generator {
   std::unique_ptr<boost::asio::io_context> context_;
   client::Alarm alarm_;
   std::deque<Channel> channels_;
-  std::vector<Route> routes_;
+  std::vector<Outlet> outlets_;
   std::vector<Channel*> detours_;  // By engine, made on first use.
 
   std::vector<std::unique_ptr<Function>> functions_;

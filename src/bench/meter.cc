@@ -13,7 +13,7 @@ void raise(uint64_t& worst, uint64_t value) { worst = std::max(worst, value); }
 
 }  // namespace
 
-Latencies& Meter::latencies_of(const Span& span) {
+Latencies& Meter::latencies_of(const Timing& span) {
   Window& window = grown_to(results_.windows, (span.began - plan_.begin) / window_);
   return span.in_focus ? window.focus : window.rest;
 }
@@ -21,7 +21,7 @@ Latencies& Meter::latencies_of(const Span& span) {
 TickCounts& Meter::tick_at(Time time) { return grown_to(results_.timeline, (time - plan_.begin) / kTick); }
 
 // Latency goes by when work began, so that what is still stuck at the end of the run counts too.
-void Meter::note_operation(Work work, const Span& span) {
+void Meter::note_operation(Work work, const Timing& span) {
   if (span.ended < plan_.begin) return;
   const Duration wait = span.ended - span.began;
   TickCounts& tick = tick_at(span.ended);
@@ -33,7 +33,7 @@ void Meter::note_operation(Work work, const Span& span) {
   (work == Work::kRead ? latencies.read : append).add(wait);
 }
 
-void Meter::note_step(const Span& span) {
+void Meter::note_step(const Timing& span) {
   if (is_measured(span.began)) latencies_of(span).step.add(span.ended - span.began);
   if (span.ended >= plan_.begin) ++tick_at(span.ended).steps;
   if (!is_measured(span.ended)) return;

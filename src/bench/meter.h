@@ -8,7 +8,7 @@ namespace metalog::bench {
 
 enum class Work : uint8_t { kAppend, kSpanningAppend, kRead };
 
-struct Span {
+struct Timing {
   Time began;
   Time ended;
   bool in_focus = false;
@@ -18,8 +18,8 @@ class Meter {
  public:
   explicit Meter(const Plan& plan) : plan_(plan), window_(from_seconds(plan.settings.window_seconds)) {}
 
-  void note_operation(Work work, const Span& span);
-  void note_step(const Span& span);
+  void note_operation(Work work, const Timing& span);
+  void note_step(const Timing& span);
   void note_records(size_t count, Time now);
   void note_error(const client::Error& error, Time now);
 
@@ -27,7 +27,7 @@ class Meter {
 
  private:
   bool is_measured(Time time) const { return time >= plan_.begin && time < plan_.end; }
-  Latencies& latencies_of(const Span& span);
+  Latencies& latencies_of(const Timing& span);
   TickCounts& tick_at(Time time);
 
   const Plan& plan_;

@@ -6,7 +6,7 @@ std::optional<Backlog::Request> Backlog::pop() {
   auto queue = queues_.upper_bound(served_);
   for (size_t left = queues_.size(); left > 0; --left, ++queue) {
     if (queue == queues_.end()) queue = queues_.begin();
-    if (clients_.window_is_full(queue->first)) continue;
+    if (clients_.quota_is_full(queue->first)) continue;
     served_ = queue->first;
     Request request = std::move(queue->second.front());
     queue->second.pop_front();

@@ -1,5 +1,5 @@
-// Requests that were admitted but that the Throttle or a Window holds back. Their clients take turns, so
-// one that has few waits for few.
+// Requests that were admitted but that the Throttle or an AppendQuota holds back. Their clients take turns,
+// so one that has few waits for few.
 #pragma once
 
 #include <deque>
@@ -26,7 +26,7 @@ class Backlog {
     queues_[caller.client].push_back({caller, T::kType, encoded(request)});
     ++size_;
   }
-  // Passes over the clients whose Window is full.
+  // Passes over the clients whose AppendQuota is full.
   std::optional<Request> pop();
   void drop_client(Address client);
 

@@ -51,15 +51,15 @@ bool Clients::is_greedy(Address client) const {
   return found != accounts_.end() && env_.now < found->second.greedy_until && has_neighbours(client);
 }
 
-bool Clients::window_is_full(Address client) const {
+bool Clients::quota_is_full(Address client) const {
   if (!has_neighbours(client)) return false;
   const auto found = accounts_.find(client);
-  return found != accounts_.end() && found->second.window.is_full(env_.now);
+  return found != accounts_.end() && found->second.quota.is_full(env_.now);
 }
 
-void Clients::enter_window(Caller& caller) {
-  caller.window_bytes = caller.held_bytes;
-  caller.window_period = accounts_[caller.client].window.enter(env_.now, caller.window_bytes);
+void Clients::enter_quota(Caller& caller) {
+  caller.quota_bytes = caller.held_bytes;
+  caller.quota_period = accounts_[caller.client].quota.enter(env_.now, caller.quota_bytes);
 }
 
 size_t Clients::scan_page_bytes(Address client, size_t record_bytes) const {
@@ -114,7 +114,7 @@ void Clients::refuse(const Caller& caller, const Refusal& refusal) {
 void Clients::release(const Caller& caller) {
   if (caller.held_bytes == 0) return;
   Account& own = accounts_[caller.client];
-  own.window.leave(caller.window_period, caller.window_bytes);
+  own.quota.leave(caller.quota_period, caller.quota_bytes);
   for (Account* account : {&own, &total_}) {
     account->held_bytes -= caller.held_bytes;
     account->large_pages -= caller.large_page ? 1 : 0;

@@ -6,7 +6,7 @@
 
 #include "actor/actor.h"
 #include "actor/env.h"
-#include "engine/window.h"
+#include "engine/append_quota.h"
 #include "wire/client.h"
 
 namespace metalog::engine {
@@ -19,8 +19,8 @@ struct Caller {
   uint32_t held_bytes = 0;
   bool large_page = false;
   uint8_t permit_tries = 0;
-  uint32_t window_period = 0;  // When it entered its client's Window, if it has.
-  uint32_t window_bytes = 0;
+  uint32_t quota_period = 0;  // When it entered its client's AppendQuota, if it has.
+  uint32_t quota_bytes = 0;
 };
 
 struct Refusal {
@@ -54,9 +54,9 @@ class Clients {
   // When to ask for a permit again. It backs off, since one client may have thousands waiting.
   Time next_permit_try(Caller& caller);
 
-  // While others use the engine too, a client's appends go to storage only as its Window allows.
-  bool window_is_full(Address client) const;
-  void enter_window(Caller& caller);
+  // While others use the engine too, a client's appends go to storage only as its AppendQuota allows.
+  bool quota_is_full(Address client) const;
+  void enter_quota(Caller& caller);
 
   // Each of these ends the request.
   template <class T>
@@ -77,7 +77,7 @@ class Clients {
     size_t held_bytes = 0;
     size_t large_pages = 0;
     Time greedy_until;
-    Window window;
+    AppendQuota quota;
   };
 
   bool has_neighbours(Address client) const;

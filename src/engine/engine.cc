@@ -204,7 +204,7 @@ class Engine final : public Actor, Feed::Listener {
   }
 
   void begin_append(Caller caller, const wire::Append& request) {
-    clients_.enter_window(caller);
+    clients_.enter_quota(caller);
     appends_.start(caller, request);
   }
 
@@ -233,7 +233,7 @@ class Engine final : public Actor, Feed::Listener {
   void start(Caller caller, const wire::Append& request) {
     if (const auto fault = fault_in(request)) return clients_.refuse(caller, *fault);
     if (!admit(caller, request.records.size())) return;
-    const bool at_once = may_skip_backlog(caller.client) && !clients_.window_is_full(caller.client);
+    const bool at_once = may_skip_backlog(caller.client) && !clients_.quota_is_full(caller.client);
     at_once ? begin_append(caller, request) : backlog_.push(caller, request);
   }
 

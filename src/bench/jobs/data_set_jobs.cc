@@ -41,7 +41,7 @@ class FillFunction final : public Function {
     const Name id = DataSet::id_of(place.index);
     const Bytes also = tasks_.data.common_tag();
     const client::Append append{.tag = tag_.view(), .id = id.view(), .also = {&also, also.empty() ? 0U : 1U}};
-    call_ = send(*route_.channel, append, due, [this](const AppendReply& reply) { on_appended(reply); });
+    call_ = send(*outlet_.channel, append, due, [this](const AppendReply& reply) { on_appended(reply); });
     return true;
   }
 
@@ -78,7 +78,7 @@ class PagingFunction : public Function {
 
  private:
   void read_page(Time began) {
-    call_ = send(*route_.channel, cursor_.read(), began, [this](const PageReply& reply) { on_page(reply); });
+    call_ = send(*outlet_.channel, cursor_.read(), began, [this](const PageReply& reply) { on_page(reply); });
   }
 
   Flaw check_page(const client::Page& page) {
@@ -95,7 +95,7 @@ class PagingFunction : public Function {
     cursor_.advance(page);
     if (cursor_.done() || page.next <= after) return false;
     read_page(now);
-    route_.channel->session().flush();
+    outlet_.channel->session().flush();
     return true;
   }
 

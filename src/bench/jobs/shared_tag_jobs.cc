@@ -28,7 +28,7 @@ class SharedTagFunction : public Function {
     Pending& pending = add_pending();
     const Name tag = tags_.name(pending.tag);
     pending.known = tags_.newest(pending.tag);
-    pending.call = send(*route_.channel, client::Read::latest(tag.view()), due,
+    pending.call = send(*outlet_.channel, client::Read::latest(tag.view()), due,
                         [this, &pending](const PageReply& reply) { on_latest(pending, reply); });
   }
 
@@ -79,7 +79,7 @@ class SimpleFunction final : public SharedTagFunction {
 
  private:
   bool begin_step(Time due) override {
-    append(*route_.channel, due);
+    append(*outlet_.channel, due);
     for (int reads = random().chance(0.5) ? 2 : 3; reads > 0; --reads) read_latest(due);
     return true;
   }
@@ -97,7 +97,7 @@ class HotTagFunction final : public SharedTagFunction {
  private:
   bool begin_step(Time due) override {
     // An engine would know of an append that went through itself, however far it lagged.
-    if (random().chance(plan_.settings.write_share)) append(generator_.detour(route_), due);
+    if (random().chance(plan_.settings.write_share)) append(generator_.detour(outlet_), due);
     read_latest(due);
     return true;
   }

@@ -61,7 +61,7 @@ class StepFunction final : public Function {
   StepFunction(Generator& generator, StepsJob& job) : Function(generator), job_(job), rules_(job.rules()) {}
 
  private:
-  Hand& hand() { return job_.hand(generator_.index(), route_.engine); }
+  Hand& hand() { return job_.hand(generator_.index(), outlet_.engine); }
 
   bool begin_step(Time due) override {
     shipment_ = hand().take();
@@ -91,7 +91,7 @@ class StepFunction final : public Function {
   }
 
   void read_latest(Time began) {
-    call_ = send(*route_.channel, client::Read::latest(tag_.view()), began, [this](const PageReply& reply) {
+    call_ = send(*outlet_.channel, client::Read::latest(tag_.view()), began, [this](const PageReply& reply) {
       const Time now = clock_now();
       Flaw flaw = receive(call_, reply, now);
       if (reply && flaw == nullptr) flaw = rules_.check_latest(shipment_, tag_.view(), *reply);
@@ -101,7 +101,7 @@ class StepFunction final : public Function {
 
   void read_news(Time began) {
     const client::Read read{.tag = tag_.view(), .after = shipment_.cursor};
-    call_ = send(*route_.channel, read, began, [this](const PageReply& reply) {
+    call_ = send(*outlet_.channel, read, began, [this](const PageReply& reply) {
       const Time now = clock_now();
       Flaw flaw = receive(call_, reply, now);
       if (reply && flaw == nullptr) flaw = rules_.check_range(shipment_, tag_.view(), *reply, shipment_.seen);
@@ -117,7 +117,7 @@ class StepFunction final : public Function {
     depot_ = depots.draw(random());
     depot_newest_ = depots.newest(depot_);
     const Name name = depots.name(depot_);
-    call_ = send(*route_.channel, client::Read::latest(name.view()), began,
+    call_ = send(*outlet_.channel, client::Read::latest(name.view()), began,
                  [this](const PageReply& reply) { on_depot(reply); });
   }
 
@@ -144,7 +144,7 @@ class StepFunction final : public Function {
     previous_seq_ = shipment_.last_seq;
     condition_ =
         random().chance(plan_.settings.conditional_share) ? std::optional(previous_seq_) : std::nullopt;
-    call_ = send_record(*route_.channel, shipment_.written.count, began,
+    call_ = send_record(*outlet_.channel, shipment_.written.count, began,
                         [this](const AppendReply& reply) { on_appended(reply); });
   }
 
@@ -164,7 +164,7 @@ class StepFunction final : public Function {
 
   void resend(Time began) {
     ++totals().resends;
-    send_record(generator_.detour(route_), shipment_.written.count - 1, began,
+    send_record(generator_.detour(outlet_), shipment_.written.count - 1, began,
                 [this](const AppendReply& reply) {
                   const Time now = clock_now();
                   Flaw flaw = reply ? nullptr : receive(reply.error(), now);
@@ -179,7 +179,7 @@ class StepFunction final : public Function {
   void append_stale(Time began) {
     ++totals().stale_conditions;
     const client::Append append{.tag = tag_.view(), .id = "stale", .if_last = previous_seq_};
-    send(generator_.detour(route_), append, began, [this](const AppendReply& reply) {
+    send(generator_.detour(outlet_), append, began, [this](const AppendReply& reply) {
       const Time now = clock_now();
       const bool conflicts = !reply && reply.error().code == client::ErrorCode::kConflict;
       if (conflicts && reply.error().seq == shipment_.last_seq) return release(now);

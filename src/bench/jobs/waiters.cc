@@ -20,7 +20,7 @@ class Waiter final : public Function {
 
  private:
   void on_enlisted() override {
-    home_ = route_;
+    home_ = outlet_;
     wait_on_new_tag();
   }
 
@@ -97,7 +97,7 @@ class Waiter final : public Function {
   }
 
   const WaiterTags& tags_;
-  Route home_;
+  Outlet home_;
   Name tag_;
   Name id_;
   uint64_t events_ = 0;

@@ -10,7 +10,7 @@
 
 namespace metalog::engine {
 
-class Window {
+class AppendQuota {
  public:
   bool is_full(Time now) const {
     const uint32_t age = period_of(now) - period_;
