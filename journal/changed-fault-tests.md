@@ -78,3 +78,30 @@ be cut short.
 
 Another model read this change (496ca51), and found it sound: it only picks the victim, and relaxes no check of an answer. A
 primary that is really missing for less than three looks would now pass unremarked.
+
+## A wait that ended early
+In run 9611 of the outside check, 1 of 1,727 empty blocking reads ended after 32 ms of its 40. The rule was then loosened to
+allow 1% (0289312). The rule had been right. A loop reads its clock before its sockets, so a request can be younger than
+the turn's time, and its wait counted from that time.
+
+A wait, and the deadline on top of it, now count from a fresh reading of the clock. The turn's own time stays as it was, since
+timers must not run ahead of the messages that a pause has held up. Only blocking reads pay for the reading. The three clients and
+the HTTP side round a wait up to whole milliseconds, so they needed no change. The story is
+`AWaitLastsItsTimeThoughTheTurnThatTookItReadTheClockEarly`, which fails without the fix. The rule is for each call again, and asks
+for the whole wait, less 0.05% for the drift of two clocks. It used to ask for 90%.
+
+## The changes between 0.1.0 and 0.2.0
+A model that had made none of them read every change to a test, the simulator and the checkers.
+
+| change | was the new one as strict? | now |
+| --- | --- | --- |
+| The watcher applies the entries behind a snapshot (9fa5230). | Yes, and stricter. It takes only entries whose hashes chain to a published state, so it takes no node's word, and it checks their cuts. | Unchanged. |
+| `AnEmptySequencerLearnsEveryEpochFromASnapshot` counts three rows and four epochs. | Nearly. It compared `end_of` with `end_of`, so a fault in that function would have cancelled out. | It also compares with the table's rows, as it used to. |
+| `ConflictHidesARecordThatIsKept` became `ConflictHidesItsOwnTrimmedRecord`. | The checker is stricter: the old lawful twin is now the breach. But the old breach, with no trim in reach, was no longer planted. | Both are planted. |
+| Half of the seeds repeat no message, and two thirds keep 2 to 4 epochs. | Yes for each seed: nothing is excused, and both add cases. Without repeats an engine claims `not_applied` more often, as it does on TCP. Repeats get half as many seeds. But one bit of the seed chose both repeats and `storage.live`, so two of their four combinations never ran. | They take different bits. |
+| The outside check allows 1% of waits to end early (0289312). | No. | See above. |
+| The outside check spoils a run's answers in 12 ways, and not 15 (e3dc6bb). | No. It had gone from spoiling the evidence to spoiling single calls. That lost the four breaches that are found from a record's side, a condition that didn't hold, and `a trim holds`, and gained two about trims. Also, all ways but one were skipped in silence if the run had no fitting call. | All are back, and an early wait is new: 18 kinds. A skipped one is printed, and fails the run unless it needs an outage, a trim or a forget. |
+| The outside check still let a trim excuse a `conflict` or `id_reused` whose record appeared. | It was unchanged, but the promise had become stronger (02ad39d). | Only the outcome `unknown` excuses that. |
+| `small_run.py` wants no history or events of the scenario `calm`. | Yes. That one has no fault, and no suite runs it. | Unchanged. |
+
+The other changes rename things, share helpers with the same limits, or add tests.

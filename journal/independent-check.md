@@ -58,7 +58,7 @@ other, the judge refuses the run.
 | a workflow's steps take effect once | `make demo`, and the first workflow of the manual: run in Python, and replayed in TypeScript. |
 
 `test_check.py` plants each kind of breach in a short lawful history. After each run, `plant.py` also spoils that run's own
-answers in 12 ways, and the run fails unless each is reported under the right name.
+answers to plant 18 kinds of breach (12 in the runs from 9601 to 9704), and the run fails unless each is reported under the right name.
 
 ## Results
 Measured on one 32-core VM that was busy with other work. A seed draws the faults, but timing differs from run to run.
@@ -126,10 +126,11 @@ and the benchmark ran at 3,000 to 10,000 steps/s.
 passed all the same, since a timeout is a lawful answer and the audit fell back on the SDK: the bug showed only as an audit that
 took minutes. Now each engine must answer a long page both ways, and code with the bug fails.
 
-**A rule that was loosened.** At first every blocking read that found nothing had to last 90% of its wait. In run 9611, one of
+**A rule that was loosened, and restored.** At first every blocking read that found nothing had to last 90% of its wait. In run 9611, one of
 1,727 ended after 32 ms of 40, with a correct page. The manual says that a loop reads its clock before its sockets, so an engine
 that loses its core in between would do just that. This cause is inferred, not traced. No promise depends on a timer, so the rule
-is now about the share of such reads, and their count is printed: 3 of 11,417 in the four later runs.
+became one about the share of such reads: 3 of 11,417 in the four later runs. That was a mistake. The engine
+[has been fixed](changed-fault-tests.md#a-wait-that-ended-early), and every such read must now last its whole wait.
 
 **The old bug in forget is still out of reach.** Two runs of shape D (seeds 9702 and 9703) used the parent of 57eef80, and cut
 an engine off from the sequencers six times while storage went on forgetting. They judged 700,000 calls, and found the HTTPS bug

@@ -24,7 +24,7 @@ endforeach()
 target_compile_features(metalog_client INTERFACE cxx_std_20)
 install(DIRECTORY ../include/metalog DESTINATION include COMPONENT client)
 install(EXPORT targets NAMESPACE metalog:: FILE metalog-targets.cmake DESTINATION ${package_folder} COMPONENT client)
-write_basic_package_version_file(metalog-config-version.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(metalog-config-version.cmake COMPATIBILITY SameMajorVersion)
 install(FILES metalog-config.cmake ${CMAKE_CURRENT_BINARY_DIR}/metalog-config-version.cmake
   DESTINATION ${package_folder} COMPONENT client)
 

@@ -35,6 +35,9 @@ class Env {
   virtual size_t backlog_bytes(Address peer) const = 0;
   // This loop's own folder. Only sequencers and storage nodes have one.
   virtual Disk& disk() = 0;
+  // The clock of `now`, read afresh. A message of this turn may have been sent after `now`, but not after
+  // this.
+  virtual Time read_clock() const { return now; }
   // Unix milliseconds. It may jump either way.
   virtual uint64_t wall_clock_ms() const = 0;
   virtual void log(Severity severity, const std::string& line) = 0;

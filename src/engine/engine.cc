@@ -242,7 +242,7 @@ class Engine final : public Actor, Feed::Listener {
     // The empty prefix needs nothing, so clients use it to see whether the engine is alive.
     if (request.upto == SeqNum() && request.after == SeqNum())
       return env_.send(caller.client, wire::Page{caller.request});
-    caller.deadline += milliseconds(request.wait_ms);
+    caller.deadline += end_of_wait(request, env_) - env_.now;
     if (!admit(caller, 0)) return;
     if (request.tag.empty() || (request.limit == 0 && request.id.empty()))
       return scans_.start(caller, request);

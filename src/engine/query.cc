@@ -4,12 +4,16 @@
 
 namespace metalog::engine {
 
-Query Query::from(const wire::Read& request, Time now) {
+Time end_of_wait(const wire::Read& request, const Env& env) {
+  return request.wait_ms == 0 ? env.now : env.read_clock() + std::chrono::milliseconds(request.wait_ms);
+}
+
+Query Query::from(const wire::Read& request, const Env& env) {
   return {.after = request.after,
           .upto = request.upto,
           .limit = std::min(request.limit, wire::kMaxPageRecords),
           .backward = request.backward,
-          .wait_until = now + std::chrono::milliseconds(request.wait_ms)};
+          .wait_until = end_of_wait(request, env)};
 }
 
 bool Query::needs_fence(const Context& context) const {

@@ -8,7 +8,7 @@
 namespace metalog::engine {
 
 struct Query {
-  static Query from(const wire::Read& request, Time now);
+  static Query from(const wire::Read& request, const Env& env);
 
   // A read within what is ordered already is true without one.
   bool needs_fence(const Context& context) const;
@@ -25,6 +25,9 @@ struct Query {
   Time wait_until;
   SeqNum least;  // The oldest snapshot that will do.
 };
+
+// No sooner than its caller, who began before sending it, would say. Without a wait it is this turn's time.
+Time end_of_wait(const wire::Read& request, const Env& env);
 
 Refusal trimmed(SeqNum before);
 

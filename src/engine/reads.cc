@@ -41,7 +41,7 @@ Reads::Read& Reads::open(const Caller& caller, const Query& query, const TagKey&
 
 void Reads::start(const Caller& caller, const wire::Read& request) {
   ++started_;
-  Query query = Query::from(request, context_.env.now);
+  Query query = Query::from(request, context_.env);
   if (!request.id.empty()) query.limit = 1;
   begin(open(caller, query, tag_key(context_.env.cluster, request.tag), request.id));
 }

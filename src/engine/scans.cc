@@ -20,7 +20,7 @@ Scans::Scans(const Context& context)
 
 void Scans::start(const Caller& caller, const wire::Read& request) {
   ++started_;
-  const Query query = Query::from(request, context_.env.now);
+  const Query query = Query::from(request, context_.env);
   if (claim_page_read_ahead(caller, query)) return;
   Scan& scan = slots_.acquire();
   scan = {.token = scan.token, .caller = caller, .query = query};

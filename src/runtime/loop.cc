@@ -71,6 +71,7 @@ class Loop::Boot final : public Env {
     CHECK(loop_.disk_);
     return *loop_.disk_;
   }
+  Time read_clock() const override { return monotonic_now(); }
   uint64_t wall_clock_ms() const override { return unix_time_ms(); }
   void log(Severity severity, const std::string& line) override { log_line(severity, loop_.name_, line); }
   void reboot(const std::string& reason) override { end(Ending::kReboot, reason); }

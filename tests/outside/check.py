@@ -6,6 +6,7 @@ from collections.abc import Iterator
 
 import metalog
 from calls import NEVER_ANSWERED, OPENING_BALANCE, REFUSALS, Call, gain
+from clocks import DRIFT
 from facts import Evidence, Facts, has_content
 
 Breaches = Iterator[tuple[str, object]]
@@ -22,7 +23,6 @@ class Checker:
     def breaches(self) -> Breaches:
         yield from self.check_log()
         yield from self.check_balances()
-        yield from self.check_waits()
         for record in self.evidence.first.records:
             yield from ((promise, record) for promise in self.check_origin(record))
         for call in self.evidence.calls:
@@ -49,14 +49,6 @@ class Checker:
                 if self.facts.may_be_forgotten(tag, seq):
                     balance = max(balance, OPENING_BALANCE)
 
-    def check_waits(self) -> Breaches:
-        """An engine reads its clock before its sockets, so losing its core in between shortens a wait."""
-        empty = [call for call in self.evidence.calls if call.wait and not call.error and not call.seen]
-        early = [call for call in empty if call.end - call.start < 0.9 * call.wait]
-        self.met.update({"a wait that ran out": len(empty), "a wait that ended early": len(early)})
-        if len(early) > max(1, len(empty) / 100):
-            yield from (("a blocking read waits", call) for call in early)
-
     def check_origin(self, record: metalog.Record) -> Iterator[str]:
         """Some call must have been able to put the record just there."""
         makers = [it for it in self.facts.attempts_at(record) if self.may_have_made(record.seq, *it)]
@@ -81,11 +73,11 @@ class Checker:
     def may_have_made(self, seq: int, call: Call, index: int) -> bool:
         if call.outcome == "unknown" or (not call.error and call.seq + index == seq):
             return True
-        if call.error not in ("", "conflict", "id_reused"):
+        if call.error:
             return False
         # A trim may overtake the call, or take the record that its answer names before a stray attempt lands.
         trims = self.facts.trims
-        return trims.may_reach(seq, call) or (call.seq > 0 and trims.may_come_between(call.seq, seq))
+        return trims.may_reach(seq, call) or trims.may_come_between(call.seq, seq)
 
     def condition_holds(self, call: Call, first: int) -> bool:
         last = self.facts.last(call.tag, first - 1)
@@ -201,6 +193,10 @@ class Checker:
                 yield "atomic batches"
             if call.seen and min(call.seen) < facts.trims.acknowledged(call):
                 yield "a trim holds"
+        if call.wait and not call.seen:
+            self.met["a wait that ran out"] += 1
+            if call.end - call.start < (1 - DRIFT) * call.wait:
+                yield "a blocking read waits"
         if call.kind == "read":
             yield from self.check_page(call)
         elif call.kind != "tail":

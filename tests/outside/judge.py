@@ -82,5 +82,6 @@ def judge(folders: list[Path]) -> bool:
             print(f"Breach of {promise}: {str(what).replace('x' * 50, '')[:1500]}")
     tally("breaches", (promise for promise, _ in breaches))
     found = plant.noticed(checker)
-    print("planted breaches:", len(found), "missed:", [promise for promise in found if not found[promise]])
-    return not breaches and "1: kept" in found and all(found.values())
+    missed, unplanted = ([name for name in found if found[name] is state] for state in (False, None))
+    print("planted breaches:", len(found) - len(unplanted), "missed:", missed, "nothing to spoil:", unplanted)
+    return not breaches and plant.is_convincing(found)

@@ -5,7 +5,9 @@ import copy
 import unittest
 from collections.abc import Iterator
 
+import plant
 from calls import NEVER_ANSWERED, Entry
+from check import Checker
 from clocks import DRIFT, Moment
 from facts import Outage
 from story import A, B, Story
@@ -144,9 +146,8 @@ class FinePrint(Case):
 
     def test_a_blocking_read_waits(self) -> None:
         self.story.read(A, [], after=3, wait=0.1)
-        self.story.read(A, [], after=3, wait=5)
         with self.breach("a blocking read waits") as story:
-            story.read(A, [], after=3, wait=5)
+            story.read(A, [], after=3, wait=0.101)
 
     def test_beyond_tail_names_the_tail(self) -> None:
         self.story.call("read", A, upto=4, error="beyond_tail", seq=3)
@@ -218,6 +219,12 @@ class Trims(Case):
         with self.breach("4: one record") as story:
             story.append(B, id="id2")
 
+    def test_no_trim_excuses_a_refused_append_that_lands(self) -> None:
+        self.story.attempt(A, "id1", "0 other", error="id_reused", seq=1)
+        self.story.trim(2)
+        with self.breach("truthful outcomes") as story:
+            story.store(A, ("id1", [], "0 other"))
+
     def test_a_forgotten_tag_is_new(self) -> None:
         self.story.trim(4, forget=True)
         self.story.read(A, [])
@@ -263,6 +270,24 @@ class Trims(Case):
         self.story.trim(4, forget=True, error="unavailable", outcome="unknown")
         self.story.read(A, [1, 3])
         self.story.read(A, [])
+
+
+class Spoiling(Case):
+    def test_a_run_without_faults_or_trims_has_answers_for_all_the_other_ways(self) -> None:
+        entries: list[Entry] = [("x", [], "0"), ("y", [], "0")]
+        for entry in entries:
+            self.story.store(A, entry)
+        self.story.call("append", A, entries=entries, seq=4)
+        self.story.attempt(A, if_last=0, error="conflict", seq=5)
+        self.story.read(A, [1, 3, 4, 5])
+        self.story.read(A, [], after=5, wait=0.1)
+        self.assertEqual(self.story.breaches(), set())
+        found = plant.noticed(Checker(self.story.evidence))
+        self.assertEqual({promise for promise in found if not found[promise]}, plant.NEED_LUCK)
+        self.assertTrue(plant.is_convincing(found))
+
+    def test_a_run_with_too_little_to_spoil_convinces_nobody(self) -> None:
+        self.assertFalse(plant.is_convincing(plant.noticed(Checker(self.story.evidence))))
 
 
 class TwoMachines(Case):

@@ -50,6 +50,13 @@ TEST_F(Clients, RequestsMayFollowTheHelloInAnyPieces) {
   EXPECT_TRUE(engine_.sees("0: lost", 3));
 }
 
+TEST_F(Clients, TheClockForTheirWaitsGoesOnWithinATurn) {
+  engine_.run([](Env& env) {
+    const Time within = monotonic_now();
+    EXPECT_GE(env.read_clock(), within);
+  });
+}
+
 TEST_F(Clients, ABadStartGetsAnError) {
   EXPECT_EQ(refusal_of(engine_, wire::Hello{.version = 9}), ErrorCode::kInvalid);
   EXPECT_EQ(refusal_of(engine_, wire::Hello{.magic = 9}), ErrorCode::kInvalid);

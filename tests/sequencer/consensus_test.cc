@@ -393,6 +393,8 @@ TEST(Rule9Compaction, AnEmptySequencerLearnsEveryEpochFromASnapshot) {
   newcomer.on_poll = [&] { return metalog.poll(); };
   newcomer.on_receive = [&](Address from, const Message& message) { metalog.receive(from, message); };
   rig.world.run_for(20ms);
+  for (const EpochStart& start : before.epochs)
+    EXPECT_EQ(metalog.state.shard(0).end_of(start.epoch - 1), start.start);
   for (Epoch epoch; epoch < before.epoch; ++epoch)
     EXPECT_EQ(metalog.state.shard(0).end_of(epoch), before.end_of(epoch));
 }

@@ -35,7 +35,7 @@ ClusterOptions draw_cluster(Random& random) {
   options.index.cache_bytes = one_of<size_t>(random, {16, 1024}) * kKiB;
   if (random.chance(0.3)) options.hinted_records_per_read = 0;
   options.engine_memory_bytes = one_of<size_t>(random, {1, 16}) * kMiB;
-  options.live_bytes = options.seed % 2 * 32 * kKiB;
+  options.live_bytes = options.seed / 4 % 2 * 32 * kKiB;
   options.doors_from_relays = options.seed / 2 % 2;
   return options;
 }

@@ -22,6 +22,7 @@ class Host::HostEnv final : public Env {
   }
   Disk& disk() override { return host_.disk_; }
 
+  Time read_clock() const override { return host_.clock(); }
   uint64_t wall_clock_ms() const override {
     constexpr std::chrono::milliseconds kStart{1'700'000'000'000};
     const Duration elapsed = host_.world_.now().time_since_epoch();
@@ -68,8 +69,9 @@ Host::~Host() {
 
 Env& Host::env() {
   CHECK(!envs_.empty());
-  envs_.back()->now = clock();
-  return *envs_.back();
+  Env& env = *envs_.back();
+  env.now = std::max(env.now, clock() - options.stall_after_clock);
+  return env;
 }
 
 Health Host::health() const {

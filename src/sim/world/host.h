@@ -32,6 +32,8 @@ struct HostOptions {
   Duration max_turn_delay = 20us;
   // The CPU for each message that arrives. It puts off the next turn.
   Duration message_cost{};
+  // How long a turn loses its core between reading the clock and reading the sockets.
+  Duration stall_after_clock{};
   Duration reboot_delay = 10ms;
   bool fresh_address = false;  // Draws another at every boot, as engines and client connections do.
 };

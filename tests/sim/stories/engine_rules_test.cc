@@ -21,6 +21,20 @@ class Engines : public Story {
   size_t deafen(const Node& node) { return cluster.drop({.types = {wire::Update::kType}, .to = node.loops}); }
 };
 
+TEST_F(Engines, AWaitLastsItsTimeThoughTheTurnThatTookItReadTheClockEarly) {
+  for (const std::string& read_tag : {tag, std::string()}) {
+    cluster.run_for(30ms);
+    Duration& stall = engine(0).host().options.stall_after_clock;
+    stall = 8ms;
+    const Time began = cluster.world().now();
+    const Pending pending = engine(0).start(Read{.tag = read_tag, .wait = 40ms});
+    cluster.run_for(1ms);
+    stall = {};
+    EXPECT_TRUE(engine(0).await(pending).ok());
+    EXPECT_GE(cluster.world().now() - began, 40ms) << read_tag;
+  }
+}
+
 TEST_F(Engines, AConflictWithARecordThatDiesIsNoConflict) {
   const size_t filter = cluster.drop({.types = kEntries, .from = cluster.primary(0).loops});
   engine(1).start(append_of(tag, "doomed"));
