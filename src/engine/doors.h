@@ -16,7 +16,6 @@ class Doors {
 
   // `relay` is the one in use, or zero.
   void follow(Address relay);
-  bool in_use() const { return rank_.has_value(); }
   // Zero if the shard's primary is to be asked.
   Address open_door(ShardId shard, Time now) const;
 

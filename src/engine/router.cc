@@ -96,9 +96,10 @@ Time Router::fetch(wire::Fetch& request, Token token, Tries& tries, bool hot) {
   if (shard.replicas.empty()) return env_.now + kSilence;
   const Address usual = tries.count == 0 ? usual_replica(request.shard, hot) : Address();
   tries.shard = request.shard;
+  // A door that is slow or shut leaves its fetches to the primary, and to its line for the disk.
+  if (tries.count == 0) tries.detour = !hot && (usual == shard.primary || slow_.contains(usual));
   tries.replica = choose(shard, tries, usual);
-  tries.detour =
-      (tries.count == 0 ? !hot && !doors_.in_use() : tries.detour) && tries.replica != shard.primary;
+  tries.detour = tries.detour && tries.replica != shard.primary;
   tries.sent_at = env_.now;
   if (tries.count == 0) {
     tries.first_sent_at = env_.now;

@@ -4,9 +4,14 @@
 namespace metalog::sim {
 namespace {
 
-class ColdFlood : public Story {
+// The parameter says whether relays use doors.
+class ColdFlood : public Story, public testing::WithParamInterface<bool> {
  protected:
-  ColdFlood() : Story({.shards = 1, .log = {.segment_bytes = kMiB, .recent_bytes = 64 * kKiB}}) {}
+  ColdFlood()
+      : Story({.shards = 1,
+               .relays = GetParam() ? 3U : 0U,
+               .log = {.segment_bytes = kMiB, .recent_bytes = 64 * kKiB},
+               .doors_from_relays = 3}) {}
 
   // As the real client does, it gives each attempt a short while, and then goes to the other engine.
   void replay(size_t number, size_t attempt = 0) {
@@ -22,7 +27,7 @@ class ColdFlood : public Story {
   size_t most_attempts = 0;
 };
 
-TEST_F(ColdFlood, IsServedOldestFirstThoughClientsRetryElsewhere) {
+TEST_P(ColdFlood, IsServedOldestFirstThoughClientsRetryElsewhere) {
   constexpr size_t kTags = 1500;
   for (size_t i = 0; i < kTags; ++i) append(text("old", i), "only", {.data = std::string(4 * kKiB, 'd')});
   append_many(tag, 40, 64 * kKiB);
@@ -47,6 +52,8 @@ TEST_F(ColdFlood, IsServedOldestFirstThoughClientsRetryElsewhere) {
   }
   EXPECT_LE(most_passing, 256);
 }
+
+INSTANTIATE_TEST_SUITE_P(WithAndWithoutDoors, ColdFlood, testing::Bool());
 
 class ColdScan : public Story {
  protected:
