@@ -57,7 +57,8 @@ void Linking::send(Link& link) {
   LinkHeader header = first_;
   header.attempt = attempt(link.record);
   if (shard.primary != Address{}) context_.send(shard.primary, AddLink{link.shard, header, link.bytes});
-  link.sent_in = shard.epoch;
+  // A new primary may get the link before it hears of its epoch, and then drops it.
+  if (std::exchange(link.sent_in, shard.epoch) != shard.epoch) link.sending = Link().sending;
   link.sending.tried(context_.env.now);
   context_.wake_at(link.sending.next());
 }

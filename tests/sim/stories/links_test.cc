@@ -31,6 +31,18 @@ class Links : public Story {
   size_t stall_ = 0;
 };
 
+TEST_F(Links, OneThatReachesANewPrimaryTooEarlyIsSoonSentAgain) {
+  const size_t filter = cluster.drop({.types = {storage::AddLink::kType}});
+  const Pending pending = engine(0).start(append_of(tag, "charge", {.also = {other_tag}}));
+  cluster.run_for(150ms);
+  fail_over(1);
+  cluster.run_for(5ms);
+  network().remove_filter(filter);
+  const Time began = cluster.world().now();
+  EXPECT_TRUE(engine(0).await(pending).ok());
+  EXPECT_LT(cluster.world().now() - began, 50ms);
+}
+
 TEST_F(Links, ALinkOfAnEarlierAttemptDoesNotShareTheRetrysRecord) {
   lose_hints();
   const Pending pending = start_with_open_link("charge");
