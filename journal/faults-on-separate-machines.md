@@ -1,6 +1,9 @@
 # Faults on separate machines
 
-Only a real power loss tests fsync, so the recorded workload also ran on ten 2-core VMs, with TLS and tokens on.
+Only a real power loss tests fsync, so both checks of the promises also ran on separate virtual machines.
+
+## The project's own check, before 0.1.0
+The recorded workload ran on ten 2-core VMs, with TLS and tokens on.
 
 - Seven VMs ran 5 sequencers, 5 storage nodes (16 shards, f = 1) and 7 engines, started by `metalog host`.
 - One ran `metalog record --rate 12000 --keep 300000` against all seven engines, and then `metalog check`.
@@ -27,3 +30,29 @@ No run lost or renumbered a record. Both bugs were in atomic batches, and neithe
    minutes before. The simulator found this one at the same time.
 
 The lesson: the value was not in the machines but in a second workload, written without sight of the code.
+
+## The independent check, on 0.2.0
+[The independent check](independent-check.md) ran once on ten virtual machines, at 9cc6b8b with seed 9904, with TLS and tokens on.
+
+| machines | cores each | each ran |
+| --- | --- | --- |
+| 3 | 2 | a sequencer and a relay |
+| 4 | 2 | a storage node and an engine (12 shards, f = 1) |
+| 3 | 4 | a recorder, and an engine that joined from a seed. They kept their power. |
+
+Three relays are too few for doors. The tellers worked for about 380 s, and `metalog bench` offered 4,000 steps/s for 227 s of them.
+
+| fault | times | on |
+| --- | --- | --- |
+| a machine is destroyed, and replaced by an empty one | 2 | a storage node's and a sequencer's, which were both gone for about 40 s |
+| power loss, which drops unsynced writes | 9 | all seven servers (3, once with slowed disks), all storage, all sequencers, or one machine (4, once while cut off) |
+| a partition | 9 | a minority with a recorder (3), an engine from the sequencers (2), one-way (3), partial (1) |
+| a pause | 3 | a storage machine, a sequencer's, or two sequencers' at once |
+| 5% of packets lost, 2% doubled and 5% reordered | 1 | all servers |
+
+The last power loss, with a kill of the recorders' engines, came just before the audit.
+
+**No breach** in 1,364,242 calls and 1,008,235 records, and all 18 planted breaches were reported. In six outages, 1,564 calls to engines
+without a quorum were refused, and 2,666 were answered lawfully from the ordered prefix. The benchmark's 864,231 steps had no wrong
+answer and no error. The cluster healed with no help but restarts. No process ended by itself, as far as the logs go: those of the
+two destroyed machines were lost with them.

@@ -30,7 +30,8 @@ several appends. Only the last of these ways was built.
 | messages, and a bound on drift | Recorders send each other their raw monotonic time every 20 ms. A datagram arrives after it was sent, which bounds the clocks' difference, and the bound loosens by 0.5 ms for each second without one. |
 
 Measured between network namespaces whose clocks were 1,000 s apart, on busy cores: the doubt was 0.3 to 0.7 ms at the median, and
-at most 5.7 ms while tellers ran. Calls of one recorder share a clock, whichever engines they use. If the bounds contradict each
+at most 5.7 ms while tellers ran. Between virtual machines it was 1.6 to 2.1 ms, and at most 7.2 ms, so a read that is stale
+by less than that can escape. Calls of one recorder share a clock, whichever engines they use. If the bounds contradict each
 other, the judge refuses the run.
 
 ## The promises, and how each was tested
@@ -44,24 +45,25 @@ other, the judge refuses the run.
 | dense numbers, rising `time` | Both readings. |
 | conditions | Each record's `if_last` is its tag's previous record, trimmed or not. A conflict's `last` was true during the call. No account is overdrawn. |
 | request IDs | `duplicate` and `id_reused` name the first record, and fit its data and its set of further tags. An ID isn't found under a further tag. |
-| truthful outcomes | Each record has a call that wasn't answered `not_applied`, but for the documented cases of a trim. Timeouts of 2 ms leave appends in doubt. |
+| truthful outcomes | Each record has a call that wasn't answered `not_applied`, whatever was trimmed. Timeouts of 2 ms leave appends in doubt. |
 | atomic batches | They are numbered in a row, and no strong snapshot ends inside one. |
 | several tags, exact reads | Each page, forward, backward, blocking, with `upto` or of the whole log, has exactly its range's records, with the right `next` and `more`. A record has up to 32 tags and 300 kB. |
 | `beyond_tail` | Only for a position past the tail, and it names a fresh tail. |
-| blocking reads | At most 1 in 100 that find nothing ends before its time. The SDK's `follow` outlasts every fault. |
+| blocking reads | None that finds nothing ends before its time. The SDK's `follow` outlasts every fault. |
 | trim | `trimmed` needs a trim and a lost record that the read needs. No strong read gives a trimmed record, no read gives a shortened history, and `if_last=0` still conflicts. |
 | forget | A tag whose records were all below the point is new for strong reads and conflicts, and no other tag is. If its next record raced the forget, all readers agree on which came first. |
 | tokens and limits | A forged token, one without the right, and a 33rd tag get their errors as `not_applied`, and leave no record. |
-| TLS, HTTPS, relays, engines from a seed | The same checks, on a cluster that has them. |
+| TLS, HTTPS, relays, doors, engines from a seed | The same checks, on a cluster that has them. |
 | it heals by itself | `metalog status --check` passes after each fault, with no help but restarting the processes. At the end every engine answers, by the SDK and by HTTP. |
 | unknown parameters, restoring a backup | Once each by hand, without faults. |
+| the upgrade from 0.1.0, and the limits on sizes | [Once by hand](#the-upgrade-and-the-limits), without faults. |
 | a workflow's steps take effect once | `make demo`, and the first workflow of the manual: run in Python, and replayed in TypeScript. |
 
 `test_check.py` plants each kind of breach in a short lawful history. After each run, `plant.py` also spoils that run's own
 answers to plant 18 kinds of breach (12 in the runs from 9601 to 9704), and the run fails unless each is reported under the right name.
 
 ## Results
-Measured on one 32-core VM that was busy with other work. A seed draws the faults, but timing differs from run to run.
+Measured on one 32-core VM that was busy with other work, but for shape F. A seed draws the faults, but timing differs from run to run.
 `random_faults` is the project's own run, with network namespaces and power loss, on seeds that were new to it.
 
 | shape | flags | for `outside` also |
@@ -69,6 +71,7 @@ Measured on one 32-core VM that was busy with other work. A seed draws the fault
 | A | none | `--storage 4 --engines 3`, with the benchmark at 20,000 steps/s |
 | B | `--f 2 --sequencers 5 --storage 6` | `--engines 3 --rate 5000` |
 | C | `--relays 2` | `--engines 3 --rate 5000 --storage-loops 2 --engine-loops 2 --set cluster.local_transport=unix` |
+| E | `--storage 6 --relays 3 --set engine.doors_from_relays=3` | `--engines 3 --rate 5000` |
 
 ### The first version
 It ran on one machine, kept records for 45 s, never forgot, and planted 15 breaches in each run's evidence.
@@ -106,7 +109,7 @@ outages. From baf5545 on, `outside` also looks for nodes that ended by themselve
 engine that had missed a `trim --forget` could serve half a history. `tests/outside` never forgot, so its clean runs
 on 57eef80 say nothing about that fix.
 
-### The present version
+### The second version
 Shape D is ten network namespaces with TLS and tokens: 3 sequencers, 3 relays, 4 storage nodes, 4 engines, and 3 recorders that
 each have an engine from a seed. Its faults were partitions (two-way, one-way and partial, with a recorder on the small side), lost
 packets, pauses, kills of some or all nodes, and an empty disk on a sequencer and a storage node. Each run had six shared cores,
@@ -138,6 +141,40 @@ but not that one. Neither did 16 scripted sequences of reads. The checker report
 workload or the faults that fall short, and only the simulator vouches for that fix. Run 9702 also reported 10,067 lost records,
 wrongly: its tellers hadn't been stopped before the audit. The judge now refuses such a run.
 
+### The final code, 0.2.0
+These are all the runs on 9cc6b8b. A model that hadn't read the system's source made them, with the second version unchanged, and
+with seeds that were new. Shape F is shape D's cluster on **ten separate virtual machines**, with real losses of unsynced writes:
+[its faults](faults-on-separate-machines.md#the-independent-check-on-020). The other runs shared 20 cores of one machine, up to four at a time.
+
+| run | seed | shape | seconds | faults | calls judged | records | result |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| outside | 9901 | A | 300 | 70 | 291,606 | 5,352,624 | no breach |
+| outside | 9902 | B | 300 | 73 | 298,422 | 1,404,757 | no breach |
+| outside | 9903 | C | 300 | 75 | none | | **aborted**: a port was taken, see below |
+| outside | 9903 | C | 300 | 79 | 519,436 | 1,486,609 | no breach |
+| outside | 9905 | E | 300 | 81 | 297,760 | 1,399,782 | no breach |
+| outside | 9904 | F | 380 | 24 | 1,364,242 | 1,008,235 | no breach |
+| random_faults | 84001 | E | 300 | 138 | 1,564,514 | 386,280 | no breach |
+
+Each `outside` run that was judged reported all 18 planted breaches. Together they had 26,963 blocking reads that found nothing, and
+none ended early. The benchmark had no wrong answer and no error, and shed 5 to 12% of its arrivals. In the second run of 9903 it
+left 15 steps [unchecked](../docs/benchmark.md), and in the others none. In run 9905, `storage_passed_appends_total` showed that
+doors were in use. Run 84001 adds partitions, bad disks and 9 power losses to that shape.
+
+**The aborted run.** Near its end, `metalog up` couldn't restart a killed sequencer: `Address already in use`. Its peers' logs show
+why: that port had begun to answer "this node belongs to another cluster". Local clusters draw their ports at random, and another had
+taken this one in the two seconds that it was free. There was no audit, so that run's calls say nothing either way. The seed ran
+once more, in a network namespace of its own.
+
+### The upgrade and the limits
+Once by hand on one machine, from 0760218 to 9cc6b8b, with a relay, a trim and 7,966 kept records. All was as the changelog and
+the README say.
+- A new engine is refused by old nodes, with both versions in the message.
+- After the upgrade the log reads the same, byte for byte. A retry is still a duplicate, and the trim and `if_last` still hold.
+- The old command line and the old Python SDK append and read.
+- 0.1.0 refuses the upgraded folder, which 0.2.0 then opens again. It opens a copy made before the upgrade.
+- 1 MiB of data, a tag of 255 bytes and an ID of 128 are taken. One byte more is `too_large`, and adds no record.
+
 ## The manual, followed as a new user
 `make demo` worked from a clean clone, on a machine that had the packages and a warm compiler cache. So did the examples of
 the README and of the pages on workflows, both SDKs, the command line, HTTP, configuration and security. Two needed a fix:
@@ -146,9 +183,17 @@ the README and of the pages on workflows, both SDKs, the command line, HTTP, con
 - The Python SDK's install without an index failed where `python3` wasn't Debian's own. The page now names that one.
 
 ## Not covered
-- Power loss, and full, old or damaged disks were judged only by `metalog check`. A kill leaves the page cache intact, so the
-  runs above can't notice a missing sync.
-- All nodes were on one machine, and the runs took minutes.
+This list was compared with [the promises](../docs/promises.md), the changelog and the README of 0.2.0.
+
+- Only run 9904 used separate machines, and only there did `outside` meet a power loss. A kill leaves the page cache intact, so its
+  other runs can't notice a missing sync. Full, old, failing or damaged disks were judged only by `metalog check`.
+- Doors ran on one machine only, with three relays and not the default six. Under partitions and power loss only `metalog check` judged them.
+- The runs took minutes, and no cluster had more than ten machines.
+- No wall clock was set forward or back, although no promise may depend on one and `time` must never decrease.
+- A conflict doesn't use up its ID, but no teller tries that ID again with a corrected condition.
+- Of the changelog's fixes, these aren't tested: the order of reads from disk, a disk read that fails once, rebuilds while most
+  shards are down, the size of the metalog's state, and `close_notify`, whole URLs and trailers in HTTP. A refused append that lands
+  after a trim would be reported, but isn't provoked. Nothing here measures speed, memory or the behaviour under overload.
 - A lost wake-up of a blocking read looks like a slow one. Records are trimmed after 15 s, so few reads are of old files.
 - A trim that overtakes a call is allowed for, but not provoked. Retention by age or size, and tokens that expire, aren't used.
 - The TypeScript SDK, `AsyncClient` and Unix sockets for clients under faults, the Debian packages and systemd, and `pip install`
