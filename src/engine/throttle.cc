@@ -9,7 +9,10 @@ namespace {
 constexpr Duration kTolerableQueue = 15ms;
 constexpr Duration kAdjustInterval = 20ms;
 constexpr Duration kPeriod = 10s;
+// The limit's floor is this for each millisecond of distance. A long way's queues are mostly the network's
+// own, and holding requests back doesn't shorten them.
 constexpr size_t kLeast = 256;
+constexpr Duration kLongestDistance = 16ms;
 
 }  // namespace
 
@@ -20,8 +23,7 @@ void Throttle::observe(Time sent, Time now) {
   // long it is the engine that is busy, and holding requests back would only leave storage idle.
   const Duration own_delay = 2 * (now - last_turn_);
   // A long way has more hops, each with its own pace and its own ordinary queue.
-  const Duration distance = std::min(shortest_, shortest_before_);
-  ++(round_trip - own_delay - 3 * distance > kTolerableQueue ? slow_ : quick_);
+  ++(round_trip - own_delay - 3 * distance() > kTolerableQueue ? slow_ : quick_);
 }
 
 // Only most answers being slow counts. One slow or silent node holds its requests, but the limit then grows
@@ -31,7 +33,8 @@ void Throttle::adjust(Time now, size_t active) {
   if (now < adjust_at_) return;
   adjust_at_ = now + kAdjustInterval;
   if (slow_ > quick_) {
-    limit_ = std::max(std::min(limit_, active) * 7 / 8, kLeast);
+    const size_t floor = kLeast * std::clamp<Duration>(distance(), 1ms, kLongestDistance) / 1ms;
+    limit_ = std::max(std::min(limit_, active) * 7 / 8, floor);
   } else if (active < limit_ / 4) {
     limit_ = std::min(2 * limit_, kOpen);
   } else {

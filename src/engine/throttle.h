@@ -2,6 +2,8 @@
 // would queue in the sockets to the replicas, where it times out, is sent again and looks like a failure.
 #pragma once
 
+#include <algorithm>
+
 #include "base/types.h"
 
 namespace metalog::engine {
@@ -18,6 +20,8 @@ class Throttle {
 
  private:
   static constexpr size_t kOpen = 1 << 20;
+
+  Duration distance() const { return std::min(shortest_, shortest_before_); }
 
   size_t limit_ = kOpen;
   Time adjust_at_;

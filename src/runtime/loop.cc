@@ -172,14 +172,15 @@ class Loop::Boot final : public Env {
   // when the next turn is due.
   Time pause(Time due) {
     const Time ended = monotonic_now();
-    const Time until = std::min(due, note_turn(ended));
+    // Behind a relay, timers wait too. When answers are late there are many, and each would bring a packet.
+    const Address pacemaker = actor_->pacemaker();
+    const Time until = std::min(pacemaker == Address() ? due : kNever, note_turn(ended));
     if (messages_before_pause_)
       yield_.note(space_.messages - *std::exchange(messages_before_pause_, {}), ended);
     if (space_.streaming || until - ended < kShortestPause || !yield_.worth_pausing(ended)) return due;
     messages_before_pause_ = space_.messages;
     ++pauses_;
-    if (const Address pacemaker = actor_->pacemaker(); pacemaker != Address())
-      return keep_step_with(pacemaker, until, due);
+    if (pacemaker != Address()) return keep_step_with(pacemaker, until, due);
     sleep_until(until);
     return due;
   }
@@ -188,14 +189,14 @@ class Loop::Boot final : public Env {
   // just late enough for the clients' next requests, so neither answers nor requests wait out a period here.
   Time keep_step_with(Address pacemaker, Time until, Time due) {
     const Duration period = loop_.options_.pace.period;
-    const std::optional<epoll_event> frame = peers_.await(pacemaker, std::min(due, until + period / 2));
+    const std::optional<epoll_event> frame = peers_.await(pacemaker, until + period / 2);
     if (!frame) return due;
     now = monotonic_now();
     receive({&*frame, 1});
     due = finish_turn();
     const Time ended = monotonic_now();
     note_turn(ended);
-    if (ending_ == Ending::kNone) sleep_until(std::min(due, ended + std::min(kClientsAnswerIn, period / 2)));
+    if (ending_ == Ending::kNone) sleep_until(ended + std::min(kClientsAnswerIn, period / 2));
     return due;
   }
 

@@ -41,7 +41,14 @@ TEST_F(ThrottleTest, DistanceIsNoQueue) {
   EXPECT_GT(throttle.limit(), kDemand);
 }
 
-TEST_F(ThrottleTest, NorAreTheEnginesOwnLongTurns) {
+TEST_F(ThrottleTest, ALongWayKeepsMoreRequestsInFlight) {
+  distance = 5ms;
+  run(9, 100ms);
+  EXPECT_GT(throttle.limit(), 1000);
+  EXPECT_LT(throttle.limit(), 2000);
+}
+
+TEST_F(ThrottleTest, TheEnginesOwnLongTurnsAreNoQueue) {
   run(9, 60ms, 30ms);
   EXPECT_GT(throttle.limit(), kDemand);
 }
