@@ -19,6 +19,10 @@ ROOT = Path(__file__).resolve().parents[2]
 ROLES = ("sequencer", "storage", "engine")
 
 
+def cpu_seconds(url: str) -> float:
+    return watching.metrics([url])["process_cpu_seconds_total"]
+
+
 @dataclass
 class Cluster:
     metalog: Path

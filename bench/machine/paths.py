@@ -15,7 +15,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-from cluster import ROLES, ROOT, Cluster, fresh_cluster
+from cluster import ROLES, ROOT, Cluster, cpu_seconds, fresh_cluster
 
 Up = Callable[[str], AbstractContextManager[Cluster]]
 
@@ -82,6 +82,19 @@ def cli(up: Up) -> Iterator[str]:
             yield f"cli {command.split()[0]}: {statistics.median(times_ms):.2f} ms"
 
 
+def idle(up: Up) -> Iterator[str]:
+    """The share of a core that each role's busiest node takes, in a default cluster without clients."""
+    seconds = 5
+    with up("") as cluster:
+        urls = {role: cluster.urls(role) for role in ROLES}
+        time.sleep(1)
+        before = {url: cpu_seconds(url) for role in ROLES for url in urls[role]}
+        time.sleep(seconds)
+        for role in ROLES:
+            most = max(cpu_seconds(url) - before[url] for url in urls[role])
+            yield f"idle {role}: {100 * most / seconds:.2f}% of a core"
+
+
 def loops(up: Up) -> Iterator[str]:
     # The other role gets loops enough to keep up.
     shapes = {
@@ -96,7 +109,7 @@ def loops(up: Up) -> Iterator[str]:
 
 
 def main() -> None:
-    by_name = {section.__name__: section for section in (jobs, http, cli, loops)}
+    by_name = {section.__name__: section for section in (jobs, http, cli, idle, loops)}
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--only", nargs="+", choices=list(by_name), default=list(by_name))
     parser.add_argument("--metalog", type=Path, default=ROOT / "build/bin/metalog")
