@@ -58,7 +58,8 @@ void Linking::send(Link& link) {
   header.attempt = attempt(link.record);
   if (shard.primary != Address{}) context_.send(shard.primary, AddLink{link.shard, header, link.bytes});
   // A new primary may get the link before it hears of its epoch, and then drops it.
-  if (std::exchange(link.sent_in, shard.epoch) != shard.epoch) link.sending = Link().sending;
+  if (link.sent_in != Epoch() && link.sent_in != shard.epoch) link.sending = Backoff(20ms, 1s);
+  link.sent_in = shard.epoch;
   link.sending.tried(context_.env.now);
   context_.wake_at(link.sending.next());
 }

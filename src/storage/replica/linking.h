@@ -33,7 +33,8 @@ class Linking {
     ShardId shard = 0;
     Epoch sent_in;
     std::optional<Claim> claim;
-    Backoff sending{20ms, 500ms};
+    // Each copy that arrives is another link, so a shard that is only slow must not get more.
+    Backoff sending{200ms, 1s};
   };
 
   void send(Link& link);

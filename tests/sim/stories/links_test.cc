@@ -31,6 +31,16 @@ class Links : public Story {
   size_t stall_ = 0;
 };
 
+TEST_F(Links, OneThatIsSlowOnItsWayIsNotSentAgain) {
+  const size_t filter = cluster.hold({.types = {storage::AddLink::kType}});
+  const Pending pending = engine(0).start(append_of(tag, "charge", {.also = {other_tag}}));
+  cluster.run_for(150ms);
+  network().remove_filter(filter);
+  network().release_held();
+  EXPECT_TRUE(engine(0).await(pending).ok());
+  EXPECT_EQ(cluster.primary(1).host().metric("storage_links_total"), 1);
+}
+
 TEST_F(Links, OneThatReachesANewPrimaryTooEarlyIsSoonSentAgain) {
   const size_t filter = cluster.drop({.types = {storage::AddLink::kType}});
   const Pending pending = engine(0).start(append_of(tag, "charge", {.also = {other_tag}}));
