@@ -141,7 +141,7 @@ but not that one. Neither did 16 scripted sequences of reads. The checker report
 workload or the faults that fall short, and only the simulator vouches for that fix. Run 9702 also reported 10,067 lost records,
 wrongly: its tellers hadn't been stopped before the audit. The judge now refuses such a run.
 
-### The final code, 0.2.0
+### 0.2.0, before its last fixes
 These are all the runs on 9cc6b8b. A model that hadn't read the system's source made them, with the second version unchanged, and
 with seeds that were new. Shape F is shape D's cluster on **ten separate virtual machines**, with real losses of unsynced writes:
 [its faults](faults-on-separate-machines.md#the-independent-check-on-020). The other runs shared 20 cores of one machine, up to four at a time.
@@ -165,6 +165,21 @@ doors were in use. Run 84001 adds partitions, bad disks and 9 power losses to th
 why: that port had begun to answer "this node belongs to another cluster". Local clusters draw their ports at random, and another had
 taken this one in the two seconds that it was free. There was no audit, so that run's calls say nothing either way. The seed ran
 once more, in a network namespace of its own.
+
+### The final code, 0.2.0
+The engine's throttle, its timers and the resending of links changed after that, so `outside` ran again, unchanged and with new seeds.
+These are all its runs on e68b5bd, also by a model that hadn't read the source. Shapes A, B, C and E ran at once on one 32-core machine, each in
+a network namespace of its own. `random_faults` and the checks by hand weren't repeated here.
+
+| seed | shape | seconds | faults | calls judged | records | result |
+| --- | --- | --- | --- | --- | --- | --- |
+| 9911 | A | 300 | 84 | 606,666 | 5,669,252 | no breach |
+| 9912 | B | 300 | 79 | 625,129 | 1,497,486 | no breach |
+| 9913 | C | 300 | 81 | 595,397 | 1,456,929 | no breach |
+| 9915 | E | 300 | 86 | 602,270 | 1,449,935 | no breach |
+
+Each run reported all 18 planted breaches. Together they had 21,619 blocking reads that found nothing, and none ended early.
+The benchmark had no wrong answer and no error, and shed 7 to 10% of its arrivals. It left one step unchecked in 9913, and one in 9915.
 
 ### The upgrade and the limits
 Once by hand on one machine, from 0760218 to 9cc6b8b, with a relay, a trim and 7,966 kept records. All was as the changelog and
