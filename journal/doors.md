@@ -25,12 +25,15 @@ Simulated, at 2M steps/s with a turn each millisecond and a round trip of 2 ms (
 | without doors | 2.22 | 1.45 | 4,290 | 41.6 ms |
 | with doors | 1.30 | 0.52 | 4,550 | 42.3 ms |
 
-The runs with real processes are in [docs/scale.md](../docs/scale.md#the-shapes). `engine.doors_from_relays=0` still gives the old shape.
+The runs with real processes are in [docs/scale.md](../docs/scale.md#the-shapes). With slowed clocks at full size, doors save
+a quarter of the relays' CPU and 4.5% in all (138–146 µs against 148–155, three runs each). On separate machines they were compared only at 180 engines,
+in one run each, while the throttle spoiled both: relays wrote 20% less, and the total was 54.5 µs against 52.7. So their gain on real machines is not
+shown. `engine.doors_from_relays=0` still gives the old shape.
 
 ## What went wrong on the way
 - **The claims undid much of the gain.** A door answers a relay's fetches in one turn, and the primaries' claims come back over the
   next two. The simulator hid this, since all its nodes had one pace. With real processes, and storage turning four times as often
-  as relays, each storage node made 19,000 writes a second where I expected 11,000. An engine needs a claim only when its cut comes, so
+  as relays, each storage node made 19,000 writes a second where I expected 11,000 (14,000 now). An engine needs a claim only when its cut comes, so
   claims now wait for the door's next answers. Append p50 didn't move.
 - **Judging a door by silence** was my first plan. It misses a door that answers fetches and can't reach the primary, and under
   overload it shuts every door at once, which triples the writes. The route in a claim says which copy arrived, so an engine now shuts a door only

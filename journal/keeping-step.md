@@ -21,7 +21,9 @@ namespaces on a 32-core machine. Two runs of each, in turn. The first and the la
 
 The chosen row has the latency of the first with 45% fewer writes at the relays, which were the bottleneck on separate machines. It saves
 no CPU: an engine takes two turns in each period, and a turn costs it about 67 µs whatever it carries. The last row is a third cheaper and
-three fifths slower. Whether the gain holds on separate machines is not measured.
+three fifths slower. On separate machines the old design was not run beside it. There the new one read in 15 ms at the median, where
+the old had once taken 11 on other machines of the same kind, and neither is near the limit. With a round trip near the period, a message that just
+misses a turn waits a whole one, so the gain is shown only for a fast network.
 
 ## Wrong guesses
 - **That keeping step would help at 1 ms.** The relays were saturated, and an engine that waits on its socket has to be woken, which
