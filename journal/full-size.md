@@ -22,7 +22,7 @@ understated latency by more than ten times.
 | 99 storage nodes | that shard took 8,600 links a second, for about 4,700 records | the same copies | The first repeat waits 200 ms. The walk is **not fixed**. | 1.81M; 5,800 links a second |
 
 There it ended. A bare datagram from a relay then took 31 ms at the median, and no role's nodes averaged over 0.6 of a core. Every machine of a storage node or relay was busy
-for about 1.9 cores, of which the node had a third or less. With 154 machines and with 205 the cluster sent the same 9 GB/s, so the limit may be shared between them. We can't see that from inside.
+for about 1.9 cores, of which the node had a third or less. With 154 machines and with 205 the cluster sent about the same, 8.6 and 9.0 GB/s, so the limit may be shared between them. We can't see that from inside.
 
 The first run of the leader's scenario was cut off by my own time limit, during the final scan, and gave no report. The second had a longer limit.
 
@@ -33,7 +33,7 @@ The first run of the leader's scenario was cut off by my own time limit, during 
 
 ## What to try next
 1. Keep a summary of each tag's open links, so that a fetch doesn't walk them, and answer a repeated link with the first one's claim.
-2. Send fewer bytes. A step moves about 4,800 across the network, since replays and every read's record pass through a relay. Hints would spare two fetches in five, but cost more than that at this size.
+2. Send fewer bytes. A step moves about 5,000 across the network, since replays and every read's record pass through a relay. Hints would spare two fetches in five, but cost more than that at this size.
 3. Let an overloaded group refuse work, where it now fails over.
 4. Run on a network that isn't tunnelled. Nothing here says what the latency would be there, except that it is above the slowed runs'.
 
