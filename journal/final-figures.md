@@ -10,6 +10,8 @@ answer or a failed operation.
 | 1 | bcf8cde | the same | those, the sweep, and the large shape for 30 s (188 s) | **81**, 7.6, 4.4 |
 | 2 | 0359551 | the scripts' own | the peers and the SDKs (113 s) | 4.6, 0.9, 1.4 |
 | 2 | 844c488 | 8201 to 8203 | idle CPU, the small and medium shapes, and the other ways to run it (113 s) | 5.1, **37**, 8.5 |
+| 3 | ee25f74 | 8301 to 8303 | the medium shape at 450,000 steps/s (39 s) | 0.9, 1.1, 0.7 |
+| 3 | 4306862 | the same | with 6 engines, at 550,000 (39 s) | 0.8, 0.9, **19** |
 
 The two halves of a series alternated. 0359551 changed the engine's throttle and when a loop sends, so 800,000 steps/s ran in both
 series. In the quiet rounds it cost 16.2–16.3 µs with an append p99 of 12–14 ms before, and 16.8–17.0 µs with 14–18 ms after. The VMs
@@ -36,8 +38,10 @@ less. Idle latency is the same, and a step at 200 a second costs 10% more CPU th
 
 ## A wrong guess: that the fastest shape has the best tail
 I looked for the highest rate within the limits on the large shape first. Only one of its six 30 s runs passed, each of the others failing by one
-window's append p99. At 100,000 and 200,000 steps/s it failed every short run too. Shapes with fewer loops passed every window,
-with room to spare. Fewer loops make fewer syncs on the one disk, which may be why, but that wasn't tested.
+window's append p99. At 100,000 and 200,000 steps/s it failed every short run too. Shapes with fewer loops passed every window
+at 200,000 and 350,000. Fewer loops make fewer syncs on the one disk, which may be why, but that wasn't tested. They passed two runs
+of three at 450,000, and one at 550,000. On a quiet host, each failure was the first window alone. The page gives 350,000, the
+highest rate at which every run passed.
 
 ## The targets that one machine misses
 - 1M steps/s within the limits. It carries 1M for 4 s, with p99s of 27 to 36 ms and 9 to 13 ms. No run here lasted over 30 s.
