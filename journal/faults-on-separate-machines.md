@@ -32,7 +32,8 @@ No run lost or renumbered a record. Both bugs were in atomic batches, and neithe
 The lesson: the value was not in the machines but in a second workload, written without sight of the code.
 
 ## The independent check, on 0.2.0
-[The independent check](independent-check.md) ran once on ten virtual machines, at 9cc6b8b with seed 9904, with TLS and tokens on.
+[The independent check](independent-check.md) ran twice on ten virtual machines, with TLS and tokens on: at 9cc6b8b, and at e68b5bd,
+after fixes to the engine's throttle, its timers and the resending of links.
 
 | machines | cores each | each ran |
 | --- | --- | --- |
@@ -40,7 +41,8 @@ The lesson: the value was not in the machines but in a second workload, written 
 | 4 | 2 | a storage node and an engine (12 shards, f = 1) |
 | 3 | 4 | a recorder, and an engine that joined from a seed. They kept their power. |
 
-Three relays are too few for doors. The tellers worked for about 380 s, and `metalog bench` offered 4,000 steps/s for 227 s of them.
+By default three relays are too few for doors, so the second run set `engine.doors_from_relays=3`. The tellers worked for 370 to 380 s,
+and `metalog bench` offered 4,000 steps/s for 227 s of them. Each run had these faults. Its seed drew their order and their victims.
 
 | fault | times | on |
 | --- | --- | --- |
@@ -52,7 +54,18 @@ Three relays are too few for doors. The tellers worked for about 380 s, and `met
 
 The last power loss, with a kill of the recorders' engines, came just before the audit.
 
-**No breach** in 1,364,242 calls and 1,008,235 records, and all 18 planted breaches were reported. In six outages, 1,564 calls to engines
-without a quorum were refused, and 2,666 were answered lawfully from the ordered prefix. The benchmark's 864,231 steps had no wrong
-answer and no error. The cluster healed with no help but restarts. No process ended by itself, as far as the logs go: those of the
+| | first run | second run |
+| --- | --- | --- |
+| commit | 9cc6b8b | e68b5bd |
+| seed | 9904 | 9914 |
+| doors | off | on |
+| calls judged | 1,364,242 | 1,331,635 |
+| records | 1,008,235 | 1,005,047 |
+| **breaches** | **none** | **none** |
+| planted breaches that were reported | 18 of 18 | 18 of 18 |
+| calls to engines without a quorum, in six outages: refused | 1,564 | 1,553 |
+| and answered lawfully from the ordered prefix | 2,666 | 2,512 |
+| the benchmark's steps, with no wrong answer and no error | 864,231 | 864,143 |
+
+Both times the cluster healed with no help but restarts. No process ended by itself, as far as the logs go: those of the
 two destroyed machines were lost with them.

@@ -30,7 +30,7 @@ several appends. Only the last of these ways was built.
 | messages, and a bound on drift | Recorders send each other their raw monotonic time every 20 ms. A datagram arrives after it was sent, which bounds the clocks' difference, and the bound loosens by 0.5 ms for each second without one. |
 
 Measured between network namespaces whose clocks were 1,000 s apart, on busy cores: the doubt was 0.3 to 0.7 ms at the median, and
-at most 5.7 ms while tellers ran. Between virtual machines it was 1.6 to 2.1 ms, and at most 7.2 ms, so a read that is stale
+at most 5.7 ms while tellers ran. Between virtual machines it was 1.4 to 2.1 ms, and at most 7.2 ms, so a read that is stale
 by less than that can escape. Calls of one recorder share a clock, whichever engines they use. If the bounds contradict each
 other, the judge refuses the run.
 
@@ -169,7 +169,8 @@ once more, in a network namespace of its own.
 ### The final code, 0.2.0
 The engine's throttle, its timers and the resending of links changed after that, so `outside` ran again, unchanged and with new seeds.
 These are all its runs on e68b5bd, also by a model that hadn't read the source. Shapes A, B, C and E ran at once on one 32-core machine, each in
-a network namespace of its own. `random_faults` and the checks by hand weren't repeated here.
+a network namespace of its own. Shape F ran on ten new virtual machines, this time with `engine.doors_from_relays=3`.
+`random_faults` and the checks by hand weren't repeated here.
 
 | seed | shape | seconds | faults | calls judged | records | result |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -177,9 +178,11 @@ a network namespace of its own. `random_faults` and the checks by hand weren't r
 | 9912 | B | 300 | 79 | 625,129 | 1,497,486 | no breach |
 | 9913 | C | 300 | 81 | 595,397 | 1,456,929 | no breach |
 | 9915 | E | 300 | 86 | 602,270 | 1,449,935 | no breach |
+| 9914 | F, with doors | 370 | 24 | 1,331,635 | 1,005,047 | no breach |
 
-Each run reported all 18 planted breaches. Together they had 21,619 blocking reads that found nothing, and none ended early.
-The benchmark had no wrong answer and no error, and shed 7 to 10% of its arrivals. It left one step unchecked in 9913, and one in 9915.
+Each run reported all 18 planted breaches. Together they had 30,250 blocking reads that found nothing, and none ended early.
+The benchmark had no wrong answer and no error, and shed 5 to 10% of its arrivals. It left one step unchecked in 9913, and one in 9915.
+In run 9914, `storage_passed_appends_total` showed that all four storage nodes served as doors. In 9915 it wasn't read.
 
 ### The upgrade and the limits
 Once by hand on one machine, from 0760218 to 9cc6b8b, with a relay, a trim and 7,966 kept records. All was as the changelog and
@@ -200,9 +203,11 @@ the README and of the pages on workflows, both SDKs, the command line, HTTP, con
 ## Not covered
 This list was compared with [the promises](../docs/promises.md), the changelog and the README of 0.2.0.
 
-- Only run 9904 used separate machines, and only there did `outside` meet a power loss. A kill leaves the page cache intact, so its
+- Only runs 9904 and 9914 used separate machines, and only there did `outside` meet a power loss. A kill leaves the page cache intact, so its
   other runs can't notice a missing sync. Full, old, failing or damaged disks were judged only by `metalog check`.
-- Doors ran on one machine only, with three relays and not the default six. Under partitions and power loss only `metalog check` judged them.
+- Doors ran with three relays, and not the default six.
+- The last three fixes are for slow networks and large clusters. No run added a delay, but for reordered packets, and none watched the
+  throttle. So these runs found no harm from the fixes, but don't show that they work.
 - The runs took minutes, and no cluster had more than ten machines.
 - No wall clock was set forward or back, although no promise may depend on one and `time` must never decrease.
 - A conflict doesn't use up its ID, but no teller tries that ID again with a corrected condition.
