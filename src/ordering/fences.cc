@@ -80,7 +80,8 @@ void Fences::ask(const Round& round) {
 Time Fences::next_start() const {
   if (waiting_ == 0 || open_.size() == kMaxOpenRounds) return kNever;
   if (failures_ > 0) return began_at_ + patience_.wait(failures_ - 1) / 2;
-  return open_.empty() && !busy_ ? env_.now : began_at_ + kBusyGap;
+  // To a relay it travels with its reads' fetches. If it left a frame later, their answers would be too old.
+  return upstream_.through_relay() || (open_.empty() && !busy_) ? env_.now : began_at_ + kBusyGap;
 }
 
 void Fences::begin_round() {

@@ -39,6 +39,16 @@ TEST_F(LargeCluster, WithoutHintsAReadOnABusyShardTakesOneFetch) {
   EXPECT_EQ(metric("engine_refetches_total"), 0);
 }
 
+TEST_F(LargeCluster, AReadsFenceLeavesInItsOwnTurnThoughAnotherHasJustLeft) {
+  const double rounds = metric("engine_fence_rounds_total");
+  for (int i = 0; i < 2; ++i) {
+    engine(0).start(latest);
+    cluster.run_for(150us);
+  }
+  cluster.run_until("both reads", [&] { return metric("engine_reads_in_flight") == 2; });
+  EXPECT_EQ(metric("engine_fence_rounds_total"), rounds + 2);
+}
+
 TEST_F(LargeCluster, ABlockingReadIsWokenWhileHintsAreStillOnTheirWay) {
   const Pending read = engine(0).start(Read{.tag = tag, .wait = 3s});
   const Answer appended = engine(1).append(tag, "first");
