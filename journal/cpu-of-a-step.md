@@ -70,7 +70,7 @@ That is 13 to 15% less CPU for the small shape, and 13 to 23% for the large, in 
 A longer pace didn't raise the peak: 709k to 748k steps/s at 1.5 ms, against 764k to 817k at the default, on that busy host.
 Eight cuts in flight with four writes in flight, tried together on a larger shape, showed no gain either.
 
-## The three things that most hold it back
+## What most holds one machine back
 1. **The fixed cost of a turn**, above. Rings in shared memory between nodes of one machine would remove it there. They
    were not built.
 2. **Two syncs in a row on one disk.** On a RAM disk, append p99 at 600k steps/s was 5 ms, not 10.

@@ -54,6 +54,15 @@ These are met in the main case and missed in another. They weren't measured agai
 - Other work's p99, while a storage node catches up on the same disk. Faults were timed at 50,000 steps/s, not at the peak.
 - Goodput and calm after overload, when it leaves 400,000 workflows running.
 
+## The three things that most hold the system back
+1. **The fixed cost of a turn and of a packet.** It keeps one machine at 15 µs, and on many it fills the network before any node is
+   full. Gathering pays for it with waiting: every paced hop adds half a period. See [one machine](cpu-of-a-step.md) and [600 engines](full-size.md).
+2. **The length of an append's way.** It is two syncs in a row, and through relays about ten hops. That alone misses the idle target on one machine, and the limits on a slow network.
+3. **Work that lands on one loop.** Every replica indexes every record, a busy shared tag's shard walks all its open links for each fetch, and an
+   overloaded group fails over in circles where it should refuse work.
+
+The targets that many machines miss are listed in [the full size](full-size.md#missed-targets).
+
 ## Earlier figures
 The main job for 4 or 5 s, on a quiet host. The second row's commit still wrote all loops' index files at once.
 

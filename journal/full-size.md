@@ -26,6 +26,12 @@ for about 1.9 cores, of which the node had a third or less. With 154 machines an
 
 The first run of the leader's scenario was cut off by my own time limit, during the final scan, and gave no report. The second had a longer limit.
 
+## A regression, found afterwards
+A last slowed run, of a lost relay, showed second fetches for 29% of the reads, where there had been 1%, and a read p50 of 6 ms and not 4. Making timers wait for the
+relay's frames had done it. Fence rounds were spaced by 250 µs, and an engine's two turns are 200 µs apart, so the second turn's fence now left a whole period after its fetches.
+Toward a relay, rounds are no longer spaced (0c2ed94), and second fetches are back at 0.5% with 60 engines. The machines' figures predate that fix. Their turns took long enough to
+hide it mostly: they had 1 to 2% of second fetches at 1.2M steps/s, 5% at 1.4M and 11% at the peak, and how much of that it caused isn't known.
+
 ## Wrong guesses
 - **That fewer writes would bring the limits within reach.** They brought the load within reach. Two round trips of this network under load exceed the read limit by themselves.
 - **That CPU would be the target in doubt.** It is the one that was met.
