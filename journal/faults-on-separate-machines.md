@@ -32,8 +32,8 @@ No run lost or renumbered a record. Both bugs were in atomic batches, and neithe
 The lesson: the value was not in the machines but in a second workload, written without sight of the code.
 
 ## The independent check, on 0.2.0
-[The independent check](independent-check.md) ran twice on ten virtual machines, with TLS and tokens on: at 9cc6b8b, and at e68b5bd,
-after fixes to the engine's throttle, its timers and the resending of links.
+[The independent check](independent-check.md) ran three times on ten virtual machines, with TLS and tokens on: at 9cc6b8b; at e68b5bd,
+after fixes to the engine's throttle, its timers and the resending of links; and at 0c2ed94, after a fix to when an engine sends a fence to a relay.
 
 | machines | cores each | each ran |
 | --- | --- | --- |
@@ -41,7 +41,7 @@ after fixes to the engine's throttle, its timers and the resending of links.
 | 4 | 2 | a storage node and an engine (12 shards, f = 1) |
 | 3 | 4 | a recorder, and an engine that joined from a seed. They kept their power. |
 
-By default three relays are too few for doors, so the second run set `engine.doors_from_relays=3`. The tellers worked for 370 to 380 s,
+By default three relays are too few for doors, so the second and third runs set `engine.doors_from_relays=3`. The tellers worked for 370 to 380 s,
 and `metalog bench` offered 4,000 steps/s for 227 s of them. Each run had these faults. Its seed drew their order and their victims.
 
 | fault | times | on |
@@ -54,18 +54,18 @@ and `metalog bench` offered 4,000 steps/s for 227 s of them. Each run had these 
 
 The last power loss, with a kill of the recorders' engines, came just before the audit.
 
-| | first run | second run |
-| --- | --- | --- |
-| commit | 9cc6b8b | e68b5bd |
-| seed | 9904 | 9914 |
-| doors | off | on |
-| calls judged | 1,364,242 | 1,331,635 |
-| records | 1,008,235 | 1,005,047 |
-| **breaches** | **none** | **none** |
-| planted breaches that were reported | 18 of 18 | 18 of 18 |
-| calls to engines without a quorum, in six outages: refused | 1,564 | 1,553 |
-| and answered lawfully from the ordered prefix | 2,666 | 2,512 |
-| the benchmark's steps, with no wrong answer and no error | 864,231 | 864,143 |
+| | first run | second run | third run |
+| --- | --- | --- | --- |
+| commit | 9cc6b8b | e68b5bd | 0c2ed94 |
+| seed | 9904 | 9914 | 9924 |
+| doors | off | on | on |
+| calls judged | 1,364,242 | 1,331,635 | 1,351,050 |
+| records | 1,008,235 | 1,005,047 | 1,009,738 |
+| **breaches** | **none** | **none** | **none** |
+| planted breaches that were reported | 18 of 18 | 18 of 18 | 18 of 18 |
+| calls to engines without a quorum, in six outages: refused | 1,564 | 1,553 | 1,611 |
+| and answered lawfully from the ordered prefix | 2,666 | 2,512 | 3,236 |
+| the benchmark's steps, with no wrong answer and no error | 864,231 | 864,143 | 862,984 |
 
-Both times the cluster healed with no help but restarts. No process ended by itself, as far as the logs go: those of the
+Each time the cluster healed with no help but restarts. No process ended by itself, as far as the logs go: those of the
 two destroyed machines were lost with them.

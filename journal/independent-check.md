@@ -30,7 +30,7 @@ several appends. Only the last of these ways was built.
 | messages, and a bound on drift | Recorders send each other their raw monotonic time every 20 ms. A datagram arrives after it was sent, which bounds the clocks' difference, and the bound loosens by 0.5 ms for each second without one. |
 
 Measured between network namespaces whose clocks were 1,000 s apart, on busy cores: the doubt was 0.3 to 0.7 ms at the median, and
-at most 5.7 ms while tellers ran. Between virtual machines it was 1.4 to 2.1 ms, and at most 7.2 ms, so a read that is stale
+at most 5.7 ms while tellers ran. Between virtual machines it was 1.3 to 2.2 ms, and at most 7.4 ms, so a read that is stale
 by less than that can escape. Calls of one recorder share a clock, whichever engines they use. If the bounds contradict each
 other, the judge refuses the run.
 
@@ -166,7 +166,7 @@ why: that port had begun to answer "this node belongs to another cluster". Local
 taken this one in the two seconds that it was free. There was no audit, so that run's calls say nothing either way. The seed ran
 once more, in a network namespace of its own.
 
-### The final code, 0.2.0
+### After the fixes to the throttle, timers and links
 The engine's throttle, its timers and the resending of links changed after that, so `outside` ran again, unchanged and with new seeds.
 These are all its runs on e68b5bd, also by a model that hadn't read the source. Shapes A, B, C and E ran at once on one 32-core machine, each in
 a network namespace of its own. Shape F ran on ten new virtual machines, this time with `engine.doors_from_relays=3`.
@@ -183,6 +183,22 @@ a network namespace of its own. Shape F ran on ten new virtual machines, this ti
 Each run reported all 18 planted breaches. Together they had 30,250 blocking reads that found nothing, and none ended early.
 The benchmark had no wrong answer and no error, and shed 5 to 10% of its arrivals. It left one step unchecked in 9913, and one in 9915.
 In run 9914, `storage_passed_appends_total` showed that all four storage nodes served as doors. In 9915 it wasn't read.
+
+### The final code, 0.2.0
+One more fix followed, to when an engine sends a fence to a relay. So the same five runs were made on 0c2ed94, in the same way and with
+new seeds, again by a model that hadn't read the source. These are all its runs on that commit. `random_faults` and the checks by hand weren't repeated here.
+
+| seed | shape | seconds | faults | calls judged | records | result |
+| --- | --- | --- | --- | --- | --- | --- |
+| 9921 | A | 300 | 78 | 495,887 | 5,678,199 | no breach |
+| 9922 | B | 300 | 82 | 472,067 | 1,456,817 | no breach |
+| 9923 | C | 300 | 83 | 494,736 | 1,479,854 | no breach |
+| 9925 | E | 300 | 84 | 485,080 | 1,448,404 | no breach |
+| 9924 | F, with doors | 380 | 24 | 1,351,050 | 1,009,738 | no breach |
+
+Each run reported all 18 planted breaches. Together they had 28,569 blocking reads that found nothing, and none ended early.
+The benchmark had no wrong answer, no error and no unchecked step, and shed 5 to 9% of its arrivals. Shapes A and B have no relays.
+In run 9924, `storage_passed_appends_total` showed that all four storage nodes served as doors. In 9925 it wasn't read.
 
 ### The upgrade and the limits
 Once by hand on one machine, from 0760218 to 9cc6b8b, with a relay, a trim and 7,966 kept records. All was as the changelog and
@@ -203,11 +219,12 @@ the README and of the pages on workflows, both SDKs, the command line, HTTP, con
 ## Not covered
 This list was compared with [the promises](../docs/promises.md), the changelog and the README of 0.2.0.
 
-- Only runs 9904 and 9914 used separate machines, and only there did `outside` meet a power loss. A kill leaves the page cache intact, so its
+- Only runs 9904, 9914 and 9924 used separate machines, and only there did `outside` meet a power loss. A kill leaves the page cache intact, so its
   other runs can't notice a missing sync. Full, old, failing or damaged disks were judged only by `metalog check`.
 - Doors ran with three relays, and not the default six.
-- The last three fixes are for slow networks and large clusters. No run added a delay, but for reordered packets, and none watched the
+- The fixes to the throttle, timers and links are for slow networks and large clusters. No run added a delay, but for reordered packets, and none watched the
   throttle. So these runs found no harm from the fixes, but don't show that they work.
+- No run measured when a fence reaches a relay, so the same holds for that fix.
 - The runs took minutes, and no cluster had more than ten machines.
 - No wall clock was set forward or back, although no promise may depend on one and `time` must never decrease.
 - A conflict doesn't use up its ID, but no teller tries that ID again with a corrected condition.
