@@ -6,7 +6,7 @@ All runs on machines are single, of 10 s.
 ## Before there were machines
 None could be had at first, so the whole shape ran on one, with every clock slowed sixteen times (`bench/scale/slow_clock.cc`). That found
 [the mesh](doors.md), the writes that doors' claims cost, and one bug: a link that reached a new primary just before its epoch was dropped, and by then the
-sender's wait had doubled to 320 ms. It also cost a run: the library's first version could recurse through a static's guard, and killed one node in thousands.
+sender's wait had doubled to 320 ms. Appends that span shards then waited up to 489 ms for a paused primary, and with the fix 173. It also cost a run: the library's first version could recurse through a static's guard, and killed one node in thousands.
 
 It missed everything below, since its network has no delay and no limit. I had expected it to predict the machines. It overstated CPU twice over, and
 understated latency by more than ten times.
@@ -29,7 +29,7 @@ The first run of the leader's scenario was cut off by my own time limit, during 
 ## A regression, found afterwards
 A last slowed run, of a lost relay, showed second fetches for 29% of the reads, where there had been 1%, and a read p50 of 6 ms and not 4. Making timers wait for the
 relay's frames had done it. Fence rounds were spaced by 250 µs, and an engine's two turns are 200 µs apart, so the second turn's fence now left a whole period after its fetches.
-Toward a relay, rounds are no longer spaced (0c2ed94), and second fetches are back at 0.5% with 60 engines. The machines' figures predate that fix. Their turns took long enough to
+Toward a relay, rounds are no longer spaced (0c2ed94), and second fetches are back at 0.8% at full size. The machines' figures predate that fix. Their turns took long enough to
 hide it mostly: they had 1 to 2% of second fetches at 1.2M steps/s, 5% at 1.4M and 11% at the peak, and how much of that it caused isn't known.
 
 ## Wrong guesses
