@@ -36,8 +36,12 @@ hide it mostly: they had 1 to 2% of second fetches at 1.2M steps/s, 5% at 1.4M a
 - **That fewer writes would bring the limits within reach.** They brought the load within reach. Two round trips of this network under load exceed the read limit by themselves.
 - **That CPU would be the target in doubt.** It is the one that was met.
 - **That more storage nodes are free.** Each takes every cut and every attempt's hint, and answers each of its relays in every turn. Storage's share rose from 25 µs to 33.
+- **That doors were holding their claims.** They do so only while a relay's frames come at most 3 ms apart, and the full size ran with relays at 5 ms. So in every
+  such run the claims could take writes of their own. That was noticed in reading the code afterwards, and its cost is not measured.
 
 ## What to try next
+First, let doors hold claims at any pace that can be set, and measure again. Then:
+
 1. Keep a summary of each tag's open links, so that a fetch doesn't walk them, and answer a repeated link with the first one's claim.
 2. Send fewer bytes. A step moves about 5,000 across the network, since replays and every read's record pass through a relay. Hints would spare two fetches in five, but cost more than that at this size.
 3. Let an overloaded group refuse work, where it now fails over.
