@@ -13,7 +13,11 @@ class FenceQueue {
  public:
   explicit FenceQueue(Feed& feed) : feed_(feed) {}
 
-  void add(Token token) { waiting_.push_back({feed_.request_fence(), token}); }
+  void add(Token token) {
+    const FenceTicket ticket = feed_.request_fence();
+    CHECK(ticket > feed_.fenced());  // A fence that has passed may predate the request.
+    waiting_.push_back({ticket, token});
+  }
   // Calls `pass` for each request whose fence has come. It may add. `prepare` sees a request a little
   // earlier, to prefetch for it.
   template <class T, class Pass, class Prepare>

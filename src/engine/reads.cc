@@ -86,6 +86,8 @@ void Reads::begin(Read& read) {
 }
 
 void Reads::pin(Read& read, bool fenced) {
+  CHECK(read.stage == Stage::kFencing);
+  CHECK(fenced || read.query.upto);  // Only a read of a known snapshot may skip the fence.
   if (const auto refusal = read.query.pin(context_, fenced)) return refuse(read, *refusal);
   read.stage = Stage::kFetching;
   read.shard = context_.state().home_of(read.tag);
@@ -188,6 +190,7 @@ void Reads::keep_for_fence(Read& read, const wire::FetchReply& reply) {
 }
 
 void Reads::judge(Read& read, const wire::FetchReply& reply) {
+  CHECK(read.stage == Stage::kFetching);
   if (reply.status == wire::FetchStatus::kTooLarge) return fetch_large_page(read);
   const State& state = context_.state();
   const Query& query = read.query;
@@ -243,6 +246,9 @@ void Reads::fetch_large_page(Read& read) {
 }
 
 void Reads::deliver(Read& read, const Excerpt& excerpt, Reach& reach, SeqNum snapshot) {
+  CHECK(read.stage == Stage::kFetching && read.append == 0);
+  CHECK(snapshot >= read.query.least);  // An older snapshot could lack an acknowledged record.
+  CHECK(excerpt.last <= snapshot);
   if (excerpt.items.empty() && read.query.waits(context_.env.now)) return sleep(read, reach, snapshot);
   if (!read.waited && !read.query.upto)
     busy_.note_read(read.tag, newest_of(excerpt, read.query) > read.tail_at_start);

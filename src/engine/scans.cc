@@ -43,6 +43,7 @@ void Scans::pin(Scan& scan, bool fenced) {
 
 void Scans::begin(Scan& scan) {
   scan.snapshot = scan.query.upto.value_or(context_.state().tail());
+  CHECK(scan.snapshot >= scan.query.least && scan.snapshot <= context_.state().tail());
   scan.low = std::min(scan.query.after, scan.snapshot);
   scan.high = scan.snapshot;
   if (scan.query.limit == 0 || scan.low == scan.high) return finish(scan);
@@ -151,6 +152,7 @@ void Scans::on_reply(const wire::FetchReply& reply) {
 }
 
 void Scans::close_window(Scan& scan) {
+  CHECK(scan.stage == Stage::kFetching);
   drop_parts(scan);
   Workspace& space = *scan.space;
   const size_t bytes_before = space.page.size();
@@ -165,6 +167,7 @@ void Scans::close_window(Scan& scan) {
   }
   item_bytes_ = (space.page.size() - bytes_before) / taken;
   scan.count += taken;
+  CHECK(taken <= scan.high - scan.low && scan.count <= scan.query.limit);
   if (scan.query.backward) {
     scan.high = scan.high - taken;
   } else {

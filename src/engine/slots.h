@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/buffer.h"
+#include "base/check.h"
 #include "base/memory.h"
 #include "base/types.h"
 
@@ -34,6 +35,7 @@ class Slots {
   // The slot holds whatever its last use left.
   T& acquire() {
     if (free_.empty()) {
+      CHECK(index_of(slots_.size()) == slots_.size());  // Admission bounds the requests far below this.
       free_.push_back(static_cast<uint32_t>(slots_.size()));
       slots_.push_back(&storage_.emplace_back());
       due_.push_back(kNever);
@@ -50,6 +52,7 @@ class Slots {
     slot.token = uint64_t{static_cast<uint8_t>(pool_)} << 56 | uint64_t{++uses_} << 24 | index_of(slot.token);
   }
   void release(T& slot) {
+    CHECK(pool_of(slot.token) == pool_);  // Released twice, a slot would serve two requests at once.
     due_[index_of(slot.token)] = kNever;
     free_.push_back(index_of(slot.token));
     slot.token = 0;
@@ -72,6 +75,7 @@ class Slots {
   }
 
   void set_timer(const T& slot, Time due) {
+    CHECK(slot.token != 0);
     due_[index_of(slot.token)] = due;
     earliest_ = std::min(earliest_, due);
   }

@@ -102,6 +102,7 @@ std::optional<Excerpt> TagCache::select(const Entry& entry, const Query& query, 
 }
 
 char* TagCache::allocate(Entry& entry, size_t size_bytes) {
+  CHECK(size_bytes <= ring_bytes_);
   const size_t left = ring_bytes_ - written_bytes_ % ring_bytes_;
   if (size_bytes > left) written_bytes_ += left;
   entry.position = std::exchange(written_bytes_, written_bytes_ + size_bytes);

@@ -43,6 +43,7 @@ void Applier::apply(Bytes entry) {
   if (halted_) return;
   const Result<Change> change = state_.apply(entry);
   if (!change) return halt_on_other_history(change.failure().message);
+  CHECK(state_.tail() >= change->tail_before);
   tails_[state_.index().value % tails_.size()] = state_.tail();
   listener_.applied(entry, *change);
 }
@@ -107,6 +108,7 @@ void Applier::halt_on_other_history(const std::string& evidence) {
 }
 
 SeqNum Applier::tail_at(MetaIndex index) const {
+  CHECK(index <= state_.index());
   return state_.index() - index < tails_.size() ? tails_[index.value % tails_.size()] : state_.tail();
 }
 

@@ -43,6 +43,7 @@ std::vector<Address> Fences::supporters(const Round& round) {
 std::optional<Fence> Fences::on_reply(Address from, wire::FenceReply reply) {
   if (open_.empty() || reply.round - open_.front().ticket.value >= open_.size()) return std::nullopt;
   const auto round = open_.begin() + static_cast<ptrdiff_t>(reply.round - open_.front().ticket.value);
+  CHECK(round->ticket.value == reply.round);
   Fence fence{round->ticket, reply.commit, round->applied, from};
   if (role_of(from) == Role::kSequencer) {
     count(*round, from, std::move(reply));
@@ -85,6 +86,7 @@ Time Fences::next_start() const {
 }
 
 void Fences::begin_round() {
+  CHECK(open_.empty() || open_.back().ticket + 1 == next_);
   if (open_.empty()) retry_at_ = env_.now + patience_.wait();
   open_.push_back({next_, env_.now, state_.index()});
   ++next_;

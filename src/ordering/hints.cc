@@ -128,6 +128,7 @@ bool Hints::covers(ShardId shard, Offset from, Offset to) const {
 }
 
 bool Hints::has_tags(ShardId shard, Offset from, Offset to) const {
+  CHECK(to <= state_.shard(shard).ordered.length);  // Hints for later offsets may be of entries that die.
   return shard < rings_.size() && from >= rings_[shard].tags_from && covers(shard, from, to);
 }
 

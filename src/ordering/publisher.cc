@@ -99,6 +99,7 @@ void Publisher::publish(Bytes entry) {
   forget_entries_before_a_jump(state_.index() - 1);
   if (unsent_entries_.size() > kMaxUnsentBytes) broadcast();
   ++newest_;
+  CHECK(header_of(entry).hash == state_.hash());  // Subscribers number the entries by their place here.
   recent_.emplace_back(entry);
   recent_bytes_ += entry.size() + kEntryOverheadBytes;
   while (recent_bytes_ > options_.recent_bytes) {
@@ -122,6 +123,7 @@ void Publisher::add_hints(Bytes stretches) {
 }
 
 void Publisher::serve(Term term) {
+  CHECK(term != Term());
   if (term == term_) return;
   term_ = term;
   broadcast_at_ = env_.now;
@@ -136,6 +138,7 @@ void Publisher::pause() {
 }
 
 void Publisher::broadcast() {
+  CHECK(unsent_count_ <= newest_.value && newest_ <= state_.index());
   const wire::Update update{term_, newest_, state_.origin(), newest_ + 1 - unsent_count_,
                             unsent_entries_.view()};
   for (Buffer& frame : frames_) frame.clear();
