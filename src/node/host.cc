@@ -1,19 +1,42 @@
 #include "node/host.h"
 
+#include <ifaddrs.h>
+#include <netinet/in.h>
 #include <sys/wait.h>
 
 #include <boost/algorithm/string/predicate.hpp>
 #include <map>
+#include <set>
 
 #include "node/process.h"
 #include "runtime/logging.h"
 #include "runtime/poller.h"
-#include "runtime/socket.h"
 
 namespace metalog {
 namespace {
 
 constexpr Duration kRestartDelay = 1s;
+
+// Trying to listen would prove nothing: with ip_nonlocal_bind, any address can be listened on.
+bool is_this_machine(const Endpoint& endpoint) {
+  const auto addresses = resolve(endpoint);
+  ifaddrs* interfaces = nullptr;
+  if (!addresses || getifaddrs(&interfaces) != 0) return false;
+  std::set<std::string> own;
+  for (const ifaddrs* entry = interfaces; entry != nullptr; entry = entry->ifa_next) {
+    const int family = entry->ifa_addr == nullptr ? AF_UNSPEC : entry->ifa_addr->sa_family;
+    if (family != AF_INET && family != AF_INET6) continue;
+    SocketAddress address;
+    std::memcpy(address.get(), entry->ifa_addr,
+                family == AF_INET ? sizeof(sockaddr_in) : sizeof(sockaddr_in6));
+    own.insert(address.endpoint().host);
+  }
+  freeifaddrs(interfaces);
+  return std::ranges::any_of(*addresses, [&](const SocketAddress& address) {
+    const std::string ip = address.endpoint().host;
+    return is_loopback(ip) || own.contains(ip);
+  });
+}
 
 std::vector<std::string> nodes_here(const Config& config, const std::string& host) {
   std::map<std::string, bool> is_here;
@@ -21,9 +44,7 @@ std::vector<std::string> nodes_here(const Config& config, const std::string& hos
   for (const NodeConfig& node : config.nodes) {
     const auto [found, fresh] = is_here.try_emplace(node.address.host);
     if (fresh) {
-      // Only an address of this machine can be listened on.
-      found->second =
-          host.empty() ? listen_on({node.address.host, 0}).ok() : boost::iequals(host, node.address.host);
+      found->second = host.empty() ? is_this_machine(node.address) : boost::iequals(host, node.address.host);
     }
     if (found->second) names.push_back(node.name);
   }
