@@ -31,6 +31,7 @@ void BatchWriter::add(const Entry& entry) {
 
 void BatchWriter::flush() {
   if (count_ == 0) return;
+  CHECK(entries_.size() <= kMaxBatchBytes);  // Otherwise no follower would take it.
   const Batch batch{ledger_.shard(), epoch_, ledger_.end().length - count_, count_, entries_.view()};
   ledger_.close_batch(batch);
   replicate(batch);

@@ -64,7 +64,10 @@ void Ledger::add_entry(const Entry& entry, Location at, Stretch& hints) {
   CHECK(note(entry, at, &hints));
 }
 
-void Ledger::close_batch(const Batch& batch) { hold(batch, context_.log.append(batch)); }
+void Ledger::close_batch(const Batch& batch) {
+  CHECK(is_alive(batch, Offset()));
+  hold(batch, context_.log.append(batch));
+}
 
 bool Ledger::note(const Entry& entry, Location at, Stretch* hints) {
   switch (entry.kind) {
@@ -121,6 +124,7 @@ bool Ledger::note_link(const Entry& entry, Location at, Stretch* hints) {
 }
 
 void Ledger::hold(const Batch& batch, uint64_t position) {
+  CHECK(batch.first == closed().length && batch.end() == end_.length);
   for (uint64_t number = closed_mentions(); number < mentions_.end(); ++number) {
     mentions_[number].location.position += position;
   }
@@ -151,6 +155,7 @@ void Ledger::drop_dead() {
     held_.pop_back();
   }
   drop_staged();
+  CHECK(settled_.length <= end_.length && end_.length <= logged);
   if (end_.length == logged) return;
   context_.log.truncate(shard_, end_.length);
   while (!unsynced_.empty() && unsynced_.back().length > end_.length) unsynced_.pop_back();
@@ -168,10 +173,13 @@ void Ledger::poll() {
   for (; !held_.empty() && held_.front().end.length <= ordered && settle(held_.front()); held_.pop_front()) {
     held_bytes_ -= held_.front().location.size_bytes;
   }
+  CHECK(durable_.length <= end_.length);
+  CHECK(!held_.empty() || held_bytes_ == 0);
   if (complete()) through_ = std::max(through_, context_.state().tail());
 }
 
 bool Ledger::settle(const HeldBatch& batch) {
+  CHECK(batch.end.length > settled_.length && batch.end.records >= settled_.records);
   Index& index = context_.index;
   if (const uint64_t count = batch.end.records - settled_.records; count > 0) {
     // No cut splits a batch, so one streak numbers all of it.
@@ -193,6 +201,7 @@ bool Ledger::settle(const HeldBatch& batch) {
     }
     const SeqNum last = streak->seq_of(batch.end.records - 1);
     index.add(shard_, kWholeShard, {last, streak->time_ms, batch.location, static_cast<uint32_t>(count)});
+    CHECK(last <= context_.state().tail());
     // Whatever follows in this log, a link's record too, gets a higher number.
     through_ = std::max(through_, last);
     max_seq_ = std::max(max_seq_, last);

@@ -20,6 +20,7 @@ Linking::Linking(Context& context, const Proposal& proposal, const LinkHeader& f
       links_.push_back({i, proposal.records[i].bytes, shard});
     });
   }
+  CHECK(!links_.empty());
 }
 
 Attempt Linking::attempt(size_t record) const {
@@ -29,13 +30,17 @@ Attempt Linking::attempt(size_t record) const {
 bool Linking::covers(const Attempt& other) const { return attempt(0) <= other && other < attempt(records_); }
 
 void Linking::on_added(const LinkAdded& added) {
+  CHECK(covers(added.attempt));
   // An append may have 31,000 links, and each is answered.
   const size_t record = added.attempt.counter - first_.attempt.counter;
   for (auto link = std::ranges::lower_bound(links_, record, {}, &Link::record);
        link != links_.end() && link->record == record; ++link) {
     if (link->shard != added.shard || link->claim) continue;
-    link->claim = added.claim;
-    refused_ |= !added.claim;
+    if (added.status == wire::AppendStatus::kAppended) {
+      link->claim = added.claim;
+    } else {
+      refusal_ = added.status;
+    }
   }
 }
 

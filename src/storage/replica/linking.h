@@ -21,8 +21,8 @@ class Linking {
   void on_added(const LinkAdded& added);
   // Sends the links that are missing or dead. True once all are ordered.
   bool poll();
-  // A shard had no room for its link.
-  bool refused() const { return refused_; }
+  // Why a shard did not take its link, if one didn't.
+  std::optional<wire::AppendStatus> refusal() const { return refusal_; }
   // Tells the shards that the records will never be appended under this attempt.
   void give_up();
 
@@ -33,7 +33,7 @@ class Linking {
     ShardId shard = 0;
     Epoch sent_in;
     std::optional<Claim> claim;
-    // Each copy that arrives is another link, so a shard that is only slow must not get more.
+    // Each copy carries the whole record, so a shard that is only slow should not get many.
     Backoff sending{200ms, 1s};
   };
 
@@ -43,7 +43,7 @@ class Linking {
   const LinkHeader first_;
   const size_t records_;
   std::vector<Link> links_;  // By rising record.
-  bool refused_ = false;
+  std::optional<wire::AppendStatus> refusal_;
 };
 
 }  // namespace metalog::storage

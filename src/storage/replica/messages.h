@@ -67,7 +67,8 @@ struct LinkAdded {
   ShardId home = 0;
   ShardId shard = 0;
   Attempt attempt;
-  std::optional<Claim> claim;  // None if the disk is full.
+  wire::AppendStatus status{};  // kAppended, kOverloaded or kDiskFull.
+  Claim claim;                  // If it was appended. The link is the last entry that this covers.
 };
 
 struct AskFate {

@@ -10,6 +10,7 @@ constexpr Duration kFollowerPatience = 500ms;
 }  // namespace
 
 void OpenLinks::add(StoredLink stored) {
+  CHECK(links_.empty() || links_.rbegin()->first < stored.offset);
   OpenLink& link = links_.try_emplace(links_.end(), stored.offset)->second;
   static_cast<StoredLink&>(link) = std::move(stored);
   const State& state = context_.state();
@@ -21,6 +22,12 @@ void OpenLinks::add(StoredLink stored) {
   link.place = undecided_.size();
   undecided_.push_back(&link);
   for (const TagKey& tag : link.tags) by_tag_[tag].push_back(&link);
+  by_attempt_.try_emplace(link.header.attempt, &link);
+}
+
+const OpenLink* OpenLinks::find(const Attempt& attempt) const {
+  const auto found = by_attempt_.find(attempt);
+  return found == by_attempt_.end() ? nullptr : found->second;
 }
 
 void OpenLinks::add_outcome(const Outcome& outcome, Offset offset) {
@@ -52,6 +59,7 @@ std::vector<Outcome> OpenLinks::take_outcomes() {
   for (const Offset offset : unlogged_) {
     const auto found = links_.find(offset);
     if (found == links_.end() || found->second.outcome_at != Offset::max()) continue;
+    CHECK(found->second.fate);
     outcomes.push_back({offset, *found->second.fate});
   }
   unlogged_.clear();
@@ -61,6 +69,7 @@ std::vector<Outcome> OpenLinks::take_outcomes() {
 SeqNum OpenLinks::close(Offset link) {
   const auto found = links_.find(link);
   if (found == links_.end()) return {};
+  CHECK(found->second.fate);  // Its outcome was noted when the batch was held.
   const Fate fate = *found->second.fate;
   if (!fate.given_up()) {
     for (const TagKey& tag : found->second.tags) {
@@ -74,11 +83,16 @@ SeqNum OpenLinks::close(Offset link) {
 void OpenLinks::erase(std::map<Offset, OpenLink>::iterator link) {
   for (const TagKey& tag : link->second.tags) {
     const auto found = by_tag_.find(tag);
+    CHECK(found != by_tag_.end());
     auto& links = found->second;
     links.erase(std::find(links.begin(), links.end(), &link->second));
     if (links.empty()) by_tag_.erase(found);
   }
-  if (link->second.place != SIZE_MAX) undecided_[link->second.place] = nullptr;
+  if (find(link->second.header.attempt) == &link->second) by_attempt_.erase(link->second.header.attempt);
+  if (link->second.place != SIZE_MAX) {
+    CHECK(undecided_[link->second.place] == &link->second);
+    undecided_[link->second.place] = nullptr;
+  }
   links_.erase(link);
   if (links_.empty()) undecided_.clear();
 }

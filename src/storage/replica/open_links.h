@@ -53,6 +53,8 @@ class OpenLinks {
   std::vector<Outcome> take_outcomes();
   void recall_outcomes();
 
+  // The attempt's link, or null.
+  const OpenLink* find(const Attempt& attempt) const;
   // Oldest first.
   std::map<Offset, OpenLink>& all() { return links_; }
   const std::map<Offset, OpenLink>& all() const { return links_; }
@@ -67,6 +69,12 @@ class OpenLinks {
   uint64_t news() const { return news_; }
 
  private:
+  struct AttemptHash {
+    size_t operator()(const Attempt& attempt) const {
+      return attempt.counter ^ uint64_t { attempt.home } << 48 ^ uint64_t { attempt.epoch.value } << 32;
+    }
+  };
+
   void learn(OpenLink& link, bool primary);
   // Whether they show where the record stands.
   bool read_hints(OpenLink& link);
@@ -77,6 +85,8 @@ class OpenLinks {
   const ShardId shard_;
   std::map<Offset, OpenLink> links_;
   boost::unordered_flat_map<TagKey, boost::container::small_vector<OpenLink*, 2>> by_tag_;
+  // A log from an earlier version may have several links of one attempt. This has the first.
+  boost::unordered_flat_map<Attempt, const OpenLink*, AttemptHash> by_attempt_;
   // These two spare a turn the walk over all links. Either may name links that no longer belong in it.
   std::vector<OpenLink*> undecided_;  // Null for one that is erased.
   std::vector<Offset> unlogged_;

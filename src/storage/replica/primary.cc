@@ -12,6 +12,11 @@ constexpr size_t kMaxAskers = 8;
 // An append that no engine has asked about for this long is dropped.
 constexpr Duration kAsideLifetime = 3s;
 
+bool is_answer_to_link(AppendStatus status) {
+  return status == AppendStatus::kAppended || status == AppendStatus::kOverloaded ||
+         status == AppendStatus::kDiskFull;
+}
+
 }  // namespace
 
 void Primary::on_append(Address from, const wire::ShardAppend& request) {
@@ -47,10 +52,15 @@ void Primary::admit_arrivals() {
 Ruling Primary::admission(const Proposal& proposal) {
   const Ruling ruling = judge_.rule(proposal);
   if (ruling.kind != Ruling::Kind::kAdmit) return ruling;
+  const std::optional<AppendStatus> refusal = refuse_if_no_room(false);
+  return refusal ? Ruling{Ruling::Kind::kAnswer, {.status = *refusal}} : ruling;
+}
+
+std::optional<AppendStatus> Primary::refuse_if_no_room(bool under_way) {
   const bool full = context_.log.full();
-  if (!full && !writer_.overloaded()) return ruling;
+  if (!full && (under_way || !writer_.overloaded())) return std::nullopt;
   ++context_.counters.refused;
-  return {Ruling::Kind::kAnswer, {.status = full ? AppendStatus::kDiskFull : AppendStatus::kOverloaded}};
+  return full ? AppendStatus::kDiskFull : AppendStatus::kOverloaded;
 }
 
 bool Primary::needs_links(const Proposal& proposal) const {
@@ -60,6 +70,7 @@ bool Primary::needs_links(const Proposal& proposal) const {
 }
 
 ShardAppendReply Primary::write(const Proposal& proposal, const Linking* linking) {
+  CHECK(epoch() == ledger_.ordering().epoch);  // A primary ends with its epoch.
   const Ordinal first = ledger_.end().records;
   writer_.make_room(proposal.bytes.size());
   for (size_t i = 0; i < proposal.records.size(); ++i) {
@@ -105,9 +116,10 @@ void Primary::set_aside(const Asker& asker, const Proposal& proposal) {
 
 std::optional<ShardAppendReply> Primary::advance(Aside& aside) {
   if (aside.linking && !aside.linking->poll()) {
-    if (!aside.linking->refused()) return std::nullopt;
+    const std::optional<AppendStatus> refusal = aside.linking->refusal();
+    if (!refusal) return std::nullopt;
     end_attempt(aside, false);
-    return ShardAppendReply{.status = AppendStatus::kDiskFull};
+    return ShardAppendReply{.status = *refusal};
   }
   // The IDs and the condition may have gone stale while the links were being ordered.
   const Ruling ruling = admission(aside.proposal);
@@ -130,6 +142,7 @@ std::optional<ShardAppendReply> Primary::advance(Aside& aside) {
 }
 
 void Primary::start_attempt(Aside& aside) {
+  CHECK(!aside.linking);
   const Attempt first{ledger_.shard(), epoch(), next_attempt_};
   next_attempt_ += aside.proposal.records.size();
   const LinkHeader header{first, ledger_.end().length, aside.age,
@@ -141,7 +154,7 @@ void Primary::start_attempt(Aside& aside) {
 void Primary::end_attempt(Aside& aside, bool appended) {
   if (!aside.linking) return;
   if (!appended) aside.linking->give_up();
-  attempts_.erase(aside.linking->attempt(0));
+  CHECK(attempts_.erase(aside.linking->attempt(0)) == 1);
   aside.linking.reset();
 }
 
@@ -157,11 +170,23 @@ void Primary::on_link(Address from, const AddLink& request) {
   const Attempt& attempt = request.header.attempt;
   Bytes rest = request.record;
   if (rest.size() > kMaxAppendBytes || !take_record(rest, entry.record) ||
-      attempt.home >= context_.state().shard_count() || writer_.overloaded()) {
+      attempt.home >= context_.state().shard_count()) {
     return;
   }
-  LinkAdded added{attempt.home, ledger_.shard(), attempt};
-  if (!context_.log.full()) {
+  // Its record can no longer be ordered, and no one waits for the answer.
+  if (attempt.epoch < context_.state().shard(attempt.home).epoch) return;
+
+  // A large append's own links may overload a shard, and refusing the rest would keep it out for good.
+  Age& newest_linked = newest_linked_[attempt.home];
+  const bool under_way = newest_linked == request.header.age;
+  LinkAdded added{attempt.home, ledger_.shard(), attempt, AppendStatus::kAppended};
+  if (const OpenLink* first = ledger_.links().find(attempt)) {
+    // It may be of an earlier epoch. Then it is ordered, and so is this claim.
+    added.claim = {epoch(), first->offset + 1};
+  } else if (const std::optional<AppendStatus> refusal = refuse_if_no_room(under_way)) {
+    added.status = *refusal;
+  } else {
+    newest_linked = request.header.age;
     ++context_.counters.links;
     writer_.make_room(request.record.size());
     writer_.add(entry);
@@ -172,7 +197,7 @@ void Primary::on_link(Address from, const AddLink& request) {
 
 void Primary::on_link_added(const LinkAdded& added) {
   Linking* linking = find(added.attempt);
-  if (linking == nullptr) return;
+  if (linking == nullptr || !is_answer_to_link(added.status)) return;
   linking->on_added(added);
   advance_at_ = {};
 }
@@ -192,6 +217,7 @@ void Primary::advance_all() {
       if (answer->status == AppendStatus::kAppended) answer->status = AppendStatus::kDuplicate;
     }
     aside_by_hash_.erase(aside.hash);
+    CHECK(aside_bytes_ >= aside.bytes.size());
     aside_bytes_ -= aside.bytes.size();
     return true;
   });
@@ -202,6 +228,7 @@ void Primary::advance_all() {
 void Primary::poll() {
   admit_arrivals();
   if (!asides_.empty()) advance_all();
+  CHECK(attempts_.size() <= asides_.size());
   writer_.poll();
 }
 

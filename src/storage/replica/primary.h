@@ -22,6 +22,7 @@ class Primary {
 
   // It is ruled on at the end of the turn, so that the cache misses of a turn's lookups overlap.
   void on_append(Address from, const wire::ShardAppend& request);
+  // While a link is open, a repeat gets the first one's claim and writes nothing.
   void on_link(Address from, const AddLink& request);
   void on_link_added(const LinkAdded& added);
   void poll();
@@ -51,6 +52,7 @@ class Primary {
   void admit_arrivals();
   // Either the ruling, or a refusal in place of an admission.
   Ruling admission(const Proposal& proposal);
+  std::optional<wire::AppendStatus> refuse_if_no_room(bool under_way);
   bool needs_links(const Proposal& proposal) const;
   wire::ShardAppendReply write(const Proposal& proposal, const Linking* linking);
   void reply(const Asker& asker, wire::ShardAppendReply answer);
@@ -74,6 +76,8 @@ class Primary {
   std::list<Aside> asides_;
   boost::unordered_flat_map<uint64_t, Aside*> aside_by_hash_;
   std::map<Attempt, Linking*> attempts_;
+  boost::unordered_flat_map<ShardId, Age>
+      newest_linked_;  // The append that each home last put a link here for.
   size_t aside_bytes_ = 0;
   uint64_t seen_events_ = 0;
   Time advance_at_{};

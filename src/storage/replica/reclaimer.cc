@@ -10,7 +10,9 @@ constexpr Duration kHoldTime = 2s;
 }  // namespace
 
 Reclaimer::Reclaimer(Context& context, const Ledger& ledger, std::vector<Landmark> landmarks)
-    : context_(context), ledger_(ledger), landmarks_(std::move(landmarks)), release_after_checkpoint_(0) {}
+    : context_(context), ledger_(ledger), landmarks_(std::move(landmarks)), release_after_checkpoint_(0) {
+  CHECK(!landmarks_.empty());
+}
 
 void Reclaimer::adopt(const Landmark& landmark) {
   if (landmark.extent.length <= base().extent.length) return;
@@ -55,6 +57,7 @@ void Reclaimer::add_landmark(const Landmark& landmark) {
 void Reclaimer::move_base() {
   if (release_after_checkpoint_) {
     if (context_.checkpoints_done < *release_after_checkpoint_ || !context_.due(held_until_)) return;
+    CHECK(base().extent.length <= ledger_.settled().length);
     context_.log.release(ledger_.shard(), base().extent.length);
     release_after_checkpoint_.reset();
   }

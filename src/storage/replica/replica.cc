@@ -170,6 +170,7 @@ void Replica::on_fetch(Address from, const wire::Fetch& fetch) {
 
 void Replica::follow_epoch() {
   const Epoch epoch = context_.state().shard(shard_).epoch;
+  CHECK(epoch >= epoch_);
   if (std::exchange(epoch_, epoch) == epoch) return;
   parts_->primary.reset();
   parts_->ledger.drop_dead();
@@ -238,6 +239,7 @@ void Replica::poll() {
   if (stranded_ || (marker_copy_ && !copy_markers())) return;
   loaded_ = loaded_ || load();
   Parts& parts = *parts_;
+  CHECK(!parts.primary || (is_primary() && parts.primary->epoch() == epoch_));
   parts.ledger.poll();
   if (loaded_) {
     take_over();

@@ -41,6 +41,43 @@ TEST_F(Links, OneThatIsSlowOnItsWayIsNotSentAgain) {
   EXPECT_EQ(cluster.primary(1).host().metric("storage_links_total"), 1);
 }
 
+TEST_F(Links, ARepeatedOneIsWrittenOnce) {
+  const Pending pending = start_with_open_link("charge");
+  cluster.run_for(1500ms);
+  let_it_go_on();
+  EXPECT_TRUE(engine(0).await(pending).ok());
+  EXPECT_EQ(cluster.primary(1).host().metric("storage_links_total"), 1);
+  expect_on_every_replica(other_tag, {pending->seq});
+}
+
+TEST_F(Links, ANewPrimaryAnswersARepeatWithTheLinkThatItHas) {
+  const Pending pending = start_with_open_link("charge");
+  fail_over(1);
+  let_it_go_on();
+  EXPECT_TRUE(engine(0).await(pending).ok());
+  EXPECT_EQ(cluster.primary(1).host().metric("storage_links_total"), 0);
+  expect_on_every_replica(other_tag, {pending->seq});
+}
+
+TEST_F(Links, AnOverloadedShardRefusesOneAtOnce) {
+  // With no cuts, the primary holds more entries than it may.
+  const size_t no_cuts = cluster.drop({.types = {wire::Update::kType}, .to = cluster.primary(1).loops});
+  for (size_t batch = 0; batch < 52; ++batch) {
+    Append flood{.tag = other_tag};
+    for (size_t i = 0; i < kMaxAppendRecords; ++i) flood.records.push_back({text(batch, "/", i)});
+    engine(1).start(flood);
+  }
+  cluster.run_until("a refusal",
+                    [&] { return cluster.primary(1).host().metric("storage_refused_appends_total") > 0; });
+  const Time began = cluster.world().now();
+  const Answer answer = engine(0).append(tag, "charge", {.also = {other_tag}});
+  EXPECT_EQ(answer.error, ErrorCode::kOverloaded);
+  EXPECT_LT(cluster.world().now() - began, 10ms);
+  network().remove_filter(no_cuts);
+  cluster.run_until("the flood's answers", [&] { return engine(1).in_flight() == 0; });
+  EXPECT_THAT(engine(0).read(tag).records, IsEmpty());
+}
+
 TEST_F(Links, OneThatReachesANewPrimaryTooEarlyIsSoonSentAgain) {
   const size_t filter = cluster.drop({.types = {storage::AddLink::kType}});
   const Pending pending = engine(0).start(append_of(tag, "charge", {.also = {other_tag}}));
