@@ -1,6 +1,7 @@
 // Metalog's C++ client, with blocking calls and futures.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <future>
 
@@ -11,6 +12,8 @@ namespace metalog::client {
 
 // Any number of threads may use one client at once. It runs a Session (metalog/session.h) on a thread of its
 // own, so their operations share a connection, and are retried in the same way. Pages own their bytes.
+//
+// A forked child gets a thread and connections of its own. Futures from before the fork belong to the parent.
 class Client {
  public:
   explicit Client(Options options);
@@ -40,7 +43,9 @@ class Client {
 
  private:
   class Worker;
-  std::unique_ptr<Worker> worker_;
+  Worker& worker();
+
+  std::atomic<Worker*> worker_;
 };
 
 }  // namespace metalog::client

@@ -12,6 +12,8 @@ class io_context;
 
 namespace metalog::client {
 
+class ForkWatch;
+
 // An event loop, for a program that doesn't have one. Any number of sessions can share it.
 class Loop {
  public:
@@ -25,6 +27,7 @@ class Loop {
 
  private:
   std::unique_ptr<boost::asio::io_context> context_;
+  std::unique_ptr<ForkWatch> fork_watch_;
 };
 
 // Called once, by the loop, and never from within the call that started the operation. A Page points into
@@ -38,6 +41,9 @@ class Dispatcher;
 // Pipelines operations to an engine, and sends those of one turn of the loop in one write. It connects on
 // first use, and retries with the same request ID, on other engines too, until an operation's timeout.
 // Operations that are in flight together may take effect in any order.
+//
+// In a forked child, a session makes its own connections, and fails the operations that the parent began. A
+// program with its own io_context calls `notify_fork` on that, as Asio requires.
 class Session {
  public:
   // The loop must outlive the session, and be run by one thread.

@@ -132,6 +132,7 @@ struct Read {
   Milliseconds wait{0};                   // How long to wait for a record if there is none. Not with `upto`.
   std::string_view id{};                  // Only the record with this request ID, and `tag` as its home tag.
   std::optional<Milliseconds> timeout{};  // On top of `wait`.
+  bool paged = false;  // It doesn't time out while its page is arriving, as suits a part of a long read.
 };
 
 struct Trim {

@@ -22,7 +22,7 @@ Reply<Page> keepable(const Reply<Page>& reply) { return reply ? Reply<Page>(repl
 class Client::Worker {
  public:
   explicit Worker(Options options)
-      : dispatcher_(Dispatcher::make(context_, std::move(options))), thread_([this] {
+      : options_(std::move(options)), dispatcher_(Dispatcher::make(context_, options_)), thread_([this] {
           const auto guard = boost::asio::make_work_guard(context_);
           context_.run();
         }) {}
@@ -38,6 +38,9 @@ class Client::Worker {
     });
     thread_.join();
   }
+
+  const Options& options() const { return options_; }
+  bool is_inherited() const { return dispatcher_->is_inherited(); }
 
   // Encodes on the caller's thread, while the operation's views are valid.
   template <class T, class Operation>
@@ -57,24 +60,36 @@ class Client::Worker {
   }
 
  private:
+  const Options options_;
   boost::asio::io_context context_{1};
   std::shared_ptr<Dispatcher> dispatcher_;
   std::thread thread_;
 };
 
-Client::Client(Options options) : worker_(std::make_unique<Worker>(std::move(options))) {}
+Client::Client(Options options) : worker_(new Worker(std::move(options))) {}
 
-Client::~Client() = default;
+Client::~Client() {
+  if (!worker_.load()->is_inherited()) delete worker_.load();
+}
+
+// A forked child lacks the worker's thread, which may have been halfway through anything. So that worker
+// can't even be destroyed, and is left as it is.
+Client::Worker& Client::worker() {
+  Worker* current = worker_;
+  if (!current->is_inherited()) return *current;
+  auto own = std::make_unique<Worker>(current->options());
+  return worker_.compare_exchange_strong(current, own.get()) ? *own.release() : *current;
+}
 
 std::future<Reply<Appended>> Client::append_async(const Append& append) {
-  return worker_->start<Appended>(append);
+  return worker().start<Appended>(append);
 }
 
 std::future<Reply<Appended>> Client::append_async(const Batch& batch) {
-  return worker_->start<Appended>(batch);
+  return worker().start<Appended>(batch);
 }
 
-std::future<Reply<Page>> Client::read_async(const Read& read) { return worker_->start<Page>(read); }
+std::future<Reply<Page>> Client::read_async(const Read& read) { return worker().start<Page>(read); }
 
 Reply<std::optional<Record>> Client::latest(std::string_view tag) {
   const Reply<Page> page = read(Read::latest(tag));
@@ -88,10 +103,10 @@ Reply<uint64_t> Client::tail() {
   return page->upto;
 }
 
-Reply<std::string> Client::trim(const Trim& trim) { return worker_->start<std::string>(trim).get(); }
+Reply<std::string> Client::trim(const Trim& trim) { return worker().start<std::string>(trim).get(); }
 
 Reply<std::string> Client::admin(std::string_view command) {
-  return worker_->start<std::string>(Command{command}).get();
+  return worker().start<std::string>(Command{command}).get();
 }
 
 std::optional<Error> Client::for_each_page(Cursor& cursor, const std::function<bool(const Page&)>& visit) {

@@ -1,11 +1,9 @@
 #include "client/connection.h"
 
 #include <array>
-#include <boost/asio/connect.hpp>
 #include <boost/asio/generic/stream_protocol.hpp>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
-#include <boost/asio/local/stream_protocol.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/ssl.hpp>
 
@@ -30,24 +28,25 @@ class SocketConnection final : public Connection, public std::enable_shared_from
   SocketConnection(asio::io_context& context, std::weak_ptr<Listener> listener, size_t label)
       : socket_(context), listener_(std::move(listener)), label_(label) {}
 
-  void connect(const Endpoint& endpoint, asio::ssl::context* trust) {
+  void connect(const Endpoint& endpoint, asio::ssl::context* trust, Duration stagger) {
     if (endpoint.kind == Endpoint::Kind::kTls) tls_.emplace(socket_, *trust);
-    if (endpoint.kind == Endpoint::Kind::kUnix) {
-      return connect_to({asio::local::stream_protocol::endpoint(endpoint.host)});
-    }
-    ErrorCode not_numeric;
-    const auto address = asio::ip::make_address(endpoint.host, not_numeric);
-    if (!not_numeric) return connect_to({asio::ip::tcp::endpoint(address, endpoint.port)});
-    resolver_.emplace(socket_.get_executor());
-    resolver_->async_resolve(endpoint.host, std::to_string(endpoint.port),
-                             then(&SocketConnection::on_resolved));
+    const auto self = shared_from_this();
+    dialer_ = Dialer::start(
+        socket_.get_executor().context(), endpoint, stagger, [self] { self->report_activity(); },
+        [self](const Result<int>& descriptor) {
+          if (!descriptor) return self->fail(descriptor.failure().message);
+          self->report_activity();
+          self->adopt(*descriptor);
+        });
   }
 
   void adopt(int descriptor) {
-    ErrorCode ignored;  // The first read reports it.
+    ErrorCode ignored;  // The first read reports a failure, and a Unix socket has no delay to turn off.
     socket_.assign(Protocol(AF_INET, IPPROTO_TCP), descriptor, ignored);
-    send_without_delay();
-    begin();
+    if (!socket_.is_open()) ::close(descriptor);
+    socket_.set_option(asio::ip::tcp::no_delay(true), ignored);
+    if (!tls_) return begin();
+    tls_->async_handshake(asio::ssl::stream_base::client, then(&SocketConnection::begin));
   }
 
   Buffer& output() override {
@@ -66,10 +65,16 @@ class SocketConnection final : public Connection, public std::enable_shared_from
 
   size_t unsent_bytes() const override { return output_.size() + sending_.size() - sent_bytes_; }
   bool was_established() const override { return established_; }
+  bool is_receiving() const override { return receiving_; }
+
+  bool is_looking_up() const override {
+    const auto dialer = dialer_.lock();
+    return dialer && dialer->is_looking_up();
+  }
 
   void close() override {
     closed_ = true;
-    if (resolver_) resolver_->cancel();
+    if (const auto dialer = dialer_.lock()) dialer->cancel();
     ErrorCode ignored;
     socket_.close(ignored);
   }
@@ -98,29 +103,14 @@ class SocketConnection final : public Connection, public std::enable_shared_from
     if (const auto listener = listener_.lock()) listener->on_lost(label_, reason);
   }
 
-  void on_resolved(const asio::ip::tcp::resolver::results_type& results) {
-    std::vector<Protocol::endpoint> addresses;
-    for (const auto& result : results) addresses.emplace_back(result.endpoint());
-    connect_to(addresses);
-  }
-
-  void connect_to(const std::vector<Protocol::endpoint>& addresses) {
-    asio::async_connect(socket_, addresses, then(&SocketConnection::on_connected));
-  }
-
-  void send_without_delay() {
-    ErrorCode ignored;  // A Unix socket has no such option.
-    socket_.set_option(asio::ip::tcp::no_delay(true), ignored);
-  }
-
-  void on_connected(const Protocol::endpoint& /*address*/) {
-    send_without_delay();
-    if (!tls_) return begin();
-    tls_->async_handshake(asio::ssl::stream_base::client, then(&SocketConnection::begin));
+  void report_activity() {
+    if (const auto listener = listener_.lock()) listener->on_activity(label_);
   }
 
   void begin() {
     established_ = true;
+    dialer_.reset();
+    report_activity();
     write();
     read();
   }
@@ -141,9 +131,7 @@ class SocketConnection final : public Connection, public std::enable_shared_from
 
   void on_written(size_t count) {
     sent_bytes_ += count;
-    if (sent_bytes_ < sending_.size()) {
-      if (const auto listener = listener_.lock()) listener->on_activity(label_);
-    }
+    if (sent_bytes_ < sending_.size()) report_activity();
     write();
   }
 
@@ -164,6 +152,7 @@ class SocketConnection final : public Connection, public std::enable_shared_from
     while (framing == Framing::kWhole && !closed_) framing = deliver_some(rest, *listener);
     if (closed_) return;
     if (framing == Framing::kMalformed) return fail("the peer doesn't speak Metalog's binary protocol");
+    receiving_ = !rest.empty();
     input_.drop_front(input_.size() - rest.size());
     read();
   }
@@ -181,7 +170,7 @@ class SocketConnection final : public Connection, public std::enable_shared_from
 
   Socket socket_;
   std::optional<asio::ssl::stream<Socket&>> tls_;
-  std::optional<asio::ip::tcp::resolver> resolver_;
+  std::weak_ptr<Dialer> dialer_;
   std::weak_ptr<Listener> listener_;
   size_t label_;
   Buffer input_;
@@ -191,6 +180,7 @@ class SocketConnection final : public Connection, public std::enable_shared_from
   size_t sent_bytes_ = 0;
   bool flush_is_posted_ = false;
   bool writing_ = false;
+  bool receiving_ = false;
   bool established_ = false;
   bool closed_ = false;
 };
@@ -212,9 +202,9 @@ Result<std::shared_ptr<asio::ssl::context>> load_trust(const std::string& ca_fil
 
 std::shared_ptr<Connection> Connection::open(asio::io_context& context, const Endpoint& endpoint,
                                              asio::ssl::context* trust, std::weak_ptr<Listener> listener,
-                                             size_t label) {
+                                             size_t label, Duration stagger) {
   auto connection = std::make_shared<SocketConnection>(context, std::move(listener), label);
-  connection->connect(endpoint, trust);
+  connection->connect(endpoint, trust, stagger);
   return connection;
 }
 

@@ -4,6 +4,7 @@
 #include <memory>
 #include <span>
 
+#include "client/dialer.h"
 #include "client/endpoint.h"
 #include "wire/message.h"
 
@@ -25,7 +26,7 @@ class Connection {
   class Listener {
    public:
     virtual ~Listener() = default;
-    // The peer sent bytes, or took part of a long write.
+    // Connecting has come a step further, or the peer sent bytes or took part of a long write.
     virtual void on_activity(size_t /*label*/) {}
     // These are the next few messages. It is a chance to prefetch.
     virtual void expect(std::span<const Message> /*messages*/) {}
@@ -37,7 +38,7 @@ class Connection {
   // Starts to connect. `trust` is needed for TLS.
   static std::shared_ptr<Connection> open(boost::asio::io_context& context, const Endpoint& endpoint,
                                           boost::asio::ssl::context* trust, std::weak_ptr<Listener> listener,
-                                          size_t label);
+                                          size_t label, Duration stagger = Dialer::kUsualStagger);
   // Takes over an accepted socket.
   static std::shared_ptr<Connection> adopt(boost::asio::io_context& context, int descriptor,
                                            std::weak_ptr<Listener> listener, size_t label);
@@ -50,6 +51,9 @@ class Connection {
   virtual size_t unsent_bytes() const = 0;
   // Until then, no output can have reached the peer.
   virtual bool was_established() const = 0;
+  virtual bool is_looking_up() const = 0;
+  // Whether part of a message has arrived.
+  virtual bool is_receiving() const = 0;
   // The listener hears no more.
   virtual void close() = 0;
 };

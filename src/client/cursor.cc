@@ -27,6 +27,7 @@ Read Cursor::read() const {
   Read read = range_;
   read.tag = tag_;
   read.id = id_;
+  read.paged = !read.timeout;
   read.limit = static_cast<uint32_t>(std::min<uint64_t>(read.limit, records_left_));
   // A follower's first read doesn't wait, so that a cluster that can't be reached is reported promptly.
   if (read.upto || (follows_ && !started_)) read.wait = {};

@@ -52,7 +52,8 @@ std::optional<std::string> result_of(const Message& answer) {
 
 std::shared_ptr<Dispatcher> Dispatcher::make(boost::asio::io_context& context, Options options) {
   auto dispatcher = std::make_shared<Dispatcher>(context, std::move(options));
-  auto engines = Engines::make(context, dispatcher->options_, dispatcher, dispatcher->random_.next());
+  auto engines = Engines::make(context, dispatcher->options_, dispatcher, dispatcher->clock_,
+                               dispatcher->random_.next());
   if (engines) {
     dispatcher->engines_ = std::move(*engines);
   } else {
@@ -65,11 +66,13 @@ Dispatcher::Dispatcher(boost::asio::io_context& context, Options options)
     : context_(context),
       options_(std::move(options)),
       random_(std::random_device()()),
-      alarm_(context, [this] { on_alarm(); }) {
+      clock_(context, [this] { on_alarm(); }),
+      fork_watch_(context, [this] { on_fork(); }) {
   options_.timeout = std::clamp(options_.timeout, Milliseconds::zero(), Milliseconds(INT32_MAX));
 }
 
 void Dispatcher::close() {
+  fork_watch_.check();
   closed_ = true;
   if (engines_) engines_->close();
 }
@@ -94,16 +97,16 @@ void Dispatcher::submit(Request& request, AnyCallback done) {
         {.code = ErrorCode::kOverloaded, .retry = true, .message = "the client has too much pending"},
         std::move(done));
   }
-  const Time now = clock_now();
+  const Time now = clock_.read();
   Operation& operation = allocate();
   std::swap(operation.request, request);
   pending_bytes_ += operation.request.message.size();
   operation.done = std::move(done);
-  operation.wait_until = now + operation.request.wait;
-  operation.deadline = operation.wait_until + operation.request.timeout.value_or(options_.timeout);
+  operation.wait_until = clock_.real() + operation.request.wait;
+  operation.deadline = now + operation.request.wait + operation.request.timeout.value_or(options_.timeout);
   if (operation.deadline < first_deadline_) {
     first_deadline_ = operation.deadline;
-    alarm_.ring_by(first_deadline_);
+    clock_.ring_towards(first_deadline_);
   }
   attempt(operation, now);
 }
@@ -145,10 +148,10 @@ void Dispatcher::attempt(Operation& operation, Time now) {
   operation.stage = Stage::kInFlight;
   operation.engine = *engine;
   operation.sent_at = now;
-  const Time wait_until = std::max(operation.wait_until, now);
-  operation.request.write_attempt(engines_->output_for_request(*engine, now), operation.number,
-                                  attempt_timeout(operation, wait_until),
-                                  std::chrono::ceil<Milliseconds>(wait_until - now));
+  const Duration wait = std::max(operation.wait_until - clock_.real(), Duration::zero());
+  operation.request.write_attempt(
+      engines_->output_for_request(*engine, now, operation.request.message.size()), operation.number,
+      attempt_timeout(operation, now + wait), std::chrono::ceil<Milliseconds>(wait));
 }
 
 // A little short of the deadline, so that the engine's own account of a failure arrives in time. If there are
@@ -164,11 +167,11 @@ Milliseconds Dispatcher::attempt_timeout(const Operation& operation, Time from) 
 
 void Dispatcher::rest(Operation& operation, const Error& error) {
   const Duration first = error.code == ErrorCode::kUnavailable ? 5ms : 20ms;
-  const Time at = clock_now() + backoff(random_, first, operation.failures++);
+  const Time at = clock_.read() + backoff(random_, first, operation.failures++);
   operation.stage = Stage::kResting;
   operation.last_error = std::make_unique<Error>(error);
   retry_queue_.push({at, operation.number});
-  alarm_.ring_by(at);
+  clock_.ring_by(at);
 }
 
 // With thousands of operations pending, cache misses are most of an answer's cost. These overlap them.
@@ -209,6 +212,7 @@ bool Dispatcher::succeed(Operation& operation, std::optional<T> value) {
   if (!value) return false;
   if (operation.request.needs_quorum) engines_->note_served(operation.engine);
   std::get<Callback<T>>(release(operation))(std::move(*value));
+  fork_watch_.check();
   return true;
 }
 
@@ -222,6 +226,7 @@ void Dispatcher::on_lost(size_t engine, const Error& error) {
   for (const uint64_t number : lost) {
     if (Operation* operation = find(number, Stage::kInFlight)) on_failed_attempt(*operation, error);
   }
+  withdraw_given_up();
 }
 
 void Dispatcher::on_failed_attempt(Operation& operation, const Error& error) {
@@ -232,7 +237,7 @@ void Dispatcher::on_failed_attempt(Operation& operation, const Error& error) {
 
 void Dispatcher::on_alarm() {
   const auto self = shared_from_this();
-  const Time now = clock_now();
+  const Time now = clock_.read();
   if (now >= first_deadline_) expire(now);
   while (!retry_queue_.empty() && retry_queue_.top().at <= now) {
     Operation* operation = find(retry_queue_.top().number, Stage::kResting);
@@ -242,7 +247,21 @@ void Dispatcher::on_alarm() {
     attempt(*operation, now);
   }
   if (closed_) return;
-  alarm_.ring_by(std::min(first_deadline_, retry_queue_.empty() ? kNever : retry_queue_.top().at));
+  engines_->watch();
+  if (pending() == 0) first_deadline_ = kNever;
+  clock_.ring_towards(first_deadline_);
+  if (!retry_queue_.empty()) clock_.ring_by(retry_queue_.top().at);
+}
+
+// The parent goes on with what is pending, so here its outcome is unknown.
+void Dispatcher::on_fork() {
+  if (engines_) engines_->close();
+  for (const auto& operation : operations_) {
+    if (operation->stage == Stage::kFree) continue;
+    const Outcome outcome = operation->request.changes_log ? Outcome::kUnknown : Outcome::kNotApplied;
+    refuse({.outcome = outcome, .retry = true, .message = "the call began before a fork"},
+           release(*operation));
+  }
 }
 
 void Dispatcher::expire(Time now) {
@@ -251,6 +270,10 @@ void Dispatcher::expire(Time now) {
   for (size_t slot = 0, count = operations_.size(); slot < count && !closed_; ++slot) {
     Operation& operation = *operations_[slot];
     if (operation.stage == Stage::kFree) continue;
+    if (now >= operation.deadline && operation.request.paged && operation.stage == Stage::kInFlight &&
+        engines_->is_receiving_from(operation.engine)) {
+      operation.deadline = now + engines_->silence_limit();
+    }
     if (now >= operation.deadline) {
       give_up(operation, "timed out");
     } else {
@@ -283,6 +306,7 @@ void Dispatcher::fail(Operation& operation, Error error) {
   const bool unknown = operation.maybe_applied && operation.request.changes_log;
   error.outcome = unknown ? Outcome::kUnknown : Outcome::kNotApplied;
   call(release(operation), error);
+  fork_watch_.check();
 }
 
 }  // namespace metalog::client

@@ -4,6 +4,7 @@
 #include <queue>
 
 #include "client/engines.h"
+#include "client/fork_watch.h"
 #include "client/request.h"
 #include "metalog/session.h"
 
@@ -18,12 +19,14 @@ class Dispatcher final : public Engines::Owner, public std::enable_shared_from_t
 
   template <class Operation>
   void start(const Operation& operation, AnyCallback done) {
+    fork_watch_.check();
     if (auto error = prepare(operation, draft_)) return refuse(std::move(*error), std::move(done));
     submit(draft_, std::move(done));
   }
   // Leaves a spare buffer in `request`.
   void submit(Request& request, AnyCallback done);
   void flush() {
+    fork_watch_.check();
     if (engines_) engines_->flush();
   }
   // Fails every pending operation now.
@@ -33,6 +36,8 @@ class Dispatcher final : public Engines::Owner, public std::enable_shared_from_t
 
   size_t pending() const { return operations_.size() - free_slots_.size(); }
   std::optional<uint64_t> cluster_id() const { return engines_ ? engines_->cluster_id() : std::nullopt; }
+  // Whether a fork has happened that it hasn't yet dealt with. Any thread may ask.
+  bool is_inherited() const { return fork_watch_.is_inherited(); }
   uint64_t retries() const { return retries_; }
 
  private:
@@ -46,7 +51,7 @@ class Dispatcher final : public Engines::Owner, public std::enable_shared_from_t
     bool maybe_applied = false;
     uint32_t failures = 0;
     size_t engine = 0;
-    Time wait_until;
+    Time wait_until;  // In real time, unlike the others.
     Time deadline;
     Time sent_at;
     Request request;
@@ -65,6 +70,7 @@ class Dispatcher final : public Engines::Owner, public std::enable_shared_from_t
   bool on_answer(size_t engine, uint64_t request, const Message& answer) override;
   void on_lost(size_t engine, const Error& error) override;
   void on_alarm();
+  void on_fork();
 
   void refuse(Error error, AnyCallback done);
   Operation& allocate();
@@ -87,7 +93,8 @@ class Dispatcher final : public Engines::Owner, public std::enable_shared_from_t
   std::unique_ptr<Engines> engines_;  // Null if the options are bad,
   std::string bad_options_;           // and this says how.
   Random random_;
-  Alarm alarm_;
+  AwakeClock clock_;
+  ForkWatch fork_watch_;
   Request draft_;
   std::vector<std::unique_ptr<Operation>> operations_;
   std::vector<uint32_t> free_slots_;

@@ -11,6 +11,8 @@ namespace {
 constexpr uint64_t kPing = 1;
 constexpr uint64_t kTrial = 2;
 constexpr Duration kFirstRest = 20ms;
+// Less than this crosses any usable link well within the silence limit.
+constexpr size_t kQuickBytes = 4 * kKiB;
 
 }  // namespace
 
@@ -28,32 +30,33 @@ Duration backoff(Random& random, Duration first, uint32_t failures) {
 }
 
 Result<std::unique_ptr<Engines>> Engines::make(boost::asio::io_context& context, const Options& options,
-                                               const std::shared_ptr<Owner>& owner, uint64_t seed) {
-  if (options.endpoints.empty()) return Failure{"no endpoint was given"};
-  auto engines = std::make_unique<Engines>(context, options, owner, seed);
-  for (const std::string& spelling : options.endpoints) {
-    Result<Endpoint> endpoint = Endpoint::parse(spelling);
-    if (!endpoint) return endpoint.failure();
-    if (endpoint->kind == Endpoint::Kind::kTls && !engines->trust_) {
-      auto trust = load_trust(options.ca_file);
+                                               const std::shared_ptr<Owner>& owner, AwakeClock& clock,
+                                               uint64_t seed) {
+  auto endpoints = Endpoint::parse_all(options.endpoints);
+  if (!endpoints) return endpoints.failure();
+  auto engines = std::make_unique<Engines>(context, options, owner, clock, seed);
+  for (Endpoint& endpoint : *endpoints) {
+    if (endpoint.kind == Endpoint::Kind::kTls && !engines->trust_) {
+      auto trust = load_trust(std::string(unpadded(options.ca_file)));
       if (!trust) return trust.failure();
       engines->trust_ = *trust;
     }
-    engines->engines_.push_back({.endpoint = std::move(*endpoint)});
+    engines->engines_.push_back({.endpoint = std::move(endpoint)});
   }
   return engines;
 }
 
 Engines::Engines(boost::asio::io_context& context, const Options& options,
-                 const std::shared_ptr<Owner>& owner, uint64_t seed)
+                 const std::shared_ptr<Owner>& owner, AwakeClock& clock, uint64_t seed)
     : context_(context),
       owner_(*owner),
+      clock_(clock),
       self_(std::shared_ptr<Listener>(owner, this)),
-      token_(options.token),
+      token_(unpadded(options.token)),
       silence_limit_(std::clamp<Milliseconds>(options.silence_limit, 2ms, 24h)),
       max_unsent_bytes_(options.max_pending_bytes),
-      random_(seed),
-      watchdog_(context, [this] { watch(); }) {}
+      retry_(options.retry),
+      random_(seed) {}
 
 void Engines::flush() {
   for (const Engine& engine : engines_) {
@@ -63,7 +66,8 @@ void Engines::flush() {
 
 void Engines::close() {
   for (Engine& engine : engines_) {
-    if (engine.connection) std::exchange(engine.connection, nullptr)->close();
+    if (engine.connection) engine.connection->close();
+    engine = {.endpoint = std::move(engine.endpoint)};
   }
 }
 
@@ -86,17 +90,25 @@ void Engines::start_trial(size_t index, Time now) {
   append_message(output_for_request(index, now), wire::Read{.request = kTrial, .timeout_ms = timeout_ms});
 }
 
-Buffer& Engines::output_for_request(size_t index, Time now) {
+Buffer& Engines::output_for_request(size_t index, Time now, size_t size_bytes) {
   Engine& engine = engines_[index];
   const bool was_watched = engine.is_awaited();
   if (!engine.connection) {
-    engine.connection = Connection::open(context_, engine.endpoint, trust_.get(), self_, index);
+    engine.connection =
+        Connection::open(context_, engine.endpoint, trust_.get(), self_, index, silence_limit_ / 4);
     append_message(engine.connection->output(), wire::Hello{.token = token_});
+  }
+  engine.request_bytes += size_bytes;
+  if (engine.request_bytes > kQuickBytes && !engine.reports_progress) {
+    // On a slow link a ping waits behind the requests, so the engine is asked to say that they arrive.
+    engine.reports_progress = true;
+    append_message(engine.connection->output(), wire::AskProgress{.request = kPing});
+    ++engine.answers_owed;
   }
   ++engine.answers_owed;
   if (!was_watched) {
     engine.silent_since = now;
-    watchdog_.ring_by(now + silence_limit_ / 2);
+    clock_.ring_by(now + silence_limit_ / 2);
   }
   return engine.connection->output();
 }
@@ -119,6 +131,11 @@ bool Engines::may_have_received(size_t index) const {
   return engine.connection && engine.connection->was_established();
 }
 
+bool Engines::is_receiving_from(size_t index) const {
+  const Engine& engine = engines_[index];
+  return engine.connection && engine.connection->is_receiving();
+}
+
 void Engines::withdraw_unsent(const std::function<bool(uint64_t request)>& is_wanted) {
   for (Engine& engine : engines_) {
     if (!engine.connection || engine.connection->was_established()) continue;
@@ -138,11 +155,11 @@ void Engines::withdraw_unsent(const std::function<bool(uint64_t request)>& is_wa
 
 void Engines::suspect(Engine& engine) {
   engine.suspect = true;
-  engine.rest_until = clock_now() + backoff(random_, kFirstRest, engine.failures++);
+  engine.rest_until = clock_.read() + backoff(random_, kFirstRest, engine.failures++);
 }
 
 void Engines::on_activity(size_t label) {
-  engines_[label].silent_since = clock_now();
+  engines_[label].silent_since = clock_.read();
   engines_[label].pinged_at = kNever;
 }
 
@@ -153,6 +170,7 @@ void Engines::expect(std::span<const Message> messages) {
 void Engines::on_message(size_t label, const Message& message) {
   Engine& engine = engines_[label];
   if (!engine.welcomed) return on_greeting(label, message);
+  if (message.type == wire::Progress::kType) return;
   uint64_t request = 0;
   Bytes body = message.body;
   if (!take(body, request) || engine.answers_owed == 0) return on_lost(label, "it sent an answer to nothing");
@@ -205,18 +223,35 @@ void Engines::drop(size_t index, const Error& error) {
   owner_.on_lost(index, error);
 }
 
+// A slow lookup would be as slow again, so it goes on while its operations try other engines.
+void Engines::pass_over(size_t index) {
+  on_activity(index);
+  clock_.ring_by(engines_[index].silent_since + silence_limit_);
+  if (!retry_) return;
+  suspect(engines_[index]);
+  owner_.on_lost(index,
+                 {.retry = true,
+                  .message = text("cannot connect to ", name(index), ": its name is still being looked up")});
+}
+
 // Silence alone proves nothing: the work may be a blocking read, or this process may have been frozen. So an
 // engine is given up only when a ping, which needs no other node, has gone unanswered too.
 void Engines::watch() {
-  const auto self = self_.lock();
   const Duration patience = silence_limit_ / 2;
-  const Time now = clock_now();
+  const Time now = clock_.read();
   for (size_t index = 0; index < engines_.size(); ++index) {
     Engine& engine = engines_[index];
     if (!engine.is_awaited()) continue;
+    if (engine.connection->is_looking_up() && now >= engine.silent_since + silence_limit_) {
+      pass_over(index);
+      continue;
+    }
     if (engine.pinged_at == kNever && now >= engine.silent_since + patience) {
       engine.pinged_at = now;
-      append_message(output_for_request(index, now), wire::Read{.request = kPing, .upto = SeqNum()});
+      if (engine.connection->was_established()) {
+        append_message(output_for_request(index, now), wire::Read{.request = kPing, .upto = SeqNum()});
+        engine.connection->flush();
+      }
     }
     const Time due = (engine.pinged_at == kNever ? engine.silent_since : engine.pinged_at) + patience;
     if (now >= due) {
@@ -224,7 +259,7 @@ void Engines::watch() {
     } else if (engine.connection->unsent_bytes() / 2 > max_unsent_bytes_) {
       on_lost(index, "it reads too slowly");
     } else {
-      watchdog_.ring_by(due);
+      clock_.ring_by(due);
     }
   }
 }

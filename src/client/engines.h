@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "base/random.h"
-#include "client/alarm.h"
+#include "client/awake_clock.h"
 #include "client/connection.h"
 #include "metalog/types.h"
 
@@ -31,31 +31,38 @@ class Engines final : public Connection::Listener {
     virtual void expect(std::span<const Message> answers) = 0;
     // False if the answer is malformed.
     virtual bool on_answer(size_t engine, uint64_t request, const Message& answer) = 0;
-    // Nothing that was sent to this engine will be answered.
+    // Nothing that was sent to this engine will be answered. The owner must withdraw what is unsent.
     virtual void on_lost(size_t engine, const Error& error) = 0;
   };
 
-  // Fails if the options name no engine that could be reached. `owner` must hold the result.
+  // Fails if the options name no engine that could be reached. `owner` must hold the result, and call `watch`
+  // when `clock` rings.
   static Result<std::unique_ptr<Engines>> make(boost::asio::io_context& context, const Options& options,
-                                               const std::shared_ptr<Owner>& owner, uint64_t seed);
+                                               const std::shared_ptr<Owner>& owner, AwakeClock& clock,
+                                               uint64_t seed);
   Engines(boost::asio::io_context& context, const Options& options, const std::shared_ptr<Owner>& owner,
-          uint64_t seed);
+          AwakeClock& clock, uint64_t seed);
   void flush();
+  // A later request would connect again.
   void close();
+  // Leaves the engines that have been silent for too long.
+  void watch();
 
   size_t size() const { return engines_.size(); }
   // The best engine from `first` on, going round. None if each has only just failed.
   std::optional<size_t> choose(size_t first, Time now);
   // Where to write one request. It connects if need be.
-  Buffer& output_for_request(size_t engine, Time now);
+  Buffer& output_for_request(size_t engine, Time now, size_t size_bytes = 0);
   void note_served(size_t engine);
   void note_refused(size_t engine, Time asked_at);
 
   // Whether what is now in flight to this engine may have arrived.
   bool may_have_received(size_t engine) const;
+  bool is_receiving_from(size_t engine) const;
   // Takes the requests that are no longer wanted out of the connections that are still being established.
   void withdraw_unsent(const std::function<bool(uint64_t request)>& is_wanted);
   const std::string& name(size_t engine) const { return engines_[engine].endpoint.spelling; }
+  Duration silence_limit() const { return silence_limit_; }
   const Error& last_failure() const { return last_failure_; }
   std::optional<uint64_t> cluster_id() const { return cluster_id_; }
 
@@ -66,6 +73,8 @@ class Engines final : public Connection::Listener {
     Endpoint endpoint;
     std::shared_ptr<Connection> connection;
     bool welcomed = false;
+    bool reports_progress = false;
+    size_t request_bytes = 0;
     size_t answers_owed = 0;
     Time silent_since;
     Time pinged_at = kNever;
@@ -84,10 +93,11 @@ class Engines final : public Connection::Listener {
   void start_trial(size_t index, Time now);
   void suspect(Engine& engine);
   void drop(size_t index, const Error& error);
-  void watch();
+  void pass_over(size_t index);
 
   boost::asio::io_context& context_;
   Owner& owner_;
+  AwakeClock& clock_;
   // Locking it keeps the owner, and so this, alive through callbacks that end the session.
   std::weak_ptr<Listener> self_;
   std::vector<Engine> engines_;
@@ -95,8 +105,8 @@ class Engines final : public Connection::Listener {
   std::string token_;
   Duration silence_limit_;
   size_t max_unsent_bytes_;
+  bool retry_;
   Random random_;
-  Alarm watchdog_;
   Error last_failure_;
   std::optional<uint64_t> cluster_id_;
 };

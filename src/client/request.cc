@@ -65,6 +65,7 @@ void fill(Request& request, const WireMessage& message, std::optional<Millisecon
   append_message(request.message, message);
   request.timeout = timeout ? std::optional(clamped(*timeout)) : std::nullopt;
   request.wait = {};
+  request.paged = false;
   request.changes_log = WireMessage::kType != wire::Read::kType;
   request.needs_quorum = true;
 }
@@ -131,6 +132,7 @@ std::optional<Error> prepare(const Read& read, Request& request) {
                   .id = read.id},
        read.timeout);
   request.wait = wait;
+  request.paged = read.paged;
   request.needs_quorum = !read.upto;
   return std::nullopt;
 }

@@ -16,6 +16,7 @@ struct Request {
   Milliseconds wait{0};
   bool changes_log = false;
   bool needs_quorum = false;  // An engine that is cut off can't answer it.
+  bool paged = false;
 };
 
 struct Command {

@@ -7,16 +7,22 @@
 
 namespace metalog::client {
 
-Loop::Loop() : context_(std::make_unique<boost::asio::io_context>(1)) {}
+Loop::Loop()
+    : context_(std::make_unique<boost::asio::io_context>(1)),
+      fork_watch_(std::make_unique<ForkWatch>(*context_, [] {})) {}
 
 Loop::~Loop() = default;
 
 void Loop::poll(std::chrono::nanoseconds timeout) {
   // A busy loop always has another handler ready, so this bounds the call.
   constexpr size_t kMostHandlers = 256;
+  fork_watch_->check();
   context_->restart();
   size_t handlers = 0;
-  while (handlers < kMostHandlers && context_->poll_one() > 0) ++handlers;
+  while (handlers < kMostHandlers && context_->poll_one() > 0) {
+    ++handlers;
+    fork_watch_->check();
+  }
   if (handlers > 0 || timeout <= 0ns) return;
   // run_one_for would round the wait up to a millisecond.
   context_->restart();
@@ -24,6 +30,7 @@ void Loop::poll(std::chrono::nanoseconds timeout) {
   const auto timer_finished = std::make_shared<bool>(false);
   timer.async_wait([timer_finished](const boost::system::error_code&) { *timer_finished = true; });
   context_->run_one();
+  fork_watch_->check();
   // Left for the next call, the timer's handler would pass for work and end that call's wait.
   timer.cancel();
   while (!*timer_finished && context_->run_one() > 0) continue;

@@ -90,6 +90,20 @@ struct Done {
   Bytes result;
 };
 
+// Asks for Progress on this connection from now on. It is answered with Done.
+struct AskProgress {
+  static constexpr uint8_t kType = 11;
+  uint64_t request = 0;
+  uint32_t timeout_ms = 0;
+};
+
+// Part of a request has arrived. On a slow link, nothing else would tell the client that the engine is alive.
+// It answers no request, so its number is 0.
+struct Progress {
+  static constexpr uint8_t kType = 12;
+  uint64_t request = 0;
+};
+
 enum class ErrorCode : uint8_t {
   kInvalid = 1,
   kTooLarge,

@@ -76,7 +76,7 @@ export class Client {
 
   /** The pages of (after, upto], all from the snapshot of the first. */
   pages(tag?: string, options: RecordsOptions = {}): AsyncGenerator<Page> {
-    return snapshotPages((range) => this.read(tag, range), options);
+    return snapshotPages((range) => this.#readPage(tag, range), options);
   }
 
   /** The records of `pages`, one by one. */
@@ -86,12 +86,17 @@ export class Client {
 
   /** The records after `after`, and then each new one. Once it has begun, it outlasts any outage. */
   follow(tag?: string, options: FollowOptions = {}): AsyncGenerator<LogRecord> {
-    return recordsOf(followedPages((range) => this.read(tag, range), options));
+    return recordsOf(followedPages((range) => this.#readPage(tag, range), options));
   }
 
   /** Pending calls fail as `unavailable`. A client with none doesn't keep the process alive anyway. */
   close(): void {
     this.#session.close();
+  }
+
+  #readPage(tag: string | undefined, options: ReadOptions): Promise<Page> {
+    const paged = options.timeoutMs === undefined;
+    return this.#call(() => ({ ...request.read(pageOf, tag, options), paged }), options);
   }
 
   #call<T>(make: () => request.Request<T>, options: CallOptions): Promise<T> {

@@ -1,10 +1,12 @@
 // One connection to an engine: its socket, its greeting, its framing, and whether it is alive.
-import net from "node:net";
+import type net from "node:net";
 import tls from "node:tls";
 
+import type { Clock } from "./clock.js";
+import { Dialer } from "./dialer.js";
 import { type Request, WAIT_OFFSET } from "./request.js";
-import type { Endpoint } from "./settings.js";
-import { HELLO, Malformed, Reader } from "./wire.js";
+import type { Endpoint, Settings } from "./settings.js";
+import { ASK_PROGRESS, HELLO, Malformed, Reader } from "./wire.js";
 import { Writer } from "./writer.js";
 
 /** Every engine's certificate has this name, wherever it runs. */
@@ -13,6 +15,14 @@ const SERVER_NAME = "metalog";
 const FLUSH_BYTES = 12 << 10;
 /** Type, request number and timeout. */
 const HEAD_BYTES = 13;
+/** Less than this crosses any usable link well within the silence limit. */
+const QUICK_BYTES = 4 << 10;
+
+/** Request numbers below those of operations. */
+export const PING = 1;
+export const TRIAL = 2;
+
+type Sendable = Pick<Request<unknown>, "type" | "body">;
 
 export interface Listener {
   onEstablished(): void;
@@ -26,39 +36,43 @@ export class Connection {
   answersOwed = 0;
   silentSince = 0;
   pingedAt = Infinity;
-  readonly #socket: net.Socket;
+  #socket: net.Socket | undefined;
+  readonly #dialer: Dialer;
+  readonly #clock: Clock;
   readonly #listener: Listener;
   readonly #output = new Writer();
   #flushIsDue = false;
   #unsentBytes = 0;
+  #quickBytes = QUICK_BYTES;
   #input: Buffer[] = [];
   #missingBytes = 0;
 
-  constructor({ address, ca }: Endpoint, token: string, listener: Listener) {
+  constructor({ address, ca }: Endpoint, settings: Settings, clock: Clock, listener: Listener) {
+    this.#clock = clock;
     this.#listener = listener;
-    this.#greet(Buffer.from(token));
-    // Node 18 would try only a name's first address.
-    const options = { ...address, autoSelectFamily: true };
-    this.#socket = ca
-      ? tls.connect({
-          ...options,
-          ca,
-          servername: SERVER_NAME,
-          minVersion: "TLSv1.3",
-          rejectUnauthorized: true,
-        })
-      : net.connect(options);
-    // The session's timer keeps the process alive, and only while something is pending.
-    this.#socket
-      .unref()
-      .setNoDelay()
-      .on(ca ? "secureConnect" : "connect", () => this.#begin())
-      .on("data", (data) => this.#receive(data))
-      .on("error", (error: NodeJS.ErrnoException) => this.#lose(error.message || String(error.code)))
-      .on("close", () => this.#lose("the peer closed it"));
+    this.#greet(Buffer.from(settings.token));
+    this.#dialer = new Dialer(address, settings.silenceLimitMs / 4, {
+      onProgress: () => this.noteActivity(clock.read()),
+      onConnected: (socket) => this.#adopt(socket, ca),
+      onFailed: (error) => this.#fail(error),
+    });
   }
 
-  send({ type, body }: Request<unknown>, number: number, timeoutMs: number, waitMs = 0): void {
+  get lookingUp(): boolean {
+    return this.#dialer.lookingUp;
+  }
+
+  /** Whether part of a message has arrived. */
+  get receiving(): boolean {
+    return this.#input.length > 0;
+  }
+
+  send({ type, body }: Sendable, number: number, timeoutMs: number, waitMs = 0): void {
+    if ((this.#quickBytes -= HEAD_BYTES + body.length) < 0) {
+      // On a slow link a ping waits behind the requests, so the engine is asked to say that they arrive.
+      this.#quickBytes = Infinity;
+      this.send({ type: ASK_PROGRESS, body: new Uint8Array() }, PING, 0);
+    }
     const output = this.#output;
     output.u32(HEAD_BYTES + body.length);
     output.u8(type);
@@ -77,7 +91,8 @@ export class Connection {
 
   close(): void {
     this.closed = true;
-    this.#socket.destroy();
+    this.#dialer.cancel();
+    this.#socket?.destroy();
   }
 
   noteActivity(now: number): void {
@@ -87,7 +102,7 @@ export class Connection {
 
   /** An engine that is taking long requests in is alive, though a ping waits behind them. */
   measureBacklog(now: number): number {
-    const unsent = this.#socket.writableLength;
+    const unsent = this.#socket?.writableLength ?? 0;
     if (unsent < this.#unsentBytes) this.noteActivity(now);
     return (this.#unsentBytes = unsent);
   }
@@ -101,10 +116,25 @@ export class Connection {
     this.#output.bytes(token);
   }
 
+  #adopt(socket: net.Socket, ca: Buffer | undefined): void {
+    this.noteActivity(this.#clock.read());
+    this.#socket = ca
+      ? tls.connect({ socket, ca, servername: SERVER_NAME, minVersion: "TLSv1.3", rejectUnauthorized: true })
+      : socket;
+    // The session's timer keeps the process alive, and only while something is pending.
+    this.#socket
+      .unref()
+      .on("secureConnect", () => this.#begin())
+      .on("data", (data) => this.#receive(data))
+      .on("error", (error) => this.#fail(error))
+      .on("close", () => this.#lose("the peer closed it"));
+    if (!ca) this.#begin();
+  }
+
   #begin(): void {
     if (this.closed) return;
     this.established = true;
-    this.noteActivity(performance.now());
+    this.noteActivity(this.#clock.read());
     this.#listener.onEstablished();
     this.#flush();
   }
@@ -115,11 +145,11 @@ export class Connection {
   };
 
   #flush(): void {
-    if (this.established && !this.closed && this.#output.size > 0) this.#socket.write(this.#output.take());
+    if (this.established && !this.closed && this.#output.size > 0) this.#socket?.write(this.#output.take());
   }
 
   #receive(data: Buffer): void {
-    this.noteActivity(performance.now());
+    this.noteActivity(this.#clock.read());
     if (this.#input.length > 0) {
       this.#input.push(data);
       this.#missingBytes -= data.length;
@@ -135,6 +165,10 @@ export class Connection {
     }
     const rest = reader.rest();
     this.#input = rest.length > 0 ? [rest] : [];
+  }
+
+  #fail(error: NodeJS.ErrnoException): void {
+    this.#lose(error.message || String(error.code));
   }
 
   #lose(reason: string): void {

@@ -1,12 +1,11 @@
 // One endpoint: its connection, the attempts on that, and how far it is trusted.
+import type { Clock } from "./clock.js";
 import type { Failure } from "./errors.js";
-import { Connection } from "./connection.js";
+import { Connection, PING, TRIAL } from "./connection.js";
 import { read, type Request } from "./request.js";
 import type { Endpoint, Settings } from "./settings.js";
-import { clusterOf, ERROR, failureOf, Malformed, type Reader, tailOf } from "./wire.js";
+import { clusterOf, ERROR, failureOf, Malformed, PROGRESS, type Reader, tailOf } from "./wire.js";
 
-const PING = 1;
-const TRIAL = 2;
 const PING_REQUEST = read(tailOf, undefined, { upto: 0, limit: 0 }); // Needs no other node.
 const TRIAL_REQUEST = read(tailOf, undefined, { limit: 0 }); // Needs the quorum.
 
@@ -14,7 +13,8 @@ export interface Operation {
   request: Request<unknown>;
   resolve: (result: unknown) => void;
   reject: (error: unknown) => void;
-  timeoutMs: number;
+  /** In real time, unlike the others. */
+  waitUntil: number;
   deadline: number;
   sentAt: number;
   failures: number;
@@ -25,6 +25,7 @@ export interface Operation {
 
 export interface Owner {
   readonly settings: Settings;
+  readonly clock: Clock;
   ringBy(time: number): void;
   acceptsCluster(cluster: bigint): boolean;
   succeed(operation: Operation, result: unknown): void;
@@ -59,6 +60,11 @@ export class Engine {
     return this.#connection !== undefined;
   }
 
+  /** Whether an answer is arriving right now. */
+  get receiving(): boolean {
+    return this.#connection?.receiving === true;
+  }
+
   attempt(operation: Operation, now: number): void {
     const connection = this.#connectionForRequest(now);
     this.#operations.set(++this.#lastNumber, operation);
@@ -73,10 +79,10 @@ export class Engine {
   }
 
   /** Removes the attempts that `due` picks, with no answer. */
-  withdraw(due: (operation: Operation) => boolean): Operation[] {
+  withdraw(due: (operation: Operation, engine: Engine) => boolean): Operation[] {
     const withdrawn = [];
     for (const [number, operation] of this.#operations) {
-      if (!due(operation)) continue;
+      if (!due(operation, this)) continue;
       this.#operations.delete(number);
       operation.maybeApplied ||= this.#connection?.established === true;
       operation.lastFailure ??= unavailable(`no answer from ${this.endpoint.name}`);
@@ -100,9 +106,11 @@ export class Engine {
     if (!connection || this.#isIdle(connection)) return;
     const { silenceLimitMs, maxPendingBytes } = this.owner.settings;
     if (connection.measureBacklog(now) > 2 * maxPendingBytes) return this.#onLost("it reads too slowly");
+    if (connection.lookingUp && now >= connection.silentSince + silenceLimitMs)
+      this.#passOver(connection, now);
     if (connection.pingedAt === Infinity && now >= connection.silentSince + silenceLimitMs / 2) {
       connection.pingedAt = now;
-      connection.send(PING_REQUEST, PING, silenceLimitMs);
+      if (connection.established) connection.send(PING_REQUEST, PING, silenceLimitMs);
     }
     const due =
       (connection.pingedAt === Infinity ? connection.silentSince : connection.pingedAt) + silenceLimitMs / 2;
@@ -110,13 +118,24 @@ export class Engine {
     else this.owner.ringBy(due);
   }
 
+  /** A slow lookup would be as slow again, so it goes on while its operations try other engines. */
+  #passOver(connection: Connection, now: number): void {
+    connection.noteActivity(now);
+    if (!this.owner.settings.retry) return;
+    this.#distrust(now);
+    this.#failAttempts(
+      unavailable(`cannot connect to ${this.endpoint.name}: its name is still being looked up`),
+    );
+  }
+
   #isIdle(connection: Connection): boolean {
-    return connection.answersOwed === 0 && this.#operations.size === 0;
+    return this.welcomed && connection.answersOwed === 0 && this.#operations.size === 0;
   }
 
   #connectionForRequest(now: number): Connection {
+    const wasIdle = !this.#connection || this.#isIdle(this.#connection);
     const connection = (this.#connection ??= this.#connect());
-    if (this.#isIdle(connection)) {
+    if (wasIdle) {
       connection.noteActivity(now);
       this.owner.ringBy(now + this.owner.settings.silenceLimitMs / 2);
     }
@@ -124,7 +143,7 @@ export class Engine {
   }
 
   #connect(): Connection {
-    const connection: Connection = new Connection(this.endpoint, this.owner.settings.token, {
+    const connection: Connection = new Connection(this.endpoint, this.owner.settings, this.owner.clock, {
       onEstablished: () => {
         for (const [number, operation] of this.#operations)
           this.#send(connection, number, operation, connection.silentSince);
@@ -140,7 +159,8 @@ export class Engine {
     const { retry, endpoints, silenceLimitMs } = this.owner.settings;
     operation.sentAt = now;
     let left = operation.deadline - now;
-    const waitMs = operation.request.waitMs > 0 ? Math.max(left - operation.timeoutMs, 0) : 0;
+    const waitMs =
+      operation.request.waitMs > 0 ? Math.max(operation.waitUntil - this.owner.clock.real, 0) : 0;
     left -= waitMs;
     // A little short of the deadline, so that the engine's own account of a failure arrives in time. If
     // there are other engines it is shorter still, in case this one is cut off from the cluster.
@@ -164,6 +184,7 @@ export class Engine {
   }
 
   #onAnswer(connection: Connection, answer: Reader): void {
+    if (answer.type === PROGRESS) return;
     const number = answer.u53();
     if (connection.answersOwed-- === 0) throw new Malformed();
     const now = connection.silentSince;
@@ -219,11 +240,15 @@ export class Engine {
   }
 
   #drop(failure: Failure): void {
+    this.close();
+    this.#distrust(this.owner.clock.read());
+    this.lastFailure = { ...failure, maybeApplied: false };
+    this.#failAttempts(failure);
+  }
+
+  #failAttempts(failure: Failure): void {
     const lost = this.#operations;
     this.#operations = new Map();
-    this.close();
-    this.#distrust(performance.now());
-    this.lastFailure = { ...failure, maybeApplied: false };
     for (const operation of lost.values()) this.owner.onFailedAttempt(operation, failure, this.index);
   }
 }

@@ -25,6 +25,8 @@ export interface Request<T> {
   decode: (answer: wire.Reader) => T;
   waitMs: number;
   needsQuorum: boolean;
+  /** It is part of a long read, so it doesn't time out while its page is arriving. */
+  paged?: boolean;
 }
 
 const out = new Writer();

@@ -1,4 +1,5 @@
 // Takes each operation through its attempts: which engine, when to retry, when to give up, and the outcome.
+import { Clock } from "./clock.js";
 import { backoff, Engine, type Operation, type Owner, unavailable } from "./engine.js";
 import { type Failure, MetalogError } from "./errors.js";
 import { checkedMs, type Request } from "./request.js";
@@ -10,6 +11,7 @@ const CLOSED: Failure = { code: "unavailable", message: "the client was closed" 
 const FULL: Failure = { code: "overloaded", message: "the client has too much pending", retry: true };
 
 export class Session implements Owner {
+  readonly clock = new Clock();
   readonly #engines: Engine[];
   readonly #resting = new Map<Operation, NodeJS.Timeout>();
   #cluster: bigint | undefined;
@@ -17,7 +19,6 @@ export class Session implements Owner {
   #pendingBytes = 0;
   #firstDeadline = Infinity;
   #timer: NodeJS.Timeout | undefined;
-  #timerAt = Infinity;
   #closed = false;
 
   constructor(readonly settings: Settings) {
@@ -39,13 +40,13 @@ export class Session implements Owner {
       throw new MetalogError(FULL);
     }
     const timeoutMs = checkedMs("timeoutMs", options.timeoutMs ?? settings.timeoutMs);
-    const now = performance.now();
+    const now = this.clock.read();
     const deadline = now + request.waitMs + timeoutMs;
     const operation: Operation = {
       request,
       resolve: resolve as Operation["resolve"],
       reject,
-      timeoutMs,
+      waitUntil: this.clock.real + request.waitMs,
       deadline,
       sentAt: now,
       failures: 0,
@@ -55,7 +56,7 @@ export class Session implements Owner {
     };
     if (this.#pending++ === 0) this.#timer?.ref();
     this.#pendingBytes += request.body.length;
-    if (deadline < this.#firstDeadline) this.ringBy((this.#firstDeadline = deadline));
+    if (deadline < this.#firstDeadline) this.ringBy(this.clock.halfwayTo((this.#firstDeadline = deadline)));
     if (signal) this.#abortOn(signal, operation);
     this.#attempt(operation, 0, now);
   }
@@ -68,11 +69,11 @@ export class Session implements Owner {
   }
 
   ringBy(time: number): void {
-    if (time >= this.#timerAt) return;
+    if (time >= this.clock.alarm) return;
     clearTimeout(this.#timer);
-    this.#timerAt = time;
+    this.clock.alarm = time;
     // After a busy or frozen stretch, the answers that came meanwhile are read before anything is judged.
-    this.#timer = setTimeout(() => setImmediate(() => this.#tick()), Math.ceil(time - performance.now()));
+    this.#timer = setTimeout(() => setImmediate(() => this.#tick()), this.clock.msToAlarm());
     if (this.#pending === 0) this.#timer.unref();
   }
 
@@ -114,7 +115,7 @@ export class Session implements Owner {
     operation.lastFailure = failure;
     const retry = (): void => {
       this.#resting.delete(operation);
-      const now = performance.now();
+      const now = this.clock.read();
       if (now >= operation.deadline) this.#timeOut(operation);
       else this.#attempt(operation, nextEngine, now);
     };
@@ -124,16 +125,21 @@ export class Session implements Owner {
 
   #tick(): void {
     if (this.#closed) return;
-    this.#timerAt = Infinity;
-    const now = performance.now();
+    const now = this.clock.read();
+    this.clock.alarm = Infinity;
     if (now >= this.#firstDeadline) this.#expire(now);
     for (const engine of this.#engines) engine.watch(now);
-    this.ringBy(this.#firstDeadline);
+    if (this.#pending === 0) this.#firstDeadline = Infinity;
+    this.ringBy(this.clock.halfwayTo(this.#firstDeadline));
   }
 
   #expire(now: number): void {
     let first = Infinity;
-    const expired = this.#withdraw(({ deadline }) => {
+    const expired = this.#withdraw((operation, engine) => {
+      if (operation.deadline <= now && operation.request.paged && engine?.receiving) {
+        operation.deadline = now + this.settings.silenceLimitMs;
+      }
+      const { deadline } = operation;
       if (deadline > now) first = Math.min(first, deadline);
       return deadline <= now;
     });
@@ -142,7 +148,7 @@ export class Session implements Owner {
     this.#firstDeadline = Math.max(first, now + 5 + this.#pending / 2000);
   }
 
-  #withdraw(due: (operation: Operation) => boolean): Operation[] {
+  #withdraw(due: (operation: Operation, engine?: Engine) => boolean): Operation[] {
     const withdrawn = this.#engines.flatMap((engine) => engine.withdraw(due));
     for (const [operation, timer] of this.#resting) {
       if (!due(operation)) continue;

@@ -17,14 +17,26 @@ export interface Settings extends Required<Omit<ClientOptions, "endpoints" | "ca
   endpoints: Endpoint[];
 }
 
+/** What editors and web pages put round a value: blanks, line ends, no-break and zero-width spaces, and a BOM. */
+const PADDING = /^[ \t\r\n\v\f\u00a0\u200b\ufeff]+|[ \t\r\n\v\f\u00a0\u200b\ufeff]+$/g;
+const MAX_SOCKET_PATH_BYTES = 107;
+const CAUSES: [RegExp, string][] = [
+  [/[^ -~]/, ": it has a character that is invisible or isn't ASCII"],
+  [/["']/, ": it has quotes"],
+  [/[ ;,]/, ": separate endpoints with commas, or give each as an item of the list"],
+  [/^https?:\/\//, ": give the engine's own address, not its HTTP URL"],
+  [/^(tls:\/\/)?([^[/:]*:){2}[^[/]*$/, ": put an IPv6 address in brackets"],
+];
+
 export function settingsOf(options: ClientOptions): Settings {
   const { env } = process;
   const { endpoints = env.METALOG_ENDPOINT ?? "", caFile = env.METALOG_CA } = options;
-  const names = typeof endpoints === "string" ? (endpoints.match(/[^,]+/g) ?? []) : endpoints;
+  const items = typeof endpoints === "string" ? endpoints.split(",") : endpoints;
+  const names = items.join("\n").split("\n").map(unpadded).filter(Boolean);
   if (names.length === 0) throw invalid("no endpoint was given, and METALOG_ENDPOINT names none");
   return {
-    endpoints: names.map((name) => parseEndpoint(name.trim(), caFile)),
-    token: (options.token ?? env.METALOG_TOKEN ?? "").trim(),
+    endpoints: names.map((name) => parseEndpoint(name, unpadded(caFile ?? ""))),
+    token: unpadded(options.token ?? env.METALOG_TOKEN ?? ""),
     timeoutMs: checkedMs("timeoutMs", options.timeoutMs ?? 10_000),
     silenceLimitMs: Math.max(checkedMs("silenceLimitMs", options.silenceLimitMs ?? 1000), 2),
     retry: options.retry ?? true,
@@ -33,20 +45,28 @@ export function settingsOf(options: ClientOptions): Settings {
   };
 }
 
-function parseEndpoint(name: string, caFile: string | undefined): Endpoint {
+function unpadded(pasted: string): string {
+  return pasted.replace(PADDING, "");
+}
+
+function parseEndpoint(name: string, caFile: string): Endpoint {
   const path = /^unix:([^\0]+)$/.exec(name)?.[1];
+  if (path && Buffer.byteLength(path) > MAX_SOCKET_PATH_BYTES) {
+    throw invalid(`the socket path of '${name}' has more than ${MAX_SOCKET_PATH_BYTES} bytes`);
+  }
   if (path) return { name, address: { path } };
   const [, tls, bracketed, plain, digits] =
-    /^(tls:\/\/)?(?:\[([\w:.%]+)\]|([\w.-]+)):(\d+)$/.exec(name) ?? [];
+    /^(tls:\/\/)?(?:\[([\w:.%-]+)\]|([\w.-]+)):(\d+)$/.exec(name) ?? [];
   const host = bracketed ?? plain;
   const port = Number(digits);
   if (!host || port === 0 || port > 65535) {
-    throw invalid(`the endpoint '${name}' is not host:port, tls://host:port or unix:PATH`);
+    const cause = CAUSES.find(([pattern]) => pattern.test(name))?.[1] ?? "";
+    throw invalid(`the endpoint '${name}' is not host:port, tls://host:port or unix:PATH${cause}`);
   }
   return { name, address: { host, port }, ca: tls ? loadTrust(caFile) : undefined };
 }
 
-function loadTrust(caFile: string | undefined): Buffer {
+function loadTrust(caFile: string): Buffer {
   if (!caFile) throw invalid("a tls:// endpoint needs the cluster's CA file");
   try {
     const pem = readFileSync(caFile);

@@ -11,6 +11,8 @@ export const PAGE = 6;
 export const TRIM = 7;
 export const DONE = 9;
 export const ERROR = 10;
+export const ASK_PROGRESS = 11;
+export const PROGRESS = 12;
 export const MAX_MESSAGE_BYTES = 16 << 20;
 
 export class Malformed extends Error {}

@@ -77,6 +77,8 @@ class FakeCluster::Server final : public client::Connection::Listener,
       return append_message(out,
                             wire::Error{.code = wire::ErrorCode::kUnauthenticated, .message = "bad token"});
     }
+    if (const auto ask = message.as<wire::AskProgress>())
+      return append_message(out, wire::Done{.request = ask->request});
     if (mood == Mood::kServes) return serve(label, message, out);
     const bool applies = mood == Mood::kAppliesAndDoubts || mood == Mood::kAppliesAndHangsUp;
     if (Buffer unsent; applies) serve(label, message, unsent);

@@ -9,6 +9,12 @@ from ._settings import Endpoint
 from .errors import MetalogError
 from .request import Request
 
+# Request numbers below those of operations.
+PING, TRIAL = 1, 2
+# Less than this crosses any usable link well within the silence limit.
+_QUICK_BYTES = 4 << 10
+_ASK_PROGRESS = _wire.REQUEST_HEAD.pack(_wire.REQUEST_HEAD_BYTES, _wire.ASK_PROGRESS, PING, 0)
+
 
 class Waiter(Protocol):
     """Where an operation's result goes. An asyncio future is one. It is done early if it was cancelled."""
@@ -27,6 +33,7 @@ class Operation:
         "maybe_applied",
         "request",
         "sent_at",
+        "wait_until",
         "waiter",
     )
 
@@ -34,6 +41,7 @@ class Operation:
         self.request = request
         self.waiter = waiter
         self.deadline = deadline
+        self.wait_until = 0.0  # In real time, unlike the others.
         self.sent_at = 0.0
         self.failures = 0
         self.in_window = False
@@ -44,7 +52,10 @@ class Operation:
 class Transport(Protocol):
     def write(self, data: bytes, /) -> None: ...
     def unsent_bytes(self) -> int: ...
+    def is_looking_up(self) -> bool: ...
     def close(self) -> None: ...
+    def dial_next(self) -> bool:
+        """Dials the name's next address beside the earlier ones, if there is one."""
 
 
 class Connection:
@@ -64,11 +75,25 @@ class Connection:
         self.silent_since = 0.0
         self.pinged_at = math.inf
         self._unsent_bytes = 0
+        self._quick_bytes: float = _QUICK_BYTES
         self._input: list[bytes] = []
         self._missing_bytes = 0
 
+    def is_awaited(self) -> bool:
+        return self.answers_owed > 0 or bool(self.operations) or not self.welcomed
+
+    def is_receiving(self) -> bool:
+        """Whether part of a message has arrived."""
+        return bool(self._input)
+
     def send(self, request: Request[Any], number: int, timeout: float, body: bytes) -> None:
         size = _wire.REQUEST_HEAD_BYTES + len(body)
+        self._quick_bytes -= size
+        if self._quick_bytes < 0:
+            # On a slow link a ping waits behind the requests, so the engine is asked to say that they arrive.
+            self._quick_bytes = math.inf
+            self.output.append(_ASK_PROGRESS)
+            self.answers_owed += 1
         self.output += _wire.REQUEST_HEAD.pack(size, request.kind, number, int(timeout * 1000) or 1), body
         self.answers_owed += 1
 

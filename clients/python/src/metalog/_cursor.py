@@ -32,7 +32,7 @@ class Cursor:
         self._waits = False
 
     def next_read(self) -> request.Request[Page]:
-        return request.read(
+        read = request.read(
             self._tag,
             after=self._after,
             upto=self._upto,
@@ -40,6 +40,8 @@ class Cursor:
             backward=self._backward,
             wait=FOLLOW_WAIT_SECONDS if self._waits else 0,
         )
+        read.paged = True
+        return read
 
     def advance(self, page: Page) -> list[Record]:
         self._waits = self._follows

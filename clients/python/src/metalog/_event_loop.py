@@ -1,107 +1,106 @@
-"""Drives a session on an asyncio event loop."""
+"""Drives a session on an asyncio event loop.
+
+It uses no asyncio transport: in a forked child that runs the same loop, one would read the parent's answers.
+"""
 
 import asyncio
+import contextlib
 import math
+import select
+import socket
 import time
-from typing import Any, cast
+from typing import Any
 
-from ._connection import Connection
-from ._session import Session
-from ._settings import SERVER_NAME, Settings
+from ._driver import FLUSH_EVERY, Driver
+from ._settings import Settings
+from .errors import client_closed
 from .request import Request
 
-# The engine starts on these while a long turn of the loop makes more.
-_FLUSH_EVERY = 128
 
-
-class LoopDriver:
+class LoopDriver(Driver):
     def __init__(self, settings: Settings, loop: asyncio.AbstractEventLoop) -> None:
-        self.session = Session(settings, lambda connection: _Stream(self, connection))
-        self.loop = loop
+        super().__init__(settings)
+        self._loop = loop
         self._unflushed = 0
+        self._watched: dict[int, int] = {}
         self._timer: asyncio.TimerHandle | None = None
         self._timer_at = math.inf
 
     def submit(self, request: Request[Any]) -> "asyncio.Future[Any]":
-        future: asyncio.Future[Any] = asyncio.Future(loop=self.loop)
-        self.session.now = time.monotonic()
-        self.session.submit(request, future)
+        future: asyncio.Future[Any] = asyncio.Future(loop=self._loop)
+        self._wake_for_call()
+        self._session.submit(request, future)
         self._unflushed += 1
         if self._unflushed == 1:
-            self.loop.call_soon(self.settle)
-        elif self._unflushed % _FLUSH_EVERY == 0:
-            self.session.flush()
+            self._loop.call_soon(self._on_turn)
+        elif self._unflushed % FLUSH_EVERY == 0:
+            self._flush()
         return future
 
     def close(self) -> None:
-        self.session.close()
+        self._session.close(client_closed())
         if self._timer:
             self._timer.cancel()
 
-    def current_session(self) -> Session:
-        self.session.now = time.monotonic()
-        return self.session
-
-    def settle(self) -> None:
-        """Does what the session asks for after an event."""
+    def _on_turn(self) -> None:
         self._unflushed = 0
-        self.session.flush()
-        if self.session.alarm < self._timer_at:
+        self._wake()
+        self._settle()
+
+    def _on_ready(self) -> None:
+        self._wake()
+        self._advance()
+        self._settle()
+
+    def _on_alarm(self) -> None:
+        self._timer_at = math.inf
+        self._wake()
+        self._advance()
+        self._session.tick()
+        self._settle()
+
+    def _on_idle(self) -> None:
+        self._wake()
+        self._watch(self._events())
+
+    def _settle(self) -> None:
+        """Does what the session asks for after an event."""
+        self._flush()
+        if events := self._events():
+            self._watch(events)
+        elif self._watched:
+            # Forked children share the loop's epoll set, so they would spin once an idle connection of the
+            # parent's is closed by its engine. Those who were just answered may call again first.
+            self._loop.call_soon(self._on_idle)
+        if self._session.alarm < self._timer_at:
             if self._timer:
                 self._timer.cancel()
-            self._timer_at = self.session.alarm
-            self._timer = self.loop.call_later(self._timer_at - time.monotonic(), self._ring)
+            self._timer_at = self._session.alarm
+            seconds = self._session.clock.real_time_of(self._timer_at) - time.monotonic()
+            self._timer = self._loop.call_later(seconds, self._on_alarm)
 
-    def _ring(self) -> None:
-        self._timer_at = math.inf
-        self.current_session().tick()
-        self.settle()
-
-
-class _Stream(asyncio.Protocol):
-    def __init__(self, driver: LoopDriver, connection: Connection) -> None:
-        self._driver = driver
-        self._connection = connection
-        self._transport: asyncio.Transport | None = None
-        self._connecting = driver.loop.create_task(self._connect())
-
-    def write(self, data: bytes) -> None:
-        if self._transport and not self._transport.is_closing():
-            self._transport.write(data)
-
-    def unsent_bytes(self) -> int:
-        return self._transport.get_write_buffer_size() if self._transport else 0
-
-    def close(self) -> None:
-        self._connecting.cancel()
-        if self._transport:
-            self._transport.abort()
-
-    def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        self._transport = cast(asyncio.Transport, transport)
-        if self._connection.closed:
-            self._transport.abort()
+    def _watch(self, events: dict[int, int]) -> None:
+        if events == self._watched:
             return
-        self._driver.current_session().on_established(self._connection)
-        self._driver.settle()
+        for descriptor in [old for old in self._watched if self._watched[old] != events.get(old)]:
+            self._unwatch(descriptor)
+        for descriptor in events.keys() - self._watched.keys():
+            if events[descriptor] & select.POLLIN:
+                self._loop.add_reader(descriptor, self._on_ready)
+            if events[descriptor] & select.POLLOUT:
+                self._loop.add_writer(descriptor, self._on_ready)
+        self._watched = events
 
-    def data_received(self, data: bytes) -> None:
-        self._driver.current_session().on_data(self._connection, data)
-        self._driver.settle()
+    def _unwatch(self, descriptor: int) -> None:
+        if self._watched.pop(descriptor, None):
+            with contextlib.suppress(OSError):  # In a forked child, it is closed already.
+                self._loop.remove_writer(descriptor)
+            self._loop.remove_reader(descriptor)
 
-    def connection_lost(self, exc: Exception | None) -> None:
-        self._transport = None
-        self._driver.current_session().on_lost(self._connection, str(exc or "the peer closed it"))
-        self._driver.settle()
-
-    async def _connect(self) -> None:
-        _, host, port, tls = self._connection.endpoint
-        loop = self._driver.loop
-        try:
-            if port is None:
-                await loop.create_unix_connection(lambda: self, host)
-            else:
-                name = SERVER_NAME if tls else None
-                await loop.create_connection(lambda: self, host, port, ssl=tls, server_hostname=name)
-        except (OSError, UnicodeError) as error:
-            self.connection_lost(error)
+    def _release(self, descriptor: socket.socket) -> None:
+        number = descriptor.fileno()
+        # While its copy is open, a child would take the parent's socket out of their shared epoll set.
+        if self._is_inherited():
+            descriptor.close()
+        self._unwatch(number)
+        descriptor.close()

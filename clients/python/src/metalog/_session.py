@@ -1,6 +1,6 @@
 """The protocol, without I/O: attempts, retries, failover, deadlines and outcomes.
 
-A driver owns the sockets and the clock. It sets `now` before each call, calls `flush` before it sleeps,
+A driver owns the sockets and the clock. It sets `clock` before each call, calls `flush` before it sleeps,
 and calls `tick` at `alarm`.
 """
 
@@ -11,30 +11,32 @@ from collections.abc import Callable
 from typing import Any
 
 from . import _wire, request
-from ._connection import Connection, Operation, Transport, Waiter
+from ._clock import Clock
+from ._connection import PING, TRIAL, Connection, Operation, Transport, Waiter
 from ._engines import Engine, backoff, choose
 from ._settings import Settings
-from .errors import MetalogError, client_closed, error_for
+from .errors import MetalogError, error_for
 from .request import Request
 
 # A larger burst would outlast its attempts' timeouts, and its retries would then crowd out its answers.
 # The rest waits here. Blocking reads don't count, since they may take any time.
 _WINDOW = 4096
-_PING, _TRIAL = 1, 2
+# A name's next address is dialled after this part of the silence limit: 250 ms by default, as in RFC 8305.
+_DIAL_STAGGER = 0.25
 _PING_REQUEST = request.read(upto=0, limit=0)  # Needs no other node.
 _TRIAL_REQUEST = request.tail()  # Needs the quorum.
 
 
 class Session:
     def __init__(self, settings: Settings, connect: Callable[[Connection], Transport]) -> None:
-        """`connect` only begins. It reports later, by `on_established`, `on_data` and `on_lost`."""
-        self.now = 0.0
+        """`connect` only begins. It reports later, through the methods whose names start with `on_`."""
+        self.clock = Clock()
         self.alarm = math.inf
         self._settings = settings
         self._connect = connect
         self._engines = [Engine(index) for index in range(len(settings.endpoints))]
         self._fails_over = settings.retry and len(self._engines) > 1
-        self._last_number = _TRIAL
+        self._last_number = TRIAL
         self._resting: list[tuple[float, int, int, Operation]] = []  # Time, number, next engine.
         self._queued: deque[Operation] = deque()
         self._in_window = 0
@@ -54,12 +56,13 @@ class Session:
         self._pending += 1
         self._pending_bytes += len(request.body)
         timeout = self._settings.timeout if request.timeout is None else request.timeout
-        deadline = self.now + request.wait + timeout
+        deadline = self.clock.now + request.wait + timeout
         if deadline < self._first_deadline:
             self._first_deadline = deadline
-            self._ring_by(deadline)
+            self._ring_by(self.clock.halfway_to(deadline))
         operation = Operation(request, waiter, deadline)
         if request.wait:
+            operation.wait_until = self.clock.real + request.wait
             self._attempt(operation, 0)
         elif self._queued or self._in_window >= _WINDOW:
             self._queued.append(operation)
@@ -73,8 +76,8 @@ class Session:
             if engine.connection:
                 engine.connection.flush()
 
-    def close(self) -> None:
-        error = client_closed()
+    def close(self, error: MetalogError) -> None:
+        """Fails what is pending. A later operation would connect again."""
         for connection in self._connections():
             self._close(connection)
             for operation in connection.operations.values():
@@ -85,14 +88,19 @@ class Session:
         while self._queued:
             self._fail(self._queued.pop(), error)
 
+    def on_progress(self, connection: Connection) -> None:
+        """It has come one step nearer to being established."""
+        connection.note_activity(self.clock.now)
+        self._ring_by(self.clock.now + self._settings.silence_limit * _DIAL_STAGGER)
+
     def on_established(self, connection: Connection) -> None:
         connection.established = True
-        connection.note_activity(self.now)
+        connection.note_activity(self.clock.now)
         for number, operation in connection.operations.items():
             self._send(connection, number, operation)
 
     def on_data(self, connection: Connection, data: bytes) -> None:
-        connection.note_activity(self.now)
+        connection.note_activity(self.clock.now)
         try:
             for message in connection.messages(data):
                 if connection.closed:
@@ -111,17 +119,21 @@ class Session:
 
     def tick(self) -> None:
         self.alarm = math.inf
-        if self.now >= self._first_deadline:
+        if self.clock.now >= self._first_deadline:
             self._expire()
-        while self._resting and self._resting[0][0] <= self.now:
+        while self._resting and self._resting[0][0] <= self.clock.now:
             _, _, first, operation = heapq.heappop(self._resting)
-            if operation.waiter.done() or self.now >= operation.deadline:
+            if operation.waiter.done() or self.clock.now >= operation.deadline:
                 self._time_out(operation, "")
             else:
                 self._attempt(operation, first)
         for connection in self._connections():
             self._watch(connection)
-        self._ring_by(min(self._first_deadline, self._resting[0][0] if self._resting else math.inf))
+        if not self._pending:
+            self._first_deadline = math.inf
+        self._ring_by(self.clock.halfway_to(self._first_deadline))
+        if self._resting:
+            self._ring_by(self._resting[0][0])
 
     def _ring_by(self, time: float) -> None:
         if time < self.alarm:
@@ -141,7 +153,7 @@ class Session:
     def _attempt(self, operation: Operation, first: int) -> None:
         engine: Engine | None = self._engines[0]
         if first or self._engines[0].suspect:
-            engine = choose(self._engines, first, self.now, self._try_out)
+            engine = choose(self._engines, first, self.clock.now, self._try_out)
         if engine is None:
             self._rest(operation, self._last_failure, first)
             return
@@ -157,17 +169,18 @@ class Session:
             connection = engine.connection = Connection(engine.index, self._settings.endpoints[engine.index])
             connection.output.append(self._settings.hello)
             connection.transport = self._connect(connection)
-        if not connection.answers_owed and not connection.operations:
-            connection.note_activity(self.now)
-            self._ring_by(self.now + self._settings.silence_limit / 2)
+            self.on_progress(connection)
+        elif not connection.is_awaited():
+            connection.note_activity(self.clock.now)
+            self._ring_by(self.clock.now + self._settings.silence_limit / 2)
         return connection
 
     def _send(self, connection: Connection, number: int, operation: Operation) -> None:
         request, settings = operation.request, self._settings
-        operation.sent_at = self.now
-        body, left = request.body, operation.deadline - self.now
+        operation.sent_at = self.clock.now
+        body, left = request.body, operation.deadline - self.clock.now
         if request.wait:
-            wait = max(left - (settings.timeout if request.timeout is None else request.timeout), 0)
+            wait = max(operation.wait_until - self.clock.real, 0)
             body, left = request.body_waiting(wait), left - wait
         # A little short of the deadline, so that the engine's own account of a failure arrives in time. If
         # there are other engines it is shorter still, in case this one is cut off from the cluster.
@@ -179,7 +192,7 @@ class Session:
     def _try_out(self, engine: Engine) -> None:
         connection = self._connection_for_request(engine)
         connection.on_trial = True
-        connection.send(_TRIAL_REQUEST, _TRIAL, self._settings.silence_limit, _TRIAL_REQUEST.body)
+        connection.send(_TRIAL_REQUEST, TRIAL, self._settings.silence_limit, _TRIAL_REQUEST.body)
 
     def _on_greeting(self, connection: Connection, message: bytes) -> None:
         if message[0] == _wire.ERROR:
@@ -192,6 +205,8 @@ class Session:
             self._drop(connection, MetalogError("invalid", problem), maybe_applied=True)
 
     def _on_answer(self, connection: Connection, message: bytes) -> None:
+        if message[0] == _wire.PROGRESS:
+            return
         kind, number = _wire.ANSWER_HEAD.unpack_from(message)
         if not connection.answers_owed:
             raise ValueError("an answer to nothing")
@@ -202,10 +217,10 @@ class Session:
             result = operation.request.decode(message)
             del connection.operations[number]
             if operation.request.needs_quorum:
-                self._engines[connection.index].note_served(self.now)
+                self._engines[connection.index].note_served(self.clock.now)
             if self._release(operation):
                 operation.waiter.set_result(result)
-        elif number == _TRIAL:
+        elif number == TRIAL:
             self._end_trial(connection, passed=True)
 
     def _on_refusal(self, connection: Connection, number: int, error: MetalogError) -> None:
@@ -214,9 +229,9 @@ class Session:
             # One shard's trouble brings refusals from every engine: keep one that serves the rest.
             stalled = error.code in ("unavailable", "overloaded") and engine.served_at < operation.sent_at
             if stalled and len(self._engines) > 1 and not engine.suspect:
-                engine.distrust(self.now)
+                engine.distrust(self.clock.now)
             self._on_failed_attempt(connection, operation, error, error.outcome == "unknown")
-        elif number == _TRIAL:
+        elif number == TRIAL:
             self._end_trial(connection, passed=not error.retry)
         elif number == 0:
             self.on_lost(connection, error.message)
@@ -224,9 +239,9 @@ class Session:
     def _end_trial(self, connection: Connection, passed: bool) -> None:
         connection.on_trial = False
         if passed:
-            self._engines[connection.index].note_served(self.now)
+            self._engines[connection.index].note_served(self.clock.now)
         else:
-            self._engines[connection.index].distrust(self.now)
+            self._engines[connection.index].distrust(self.clock.now)
 
     def _close(self, connection: Connection) -> None:
         connection.closed = True
@@ -237,7 +252,7 @@ class Session:
         if connection.closed:
             return
         self._close(connection)
-        self._engines[connection.index].distrust(self.now)
+        self._engines[connection.index].distrust(self.clock.now)
         self._last_failure = error
         for operation in connection.operations.values():
             self._on_failed_attempt(connection, operation, error, maybe_applied)
@@ -253,7 +268,7 @@ class Session:
 
     def _rest(self, operation: Operation, error: MetalogError, next_engine: int) -> None:
         pause = backoff(0.005 if error.code == "unavailable" else 0.02, operation.failures)
-        until = min(self.now + pause, operation.deadline)
+        until = min(self.clock.now + pause, operation.deadline)
         operation.failures += 1
         operation.last_error = error
         self._last_number += 1
@@ -263,27 +278,54 @@ class Session:
     def _watch(self, connection: Connection) -> None:
         """Silence alone proves nothing: the work may be a blocking read, or this process may have been
         frozen. So an engine is given up only when a ping has gone unanswered too."""
-        if not connection.answers_owed and not connection.operations:
+        if not connection.established:
+            self._watch_dial(connection)
             return
-        if connection.measure_backlog(self.now) > 2 * self._settings.max_pending_bytes:
+        if not connection.is_awaited():
+            return
+        if connection.measure_backlog(self.clock.now) > 2 * self._settings.max_pending_bytes:
             self.on_lost(connection, "it reads too slowly")
             return
         limit = self._settings.silence_limit
-        if connection.pinged_at == math.inf and self.now >= connection.silent_since + limit / 2:
-            connection.pinged_at = self.now
-            connection.send(_PING_REQUEST, _PING, limit, _PING_REQUEST.body)
+        if connection.pinged_at == math.inf and self.clock.now >= connection.silent_since + limit / 2:
+            connection.pinged_at = self.clock.now
+            connection.send(_PING_REQUEST, PING, limit, _PING_REQUEST.body)
         due = (
             connection.silent_since if connection.pinged_at == math.inf else connection.pinged_at
         ) + limit / 2
-        if self.now >= due:
+        if self.clock.now >= due:
             self.on_lost(connection, f"it was silent for {limit:g} s")
         else:
             self._ring_by(due)
 
+    def _watch_dial(self, connection: Connection) -> None:
+        limit, now = self._settings.silence_limit, self.clock.now
+        if now >= connection.silent_since + limit * _DIAL_STAGGER and connection.transport.dial_next():
+            connection.note_activity(now)
+        elif now >= connection.silent_since + limit:
+            if not connection.transport.is_looking_up():
+                self.on_lost(connection, f"it was silent for {limit:g} s")
+                return
+            connection.note_activity(now)
+            self._pass_over(connection)
+        stagger_at = connection.silent_since + limit * _DIAL_STAGGER
+        self._ring_by(stagger_at if now < stagger_at else connection.silent_since + limit)
+
+    def _pass_over(self, connection: Connection) -> None:
+        """A slow lookup would be as slow again, so it goes on while its operations try other engines."""
+        if not self._settings.retry:
+            return
+        self._engines[connection.index].distrust(self.clock.now)
+        problem = f"cannot connect to {connection.endpoint.name}: its name is still being looked up"
+        error = MetalogError("unavailable", problem, retry=True)
+        waiting, connection.operations = connection.operations, {}
+        for operation in waiting.values():
+            self._rest(operation, error, connection.index + 1)
+
     def _expire(self) -> None:
         queued, self._queued = self._queued, deque()
         for operation in queued:
-            if self.now >= operation.deadline:
+            if self.clock.now >= operation.deadline:
                 self._time_out(operation, "it was queued behind other operations")
             else:
                 self._queued.append(operation)
@@ -291,14 +333,20 @@ class Session:
         first = min((operation.deadline for operation in unsent), default=math.inf)
         for connection in self._connections():
             for number, operation in list(connection.operations.items()):
-                if self.now >= operation.deadline:
+                if (
+                    self.clock.now >= operation.deadline
+                    and operation.request.paged
+                    and connection.is_receiving()
+                ):
+                    operation.deadline = self.clock.now + self._settings.silence_limit
+                if self.clock.now >= operation.deadline:
                     del connection.operations[number]
                     operation.maybe_applied |= connection.established
                     self._time_out(operation, f"no answer from {connection.endpoint.name}")
                 else:
                     first = min(first, operation.deadline)
         # This looks at every operation, so the more there are, the rarer it is.
-        self._first_deadline = max(first, self.now + 0.005 + self._pending * 2e-6)
+        self._first_deadline = max(first, self.clock.now + 0.005 + self._pending * 2e-6)
 
     def _time_out(self, operation: Operation, otherwise: str) -> None:
         last = operation.last_error or MetalogError("unavailable", otherwise, retry=True)
@@ -307,7 +355,9 @@ class Session:
 
     def _fail(self, operation: Operation, error: MetalogError) -> None:
         # Even a definite refusal speaks only for its own attempt. An earlier one may still be on its way.
-        unknown = operation.maybe_applied and operation.request.kind != _wire.READ
+        unknown = (
+            operation.maybe_applied or error.outcome == "unknown"
+        ) and operation.request.kind != _wire.READ
         if self._release(operation):
             operation.waiter.set_exception(
                 error_for(

@@ -12,6 +12,9 @@ from .request import checked_seconds
 
 # Every engine's certificate has this name, wherever it runs.
 SERVER_NAME = "metalog"
+# What editors and web pages put round a value: blanks, line ends, no-break and zero-width spaces, and a BOM.
+_PADDING = " \t\r\n\v\f\u00a0\u200b\ufeff"
+_MAX_SOCKET_PATH_BYTES = 107
 
 
 class Endpoint(NamedTuple):
@@ -48,7 +51,7 @@ class Configured:
         self._closed = False
         self._settings = Settings(
             endpoints=_parse_endpoints(endpoints, ca_file or os.environ.get("METALOG_CA")),
-            hello=_wire.hello(token.strip().encode()),
+            hello=_wire.hello(token.strip(_PADDING).encode(errors="replace")),
             timeout=checked_seconds("timeout", timeout),
             silence_limit=max(checked_seconds("silence_limit", silence_limit), 0.002),
             retry=retry,
@@ -79,7 +82,8 @@ class Settings(NamedTuple):
 
 def _parse_endpoints(names: str | Sequence[str], ca_file: str | os.PathLike[str] | None) -> list[Endpoint]:
     if isinstance(names, str):
-        names = [name.strip() for name in names.split(",") if name.strip()]
+        names = names.split(",")
+    names = [name for line in "\n".join(names).split("\n") if (name := line.strip(_PADDING))]
     if not names:
         raise invalid("no endpoint was given, and METALOG_ENDPOINT names none")
     tls = _load_trust(ca_file) if any(name.startswith("tls://") for name in names) else None
@@ -88,14 +92,31 @@ def _parse_endpoints(names: str | Sequence[str], ca_file: str | os.PathLike[str]
 
 def _parse_endpoint(name: str, tls: ssl.SSLContext | None) -> Endpoint:
     if match := re.fullmatch(r"unix:([^\0]+)", name):
+        if len(os.fsencode(match[1])) > _MAX_SOCKET_PATH_BYTES:
+            raise invalid(f"the socket path of '{name}' has more than {_MAX_SOCKET_PATH_BYTES} bytes")
         return Endpoint(name, match[1], None, None)
-    match = re.fullmatch(r"(tls://)?(?:\[([\w:.%]+)\]|([\w.-]+)):([0-9]{1,5})", name)
+    match = re.fullmatch(r"(tls://)?(?:\[([\w:.%-]+)\]|([\w.-]+)):(0*[0-9]{1,5})", name, re.ASCII)
     if not match or not 0 < int(match[4]) < 65536:
-        raise invalid(f"the endpoint {name!r} is not host:port, tls://host:port or unix:PATH")
+        raise invalid(f"the endpoint '{name}' is not host:port, tls://host:port or unix:PATH{_cause(name)}")
     return Endpoint(name, match[2] or match[3], int(match[4]), tls if match[1] else None)
 
 
+def _cause(name: str) -> str:
+    for pattern, cause in (
+        (r"[^ -~]", "it has a character that is invisible or isn't ASCII"),
+        (r"[\"']", "it has quotes"),
+        (r"[ ;,]", "separate endpoints with commas, or give each as an item of the list"),
+        (r"^https?://", "give the engine's own address, not its HTTP URL"),
+        (r"^(tls://)?([^\[/:]*:){2}[^\[/]*$", "put an IPv6 address in brackets"),
+    ):
+        if re.search(pattern, name):
+            return f": {cause}"
+    return ""
+
+
 def _load_trust(ca_file: str | os.PathLike[str] | None) -> ssl.SSLContext:
+    if isinstance(ca_file, str):
+        ca_file = ca_file.strip(_PADDING)
     if not ca_file:
         raise invalid("a tls:// endpoint needs the cluster's CA file")
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)

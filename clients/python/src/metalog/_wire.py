@@ -7,6 +7,7 @@ from .errors import MetalogError, error_for
 from .values import Appended, Page, Record
 
 HELLO, WELCOME, APPEND, APPENDED, READ, PAGE, TRIM, DONE, ERROR = 1, 2, 3, 4, 5, 6, 7, 9, 10
+ASK_PROGRESS, PROGRESS = 11, 12
 MAX_MESSAGE_BYTES = 16 << 20
 MALFORMED = (struct.error, ValueError, IndexError)
 

@@ -36,7 +36,7 @@ class AsyncClient(Configured):
         self._closed = True
         if driver := self._drivers.pop(asyncio.get_running_loop(), None):
             driver.close()
-            await asyncio.sleep(0)  # The loop closes the sockets in its next turn.
+            await asyncio.sleep(0)  # Those calls learn of it in the loop's next turn.
 
     async def call(self, request: Request[T]) -> T:
         return await self._submit(request)
@@ -140,6 +140,7 @@ class AsyncClient(Configured):
         driver = self._drivers.get(loop)
         if driver is None:
             for ended in [other for other in list(self._drivers) if other.is_closed()]:
-                self._drivers.pop(ended, None)
+                if unused := self._drivers.pop(ended, None):
+                    unused.close_sockets()
             driver = self._drivers[loop] = LoopDriver(self._settings, loop)
         return driver.submit(request)

@@ -1,8 +1,6 @@
 """The blocking client."""
 
-import os
 import time
-import weakref
 from collections.abc import Iterable, Iterator, Sequence
 from typing import TypeVar
 
@@ -16,19 +14,16 @@ from .values import Appended, Entry, Page, Record
 
 T = TypeVar("T")
 
-_clients: "weakref.WeakSet[Client]" = weakref.WeakSet()
-
 
 class Client(Configured):
     """Any number of threads may share a client: calls that overlap get a connection each.
 
-    It has no thread of its own, and a forked child makes its own connections.
+    It starts a thread only to look a name up, and a forked child makes its own connections.
     """
 
     def _start(self) -> None:
         self._drivers: list[BlockingDriver] = []
         self._idle: list[BlockingDriver] = []
-        _clients.add(self)
 
     def __enter__(self) -> "Client":
         return self
@@ -42,7 +37,7 @@ class Client(Configured):
         for driver in list(self._drivers):
             driver.stopping = True
         while idle := self._take_idle():
-            idle.close()
+            idle.close_sockets()
 
     def call(self, request: Request[T]) -> T:
         (result,) = self.gather((request,))
@@ -58,7 +53,7 @@ class Client(Configured):
         try:
             results = driver.run(requests)
         except BaseException:
-            driver.close()
+            driver.close_sockets()
             self._drivers.remove(driver)
             raise
         self._idle.append(driver)
@@ -163,13 +158,3 @@ class Client(Configured):
         driver = BlockingDriver(self._settings)
         self._drivers.append(driver)
         return driver
-
-
-def _leave_connections_to_parent() -> None:
-    for client in list(_clients):
-        for driver in client._drivers:
-            driver.close()
-        client._start()
-
-
-os.register_at_fork(after_in_child=_leave_connections_to_parent)

@@ -37,7 +37,7 @@ _SIZES = [bytes([size]) for size in range(256)]
 class Request(Generic[T]):
     """An operation whose result is a T. This module's functions make them."""
 
-    __slots__ = ("body", "decode", "kind", "needs_quorum", "timeout", "wait")
+    __slots__ = ("body", "decode", "kind", "needs_quorum", "paged", "timeout", "wait")
 
     def __init__(
         self, kind: int, body: bytes, decode: Callable[[bytes], T], timeout: float | None = None
@@ -48,6 +48,7 @@ class Request(Generic[T]):
         self.timeout = None if timeout is None else checked_seconds("timeout", timeout)
         self.wait = 0.0
         self.needs_quorum = True
+        self.paged = False  # It is part of a long read, so it doesn't time out while its page is arriving.
 
     def body_waiting(self, seconds: float) -> bytes:
         """A blocking read's body, with the wait that is left."""
