@@ -1,5 +1,6 @@
 #include "runtime/dialer.h"
 
+#include <algorithm>
 #include <future>
 #include <set>
 
@@ -25,21 +26,21 @@ using Outcome = std::optional<Result<Dialed>>;
 class Dialer::Attempt {
  public:
   Attempt(Dialer& dialer, Dial dial, Time now)
-      : dialer_(dialer),
-        dial_(std::move(dial)),
-        next_socket_at_(std::max(now, dial_.not_before)),
-        deadline_(next_socket_at_ + kConnectTimeout) {}
+      : dialer_(dialer), dial_(std::move(dial)), next_socket_at_(std::max(now, dial_.not_before)) {}
 
   // Returns false once it has given its answer.
   bool advance(const std::set<int>& ready, Time now) {
     Outcome outcome;
-    if (!connection_) {
+    if (targets_.empty()) outcome = find_targets(now);
+    if (connection_) {
+      if (ready.contains(connection_->socket().get())) outcome = greet();
+    } else if (!targets_.empty()) {
       outcome = connect(ready, now);
-    } else if (ready.contains(connection_->socket().get())) {
-      outcome = greet();
     }
     if (!outcome && now >= deadline_) outcome = Failure{"no answer in time", ETIMEDOUT};
     if (!outcome) return true;
+    // The next dial begins after the address that failed, which may well accept again and say nothing again.
+    if (!*outcome && last_tried_) name_->first = *last_tried_ + 1;
     dial_.done(std::move(*outcome));
     return false;
   }
@@ -47,41 +48,69 @@ class Dialer::Attempt {
   Time due() const { return connection_ ? deadline_ : std::min(deadline_, next_socket_at_); }
 
  private:
+  struct Target {
+    SocketAddress address;
+    std::optional<size_t> index;  // Among the name's addresses. A Unix twin has none.
+    bool refused = false;
+  };
+  struct Connecting {
+    Fd socket;
+    Target* target = nullptr;
+  };
+
+  // The time to connect counts from when the addresses are known: a slow name server isn't a dead node.
+  Outcome find_targets(Time now) {
+    if (name_ == nullptr && now < next_socket_at_) return std::nullopt;
+    if (name_ == nullptr) name_ = &dialer_.name_of(dial_.endpoint, now);
+    next_socket_at_ = kNever;  // The end of the look-up wakes the dialer.
+    if (!name_->addresses) return std::nullopt;
+    const Addresses& addresses = *name_->addresses;
+    if (!addresses) return addresses.failure();
+    if (const auto twin = dialer_.twin_of(dial_.endpoint)) targets_.push_back({*twin});
+    for (size_t i = 0; i < addresses->size(); ++i) {
+      const size_t index = (name_->first + i) % addresses->size();
+      targets_.push_back({(*addresses)[index], index});
+    }
+    next_socket_at_ = now;
+    deadline_ = now + kConnectTimeout;
+    return std::nullopt;
+  }
+
   Outcome connect(const std::set<int>& ready, Time now) {
-    for (Fd& socket : sockets_) {
+    for (auto& [socket, target] : sockets_) {
       if (!ready.contains(socket.get())) continue;
       const Status connected = connect_outcome(socket);
-      if (connected) return begin_greeting(std::move(socket), now);
+      if (connected) return begin_greeting(std::move(socket), *target, now);
       socket = Fd();
-      note_refusal(connected.failure(), now);
+      note_refusal(*target, connected.failure(), now);
     }
     while (now >= next_socket_at_) {
-      const Addresses* addresses = dialer_.addresses_of(dial_.endpoint, now);
-      next_socket_at_ = now + (addresses != nullptr ? kRedialInterval : 2ms);
-      if (addresses == nullptr) break;
-      if (!*addresses) return addresses->failure();
-      if (refusals_ >= (*addresses)->size()) return last_refusal_;
-      add_socket((**addresses)[tries_++ % (*addresses)->size()], now);
+      if (std::ranges::all_of(targets_, &Target::refused)) return last_refusal_;
+      Target& target = targets_[tries_++ % targets_.size()];
+      if (!target.refused) add_socket(target, now);
     }
     return std::nullopt;
   }
 
-  void add_socket(const SocketAddress& address, Time now) {
-    Result<Fd> socket = start_connecting(address);
-    if (!socket) return note_refusal(socket.failure(), now);
+  void add_socket(Target& target, Time now) {
+    next_socket_at_ = now + kRedialInterval;
+    if (target.index) last_tried_ = target.index;
+    Result<Fd> socket = start_connecting(target.address);
+    if (!socket) return note_refusal(target, socket.failure(), now);
     const Status watched = dialer_.space_.poller.watch(socket->get(), socket->get(), EPOLLOUT);
-    if (!watched) return note_refusal(watched.failure(), now);
-    sockets_.push_back(std::move(*socket));
+    if (!watched) return note_refusal(target, watched.failure(), now);
+    sockets_.push_back({std::move(*socket), &target});
   }
 
   // The host's next address, if it has one, is tried at once.
-  void note_refusal(const Failure& failure, Time now) {
+  void note_refusal(Target& target, const Failure& failure, Time now) {
     last_refusal_ = failure;
-    ++refusals_;
+    target.refused = true;
     next_socket_at_ = now;
   }
 
-  Outcome begin_greeting(Fd socket, Time now) {
+  Outcome begin_greeting(Fd socket, const Target& target, Time now) {
+    last_tried_ = target.index;
     tune_for_node(socket);
     connection_ = std::make_unique<Connection>(std::move(socket));
     if (dialer_.tls_ != nullptr) connection_->secure(dialer_.tls_->dial_node());
@@ -125,17 +154,19 @@ class Dialer::Attempt {
   Dialer& dialer_;
   const Dial dial_;
   Time next_socket_at_;
-  Time deadline_;
-  std::vector<Fd> sockets_;
+  Time deadline_ = kNever;
+  Name* name_ = nullptr;
+  std::vector<Target> targets_;  // Fixed once it is filled.
+  std::vector<Connecting> sockets_;
+  std::optional<size_t> last_tried_;
   size_t tries_ = 0;
-  size_t refusals_ = 0;
   Failure last_refusal_;
   std::unique_ptr<Connection> connection_;
   bool greeted_ = false;
 };
 
-Dialer::Dialer(const TlsContext* tls, LocalTransport local)
-    : tls_(tls), local_(local), resolvers_("resolver", 8), thread_([this] { run(); }) {}
+Dialer::Dialer(const TlsContext* tls, LocalTransport local, Resolver resolver)
+    : tls_(tls), local_(local), resolve_(std::move(resolver)), thread_([this] { run(); }) {}
 
 Result<Dialed> Dialer::dial_and_wait(Dial request) {
   const auto outcome = std::make_shared<std::promise<Result<Dialed>>>();
@@ -147,19 +178,19 @@ Result<Dialed> Dialer::dial_and_wait(Dial request) {
 
 void Dialer::stop() {
   if (!thread_.joinable()) return;
-  mailbox_.post(Stop{});
+  mailbox_->post(Stop{});
   thread_.join();
 }
 
 void Dialer::run() {
   name_this_thread("dialer");
-  CHECK(space_.poller.watch(mailbox_.fd(), mailbox_.fd()));
+  CHECK(space_.poller.watch(mailbox_->fd(), mailbox_->fd()));
   std::vector<std::unique_ptr<Attempt>> attempts;
   for (Time due = kNever;;) {
     std::set<int> ready;
     for (const epoll_event& event : space_.poller.wait(due)) ready.insert(static_cast<int>(event.data.u64));
     const Time now = monotonic_now();
-    for (auto& letter : mailbox_.take()) {
+    for (auto& letter : mailbox_->take()) {
       if (auto* dial = std::get_if<Dial>(&letter)) {
         attempts.push_back(std::make_unique<Attempt>(*this, std::move(*dial), now));
       } else if (auto* resolved = std::get_if<Resolved>(&letter)) {
@@ -174,31 +205,28 @@ void Dialer::run() {
   }
 }
 
-const Dialer::Addresses* Dialer::addresses_of(const std::string& endpoint, Time now) {
+Dialer::Name& Dialer::name_of(const std::string& endpoint, Time now) {
   Name& name = names_[endpoint];
-  if (now >= name.fresh_until) {
-    name.fresh_until = kNever;
-    const Result<Endpoint> parsed = Endpoint::parse(endpoint);
-    if (!parsed) {
-      name.addresses = parsed.failure();
-    } else if (is_ip_address(parsed->host)) {
-      name.addresses = look_up(*parsed);
-    } else {
-      resolvers_.start([this, endpoint, host = *parsed] {
-        mailbox_.post(Resolved{endpoint, look_up(host)});
-      });
-    }
+  if (now < name.fresh_until) return name;
+  name.fresh_until = kNever;
+  const Result<Endpoint> parsed = Endpoint::parse(endpoint);
+  if (!parsed) {
+    name.addresses = parsed.failure();
+  } else if (is_ip_address(parsed->host)) {
+    name.addresses = resolve_(*parsed);
+  } else {
+    // In a pool of threads, a few slow names would hold up all others. A name has one look-up at a time.
+    start_background_thread("resolver", [mailbox = mailbox_, resolve = resolve_, endpoint, host = *parsed] {
+      mailbox->post(Resolved{endpoint, resolve(host)});
+    });
   }
-  return name.addresses ? &*name.addresses : nullptr;
+  return name;
 }
 
-Dialer::Addresses Dialer::look_up(const Endpoint& endpoint) const {
-  Addresses addresses = resolve(endpoint);
-  const std::optional<SocketAddress> twin = SocketAddress::of_path(unix_twin_of(endpoint));
-  if (addresses && twin && local_ == LocalTransport::kUnix && is_loopback(endpoint.host)) {
-    addresses->insert(addresses->begin(), *twin);
-  }
-  return addresses;
+std::optional<SocketAddress> Dialer::twin_of(const std::string& endpoint) const {
+  const Result<Endpoint> parsed = Endpoint::parse(endpoint);
+  if (local_ != LocalTransport::kUnix || !parsed || !is_loopback(parsed->host)) return std::nullopt;
+  return SocketAddress::of_path(unix_twin_of(*parsed));
 }
 
 void Dialer::remember(Resolved resolved) {

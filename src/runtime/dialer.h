@@ -11,7 +11,6 @@
 #include "runtime/endpoint.h"
 #include "runtime/handshake.h"
 #include "runtime/mailbox.h"
-#include "runtime/workers.h"
 
 namespace metalog {
 
@@ -25,7 +24,8 @@ struct Dial {
   wire::PeerHello hello;
   Time not_before{};
   bool repeated = false;  // The last one failed.
-  // Runs on the dialer's thread, within a minute. A node that answers and refuses is EPROTO.
+  // Runs on the dialer's thread, within a minute of finding the host's addresses. A node that answers and
+  // refuses is EPROTO.
   std::function<void(Result<Dialed>)> done;
 };
 
@@ -34,12 +34,16 @@ enum class LocalTransport : uint8_t { kTcp, kUnix };
 
 class Dialer {
  public:
+  // It may block, and is called from many threads at once.
+  using Resolver = std::function<Result<std::vector<SocketAddress>>(const Endpoint&)>;
+
   // Without `tls`, connections are plain.
-  explicit Dialer(const TlsContext* tls, LocalTransport local = LocalTransport::kTcp);
+  explicit Dialer(const TlsContext* tls, LocalTransport local = LocalTransport::kTcp,
+                  Resolver resolver = resolve);
   ~Dialer() { stop(); }
 
   // Any thread may call it.
-  void dial(Dial dial) { mailbox_.post(std::move(dial)); }
+  void dial(Dial dial) { mailbox_->post(std::move(dial)); }
   // Blocks, and takes the place of `done`.
   Result<Dialed> dial_and_wait(Dial request);
   // Dials in flight, and later ones, get no answer.
@@ -51,25 +55,28 @@ class Dialer {
   struct Name {
     std::optional<Addresses> addresses;
     Time fresh_until{};
+    size_t first = 0;  // Which address is tried first. It moves past those that have failed.
   };
   struct Resolved {
     std::string endpoint;
     Addresses addresses;
   };
   struct Stop {};
+  using Letters = Mailbox<std::variant<Dial, Resolved, Stop>>;
 
   void run();
-  // Null while the first look-up is under way.
-  const Addresses* addresses_of(const std::string& endpoint, Time now);
-  Addresses look_up(const Endpoint& endpoint) const;
+  // Begins a look-up if one is due. It has no addresses until the first has ended.
+  Name& name_of(const std::string& endpoint, Time now);
+  std::optional<SocketAddress> twin_of(const std::string& endpoint) const;
   void remember(Resolved resolved);
 
   const TlsContext* tls_;
   const LocalTransport local_;
+  const Resolver resolve_;
   Workspace space_;
-  Mailbox<std::variant<Dial, Resolved, Stop>> mailbox_;
+  // Shared with the look-ups, which can't be cancelled, and so may outlive this.
+  const std::shared_ptr<Letters> mailbox_ = std::make_shared<Letters>();
   std::map<std::string, Name> names_;
-  Workers resolvers_;
   std::thread thread_;
 };
 

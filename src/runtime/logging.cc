@@ -1,25 +1,26 @@
 #include "runtime/logging.h"
 
+#include <unistd.h>
+
 #include <array>
 #include <atomic>
-#include <cstdio>
+#include <cstdlib>
 #include <ctime>
 #include <iomanip>
 
+#include "runtime/log_writer.h"
 #include "runtime/system.h"
 
 namespace metalog {
 namespace {
 
+constexpr size_t kMaxUnwrittenBytes = kMiB;
+constexpr Duration kFlushTimeout = 1s;
+
 std::atomic<Severity> least_severity = Severity::kInfo;
 
-}  // namespace
-
-void set_log_level(Severity least) { least_severity = least; }
-
-void log_line(Severity severity, Bytes source, Bytes line) {
+std::string format_line(Severity severity, Bytes source, Bytes line) {
   constexpr std::array kNames{"debug", "info", "warning", "error"};
-  if (severity < least_severity) return;
   const uint64_t now_ms = unix_time_ms();
   const auto seconds = static_cast<time_t>(now_ms / 1000);
   tm utc{};
@@ -36,7 +37,29 @@ void log_line(Severity severity, Bytes source, Bytes line) {
     }
   }
   out << '\n';
-  std::fputs(out.str().c_str(), stderr);
+  return out.str();
 }
+
+// It is never destroyed, since other threads may log while the process exits.
+LogWriter& standard_error() {
+  static LogWriter* const writer = [] {
+    CHECK(std::atexit(flush_log) == 0);
+    return new LogWriter(STDERR_FILENO, kMaxUnwrittenBytes, [](uint64_t lines) {
+      return format_line(Severity::kWarning, "log",
+                         text(lines, " lines were dropped: the log's reader was too slow"));
+    });
+  }();
+  return *writer;
+}
+
+}  // namespace
+
+void set_log_level(Severity least) { least_severity = least; }
+
+void log_line(Severity severity, Bytes source, Bytes line) {
+  if (severity >= least_severity) standard_error().write(format_line(severity, source, line));
+}
+
+void flush_log() { standard_error().flush(kFlushTimeout); }
 
 }  // namespace metalog

@@ -50,21 +50,28 @@ void tune_for_messages(const Fd& socket) {
   set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
 }
 
-Result<Fd> listen_once(const Endpoint& endpoint) {
-  const auto addresses = resolve(endpoint);
-  if (!addresses) return addresses.failure();
-  const SocketAddress& address = addresses->front();
+Result<Fd> listen_at(const SocketAddress& address, const std::string& failing) {
   Fd socket = open_socket(address.storage.ss_family);
-  if (!socket && errno == EAFNOSUPPORT && endpoint.host == "::")
-    return listen_once({"0.0.0.0", endpoint.port});
-  if (!socket) return system_failure("can't listen on " + endpoint.text());
+  if (!socket) return system_failure(failing);
   set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
   set_option(socket, IPPROTO_IPV6, IPV6_V6ONLY, 0);
-  if (!bind_and_listen(socket, address)) {
-    const int error_number = errno;
-    return system_failure("can't listen on " + endpoint.text(), error_number);
-  }
+  if (!bind_and_listen(socket, address)) return system_failure(failing);
   return socket;
+}
+
+// A name's first address may be another machine's, or of a family that this kernel lacks.
+Result<Fd> listen_once(const Endpoint& endpoint) {
+  auto addresses = resolve(endpoint);
+  if (!addresses) return addresses.failure();
+  if (endpoint.host == "::") addresses->push_back(resolve({"0.0.0.0", endpoint.port})->front());
+  const std::string failing = "can't listen on " + endpoint.text();
+  for (const SocketAddress& address : *addresses) {
+    Result<Fd> socket = listen_at(address, failing);
+    if (socket || &address == &addresses->back()) return socket;
+    const int error_number = socket.failure().error_number;
+    if (error_number != EAFNOSUPPORT && error_number != EADDRNOTAVAIL) return socket;
+  }
+  return Failure{failing};
 }
 
 bool is_abandoned_socket(const std::string& path, const SocketAddress& address) {

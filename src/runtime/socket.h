@@ -6,8 +6,8 @@
 
 namespace metalog {
 
-// The host "::" means every address, of IPv4 too. A process that was just killed holds its port a little
-// longer, which is what `patience` is for.
+// The host "::" means every address, of IPv4 too, and a name means its first address that this machine has. A
+// process that was just killed holds its port a little longer, which is what `patience` is for.
 Result<Fd> listen_on(const Endpoint& endpoint, Duration patience = 0s);
 // Replaces the socket file of a process that is gone. A path that begins with a zero byte is abstract.
 Result<Fd> listen_on_path(const std::string& path, Duration patience);

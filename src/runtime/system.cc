@@ -8,6 +8,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <csignal>
 #include <filesystem>
 #include <system_error>
 #include <thread>
@@ -58,6 +59,19 @@ uint64_t random_id() {
 
 void name_this_thread(const std::string& name) {
   pthread_setname_np(pthread_self(), name.substr(0, 15).c_str());
+}
+
+void start_background_thread(const std::string& name, std::function<void()> work) {
+  // A thread inherits its signal mask. Setting it afterwards would leave a moment in which SIGTERM kills.
+  sigset_t all;
+  sigset_t before;
+  sigfillset(&all);
+  pthread_sigmask(SIG_SETMASK, &all, &before);
+  std::thread([name, work = std::move(work)] {
+    name_this_thread(name);
+    work();
+  }).detach();
+  pthread_sigmask(SIG_SETMASK, &before, nullptr);
 }
 
 Status sync_folder_at(const std::string& path) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cerrno>
+#include <functional>
 #include <string>
 #include <utility>
 
@@ -42,6 +43,8 @@ uint64_t unix_time_ms();
 uint64_t random_id();
 // At most 15 bytes of it show in top and perf.
 void name_this_thread(const std::string& name);
+// For work that may block for good. No one waits for the thread, and it takes no signals.
+void start_background_thread(const std::string& name, std::function<void()> work);
 
 // Makes a folder's list of names durable.
 Status sync_folder_at(const std::string& path);
