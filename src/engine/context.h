@@ -16,9 +16,8 @@ struct Context {
   bool hinted() const { return feed.upstream().hints() == HintLevel::kAll; }
   // Names the likeliest reason why a request reached its deadline.
   Refusal timed_out(const std::string& waiting_for) const {
-    return {wire::ErrorCode::kUnavailable,
-            feed.connected() ? text("timed out waiting for ", waiting_for)
-                             : "timed out: the engine can't reach a majority of the sequencers"};
+    return {wire::ErrorCode::kUnavailable, feed.connected() ? text("timed out waiting for ", waiting_for)
+                                                            : "timed out at the engine: " + feed.outage()};
   }
 
   Env& env;

@@ -24,7 +24,8 @@ class Engine final : public Actor, Feed::Listener {
  public:
   Engine(Env& env, const EngineOptions& options)
       : env_(env),
-        feed_(env, {options.seeds, HintLevel::kAll, options.relay_use != RelayUse::kNothing}, *this),
+        feed_(env, {options.seeds, HintLevel::kAll, options.relay_use != RelayUse::kNothing, options.self},
+              *this),
         clients_(env, options.memory_bytes / 4),
         router_(env, feed_, options.relay_use == RelayUse::kEverything, options.doors_from_relays),
         context_{env, feed_, clients_, router_, throttle_},
@@ -94,7 +95,7 @@ class Engine final : public Actor, Feed::Listener {
     if (stopping_) {
       health.problem = "the engine is stopping";
     } else if (!feed_.connected()) {
-      health.problem = "the engine can't reach a leading sequencer";
+      health.problem = feed_.outage();
     } else if (!context_.founded()) {
       health.problem = "the engine is still fetching the metalog";
     }

@@ -14,6 +14,7 @@ enum class RelayUse : uint8_t { kNothing, kMetalog, kEverything };
 
 struct EngineOptions {
   std::vector<Member> seeds;
+  Member self;                       // For status.
   size_t memory_bytes = 256 * kMiB;  // For this loop: its cache, hints and requests in flight.
   RelayUse relay_use = RelayUse::kEverything;
   uint32_t doors_from_relays = 6;  // See doors.h. Zero is never.

@@ -28,6 +28,7 @@ ActorFactory factory_for(const Config& config, const NodeConfig& node, const std
     case Role::kEngine: {
       EngineOptions options = config.engine;
       options.seeds = members;
+      options.self = node.member();
       options.memory_bytes /= node.loops;
       options.network_repeats = false;
       return [options](Env& env) { return make_engine(env, options); };

@@ -17,9 +17,11 @@ Feed::Feed(Env& env, const FeedOptions& options, Listener& listener)
       applier_(env, *this),
       hints_(applier_.state()),
       upstream_(env, options.seeds, options.hints, options.use_relays),
-      fences_(env, applier_.state(), upstream_) {}
+      fences_(env, applier_.state(), upstream_),
+      reach_(env, applier_.state(), upstream_, options.seeds, options.engine) {}
 
 bool Feed::receive(Address from, const Message& message) {
+  if (reach_.receive(from, message)) return true;
   if (role_of(from) != Role::kSequencer && role_of(from) != Role::kRelay) return false;
   switch (message.type) {
     case wire::Update::kType:
@@ -40,6 +42,11 @@ bool Feed::receive(Address from, const Message& message) {
     default:
       return false;
   }
+}
+
+void Feed::lost(Address peer) {
+  upstream_.lost(peer);
+  reach_.lost(peer);
 }
 
 void Feed::on_update(Address from, const wire::Update& update) {
@@ -90,12 +97,14 @@ void Feed::notice_members() {
   if (members_index_ == state().members_index()) return;
   members_index_ = state().members_index();
   upstream_.set_members(state().members());
+  reach_.on_new_members();
   fences_.hurry();
 }
 
 bool Feed::notice_upstream() {
   if (!upstream_.take_change()) return false;
   fences_.hurry();
+  reach_.on_new_upstream();
   listener_.on_new_upstream();
   return true;
 }
@@ -128,7 +137,7 @@ Time Feed::poll() {
   const Time next = upstream_.poll();
   // The listener may leave work for its own poll, which has run already, so it gets another turn.
   const Time again = notice_upstream() ? env_.now : kNever;
-  return std::min({next, again, applier_.poll(), fences_.poll()});
+  return std::min({next, again, applier_.poll(), fences_.poll(), reach_.poll()});
 }
 
 }  // namespace metalog

@@ -10,6 +10,7 @@
 #include "ordering/applier.h"
 #include "ordering/fences.h"
 #include "ordering/hints.h"
+#include "ordering/reach.h"
 #include "ordering/state.h"
 #include "ordering/upstream.h"
 #include "wire/feed.h"
@@ -20,6 +21,7 @@ struct FeedOptions {
   std::vector<Member> seeds;  // Sequencers to ask first. One that is up is enough.
   HintLevel hints = HintLevel::kAll;
   bool use_relays = true;  // If the cluster has any.
+  Member engine;           // What status shows of this node, if it is an engine.
 };
 
 class Feed : Applier::Listener {
@@ -41,7 +43,7 @@ class Feed : Applier::Listener {
 
   // False if the message isn't one of the feed's.
   bool receive(Address from, const Message& message);
-  void lost(Address peer) { upstream_.lost(peer); }
+  void lost(Address peer);
   // Call it last in a turn.
   Time poll();
 
@@ -51,6 +53,8 @@ class Feed : Applier::Listener {
   const Upstream& upstream() const { return upstream_; }
   // Whether it has lately heard from a working sequencer, directly or through a relay.
   bool connected() const { return upstream_.connected(); }
+  // If not, why not.
+  std::string outage() const { return reach_.outage(); }
   // Says that the caller waits for an entry, so that a silent publisher is found out sooner.
   void expect_entry() { upstream_.expect_entry(); }
   void want_hints(HintLevel level) { upstream_.set_hints(level); }
@@ -82,6 +86,7 @@ class Feed : Applier::Listener {
   Hints hints_;
   Upstream upstream_;
   Fences fences_;
+  Reach reach_;
   MetaIndex members_index_;
 
   std::deque<Fence> unapplied_;  // By ticket. They wait for their entries.

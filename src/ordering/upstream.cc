@@ -33,6 +33,15 @@ Upstream::Upstream(Env& env, const std::vector<Member>& seeds, HintLevel hints, 
     if (seed.role == Role::kSequencer) seeds_.push_back(seed.address());
   }
   sequencers_ = seeds_;
+  configured_seeds_ = seeds_.size();
+}
+
+void Upstream::set_rumoured(const std::vector<Member>& sequencers) {
+  seeds_.resize(configured_seeds_);
+  for (const Member& sequencer : sequencers) {
+    env_.introduce(sequencer);
+    if (std::ranges::find(seeds_, sequencer.address()) == seeds_.end()) seeds_.push_back(sequencer.address());
+  }
 }
 
 void Upstream::set_members(const std::vector<Member>& members) {

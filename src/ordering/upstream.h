@@ -18,6 +18,8 @@ class Upstream {
   Upstream(Env& env, const std::vector<Member>& seeds, HintLevel hints, bool use_relays);
 
   void set_members(const std::vector<Member>& members);
+  // Sequencers that another node knows of. They are asked too, while no one serves.
+  void set_rumoured(const std::vector<Member>& sequencers);
   void set_hints(HintLevel hints);
   HintLevel hints() const { return hints_; }
   void on_update(Address from, const wire::Update& update);
@@ -30,6 +32,7 @@ class Upstream {
 
   // Zero until a publisher has been heard to serve.
   Address current() const { return current_; }
+  bool has_relays() const { return !relays_.empty(); }
   bool through_relay() const { return role_of(current_) == Role::kRelay; }
   // The leader's, as last heard.
   Term term() const { return term_; }
@@ -41,6 +44,9 @@ class Upstream {
   Address spare() const;
   const std::vector<Address>& sequencers() const { return sequencers_; }
   bool connected() const;
+  // Since when its requests to relays have had no answer at all. kNever if one has answered.
+  Time relays_silent_since() const { return relays_asked_at_; }
+  bool asks_sequencers() const { return subscribed_to_sequencers_; }
   // Whether an expected entry is overdue.
   bool doubtful() const { return overdue_probes_ > 0; }
   // True once after each change of publisher or leader.
@@ -72,7 +78,8 @@ class Upstream {
   Env& env_;
   HintLevel hints_;
   const bool use_relays_;
-  std::vector<Address> seeds_;
+  std::vector<Address> seeds_;  // The configured sequencers, and then the rumoured ones.
+  size_t configured_seeds_ = 0;
   std::vector<Address> sequencers_;
   std::vector<Address> relays_;  // In this node's order of preference.
   size_t spare_ = 0;

@@ -32,6 +32,8 @@ class Relay final : public Actor, Feed::Listener {
       case wire::HintsUp::kType:
         if (role_of(from) == Role::kStorage) feed_.pass_up(message);
         return;
+      case wire::Presence::kType:
+        return feed_.pass_up(message);
       case wire::HintsDown::kType:
         if (const auto hints = message.as<wire::HintsDown>()) publisher_.add_hints(hints->stretches);
         return;
@@ -67,7 +69,7 @@ class Relay final : public Actor, Feed::Listener {
   }
 
   void describe(Health& health) const override {
-    if (!feed_.connected()) health.problem = "the relay can't reach a leading sequencer";
+    if (!feed_.connected()) health.problem = feed_.outage();
     health.gauge("relay_subscribers", "Engines and storage loops that follow the metalog here.",
                  publisher_.subscribers());
     health.gauge("relay_engines", "The engines among them.", publisher_.subscribed_engines());

@@ -106,7 +106,10 @@ Failover::Fault Failover::diagnose(ShardId shard) const {
   if (progress_.absence(state.primary) >= timeout) return Fault::kSilent;
   // Followers hide this from the cuts, until the primary needs to read its disk or runs out of memory.
   if (clock_.now() - watch.owed_at >= timeout + kDiskGrace) return Fault::kSlowDisk;
-  return stalled(shard, timeout) ? Fault::kStalled : Fault::kNone;
+  if (stalled(shard, timeout)) return Fault::kStalled;
+  // Complaints about a loop that was away a moment ago may be about that absence.
+  const bool steady = clock_.now() - progress_.loop(state.primary).steady_since >= kSteady;
+  return steady && complaints(state.primary) > 0 ? Fault::kUnreachable : Fault::kNone;
 }
 
 // When the other replicas trail too, all are overloaded. A failover would bring every pending append again,
@@ -153,6 +156,12 @@ std::optional<entry::Boot> Failover::replace(ShardId shard, Fault fault) {
   std::vector<Address> others = state.replicas;
   std::erase(others, state.primary);
   if (fault == Fault::kUnfit) std::erase_if(others, [&](Address other) { return unfit(shard, other); });
+  // An engine that can reach none of them must not chase the primary round.
+  if (fault == Fault::kUnreachable) {
+    std::erase_if(others, [&](Address other) {
+      return unfit(shard, other) || complaints(other) >= complaints(state.primary);
+    });
+  }
   const std::optional<entry::Boot> other = choose(shard, others);
   // One that has just restarted has cold caches, so it is the last resort.
   return other || fault != Fault::kRestarted ? other : choose(shard, {&state.primary, 1});
@@ -173,7 +182,7 @@ std::optional<entry::Boot> Failover::choose(ShardId shard, std::span<const Addre
     const Load load = load_of(replica);
     // Among those on probation, the one that failed longest ago.
     const Time probation = on_probation(replica) ? probations_.at(replica).until : Time{};
-    return std::tuple(unfit(shard, replica), probation, load.loop, load.node);
+    return std::tuple(unfit(shard, replica), complaints(replica), probation, load.loop, load.node);
   };
   std::optional<entry::Boot> best;
   for (const Address replica : among) {
@@ -195,6 +204,7 @@ std::optional<entry::ShardChange> Failover::spread() const {
       const Load to = load_of(replica);
       const bool evens = to.loop + 1 < from.loop || (to.loop < from.loop && to.node + 1 < from.node);
       return !evens || unfit(id, replica) || on_probation(replica) ||
+             complaints(replica) > complaints(state.primary) ||
              now - progress_.loop(replica).steady_since < kSteady;
     });
     if (const auto primary = choose(id, lighter)) return entry::ShardChange{.shard = id, .primary = primary};
@@ -212,6 +222,8 @@ const char* Failover::reason(ShardId shard, Fault fault) const {
       return "gets nothing ordered";
     case Fault::kSlowDisk:
       return "has a slow disk";
+    case Fault::kUnreachable:
+      return "can't be connected to";
     default:
       break;
   }

@@ -39,7 +39,7 @@ class Failover {
     int loop = 0;
     int node = 0;
   };
-  enum class Fault { kNone, kNoPrimary, kRestarted, kSilent, kStalled, kSlowDisk, kUnfit };
+  enum class Fault { kNone, kNoPrimary, kRestarted, kSilent, kStalled, kSlowDisk, kUnfit, kUnreachable };
 
   bool nothing_new() const;
   void watch(ShardId shard, MetaIndex commit);
@@ -56,6 +56,7 @@ class Failover {
   bool excused(ShardId shard) const;
   bool out_of_room(ShardId shard) const;
   bool unfit(ShardId shard, Address replica) const;
+  size_t complaints(Address loop) const { return progress_.attendance().complaints(loop); }
   bool on_probation(Address loop) const;
   Load load_of(Address loop) const;
   void add_load(Address loop, int primaries);

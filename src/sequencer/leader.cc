@@ -44,6 +44,8 @@ void Leader::receive(Address from, const Message& message) {
     if (take(body, report_) && body.empty()) on_report(report_);
   } else if (const auto request = message.as<wire::AdminRequest>()) {
     admin_.on_request(from, *request);
+  } else if (auto presence = message.as<wire::Presence>()) {
+    progress_.attendance().on_presence(std::move(*presence));
   } else if (auto seekers = message.as<Seekers>(); seekers && raft_.followers().find(from) != nullptr) {
     std::ranges::sort(seekers->loops);
     sought_[from] = {clock_.now(), std::move(seekers->loops)};

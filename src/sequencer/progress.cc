@@ -82,6 +82,7 @@ void Progress::on_shard_report(const wire::Report& sender, const wire::ShardRepo
 }
 
 void Progress::lost(Address loop) {
+  attendance_.forget(loop);
   const auto found = loops_.find(loop);
   if (found == loops_.end()) return;
   found->second.heard = std::min(found->second.heard, clock_.now() - kSilence + kReconnectGrace);
@@ -95,6 +96,7 @@ void Progress::observe(MetaIndex commit) {
   }
   if (now < sample_at_) return;
   sample_at_ = now + kSampleInterval;
+  attendance_.expire();
   for (ShardId id = 0; id < tip_.shard_count(); ++id) {
     auto& samples = shards_[id].lately_ordered;
     samples[0] = std::exchange(samples[1], tip_.shard(id).ordered.length);

@@ -6,7 +6,7 @@
 #include <map>
 
 #include "ordering/state.h"
-#include "sequencer/awake_clock.h"
+#include "sequencer/attendance.h"
 
 namespace metalog {
 
@@ -49,6 +49,8 @@ class Progress {
   // The longest that f+1 replicas hold of the current epoch, or the ordered extent.
   Extent durable_on_quorum(ShardId shard) const;
 
+  Attendance& attendance() { return attendance_; }
+  const Attendance& attendance() const { return attendance_; }
   const LoopProgress& loop(Address address) const;
   // For how long it has been silent, or has trailed the metalog.
   Duration absence(Address loop) const;
@@ -95,6 +97,7 @@ class Progress {
   const AwakeClock& clock_;
   const State& tip_;
   const LoopProgress unheard_;
+  Attendance attendance_{clock_};
   boost::unordered_flat_map<Address, LoopProgress> loops_;
   std::map<Address, Time> inherited_;
   std::vector<Shard> shards_;

@@ -3,6 +3,7 @@
 #include <cerrno>
 
 #include "ordering/publisher.h"
+#include "ordering/reach.h"
 #include "sequencer/leader.h"
 
 namespace metalog {
@@ -29,6 +30,9 @@ class Sequencer final : public Actor {
     clock_.advance(env_.now);
     if (message.type == wire::Subscribe::kType && role_of(from) == Role::kStorage)
       seekers_.on_subscribe(from);
+    if (message.type == wire::Subscribe::kType && !raft_.serving())
+      env_.send(from, wire::NotLeading{!raft_.voter(), raft_.has_leader()});
+    if (answer_probe(env_, log_.committed(), from, message)) return;
     if (const auto request = message.as<wire::FenceRequest>()) {
       ++fences_;
       env_.send(from, raft_.fence(*request, in_use()));

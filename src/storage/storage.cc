@@ -100,7 +100,8 @@ class Storage final : public Actor, private Feed::Listener {
     log_->describe(health);
     index_->describe(health);
     if (log_->full()) health.problem = "the disk is full";
-    if (!registered_ || !feed_.connected()) health.problem = "no contact with a leading sequencer";
+    if (!registered_) health.problem = "the sequencers have yet to register this boot";
+    if (!feed_.connected()) health.problem = feed_.outage();
   }
 
  private:

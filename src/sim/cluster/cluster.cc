@@ -83,6 +83,7 @@ ActorFactory SimCluster::factory(const Member& member) const {
         return make_relay(env, {.seeds = members});
       default:
         return make_engine(env, {.seeds = members,
+                                 .self = member,
                                  .memory_bytes = options_.engine_memory_bytes,
                                  .relay_use = options_.relay_use,
                                  .doors_from_relays = options_.doors_from_relays,

@@ -9,6 +9,7 @@
 #include "storage/replica/messages.h"
 #include "wire/admin.h"
 #include "wire/feed.h"
+#include "wire/reach.h"
 #include "wire/report.h"
 #include "wire/shard.h"
 
@@ -102,6 +103,7 @@ std::string describe_message(const World& world, const Message& message) {
           message) ||
       printer.print_as_one_of<raft::AppendEntriesReply, raft::Resign>(message) ||
       printer.print_as_one_of<Subscribe, CatchUp, Update, SnapshotPiece, HintsUp, HintsDown>(message) ||
+      printer.print_as_one_of<Probe, ProbeReply, Presence, NotLeading>(message) ||
       printer.print_as_one_of<FenceRequest, FenceReply, RelayLoad, Report, AdminRequest, AdminReply>(message);
   return known ? printer.result() : text("type ", int{message.type}, ", ", message.body.size(), " bytes");
 }

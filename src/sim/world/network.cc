@@ -33,7 +33,7 @@ void Network::isolate(const std::vector<Host*>& side) {
 }
 
 void Network::heal() {
-  for (auto& [key, path] : paths_) path.blocked = false;
+  for (auto& [key, path] : paths_) path.blocked = path.refuses_dials = false;
 }
 
 size_t Network::add_filter(Filter filter) {
@@ -55,7 +55,10 @@ bool Network::disconnect(const Host& one, const Host& other) {
     if (found == paths_.end()) continue;
     Path& path = found->second;
     connected = connected || (!path.blocked && (path.heard || path.untaken_bytes > 0));
-    path = {.blocked = path.blocked, .connection = path.connection + 1, .last_arrival = path.last_arrival};
+    path = {.blocked = path.blocked,
+            .refuses_dials = path.refuses_dials,
+            .connection = path.connection + 1,
+            .last_arrival = path.last_arrival};
   }
   return connected;
 }
@@ -123,6 +126,9 @@ void Network::send(Host& from, Address to_address, Bytes stream) {
   if (options.needs_introductions && !reliable && !from.introduced_to(to_address) && !path(to, from).heard) {
     return world_.trace(from.name(), "has no connection to ", to.name());
   }
+
+  if (path(from, to).refuses_dials && !path(from, to).heard && !path(to, from).heard)
+    return hint_lost(from, to_address);
 
   Traffic& traffic =
       traffic_[static_cast<size_t>(role_of(from.address()))][static_cast<size_t>(role_of(to_address))];

@@ -75,7 +75,10 @@ class Network {
   void partition(const std::vector<Host*>& side, const std::vector<Host*>& other_side);
   // Cuts these hosts off from all others but clients.
   void isolate(const std::vector<Host*>& side);
-  // Ends all blocks. Filters stay.
+  // `from` can't open a connection to `to`, as if it had a stale address. One that `to` opens works both
+  // ways.
+  void refuse_dials(const Host& from, const Host& to) { path(from, to).refuses_dials = true; }
+  // Ends all blocks and refusals. Filters stay.
   void heal();
 
   // Returns a handle for remove_filter.
@@ -105,6 +108,7 @@ class Network {
  private:
   struct Path {
     bool blocked = false;
+    bool refuses_dials = false;
     bool heard = false;       // The receiver has had a packet over it.
     uint64_t connection = 0;  // Rises when either end goes down.
     size_t untaken_bytes = 0;
