@@ -105,3 +105,9 @@ A model that had made none of them read every change to a test, the simulator an
 | `small_run.py` wants no history or events of the scenario `calm`. | Yes. That one has no fault, and no suite runs it. | Unchanged. |
 
 The other changes rename things, share helpers with the same limits, or add tests.
+
+## A story that passed on half of its seeds
+`WhileStorageIsSlowAFloodWaitsAndOthersGoAhead` gave storage a turn every 30 ms, so fetches waited 0 to 30 ms. The throttle closes when most
+wait over 15 ms, and a trace showed 300 slow answers against 312 quick ones. It failed on 10 of 20 seeds, and on its own seed once probes
+shifted the random numbers. A first guess, that intervals without answers reopen the throttle, changed nothing. Turns now come every
+40 ms, which makes storage slow by the throttle's own rule. The expectations are the same, and 40 of 40 seeds pass.
