@@ -60,7 +60,7 @@ Bytes unpadded(Bytes pasted) {
 Result<Endpoint> Endpoint::parse(Bytes spelling) {
   Endpoint endpoint{.spelling = std::string(spelling)};
   Bytes rest = spelling;
-  if (take_prefix(rest, "unix:") && !rest.empty() && rest.find('\0') == Bytes::npos) {
+  if (take_prefix(rest, "unix:") && !rest.empty()) {
     if (rest.size() > kMaxSocketPathBytes) {
       return Failure{
           text("the socket path of '", spelling, "' has more than ", kMaxSocketPathBytes, " bytes")};

@@ -132,6 +132,7 @@ TEST(Endpoints, AreParsedStrictly) {
        {"", "host", ":1", "host:", "host:0", "host:65536", "host:1x", "http://host:1", "unix:"}) {
     EXPECT_FALSE(Endpoint::parse(bad)) << bad;
   }
+  EXPECT_TRUE(Endpoint::parse(Bytes("unix:\0abstract", 14)));  // How the HTTP server reaches its engine.
   EXPECT_EQ(Client({.endpoints = {"host"}}).tail().error().code, ErrorCode::kInvalid);
   EXPECT_EQ(Client({}).tail().error().code, ErrorCode::kInvalid);
 }
