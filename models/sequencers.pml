@@ -40,12 +40,13 @@ typedef Node {
   byte all_for;
   /* A leader's. */
   byte commit;
+  bool awaits_all;  /* It was elected by all, and hasn't committed yet. */
+  byte electors;    /* Meanwhile, those who are still in the boot that voted. */
   byte acked[N]
 }
 
 Node node[N];
 byte names[TERMS * ENTRIES]; /* Whose present boots each entry admits. */
-bool by_all[TERMS * ENTRIES];
 byte chosen[ENTRIES + 1];    /* What has ever been committed. */
 byte chosen_last;
 byte led = 2; /* The terms that have had a leader. */
@@ -70,6 +71,7 @@ hidden byte copied;
 inline stand_down(i) {
   node[i].role = follower;
   node[i].pre_voters = 0; node[i].voters_for = 0; node[i].all_for = 0;
+  node[i].awaits_all = false; node[i].electors = 0;
   node[i].commit = 0; node[i].acked[0] = 0; node[i].acked[1] = 0; node[i].acked[2] = 0
 }
 
@@ -121,24 +123,24 @@ inline vote(j, i) {
 #else
     node[i].voters_for = node[i].voters_for | (node[j].voter -> BIT(j) : 0);
 #endif
-#ifdef WITHOUT_PRE_VOTE_BOOTS
-    node[i].pre_voters = node[i].pre_voters | BIT(j);
-#endif
     node[i].all_for = node[i].all_for | (node[i].pre_voters & BIT(j))
   :: else
   fi
 }
 
+#define WON_BY_VOTERS(i) (HAS(node[i].voters_for, i) && MAJORITY(node[i].voters_for))
+#define WON(i) (node[i].all_for == ALL || WON_BY_VOTERS(i))
+
 inline take_office(i) {
   assert(!HAS(led, node[i].term)); /* A term has one leader, so an index and a term do name an entry. */
   led = led | BIT(node[i].term);
-  same = (node[i].all_for == ALL);
+  same = !WON_BY_VOTERS(i);
   k = (same -> node[i].pre_voters : 0);
   stand_down(i);
   node[i].role = leader;
-  node[i].voter = true;
-  append(i, k);
-  by_all[SLOT(node[i].term, node[i].last)] = same
+  node[i].awaits_all = same;
+  node[i].electors = k;
+  append(i, k)
 }
 
 /* The leader i brings j up to its own first `length` entries. */
@@ -154,7 +156,7 @@ inline replicate(i, j, length) {
     :: else
     fi;
     if
-    :: HAS(names[SLOT(node[i].log[k], k)], j) && (by_all[SLOT(node[i].log[k], k)] || k <= node[i].commit) ->
+    :: HAS(names[SLOT(node[i].log[k], k)], j) && k <= node[i].commit ->
       node[j].voter = true
     :: else
     fi
@@ -162,17 +164,19 @@ inline replicate(i, j, length) {
 #ifdef WITHOUT_LEARNER_ACK_RULE
   node[i].acked[j] = copied
 #else
-  node[i].acked[j] = (node[j].voter -> copied : node[i].acked[j])
+  node[i].acked[j] = (node[j].voter || HAS(node[i].electors, j) -> copied : node[i].acked[j])
 #endif
 }
 
 #define ACKED(i, index) \
-  ((node[i].acked[0] >= index) + (node[i].acked[1] >= index) + (node[i].acked[2] >= index) >= 2)
+  ((node[i].acked[0] >= index) + (node[i].acked[1] >= index) + (node[i].acked[2] >= index) >= \
+   2 + node[i].awaits_all)
 #define MAY_COMMIT(i, index) \
   (node[i].role == leader && index > node[i].commit && node[i].log[index] == node[i].term && ACKED(i, index))
 
 inline commit_to(i, index) {
   node[i].commit = index;
+  node[i].voter = true; node[i].awaits_all = false; node[i].electors = 0;
   for (k : 1 .. index) {
     assert(k > chosen_last || chosen[k] == node[i].log[k]); /* No committed entry is ever replaced. */
     chosen[k] = node[i].log[k]
@@ -190,7 +194,9 @@ inline reboot(i) {
 #ifndef WITHOUT_LEARNERS
   node[i].voter = false;
 #endif
-  for (k : 0 .. N - 1) { node[k].pre_voters = node[k].pre_voters & ~BIT(i) }
+  for (k : 0 .. N - 1) {
+    node[k].pre_voters = node[k].pre_voters & ~BIT(i); node[k].electors = node[k].electors & ~BIT(i)
+  }
   for (k : 0 .. TERMS * ENTRIES - 1) { names[k] = names[k] & ~BIT(i) }; skip
 }
 
@@ -239,8 +245,6 @@ inline answer_fence(i) {
   :: d_step { node[i].role == leader && node[j].term <= node[i].term && node[i].acked[j] < node[i].last - 1 -> \
               count = node[i].last - 1; replicate(i, j, count) } \
   :: d_step { node[i].role == leader && !node[j].voter && node[i].last < ENTRIES -> append(i, BIT(j)) }
-
-#define WON(i) (node[i].all_for == ALL || (HAS(node[i].voters_for, i) && MAJORITY(node[i].voters_for)))
 
 inline steps_of(i, a, b) {
   if

@@ -17,9 +17,9 @@ constexpr size_t kMaxOpenRounds = 64;
 void Fences::count(Round& round, Address from, wire::FenceReply reply) {
   if (reply.standing != Standing::kVoter && reply.standing != Standing::kLeader) return;
   // Each reply was made after the round began, so a voter's lowest term is the one that says most.
-  const auto known = std::ranges::find(round.votes, from, &Vote::from);
+  const auto known = std::ranges::find(round.votes, reply.voter, &Vote::boot);
   if (known == round.votes.end()) {
-    round.votes.push_back({from, reply.term});
+    round.votes.push_back({from, reply.voter, reply.term});
   } else {
     known->term = std::min(known->term, reply.term);
   }
@@ -30,10 +30,10 @@ void Fences::count(Round& round, Address from, wire::FenceReply reply) {
 }
 
 std::vector<Address> Fences::supporters(const Round& round) {
-  const std::vector<Address>& electorate = round.leader->sequencers;
+  const std::vector<BootId>& electorate = round.leader->sequencers;
   std::vector<Address> found;
   for (const Vote& vote : round.votes) {
-    if (vote.term <= round.leader->term && std::ranges::find(electorate, vote.from) != electorate.end()) {
+    if (vote.term <= round.leader->term && std::ranges::find(electorate, vote.boot) != electorate.end()) {
       found.push_back(vote.from);
     }
   }

@@ -41,6 +41,7 @@ class Fences {
  private:
   struct Vote {
     Address from{};
+    BootId boot{};
     Term term;
   };
   struct Round {

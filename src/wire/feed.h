@@ -88,9 +88,10 @@ struct FenceReply {
   uint64_t round = 0;
   Standing standing{};
   Term term;
-  // Only from a leader: its commit index, and the sequencers of which it needs a majority, itself included.
+  BootId voter{};  // A sequencer's own boot. Two may run under one name, and the leader says which counts.
+  // Only from a leader: its commit index, and the boots of which it needs a majority, its own included.
   MetaIndex commit;
-  std::vector<Address> sequencers;
+  std::vector<BootId> sequencers;
 };
 
 }  // namespace metalog::wire

@@ -18,4 +18,8 @@ struct Member {
   uint8_t loops = 1;
 };
 
+// Why a boot halts when the metalog names a later boot in its place.
+inline constexpr const char* kDisplaced =
+    "another process has taken this node's name, while this one didn't answer: run each node only once";
+
 }  // namespace metalog

@@ -70,7 +70,7 @@ class FeedTest : public testing::Test, Feed::Listener {
     Sequencer& sequencer = sequencers[from];
     const wire::FenceRequest request = to.value_or(sequencer.asked);
     sequencer.host.send(node.address(), wire::FenceReply{request.boot, request.round, standing, Term(term),
-                                                         sequencer.state.index(), addresses});
+                                                         boots[from], sequencer.state.index(), boots});
     world.run_for(500us);
   }
   size_t drop_updates() {
@@ -83,6 +83,7 @@ class FeedTest : public testing::Test, Feed::Listener {
   sim::Host& node = world.add_host("engine", make_address(Role::kEngine, 1));
   std::vector<Member> members;
   std::vector<Address> addresses;
+  std::vector<BootId> boots{BootId{1}, BootId{2}, BootId{3}};
   std::deque<Sequencer> sequencers;
   std::optional<Feed> feed;
   size_t snapshots = 0;

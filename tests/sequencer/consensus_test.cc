@@ -237,11 +237,14 @@ TEST(Rule5Learners, AnOldDiskCannotUndoACut) {
 TEST(Rule5Learners, KnowingTheCommitIndexIsNotEnough) {
   Rig rig;
   Host& node = *rig.followers()[0];
+  const MetaIndex before = rig.highest_commit();
   restart_with(node, {});
   const size_t filter =
       rig.world.network().add_filter([&](const Host&, const Host& to, const Message& message) {
         const auto append = message.as<raft::AppendEntries>();
-        return &to == &node && append && !append->entries.empty() ? Treatment::kDrop : Treatment::kDeliver;
+        const bool admits =
+            append && !append->entries.empty() && append->previous + append->entries.size() > before;
+        return &to == &node && admits ? Treatment::kDrop : Treatment::kDeliver;
       });
   rig.world.run_for(100ms);
   EXPECT_EQ(rig.state().boot_of(node.address()), node.env().boot);

@@ -29,7 +29,7 @@ Rig::Rig(RigOptions options)
   probe->on_poll = [this] { return metalog_->poll(); };
   probe->on_receive = [this](Address from, const Message& message) {
     metalog_->receive(from, message);
-    if (const auto reply = message.as<wire::FenceReply>()) on_fence_reply(from, *reply);
+    if (const auto reply = message.as<wire::FenceReply>()) on_fence_reply(*reply);
     if (const auto reply = message.as<wire::AdminReply>()) {
       answers_[reply->token] = {reply->error, reply->seq, std::string(reply->result)};
     }
@@ -45,6 +45,7 @@ Rig::Rig(RigOptions options)
 
 Rig::~Rig() {
   for (const Host* sequencer : sequencers) {
+    if (expect_displaced && sequencer->halt_reason() == kDisplaced) continue;
     EXPECT_TRUE(expect_halts || !sequencer->halt_reason()) << sequencer->halt_reason().value_or("");
   }
 }
@@ -60,6 +61,11 @@ Member Rig::start(Role role, const std::string& name) {
     }));
   }
   return member;
+}
+
+Host& Rig::start_twin_of(const Host& sequencer) {
+  start(Role::kSequencer, sequencer.name());
+  return *sequencers.back();
 }
 
 void Rig::note_commit(MetaIndex index, uint64_t hash) {
@@ -143,14 +149,14 @@ bool Rig::gets_fence() {
   return world.run_until([&] { return !rounds_.contains(token_); }, 20ms);
 }
 
-void Rig::on_fence_reply(Address from, const wire::FenceReply& reply) {
+void Rig::on_fence_reply(const wire::FenceReply& reply) {
   const auto round = rounds_.find(reply.round);
   if (round == rounds_.end()) return;
   auto& replies = round->second.replies;
-  replies[from] = reply;
+  replies[reply.voter] = reply;
   for (const auto& item : replies) {
     const wire::FenceReply& leading = item.second;
-    const size_t agree = std::ranges::count_if(leading.sequencers, [&](Address sequencer) {
+    const size_t agree = std::ranges::count_if(leading.sequencers, [&](BootId sequencer) {
       const auto other = replies.find(sequencer);
       return other != replies.end() && other->second.standing != wire::Standing::kLearner &&
              other->second.term <= leading.term;

@@ -41,6 +41,8 @@ class Rig {
 
   // Starts a node that isn't a member yet.
   Member start(Role role, const std::string& name);
+  // Starts a second process under its name, with an empty disk. The network then delivers to that one.
+  Host& start_twin_of(const Host& sequencer);
   Host& host(Address address) const;
   StoreKnobs& knobs(const Host& store) { return knobs_[store.address()]; }
   void load(Duration append_every = 2ms);
@@ -72,17 +74,18 @@ class Rig {
   std::vector<Host*> stores;
   Host* probe = nullptr;
   bool expect_halts = false;  // The test breaks the promises' conditions.
+  bool expect_displaced = false;
   uint64_t fences = 0;
 
  private:
   struct Round {
     MetaIndex at_least;
-    std::map<Address, wire::FenceReply> replies;
+    std::map<BootId, wire::FenceReply> replies;
   };
 
   void note_commit(MetaIndex index, uint64_t hash);
   void watch(const Message& message);
-  void on_fence_reply(Address from, const wire::FenceReply& reply);
+  void on_fence_reply(const wire::FenceReply& reply);
 
   SequencerOptions options_;
   std::map<Address, StoreKnobs> knobs_;

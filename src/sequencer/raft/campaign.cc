@@ -7,6 +7,7 @@ Campaign::Campaign(const VoteRequest& request, const std::vector<Address>& seque
 }
 
 void Campaign::begin_voting(uint64_t round) {
+  CHECK(request_.pre && round > request_.round);
   request_.pre = false;
   request_.round = round;
   for (Ballot& ballot : ballots_) ballot = {.from = ballot.from, .pre_vote_boot = ballot.boot};
@@ -21,15 +22,17 @@ void Campaign::ask(Env& env) const {
 void Campaign::count(Address from, const VoteReply& reply) {
   if (!reply.granted || reply.asker != request_.boot || reply.round != request_.round) return;
   for (Ballot& ballot : ballots_) {
-    if (ballot.from == from) ballot = {from, ballot.pre_vote_boot, reply.boot, true, reply.voter};
+    if (ballot.from == from)
+      ballot = {from, ballot.pre_vote_boot, reply.boot, true, reply.voter, reply.commit};
   }
 }
 
-bool Campaign::won_by_voters(Address self) const {
+bool Campaign::won_by_voters(Address self, const Log& log) const {
   size_t voters = 0;
   for (const Ballot& ballot : ballots_) {
-    if (ballot.voter) ++voters;
-    if (ballot.from == self && !ballot.voter) return false;
+    const bool counts = ballot.voter && log.admits({ballot.from, ballot.boot}, ballot.commit);
+    if (counts) ++voters;
+    if (ballot.from == self && !counts) return false;
   }
   return voters >= majority_of(ballots_.size());
 }

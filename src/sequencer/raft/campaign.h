@@ -6,7 +6,7 @@
 #pragma once
 
 #include "actor/env.h"
-#include "ordering/entry.h"
+#include "sequencer/raft/log.h"
 #include "sequencer/raft/messages.h"
 
 namespace metalog::raft {
@@ -24,7 +24,8 @@ class Campaign {
   // Its own vote comes this way too.
   void count(Address from, const VoteReply& reply);
 
-  bool won_by_voters(Address self) const;
+  // Only the boots that the candidate's log admits count.
+  bool won_by_voters(Address self, const Log& log) const;
   // The boots of all, if they all granted. Otherwise empty.
   std::vector<entry::Boot> won_by_all() const;
 
@@ -35,6 +36,7 @@ class Campaign {
     BootId boot{};
     bool granted = false;
     bool voter = false;
+    MetaIndex commit;
   };
 
   VoteRequest request_;

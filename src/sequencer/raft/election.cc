@@ -47,6 +47,7 @@ void Raft::miss_leader() {
 void Raft::step_election() {
   const bool term_durable = log_.durable_term() == log_.term();
   if (unsent_vote_ && term_durable) {
+    CHECK(voted_for_ && unsent_vote_->term == log_.term());
     env_.send(voted_for_->address, vote_reply(*unsent_vote_, true));
     unsent_vote_.reset();
   }
@@ -55,8 +56,9 @@ void Raft::step_election() {
 
   const VoteRequest& request = campaign_->request();
   if (request.pre || term_durable) campaign_->count(env_.self, vote_reply(request, true));
-  const std::vector<entry::Boot> all = campaign_->won_by_all();
-  if (!all.empty() || campaign_->won_by_voters(env_.self)) {
+  const bool by_voters = campaign_->won_by_voters(env_.self, log_);
+  const std::vector<entry::Boot> all = by_voters ? std::vector<entry::Boot>() : campaign_->won_by_all();
+  if (by_voters || !all.empty()) {
     if (!request.pre) return take_office(all);
     begin_vote();
   }
@@ -76,6 +78,7 @@ void Raft::begin_pre_vote() {
 }
 
 void Raft::begin_vote() {
+  CHECK(campaign_ && campaign_->request().term > log_.term());  // A newer term would have ended it.
   Campaign campaign = std::move(*campaign_);
   campaign.begin_voting(++rounds_);
   enter_term(campaign.request().term);
@@ -112,7 +115,7 @@ void Raft::on_vote_reply(Address from, const VoteReply& reply) {
 }
 
 VoteReply Raft::vote_reply(const VoteRequest& request, bool granted) const {
-  return {log_.term(), request.boot, request.round, granted, voter_, env_.boot};
+  return {log_.term(), request.boot, request.round, granted, voter_, env_.boot, log_.commit()};
 }
 
 }  // namespace metalog::raft

@@ -42,17 +42,20 @@ bool Followers::responsive(const Follower& follower) const {
   return clock_.now() - follower.heard < kResponsiveWithin;
 }
 
-void Followers::on_reply(Address from, const AppendEntriesReply& reply) {
+void Followers::on_reply(Address from, const AppendEntriesReply& reply, bool named) {
   const auto follower = std::ranges::find(followers_, from, &Follower::address);
   if (follower == followers_.end() || reply.durable > reply.matched || reply.matched > log_.last()) return;
   // What an earlier boot held says nothing about this one's disk.
   if (reply.boot != follower->boot) {
     *follower = {.address = from, .member = follower->member, .boot = reply.boot, .sent = follower->sent};
+    follower->elector = std::ranges::count(electors_, entry::Boot{from, reply.boot}) > 0;
   }
   follower->heard = clock_.now();
   follower->wall_clock_ms = reply.wall_clock_ms;
   follower->wall_clock_at = env_.now;
-  follower->voter |= reply.voter;
+  follower->voter =
+      named && (follower->voter || (reply.voter && log_.admits({from, reply.boot}, reply.commit)));
+  follower->elector &= named;
   follower->matched = std::max(follower->matched, reply.matched);
   follower->durable = std::max(follower->durable, reply.durable);
   if (reply.resend_after) follower->sent = std::min(follower->sent, *reply.resend_after);
@@ -69,6 +72,7 @@ Time Followers::send() {
 }
 
 void Followers::send_to(Follower& follower) {
+  CHECK(follower.durable <= follower.matched && follower.sent <= log_.last());
   const bool listening = responsive(follower) && env_.backlog_bytes(follower.address) < kMaxBacklogBytes;
   if (listening && follower.sent < log_.base()) send_snapshot(follower);
 
@@ -118,6 +122,14 @@ MetaIndex Followers::durable_on_majority() const {
   return best;
 }
 
+MetaIndex Followers::durable_on_all() const {
+  MetaIndex least = log_.durable();
+  for (const Follower& follower : followers_) {
+    if (follower.member) least = std::min(least, follower.elector ? follower.durable : MetaIndex());
+  }
+  return least;
+}
+
 uint64_t Followers::agreed_wall_clock_ms() const {
   const uint64_t own_ms = env_.wall_clock_ms();
   boost::container::small_vector<uint64_t, 8> readings{own_ms};
@@ -130,11 +142,10 @@ uint64_t Followers::agreed_wall_clock_ms() const {
   return std::max(own_ms, agreed_ms) - std::min(own_ms, agreed_ms) <= kClockToleranceMs ? own_ms : agreed_ms;
 }
 
-bool Followers::majority_heard_since(Time since) const {
-  const size_t others = std::ranges::count_if(followers_, [&](const Follower& follower) {
-    return follower.member && follower.voter && follower.heard >= since;
-  });
-  return others + 1 >= majority();
+size_t Followers::count_heard_since(Time since) const {
+  return 1 + std::ranges::count_if(followers_, [&](const Follower& follower) {
+           return follower.member && (follower.voter || follower.elector) && follower.heard >= since;
+         });
 }
 
 }  // namespace metalog::raft

@@ -11,7 +11,8 @@ struct Follower {
   Address address{};
   bool member = false;  // Otherwise it is catching up before it joins.
   BootId boot{};
-  bool voter = false;
+  bool voter = false;    // It says so, and the leader's log admits its boot.
+  bool elector = false;  // This boot took part in the leader's election by all.
   MetaIndex matched;
   MetaIndex durable;
   Time heard{};
@@ -26,18 +27,24 @@ struct Follower {
 
 class Followers {
  public:
-  Followers(Env& env, const AwakeClock& clock, const Log& log) : env_(env), clock_(clock), log_(log) {}
+  // `electors` are the boots of all the sequencers, if all of them elected the leader.
+  Followers(Env& env, const AwakeClock& clock, const Log& log, std::vector<entry::Boot> electors)
+      : env_(env), clock_(clock), log_(log), electors_(std::move(electors)) {}
 
   void set_members(const std::vector<Address>& sequencers);
   // Replicates to one more, which counts toward nothing. It replaces the one invited before.
   void invite(Address joiner);
-  void on_reply(Address from, const AppendEntriesReply& reply);
+  // `named`: the end of the leader's log names the sender's boot.
+  void on_reply(Address from, const AppendEntriesReply& reply, bool named);
   // Returns when to call it again.
   Time send();
 
-  // These three count the leader in.
+  // These four count the leader in.
   MetaIndex durable_on_majority() const;
-  bool majority_heard_since(Time since) const;
+  // On the boots that elected it.
+  MetaIndex durable_on_all() const;
+  // Voters, and electors, who are about to be.
+  size_t count_heard_since(Time since) const;
   // The time that a majority's wall clocks have reached, so a minority of wrong ones misleads no one.
   uint64_t agreed_wall_clock_ms() const;
 
@@ -53,6 +60,7 @@ class Followers {
   Env& env_;
   const AwakeClock& clock_;
   const Log& log_;
+  const std::vector<entry::Boot> electors_;
   std::vector<Follower> followers_;
 };
 

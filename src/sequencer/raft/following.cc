@@ -73,6 +73,7 @@ void Raft::on_snapshot(Address from, const Snapshot& snapshot) {
   if (index > log_.last() || log_.hash_at(index) != state->hash()) {
     log_.install(std::move(*state));
     read_members();
+    follow_admission();
   }
   matched_ = std::max(matched_, index);
   commit_to(index);
@@ -91,6 +92,7 @@ void Raft::on_resign(Address from, const Resign& resign) {
 AppendEntriesReply Raft::append_reply() const {
   return {.term = log_.term(),
           .boot = env_.boot,
+          .replaces = log_.committed().boot_of(env_.self),
           .voter = voter_,
           .matched = matched_,
           .durable = std::min(matched_, log_.durable()),
@@ -102,6 +104,7 @@ AppendEntriesReply Raft::append_reply() const {
 
 void Raft::acknowledge() {
   if (!following_) return;
+  CHECK(!leading() && matched_ <= log_.last());
   const AppendEntriesReply reply = append_reply();
   if (!owes_reply_ && !resend_after_ && reply.durable == acknowledged_) return;
   env_.send(leader_, reply);

@@ -11,6 +11,9 @@ constexpr Duration kMajorityTimeout = 150ms;
 }  // namespace
 
 void Raft::take_office(const std::vector<entry::Boot>& elected_by_all) {
+  CHECK(!leading() && log_.durable_term() == log_.term());
+  CHECK((voted_for_ == entry::Boot{env_.self, env_.boot}));
+  CHECK(elected_by_all.empty() ? voter_ : elected_by_all.size() == sequencers_.size());
   campaign_.reset();
   State tip = log_.committed();
   while (tip.index() < log_.last()) {
@@ -18,7 +21,8 @@ void Raft::take_office(const std::vector<entry::Boot>& elected_by_all) {
     if (!change) return env_.halt(change.failure().message);
   }
   leader_ = env_.self;
-  office_.emplace(Office{std::move(tip), Followers(env_, clock_, log_), MetaIndex::max(), clock_.now()});
+  office_.emplace(Office{std::move(tip), Followers(env_, clock_, log_, elected_by_all), MetaIndex::max(),
+                         clock_.now(), !elected_by_all.empty()});
   office_->followers.set_members(sequencers_);
   if (log_.last() == MetaIndex()) propose(setup_.founding());
   office_->first = propose(entry::TermStart{elected_by_all});
@@ -27,6 +31,7 @@ void Raft::take_office(const std::vector<entry::Boot>& elected_by_all) {
 }
 
 MetaIndex Raft::propose(const Entry& entry) {
+  CHECK(leading() && tip().index() == log_.last());
   const std::string bytes = encode_entry(tip().hash(), entry, log_.term());
   CHECK(office_->tip.apply(bytes).ok());
   CHECK(log_.put(log_.last() + 1, bytes));
@@ -36,12 +41,14 @@ MetaIndex Raft::propose(const Entry& entry) {
 
 void Raft::step_office() {
   // An earlier term's entry on a majority can still be overwritten, until one of this term follows it.
-  const MetaIndex durable = office_->followers.durable_on_majority();
+  // After an election by all, a sequencer that lacked the first entry could still side with a displaced twin.
+  const MetaIndex durable = awaits_all() ? followers().durable_on_all() : followers().durable_on_majority();
   if (durable >= office_->first) commit_to(durable);
 
   const Time since = clock_.now() - patience(kMajorityTimeout);
-  if (office_->since < since && !office_->followers.majority_heard_since(since)) {
-    env_.log(Severity::kWarning, text("steps down in term ", log_.term(), ": no majority of voters answers"));
+  const size_t needed = awaits_all() ? sequencers_.size() : majority_of(sequencers_.size());
+  if (office_->since < since && followers().count_heard_since(since) < needed) {
+    env_.log(Severity::kWarning, text("steps down in term ", log_.term(), ": too few sequencers answer"));
     step_down(Address{});
   }
 }
@@ -53,8 +60,10 @@ void Raft::on_append_reply(Address from, const AppendEntriesReply& reply) {
       (reply.commit >= log_.base() && log_.hash_at(reply.commit) != reply.commit_hash)) {
     return halt_on_other_history(from);
   }
-  office_->followers.on_reply(from, reply);
-  if (!reply.voter && tip().boot_of(from) != reply.boot) propose(entry::Registration{{from, reply.boot}});
+  // A late reply from a boot that has ended can't name the boot that came after it.
+  const BootId named = tip().boot_of(from);
+  if (reply.boot != named && reply.replaces == named) propose(entry::Registration{{from, reply.boot}});
+  office_->followers.on_reply(from, reply, reply.boot == tip().boot_of(from));
 }
 
 void Raft::invite(const Member& joiner) {

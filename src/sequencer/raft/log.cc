@@ -21,6 +21,7 @@ struct Body {
 
 Log::Log(Env& env, LogOptions options)
     : options_(options), file_(env, options.file_bytes, [this] {
+        CHECK(!in_flight_.empty() && in_flight_.front().term >= durable_.term);
         durable_ = in_flight_.front();
         in_flight_.pop_front();
       }) {}
@@ -56,14 +57,35 @@ bool Log::replay(Bytes bytes) {
   return true;
 }
 
+std::optional<Entry> Log::change_at(MetaIndex index) const {
+  return is_cut(at(index)) ? std::nullopt : decode_entry(at(index));
+}
+
 std::vector<Member> Log::members() const {
   for (MetaIndex index = last(); index > commit(); index = index - 1) {
-    const std::optional<Entry> entry = is_cut(at(index)) ? std::nullopt : decode_entry(at(index));
+    const std::optional<Entry> entry = change_at(index);
     if (!entry) continue;
     if (const auto* membership = std::get_if<entry::Membership>(&*entry)) return membership->members;
     if (const auto* founding = std::get_if<entry::Founding>(&*entry)) return founding->members;
   }
   return committed_.members();
+}
+
+bool Log::admits(const entry::Boot& voter, MetaIndex its_commit) const {
+  BootId named = committed_.boot_of(voter.address);
+  for (MetaIndex index = commit() + 1; index <= last(); ++index) {
+    const std::optional<Entry> entry = change_at(index);
+    if (!entry) continue;
+    std::span<const entry::Boot> boots;
+    if (const auto* start = std::get_if<entry::TermStart>(&*entry)) boots = start->admitted;
+    if (const auto* registration = std::get_if<entry::Registration>(&*entry))
+      boots = {&registration->boot, 1};
+    const auto found = std::ranges::find(boots, voter.address, &entry::Boot::address);
+    if (found == boots.end() || found->id == named) continue;
+    if (index > its_commit) return false;
+    named = found->id;
+  }
+  return named == voter.id;
 }
 
 bool Log::put(MetaIndex index, Bytes entry) {
@@ -112,6 +134,8 @@ void Log::drop_old_entries() {
 
 void Log::flush() {
   drop_old_entries();
+  CHECK(base_ <= commit() && commit() <= last());
+  CHECK(durable_.last <= written_.last && written_.last <= last());
   if (written_.term == term_ && written_.last == last()) return;
   const bool checkpoint = file_.needs_checkpoint() || written_.last < base_ ||
                           commit() - checkpoint_ >= options_.snapshot_every_entries;

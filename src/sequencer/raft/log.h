@@ -22,19 +22,28 @@ class Log {
 
   Term term() const { return term_; }
   Term durable_term() const { return durable_.term; }
-  void set_term(Term term) { term_ = term; }
+  void set_term(Term term) {
+    CHECK(term > term_);
+    term_ = term;
+  }
 
   // It holds the entries in (base, last], and the hashes of [base, last].
   MetaIndex base() const { return base_; }
   MetaIndex last() const { return base_ + entries_.size(); }
   MetaIndex commit() const { return committed_.index(); }
   MetaIndex durable() const { return durable_.last; }
-  Bytes at(MetaIndex index) const { return entries_[index - base_ - 1]; }
+  Bytes at(MetaIndex index) const {
+    CHECK(index > base_ && index <= last());
+    return entries_[index - base_ - 1];
+  }
   uint64_t hash_at(MetaIndex index) const { return index == base_ ? base_hash_ : header_of(at(index)).hash; }
   Term last_term() const { return entries_.empty() ? committed_.term() : header_of(entries_.back()).term; }
   const State& committed() const { return committed_; }
   // As of the last entry, committed or not. Empty before the founding.
   std::vector<Member> members() const;
+  // Whether a committed entry names this boot, and no later entry names another in its place. The voter may
+  // know of more commits than this log does.
+  bool admits(const entry::Boot& voter, MetaIndex its_commit) const;
 
   // Makes `entry` the one at `index`, in (commit, last + 1]. Unless it is there already, what followed is
   // dropped. False if it doesn't continue the hash chain.
@@ -53,6 +62,8 @@ class Log {
   };
 
   bool replay(Bytes body);
+  // Empty for a cut.
+  std::optional<Entry> change_at(MetaIndex index) const;
   void forget_writes_after(MetaIndex index);
   void drop_old_entries();
 

@@ -134,6 +134,7 @@ void LogFile::write(Bytes body, bool checkpoint) {
 
 void LogFile::finish(Write& write, const Status& status) {
   if (!status) return env_.reboot(text("can't write the metalog: ", status.failure().message));
+  CHECK(!write.finished);
   write.finished = true;
   while (!writes_.empty() && writes_.front().finished) {
     writes_.pop_front();

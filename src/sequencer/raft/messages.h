@@ -24,6 +24,7 @@ struct VoteReply {
   bool granted = false;
   bool voter = false;
   BootId boot{};
+  MetaIndex commit;
 };
 
 // With no entries it is a heartbeat.
@@ -50,6 +51,7 @@ struct AppendEntriesReply {
   static constexpr uint8_t kType = 116;
   Term term;
   BootId boot{};
+  BootId replaces{};  // The boot that its committed entries name.
   bool voter = false;
   MetaIndex matched;  // Its log equals the leader's this far,
   MetaIndex durable;  // and this much of that is synced.

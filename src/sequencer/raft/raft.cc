@@ -55,14 +55,20 @@ Time Raft::flush() {
 }
 
 wire::FenceReply Raft::fence(const wire::FenceRequest& request, bool may_lead) const {
-  wire::FenceReply reply{.boot = request.boot, .round = request.round, .term = log_.term()};
+  wire::FenceReply reply{
+      .boot = request.boot, .round = request.round, .term = log_.term(), .voter = env_.boot};
   if (!serving() || !may_lead) {
     reply.standing = voter_ ? wire::Standing::kVoter : wire::Standing::kLearner;
     return reply;
   }
+  CHECK(voter_ && log_.committed().term() == log_.term());
   reply.standing = wire::Standing::kLeader;
   reply.commit = log_.commit();
-  reply.sequencers = sequencers_;
+  reply.sequencers.reserve(sequencers_.size());
+  for (const Address sequencer : sequencers_) {
+    const BootId admitted = log_.committed().boot_of(sequencer);
+    reply.sequencers.push_back(admitted == tip().boot_of(sequencer) ? admitted : BootId{});
+  }
   return reply;
 }
 
@@ -85,10 +91,8 @@ void Raft::enter_term(Term term) {
 void Raft::on_new_entry(Bytes entry) {
   const std::optional<Entry> decoded = is_cut(entry) ? std::nullopt : decode_entry(entry);
   if (!decoded) return;
-  if (const auto* start = std::get_if<entry::TermStart>(&*decoded)) {
-    voter_ |= std::ranges::count(start->admitted, entry::Boot{env_.self, env_.boot}) > 0;
-  } else if (std::holds_alternative<entry::Membership>(*decoded) ||
-             std::holds_alternative<entry::Founding>(*decoded)) {
+  if (std::holds_alternative<entry::Membership>(*decoded) ||
+      std::holds_alternative<entry::Founding>(*decoded)) {
     read_members();
   }
 }
@@ -106,14 +110,23 @@ void Raft::read_members() {
 }
 
 void Raft::commit_to(MetaIndex index) {
+  CHECK(index <= log_.last());
   while (log_.commit() < index) {
     if (const Status status = log_.commit_next(); !status) return env_.halt(status.failure().message);
     setup_.on_commit(log_.at(log_.commit()));
+    follow_admission();
   }
   if (log_.committed().term() == log_.term()) fruitless_terms_ = 0;
-  if (!voter_ && log_.committed().boot_of(env_.self) == env_.boot) {
+}
+
+void Raft::follow_admission() {
+  const BootId named = log_.committed().boot_of(env_.self);
+  if (!voter_ && named == env_.boot) {
     voter_ = owes_reply_ = true;
     env_.log(Severity::kInfo, text("admitted as a voter in term ", log_.term()));
+  } else if (voter_ && named != env_.boot && named != BootId{}) {
+    // An election by all may have named this boot again since.
+    if (!log_.admits({env_.self, env_.boot}, log_.last())) env_.halt(kDisplaced);
   }
 }
 

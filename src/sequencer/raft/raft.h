@@ -1,8 +1,11 @@
 // Consensus on the metalog: Raft with pre-vote, a leader that steps down without a majority, and learners.
 //
 // A node can't tell that its disk is old or empty. So after every boot it is a learner, and counts toward no
-// majority. It becomes a voter by holding an entry that names its boot, and that either was committed
-// without it or is the first entry of a leader whom all the sequencers elected.
+// majority. It becomes a voter by holding a committed entry that names its boot. That entry was committed
+// without it, or else all the sequencers elected its leader and then synced it.
+//
+// Two processes may run under one name, and both think that they are voters. So a vote, an acknowledgement or
+// a fence reply counts only if it is from the boot that the counting sequencer's log admits.
 #pragma once
 
 #include <functional>
@@ -63,6 +66,7 @@ class Raft {
     Followers followers;
     MetaIndex first;  // Its TermStart.
     Time since;
+    bool elected_by_all = false;
     Address successor{};
   };
 
@@ -71,6 +75,7 @@ class Raft {
   void on_new_entry(Bytes entry);
   void read_members();
   void commit_to(MetaIndex index);
+  void follow_admission();
   void halt_on_other_history(Address peer);
 
   // following.cc
@@ -96,6 +101,8 @@ class Raft {
   // leading.cc
   void take_office(const std::vector<entry::Boot>& elected_by_all);
   void step_office();
+  // It was elected by all, and they don't all hold its first entry yet.
+  bool awaits_all() const { return office_->elected_by_all && !serving(); }
   void on_append_reply(Address from, const AppendEntriesReply& reply);
   void step_down(Address successor);
 

@@ -17,10 +17,8 @@ Watcher::Watcher(World& world, Evidence& evidence) : world_(world), evidence_(ev
 
 bool Watcher::registered(Host& host) const {
   if (!host.up()) return false;
-  if (role_of(host.address()) != Role::kSequencer) return state_.boot_of(host.address()) == host.env().boot;
-  // A late reply can make the leader admit a sequencer's dead boot again, which takes nothing from the live
-  // one. So it is enough that some entry has named it.
-  return admitted_.contains(host.env().boot) && host.metric("sequencer_voter") == 1;
+  if (role_of(host.address()) == Role::kSequencer && host.metric("sequencer_voter") == 0) return false;
+  return state_.boot_of(host.address()) == host.env().boot;
 }
 
 const wire::ShardReport* Watcher::report(Host& host, ShardId shard) const {
@@ -44,8 +42,7 @@ void Watcher::see(const Host& from, const Message& message) {
   if (std::ranges::find(types_seen_, message.type) == types_seen_.end()) types_seen_.push_back(message.type);
   if (const auto update = message.as<wire::Update>()) return see(from, *update);
   if (const auto piece = message.as<wire::SnapshotPiece>()) return see(*piece);
-  if (const auto vote = message.as<raft::VoteReply>()) return see(*vote);
-  if (const auto append = message.as<raft::AppendEntries>()) return see(from, *append);
+  if (const auto append = message.as<raft::AppendEntries>()) return note_proposals(*append);
   if (role_of(from.address()) != Role::kStorage) return;
   if (const auto report = message.as<wire::Report>()) return see(from, *report);
   if (const auto replicate = message.as<storage::Replicate>()) return see(from, replicate->batch);
@@ -91,38 +88,7 @@ void Watcher::apply(Bytes entry) {
     world_.trace("metalog", state_.index(), " tail=", state_.tail(), " ", describe_entry(world_, entry));
   }
   for (const ShardId shard : change->advanced) check_cut_was_durable(shard);
-  if (!change->only_cut) note_admissions();
   record_new_trims();
-}
-
-// A new sequencer is admitted before it is a member.
-void Watcher::note_admissions() {
-  for (const Host* host : world_.hosts()) {
-    if (role_of(host->address()) == Role::kSequencer) admitted_.insert(state_.boot_of(host->address()));
-  }
-}
-
-void Watcher::see(const raft::VoteReply& vote) {
-  if (vote.granted) votes_.emplace(vote.term, vote.asker, vote.boot);
-}
-
-// An election by all admits its voters even if the winner's first entry is replaced before it commits.
-void Watcher::see(const Host& from, const raft::AppendEntries& append) {
-  note_proposals(append);
-  for (const Bytes bytes : append.entries) {
-    const std::optional<Entry> decoded = is_cut(bytes) ? std::nullopt : decode_entry(bytes);
-    const auto* start = decoded ? std::get_if<entry::TermStart>(&*decoded) : nullptr;
-    if (start == nullptr) continue;
-    const auto winner = std::ranges::find(start->admitted, from.address(), &entry::Boot::address);
-    if (winner == start->admitted.end()) continue;
-    const size_t votes = std::ranges::count_if(start->admitted, [&](const entry::Boot& voter) {
-      return votes_.contains({append.term, winner->id, voter.id});
-    });
-    const size_t sequencers = std::ranges::count(state_.members(), Role::kSequencer, &Member::role);
-    // The winner sends itself no vote.
-    if (votes + 1 < std::max(start->admitted.size(), sequencers)) continue;
-    for (const entry::Boot& voter : start->admitted) admitted_.insert(voter.id);
-  }
 }
 
 void Watcher::note_proposals(const raft::AppendEntries& append) {
@@ -186,7 +152,6 @@ void Watcher::see(const wire::SnapshotPiece& piece) {
   apply_proposals_behind(*state);
   if (state_.index() >= state->index()) return;
   state_ = std::move(*state);
-  note_admissions();
   record_new_trims();
   apply_in_order();
 }

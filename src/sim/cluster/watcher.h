@@ -3,7 +3,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "ordering/state.h"
 #include "sequencer/raft/messages.h"
@@ -44,22 +43,17 @@ class Watcher {
   void see(const wire::SnapshotPiece& piece);
   void see(const Host& from, const wire::Report& report);
   void see(const Host& from, const Batch& batch);
-  void see(const raft::VoteReply& vote);
-  void see(const Host& from, const raft::AppendEntries& append);
   void note_proposals(const raft::AppendEntries& append);
   void apply_proposals_behind(const State& published);
   void apply_in_order();
   void apply(Bytes entry);
   void check_cut_was_durable(ShardId shard);
   void record_new_trims();
-  void note_admissions();
 
   World& world_;
   Evidence& evidence_;
   State state_;
   std::optional<Trims> recorded_trims_;
-  std::set<BootId> admitted_;  // Sequencers' boots, named by a committed entry or an election by all.
-  std::set<std::tuple<Term, BootId, BootId>> votes_;  // The term, the candidate and the voter.
   std::vector<uint8_t> types_seen_;
   std::map<MetaIndex, uint64_t> hashes_;
   std::map<MetaIndex, std::string> unapplied_;

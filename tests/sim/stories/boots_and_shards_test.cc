@@ -188,23 +188,24 @@ TEST_F(Corruption, AShardWaitsForTheOnlySoundCopyAndThenLosesNothing) {
 
 class Elections : public Story {};
 
-TEST_F(Elections, AWinnerOfAllVotesStaysAVoterThoughItsFirstEntryIsReplaced) {
+TEST_F(Elections, AWinnerOfAllVotesIsAdmittedThoughItsFirstEntryIsReplaced) {
   std::vector<SeqNum> seqs = append_many(tag, 3);
   cluster.run_for(50ms);
   const Node& winner = *cluster.leader();
   std::vector<Host*> others = cluster.hosts(Role::kSequencer);
   std::erase(others, &winner.host());
   const size_t rivals = cluster.drop({.types = {raft::VoteRequest::kType}, .from = others});
-  const size_t entries = cluster.drop({.types = {raft::AppendEntries::kType}, .from = winner.loops});
+  const size_t entries = cluster.hold({.types = {raft::AppendEntries::kType}, .from = winner.loops});
   winner.power_loss();
   winner.boot();
-  cluster.run_until("the election by all", [&] { return winner.host().metric("sequencer_voter") == 1; });
+  cluster.run_until("the election by all", [&] { return network().held() > 0; });
+  EXPECT_EQ(winner.host().metric("sequencer_voter"), 0);
   network().remove_filter(rivals);
   await_new_leader(winner);
   seqs.push_back(append(tag, "without the winner"));
   network().remove_filter(entries);
   EXPECT_TRUE(cluster.settle());
-  EXPECT_NE(cluster.state().boot_of(winner.host().address()), winner.host().env().boot);
+  EXPECT_EQ(cluster.state().boot_of(winner.host().address()), winner.host().env().boot);
 
   // Now there is no majority without it.
   const Node& successor = *cluster.leader();
@@ -214,10 +215,9 @@ TEST_F(Elections, AWinnerOfAllVotesStaysAVoterThoughItsFirstEntryIsReplaced) {
   expect_on_every_replica(tag, seqs);
 }
 
-TEST_F(Elections, AJoinerStaysAVoterThoughALateReplyNamesItsDeadBoot) {
+TEST_F(Elections, ALateReplyFromAJoinersDeadBootDisplacesNoOne) {
   const Node& joiner = cluster.add_node(Role::kSequencer);
   Host& host = joiner.host();
-  const BootId dead = host.env().boot;
   const size_t late = cluster.hold({.types = {raft::AppendEntriesReply::kType}, .from = joiner.loops});
   engine(0).insist(wire::AddCommand{joiner.member});
   cluster.run_until("its reply", [&] { return network().held() > 0; });
@@ -230,7 +230,7 @@ TEST_F(Elections, AJoinerStaysAVoterThoughALateReplyNamesItsDeadBoot) {
   engine(0).insist(wire::AddCommand{joiner.member});
   EXPECT_TRUE(cluster.settle());
   EXPECT_NE(cluster.state().member_at(host.address()), nullptr);
-  EXPECT_EQ(cluster.state().boot_of(host.address()), dead);
+  EXPECT_EQ(cluster.state().boot_of(host.address()), host.env().boot);
 }
 
 TEST_F(Elections, AnAdmissionCountsThoughItIsPublishedOnlyInsideASnapshot) {
@@ -246,7 +246,6 @@ TEST_F(Elections, AnAdmissionCountsThoughItIsPublishedOnlyInsideASnapshot) {
   node.power_loss();
   const size_t late = cluster.hold({.types = {raft::AppendEntriesReply::kType}, .from = node.loops});
   node.boot();
-  const BootId dead = host.env().boot;
   cluster.run_until("its reply", [&] { return network().held() > 0; });
   node.power_loss();
   network().remove_filter(late);
@@ -259,7 +258,7 @@ TEST_F(Elections, AnAdmissionCountsThoughItIsPublishedOnlyInsideASnapshot) {
     if (each.role() != Role::kSequencer) each.boot();
   }
   EXPECT_TRUE(cluster.settle());
-  EXPECT_EQ(cluster.state().boot_of(host.address()), dead);
+  EXPECT_EQ(cluster.state().boot_of(host.address()), host.env().boot);
 }
 
 class Rebuilds : public Story {
