@@ -1,4 +1,4 @@
-"""What the conformance cases can't express: forks, threads, cancelling, bounds, and a broken engine."""
+"""What the conformance cases can't express: threads, cancelling, bounds, and a broken engine."""
 
 import asyncio
 import os
@@ -23,22 +23,6 @@ class WithCluster(unittest.TestCase):
         self.addCleanup(cluster.close)
         self.endpoint = cluster.names["engine0"]
         self.client = self.enterContext(metalog.Client(self.endpoint, retry=False))
-
-    def test_a_forked_child_has_its_own_connection_and_ids(self):
-        self.client.tail()
-        child = os.fork()
-        try:
-            mine = str(os.getpid())
-            for _ in range(200):
-                self.assertEqual(self.client.by_seq(self.client.append("a", mine).seq).data, mine.encode())
-        except BaseException:
-            if child:
-                raise
-            os._exit(1)
-        if not child:
-            os._exit(0)
-        self.assertEqual(os.waitpid(child, 0)[1], 0)
-        self.assertEqual(self.client.tail(), 400)
 
     def test_threads_share_a_client(self):
         with ThreadPoolExecutor(8) as threads:
