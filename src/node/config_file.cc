@@ -7,6 +7,7 @@
 #include <iomanip>
 
 #include "node/files.h"
+#include "node/spelling.h"
 
 namespace metalog {
 namespace {
@@ -123,9 +124,9 @@ class Reader {
  private:
   Status read_table(Bytes name, const toml::node& table) {
     if (keys_of(name).empty()) {
-      return at(
-          table, name,
-          "unknown key (the file has [cluster], [retention], [sequencer], [storage], [engine] and [[node]])");
+      return at(table, name,
+                "unknown key (the file has [cluster], [retention], [sequencer], [storage], [relay], [engine] "
+                "and [[node]])");
     }
     if (!table.is_table()) return at(table, name, text("must be a table: [", name, "]"));
     for (const auto& [key, value] : *table.as_table()) {
@@ -149,6 +150,7 @@ class Reader {
       }
       if (node.domain.empty()) node.domain = node.address.host;
     }
+    unify_domains(config_.nodes);
     return {};
   }
 
@@ -179,6 +181,14 @@ std::string line_of(Bytes content, size_t number) {
   for (size_t i = 0; i < number; ++i) std::getline(lines, line);
   std::erase_if(line, [](unsigned char letter) { return letter < ' '; });
   return line.substr(0, 200);
+}
+
+// Word processors and web pages put in characters that look just like the right ones.
+const char* hint_for(Bytes line) {
+  const auto has = [&](Bytes letter) { return line.find(letter) != Bytes::npos; };
+  if (has("\xc2\xa0")) return " (the line has a no-break space: type a plain one)";
+  if (has("\xe2\x80\x9c") || has("\xe2\x80\x9d")) return " (the line has curly quotes: type plain ones)";
+  return "";
 }
 
 void write_text(std::ostream& out, Bytes key, const std::string& value) {
@@ -214,7 +224,8 @@ Result<Config> parse_config(Bytes content, const std::string& file) {
     return Reader(root, file).read();
   } catch (const toml::parse_error& error) {
     const size_t line = error.source().begin.line;
-    return Failure{text(file, ':', line, ": ", error.description(), "\n  ", line_of(content, line))};
+    const std::string shown = line_of(content, line);
+    return Failure{text(file, ':', line, ": ", error.description(), hint_for(shown), "\n  ", shown)};
   }
 }
 

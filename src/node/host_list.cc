@@ -3,18 +3,23 @@
 #include <algorithm>
 #include <boost/algorithm/string.hpp>
 
+#include "node/spelling.h"
 #include "sequencer/placement.h"
 
 namespace metalog {
 namespace {
 
 constexpr std::array kRoles{Role::kSequencer, Role::kStorage, Role::kRelay, Role::kEngine};
+constexpr std::array kHeadings{"host", "hosts", "hostname", "hostnames", "host_name",
+                               "fqdn", "name",  "address",  "ip",        "ip_address"};
 constexpr uint64_t kMaxNodesOfRole = 2000;
 
 std::vector<std::string> words_of(std::string line) {
   line.erase(std::min(line.find('#'), line.size()));
-  // Text that was copied from a page or a spreadsheet has no-break spaces, commas and quotes.
+  // Text that was copied from a page or a spreadsheet has no-break and zero-width spaces, commas and quotes.
+  // Joined files have byte order marks.
   boost::replace_all(line, "\xc2\xa0", " ");
+  for (const char* invisible : {"\xe2\x80\x8b", "\xef\xbb\xbf"}) boost::erase_all(line, invisible);
   std::vector<std::string> words;
   boost::split(words, line, boost::is_any_of(" \t,;\"'"));
   std::erase(words, "");
@@ -27,6 +32,8 @@ Result<std::string> host_name(const std::string& word) {
   if (name.starts_with('[') && name.ends_with(']') && name.find(':') != std::string::npos) {
     name = name.substr(1, name.size() - 2);
   }
+  if (std::ranges::count(kHeadings, name) > 0)
+    return Failure{"'" + word + "' looks like a column's heading: remove the line, or put # before it"};
   if (is_host(name) && !is_wildcard(name)) return name;
   if (Endpoint::parse(name)) return Failure{"'" + word + "' has a port: leave it out, and use --port"};
   return Failure{"'" + word + "' isn't a host name or an IP address"};
@@ -34,9 +41,10 @@ Result<std::string> host_name(const std::string& word) {
 
 Status read_attribute(const std::string& word, Host& host) {
   const size_t equals = word.find('=');
-  const std::string key = word.substr(0, equals);
+  const std::string key = boost::to_lower_copy(word.substr(0, equals));
   const std::string value = equals == std::string::npos ? "" : word.substr(equals + 1);
   if (key == "domain" && !value.empty()) {
+    if (!host.domain.empty()) return Failure{"a host has only one domain"};
     host.domain = value;
     return check_node_name(value);
   }
@@ -46,7 +54,7 @@ Status read_attribute(const std::string& word, Host& host) {
                    "' isn't a role (sequencer, storage, engine, relay) or domain=NAME. Each host " +
                    "goes on a line of its own"};
   }
-  const Result<uint64_t> count = parse_quantity(key == word ? "1" : value, Unit::kCount);
+  const Result<uint64_t> count = parse_quantity(equals == std::string::npos ? "1" : value, Unit::kCount);
   if (!count || *count > kMaxNodesOfRole)
     return Failure{text("'", word, "' needs a count from 0 to ", kMaxNodesOfRole)};
   host.nodes[*role] += *count;
@@ -56,19 +64,34 @@ Status read_attribute(const std::string& word, Host& host) {
 Result<Host> parse_host(const std::vector<std::string>& words) {
   const Result<std::string> name = host_name(words[0]);
   if (!name) return name.failure();
-  Host host{.name = *name, .domain = *name};
+  Host host{.name = *name};
   for (const std::string& word : std::span(words).subspan(1)) {
     if (const Status status = read_attribute(word, host); !status) return status.failure();
   }
+  if (host.domain.empty()) host.domain = host.name;
   return host;
 }
 
-// A host listed twice must not count as two that fail apart.
-Status add_host(std::vector<Host>& hosts, Host host) {
-  const auto earlier = std::ranges::find(hosts, host.name, &Host::name);
-  if (earlier != hosts.end()) {
-    return *earlier == host ? Status()
-                            : Failure{host.name + " is listed twice, with different roles or domains"};
+// Finds db1.example.com for db1, and db1 for db1.example.com.
+std::optional<std::string> find_short_or_full(const std::map<std::string, size_t>& places,
+                                              const std::string& key) {
+  const size_t dot = key.find('.');
+  const bool bare = dot == std::string::npos;
+  const auto found = bare ? places.lower_bound(key + '.') : places.find(key.substr(0, dot));
+  if (found == places.end() || (bare && !found->first.starts_with(key + '.'))) return std::nullopt;
+  return found->first;
+}
+
+// A host listed twice must not count as two that fail apart. `places` has the hosts' indexes by their keys.
+Status add_host(std::vector<Host>& hosts, std::map<std::string, size_t>& places, Host host) {
+  const std::string key = spelling_key(host.name);
+  if (const auto place = places.find(key); place != places.end()) {
+    const Host& earlier = hosts[place->second];
+    if (earlier.nodes == host.nodes && spelling_key(earlier.domain) == spelling_key(host.domain)) return {};
+    return Failure{host.name + " is listed twice, with different roles or domains"};
+  }
+  if (const auto twin = find_short_or_full(places, key)) {
+    return Failure{host.name + " and " + *twin + " may be one host: write both names in full"};
   }
   if (!hosts.empty() && hosts[0].nodes.empty() != host.nodes.empty()) {
     return Failure{"name the roles of every host, or of none"};
@@ -76,6 +99,7 @@ Status add_host(std::vector<Host>& hosts, Host host) {
   if (!hosts.empty() && is_loopback(hosts[0].name) != is_loopback(host.name)) {
     return Failure{"other machines can't reach a loopback address: list only those, or none"};
   }
+  places[key] = hosts.size();
   hosts.push_back(std::move(host));
   return {};
 }
@@ -84,7 +108,7 @@ Status add_host(std::vector<Host>& hosts, Host host) {
 std::vector<Host*> across_domains(std::vector<Host>& hosts) {
   std::map<std::string, size_t> seen;
   std::multimap<size_t, Host*> by_rank;
-  for (Host& host : hosts) by_rank.emplace(seen[host.domain]++, &host);
+  for (Host& host : hosts) by_rank.emplace(seen[spelling_key(host.domain)]++, &host);
   std::vector<Host*> order;
   for (const auto& [rank, host] : by_rank) order.push_back(host);
   return order;
@@ -115,11 +139,12 @@ Result<std::vector<Host>> parse_hosts(Bytes content, const std::string& file) {
   std::vector<std::string> lines;
   boost::split(lines, unified, boost::is_any_of("\r\n"));
   std::vector<Host> hosts;
+  std::map<std::string, size_t> places;
   for (size_t i = 0; i < lines.size(); ++i) {
     const std::vector<std::string> words = words_of(lines[i]);
     if (words.empty()) continue;
     Result<Host> host = parse_host(words);
-    const Status status = host ? add_host(hosts, std::move(*host)) : host.failure();
+    const Status status = host ? add_host(hosts, places, std::move(*host)) : host.failure();
     if (!status) return Failure{text(file, ':', i + 1, ": ", status.failure().message)};
   }
   if (hosts.empty()) return Failure{file + " lists no host"};
@@ -150,6 +175,7 @@ Status lay_out(std::vector<Host> hosts, const HostPlan& layout, Config& config) 
       }
     }
   }
+  unify_domains(config.nodes);
   return check_config(config);
 }
 

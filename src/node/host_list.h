@@ -8,8 +8,6 @@
 namespace metalog {
 
 struct Host {
-  bool operator==(const Host&) const = default;
-
   std::string name;
   std::string domain;
   std::map<Role, size_t> nodes;  // Empty unless the list names its roles.

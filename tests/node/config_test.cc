@@ -47,6 +47,21 @@ TEST(Config, IsRead) {
   EXPECT_EQ(config.nodes[0].listening().text(), "[::]:1");
 }
 
+TEST(Config, TwoSpellingsOfOneHostOrDomainAreOneDomain) {
+  const auto domains = [](const std::string& from, const std::string& to) {
+    const Config config = *parse_config(boost::replace_first_copy(std::string(kSound), from, to), "c.toml");
+    return std::pair(config.nodes[0].domain, config.nodes[1].domain);
+  };
+  EXPECT_THAT(domains("[::1]", "A.Example."), testing::Pair("a.example", "a.example"));
+  EXPECT_THAT(domains("loops = 4", "domain = 'A.example '"), testing::Pair("a.example", "a.example"));
+  EXPECT_THAT(domains("a.example", "localhost"), testing::Pair("localhost", "localhost"));
+}
+
+TEST(Config, LookAlikeCharactersAreNamed) {
+  EXPECT_THAT(mistake_with("f = 0", "f =\xc2\xa0 0"), HasSubstr("no-break space"));
+  EXPECT_THAT(mistake_with("\"16h\"", "\xe2\x80\x9c 16h\xe2\x80\x9d"), HasSubstr("curly quotes"));
+}
+
 TEST(Config, WhatIsWrittenReadsBack) {
   Config config = *parse_config(kSound, "c.toml");
   config.nodes[0].dir = "a \"b\" \\ 'c' \xc3\xa9 # d";

@@ -52,7 +52,29 @@ TEST(HostList, WhatCouldBeMisreadIsRefusedWithItsLine) {
   EXPECT_THAT(failure("a storage\r\n\r\nb\r\n"), StartsWith("hosts:3: name the roles of every host"));
   EXPECT_THAT(failure("a storage\na engine\n"), StartsWith("hosts:2: a is listed twice"));
   EXPECT_THAT(failure("a\nlocalhost\n"), StartsWith("hosts:2: other machines can't reach"));
+  EXPECT_THAT(failure("Hostname\na\n"), StartsWith("hosts:1: 'Hostname' looks like a column's heading"));
+  EXPECT_THAT(failure("a domain=x domain=y\n"), StartsWith("hosts:1: a host has only one domain"));
+  EXPECT_THAT(failure("a\na.test\n"), StartsWith("hosts:2: a.test and a may be one host"));
+  EXPECT_THAT(failure("a.test\na\n"), StartsWith("hosts:2: a and a.test may be one host"));
   EXPECT_EQ(failure("# nothing\n"), "hosts lists no host");
+}
+
+TEST(HostList, TwoSpellingsOfOneHostAreOne) {
+  EXPECT_THAT(names_in_file("a.test\nA.Test.\n\xef\xbb\xbf"
+                            "a.test\xe2\x80\x8b\n"),
+              ElementsAre("a.test"));
+  EXPECT_THAT(names_in_file("2001:db8::1\n[2001:DB8:0:0::0001]\n"), ElementsAre("2001:db8::1"));
+  EXPECT_THAT(names_in_file("192.0.2.1\n::ffff:192.0.2.1\n0xc0.0.2.1\n"), ElementsAre("192.0.2.1"));
+  EXPECT_THAT(names_in_file("localhost\n127.0.0.1\n::1\n127.0.0.2\n"), ElementsAre("localhost", "127.0.0.2"));
+  EXPECT_THAT(names_in_file("a.x.test\na.y.test\na-b\nab\n"), testing::SizeIs(4));
+}
+
+TEST(HostList, TwoSpellingsOfOneDomainAreOne) {
+  const Config config = laid_out("a DOMAIN=Rack1\nb domain=rack1\nc domain=y\nd domain=z\n");
+  std::set<std::string> domains;
+  for (const NodeConfig& node : config.nodes) domains.insert(node.domain);
+  EXPECT_THAT(domains, ElementsAre("Rack1", "y", "z"));
+  EXPECT_EQ(config.find("sequencer1")->address.host, "c");
 }
 
 TEST(HostList, SequencersAreSpreadOverDomains) {
