@@ -8,8 +8,9 @@ function(install_unit name description command restart)
 endfunction()
 
 install(TARGETS metalog COMPONENT server)
-# `host` restarts its nodes itself. A node that has halted exits with 3, and must wait for a person.
-install_unit(metalog "Metalog, all of this host's nodes" "host" "on-abnormal")
+# `host` restarts its nodes itself, and fails if it can start none, as before the machine has its address. A node that
+# has halted exits with 3, and must wait for a person.
+install_unit(metalog "Metalog, all of this host's nodes" "host" "on-failure")
 install_unit(metalog@ "Metalog node %i" "node --name %i" "on-failure")
 install(FILES metalog.conf DESTINATION lib/sysusers.d COMPONENT server)
 install(FILES alerts.yml DESTINATION share/metalog COMPONENT server)

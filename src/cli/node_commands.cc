@@ -48,6 +48,17 @@ Result<NodeOptions> joining_engine(const NodeFlags& flags) {
   return options;
 }
 
+// The failure goes through the log, so that a stalled reader can't keep the process from ending.
+Status end_with(const Status& status) {
+  if (status) return status;
+  if (status.failure().error_number == kHalted) {
+    log_line(Severity::kError, "metalog", status.failure().message);
+    throw CLI::RuntimeError(kHaltedExitStatus);
+  }
+  log_verbatim("metalog: " + status.failure().message + '\n');
+  throw CLI::RuntimeError(1);
+}
+
 Status run_node_command(const NodeFlags& flags) {
   Result<NodeOptions> options = flags.config.empty() ? joining_engine(flags) : configured_node(flags);
   if (!options) return options.failure();
@@ -58,10 +69,7 @@ Status run_node_command(const NodeFlags& flags) {
   if (!flags.secret_file.empty()) options->config.secret_file = std::filesystem::absolute(flags.secret_file);
   options->insecure = flags.insecure;
   if (flags.verbose) set_log_level(Severity::kDebug);
-  Status status = run_node(std::move(*options));
-  if (status || status.failure().error_number != kHalted) return status;
-  log_line(Severity::kError, "metalog", status.failure().message);
-  throw CLI::RuntimeError(kHaltedExitStatus);
+  return end_with(run_node(std::move(*options)));
 }
 
 void add_shared_flags(CLI::App& command, NodeFlags& flags) {
@@ -115,13 +123,14 @@ void add_host_command(CLI::App& app) {
   command.add_option("--config", flags->config, "The cluster's configuration")->required();
   command.add_option("host", options->host,
                      "As the configuration spells it. Default: this machine's addresses");
-  command.add_flag("--no-restart", options->leave_dead, "Leaves a node dead if it crashes or is killed");
+  command.add_flag("--no-restart", options->leave_dead,
+                   "Leaves a node dead if it fails, crashes or is killed");
   add_shared_flags(command, *flags);
   on_run(command, [flags, options]() -> Status {
     const Result<Config> config = load_config(flags->config);
     if (!config) return config.failure();
     options->node_arguments = shared_flags(*flags);
-    return run_host(*config, *options);
+    return end_with(run_host(*config, *options));
   });
 }
 

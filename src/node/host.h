@@ -7,12 +7,13 @@ namespace metalog {
 
 struct HostOptions {
   std::string host;  // Empty: every node whose address is one of this machine's.
-  // Otherwise a node that a signal ended starts again. One that exits has said why, and never does.
+  // Otherwise a node that crashes or fails starts again. One that was stopped or has halted never does.
   bool leave_dead = false;
   std::vector<std::string> node_arguments;
 };
 
-// Returns once no node runs. Fails if any of them did.
+// Returns once no node runs, or all have failed at once. Fails if any of them did, with the number kHalted
+// if one has halted.
 Status run_host(const Config& config, const HostOptions& options);
 
 }  // namespace metalog

@@ -16,17 +16,32 @@ bool wait_for(const Fd& socket, short events, Time deadline) {
   return left > 0ms && poll(&watched, 1, static_cast<int>(left.count())) > 0;
 }
 
+// Each address gets an equal share of the time that is left, so that a silent one doesn't hide the next.
+Result<Fd> connect_to(const Endpoint& endpoint, Time deadline) {
+  const auto addresses = resolve(endpoint);
+  if (!addresses) return addresses.failure();
+  Status outcome;
+  for (ptrdiff_t left = std::ssize(*addresses); const SocketAddress& address : *addresses) {
+    const Time now = monotonic_now();
+    const Time until = now + (deadline - now) / left--;
+    Result<Fd> socket = start_connecting(address);
+    if (!socket) {
+      outcome = socket.failure();
+      continue;
+    }
+    outcome = wait_for(*socket, POLLOUT, until) ? connect_outcome(*socket) : Failure{"it doesn't answer"};
+    if (outcome) return socket;
+  }
+  return outcome.failure();
+}
+
 }  // namespace
 
 Status probe_health(const Endpoint& http, Duration timeout) {
   const Time deadline = monotonic_now() + timeout;
   const Failure silent{"it doesn't answer"};
-  const auto addresses = resolve(http);
-  if (!addresses) return addresses.failure();
-  const Result<Fd> socket = start_connecting(addresses->front());
+  const Result<Fd> socket = connect_to(http, deadline);
   if (!socket) return socket.failure();
-  if (!wait_for(*socket, POLLOUT, deadline)) return silent;
-  if (Status connected = connect_outcome(*socket); !connected) return connected;
   const std::string request =
       "GET /healthz HTTP/1.1\r\nHost: " + http.text() + "\r\nConnection: close\r\n\r\n";
   if (send(socket->get(), request.data(), request.size(), MSG_NOSIGNAL) < 0)

@@ -11,6 +11,7 @@
 
 #include "base/text.h"
 #include "node/files.h"
+#include "runtime/logging.h"
 
 namespace metalog {
 namespace {
@@ -105,6 +106,7 @@ bool is_gone(pid_t pid) {
 Signals::Signals(std::initializer_list<int> numbers) {
   sigset_t set;
   sigemptyset(&set);
+  sigaddset(&set, SIGHUP);
   for (const int number : numbers) sigaddset(&set, number);
   pthread_sigmask(SIG_BLOCK, &set, nullptr);
   fd_ = Fd(signalfd(-1, &set, SFD_NONBLOCK | SFD_CLOEXEC));
@@ -113,7 +115,11 @@ Signals::Signals(std::initializer_list<int> numbers) {
 
 int Signals::take() {
   signalfd_siginfo signal{};
-  return read(fd_.get(), &signal, sizeof signal) > 0 ? static_cast<int>(signal.ssi_signo) : 0;
+  while (read(fd_.get(), &signal, sizeof signal) > 0) {
+    if (signal.ssi_signo != SIGHUP) return static_cast<int>(signal.ssi_signo);
+    log_line(Severity::kInfo, "metalog", "ignoring SIGHUP: a changed configuration takes a restart");
+  }
+  return 0;
 }
 
 }  // namespace metalog

@@ -27,7 +27,8 @@ std::string describe_exit(int wait_status);
 // A process that only waits for its parent to notice counts as gone.
 bool is_gone(pid_t pid);
 
-// Takes these signals as events, for all threads that start later. The others keep their usual effect.
+// Takes these signals as events, for all threads that start later. SIGHUP, which a closed terminal or a
+// log rotation sends, is only logged. The others keep their usual effect.
 class Signals {
  public:
   Signals(std::initializer_list<int> numbers);

@@ -43,7 +43,7 @@ std::string format_line(Severity severity, Bytes source, Bytes line) {
 // It is never destroyed, since other threads may log while the process exits.
 LogWriter& standard_error() {
   static LogWriter* const writer = [] {
-    CHECK(std::atexit(flush_log) == 0);
+    CHECK(std::atexit([] { standard_error().flush(kFlushTimeout); }) == 0);
     return new LogWriter(STDERR_FILENO, kMaxUnwrittenBytes, [](uint64_t lines) {
       return format_line(Severity::kWarning, "log",
                          text(lines, " lines were dropped: the log's reader was too slow"));
@@ -60,6 +60,6 @@ void log_line(Severity severity, Bytes source, Bytes line) {
   if (severity >= least_severity) standard_error().write(format_line(severity, source, line));
 }
 
-void flush_log() { standard_error().flush(kFlushTimeout); }
+void log_verbatim(std::string lines) { standard_error().write(std::move(lines)); }
 
 }  // namespace metalog

@@ -10,8 +10,8 @@ void set_log_level(Severity least);
 // Control characters are escaped, so what a peer or a user sent can't forge a line. It never waits
 // for the log's reader: see LogWriter. At exit, the lines that are left get a second to be written.
 void log_line(Severity severity, Bytes source, Bytes line);
-// Gives them that second now.
-void flush_log();
+// The process's last words, as they are, after the lines before them.
+void log_verbatim(std::string lines);
 
 // Keeps an event that others can cause from flooding the log.
 class LogLimiter {
