@@ -46,6 +46,8 @@ class Actor {
   virtual Time poll() = 0;
   // The connection broke or was refused. For a client that is final. For a node it is only a hint.
   virtual void lost(Address /*peer*/) {}
+  // The client's token no longer holds. Each of its requests must be refused now, and no more will come.
+  virtual void revoke(Address /*client*/, const std::string& /*reason*/) {}
   // The node has been told to stop. Called every turn from then on, until it has handed its duties over
   // and returns true, or the driver stops waiting.
   virtual bool hand_over() { return true; }

@@ -11,6 +11,9 @@
 
 namespace metalog {
 
+// Clients that have shown the same token. Without tokens, all are tenant zero.
+enum class TenantId : uint64_t {};
+
 enum class Severity { kDebug, kInfo, kWarning, kError };
 
 class Env {
@@ -33,6 +36,8 @@ class Env {
   // Bytes sent to `peer` in earlier turns that it hasn't taken yet. Past a bound, the driver drops what is
   // sent to a node, and stops reading a client's requests.
   virtual size_t backlog_bytes(Address peer) const = 0;
+  // It never changes while the client is connected.
+  virtual TenantId tenant_of(Address /*client*/) const { return {}; }
   // This loop's own folder. Only sequencers and storage nodes have one.
   virtual Disk& disk() = 0;
   // The clock of `now`, read afresh. A message of this turn may have been sent after `now`, but not after

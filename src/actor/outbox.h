@@ -27,7 +27,7 @@ class Outbox {
     for (size_t i = 0; i < used_.size(); ++i) {
       Lane& lane = lanes_[i];
       if (!lane.stream.empty()) deliver(lane.to, lane.stream);
-      recycle(lane.stream);
+      recycle(lane);
     }
     used_.clear();
     last_ = nullptr;
@@ -37,14 +37,16 @@ class Outbox {
   struct Lane {
     Address to{};
     Buffer stream;
+    size_t kept_bytes = 0;
   };
 
   Buffer& find(Address to);
-  static void recycle(Buffer& stream);
+  void recycle(Lane& lane);
 
   std::deque<Lane> lanes_;
   boost::unordered_flat_map<Address, Lane*> used_;
   Lane* last_ = nullptr;
+  size_t kept_bytes_ = 0;  // The room in all lanes, between turns.
 };
 
 }  // namespace metalog

@@ -35,6 +35,7 @@ void Appends::start(const Caller& caller, const wire::Append& request) {
                                        .tag = tag_key(context_.env.cluster, first_of(request.records).tag),
                                        .if_last = request.if_last,
                                        .tail_at_start = context_.state().tail()};
+  context_.clients.track(append.caller, append.token);
   append.records.append(request.records);
   if (context_.founded() && append.if_last <= context_.state().tail()) return send(append);
   fencing_.add(append.token);
@@ -310,12 +311,10 @@ void Appends::close(Append& append) {
   slots_.release(append);
 }
 
-void Appends::drop_client(Address client) {
-  slots_.for_each([&](Append& append) {
-    if (append.caller.client != client) return;
-    context_.clients.release(append.caller);
-    close(append);
-  });
+void Appends::abandon(Token first_token, const std::optional<Refusal>& refusal) {
+  Append& append = slots_.renamed_from(first_token);
+  context_.clients.abandon(append.caller, refusal, append.sends > 0);
+  close(append);
 }
 
 void Appends::poll() {

@@ -22,7 +22,7 @@ class Appends {
   void on_snapshot();
   // Whatever was on its way may be lost. What the budget doesn't cover waits for its timer.
   void resend_unanswered();
-  void drop_client(Address client);
+  void abandon(Token first_token, const std::optional<Refusal>& refusal);
   void poll();
   Time next_timer() const { return slots_.next_timer(); }
   size_t active() const { return slots_.size(); }

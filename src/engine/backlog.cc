@@ -17,10 +17,10 @@ std::optional<Backlog::Request> Backlog::pop() {
   return std::nullopt;
 }
 
-void Backlog::drop_client(Address client) {
+void Backlog::abandon(Address client, const std::optional<Refusal>& refusal) {
   const auto queue = queues_.extract(client);
   if (!queue) return;
-  for (const Request& request : queue.mapped()) clients_.release(request.caller);
+  for (const Request& request : queue.mapped()) clients_.abandon(request.caller, refusal);
   size_ -= queue.mapped().size();
 }
 

@@ -28,7 +28,7 @@ class Backlog {
   }
   // Passes over the clients whose AppendQuota is full.
   std::optional<Request> pop();
-  void drop_client(Address client);
+  void abandon(Address client, const std::optional<Refusal>& refusal);
 
   bool holds(Address client) const { return size_ > 0 && queues_.contains(client); }
   size_t size() const { return size_; }

@@ -19,7 +19,7 @@ void Reads::sleep(Read& read, Reach& reach, SeqNum snapshot) {
   set_timer(read, read.query.wait_until);
   if (is_current(read, reach)) {
     read.stage = Stage::kSleeping;
-    waiters_.add(read.shard, read.tag.fingerprint(), read.token);
+    read.waiter_place = waiters_.add(read.shard, read.tag.fingerprint(), read.token);
     return;
   }
   read.stage = Stage::kWatching;
@@ -27,6 +27,11 @@ void Reads::sleep(Read& read, Reach& reach, SeqNum snapshot) {
   if (watching_.size() > 2 * slots_.size()) {
     std::erase_if(watching_, [&](Token token) { return slots_.find(token) == nullptr; });
   }
+}
+
+void Reads::stop_sleeping(const Read& read) {
+  const Token moved = waiters_.remove(read.shard, read.tag.fingerprint(), read.waiter_place, read.token);
+  if (moved != read.token) slots_.find(moved)->waiter_place = read.waiter_place;
 }
 
 void Reads::on_entry(const Change& change) {
@@ -85,7 +90,7 @@ void Reads::resume(Read& read) {
 
 void Reads::release_riders(Read& read) {
   woken_.insert(woken_.end(), read.riders.begin(), read.riders.end());
-  read.riders.clear();
+  read.riders = std::vector<Token>();  // A slot would otherwise keep room for its largest crowd.
 }
 
 void Reads::end_wait(Read& read) {

@@ -1,12 +1,15 @@
-// Shares an engine's memory for requests among its clients, and carries their answers.
+// Shares an engine's memory for requests among its tenants and their clients, and carries their answers.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
+#include <optional>
 #include <string>
 
 #include "actor/actor.h"
 #include "actor/env.h"
 #include "engine/append_quota.h"
+#include "engine/request_lists.h"
 #include "wire/client.h"
 
 namespace metalog::engine {
@@ -17,6 +20,8 @@ struct Caller {
   uint64_t request = 0;
   Time deadline;
   uint32_t held_bytes = 0;
+  RequestLists::Link link = 0;  // Set once it has a slot.
+  bool blocking = false;
   bool large_page = false;
   uint8_t permit_tries = 0;
   uint32_t quota_period = 0;  // When it entered its client's AppendQuota, if it has.
@@ -41,11 +46,14 @@ class Clients {
  public:
   Clients(Env& env, size_t budget_bytes) : env_(env), budget_bytes_(budget_bytes) {}
 
-  // Reserves memory for a request, or else refuses it. A client may hold no more than is left free, so one
-  // that floods gets at most half, and there is always room for one that doesn't.
+  // Reserves memory for a request, or else refuses it. A client that floods gets at most half of the budget,
+  // and a tenant four fifths, so there is room for those that don't. Blocking reads stay for hours, so they
+  // have a second budget of the same size.
   [[nodiscard]] bool admit(Caller& caller, size_t request_bytes);
   // Reserves more for a request that was admitted, if its client's share allows.
   [[nodiscard]] bool reserve(Caller& caller, size_t size_bytes);
+  // Notes which slot a request has, until it ends.
+  void track(Caller& caller, Token token);
   // A permit to fetch a full page. There are few, and none for a client that isn't reading its answers.
   [[nodiscard]] bool permit_large_page(Caller& caller);
 
@@ -68,25 +76,52 @@ class Clients {
   void refuse(const Caller& caller, const Refusal& refusal);
   void release(const Caller& caller);
 
-  bool has_requests(Address client) const;
-  void forget(Address client) { accounts_.erase(client); }
+  // For a client that is gone there is no refusal to send.
+  void abandon(const Caller& caller, const std::optional<Refusal>& refusal, bool maybe_applied = false);
+
+  // One of its tracked requests, by the token that it had at first. Zero if there is none.
+  Token any_request_of(Address client) const;
+  // Its requests must have ended.
+  void forget(Address client);
+  void end_turn();
   void describe(Health& health) const;
 
  private:
-  struct Account {
-    size_t held_bytes = 0;
+  struct Usage {
+    size_t& held_by(const Caller& caller) { return caller.blocking ? blocking_bytes : other_bytes; }
+
+    size_t blocking_bytes = 0;
+    size_t other_bytes = 0;
     size_t large_pages = 0;
+  };
+
+  struct Tenant : Usage {
+    TenantId id{};
+    size_t clients = 0;
+    uint64_t turn = 0;
+    size_t page_bytes = 0;  // Sent in that turn.
+  };
+
+  struct Account : Usage {
+    Tenant* tenant = nullptr;
+    RequestLists::Link requests = 0;
     Time greedy_until;
     AppendQuota quota;
   };
 
+  Account& account_of(Address client);
+  bool fits_in_turn(const Caller& caller, size_t page_bytes);
   bool has_neighbours(Address client) const;
   bool is_greedy(Address client) const;
   size_t unread_bytes(Address client) const;
 
   Env& env_;
   const size_t budget_bytes_;
-  Account total_;
+  Usage total_;
+  std::map<TenantId, Tenant> tenants_;
+  RequestLists requests_;
+  uint64_t turn_ = 0;
+  size_t page_bytes_ = 0;  // Sent in this turn.
   boost::unordered_flat_map<Address, Account> accounts_;
   Address latest_client_{};
   Time latest_company_until_;   // For all but `latest_client_`, who last sent a request.

@@ -16,6 +16,7 @@ void Commands::start(const Caller& caller, const wire::Command& command) {
   const auto* trim = std::get_if<wire::TrimCommand>(&command);
   Command& slot = slots_.acquire();
   slot = {slot.token, caller, encoded(command), trim == nullptr ? SeqNum() : trim->before};
+  context_.clients.track(slot.caller, slot.token);
   if (slot.trim_before <= context_.state().tail() + 1) return send(slot);
   fencing_.add(slot.token);
   slots_.set_timer(slot, caller.deadline);
@@ -60,12 +61,10 @@ void Commands::resend() {
   });
 }
 
-void Commands::drop_client(Address client) {
-  slots_.for_each([&](Command& command) {
-    if (command.caller.client != client) return;
-    context_.clients.release(command.caller);
-    slots_.release(command);
-  });
+void Commands::abandon(Token first_token, const std::optional<Refusal>& refusal) {
+  Command& command = slots_.renamed_from(first_token);
+  context_.clients.abandon(command.caller, refusal, command.sent);
+  slots_.release(command);
 }
 
 void Commands::poll() {

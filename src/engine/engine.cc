@@ -18,8 +18,8 @@ constexpr size_t kMaxStaged = 16;
 constexpr size_t kMaxStagedMessageBytes = 2 * kKiB;
 constexpr size_t kMaxCommandBytes = 64 * kKiB;
 
-// A quarter of the memory goes to the cache and a quarter to requests. The rest is for hints, large pages
-// and the driver's buffers.
+// A quarter of the memory goes to the cache, a quarter to blocking reads and a quarter to other requests. The
+// rest is for hints and large pages.
 class Engine final : public Actor, Feed::Listener {
  public:
   Engine(Env& env, const EngineOptions& options)
@@ -61,6 +61,7 @@ class Engine final : public Actor, Feed::Listener {
       hint_demand_.review(env_.now, feed_.state().tail(), reads_.has_waiters());
     feed_.want_hints(hint_demand_.gains() ? HintLevel::kAll : HintLevel::kNone);
     const Time next = std::min(feed_.poll(), backlog_due);
+    clients_.end_turn();
     return std::min(
         {next, reads_.next_timer(), appends_.next_timer(), scans_.next_timer(), commands_.next_timer()});
   }
@@ -72,14 +73,13 @@ class Engine final : public Actor, Feed::Listener {
       router_.lost(peer);
       return;
     }
-    if (clients_.has_requests(peer)) {
-      backlog_.drop_client(peer);
-      reads_.drop_client(peer);
-      appends_.drop_client(peer);
-      scans_.drop_client(peer);
-      commands_.drop_client(peer);
-    }
+    abandon_requests(peer, std::nullopt);
     clients_.forget(peer);
+  }
+
+  void revoke(Address client, const std::string& reason) override {
+    handle_staged();
+    abandon_requests(client, Refusal{wire::ErrorCode::kUnauthenticated, reason});
   }
 
   // Appends finish, so that their clients learn the outcome. A read is simply asked again elsewhere.
@@ -121,6 +121,26 @@ class Engine final : public Actor, Feed::Listener {
     Address from{};
     Message message;
   };
+
+  void abandon_requests(Address client, const std::optional<Refusal>& refusal) {
+    backlog_.abandon(client, refusal);
+    while (const Token token = clients_.any_request_of(client)) {
+      switch (pool_of(token)) {
+        case Pool::kAppends:
+          appends_.abandon(token, refusal);
+          break;
+        case Pool::kReads:
+          reads_.abandon(token, refusal);
+          break;
+        case Pool::kScans:
+          scans_.abandon(token, refusal);
+          break;
+        case Pool::kCommands:
+          commands_.abandon(token, refusal);
+          break;
+      }
+    }
+  }
 
   void prefetch_for(const Message& message) {
     Bytes body = message.body;
@@ -244,6 +264,7 @@ class Engine final : public Actor, Feed::Listener {
     if (request.upto == SeqNum() && request.after == SeqNum())
       return env_.send(caller.client, wire::Page{caller.request});
     caller.deadline += end_of_wait(request, env_) - env_.now;
+    caller.blocking = request.wait_ms > 0;
     if (!admit(caller, 0)) return;
     if (request.tag.empty() || (request.limit == 0 && request.id.empty()))
       return scans_.start(caller, request);

@@ -43,7 +43,9 @@ void Reads::start(const Caller& caller, const wire::Read& request) {
   ++started_;
   Query query = Query::from(request, context_.env);
   if (!request.id.empty()) query.limit = 1;
-  begin(open(caller, query, tag_key(context_.env.cluster, request.tag), request.id));
+  Read& read = open(caller, query, tag_key(context_.env.cluster, request.tag), request.id);
+  context_.clients.track(read.caller, read.token);
+  begin(read);
 }
 
 void Reads::check(Token append, const TagKey& tag, Bytes id, Time deadline) {
@@ -281,19 +283,17 @@ void Reads::refuse(Read& read, const Refusal& refusal) {
 }
 
 void Reads::close(Read& read) {
-  if (read.stage == Stage::kSleeping) waiters_.remove(read.shard, read.tag.fingerprint(), read.token);
+  if (read.stage == Stage::kSleeping) stop_sleeping(read);
   waiting_ -= read.waited ? 1 : 0;
   release_riders(read);
   recycle(read.early);
   slots_.release(read);
 }
 
-void Reads::drop_client(Address client) {
-  slots_.for_each([&](Read& read) {
-    if (read.caller.client != client) return;
-    context_.clients.release(read.caller);
-    close(read);
-  });
+void Reads::abandon(Token first_token, const std::optional<Refusal>& refusal) {
+  Read& read = slots_.renamed_from(first_token);
+  context_.clients.abandon(read.caller, refusal);
+  close(read);
 }
 
 void Reads::poll() {

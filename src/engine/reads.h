@@ -40,7 +40,7 @@ class Reads {
   void on_reply(const wire::FetchReply& reply);
   void on_entry(const Change& change);
   void on_snapshot();
-  void drop_client(Address client);
+  void abandon(Token first_token, const std::optional<Refusal>& refusal);
   void poll();
   Time next_timer() const { return slots_.next_timer(); }
   // Not counting those that have begun to wait for a record.
@@ -67,6 +67,7 @@ class Reads {
     SeqNum tail_at_start = SeqNum::max();  // Only for a read with a fence.
     bool hot = false;
     bool waited = false;
+    uint32_t waiter_place = 0;  // While it sleeps.
     Tries tries;
     bool fetched = false;  // Its answer came before the fence, and is best looked for in the cache.
   };
@@ -101,6 +102,7 @@ class Reads {
 
   // blocking_reads.cc
   void sleep(Read& read, Reach& reach, SeqNum snapshot);
+  void stop_sleeping(const Read& read);
   void wake();
   void resume(Read& read);
   void release_riders(Read& read);

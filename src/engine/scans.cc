@@ -24,6 +24,7 @@ void Scans::start(const Caller& caller, const wire::Read& request) {
   if (claim_page_read_ahead(caller, query)) return;
   Scan& scan = slots_.acquire();
   scan = {.token = scan.token, .caller = caller, .query = query};
+  context_.clients.track(scan.caller, scan.token);
   slots_.set_timer(scan, caller.deadline);
   if (!scan.query.needs_fence(context_)) return pin(scan, false);
   fencing_.add(scan.token);
@@ -218,6 +219,7 @@ void Scans::read_ahead(Scan& scan, SeqNum after) {
   if (!context_.clients.reserve(caller, sizeof(Scan))) return;
   Scan& next = slots_.acquire();
   next = {.token = next.token, .caller = caller, .query = scan.query, .ahead = true};
+  context_.clients.track(next.caller, next.token);
   next.query.after = after;
   scan.successor = next.token;
   ahead_.push_back(&next);
@@ -286,12 +288,10 @@ void Scans::on_snapshot() {
   }
 }
 
-void Scans::drop_client(Address client) {
-  slots_.for_each([&](Scan& scan) {
-    if (scan.caller.client != client) return;
-    context_.clients.release(scan.caller);
-    close(scan);
-  });
+void Scans::abandon(Token first_token, const std::optional<Refusal>& refusal) {
+  Scan& scan = slots_.renamed_from(first_token);
+  context_.clients.abandon(scan.caller, scan.ahead ? std::nullopt : refusal);
+  close(scan);
 }
 
 void Scans::poll() {

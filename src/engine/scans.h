@@ -18,7 +18,7 @@ class Scans {
   void on_reply(const wire::FetchReply& reply);
   void on_entry(const Change& change);
   void on_snapshot();
-  void drop_client(Address client);
+  void abandon(Token first_token, const std::optional<Refusal>& refusal);
   void poll();
   Time next_timer() const { return std::min(slots_.next_timer(), parts_.next_timer()); }
   void describe(Health& health) const;

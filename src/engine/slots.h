@@ -61,6 +61,12 @@ class Slots {
     const uint32_t index = index_of(token);
     return token != 0 && index < slots_.size() && slots_[index]->token == token ? slots_[index] : nullptr;
   }
+  // The slot that once had this token, and has at most been renamed since.
+  T& renamed_from(Token token) {
+    T& slot = *slots_.at(index_of(token));
+    CHECK(slot.token != 0);
+    return slot;
+  }
   void prefetch_slot(Token token) const {
     if (index_of(token) < slots_.size()) prefetch_memory(slots_[index_of(token)], sizeof(T));
   }

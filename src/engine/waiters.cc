@@ -2,18 +2,27 @@
 
 namespace metalog::engine {
 
-void Waiters::add(ShardId shard, Fingerprint fingerprint, Token token) {
+uint32_t Waiters::add(ShardId shard, Fingerprint fingerprint, Token token) {
   if (shard >= shards_.size()) shards_.resize(shard + 1);
   shards_[shard].seen = feed_.state().shard(shard).ordered.length;
-  shards_[shard].tokens[fingerprint].push_back(token);
+  std::vector<Token>& group = shards_[shard].tokens[fingerprint];
+  group.push_back(token);
+  return static_cast<uint32_t>(group.size() - 1);
 }
 
-void Waiters::remove(ShardId shard, Fingerprint fingerprint, Token token) {
+Token Waiters::remove(ShardId shard, Fingerprint fingerprint, uint32_t place, Token token) {
   auto& tokens = shards_[shard].tokens;
   const auto found = tokens.find(fingerprint);
-  if (found == tokens.end()) return;
-  std::erase(found->second, token);
-  if (found->second.empty()) tokens.erase(found);
+  CHECK(found != tokens.end() && found->second.at(place) == token);
+  std::vector<Token>& group = found->second;
+  const Token moved = group[place] = group.back();
+  group.pop_back();
+  if (group.empty()) {
+    tokens.erase(found);
+  } else if (group.size() < group.capacity() / 4) {
+    group.shrink_to_fit();
+  }
+  return moved;
 }
 
 bool Waiters::empty() const {

@@ -13,9 +13,10 @@ class Waiters {
  public:
   explicit Waiters(const Feed& feed) : feed_(feed) {}
 
-  // Woken by the next entry of the shard that may have this fingerprint.
-  void add(ShardId shard, Fingerprint fingerprint, Token token);
-  void remove(ShardId shard, Fingerprint fingerprint, Token token);
+  // Woken by the next entry of the shard that may have this fingerprint. Returns its place.
+  uint32_t add(ShardId shard, Fingerprint fingerprint, Token token);
+  // Returns the token that has taken over the place, or else the one that was removed.
+  Token remove(ShardId shard, Fingerprint fingerprint, uint32_t place, Token token);
   bool empty() const;
 
   // Each moves the tokens that it wakes to `woken`. Those with one fingerprint lie together.

@@ -54,6 +54,7 @@ class Client {
   size_t in_flight() const { return calls_.size(); }
   std::string describe_in_flight() const;
   Host& host() { return engine_; }
+  Address address() const { return socket_.address(); }
 
  private:
   struct Call {

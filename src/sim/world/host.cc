@@ -17,6 +17,10 @@ class Host::HostEnv final : public Env {
 
   void introduce(const Member& member) override { host_.introduced_.insert(member.address()); }
   void hang_up(Address peer) override { host_.world_.network().hang_up(host_, peer); }
+  TenantId tenant_of(Address client) const override {
+    const auto found = host_.tenants.find(client);
+    return found == host_.tenants.end() ? TenantId() : found->second;
+  }
   size_t backlog_bytes(Address peer) const override {
     return host_.world_.network().backlog_bytes(host_, peer);
   }

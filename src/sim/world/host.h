@@ -5,6 +5,7 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <deque>
 #include <functional>
+#include <map>
 #include <memory>
 #include <string>
 #include <variant>
@@ -94,6 +95,7 @@ class Host final : private SimDisk::Owner {
   bool powered() const { return powered_; }
 
   HostOptions options;
+  std::map<Address, TenantId> tenants;  // Of its clients. Any other is tenant zero.
   // A host without an actor calls these instead. They are cleared when its boot ends.
   std::function<void(Address from, const Message&)> on_receive;
   std::function<void(Address peer)> on_lost;

@@ -1,0 +1,34 @@
+#include "engine/request_lists.h"
+
+#include <gtest/gtest.h>
+
+#include "base/random.h"
+
+namespace metalog::engine {
+namespace {
+
+TEST(RequestLists, AgreeWithAVectorForEachClient) {
+  struct Client {
+    RequestLists::Link list = 0;
+    std::vector<std::pair<Token, RequestLists::Link>> requests;
+  };
+  Random random(1);
+  RequestLists lists;
+  std::vector<Client> clients(5);
+  for (Token token = 1; token < 20'000; ++token) {
+    auto& [list, requests] = clients[random.below(clients.size())];
+    if (requests.empty() || random.chance(0.48)) {
+      requests.emplace_back(token, lists.add(list, token));
+    } else {
+      const auto gone = requests.begin() + static_cast<ptrdiff_t>(random.below(requests.size()));
+      lists.remove(list, gone->second);
+      requests.erase(gone);
+    }
+    for (const Client& client : clients) {
+      ASSERT_EQ(lists.first(client.list), client.requests.empty() ? 0 : client.requests.back().first);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace metalog::engine

@@ -1,0 +1,109 @@
+// Clients with different tokens share an engine, and lose their tokens or their connections.
+#include <deque>
+
+#include "sim/stories/story.h"
+
+namespace metalog::sim {
+namespace {
+
+constexpr TenantId kFlooder{1};
+
+class Tenants : public Story {
+ protected:
+  Tenants() : Story({.engine_memory_bytes = kMiB}) {}
+
+  Client& connect(TenantId tenant) {
+    Client& client = clients_.emplace_back(cluster.world(), cluster.evidence(), engine(0).host());
+    engine(0).host().tenants[client.address()] = tenant;
+    return client;
+  }
+
+  static Pending park(Client& client, const std::string& target) {
+    return client.start(Read{.tag = target, .wait = 60s});
+  }
+
+  // Each connection asks for more than the engine can hold.
+  void flood(size_t connections, const std::function<TenantId(size_t)>& tenant_of, const Read& read) {
+    for (size_t i = 0; i < connections; ++i) {
+      Client& client = connect(tenant_of(i));
+      Pending last;
+      for (int j = 0; j < 400; ++j) last = client.start(read, 60s);
+      ASSERT_EQ(client.await(last).error, ErrorCode::kOverloaded);
+    }
+  }
+
+  double metric(Bytes name) { return engine(0).host().metric(name); }
+
+ private:
+  std::deque<Client> clients_;
+};
+
+TEST_F(Tenants, OneThatParksReadsOnManyConnectionsLeavesRoomForOthersReads) {
+  flood(20, [](size_t) { return kFlooder; }, {.tag = tag, .wait = 60s});
+  std::vector<Pending> reads(20);
+  for (Pending& read : reads) read = park(engine(0), other_tag);
+  const SeqNum seq = engine(0).append(other_tag, "unharmed").seq;
+  for (const Pending& read : reads) EXPECT_THAT(engine(0).await(read).seqs(), ElementsAre(seq));
+}
+
+TEST_F(Tenants, NoNumberOfParkedReadsHasOtherCallsRefused) {
+  flood(20, [](size_t i) { return TenantId{i}; }, {.tag = tag, .wait = 60s});
+  EXPECT_TRUE(engine(0).append(other_tag, "unharmed", {.data = std::string(64 * kKiB, 'd')}).ok());
+  EXPECT_TRUE(engine(0).latest(other_tag).ok());
+}
+
+TEST_F(Tenants, OneWhoseCallsAreStuckLeavesRoomForOthers) {
+  append(other_tag, "first");
+  const size_t filter = cluster.drop({.types = {wire::FenceRequest::kType}});
+  flood(20, [](size_t) { return kFlooder; }, {.limit = 0});
+  EXPECT_TRUE(engine(0).append(other_tag, "unharmed", {.data = std::string(16 * kKiB, 'd')}).ok());
+  network().remove_filter(filter);
+}
+
+TEST_F(Tenants, ARevokedClientsRequestsEndAtOnceWithTruthfulOutcomes) {
+  Client& client = connect(kFlooder);
+  const Pending by_tag = park(client, tag);
+  const Pending of_log = park(client, "");
+  const Pending bystander = park(engine(0), tag);
+  cluster.run_for(100ms);
+  const size_t filter = cluster.hold({.types = {wire::ShardAppend::kType}});
+  const Pending sent = client.start(append_of(tag, "sent"));
+  cluster.run_for(5ms);
+
+  engine(0).host().actor()->revoke(client.address(), "the token has expired");
+  engine(0).host().wake();
+  for (const Pending& call : {by_tag, of_log, sent}) {
+    EXPECT_EQ(client.await(call).error, ErrorCode::kUnauthenticated);
+    EXPECT_EQ(call->maybe_applied, call == sent);
+  }
+  network().remove_filter(filter);
+  append(tag, "later");
+  EXPECT_FALSE(engine(0).await(bystander).records.empty());
+  EXPECT_EQ(metric("engine_request_bytes"), 0);
+}
+
+TEST_F(Tenants, ThoseThatLeaveTakeOnlyTheirOwnReadsFromACrowd) {
+  Random random(1);
+  std::vector<Client*> leaving;
+  std::vector<Pending> staying;
+  for (int i = 0; i < 40; ++i) {
+    Client& client = connect({});
+    const bool leaves = random.chance(0.6);
+    if (leaves)
+      leaving.insert(leaving.begin() + static_cast<ptrdiff_t>(random.below(leaving.size() + 1)), &client);
+    for (const std::string& target : {tag, tag, std::string()}) {
+      const Pending read = park(client, target);
+      if (!leaves) staying.push_back(read);
+    }
+  }
+  cluster.run_for(100ms);
+  for (Client* client : leaving) client->disconnect();
+  cluster.run_for(100ms);
+  EXPECT_EQ(metric("engine_reads_in_flight"), staying.size() / 3 * 2);
+  const SeqNum seq = append(tag, "awaited");
+  for (const Pending& read : staying) EXPECT_THAT(engine(0).await(read).seqs(), ElementsAre(seq));
+  EXPECT_EQ(metric("engine_request_bytes"), 0);
+}
+
+}  // namespace
+}  // namespace metalog::sim
