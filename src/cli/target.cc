@@ -8,6 +8,15 @@
 #include "node/local_endpoints.h"
 
 namespace metalog::cli {
+namespace {
+
+// CLI11 can read variables itself, but lets one overrule the flag of a subcommand.
+std::string variable(const char* name) {
+  const char* value = std::getenv(name);  // NOLINT(concurrency-mt-unsafe)
+  return value == nullptr ? "" : value;
+}
+
+}  // namespace
 
 void Target::add_options(CLI::App& command) {
   auto* dir =
@@ -19,8 +28,12 @@ void Target::add_options(CLI::App& command) {
       ->delimiter(',')
       ->allow_extra_args(false)
       ->excludes(dir);
-  command.add_option("--token", token_, "An access token")->envname("METALOG_TOKEN");
-  command.add_option("--ca", ca_file_, "The cluster's CA certificate, for TLS")->envname("METALOG_CA");
+  // An empty one is given too: `--token "$UNSET"` must not get the variable's rights.
+  command.add_option_function<std::string>(
+      "--token", [this](const std::string& token) { token_ = token; }, "An access token (Env:METALOG_TOKEN)");
+  command.add_option_function<std::string>(
+      "--ca", [this](const std::string& file) { ca_file_ = file; },
+      "The cluster's CA certificate, for TLS (Env:METALOG_CA)");
   command.add_option("--timeout", timeout_seconds_, "Seconds to keep trying an operation")
       ->check(between(0.001, 1e6))
       ->capture_default_str();
@@ -28,9 +41,9 @@ void Target::add_options(CLI::App& command) {
 
 // A flag beats the environment, also when the flag is --dir.
 std::vector<std::string> Target::named_endpoints() const {
-  const char* variable = std::getenv("METALOG_ENDPOINT");  // NOLINT(concurrency-mt-unsafe)
-  if (!endpoints_.empty() || !dir_.empty() || variable == nullptr || *variable == '\0') return endpoints_;
-  return CLI::detail::split(variable, ',');
+  const std::string listed = variable("METALOG_ENDPOINT");
+  if (!endpoints_.empty() || !dir_.empty() || listed.empty()) return endpoints_;
+  return CLI::detail::split(listed, ',');
 }
 
 std::string Target::local_dir() const {
@@ -40,8 +53,8 @@ std::string Target::local_dir() const {
 
 Result<client::Options> Target::options() const {
   client::Options options{.endpoints = named_endpoints(),
-                          .token = token_,
-                          .ca_file = ca_file_,
+                          .token = token_.value_or(variable("METALOG_TOKEN")),
+                          .ca_file = ca_file_.value_or(variable("METALOG_CA")),
                           .timeout = client::Milliseconds(static_cast<int64_t>(timeout_seconds_ * 1000))};
   if (options.endpoints.empty()) {
     auto local = local_endpoints(local_dir());

@@ -1,6 +1,7 @@
 // The options by which a client command finds its cluster.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -25,8 +26,8 @@ class Target {
 
   std::string dir_;
   std::vector<std::string> endpoints_;
-  std::string token_;
-  std::string ca_file_;
+  std::optional<std::string> token_;
+  std::optional<std::string> ca_file_;
   double timeout_seconds_ = 10;
 };
 
