@@ -72,6 +72,14 @@ class SocketConnection final : public Connection, public std::enable_shared_from
     return dialer && dialer->is_looking_up();
   }
 
+  void shrink() override {
+    shrinking_ = true;
+    if (unsent_bytes() > 0) return;
+    output_ = Buffer();
+    sending_ = Buffer();
+    sent_bytes_ = 0;
+  }
+
   void close() override {
     closed_ = true;
     if (const auto dialer = dialer_.lock()) dialer->cancel();
@@ -154,6 +162,10 @@ class SocketConnection final : public Connection, public std::enable_shared_from
     if (framing == Framing::kMalformed) return fail("the peer doesn't speak Metalog's binary protocol");
     receiving_ = !rest.empty();
     input_.drop_front(input_.size() - rest.size());
+    if (std::exchange(shrinking_, false) && input_.empty()) {
+      input_ = Buffer();
+      read_bytes_ = kLeastReadBytes;
+    }
     read();
   }
 
@@ -180,6 +192,7 @@ class SocketConnection final : public Connection, public std::enable_shared_from
   size_t sent_bytes_ = 0;
   bool flush_is_posted_ = false;
   bool writing_ = false;
+  bool shrinking_ = false;
   bool receiving_ = false;
   bool established_ = false;
   bool closed_ = false;

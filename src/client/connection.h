@@ -54,6 +54,8 @@ class Connection {
   virtual bool is_looking_up() const = 0;
   // Whether part of a message has arrived.
   virtual bool is_receiving() const = 0;
+  // Gives back the room that large messages took: that for input once the next message has come.
+  virtual void shrink() = 0;
   // The listener hears no more.
   virtual void close() = 0;
 };

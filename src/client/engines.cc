@@ -249,6 +249,8 @@ void Engines::watch() {
     if (engine.pinged_at == kNever && now >= engine.silent_since + patience) {
       engine.pinged_at = now;
       if (engine.connection->was_established()) {
+        // A process may have thousands of connections that only wait, and each may once have had a page.
+        engine.connection->shrink();
         append_message(output_for_request(index, now), wire::Read{.request = kPing, .upto = SeqNum()});
         engine.connection->flush();
       }
