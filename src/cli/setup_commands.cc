@@ -8,6 +8,7 @@
 #include "node/config_file.h"
 #include "node/files.h"
 #include "node/host_list.h"
+#include "node/secret_file.h"
 #include "runtime/system.h"
 #include "security/certificates.h"
 #include "security/token.h"
@@ -96,12 +97,59 @@ void add_config_command(CLI::App& app) {
   on_run(command, [flags] { return make_config(*flags); });
 }
 
+struct SecretFlags {
+  std::string file;
+  bool add = false;
+  bool promote = false;
+  bool retire = false;
+};
+
+// Returns what the operator has to do before the next step.
+Result<std::string> take_step(const SecretFlags& flags, Secrets& secrets) {
+  const std::string due = secrets.next ? "--promote" : secrets.previous ? "--retire" : "--add";
+  if (due != (flags.add ? "--add" : flags.promote ? "--promote" : "--retire")) {
+    return Failure{text("the next step for ", flags.file, " is ", due)};
+  }
+  if (flags.add) {
+    secrets.next = *Secret::from_text(Secret::generate());
+    return std::string(
+        "give each client a new token and what `metalog ca` prints now, and go on with --promote");
+  }
+  if (flags.promote) {
+    secrets.previous = std::exchange(secrets.current, *std::exchange(secrets.next, std::nullopt));
+    return std::string("go on with --retire");
+  }
+  secrets.previous.reset();
+  return std::string("the old secret and its tokens are void");
+}
+
+Status change_secret(const SecretFlags& flags) {
+  Result<Secrets> secrets = read_secrets(flags.file);
+  if (!secrets) return secrets.failure();
+  const Result<std::string> then = take_step(flags, *secrets);
+  if (!then) return then.failure();
+  if (Status written = rewrite_file(flags.file, secrets->format()); !written) return written;
+  std::cout << "Copy " << flags.file << " to each host. Once every node shows metalog_secrets_fingerprint "
+            << secrets->fingerprint() << ",\n"
+            << *then << ".\n";
+  return {};
+}
+
 void add_secret_command(CLI::App& app) {
-  const auto file = std::make_shared<std::string>();
-  CLI::App& command = *app.add_subcommand("secret", "Make a new secret");
-  command.add_option("file", *file, "A new file, which only you can read. Default: standard output");
-  on_run(command, [file]() -> Status {
-    if (!file->empty()) return write_secret(*file);
+  const auto flags = std::make_shared<SecretFlags>();
+  CLI::App& command = *app.add_subcommand("secret", "Make a new secret, or change a running cluster's");
+  auto* file =
+      command.add_option("file", flags->file, "The file, which only you can read. Default: standard output");
+  auto* add =
+      command.add_flag("--add", flags->add, "Step 1 of a change: also accept a new secret")->needs(file);
+  auto* promote =
+      command.add_flag("--promote", flags->promote, "Step 2: use the new one")->needs(file)->excludes(add);
+  command.add_flag("--retire", flags->retire, "Step 3: refuse the old one, and so revoke its tokens")
+      ->needs(file)
+      ->excludes(add, promote);
+  on_run(command, [flags]() -> Status {
+    if (flags->add || flags->promote || flags->retire) return change_secret(*flags);
+    if (!flags->file.empty()) return write_secret(flags->file);
     std::cout << Secret::generate() << '\n';
     return {};
   });
@@ -115,13 +163,13 @@ struct SecretSource {
         ->capture_default_str();
   }
 
-  Result<Secret> load() const {
-    if (!secret_file.empty()) return Secret::from_file(secret_file);
+  Result<Secrets> load() const {
+    if (!secret_file.empty()) return read_secrets(secret_file);
     const Result<Config> config = load_config(config_file);
     if (!config) return config.failure();
     if (config->secret_file.empty())
       return Failure{config_file + " names no secret, so the cluster needs none"};
-    return Secret::from_file(config->path_to(config->secret_file));
+    return read_secrets(config->path_to(config->secret_file));
   }
 
   std::string secret_file;
@@ -156,9 +204,9 @@ Status print_token(const TokenFlags& flags) {
     if (!lifetime_ns) return Failure{"--expires: " + lifetime_ns.failure().message};
     rights.expires_ms = unix_time_ms() + *lifetime_ns / 1'000'000;
   }
-  const Result<Secret> secret = flags.source.load();
-  if (!secret) return secret.failure();
-  const Result<std::string> token = mint_token(*secret, rights);
+  const Result<Secrets> secrets = flags.source.load();
+  if (!secrets) return secrets.failure();
+  const Result<std::string> token = mint_token(secrets->newest(), rights);
   if (!token) return token.failure();
   std::cout << *token << '\n';
   return {};
@@ -184,9 +232,9 @@ void add_ca_command(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("ca", "Print the certificate by which clients verify the engines");
   source->add_to(command);
   on_run(command, [source]() -> Status {
-    const Result<Secret> secret = source->load();
-    if (!secret) return secret.failure();
-    std::cout << authority_certificate(*secret);
+    const Result<Secrets> secrets = source->load();
+    if (!secrets) return secrets.failure();
+    for (const Secret& secret : secrets->all()) std::cout << authority_certificate(secret);
     return {};
   });
 }

@@ -1,1 +1,1 @@
-metalog_library(http metalog_json metalog_security)
+metalog_library(http metalog_json metalog_runtime)

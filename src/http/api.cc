@@ -2,16 +2,20 @@
 
 #include <algorithm>
 #include <boost/algorithm/string/predicate.hpp>
+#include <boost/algorithm/string/trim.hpp>
 #include <boost/url/authority_view.hpp>
 
 #include "base/text.h"
 #include "json/answers.h"
+#include "runtime/system.h"
 #include "wire/client.h"
 
 namespace metalog::http {
 namespace {
 
 using client::ErrorCode;
+
+constexpr std::string_view kScheme = "Bearer ";
 
 unsigned status_of(ErrorCode code) {
   switch (code) {
@@ -75,54 +79,71 @@ std::string render_tail(const client::Page& page) { return R"({"seq":)" + std::t
 
 }  // namespace
 
-void Api::serve(const Request& request, QueryString& query, const Respond& respond) {
-  if (std::optional<Response> refused = route(request, query, respond)) respond(std::move(*refused));
+Service::Admission Api::admit(const Request& request) {
+  auto routed = route(request, QueryString(request.target));
+  if (auto* refused = std::get_if<Response>(&routed)) return std::move(*refused);
+  return authenticate(request);
 }
 
-std::optional<Response> Api::route(const Request& request, QueryString& query, const Respond& respond) {
+Call Api::serve(const Request& request, const Respond& respond) {
+  QueryString query(request.target);
+  const Handler handler = std::get<Handler>(route(request, query));
+  // Going on without the condition would do what the caller meant to prevent.
+  Started started = request.precondition.empty()
+                        ? (this->*handler)(request, query, respond)
+                        : failure(ErrorCode::kInvalid,
+                                  text("the header ", request.precondition,
+                                       " isn't supported. An append's condition is the parameter if_last"));
+  if (auto* call = std::get_if<Call>(&started)) return std::move(*call);
+  respond(std::get<Response>(std::move(started)));
+  return {};
+}
+
+std::variant<Response, Api::Handler> Api::route(const Request& request, const QueryString& query) {
   struct Route {
     std::string_view path;
     Handler get;
     Handler post;
     const char* allow;
   };
-  static constexpr Route kRoutes[] = {{"/v1/records", &Api::read, &Api::append, "GET, POST"},
-                                      {"/v1/records/latest", &Api::latest, nullptr, "GET"},
-                                      {"/v1/tail", &Api::tail, nullptr, "GET"},
+  static constexpr Route kRoutes[] = {{"/v1/records", &Api::read, &Api::append, "GET, HEAD, POST"},
+                                      {"/v1/records/latest", &Api::latest, nullptr, "GET, HEAD"},
+                                      {"/v1/tail", &Api::tail, nullptr, "GET, HEAD"},
                                       {"/v1/trim", nullptr, &Api::trim, "POST"}};
   const Route* route = std::ranges::find(kRoutes, query.path(), &Route::path);
   if (route == std::end(kRoutes)) return refusal(404, "not_found", "there is no such path");
-  const Handler handler = request.method == "GET"    ? route->get
-                          : request.method == "POST" ? route->post
-                                                     : nullptr;
+  const Handler handler = request.method == "GET" || request.method == "HEAD" ? route->get
+                          : request.method == "POST"                          ? route->post
+                                                                              : nullptr;
   if (handler == nullptr) {
     Response refused = refusal(405, "method_not_allowed", text("this path takes ", route->allow));
     refused.allow = route->allow;
     return refused;
   }
-  if (std::optional<Response> refused = authenticate(request)) return refused;
-  return (this->*handler)(request, query, respond);
+  return handler;
 }
 
-std::optional<Response> Api::authenticate(const Request& request) {
-  if (!secret_) {
-    if (!request.from_web_page && (!loopback_ || names_loopback(request.host))) return std::nullopt;
+Service::Admission Api::authenticate(const Request& request) const {
+  if (security_ == nullptr) {
+    if (!request.from_web_page && (!loopback_ || names_loopback(request.host))) return TenantId();
     return failure(ErrorCode::kForbidden,
                    "a cluster without tokens refuses web pages, and host names other than localhost");
   }
-  constexpr std::string_view kScheme = "Bearer ";
   if (!boost::istarts_with(request.authorization, kScheme)) {
     return failure(ErrorCode::kUnauthenticated, "send a token, as \"Authorization: Bearer TOKEN\"");
   }
-  const auto now =
-      std::chrono::duration_cast<client::Milliseconds>(std::chrono::system_clock::now().time_since_epoch());
-  Result<Rights> rights = check_token(*secret_, request.authorization.substr(kScheme.size()), now.count());
+  const std::string token = token_of(request);
+  const Result<Rights> rights = check_token(security_->secrets(), token, unix_time_ms());
   if (!rights) return failure(ErrorCode::kUnauthenticated, rights.failure().message);
-  rights_ = std::move(*rights);
-  return std::nullopt;
+  return TenantId{std::hash<std::string>()(token)};
 }
 
-std::optional<Response> Api::append(const Request& request, QueryString& query, const Respond& respond) {
+std::string Api::token_of(const Request& request) const {
+  if (security_ == nullptr) return {};
+  return normal_form(boost::trim_copy(request.authorization.substr(kScheme.size())));
+}
+
+Api::Started Api::append(const Request& request, QueryString& query, const Respond& respond) {
   const std::optional<std::string> tag = query.take("tag");
   const std::vector<std::string> also = query.take_all("also");
   const std::vector<std::string_view> also_views(also.begin(), also.end());
@@ -130,7 +151,7 @@ std::optional<Response> Api::append(const Request& request, QueryString& query, 
                         .also = also_views,
                         .if_last = query.take_number("if_last"),
                         .timeout = query.take_seconds("timeout")};
-  if (std::optional<Response> refused = mistake_in(query)) return refused;
+  if (std::optional<Response> refused = mistake_in(query)) return *refused;
   if (!tag) return failure(ErrorCode::kInvalid, "the parameter tag is missing");
   append.tag = *tag;
   if (!request.idempotency_keys.empty()) {
@@ -139,17 +160,14 @@ std::optional<Response> Api::append(const Request& request, QueryString& query, 
       return failure(ErrorCode::kInvalid, "Idempotency-Key must be given once, and not be empty");
     }
   }
-  if (!rights_.may_append(*tag) ||
-      !std::ranges::all_of(also, [&](Bytes other) { return rights_.may_append(other); })) {
-    return failure(ErrorCode::kForbidden, "the token doesn't allow appending to each of these tags");
-  }
-  session_.append(append, [respond](const client::Reply<client::Appended>& reply) {
+  const Sessions::Held session = sessions_.for_call(token_of(request));
+  session->append(append, [respond](const client::Reply<client::Appended>& reply) {
     respond(reply ? Response{reply->duplicate ? 200U : 201U, json::of(*reply)} : failure(reply.error()));
   });
-  return std::nullopt;
+  return Call{session};
 }
 
-std::optional<Response> Api::read(const Request& /*request*/, QueryString& query, const Respond& respond) {
+Api::Started Api::read(const Request& request, QueryString& query, const Respond& respond) {
   const std::string id = query.take("id").value_or("");
   client::Read read{.after = query.take_number("after").value_or(0),
                     .upto = query.take_number("upto"),
@@ -157,46 +175,45 @@ std::optional<Response> Api::read(const Request& /*request*/, QueryString& query
                     .wait = query.take_seconds("wait").value_or(0ms),
                     .id = id};
   read.limit = std::min<uint64_t>(query.take_number("limit").value_or(read.limit), wire::kMaxPageRecords);
-  return start_read(query, read, respond, json::of);
+  return start_read(request, query, read, respond, json::of);
 }
 
-std::optional<Response> Api::latest(const Request& /*request*/, QueryString& query, const Respond& respond) {
+Api::Started Api::latest(const Request& request, QueryString& query, const Respond& respond) {
   client::Read read = client::Read::latest();
   read.upto = query.take_number("upto");
-  return start_read(query, read, respond, render_latest);
+  return start_read(request, query, read, respond, render_latest);
 }
 
-std::optional<Response> Api::start_read(QueryString& query, client::Read read, const Respond& respond,
-                                        std::string (*render)(const client::Page&)) {
+Api::Started Api::start_read(const Request& request, QueryString& query, client::Read read,
+                             const Respond& respond, std::string (*render)(const client::Page&)) {
   const bool only_tail = render == render_tail;
   const std::string tag = only_tail ? "" : query.take("tag").value_or("");
   read.tag = tag;
   read.timeout = query.take_seconds("timeout");
-  if (std::optional<Response> refused = mistake_in(query)) return refused;
-  if (!only_tail && !rights_.may_read(tag)) {
-    return failure(ErrorCode::kForbidden,
-                   text("the token doesn't allow reading ", tag.empty() ? "the whole log" : "this tag"));
-  }
-  session_.read(read, [respond, render](const client::Reply<client::Page>& reply) {
+  if (std::optional<Response> refused = mistake_in(query)) return *refused;
+  const bool blocking = read.wait > 0ms;
+  const Sessions::Held session =
+      blocking ? sessions_.for_blocking_read(token_of(request)) : sessions_.for_call(token_of(request));
+  session->read(read, [respond, render](const client::Reply<client::Page>& reply) {
     respond(reply ? Response{200, render(*reply)} : failure(reply.error()));
   });
-  return std::nullopt;
+  return Call{session, blocking};
 }
 
-std::optional<Response> Api::tail(const Request& /*request*/, QueryString& query, const Respond& respond) {
-  return start_read(query, client::Read::tail(), respond, render_tail);
+Api::Started Api::tail(const Request& request, QueryString& query, const Respond& respond) {
+  return start_read(request, query, client::Read::tail(), respond, render_tail);
 }
 
-std::optional<Response> Api::trim(const Request& /*request*/, QueryString& query, const Respond& respond) {
+Api::Started Api::trim(const Request& request, QueryString& query, const Respond& respond) {
   const std::optional<uint64_t> before = query.take_number("before");
   const client::Trim trim{before.value_or(0), query.take_flag("forget"), query.take_seconds("timeout")};
-  if (std::optional<Response> refused = mistake_in(query)) return refused;
+  if (std::optional<Response> refused = mistake_in(query)) return *refused;
   if (!before) return failure(ErrorCode::kInvalid, "the parameter before is missing");
-  if (!rights_.admin) return failure(ErrorCode::kForbidden, "trimming needs an admin token");
-  session_.trim(trim, [respond](const client::Reply<std::string>& reply) {
+  const Sessions::Held session = sessions_.for_call(token_of(request));
+  session->trim(trim, [respond](const client::Reply<std::string>& reply) {
     respond(reply ? Response{200, "{}"} : failure(reply.error()));
   });
-  return std::nullopt;
+  return Call{session};
 }
 
 }  // namespace metalog::http

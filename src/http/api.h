@@ -3,38 +3,41 @@
 
 #include "http/exchange.h"
 #include "http/query.h"
-#include "metalog/session.h"
-#include "security/token.h"
+#include "http/sessions.h"
+#include "security/security.h"
 
 namespace metalog::http {
 
-class Api {
+class Api final : public Service {
  public:
-  // `loopback`: the server listens on this machine only.
-  Api(client::Session session, std::optional<Secret> secret, bool loopback)
-      : session_(std::move(session)), secret_(secret), loopback_(loopback) {}
+  // With `security`, which must outlive it, callers need tokens. `loopback`: the server listens on this
+  // machine only.
+  Api(Sessions sessions, const Security* security, bool loopback)
+      : sessions_(std::move(sessions)), security_(security), loopback_(loopback) {}
 
-  // Calls `respond` once, perhaps before it returns.
-  void serve(const Request& request, QueryString& query, const Respond& respond);
+  Admission admit(const Request& request) override;
+  Call serve(const Request& request, const Respond& respond) override;
 
  private:
-  // These return a refusal, or nothing once the request is on its way.
-  using Handler = std::optional<Response> (Api::*)(const Request&, QueryString&, const Respond&);
-  std::optional<Response> route(const Request& request, QueryString& query, const Respond& respond);
-  std::optional<Response> authenticate(const Request& request);
-  std::optional<Response> append(const Request& request, QueryString& query, const Respond& respond);
-  std::optional<Response> read(const Request& request, QueryString& query, const Respond& respond);
-  std::optional<Response> latest(const Request& request, QueryString& query, const Respond& respond);
-  std::optional<Response> tail(const Request& request, QueryString& query, const Respond& respond);
-  std::optional<Response> trim(const Request& request, QueryString& query, const Respond& respond);
+  // A refusal, or the request on its way.
+  using Started = std::variant<Response, Call>;
+  using Handler = Started (Api::*)(const Request&, QueryString&, const Respond&);
 
-  std::optional<Response> start_read(QueryString& query, client::Read read, const Respond& respond,
-                                     std::string (*render)(const client::Page&));
+  static std::variant<Response, Handler> route(const Request& request, const QueryString& query);
+  Admission authenticate(const Request& request) const;
+  std::string token_of(const Request& request) const;
 
-  client::Session session_;
-  const std::optional<Secret> secret_;
+  Started append(const Request& request, QueryString& query, const Respond& respond);
+  Started read(const Request& request, QueryString& query, const Respond& respond);
+  Started latest(const Request& request, QueryString& query, const Respond& respond);
+  Started tail(const Request& request, QueryString& query, const Respond& respond);
+  Started trim(const Request& request, QueryString& query, const Respond& respond);
+  Started start_read(const Request& request, QueryString& query, client::Read read, const Respond& respond,
+                     std::string (*render)(const client::Page&));
+
+  Sessions sessions_;
+  const Security* const security_;
   const bool loopback_;
-  Rights rights_ = Rights::all();  // Of the request that is being routed.
 };
 
 }  // namespace metalog::http

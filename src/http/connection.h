@@ -3,18 +3,28 @@
 
 #include <boost/asio/ip/tcp.hpp>
 
+#include "http/budget.h"
 #include "http/exchange.h"
-
-namespace boost::asio::ssl {
-class context;
-}
+#include "security/tls.h"
 
 namespace metalog::http {
 
-// The request's views hold until it has been answered, which must happen on the socket's own thread.
-using Handler = std::function<void(const Request&, const Respond&)>;
+// What one thread's connections share. It must outlive them.
+struct Budgets {
+  Budgets(size_t max_connections, size_t memory_bytes);
 
-// Returns at once. `tls` may be null. The handler is destroyed when the connection ends.
-void serve_connection(boost::asio::ip::tcp::socket socket, boost::asio::ssl::context* tls, Handler handler);
+  // A newcomer takes the place of the oldest connection that has no call, and calls can't take all places. So
+  // /healthz always gets in.
+  Budget connections;
+  Budget calls;
+  Budget call_bytes;
+  Budget stranger_bytes;  // Held before a token is shown, or for what needs none.
+  // A connection whose descriptor is this high uses one of those that the node needs for itself.
+  const uint64_t first_reserved_file;
+};
+
+// Returns at once. `tls` may be null.
+void serve_connection(boost::asio::ip::tcp::socket socket, const TlsContext* tls, Service& service,
+                      Budgets& budgets);
 
 }  // namespace metalog::http

@@ -9,7 +9,8 @@ Response refusal(unsigned status, std::string_view error, std::string_view messa
   json::append_string(body, error);
   body += R"(,"message":)";
   json::append_string(body, message);
-  body += R"(,"outcome":"not_applied","retry":false})";
+  body += R"(,"outcome":"not_applied","retry":)";
+  body += status == 429 ? "true}" : "false}";
   return {status, std::move(body)};
 }
 

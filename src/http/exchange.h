@@ -2,21 +2,26 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
+#include <variant>
 #include <vector>
+
+#include "actor/env.h"
 
 namespace metalog::http {
 
 struct Request {
-  std::string_view method;
-  std::string_view target;
-  std::string_view host;
-  std::string_view authorization;
-  std::vector<std::string_view> idempotency_keys;
+  std::string method;
+  std::string target;
+  std::string host;
+  std::string authorization;
+  std::vector<std::string> idempotency_keys;
+  std::string precondition;  // The name of a header such as If-Match, if it has one.
   bool from_web_page = false;
-  std::string_view body;
+  std::string body;
 };
 
 struct Response {
@@ -27,6 +32,26 @@ struct Response {
 };
 
 using Respond = std::function<void(Response)>;
+
+// A request that is on its way.
+struct Call {
+  std::shared_ptr<void> carrier;  // Keep it until the answer comes. Letting go of it gives the request up.
+  bool blocking = false;          // It may wait for long, and is given up if its caller hangs up.
+};
+
+// What answers one thread's requests.
+class Service {
+ public:
+  struct Anyone {};
+  // A refusal, whom the request counts against, or that it needs no token.
+  using Admission = std::variant<Response, TenantId, Anyone>;
+
+  virtual ~Service() = default;
+  // Judges a request by its headers, so that nobody without a token gets to send a body.
+  virtual Admission admit(const Request& request) = 0;
+  // For one that was admitted. Calls `respond` once, on this thread, perhaps before it returns.
+  virtual Call serve(const Request& request, const Respond& respond) = 0;
+};
 
 // For a request that never reached the log.
 Response refusal(unsigned status, std::string_view error, std::string_view message);

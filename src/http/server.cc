@@ -1,18 +1,19 @@
 #include "http/server.h"
 
-#include <atomic>
+#include <fcntl.h>
+
+#include <boost/asio/dispatch.hpp>
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/post.hpp>
-#include <boost/asio/ssl/context.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <boost/asio/thread_pool.hpp>
 #include <deque>
 #include <thread>
 
-#include "base/text.h"
 #include "http/api.h"
 #include "http/connection.h"
 #include "http/monitoring.h"
+#include "runtime/socket.h"
 
 namespace metalog::http {
 namespace {
@@ -20,95 +21,136 @@ namespace {
 namespace asio = boost::asio;
 using asio::ip::tcp;
 
-constexpr int64_t kMaxConnections = 10'000;
+constexpr uint64_t kMaxConnections = 12'000;
+constexpr size_t kLeastConnectionsOfAThread = 24;
+// Room for a few of the largest answers.
+constexpr size_t kLeastBytesOfAThread = 32 * kMiB;
 constexpr Duration kAcceptPause = 20ms;
+
+using Render = Response (*)(const NodeHealth&);
+
+Render monitor_for(const Request& request) {
+  const std::string_view target = request.target;
+  const QueryString bare(target.substr(0, target.find('?')));
+  return bare.path() == "/healthz" ? render_health : bare.path() == "/metrics" ? render_metrics : nullptr;
+}
+
+// Clients of the binary protocol need files too.
+size_t connections_for_each(size_t threads) {
+  return std::max(std::min(kMaxConnections, raise_file_limit() / 8 * 5) / threads,
+                  kLeastConnectionsOfAThread);
+}
+
+// One thread, with its connections.
+class Worker final : public Service {
+ public:
+  Worker(const ServerOptions& options, asio::thread_pool& prober, bool loopback)
+      : options_(options),
+        prober_(prober),
+        budgets_(connections_for_each(options.threads),
+                 std::max(options.memory_bytes / options.threads, kLeastBytesOfAThread)) {
+    if (!options.engine.empty())
+      api_.emplace(Sessions(context_, {options.engine}), options.security, loopback);
+  }
+
+  asio::io_context& context() { return context_; }
+
+  void run() {
+    const auto stay = asio::make_work_guard(context_);
+    context_.run();
+  }
+
+  // Any thread may call these two.
+  void take(tcp::socket socket) {
+    asio::dispatch(context_, [this, socket = std::move(socket)]() mutable {
+      serve_connection(std::move(socket), options_.https ? &options_.security->tls : nullptr, *this,
+                       budgets_);
+    });
+  }
+  void free_a_file() {
+    asio::post(context_, [this] { budgets_.connections.evict_oldest({}, monotonic_now()); });
+  }
+
+ private:
+  Admission admit(const Request& request) override {
+    if (monitor_for(request) != nullptr) return Anyone();
+    if (api_) return api_->admit(request);
+    return refusal(404, "not_found", "this node serves only /healthz and /metrics: ask an engine");
+  }
+
+  Call serve(const Request& request, const Respond& respond) override {
+    const Render render = monitor_for(request);
+    if (render == nullptr) return api_->serve(request, respond);
+    askers_.emplace_back(render, respond);
+    if (!probing_) probe();
+    return {};
+  }
+
+  // Asking a stuck loop takes a second, which this thread can't spare. One probe answers all who asked before
+  // it began, so a crowd doesn't make a queue.
+  void probe() {
+    probing_ = !askers_.empty();
+    if (!probing_) return;
+    asio::post(prober_, [this, askers = std::exchange(askers_, {})]() mutable {
+      asio::post(context_, [this, askers = std::move(askers), health = options_.health()] {
+        for (const auto& [render, respond] : askers) respond(render(health));
+        probe();
+      });
+    });
+  }
+
+  const ServerOptions& options_;
+  asio::thread_pool& prober_;
+  Budgets budgets_;  // The context's handlers own the connections, so this comes before it.
+  asio::io_context context_{1};
+  std::optional<Api> api_;
+  std::vector<std::pair<Render, Respond>> askers_;
+  bool probing_ = false;
+};
 
 class RealServer final : public Server {
  public:
   // Throws what Asio throws.
-  explicit RealServer(ServerOptions options)
-      : options_(std::move(options)), workers_(std::max<size_t>(options_.threads, 1)) {
-    asio::io_context& context = workers_.front().context;
-    const tcp::endpoint endpoint =
-        *tcp::resolver(context).resolve(options_.host, std::to_string(options_.port)).begin();
-    acceptor_.emplace(context, endpoint);
+  RealServer(ServerOptions options, const Fd& listener) : options_(std::move(options)) {
+    CHECK(options_.threads > 0 && (!options_.https || options_.security != nullptr));
+    const std::string host = near_end(listener).host;
+    while (workers_.size() < options_.threads) workers_.emplace_back(options_, prober_, is_loopback(host));
+    // Accepted sockets inherit this, so a caller whose machine is gone is noticed.
+    tune_for_client(listener);
+    asio::io_context& context = workers_.front().context();
+    const bool v6 = host.find(':') != std::string::npos;
+    acceptor_.emplace(context, v6 ? tcp::v6() : tcp::v4(), fcntl(listener.get(), F_DUPFD_CLOEXEC, 0));
     pause_.emplace(context);
-    if (options_.identity) {
-      tls_.emplace(asio::ssl::context::tlsv13_server);
-      tls_->use_certificate_chain(asio::buffer(options_.identity->certificate_pem));
-      tls_->use_private_key(asio::buffer(options_.identity->key_pem), asio::ssl::context::pem);
-    }
     accept();
-    for (Worker& worker : workers_) {
-      if (options_.engine) {
-        worker.api.emplace(client::Session(worker.context, *options_.engine), options_.secret,
-                           endpoint.address().is_loopback());
-      }
-      worker.thread = std::thread([&worker] {
-        const auto stay = asio::make_work_guard(worker.context);
-        worker.context.run();
-      });
-    }
+    for (Worker& worker : workers_) threads_.emplace_back([&worker] { worker.run(); });
   }
 
   ~RealServer() override {
-    for (Worker& worker : workers_) worker.context.stop();
-    for (Worker& worker : workers_) worker.thread.join();
+    for (Worker& worker : workers_) worker.context().stop();
+    for (std::thread& thread : threads_) thread.join();
     prober_.stop();
     prober_.join();
   }
 
  private:
-  struct Worker {
-    asio::io_context context{1};
-    std::optional<Api> api;
-    std::thread thread;
-  };
-
   void accept() {
-    if (connections_.use_count() > kMaxConnections) return accept_later();
     Worker& worker = workers_[accepted_++ % workers_.size()];
-    acceptor_->async_accept(worker.context, [this, &worker](boost::system::error_code error,
-                                                            tcp::socket socket) {
-      if (error) return accept_later();
-      Handler handler = [this, &worker, counted = connections_](const Request& request,
-                                                                const Respond& respond) {
-        route(worker, request, respond);
-      };
-      asio::post(worker.context, [this, socket = std::move(socket), handler = std::move(handler)]() mutable {
-        serve_connection(std::move(socket), tls_ ? &*tls_ : nullptr, std::move(handler));
-      });
-      accept();
-    });
-  }
-
-  // There are too many connections, or no file descriptors are left.
-  void accept_later() {
-    pause_->expires_after(kAcceptPause);
-    pause_->async_wait([this](boost::system::error_code) { accept(); });
-  }
-
-  void route(Worker& worker, const Request& request, const Respond& respond) {
-    QueryString query(request.target);
-    const auto render = query.path() == "/healthz"   ? render_health
-                        : query.path() == "/metrics" ? render_metrics
-                                                     : nullptr;
-    if (render == nullptr) {
-      if (worker.api) return worker.api->serve(request, query, respond);
-      return respond(refusal(404, "not_found", "this node serves only /healthz and /metrics: ask an engine"));
-    }
-    // Asking a stuck loop takes a second, which the worker can't spare.
-    asio::post(prober_, [this, &worker, render, respond = respond]() mutable {
-      asio::post(worker.context,
-                 [respond = std::move(respond), response = render(options_.health())] { respond(response); });
-    });
+    acceptor_->async_accept(worker.context(),
+                            [this, &worker](boost::system::error_code error, tcp::socket socket) {
+                              if (!error) {
+                                worker.take(std::move(socket));
+                                return accept();
+                              }
+                              if (error == asio::error::no_descriptors) worker.free_a_file();
+                              pause_->expires_after(kAcceptPause);
+                              pause_->async_wait([this](boost::system::error_code) { accept(); });
+                            });
   }
 
   const ServerOptions options_;
-  std::optional<asio::ssl::context> tls_;
-  const std::shared_ptr<int> connections_ = std::make_shared<int>();  // Each connection holds a copy.
-  std::deque<Worker> workers_;
   asio::thread_pool prober_{1};
+  std::deque<Worker> workers_;
+  std::vector<std::thread> threads_;
   std::optional<tcp::acceptor> acceptor_;
   std::optional<asio::steady_timer> pause_;
   size_t accepted_ = 0;
@@ -116,12 +158,11 @@ class RealServer final : public Server {
 
 }  // namespace
 
-Result<std::unique_ptr<Server>> Server::start(ServerOptions options) {
-  const std::string where = text(options.host, ":", options.port);
+Result<std::unique_ptr<Server>> Server::start(ServerOptions options, const Fd& listener) {
   try {
-    return std::unique_ptr<Server>(std::make_unique<RealServer>(std::move(options)));
+    return std::unique_ptr<Server>(std::make_unique<RealServer>(std::move(options), listener));
   } catch (const boost::system::system_error& error) {
-    return Failure{text("can't serve HTTP on ", where, ": ", error.code().message()), error.code().value()};
+    return Failure{text("can't serve HTTP: ", error.code().message()), error.code().value()};
   }
 }
 

@@ -3,30 +3,28 @@
 #pragma once
 
 #include <memory>
-#include <optional>
 #include <string>
 
 #include "base/result.h"
-#include "metalog/types.h"
 #include "runtime/health.h"
-#include "security/certificates.h"
+#include "runtime/system.h"
+#include "security/security.h"
 
 namespace metalog::http {
 
 struct ServerOptions {
-  std::string host;  // An IP address or a name of this machine.
-  uint16_t port = 0;
   HealthSource health;
-  std::optional<ServerIdentity> identity;  // With it, HTTPS.
-  std::optional<Secret> secret;            // With it, the API needs tokens.
-  std::optional<client::Options> engine;   // With it, the API is served. Its token must allow everything.
+  const Security* security = nullptr;  // With it, the API needs tokens. It must outlive the server.
+  bool https = false;                  // Only with `security`.
+  std::string engine;                  // An endpoint. With it, the API is served.
   size_t threads = 1;
+  size_t memory_bytes = 256 * kMiB;  // For bodies and answers that are on their way.
 };
 
 class Server {
  public:
-  // Fails if it can't listen. It serves until it is destroyed.
-  static Result<std::unique_ptr<Server>> start(ServerOptions options);
+  // It serves until it is destroyed.
+  static Result<std::unique_ptr<Server>> start(ServerOptions options, const Fd& listener);
   virtual ~Server() = default;
 };
 

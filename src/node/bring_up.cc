@@ -7,6 +7,7 @@
 #include "node/admin.h"
 #include "node/probe.h"
 #include "node/process.h"
+#include "node/secret_file.h"
 #include "security/token.h"
 
 namespace metalog {
@@ -105,9 +106,9 @@ class Starter {
 Result<Started> bring_up(const LocalCluster& cluster, Duration timeout) {
   const Config& config = cluster.config();
   if (config.secret_file.empty()) return Starter(cluster, "").run(timeout);
-  const Result<Secret> secret = Secret::from_file(config.path_to(config.secret_file));
-  if (!secret) return secret.failure();
-  return Starter(cluster, *mint_token(*secret, {.admin = true})).run(timeout);
+  const Result<Secrets> secrets = read_secrets(config.path_to(config.secret_file));
+  if (!secrets) return secrets.failure();
+  return Starter(cluster, *mint_token(secrets->current, {.admin = true})).run(timeout);
 }
 
 }  // namespace metalog

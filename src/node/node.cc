@@ -4,6 +4,7 @@
 
 #include "http/server.h"
 #include "node/process.h"
+#include "node/secret_file.h"
 #include "relay/relay.h"
 #include "runtime/server.h"
 #include "runtime/socket.h"
@@ -15,6 +16,10 @@ namespace {
 constexpr Duration kPatience = 3s;
 constexpr Duration kHandOverTime = 2s;
 constexpr Duration kJoinTimeout = 30s;
+constexpr Duration kSecretInterval = 1s;
+// An engine takes one client for each of these in engine.memory.
+constexpr size_t kBytesForAClient = 4 * kKiB;
+constexpr size_t kLeastClients = 16'384;
 
 ActorFactory factory_for(const Config& config, const NodeConfig& node, const std::vector<Member>& members) {
   switch (node.role) {
@@ -56,11 +61,15 @@ class Node {
   Status secure() {
     if (options_.insecure) return {};
     if (config_.secret_file.empty()) return check_stays_on_loopback();
-    const Result<Secret> secret = Secret::from_file(config_.path_to(config_.secret_file));
-    if (!secret) return secret.failure();
+    const std::string path = config_.path_to(config_.secret_file);
+    const Result<Secrets> secrets = read_secrets(path);
+    if (!secrets) return secrets.failure();
     std::vector<std::string> hosts{node_.address.host, "localhost", "127.0.0.1", "::1"};
     if (node_.http) hosts.push_back(node_.http->host);
-    security_.emplace(*secret, hosts);
+    security_.emplace(*secrets, hosts);
+    // A pipe gives its content only once.
+    std::error_code ignored;
+    if (std::filesystem::is_regular_file(path, ignored)) secret_watch_.emplace(path, node_.name, *security_);
     return {};
   }
 
@@ -139,16 +148,18 @@ class Node {
   Status serve() {
     Result<std::vector<Fd>> listeners = listen();
     if (!listeners) return listeners.failure();
-    auto server = Server::start({.cluster = config_.cluster,
-                                 .self = node_.member(),
-                                 .seeds = members_,
-                                 .dir = node_.keeps_data() ? dir_ : "",
-                                 .pace = config_.pace_of(node_.role),
-                                 .local_transport = config_.local_transport,
-                                 .security = security_ ? &*security_ : nullptr,
-                                 .make_actor = factory_for(config_, node_, members_),
-                                 .on_loop_end = [this](Status end) { ended_loops_.post(std::move(end)); }},
-                                std::move(*listeners));
+    auto server = Server::start(
+        {.cluster = config_.cluster,
+         .self = node_.member(),
+         .seeds = members_,
+         .dir = node_.keeps_data() ? dir_ : "",
+         .pace = config_.pace_of(node_.role),
+         .local_transport = config_.local_transport,
+         .security = security_ ? &*security_ : nullptr,
+         .make_actor = factory_for(config_, node_, members_),
+         .on_loop_end = [this](Status end) { ended_loops_.post(std::move(end)); },
+         .max_clients = std::max(config_.engine.memory_bytes / kBytesForAClient, kLeastClients)},
+        std::move(*listeners));
     if (!server) return server.failure();
     server_ = std::move(*server);
     return {};
@@ -159,22 +170,28 @@ class Node {
   Status serve_http() {
     if (!node_.http) return {};
     const Endpoint endpoint = listening_for(*node_.http);
-    // Waits for the port to be free.
-    if (const Result<Fd> probe = listen_on(endpoint, kPatience); !probe) return probe.failure();
-    http::ServerOptions http{.host = endpoint.host,
-                             .port = endpoint.port,
-                             .health = [this] { return server_->health(); },
-                             .threads = serves_api() ? config_.http_threads : 1};
-    if (security_) http.secret = security_->secret;
-    if (security_ && !is_loopback(endpoint.host)) http.identity = security_->identity;
-    if (serves_api()) {
-      http.engine = {.endpoints = {"unix:" + gateway_socket_},
-                     .token = security_ ? *mint_token(security_->secret, Rights::all()) : ""};
-    }
-    auto server = http::Server::start(std::move(http));
+    const Result<Fd> listener = listen_on(endpoint, kPatience);
+    if (!listener) return listener.failure();
+    auto server = http::Server::start({.health = [this] { return health(); },
+                                       .security = security_ ? &*security_ : nullptr,
+                                       .https = security_ && !is_loopback(endpoint.host),
+                                       .engine = serves_api() ? "unix:" + gateway_socket_ : "",
+                                       .threads = serves_api() ? config_.http_threads : 1,
+                                       .memory_bytes = config_.engine.memory_bytes},
+                                      *listener);
     if (!server) return server.failure();
     http_ = std::move(*server);
     return {};
+  }
+
+  NodeHealth health() const {
+    NodeHealth health = server_->health();
+    if (security_) {
+      health.process.push_back({"metalog_secrets_fingerprint",
+                                "Names the secrets that the node has taken up.", Metric::Kind::kGauge,
+                                static_cast<double>(security_->secrets().fingerprint())});
+    }
+    return health;
   }
 
   Status wait() {
@@ -182,7 +199,8 @@ class Node {
     CHECK(poller.watch(signals_.fd(), 0) && poller.watch(ended_loops_.fd(), 0));
 
     for (size_t running = node_.loops; running > 0;) {
-      poller.wait(kNever);
+      poller.wait(secret_watch_ ? monotonic_now() + kSecretInterval : kNever);
+      if (secret_watch_) secret_watch_->look();
       if (const int signal = signals_.take(); signal != 0) {
         const bool gently = signal == SIGTERM;
         log(gently ? "handing over" : "stopping");
@@ -210,6 +228,7 @@ class Node {
   Fd pid_file_;
   Fd dir_lock_;
   std::optional<Security> security_;
+  std::optional<SecretWatch> secret_watch_;
   Mailbox<Status> ended_loops_;
   std::unique_ptr<Server> server_;
   std::unique_ptr<http::Server> http_;

@@ -11,8 +11,11 @@ namespace {
 
 constexpr Duration kVisitTimeout = 10s;
 constexpr size_t kMaxVisitors = 16'384;
+// A handshake holds some 50 KiB.
+constexpr size_t kMaxTlsVisitors = 4096;
+// A tenant may have this many connections for each place that is still free.
+constexpr uint64_t kConnectionsForAFreePlace = 16;
 constexpr size_t kMaxHelloBytes = 2 * kMaxTokenBytes;
-// Clients may not use these up: the node needs them to reach other nodes, and to answer health checks.
 constexpr uint64_t kReservedFiles = 512;
 
 // Fails unless the message begins with this magic word and version.
@@ -28,11 +31,16 @@ bool is_node(Role role) { return role >= Role::kSequencer && role <= Role::kRela
 
 }  // namespace
 
+uint64_t files_for_clients() {
+  const uint64_t limit = raise_file_limit();
+  return limit - std::min(kReservedFiles, limit / 4);
+}
+
 // The poller's keys: the listeners' indexes, then the stop signal, then the visitors.
 Acceptor::Acceptor(AcceptorOptions options, std::vector<Fd> listeners)
     : options_(std::move(options)),
       listeners_(std::move(listeners)),
-      file_limit_(raise_file_limit()),
+      client_files_(files_for_clients()),
       next_key_(listeners_.size() + 1),
       thread_([this] { run(); }) {}
 
@@ -53,12 +61,13 @@ void Acceptor::run() {
       const uint64_t key = event.data.u64;
       if (key < listeners_.size()) accept_from(listeners_[key], now);
       const auto found = visitors_.find(key);
-      if (found != visitors_.end() && !attend(found->second, key)) visitors_.erase(found);
+      if (found != visitors_.end() && !attend(found->second, key)) forget(key);
     }
     while (!visitors_.empty() &&
            (visitors_.begin()->second.deadline <= now || visitors_.size() > kMaxVisitors)) {
-      visitors_.erase(visitors_.begin());
+      forget(visitors_.begin()->first);
     }
+    while (tls_visitors_.size() > kMaxTlsVisitors) forget(*tls_visitors_.begin());
     if (now >= listen_again_at_) set_listening(true);
   }
 }
@@ -78,18 +87,27 @@ void Acceptor::accept_from(const Fd& listener, Time now) {
       warn(system_failure("can't accept a connection").message);
       // Those who say nothing make room first. Without any, the listener would stay readable and spin.
       if (visitors_.empty()) return set_listening(false);
-      visitors_.erase(visitors_.begin());
-      return;
+      return forget(visitors_.begin()->first);
     }
-    Visitor visitor{std::make_unique<Connection>(std::move(socket)), now + kVisitTimeout};
+    // Nor may they take all the files that are reserved.
+    if (visitors_.size() > kReservedFiles / 4 && static_cast<uint64_t>(socket.get()) >= client_files_) {
+      forget(visitors_.begin()->first);
+    }
     const uint64_t key = next_key_++;
-    if (attend(visitor, key)) visitors_.emplace(key, std::move(visitor));
+    Visitor& visitor =
+        visitors_[key] = {std::make_unique<Connection>(std::move(socket)), now + kVisitTimeout};
+    if (!attend(visitor, key)) forget(key);
   }
+}
+
+void Acceptor::forget(uint64_t key) {
+  visitors_.erase(key);
+  tls_visitors_.erase(key);
 }
 
 bool Acceptor::attend(Visitor& visitor, uint64_t key) {
   Connection& connection = *visitor.connection;
-  if (!visitor.sniffed && !sniff(visitor)) return false;
+  if (!visitor.sniffed && !sniff(visitor, key)) return false;
   if (!visitor.sniffed) return connection.watch(space_, key).ok();
   std::optional<std::pair<uint8_t, std::string>> first;
   Status status = connection.receive(space_, kMaxHelloBytes, [&](const Message& message) {
@@ -116,7 +134,7 @@ bool Acceptor::attend(Visitor& visitor, uint64_t key) {
 }
 
 // TLS begins 16 03 0x. Read as a message's size, that is far more than any hello has.
-bool Acceptor::sniff(Visitor& visitor) {
+bool Acceptor::sniff(Visitor& visitor, uint64_t key) {
   std::array<char, 3> start{};
   const int socket = visitor.connection->socket().get();
   const ssize_t count = recv(socket, start.data(), start.size(), MSG_PEEK);
@@ -133,6 +151,7 @@ bool Acceptor::sniff(Visitor& visitor) {
   pollfd hung_up{.fd = socket, .events = POLLRDHUP};
   if (poll(&hung_up, 1, 0) > 0) return false;
   visitor.connection->secure(options_.security->tls.accept());
+  tls_visitors_.insert(key);
   return true;
 }
 
@@ -172,25 +191,52 @@ bool Acceptor::admit_client(Visitor& visitor, const Message& message) {
   if (options_.self.role != Role::kEngine) {
     return refuse_client(visitor, kInvalid, "this node isn't an engine, and serves no clients");
   }
-  std::unique_ptr<Rights> rights;
+  std::shared_ptr<const Grant> grant;
   if (options_.security != nullptr) {
     if (visitor.connection->tls() == nullptr && !stays_on_machine(socket)) {
       return refuse_client(visitor, kUnauthenticated,
                            "from another machine, connect with TLS: tls://host:port");
     }
-    Result<Rights> granted = check_token(options_.security->secret, hello->token, unix_time_ms());
+    Result<Rights> granted = check_token(options_.security->secrets(), hello->token, unix_time_ms());
     if (!granted) return refuse_client(visitor, kUnauthenticated, granted.failure().message);
-    if (*granted != Rights::all()) rights = std::make_unique<Rights>(std::move(*granted));
+    grant = share_grant(hello->token, std::move(*granted));
   }
-  // A new descriptor is the lowest that is free, so its number says how many are in use.
-  if (socket.get() + std::min(kReservedFiles, file_limit_ / 4) >= file_limit_) {
+  const uint64_t places = free_places(socket);
+  if (places == 0) {
     return refuse_client(visitor, kOverloaded,
-                         text("the engine is near its limit of ", file_limit_, " open files"));
+                         text("the engine has as many clients as its limit of open files (",
+                              raise_file_limit(), ") or engine.memory allows"));
+  }
+  if (static_cast<uint64_t>(grant.use_count()) > kConnectionsForAFreePlace * places) {
+    return refuse_client(visitor, kOverloaded, "this token has its share of the engine's connections");
   }
   tune_for_client(socket);
   visitor.connection->unwatch(space_);
-  options_.on_client({std::move(visitor.connection), std::move(rights)});
+  options_.on_client({std::move(visitor.connection), std::move(grant)});
   return false;
+}
+
+std::shared_ptr<const Grant> Acceptor::share_grant(Bytes token, Rights rights) {
+  if (grants_.size() >= prune_grants_at_) {
+    std::erase_if(grants_, [](const auto& entry) { return entry.second.expired(); });
+    prune_grants_at_ = 2 * grants_.size() + 64;
+  }
+  auto& [spelling, known] = *grants_.try_emplace(normal_form(token)).first;
+  std::shared_ptr<const Grant> grant = known.lock();
+  if (!grant) {
+    known = grant = std::make_shared<const Grant>(
+        Grant{*options_.security, TenantId{++tenants_}, spelling, std::move(rights)});
+  }
+  return grant;
+}
+
+// A new descriptor is the lowest that is free, so its number says how many are in use. Those of visitors
+// don't count: they have shown no token, and are closed to make room.
+uint64_t Acceptor::free_places(const Fd& newest) const {
+  const auto in_use = static_cast<uint64_t>(newest.get());
+  const uint64_t taken = in_use - std::min<uint64_t>(in_use, visitors_.size() - 1);
+  const uint64_t places = std::min(client_files_, options_.max_clients);
+  return places - std::min(places, taken);
 }
 
 bool Acceptor::refuse_peer(Visitor& visitor, const std::string& reason) {

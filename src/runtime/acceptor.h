@@ -5,13 +5,14 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <thread>
 
 #include "runtime/connection.h"
 #include "runtime/handshake.h"
 #include "runtime/logging.h"
 #include "runtime/mailbox.h"
-#include "security/token.h"
+#include "security/security.h"
 #include "wire/client.h"
 
 namespace metalog {
@@ -22,19 +23,18 @@ struct PeerArrival {
   wire::PeerHello hello;
 };
 
-struct ClientArrival {
-  std::unique_ptr<Connection> connection;
-  std::unique_ptr<Rights> rights;  // Null if it may do anything, for ever.
+// A token that has passed, shared by all connections that have shown it.
+struct Grant {
+  const Security& security;
+  TenantId tenant{};
+  std::string token;
+  Rights rights;
 };
 
-// What a node with the cluster's secret asks of those who connect.
-struct Security {
-  Security(const Secret& cluster_secret, const std::vector<std::string>& hosts)
-      : secret(cluster_secret), identity(make_server_identity(secret, hosts)), tls(secret, identity) {}
-
-  const Secret secret;
-  const ServerIdentity identity;
-  const TlsContext tls;
+struct ClientArrival {
+  std::unique_ptr<Connection> connection;
+  std::shared_ptr<const Grant>
+      grant;  // Null if the cluster has no tokens. Keep it as long as the connection.
 };
 
 struct AcceptorOptions {
@@ -45,7 +45,12 @@ struct AcceptorOptions {
   // These run on the acceptor's thread.
   std::function<void(PeerArrival)> on_peer;
   std::function<void(ClientArrival)> on_client;
+  uint64_t max_clients = UINT32_MAX;  // The limit on open files bounds them too.
 };
+
+// Clients may use only descriptors below this. The node needs the rest to reach other nodes, and to answer
+// health checks.
+uint64_t files_for_clients();
 
 class Acceptor {
  public:
@@ -65,21 +70,28 @@ class Acceptor {
   void accept_from(const Fd& listener, Time now);
   // These return false once the acceptor is done with the visitor.
   bool attend(Visitor& visitor, uint64_t key);
-  bool sniff(Visitor& visitor);
+  bool sniff(Visitor& visitor, uint64_t key);
   bool admit_peer(Visitor& visitor, const Message& hello);
   bool admit_client(Visitor& visitor, const Message& hello);
   bool refuse_peer(Visitor& visitor, const std::string& reason);
   bool refuse_client(Visitor& visitor, wire::ErrorCode code, const std::string& reason);
   template <class T>
   bool dismiss(Visitor& visitor, const T& answer);
+  std::shared_ptr<const Grant> share_grant(Bytes token, Rights rights);
+  uint64_t free_places(const Fd& newest) const;
+  void forget(uint64_t key);
   void warn(const std::string& line);
 
   const AcceptorOptions options_;
   const std::vector<Fd> listeners_;
-  const uint64_t file_limit_;
+  const uint64_t client_files_;
   Workspace space_;
   Mailbox<bool> stop_;
   std::map<uint64_t, Visitor> visitors_;  // By order of arrival, so also by deadline.
+  std::set<uint64_t> tls_visitors_;
+  std::map<std::string, std::weak_ptr<const Grant>> grants_;  // By token.
+  size_t prune_grants_at_ = 0;
+  uint64_t tenants_ = 0;
   uint64_t next_key_;
   Time listen_again_at_ = kNever;
   LogLimiter log_limiter_;

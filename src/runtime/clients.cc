@@ -13,14 +13,27 @@ constexpr size_t kLeastReadBytes = 32 * kKiB;
 // Past this, a client's requests stay in its socket until it has taken its answers.
 constexpr size_t kMaxBacklogBytes = 4 * kMiB;
 constexpr size_t kMaxHeldBytes = 256 * kMiB;
+// Closing a connection at once would leave the outcome of a request that is on its way unknown.
+constexpr std::chrono::milliseconds kKeptAfterLapse = 10s;
 
 bool is_request(const Message& message) { return message.type > wire::Welcome::kType && message.type < 32; }
+
+TenantId tenant_with(const std::shared_ptr<const Grant>& grant) { return grant ? grant->tenant : TenantId(); }
 
 }  // namespace
 
 void Clients::on_arrival(ClientArrival arrival, Actor& actor) {
   const Address address = make_address(Role::kClient, ++arrivals_);
-  Client& client = clients_[address] = {std::move(arrival.connection), std::move(arrival.rights)};
+  Tenant& tenant = tenants_[tenant_with(arrival.grant)];
+  if (arrival.grant) {
+    security_ = &arrival.grant->security;
+    tenant.grant = arrival.grant;
+    tenant.unlimited = tenant.grant->rights == Rights::all();
+    // The secret may have changed since the acceptor looked.
+    check(tenant, actor);
+  }
+  tenant.clients.insert(address);
+  Client& client = clients_[address] = {std::move(arrival.connection), std::move(arrival.grant), &tenant};
   env_.send(address, wire::Welcome{.cluster = env_.cluster});
   // Requests may have come in with the hello.
   receive(address, client, actor);
@@ -37,7 +50,6 @@ void Clients::on_event(const epoll_event& event, Actor& actor) {
 }
 
 void Clients::receive(Address from, Client& client, Actor& actor) {
-  const uint64_t now_ms = client.rights ? env_.wall_clock_ms() : 0;
   bool sound = true;
   const uint64_t requests_before = requests_;
   size_t request_bytes = 0;
@@ -48,7 +60,7 @@ void Clients::receive(Address from, Client& client, Actor& actor) {
     if (!sound) return false;
     ++requests_;
     request_bytes += request.body.size();
-    if (!client.rights || permits(from, *client.rights, request, now_ms)) actor.receive(from, request);
+    if (permits(from, *client.tenant, request)) actor.receive(from, request);
     return true;
   });
   const uint64_t count = requests_ - requests_before;
@@ -57,17 +69,67 @@ void Clients::receive(Address from, Client& client, Actor& actor) {
   settle(from, client, sound ? status : Failure{"a message isn't a request", EBADMSG});
 }
 
-bool Clients::permits(Address from, const Rights& rights, const Message& request, uint64_t now_ms) {
-  const bool expired = rights.expired(now_ms);
-  const std::optional<std::string> reason = expired ? "the token has expired" : refusal(rights, request);
+bool Clients::permits(Address from, const Tenant& tenant, const Message& request) {
+  const bool lapsed = !tenant.lapse.empty();
+  if (tenant.unlimited && !lapsed) return true;
+  const std::optional<std::string> reason = lapsed ? tenant.lapse : refusal(tenant.grant->rights, request);
   if (!reason) return true;
   ++denied_;
   // Every request begins with its number.
   env_.send(from,
             wire::Error{.request = request.body.size() >= 8 ? load<uint64_t>(request.body.data()) : 0,
-                        .code = expired ? wire::ErrorCode::kUnauthenticated : wire::ErrorCode::kForbidden,
+                        .code = lapsed ? wire::ErrorCode::kUnauthenticated : wire::ErrorCode::kForbidden,
                         .message = *reason});
   return false;
+}
+
+void Clients::review_tokens(Actor& actor) {
+  if (security_ != nullptr && security_->changes() != security_changes_) {
+    security_changes_ = security_->changes();
+    for (auto& [id, tenant] : tenants_) check(tenant, actor);
+  }
+  while (!reviews_.empty() && reviews_.begin()->first <= env_.wall_clock_ms()) {
+    Tenant& tenant = tenants_.at(reviews_.begin()->second);
+    if (tenant.lapse.empty()) {
+      check(tenant, actor);
+      continue;
+    }
+    const Failure lapse{tenant.lapse, EACCES};
+    // The tenant goes with its last client.
+    for (const Address address : std::vector(tenant.clients.begin(), tenant.clients.end())) {
+      settle(address, clients_.at(address), lapse);
+    }
+  }
+}
+
+void Clients::check(Tenant& tenant, Actor& actor) {
+  const Secrets secrets = security_->secrets();
+  const uint64_t now_ms = env_.wall_clock_ms();
+  const Result<Rights> rights = check_token(secrets, tenant.grant->token, now_ms);
+  if (rights) {
+    tenant.lapse.clear();
+    tenant.outlasts_change =
+        secrets == secrets.newest() || check_token(secrets.newest(), tenant.grant->token, now_ms);
+    return set_review(tenant, rights->expires_ms);
+  }
+  if (!tenant.lapse.empty()) return;
+  tenant.lapse = rights.failure().message;
+  set_review(tenant, now_ms + kKeptAfterLapse.count());
+  for (const Address address : tenant.clients) actor.revoke(address, tenant.lapse);
+}
+
+void Clients::set_review(Tenant& tenant, uint64_t at_ms) {
+  const TenantId id = tenant_with(tenant.grant);
+  reviews_.erase({std::exchange(tenant.review_at_ms, at_ms), id});
+  if (at_ms != 0) reviews_.emplace(at_ms, id);
+}
+
+Time Clients::next_review() const {
+  if (reviews_.empty()) return kNever;
+  const uint64_t at_ms = reviews_.begin()->first;
+  // The wall clock may jump, and an expiry may lie past the range of Time.
+  const uint64_t left_ms = std::min<uint64_t>(at_ms - std::min(at_ms, env_.wall_clock_ms()), 1000);
+  return env_.now + std::chrono::milliseconds(left_ms);
 }
 
 void Clients::send(Address to, Bytes messages) {
@@ -81,25 +143,47 @@ void Clients::settle(Address address, Client& client, Status status) {
     status = connection.watch(space_, static_cast<uint64_t>(address),
                               connection.backlog_bytes() <= kMaxBacklogBytes);
   }
-  held_bytes_ -= client.held_bytes;
-  if (status) {
-    client.held_bytes = connection.backlog_bytes() + connection.unread_bytes();
-    held_bytes_ += client.held_bytes;
-    return;
-  }
+  Tenant& tenant = *client.tenant;
+  const size_t held_bytes = status ? connection.backlog_bytes() + connection.unread_bytes() : 0;
+  for (size_t* sum : {&held_bytes_, &tenant.held_bytes}) *sum = *sum - client.held_bytes + held_bytes;
+  client.held_bytes = held_bytes;
+  if (status) return;
   env_.log(Severity::kDebug, text("lost the client ", address, ": ", status.failure().message));
   lost_.push_back(address);
   clients_.erase(address);
+  tenant.clients.erase(address);
+  if (!tenant.clients.empty()) return;
+  CHECK(tenant.held_bytes == 0);
+  set_review(tenant, 0);
+  tenants_.erase(tenant_with(tenant.grant));
 }
 
 void Clients::shed() {
-  while (held_bytes_ > kMaxHeldBytes) {
-    const auto largest = std::max_element(clients_.begin(), clients_.end(), [](const auto& a, const auto& b) {
-      return a.second.held_bytes < b.second.held_bytes;
-    });
-    ++shed_;
-    settle(largest->first, largest->second, Failure{"it held the most memory", ENOBUFS});
+  if (held_bytes_ <= kMaxHeldBytes) return;
+  // Choosing means looking at every client, so it makes enough room that it is seldom needed.
+  constexpr size_t kGoalBytes = kMaxHeldBytes / 8 * 7;
+  // A client ranks by what its tenant holds once the tenant's larger clients are gone.
+  std::vector<std::pair<size_t, Address>> ranked;
+  for (const auto& [id, tenant] : tenants_) {
+    const auto first = static_cast<ptrdiff_t>(ranked.size());
+    for (const Address address : tenant.clients)
+      ranked.emplace_back(clients_.at(address).held_bytes, address);
+    const std::span own(ranked.begin() + first, ranked.end());
+    std::ranges::sort(own);
+    size_t sum_bytes = 0;
+    for (auto& [rank, address] : own) rank = sum_bytes += rank;
   }
+  std::ranges::sort(ranked);
+  for (; held_bytes_ > kGoalBytes; ranked.pop_back()) {
+    const Address address = ranked.back().second;
+    ++shed_;
+    settle(address, clients_.at(address), Failure{"it held the most memory", ENOBUFS});
+  }
+}
+
+TenantId Clients::tenant_of(Address client) const {
+  const auto found = clients_.find(client);
+  return found == clients_.end() ? TenantId() : tenant_with(found->second.grant);
 }
 
 size_t Clients::backlog_bytes(Address client) const {
@@ -109,6 +193,10 @@ size_t Clients::backlog_bytes(Address client) const {
 
 void Clients::describe(Health& health) const {
   health.gauge("client_connections", "Clients that are connected.", clients_.size());
+  size_t outdated = 0;
+  for (const auto& [id, tenant] : tenants_) outdated += tenant.outlasts_change ? 0 : tenant.clients.size();
+  health.gauge("client_connections_with_old_tokens",
+               "Clients whose token isn't signed with the newest secret.", outdated);
   health.gauge("client_buffered_bytes", "Answers not yet taken, and requests not yet whole.", held_bytes_);
   health.counter("client_messages_total", "Requests received from clients.", requests_);
   health.counter("client_denied_total", "Requests that the client's token didn't allow.", denied_);

@@ -2,6 +2,9 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
+#include <map>
+#include <set>
 
 #include "actor/actor.h"
 #include "actor/env.h"
@@ -18,24 +21,42 @@ class Clients {
   // The poller's key is the client's address.
   void on_event(const epoll_event& event, Actor& actor);
   void send(Address to, Bytes messages);
-  // While the clients' buffers together are past their bound, closes the client with the largest.
+  // If the clients' buffers together are past their bound, closes the clients with the largest, of the tenant
+  // that holds the most.
   void shed();
+  // Ends the requests of tokens that have expired or been revoked. Call it before each turn's messages.
+  void review_tokens(Actor& actor);
+  Time next_review() const;
 
   size_t size() const { return clients_.size(); }
   size_t backlog_bytes(Address client) const;
+  TenantId tenant_of(Address client) const;
   void describe(Health& health) const;
 
  private:
+  struct Tenant {
+    std::shared_ptr<const Grant> grant;  // Null if the cluster has no tokens.
+    boost::unordered_flat_set<Address> clients;
+    bool unlimited = true;        // It has every right.
+    bool outlasts_change = true;  // Its token is signed with the newest secret.
+    std::string lapse;            // Why its token no longer holds. Empty while it does.
+    uint64_t review_at_ms = 0;    // Unix time. Zero is never.
+    size_t held_bytes = 0;
+  };
+
   struct Client {
     std::unique_ptr<Connection> connection;
-    std::unique_ptr<Rights> rights;
+    std::shared_ptr<const Grant> grant;  // The acceptor counts the copies.
+    Tenant* tenant = nullptr;
     size_t held_bytes = 0;
     size_t usual_request_bytes = 0;
   };
 
   void receive(Address from, Client& client, Actor& actor);
   // Otherwise it has answered the request with an error.
-  bool permits(Address from, const Rights& rights, const Message& request, uint64_t now_ms);
+  bool permits(Address from, const Tenant& tenant, const Message& request);
+  void check(Tenant& tenant, Actor& actor);
+  void set_review(Tenant& tenant, uint64_t at_ms);
   // Watches the connection, or if anything failed, closes it.
   void settle(Address address, Client& client, Status status);
 
@@ -43,6 +64,10 @@ class Clients {
   Workspace& space_;
   std::vector<Address>& lost_;
   boost::unordered_flat_map<Address, Client> clients_;
+  std::map<TenantId, Tenant> tenants_;  // Each has a client.
+  std::set<std::pair<uint64_t, TenantId>> reviews_;
+  const Security* security_ = nullptr;
+  uint64_t security_changes_ = 0;
   uint64_t arrivals_ = 0;
   size_t held_bytes_ = 0;
   uint64_t requests_ = 0;

@@ -67,6 +67,7 @@ class Loop::Boot final : public Env {
   size_t backlog_bytes(Address peer) const override {
     return role_of(peer) == Role::kClient ? clients_.backlog_bytes(peer) : peers_.backlog_bytes(peer);
   }
+  TenantId tenant_of(Address client) const override { return clients_.tenant_of(client); }
   Disk& disk() override {
     CHECK(loop_.disk_);
     return *loop_.disk_;
@@ -103,6 +104,7 @@ class Loop::Boot final : public Env {
     space_.streaming = false;
     // First, so that an actor hears of a broken connection before anything that its successor brings.
     report_lost();
+    clients_.review_tokens(*actor_);
     for (const epoll_event& event : events) {
       if (event.data.u64 == kWakeKey) continue;
       if (role_of(Address{event.data.u64}) == Role::kClient) {
@@ -145,7 +147,7 @@ class Loop::Boot final : public Env {
     ++turns_;
     const bool stopping = stop_by_ != kNever;
     if (stopping && (now >= stop_by_ || actor_->hand_over())) end(Ending::kStopped, "");
-    const Time due = actor_->poll();
+    const Time due = std::min(actor_->poll(), clients_.next_review());
     if (ending_ > Ending::kStopped) return now;
     // The disk takes longest, so it goes first.
     if (loop_.disk_) loop_.disk_->queue().submit();

@@ -64,7 +64,8 @@ Server::Server(ServerOptions options, std::vector<Fd> listeners, std::vector<std
                             Loop& loop = *loops_[loop_of(peer.hello.to)];
                             loop.admit(std::move(peer));
                           },
-                      .on_client = [this](ClientArrival client) { least_loaded().admit(std::move(client)); }},
+                      .on_client = [this](ClientArrival client) { least_loaded().admit(std::move(client)); },
+                      .max_clients = options.max_clients},
       std::move(listeners));
 }
 

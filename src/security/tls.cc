@@ -3,13 +3,15 @@
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 
+#include <algorithm>
+
+#include "base/text.h"
 #include "base/types.h"
 #include "security/openssl.h"
 
 namespace metalog {
 namespace {
 
-constexpr Bytes kKeyName = "metalog node";
 constexpr size_t kRecordBytes = 16 * kKiB;
 
 TlsChannel::Pipes& pipes_of(BIO* bio) { return *static_cast<TlsChannel::Pipes*>(BIO_get_data(bio)); }
@@ -49,9 +51,8 @@ Failure tls_failure() {
   return {std::string("TLS failed: ") + (reason != nullptr ? reason : "unknown reason"), EPROTO};
 }
 
-SSL_SESSION* shared_key_session(SSL* ssl) {
+SSL_SESSION* shared_key_session(SSL* ssl, const Key& key) {
   constexpr std::array<unsigned char, 2> kAes128GcmSha256{0x13, 0x01};
-  const Key& key = *static_cast<const Key*>(SSL_CTX_get_app_data(SSL_get_SSL_CTX(ssl)));
   SSL_SESSION* session = SSL_SESSION_new();
   CHECK(session && SSL_SESSION_set1_master_key(session, key.data(), key.size()) == 1);
   CHECK(SSL_SESSION_set_cipher(session, SSL_CIPHER_find(ssl, kAes128GcmSha256.data())) == 1);
@@ -61,14 +62,10 @@ SSL_SESSION* shared_key_session(SSL* ssl) {
 
 int offer_shared_key(SSL* ssl, const EVP_MD* /*hash*/, const unsigned char** name, size_t* size,
                      SSL_SESSION** session) {
-  *name = octets(kKeyName);
-  *size = kKeyName.size();
-  *session = shared_key_session(ssl);
-  return 1;
-}
-
-int find_shared_key(SSL* ssl, const unsigned char* name, size_t size, SSL_SESSION** session) {
-  *session = Bytes(reinterpret_cast<const char*>(name), size) == kKeyName ? shared_key_session(ssl) : nullptr;
+  const auto* node_key = static_cast<const NodeKey*>(SSL_get_app_data(ssl));
+  *name = octets(node_key->name);
+  *size = node_key->name.size();
+  *session = shared_key_session(ssl, node_key->key);
   return 1;
 }
 
@@ -85,7 +82,23 @@ void use_identity(SSL_CTX* context, const ServerIdentity& identity) {
   CHECK(SSL_CTX_use_PrivateKey(context, key.get()) == 1);
 }
 
+SSL_CTX* make_context(const ServerIdentity& identity) {
+  SSL_CTX* context = SSL_CTX_new(TLS_method());
+  CHECK(context && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1);
+  CHECK(SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256:TLS_CHACHA20_POLY1305_SHA256") == 1);
+  SSL_CTX_set_num_tickets(context, 0);
+  SSL_CTX_set_options(context, SSL_OP_NO_TICKET | SSL_OP_CIPHER_SERVER_PREFERENCE);
+  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+  SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
+  use_identity(context, identity);
+  return context;
+}
+
 }  // namespace
+
+NodeKey::NodeKey(const Secret& secret)
+    : key(secret.key_for("TLS between nodes, version 1")),
+      name(text("metalog node ", std::bit_cast<std::array<uint64_t, 4>>(sign(key, "name"))[0])) {}
 
 TlsChannel::TlsChannel(SSL* session) : session_(session) {
   BIO* bio = BIO_new(pipes_method());
@@ -97,7 +110,13 @@ TlsChannel::TlsChannel(SSL* session) : session_(session) {
 
 TlsChannel::~TlsChannel() { SSL_free(session_); }
 
+Status TlsChannel::check_key() const {
+  if (node_key_ && node_key_->retired) return Failure{"its secret was retired", ECONNRESET};
+  return {};
+}
+
 Status TlsChannel::open(Bytes sealed, Buffer& plain, Buffer& reply) {
+  if (Status valid = check_key(); !valid) return valid;
   pipes_ = {sealed, &reply};
   // SSL_get_error would take anything in this thread's queue for this connection's failure.
   if (ERR_peek_error() != 0) ERR_clear_error();
@@ -117,6 +136,7 @@ Status TlsChannel::open(Bytes sealed, Buffer& plain, Buffer& reply) {
 }
 
 Status TlsChannel::seal(Bytes plain, Buffer& sealed) {
+  if (Status valid = check_key(); !valid) return valid;
   pipes_ = {{}, &sealed};
   records_with_key_ += 1 + plain.size() / kRecordBytes;
   if (records_with_key_ > kRecordsForEachKey) {
@@ -128,37 +148,70 @@ Status TlsChannel::seal(Bytes plain, Buffer& sealed) {
   return {};
 }
 
+void TlsChannel::close(Buffer& sealed) {
+  pipes_ = {{}, &sealed};
+  if (SSL_shutdown(session_) < 0) ERR_clear_error();
+}
+
 bool TlsChannel::established() const { return SSL_is_init_finished(session_) == 1; }
 
 // No ticket is ever issued and no session kept, so only the shared key can resume one.
 bool TlsChannel::with_node() const { return established() && SSL_session_reused(session_) == 1; }
 
-TlsContext::TlsContext(const Secret& secret, const ServerIdentity& identity)
-    : shared_key_(secret.key_for("TLS between nodes, version 1")), context_(SSL_CTX_new(TLS_method())) {
-  CHECK(context_ && SSL_CTX_set_min_proto_version(context_, TLS1_3_VERSION) == 1);
-  CHECK(SSL_CTX_set_ciphersuites(context_, "TLS_AES_128_GCM_SHA256:TLS_CHACHA20_POLY1305_SHA256") == 1);
-  SSL_CTX_set_num_tickets(context_, 0);
-  SSL_CTX_set_options(context_, SSL_OP_NO_TICKET | SSL_OP_CIPHER_SERVER_PREFERENCE);
-  SSL_CTX_set_session_cache_mode(context_, SSL_SESS_CACHE_OFF);
-  SSL_CTX_set_mode(context_, SSL_MODE_RELEASE_BUFFERS);
-  SSL_CTX_set_app_data(context_, &shared_key_);
-  SSL_CTX_set_psk_use_session_callback(context_, offer_shared_key);
-  SSL_CTX_set_psk_find_session_callback(context_, find_shared_key);
-  use_identity(context_, identity);
+TlsContext::TlsContext(const Secrets& secrets, std::vector<std::string> hosts) : hosts_(std::move(hosts)) {
+  change(secrets);
 }
 
 TlsContext::~TlsContext() { SSL_CTX_free(context_); }
 
+void TlsContext::change(const Secrets& secrets) {
+  SSL_CTX* context = make_context(make_server_identity(secrets.current, hosts_));
+  SSL_CTX_set_app_data(context, this);
+  const std::lock_guard lock(mutex_);
+  // Each session holds a reference to its context.
+  SSL_CTX_free(std::exchange(context_, context));
+  std::vector<std::shared_ptr<NodeKey>> old_keys = std::exchange(node_keys_, {});
+  for (const Secret& secret : secrets.all()) {
+    auto node_key = std::make_shared<NodeKey>(secret);
+    const auto kept = std::ranges::find(old_keys, node_key->key, &NodeKey::key);
+    if (kept != old_keys.end()) {
+      node_key = *kept;
+      old_keys.erase(kept);
+    }
+    node_keys_.push_back(std::move(node_key));
+  }
+  for (const auto& node_key : old_keys) node_key->retired = true;
+}
+
+int TlsContext::find_node_key(SSL* ssl, const unsigned char* name, size_t size, SSL_SESSION** session) {
+  const auto& self = *static_cast<const TlsContext*>(SSL_CTX_get_app_data(SSL_get_SSL_CTX(ssl)));
+  const std::lock_guard lock(self.mutex_);
+  const auto found =
+      std::ranges::find(self.node_keys_, Bytes(reinterpret_cast<const char*>(name), size), &NodeKey::name);
+  *session = nullptr;
+  if (found == self.node_keys_.end()) return 1;
+  static_cast<TlsChannel*>(SSL_get_app_data(ssl))->node_key_ = *found;
+  *session = shared_key_session(ssl, (*found)->key);
+  return 1;
+}
+
 std::unique_ptr<TlsChannel> TlsContext::accept() const {
+  const std::lock_guard lock(mutex_);
   SSL* session = SSL_new(context_);
   auto channel = std::make_unique<TlsChannel>(session);
+  SSL_set_app_data(session, channel.get());
+  SSL_set_psk_find_session_callback(session, find_node_key);
   SSL_set_accept_state(session);
   return channel;
 }
 
 std::unique_ptr<TlsChannel> TlsContext::dial_node() const {
+  const std::lock_guard lock(mutex_);
   SSL* session = SSL_new(context_);
   auto channel = std::make_unique<TlsChannel>(session);
+  channel->node_key_ = node_keys_.front();
+  SSL_set_app_data(session, node_keys_.front().get());
+  SSL_set_psk_use_session_callback(session, offer_shared_key);
   // No authority is trusted, so a server that shows a certificate in place of the key is refused.
   SSL_set_verify(session, SSL_VERIFY_PEER, nullptr);
   SSL_set_connect_state(session);

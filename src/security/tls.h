@@ -2,15 +2,28 @@
 // Nodes prove to each other that they hold the secret by a pre-shared key. Clients get a certificate.
 #pragma once
 
+#include <atomic>
 #include <memory>
+#include <mutex>
 
 #include "security/certificates.h"
 
 struct ssl_st;
 struct ssl_ctx_st;
+struct ssl_session_st;
 
 namespace metalog {
 
+// The pre-shared key of one secret.
+struct NodeKey {
+  explicit NodeKey(const Secret& secret);
+
+  const Key key;
+  const std::string name;  // It is public, and tells the other side which of its keys to use.
+  std::atomic<bool> retired = false;
+};
+
+// One between nodes fails once its key is retired: whoever stole a secret must not keep a connection.
 class TlsChannel {
  public:
   // RFC 8446 allows AES-GCM about 24 million full records under one key, and OpenSSL doesn't count them.
@@ -27,6 +40,8 @@ class TlsChannel {
   Status open(Bytes sealed, Buffer& plain, Buffer& reply);
   // Only once it is established.
   Status seal(Bytes plain, Buffer& sealed);
+  // Tells the other side that nothing more will come.
+  void close(Buffer& sealed);
 
   bool established() const;
   // Whether the other side has proved that it holds the secret.
@@ -39,7 +54,11 @@ class TlsChannel {
   };
 
  private:
+  friend class TlsContext;
+  Status check_key() const;
+
   ssl_st* session_;
+  std::shared_ptr<const NodeKey> node_key_;
   Pipes pipes_;
   uint64_t records_with_key_ = 0;
 };
@@ -47,17 +66,23 @@ class TlsChannel {
 // Any thread may use it. It must outlive its channels.
 class TlsContext {
  public:
-  TlsContext(const Secret& secret, const ServerIdentity& identity);
+  // Its certificate is for these host names and IP addresses.
+  TlsContext(const Secrets& secrets, std::vector<std::string> hosts);
   TlsContext(const TlsContext&) = delete;
   TlsContext& operator=(const TlsContext&) = delete;
   ~TlsContext();
 
+  void change(const Secrets& secrets);
   std::unique_ptr<TlsChannel> accept() const;
   std::unique_ptr<TlsChannel> dial_node() const;
 
  private:
-  Key shared_key_;
-  ssl_ctx_st* context_;
+  static int find_node_key(ssl_st* ssl, const unsigned char* name, size_t size, ssl_session_st** session);
+
+  const std::vector<std::string> hosts_;
+  mutable std::mutex mutex_;
+  std::vector<std::shared_ptr<NodeKey>> node_keys_;  // The current secret's comes first.
+  ssl_ctx_st* context_ = nullptr;
 };
 
 }  // namespace metalog

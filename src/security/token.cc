@@ -4,15 +4,13 @@
 
 #include <algorithm>
 #include <boost/algorithm/hex.hpp>
+#include <boost/algorithm/string/case_conv.hpp>
 
 #include "base/text.h"
 #include "wire/client.h"
 
 namespace metalog {
 namespace {
-
-// A token is this, and then in hexadecimal the encoded rights and their signature.
-constexpr Bytes kPrefix = "mlt1.";
 
 Key signature_of(const Secret& secret, Bytes rights) {
   return sign(secret.key_for("tokens, version 1"), rights);
@@ -61,27 +59,38 @@ Result<std::string> mint_token(const Secret& secret, const Rights& rights) {
   std::string content = encoded(rights);
   const Key signature = signature_of(secret, content);
   content.append(signature.begin(), signature.end());
-  std::string token = std::string(kPrefix) + boost::algorithm::hex_lower(content);
+  std::string token = std::string(kTokenPrefix) + boost::algorithm::hex_lower(content);
   if (token.size() > kMaxTokenBytes) {
     return Failure{text("too many prefixes: the token would be longer than ", kMaxTokenBytes, " bytes")};
   }
   return token;
 }
 
-Result<Rights> check_token(const Secret& secret, Bytes token, uint64_t now_ms) {
+Result<Rights> check_token(const Secrets& secrets, Bytes token, uint64_t now_ms) {
   if (token.empty()) return Failure{"this cluster needs a token (`metalog token` makes one)"};
-  const Failure invalid{"the token is damaged, or isn't this cluster's"};
-  if (!token.starts_with(kPrefix) || token.size() > kMaxTokenBytes) return invalid;
-  const std::optional<std::string> content = unhex(token.substr(kPrefix.size()));
-  if (!content || content->size() < sizeof(Key)) return invalid;
+  if (!token.starts_with(kTokenPrefix)) {
+    return Failure{text("this isn't a token, which begins with ", kTokenPrefix,
+                        " and has no quotes or other text around it (`metalog token` makes one)")};
+  }
+  const Failure damaged{"the token is damaged: it is cut short, or has a line break or other text in it"};
+  if (token.size() > kMaxTokenBytes) return damaged;
+  const std::optional<std::string> content = unhex(token.substr(kTokenPrefix.size()));
+  if (!content || content->size() < sizeof(Key)) return damaged;
   const Bytes claimed(content->data(), content->size() - sizeof(Key));
-  const Key expected = signature_of(secret, claimed);
-  if (CRYPTO_memcmp(expected.data(), claimed.end(), expected.size()) != 0) return invalid;
+  const auto has_signed = [&](const Secret& secret) {
+    const Key expected = signature_of(secret, claimed);
+    return CRYPTO_memcmp(expected.data(), claimed.end(), expected.size()) == 0;
+  };
   std::optional<Rights> rights = decode<Rights>(claimed);
-  if (!rights) return invalid;
+  if (!rights) return damaged;
+  if (std::ranges::none_of(secrets.all(), has_signed)) {
+    return Failure{"the token is damaged, isn't this cluster's, or was revoked by a change of the secret"};
+  }
   if (rights->expired(now_ms)) return Failure{"the token has expired"};
   return *std::move(rights);
 }
+
+std::string normal_form(Bytes token) { return boost::algorithm::to_lower_copy(std::string(token)); }
 
 std::optional<std::string> refusal(const Rights& rights, const Message& request) {
   if (const auto read = request.as<wire::Read>()) return read_refusal(rights, *read);

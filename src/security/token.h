@@ -27,12 +27,17 @@ struct Rights {
   uint64_t expires_ms = 0;  // Unix milliseconds. Zero: never.
 };
 
+// A token is this, and then in hexadecimal the encoded rights and their signature.
+inline constexpr Bytes kTokenPrefix = "mlt1.";
 inline constexpr size_t kMaxTokenBytes = 4 * kKiB;
 
 // Letters, digits and "_-." only. Fails if it would be longer than kMaxTokenBytes.
 Result<std::string> mint_token(const Secret& secret, const Rights& rights);
-// Fails, saying why, if the token is missing, forged, of another cluster, or expired.
-Result<Rights> check_token(const Secret& secret, Bytes token, uint64_t now_ms);
+// Fails, saying why, if the token is missing, forged, of another cluster, revoked or expired.
+Result<Rights> check_token(const Secrets& secrets, Bytes token, uint64_t now_ms);
+
+// Hexadecimal has two cases, so a token has many spellings. This gives the same text for all.
+std::string normal_form(Bytes token);
 
 // Why these rights don't allow a request of wire/client.h, or nothing if they do. Anyone may ask for the
 // tail. A request that can't be decoded is refused.

@@ -30,7 +30,8 @@ class Door {
     };
     // Nor a token with more rights than the seed's.
     const auto on_client = [security](ClientArrival client) {
-      CHECK(security == nullptr || (client.rights && !client.rights->admin && client.rights->append.empty()));
+      CHECK(security == nullptr ||
+            (client.grant && !client.grant->rights.admin && client.grant->rights.append.empty()));
     };
     acceptor_.emplace(AcceptorOptions{kCluster, engine(), {engine()}, security, on_peer, on_client},
                       std::move(listeners));
@@ -55,7 +56,7 @@ class Door {
 }  // namespace
 
 std::vector<std::string> seeds() {
-  const std::string token = *mint_token(security().secret, {.read = {"shipment/"}});
+  const std::string token = *mint_token(security().secrets().current, {.read = {"shipment/"}});
   return {stream_of(wire::Hello{.token = token}, wire::Read{}), stream_of(wire::PeerHello{}),
           stream_of(wire::PeerHello{
               .cluster = kCluster, .from = address_of(Role::kRelay, "r"), .to = engine().address(1)}),

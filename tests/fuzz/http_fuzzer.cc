@@ -17,6 +17,30 @@ using boost::asio::ip::tcp;
 
 Secret secret() { return *Secret::from_text(std::string(Secret::kMinBytes, 's')); }
 
+// Checks that every answer is JSON.
+class CheckedApi final : public http::Service {
+ public:
+  CheckedApi(http::Sessions sessions, const Security* security)
+      : api_(std::move(sessions), security, security == nullptr) {}
+
+  Admission admit(const http::Request& request) override {
+    Admission admission = api_.admit(request);
+    if (const auto* refused = std::get_if<http::Response>(&admission))
+      CHECK(nlohmann::json::accept(refused->body));
+    return admission;
+  }
+
+  http::Call serve(const http::Request& request, const http::Respond& respond) override {
+    return api_.serve(request, [respond](http::Response response) {
+      CHECK(nlohmann::json::accept(response.body));
+      respond(std::move(response));
+    });
+  }
+
+ private:
+  http::Api api_;
+};
+
 class Gateway {
  public:
   void serve(Bytes input, bool guarded) {
@@ -24,31 +48,22 @@ class Gateway {
     CHECK(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, ends.data()) == 0);
     send(ends[0], input.data(), input.size(), 0);
     shutdown(ends[0], SHUT_WR);
-    http::Api& api = guarded ? guarded_ : open_;
-    const auto alive = std::make_shared<bool>();
-    http::serve_connection(
-        tcp::socket(loop_.context(), tcp::v4(), ends[1]), nullptr,
-        [&api, alive](const auto& request, const auto& respond) { handle(api, request, respond); });
-    // A blocking read is left waiting.
-    for (int turns = 0; alive.use_count() > 1 && turns < 100; ++turns) loop_.poll(100us);
+    const size_t others = budgets_.connections.held();
+    http::serve_connection(tcp::socket(loop_.context(), tcp::v4(), ends[1]), nullptr,
+                           guarded ? guarded_ : open_, budgets_);
+    for (int turns = 0; budgets_.connections.held() > others && turns < 100; ++turns) loop_.poll(100us);
     close(ends[0]);
   }
 
  private:
-  static void handle(http::Api& api, const http::Request& request, const http::Respond& respond) {
-    http::QueryString query(request.target);
-    api.serve(request, query, [respond](http::Response response) {
-      CHECK(nlohmann::json::accept(response.body));
-      respond(std::move(response));
-    });
-  }
+  http::Sessions connect() { return {loop_.context(), engine_.endpoints()}; }
 
-  client::Session connect() { return {loop_, {.endpoints = engine_.endpoints()}}; }
-
+  const Security security_{secret(), {}};
   fake::FakeCluster engine_{1};
+  http::Budgets budgets_{1000, 32 * kMiB};
   client::Loop loop_;
-  http::Api open_{connect(), std::nullopt, true};
-  http::Api guarded_{connect(), secret(), false};
+  CheckedApi open_{connect(), nullptr};
+  CheckedApi guarded_{connect(), &security_};
 };
 
 }  // namespace

@@ -1,6 +1,8 @@
 // What an engine's driver does for its clients, and with bad ones.
 #include <gmock/gmock.h>
 
+#include <boost/algorithm/string/case_conv.hpp>
+
 #include "runtime/rig.h"
 
 namespace metalog {
@@ -133,12 +135,80 @@ TEST(Tokens, AreCheckedAtTheHelloAndForEachRequest) {
   const Security security(*Secret::from_text(Secret::generate()), {});
   const TestNode engine({.name = "engine", .role = Role::kEngine, .security = &security});
   EXPECT_EQ(refusal_of(engine, wire::Hello{}), ErrorCode::kUnauthenticated);
-  const auto client = welcomed(engine, *mint_token(security.secret, {.read = {"ours/"}}));
+  const auto client = welcomed(engine, *mint_token(security.secrets().current, {.read = {"ours/"}}));
   client->send(wire::Read{.request = 9, .limit = 1, .tag = Bytes("theirs/1")});
   const wire::Error error = client->next<wire::Error>().value();
   EXPECT_EQ(error.request, 9);
   EXPECT_EQ(error.code, ErrorCode::kForbidden);
   EXPECT_TRUE(answers(*client));
+}
+
+class Tenants : public testing::Test {
+ protected:
+  std::string token_for(const std::string& prefix, uint64_t expires_ms = 0) const {
+    return *mint_token(security_.secrets().newest(), {.read = {"ours/", prefix}, .expires_ms = expires_ms});
+  }
+
+  static bool is_refused(RawClient& client) {
+    client.send(wire::Read{});
+    const auto error = client.next<wire::Error>();
+    return error && error->code == ErrorCode::kUnauthenticated && !error->maybe_applied;
+  }
+
+  Security security_{*Secret::from_text(Secret::generate()), {}};
+  TestNode engine_{{.name = "engine", .role = Role::kEngine, .security = &security_, .max_clients = 400}};
+};
+
+TEST_F(Tenants, AnExpiredTokensRequestsAreEndedThoughItSendsNothing) {
+  const auto lasting = welcomed(engine_, token_for("a"));
+  const auto brief = welcomed(engine_, token_for("a", unix_time_ms() + 1500));
+  ASSERT_TRUE(engine_.sees("0: revoked"));
+  EXPECT_TRUE(is_refused(*brief));
+  EXPECT_TRUE(answers(*lasting));
+  EXPECT_EQ(engine_.count("0: revoked"), 1);
+}
+
+TEST_F(Tenants, RetiringASecretRevokesItsTokensOnOpenConnections) {
+  const std::string old_token = *mint_token(security_.secrets().current, Rights::all());
+  const auto old_client = welcomed(engine_, old_token);
+  Secrets secrets = security_.secrets();
+  secrets.next = *Secret::from_text(Secret::generate());
+  security_.change(secrets);
+  const auto new_client = welcomed(engine_, token_for("a"));
+  EXPECT_TRUE(answers(*old_client));
+  EXPECT_THAT(engine_.metric("client_connections_with_old_tokens"), ElementsAre(1));
+
+  security_.change(*secrets.next);
+  ASSERT_TRUE(engine_.sees("0: revoked"));
+  EXPECT_TRUE(is_refused(*old_client));
+  EXPECT_EQ(refusal_of(engine_, wire::Hello{.token = old_token}), ErrorCode::kUnauthenticated);
+  EXPECT_TRUE(answers(*new_client));
+}
+
+TEST_F(Tenants, OneTokenCantTakeEveryConnectionHoweverItIsSpelled) {
+  const std::string token = token_for("a");
+  std::vector<std::unique_ptr<RawClient>> crowd;
+  do {
+    crowd.push_back(std::make_unique<RawClient>(engine_.member()));
+    crowd.back()->send(wire::Hello{.token = token});
+  } while (crowd.back()->next<wire::Welcome>() && crowd.size() < 400);
+  const std::string respelled = "mlt1." + boost::to_upper_copy(token.substr(5));
+  EXPECT_EQ(refusal_of(engine_, wire::Hello{.token = respelled}), ErrorCode::kOverloaded);
+  EXPECT_TRUE(answers(*welcomed(engine_, token_for("b"))));
+}
+
+TEST_F(Tenants, ManySmallHoardsDontGetAnotherTenantsLargeRequestClosed) {
+  const std::string part = encoded(uint32_t{16 * kMiB}) + std::string(12 * kMiB, char{wire::Append::kType});
+  const auto bystander = welcomed(engine_, token_for("b"));
+  bystander->send_bytes(part);
+  std::vector<std::unique_ptr<RawClient>> crowd(40);
+  for (auto& client : crowd) {
+    client = welcomed(engine_, token_for("a"));
+    client->send_bytes(part.substr(0, 8 * kMiB));
+  }
+  ASSERT_TRUE(engine_.sees("0: lost"));
+  bystander->send_bytes(std::string(4 * kMiB, '\0'));
+  EXPECT_EQ(bystander->next<wire::Error>().value().code, ErrorCode::kForbidden);
 }
 
 }  // namespace

@@ -36,6 +36,7 @@ class TestNode::Puppet final : public Actor {
   }
 
   void lost(Address /*peer*/) override { note("lost"); }
+  void revoke(Address /*client*/, const std::string& /*reason*/) override { note("revoked"); }
   bool hand_over() override { return node_.handed_over; }
   void describe(Health& /*health*/) const override {}
 
@@ -68,7 +69,8 @@ void TestNode::start() {
        .dir = options_.dir,
        .security = options_.security,
        .make_actor = [this](Env& env) { return std::make_unique<Puppet>(*this, env); },
-       .on_loop_end = [this](const Status& end) { note(end ? "end" : "halt: " + end.failure().message); }},
+       .on_loop_end = [this](const Status& end) { note(end ? "end" : "halt: " + end.failure().message); },
+       .max_clients = options_.max_clients},
       std::move(listeners)));
   EXPECT_TRUE(sees("0: boot", boots + 1));
 }

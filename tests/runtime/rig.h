@@ -31,6 +31,7 @@ class TestNode {
     const Security* security = nullptr;
     std::string dir;
     bool unix_twin = false;
+    uint64_t max_clients = UINT32_MAX;
   };
 
   explicit TestNode(Options options);
@@ -43,7 +44,7 @@ class TestNode {
   // Runs `action` in a turn of loop 0, and waits for that.
   void run(const std::function<void(Env&)>& action);
   void send(const Member& to, const std::string& words, uint8_t loop = 0);
-  // "LOOP: WORDS", "LOOP: lost", "LOOP: boot", "end" or "halt: WHY".
+  // "LOOP: WORDS", "LOOP: lost", "LOOP: revoked", "LOOP: boot", "end" or "halt: WHY".
   size_t count(const std::string& event) const;
   [[nodiscard]] bool sees(const std::string& event, size_t times = 1) const;
   std::vector<double> metric(Bytes name);

@@ -26,13 +26,11 @@ auto request_with(std::string body) {
 class Https : public testing::Test {
  protected:
   Https() {
-    const Secret secret = *Secret::from_text(std::string(32, 'a'));
-    const uint16_t port = near_end(*listen_on({"127.0.0.1", 0}, 0s)).port;
-    server_ = std::move(*Server::start({.host = "127.0.0.1",
-                                        .port = port,
-                                        .health = [this] { return health; },
-                                        .identity = make_server_identity(secret, {"127.0.0.1"})}));
-    trust_.add_certificate_authority(asio::buffer(authority_certificate(secret)));
+    const Fd listener = std::move(*listen_on({"127.0.0.1", 0}, 0s));
+    const uint16_t port = near_end(listener).port;
+    server_ = std::move(*Server::start(
+        {.health = [this] { return health; }, .security = &security_, .https = true}, listener));
+    trust_.add_certificate_authority(asio::buffer(authority_certificate(security_.secrets().current)));
     stream.set_verify_mode(asio::ssl::verify_peer);
     stream.next_layer().connect({asio::ip::address_v4::loopback(), port});
     stream.handshake(asio::ssl::stream_base::client);
@@ -50,6 +48,7 @@ class Https : public testing::Test {
   }
 
  private:
+  const Security security_{*Secret::from_text(std::string(32, 'a')), {"127.0.0.1"}};
   asio::io_context context_;
   asio::ssl::context trust_{asio::ssl::context::tlsv13_client};
   beast::flat_buffer buffer_;

@@ -12,9 +12,7 @@ namespace {
 
 Secret secret_of(char letter) { return *Secret::from_text(std::string(32, letter)); }
 
-TlsContext context_of(char letter) {
-  return {secret_of(letter), make_server_identity(secret_of(letter), {"::1", "db"})};
-}
+TlsContext context_of(char letter) { return {secret_of(letter), {"::1", "db"}}; }
 
 bool shake_hands(TlsChannel& dialing, TlsChannel& accepting) {
   Buffer plain;
@@ -97,6 +95,42 @@ TEST(Tls, NodesWithDifferentSecretsDont) {
   const TlsContext ours = context_of('a');
   const TlsContext theirs = context_of('b');
   EXPECT_FALSE(shake_hands(*ours.dial_node(), *theirs.accept()));
+}
+
+std::vector<Secrets> steps_of_a_change() {
+  std::vector<Secrets> steps{secret_of('a'), secret_of('a'), secret_of('b'), secret_of('b')};
+  steps[1].next = secret_of('b');
+  steps[2].previous = secret_of('a');
+  return steps;
+}
+
+TEST(Tls, NodesThatAreAtMostOneStepApartInAChangeOfSecretTalk) {
+  const std::vector<Secrets> steps = steps_of_a_change();
+  for (size_t step = 0; step + 1 < steps.size(); ++step) {
+    const TlsContext behind(steps[step], {});
+    TlsContext ahead(steps[step], {});
+    ahead.change(steps[step + 1]);
+    EXPECT_TRUE(shake_hands(*behind.dial_node(), *ahead.accept())) << step;
+    EXPECT_TRUE(shake_hands(*ahead.dial_node(), *behind.accept())) << step;
+  }
+  EXPECT_FALSE(shake_hands(*context_of('a').dial_node(), *TlsContext(steps.back(), {}).accept()));
+}
+
+TEST(Tls, AConnectionEndsWhenItsSecretIsRetired) {
+  const TlsContext thief = context_of('a');
+  TlsContext node = context_of('a');
+  const auto dialing = thief.dial_node();
+  const auto accepting = node.accept();
+  ASSERT_TRUE(shake_hands(*dialing, *accepting));
+  for (const Secrets& secrets : steps_of_a_change()) {
+    node.change(secrets);
+    Buffer sealed;
+    Buffer plain;
+    Buffer reply;
+    ASSERT_TRUE(dialing->seal("a shipment", sealed));
+    EXPECT_EQ(accepting->open(sealed.view(), plain, reply).ok(), secrets.accepts(secret_of('a')));
+    EXPECT_EQ(accepting->seal("a shipment", reply).ok(), secrets.accepts(secret_of('a')));
+  }
 }
 
 TEST(Tls, AClientVerifiesTheEngineAndIsNeverTakenForANode) {

@@ -28,7 +28,6 @@ TEST(Secret, AShortOneIsRefusedAndALineEndDoesntCount) {
               HasSubstr("at least 32"));
   EXPECT_EQ(Secret::from_text(std::string(32, 'a') + "\r\n")->key_for("x"), secret_of('a').key_for("x"));
   EXPECT_NE(secret_of('a').key_for("x"), secret_of('a').key_for("y"));
-  EXPECT_FALSE(Secret::from_file(testing::TempDir()));
 }
 
 TEST(Token, CarriesItsRights) {
@@ -47,6 +46,17 @@ TEST(Token, AnyChangeOrCutSpoilsIt) {
     EXPECT_FALSE(check_token(secret_of('a'), changed, 0)) << i;
     EXPECT_FALSE(check_token(secret_of('a'), token.substr(0, i), 0)) << i;
   }
+}
+
+TEST(Token, AMistakeInCopyingItIsNamed) {
+  const std::string token = *mint_token(secret_of('a'), {.read = {"a/"}});
+  const auto complaint = [](const std::string& copy) {
+    return check_token(secret_of('a'), copy, 0).failure().message;
+  };
+  EXPECT_THAT(complaint('"' + token + '"'), HasSubstr("quotes"));
+  EXPECT_THAT(complaint("Bearer " + token), HasSubstr("other text"));
+  EXPECT_THAT(complaint(token.substr(0, 40) + "\r\n" + token.substr(40)), HasSubstr("line break"));
+  EXPECT_THAT(complaint(token.substr(0, token.size() - 2)), HasSubstr("cut short"));
 }
 
 TEST(Token, OneThatNoEngineWouldTakeIsNotMade) {

@@ -1,0 +1,46 @@
+#include "http/budget.h"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+
+namespace metalog::http {
+namespace {
+
+constexpr TenantId kOurs{1};
+constexpr TenantId kTheirs{2};
+
+class HttpBudget : public testing::Test {
+ protected:
+  bool take(TenantId tenant, size_t size) {
+    Budget::Claim& claim = claims.emplace_back([this, index = claims.size()] { evicted.push_back(index); });
+    return claim.take(budget, tenant, size, now);
+  }
+
+  Budget budget{{.limit = 100, .held_for_each_free = 4, .patience = 2s}};
+  std::deque<Budget::Claim> claims;
+  std::vector<size_t> evicted;
+  Time now;
+};
+
+TEST_F(HttpBudget, ATenantLeavesRoomForOthers) {
+  while (take(kTheirs, 10)) continue;
+  EXPECT_EQ(budget.held(), 80);
+  EXPECT_TRUE(take(kOurs, 16));
+  claims.clear();
+  EXPECT_EQ(budget.held(), 0);
+}
+
+TEST_F(HttpBudget, ATenantTakesOnlyFromItsOwnOldClaimsThatAreNotPinned) {
+  ASSERT_TRUE(take(kOurs, 10) && take(kTheirs, 30) && take(kTheirs, 20) && take(kTheirs, 20));
+  claims[1].pin();
+  EXPECT_FALSE(take(kTheirs, 20));
+  now += 2s;
+  EXPECT_TRUE(take(kTheirs, 20));
+  EXPECT_EQ(evicted, std::vector<size_t>{2});
+  EXPECT_FALSE(claims[0].take(budget, kOurs, 40, now));
+  EXPECT_EQ(budget.held(), 80);
+}
+
+}  // namespace
+}  // namespace metalog::http
