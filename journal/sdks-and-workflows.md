@@ -46,7 +46,7 @@ Removing the condition fails the conformance case for trimmed histories, in both
 ## What runs can't disagree on
 - Steps are matched by name, not by position, so concurrent steps and changed code need no version marks. Counting
   repeats of a name would depend on scheduling, so a repeat is an error.
-- Events are taken in log order, so a plain wait records nothing. With a timeout, the verdict is recorded.
+- Events are taken in log order, so a plain wait records nothing. With a timeout, the verdict is recorded. [workflow-replay.md](workflow-replay.md) has the rest.
 - A workflow's signal is one record, at home on the receiver and carrying the sender's tag. So sending and
   remembering are atomic, and replay must match by home tag as well as ID.
 - A passing failure isn't recorded, so that a later run can succeed. Code that caught it would take a branch that no

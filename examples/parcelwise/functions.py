@@ -30,9 +30,9 @@ WORKFLOWS: dict[str, Callable[[workflow.Context, Any], str]] = {"shipment": ship
 
 
 def main(workflow_id: str, input_json: str) -> None:
-    function = WORKFLOWS[workflow_id.split("/")[0]]
+    name = workflow_id.split("/")[0]
     with metalog.Client() as client:
-        print(workflow.run(client, workflow_id, function, json.loads(input_json)))
+        print(workflow.run(client, workflow_id, WORKFLOWS[name], json.loads(input_json), name=name))
 
 
 if __name__ == "__main__":

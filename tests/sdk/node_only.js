@@ -1,7 +1,7 @@
 // What only the TypeScript SDK has. No client is closed: the process must end by itself.
 import assert from "node:assert/strict";
 
-import { Client, workflow } from "metalog";
+import { Client } from "metalog";
 
 const client = new Client();
 assert.deepEqual(await client.append("a", "text"), { seq: 1n, duplicate: false });
@@ -21,18 +21,4 @@ const results = await Promise.allSettled([bounded.tail(), bounded.tail(), bounde
 assert.deepEqual(
   results.map(({ value, reason }) => value ?? reason.code),
   [2n, 2n, "overloaded"],
-);
-
-const seen = [];
-async function concurrentSteps(context) {
-  seen.push(
-    await Promise.all(Array.from({ length: 30 }, (_, index) => context.step(`s${index}`, Math.random))),
-  );
-}
-await Promise.all(Array.from({ length: 4 }, () => workflow.run(client, "w", concurrentSteps)));
-assert.deepEqual(seen, Array(4).fill(seen[0]));
-
-await assert.rejects(
-  workflow.run(client, "nan", (context) => context.step("s", () => NaN)),
-  TypeError,
 );

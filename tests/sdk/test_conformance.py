@@ -3,10 +3,12 @@
 import contextlib
 import json
 import os
+import queue
 import re
 import signal
 import subprocess
 import sys
+import threading
 import time
 import unittest
 from pathlib import Path
@@ -33,6 +35,15 @@ class Driver:
         )
         self._calls = 0
         self._results = {}
+        # A driver whose output nobody reads would stop reading its calls.
+        self._lines = queue.SimpleQueue()
+        self._reader = threading.Thread(target=self._read)
+        self._reader.start()
+
+    def _read(self):
+        for line in self.process.stdout:
+            self._lines.put(line)
+        self._lines.put("")
 
     def start(self, call):
         self._calls += 1
@@ -44,12 +55,13 @@ class Driver:
 
     def result(self, number):
         while number not in self._results:
-            answered, result = json.loads(self.process.stdout.readline())
+            answered, result = json.loads(self._lines.get())
             self._results[answered] = result
         return self._results[number]
 
     def close(self):
         self.process.kill()
+        self._reader.join()
         self.process.communicate()
 
 

@@ -4,6 +4,8 @@ import { createInterface } from "node:readline";
 
 import { Client, MetalogError, workflow } from "metalog";
 
+import { runProgram } from "./programs.js";
+
 const clients = new Map();
 
 /** From the cases' names and units to this SDK's. */
@@ -28,7 +30,10 @@ function described(error) {
   const { code, name, message, outcome, retry, seq } = error;
   if (error instanceof MetalogError) return { error: code, message, outcome, retry, seq };
   return {
-    error: error instanceof workflow.TerminalError || name === "TimeoutError" ? name : "other",
+    error:
+      error instanceof workflow.TerminalError || ["TimeoutError", "HistoryMismatch"].includes(name)
+        ? name
+        : "other",
     message,
   };
 }
@@ -42,7 +47,7 @@ async function collect(client, records, { take, appendEach }) {
   return found;
 }
 
-async function runScript(client, { id, input, script }) {
+async function runScript(client, { id, input, name, script }) {
   const calls = [];
   async function work(line, key) {
     calls.push([line.step, key]);
@@ -70,7 +75,10 @@ async function runScript(client, { id, input, script }) {
     }
     return { input, results };
   }
-  return { ...(await workflow.run(client, id, body, input).then((value) => ({ value }), described)), calls };
+  return {
+    ...(await workflow.run(client, id, body, input, { name }).then((value) => ({ value }), described)),
+    calls,
+  };
 }
 
 const operations = {
@@ -90,6 +98,7 @@ const operations = {
     return { distinct: new Set(results.map(({ seq }) => seq)).size };
   },
   workflow: runScript,
+  program: runProgram,
   signal: (client, it) => workflow.signal(client, it.workflow, it.event, it.value, it),
   result: (client, it) => workflow.result(client, it.workflow, it),
 };

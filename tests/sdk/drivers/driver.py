@@ -4,7 +4,6 @@ Both modes are written as coroutines. In the blocking one, each call has a threa
 """
 
 import asyncio
-import inspect
 import json
 import os
 import sys
@@ -13,14 +12,11 @@ import threading
 import metalog
 from metalog import workflow
 from metalog.workflow._io import complete
+from programs import Run, resolved
 
 BLOCKING = sys.argv[1] == "blocking"
 clients = {}
 printing = threading.Lock()
-
-
-async def resolved(value):
-    return await value if inspect.isawaitable(value) else value
 
 
 def adapted(function):
@@ -43,7 +39,7 @@ def described(error):
     if isinstance(error, metalog.MetalogError):
         details = {"outcome": error.outcome, "retry": error.retry, "seq": error.seq}
         return {"error": error.code, "message": str(error), **details}
-    named = isinstance(error, workflow.TerminalError | TimeoutError)
+    named = isinstance(error, workflow.TerminalError | TimeoutError | workflow.HistoryMismatch)
     return {"error": type(error).__name__ if named else "other", "message": str(error)}
 
 
@@ -80,9 +76,9 @@ class Script:
     def __init__(self, client, script):
         self.client, self.script, self.calls = client, script, []
 
-    async def run(self, id, input=None):
+    async def run(self, id, input=None, name=None):
         try:
-            value = await resolved(entry_point("run")(self.client, id, adapted(self.body), input))
+            value = await resolved(entry_point("run")(self.client, id, adapted(self.body), input, name=name))
         except Exception as error:
             return {**described(error), "calls": self.calls}
         return {"value": value, "calls": self.calls}
@@ -134,6 +130,8 @@ async def perform(do, client, **arguments):
         return await append_many(client, **arguments)
     if do == "workflow":
         return await Script(client, arguments.pop("script")).run(**arguments)
+    if do == "program":
+        return await Run(client, BLOCKING, arguments.pop("crash_at")).report(**arguments)
     if do in ("signal", "result"):
         return await resolved(entry_point(do)(client, **arguments))
     return await resolved(getattr(client, do)(**native(arguments)))

@@ -1,31 +1,19 @@
-// A workflow's records, as far as this run has read them. docs/workflows.md describes their form.
+// A workflow's records, as far as this run has read them. docs/formats/workflows.md describes them.
 import { createHash } from "node:crypto";
 
-import type { Client } from "../client.js";
-import { hasCode, MetalogError } from "../errors.js";
-import { FOLLOW_WAIT_MS, unlessOutage } from "../paging.js";
-import type { Page } from "../values.js";
+import { MetalogError } from "../errors.js";
+import { HistoryMismatch } from "./errors.js";
+import { type Content, decode, withoutBigints } from "./values.js";
 
+export const FORMAT = 2;
 export const SIGNAL_PREFIX = "signal/";
 
-export interface Content {
-  value?: unknown;
-  error?: string;
-  event?: string;
-}
-
-/** Refuses what JSON would silently turn into something else. */
-export function encode(content: Content): string {
-  return JSON.stringify(content, (_, value: unknown) => {
-    if (
-      (typeof value === "number" && !Number.isFinite(value)) ||
-      value instanceof Map ||
-      value instanceof Set
-    ) {
-      throw new TypeError("a workflow's values must be JSON, which has no NaN, Infinity, Map or Set");
-    }
-    return value;
-  });
+export interface Entry {
+  seq: bigint;
+  tag: string;
+  id: string;
+  time: number;
+  data: Buffer;
 }
 
 /** The same in every run, in both SDKs, and different for each (tag, id). */
@@ -34,116 +22,114 @@ export function keyOf(tag: string, id: string): string {
   return createHash("sha256").update(size).update(tag).update(id).digest("hex").slice(0, 32);
 }
 
-function nameOf(tag: string, id: string): string {
+/** A pair of names as the key of a Map. */
+export function pairOf(tag: string, id: string): string {
   return `${tag.length} ${tag}${id}`;
 }
 
+export function isTimer(id: string): boolean {
+  return id.startsWith("sleep/") || id.startsWith("deadline/");
+}
+
+export function forgotten(tag: string): MetalogError {
+  return new MetalogError({ code: "trimmed", message: `the history of ${tag} was trimmed while it ran` });
+}
+
 export class History {
-  /** Records of other home tags are here too, if they carry this one, and may have the same IDs. */
-  readonly #records = new Map<string, string>();
-  readonly #events = new Map<string, unknown[]>();
+  readonly entries: Entry[] = [];
   /** The last record that carries the tag. */
-  #last = 0n;
-  #readUpto = 0n;
+  last = 0n;
+  /** The log has reached this time. */
+  time = 0;
+  /** Records of other home tags are here too, if they carry this one, and may have the same IDs. */
+  readonly #byId = new Map<string, Entry>();
+  readonly #events = new Map<string, Entry[]>();
+  readonly #openTimers = new Map<string, number>();
+  #format = FORMAT;
 
-  constructor(
-    private readonly client: Client,
-    readonly tag: string,
-  ) {}
+  constructor(readonly tag: string) {}
 
-  has(id: string, tag = this.tag): boolean {
-    return this.#records.has(nameOf(tag, id));
+  get(id: string, tag = this.tag): Entry | undefined {
+    return this.#byId.get(pairOf(tag, id));
   }
 
-  content(id: string): Content {
-    return JSON.parse(this.#records.get(nameOf(this.tag, id)) ?? "") as Content;
+  event(name: string, index: number): Entry | undefined {
+    return this.#events.get(name)?.[index];
   }
 
-  events(name: string): unknown[] {
-    return this.#events.get(name) ?? [];
-  }
-
-  async catchUp(): Promise<void> {
-    for await (const page of this.client.pages(this.tag, { after: this.#readUpto })) this.#addPage(page);
-  }
-
-  /** Reads on, through any outage, until `ready` or the Unix milliseconds `deadline`. */
-  async waitUntil(ready: () => boolean, deadline: number, signal?: AbortSignal): Promise<boolean> {
-    while (!ready()) {
-      const waitMs = Math.min(deadline - Date.now(), FOLLOW_WAIT_MS);
-      if (waitMs <= 0) {
-        await this.catchUp();
-        return ready();
-      }
-      const page = await unlessOutage(this.client.read(this.tag, { after: this.#readUpto, waitMs, signal }));
-      if (page) this.#addPage(page);
-    }
-    return true;
-  }
-
-  /** Afterwards the history has this ID, with this content or with that of a twin that came first. */
-  async record(id: string, content: Content): Promise<void> {
-    const data = encode(content);
-    if (await this.#extend(id, data)) return;
-    await this.catchUp();
-    if (!this.has(id)) await this.recordAt(this.tag, id, data);
-  }
-
-  /** Like `record`, for any home tag, and with no condition that a busy tag could keep failing. */
-  async recordAt(tag: string, id: string, data: string): Promise<void> {
+  content({ tag, id, data }: Pick<Entry, "tag" | "id" | "data">): Content {
     try {
-      await this.client.append(tag, data, { id, also: tag === this.tag ? [] : [this.tag] });
-    } catch (error) {
-      if (!hasCode(error, "id_reused")) throw error;
+      return this.#format > 1 ? decode(data) : (withoutBigints(decode(data)) as Content);
+    } catch (problem) {
+      throw new HistoryMismatch(`the record '${id}' of ${tag} is unreadable: ${(problem as Error).message}`);
     }
-    await this.catchUp();
-    if (!this.has(id, tag)) throw this.#forgotten();
   }
 
-  /**
-   * The usual case, in one round trip. The condition shows that nothing was missed: not even a twin's
-   * record that has since been trimmed, and no longer guards its ID.
-   */
-  async #extend(id: string, data: string): Promise<boolean> {
-    const ifLast = this.#last;
+  /** The log's time at which a timer ends. Format 1 has only the writer's own clock. */
+  due(timer: Entry): number {
+    const { ms, value } = this.content(timer);
+    return ms === undefined ? Number(value) : timer.time + Number(ms);
+  }
+
+  /** The first record after the timer's own that shows the log's time to be past `due`. */
+  firstPast(timer: Entry, due: number): Entry | undefined {
+    let [low, high] = [0, this.entries.length];
+    while (low < high) {
+      const middle = (low + high) >>> 1;
+      const { seq, time } = this.entries[middle] as Entry;
+      if (seq > timer.seq && time > due) high = middle;
+      else low = middle + 1;
+    }
+    return this.entries[low];
+  }
+
+  /** Whether the time of the next record could decide if a timer has ended. */
+  needsTimes(): boolean {
+    for (const [id, due] of this.#openTimers) {
+      if (due >= this.time) return true;
+      this.#openTimers.delete(id);
+    }
+    return false;
+  }
+
+  add(entry: Entry): void {
+    const { tag, id } = entry;
+    if (tag === this.tag && !id.startsWith(SIGNAL_PREFIX)) this.#addOwn(entry);
+    // A trim ends the protection of an ID, so the log may have a signal twice. It counts once.
+    else if (!this.get(id, tag)) {
+      this.#byId.set(pairOf(tag, id), entry);
+      if (tag === this.tag) this.#addEvent(entry);
+    }
+    this.entries.push(entry);
+    this.last = entry.seq;
+    this.time = entry.time;
+  }
+
+  #addEvent(entry: Entry): void {
+    // Anyone who may append could have written it, and it must not wedge the workflow.
     try {
-      const { seq, duplicate } = await this.client.append(this.tag, data, { id, ifLast });
-      if (!duplicate) this.#add(seq, this.tag, id, data);
-      return !duplicate;
-    } catch (error) {
-      if (hasCode(error, "conflict") && error.seq < ifLast) throw this.#forgotten();
-      if (hasCode(error, "conflict") || hasCode(error, "id_reused")) return false;
-      throw error;
+      const { event } = decode(entry.data);
+      if (typeof event !== "string") throw new TypeError('it has no "event"');
+      const events = this.#events.get(event) ?? [];
+      events.push(entry);
+      this.#events.set(event, events);
+    } catch (problem) {
+      const [tag, id, cause] = [this.tag, entry.id, (problem as Error).message].map((it) =>
+        JSON.stringify(it),
+      );
+      process.emitWarning(`${tag} ignores the record ${id}: ${cause}`, "MetalogWarning");
     }
   }
 
-  #forgotten(): MetalogError {
-    const message = `the history of ${this.tag} was trimmed and forgotten while it ran`;
-    return new MetalogError({ code: "trimmed", message });
-  }
-
-  #addPage(page: Page): void {
-    for (const { seq, tag, id, data } of page.records) this.#add(seq, tag, id, data.toString());
-    if (page.next > this.#readUpto) this.#readUpto = page.next;
-  }
-
-  #add(seq: bigint, tag: string, id: string, data: string): void {
-    if (seq <= this.#readUpto) return;
-    this.#last = this.#readUpto = seq;
-    if (!this.has(id, tag)) this.#records.set(nameOf(tag, id), data);
-    if (tag === this.tag && id.startsWith(SIGNAL_PREFIX)) this.#addEvent(data);
-  }
-
-  #addEvent(data: string): void {
-    let content: Content | null;
-    try {
-      content = JSON.parse(data) as Content | null;
-    } catch {
-      return; // Anyone who may append could have written it, and it must not wedge the workflow.
-    }
-    if (typeof content?.event !== "string") return;
-    const values = this.events(content.event);
-    values.push(content.value);
-    this.#events.set(content.event, values);
+  #addOwn(entry: Entry): void {
+    const { id, data } = entry;
+    if (this.get(id)) throw forgotten(this.tag);
+    const format = data.includes('"workflow_format"') ? Number(this.content(entry).workflow_format ?? 1) : 1;
+    if (format > FORMAT)
+      throw new HistoryMismatch(`the history of ${this.tag} needs a newer release of the SDK`);
+    if (id === "input") this.#format = format;
+    this.#byId.set(pairOf(this.tag, id), entry);
+    if (isTimer(id)) this.#openTimers.set(id, this.due(entry));
+    else if (id.startsWith("wait/")) this.#openTimers.delete(id.replace("wait/", "deadline/"));
   }
 }

@@ -3,12 +3,15 @@
 A workflow's ID is a tag, and that tag's records are its history. Values are recorded as JSON.
 """
 
-from ._context import AsyncContext, TerminalError, WaitTimeout
-from ._entry_points import Context, result, result_async, run, run_async, signal, signal_async
+from ._async_run import AsyncContext
+from ._blocking_run import Context
+from ._entry_points import result, result_async, run, run_async, signal, signal_async
+from ._errors import HistoryMismatch, TerminalError, WaitTimeout
 
 __all__ = [
     "AsyncContext",
     "Context",
+    "HistoryMismatch",
     "TerminalError",
     "WaitTimeout",
     "result",

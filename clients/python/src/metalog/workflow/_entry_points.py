@@ -1,5 +1,6 @@
 """Running a workflow, and talking to one from outside: each blocking, and for asyncio."""
 
+import contextlib
 import math
 import os
 import time
@@ -9,60 +10,65 @@ from typing import Any, TypeVar, cast
 from .. import request
 from ..async_client import AsyncClient
 from ..client import Client
-from ..values import Appended
-from ._context import DEFAULT_RETRIES, AsyncContext, value_of
-from ._history import SIGNAL_PREFIX, History, encode
+from ..errors import IdReused, MetalogError
+from ._async_run import AsyncContext, AsyncRun
+from ._blocking_run import BlockingRun, Context
+from ._errors import value_of
+from ._history import SIGNAL_PREFIX
 from ._io import AsyncIo, BlockingIo, Io, complete
+from ._recorder import Recorder
+from ._replay import check_event, open_history
+from ._values import decode, encode, same
 
 T = TypeVar("T")
 
 
-class Context:
-    """A workflow's first argument, under `run`: AsyncContext's methods, blocking. For one thread."""
-
-    def __init__(self, inner: AsyncContext) -> None:
-        self.id = inner.id
-        self._inner = inner
-
-    def step(self, name: str, fn: Callable[[str], T], *, retries: int = DEFAULT_RETRIES) -> T:
-        """Gives the recorded result of `name`, or records `fn(key)`. `fn` may run more than once."""
-        return complete(self._inner.step(name, fn, retries=retries))
-
-    def wait_for(self, event: str, *, timeout: float | None = None) -> Any:
-        return complete(self._inner.wait_for(event, timeout=timeout))
-
-    def signal(self, workflow: str, event: str, value: Any = None) -> None:
-        complete(self._inner.signal(workflow, event, value))
-
-    def sleep(self, name: str, seconds: float) -> None:
-        complete(self._inner.sleep(name, seconds))
-
-
-def run(client: Client, id: str, workflow: Callable[[Context, Any], T], input: Any = None) -> T:
+def run(
+    client: Client,
+    id: str,
+    workflow: Callable[[Context, Any], T],
+    input: Any = None,
+    *,
+    name: str | None = None,
+) -> T:
     """Starts or resumes the workflow `id`, and gives its result. Every run gets the first run's input.
 
-    Raises Trimmed if any of its history is gone.
+    Raises HistoryMismatch if the first run had a `name` and this is not it, and Trimmed if any of the
+    history is gone.
     """
-    inner = AsyncContext(BlockingIo(client), id)
-    return cast(T, complete(inner._run(lambda first_input: workflow(Context(inner), first_input), input)))
+    io = BlockingIo(client)
+    recorder = Recorder(io, id)
+    first_input = complete(open_history(recorder, name, input))
+    if not recorder.history.get("result"):
+        BlockingRun(io, recorder).complete(lambda context: workflow(context, first_input))
+    return cast(T, _recorded_result(recorder))
 
 
 async def run_async(
-    client: AsyncClient, id: str, workflow: Callable[[AsyncContext, Any], Awaitable[T]], input: Any = None
+    client: AsyncClient,
+    id: str,
+    workflow: Callable[[AsyncContext, Any], Awaitable[T]],
+    input: Any = None,
+    *,
+    name: str | None = None,
 ) -> T:
-    context = AsyncContext(AsyncIo(client), id)
-    return cast(T, await context._run(lambda first_input: workflow(context, first_input), input))
+    io = AsyncIo(client)
+    recorder = Recorder(io, id)
+    first_input = await open_history(recorder, name, input)
+    if not recorder.history.get("result"):
+        await AsyncRun(io, recorder).complete(lambda context: workflow(context, first_input))
+    return cast(T, _recorded_result(recorder))
 
 
 def signal(client: Client, workflow: str, event: str, value: Any = None, *, id: str | None = None) -> None:
     """Sends an event to a workflow, once for each `id`. That workflow needn't have started."""
-    client.call(_signal(workflow, event, value, id))
+    complete(_signal(BlockingIo(client), workflow, event, value, id))
 
 
 async def signal_async(
     client: AsyncClient, workflow: str, event: str, value: Any = None, *, id: str | None = None
 ) -> None:
-    await client.call(_signal(workflow, event, value, id))
+    await _signal(AsyncIo(client), workflow, event, value, id)
 
 
 def result(client: Client, workflow: str, *, timeout: float = math.inf) -> Any:
@@ -74,13 +80,32 @@ async def result_async(client: AsyncClient, workflow: str, *, timeout: float = m
     return await _result(AsyncIo(client), workflow, timeout)
 
 
-def _signal(workflow: str, event: str, value: Any, id: str | None) -> request.Request[Appended]:
-    name = os.urandom(16).hex() if id is None else id
-    return request.append(workflow, encode({"event": event, "value": value}), id=SIGNAL_PREFIX + name)
+async def _signal(io: Io, workflow: str, event: str, value: Any, name: str | None) -> None:
+    id = SIGNAL_PREFIX + (os.urandom(16).hex() if name is None else name)
+    data = encode({"event": check_event(event), "value": value})
+    try:
+        await io.call(request.append(workflow, data, id=id))
+    except IdReused:
+        # Another language or release may have spelled the same JSON otherwise.
+        with contextlib.suppress(ValueError, MetalogError):
+            first = await io.call(request.by_id(workflow, id))
+            if first and same(decode(first.data), decode(data)):
+                return
+        raise
 
 
 async def _result(io: Io, workflow: str, timeout: float) -> Any:
-    history = History(io, workflow)
-    if not await history.wait_until(lambda: history.has(workflow, "result"), time.time() + timeout):
+    recorder, deadline = Recorder(io, workflow), time.monotonic() + timeout
+    while not recorder.history.get("result") and time.monotonic() < deadline:
+        await recorder.follow(deadline - time.monotonic())
+    if not recorder.history.get("result"):
+        await recorder.catch_up()
+    if not recorder.history.get("result"):
         raise TimeoutError(f"{workflow} didn't finish within {timeout} s")
-    return value_of(history.content("result"))
+    return _recorded_result(recorder)
+
+
+def _recorded_result(recorder: Recorder) -> Any:
+    entry = recorder.history.get("result")
+    assert entry
+    return value_of(entry.content())

@@ -1,23 +1,19 @@
-"""A workflow's records, as far as this run has read them. docs/workflows.md describes their form."""
+"""A workflow's records, as far as this run has read them. docs/formats/workflows.md describes them."""
 
-import contextlib
+import bisect
 import hashlib
-import json
-import time
-from collections.abc import Callable
-from typing import Any
+import logging
+from collections import defaultdict
+from typing import NamedTuple
 
-from .. import request
-from .._cursor import FOLLOW_WAIT_SECONDS, OUTAGE_PAUSE_SECONDS, Cursor
-from ..errors import Conflict, IdReused, MetalogError, Trimmed
-from ..values import Page
-from ._io import Io
+from ..errors import Trimmed
+from ._errors import HistoryMismatch
+from ._values import Content, decode
 
+FORMAT = 2
 SIGNAL_PREFIX = "signal/"
 
-
-def encode(content: dict[str, Any]) -> bytes:
-    return json.dumps(content, separators=(",", ":"), allow_nan=False).encode()
+_log = logging.getLogger("metalog.workflow")
 
 
 def key_of(tag: str, id: str) -> str:
@@ -26,104 +22,89 @@ def key_of(tag: str, id: str) -> str:
     return hashlib.sha256(bytes([len(home)]) + home + id.encode()).hexdigest()[:32]
 
 
+def is_timer(id: str) -> bool:
+    return id.startswith(("sleep/", "deadline/"))
+
+
+def forgotten(tag: str) -> Trimmed:
+    return Trimmed("trimmed", f"the history of {tag} was trimmed while it ran")
+
+
+class Entry(NamedTuple):
+    seq: int
+    tag: str
+    id: str
+    time: int
+    data: bytes
+
+    def content(self) -> Content:
+        try:
+            return decode(self.data)
+        except ValueError as problem:
+            raise HistoryMismatch(f"the record {self.id!r} of {self.tag} is unreadable: {problem}") from None
+
+    def due(self) -> float:
+        """The log's time at which a timer ends. Format 1 has only the writer's own clock."""
+        content = self.content()
+        return float(self.time + content["ms"] if "ms" in content else content["value"])
+
+
 class History:
-    def __init__(self, io: Io, tag: str) -> None:
+    def __init__(self, tag: str) -> None:
         self.tag = tag
-        self._io = io
+        self.entries: list[Entry] = []
+        self.last = 0  # The last record that carries the tag.
+        self.time = 0  # The log has reached this time.
         # Records of other home tags are here too, if they carry this one, and may have the same IDs.
-        self._records: dict[tuple[str, str], bytes] = {}
-        self._events: dict[str, list[Any]] = {}
-        self._last = 0  # The last record that carries the tag.
-        self._read_upto = 0
+        self._by_id: dict[tuple[str, str], Entry] = {}
+        self._events: defaultdict[str, list[Entry]] = defaultdict(list)
+        self._open_timers: dict[str, float] = {}
 
-    def has(self, tag: str, id: str) -> bool:
-        return (tag, id) in self._records
+    def get(self, id: str, tag: str | None = None) -> Entry | None:
+        return self._by_id.get((tag or self.tag, id))
 
-    def content(self, id: str) -> dict[str, Any]:
-        content: dict[str, Any] = json.loads(self._records[self.tag, id])
-        return content
+    def event(self, name: str, index: int) -> Entry | None:
+        events = self._events[name]
+        return events[index] if index < len(events) else None
 
-    def events(self, name: str) -> list[Any]:
-        return self._events.get(name, [])
+    def first_past(self, timer: Entry, due: float) -> Entry | None:
+        """The first record after the timer's own that shows the log's time to be past `due`."""
+        index = bisect.bisect_left(self.entries, True, key=lambda it: it.seq > timer.seq and it.time > due)
+        return self.entries[index] if index < len(self.entries) else None
 
-    async def catch_up(self) -> None:
-        cursor = Cursor(self.tag, self._read_upto, page_size=10_000)
-        while not cursor.done:
-            page = await self._io.call(cursor.next_read())
-            cursor.advance(page)
-            self._add_page(page)
+    def needs_times(self) -> bool:
+        """Whether the time of the next record could decide if a timer has ended."""
+        self._open_timers = {id: due for id, due in self._open_timers.items() if due >= self.time}
+        return bool(self._open_timers)
 
-    async def wait_until(self, ready: Callable[[], bool], deadline: float) -> bool:
-        """Reads on, through any outage, until `ready` or the Unix time `deadline`."""
-        while not ready():
-            wait = min(max(deadline - time.time(), 0), FOLLOW_WAIT_SECONDS)
-            if not wait:
-                await self.catch_up()
-                return ready()
-            try:
-                page = await self._io.call(request.read(self.tag, after=self._read_upto, wait=wait))
-            except MetalogError as error:
-                if not error.retry:
-                    raise
-                await self._io.sleep(OUTAGE_PAUSE_SECONDS)
-            else:
-                self._add_page(page)
-        return True
+    def add(self, entry: Entry) -> None:
+        if entry.id.startswith(SIGNAL_PREFIX) or entry.tag != self.tag:
+            # A trim ends the protection of an ID, so the log may have a signal twice. It counts once.
+            if self._by_id.setdefault((entry.tag, entry.id), entry) is entry and entry.tag == self.tag:
+                self._add_event(entry)
+        else:
+            self._add_own(entry)
+        self.entries.append(entry)
+        self.last, self.time = entry.seq, entry.time
 
-    async def record(self, id: str, content: dict[str, Any]) -> None:
-        """Afterwards the history has this ID, with this content or with that of a twin that came first."""
-        data = encode(content)
-        if await self._extend(id, data):
-            return
-        await self.catch_up()
-        if not self.has(self.tag, id):
-            await self.record_at(self.tag, id, data)
-
-    async def record_at(self, tag: str, id: str, data: bytes) -> None:
-        """Like `record`, for any home tag, and with no condition that a busy tag could keep failing."""
-        also = () if tag == self.tag else (self.tag,)
-        with contextlib.suppress(IdReused):
-            await self._io.call(request.append(tag, data, id=id, also=also))
-        await self.catch_up()
-        if not self.has(tag, id):
-            raise self._forgotten()
-
-    async def _extend(self, id: str, data: bytes) -> bool:
-        """The usual case, in one round trip. The condition shows that nothing was missed: not even a twin's
-        record that has since been trimmed, and no longer guards its ID."""
-        last = self._last
+    def _add_event(self, entry: Entry) -> None:
+        # Anyone who may append could have written it, and it must not wedge the workflow.
         try:
-            appended = await self._io.call(request.append(self.tag, data, id=id, if_last=last))
-        except IdReused:
-            return False
-        except Conflict as conflict:
-            if conflict.seq < last:
-                raise self._forgotten() from None
-            return False
-        if not appended.duplicate:
-            self._add(appended.seq, self.tag, id, data)
-        return not appended.duplicate
+            name = decode(entry.data).get("event")
+            if not isinstance(name, str):
+                raise ValueError('it has no "event"')
+        except ValueError as problem:
+            _log.warning("%r ignores the record %r: %s", self.tag, entry.id, problem)
+        else:
+            self._events[name].append(entry)
 
-    def _forgotten(self) -> Trimmed:
-        return Trimmed("trimmed", f"the history of {self.tag} was trimmed and forgotten while it ran")
-
-    def _add_page(self, page: Page) -> None:
-        for record in page.records:
-            self._add(record.seq, record.tag, record.id, record.data)
-        self._read_upto = max(self._read_upto, page.next)
-
-    def _add(self, seq: int, tag: str, id: str, data: bytes) -> None:
-        if seq <= self._read_upto:
-            return
-        self._last = self._read_upto = seq
-        self._records.setdefault((tag, id), data)
-        if tag == self.tag and id.startswith(SIGNAL_PREFIX):
-            self._add_event(data)
-
-    def _add_event(self, data: bytes) -> None:
-        try:
-            content = json.loads(data)
-        except ValueError:
-            return  # Anyone who may append could have written it, and it must not wedge the workflow.
-        if isinstance(content, dict) and isinstance(content.get("event"), str):
-            self._events.setdefault(content["event"], []).append(content.get("value"))
+    def _add_own(self, entry: Entry) -> None:
+        if self.get(entry.id):
+            raise forgotten(self.tag)
+        if b'"workflow_format"' in entry.data and entry.content().get("workflow_format", 0) > FORMAT:
+            raise HistoryMismatch(f"the history of {self.tag} needs a newer release of the SDK")
+        self._by_id[self.tag, entry.id] = entry
+        if is_timer(entry.id):
+            self._open_timers[entry.id] = entry.due()
+        elif entry.id.startswith("wait/"):
+            self._open_timers.pop("deadline/" + entry.id.removeprefix("wait/"), None)

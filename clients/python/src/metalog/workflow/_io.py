@@ -28,6 +28,10 @@ class BlockingIo:
     async def resolve(self, value: Any) -> Any:
         return value
 
+    async def all(self, works: list[Coroutine[Any, Any, Any]]) -> None:
+        for work in works:
+            await work
+
 
 class AsyncIo:
     def __init__(self, client: AsyncClient) -> None:
@@ -43,6 +47,12 @@ class AsyncIo:
 
     async def resolve(self, value: Any) -> Any:
         return await value if inspect.isawaitable(value) else value
+
+    async def all(self, works: list[Coroutine[Any, Any, Any]]) -> None:
+        """Does them at once. None is still under way when it raises."""
+        for outcome in await asyncio.gather(*works, return_exceptions=True):
+            if isinstance(outcome, BaseException):
+                raise outcome
 
 
 Io = BlockingIo | AsyncIo

@@ -1,0 +1,114 @@
+"""One run of a workflow with a blocking client, which does one operation at a time."""
+
+import time
+from collections.abc import Callable
+from typing import Any, TypeVar, cast
+
+from ._errors import recorded_form, value_of
+from ._io import BlockingIo, complete
+from ._operations import DEFAULT_RETRIES, Operation, Step
+from ._recorder import Recorder
+from ._replay import Replay, refuse_inside_step
+from ._values import Content
+
+T = TypeVar("T")
+
+
+class Context:
+    """A workflow's first argument, under `run`: AsyncContext's methods, blocking. For one thread."""
+
+    def __init__(self, run: "BlockingRun", id: str) -> None:
+        self.id = id
+        self._run = run
+
+    def step(self, name: str, fn: Callable[[str], T], *, retries: int = DEFAULT_RETRIES) -> T:
+        """Gives the recorded result of `name`, or records `fn(key)`. `fn` may run more than once."""
+        return cast(T, self._run.perform(lambda replay: replay.step(name, fn, retries)))
+
+    def wait_for(self, event: str, *, timeout: float | None = None) -> Any:
+        return self._run.perform(lambda replay: replay.wait(event, timeout), counted="wait")
+
+    def signal(self, workflow: str, event: str, value: Any = None) -> None:
+        self._run.perform(lambda replay: replay.signal(workflow, event, value), counted="signal")
+
+    def sleep(self, name: str, seconds: float) -> None:
+        self._run.perform(lambda replay: replay.sleep(name, seconds))
+
+
+class _Ended(BaseException):
+    """Unwinds a workflow whose run is over, past its `except Exception`."""
+
+
+class BlockingRun:
+    def __init__(self, io: BlockingIo, recorder: Recorder) -> None:
+        self._io = io
+        self._recorder = recorder
+        self._replay = Replay(recorder)
+        self._outcomes: dict[Operation, Content] = {}
+        self._steps_under_way = 0
+        self._failure: BaseException | None = None
+        self._ended = False
+
+    def complete(self, body: Callable[[Context], Any]) -> None:
+        """Afterwards the history has a result."""
+        result: Content | None = None
+        try:
+            result = {"value": body(Context(self, self._recorder.history.tag))}
+        except _Ended:
+            pass
+        except Exception as error:
+            result = recorded_form(error)
+            if not result and not self._failure:
+                raise
+        finally:
+            self._ended = True
+        if self._failure:
+            raise self._failure
+        if result:
+            self._recorder.put("result", result)
+            complete(self._recorder.flush())
+
+    def perform(self, begin: Callable[[Replay], Operation], counted: str | None = None) -> Any:
+        """Other runs don't see an unrecorded failure. So the workflow must not go on after catching one."""
+        if self._ended:
+            raise RuntimeError(f"this run of {self._recorder.history.tag} has ended")
+        if self._failure:
+            raise _Ended
+        try:
+            if counted and self._steps_under_way:
+                raise refuse_inside_step(counted)
+            operation = begin(self._replay)
+            while operation not in self._outcomes:
+                self._advance()
+        except _Ended:
+            raise
+        except Exception as failure:
+            self._failure = self._failure or failure
+            raise _Ended from None
+        except BaseException as failure:
+            self._failure = self._failure or failure
+            raise
+        return value_of(self._outcomes.pop(operation))
+
+    def _advance(self) -> None:
+        if ended := self._replay.next():
+            self._outcomes[ended[0]] = ended[1]
+            return
+        if self._recorder.history.get("result"):
+            raise _Ended
+        for step in self._replay.steps_to_call():
+            self._call(step)
+        alarm = self._replay.poll_timers()
+        if self._recorder.has_queued():
+            complete(self._recorder.flush())
+        elif self._replay.is_waiting():
+            complete(self._recorder.follow(alarm - time.monotonic()))
+
+    def _call(self, step: Step) -> None:
+        self._steps_under_way += 1
+        try:
+            complete(step.perform(self._io))
+        finally:
+            self._steps_under_way -= 1
+        if self._failure:
+            raise _Ended

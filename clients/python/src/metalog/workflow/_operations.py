@@ -1,0 +1,161 @@
+"""The things that a workflow awaits. Each finds its end, and its outcome, in the history alone."""
+
+import contextvars
+from collections import Counter
+from collections.abc import Callable
+from typing import Any
+
+from ._errors import HistoryMismatch, WaitTimeout, recorded_form
+from ._history import SIGNAL_PREFIX, Entry, key_of
+from ._io import Io
+from ._recorder import Recorder
+from ._timer import Position, Timer, position_of
+from ._values import Content, decode, encode, same
+
+DEFAULT_RETRIES = 3
+_FIRST_RETRY_SECONDS = 0.1
+_LONGEST_RETRY_SECONDS = 30
+
+
+class Operation:
+    timer: Timer | None = None
+    cancelled = False
+
+    def __init__(self, recorder: Recorder) -> None:
+        self._recorder = recorder
+        self._history = recorder.history
+
+    def position(self) -> Position | None:
+        """Where in the log it ended, if it has."""
+        raise NotImplementedError
+
+    def is_certain(self) -> bool:
+        """Whether every run will agree on the position. If not, it queues the record that settles it."""
+        return True
+
+    def finish(self) -> Content:
+        """Its outcome. This is called once, when the workflow is given it."""
+        return {}
+
+
+class Recorded(Operation):
+    """An operation that ends with one record of its own."""
+
+    def __init__(self, recorder: Recorder, tag: str, id: str) -> None:
+        super().__init__(recorder)
+        self.tag = tag
+        self.id = id
+
+    def position(self) -> Position | None:
+        entry = self._history.get(self.id, self.tag)
+        return position_of(entry) if entry else None
+
+    def finish(self) -> Content:
+        entry = self._history.get(self.id, self.tag)
+        assert entry
+        return entry.content()
+
+
+class Step(Recorded):
+    def __init__(self, recorder: Recorder, id: str, fn: Callable[[str], Any], retries: int) -> None:
+        super().__init__(recorder, recorder.history.tag, id)
+        self.variables = contextvars.copy_context()
+        self.waits: dict[str, int] = {}  # See Replay.
+        self._fn = fn
+        self._retries = retries
+
+    def is_needed(self) -> bool:
+        return not self.cancelled and not self.position()
+
+    async def perform(self, io: Io) -> None:
+        """Calls the function until it gives an outcome, and queues that. A twin's outcome will do too."""
+        pause, retries = _FIRST_RETRY_SECONDS, self._retries
+        while self.is_needed():
+            try:
+                content: Content | None = {"value": await io.resolve(self._fn(key_of(self.tag, self.id)))}
+            except Exception as error:
+                content = recorded_form(error)
+                if not content and self.is_needed() and retries <= 0:
+                    raise
+            if content:
+                return self._recorder.put(self.id, content | ({"waits": self.waits} if self.waits else {}))
+            if self.is_needed():
+                await io.sleep(pause)
+            retries, pause = retries - 1, min(2 * pause, _LONGEST_RETRY_SECONDS)
+
+
+class Send(Recorded):
+    def __init__(self, recorder: Recorder, workflow: str, event: str, value: Any, number: int) -> None:
+        id = SIGNAL_PREFIX + key_of(recorder.history.tag, f"signal/{number}/{event}")
+        super().__init__(recorder, workflow, id)
+        self._name = f"signal {number} of {event!r} to {workflow}"
+        self._content = decode(encode({"event": event, "value": value}))
+        recorder.put(id, self._content, workflow)
+
+    def finish(self) -> Content:
+        # Signals are told apart by counting, so changed code could take another one's record for its own.
+        if not same(super().finish(), self._content):
+            raise HistoryMismatch(f"{self._history.tag} has already sent {self._name}, with another value")
+        return {}
+
+
+class Sleep(Operation):
+    timer: Timer
+
+    def __init__(self, recorder: Recorder, id: str, seconds: float) -> None:
+        super().__init__(recorder)
+        self.timer = Timer(recorder, id)
+        self.timer.start(seconds)
+
+    def position(self) -> Position | None:
+        return self.timer.position()
+
+
+class Wait(Operation):
+    """An earlier run's timeout holds even if this run's code gives none."""
+
+    timer: Timer
+
+    def __init__(
+        self, recorder: Recorder, event: str, number: int, timeout: float | None, taken: Counter[str]
+    ) -> None:
+        super().__init__(recorder)
+        self.event = event
+        self.timer = Timer(recorder, f"deadline/{number}/{event}")
+        self._verdict_id = f"wait/{number}/{event}"
+        self._timeout = timeout
+        self._taken = taken
+        if timeout is not None and not self._candidate() and not self._history.get(self._verdict_id):
+            self.timer.start(timeout)
+
+    def position(self) -> Position | None:
+        event, expiry = self._candidate(), self.timer.position()
+        if event and self._came():
+            return position_of(event)
+        verdict = self._history.get(self._verdict_id)
+        return min(filter(None, (expiry, verdict and position_of(verdict))), default=None)
+
+    def is_certain(self) -> bool:
+        # A twin of format 1 goes by its own clock, and agrees with this run only through the verdict.
+        if self._timeout is None and not self._history.get(self.timer.id):
+            return True
+        self._recorder.put(self._verdict_id, {"value": self._came()})
+        return self._history.get(self._verdict_id) is not None
+
+    def finish(self) -> Content:
+        if not self._came():
+            return {"error": f"no {self.event!r} came in time", "classes": [WaitTimeout.__name__]}
+        event = self._candidate()
+        if not event:
+            raise HistoryMismatch(f"{self._history.tag} has no {self.event!r} left for {self._verdict_id}")
+        self._taken[self.event] += 1
+        return {"value": event.content().get("value")}
+
+    def _candidate(self) -> Entry | None:
+        return self._history.event(self.event, self._taken[self.event])
+
+    def _came(self) -> bool:
+        if verdict := self._history.get(self._verdict_id):
+            return bool(verdict.content().get("value"))
+        event, expiry = self._candidate(), self.timer.position()
+        return event is not None and (not expiry or position_of(event) < expiry)

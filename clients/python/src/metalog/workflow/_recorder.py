@@ -1,0 +1,124 @@
+"""Moves a workflow's records between the log and its History."""
+
+from collections import defaultdict
+
+from .. import request, values
+from .._cursor import FOLLOW_WAIT_SECONDS, OUTAGE_PAUSE_SECONDS, Cursor
+from ..errors import Conflict, IdReused, MetalogError
+from ..values import Appended, Page
+from ._history import Entry, History, forgotten, is_timer
+from ._io import Io
+from ._values import Content, encode
+
+# With the largest record on top, and their names, a batch stays within the log's limit.
+_BATCH_BYTES = 512 << 10
+_TAGS_AT_ONCE = 256
+
+
+class Recorder:
+    """`put` queues a record, and `flush` appends what is queued. Call `flush` from one place at a time."""
+
+    def __init__(self, io: Io, tag: str) -> None:
+        self.history = History(tag)
+        self._io = io
+        self._queued: dict[tuple[str, str], bytes] = {}
+        self._read_upto = 0
+
+    def has_queued(self) -> bool:
+        return bool(self._queued)
+
+    def put(self, id: str, content: Content, tag: str | None = None) -> None:
+        """After `flush` the history has this ID, with this content or with that of a twin that came first."""
+        if not self.history.get(id, tag):
+            self._queued.setdefault((tag or self.history.tag, id), encode(content))
+
+    async def catch_up(self) -> None:
+        cursor = Cursor(self.history.tag, self._read_upto, page_size=10_000)
+        while not cursor.done:
+            page = await self._io.call(cursor.next_read())
+            cursor.advance(page)
+            self._add_page(page)
+
+    async def follow(self, seconds: float = FOLLOW_WAIT_SECONDS) -> None:
+        """Waits up to `seconds` for more records. An outage only makes it return without any."""
+        wait = min(max(seconds, 0), FOLLOW_WAIT_SECONDS)
+        read = request.read(self.history.tag, after=self._read_upto, wait=wait)
+        read.paged = True
+        try:
+            page = await self._io.call(read)
+        except MetalogError as error:
+            if not error.retry:
+                raise
+            await self._io.sleep(OUTAGE_PAUSE_SECONDS)
+        else:
+            self._add_page(page)
+
+    async def flush(self) -> None:
+        while self._queued:
+            await self.flush_some()
+
+    async def flush_some(self) -> None:
+        """Appends a batch for each home tag, so that a wide fan-out costs few appends and few reads."""
+        batches = self._batches()
+        if list(batches) == [self.history.tag]:
+            if await self._extend(batches[self.history.tag]):
+                return
+            batches = self._batches()
+        if not batches:
+            return
+        # These have no condition, which a tag that gets many signals could keep failing.
+        await self._io.all([self._append(tag, batch) for tag, batch in batches.items()])
+        await self.catch_up()
+        # A batch is refused whole if a twin has appended any of it. Then that much is in the history.
+        for tag, batch in batches.items():
+            if all((tag, id) in self._queued for id in batch):
+                raise forgotten(self.history.tag)
+
+    def _batches(self) -> dict[str, dict[str, bytes]]:
+        if self.history.get("result"):
+            self._queued.clear()
+        batches: defaultdict[str, dict[str, bytes]] = defaultdict(dict)
+        size = 0
+        for (tag, id), data in self._queued.items():
+            batches[tag][id] = data
+            size += len(data) + request.MAX_ID_BYTES + 2 * request.MAX_TAG_BYTES
+            if size >= _BATCH_BYTES or len(batches) == _TAGS_AT_ONCE:
+                break
+        return batches
+
+    async def _extend(self, batch: dict[str, bytes]) -> bool:
+        """The usual case, in one round trip. The condition shows that nothing was missed: not even a twin's
+        record that has since been trimmed, and no longer guards its ID."""
+        history = self.history
+        needs_times = history.needs_times() or any(map(is_timer, batch))
+        appended = await self._append(history.tag, batch, history.last)
+        if appended and not appended.duplicate and not needs_times:
+            for seq, (id, data) in enumerate(batch.items(), appended.seq):
+                self._add(Entry(seq, history.tag, id, history.time, data))
+        else:
+            await self.catch_up()
+        return not all((history.tag, id) in self._queued for id in batch)
+
+    async def _append(self, tag: str, batch: dict[str, bytes], if_last: int | None = None) -> Appended | None:
+        also = () if tag == self.history.tag else (self.history.tag,)
+        entries = [values.Entry(data, id, also) for id, data in batch.items()]
+        try:
+            appended = await self._io.call(request.append_batch(tag, entries, if_last=if_last))
+        except IdReused:
+            return None
+        except Conflict as conflict:
+            if if_last and conflict.seq < if_last:
+                raise forgotten(tag) from None
+            return None
+        return appended
+
+    def _add_page(self, page: Page) -> None:
+        for record in page.records:
+            self._add(Entry(record.seq, record.tag, record.id, record.time, record.data))
+        self._read_upto = max(self._read_upto, page.next)
+
+    def _add(self, entry: Entry) -> None:
+        if entry.seq > self._read_upto:
+            self.history.add(entry)
+            self._read_upto = entry.seq
+            self._queued.pop((entry.tag, entry.id), None)

@@ -1,0 +1,69 @@
+"""A sleep, or a wait's timeout. The log says when it has ended, and local clocks only when to ask it."""
+
+import math
+import time
+
+from ._history import Entry
+from ._recorder import Recorder
+
+# Where something ended: a record's number. A timer ends just before the first record that is past its time,
+# so it adds that time and its own record's number. Whatever ends with the record itself adds infinity.
+Position = tuple[int, float, int]
+
+
+def position_of(entry: Entry) -> Position:
+    return entry.seq, math.inf, 0
+
+
+def check_seconds(seconds: float) -> None:
+    if not 0 <= seconds < math.inf:
+        raise ValueError(f"{seconds!r} is not a number of seconds")
+
+
+class Timer:
+    def __init__(self, recorder: Recorder, id: str) -> None:
+        self.id = id
+        self._recorder = recorder
+        self._history = recorder.history
+        self._due: float | None = None
+        # By the monotonic clock: when the time is certainly up, and when the wall clock suggests that it is.
+        self._ring_at = math.inf
+        self._ask_at = math.inf
+        self._asked: str | None = None
+        self._resumed = self._history.get(id) is not None
+
+    def start(self, seconds: float) -> None:
+        ms = math.ceil(seconds * 1000)
+        self._recorder.put(self.id, {"value": math.ceil(time.time() * 1000) + ms, "ms": ms})
+
+    def position(self) -> Position | None:
+        start = self._history.get(self.id)
+        if not start:
+            return None
+        if self._due is None:
+            self._due = start.due()
+            self._ring_at = self._latest_end(self._due)
+            if self._resumed:
+                likely = min(self._due, start.content()["value"])  # The log's clock may be far ahead.
+                self._ask_at = time.monotonic() + likely / 1000 - time.time()
+        ends = (self._history.first_past(start, self._due), self._history.get(f"alarm/{start.seq}"))
+        return min(((end.seq, self._due, start.seq) for end in ends if end), default=None)
+
+    def poll(self) -> float:
+        """Queues the record that is due, if any. Gives the monotonic time at which to call it again."""
+        start, now = self._history.get(self.id), time.monotonic()
+        if not start or self._due is None:
+            return math.inf
+        if self._asked and self._history.get(self._asked):
+            self._ring_at, self._asked = min(self._ring_at, self._latest_end(self._due)), None
+        if now >= self._ring_at:
+            self._recorder.put(f"alarm/{start.seq}", {})
+            return math.inf
+        if now >= self._ask_at:
+            # This machine's clock may be ahead. A new record shows what time the log has.
+            self._asked, self._ask_at = f"clock/{self._history.last}", math.inf
+            self._recorder.put(self._asked, {})
+        return min(self._ring_at, self._ask_at)
+
+    def _latest_end(self, due: float) -> float:
+        return time.monotonic() + (due - self._history.time) / 1000

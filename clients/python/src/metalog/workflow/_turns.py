@@ -1,0 +1,85 @@
+"""Tells when a workflow's tasks can go no further, which asyncio has no call for.
+
+Whatever makes a task go on is a callback that its loop's `call_soon` gets, with the task's context
+variables. So `call_soon` is wrapped, and a workflow's callbacks go to a queue of its own. All other
+callbacks pass through. journal/workflow-replay.md has the alternatives.
+"""
+
+import asyncio
+import contextvars
+from collections.abc import Callable
+from typing import Any
+
+# Code that polls with `sleep(0)` never comes to rest.
+_MAX_ROUNDS = 1000
+
+_turns: contextvars.ContextVar["Turns | None"] = contextvars.ContextVar("metalog.turns", default=None)
+_Callback = tuple[asyncio.Handle, contextvars.Context, Callable[..., object], tuple[Any, ...]]
+
+
+class Turns:
+    def __init__(self, wake: Callable[[], None]) -> None:
+        """`wake` is called when there is something for `take`."""
+        self._loop = asyncio.get_running_loop()
+        self._wake: Callable[[], None] | None = wake
+        self._queue: list[_Callback] = []
+        if not isinstance(self._loop.call_soon, _Router):
+            self._loop.call_soon = _Router(self._loop.call_soon)  # type: ignore[assignment]
+
+    def inside(self) -> contextvars.Context:
+        """The context for a task that takes turns, as do the tasks that it starts."""
+        variables = contextvars.copy_context()
+        variables.run(_turns.set, self)
+        return variables
+
+    @staticmethod
+    def outside(variables: contextvars.Context) -> contextvars.Context:
+        variables.run(_turns.set, None)
+        return variables
+
+    def take(self) -> bool:
+        """Runs the tasks until all of them wait, and says if they do. No task may be running."""
+        for _ in range(_MAX_ROUNDS):
+            if not self._queue:
+                break
+            queue, self._queue = self._queue, []
+            for callback in queue:
+                self._call(*callback)
+        return not self._queue
+
+    def close(self) -> None:
+        """From now on the loop runs the tasks."""
+        self._wake = None
+        for callback in self._queue:
+            self._loop.call_soon(self._call, *callback)
+        self._queue = []
+
+    def _call(
+        self,
+        handle: asyncio.Handle,
+        variables: contextvars.Context,
+        callback: Callable[..., object],
+        arguments: tuple[Any, ...],
+    ) -> None:
+        try:
+            if not handle.cancelled():
+                variables.run(callback, *arguments)
+        except Exception as error:
+            self._loop.call_exception_handler({"message": f"Exception in {handle}", "exception": error})
+
+
+class _Router:
+    def __init__(self, call_soon: Callable[..., asyncio.Handle]) -> None:
+        self._call_soon = call_soon
+
+    def __call__(
+        self, callback: Callable[..., object], *arguments: Any, context: contextvars.Context | None = None
+    ) -> asyncio.Handle:
+        turns = _turns.get() if context is None else context.get(_turns)
+        if turns is None or turns._wake is None:
+            return self._call_soon(callback, *arguments, context=context)
+        variables = contextvars.copy_context() if context is None else context
+        handle = asyncio.Handle(callback, arguments, turns._loop, variables)
+        turns._queue.append((handle, variables, callback, arguments))
+        turns._wake()
+        return handle

@@ -1,0 +1,109 @@
+// A workflow's failures, and how a terminal one is recorded so that every run catches it alike.
+import { type Content, encode } from "./values.js";
+
+/** An error's properties are extras. One that is large must not make the error too large to record. */
+const MAX_FIELD_BYTES = 16 << 10;
+/** A process may hold several copies of the SDK. These two symbols are the same in all. */
+const TERMINAL = Symbol.for("metalog.TerminalError");
+/** On an error that was made from a record: the names of its classes below TerminalError, nearest first. */
+const CLASSES = Symbol.for("metalog.TerminalError.classes");
+
+/**
+ * A failure that is an answer, such as a declined card. It is recorded, and replayed like a result.
+ * A subclass comes back by its name, with those of its properties that are JSON.
+ */
+export class TerminalError extends Error {
+  override readonly name: string = "TerminalError";
+
+  static {
+    Object.defineProperty(this.prototype, TERMINAL, { value: true });
+    // A replay may never construct the subclass, so `instanceof` is the first chance to learn of it.
+    Object.defineProperty(this, Symbol.hasInstance, {
+      value(this: typeof TerminalError, error: unknown): boolean {
+        if (!isTerminal(error)) return false;
+        if (isRoot(this.prototype) || inherits(error, this.prototype)) return true;
+        const recorded = error[CLASSES];
+        if (!recorded?.includes(this.name)) return false;
+        const [known] = classesOf(error);
+        if (!known || recorded.indexOf(this.name) < recorded.indexOf(known)) {
+          Object.setPrototypeOf(error, this.prototype);
+        }
+        return true;
+      },
+    });
+  }
+}
+
+/** The event didn't come in time. Every run sees the same. */
+export class WaitTimeout extends TerminalError {
+  override readonly name = "WaitTimeout";
+
+  static {
+    Object.defineProperty(this, "name", { value: "WaitTimeout" }); // A minifier would rename it.
+  }
+}
+
+/** This code can't continue the history: it is another workflow, or has changed too much. */
+export class HistoryMismatch extends Error {
+  override readonly name = "HistoryMismatch";
+}
+
+/** Undefined unless it is terminal. An aggregate is, if all its errors are, and the first stands for it. */
+export function recordedForm(error: unknown): Content | undefined {
+  if (error instanceof AggregateError) {
+    const forms = (error.errors as unknown[]).map(recordedForm);
+    return forms.every(Boolean) ? forms[0] : undefined;
+  }
+  if (!isTerminal(error)) return undefined;
+  const classes = error[CLASSES] ?? classesOf(error);
+  const fields = Object.entries(error).filter(
+    ([key, value]) => fits(value) && !(key === "name" && value === defaultName(classes)),
+  );
+  return {
+    error: error.message,
+    classes: classes.length > 0 ? classes : undefined,
+    fields: fields.length > 0 ? Object.fromEntries(fields) : undefined,
+  };
+}
+
+/** Gives the recorded value, or throws the recorded error. */
+export function valueOf(content: Content): unknown {
+  if (content.error === undefined) return content.value;
+  const { error: message, classes = [], fields = {} } = content as Recorded;
+  const error = new (classes.includes(WaitTimeout.name) ? WaitTimeout : TerminalError)(message);
+  for (const [key, value] of Object.entries({ name: defaultName(classes), ...fields })) {
+    Object.defineProperty(error, key, { value, enumerable: true, writable: true, configurable: true });
+  }
+  throw Object.defineProperty(error, CLASSES, { value: classes });
+}
+
+type Recorded = { error: string; classes?: string[]; fields?: Content };
+
+function defaultName(classes: string[]): string {
+  return classes.includes(WaitTimeout.name) ? WaitTimeout.name : "TerminalError";
+}
+
+function isTerminal(error: unknown): error is Error & { [CLASSES]?: string[] } {
+  return typeof error === "object" && error !== null && TERMINAL in error;
+}
+
+function isRoot(prototype: object): boolean {
+  return Object.hasOwn(prototype, TERMINAL);
+}
+
+function inherits(error: object, prototype: object): boolean {
+  return Object.prototype.isPrototypeOf.call(prototype, error);
+}
+
+function classesOf(error: object): string[] {
+  const prototype = Object.getPrototypeOf(error) as object;
+  return isRoot(prototype) ? [] : [prototype.constructor.name, ...classesOf(prototype)];
+}
+
+function fits(value: unknown): boolean {
+  try {
+    return Buffer.byteLength(encode({ fields: [value] })) <= MAX_FIELD_BYTES;
+  } catch {
+    return false;
+  }
+}

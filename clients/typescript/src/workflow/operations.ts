@@ -1,0 +1,185 @@
+// The things that a workflow awaits. Each finds its end, and its outcome, in the history alone.
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { HistoryMismatch, recordedForm, WaitTimeout } from "./errors.js";
+import { type Entry, type History, keyOf, SIGNAL_PREFIX } from "./history.js";
+import { earlier, type Position, positionOf, precedes } from "./position.js";
+import type { Recorder } from "./recorder.js";
+import { Timer } from "./timer.js";
+import { type Content, encode, same } from "./values.js";
+
+const FIRST_RETRY_MS = 100;
+const LONGEST_RETRY_MS = 30_000;
+
+export abstract class Operation {
+  readonly timer?: Timer;
+  cancelled = false;
+  protected readonly history: History;
+
+  constructor(protected readonly recorder: Recorder) {
+    this.history = recorder.history;
+  }
+
+  /** Where in the log it ended, if it has. */
+  abstract position(): Position | undefined;
+
+  /** Whether every run will agree on the position. If not, it queues the record that settles it. */
+  isCertain(): boolean {
+    return true;
+  }
+
+  /** Its outcome. This is called once, when the workflow is given it. */
+  finish(): Content {
+    return {};
+  }
+}
+
+/** An operation that ends with one record of its own. */
+export class Recorded extends Operation {
+  constructor(
+    recorder: Recorder,
+    readonly tag: string,
+    readonly id: string,
+  ) {
+    super(recorder);
+  }
+
+  position(): Position | undefined {
+    return positionOf(this.history.get(this.id, this.tag));
+  }
+
+  override finish(): Content {
+    return this.history.content(this.history.get(this.id, this.tag) as Entry);
+  }
+}
+
+export class Step extends Recorded {
+  /** See Replay. */
+  waits: Record<string, number> | undefined;
+
+  constructor(
+    recorder: Recorder,
+    id: string,
+    private readonly fn: (key: string) => unknown,
+    private readonly retries: number,
+  ) {
+    super(recorder, recorder.history.tag, id);
+  }
+
+  /** Calls the function until it gives an outcome, and queues that. A twin's outcome will do too. */
+  async perform(ended: AbortSignal): Promise<void> {
+    for (let failures = 0; this.#isNeeded(); failures++) {
+      let content: Content | undefined;
+      try {
+        content = { value: await this.fn(keyOf(this.tag, this.id)) };
+      } catch (error) {
+        content = recordedForm(error);
+        if (!content && this.#isNeeded() && failures >= this.retries) throw error;
+      }
+      if (!this.#isNeeded()) return;
+      if (content) return this.recorder.put(this.id, { ...content, waits: this.waits });
+      await sleep(Math.min(FIRST_RETRY_MS * 2 ** failures, LONGEST_RETRY_MS), undefined, { signal: ended });
+    }
+  }
+
+  #isNeeded(): boolean {
+    return !this.cancelled && !this.position();
+  }
+}
+
+export class Send extends Recorded {
+  readonly #name: string;
+  readonly #content: Content;
+
+  constructor(recorder: Recorder, workflow: string, event: string, value: unknown, number: number) {
+    super(recorder, workflow, SIGNAL_PREFIX + keyOf(recorder.history.tag, `signal/${number}/${event}`));
+    this.#name = `signal ${number} of '${event}' to ${workflow}`;
+    this.#content = this.history.content({
+      tag: workflow,
+      id: this.id,
+      data: Buffer.from(encode({ event, value })),
+    });
+    recorder.put(this.id, { event, value }, workflow);
+  }
+
+  override finish(): Content {
+    // Signals are told apart by counting, so changed code could take another one's record for its own.
+    if (same(super.finish(), this.#content)) return {};
+    throw new HistoryMismatch(`${this.history.tag} has already sent ${this.#name}, with another value`);
+  }
+}
+
+export class Sleep extends Operation {
+  override readonly timer: Timer;
+
+  constructor(recorder: Recorder, id: string, ms: number) {
+    super(recorder);
+    this.timer = new Timer(recorder, id);
+    this.timer.start(ms);
+  }
+
+  position(): Position | undefined {
+    return this.timer.position();
+  }
+}
+
+/** An earlier run's timeout holds even if this run's code gives none. */
+export class Wait extends Operation {
+  override readonly timer: Timer;
+  readonly #verdictId: string;
+
+  constructor(
+    recorder: Recorder,
+    private readonly event: string,
+    number: number,
+    private readonly timeoutMs: number | undefined,
+    private readonly taken: Map<string, number>,
+  ) {
+    super(recorder);
+    this.timer = new Timer(recorder, `deadline/${number}/${event}`);
+    this.#verdictId = `wait/${number}/${event}`;
+    if (timeoutMs !== undefined && !this.#candidate() && !this.#verdict()) this.timer.start(timeoutMs);
+  }
+
+  position(): Position | undefined {
+    const [event, expiry] = [this.#candidate(), this.timer.position()];
+    return event && this.#came() ? positionOf(event) : earlier(expiry, positionOf(this.#verdict()));
+  }
+
+  override isCertain(): boolean {
+    // A twin of format 1 goes by its own clock, and agrees with this run only through the verdict.
+    if (this.timeoutMs === undefined && !this.history.get(this.timer.id)) return true;
+    this.recorder.put(this.#verdictId, { value: this.#came() });
+    return this.#verdict() !== undefined;
+  }
+
+  override finish(): Content {
+    if (!this.#came()) return { error: `no '${this.event}' came in time`, classes: [WaitTimeout.name] };
+    const event = this.#candidate();
+    if (!event)
+      throw new HistoryMismatch(`${this.history.tag} has no '${this.event}' left for ${this.#verdictId}`);
+    count(this.taken, this.event);
+    return { value: this.history.content(event).value };
+  }
+
+  #verdict(): Entry | undefined {
+    return this.history.get(this.#verdictId);
+  }
+
+  #candidate(): Entry | undefined {
+    return this.history.event(this.event, this.taken.get(this.event) ?? 0);
+  }
+
+  #came(): boolean {
+    const verdict = this.#verdict();
+    if (verdict) return Boolean(this.history.content(verdict).value);
+    const [event, expiry] = [positionOf(this.#candidate()), this.timer.position()];
+    return event !== undefined && (!expiry || precedes(event, expiry));
+  }
+}
+
+export function count(counts: Map<string, number>, what: string): number {
+  const next = (counts.get(what) ?? 0) + 1;
+  counts.set(what, next);
+  return next;
+}

@@ -1,0 +1,137 @@
+// Moves a workflow's records between the log and its History.
+import type { Client } from "../client.js";
+import { hasCode } from "../errors.js";
+import { FOLLOW_WAIT_MS, unlessOutage } from "../paging.js";
+import type { Appended, Page } from "../values.js";
+import { type Entry, forgotten, History, isTimer, pairOf } from "./history.js";
+import { type Content, encode } from "./values.js";
+
+/** With the largest record on top, a batch stays within the log's limits. */
+const BATCH_BYTES = 512 << 10;
+/** At least what a record's ID and two tags take. */
+const NAME_BYTES = 640;
+const TAGS_AT_ONCE = 256;
+
+type Queued = Pick<Entry, "tag" | "id" | "data">;
+
+/** `put` queues a record, and `flush` appends what is queued. Call `flush` from one place at a time. */
+export class Recorder {
+  readonly history: History;
+  readonly #client: Client;
+  readonly #queued = new Map<string, Queued>();
+  #readUpto = 0n;
+
+  constructor(client: Client, tag: string) {
+    this.history = new History(tag);
+    this.#client = client;
+  }
+
+  hasQueued(): boolean {
+    return this.#queued.size > 0;
+  }
+
+  /** After `flush` the history has this ID, with this content or with that of a twin that came first. */
+  put(id: string, content: Content, tag = this.history.tag): void {
+    if (this.history.get(id, tag) || this.#queued.has(pairOf(tag, id))) return;
+    this.#queued.set(pairOf(tag, id), { tag, id, data: Buffer.from(encode(content)) });
+  }
+
+  async catchUp(signal?: AbortSignal): Promise<void> {
+    const pages = this.#client.pages(this.history.tag, { after: this.#readUpto, signal });
+    for await (const page of pages) this.#addPage(page);
+  }
+
+  /** Waits up to `ms` for more records. An outage only makes it resolve without any. */
+  async follow(ms: number, signal?: AbortSignal): Promise<void> {
+    const waitMs = Math.min(Math.max(ms, 0), FOLLOW_WAIT_MS);
+    // On a slow link a large page would outlast a plain read's timeout, again and again.
+    const first = this.#client.read(this.history.tag, { after: this.#readUpto, limit: 1, waitMs, signal });
+    await unlessOutage(
+      first.then(async (page) => {
+        this.#addPage(page);
+        if (page.more) await this.catchUp(signal);
+        return page;
+      }),
+    );
+  }
+
+  async flush(): Promise<void> {
+    while (this.hasQueued()) await this.flushSome();
+  }
+
+  /** Appends a batch for each home tag, so that a wide fan-out costs few appends and few reads. */
+  async flushSome(): Promise<void> {
+    let batches = this.#batches();
+    const own = batches.get(this.history.tag);
+    if (own && batches.size === 1) {
+      if (await this.#extend(own)) return;
+      batches = this.#batches();
+    }
+    if (batches.size === 0) return;
+    // These have no condition, which a tag that gets many signals could keep failing.
+    const outcomes = await Promise.allSettled([...batches].map(([tag, batch]) => this.#append(tag, batch)));
+    for (const outcome of outcomes) if (outcome.status === "rejected") throw outcome.reason;
+    await this.catchUp();
+    // A batch is refused whole if a twin has appended any of it. Then that much is in the history.
+    if (![...batches.values()].every((batch) => this.#hasAnyOf(batch))) throw forgotten(this.history.tag);
+  }
+
+  #batches(): Map<string, Queued[]> {
+    if (this.history.get("result")) this.#queued.clear();
+    const batches = new Map<string, Queued[]>();
+    let size = 0;
+    for (const record of this.#queued.values()) {
+      const batch = batches.get(record.tag) ?? [];
+      batch.push(record);
+      batches.set(record.tag, batch);
+      size += record.data.length + NAME_BYTES;
+      if (size >= BATCH_BYTES || batches.size === TAGS_AT_ONCE) break;
+    }
+    return batches;
+  }
+
+  #hasAnyOf(batch: Queued[]): boolean {
+    return batch.some(({ id, tag }) => this.history.get(id, tag));
+  }
+
+  /**
+   * The usual case, in one round trip. The condition shows that nothing was missed: not even a twin's
+   * record that has since been trimmed, and no longer guards its ID.
+   */
+  async #extend(batch: Queued[]): Promise<boolean> {
+    const { history } = this;
+    const needsTimes = history.needsTimes() || batch.some(({ id }) => isTimer(id));
+    const appended = await this.#append(history.tag, batch, history.last);
+    if (appended && !appended.duplicate && !needsTimes) {
+      let { seq } = appended;
+      for (const record of batch) this.#add({ ...record, seq: seq++, time: history.time });
+    } else {
+      await this.catchUp();
+    }
+    return this.#hasAnyOf(batch);
+  }
+
+  async #append(tag: string, batch: Queued[], ifLast?: bigint): Promise<Appended | undefined> {
+    const also = tag === this.history.tag ? [] : [this.history.tag];
+    const entries = batch.map(({ id, data }) => ({ id, data, also }));
+    try {
+      return await this.#client.appendBatch(tag, entries, { ifLast });
+    } catch (error) {
+      if (hasCode(error, "conflict") && error.seq < (ifLast ?? 0n)) throw forgotten(tag);
+      if (hasCode(error, "conflict") || hasCode(error, "id_reused")) return undefined;
+      throw error;
+    }
+  }
+
+  #addPage(page: Page): void {
+    for (const record of page.records) this.#add(record);
+    if (page.next > this.#readUpto) this.#readUpto = page.next;
+  }
+
+  #add(entry: Entry): void {
+    if (entry.seq <= this.#readUpto) return;
+    this.history.add(entry);
+    this.#readUpto = entry.seq;
+    this.#queued.delete(pairOf(entry.tag, entry.id));
+  }
+}

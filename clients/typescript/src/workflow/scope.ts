@@ -1,0 +1,39 @@
+// Which code is running: a workflow's own, a step's function, or neither.
+import { AsyncLocalStorage } from "node:async_hooks";
+import { promiseHooks } from "node:v8";
+
+const WORKFLOW = Symbol("workflow");
+/** WORKFLOW, or the run whose step this is. */
+const scope = new AsyncLocalStorage<unknown>();
+let hooked = false;
+let marking = false;
+
+export function asWorkflow<T>(code: () => T): T {
+  if (!hooked) promiseHooks.onInit(markAsHandled);
+  hooked = true;
+  return scope.run(WORKFLOW, code);
+}
+
+export function asStepOf<T>(run: object, code: () => T): T {
+  return scope.run(run, code);
+}
+
+export function isInStepOf(run: object): boolean {
+  return scope.getStore() === run;
+}
+
+export function outside<T>(code: () => T): T {
+  return scope.run(undefined, code);
+}
+
+/**
+ * Node ends the process if a promise is rejected before anything awaits it. A recorded failure would do so in
+ * every replay, through any async function of the workflow that is awaited late. So all the promises that a
+ * workflow makes outside its steps count as handled.
+ */
+function markAsHandled(promise: Promise<unknown>): void {
+  if (marking || scope.getStore() !== WORKFLOW || promise.constructor !== Promise) return;
+  marking = true;
+  promise.catch(() => undefined);
+  marking = false;
+}

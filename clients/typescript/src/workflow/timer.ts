@@ -1,0 +1,72 @@
+// A sleep, or a wait's timeout. The log says when it has ended, and local clocks only when to ask it.
+import type { History } from "./history.js";
+import { earlier, type Position, positionOf } from "./position.js";
+import type { Recorder } from "./recorder.js";
+
+export function checkMs(ms: number): void {
+  if (!(Number.isFinite(ms) && ms >= 0)) throw new RangeError(`${ms} is not a number of milliseconds`);
+}
+
+export class Timer {
+  readonly #recorder: Recorder;
+  readonly #history: History;
+  readonly #resumed: boolean;
+  #due: number | undefined;
+  /** By the monotonic clock: when the time is certainly up, and when the wall clock suggests that it is. */
+  #ringAt = Infinity;
+  #askAt = Infinity;
+  #asked: string | undefined;
+
+  constructor(
+    recorder: Recorder,
+    readonly id: string,
+  ) {
+    this.#recorder = recorder;
+    this.#history = recorder.history;
+    this.#resumed = this.#history.get(id) !== undefined;
+  }
+
+  start(ms: number): void {
+    this.#recorder.put(this.id, { value: Date.now() + Math.ceil(ms), ms: Math.ceil(ms) });
+  }
+
+  position(): Position | undefined {
+    const history = this.#history;
+    const start = history.get(this.id);
+    if (!start) return undefined;
+    if (this.#due === undefined) {
+      this.#due = history.due(start);
+      this.#ringAt = this.#latestEnd(this.#due);
+      // The log's clock may be far ahead.
+      const likely = Math.min(this.#due, Number(history.content(start).value));
+      if (this.#resumed) this.#askAt = performance.now() + likely - Date.now();
+    }
+    const past = positionOf(history.firstPast(start, this.#due), this.#due, start.seq);
+    return earlier(past, positionOf(history.get(`alarm/${start.seq}`), this.#due, start.seq));
+  }
+
+  /** Queues the record that is due, if any. Gives the monotonic time at which to call it again. */
+  poll(): number {
+    const [start, now] = [this.#history.get(this.id), performance.now()];
+    if (!start || this.#due === undefined) return Infinity;
+    if (this.#asked && this.#history.get(this.#asked)) {
+      this.#ringAt = Math.min(this.#ringAt, this.#latestEnd(this.#due));
+      this.#asked = undefined;
+    }
+    if (now >= this.#ringAt) {
+      this.#recorder.put(`alarm/${start.seq}`, {});
+      return Infinity;
+    }
+    if (now >= this.#askAt) {
+      // This machine's clock may be ahead. A new record shows what time the log has.
+      this.#asked = `clock/${this.#history.last}`;
+      this.#askAt = Infinity;
+      this.#recorder.put(this.#asked, {});
+    }
+    return Math.min(this.#ringAt, this.#askAt);
+  }
+
+  #latestEnd(due: number): number {
+    return performance.now() + due - this.#history.time;
+  }
+}

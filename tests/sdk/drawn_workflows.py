@@ -1,0 +1,67 @@
+"""Draws workflows as JSON, for drivers/programs.py and drivers/programs.js to run.
+
+A program is a list of lines, and each line takes the last value and gives the next.
+
+| `do` | means |
+| --- | --- |
+| `step` | Takes up to `ms`. Each call makes a new value, and throws it with the chance `fails`. |
+| `wait`, `sleep`, `signal` | That operation. A signal goes to the tag `ID/out`, with the last value. |
+| `try` | Runs `catch` if `body` throws a TerminalError. |
+| `choose` | Runs one of two `ways`, by the last value. |
+| `gather` | Runs the `ways` at once. After a failure the others go on. |
+| `group`, `race` | The same, but the first failure, or the first end of a way, cancels the others. |
+"""
+
+import random
+from collections.abc import Iterator
+
+OPERATIONS = ["step"] * 4 + ["wait"] * 3 + ["signal"] * 2 + ["sleep"]
+SEQUENTIAL = ["try", "try", "choose"]
+CONCURRENT = [*SEQUENTIAL, "gather", "group", "race", "race"]
+
+
+def draw_program(seed: int, shapes: list[str], failing_branches: bool = True) -> list[dict]:
+    draw, names = random.Random(seed), iter(range(1 << 30))
+
+    # Each branch has events of its own, since only one wait for an event may be open.
+    def block(depth, branch, lines, may_fail):
+        return [line(depth, branch, may_fail) for _ in range(lines)]
+
+    def line(depth, branch, may_fail):
+        name = f"n{next(names)}"
+        do = draw.choice(shapes if draw.random() < 0.6 - 0.2 * depth else OPERATIONS)
+        drawn = {"do": do, "name": name}
+        if do == "step":
+            fails = draw.choice([0, 0, 0.5, 1] if may_fail else [0])
+            return drawn | {"ms": draw.choice([0, 5, 30]), "fails": fails, "subclass": draw.random() < 0.5}
+        if do == "wait" and may_fail and draw.random() < 0.7:
+            drawn["ms"] = draw.choice([0, 10, 40])
+        if do in ("wait", "signal"):
+            return drawn | {"event": branch + draw.choice("aab")}
+        if do == "sleep":
+            return drawn | {"ms": draw.choice([0, 10, 10, 40])}
+        if do == "try":
+            body = block(depth + 1, branch, draw.randint(1, 3), True)
+            return drawn | {"body": body, "catch": block(depth + 1, branch, 1, may_fail)}
+        if do == "choose":
+            return drawn | {"ways": [block(depth + 1, branch, 1, may_fail) for _ in range(2)]}
+        # A race or a group cancels its waits, so its first way may share events with what follows.
+        inner = [f"{name}.{way}" for way in range(draw.randint(2, 3))]
+        inner[0] = inner[0] if do == "gather" else branch
+        may_fail = may_fail and failing_branches
+        return drawn | {"ways": [block(depth + 1, it, draw.randint(1, 2), may_fail) for it in inner]}
+
+    body = [{"do": "try", "name": "all", "body": block(0, "", 3, True), "catch": block(1, "", 1, False)}]
+    return block(0, "", 2, False) + body + block(1, "", 2, draw.random() < 0.3)
+
+
+def lines_of(program: list[dict]) -> Iterator[dict]:
+    for line in program:
+        yield line
+        for lines in (line.get("body", []), line.get("catch", []), *line.get("ways", [])):
+            yield from lines_of(lines)
+
+
+def signals_for(program: list[dict]) -> list[tuple[str, str]]:
+    """One for each wait, so that every way through the program ends: its event, and its value and ID."""
+    return [(line["event"], f"v{line['name']}") for line in lines_of(program) if line["do"] == "wait"]

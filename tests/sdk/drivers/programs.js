@@ -1,0 +1,102 @@
+// Runs a drawn workflow with the TypeScript SDK. drawn_workflows.py describes the programs.
+import { randomBytes } from "node:crypto";
+import { setMaxListeners } from "node:events";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { workflow } from "metalog";
+
+class Declined extends workflow.TerminalError {}
+
+function kindOf(error) {
+  if (!(error instanceof workflow.TerminalError)) throw error;
+  if (error instanceof workflow.WaitTimeout) return "timeout";
+  return `${error instanceof Declined ? "declined" : "terminal"} ${error.message}`;
+}
+
+/** A crash is a point after which nothing that the run does reaches the log, the outside or the report. */
+export async function runProgram(client, { id, program, crashAt }) {
+  const report = { outcome: null, points: 0, seen: [], calls: [] };
+  const isAlive = () => !crashAt || report.points < crashAt;
+
+  function point(counts = true) {
+    if (counts && isAlive()) report.points++;
+    if (!isAlive()) throw new Error("a crash");
+  }
+
+  const mortal = { pages: (...words) => client.pages(...words) };
+  for (const method of ["append", "appendBatch", "read"]) {
+    mortal[method] = async (...words) => {
+      point(method !== "read");
+      const answer = await client[method](...words);
+      point(method !== "read");
+      return answer;
+    };
+  }
+
+  async function work(line, key) {
+    point();
+    const made = randomBytes(4).toString("hex");
+    report.calls.push([line.name, key, made]);
+    await sleep(Math.random() * line.ms);
+    point();
+    if (Math.random() < line.fails) throw new (line.subclass ? Declined : workflow.TerminalError)(made);
+    return made;
+  }
+
+  function begin(context, line, signal, last) {
+    if (line.do === "step") return context.step(line.name, (key) => work(line, key), { retries: 0, signal });
+    if (line.do === "wait") return context.waitFor(line.event, { timeoutMs: line.ms, signal });
+    if (line.do === "sleep") return context.sleep(line.name, line.ms, { signal });
+    return context.signal(`${context.id}/out`, line.event, [line.name, last]);
+  }
+
+  async function operate(context, line, signal, last) {
+    const note = (outcome) => isAlive() && !signal?.aborted && report.seen.push([line.name, outcome]);
+    const value = await begin(context, line, signal, last).catch((error) => {
+      note(kindOf(error));
+      throw error;
+    });
+    signal?.throwIfAborted();
+    note(value);
+    return value ?? last;
+  }
+
+  async function branch(context, line, outer, last) {
+    const scope = new AbortController();
+    setMaxListeners(0, scope.signal);
+    outer?.addEventListener("abort", () => scope.abort());
+    const signal = line.do === "gather" ? outer : scope.signal;
+    const ways = line.ways.map((way) => block(context, way, signal, last));
+    try {
+      return line.do === "race" ? await Promise.race(ways) : (await Promise.all(ways)).join("+");
+    } finally {
+      scope.abort();
+    }
+  }
+
+  async function block(context, lines, signal, last) {
+    for (const line of lines) {
+      if (line.do === "try") {
+        last = await block(context, line.body, signal, last).catch((error) =>
+          block(context, line.catch, signal, kindOf(error)),
+        );
+      } else if (line.do === "choose") {
+        const sum = Buffer.from(last ?? "").reduce((total, byte) => total + byte, 0);
+        last = await block(context, line.ways[sum % 2], signal, last);
+      } else {
+        last = await (line.ways ? branch : operate)(context, line, signal, last);
+      }
+    }
+    return last;
+  }
+
+  try {
+    report.outcome = {
+      value: await workflow.run(mortal, id, (context) => block(context, program, undefined, null)),
+    };
+  } catch (error) {
+    if (error instanceof workflow.TerminalError) report.outcome = { terminal: kindOf(error) };
+    else if (isAlive()) throw error;
+  }
+  return report;
+}

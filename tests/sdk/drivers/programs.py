@@ -1,0 +1,145 @@
+"""Runs a drawn workflow with the Python SDK. drawn_workflows.py describes the programs."""
+
+import asyncio
+import inspect
+import os
+import random
+import time
+
+from metalog import workflow
+from metalog.workflow._io import complete
+
+
+class Declined(workflow.TerminalError):
+    pass
+
+
+async def resolved(value):
+    return await value if inspect.isawaitable(value) else value
+
+
+class Run:
+    """A crash is a point after which nothing that the run does reaches the log, the outside or the report."""
+
+    def __init__(self, client, blocking, crash_at):
+        self.client, self.blocking, self.crash_at = client, blocking, crash_at
+        self.points, self.seen, self.calls = 0, [], []
+
+    async def report(self, id, program):
+        start = workflow.run if self.blocking else workflow.run_async
+        body = self.adapted(lambda context, _: self.block(context, program, [], None))
+        try:
+            outcome = {"value": await resolved(start(self.mortal_client(), id, body))}
+        except workflow.TerminalError as error:
+            outcome = {"terminal": self.kind_of(error)}
+        except Exception:
+            if self.is_alive():
+                raise
+            outcome = None
+        return {"outcome": outcome, "points": self.points, "seen": self.seen, "calls": self.calls}
+
+    def is_alive(self):
+        return not self.crash_at or self.points < self.crash_at
+
+    def point(self, counts=True):
+        self.points += counts and self.is_alive()
+        if not self.is_alive():
+            raise OSError("a crash")
+
+    def adapted(self, function):
+        return (lambda *arguments: complete(function(*arguments))) if self.blocking else function
+
+    def mortal_client(self):
+        async def call(request):
+            appends = request.decode.__name__ == "appended_of"
+            self.point(appends)
+            answer = await resolved(self.client.call(request))
+            self.point(appends)
+            return answer
+
+        mortal = object.__new__(type(self.client))
+        mortal.call = self.adapted(call)
+        return mortal
+
+    @staticmethod
+    def kind_of(error):
+        if isinstance(error, workflow.WaitTimeout):
+            return "timeout"
+        return ("declined " if isinstance(error, Declined) else "terminal ") + str(error)
+
+    async def block(self, context, lines, scopes, last):
+        for line in lines:
+            last = await self.line(context, line, scopes, last)
+        return last
+
+    async def line(self, context, line, scopes, last):
+        match line["do"]:
+            case "try":
+                try:
+                    return await self.block(context, line["body"], scopes, last)
+                except workflow.TerminalError as error:
+                    return await self.block(context, line["catch"], scopes, self.kind_of(error))
+            case "choose":
+                return await self.block(context, line["ways"][sum(map(ord, last or "")) % 2], scopes, last)
+            case "gather" | "group" | "race":
+                return await self.branch(context, line, scopes, last)
+        try:
+            value = await resolved(self.begin(context, line, last))
+        except workflow.TerminalError as error:
+            self.note(line, self.kind_of(error))
+            raise
+        self.note(line, value)
+        return value or last
+
+    def note(self, line, outcome):
+        if self.is_alive():
+            self.seen.append([line["name"], outcome])
+
+    def begin(self, context, line, last):
+        match line["do"]:
+            case "step":
+                return context.step(line["name"], self.adapted(lambda key: self.work(line, key)), retries=0)
+            case "wait":
+                return context.wait_for(line["event"], timeout=line["ms"] / 1000 if "ms" in line else None)
+            case "signal":
+                return context.signal(f"{context.id}/out", line["event"], [line["name"], last])
+        return context.sleep(line["name"], line["ms"] / 1000)
+
+    async def work(self, line, key):
+        self.point()
+        made = os.urandom(4).hex()
+        self.calls.append([line["name"], key, made])
+        await resolved((time.sleep if self.blocking else asyncio.sleep)(random.random() * line["ms"] / 1000))
+        self.point()
+        if random.random() < line["fails"]:
+            raise (Declined if line["subclass"] else workflow.TerminalError)(made)
+        return made
+
+    async def branch(self, context, line, scopes, last):
+        """A scope is a list of the tasks to cancel when its race or group ends."""
+        own = []
+        scopes = scopes if line["do"] == "gather" else [*scopes, own]
+
+        def start(create_task):
+            tasks = [create_task(self.block(context, way, scopes, last)) for way in line["ways"]]
+            for scope in scopes:
+                scope += tasks
+            return tasks
+
+        try:
+            if line["do"] == "race":
+                done, _ = await asyncio.wait(start(asyncio.create_task), return_when=asyncio.FIRST_COMPLETED)
+                (winner,) = done
+                return winner.result()
+            if line["do"] == "gather":
+                values = await asyncio.gather(*start(asyncio.create_task))
+            else:
+                async with asyncio.TaskGroup() as group:
+                    tasks = start(group.create_task)
+                values = [task.result() for task in tasks]
+            return "+".join(value or "" for value in values)
+        except ExceptionGroup as errors:
+            raise errors.exceptions[0] from None
+        finally:
+            for task in own:
+                task.cancel()

@@ -1,0 +1,189 @@
+// What only the TypeScript SDK's workflows have. The process must outlive them all, and then end by itself.
+import assert from "node:assert/strict";
+import { cpSync, mkdtempSync, rmSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { Client, workflow } from "metalog";
+
+const { run, TerminalError } = workflow;
+const client = new Client({ timeoutMs: 60_000, silenceLimitMs: 30_000 });
+const crash = { message: "a crash" };
+
+function throwing(error) {
+  return () => {
+    throw error;
+  };
+}
+
+async function idsOf(tag) {
+  return (await client.read(tag)).records.map(({ id }) => id);
+}
+
+/** Runs the body, crashes, and replays it. Gives what it returned each time. */
+async function twice(id, body) {
+  const seen = [];
+  async function crashing(context) {
+    seen.push(await body(context));
+    throw new Error(crash.message);
+  }
+  for (let runs = 0; runs < 2; runs++) await assert.rejects(run(client, id, crashing), crash);
+  return seen;
+}
+
+test("twins agree on a wide fan-out", async () => {
+  const seen = [];
+  async function body(context) {
+    seen.push(
+      await Promise.all(Array.from({ length: 3000 }, (_, at) => context.step(`s${at}`, Math.random))),
+    );
+  }
+  await Promise.all(Array.from({ length: 4 }, () => run(client, "wide", body)));
+  assert.deepEqual(seen, Array(4).fill(seen[0]));
+  assert.equal((await client.read("wide", { limit: 9000 })).records.length, 3002);
+});
+
+test("a race has one winner, however long its chain of promises", async () => {
+  async function deep(context, depth) {
+    return depth ? await deep(context, depth - 1) : await context.step("quick", () => "quick");
+  }
+  const seen = await twice("race", async (context) => {
+    const ways = [context.step("slow", () => sleep(200, "slow")), deep(context, 300)];
+    return [await Promise.race(ways), await ways[0]];
+  });
+  assert.deepEqual(seen, Array(2).fill(["quick", "slow"]));
+});
+
+test("a failure may be awaited late, also through a function", async () => {
+  const seen = await twice("late", async (context) => {
+    const charge = (async () => await context.step("charge", throwing(new TerminalError("declined"))))();
+    await context.sleep("pack", 50);
+    return charge.catch(({ message }) => message);
+  });
+  assert.deepEqual(seen, ["declined", "declined"]);
+});
+
+test("nothing starts or lingers after the end", async () => {
+  const effects = [];
+  let leaked;
+  async function body(context) {
+    leaked = context;
+    void (async () => {
+      for (;;) await context.waitFor("never").catch(() => undefined);
+    })();
+    void context.sleep("long", 1e12).finally(() => effects.push("unwound"));
+    void context.step("retried", () => effects.push("tried") && Promise.reject(crash), { retries: 99 });
+    void context.step("hangs", () => sleep(1e9, null, { signal: context.ended }));
+    void context.waitFor("packed").then(() => context.step("ship", () => effects.push("shipped")));
+    await context.step("charge", () => undefined);
+    void context.signal("ends/out", "note");
+    void context.step("last", () => effects.push("last"));
+  }
+  await run(client, "ends", body);
+  const atEnd = [...effects];
+  await workflow.signal(client, "ends", "packed", null, { id: "1" });
+  await sleep(400);
+  assert.deepEqual(effects, atEnd);
+  assert.deepEqual(new Set(effects), new Set(["tried", "last", "unwound"]));
+  assert.deepEqual((await idsOf("ends")).slice(-2), ["result", "signal/1"]);
+  assert.equal((await idsOf("ends/out")).length, 1);
+  assert.ok(leaked.ended.aborted);
+});
+
+test("an aborted wait takes no event, and an unrecorded abort fails the run", async () => {
+  const seen = await twice("aborts", async (context) => {
+    const race = new AbortController();
+    await Promise.race([context.waitFor("e", race), context.sleep("s", 0)]);
+    race.abort();
+    await context.signal("aborts", "e", "mine");
+    return context.waitFor("e");
+  });
+  assert.deepEqual(seen, ["mine", "mine"]);
+  const timed = (context) => context.waitFor("e", { signal: AbortSignal.timeout(10) }).catch(() => "caught");
+  await assert.rejects(run(client, "unrecorded", timed), /doesn't record/);
+});
+
+test("a step may hold steps, but no wait or signal", async () => {
+  const nested = (context) => context.step("outer", () => context.step("inner", () => 1));
+  assert.equal(await run(client, "nested", nested), 1);
+  for (const method of ["waitFor", "signal"]) {
+    const body = (context) => context.step("s", () => sleep(1).then(() => context[method]("a", "b")));
+    await assert.rejects(run(client, method, body), /a step's function can't/);
+    assert.deepEqual(await idsOf(method), ["input"]);
+  }
+});
+
+test("an error keeps its class and its properties, also from another copy of the SDK", async (t) => {
+  const folder = mkdtempSync(join(tmpdir(), "metalog-"));
+  t.after(() => rmSync(folder, { recursive: true }));
+  cpSync(new URL("../../clients/typescript/dist", import.meta.url), folder, { recursive: true });
+  writeFileSync(join(folder, "package.json"), '{"type": "module"}');
+  const copy = (await import(join(folder, "index.js"))).workflow;
+  class Refused extends copy.TerminalError {}
+  class Lost extends TerminalError {}
+  class Declined extends Refused {
+    constructor(code) {
+      super(`declined with ${code}`);
+      Object.assign(this, { code, socket: new Map() });
+    }
+
+    advice() {
+      return `see ${this.code}`;
+    }
+  }
+  const seen = await twice("classes", async (context) => {
+    const error = await context.step("s", throwing(new Declined(51))).catch((caught) => caught);
+    const classes = [Lost, workflow.WaitTimeout, Refused, Declined, TerminalError, copy.TerminalError];
+    return [classes.map((it) => error instanceof it), error.message, error.advice()];
+  });
+  assert.deepEqual(
+    seen,
+    Array(2).fill([[false, false, true, true, true, true], "declined with 51", "see 51"]),
+  );
+  const any = (context) => Promise.any([context.step("s", throwing(new Lost("all")))]);
+  await assert.rejects(run(client, "any", any), Lost);
+  await assert.rejects(workflow.result(client, "any"), Lost);
+});
+
+test("a value comes back as it was, or is refused", async () => {
+  const nested = (depth) => JSON.parse("[".repeat(depth) + "]".repeat(depth));
+  const proto = JSON.parse('{"__proto__": {"a": 1152921504606846977}}', (key, it) =>
+    key === "a" ? 2n ** 60n + 1n : it,
+  );
+  const kept = [
+    undefined,
+    null,
+    -0,
+    2 ** 60,
+    2n ** 64n,
+    "\ud800",
+    '\\"1234567890123456789',
+    proto,
+    nested(499),
+  ];
+  for (const [at, value] of kept.entries()) {
+    assert.deepEqual(await run(client, `kept/${at}`, (context) => context.step("s", () => value)), value);
+  }
+  const cycle = [];
+  cycle.push(cycle);
+  const objects = [new ArrayBuffer(1), Buffer.from("a"), new Error("a"), Promise.resolve(), new Map(), /a/];
+  const others = [NaN, 1n, Symbol(), Math.abs, new Date(NaN), new (class Order {})(), cycle, nested(499)];
+  for (const value of [...objects, ...others]) {
+    const body = (context) => context.step("s", () => ({ value }));
+    await assert.rejects(run(client, "refused", body), { name: "TypeError", message: /must be JSON/ });
+  }
+  assert.deepEqual(await idsOf("refused"), ["input"]);
+  assert.equal(await run(client, "date", async () => new Date(0)), "1970-01-01T00:00:00.000Z");
+});
+
+test("a signal is read up to the same depth as in Python, and format 1 has no bigints", async () => {
+  const signal = (id, value) =>
+    client.append("reads", `{"event": "e", "value": ${value}}`, { id: `signal/${id}` });
+  for (const depth of [500, 499]) await signal(depth, "[".repeat(depth) + depth + "]".repeat(depth));
+  await client.append("reads", "{}", { id: "input" });
+  await signal("large", "1152921504606847000");
+  const body = async (context) => [(await context.waitFor("e")).flat(Infinity), await context.waitFor("e")];
+  assert.deepEqual(await run(client, "reads", body), [[499], 2 ** 60]);
+});
