@@ -48,10 +48,11 @@ const std::array kSettings{
     setting("cluster.pace", kNanoseconds, 0, number_of(5ms), FIELD(pace.period)),
     setting("cluster.pace_from_percent", kCount, 0, 100, FIELD(pace.busy_percent)),
     choice("cluster.local_transport", kLocalTransports, FIELD(local_transport)),
-    setting("retention.age", kNanoseconds, 0, kCentury, FIELD(sequencer.retention.age)),
-    setting("retention.size", kBytes, 0, kAny, FIELD(sequencer.retention.size_bytes)),
-    setting("retention.forget_age", kNanoseconds, 0, kCentury, FIELD(sequencer.retention.forget_age)),
-    setting("sequencer.rebuild_after", kNanoseconds, number_of(1s), kCentury, FIELD(sequencer.rebuild_after)),
+    setting("retention.age", kNanoseconds, 0, kCentury, FIELD(sequencer.policy.retention.age)),
+    setting("retention.size", kBytes, 0, kAny, FIELD(sequencer.policy.retention.size_bytes)),
+    setting("retention.forget_age", kNanoseconds, 0, kCentury, FIELD(sequencer.policy.retention.forget_age)),
+    setting("sequencer.rebuild_after", kNanoseconds, number_of(1s), kCentury,
+            FIELD(sequencer.policy.rebuild_after)),
     setting("sequencer.snapshot_every", kCount, 100, 100'000'000, FIELD(sequencer.snapshot_every_entries)),
     setting("sequencer.file", kBytes, 64 * kKiB, kGiB, FIELD(sequencer.file_bytes)),
     setting("sequencer.cuts_in_flight", kCount, 1, 64, FIELD(sequencer.cuts_in_flight)),
@@ -183,7 +184,10 @@ SequencerOptions Config::sequencer_options() const {
   for (const NodeConfig& node : nodes) {
     for (const ShardId shard : node.pinned_shards) holders[shard].push_back(node.name);
   }
-  for (auto& [shard, names] : holders) options.pins.push_back({shard, std::move(names)});
+  for (auto& [shard, names] : holders) {
+    std::ranges::sort(names);
+    options.policy.pins.push_back({shard, std::move(names)});
+  }
   return options;
 }
 
@@ -244,7 +248,7 @@ std::optional<Mistake> find_mistake(const Config& config) {
   if (const Status founding = check_founding(config.sequencer_options()); !founding) {
     return Mistake{{}, "cluster.f", founding.failure().message};
   }
-  const Retention& retention = config.sequencer.retention;
+  const Retention& retention = config.sequencer.policy.retention;
   if (retention.forget_age != 0s && retention.forget_age < retention.age) {
     return Mistake{{}, "retention.forget_age", "must not be shorter than retention.age"};
   }

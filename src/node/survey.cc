@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "node/probe.h"
+#include "node/survey_policy.h"
 
 namespace metalog {
 namespace {
@@ -39,6 +40,7 @@ Survey Survey::of(const Result<wire::ClusterStatus>& answer, const LocalCluster*
   }
   for (const wire::NodeStatus& status : survey.cluster.nodes) survey.nodes.push_back({status, true});
   if (local != nullptr) {
+    survey.configured = local->config().sequencer_options().policy;
     for (const NodeConfig& node : local->config().nodes) {
       const auto found = std::ranges::find_if(
           survey.nodes, [&](const NodeSurvey& known) { return known.status.member.name == node.name; });
@@ -73,6 +75,10 @@ std::vector<std::string> Survey::problems() const {
       nodes, [](const auto& node) { return node.status.up && node.status.learner; }, "nodes still learning");
   count(
       nodes, [](const auto& node) { return node.status.disk_full; }, "nodes with a full disk");
+  std::vector<wire::DeclaredPolicy> declared = cluster.additions.declared;
+  // Whoever has edited the file may think that it applies already.
+  if (configured) declared.push_back({"the file here", configured});
+  std::ranges::move(policy_disputes(declared), std::back_inserter(found));
   return found;
 }
 

@@ -30,6 +30,7 @@ struct Survey {
 
   std::string silence;  // Why the sequencers' view is missing. Empty if it is here.
   wire::ClusterStatus cluster;
+  std::optional<Policy> configured;  // In a local cluster's file.
   std::vector<NodeSurvey> nodes;
 };
 

@@ -47,6 +47,12 @@ Json json_of(const wire::ShardStatus& shard) {
           {"problem", shard.problem}, {"replica_status", details}};
 }
 
+Json json_of(const Retention& retention) {
+  return {{"age_ms", retention.age / 1ms},
+          {"size_bytes", retention.size_bytes},
+          {"forget_age_ms", retention.forget_age / 1ms}};
+}
+
 Json list_of(const auto& items) {
   Json list = Json::array();
   for (const auto& item : items) list.push_back(json_of(item));
@@ -65,6 +71,7 @@ std::string format_json(const Survey& survey) {
                  {"tail", known(cluster.tail.value)},
                  {"trimmed_before", known(cluster.trimmed_before.value)},
                  {"f", known(cluster.f)},
+                 {"retention", survey.silence.empty() ? json_of(cluster.additions.policy.retention) : Json()},
                  {"nodes", list_of(survey.nodes)},
                  {"shards", list_of(cluster.shards)}};
   return all.dump(2, ' ', false, Json::error_handler_t::replace) + '\n';

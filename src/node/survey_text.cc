@@ -2,6 +2,7 @@
 #include <boost/algorithm/string/trim.hpp>
 
 #include "node/survey.h"
+#include "node/survey_policy.h"
 
 namespace metalog {
 namespace {
@@ -74,6 +75,8 @@ std::string format_text(const Survey& survey, bool all_shards) {
     out += text("Tail ", cluster.tail,
                 cluster.trimmed_before > SeqNum(1) ? text(", trimmed before ", cluster.trimmed_before) : "",
                 ", ", cluster.shards.size(), " shards, f = ", int{cluster.f}, ", term ", cluster.term, ".\n");
+    const std::string retention = format_retention(cluster.additions.policy.retention);
+    out += text("Retention: ", retention.empty() ? "none" : retention, ".\n");
   }
   std::vector<Row> nodes{
       {"NODE", "STATE", "PID", "ADDRESS", "HTTP", "SAFE TO STOP", "LAG", "PRIMARY", "STORED"}};

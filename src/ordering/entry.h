@@ -10,6 +10,7 @@
 #include "ordering/trims.h"
 #include "wire/codec.h"
 #include "wire/member.h"
+#include "wire/policy.h"
 #include "wire/tag.h"
 
 namespace metalog::entry {
@@ -86,14 +87,26 @@ struct EpochLimit {
   uint32_t count = 0;  // At least 2, so that the oldest has ended and has ordered entries.
 };
 
+// Time has passed. All records up to the tail are at least as old as this entry.
+struct Tick {
+  uint64_t served_ms = 0;  // No less than the last tick's.
+  uint64_t time_ms = 0;    // As a cut's.
+};
+
+// What a sequencer's file said at this boot. It replaces that sequencer's last.
+struct Declaration {
+  Boot boot;
+  Policy policy;
+};
+
 }  // namespace metalog::entry
 
 namespace metalog {
 
 // An entry's kind is its place in this list.
-using Entry =
-    std::variant<entry::Cut, entry::Founding, entry::Registration, entry::ShardChanges, entry::Membership,
-                 entry::Trim, entry::Reclaim, entry::TermStart, entry::EpochLimit>;
+using Entry = std::variant<entry::Cut, entry::Founding, entry::Registration, entry::ShardChanges,
+                           entry::Membership, entry::Trim, entry::Reclaim, entry::TermStart,
+                           entry::EpochLimit, entry::Tick, entry::Declaration>;
 
 struct EntryHeader {
   uint64_t hash = 0;

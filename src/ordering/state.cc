@@ -10,6 +10,7 @@ namespace {
 
 // Far beyond any real log, and low enough that no sum over all shards overflows.
 constexpr uint64_t kMaxLength = uint64_t{1} << 47;
+constexpr uint64_t kDatingGrainMs = 100;
 
 // Streaks outlive their numbering by one step of `numbered`, for answers that are still on their way.
 void drop_numbered_streaks(ShardState& shard) {
@@ -69,7 +70,9 @@ bool State::fits(const entry::Cut& cut) const {
 
 bool State::take_in(const entry::Cut& cut) {
   if (!fits(cut)) return false;
-  timeline_.note({time_ms_, tail_}, cut.time_ms);
+  // Metalogs of the formats 1 and 2 have no ticks. Until the first, the cuts date the records.
+  if (!served_ms_ && cut.time_ms / kDatingGrainMs > time_ms_ / kDatingGrainMs)
+    timeline_.add({time_ms_, tail_});
   time_ms_ = std::max(time_ms_, cut.time_ms);
   for (const entry::Advance& advance : cut.advances) {
     ShardState& shard = shards_[advance.shard];
@@ -131,11 +134,29 @@ bool State::take_in(const entry::EpochLimit& limit) {
   return true;
 }
 
+bool State::take_in(const entry::Tick& tick) {
+  if (tick.served_ms < served_ms_.value_or(0)) return false;
+  if (!served_ms_) timeline_.clamp(tick.served_ms);
+  served_ms_ = tick.served_ms;
+  timeline_.add({tick.served_ms, tail_});
+  time_ms_ = std::max(time_ms_, tick.time_ms);
+  return true;
+}
+
+bool State::take_in(const entry::Declaration& declaration) {
+  std::erase_if(policies_.declarations,
+                [&](const entry::Declaration& old) { return old.boot.address == declaration.boot.address; });
+  policies_.declarations.push_back(declaration);
+  policies_.decide(members_);
+  return true;
+}
+
 bool State::take_in(const entry::Membership& membership) {
   members_ = membership.members;
   members_index_ = index_ + 1;
   draining_ = membership.draining;
   std::erase_if(boots_, [this](const entry::Boot& boot) { return member_at(boot.address) == nullptr; });
+  policies_.decide(members_);
   return true;
 }
 

@@ -10,6 +10,7 @@
 
 #include "base/result.h"
 #include "ordering/entry.h"
+#include "ordering/policies.h"
 #include "ordering/streak.h"
 #include "ordering/timeline.h"
 #include "ordering/trims.h"
@@ -76,11 +77,16 @@ class State {
   uint64_t origin() const { return origin_; }
   Term term() const { return term_; }
   SeqNum tail() const { return tail_; }
-  // The newest cut's time.
+  // No later record has an earlier time.
   uint64_t time_ms() const { return time_ms_; }
+  // A clock that runs only while the cluster serves, as of the newest tick. Empty before the first.
+  std::optional<uint64_t> served_ms() const { return served_ms_; }
+  // A record that was there when that clock read `served_ms`, and nearly the newest such. Zero if none is
+  // known.
+  SeqNum last_by(uint64_t served_ms) const { return timeline_.last_by(served_ms); }
 
-  // A record that is no younger than this time, and nearly the newest such. Zero if none is known.
-  SeqNum last_by(uint64_t time_ms) const { return time_ms >= time_ms_ ? tail_ : timeline_.last_by(time_ms); }
+  const Policy& policy() const { return policies_.in_effect; }
+  const Policies& policies() const { return policies_; }
 
   // How many replicas of a shard may fail.
   size_t f() const { return f_; }
@@ -108,6 +114,7 @@ class State {
 
  private:
   struct Image;
+  struct Additions;
 
   // Each is false, and changes nothing, if the entry doesn't fit this state.
   bool take_in(const entry::Cut& cut);
@@ -119,6 +126,8 @@ class State {
   bool take_in(const entry::Reclaim& reclaim);
   bool take_in(const entry::TermStart& start);
   bool take_in(const entry::EpochLimit& limit);
+  bool take_in(const entry::Tick& tick);
+  bool take_in(const entry::Declaration& declaration);
 
   bool fits(const entry::Cut& cut) const;
   bool set_slots(const std::vector<ShardId>& pattern, size_t shard_count);
@@ -130,7 +139,9 @@ class State {
   Term term_;
   SeqNum tail_;
   uint64_t time_ms_ = 0;
+  std::optional<uint64_t> served_ms_;
   Timeline timeline_;
+  Policies policies_;
   uint8_t f_ = 0;
   std::vector<ShardState> shards_;
   std::vector<ShardId> slot_pattern_;  // It repeats. A table of all slots would miss the cache.

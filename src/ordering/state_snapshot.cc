@@ -1,4 +1,4 @@
-// A snapshot is a State::Image in the common encoding, and then a u64 checksum.
+// A snapshot is a State::Image and State::Additions in the common encoding, and then a u64 checksum.
 #include <algorithm>
 
 #include "ordering/state.h"
@@ -58,6 +58,12 @@ struct State::Image {
   std::vector<ShardImage> shards;
 };
 
+// Snapshots of the formats 1 and 2 end before this.
+struct State::Additions {
+  std::optional<uint64_t> served_ms;
+  Policies policies;
+};
+
 std::string State::snapshot() const {
   Image image{index_,        hash_,    origin_,        term_,     tail_,  time_ms_, timeline_,   f_,
               slot_pattern_, members_, members_index_, draining_, boots_, trims_,   reclaimable_};
@@ -65,7 +71,7 @@ std::string State::snapshot() const {
     image.shards.push_back({shard.primary, shard.primary_boot, shard.replicas, shard.last_removal,
                             shard.ordered, shard.epochs, pack_streaks(shard.streaks)});
   }
-  const std::string content = encoded(image);
+  const std::string content = encoded(image) + encoded(Additions{served_ms_, policies_});
   return content + encoded(hash64(content));
 }
 
@@ -74,8 +80,11 @@ Result<State> State::from_snapshot(Bytes snapshot) {
   if (snapshot.size() < sizeof(uint64_t)) return damaged;
   const Bytes content = snapshot.substr(0, snapshot.size() - sizeof(uint64_t));
   if (load<uint64_t>(snapshot.data() + content.size()) != hash64(content)) return damaged;
-  std::optional<Image> image = decode<Image>(content);
-  if (!image) return damaged;
+  Bytes rest = content;
+  std::optional<Image> image(std::in_place);
+  if (!take(rest, *image)) return damaged;
+  std::optional<Additions> additions = rest.empty() ? Additions() : decode<Additions>(rest);
+  if (!additions) return damaged;
 
   State state;
   if (image->index == MetaIndex(0)) return state;
@@ -87,6 +96,8 @@ Result<State> State::from_snapshot(Bytes snapshot) {
   state.tail_ = image->tail;
   state.time_ms_ = image->time_ms;
   state.timeline_ = std::move(image->timeline);
+  state.served_ms_ = additions->served_ms;
+  state.policies_ = std::move(additions->policies);
   state.f_ = image->f;
   state.members_ = std::move(image->members);
   state.members_index_ = image->members_index;

@@ -1,5 +1,5 @@
-// Which records are how old, for retention by age. Marks thin out as they age, so a few hundred cover
-// decades, and an answer is short by at most 100 ms and 3% of the age.
+// Which records are how old, for retention by age. Times are those of State::served_ms. Marks thin out as
+// they age, so a few hundred cover decades, and the thinning makes an answer short by at most 3% of the age.
 #pragma once
 
 #include <algorithm>
@@ -16,18 +16,22 @@ struct Timeline {
     SeqNum tail;
   };
 
-  // `mark` describes the log just before a cut at `now_ms`.
-  void note(Mark mark, uint64_t now_ms) {
-    constexpr uint64_t kGrainMs = 100;
-    if (now_ms / kGrainMs <= mark.time_ms / kGrainMs) return;
+  // Neither field is below the last mark's.
+  void add(Mark mark) {
+    if (mark.tail == (marks.empty() ? SeqNum() : marks.back().tail)) return;
     marks.push_back(mark);
     size_t kept = 1;
     for (size_t i = 1; i < marks.size(); ++i) {
       const bool crowded = i + 1 < marks.size() && marks[i + 1].time_ms - marks[kept - 1].time_ms <
-                                                       (now_ms - marks[i + 1].time_ms) / 32;
+                                                       (mark.time_ms - marks[i + 1].time_ms) / 32;
       if (!crowded) marks[kept++] = marks[i];
     }
     marks.resize(kept);
+  }
+
+  // Marks that lie in the future count as made at `now_ms`.
+  void clamp(uint64_t now_ms) {
+    for (Mark& mark : marks) mark.time_ms = std::min(mark.time_ms, now_ms);
   }
 
   SeqNum last_by(uint64_t time_ms) const {

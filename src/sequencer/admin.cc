@@ -36,9 +36,8 @@ size_t replicas_on(const State& state, Address node) {
 
 }  // namespace
 
-Admin::Admin(Env& env, const AwakeClock& clock, raft::Raft& raft, const Progress& progress,
-             const SequencerOptions& options)
-    : env_(env), clock_(clock), raft_(raft), progress_(progress), options_(options) {}
+Admin::Admin(Env& env, const AwakeClock& clock, raft::Raft& raft, const Progress& progress)
+    : env_(env), clock_(clock), raft_(raft), progress_(progress) {}
 
 void Admin::on_request(Address from, const wire::AdminRequest& request) {
   const std::optional<wire::Command> command = decode<wire::Command>(request.command);
@@ -88,8 +87,12 @@ Admin::Answer Admin::run(const wire::TrimCommand& command) {
 }
 
 Admin::Answer Admin::run(const wire::StatusCommand& command) {
-  if (command.version != wire::StatusCommand().version) return refusal("this version of status is unknown");
-  return {.result = encoded(cluster_status(raft_, progress_, survey()))};
+  if (command.version < 1 || command.version > wire::StatusCommand().version)
+    return refusal("this version of status is unknown");
+  const wire::ClusterStatus status = cluster_status(raft_, progress_, survey());
+  std::string result = encoded(status);
+  if (command.version == 1) result.resize(result.size() - encoded_size(status.additions));
+  return {.result = std::move(result)};
 }
 
 Admin::Answer Admin::run(const wire::AddCommand& command) {

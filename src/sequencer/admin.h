@@ -10,8 +10,7 @@ namespace metalog {
 
 class Admin {
  public:
-  Admin(Env& env, const AwakeClock& clock, raft::Raft& raft, const Progress& progress,
-        const SequencerOptions& options);
+  Admin(Env& env, const AwakeClock& clock, raft::Raft& raft, const Progress& progress);
 
   void on_request(Address from, const wire::AdminRequest& request);
   // Sends the answers whose entries have been committed.
@@ -46,14 +45,13 @@ class Admin {
 
   entry::Membership membership() const { return {raft_.tip().members(), raft_.tip().draining()}; }
   const Member* named(const std::string& name) const;
-  Mover survey() const { return {clock_, raft_.tip(), progress_, options_}; }
+  Mover survey() const { return {clock_, raft_.tip(), progress_}; }
   void send(Address to, uint64_t token, const Answer& answer);
 
   Env& env_;
   const AwakeClock& clock_;
   raft::Raft& raft_;
   const Progress& progress_;
-  const SequencerOptions& options_;
   std::deque<Waiting> waiting_;
   bool resign_ = false;  // After the next answer.
 };

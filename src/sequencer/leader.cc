@@ -28,8 +28,10 @@ Leader::Leader(Env& env, const AwakeClock& clock, raft::Raft& raft, const Sequen
       outage_(outage),
       progress_(clock, raft.tip()),
       failover_(env, clock, raft.tip(), progress_),
-      trimmer_(env, raft, progress_, options.retention),
-      admin_(env, clock, raft, progress_, options),
+      declarations_(env, raft, options.policy),
+      timekeeper_(env, clock, raft),
+      trimmer_(raft.tip(), progress_, timekeeper_),
+      admin_(env, clock, raft, progress_),
       in_touch_at_(clock.now()) {
   // Past this the lead hasn't just gone round: someone kept it, and may have heard those loops.
   const Duration longest_round =
@@ -46,6 +48,8 @@ void Leader::receive(Address from, const Message& message) {
     admin_.on_request(from, *request);
   } else if (auto presence = message.as<wire::Presence>()) {
     progress_.attendance().on_presence(std::move(*presence));
+  } else if (const auto reply = message.as<PolicyReply>()) {
+    declarations_.on_reply(from, *reply);
   } else if (auto seekers = message.as<Seekers>(); seekers && raft_.followers().find(from) != nullptr) {
     std::ranges::sort(seekers->loops);
     sought_[from] = {clock_.now(), std::move(seekers->loops)};
@@ -65,6 +69,7 @@ void Leader::on_report(const wire::Report& report) {
 
 Time Leader::poll() {
   progress_.observe(raft_.log().commit());
+  timekeeper_.begin_turn();
   admin_.poll();
   const Time next_cut = cut();
   if (clock_.now() >= review_at_ && in_flight() < kMaxInFlight) review();
@@ -78,7 +83,7 @@ Time Leader::cut() {
   auto& cut = std::get<entry::Cut>(cut_);
   progress_.fill_cut(cut);
   if (cut.advances.empty()) return kNever;
-  cut.time_ms = raft_.followers().agreed_wall_clock_ms();
+  cut.time_ms = timekeeper_.time_ms();
   raft_.propose(cut_);
   cut_at_ = clock_.now() + options_.cut_interval;
   return kNever;
@@ -87,19 +92,32 @@ Time Leader::cut() {
 void Leader::review() {
   review_at_ = clock_.now() + kReviewInterval;
   propose(failover_.review(raft_.log().commit()));
+  // Storage nodes refuse a metalog that was founded by mistake, and then it should stay as it is.
+  if (raft_.tip().served_ms() || progress_.news() > 0) {
+    declarations_.poll();
+    keep_time();
+  }
   if (const auto reclaim = trimmer_.reclaim()) raft_.propose(*reclaim);
   if (clock_.now() >= chores_at_) do_chores();
 }
 
 void Leader::do_chores() {
   chores_at_ = clock_.now() + kChoreInterval;
-  if (const auto trim = trimmer_.trim()) raft_.propose(*trim);
+  if (declarations_.up_to_date()) {
+    if (const auto trim = trimmer_.trim()) raft_.propose(*trim);
+  }
   if (clock_.now() >= moves_at_) move_replicas();
   if (clock_.now() - in_touch_at_ >= kCutOffTimeout / 4) resign_if_cut_off();
 }
 
+// Records must not age while most of them can't be read. A full disk or a few dead shards must not stop the
+// retention, though, or the other disks would fill.
+void Leader::keep_time() {
+  if (const auto tick = timekeeper_.advance(hears_enough(count_unheard()))) raft_.propose(*tick);
+}
+
 void Leader::move_replicas() {
-  Mover mover(clock_, raft_.tip(), progress_, options_);
+  Mover mover(clock_, raft_.tip(), progress_);
   const entry::ShardChanges changes = mover.plan(failover_);
   if (changes.changes.empty() && !mover.moving()) moves_at_ = clock_.now() + kSurveyInterval;
   propose(changes);
@@ -130,7 +148,7 @@ void Leader::resign_if_cut_off() {
     unheard = left;
     heir = sequencer;
   }
-  if (!heir && unheard <= raft_.tip().shard_count() / 2U) {
+  if (!heir && hears_enough(unheard)) {
     in_touch_at_ = clock_.now();
     outage_ = {};
   }
@@ -157,7 +175,7 @@ void Leader::propose(const entry::ShardChanges& entry) {
 }
 
 void Leader::describe(Health& health) const {
-  const Mover mover(clock_, raft_.tip(), progress_, options_);
+  const Mover mover(clock_, raft_.tip(), progress_);
   const std::vector<wire::ShardStatus> shards = cluster_status(raft_, progress_, mover).shards;
   health.gauge("shards_under_replicated", "Shards with too few healthy replicas.",
                std::ranges::count(shards, true, &wire::ShardStatus::under_replicated));

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "sequencer/admin.h"
+#include "sequencer/declarations.h"
 #include "sequencer/outage.h"
 #include "sequencer/seekers.h"
 #include "sequencer/trimmer.h"
@@ -32,12 +33,14 @@ class Leader {
   Time cut();
   void review();
   void do_chores();
+  void keep_time();
   void move_replicas();
   void resign_if_cut_off();
   // To the heir, or else to the next sequencer in turn, or else to any. False if none is fit.
   bool pass_the_lead(std::optional<Address> heir);
   // How many shards have too few replicas that are live or among `seekers`.
   size_t count_unheard(const std::vector<Address>& seekers = {}) const;
+  bool hears_enough(size_t unheard) const { return unheard <= raft_.tip().shard_count() / 2U; }
   void propose(const entry::ShardChanges& entry);
   uint64_t in_flight() const { return raft_.log().last() - raft_.log().commit(); }
 
@@ -48,6 +51,8 @@ class Leader {
   Outage& outage_;
   Progress progress_;
   Failover failover_;
+  Declarations declarations_;
+  Timekeeper timekeeper_;
   Trimmer trimmer_;
   Admin admin_;
 

@@ -11,13 +11,8 @@ constexpr Duration kSteady = 500ms;
 
 }  // namespace
 
-Mover::Mover(const AwakeClock& clock, const State& tip, const Progress& progress,
-             const SequencerOptions& options)
-    : clock_(clock),
-      tip_(tip),
-      progress_(progress),
-      options_(options),
-      placement_(tip.members(), options.pins) {
+Mover::Mover(const AwakeClock& clock, const State& tip, const Progress& progress)
+    : clock_(clock), tip_(tip), progress_(progress), placement_(tip.members(), tip.policy().pins) {
   for (ShardId shard = 0; shard < tip.shard_count(); ++shard) {
     for (const Address replica : tip.shard(shard).replicas) {
       placement_.add(replica);
@@ -88,7 +83,7 @@ std::vector<Address> Mover::staying(ShardId shard) const {
   std::vector<Address> replicas = tip_.shard(shard).replicas;
   std::erase_if(replicas, [&](Address replica) {
     return tip_.is_draining(replica) ||
-           clock_.now() - progress_.away_since(replica) >= options_.rebuild_after;
+           clock_.now() - progress_.away_since(replica) >= tip_.policy().rebuild_after;
   });
   return replicas;
 }

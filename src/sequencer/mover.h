@@ -10,7 +10,7 @@ namespace metalog {
 // A survey of one moment. It must not outlive a change to `tip`.
 class Mover {
  public:
-  Mover(const AwakeClock& clock, const State& tip, const Progress& progress, const SequencerOptions& options);
+  Mover(const AwakeClock& clock, const State& tip, const Progress& progress);
 
   // The changes to make now, in the entry that follows `tip`.
   entry::ShardChanges plan(const Failover& failover);
@@ -36,7 +36,6 @@ class Mover {
   const AwakeClock& clock_;
   const State& tip_;
   const Progress& progress_;
-  const SequencerOptions& options_;
   Placement placement_;
   std::map<Address, int> copying_;  // Replicas that each node is still filling.
 };

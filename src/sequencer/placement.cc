@@ -90,7 +90,7 @@ Status check_founding(const SequencerOptions& options) {
   if (options.shards == 0 || options.shards > kSlots) {
     return Failure{text("a cluster has 1 to ", kSlots, " shards, not ", options.shards)};
   }
-  const Placement placement(options.members, options.pins);
+  const Placement placement(options.members, options.policy.pins);
   for (ShardId shard = 0; shard < options.shards; ++shard) {
     const size_t nodes = placement.nodes_for(shard).size();
     if (nodes > options.f) continue;
@@ -102,7 +102,7 @@ Status check_founding(const SequencerOptions& options) {
 
 entry::Founding plan_founding(const SequencerOptions& options, uint64_t nonce) {
   entry::Founding founding{.nonce = nonce, .f = options.f, .members = options.members};
-  Placement placement(options.members, options.pins);
+  Placement placement(options.members, options.policy.pins);
   std::map<Address, int> loop_primaries;
   std::map<Address, int> node_primaries;
   for (ShardId shard = 0; shard < options.shards; ++shard) {

@@ -36,7 +36,7 @@ Progress::Progress(const AwakeClock& clock, const State& tip)
 void Progress::on_report(const wire::Report& report) {
   const bool was_live = live(report.replica);
   LoopProgress& loop = loops_[report.replica];
-  if (loop.boot != report.boot) loop = {.boot = report.boot, .appended_bytes = report.appended_bytes};
+  if (loop.boot != report.boot) loop = {.boot = report.boot};
   if (!was_live) loop.steady_since = clock_.now();
   if (!was_live || report.leaving || report.disk_full != loop.disk_full) ++news_;
   loop.heard = clock_.now();
@@ -44,9 +44,7 @@ void Progress::on_report(const wire::Report& report) {
   loop.leaving |= report.leaving;
   loop.disk_full = report.disk_full;
   loop.stored_bytes = report.stored_bytes;
-  if (report.appended_bytes > loop.appended_bytes) {
-    appended_.bytes += report.appended_bytes - std::exchange(loop.appended_bytes, report.appended_bytes);
-  }
+  if (report.kept) loop.kept = *report.kept;
   for (const wire::ShardReport& shard : report.shards) on_shard_report(report, shard);
 }
 
@@ -71,7 +69,6 @@ void Progress::on_shard_report(const wire::Report& sender, const wire::ShardRepo
       replica->report.damaged |= report.damaged;
       return;
     }
-    appended_.records += report.durable.records - std::min(report.durable.records, known.durable.records);
   }
   *replica = {sender.replica, sender.boot, report};
   shard.reclaimable_before = std::max(shard.reclaimable_before, report.reclaimable_before);

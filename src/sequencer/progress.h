@@ -18,17 +18,11 @@ struct LoopProgress {
   bool leaving = false;
   bool disk_full = false;
   uint64_t stored_bytes = 0;
-  uint64_t appended_bytes = 0;
+  std::vector<wire::KeptBytes> kept;
 };
 
 class Progress {
  public:
-  // What all replicas together have appended, as far as this leader has seen.
-  struct Appended {
-    uint64_t bytes = 0;
-    uint64_t records = 0;
-  };
-
   // A loop that is silent for this long is suspected.
   static constexpr Duration kSilence = 150ms;
 
@@ -73,7 +67,6 @@ class Progress {
 
   // The lowest, over the shards, of the highest `reclaimable_before` reported.
   SeqNum reclaimable_before() const;
-  Appended appended() const { return appended_; }
 
  private:
   struct Replica {
@@ -104,7 +97,6 @@ class Progress {
   std::vector<ShardId> advanced_;
   std::deque<Commit> commits_;
   Time sample_at_{};
-  Appended appended_;
   uint64_t news_ = 0;
 };
 

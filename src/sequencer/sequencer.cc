@@ -36,6 +36,8 @@ class Sequencer final : public Actor {
     if (const auto request = message.as<wire::FenceRequest>()) {
       ++fences_;
       env_.send(from, raft_.fence(*request, in_use()));
+    } else if (message.type == PolicyRequest::kType && role_of(from) == Role::kSequencer) {
+      env_.send(from, PolicyReply{env_.boot, options_.policy});
     } else if (raft_.receive(from, message)) {
       follow_role();
     } else if (!publisher_.receive(from, message) && leader_) {

@@ -6,21 +6,9 @@
 
 #include "actor/actor.h"
 #include "actor/env.h"
+#include "wire/policy.h"
 
 namespace metalog {
-
-// Zero means no limit.
-struct Retention {
-  Duration age{};
-  uint64_t size_bytes = 0;  // Of the whole log, counting one replica.
-  Duration forget_age{};
-};
-
-// Keeps a shard on these storage nodes, and shards without a pin off them.
-struct Pin {
-  ShardId shard = 0;
-  std::vector<std::string> nodes;
-};
 
 struct SequencerOptions {
   // These three found the cluster. From then on the metalog has them.
@@ -28,10 +16,8 @@ struct SequencerOptions {
   ShardId shards = 16;
   uint8_t f = 1;
 
-  std::vector<Pin> pins;
-  Retention retention;
-  Duration rebuild_after = 60s;  // A replica that stays away this long is rebuilt on another node.
-  uint32_t kept_epochs = 256;    // Of each shard, and up to twice as many. At least 2.
+  Policy policy;               // This sequencer declares it. The metalog says what applies.
+  uint32_t kept_epochs = 256;  // Of each shard, and up to twice as many. At least 2.
   uint64_t snapshot_every_entries = 50'000;
   size_t file_bytes = 8 * kMiB;  // Of each of its two files. A full one makes a snapshot too.
 

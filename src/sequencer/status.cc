@@ -99,9 +99,13 @@ wire::ClusterStatus cluster_status(const raft::Raft& raft, const Progress& progr
   const State& committed = raft.log().committed();
   wire::ClusterStatus status{raft.log().term(), committed.index(), committed.tail(), committed.trims().before,
                              static_cast<uint8_t>(tip.f())};
+  status.additions.policy = tip.policy();
   for (const Member& member : tip.members()) {
     if (member.role == Role::kSequencer) {
       status.nodes.push_back(sequencer_status(raft, member));
+      const entry::Declaration* declared = tip.policies().declared_by(member.address());
+      status.additions.declared.push_back(
+          {member.name, declared != nullptr ? std::optional(declared->policy) : std::nullopt});
     } else if (member.role == Role::kStorage) {
       status.nodes.push_back(storage_status(tip, progress, member));
     } else {

@@ -1,10 +1,8 @@
 // Trims by the retention, and lets storage loops reclaim what is trimmed.
 #pragma once
 
-#include "actor/env.h"
 #include "sequencer/progress.h"
-#include "sequencer/raft/raft.h"
-#include "sequencer/sequencer.h"
+#include "sequencer/timekeeper.h"
 
 namespace metalog {
 
@@ -13,34 +11,23 @@ bool changes_anything(const entry::Trim& trim, const Trims& trims);
 
 class Trimmer {
  public:
-  Trimmer(const Env& env, const raft::Raft& raft, const Progress& progress, const Retention& retention);
+  Trimmer(const State& tip, const Progress& progress, const Timekeeper& timekeeper)
+      : tip_(tip), progress_(progress), timekeeper_(timekeeper) {}
 
   // The entries that are due, if any.
   std::optional<entry::Trim> trim();
   std::optional<entry::Reclaim> reclaim();
 
  private:
-  uint64_t wall_ms() const;
-  SeqNum before_by_age(Duration age) const;
-  SeqNum before_by_size();
-  double surely_fitting_records();
-  double stored_bytes() const;
+  // Nothing is old, except once in a while. `last_ms` is when that last was.
+  SeqNum before_by_age(Duration age, uint64_t& last_ms) const;
+  SeqNum before_by_size(uint64_t size_bytes) const;
 
-  const Env& env_;
-  const raft::Followers& followers_;
   const State& tip_;
   const Progress& progress_;
-  const Retention retention_;
-  const Time began_;
-  const uint64_t began_ms_;
-  const SeqNum began_tail_;
-  Time age_at_{};
-  Time forget_at_{};
-
-  Progress::Appended counted_;
-  double recent_bytes_ = 0;
-  double recent_records_ = 0;
-  double inherited_record_bytes_ = 0;  // The average of earlier terms' records. Zero until it is known.
+  const Timekeeper& timekeeper_;
+  uint64_t trimmed_ms_ = 0;
+  uint64_t forgot_ms_ = 0;
   // Kept while shards catch up with it, so that frequent trims can't put a reclaim off for ever.
   std::optional<Trims> to_reclaim_;
 };

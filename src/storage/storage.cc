@@ -6,6 +6,7 @@
 #include "storage/checkpointer.h"
 #include "storage/congestion.h"
 #include "storage/door.h"
+#include "storage/footprint.h"
 #include "storage/replica/fetcher.h"
 
 namespace metalog {
@@ -143,6 +144,7 @@ class Storage final : public Actor, private Feed::Listener {
     }
     std::erase_if(held_, [&](const Held& held) { return discard_unless_placed(held.shard); });
     for (Held& held : held_) held.replica->follow_epoch();
+    footprint_.limit_segments(held_.size());
   }
 
   bool placed_here(ShardId shard) const {
@@ -205,7 +207,7 @@ class Storage final : public Actor, private Feed::Listener {
     report_.leaving = leaving_;
     report_.disk_full = log_->full();
     report_.stored_bytes = log_->stored_bytes();
-    report_.appended_bytes = context_.counters.logged_bytes;
+    report_.kept = all ? std::optional(footprint_.kept()) : std::nullopt;
     feed_.send_report(report_);
     if (all) context_.wake_at(report_at_ = env_.now + wire::kReportInterval);
   }
@@ -220,6 +222,9 @@ class Storage final : public Actor, private Feed::Listener {
   Anchor anchor_{env_};
   Door door_{env_};
   Congestion congestion_{context_};
+  Footprint footprint_{context_, [this](ShardId shard, Offset end) {
+                         return find(shard) != nullptr ? find(shard)->needed_until(end) : SeqNum();
+                       }};
   std::optional<BootId> replaces_;
   bool registered_ = false;
   bool leaving_ = false;

@@ -3,6 +3,7 @@
 
 #include "wire/client.h"
 #include "wire/member.h"
+#include "wire/policy.h"
 
 namespace metalog::wire {
 
@@ -14,7 +15,7 @@ struct TrimCommand {
 
 // Its result is an encoded ClusterStatus.
 struct StatusCommand {
-  uint8_t version = 1;
+  uint8_t version = 2;
 };
 
 // The next three change the members, and their result is an encoded Completion. Repeat one until it is done.
@@ -73,6 +74,17 @@ struct ShardStatus {
   std::string problem;            // Why it can't take appends. Empty if it can.
 };
 
+struct DeclaredPolicy {
+  std::string source;            // A sequencer's name.
+  std::optional<Policy> policy;  // Empty until a leader has heard from it.
+};
+
+// An answer of version 1 ends before this.
+struct StatusAdditions {
+  Policy policy;  // In effect.
+  std::vector<DeclaredPolicy> declared;
+};
+
 struct ClusterStatus {
   Term term;
   MetaIndex index;
@@ -81,6 +93,7 @@ struct ClusterStatus {
   uint8_t f = 0;
   std::vector<NodeStatus> nodes;  // The members, so no engines.
   std::vector<ShardStatus> shards;
+  StatusAdditions additions;
 };
 
 struct AdminRequest {

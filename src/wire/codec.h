@@ -1,6 +1,7 @@
 // One encoding for every message: a struct's fields in order, little-endian, with no padding.
 //
 //   integer, enum, Counter, bool   its own width
+//   Duration                       i64 nanoseconds
 //   ShortBytes                     u8 size, bytes
 //   Bytes, std::string             u32 size, bytes
 //   std::vector                    u32 count, items
@@ -37,7 +38,7 @@ template <template <class...> class Template, class... Arguments>
 inline constexpr bool kIs<Template<Arguments...>, Template> = true;
 
 template <class T>
-concept Scalar = std::is_integral_v<T> || std::is_enum_v<T> || kIs<T, Counter>;
+concept Scalar = std::is_integral_v<T> || std::is_enum_v<T> || kIs<T, Counter> || std::is_same_v<T, Duration>;
 template <class T>
 concept Text = std::is_convertible_v<const T&, Bytes>;
 template <Text T>

@@ -31,6 +31,12 @@ struct ShardReport {
   bool damaged = false;  // Its log awaits repair, or its disk hangs: a poor primary, and no full copy.
 };
 
+// Were the log trimmed before this record, the loop would still need this many bytes of segments.
+struct KeptBytes {
+  SeqNum before;
+  uint64_t bytes = 0;
+};
+
 // Sent on progress, with the shards that changed, and with all of them every kReportInterval.
 struct Report {
   static constexpr uint8_t kType = 96;
@@ -41,7 +47,8 @@ struct Report {
   bool leaving = false;  // It is about to stop, so its shards should get other primaries now.
   bool disk_full = false;
   uint64_t stored_bytes = 0;
-  uint64_t appended_bytes = 0;  // To its log in this boot. Retention by size learns a record's size from it.
+  // Only with all the shards, and empty unless the retention has a size. `before` rises and `bytes` falls.
+  std::optional<std::vector<KeptBytes>> kept;
   std::vector<ShardReport> shards;
 };
 

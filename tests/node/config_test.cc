@@ -39,7 +39,7 @@ std::string mistake_with(const std::string& sound, const std::string& wrong) {
 TEST(Config, IsRead) {
   const Config config = *parse_config(kSound, "/etc/metalog/c.toml");
   EXPECT_EQ(config.cluster, ClusterId{255});
-  EXPECT_EQ(config.sequencer.retention.age, 16h);
+  EXPECT_EQ(config.sequencer.policy.retention.age, 16h);
   EXPECT_EQ(config.engine.memory_bytes, 1536 * kMiB);
   EXPECT_EQ(config.nodes[1].member(), (Member{"s", Role::kStorage, "[::1]:2", "::1", 4}));
   EXPECT_EQ(config.path_to(config.nodes[0].dir), "/etc/metalog/q");

@@ -1,4 +1,4 @@
-// Status, trims, retention and changes of members.
+// Status, trims and changes of members.
 #include <gmock/gmock.h>
 
 #include "sequencer/raft/messages.h"
@@ -57,84 +57,6 @@ TEST(Trim, IsIdempotentAndRefusesAPointBeyondTheTail) {
   EXPECT_EQ(trims.forgettings, std::vector({Forgetting{tail, SeqNum(7)}}));
   EXPECT_FALSE(rig.command(wire::TrimCommand{SeqNum(7), true}).error);
   EXPECT_EQ(rig.state().trims(), trims);
-}
-
-TEST(Retention, DeletesNothingByDefault) {
-  Rig rig;
-  rig.load(20ms);
-  rig.world.run_for(30s);
-  EXPECT_EQ(rig.state().trims(), Trims());
-}
-
-TEST(Retention, TrimsAndForgetsByAgeAcrossLeaders) {
-  Rig rig({.retention = {.age = 4s, .forget_age = 6s}});
-  rig.load(20ms);
-  std::vector<SeqNum> tails;  // Every half second.
-  for (size_t i = 0; i < 24; ++i) {
-    if (i == 13) restart(rig.leader());
-    rig.world.run_for(500ms);
-    tails.push_back(rig.state().tail());
-    const Trims& trims = rig.state().trims();
-    EXPECT_LE(trims.before, (i < 8 ? tails[0] : tails[i - 8]) + 1);
-    if (i < 14) continue;
-    EXPECT_GT(trims.before, tails[i - 9]);
-    EXPECT_LE(trims.forgettings.back().before, tails[i - 12] + 1);
-    EXPECT_GT(trims.forgettings.back().before, tails[i - 13]);
-  }
-}
-
-TEST(Retention, IsNotFooledByAClockThatJumpsAhead) {
-  Rig rig({.retention = {.age = 10s}});
-  rig.load(20ms);
-  rig.world.run_for(2s);
-  rig.leader().jump_wall_clock(24h);
-  rig.world.run_for(2s);
-  EXPECT_EQ(rig.state().trims().before, SeqNum(1));
-}
-
-TEST(Retention, IsNotFooledByALeaderThatIsElectedWithAWrongClock) {
-  for (const auto error : {24h, -24h}) {
-    Rig rig({.retention = {.age = 10s}});
-    rig.load(20ms);
-    rig.world.run_for(1s);
-    Host& wrong = *rig.followers()[0];
-    wrong.jump_wall_clock(error);
-    rig.world.network().add_filter([&](const Host& from, const Host&, const Message& message) {
-      const bool rival = message.type == raft::VoteRequest::kType && &from != &wrong;
-      return rival ? sim::Treatment::kDrop : sim::Treatment::kDeliver;
-    });
-    rig.world.run_for(7ms);
-    restart(rig.leader());
-    rig.world.run_for(3s);
-    ASSERT_EQ(&rig.leader(), &wrong);
-    EXPECT_EQ(rig.state().trims().before, SeqNum(1));
-    const auto time_ms = static_cast<double>(rig.state().time_ms());
-    EXPECT_NEAR(time_ms, static_cast<double>(rig.probe->env().wall_clock_ms()), 100);
-  }
-}
-
-TEST(Retention, ANewLeaderDoesNotTakeItsFirstRecordsForTypical) {
-  constexpr uint64_t kLimitBytes = 2000 * FakeStore::kRecordBytes;
-  Rig rig({.retention = {.size_bytes = kLimitBytes}});
-  rig.load();
-  ASSERT_TRUE(rig.world.run_until([&] { return rig.state().tail() > SeqNum(2000); }));
-  rig.load(1s);
-  restart(rig.leader());
-  rig.world.run_for(950ms);
-  for (const Host* store : rig.stores) rig.knobs(*store).extra_bytes = kLimitBytes / 10;
-  rig.world.run_for(1s);
-  const uint64_t kept = rig.state().tail() + 1 - rig.state().trims().before;
-  EXPECT_GE(kept, 1750);
-  EXPECT_LE(kept, 1850);
-}
-
-TEST(Retention, KeepsAboutTheSizeThoughDisksFreeNothing) {
-  Rig rig({.retention = {.size_bytes = 2000 * FakeStore::kRecordBytes}});
-  rig.load();
-  rig.world.run_for(5s);
-  const uint64_t kept = rig.state().tail() + 1 - rig.state().trims().before;
-  EXPECT_GE(kept, 1980);
-  EXPECT_LE(kept, 2250);
 }
 
 TEST(Storage, IsAddedTakesItsShareAndIsRemovedUnderLoad) {

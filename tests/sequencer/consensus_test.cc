@@ -25,14 +25,14 @@ TEST_P(AnySize, KeepEveryCutThroughAPowerCutOfAll) {
   }
 }
 
-TEST_P(AnySize, MakeNoEntriesAndWriteNothingWhileIdle) {
+TEST_P(AnySize, WriteOnlyATickInTenSecondsWhileIdle) {
   Rig rig({.sequencers = GetParam()});
   rig.world.run_for(100ms);
   const MetaIndex index = rig.state().index();
   const uint64_t writes = rig.leader().disk().counts().writes;
   rig.world.run_for(10s);
-  EXPECT_EQ(rig.state().index(), index);
-  EXPECT_EQ(rig.leader().disk().counts().writes, writes);
+  EXPECT_EQ(rig.state().index(), index + 1);
+  EXPECT_EQ(rig.leader().disk().counts().writes, writes + 1);
   EXPECT_TRUE(rig.gets_fence());
 }
 

@@ -1,5 +1,6 @@
 // When primaries are replaced, and when they are not.
 #include "sequencer/rig.h"
+#include "sequencer/seekers.h"
 
 namespace metalog::test {
 namespace {
@@ -205,10 +206,11 @@ TEST(LeaderThatStorageCannotReach, PassesTheLeadOn) {
 TEST(LeaderThatStorageCannotReach, PassesTheLeadToEachOfTheOthersInTurn) {
   for (size_t reachable = 0; reachable < 3; ++reachable) {
     Loaded rig;
-    // Loops that hear the leader ask no one for another, so nothing tells it who would do better.
+    // Loops that hear the leader ask no one for another, so nothing tells it who would do better. The
+    // fake ones renew their subscriptions so often that they can pass for seekers.
     rig.world.network().add_filter([&](const Host&, const Host& to, const Message& message) {
       const bool lost = message.type == wire::Report::kType && &to != rig.sequencers[reachable];
-      return lost ? sim::Treatment::kDrop : sim::Treatment::kDeliver;
+      return lost || message.type == Seekers::kType ? sim::Treatment::kDrop : sim::Treatment::kDeliver;
     });
     EXPECT_TRUE(rig.orders_within(3s)) << reachable;
   }

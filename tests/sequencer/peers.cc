@@ -108,8 +108,7 @@ void FakeStore::report() {
                       .replaces = state.boot_of(env_.self),
                       .applied = state.index(),
                       .leaving = leaving_,
-                      .disk_full = knobs_.disk_full,
-                      .appended_bytes = knobs_.extra_bytes};
+                      .disk_full = knobs_.disk_full};
   for (const auto& [shard, replica] : replicas_) {
     const Ordinal records(replica.durable.value);
     report.shards.push_back({shard,
@@ -118,9 +117,12 @@ void FakeStore::report() {
                              replica.written,
                              state.trims().before,
                              knobs_.damaged});
-    report.appended_bytes += records.value * kRecordBytes;
+    report.stored_bytes += records.value * kRecordBytes;
   }
-  report.stored_bytes = report.appended_bytes;
+  // As if it had every record, in segments of ten.
+  report.kept.emplace();
+  for (SeqNum before = state.trims().before; before <= state.tail(); before += 10)
+    report.kept->push_back({before, (state.tail() + 1 - before) * kRecordBytes});
   reported_to_ = metalog_.leader;
   if (reported_to_ != Address{}) env_.send(reported_to_, report);
   report_at_ = env_.now + wire::kReportInterval;

@@ -35,7 +35,6 @@ struct StoreKnobs {
   bool catches_up = true;
   bool damaged = false;
   bool disk_full = false;
-  uint64_t extra_bytes = 0;  // By which its records, all told, are larger than usual.
 };
 
 // A storage loop whose logs are only lengths, and whose disk is empty at every boot.

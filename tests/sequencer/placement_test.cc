@@ -56,7 +56,7 @@ TEST(Placement, KeepsLoopsInFixedGroups) {
 
 TEST(Placement, GivesAPinnedShardItsNodesAlone) {
   SequencerOptions options = cluster(6, 6, 1, 8);
-  options.pins = {{2, {"s1", "s3", "s5"}}};
+  options.policy.pins = {{2, {"s1", "s3", "s5"}}};
   const entry::Founding founding = plan_founding(options, 1);
   for (ShardId shard = 0; shard < options.shards; ++shard) {
     for (size_t i = 0; i < options.members.size(); ++i) {

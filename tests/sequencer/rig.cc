@@ -13,8 +13,7 @@ Rig::Rig(RigOptions options)
     : world(options.seed),
       options_{.shards = options.shards,
                .f = options.f,
-               .retention = options.retention,
-               .rebuild_after = options.rebuild_after,
+               .policy = {options.retention, options.rebuild_after},
                .snapshot_every_entries = options.snapshot_every_entries,
                .file_bytes = 128 * kKiB} {
   for (size_t i = 0; i < options.sequencers; ++i)
@@ -53,8 +52,11 @@ Rig::~Rig() {
 Member Rig::start(Role role, const std::string& name) {
   Member member = member_named(role, name);
   if (role == Role::kSequencer) {
-    sequencers.push_back(
-        &world.add_host(name, member.address(), [this](Env& env) { return make_sequencer(env, options_); }));
+    sequencers.push_back(&world.add_host(name, member.address(), [this](Env& env) {
+      SequencerOptions options = options_;
+      options.policy = policies_.try_emplace(env.self, options_.policy).first->second;
+      return make_sequencer(env, options);
+    }));
   } else {
     stores.push_back(&world.add_host(name, member.address(), [this](Env& env) {
       return std::make_unique<FakeStore>(env, options_.members, knobs_[env.self]);

@@ -45,6 +45,8 @@ class Rig {
   Host& start_twin_of(const Host& sequencer);
   Host& host(Address address) const;
   StoreKnobs& knobs(const Host& store) { return knobs_[store.address()]; }
+  // What its file says at its next boot.
+  Policy& policy(const Host& sequencer) { return policies_[sequencer.address()]; }
   void load(Duration append_every = 2ms);
 
   // The sequencer that serves the newest term, or null.
@@ -89,6 +91,7 @@ class Rig {
 
   SequencerOptions options_;
   std::map<Address, StoreKnobs> knobs_;
+  std::map<Address, Policy> policies_;
   std::optional<Subscriber> metalog_;
   std::map<MetaIndex, uint64_t> hashes_;
   std::map<uint64_t, Round> rounds_;

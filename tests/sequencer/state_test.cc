@@ -103,7 +103,7 @@ TEST(State, TakesOrRefusesAnyBodyWholeAndSurvivesSnapshots) {
   State state = founded();
   for (int i = 0; i < 30'000; ++i) {
     std::string entry(kEntryHeaderBytes, '\0');
-    entry += static_cast<char>(random.below(9));
+    entry += static_cast<char>(random.below(std::variant_size_v<Entry>));
     for (size_t left = random.below(18); left > 0; --left)
       entry += static_cast<char>(random.chance(0.9) ? random.below(3) : random.next());
     store(entry.data(), hash64(Bytes(entry).substr(8), state.hash()));
@@ -123,13 +123,48 @@ TEST(Timeline, StaysSmallAndNeverCallsARecordOlderThanItIs) {
   constexpr uint64_t kStepMs = 250;
   constexpr uint64_t kSteps = 100'000;
   State state = founded(1);
-  for (uint64_t i = 1; i <= kSteps; ++i) ASSERT_TRUE(add(state, entry::Cut{i * kStepMs, {{0, 1, 1, 1}}}));
+  for (uint64_t i = 1; i <= kSteps; ++i)
+    ASSERT_TRUE(add(state, entry::Cut{1, {{0, 1, 1, 1}}}) && add(state, entry::Tick{i * kStepMs}));
   EXPECT_LT(state.snapshot().size(), 10 * kKiB);
   for (uint64_t age = 0; age < kSteps / 2; age += 7) {
     const SeqNum found = state.last_by((kSteps - age) * kStepMs);
     ASSERT_LE(found.value, kSteps - age);
     ASSERT_GE(found.value, kSteps - age - age / 32 - 1);
   }
+}
+
+// The formats 1 and 2 have no ticks, and their snapshots end before the served time and the policies.
+State from_old_snapshot(const State& state) {
+  const std::string snapshot = state.snapshot();
+  const size_t additions_bytes = encoded_size(state.served_ms()) + encoded_size(state.policies());
+  const std::string content = snapshot.substr(0, snapshot.size() - sizeof(uint64_t) - additions_bytes);
+  return *State::from_snapshot(content + encoded(hash64(content)));
+}
+
+TEST(Timeline, OfAnOldMetalogKeepsItsAgesExceptThoseInTheFuture) {
+  State state = founded(1);
+  for (const uint64_t time_ms : {1000, 2000}) ASSERT_TRUE(add(state, entry::Cut{time_ms, {{0, 1, 1}}}));
+  state = from_old_snapshot(state);
+  for (const uint64_t time_ms : {3000, 900'000, 901'000})
+    ASSERT_TRUE(add(state, entry::Cut{time_ms, {{0, 1, 1}}}));
+  EXPECT_EQ(state.served_ms(), std::nullopt);
+
+  ASSERT_TRUE(add(state, entry::Tick{4000}));
+  EXPECT_EQ(state.last_by(999), SeqNum());
+  EXPECT_EQ(state.last_by(1000), SeqNum(1));
+  EXPECT_EQ(state.last_by(3999), SeqNum(3));
+  EXPECT_EQ(state.last_by(4000), SeqNum(5));
+  EXPECT_FALSE(add(state, entry::Tick{3999}));
+}
+
+TEST(Policies, KeepRecordsForEverUntilEverySequencerHasDeclared) {
+  const std::vector<Member> members{{"a", Role::kSequencer}, {"b", Role::kSequencer}};
+  State state = founded();
+  ASSERT_TRUE(add(state, entry::Membership{members}));
+  ASSERT_TRUE(add(state, entry::Declaration{{members[0].address()}, {{1s, 200, 3s}}}));
+  EXPECT_EQ(state.policy().retention, Retention());
+  ASSERT_TRUE(add(state, entry::Declaration{{members[1].address()}, {{2s, 100, 0s}}}));
+  EXPECT_EQ(State::from_snapshot(state.snapshot())->policy().retention, (Retention{2s, 200, 0s}));
 }
 
 }  // namespace

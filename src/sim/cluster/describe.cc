@@ -58,6 +58,8 @@ class Printer {
   void print(const T& value) {
     if constexpr (codec::kIs<T, Counter> || requires { value.value + 0; }) {
       print_number(value.value);
+    } else if constexpr (std::is_same_v<T, Duration>) {
+      out_ << value / 1ms << "ms";
     } else if constexpr (codec::Scalar<T>) {
       print_number(static_cast<uint64_t>(value));
     } else if constexpr (codec::Text<T>) {

@@ -152,6 +152,23 @@ class SegmentedLog final : public Log {
   bool full() const override { return space_.full(writer_.unsynced_bytes()); }
   uint64_t stored_bytes() const override { return shared_.catalog.size_bytes() + writer_.unsynced_bytes(); }
 
+  std::vector<SegmentUse> segment_uses(const NeededUntil& needed_until) const override {
+    const std::vector<Segment>& segments = shared_.catalog.all();
+    std::vector<SegmentUse> uses;
+    uses.reserve(segments.size());
+    for (const Segment& segment : segments) uses.push_back({SeqNum(), segment.size_bytes()});
+    for (const ShardLayout& held : shared_.layout.shards()) {
+      for (const Share& share : held.shares) {
+        const Segment* segment = shared_.catalog.find(share.segment);
+        if (segment == nullptr) continue;  // None of it is on the disk yet.
+        SeqNum& freed_by = uses[segment - segments.data()].freed_by;
+        freed_by = std::max(freed_by, needed_until(held.shard, share.end));
+      }
+    }
+    return uses;
+  }
+  void limit_segments(size_t size_bytes) override { space_.limit_segments(size_bytes); }
+
   Time poll() override {
     if (shared_.failed) return kNever;
     scratch_.poll();

@@ -2,6 +2,7 @@
 // shards in checksummed, recycled segments, so that one sync serves them all. Entries are opaque to it.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <vector>
 
@@ -35,8 +36,16 @@ struct Damage {
   Offset first;
 };
 
+struct SegmentUse {
+  SeqNum freed_by;  // The lowest trim point at which no shard needs it.
+  uint64_t size_bytes = 0;
+};
+
 class Log {
  public:
+  // The lowest trim point at which a shard's batches below this offset may go.
+  using NeededUntil = std::function<SeqNum(ShardId, Offset)>;
+
   // Blocks, and reads only the recent tail. Each shard keeps the batches that it holds without a gap, and
   // all of those are durable. Fails with EPROTO for another cluster's or version's files.
   // After a failed write or sync the log calls Env::reboot.
@@ -93,6 +102,10 @@ class Log {
   // Records should be refused. Room remains for the small entries and index files that a trim needs.
   virtual bool full() const = 0;
   virtual uint64_t stored_bytes() const = 0;
+  // For each segment. It takes time in proportion to their number.
+  virtual std::vector<SegmentUse> segment_uses(const NeededUntil& needed_until) const = 0;
+  // Segments that begin from now on are no larger than this, unless one batch is.
+  virtual void limit_segments(size_t size_bytes) = 0;
 
   // Ends a turn: starts writing what was appended.
   virtual Time poll() = 0;

@@ -61,7 +61,7 @@ void DiskSpace::on_no_space() {
 size_t DiskSpace::segment_bytes() const {
   uint64_t room = free_bytes() + shared_.catalog.size_bytes();
   if (shared_.options.capacity_bytes != 0) room = std::min(room, shared_.options.capacity_bytes);
-  const size_t bytes = std::min({ramp_bytes_, shared_.options.segment_bytes, room / 16});
+  const size_t bytes = std::min({ramp_bytes_, shared_.options.segment_bytes, limit_bytes_, room / 16});
   return std::max(kMinSegmentBytes, bytes / kBlockBytes * kBlockBytes);
 }
 
@@ -108,6 +108,7 @@ Time DiskSpace::start_errand() {
   if (now < due && returned_.empty() && !measure_is_stale) return due;
 
   auto errand = std::make_shared<Errand>();
+  errand->largest_bytes = std::max(kMinSegmentBytes, std::min(limit_bytes_, shared_.options.segment_bytes));
   // On a tight disk only empty spares stay, so that released room shows as free.
   const bool tight = is_tight();
   for (size_t i = spares_.size(); i-- > 0 && errand->to_remove.size() < kFilesPerErrand;) {
@@ -145,8 +146,13 @@ Status DiskSpace::run(Disk& disk, Errand& errand) {
     auto file = disk.open(file_name(id), {.create = create, .direct = true});
     if (!file && !create && file.failure().error_number == ENOENT) continue;
     if (!file) return file.failure();
-    const auto size = (*file)->size();
+    auto size = (*file)->size();
     if (!size) return size.failure();
+    // A file from a time of larger segments would keep all its room for ever.
+    if (*size / 2 > errand.largest_bytes) {
+      *size = errand.largest_bytes;
+      if (Status status = (*file)->resize(*size); !status) return status;
+    }
     if (Status status = create ? disk.sync_folder() : Status(); !status) return status;
     errand.opened.push_back({id, *file, *size / kBlockBytes * kBlockBytes});
   }

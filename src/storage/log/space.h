@@ -24,6 +24,7 @@ class DiskSpace {
   size_t begin_segment();
   // What the next call of that would say.
   size_t segment_bytes() const;
+  void limit_segments(size_t size_bytes) { limit_bytes_ = size_bytes; }
   // A file whose name is durable. Empty if none is ready yet.
   std::optional<Spare> take();
   // No manifest names the file any more.
@@ -47,6 +48,7 @@ class DiskSpace {
     std::vector<FileId> to_remove;
     std::vector<FileId> to_open;
     std::optional<FileId> to_create;
+    uint64_t largest_bytes = 0;  // For a file that is used again.
     std::vector<Spare> opened;
     uint64_t free_bytes = 0;
   };
@@ -67,6 +69,7 @@ class DiskSpace {
   std::vector<Spare> spares_;
   std::deque<FileId> returned_;
   size_t ramp_bytes_;
+  size_t limit_bytes_ = SIZE_MAX;
   Time last_taken_;
 
   uint64_t appended_bytes_ = 0;

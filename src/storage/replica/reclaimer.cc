@@ -3,7 +3,8 @@
 namespace metalog::storage {
 namespace {
 
-// Neighbouring landmarks are at most this share of the log apart, so a trim frees all but that much.
+// Neighbouring landmarks are at most this share of the log apart, in entries and in bytes, so a trim frees
+// all but that much.
 constexpr uint64_t kLandmarkDensity = 64;
 constexpr Duration kHoldTime = 2s;
 
@@ -21,6 +22,12 @@ void Reclaimer::adopt(const Landmark& landmark) {
   const auto later = std::ranges::upper_bound(landmarks_, landmark.extent.length, {},
                                               [](const Landmark& own) { return own.extent.length; });
   landmarks_.insert(landmarks_.erase(landmarks_.begin() + 1, later), landmark);
+}
+
+SeqNum Reclaimer::needed_until(Offset end) const {
+  const auto landmark =
+      std::ranges::lower_bound(landmarks_, end, {}, [](const Landmark& own) { return own.extent.length; });
+  return (landmark == landmarks_.end() ? context_.state().tail() : landmark->max_seq) + 1;
 }
 
 void Reclaimer::hold() { held_until_ = context_.env.now + kHoldTime; }
@@ -48,8 +55,14 @@ void Reclaimer::add_landmark(const Landmark& landmark) {
   const Offset length = landmark.extent.length;
   if (length <= landmarks_.back().extent.length) return;
   const uint64_t spacing = (length - base().extent.length) / kLandmarkDensity;
-  const bool crowded = landmarks_.size() > 1 && length - landmarks_.end()[-2].extent.length <= spacing;
-  if (crowded) landmarks_.pop_back();
+  const uint64_t position = context_.log.end_position();
+  const bool crowded = landmarks_.size() > 1 && length - landmarks_.end()[-2].extent.length <= spacing &&
+                       position - spaced_at_ <= context_.log.stored_bytes() / kLandmarkDensity;
+  if (crowded) {
+    landmarks_.pop_back();
+  } else {
+    spaced_at_ = position;
+  }
   landmarks_.push_back(landmark);
 }
 

@@ -15,6 +15,8 @@ class Reclaimer {
   const Landmark& base() const { return landmarks_.front(); }
   // The newest trim point that no open link here can still need.
   SeqNum reclaimable_before() const { return reclaimable_before_; }
+  // The lowest trim point that lets the log below `end` go. Past the last landmark, all of the log must go.
+  SeqNum needed_until(Offset end) const;
 
   // A peer's base is a landmark of this log too.
   void adopt(const Landmark& landmark);
@@ -37,6 +39,7 @@ class Reclaimer {
   Context& context_;
   const Ledger& ledger_;
   std::vector<Landmark> landmarks_;
+  uint64_t spaced_at_ = 0;  // The loop's log position when a landmark was last kept for good.
   Awaited reported_;
   Awaited indexed_;
   SeqNum reclaimable_before_;

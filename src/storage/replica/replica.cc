@@ -99,6 +99,8 @@ uint64_t Replica::lag() const {
   return context_.state().shard(shard_).ordered.length - parts_->ledger.settled().length;
 }
 
+SeqNum Replica::needed_until(Offset end) const { return parts_->reclaimer.needed_until(end); }
+
 void Replica::receive(Address from, const Message& message) {
   if (marker_copy_) {
     if (const auto page = message.as<PulledMarkers>()) marker_copy_->on_page(from, *page);

@@ -28,6 +28,8 @@ class Replica {
   bool is_primary() const;
   // How many ordered entries it has yet to settle.
   uint64_t lag() const;
+  // The lowest trim point that lets its log below `end` go.
+  SeqNum needed_until(Offset end) const;
 
   void receive(Address from, const Message& message);
   void on_append(Address from, const wire::ShardAppend& request);
