@@ -85,7 +85,7 @@ class Trouble(OperatorCase):
         for node in (wiped, left):
             self.await_health(node, 503, "no sequencer leads")
         for name in ("storage0", "engine0"):
-            self.await_health(nodes[name], 503, "leading sequencer")
+            self.await_health(nodes[name], 503, "no answer from sequencer1, and after a restart sequencer0")
         self.assertEqual(metric(wiped, "sequencer_voter"), 0)
         self.assertIn("NOT SERVING", self.do("status"))
 
