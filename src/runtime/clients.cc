@@ -15,6 +15,8 @@ constexpr size_t kMaxBacklogBytes = 4 * kMiB;
 constexpr size_t kMaxHeldBytes = 256 * kMiB;
 // Closing a connection at once would leave the outcome of a request that is on its way unknown.
 constexpr std::chrono::milliseconds kKeptAfterLapse = 10s;
+// Well below any silence limit that suits a slow link.
+constexpr Duration kProgressPeriod = 100ms;
 
 bool is_request(const Message& message) { return message.type > wire::Welcome::kType && message.type < 32; }
 
@@ -60,10 +62,19 @@ void Clients::receive(Address from, Client& client, Actor& actor) {
     if (!sound) return false;
     ++requests_;
     request_bytes += request.body.size();
-    if (permits(from, *client.tenant, request)) actor.receive(from, request);
+    if (const auto ask = request.as<wire::AskProgress>()) {
+      client.next_progress = env_.now + kProgressPeriod;
+      env_.send(from, wire::Done{.request = ask->request});
+    } else if (permits(from, *client.tenant, request)) {
+      actor.receive(from, request);
+    }
     return true;
   });
   const uint64_t count = requests_ - requests_before;
+  if (env_.now >= client.next_progress && (count == 0 || client.connection->unread_bytes() > 0)) {
+    client.next_progress = env_.now + kProgressPeriod;
+    env_.send(from, wire::Progress{});
+  }
   // A few requests say little about the next ones.
   client.usual_request_bytes = count < kReadRequests / 4 ? kReadBytes : request_bytes / count;
   settle(from, client, sound ? status : Failure{"a message isn't a request", EBADMSG});

@@ -50,6 +50,7 @@ class Clients {
     Tenant* tenant = nullptr;
     size_t held_bytes = 0;
     size_t usual_request_bytes = 0;
+    Time next_progress = kNever;  // Unless the client has asked for it.
   };
 
   void receive(Address from, Client& client, Actor& actor);

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include <boost/algorithm/string/case_conv.hpp>
+#include <thread>
 
 #include "runtime/rig.h"
 
@@ -50,6 +51,26 @@ TEST_F(Clients, RequestsMayFollowTheHelloInAnyPieces) {
     for (uint64_t i = 1; i <= 3; ++i) EXPECT_EQ(client.next<wire::Page>().value().request, i);
   }
   EXPECT_TRUE(engine_.sees("0: lost", 3));
+}
+
+TEST_F(Clients, OnlyOneThatAskedHearsThatItsRequestIsArriving) {
+  Buffer stream;
+  append_message(stream, wire::Read{.request = 2});
+  for (const bool asks : {false, true}) {
+    const auto client = welcomed(engine_);
+    if (asks) {
+      client->send(wire::AskProgress{.request = 1});
+      EXPECT_EQ(client->next<wire::Done>().value().request, 1U);
+    }
+    std::this_thread::sleep_for(200ms);
+    client->send_bytes(stream.view().substr(0, 9));
+    if (asks) {
+      ASSERT_TRUE(client->next<wire::Progress>());
+    }
+    std::this_thread::sleep_for(50ms);
+    client->send_bytes(stream.view().substr(9));
+    EXPECT_EQ(client->next<wire::Page>().value().request, 2U);
+  }
 }
 
 TEST_F(Clients, TheClockForTheirWaitsGoesOnWithinATurn) {

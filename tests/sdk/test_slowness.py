@@ -75,6 +75,11 @@ class Slowness(unittest.TestCase):
         output = subprocess.run(command, input=MEBIBYTE, check=True, stdout=subprocess.PIPE, text=True).stdout
         return [driver.result(number) for driver, number in zip(drivers, numbers, strict=True)], output
 
+    def test_a_long_append_is_sent_once(self):
+        call = {"do": "append", "tag": "up", "data": MEBIBYTE}
+        results, _ = self.through_slow_link(call, {"retry": False, "timeout": 60}, "append", "up")
+        self.assertEqual([result.get("duplicate", result) for result in results], [False] * 3)
+
     def test_a_long_read_outlasts_the_timeout_while_its_page_arrives(self):
         with metalog.Client(self.endpoint) as client:
             client.append("down", MEBIBYTE)
