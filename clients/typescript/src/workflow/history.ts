@@ -41,8 +41,9 @@ export class History {
   last = 0n;
   /** The log has reached this time. */
   time = 0;
-  /** Records of other home tags are here too, if they carry this one, and may have the same IDs. */
   readonly #byId = new Map<string, Entry>();
+  /** Records of other home tags that carry this one. They may have the same IDs. */
+  readonly #foreign = new Map<string, Entry>();
   readonly #events = new Map<string, Entry[]>();
   readonly #openTimers = new Map<string, number>();
   #format = FORMAT;
@@ -50,7 +51,7 @@ export class History {
   constructor(readonly tag: string) {}
 
   get(id: string, tag = this.tag): Entry | undefined {
-    return this.#byId.get(pairOf(tag, id));
+    return tag === this.tag ? this.#byId.get(id) : this.#foreign.get(pairOf(tag, id));
   }
 
   event(name: string, index: number): Entry | undefined {
@@ -94,11 +95,14 @@ export class History {
 
   add(entry: Entry): void {
     const { tag, id } = entry;
-    if (tag === this.tag && !id.startsWith(SIGNAL_PREFIX)) this.#addOwn(entry);
-    // A trim ends the protection of an ID, so the log may have a signal twice. It counts once.
-    else if (!this.get(id, tag)) {
-      this.#byId.set(pairOf(tag, id), entry);
-      if (tag === this.tag) this.#addEvent(entry);
+    if (tag !== this.tag) {
+      if (!this.get(id, tag)) this.#foreign.set(pairOf(tag, id), entry);
+    } else if (!id.startsWith(SIGNAL_PREFIX)) {
+      this.#addOwn(entry);
+    } else if (!this.get(id)) {
+      // A trim ends the protection of an ID, so the log may have a signal twice. It counts once.
+      this.#byId.set(id, entry);
+      this.#addEvent(entry);
     }
     this.entries.push(entry);
     this.last = entry.seq;
@@ -128,7 +132,7 @@ export class History {
     if (format > FORMAT)
       throw new HistoryMismatch(`the history of ${this.tag} needs a newer release of the SDK`);
     if (id === "input") this.#format = format;
-    this.#byId.set(pairOf(this.tag, id), entry);
+    this.#byId.set(id, entry);
     if (isTimer(id)) this.#openTimers.set(id, this.due(entry));
     else if (id.startsWith("wait/")) this.#openTimers.delete(id.replace("wait/", "deadline/"));
   }

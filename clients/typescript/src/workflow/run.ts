@@ -15,6 +15,7 @@ import type { Content } from "./values.js";
 const DEFAULT_RETRIES = 3;
 /** After the end, a loop that catches everything would spin on refusals. So later calls never settle. */
 const MAX_REFUSALS = 100;
+const ENDED = new Error("this run of the workflow has ended");
 
 interface Waiter {
   resolve(content: Content): void;
@@ -151,9 +152,7 @@ export class Run implements Context {
   }
 
   #reasonOfEnd(): unknown {
-    return this.#end && "failure" in this.#end
-      ? this.#end.failure
-      : new Error(`this run of ${this.id} has ended`);
+    return this.#end && "failure" in this.#end ? this.#end.failure : ENDED;
   }
 
   async #runBody(body: () => unknown): Promise<void> {

@@ -10,7 +10,7 @@ export function checkMs(ms: number): void {
 export class Timer {
   readonly #recorder: Recorder;
   readonly #history: History;
-  readonly #resumed: boolean;
+  #ownEnd: number | undefined;
   #due: number | undefined;
   /** By the monotonic clock: when the time is certainly up, and when the wall clock suggests that it is. */
   #ringAt = Infinity;
@@ -23,11 +23,11 @@ export class Timer {
   ) {
     this.#recorder = recorder;
     this.#history = recorder.history;
-    this.#resumed = this.#history.get(id) !== undefined;
   }
 
   start(ms: number): void {
-    this.#recorder.put(this.id, { value: Date.now() + Math.ceil(ms), ms: Math.ceil(ms) });
+    this.#ownEnd = Date.now() + Math.ceil(ms);
+    this.#recorder.put(this.id, { value: this.#ownEnd, ms: Math.ceil(ms) });
   }
 
   position(): Position | undefined {
@@ -37,9 +37,9 @@ export class Timer {
     if (this.#due === undefined) {
       this.#due = history.due(start);
       this.#ringAt = this.#latestEnd(this.#due);
-      // The log's clock may be far ahead.
-      const likely = Math.min(this.#due, Number(history.content(start).value));
-      if (this.#resumed) this.#askAt = performance.now() + likely - Date.now();
+      // Another run's record may be of any age. The log's clock may be far ahead of that run's.
+      const end = Number(history.content(start).value);
+      if (end !== this.#ownEnd) this.#askAt = performance.now() + Math.min(this.#due, end) - Date.now();
     }
     const past = positionOf(history.firstPast(start, this.#due), this.#due, start.seq);
     return earlier(past, positionOf(history.get(`alarm/${start.seq}`), this.#due, start.seq));

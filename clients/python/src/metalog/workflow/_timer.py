@@ -30,11 +30,12 @@ class Timer:
         self._ring_at = math.inf
         self._ask_at = math.inf
         self._asked: str | None = None
-        self._resumed = self._history.get(id) is not None
+        self._own_end: int | None = None
 
     def start(self, seconds: float) -> None:
         ms = math.ceil(seconds * 1000)
-        self._recorder.put(self.id, {"value": math.ceil(time.time() * 1000) + ms, "ms": ms})
+        self._own_end = math.ceil(time.time() * 1000) + ms
+        self._recorder.put(self.id, {"value": self._own_end, "ms": ms})
 
     def position(self) -> Position | None:
         start = self._history.get(self.id)
@@ -43,9 +44,9 @@ class Timer:
         if self._due is None:
             self._due = start.due()
             self._ring_at = self._latest_end(self._due)
-            if self._resumed:
-                likely = min(self._due, start.content()["value"])  # The log's clock may be far ahead.
-                self._ask_at = time.monotonic() + likely / 1000 - time.time()
+            # Another run's record may be of any age. The log's clock may be far ahead of that run's.
+            if (end := start.content()["value"]) != self._own_end:
+                self._ask_at = time.monotonic() + min(self._due, end) / 1000 - time.time()
         ends = (self._history.first_past(start, self._due), self._history.get(f"alarm/{start.seq}"))
         return min(((end.seq, self._due, start.seq) for end in ends if end), default=None)
 
