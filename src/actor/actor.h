@@ -34,6 +34,12 @@ struct Health {
   std::vector<Metric> metrics;
 };
 
+// The boot that a node's metalog gives a loop's name to, or zero.
+struct Tenure {
+  BootId boot{};
+  MetaIndex as_of;
+};
+
 // A driver works in turns: it sets the time, delivers whatever has arrived (messages, finished disk work),
 // calls `poll` once, and sends what is in the outbox. So work that is left to `poll` is batched.
 class Actor {
@@ -54,6 +60,10 @@ class Actor {
   // The peer that nearly all its traffic with other nodes goes through, or zero. A driver may time the turns
   // by that peer's.
   virtual Address pacemaker() const { return {}; }
+  // For a driver that meets two processes under one name, and has to choose.
+  virtual Tenure tenure(Address /*loop*/) const { return {}; }
+  // A second process, on this host, runs under that loop's name and is being turned away.
+  virtual void on_twin(Address /*loop*/, const std::string& /*host*/) {}
   virtual void describe(Health& health) const = 0;
 };
 

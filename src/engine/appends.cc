@@ -88,7 +88,8 @@ void Appends::send(Append& append) {
                                    .epoch = shard.epoch,
                                    .trim_index = append.trim_index,
                                    .if_last = append.impossible ? SeqNum::max() : append.if_last,
-                                   .records = append.records.view()});
+                                   .records = append.records.view(),
+                                   .life = context_.state().lives().current_in_short()});
   resent_ += append.sends > 0 ? 1 : 0;
   if (append.sends == 0) append.first_sent_at = env.now;
   append.sends += append.sends < UINT16_MAX ? 1 : 0;

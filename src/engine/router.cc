@@ -112,6 +112,7 @@ Time Router::fetch(wire::Fetch& request, Token token, Tries& tries, bool hot) {
   const bool fenced = hot && before_fence && tries.count == 1 && relay() != Address();
   if (fenced) request.min_through = wire::kThroughNextFence;
   request.route = {env_.self, tries.replica, token};
+  request.life = feed_.state().lives().current_in_short();
   env_.send(path_to(tries.replica, tries.timeouts), request);
   ++fetches_;
   const Duration transfer = request.limit_bytes > kLargeAnswerBytes ? kLargeAnswerTime : Duration();

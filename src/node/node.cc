@@ -99,8 +99,9 @@ class Node {
     Result<Fd> locked = lock_folder(dir_, kPatience);
     if (!locked) return locked.failure();
     dir_lock_ = std::move(*locked);
+    // A start with too many loops leaves folders that have never held anything. A loop in use has an anchor.
     std::error_code ignored;
-    if (std::filesystem::exists(loop_folder(dir_, node_.loops), ignored)) {
+    if (std::filesystem::exists(loop_folder(dir_, node_.loops) + "/anchor", ignored)) {
       return Failure{text(dir_, " holds data of more than ", int{node_.loops},
                           " loops: a storage node's loops are fixed")};
     }

@@ -53,6 +53,8 @@ Json json_of(const Retention& retention) {
           {"forget_age_ms", retention.forget_age / 1ms}};
 }
 
+Json json_of(const wire::Twin& twin) { return {{"node", twin.node}, {"host", twin.host}}; }
+
 Json list_of(const auto& items) {
   Json list = Json::array();
   for (const auto& item : items) list.push_back(json_of(item));
@@ -72,6 +74,7 @@ std::string format_json(const Survey& survey) {
                  {"trimmed_before", known(cluster.trimmed_before.value)},
                  {"f", known(cluster.f)},
                  {"retention", survey.silence.empty() ? json_of(cluster.additions.policy.retention) : Json()},
+                 {"twins", list_of(cluster.additions.twins)},
                  {"nodes", list_of(survey.nodes)},
                  {"shards", list_of(cluster.shards)}};
   return all.dump(2, ' ', false, Json::error_handler_t::replace) + '\n';

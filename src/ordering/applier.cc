@@ -15,9 +15,9 @@ constexpr size_t kMaxSnapshotBytes = 1024 * kMiB;
 }  // namespace
 
 void Applier::on_update(Address from, const wire::Update& update, bool streaming) {
-  if (update.origin != 0 && state_.origin() != 0 && update.origin != state_.origin()) {
-    return halt_on_other_history(text("node ", from, " has a metalog with another first entry"));
-  }
+  if (!check_life(update.newest, update.life)) return;
+  // A relay that has no leader may have outlived a restore, and know entries that are no longer true.
+  if (role_of(from) == Role::kRelay && update.term == Term() && update.entries.empty()) return;
   const MetaIndex before = state_.index();
   Bytes entries = update.entries;
   MetaIndex index = update.first;
@@ -28,6 +28,13 @@ void Applier::on_update(Address from, const wire::Update& update, bool streaming
   const bool answered = state_.index() > before && from == source_;
   // A stream keeps its order, so what it has passed over is lost.
   if (answered || (streaming && unanswered_ == 0)) ask_now(from);
+}
+
+bool Applier::check_life(MetaIndex index, LifeId life) {
+  if (life != LifeId{} && index <= state_.index() && state_.lives().at(index).value_or(life) != life) {
+    halt_on_other_history(text("they have another entry ", index));
+  }
+  return !halted_;
 }
 
 void Applier::take_entry(MetaIndex index, Bytes entry) {
@@ -73,7 +80,8 @@ void Applier::install(Bytes snapshot) {
   Result<State> next = State::from_snapshot(snapshot);
   if (!next) return env_.log(Severity::kWarning, text("ignoring a snapshot: ", next.failure().message));
   if (next->index() <= state_.index() || halted_) return;
-  if (state_.origin() != 0 && (next->origin() != state_.origin() || next->tail() < state_.tail())) {
+  if (state_.origin() != 0 &&
+      (!next->lives().reaches(state_.lives().current(), state_.index()) || next->tail() < state_.tail())) {
     return halt_on_other_history("a snapshot doesn't continue what this node has applied");
   }
   state_ = std::move(*next);
@@ -104,7 +112,8 @@ void Applier::ask_now(Address source) {
 void Applier::halt_on_other_history(const std::string& evidence) {
   if (std::exchange(halted_, true)) return;
   env_.halt(text("the sequencers' metalog differs from the one that this node has applied up to entry ",
-                 state_.index(), ": ", evidence));
+                 state_.index(), ": ", evidence,
+                 ". If they were restored from a backup, start this node again"));
 }
 
 SeqNum Applier::tail_at(MetaIndex index) const {

@@ -28,6 +28,9 @@ class Applier {
   void on_piece(Address from, const wire::SnapshotPiece& piece);
   // `source` has this entry. It is asked, unless the entry comes by itself very soon.
   void want(MetaIndex index, Address source);
+  // Halts, and is false, if it has applied that entry in another life. A later entry is checked when it
+  // comes.
+  [[nodiscard]] bool check_life(MetaIndex index, LifeId life);
   void halt_on_other_history(const std::string& evidence);
   Time poll();
 

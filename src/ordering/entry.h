@@ -99,6 +99,11 @@ struct Declaration {
   Policy policy;
 };
 
+// Begins a life of the log. A leader that all the sequencers elected writes it before its TermStart.
+struct NewLife {
+  LifeId id{};
+};
+
 }  // namespace metalog::entry
 
 namespace metalog {
@@ -106,7 +111,7 @@ namespace metalog {
 // An entry's kind is its place in this list.
 using Entry = std::variant<entry::Cut, entry::Founding, entry::Registration, entry::ShardChanges,
                            entry::Membership, entry::Trim, entry::Reclaim, entry::TermStart,
-                           entry::EpochLimit, entry::Tick, entry::Declaration>;
+                           entry::EpochLimit, entry::Tick, entry::Declaration, entry::NewLife>;
 
 struct EntryHeader {
   uint64_t hash = 0;

@@ -71,7 +71,8 @@ void Feed::on_fence_reply(Address from, wire::FenceReply reply) {
 }
 
 void Feed::pass_fences() {
-  while (!unapplied_.empty() && unapplied_.front().index <= state().index() && !applier_.halted()) {
+  while (!unapplied_.empty() && unapplied_.front().index <= state().index()) {
+    if (!applier_.check_life(unapplied_.front().index, unapplied_.front().life)) return;
     CHECK(unapplied_.front().ticket > fenced_);
     fenced_ = unapplied_.front().ticket;
     fenced_tail_ = std::max(fenced_tail_, applier_.tail_at(unapplied_.front().index));

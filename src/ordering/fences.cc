@@ -44,7 +44,7 @@ std::optional<Fence> Fences::on_reply(Address from, wire::FenceReply reply) {
   if (open_.empty() || reply.round - open_.front().ticket.value >= open_.size()) return std::nullopt;
   const auto round = open_.begin() + static_cast<ptrdiff_t>(reply.round - open_.front().ticket.value);
   CHECK(round->ticket.value == reply.round);
-  Fence fence{round->ticket, reply.commit, round->applied, from};
+  Fence fence{round->ticket, reply.commit, round->applied, from, reply.life};
   if (role_of(from) == Role::kSequencer) {
     count(*round, from, std::move(reply));
     if (!round->leader) return std::nullopt;
@@ -52,6 +52,7 @@ std::optional<Fence> Fences::on_reply(Address from, wire::FenceReply reply) {
     if (majority.size() * 2 <= round->leader->sequencers.size()) return std::nullopt;
     quickest_ = std::move(majority);
     fence.index = round->leader->commit;
+    fence.life = round->leader->life;
     fence.source = round->leader_address;
   } else if (role_of(from) != Role::kRelay || reply.standing != Standing::kRelay) {
     return std::nullopt;

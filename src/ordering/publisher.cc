@@ -53,7 +53,7 @@ void Publisher::subscribe(Address from, const wire::Subscribe& request) {
   } else {
     subscribers_.erase(from);
   }
-  env_.send(from, wire::Update{.term = term_, .newest = state_.index(), .origin = state_.origin()});
+  env_.send(from, wire::Update{.term = term_, .newest = state_.index(), .life = state_.lives().current()});
 }
 
 void Publisher::catch_up(Address from, const wire::CatchUp& request) {
@@ -68,7 +68,8 @@ void Publisher::catch_up(Address from, const wire::CatchUp& request) {
        ++i) {
     encode(entries, recent_[i]);
   }
-  env_.send(from, wire::Update{term_, newest_, state_.origin(), request.have + 1, entries.view()});
+  env_.send(from, wire::Update{term_, newest_, state_.lives().at(newest_).value_or(LifeId{}),
+                               request.have + 1, entries.view()});
 }
 
 void Publisher::send_snapshot(Address to, const wire::CatchUp& request) {
@@ -139,8 +140,8 @@ void Publisher::pause() {
 
 void Publisher::broadcast() {
   CHECK(unsent_count_ <= newest_.value && newest_ <= state_.index());
-  const wire::Update update{term_, newest_, state_.origin(), newest_ + 1 - unsent_count_,
-                            unsent_entries_.view()};
+  const wire::Update update{term_, newest_, state_.lives().at(newest_).value_or(LifeId{}),
+                            newest_ + 1 - unsent_count_, unsent_entries_.view()};
   for (Buffer& frame : frames_) frame.clear();
   for (const auto& [address, subscriber] : subscribers_) {
     if (env_.backlog_bytes(address) > kMaxBacklogBytes) continue;

@@ -53,7 +53,10 @@ Result<Change> State::apply(Bytes entry) {
 
   ++index_;
   hash_ = header->hash;
-  if (first) origin_ = hash_;
+  if (first) {
+    origin_ = hash_;
+    lives_.begin({LifeId{origin_}, index_, tail_});
+  }
   term_ = header->term;
   return Change{advanced_, tail_before, only_cut};
 }
@@ -148,6 +151,12 @@ bool State::take_in(const entry::Declaration& declaration) {
                 [&](const entry::Declaration& old) { return old.boot.address == declaration.boot.address; });
   policies_.declarations.push_back(declaration);
   policies_.decide(members_);
+  return true;
+}
+
+bool State::take_in(const entry::NewLife& life) {
+  if (life.id == LifeId{} || lives_.knows(life.id)) return false;
+  lives_.begin({life.id, index_ + 1, tail_});
   return true;
 }
 

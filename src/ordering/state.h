@@ -8,8 +8,10 @@
 #include <string>
 #include <vector>
 
+#include "actor/actor.h"
 #include "base/result.h"
 #include "ordering/entry.h"
+#include "ordering/lives.h"
 #include "ordering/policies.h"
 #include "ordering/streak.h"
 #include "ordering/timeline.h"
@@ -75,6 +77,8 @@ class State {
   uint64_t hash() const { return hash_; }
   // The first entry's hash. It differs between two foundings.
   uint64_t origin() const { return origin_; }
+  // The founding begins the first, whose ID is the origin.
+  const Lives& lives() const { return lives_; }
   Term term() const { return term_; }
   SeqNum tail() const { return tail_; }
   // No later record has an earlier time.
@@ -106,6 +110,7 @@ class State {
   bool is_draining(Address loop) const { return std::ranges::count(draining_, with_loop(loop, 0)) > 0; }
   // A storage loop's registered boot or a sequencer's admitted one, or zero.
   BootId boot_of(Address replica) const;
+  Tenure tenure(Address loop) const { return {boot_of(loop), index_}; }
 
   const Trims& trims() const { return trims_; }
   // An earlier or the same value of trims(), by which every link had an ordered outcome. Only what this
@@ -128,6 +133,7 @@ class State {
   bool take_in(const entry::EpochLimit& limit);
   bool take_in(const entry::Tick& tick);
   bool take_in(const entry::Declaration& declaration);
+  bool take_in(const entry::NewLife& life);
 
   bool fits(const entry::Cut& cut) const;
   bool set_slots(const std::vector<ShardId>& pattern, size_t shard_count);
@@ -136,6 +142,7 @@ class State {
   MetaIndex index_;
   uint64_t hash_ = 0;
   uint64_t origin_ = 0;
+  Lives lives_;
   Term term_;
   SeqNum tail_;
   uint64_t time_ms_ = 0;

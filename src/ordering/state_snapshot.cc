@@ -62,6 +62,7 @@ struct State::Image {
 struct State::Additions {
   std::optional<uint64_t> served_ms;
   Policies policies;
+  Lives lives;
 };
 
 std::string State::snapshot() const {
@@ -71,7 +72,7 @@ std::string State::snapshot() const {
     image.shards.push_back({shard.primary, shard.primary_boot, shard.replicas, shard.last_removal,
                             shard.ordered, shard.epochs, pack_streaks(shard.streaks)});
   }
-  const std::string content = encoded(image) + encoded(Additions{served_ms_, policies_});
+  const std::string content = encoded(image) + encoded(Additions{served_ms_, policies_, lives_});
   return content + encoded(hash64(content));
 }
 
@@ -98,6 +99,8 @@ Result<State> State::from_snapshot(Bytes snapshot) {
   state.timeline_ = std::move(image->timeline);
   state.served_ms_ = additions->served_ms;
   state.policies_ = std::move(additions->policies);
+  state.lives_ = std::move(additions->lives);
+  if (state.lives_.kept.empty()) state.lives_.begin({LifeId{state.origin_}, MetaIndex(1), SeqNum()});
   state.f_ = image->f;
   state.members_ = std::move(image->members);
   state.members_index_ = image->members_index;

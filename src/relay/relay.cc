@@ -68,6 +68,8 @@ class Relay final : public Actor, Feed::Listener {
     publisher_.lost(peer);
   }
 
+  Tenure tenure(Address loop) const override { return feed_.state().tenure(loop); }
+
   void describe(Health& health) const override {
     if (!feed_.connected()) health.problem = feed_.outage();
     health.gauge("relay_subscribers", "Engines and storage loops that follow the metalog here.",
@@ -151,7 +153,8 @@ class Relay final : public Actor, Feed::Listener {
       env_.send(fence.engine, wire::FenceReply{.boot = fence.request.boot,
                                                .round = fence.request.round,
                                                .standing = wire::Standing::kRelay,
-                                               .commit = feed_.state().index()});
+                                               .commit = feed_.state().index(),
+                                               .life = feed_.state().lives().current()});
     }
   }
 

@@ -24,16 +24,35 @@ struct PeerHello {
   Address to{};  // Zero only asks which cluster this is, for an engine that knows nothing but a seed.
 };
 
+// Another process runs under the name of the one that dialed.
+struct NameTaken {
+  std::string host;  // That process's.
+  BootId named{};    // The boot that the answering node's metalog gives the name to,
+  MetaIndex as_of;   // as of this entry.
+};
+
 struct PeerWelcome {
   static constexpr uint8_t kType = 241;
   ClusterId cluster{};
   BootId boot{};
-  std::vector<Member> seeds;  // Only if asked which cluster this is.
+  std::vector<Member> seeds;       // Only if asked which cluster this is.
+  std::optional<NameTaken> taken;  // If so, the connection ends.
 };
 
 struct PeerRefusal {
   static constexpr uint8_t kType = 242;
   std::string reason;
+};
+
+// Asks a loop whether it still runs, since another boot has come under its name.
+struct Ping {
+  static constexpr uint8_t kType = 243;
+  BootId newcomer{};
+};
+
+struct Pong {
+  static constexpr uint8_t kType = 244;
+  BootId newcomer{};
 };
 
 }  // namespace metalog::wire

@@ -1,6 +1,7 @@
 #include "runtime/peers.h"
 
 #include "base/backoff.h"
+#include "runtime/socket.h"
 
 namespace metalog {
 namespace {
@@ -14,6 +15,11 @@ constexpr Duration kCrossingTime = 500ms;
 constexpr int kLineBit = 63;
 
 uint64_t key_of(Address peer, size_t line) { return static_cast<uint64_t>(peer) | line << kLineBit; }
+
+std::string host_of(const Connection& connection) {
+  const std::string host = far_end(connection.socket()).host;
+  return is_ip_address(host) ? host : "localhost";  // A Unix socket has no address.
+}
 
 }  // namespace
 
@@ -72,6 +78,7 @@ void Peers::on_dialed(Address address, Result<Dialed> outcome, Actor& actor) {
   Peer& peer = *peers_.at(address);
   peer.dialing = false;
   peer.next_dial_at = env_.now + doubled(kFirstBackoff, peer.failed_dials, kMaxBackoffDoublings);
+  if (outcome && outcome->welcome.taken) outcome = on_name_taken(*outcome->welcome.taken, actor);
   if (outcome) {
     return adopt(address, env_.self, {std::move(outcome->connection), outcome->welcome.boot, env_.now},
                  actor);
@@ -90,7 +97,50 @@ void Peers::on_dialed(Address address, Result<Dialed> outcome, Actor& actor) {
   }
 }
 
+Failure Peers::on_name_taken(const wire::NameTaken& taken, const Actor& actor) {
+  const std::string why = text("another process runs under this node's name, on ", taken.host);
+  const Tenure own = actor.tenure(env_.self);
+  if ((taken.as_of > own.as_of ? taken.named : own.boot) != env_.boot) {
+    env_.halt(why + ": run each node only once");
+  }
+  return {why, EPROTO};
+}
+
+bool Peers::turn_twin_away(PeerArrival& arrival, const Actor& actor) {
+  const wire::PeerHello& hello = arrival.hello;
+  const auto found = peers_.find(hello.from);
+  if (found == peers_.end() || !found->second->connected()) return false;
+  Peer& peer = *found->second;
+  const Line& incumbent = peer.lines[peer.sending_line()];
+  const Tenure tenure = actor.tenure(hello.from);
+  if (incumbent.boot == hello.boot || tenure.boot == hello.boot) return false;
+
+  using enum NameCheck::Verdict;
+  const auto verdict = peer.name_check.on_arrival(hello.boot, host_of(*arrival.connection), env_.now);
+  if (verdict == kAdmit) return false;
+  if (verdict == kAsk) env_.send(hello.from, wire::Ping{hello.boot});
+  // An answer that is lost is given again, at the next dial.
+  if (verdict == kRefuse) {
+    const wire::NameTaken taken{host_of(*incumbent.connection), tenure.boot, tenure.as_of};
+    std::ignore = arrival.connection->send_one(space_, wire::PeerWelcome{.taken = taken});
+  } else {
+    std::ignore = arrival.connection->send_one(
+        space_, wire::PeerRefusal{"it first asks whether an earlier process of this name still runs"});
+  }
+  return true;
+}
+
+void Peers::on_name_check(Address from, Peer& peer, const Message& message, Actor& actor) {
+  if (const auto ping = message.as<wire::Ping>()) env_.send(from, wire::Pong{ping->newcomer});
+  const auto pong = message.as<wire::Pong>();
+  if (!pong || !peer.name_check.on_pong(pong->newcomer)) return;
+  const std::string& host = peer.name_check.newcomers_host();
+  env_.log(Severity::kWarning, text("a second process runs as ", name_of(from), ", on ", host));
+  actor.on_twin(from, host);
+}
+
 void Peers::on_arrival(PeerArrival arrival, Actor& actor) {
+  if (turn_twin_away(arrival, actor)) return;
   const wire::PeerWelcome welcome{.cluster = env_.cluster, .boot = env_.boot};
   if (!arrival.connection->send_one(space_, welcome)) return;
   const Address from = arrival.hello.from;
@@ -111,6 +161,7 @@ void Peers::adopt(Address address, Address opener, Line line, Actor& actor) {
   if (!peer.last_complaint.empty()) env_.log(Severity::kInfo, "reached " + name_of(address));
   peer.last_complaint.clear();
   peer.failed_dials = 0;
+  peer.name_check = {};
   peer.lines[index] = std::move(line);
   const Buffer waiting = std::exchange(peer.waiting, {});
   if (!waiting.empty()) {
@@ -137,7 +188,8 @@ void Peers::receive(Address from, Peer& peer, size_t line, Actor& actor) {
   settle(from, peer, line,
          peer.lines[line].connection->receive(space_, kReadBytes, [&](const Message& message) {
            ++messages_;
-           actor.receive(from, message);
+           message.type < wire::Ping::kType ? actor.receive(from, message)
+                                            : on_name_check(from, peer, message, actor);
            return true;
          }));
 }

@@ -9,6 +9,7 @@
 #include "actor/env.h"
 #include "runtime/acceptor.h"
 #include "runtime/dialer.h"
+#include "runtime/name_check.h"
 
 namespace metalog {
 
@@ -53,6 +54,7 @@ class Peers {
     unsigned failed_dials = 0;
     Time next_dial_at{};
     std::string last_complaint;
+    NameCheck name_check;
   };
 
   // The configuration and the metalog may disagree after a move, and either may be right.
@@ -62,6 +64,11 @@ class Peers {
   };
 
   void start_dial(Address to, Peer& peer, const Whereabouts& node);
+  // True if it has turned the arrival away, because another boot of that loop is connected.
+  bool turn_twin_away(PeerArrival& arrival, const Actor& actor);
+  // Halts, unless the newest metalog that either side knows gives the name to this boot.
+  Failure on_name_taken(const wire::NameTaken& taken, const Actor& actor);
+  void on_name_check(Address from, Peer& peer, const Message& message, Actor& actor);
   void adopt(Address address, Address opener, Line line, Actor& actor);
   void receive(Address from, Peer& peer, size_t line, Actor& actor);
   // Watches the line, or if anything failed, closes it. That may erase `peer`.

@@ -43,9 +43,11 @@ Leader::Leader(Env& env, const AwakeClock& clock, raft::Raft& raft, const Sequen
 void Leader::receive(Address from, const Message& message) {
   if (message.type == wire::Report::kType) {
     Bytes body = message.body;
-    if (take(body, report_) && body.empty()) on_report(report_);
+    if (take(body, report_) && body.empty()) on_report(report_, role_of(from) == Role::kRelay);
   } else if (const auto request = message.as<wire::AdminRequest>()) {
     admin_.on_request(from, *request);
+  } else if (const auto twin = message.as<TwinSeen>(); twin && raft_.tip().member_at(twin->loop) != nullptr) {
+    progress_.note_twin(twin->loop, twin->host);
   } else if (auto presence = message.as<wire::Presence>()) {
     progress_.attendance().on_presence(std::move(*presence));
   } else if (const auto reply = message.as<PolicyReply>()) {
@@ -56,15 +58,17 @@ void Leader::receive(Address from, const Message& message) {
   }
 }
 
-void Leader::on_report(const wire::Report& report) {
+void Leader::on_report(const wire::Report& report, bool relayed) {
   if (role_of(report.replica) != Role::kStorage || report.boot == BootId{}) return;
   const BootId registered = raft_.tip().boot_of(report.replica);
   if (report.boot != registered) {
     // A late report from a boot that has ended can't name the boot that came after it.
     if (report.replaces != registered || raft_.tip().member_at(report.replica) == nullptr) return;
+    // A second process is refused when it connects, but only by nodes that the first is connected to.
+    if (progress_.live(report.replica) && progress_.loop(report.replica).relayed) return;
     raft_.propose(entry::Registration{{report.replica, report.boot}});
   }
-  progress_.on_report(report);
+  progress_.on_report(report, relayed);
 }
 
 Time Leader::poll() {

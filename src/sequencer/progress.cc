@@ -14,6 +14,7 @@ constexpr Duration kReconnectGrace = 40ms;
 constexpr Duration kLiveWithin = 100ms;
 constexpr Duration kSampleInterval = 250ms;
 constexpr Duration kCommitGrain = 5ms;
+constexpr Duration kTwinShownFor = 10min;
 constexpr size_t kMaxCommits = 2000;
 
 // Whether a log could have both points, in this order.
@@ -33,7 +34,8 @@ Progress::Progress(const AwakeClock& clock, const State& tip)
   }
 }
 
-void Progress::on_report(const wire::Report& report) {
+void Progress::on_report(const wire::Report& report, bool relayed) {
+  CHECK(report.boot != BootId{} && report.boot == tip_.boot_of(report.replica));
   const bool was_live = live(report.replica);
   LoopProgress& loop = loops_[report.replica];
   if (loop.boot != report.boot) loop = {.boot = report.boot};
@@ -41,6 +43,7 @@ void Progress::on_report(const wire::Report& report) {
   if (!was_live || report.leaving || report.disk_full != loop.disk_full) ++news_;
   loop.heard = clock_.now();
   loop.applied = std::max(loop.applied, report.applied);
+  loop.relayed = relayed;
   loop.leaving |= report.leaving;
   loop.disk_full = report.disk_full;
   loop.stored_bytes = report.stored_bytes;
@@ -85,7 +88,14 @@ void Progress::lost(Address loop) {
   found->second.heard = std::min(found->second.heard, clock_.now() - kSilence + kReconnectGrace);
 }
 
+const std::string* Progress::twin_of(Address node) const {
+  const auto found = twins_.find(node);
+  return found != twins_.end() && clock_.now() - found->second.seen < kTwinShownFor ? &found->second.host
+                                                                                    : nullptr;
+}
+
 void Progress::observe(MetaIndex commit) {
+  CHECK(commit <= tip_.index() && (commits_.empty() || commit >= commits_.back().index));
   const Time now = clock_.now();
   if (commits_.empty() || (commit > commits_.back().index && now - commits_.back().at >= kCommitGrain)) {
     commits_.push_back({commit, now});
@@ -121,10 +131,12 @@ void Progress::fill_cut(entry::Cut& cut) {
   cut.advances.clear();
   std::ranges::sort(advanced_);
   for (const ShardId id : advanced_) {
+    CHECK(shards_[id].advanced);  // So no shard is in the cut twice.
     shards_[id].advanced = false;
     const Extent& from = tip_.shard(id).ordered;
     const Extent to = durable_on_quorum(id);
     if (to == from) continue;
+    CHECK(tip_.shard(id).epoch != Epoch() && to.length > from.length && to.numbered <= to.records);
     cut.advances.push_back(
         {id, to.length - from.length, to.records - from.records, to.numbered - from.numbered});
   }
@@ -202,6 +214,7 @@ size_t Progress::count_healthy(ShardId shard, Address except) const {
 }
 
 SeqNum Progress::reclaimable_before() const {
+  CHECK(!shards_.empty() && shards_.size() == tip_.shard_count());
   return std::ranges::min_element(shards_, {}, &Shard::reclaimable_before)->reclaimable_before;
 }
 

@@ -15,6 +15,7 @@ struct LoopProgress {
   Time heard{};
   Time steady_since{};  // It has been live without a break since then.
   MetaIndex applied;
+  bool relayed = false;  // Its last report came through a relay.
   bool leaving = false;
   bool disk_full = false;
   uint64_t stored_bytes = 0;
@@ -29,8 +30,11 @@ class Progress {
   Progress(const AwakeClock& clock, const State& tip);
 
   // The report is from the boot that `tip` names.
-  void on_report(const wire::Report& report);
+  void on_report(const wire::Report& report, bool relayed);
   void lost(Address loop);
+  void note_twin(Address loop, const std::string& host) { twins_[with_loop(loop, 0)] = {host, clock_.now()}; }
+  // The host on which a second process has lately run under this node's name, or null.
+  const std::string* twin_of(Address node) const;
   // Call it every turn, with the newest entry that storage loops have been sent.
   void observe(MetaIndex commit);
 
@@ -80,6 +84,10 @@ class Progress {
     SeqNum reclaimable_before;
     Offset lately_ordered[2];  // At the last two samples, the older first.
   };
+  struct Twin {
+    std::string host;
+    Time seen;
+  };
   struct Commit {
     MetaIndex index;
     Time at;
@@ -93,6 +101,7 @@ class Progress {
   Attendance attendance_{clock_};
   boost::unordered_flat_map<Address, LoopProgress> loops_;
   std::map<Address, Time> inherited_;
+  std::map<Address, Twin> twins_;
   std::vector<Shard> shards_;
   std::vector<ShardId> advanced_;
   std::deque<Commit> commits_;

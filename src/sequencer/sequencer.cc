@@ -2,9 +2,11 @@
 
 #include <cerrno>
 
+#include "actor/folder_owner.h"
 #include "ordering/publisher.h"
 #include "ordering/reach.h"
 #include "sequencer/leader.h"
+#include "sequencer/status.h"
 
 namespace metalog {
 namespace {
@@ -18,6 +20,7 @@ class Sequencer final : public Actor {
         options_(options),
         clock_(env.now),
         log_(env, {options.file_bytes, std::max<uint64_t>(options.snapshot_every_entries, 1)}),
+        owner_(FolderOwner::read(env)),
         started_(start()),
         publisher_(env, log_.committed()),
         raft_(env, clock_, log_,
@@ -50,6 +53,7 @@ class Sequencer final : public Actor {
     clock_.advance(env_.now);
     raft_.step();
     follow_role();
+    claim_folder();
     seekers_.poll(raft_.sequencers());
     const Time leader_due = leader_ ? leader_->poll() : kNever;
     const Time raft_due = raft_.flush();
@@ -73,6 +77,12 @@ class Sequencer final : public Actor {
     if (raft_.leading()) raft_.resign();
     // Its vote may be needed, so it stays until it hears from its successor.
     return (!raft_.leading() && raft_.has_leader()) || env_.now >= hand_over_by_;
+  }
+
+  Tenure tenure(Address loop) const override { return log_.committed().tenure(loop); }
+
+  void on_twin(Address loop, const std::string& host) override {
+    for (const Address sequencer : raft_.sequencers()) env_.send(sequencer, TwinSeen{loop, host});
   }
 
   void describe(Health& health) const override {
@@ -99,9 +109,16 @@ class Sequencer final : public Actor {
 
  private:
   Status start() {
+    if (!owner_) return owner_.failure();
     if (Status status = log_.recover(); !status || log_.commit() > MetaIndex()) return status;
     if (Status status = check_founding(options_); !status) return Failure{status.failure().message, EPROTO};
     return {};
+  }
+
+  // Another sequencer's files are no worse than an old disk. But a node that isn't a member may be misnamed.
+  void claim_folder() {
+    if (owner_->labelled() || !raft_.voter()) return;
+    if (const Member* self = log_.committed().member_at(env_.self)) owner_->claim(self->name);
   }
 
   Time give_up() {
@@ -144,6 +161,7 @@ class Sequencer final : public Actor {
   const SequencerOptions options_;
   AwakeClock clock_;
   raft::Log log_;
+  Result<FolderOwner> owner_;
   const Status started_;
   Publisher publisher_;
   raft::Raft raft_;

@@ -7,6 +7,13 @@
 
 namespace metalog {
 
+// Tells the other sequencers of a second process under a name. A twin of the leader dials only its followers.
+struct TwinSeen {
+  static constexpr uint8_t kType = 110;
+  Address loop{};
+  std::string host;
+};
+
 wire::ClusterStatus cluster_status(const raft::Raft& raft, const Progress& progress, const Mover& mover);
 
 // Whether the sequencer is the leader or a voter that answers it.

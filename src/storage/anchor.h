@@ -15,6 +15,10 @@ class Anchor {
   // Why this loop must not follow the metalog, if it mustn't. `current` says that the State is newer than
   // anything that an earlier boot saw.
   std::optional<std::string> objection(const State& state, bool current) const;
+  // Whether the disk has said which metalog it followed.
+  bool known() const { return saved_.origin != 0; }
+  // Saves at the next poll. Call it when a replica comes, since an older placement would delete it.
+  void hurry() { save_at_ = {}; }
   // Call it every turn once the State has been accepted. Returns when to call it again.
   Time poll(const State& state);
 
@@ -24,11 +28,14 @@ class Anchor {
 
     uint64_t origin = 0;
     SeqNum tail;
+    LifeId life{};  // Version 1 ends before this.
+    MetaIndex index;
   };
 
   Env& env_;
   Point saved_;
   std::optional<std::string> foreign_;  // The file is of another cluster or version.
+  LifeId life_{};                       // As of the last poll.
   bool saving_ = false;
   Time save_at_{};
 };

@@ -2,11 +2,13 @@
 
 #include <cerrno>
 
+#include "actor/folder_owner.h"
 #include "storage/anchor.h"
 #include "storage/checkpointer.h"
 #include "storage/congestion.h"
 #include "storage/door.h"
 #include "storage/footprint.h"
+#include "storage/leftovers.h"
 #include "storage/replica/fetcher.h"
 
 namespace metalog {
@@ -17,8 +19,11 @@ constexpr uint64_t kSegmentsPerCheckpoint = 8;
 
 class Storage final : public Actor, private Feed::Listener {
  public:
-  Storage(Env& env, const StorageOptions& options, std::unique_ptr<Log> log, std::unique_ptr<Index> index)
+  Storage(Env& env, const StorageOptions& options, FolderOwner owner, std::unique_ptr<Log> log,
+          std::unique_ptr<Index> index)
       : env_(env),
+        configured_(options.seeds),
+        owner_(owner),
         log_(std::move(log)),
         index_(std::move(index)),
         feed_(env, {options.seeds, HintLevel::kAttempts}, *this),
@@ -31,13 +36,17 @@ class Storage final : public Actor, private Feed::Listener {
 
   void receive(Address from, const Message& message) override {
     if (const auto fetch = message.as<wire::Fetch>()) {
-      Replica* replica = find(fetch->shard);
+      Replica* replica = find_for(*fetch);
       return replica != nullptr ? replica->on_fetch(from, *fetch) : Fetcher::refuse(context_, from, *fetch);
     }
     if (const auto append = message.as<wire::ShardAppend>()) {
       if (append->primary != env_.self) return door_.pass_append(from, *append, message);
-      if (Replica* replica = find(append->shard)) return replica->on_append(from, *append);
+      if (Replica* replica = find_for(*append)) return replica->on_append(from, *append);
       return env_.send(from, wire::ShardAppendReply{append->route, wire::AppendStatus::kNotPrimary});
+    }
+    if (const auto reply = message.as<wire::AdminReply>()) {
+      if (leftovers_ && leftovers_->are_spare(*reply)) take_over_disk();
+      return;
     }
     if (feed_.receive(from, message) || role_of(from) != Role::kStorage) return;
     if (message.type == wire::ShardAppendReply::kType) return door_.pass_reply(message);
@@ -58,6 +67,7 @@ class Storage final : public Actor, private Feed::Listener {
       checkpointer_.poll();
       context_.wake_at(anchor_.poll(feed_.state()));
     }
+    if (leftovers_) context_.wake_at(leftovers_->poll());
     context_.wake_at(log_->poll());
     context_.wake_at(index_->poll());
     report();
@@ -72,6 +82,8 @@ class Storage final : public Actor, private Feed::Listener {
       return held.replica->is_primary() && feed_.state().shard(held.shard).replicas.size() > 1;
     });
   }
+
+  Tenure tenure(Address loop) const override { return feed_.state().tenure(loop); }
 
   void describe(Health& health) const override {
     uint64_t primaries = 0;
@@ -102,6 +114,7 @@ class Storage final : public Actor, private Feed::Listener {
     index_->describe(health);
     if (log_->full()) health.problem = "the disk is full";
     if (!registered_) health.problem = "the sequencers have yet to register this boot";
+    if (leftovers_) health.problem = leftovers_->problem();
     if (!feed_.connected()) health.problem = feed_.outage();
   }
 
@@ -113,6 +126,11 @@ class Storage final : public Actor, private Feed::Listener {
   };
 
   Replica* find(ShardId shard) const { return shard < by_shard_.size() ? by_shard_[shard] : nullptr; }
+
+  // An engine that has outlived a restore would read the answer against a history that is gone.
+  Replica* find_for(const auto& request) const {
+    return request.life == feed_.state().lives().current_in_short() ? find(request.shard) : nullptr;
+  }
 
   void on_entry(const Change& change) override {
     if (!change.only_cut || !replaces_) follow_metalog();
@@ -127,19 +145,52 @@ class Storage final : public Actor, private Feed::Listener {
     const BootId named = state.boot_of(env_.self);
     if (const auto objection = anchor_.objection(state, named == env_.boot)) return env_.halt(*objection);
     if (named != env_.boot) {
-      if (registered_) return env_.reboot("the metalog no longer names this boot");
+      if (registered_ || leftovers_) {
+        return named == BootId{} ? env_.reboot("the metalog no longer names this boot")
+                                 : env_.halt(kDisplaced);
+      }
       if (std::exchange(replaces_, named) != named) report_at_ = {};
       return;
     }
-    std::vector<SavedReplica> saved;
-    if (!std::exchange(registered_, true)) {
-      saved = checkpointer_.saved();
-      by_shard_.resize(state.shard_count());
-      replaces_ = replaces_.value_or(BootId{});
-      for (const ShardId shard : log_->shards()) discard_unless_placed(shard);
-      for (const SavedReplica& replica : saved) discard_unless_placed(replica.shard);
-    }
-    for (size_t shard = 0; shard < state.shard_count(); ++shard) {
+    // A restored metalog may name the boot that this one replaced, and must not take this one back.
+    replaces_ = env_.boot;
+    if (registered_) return follow_placement({});
+    if (const auto mismatch = mismatch_of_loops()) return env_.halt(*mismatch);
+    std::vector<ShardId> unplaced = unplaced_on_disk();
+    if (unplaced.empty() || (owner_.labelled() && anchor_.known())) return take_over_disk();
+    if (!leftovers_) leftovers_.emplace(env_, feed_, std::move(unplaced));
+  }
+
+  std::optional<std::string> mismatch_of_loops() const {
+    const Member& member = *feed_.state().member_at(env_.self);
+    const auto configured = std::ranges::find(configured_, member.name, &Member::name);
+    if (configured == configured_.end() || configured->loops == member.loops) return std::nullopt;
+    return text("it is configured with ", int{configured->loops}, " loops, but joined the cluster with ",
+                int{member.loops}, ": a storage node's loops are fixed");
+  }
+
+  std::vector<ShardId> unplaced_on_disk() const {
+    std::vector<ShardId> shards = log_->shards();
+    for (const SavedReplica& replica : checkpointer_.saved()) shards.push_back(replica.shard);
+    std::erase_if(shards, [this](ShardId shard) { return placed_here(shard); });
+    return shards;
+  }
+
+  void take_over_disk() {
+    const State& state = feed_.state();
+    // It is about to halt or reboot.
+    if (state.boot_of(env_.self) != env_.boot) return;
+    CHECK(!registered_ && held_.empty());
+    registered_ = true;
+    leftovers_.reset();
+    owner_.claim(state.member_at(env_.self)->name);
+    by_shard_.resize(state.shard_count());
+    for (const ShardId shard : unplaced_on_disk()) discard_unless_placed(shard);
+    follow_placement(checkpointer_.saved());
+  }
+
+  void follow_placement(const std::vector<SavedReplica>& saved) {
+    for (size_t shard = 0; shard < feed_.state().shard_count(); ++shard) {
       if (placed_here(shard) && find(shard) == nullptr) add_replica(shard, saved);
     }
     std::erase_if(held_, [&](const Held& held) { return discard_unless_placed(held.shard); });
@@ -157,10 +208,12 @@ class Storage final : public Actor, private Feed::Listener {
     held_.push_back(
         {shard, std::make_unique<Replica>(context_, shard, found != saved.end() ? &*found : nullptr)});
     by_shard_[shard] = held_.back().replica.get();
+    anchor_.hurry();
   }
 
   bool discard_unless_placed(ShardId shard) {
     if (placed_here(shard)) return false;
+    CHECK(registered_);  // Only then is the State newer than all that the disk has seen.
     if (shard < by_shard_.size()) by_shard_[shard] = nullptr;
     index_->drop(shard);
     log_->reset(shard, {});
@@ -190,7 +243,7 @@ class Storage final : public Actor, private Feed::Listener {
   void report() {
     const bool stuck = congestion_.stuck();
     // A loop that hears no cuts is no use as a primary, and its silence says so.
-    if (!replaces_ || !feed_.connected()) return;
+    if (!replaces_ || leftovers_ || !feed_.connected()) return;
     const bool all = context_.due(report_at_);
     report_.shards.clear();
     for (Held& held : held_) {
@@ -213,6 +266,8 @@ class Storage final : public Actor, private Feed::Listener {
   }
 
   Env& env_;
+  const std::vector<Member> configured_;
+  FolderOwner owner_;
   const std::unique_ptr<Log> log_;
   const std::unique_ptr<Index> index_;
   Feed feed_;
@@ -220,6 +275,7 @@ class Storage final : public Actor, private Feed::Listener {
   Context context_;
   Checkpointer checkpointer_;
   Anchor anchor_{env_};
+  std::optional<Leftovers> leftovers_;  // While it waits to hear that they are spare.
   Door door_{env_};
   Congestion congestion_{context_};
   Footprint footprint_{context_, [this](ShardId shard, Offset end) {
@@ -254,11 +310,13 @@ class Unopened final : public Actor {
 }  // namespace storage
 
 std::unique_ptr<Actor> make_storage(Env& env, const StorageOptions& options) {
+  const auto owner = FolderOwner::read(env);
+  if (!owner) return std::make_unique<storage::Unopened>(env, owner.failure());
   auto log = Log::open(env, options.log);
   if (!log) return std::make_unique<storage::Unopened>(env, log.failure());
   auto index = Index::open(env, options.index);
   if (!index) return std::make_unique<storage::Unopened>(env, index.failure());
-  return std::make_unique<storage::Storage>(env, options, std::move(*log), std::move(*index));
+  return std::make_unique<storage::Storage>(env, options, *owner, std::move(*log), std::move(*index));
 }
 
 }  // namespace metalog

@@ -79,10 +79,17 @@ struct DeclaredPolicy {
   std::optional<Policy> policy;  // Empty until a leader has heard from it.
 };
 
+// A second process has lately run under this node's name, and was turned away.
+struct Twin {
+  std::string node;
+  std::string host;
+};
+
 // An answer of version 1 ends before this.
 struct StatusAdditions {
   Policy policy;  // In effect.
   std::vector<DeclaredPolicy> declared;
+  std::vector<Twin> twins;
 };
 
 struct ClusterStatus {

@@ -35,9 +35,9 @@ struct CatchUp {
 // Only ever holds committed entries, so it is true whoever sends it, and however late.
 struct Update {
   static constexpr uint8_t kType = 66;
-  Term term;            // The leader's, if the sender leads or relays for it. Otherwise zero.
-  MetaIndex newest;     // The sender's.
-  uint64_t origin = 0;  // Of the sender's hash chain, or zero if it has no entry.
+  Term term;         // The leader's, if the sender leads or relays for it. Otherwise zero.
+  MetaIndex newest;  // The sender's.
+  LifeId life{};     // Of that entry, or zero if it has none.
   MetaIndex first;
   Bytes entries;  // (u32 size, entry)...
 };
@@ -92,6 +92,7 @@ struct FenceReply {
   // Only from a leader: its commit index, and the boots of which it needs a majority, its own included.
   MetaIndex commit;
   std::vector<BootId> sequencers;
+  LifeId life{};  // Of the entry at `commit`.
 };
 
 }  // namespace metalog::wire

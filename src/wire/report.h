@@ -42,7 +42,7 @@ struct Report {
   static constexpr uint8_t kType = 96;
   Address replica{};
   BootId boot{};
-  BootId replaces{};     // Until this boot is registered: the one that the metalog names now, or zero.
+  BootId replaces{};     // The one that the metalog names now, or zero.
   MetaIndex applied;     // Its State's index. A loop that trails the metalog is a poor primary.
   bool leaving = false;  // It is about to stop, so its shards should get other primaries now.
   bool disk_full = false;

@@ -39,7 +39,8 @@ struct ShardAppend {
   // The primary judges this once it has applied that sequence number, which must be ordered already.
   // SeqNum::max() is a condition that can't hold, so only the request ID is looked up.
   std::optional<SeqNum> if_last;
-  Bytes records;  // Within the limits.
+  Bytes records;      // Within the limits.
+  uint32_t life = 0;  // The engine's, in short. A replica in another life of the log refuses the request.
 };
 
 enum class AppendStatus : uint8_t {
@@ -78,7 +79,8 @@ struct Fetch {
   uint32_t limit = 0;
   uint32_t limit_bytes = 0;  // The answer ends at the first record that takes it past this.
   bool backward = false;
-  ShortBytes id;  // If not empty, `id_seq` is wanted. With a limit of 0, `items` is then that record.
+  ShortBytes id;      // If not empty, `id_seq` is wanted. With a limit of 0, `items` is then that record.
+  uint32_t life = 0;  // As an append's.
 };
 
 enum class FetchStatus : uint8_t {

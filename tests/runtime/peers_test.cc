@@ -132,7 +132,8 @@ TEST_P(Peers, AWrongHelloIsRefusedWithItsReason) {
   };
   EXPECT_EQ(with([](auto&) {}), "");
   EXPECT_THAT(with([](auto& hello) { hello.cluster = ClusterId{7}; }), HasSubstr("another cluster"));
-  EXPECT_THAT(with([](auto& hello) { hello.greeting.version = 9; }), HasSubstr("version 2"));
+  EXPECT_THAT(with([](auto& hello) { hello.greeting.version = 9; }),
+              HasSubstr(text("version ", wire::kPeerVersion)));
   EXPECT_THAT(with([](auto& hello) { hello.to = with_loop(hello.to, 3); }), HasSubstr("3 loops"));
   EXPECT_THAT(with([](auto& hello) { hello.to = address_of(Role::kRelay, "c"); }), HasSubstr("this is b"));
   EXPECT_THAT(with([](auto& hello) { hello.from = make_address(Role::kClient, 1); }),
@@ -189,11 +190,15 @@ TEST(Frames, ANewBootReplacesAHalfOpenConnection) {
   before.send(hello);
   ASSERT_TRUE(before.next<wire::PeerWelcome>());
   hello.boot = BootId{2};
-  RawClient after(node.member());
-  after.send(hello);
-  ASSERT_TRUE(after.next<wire::PeerWelcome>());
-  after.send(Note{"ping"});
-  EXPECT_TRUE(after.next<Note>());
+  std::optional<RawClient> after;
+  // It is refused until the old boot has had its chance to answer.
+  ASSERT_TRUE(eventually([&] {
+    after.emplace(node.member()).send(hello);
+    return after->next<wire::PeerWelcome>().has_value();
+  }));
+  after->send(Note{"ping"});
+  EXPECT_TRUE(after->next<Note>());
+  EXPECT_TRUE(before.next<wire::Ping>());
   EXPECT_TRUE(before.closed());
   EXPECT_EQ(node.count("0: lost"), 1);
 }

@@ -32,6 +32,10 @@ class TestNode::Puppet final : public Actor {
       (*node_.action_)(env_);
       node_.action_ = nullptr;
     }
+    if (const Member* greeted = node_.keeps_greeting) {
+      env_.introduce(*greeted);
+      env_.send(greeted->address(), Note{"hello"});
+    }
     return env_.now + 1ms;
   }
 

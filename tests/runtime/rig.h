@@ -50,6 +50,7 @@ class TestNode {
   std::vector<double> metric(Bytes name);
 
   std::atomic<bool> handed_over = true;
+  std::atomic<const Member*> keeps_greeting = nullptr;  // It is sent "hello" in every turn.
 
  private:
   class Puppet;

@@ -24,7 +24,12 @@ void Raft::take_office(const std::vector<entry::Boot>& elected_by_all) {
   office_.emplace(Office{std::move(tip), Followers(env_, clock_, log_, elected_by_all), MetaIndex::max(),
                          clock_.now(), !elected_by_all.empty()});
   office_->followers.set_members(sequencers_);
-  if (log_.last() == MetaIndex()) propose(setup_.founding());
+  if (log_.last() == MetaIndex()) {
+    propose(setup_.founding());
+  } else if (!elected_by_all.empty()) {
+    // Every restore ends in an election by all. This goes first, so that no voter's log lacks it.
+    propose(entry::NewLife{LifeId{env_.random.next() | 1}});
+  }
   office_->first = propose(entry::TermStart{elected_by_all});
   env_.log(Severity::kInfo,
            text("leads term ", log_.term(), elected_by_all.empty() ? "" : ", elected by all"));

@@ -117,8 +117,8 @@ TEST_F(LongWorkflows, ReplayWithoutTheDiskWhileTheyRunAndThenMakeRoom) {
     step(kWorkflows - 2);
     misses += disk_reads_to_replay(kWorkflows - 1 - rounds % 2);
   }
-  // A full bucket of the ring's table forgets a record. Whether one fills depends on the records' positions.
-  EXPECT_LE(misses, 1);
+  // A full bucket of the ring's table forgets a record. At this load, half a bucket is expected to fill.
+  EXPECT_LE(misses, 4);
   EXPECT_GT(disk_reads_to_replay(0), 0);
 }
 

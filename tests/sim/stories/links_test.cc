@@ -60,7 +60,8 @@ TEST_F(Links, ANewPrimaryAnswersARepeatWithTheLinkThatItHas) {
 }
 
 TEST_F(Links, AnOverloadedShardRefusesOneAtOnce) {
-  // With no cuts, the primary holds more entries than it may.
+  // With no cuts and a slow disk, the primary holds more than it may, and goes on doing so.
+  cluster.primary(1).disk().options = {.min_latency = 20ms, .max_latency = 20ms};
   const size_t no_cuts = cluster.drop({.types = {wire::Update::kType}, .to = cluster.primary(1).loops});
   for (size_t batch = 0; batch < 52; ++batch) {
     Append flood{.tag = other_tag};

@@ -1,0 +1,29 @@
+// Shards that a loop finds on its disk at boot, though the metalog places them elsewhere. Usually they were
+// moved while it was down. But if the folder can't show that it is this loop's, they may be another node's
+// only copies. Then the loop touches nothing until the leader says that they have all their replicas without
+// it.
+#pragma once
+
+#include "ordering/feed.h"
+#include "wire/admin.h"
+
+namespace metalog::storage {
+
+class Leftovers {
+ public:
+  Leftovers(Env& env, const Feed& feed, std::vector<ShardId> shards);
+
+  // Whether the answer shows that none of them is needed.
+  bool are_spare(const wire::AdminReply& reply) const;
+  // Asks the leader. Returns when to call it again.
+  Time poll();
+  std::string problem() const;
+
+ private:
+  Env& env_;
+  const Feed& feed_;
+  const std::vector<ShardId> shards_;
+  Time ask_at_{};
+};
+
+}  // namespace metalog::storage

@@ -1,0 +1,54 @@
+import re
+import subprocess
+
+from local_cluster import METALOG
+from operator_case import OperatorCase
+from test_restarts import free_address
+from watching import PATIENCE_S
+
+HALTED = 3
+
+
+class Identity(OperatorCase):
+    def run_node(self, name: str, config: str) -> subprocess.CompletedProcess[str]:
+        """Runs it until it ends by itself, with this text in place of the cluster's file."""
+        other = self.cluster.dir / "other.toml"
+        other.write_text(config)
+        command = [METALOG, "node", "--config", str(other), "--name", name]
+        return subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S, check=False)
+
+    def config(self) -> str:
+        return (self.cluster.dir / "cluster.toml").read_text()
+
+    def test_a_second_process_under_a_name_is_refused_and_status_shows_it(self) -> None:
+        self.start_cluster("--relays", "1")
+        nodes = self.healthy_nodes()
+        names = ["sequencer0", "sequencer1", "sequencer2", "storage0", "relay0"]
+        with self.load():
+            for name in names:
+                config = self.config().replace(nodes[name]["address"], free_address())
+                config = config.replace(nodes[name]["http"].removeprefix("http://"), free_address())
+                config = re.sub(rf'^((dir|pid_file) = ".*{name})', r"\1-twin", config, flags=re.MULTILINE)
+                twin = self.run_node(name, config)
+                self.assertEqual(twin.returncode, HALTED, twin)
+                self.assertIn("another process runs under this node's name", twin.stderr)
+        after = self.healthy_nodes()
+        self.assertEqual([after[name]["pid"] for name in names], [nodes[name]["pid"] for name in names])
+        self.assertCountEqual([twin["node"] for twin in self.status()["twins"]], names)
+        self.assertIn("a second process has run as storage0", self.do("status"))
+
+    def test_a_node_leaves_a_folder_alone_that_is_not_as_it_left_it(self) -> None:
+        self.start_cluster("--storage-loops", "2")
+        self.do("append", "parcel", "sent")
+        node = self.healthy_nodes()["storage0"]
+        self.stop(node)
+        mistakes = {
+            ("storage0", "loops = 2", "loops = 1"): "loops are fixed",
+            ("storage0", "loops = 2", "loops = 3"): "joined the cluster with 2",
+            ("db0", 'name = "storage0"', 'name = "db0"'): "holds the data of the storage node storage0",
+        }
+        for (name, right, wrong), cause in mistakes.items():
+            self.assertIn(cause, self.run_node(name, self.config().replace(right, wrong)).stderr)
+        self.do("up")
+        self.healthy_nodes()
+        self.assertIn("sent", self.do("read", "parcel"))

@@ -1,0 +1,114 @@
+// Folders are copied back from a backup, and the log gives its numbers out again. That breaks the promises on
+// purpose, so these stories do without the history's checker.
+#include "sim/stories/story.h"
+
+namespace metalog::sim {
+namespace {
+
+using testing::HasSubstr;
+using testing::Optional;
+
+class Restores : public testing::Test {
+ protected:
+  explicit Restores(const ClusterOptions& options = {.shards = 1}) : cluster(options) {
+    EXPECT_TRUE(cluster.settle());
+    append("before", 3);
+  }
+
+  void append(const std::string& stem, size_t count, size_t engine = 0) {
+    for (size_t i = 0; i < count; ++i) {
+      ASSERT_TRUE(cluster.engine(engine).insist(append_of("tag", text(stem, i), {.data = stem})).ok());
+    }
+  }
+
+  std::vector<Host*> hosts_with_disks() {
+    std::vector<Host*> hosts = cluster.hosts(Role::kSequencer);
+    std::ranges::copy(cluster.hosts(Role::kStorage), std::back_inserter(hosts));
+    return hosts;
+  }
+
+  // Without `stopping`, it is as a snapshot of all the file systems at one moment.
+  void back_up(bool stopping = true) {
+    for (Host* host : hosts_with_disks()) {
+      if (stopping) host->crash();
+      backup_[host] = host->disk().backup();
+    }
+    for (Host* host : hosts_with_disks()) host->boot();
+  }
+
+  // Engine 0 starts again too.
+  void restore(const Host* except = nullptr) {
+    for (Host* host : hosts_with_disks()) host->crash();
+    for (Host* host : hosts_with_disks()) {
+      if (host == except) continue;
+      host->disk().restore(backup_[host]);
+      host->boot();
+    }
+    cluster.engine(0).host().crash();
+    cluster.engine(0).host().boot();
+  }
+
+  SimCluster cluster;
+
+ private:
+  std::map<const Host*, Folder> backup_;
+};
+
+TEST_F(Restores, AnEngineThatOutlivesOneHaltsHoweverFarTheLogHasGrown) {
+  back_up();
+  for (const size_t grown : {0, 4, 5, 6, 300}) {
+    Host& survivor = cluster.engine(1).host();
+    survivor.boot();
+    append("lost", 5);
+    ASSERT_TRUE(cluster.engine(1).insist(Read{.tag = "tag"}).ok());
+    survivor.pause();
+    restore();
+    append("new", grown);
+    const Pending read = cluster.engine(1).start(Read{.tag = "tag"});
+    survivor.resume();
+    EXPECT_FALSE(cluster.engine(1).await(read).ok()) << grown;
+    EXPECT_THAT(survivor.halt_reason(), Optional(HasSubstr("restored"))) << grown;
+    restore();
+  }
+}
+
+TEST_F(Restores, AnEngineThatReachesOnlyStorageGetsNoAnswerFromTheNewLife) {
+  back_up();
+  append("lost", 5);
+  cluster.run_for(200ms);
+  cluster.network().partition({&cluster.engine(1).host()}, cluster.hosts(Role::kSequencer));
+  restore();
+  append("new", 5);
+  EXPECT_EQ(cluster.engine(1).call(Read{.tag = "tag", .upto = SeqNum(8)}, 1s).error, ErrorCode::kUnavailable);
+  EXPECT_FALSE(cluster.engine(1).call(append_of("tag", "stale", {.if_last = SeqNum(8)}), 1s).ok());
+  EXPECT_EQ(cluster.engine(0).tail(), SeqNum(8));
+}
+
+TEST_F(Restores, AStorageNodeThatWasLeftOutHaltsThoughTheLogHasPassedItsTail) {
+  back_up();
+  append("lost", 5);
+  Host& left_out = cluster.storage(0).host();
+  restore(&left_out);
+  append("new", 20);
+  left_out.boot();
+  cluster.run_for(1s);
+  EXPECT_THAT(left_out.halt_reason(), Optional(HasSubstr("restored from a copy that is older")));
+}
+
+class RestoresWithRelays : public Restores {
+ protected:
+  RestoresWithRelays() : Restores({.shards = 1, .relays = 2}) {}
+};
+
+TEST_F(RestoresWithRelays, RelaysThatOutliveOneHaltAndMisleadNoOne) {
+  back_up();
+  append("lost", 5);
+  restore();
+  append("new", 1);
+  EXPECT_EQ(cluster.engine(0).tail(), SeqNum(4));
+  for (const Host* relay : cluster.hosts(Role::kRelay)) EXPECT_TRUE(relay->halt_reason());
+  for (const Host* host : hosts_with_disks()) EXPECT_EQ(host->halt_reason(), std::nullopt);
+}
+
+}  // namespace
+}  // namespace metalog::sim
