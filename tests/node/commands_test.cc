@@ -120,6 +120,7 @@ TEST_F(Commands, UpQuotesANodeThatCantStart) {
   run("up --shards 1");
   run("down");
   std::filesystem::create_directory(path(".metalog/storage2/loop-1"));
+  ASSERT_TRUE(create_file(path(".metalog/storage2/loop-1/anchor"), ""));
   EXPECT_THAT(refused("up"), HasSubstr("a storage node's loops are fixed"));
 }
 
