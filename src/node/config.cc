@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <map>
 
+#include "node/spelling.h"
 #include "sequencer/placement.h"
 
 namespace metalog {
@@ -97,22 +98,28 @@ class Claims {
   }
 
   void add_path(size_t node, const char* key, const std::string& path) {
-    if (!path.empty()) add(node, key, text("the path ", config_.path_to(path), " on ", machine_of(node)));
+    if (!path.empty()) add(node, key, text("the path ", plain_path(path), " on ", machine_of(node)));
   }
 
   void add_port(size_t node, const char* key, const Endpoint& endpoint) {
     // A loopback or wildcard address is a different one on each machine.
     const bool local = is_loopback(endpoint.host) || is_wildcard(endpoint.host);
-    add(node, key,
-        text("the port ", endpoint.port, " on ", local ? config_.nodes[node].address.host : endpoint.host));
+    const Endpoint& place = local ? config_.nodes[node].address : endpoint;
+    // Two loopback addresses are one machine, but each has its own ports.
+    const std::string host = is_loopback(place.host) ? listening_for(place).host : spelling_key(place.host);
+    add(node, key, text("the port ", endpoint.port, " on ", host));
   }
 
   std::optional<Mistake> mistake;
 
  private:
+  std::string plain_path(const std::string& path) const {
+    return (std::filesystem::path(config_.path_to(path)) / "").lexically_normal().parent_path();
+  }
+
   std::string machine_of(size_t node) const {
     const std::string& host = config_.nodes[node].address.host;
-    return is_loopback(host) ? "localhost" : host;
+    return is_loopback(host) ? "localhost" : spelling_key(host);
   }
 
   const Config& config_;

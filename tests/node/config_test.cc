@@ -57,6 +57,12 @@ TEST(Config, TwoSpellingsOfOneHostOrDomainAreOneDomain) {
   EXPECT_THAT(domains("a.example", "localhost"), testing::Pair("localhost", "localhost"));
 }
 
+TEST(Config, TwoSpellingsOfOnePortOrFolderAreOneClaim) {
+  EXPECT_THAT(mistake_with("[::1]:2", "A.example.:1"), HasSubstr("the port 1 on a.example is already taken"));
+  EXPECT_THAT(mistake_with("[::1]:2\"\ndir = \"/data/s", "A.example:2\"\ndir = \"./s/../q/"),
+              HasSubstr("/q on a.example is already taken"));
+}
+
 TEST(Config, LookAlikeCharactersAreNamed) {
   EXPECT_THAT(mistake_with("f = 0", "f =\xc2\xa0 0"), HasSubstr("no-break space"));
   EXPECT_THAT(mistake_with("\"16h\"", "\xe2\x80\x9c 16h\xe2\x80\x9d"), HasSubstr("curly quotes"));
