@@ -1,5 +1,9 @@
 // `metalog node` and `metalog host`: running nodes in the foreground.
+#include <unistd.h>
+
 #include <CLI/CLI.hpp>
+#include <array>
+#include <climits>
 #include <filesystem>
 
 #include "cli/commands.h"
@@ -43,6 +47,9 @@ Result<NodeOptions> joining_engine(const NodeFlags& flags) {
                                .socket = flags.socket},
                       .seeds = flags.seeds};
   if (const Status checked = check_node_name(options.node.name); !checked) return checked.failure();
+  // Such engines often have the same name and address, and `status` tells them apart by this.
+  std::array<char, HOST_NAME_MAX + 1> host{};
+  if (gethostname(host.data(), HOST_NAME_MAX) == 0) options.node.domain = host.data();
   options.node.address = *Endpoint::parse(flags.listen);
   if (!flags.http.empty()) options.node.http = *Endpoint::parse(flags.http);
   return options;

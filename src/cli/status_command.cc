@@ -1,5 +1,6 @@
 // `metalog status`: health at a glance.
 #include <CLI/CLI.hpp>
+#include <boost/algorithm/string/join.hpp>
 #include <iostream>
 
 #include "cli/target.h"
@@ -46,7 +47,7 @@ Status show(const StatusFlags& flags, const LocalCluster* local) {
   if (!answer && local == nullptr) return answer.failure();
   const Survey survey = Survey::of(answer, local);
   std::cout << (flags.json ? format_json(survey) : format_text(survey, flags.shards));
-  if (flags.check && !survey.problems().empty()) return Failure{survey.problems().front()};
+  if (flags.check && !survey.problems().empty()) return Failure{boost::join(survey.problems(), "; ")};
   return {};
 }
 

@@ -8,7 +8,9 @@
 #include "node/probe.h"
 #include "node/process.h"
 #include "node/secret_file.h"
+#include "node/survey.h"
 #include "security/token.h"
+#include "sequencer/founding_check.h"
 
 namespace metalog {
 namespace {
@@ -45,7 +47,8 @@ class Starter {
       const Time now = monotonic_now();
       if (outage.empty()) {
         straggler_deadline = std::min({straggler_deadline, deadline, now + kStragglerTime});
-        if (straggler.empty() || now >= straggler_deadline) return Started{children_.size(), straggler};
+        if (straggler.empty() || now >= straggler_deadline)
+          return Started{children_.size(), straggler.empty() ? dispute_ : straggler};
       } else if (now >= deadline) {
         return Failure{text("the cluster doesn't serve yet: ", outage, ". Its nodes are left running, and ",
                             "their logs are in ", cluster_.config().path_to("logs"))};
@@ -72,7 +75,7 @@ class Starter {
   }
 
   // Why the cluster can't serve. Empty if it can.
-  std::string find_outage(std::string& straggler) const {
+  std::string find_outage(std::string& straggler) {
     if (cluster_.config().count(Role::kEngine) == 0) return find_unhealthy_node();
     client::Client client({.endpoints = cluster_.engine_endpoints(), .token = token_, .timeout = 500ms});
     const auto status = ask_sequencer<wire::ClusterStatus>(client, wire::StatusCommand{});
@@ -80,7 +83,12 @@ class Starter {
     if (status->shards.empty()) return "it isn't founded";
     for (const wire::NodeStatus& node : status->nodes) {
       if (node.learner) straggler = node.member.name + " is still a learner";
+      const bool configured = cluster_.config().find(node.member.name) != nullptr;
+      if (configured && !node.up) straggler = node.member.name + " hasn't reached the leading sequencer";
     }
+    if (!status->additions.unreachable.empty()) straggler = describe(status->additions.unreachable.front());
+    dispute_ = founding_dispute(cluster_.config().file, cluster_.config().sequencer, status->shards.size(),
+                                status->f);
     for (const wire::ShardStatus& shard : status->shards) {
       if (!shard.problem.empty()) return text("shard ", shard.id, ": ", shard.problem);
       if (shard.under_replicated) straggler = text("shard ", shard.id, " is under-replicated");
@@ -99,6 +107,7 @@ class Starter {
   const LocalCluster& cluster_;
   const std::string token_;
   std::map<std::string, pid_t> children_;
+  std::string dispute_;
 };
 
 }  // namespace

@@ -1,9 +1,12 @@
 #include "node/survey.h"
 
 #include <algorithm>
+#include <boost/algorithm/string/join.hpp>
 
 #include "node/probe.h"
+#include "node/spelling.h"
 #include "node/survey_policy.h"
+#include "sequencer/founding_check.h"
 
 namespace metalog {
 namespace {
@@ -12,7 +15,6 @@ constexpr Duration kProbeTimeout = 250ms;
 
 void add_local_facts(NodeSurvey& survey, const LocalCluster& local, const NodeConfig& node) {
   const Config& config = local.config();
-  survey.local = true;
   survey.pid = local.pid_of(node);
   survey.dir = config.path_to(node.dir);
   survey.http = config.http_url(node);
@@ -24,9 +26,32 @@ void add_local_facts(NodeSurvey& survey, const LocalCluster& local, const NodeCo
   }
 }
 
-// The sequencers don't hear from relays by name.
-bool is_down(const NodeSurvey& node) {
-  return !node.status.up && (node.local || node.status.member.role != Role::kRelay);
+void add_local_node(Survey& survey, const LocalCluster& local, const NodeConfig& node) {
+  const auto found = std::ranges::find_if(survey.nodes, [&](const NodeSurvey& known) {
+    return known.status.member.name == node.name &&
+           (known.member || known.status.member.endpoint == node.address.text());
+  });
+  NodeSurvey& known =
+      found != survey.nodes.end() ? *found : survey.nodes.emplace_back(NodeSurvey{{node.member()}});
+  add_local_facts(known, local, node);
+  const Member& member = known.status.member;
+  if (!known.member ||
+      (member.endpoint == node.address.text() && spelling_key(member.domain) == spelling_key(node.domain)))
+    return;
+  survey.file_disputes.push_back(text("the file here gives ", node.name,
+                                      " another address or domain than the cluster ",
+                                      "has for it: `metalog member add ", node.name, "` applies that"));
+}
+
+std::string name_those_down(const std::vector<NodeSurvey>& nodes) {
+  constexpr size_t kMaxNamed = 5;
+  std::vector<std::string> names;
+  for (const NodeSurvey& node : nodes) {
+    if (node.status.up) continue;
+    if (names.size() == kMaxNamed) return boost::join(names, ", ") + " and others";
+    names.push_back(node.status.member.name);
+  }
+  return boost::join(names, ", ");
 }
 
 }  // namespace
@@ -38,19 +63,29 @@ Survey Survey::of(const Result<wire::ClusterStatus>& answer, const LocalCluster*
   } else {
     survey.silence = answer.failure().message;
   }
-  for (const wire::NodeStatus& status : survey.cluster.nodes) survey.nodes.push_back({status, true});
+  const wire::ClusterStatus& cluster = survey.cluster;
+  for (const wire::NodeStatus& status : cluster.nodes) {
+    const auto& unreachable = cluster.additions.unreachable;
+    survey.nodes.push_back(
+        {status, true, std::ranges::count(unreachable, status.member.name, &wire::Unreachable::node) > 0});
+  }
+  for (const Member& engine : cluster.additions.engines)
+    survey.nodes.push_back({{.member = engine, .up = true}});
   if (local != nullptr) {
-    survey.configured = local->config().sequencer_options().policy;
-    for (const NodeConfig& node : local->config().nodes) {
-      const auto found = std::ranges::find_if(
-          survey.nodes, [&](const NodeSurvey& known) { return known.status.member.name == node.name; });
-      add_local_facts(
-          found != survey.nodes.end() ? *found : survey.nodes.emplace_back(NodeSurvey{{node.member()}}),
-          *local, node);
-    }
+    const SequencerOptions options = local->config().sequencer_options();
+    survey.configured = options.policy;
+    std::string dispute = founding_dispute("the file here", options, cluster.shards.size(), cluster.f);
+    if (answer && !dispute.empty()) survey.file_disputes.push_back(std::move(dispute));
+    for (const NodeConfig& node : local->config().nodes) add_local_node(survey, *local, node);
   }
   std::ranges::stable_sort(survey.nodes, {}, [](const NodeSurvey& node) { return node.status.member.role; });
   return survey;
+}
+
+std::string describe(const wire::Unreachable& unreachable) {
+  const size_t others = unreachable.witnesses - unreachable.named_witnesses.size();
+  return text(unreachable.node, " is up, but ", boost::join(unreachable.named_witnesses, ", "),
+              others > 0 ? text(" and ", others, " more") : "", " can't connect to it");
 }
 
 bool Survey::serving() const {
@@ -61,7 +96,7 @@ bool Survey::serving() const {
 std::vector<std::string> Survey::problems() const {
   std::vector<std::string> found;
   if (!silence.empty()) found.push_back(silence);
-  const auto count = [&](const auto& items, auto is_wrong, const char* what) {
+  const auto count = [&](const auto& items, auto is_wrong, Bytes what) {
     const auto wrong = std::ranges::count_if(items, is_wrong);
     if (wrong > 0) found.push_back(text(wrong, " of ", items.size(), ' ', what));
   };
@@ -70,11 +105,19 @@ std::vector<std::string> Survey::problems() const {
       shards, [](const auto& shard) { return !shard.problem.empty(); }, "shards take no appends");
   count(
       shards, [](const auto& shard) { return shard.under_replicated; }, "shards under-replicated");
-  count(nodes, is_down, "nodes down or unhealthy");
+  count(
+      nodes, [](const auto& node) { return !node.status.up; },
+      "nodes down or unhealthy (" + name_those_down(nodes) + ")");
+  for (const wire::Unreachable& unreachable : cluster.additions.unreachable)
+    found.push_back(describe(unreachable));
   count(
       nodes, [](const auto& node) { return node.status.up && node.status.learner; }, "nodes still learning");
   count(
       nodes, [](const auto& node) { return node.status.disk_full; }, "nodes with a full disk");
+  found.insert(found.end(), file_disputes.begin(), file_disputes.end());
+  // The sequencers' files are usually alike, and one of them says enough.
+  if (file_disputes.empty() && !cluster.additions.mistakes.empty())
+    found.push_back(cluster.additions.mistakes.front());
   std::vector<wire::DeclaredPolicy> declared = cluster.additions.declared;
   // Whoever has edited the file may think that it applies already.
   if (configured) declared.push_back({"the file here", configured});

@@ -11,8 +11,8 @@ struct NodeSurvey {
   // If `member` is false, only the node's description and `up` are filled in.
   wire::NodeStatus status;
   bool member = false;
+  bool unreachable = false;  // It is up, but others can't connect to it.
   // These are known only for a local cluster.
-  bool local = false;
   std::optional<pid_t> pid;
   std::string dir;
   std::string http;
@@ -30,9 +30,13 @@ struct Survey {
 
   std::string silence;  // Why the sequencers' view is missing. Empty if it is here.
   wire::ClusterStatus cluster;
-  std::optional<Policy> configured;  // In a local cluster's file.
+  std::optional<Policy> configured;        // In a local cluster's file.
+  std::vector<std::string> file_disputes;  // Where that file says what the cluster ignores.
   std::vector<NodeSurvey> nodes;
 };
+
+// For a person.
+std::string describe(const wire::Unreachable& unreachable);
 
 std::string format_json(const Survey& survey);
 // Shards with nothing wrong are listed only if `all_shards`.

@@ -23,6 +23,7 @@ Json json_of(const NodeSurvey& node) {
           {"loops", status.member.loops},
           {"member", node.member},
           {"up", status.up},
+          {"unreachable", node.unreachable},
           {"learner", status.learner},
           {"draining", status.draining},
           {"disk_full", status.disk_full},

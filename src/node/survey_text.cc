@@ -29,8 +29,9 @@ std::string state_of(const NodeSurvey& node, bool heard) {
   const wire::NodeStatus& status = node.status;
   if (heard && !node.member && status.member.role != Role::kEngine) return "not a member";
   if (!status.up && node.pid) return "unhealthy";
-  if (!status.up) return node.local || status.member.role != Role::kRelay ? "down" : "unknown";
+  if (!status.up) return "down";
   Row states;
+  if (node.unreachable) states.emplace_back("unreachable");
   if (status.leader) states.emplace_back("leader");
   if (status.learner) states.emplace_back("learner");
   if (status.draining) states.emplace_back("draining");

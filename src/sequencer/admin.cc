@@ -89,7 +89,8 @@ Admin::Answer Admin::run(const wire::TrimCommand& command) {
 Admin::Answer Admin::run(const wire::StatusCommand& command) {
   if (command.version < 1 || command.version > wire::StatusCommand().version)
     return refusal("this version of status is unknown");
-  const wire::ClusterStatus status = cluster_status(raft_, progress_, survey());
+  wire::ClusterStatus status = cluster_status(raft_, progress_, survey());
+  add_attendance(raft_.tip(), progress_.attendance(), status);
   std::string result = encoded(status);
   if (command.version == 1) result.resize(result.size() - encoded_size(status.additions));
   return {.result = std::move(result)};

@@ -5,6 +5,7 @@
 #include "actor/folder_owner.h"
 #include "ordering/publisher.h"
 #include "ordering/reach.h"
+#include "sequencer/founding_check.h"
 #include "sequencer/leader.h"
 #include "sequencer/status.h"
 
@@ -55,6 +56,7 @@ class Sequencer final : public Actor {
     follow_role();
     claim_folder();
     seekers_.poll(raft_.sequencers());
+    founding_check_.poll(log_.committed());
     const Time leader_due = leader_ ? leader_->poll() : kNever;
     const Time raft_due = raft_.flush();
     follow_role();
@@ -166,6 +168,7 @@ class Sequencer final : public Actor {
   Publisher publisher_;
   raft::Raft raft_;
   SeekerCount seekers_{env_};
+  FoundingCheck founding_check_{env_, options_};
   Outage outage_;
   std::optional<Leader> leader_;
   Time hand_over_by_ = kNever;

@@ -16,6 +16,9 @@ struct TwinSeen {
 
 wire::ClusterStatus cluster_status(const raft::Raft& raft, const Progress& progress, const Mover& mover);
 
+// Adds the engines, whether relays are up, and what the nodes complain of.
+void add_attendance(const State& state, const Attendance& attendance, wire::ClusterStatus& status);
+
 // Whether the sequencer is the leader or a voter that answers it.
 bool working_voter(const raft::Raft& raft, Address sequencer);
 // How many of the sequencers, but for one, are working voters.

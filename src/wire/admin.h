@@ -45,7 +45,7 @@ struct Completion {
 
 struct NodeStatus {
   Member member;
-  bool up = false;  // The leader has lately heard from all its loops. Not known for relays.
+  bool up = false;  // The leader has lately heard from all its loops.
   bool leader = false;
   bool learner = false;
   bool draining = false;
@@ -85,11 +85,21 @@ struct Twin {
   std::string host;
 };
 
+// A member that is up, and that other nodes fail to connect to.
+struct Unreachable {
+  std::string node;
+  std::vector<std::string> named_witnesses;  // A few of those nodes.
+  uint32_t witnesses = 0;
+};
+
 // An answer of version 1 ends before this.
 struct StatusAdditions {
   Policy policy;  // In effect.
   std::vector<DeclaredPolicy> declared;
   std::vector<Twin> twins;
+  std::vector<Member> engines;  // That the leader has lately heard of.
+  std::vector<Unreachable> unreachable;
+  std::vector<std::string> mistakes;  // In the nodes' configurations.
 };
 
 struct ClusterStatus {

@@ -31,6 +31,7 @@ struct Presence {
   Address loop{};
   Member engine;                     // What an engine's operator calls it. Others leave it empty.
   std::vector<Address> unreachable;  // Members' loops that it fails to connect to, in rising order.
+  std::string mistake;  // In its configuration, for a person. A sequencer sends this only while it has one.
 };
 
 inline constexpr Duration kPresenceInterval = 1s;

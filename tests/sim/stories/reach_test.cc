@@ -25,6 +25,10 @@ class Reach : public Story, public testing::WithParamInterface<size_t> {
     }
   }
 
+  wire::ClusterStatus status() {
+    return *decode<wire::ClusterStatus>(engine(0).insist(wire::StatusCommand{}).text);
+  }
+
   uint64_t epochs() {
     uint64_t sum = 0;
     for (ShardId id = 0; id < cluster.options().shards; ++id) sum += shard(id).epoch.value;
@@ -62,9 +66,12 @@ TEST_P(Reach, AStorageNodeThatCannotBeDialledStopsNoShardAndGetsItsShareOnceItCa
     cluster.run_for(1s);
     expect_appends_on_every_shard();
   }
+  EXPECT_THAT(status().additions.unreachable,
+              ElementsAre(testing::Field(&wire::Unreachable::node, "store2")));
   network().heal();
   cluster.run_until("its share of the primaries",
                     [&] { return node.host().metric("storage_primaries") == 2; });
+  EXPECT_THAT(status().additions.unreachable, IsEmpty());
   expect_appends_on_every_shard();
 }
 
@@ -81,6 +88,29 @@ TEST_P(Reach, NodesThatWereCutOffWhileAllSequencersAndRelaysWereReplacedRejoin) 
   cluster.settle();
   EXPECT_THAT(engine(1).read(tag).seqs(), ElementsAre(seq));
   expect_appends_on_every_shard();
+}
+
+TEST_P(Reach, ASequencerThatCannotBeDialledIsNamed) {
+  const Node& node = *cluster.leader();
+  restart_at_a_new_address(node);
+  cluster.run_for(5s);
+  expect_appends_on_every_shard();
+  EXPECT_THAT(status().additions.unreachable,
+              ElementsAre(testing::Field(&wire::Unreachable::node, node.member.name)));
+}
+
+TEST_P(Reach, StatusKnowsWhichEnginesAndRelaysAreUp) {
+  const auto up = [&] {
+    cluster.run_for(6s);
+    const wire::ClusterStatus now = status();
+    return std::pair(now.additions.engines.size(),
+                     std::ranges::count(now.nodes, false, &wire::NodeStatus::up));
+  };
+  restart_engine(1);
+  EXPECT_THAT(up(), testing::Pair(2, 0));
+  engine(1).host().power_loss();
+  if (GetParam() > 0) cluster.relay(0).power_loss();
+  EXPECT_THAT(up(), testing::Pair(1, GetParam() > 0 ? 1 : 0));
 }
 
 TEST_P(Reach, AnOutageOfTheSequencersIsExplained) {
