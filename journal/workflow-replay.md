@@ -64,3 +64,26 @@ workflow. So the name is explicit, and a workflow without one is not checked.
 ## Wide fan-outs
 Each step's append had its own condition, so all but one failed, and each loser read the history. Now a run has one writer, which
 appends whatever is ready as a batch. 4,000 steps take 0.5 s in Python, where they timed out.
+
+## What it costs
+CPU time in the function's process, old and new by turns, three times each, at a load average of about 28. A workflow has five
+steps in a row, and 256 run at once. Profiles show no one place that most of the increase goes to.
+
+| | before | after |
+| --- | --- | --- |
+| a workflow, asyncio | 252–293 µs | 562–1,110 µs |
+| a workflow, Node 20 | 226–280 µs | 637–697 µs |
+| a workflow, Node 24 | 210–236 µs | 376–446 µs |
+| replaying a step, asyncio | 10–11 µs | 43–46 µs |
+| a turn of an unrelated task, asyncio | 2.9–3.7 µs | 4.3–4.4 µs |
+| an unrelated `await`, Node 20 | 54–84 ns | 257–517 ns |
+| an unrelated `await`, Node 24 | 90–145 ns | 115–135 ns |
+
+Under asyncio a step now has a task for its function and one for its append. Before Node 24, `AsyncLocalStorage`, which tells
+whether a call comes from inside a step, hooks every promise of the process.
+
+## The property test
+It passed its first run, so bugs were planted, one at a time. It caught all six within its first two seeds: a single round of callbacks
+for each outcome, no wait for Node's microtasks, a late signal taken, the reverse order of outcomes, appends not read back under a timer, and a cancelled
+operation left pending. Without them, seeds 0 to 169 pass, and a few more each under Node 18, and under Node 24 with Python 3.13 and uvloop.
+In a check that was made once, the last release's SDKs finished 300 sequential workflows that the new ones had begun, alone and as their twins.

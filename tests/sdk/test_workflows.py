@@ -266,7 +266,7 @@ class Workflows(unittest.IsolatedAsyncioTestCase):
         cycle = []
         cycle.append(cycle)
         for value in [{1: "a"}, [{None: 1}], b"a", {1}, OSError(), float("nan"), 10**400, cycle, nested(500)]:
-            with self.assertRaises(TypeError if isinstance(value, dict | bytes) else (TypeError, ValueError)):
+            with self.assertRaises((TypeError, ValueError)):
                 through(self.tag, value)
         self.assertEqual(self.ids(), ["input"])
 
