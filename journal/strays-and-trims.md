@@ -1,5 +1,7 @@
 # Refusals that stay true through a trim
 
+[Dates](dating-appends.md) have since replaced this rule, and closed the first exception at the end.
+
 ## The problem
 An engine sends an append again after a timeout or a failover. One copy could be refused with `conflict` or `id_reused`,
 and the client told `not_applied`, while another was still in the network. Once a trim had removed the record behind the

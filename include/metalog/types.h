@@ -84,6 +84,12 @@ class [[nodiscard]] Reply {
   std::variant<T, Error> state_;
 };
 
+// Only for an engine's own HTTP server, which passes on its callers' appends.
+struct Passed {
+  std::chrono::steady_clock::time_point arrived_after;  // When the caller's socket was last seen empty.
+  bool id_was_quoted = false;
+};
+
 // Requests hold views. They are copied before the call that takes them returns.
 struct Append {
   std::string_view tag;
@@ -94,6 +100,7 @@ struct Append {
   // Append only if this is the last record that carries `tag`. Zero means that there is none.
   std::optional<uint64_t> if_last;
   std::optional<Milliseconds> timeout;
+  std::optional<Passed> passed;
 };
 
 // Records with one home tag: all or none are appended, and they are numbered in a row.

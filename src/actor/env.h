@@ -55,6 +55,9 @@ class Env {
   const Address self;
   const BootId boot;
   Time now{};  // When this turn began.
+  // For the client's request that is being delivered: a time, by `read_clock`, at which it had not arrived
+  // yet. It may have waited in its socket for long, as when the process was paused.
+  Time arrived_after{};
   Random random;
   Outbox outbox;
 };

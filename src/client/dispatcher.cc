@@ -6,6 +6,7 @@
 #include <random>
 
 #include "base/backoff.h"
+#include "base/check.h"
 #include "base/memory.h"
 #include "base/text.h"
 #include "wire/client.h"
@@ -16,6 +17,11 @@ namespace {
 constexpr size_t kKeptBufferBytes = 8 * kKiB;
 // Finding what has expired means looking at every operation, so it is done no more often than this.
 constexpr Duration kExpiryGrain = 5ms;
+
+// With a date from long ago, an append whose attempt got lost could not be told from a repeat of a trimmed
+// record, and would fail. So an append first asks for the date if the last one is this old. That is rare: the
+// answer to an append brings a date, and a read asks for one in passing.
+constexpr Duration kDateLifetime = 1s;
 
 constexpr size_t kCallerStateBytes = 6 * kCacheLineBytes;
 
@@ -108,7 +114,7 @@ void Dispatcher::submit(Request& request, AnyCallback done) {
     first_deadline_ = operation.deadline;
     clock_.ring_towards(first_deadline_);
   }
-  attempt(operation, now);
+  attempt(operation, 0, now);
 }
 
 Dispatcher::Operation& Dispatcher::allocate() {
@@ -127,6 +133,7 @@ AnyCallback Dispatcher::release(Operation& operation) {
   if (operation.request.message.capacity() > kKeptBufferBytes) operation.request.message = {};
   operation.stage = Stage::kFree;
   operation.maybe_applied = false;
+  operation.since = {};
   operation.failures = 0;
   operation.last_error.reset();
   free_slots_.push_back(static_cast<uint32_t>(operation.number));
@@ -140,18 +147,37 @@ Dispatcher::Operation* Dispatcher::find(uint64_t number, Stage stage) {
   return operation.number == number && operation.stage == stage ? &operation : nullptr;
 }
 
-void Dispatcher::attempt(Operation& operation, Time now) {
+void Dispatcher::attempt(Operation& operation, size_t first_engine, Time now) {
   operation.number += Engines::kFirstRequest;
   if (operation.number < Engines::kFirstRequest) operation.number += Engines::kFirstRequest;
-  const auto engine = engines_->choose(operation.failures == 0 ? 0 : operation.engine + 1, now);
+  const auto engine = engines_->choose(first_engine, now);
   if (!engine) return rest(operation, engines_->last_failure());
   operation.stage = Stage::kInFlight;
   operation.engine = *engine;
   operation.sent_at = now;
+  if (operation.request.needs_date && operation.since == SeqNum() && clock_.real() < date_is_fresh_until_)
+    set_date(operation, trimmed_before_);
+  if (!operation.request.changes_log && clock_.real() >= ask_date_at_) {
+    ask_date_at_ = clock_.real() + kDateLifetime / 2;
+    engines_->ask_trim_point(*engine, now);
+  }
   const Duration wait = std::max(operation.wait_until - clock_.real(), Duration::zero());
   operation.request.write_attempt(
       engines_->output_for_request(*engine, now, operation.request.message.size()), operation.number,
-      attempt_timeout(operation, now + wait), std::chrono::ceil<Milliseconds>(wait));
+      attempt_timeout(operation, now + wait), std::chrono::ceil<Milliseconds>(wait), operation.since);
+}
+
+// All attempts that may take effect must have the same date.
+void Dispatcher::set_date(Operation& operation, SeqNum since) {
+  CHECK(!operation.in_doubt());
+  operation.since = since;
+  operation.maybe_applied = false;
+}
+
+void Dispatcher::note_trim_point(SeqNum trimmed_before) {
+  trimmed_before_ = trimmed_before;
+  date_is_fresh_until_ = clock_.real() + kDateLifetime;
+  ask_date_at_ = clock_.real() + kDateLifetime / 2;
 }
 
 // A little short of the deadline, so that the engine's own account of a failure arrives in time. If there are
@@ -198,8 +224,22 @@ bool Dispatcher::on_answer(size_t engine, uint64_t request, const Message& answe
     if (error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kOverloaded) {
       engines_->note_refused(engine, operation->sent_at);
     }
-    on_failed_attempt(*operation, error);
+    if (error.code == ErrorCode::kTrimmed && operation->request.needs_date &&
+        message->seq > operation->since && !message->maybe_applied && !operation->in_doubt()) {
+      // Nothing of this call is on its way, so it can begin again after the trim.
+      const Time now = clock_.read();
+      note_trim_point(message->seq);
+      set_date(*operation, message->seq);
+      attempt(*operation, engine, now);
+    } else {
+      on_failed_attempt(*operation, error);
+    }
     return true;
+  }
+  if (const auto dated = answer.as<wire::DatedAppended>();
+      dated && std::holds_alternative<Callback<Appended>>(operation->done)) {
+    note_trim_point(dated->trimmed_before);
+    return succeed(*operation, std::optional(Appended{dated->seq.value, dated->duplicate}));
   }
   if (std::holds_alternative<Callback<Page>>(operation->done)) return succeed(*operation, page_of(answer));
   if (std::holds_alternative<Callback<Appended>>(operation->done))
@@ -231,7 +271,8 @@ void Dispatcher::on_lost(size_t engine, const Error& error) {
 
 void Dispatcher::on_failed_attempt(Operation& operation, const Error& error) {
   operation.maybe_applied |= error.outcome == Outcome::kUnknown;
-  if (error.retry && options_.retry) return rest(operation, error);
+  // With the same date, a retry would meet the same trim.
+  if (error.retry && options_.retry && error.code != ErrorCode::kTrimmed) return rest(operation, error);
   fail(operation, error);
 }
 
@@ -244,7 +285,7 @@ void Dispatcher::on_alarm() {
     retry_queue_.pop();
     if (operation == nullptr || now >= operation->deadline) continue;
     ++retries_;
-    attempt(*operation, now);
+    attempt(*operation, operation->engine + 1, now);
   }
   if (closed_) return;
   engines_->watch();
@@ -303,8 +344,9 @@ void Dispatcher::give_up(Operation& operation, const std::string& why) {
 
 // Even a definite refusal speaks only for its own attempt. An earlier one may still be on its way.
 void Dispatcher::fail(Operation& operation, Error error) {
-  const bool unknown = operation.maybe_applied && operation.request.changes_log;
-  error.outcome = unknown ? Outcome::kUnknown : Outcome::kNotApplied;
+  error.outcome = operation.in_doubt() ? Outcome::kUnknown : Outcome::kNotApplied;
+  // A new call could make a second record.
+  if (error.code == ErrorCode::kTrimmed && operation.in_doubt()) error.retry = false;
   call(release(operation), error);
   fork_watch_.check();
 }

@@ -44,6 +44,10 @@ class Dispatcher final : public Engines::Owner, public std::enable_shared_from_t
   enum class Stage : uint8_t { kFree, kInFlight, kResting };
 
   struct Operation {
+    bool in_doubt() const {
+      return maybe_applied && request.changes_log && (!request.needs_date || since != SeqNum());
+    }
+
     // An attempt's request number has the slot in its low half. The high half counts the slot's attempts,
     // so that a late answer matches nothing.
     uint64_t number = 0;
@@ -54,6 +58,7 @@ class Dispatcher final : public Engines::Owner, public std::enable_shared_from_t
     Time wait_until;  // In real time, unlike the others.
     Time deadline;
     Time sent_at;
+    SeqNum since;  // An append's date. While it is zero, attempts only ask for one, and can't take effect.
     Request request;
     AnyCallback done;
     std::unique_ptr<Error> last_error;
@@ -69,13 +74,15 @@ class Dispatcher final : public Engines::Owner, public std::enable_shared_from_t
   void expect(std::span<const Message> answers) override;
   bool on_answer(size_t engine, uint64_t request, const Message& answer) override;
   void on_lost(size_t engine, const Error& error) override;
+  void note_trim_point(SeqNum trimmed_before) override;
   void on_alarm();
   void on_fork();
 
   void refuse(Error error, AnyCallback done);
   Operation& allocate();
   Operation* find(uint64_t number, Stage stage);
-  void attempt(Operation& operation, Time now);
+  void attempt(Operation& operation, size_t first_engine, Time now);
+  void set_date(Operation& operation, SeqNum since);
   Milliseconds attempt_timeout(const Operation& operation, Time from) const;
   void rest(Operation& operation, const Error& error);
   void on_failed_attempt(Operation& operation, const Error& error);
@@ -100,6 +107,9 @@ class Dispatcher final : public Engines::Owner, public std::enable_shared_from_t
   std::vector<uint32_t> free_slots_;
   std::priority_queue<Retry, std::vector<Retry>, std::greater<>> retry_queue_;
   Time first_deadline_ = kNever;  // No pending operation's is earlier.
+  SeqNum trimmed_before_;  // As an engine last said. It dates appends until the time below, in real time.
+  Time date_is_fresh_until_{};
+  Time ask_date_at_{};
   size_t pending_bytes_ = 0;
   uint64_t retries_ = 0;
   bool closed_ = false;

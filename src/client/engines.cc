@@ -113,6 +113,10 @@ Buffer& Engines::output_for_request(size_t index, Time now, size_t size_bytes) {
   return engine.connection->output();
 }
 
+void Engines::ask_trim_point(size_t index, Time now) {
+  append_message(output_for_request(index, now, 0), wire::DatedAppend{.request = kPing});
+}
+
 void Engines::note_served(size_t index) {
   Engine& engine = engines_[index];
   engine.served_at = engine.silent_since;
@@ -182,7 +186,10 @@ void Engines::on_message(size_t label, const Message& message) {
     // A token that may not read gets a final error, and could not tell a good engine by anything else.
     const auto error = message.as<wire::Error>();
     error && error->retry ? suspect(engine) : note_served(label);
-  } else if (request != kPing) {
+  } else if (request == kPing) {
+    const auto error = message.as<wire::Error>();
+    if (error && error->code == wire::ErrorCode::kTrimmed) owner_.note_trim_point(error->seq);
+  } else {
     const auto error = message.as<wire::Error>();
     on_lost(label, error ? std::string(error->message) : "it sent an answer to nothing");
   }

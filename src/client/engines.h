@@ -31,6 +31,7 @@ class Engines final : public Connection::Listener {
     virtual void expect(std::span<const Message> answers) = 0;
     // False if the answer is malformed.
     virtual bool on_answer(size_t engine, uint64_t request, const Message& answer) = 0;
+    virtual void note_trim_point(SeqNum trimmed_before) = 0;
     // Nothing that was sent to this engine will be answered. The owner must withdraw what is unsent.
     virtual void on_lost(size_t engine, const Error& error) = 0;
   };
@@ -53,6 +54,8 @@ class Engines final : public Connection::Listener {
   std::optional<size_t> choose(size_t first, Time now);
   // Where to write one request. It connects if need be.
   Buffer& output_for_request(size_t engine, Time now, size_t size_bytes = 0);
+  // The answer goes to `Owner::note_trim_point`.
+  void ask_trim_point(size_t engine, Time now);
   void note_served(size_t engine);
   void note_refused(size_t engine, Time asked_at);
 

@@ -59,6 +59,10 @@ std::optional<SeqNum> as_seq(std::optional<uint64_t> number) {
   return number ? std::optional(SeqNum(*number)) : std::nullopt;
 }
 
+wire::Append append_in(const Buffer& message) {
+  return decode<wire::Append>(message.view().substr(kMessageHeaderBytes)).value_or(wire::Append{});
+}
+
 template <class WireMessage>
 void fill(Request& request, const WireMessage& message, std::optional<Milliseconds> timeout) {
   request.message.clear();
@@ -66,34 +70,13 @@ void fill(Request& request, const WireMessage& message, std::optional<Millisecon
   request.timeout = timeout ? std::optional(clamped(*timeout)) : std::nullopt;
   request.wait = {};
   request.paged = false;
+  request.needs_date = WireMessage::kType == wire::Append::kType;
   request.changes_log = WireMessage::kType != wire::Read::kType;
   request.needs_quorum = true;
 }
 
-}  // namespace
-
-void Request::write_attempt(Buffer& out, uint64_t number, Milliseconds attempt_timeout,
-                            Milliseconds wait_left) const {
-  const size_t start = out.size();
-  if (wait_left == wait) {
-    out.append(message.view());
-  } else {
-    wire::Read read = decode<wire::Read>(message.view().substr(kMessageHeaderBytes)).value_or(wire::Read{});
-    read.wait_ms = static_cast<uint32_t>(wait_left.count());
-    append_message(out, read);
-  }
-  // Every request begins with these two fields.
-  char* body = out.data() + start + kMessageHeaderBytes;
-  store(body, number);
-  store(body + sizeof number, static_cast<uint32_t>(clamped(attempt_timeout).count()));
-}
-
-std::optional<Error> prepare(const Append& append, Request& request) {
-  const Batch::Entry entry{append.data, append.id, append.also};
-  return prepare(Batch{append.tag, {&entry, 1}, append.if_last, append.timeout}, request);
-}
-
-std::optional<Error> prepare(const Batch& batch, Request& request) {
+std::optional<Error> prepare_batch(const Batch& batch, const std::optional<Passed>& passed,
+                                   Request& request) {
   if (batch.entries.empty()) return invalid("the batch is empty");
   if (batch.entries.size() > kMaxAppendRecords) {
     return too_large(
@@ -108,8 +91,47 @@ std::optional<Error> prepare(const Batch& batch, Request& request) {
       return too_large(text("the batch has more bytes than the limit of ", kMaxAppendBytes));
     }
   }
-  fill(request, wire::Append{.if_last = as_seq(batch.if_last), .records = records.view()}, batch.timeout);
+  const std::optional<SeqNum> if_last = as_seq(batch.if_last);
+  if (passed) {
+    fill(request,
+         wire::PassedAppend{0, 0, passed->arrived_after.time_since_epoch() / 1ns, passed->id_was_quoted,
+                            if_last, records.view()},
+         batch.timeout);
+  } else {
+    fill(request, wire::Append{.if_last = if_last, .records = records.view()}, batch.timeout);
+  }
   return std::nullopt;
+}
+
+}  // namespace
+
+void Request::write_attempt(Buffer& out, uint64_t number, Milliseconds attempt_timeout,
+                            Milliseconds wait_left, SeqNum since) const {
+  const size_t start = out.size();
+  if (needs_date) {
+    const wire::Append append = since == SeqNum() ? wire::Append{} : append_in(message);
+    append_message(out,
+                   wire::DatedAppend{.since = since, .if_last = append.if_last, .records = append.records});
+  } else if (wait_left == wait) {
+    out.append(message.view());
+  } else {
+    wire::Read read = decode<wire::Read>(message.view().substr(kMessageHeaderBytes)).value_or(wire::Read{});
+    read.wait_ms = static_cast<uint32_t>(wait_left.count());
+    append_message(out, read);
+  }
+  // Every request begins with these two fields.
+  char* body = out.data() + start + kMessageHeaderBytes;
+  store(body, number);
+  store(body + sizeof number, static_cast<uint32_t>(clamped(attempt_timeout).count()));
+}
+
+std::optional<Error> prepare(const Append& append, Request& request) {
+  const Batch::Entry entry{append.data, append.id, append.also};
+  return prepare_batch({append.tag, {&entry, 1}, append.if_last, append.timeout}, append.passed, request);
+}
+
+std::optional<Error> prepare(const Batch& batch, Request& request) {
+  return prepare_batch(batch, {}, request);
 }
 
 std::optional<Error> prepare(const Read& read, Request& request) {

@@ -2,14 +2,15 @@
 #pragma once
 
 #include "base/buffer.h"
+#include "base/types.h"
 #include "metalog/types.h"
 
 namespace metalog::client {
 
 struct Request {
-  // Adds one attempt to a connection's output.
-  void write_attempt(Buffer& out, uint64_t number, Milliseconds attempt_timeout,
-                     Milliseconds wait_left) const;
+  // Adds one attempt to a connection's output. `since` is as in wire::DatedAppend.
+  void write_attempt(Buffer& out, uint64_t number, Milliseconds attempt_timeout, Milliseconds wait_left,
+                     SeqNum since) const;
 
   Buffer message;
   std::optional<Milliseconds> timeout;
@@ -17,6 +18,7 @@ struct Request {
   bool changes_log = false;
   bool needs_quorum = false;  // An engine that is cut off can't answer it.
   bool paged = false;
+  bool needs_date = false;  // The message is a wire::Append, which is sent as a wire::DatedAppend.
 };
 
 struct Command {

@@ -37,13 +37,22 @@ void Appends::start(const Caller& caller, const wire::Append& request) {
                                        .tail_at_start = context_.state().tail()};
   context_.clients.track(append.caller, append.token);
   append.records.append(request.records);
-  if (context_.founded() && append.if_last <= context_.state().tail()) return send(append);
+  CHECK(caller.since != SeqNum());
+  const State& state = context_.state();
+  if (context_.founded() && append.if_last <= state.tail() && caller.since <= state.trims().before)
+    return send(append);
   fencing_.add(append.token);
   set_timer(append, kNever);
 }
 
 void Appends::on_fence(Append& append) {
+  const SeqNum trimmed_before = context_.state().trims().before;
   if (append.stage == Stage::kFencing) {
+    if (append.caller.since > trimmed_before) {
+      return refuse(append,
+                    {ErrorCode::kInvalid, text("`since` is ", append.caller.since,
+                                               ", but the log is trimmed only before ", trimmed_before)});
+    }
     // No record had that number when the request began. A retry of one that won is still a duplicate.
     append.impossible = append.if_last > context_.state().tail();
     return send(append);
@@ -51,14 +60,16 @@ void Appends::on_fence(Append& append) {
   if (append.stage != Stage::kConfirming) return;
   const SeqNum seq = append.answer.seq;
 
+  // Another attempt may have begun after that trim, and would then be taken as new.
+  if (seq < trimmed_before) return refuse_as_trimmed(append, seq, trimmed_before);
+
   // After a trim of its own record, the ID may belong to someone else's.
-  const bool own = append.appended && seq > append.tail_at_start &&
-                   context_.state().trims().before <= append.tail_at_start + 1;
+  const bool own =
+      append.appended && seq > append.tail_at_start && trimmed_before <= append.tail_at_start + 1;
   if (append.answer.status == AppendStatus::kDuplicate) return acknowledge(append, !own);
-  const bool maybe_applied = has_other_copies(append) && append.trim_index == wire::kAnyTrim;
   refuse(append,
          {ErrorCode::kIdReused, text("record ", seq, " has this tag and request ID, but other content"), seq,
-          maybe_applied});
+          may_have_lost_record(append, trimmed_before) && seq > append.tail_at_start});
 }
 
 void Appends::await_answer(Append& append) {
@@ -81,12 +92,13 @@ void Appends::send(Append& append) {
   if (append.timeouts == 0) append.door = entrance == shard.primary ? Address() : entrance;
   const Address path = context_.router.path_to(entrance, append.timeouts);
   if (append.sends > 0 && env.backlog_bytes(path) > kMaxBacklogBytes) return;
-  if (append.sends == 0) append.trim_index = std::max(append.trim_index, context_.state().trims().index);
   env.send(path, wire::ShardAppend{.route = {env.self, entrance, append.token},
                                    .primary = shard.primary,
                                    .shard = append.shard,
                                    .epoch = shard.epoch,
-                                   .trim_index = append.trim_index,
+                                   .since = append.caller.since,
+                                   .forgotten_before = context_.state().trims().forgotten_before(),
+                                   .id_was_quoted = append.caller.id_was_quoted,
                                    .if_last = append.impossible ? SeqNum::max() : append.if_last,
                                    .records = append.records.view(),
                                    .life = context_.state().lives().current_in_short()});
@@ -120,7 +132,7 @@ void Appends::on_reply(const wire::ShardAppendReply& reply) {
   newest_answered_[append->shard] = std::max(newest_answered_[append->shard], append->first_sent_at);
   if (append->door != Address() && reply.route.replica != append->door)
     context_.router.shut_door(append->door);
-  if (reply.status > AppendStatus::kConflict) return on_refusal(*append, reply.status);
+  if (reply.status > AppendStatus::kConflict) return on_refusal(*append, reply);
   const Duration took = context_.env.now - append->first_sent_at;
   context_.throttle.observe(append->first_sent_at, context_.env.now);
   if (append->sends == 1) budget_.observe(took);
@@ -140,8 +152,9 @@ void Appends::on_reply(const wire::ShardAppendReply& reply) {
   ++claim_count_;
 }
 
-void Appends::on_refusal(Append& append, AppendStatus status) {
-  if (status == AppendStatus::kOutdated) return on_outdated(append);
+void Appends::on_refusal(Append& append, const wire::ShardAppendReply& reply) {
+  const AppendStatus status = reply.status;
+  if (status == AppendStatus::kTrimmed) return refuse_as_trimmed(append, reply.seq, reply.trimmed_before);
   const bool maybe_applied = has_other_copies(append);
   if (status == AppendStatus::kOverloaded) {
     refuse(append,
@@ -151,15 +164,22 @@ void Appends::on_refusal(Append& append, AppendStatus status) {
                     text("shard ", append.shard, " has no disk space left; trim the log or add storage"),
                     {},
                     maybe_applied});
+  } else if (status == AppendStatus::kTooOld) {
+    ++met_trim_;
+    // Sent again it has a new date, which is safe unless a copy may have made a record.
+    refuse(append, {ErrorCode::kTrimmed,
+                    "so much was trimmed while the append was on its way that it can't be told from a repeat",
+                    reply.trimmed_before, maybe_applied, !maybe_applied});
   }
 }
 
-// Its next copies heed no trim, or frequent trims could keep it out for ever.
-void Appends::on_outdated(Append& append) {
-  if (std::exchange(append.trim_index, wire::kAnyTrim) == wire::kAnyTrim) return;
-  if (!has_other_copies(append)) append.sends = 0;
-  ++outdated_;
-  send(append);
+// No copy can be admitted from now on, but one may have made that record.
+void Appends::refuse_as_trimmed(Append& append, SeqNum record, SeqNum trimmed_before) {
+  ++met_trim_;
+  refuse(append, {ErrorCode::kTrimmed,
+                  text("this tag and request ID were appended before, and the log is now trimmed before ",
+                       trimmed_before),
+                  trimmed_before, has_other_copies(append) && record > append.tail_at_start});
 }
 
 // False while the claim is pending.
@@ -216,11 +236,9 @@ void Appends::on_check(const Check& check) {
   if (check.last < append->if_last && !append->impossible && !agreed) return back_off(*append);
   ++conflicts_;
   // The read would have missed a record that another copy made, if that is trimmed already.
-  const bool in_doubt =
-      append->trim_index == wire::kAnyTrim || check.trimmed_before > append->tail_at_start + 1;
   refuse(*append,
          {ErrorCode::kConflict, text("the tag's last record is ", check.last, ", not ", *append->if_last),
-          check.last, in_doubt && has_other_copies(*append)});
+          check.last, may_have_lost_record(*append, check.trimmed_before)});
 }
 
 void Appends::settle_claims(ShardId shard) {
@@ -298,7 +316,15 @@ void Appends::on_timer(Append& append) {
 
 void Appends::acknowledge(Append& append, bool duplicate) {
   duplicates_ += duplicate ? 1 : 0;
-  context_.clients.answer(append.caller, wire::Appended{append.caller.request, append.answer.seq, duplicate});
+  const Caller& caller = append.caller;
+  const SeqNum seq = append.answer.seq;
+  CHECK(seq != SeqNum());
+  if (caller.dated) {
+    context_.clients.answer(
+        caller, wire::DatedAppended{caller.request, seq, duplicate, context_.state().trims().before});
+  } else {
+    context_.clients.answer(caller, wire::Appended{caller.request, seq, duplicate});
+  }
   close(append);
 }
 
@@ -329,7 +355,7 @@ void Appends::describe(Health& health) const {
   health.counter("engine_duplicates_total", "Appends answered as duplicates.", duplicates_);
   health.counter("engine_conflicts_total", "Appends whose condition didn't hold.", conflicts_);
   health.counter("engine_resent_appends_total", "Times that an append was sent again.", resent_);
-  health.counter("engine_outdated_appends_total", "Appends sent again because they met a trim.", outdated_);
+  health.counter("engine_outdated_appends_total", "Appends refused because they met a trim.", met_trim_);
   health.gauge("engine_appends_in_flight", "Appends that await their answer.", slots_.size());
 }
 

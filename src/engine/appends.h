@@ -30,7 +30,7 @@ class Appends {
 
  private:
   enum class Stage : uint8_t {
-    kFencing,     // The engine has yet to learn of the shards, or of `if_last`.
+    kFencing,     // The engine has yet to learn of the shards, of `if_last`, or of the caller's trim point.
     kSent,        // Or waiting for a primary to send it to.
     kClaimed,     // Waiting for the claim's verdict.
     kChecking,    // A strong read decides whether it conflicts.
@@ -43,7 +43,6 @@ class Appends {
     ShardId shard = 0;
     std::optional<SeqNum> if_last;
     SeqNum tail_at_start;
-    MetaIndex trim_index;     // The same in all its copies, until a trim outdates them. Then wire::kAnyTrim.
     bool impossible = false;  // `if_last` was beyond the tail.
     Stage stage{};
     wire::ShardAppendReply answer;
@@ -73,10 +72,14 @@ class Appends {
   void send(Append& append);
   void send_to_new_primary(Append& append);
   void back_off(Append& append);
-  void on_refusal(Append& append, wire::AppendStatus status);
-  void on_outdated(Append& append);
+  void on_refusal(Append& append, const wire::ShardAppendReply& reply);
+  void refuse_as_trimmed(Append& append, SeqNum record, SeqNum trimmed_before);
   // An answer is proof only for the copy that met it. Any other may have been taken, or may still be.
   bool has_other_copies(const Append& append) const { return append.sends > 1 || network_repeats_; }
+  // Whether another copy may have made a record that is trimmed already.
+  bool may_have_lost_record(const Append& append, SeqNum trimmed_before) const {
+    return has_other_copies(append) && trimmed_before > append.tail_at_start + 1;
+  }
   bool settle(Append& append);
   void settle_claims(ShardId shard);
   void notice_epochs();
@@ -104,7 +107,7 @@ class Appends {
   uint64_t duplicates_ = 0;
   uint64_t conflicts_ = 0;
   uint64_t resent_ = 0;
-  uint64_t outdated_ = 0;
+  uint64_t met_trim_ = 0;
 };
 
 }  // namespace metalog::engine

@@ -148,8 +148,8 @@ void Clients::answer_page(const Caller& caller, const wire::Page& page) {
 void Clients::refuse(const Caller& caller, const Refusal& refusal) {
   overloaded_ += refusal.code == ErrorCode::kOverloaded ? 1 : 0;
   unavailable_ += refusal.code == ErrorCode::kUnavailable ? 1 : 0;
-  const bool retry = refusal.code == ErrorCode::kOverloaded || refusal.code == ErrorCode::kUnavailable ||
-                     refusal.code == ErrorCode::kDiskFull;
+  const bool retry = refusal.retry || refusal.code == ErrorCode::kOverloaded ||
+                     refusal.code == ErrorCode::kUnavailable || refusal.code == ErrorCode::kDiskFull;
   answer(caller, wire::Error{caller.request, refusal.code, refusal.maybe_applied, retry, refusal.seq,
                              refusal.message});
 }

@@ -26,6 +26,9 @@ struct Caller {
   uint8_t permit_tries = 0;
   uint32_t quota_period = 0;  // When it entered its client's AppendQuota, if it has.
   uint32_t quota_bytes = 0;
+  SeqNum since;        // For an append: as in wire::ShardAppend,
+  bool dated = false;  // and whether the client gave it.
+  bool id_was_quoted = false;
 };
 
 struct Refusal {
@@ -33,6 +36,7 @@ struct Refusal {
   std::string message;
   SeqNum seq;
   bool maybe_applied = false;
+  bool retry = false;  // Some codes imply it.
 };
 
 inline Refusal too_busy() {

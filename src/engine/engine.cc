@@ -6,6 +6,7 @@
 #include "engine/hint_demand.h"
 #include "engine/reads.h"
 #include "engine/scans.h"
+#include "engine/trim_points.h"
 #include "engine/validate.h"
 
 namespace metalog::engine {
@@ -40,10 +41,10 @@ class Engine final : public Actor, Feed::Listener {
   void receive(Address from, const Message& message) override {
     if (message.body.size() > kMaxStagedMessageBytes) {
       handle_staged();
-      return handle(from, message);
+      return handle({from, env_.arrived_after.time_since_epoch().count(), message});
     }
     prefetch_for(message);
-    encode(staged_, Staged{from, message});
+    encode(staged_, Staged{from, env_.arrived_after.time_since_epoch().count(), message});
     if (++staged_count_ == kMaxStaged) handle_staged();
   }
 
@@ -62,6 +63,7 @@ class Engine final : public Actor, Feed::Listener {
     feed_.want_hints(hint_demand_.gains() ? HintLevel::kAll : HintLevel::kNone);
     const Time next = std::min(feed_.poll(), backlog_due);
     clients_.end_turn();
+    if (std::exchange(wants_turn_, false)) return env_.now;
     return std::min(
         {next, reads_.next_timer(), appends_.next_timer(), scans_.next_timer(), commands_.next_timer()});
   }
@@ -119,6 +121,7 @@ class Engine final : public Actor, Feed::Listener {
  private:
   struct Staged {
     Address from{};
+    Duration::rep arrived_after_ns = 0;
     Message message;
   };
 
@@ -156,13 +159,14 @@ class Engine final : public Actor, Feed::Listener {
 
   void handle_staged() {
     Bytes rest = staged_.view();
-    for (Staged staged; take(rest, staged);) handle(staged.from, staged.message);
+    for (Staged staged; take(rest, staged);) handle(staged);
     staged_.clear();
     staged_count_ = 0;
   }
 
-  void handle(Address from, const Message& message) {
-    if (role_of(from) == Role::kClient) return on_request(from, message);
+  void handle(const Staged& staged) {
+    const auto& [from, arrived_after_ns, message] = staged;
+    if (role_of(from) == Role::kClient) return on_request(from, arrived_after_ns, message);
     switch (message.type) {
       case wire::FetchReply::kType:
         if (const auto reply = message.as<wire::FetchReply>(); reply && reply->route.engine == env_.self) {
@@ -184,12 +188,14 @@ class Engine final : public Actor, Feed::Listener {
   }
 
   void on_entry(const Change& change) override {
+    if (!change.only_cut) note_trim_point();
     appends_.on_entry(change);
     reads_.on_entry(change);
     scans_.on_entry(change);
   }
 
   void on_snapshot() override {
+    note_trim_point();
     appends_.on_snapshot();
     reads_.on_snapshot();
     scans_.on_snapshot();
@@ -197,9 +203,16 @@ class Engine final : public Actor, Feed::Listener {
 
   void on_new_upstream() override { commands_.resend(); }
 
-  void on_request(Address client, const Message& message) {
-    if (serve<wire::Read>(client, message) || serve<wire::Append>(client, message) ||
-        serve<wire::Trim>(client, message) || serve<wire::Admin>(client, message)) {
+  // A turn at once has the driver look at the sockets, so that the next requests are dated after this trim.
+  void note_trim_point() {
+    wants_turn_ |= trim_points_.note(env_.read_clock(), feed_.state().trims().before);
+  }
+
+  void on_request(Address client, Duration::rep arrived_after_ns, const Message& message) {
+    if (serve<wire::Read>(client, message) || serve<wire::DatedAppend>(client, message) ||
+        serve<wire::Append>(client, message, arrived_after_ns) ||
+        serve<wire::PassedAppend>(client, message) || serve<wire::Trim>(client, message) ||
+        serve<wire::Admin>(client, message)) {
       return;
     }
     const uint64_t request = message.body.size() < sizeof(uint64_t) ? 0 : load<uint64_t>(message.body.data());
@@ -208,11 +221,11 @@ class Engine final : public Actor, Feed::Listener {
   }
 
   template <class Request>
-  bool serve(Address client, const Message& message) {
+  bool serve(Address client, const Message& message, auto... more) {
     const std::optional<Request> request = message.as<Request>();
     if (!request) return false;
     const Duration timeout = request->timeout_ms == 0 ? kDefaultTimeout : milliseconds(request->timeout_ms);
-    start({client, request->request, env_.now + timeout}, *request);
+    start({client, request->request, env_.now + timeout}, *request, more...);
     return true;
   }
 
@@ -251,7 +264,28 @@ class Engine final : public Actor, Feed::Listener {
     return false;
   }
 
-  void start(Caller caller, const wire::Append& request) {
+  void start(Caller caller, const wire::DatedAppend& request) {
+    if (request.since == SeqNum()) {
+      return clients_.refuse(caller, {wire::ErrorCode::kTrimmed, "the append has no date yet",
+                                      feed_.state().trims().before, false, true});
+    }
+    caller.since = request.since;
+    caller.dated = true;
+    admit_append(caller, {.if_last = request.if_last, .records = request.records});
+  }
+
+  void start(Caller caller, const wire::PassedAppend& request) {
+    caller.id_was_quoted = request.id_was_quoted;
+    start(caller, wire::Append{.if_last = request.if_last, .records = request.records},
+          request.arrived_after_ns);
+  }
+
+  void start(Caller caller, const wire::Append& request, Duration::rep arrived_after_ns) {
+    caller.since = trim_points_.at(Time(Duration(arrived_after_ns)));
+    admit_append(caller, request);
+  }
+
+  void admit_append(Caller caller, const wire::Append& request) {
     if (const auto fault = fault_in(request)) return clients_.refuse(caller, *fault);
     if (!admit(caller, request.records.size())) return;
     const bool at_once = may_skip_backlog(caller.client) && !clients_.quota_is_full(caller.client);
@@ -296,6 +330,8 @@ class Engine final : public Actor, Feed::Listener {
   Scans scans_;
   Commands commands_;
   HintDemand hint_demand_;
+  TrimPoints trim_points_;
+  bool wants_turn_ = false;
   Buffer staged_;
   size_t staged_count_ = 0;
   bool stopping_ = false;

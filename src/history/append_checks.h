@@ -16,7 +16,7 @@ class AppendChecks {
  private:
   // Why an append can't have made a record. Of several appends, the one with the latest flaw here came
   // nearest.
-  enum class Flaw : uint8_t { kNone, kTooLate, kCondition, kTornBatch, kRefused };
+  enum class Flaw : uint8_t { kNone, kTooLate, kSecondRecord, kCondition, kTornBatch, kRefused };
   struct Objection {
     Flaw flaw = Flaw::kNone;
     LinePosition append;
@@ -28,6 +28,10 @@ class AppendChecks {
   bool outlived_by_trim(const Operation& op, uint64_t first_seq) const;
   std::optional<LinePosition> broken_condition(const Operation& op, uint64_t seq) const;
   void report(uint64_t seq, const Objection& objection);
+  bool repeats(const Operation& op, uint64_t first_seq) const;
+  void take_maker(const KnownRecord& record);
+  void check_was_kept(const Operation& op);
+  void check_trimmed(const Operation& op);
   void check_conflict(const Operation& op);
   void check_conflict_last(const Operation& op);
   void check_id_reused(const Operation& op);
@@ -36,6 +40,8 @@ class AppendChecks {
   Findings& findings_;
   std::vector<bool> explained_;                                // Beside the log's records.
   boost::unordered_flat_map<uint64_t, Objection> objections_;  // By sequence number.
+  // For each home tag and request ID that has several records: the calls that may have made one unawares.
+  boost::unordered_flat_map<uint64_t, uint64_t> possible_makers_;
 };
 
 }  // namespace metalog::history

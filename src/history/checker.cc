@@ -64,23 +64,18 @@ class Checker {
     }
   }
 
-  // After a trim, a late attempt of an acknowledged append may make a second record, so holes can't be
-  // counted.
-  uint64_t countable_tail() const { return std::min(verdict_.tail, log_.trims().earliest_tail()); }
-
-  // An acknowledged call may have made a record first, which a trim removed before anyone saw it.
+  // A call that was told of another's record may have made one first, which a trim removed before anyone saw
+  // it.
   void note_overtaken(const Operation& append) {
-    if (!append.acknowledged()) return;
-    // The record that the answer names came before any trim, so its ID can't have had an earlier one.
-    if (append.seq <= countable_tail()) return;
+    if (append.answer != Answer::kDuplicate) return;
     const uint64_t lowest = log_.tail_before(append.start).value + 1;
-    if (lowest <= countable_tail() && log_.trims().may_be_trimmed(lowest, append.end)) {
+    if (lowest < append.seq && log_.trims().may_be_trimmed(lowest, append.end, append.seq)) {
       unknown_records_ += append.records.size();
     }
   }
 
   void check_density() {
-    const uint64_t upto = countable_tail();
+    const uint64_t upto = verdict_.tail;
     const uint64_t holes = log_.holes(0, upto);
     if (holes <= unknown_records_) return;
     uint64_t first = 1;

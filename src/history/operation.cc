@@ -32,7 +32,7 @@ constexpr std::array<AnswerName, 10> kAnswers{{{"page", Answer::kPage, Verb::kRe
                                                {"duplicate", Answer::kDuplicate, Verb::kAppend, true},
                                                {"conflict", Answer::kConflict, Verb::kAppend, true},
                                                {"id_reused", Answer::kIdReused, Verb::kAppend, true},
-                                               {"trimmed", Answer::kTrimmed, Verb::kRead, true},
+                                               {"trimmed", Answer::kTrimmed, {}, true},
                                                {"done", Answer::kDone, Verb::kTrim, false},
                                                {"beyond_tail", Answer::kBeyondTail, {}, true},
                                                {"not_applied", Answer::kNotApplied, {}, false},
@@ -156,7 +156,8 @@ class Parser {
 
   void parse_answer() {
     const auto* known = std::ranges::find(kAnswers, word(), &AnswerName::name);
-    require(known != kAnswers.end() && known->only_for.value_or(op_.verb) == op_.verb,
+    require(known != kAnswers.end() && known->only_for.value_or(op_.verb) == op_.verb &&
+                !(known->answer == Answer::kTrimmed && op_.verb == Verb::kTrim),
             "not an answer to this kind of call");
     if (!mistake_.empty()) return;
     op_.answer = known->answer;

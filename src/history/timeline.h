@@ -43,8 +43,6 @@ class TrimHistory {
   bool may_be_forgotten(uint64_t seq, uint64_t time, uint64_t next) const;
   // A trim past `seq` that forgot, and was done before `time`.
   std::optional<LinePosition> surely_forgotten(uint64_t seq, uint64_t time) const;
-  // No trim can have taken effect while the tail was lower.
-  uint64_t earliest_tail() const { return trims_.empty() ? kNoBound : trims_.front().tail; }
 
  private:
   // After `finish` these are sorted by `before`, and the other fields are minima over all from here on.

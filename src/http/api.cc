@@ -4,6 +4,8 @@
 #include <boost/algorithm/string/predicate.hpp>
 #include <boost/algorithm/string/trim.hpp>
 #include <boost/url/authority_view.hpp>
+#include <iomanip>
+#include <sstream>
 
 #include "base/text.h"
 #include "json/answers.h"
@@ -44,7 +46,18 @@ unsigned status_of(ErrorCode code) {
   return 503;
 }
 
-Response failure(const client::Error& error) { return {status_of(error.code), json::of(error)}; }
+// An append that was only too old may succeed when it is sent again, and HTTP clients do that after a 503.
+Response failure(const client::Error& error) {
+  return {error.code == ErrorCode::kTrimmed && error.retry ? 503 : status_of(error.code), json::of(error)};
+}
+
+// The content of a key that is a quoted string, as in RFC 8941. Any other key is an ID as it stands.
+std::optional<std::string> unquoted(const std::string& key) {
+  if (!key.starts_with('"')) return std::nullopt;
+  std::string content;
+  std::istringstream(key) >> std::quoted(content);
+  return text(std::quoted(content)) == key ? std::optional(content) : std::nullopt;
+}
 
 Response failure(ErrorCode code, std::string message) {
   return failure({.code = code, .message = std::move(message)});
@@ -154,12 +167,15 @@ Api::Started Api::append(const Request& request, QueryString& query, const Respo
   if (std::optional<Response> refused = mistake_in(query)) return *refused;
   if (!tag) return failure(ErrorCode::kInvalid, "the parameter tag is missing");
   append.tag = *tag;
+  std::optional<std::string> unquoted_key;
   if (!request.idempotency_keys.empty()) {
-    append.id = request.idempotency_keys.front();
+    unquoted_key = unquoted(request.idempotency_keys.front());
+    append.id = unquoted_key ? *unquoted_key : request.idempotency_keys.front();
     if (append.id.empty() || request.idempotency_keys.size() > 1) {
       return failure(ErrorCode::kInvalid, "Idempotency-Key must be given once, and not be empty");
     }
   }
+  append.passed = {request.arrived_after, unquoted_key.has_value()};
   const Sessions::Held session = sessions_.for_call(token_of(request));
   session->append(append, [respond](const client::Reply<client::Appended>& reply) {
     respond(reply ? Response{reply->duplicate ? 200U : 201U, json::of(*reply)} : failure(reply.error()));

@@ -72,12 +72,13 @@ Response out_of_memory() {
 // Its timer keeps it alive until it is closed.
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
-  Connection(Socket socket, const TlsContext* tls, Service& service, Budgets& budgets)
+  Connection(Socket socket, const TlsContext* tls, Service& service, Budgets& budgets, const Arrival& arrival)
       : socket_(std::move(socket)),
         timer_(socket_.get_executor()),
         tls_context_(tls),
         service_(service),
-        budgets_(budgets) {}
+        budgets_(budgets),
+        arrival_(arrival) {}
 
   void start() {
     const Time now = monotonic_now();
@@ -119,8 +120,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
     if (std::exchange(reading_, true)) return;
     const size_t size_bytes = streaming_ && (stage_ == Stage::kBody) ? kLargeReadBytes : kSmallReadBytes;
     if (room_.size() != size_bytes) room_ = std::vector<char>(size_bytes);
+    arrival_.begin_wait();
     socket_.async_read_some(asio::buffer(room_), [self = shared_from_this()](Error error, size_t count) {
       self->reading_ = false;
+      if (self->is_parsing()) self->arrival_.end_wait();
       if (self->stage_ == Stage::kClosed) return;
       error || !self->take_in({self->room_.data(), count}) ? self->on_hang_up() : self->on_input();
     });
@@ -216,6 +219,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     // Closing the connection wouldn't take the request back.
     slot_.pin();
     memory_.pin();
+    parser_->set_arrived_after(arrival_.after());
     Call call = service_.serve(parser_->request(), [weak = weak_from_this()](Response response) {
       const auto self = weak.lock();
       if (self && self->stage_ == Stage::kServing) self->respond(std::move(response));
@@ -233,6 +237,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
     parser_.reset();
     call_ = {};
     if (closing_) input_ = Buffer();
+    // A read that is under way may hold the next request already.
+    if (!closing_ && input_.empty() && !reading_) arrival_.look_at(socket_.native_handle());
     stage_ = Stage::kAnswering;
     const Time now = monotonic_now();
     deadline_ = now + kPatience;
@@ -312,6 +318,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   const TlsContext* const tls_context_;
   Service& service_;
   Budgets& budgets_;
+  Arrival arrival_;
   Budget::Claim place_{[this] { close(); }};
   Budget::Claim slot_{[this] { close(); }};
   Budget::Claim memory_{[this] { close(); }};
@@ -342,9 +349,9 @@ Budgets::Budgets(size_t max_connections, size_t memory_bytes)
       stranger_bytes({.limit = memory_bytes / 2}),
       first_reserved_file(files_for_clients()) {}
 
-void serve_connection(asio::ip::tcp::socket socket, const TlsContext* tls, Service& service,
-                      Budgets& budgets) {
-  std::make_shared<Connection>(std::move(socket), tls, service, budgets)->start();
+void serve_connection(asio::ip::tcp::socket socket, const TlsContext* tls, Service& service, Budgets& budgets,
+                      const Arrival& arrival) {
+  std::make_shared<Connection>(std::move(socket), tls, service, budgets, arrival)->start();
 }
 
 }  // namespace metalog::http

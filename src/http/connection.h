@@ -3,6 +3,7 @@
 
 #include <boost/asio/ip/tcp.hpp>
 
+#include "http/arrival.h"
 #include "http/budget.h"
 #include "http/exchange.h"
 #include "security/tls.h"
@@ -25,6 +26,6 @@ struct Budgets {
 
 // Returns at once. `tls` may be null.
 void serve_connection(boost::asio::ip::tcp::socket socket, const TlsContext* tls, Service& service,
-                      Budgets& budgets);
+                      Budgets& budgets, const Arrival& arrival);
 
 }  // namespace metalog::http

@@ -22,6 +22,7 @@ struct Request {
   std::string precondition;  // The name of a header such as If-Match, if it has one.
   bool from_web_page = false;
   std::string body;
+  Time arrived_after{};
 };
 
 struct Response {

@@ -20,6 +20,7 @@ class RequestParser final : public boost::beast::http::basic_parser<true> {
   // Takes what it can from the front of `input`, and stops once when the headers are done.
   Error parse(Bytes& input);
   const Request& request() const { return request_; }
+  void set_arrived_after(Time time) { request_.arrived_after = time; }
   bool from_old_client() const { return from_old_client_; }
   bool awaits_continue() const { return awaits_continue_ && !from_old_client_; }
   size_t header_bytes() const { return header_bytes_; }

@@ -55,16 +55,19 @@ class Worker final : public Service {
 
   asio::io_context& context() { return context_; }
 
+  const PollClock& poll_clock() const { return poll_clock_; }
+
   void run() {
     const auto stay = asio::make_work_guard(context_);
+    if (api_) poll_clock_.tick();
     context_.run();
   }
 
   // Any thread may call these two.
-  void take(tcp::socket socket) {
-    asio::dispatch(context_, [this, socket = std::move(socket)]() mutable {
-      serve_connection(std::move(socket), options_.https ? &options_.security->tls : nullptr, *this,
-                       budgets_);
+  void take(tcp::socket socket, Time arrived_after) {
+    asio::dispatch(context_, [this, socket = std::move(socket), arrived_after]() mutable {
+      serve_connection(std::move(socket), options_.https ? &options_.security->tls : nullptr, *this, budgets_,
+                       {poll_clock_, arrived_after});
     });
   }
   void free_a_file() {
@@ -103,6 +106,7 @@ class Worker final : public Service {
   asio::thread_pool& prober_;
   Budgets budgets_;  // The context's handlers own the connections, so this comes before it.
   asio::io_context context_{1};
+  PollClock poll_clock_{context_};
   std::optional<Api> api_;
   std::vector<std::pair<Render, Respond>> askers_;
   bool probing_ = false;
@@ -121,6 +125,7 @@ class RealServer final : public Server {
     const bool v6 = host.find(':') != std::string::npos;
     acceptor_.emplace(context, v6 ? tcp::v6() : tcp::v4(), fcntl(listener.get(), F_DUPFD_CLOEXEC, 0));
     pause_.emplace(context);
+    arrival_.emplace(workers_.front().poll_clock(), monotonic_now());
     accept();
     for (Worker& worker : workers_) threads_.emplace_back([&worker] { worker.run(); });
   }
@@ -135,10 +140,13 @@ class RealServer final : public Server {
  private:
   void accept() {
     Worker& worker = workers_[accepted_++ % workers_.size()];
+    arrival_->look_at(acceptor_->native_handle());
+    arrival_->begin_wait();
     acceptor_->async_accept(worker.context(),
                             [this, &worker](boost::system::error_code error, tcp::socket socket) {
                               if (!error) {
-                                worker.take(std::move(socket));
+                                arrival_->end_wait();
+                                worker.take(std::move(socket), arrival_->after());
                                 return accept();
                               }
                               if (error == asio::error::no_descriptors) worker.free_a_file();
@@ -153,6 +161,7 @@ class RealServer final : public Server {
   std::vector<std::thread> threads_;
   std::optional<tcp::acceptor> acceptor_;
   std::optional<asio::steady_timer> pause_;
+  std::optional<Arrival> arrival_;  // The listener's.
   size_t accepted_ = 0;
 };
 

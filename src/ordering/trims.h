@@ -26,6 +26,9 @@ struct Trims {
     return later != forgettings.begin() && marker < std::prev(later)->before;
   }
 
+  // How far the newest forgetting reached. Zero if there has been none.
+  SeqNum forgotten_before() const { return forgettings.empty() ? SeqNum() : forgettings.back().before; }
+
   SeqNum before{1};  // Records below this are trimmed.
   MetaIndex index;   // The newest trim's entry,
   SeqNum at;         // and the tail at that entry.

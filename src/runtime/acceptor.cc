@@ -10,6 +10,8 @@ namespace metalog {
 namespace {
 
 constexpr Duration kVisitTimeout = 10s;
+// A new client's first appends are dated by the last look at the listener, so an engine takes one this often.
+constexpr Duration kLookInterval = 10ms;
 constexpr size_t kMaxVisitors = 16'384;
 // A handshake holds some 50 KiB.
 constexpr size_t kMaxTlsVisitors = 4096;
@@ -41,6 +43,7 @@ Acceptor::Acceptor(AcceptorOptions options, std::vector<Fd> listeners)
     : options_(std::move(options)),
       listeners_(std::move(listeners)),
       client_files_(files_for_clients()),
+      seen_empty_at_(listeners_.size(), monotonic_now()),
       next_key_(listeners_.size() + 1),
       thread_([this] { run(); }) {}
 
@@ -55,11 +58,16 @@ void Acceptor::run() {
   set_listening(true);
   while (stop_.size() == 0) {
     const Time oldest = visitors_.empty() ? kNever : visitors_.begin()->second.deadline;
-    const auto events = space_.poller.wait(std::min(oldest, listen_again_at_));
+    const Time began = monotonic_now();
+    for (size_t i = 0; i < listeners_.size(); ++i) {
+      if (!is_readable(listeners_[i].get())) seen_empty_at_[i] = began;
+    }
+    const Time next_look = options_.self.role == Role::kEngine ? began + kLookInterval : kNever;
+    const auto events = space_.poller.wait(std::min({oldest, listen_again_at_, next_look}));
     const Time now = monotonic_now();
     for (const epoll_event& event : events) {
       const uint64_t key = event.data.u64;
-      if (key < listeners_.size()) accept_from(listeners_[key], now);
+      if (key < listeners_.size()) accept_from(key, now);
       const auto found = visitors_.find(key);
       if (found != visitors_.end() && !attend(found->second, key)) forget(key);
     }
@@ -79,9 +87,9 @@ void Acceptor::set_listening(bool listening) {
   }
 }
 
-void Acceptor::accept_from(const Fd& listener, Time now) {
+void Acceptor::accept_from(size_t listener, Time now) {
   for (int left = 256; left > 0; --left) {
-    Fd socket(accept4(listener.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+    Fd socket(accept4(listeners_[listener].get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
     if (!socket) {
       if (errno != EMFILE && errno != ENFILE && errno != ENOBUFS && errno != ENOMEM) return;
       warn(system_failure("can't accept a connection").message);
@@ -94,8 +102,8 @@ void Acceptor::accept_from(const Fd& listener, Time now) {
       forget(visitors_.begin()->first);
     }
     const uint64_t key = next_key_++;
-    Visitor& visitor =
-        visitors_[key] = {std::make_unique<Connection>(std::move(socket)), now + kVisitTimeout};
+    Visitor& visitor = visitors_[key] = {std::make_unique<Connection>(std::move(socket)), now + kVisitTimeout,
+                                         seen_empty_at_[listener]};
     if (!attend(visitor, key)) forget(key);
   }
 }
@@ -212,7 +220,7 @@ bool Acceptor::admit_client(Visitor& visitor, const Message& message) {
   }
   tune_for_client(socket);
   visitor.connection->unwatch(space_);
-  options_.on_client({std::move(visitor.connection), std::move(grant)});
+  options_.on_client({std::move(visitor.connection), std::move(grant), visitor.arrived_after});
   return false;
 }
 

@@ -34,7 +34,8 @@ struct Grant {
 struct ClientArrival {
   std::unique_ptr<Connection> connection;
   std::shared_ptr<const Grant>
-      grant;  // Null if the cluster has no tokens. Keep it as long as the connection.
+      grant;             // Null if the cluster has no tokens. Keep it as long as the connection.
+  Time arrived_after{};  // When its listener was last seen empty.
 };
 
 struct AcceptorOptions {
@@ -61,13 +62,14 @@ class Acceptor {
   struct Visitor {
     std::unique_ptr<Connection> connection;
     Time deadline;
+    Time arrived_after;
     bool sniffed = false;  // It is known whether it speaks TLS.
     bool refused = false;  // Closing at once could destroy the answer, so it gets to hang up first.
   };
 
   void run();
   void set_listening(bool listening);
-  void accept_from(const Fd& listener, Time now);
+  void accept_from(size_t listener, Time now);
   // These return false once the acceptor is done with the visitor.
   bool attend(Visitor& visitor, uint64_t key);
   bool sniff(Visitor& visitor, uint64_t key);
@@ -92,6 +94,7 @@ class Acceptor {
   std::map<std::string, std::weak_ptr<const Grant>> grants_;  // By token.
   size_t prune_grants_at_ = 0;
   uint64_t tenants_ = 0;
+  std::vector<Time> seen_empty_at_;  // By listener.
   uint64_t next_key_;
   Time listen_again_at_ = kNever;
   LogLimiter log_limiter_;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "runtime/socket.h"
+
 namespace metalog {
 namespace {
 
@@ -36,6 +38,7 @@ void Clients::on_arrival(ClientArrival arrival, Actor& actor) {
   }
   tenant.clients.insert(address);
   Client& client = clients_[address] = {std::move(arrival.connection), std::move(arrival.grant), &tenant};
+  client.seen_empty_at = arrival.arrived_after;
   env_.send(address, wire::Welcome{.cluster = env_.cluster});
   // Requests may have come in with the hello.
   receive(address, client, actor);
@@ -52,6 +55,7 @@ void Clients::on_event(const epoll_event& event, Actor& actor) {
 }
 
 void Clients::receive(Address from, Client& client, Actor& actor) {
+  env_.arrived_after = client.seen_empty_at.value_or(seen_empty_at_);
   bool sound = true;
   const uint64_t requests_before = requests_;
   size_t request_bytes = 0;
@@ -70,6 +74,7 @@ void Clients::receive(Address from, Client& client, Actor& actor) {
     }
     return true;
   });
+  if (client.connection->left_some_unread()) client.seen_empty_at = env_.arrived_after;
   const uint64_t count = requests_ - requests_before;
   if (env_.now >= client.next_progress && (count == 0 || client.connection->unread_bytes() > 0)) {
     client.next_progress = env_.now + kProgressPeriod;
@@ -150,9 +155,13 @@ void Clients::send(Address to, Bytes messages) {
 
 void Clients::settle(Address address, Client& client, Status status) {
   Connection& connection = *client.connection;
-  if (status) {
-    status = connection.watch(space_, static_cast<uint64_t>(address),
-                              connection.backlog_bytes() <= kMaxBacklogBytes);
+  const bool reading = connection.backlog_bytes() <= kMaxBacklogBytes;
+  if (status) status = connection.watch(space_, static_cast<uint64_t>(address), reading);
+  if (!reading) {
+    client.seen_empty_at = client.seen_empty_at.value_or(seen_empty_at_);
+  } else if (client.seen_empty_at && connection.unread_bytes() == 0 &&
+             !is_readable(connection.socket().get())) {
+    client.seen_empty_at.reset();
   }
   Tenant& tenant = *client.tenant;
   const size_t held_bytes = status ? connection.backlog_bytes() + connection.unread_bytes() : 0;

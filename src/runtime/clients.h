@@ -20,6 +20,8 @@ class Clients {
   void on_arrival(ClientArrival arrival, Actor& actor);
   // The poller's key is the client's address.
   void on_event(const epoll_event& event, Actor& actor);
+  // Call it once the events of the poller's last wait are handled.
+  void note_wait() { seen_empty_at_ = std::max(seen_empty_at_, space_.poller.saw_all_since()); }
   void send(Address to, Bytes messages);
   // If the clients' buffers together are past their bound, closes the clients with the largest, of the tenant
   // that holds the most.
@@ -50,7 +52,8 @@ class Clients {
     Tenant* tenant = nullptr;
     size_t held_bytes = 0;
     size_t usual_request_bytes = 0;
-    Time next_progress = kNever;  // Unless the client has asked for it.
+    Time next_progress = kNever;        // Unless the client has asked for it.
+    std::optional<Time> seen_empty_at;  // Set while requests may be left in its socket.
   };
 
   void receive(Address from, Client& client, Actor& actor);
@@ -69,6 +72,7 @@ class Clients {
   std::set<std::pair<uint64_t, TenantId>> reviews_;
   const Security* security_ = nullptr;
   uint64_t security_changes_ = 0;
+  Time seen_empty_at_{};  // Of all other sockets. It dates their requests.
   uint64_t arrivals_ = 0;
   size_t held_bytes_ = 0;
   uint64_t requests_ = 0;

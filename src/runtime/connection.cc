@@ -42,7 +42,8 @@ Status Connection::read_socket(Workspace& space, Buffer& into, size_t limit_byte
   if (count == 0) return Failure{"the connection was closed", ECONNRESET};
   if (count < 0) return is_passing(errno) ? Status() : system_failure("can't receive");
   space.received_bytes += count;
-  space.streaming |= static_cast<size_t>(count) == limit_bytes;
+  read_to_limit_ = static_cast<size_t>(count) == limit_bytes;
+  space.streaming |= read_to_limit_;
   return {};
 }
 

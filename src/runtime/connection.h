@@ -66,6 +66,8 @@ class Connection {
   // Before it moves to another thread.
   void unwatch(Workspace& space);
 
+  // Whether the last read stopped at its limit, or within a message.
+  bool left_some_unread() const { return read_to_limit_ || !unread_.empty(); }
   size_t backlog_bytes() const { return queued_.size() - flushed_bytes_; }
   size_t unread_bytes() const { return unread_.size(); }
 
@@ -83,6 +85,7 @@ class Connection {
   Buffer queued_;
   size_t flushed_bytes_ = 0;  // Of `queued_`.
   uint32_t watched_events_ = 0;
+  bool read_to_limit_ = false;
 };
 
 }  // namespace metalog

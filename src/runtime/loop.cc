@@ -50,6 +50,7 @@ class Loop::Boot final : public Env {
     loop_.booted_ = true;
     for (Time due = now; ending_ == Ending::kNone;) {
       receive(wait(due));
+      clients_.note_wait();
       due = finish_turn();
       if (ending_ == Ending::kNone) due = pause(due);
     }

@@ -32,6 +32,7 @@ std::span<const epoll_event> Poller::wait(Time deadline) {
     const auto left_ms = static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(left).count());
     count = epoll_wait(epoll_.get(), events_.data(), room, left_ms);
   }
+  saw_all_since_ = count >= 0 && count < room ? now : Time();
   last_count_ = std::max(count, 0);
   return {events_.data(), last_count_};
 }

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <poll.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -172,6 +173,11 @@ uint64_t raise_file_limit() {
   CHECK(getrlimit(RLIMIT_NOFILE, &limit) == 0);
   const rlimit raised{limit.rlim_max, limit.rlim_max};
   return setrlimit(RLIMIT_NOFILE, &raised) == 0 ? raised.rlim_cur : limit.rlim_cur;
+}
+
+bool is_readable(int socket) {
+  pollfd watched{.fd = socket, .events = POLLIN};
+  return poll(&watched, 1, 0) != 0;
 }
 
 }  // namespace metalog

@@ -29,4 +29,7 @@ bool stays_on_machine(const Fd& socket);
 // Raises the limit on open files as far as is allowed, and returns it.
 uint64_t raise_file_limit();
 
+// Whether bytes, or on a listener a connection, are waiting to be taken.
+bool is_readable(int socket);
+
 }  // namespace metalog

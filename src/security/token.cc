@@ -95,6 +95,8 @@ std::string normal_form(Bytes token) { return boost::algorithm::to_lower_copy(st
 std::optional<std::string> refusal(const Rights& rights, const Message& request) {
   if (const auto read = request.as<wire::Read>()) return read_refusal(rights, *read);
   if (const auto append = request.as<wire::Append>()) return append_refusal(rights, append->records);
+  if (const auto append = request.as<wire::DatedAppend>()) return append_refusal(rights, append->records);
+  if (const auto append = request.as<wire::PassedAppend>()) return append_refusal(rights, append->records);
   if (!request.as<wire::Trim>() && !request.as<wire::Admin>()) return "the request is malformed";
   if (!rights.admin) return "the token has no admin right";
   return std::nullopt;

@@ -28,7 +28,7 @@ class Storage final : public Actor, private Feed::Listener {
         index_(std::move(index)),
         feed_(env, {options.seeds, HintLevel::kAttempts}, *this),
         live_(*log_, options.log.recent_bytes, options.live_bytes),
-        context_{env, feed_, *log_, *index_, live_},
+        context_{env, feed_, *log_, *index_, live_, options.id_grace_records},
         checkpointer_(context_, kSegmentsPerCheckpoint * options.log.segment_bytes,
                       [this] { return save(); }) {
     index_->on_upcoming([&log = *log_](Location record) { log.prefetch(record); });

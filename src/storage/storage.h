@@ -16,6 +16,9 @@ struct StorageOptions {
   LogOptions log;
   IndexOptions index;
   size_t live_bytes = 128 * kMiB;  // For older records of tags that are still in use.
+  // The IDs of trimmed records stay in the index while the log grows by at least this much, or is idle
+  // briefly.
+  uint64_t id_grace_records = 20'000;
 };
 
 std::unique_ptr<Actor> make_storage(Env& env, const StorageOptions& options);

@@ -43,6 +43,37 @@ struct Appended {
   bool duplicate = false;
 };
 
+// An Append that makes no second record, however late it comes and whatever has been trimmed.
+struct DatedAppend {
+  static constexpr uint8_t kType = 16;
+  uint64_t request = 0;
+  uint32_t timeout_ms = 0;
+  // A `trimmed_before` that the client had learned before the call's first attempt, the same in all of them.
+  // Zero only asks for one: the rest is ignored, and the answer is the error kTrimmed.
+  SeqNum since;
+  std::optional<SeqNum> if_last;
+  Bytes records;
+};
+
+struct DatedAppended {
+  static constexpr uint8_t kType = 17;
+  uint64_t request = 0;
+  SeqNum seq;
+  bool duplicate = false;
+  SeqNum trimmed_before;  // For the client's next calls.
+};
+
+// An Append that the engine's own HTTP server passes on. The two share a clock.
+struct PassedAppend {
+  static constexpr uint8_t kType = 18;
+  uint64_t request = 0;
+  uint32_t timeout_ms = 0;
+  int64_t arrived_after_ns = 0;  // When the caller's socket was last seen empty.
+  bool id_was_quoted = false;    // As in ShardAppend.
+  std::optional<SeqNum> if_last;
+  Bytes records;
+};
+
 // Reads the records in (after, upto]. The latest record is `backward` with a limit of 1, and the tail is
 // the `upto` of a read with a limit of 0.
 struct Read {

@@ -24,18 +24,21 @@ struct Route {
   uint64_t token = 0;
 };
 
-// As an append's `trim_index`: it holds whatever has been trimmed.
-inline constexpr MetaIndex kAnyTrim = MetaIndex::max();
-
 struct ShardAppend {
   static constexpr uint8_t kType = 32;
   Route route;
   Address primary{};  // If the route ends at another replica, that one passes this on, and the answer back.
   ShardId shard = 0;
   Epoch epoch;  // As the engine knows it. A primary that hasn't seen this epoch yet keeps the request.
-  // The newest trim that the engine knew at the first copy. The primary waits for that one, and rules on
-  // nothing after a later one, which may have removed the reason why another copy was refused.
-  MetaIndex trim_index;
+  // The trim point at some moment before the call began. A trim can remove the record that another attempt
+  // made or was refused for, so the primary admits this only if no record from here on has had its ID.
+  SeqNum since;
+  // How far the engine knew tags to be forgotten. A later forgetting can remove the reason why another copy
+  // was refused, so `if_last=0` must hold without it too. The primary waits until it knows of both points.
+  SeqNum forgotten_before;
+  // The ID came as a quoted Idempotency-Key. Versions up to 0.2.0 stored those with their quotes, so a
+  // record with that spelling has the same ID.
+  bool id_was_quoted = false;
   // The primary judges this once it has applied that sequence number, which must be ordered already.
   // SeqNum::max() is a condition that can't hold, so only the request ID is looked up.
   std::optional<SeqNum> if_last;
@@ -53,16 +56,19 @@ enum class AppendStatus : uint8_t {
   kNotPrimary,
   kOverloaded,
   kDiskFull,
-  kOutdated,  // There has been a trim since `trim_index`.
+  kTrimmed,  // A trim has taken the ID's record, or the start of the batch. `seq` is a record with an ID of
+             // it.
+  kTooOld,   // The primary no longer knows all IDs from `since` on.
 };
 
 struct ShardAppendReply {
   static constexpr uint8_t kType = 33;
   Route route;
   AppendStatus status{};
-  SeqNum seq;       // The record's, if it is ordered already. That is a fact, and needs no claim.
-  Claim claim;      // Otherwise the status holds if this gets ordered,
-  Ordinal ordinal;  // and this is the record.
+  SeqNum seq;             // The record's, if it is ordered already. That is a fact, and needs no claim.
+  Claim claim;            // Otherwise the status holds if this gets ordered,
+  Ordinal ordinal;        // and this is the record.
+  SeqNum trimmed_before;  // With kTrimmed and kTooOld.
 };
 
 // As a fetch's `min_through`, only toward a relay: it takes a fence, and puts that here.

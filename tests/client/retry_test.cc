@@ -28,11 +28,12 @@ TEST(Retry, PassesOverADeadEngine) {
 TEST(Retry, LeavesAnEngineThatIsFrozenRefusingOrBabbling) {
   for (const Mood mood : {Mood::kFrozen, Mood::kRefuses, Mood::kBabbles}) {
     FakeCluster cluster(2);
-    cluster.set_mood(0, mood);
     Client client({.endpoints = cluster.endpoints(), .silence_limit = 500ms});
     EXPECT_EQ(client.append(kAppend)->seq, 1U);
+    cluster.set_mood(0, mood);
     EXPECT_EQ(client.append(kAppend)->seq, 2U);
-    EXPECT_EQ(cluster.appends_at(0), 1U);
+    EXPECT_EQ(client.append(kAppend)->seq, 3U);
+    EXPECT_EQ(cluster.appends_at(0), 2U);
   }
 }
 
@@ -90,10 +91,19 @@ TEST(Outcome, IsNotAppliedIfNoEngineWasReached) {
 TEST(Outcome, IsUnknownIfAnAttemptWentUnanswered) {
   for (const Mood mood : {Mood::kFrozen, Mood::kAppliesAndHangsUp, Mood::kAppliesAndDoubts, Mood::kBabbles}) {
     FakeCluster cluster(1);
+    Client client({.endpoints = cluster.endpoints()});
+    ASSERT_TRUE(client.append(kAppend));
     cluster.set_mood(0, mood);
-    EXPECT_EQ(Client({.endpoints = cluster.endpoints()}).append(kHastyAppend).error().outcome,
-              Outcome::kUnknown);
+    EXPECT_EQ(client.append(kHastyAppend).error().outcome, Outcome::kUnknown);
   }
+}
+
+TEST(Outcome, IsNotAppliedIfOnlyTheQuestionForADateWentUnanswered) {
+  FakeCluster cluster(1);
+  cluster.set_mood(0, Mood::kFrozen);
+  EXPECT_EQ(Client({.endpoints = cluster.endpoints()}).append(kHastyAppend).error().outcome,
+            Outcome::kNotApplied);
+  EXPECT_EQ(cluster.appends_at(0), 0U);
 }
 
 TEST(Outcome, Rule18ALaterRefusalSaysNothingOfAnEarlierAttempt) {

@@ -20,7 +20,10 @@ uint8_t type_of_next_message(tcp::socket& socket) {
   asio::read(socket, asio::buffer(&size, sizeof size));
   std::vector<uint8_t> message(size);
   asio::read(socket, asio::buffer(message));
-  return message.at(0);
+  // A read may bring a question for the date, under the first request number.
+  const bool asks_date = message.at(0) == wire::DatedAppend::kType &&
+                         load<uint64_t>(reinterpret_cast<const char*>(&message[1])) == 1;
+  return asks_date ? type_of_next_message(socket) : message[0];
 }
 
 TEST(Outcome, Rule18AnAppendGivenUpAsNotAppliedIsNeverSent) {

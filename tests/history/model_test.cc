@@ -25,6 +25,9 @@ class NaiveLog {
       for (uint64_t seq = before_; seq <= tail(); ++seq) {
         if (at(seq).tag != record.tag || at(seq).id != record.id) continue;
         if (holds(seq, batch)) return wire::Appended{.seq = SeqNum(seq), .duplicate = true};
+        const auto place = static_cast<uint64_t>(&record - batch.data());
+        if (seq > place && holds(seq - place, batch))
+          return wire::Error{.code = ErrorCode::kTrimmed, .seq = SeqNum(before_)};
         return wire::Error{.code = ErrorCode::kIdReused, .seq = SeqNum(seq)};
       }
     }

@@ -31,6 +31,24 @@ class Records(unittest.TestCase):
         self.assert_refused(self.other.append(b"y", "charge", tag="once"), 422, "id_reused", seq=first["seq"])
         self.assertEqual(self.seqs(tag="once"), [first["seq"]])
 
+    def test_a_quoted_key_is_the_id_within_its_quotes(self):
+        for key, id in [('"charge"', "charge"), (r'"a\"b\\"', 'a"b\\'), ('"' + "x" * 128 + '"', "x" * 128)]:
+            _, first = self.api.append(b"x", key, tag="quoted")
+            self.assertEqual(self.api.append(b"x", id, tag="quoted"), (200, {**first, "duplicate": True}))
+            self.assertEqual(self.seqs(tag="quoted", id=id), [first["seq"]])
+        for key in ['"', '"open', '"a"b"', r'"\n"']:
+            _, first = self.api.append(b"x", key, tag="quoted")
+            self.assertEqual(self.seqs(tag="quoted", id=key), [first["seq"]])
+        self.assert_refused(self.api.append(b"x", '""', tag="quoted"), 400, "invalid")
+
+    def test_a_quoted_key_finds_a_record_that_was_stored_with_its_quotes(self):
+        # This stores the ID "charge" with its quotes, as 0.2.0 did for the key below.
+        _, first = self.api.append(b"x", r'"\"charge\""', tag="upgraded")
+        self.assertEqual(self.seqs(tag="upgraded", id='"charge"'), [first["seq"]])
+        retry = self.other.append(b"x", '"charge"', tag="upgraded", if_last=0)
+        self.assertEqual(retry, (200, {**first, "duplicate": True}))
+        self.assert_refused(self.other.append(b"y", '"charge"', tag="upgraded"), 422, "id_reused")
+
     def test_one_of_many_conditional_appends_wins(self):
         with ThreadPoolExecutor(16) as pool:
             replies = list(pool.map(lambda _: self.api.append(b"", tag="race", if_last=0), range(16)))

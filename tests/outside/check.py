@@ -38,6 +38,10 @@ class Checker:
                 self.met["an ID used again after a trim"] += 1
                 if not self.facts.trims.may_come_between(earlier, later):
                     yield "4: one record", (key, earlier, later)
+            if len(seqs) > 1 and len(seqs) > sum(
+                call.outcome != "not_applied" for call, _ in self.facts.attempts[key]
+            ):
+                yield "4: one record for each call", (key, seqs)
 
     def check_balances(self) -> Breaches:
         for tag, seqs in self.facts.by_tag.items():
@@ -75,9 +79,8 @@ class Checker:
             return True
         if call.error:
             return False
-        # A trim may overtake the call, or take the record that its answer names before a stray attempt lands.
-        trims = self.facts.trims
-        return trims.may_reach(seq, call) or trims.may_come_between(call.seq, seq)
+        # A trim may take the call's record before the answer, which then names a later call's record.
+        return call.duplicate and seq < call.seq and self.facts.trims.may_reach(seq, call)
 
     def condition_holds(self, call: Call, first: int) -> bool:
         last = self.facts.last(call.tag, first - 1)
@@ -121,15 +124,30 @@ class Checker:
             yield from self.check_read(call)
 
     def check_append(self, call: Call) -> Iterator[str]:
+        if (call.duplicate or call.error == "id_reused") and call.seq < self.facts.trims.acknowledged(call):
+            yield "a trim holds"
         if not call.error:
             if not self.is_stored(call, call.seq):
                 yield "1: kept"
         elif call.error == "conflict":
             yield from self.check_conflict(call)
+        elif call.error == "trimmed":
+            yield from self.check_trimmed_append(call)
         elif call.error != "id_reused":
             yield "no other error"
         elif call.seq not in self.facts.by_id[call.tag, call.entries[0][0]] or self.is_stored(call, call.seq):
             yield "request IDs"
+
+    def check_trimmed_append(self, call: Call) -> Iterator[str]:
+        facts = self.facts
+        self.met["an append that met a trim"] += 1
+        asked = call.seq in facts.trims.befores and facts.trims.may_reach(call.seq - 1, call)
+        # After a forget, the log can't tell whether the tag had records.
+        if not asked or not (facts.last(call.tag, call.seq - 1) or facts.forgets.may_reach(0, call)):
+            yield "trimmed only by a trim"
+        same_id = facts.by_id[call.tag, call.entries[0][0]]
+        if any(seq <= facts.floor(call) and not facts.trims.may_reach(seq, call) for seq in same_id):
+            yield "4: a retry is a duplicate"
 
     def check_conflict(self, call: Call) -> Iterator[str]:
         facts = self.facts

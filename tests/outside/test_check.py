@@ -225,6 +225,28 @@ class Trims(Case):
         with self.breach("truthful outcomes") as story:
             story.store(A, ("id1", [], "0 other"))
 
+    def test_no_trim_excuses_a_second_record_of_an_acknowledged_call(self) -> None:
+        self.story.attempt(A, "id1", seq=1, duplicate=True)
+        self.story.trim(2)
+        with self.breach("truthful outcomes") as story:
+            story.store(A, ("id1", [], "0"))
+
+    def test_a_call_in_doubt_makes_one_record_at_most(self) -> None:
+        self.story.append(A, error="unavailable", outcome="unknown")
+        self.story.trim(5)
+        with self.breach("4: one record for each call") as story:
+            story.store(A, ("id4", [], "0"))
+
+    def test_a_retry_is_trimmed_only_if_its_record_is(self) -> None:
+        self.story.trim(2)
+        self.story.attempt(A, "id1", error="trimmed", seq=2)
+        with self.breach("4: a retry is a duplicate") as story:
+            story.attempt(A, "id3", error="trimmed", seq=2)
+        with self.breach("trimmed only by a trim") as story:
+            story.attempt(B, error="trimmed", seq=2)
+        with self.breach("a trim holds") as story:
+            story.attempt(A, "id1", seq=1, duplicate=True)
+
     def test_a_forgotten_tag_is_new(self) -> None:
         self.story.trim(4, forget=True)
         self.story.read(A, [])

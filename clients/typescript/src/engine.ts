@@ -2,9 +2,19 @@
 import type { Clock } from "./clock.js";
 import type { Failure } from "./errors.js";
 import { Connection, PING, TRIAL } from "./connection.js";
-import { read, type Request } from "./request.js";
+import { ASK_DATE, dated, read, type Request } from "./request.js";
 import type { Endpoint, Settings } from "./settings.js";
-import { clusterOf, ERROR, failureOf, Malformed, PROGRESS, type Reader, tailOf } from "./wire.js";
+import {
+  clusterOf,
+  DATED_APPEND,
+  ERROR,
+  failureOf,
+  Malformed,
+  PROGRESS,
+  READ,
+  type Reader,
+  tailOf,
+} from "./wire.js";
 
 const PING_REQUEST = read(tailOf, undefined, { upto: 0, limit: 0 }); // Needs no other node.
 const TRIAL_REQUEST = read(tailOf, undefined, { limit: 0 }); // Needs the quorum.
@@ -17,6 +27,8 @@ export interface Operation {
   waitUntil: number;
   deadline: number;
   sentAt: number;
+  /** An append's date. While it is 0, attempts only ask for one, and can't take effect. */
+  since: bigint;
   failures: number;
   maybeApplied: boolean;
   lastFailure: Failure | undefined;
@@ -28,6 +40,10 @@ export interface Owner {
   readonly clock: Clock;
   ringBy(time: number): void;
   acceptsCluster(cluster: bigint): boolean;
+  /** Gives an append a date if it has none and a fresh one is known, and returns its date. */
+  dateOf(operation: Operation): bigint;
+  noteTrimPoint(trimmedBefore: bigint): void;
+  takeTurnToAskDate(): boolean;
   succeed(operation: Operation, result: unknown): void;
   onFailedAttempt(operation: Operation, failure: Failure, engine: number): void;
 }
@@ -167,7 +183,10 @@ export class Engine {
     left -= Math.min(left / 10, 50);
     if (retry && endpoints.length > 1)
       left = Math.min(left, silenceLimitMs * (1 << Math.min(operation.failures, 2)));
-    connection.send(operation.request, number, left, waitMs);
+    const { request } = operation;
+    if (request.type === READ && this.owner.takeTurnToAskDate()) connection.send(ASK_DATE, PING, left);
+    const attempt = request.type === DATED_APPEND ? dated(request, this.owner.dateOf(operation)) : request;
+    connection.send(attempt, number, left, waitMs);
   }
 
   #onGreeting(message: Reader): void {
@@ -192,6 +211,7 @@ export class Engine {
     const operation = this.#operations.get(number);
     if (operation) {
       const result = operation.request.decode(answer);
+      if (operation.request.type === DATED_APPEND) this.owner.noteTrimPoint(answer.u64());
       this.#operations.delete(number);
       if (operation.request.needsQuorum) this.#noteServed(now);
       this.owner.succeed(operation, result);
@@ -211,6 +231,8 @@ export class Engine {
       this.owner.onFailedAttempt(operation, failure, this.index);
     } else if (number === TRIAL) {
       this.#endTrial(!failure.retry, now);
+    } else if (number === PING && failure.code === "trimmed") {
+      this.owner.noteTrimPoint(failure.seq ?? 0n);
     } else if (number === 0) {
       this.#onLost(failure.message);
     }

@@ -48,6 +48,17 @@ export function appendBatch(tag: string, entries: readonly Entry[], ifLast?: Seq
   return finishAppend(start);
 }
 
+/** An append with no date, no condition and no records only asks for a date. */
+export const ASK_DATE = { type: wire.DATED_APPEND, body: new Uint8Array(13) };
+
+/** What to send for an attempt at the append. It holds until the next call for the same request. */
+export function dated(append: Request<unknown>, since: bigint): Pick<Request<unknown>, "type" | "body"> {
+  if (since === 0n) return ASK_DATE;
+  const { body } = append;
+  new DataView(body.buffer, body.byteOffset).setBigUint64(0, since, true);
+  return append;
+}
+
 export function read<T>(
   decode: (answer: wire.Reader) => T,
   tag: string | undefined,
@@ -99,6 +110,7 @@ export function drawId(): string {
 
 function beginAppend(ifLast: Seq | undefined): number {
   out.discard();
+  out.u64(0);
   optionalSeq("ifLast", ifLast);
   out.u32(0);
   return out.size;
@@ -106,7 +118,7 @@ function beginAppend(ifLast: Seq | undefined): number {
 
 function finishAppend(start: number): Request<Appended> {
   out.setU32(start - 4, out.size - start);
-  return { type: wire.APPEND, body: out.take(), decode: wire.appendedOf, waitMs: 0, needsQuorum: true };
+  return { type: wire.DATED_APPEND, body: out.take(), decode: wire.appendedOf, waitMs: 0, needsQuorum: true };
 }
 
 function optionalSeq(what: string, value: Seq | undefined): void {

@@ -5,16 +5,31 @@ import { type Failure, MetalogError } from "./errors.js";
 import { checkedMs, type Request } from "./request.js";
 import type { Settings } from "./settings.js";
 import type { CallOptions } from "./values.js";
-import { READ } from "./wire.js";
+import { DATED_APPEND, READ } from "./wire.js";
 
 const CLOSED: Failure = { code: "unavailable", message: "the client was closed" };
 const FULL: Failure = { code: "overloaded", message: "the client has too much pending", retry: true };
+
+/**
+ * With a date from long ago, an append whose attempt got lost could not be told from a repeat of a trimmed
+ * record, and would fail. So an append first asks for the date if the last one is this old. That is rare:
+ * the answer to an append brings a date, and a read asks for one in passing.
+ */
+const DATE_LIFETIME_MS = 1000;
+
+function inDoubt({ maybeApplied, request, since }: Operation): boolean {
+  return maybeApplied && request.type !== READ && (request.type !== DATED_APPEND || since > 0n);
+}
 
 export class Session implements Owner {
   readonly clock = new Clock();
   readonly #engines: Engine[];
   readonly #resting = new Map<Operation, NodeJS.Timeout>();
   #cluster: bigint | undefined;
+  /** As an engine last said. It dates appends until the time below. */
+  #trimmedBefore = 0n;
+  #dateIsFreshUntil = -Infinity;
+  #askDateAt = -Infinity;
   #pending = 0;
   #pendingBytes = 0;
   #firstDeadline = Infinity;
@@ -49,6 +64,7 @@ export class Session implements Owner {
       waitUntil: this.clock.real + request.waitMs,
       deadline,
       sentAt: now,
+      since: 0n,
       failures: 0,
       maybeApplied: false,
       lastFailure: undefined,
@@ -81,6 +97,23 @@ export class Session implements Owner {
     return (this.#cluster ??= cluster) === cluster;
   }
 
+  dateOf(operation: Operation): bigint {
+    if (operation.since === 0n && this.clock.real < this.#dateIsFreshUntil) this.#setDate(operation);
+    return operation.since;
+  }
+
+  noteTrimPoint(trimmedBefore: bigint): void {
+    this.#trimmedBefore = trimmedBefore;
+    this.#dateIsFreshUntil = this.clock.real + DATE_LIFETIME_MS;
+    this.#askDateAt = this.clock.real + DATE_LIFETIME_MS / 2;
+  }
+
+  takeTurnToAskDate(): boolean {
+    if (this.clock.real < this.#askDateAt) return false;
+    this.#askDateAt = this.clock.real + DATE_LIFETIME_MS / 2;
+    return true;
+  }
+
   succeed(operation: Operation, result: unknown): void {
     this.#release(operation);
     operation.resolve(result);
@@ -88,8 +121,29 @@ export class Session implements Owner {
 
   onFailedAttempt(operation: Operation, failure: Failure, engine: number): void {
     operation.maybeApplied ||= failure.maybeApplied === true;
-    if (failure.retry && this.settings.retry) this.#rest(operation, failure, engine + 1);
+    if (failure.code === "trimmed" && operation.request.type === DATED_APPEND)
+      this.#onTrim(operation, failure, engine);
+    else if (failure.retry && this.settings.retry) this.#rest(operation, failure, engine + 1);
     else this.#fail(operation, failure);
+  }
+
+  /**
+   * If nothing of the call is on its way, it can begin again after the trim. Otherwise a retry could make a
+   * second record.
+   */
+  #onTrim(operation: Operation, failure: Failure, engine: number): void {
+    const { seq = 0n } = failure;
+    if (inDoubt(operation) || seq <= operation.since)
+      return this.#fail(operation, { ...failure, retry: false });
+    const now = this.clock.read();
+    this.noteTrimPoint(seq);
+    this.#setDate(operation);
+    this.#attempt(operation, engine, now);
+  }
+
+  #setDate(operation: Operation): void {
+    operation.since = this.#trimmedBefore;
+    operation.maybeApplied = false;
   }
 
   #attempt(operation: Operation, first: number, now: number): void {
@@ -185,8 +239,7 @@ export class Session implements Owner {
   /** Even a definite refusal speaks only for its own attempt. An earlier one may still be on its way. */
   #fail(operation: Operation, failure: Failure): void {
     this.#release(operation);
-    const maybeApplied = operation.maybeApplied && operation.request.type !== READ;
-    operation.reject(new MetalogError({ ...failure, maybeApplied }));
+    operation.reject(new MetalogError({ ...failure, maybeApplied: inDoubt(operation) }));
   }
 
   #release(operation: Operation): void {

@@ -4,8 +4,6 @@ import type { Appended, LogRecord, Page } from "./values.js";
 
 export const HELLO = 1;
 export const WELCOME = 2;
-export const APPEND = 3;
-export const APPENDED = 4;
 export const READ = 5;
 export const PAGE = 6;
 export const TRIM = 7;
@@ -13,6 +11,8 @@ export const DONE = 9;
 export const ERROR = 10;
 export const ASK_PROGRESS = 11;
 export const PROGRESS = 12;
+export const DATED_APPEND = 16;
+export const DATED_APPENDED = 17;
 export const MAX_MESSAGE_BYTES = 16 << 20;
 
 export class Malformed extends Error {}
@@ -121,8 +121,9 @@ export function failureOf(answer: Reader): Failure {
   };
 }
 
+/** It leaves the answer's `trimmed_before` to be read. */
 export function appendedOf(answer: Reader): Appended {
-  answer.expect(APPENDED);
+  answer.expect(DATED_APPENDED);
   return { seq: answer.u64(), duplicate: answer.u8() !== 0 };
 }
 

@@ -23,6 +23,7 @@ struct Append {
   std::string tag;
   std::vector<NewRecord> records;
   std::optional<SeqNum> if_last;
+  std::optional<SeqNum> since;  // Without it, the engine dates the append.
 };
 
 struct Read {

@@ -11,7 +11,11 @@ void encode_request(Buffer& out, uint64_t number, uint32_t timeout_ms, const App
     const std::vector<Bytes> also(record.also.begin(), record.also.end());
     append_record(records, append.tag, record.id, also, record.data);
   }
-  append_message(out, wire::Append{number, timeout_ms, append.if_last, records.view()});
+  if (append.since) {
+    append_message(out, wire::DatedAppend{number, timeout_ms, *append.since, append.if_last, records.view()});
+  } else {
+    append_message(out, wire::Append{number, timeout_ms, append.if_last, records.view()});
+  }
 }
 
 void encode_request(Buffer& out, uint64_t number, uint32_t timeout_ms, const Read& read) {
@@ -147,6 +151,8 @@ std::string Client::describe_in_flight() const {
 
 void Client::receive(const Message& message) {
   if (const auto appended = message.as<wire::Appended>()) return take(*appended);
+  if (const auto dated = message.as<wire::DatedAppended>())
+    return take(wire::Appended{dated->request, dated->seq, dated->duplicate});
   if (const auto page = message.as<wire::Page>()) return take(*page);
   if (const auto done = message.as<wire::Done>()) return take(*done);
   if (const auto error = message.as<wire::Error>()) return take(*error);
@@ -171,7 +177,12 @@ void Client::finish(const Call& call, const Reply& reply) {
   Answer answer = answer_of(reply);
   world_.trace(socket_.name(), "#", reply.request, " -> ", answer);
   const history::Call period{call.started, evidence_.tick(), engine_.name()};
-  const Message sent = message_in(call.message);
+  Message sent = message_in(call.message);
+  std::string undated;
+  if (const auto dated = sent.as<wire::DatedAppend>()) {
+    undated = encoded(wire::Append{.if_last = dated->if_last, .records = dated->records});
+    sent = {wire::Append::kType, undated};
+  }
   const bool fits = record<wire::Append>(evidence_.history, period, sent, reply) ||
                     record<wire::Read>(evidence_.history, period, sent, reply) ||
                     record<wire::Trim>(evidence_.history, period, sent, reply) ||

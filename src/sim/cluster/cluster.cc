@@ -77,7 +77,8 @@ ActorFactory SimCluster::factory(const Member& member) const {
         return make_storage(env, {.seeds = members,
                                   .log = options_.log,
                                   .index = options_.index,
-                                  .live_bytes = options_.live_bytes});
+                                  .live_bytes = options_.live_bytes,
+                                  .id_grace_records = options_.id_grace_records});
       case Role::kRelay:
         return make_relay(env, {.seeds = members});
       default:

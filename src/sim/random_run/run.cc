@@ -36,6 +36,7 @@ ClusterOptions draw_cluster(Random& random) {
   if (random.chance(0.3)) options.hinted_records_per_read = 0;
   options.engine_memory_bytes = one_of<size_t>(random, {1, 16}) * kMiB;
   options.live_bytes = options.seed / 4 % 2 * 32 * kKiB;
+  options.id_grace_records = options.seed / 8 % 2 * 20;
   options.doors_from_relays = options.seed / 2 % 2;
   return options;
 }

@@ -20,6 +20,7 @@ Workload::Workload(SimCluster& cluster, uint64_t seed)
                                                                      {&Workload::append_batch, 6},
                                                                      {&Workload::append_twins, 8},
                                                                      {&Workload::repeat_append, 10},
+                                                                     {&Workload::straggle, 10},
                                                                      {&Workload::reuse_id, 4},
                                                                      {&Workload::regroup, 6},
                                                                      {&Workload::race_on_condition, 8},
@@ -95,6 +96,28 @@ void Workload::append_twins() {
 void Workload::repeat_append() {
   if (sent_.empty()) return;
   submit(Append(sent_[sent_.size() - any_scale(random_, 1, sent_.size())]));
+}
+
+// One dated call, whose attempts reach the engines at any time, also long after it has been acknowledged.
+void Workload::straggle() {
+  Append append = sent_.empty() || random_.chance(0.5)
+                      ? new_append(any_tag(), random_.below(2))
+                      : sent_[sent_.size() - any_scale(random_, 1, sent_.size())];
+  append.since = trimmed_before_;
+  const auto acknowledged = std::make_shared<std::vector<Answer>>();
+  const auto compare = [this, append, acknowledged](const Answer& answer) {
+    if (!answer.ok()) return;
+    for (const Answer& other : *acknowledged) {
+      if (answer.seq != other.seq && !(answer.seq > other.seq ? answer : other).duplicate)
+        cluster_.evidence().problem("a second record: ", append, " -> ", other, " and ", answer);
+    }
+    acknowledged->push_back(answer);
+  };
+  send(append, compare);
+  for (size_t left = 2; left > 0; --left) {
+    cluster_.world().scheduler().after(any_scale(random_, 100us, 1s),
+                                       [this, append, compare] { send(append, compare); });
+  }
 }
 
 void Workload::reuse_id() {

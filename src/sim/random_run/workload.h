@@ -31,6 +31,7 @@ class Workload {
   void append_flood();
   void append_twins();
   void repeat_append();
+  void straggle();
   void reuse_id();
   void regroup();
   void race_on_condition();

@@ -168,6 +168,7 @@ void Host::set_clock_rate(double rate) {
 }
 
 void Host::arrive(Packet packet) {
+  packet.arrived_at = clock();
   inbox_.emplace_back(std::move(packet));
   wake();
 }
@@ -241,6 +242,7 @@ void Host::take(Arrival& arrival) {
 
 void Host::receive(const Packet& packet) {
   if (!world_.network().take(packet)) return;
+  envs_.back()->arrived_after = packet.arrived_at;
   Message message;
   for (Bytes rest = packet.bytes; take_message(rest, message) == Framing::kWhole;) {
     busy_until_ += options.message_cost;

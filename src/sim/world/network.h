@@ -48,6 +48,7 @@ struct Packet {
   uint64_t from_boot = 0;
   uint64_t connection = 0;
   std::string bytes;
+  Time arrived_at{};  // By the receiver's clock.
 };
 
 enum class Treatment {

@@ -47,6 +47,8 @@ class FileIndex final : public Index {
     shard.trims = last_trims_;
   }
 
+  const Trims& reclaimed(ShardId id) const override { return known(id) ? *shards_[id].trims : *no_trims_; }
+
   Lookup find(ShardId id, const TagKey& tag, const PostingRange& range,
               std::vector<Posting>& found) override {
     prefetcher_.before_find();

@@ -57,6 +57,8 @@ class Index {
   // Allows dropping each tag's postings below `trims.before`, except the newest, which is its marker, and
   // markers that are `forgotten`. Lookups may still find either.
   virtual void reclaim(ShardId shard, const Trims& trims) = 0;
+  // The most that `reclaim` has allowed, in this boot or an earlier one. Lookups find all the rest.
+  virtual const Trims& reclaimed(ShardId shard) const = 0;
 
   // These replace the content of `found`. A new tag or a new request ID almost never waits.
   virtual Lookup find(ShardId shard, const TagKey& tag, const PostingRange& range,

@@ -72,7 +72,7 @@ void Merge::next_part() {
   std::vector<Part*> others = parts_of(others_, space);
   std::erase_if(others, [&](const Part* part) { return !may_keep_markers(*part, trims); });
   judge_ = MarkerJudge(trims, std::move(others));
-  writer_.begin_part(space, forgotten_before(trims));
+  writer_.begin_part(space, trims.forgotten_before());
   phase_ = Phase::kNextTag;
 }
 

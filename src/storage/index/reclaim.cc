@@ -17,10 +17,6 @@ SeqNum lowest_kept(const Part& part, const Trims& trims) {
 
 }  // namespace
 
-SeqNum forgotten_before(const Trims& trims) {
-  return trims.forgettings.empty() ? SeqNum() : trims.forgettings.back().before;
-}
-
 bool expired(const Part& part, const Checkpoint& checkpoint) {
   const Trims* trims = checkpoint.trims_of(part.space);
   // No tag's first kept record is below `before`, and a higher one only forgets more.
@@ -39,7 +35,7 @@ uint64_t reclaimable_postings(const Run& run, const Checkpoint& checkpoint) {
     const Trims& trims = *checkpoint.trims_of(part.space);
     total += share(stats.postings - stats.markers, stats.min_kept, stats.max_seq, {}, trims.before);
     total += share(stats.markers, stats.min_seq, stats.max_marker, stats.forgotten_before,
-                   forgotten_before(trims));
+                   trims.forgotten_before());
   }
   return total;
 }

@@ -9,7 +9,6 @@
 namespace metalog::tag_index {
 
 // Markers from here up can't be forgotten yet.
-SeqNum forgotten_before(const Trims& trims);
 // Nothing in it matters any more, whatever the other runs hold.
 bool expired(const Part& part, const Checkpoint& checkpoint);
 // A guess at how many postings a rewrite would drop. Right after one, it is zero.

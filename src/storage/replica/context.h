@@ -49,6 +49,7 @@ struct Context {
   Log& log;
   Index& index;
   LiveRecords& live;
+  uint64_t id_grace_records = 0;  // As in StorageOptions.
   DiskLine disk_line{log};
   Counters counters;
   bool followers_are_read = false;  // As much as primaries, since relays use this loop as a door.

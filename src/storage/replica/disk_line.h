@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "base/check.h"
 #include "storage/log/log.h"
 
 namespace metalog::storage {
@@ -27,7 +28,10 @@ class DiskLine {
   void join(Member& member) { places_.push_back(&member); }
   void leave(const Member& member) { std::erase(places_, &member); }
   void begin_load() { ++loading_; }
-  void end_loads(size_t count) { loading_ -= count; }
+  void end_loads(size_t count) {
+    CHECK(count <= loading_);
+    loading_ -= count;
+  }
 
   // Lets in as many as there is room for. False if it needs another turn for that.
   bool advance() {

@@ -119,6 +119,7 @@ void Fetcher::wait_for_disk(Request& request, bool may_load) {
 
 bool Fetcher::take_turn() {
   if (turn_bytes_ >= kMaxTurnBytes) return false;
+  CHECK(!queued_.empty());  // It has as many places in the line as it has queued.
   const auto place = queued_.front();
   queued_.pop_front();
   if (!resume(place, true)) begin_loading(place);
@@ -146,6 +147,7 @@ bool Fetcher::resume(Places::iterator place, bool look) {
     if (awaits == Awaits::kDisk) break;
     if (awaits == Awaits::kCut) wait_for_cut(*request);
   }
+  CHECK(placed_requests_ >= requests.size());
   placed_requests_ -= request - requests.begin();
   requests.erase(requests.begin(), request);
   if (!requests.empty()) return false;
@@ -161,6 +163,7 @@ Fetcher::Awaits Fetcher::serve(Request& request, bool may_load) {
   // Whether a tag is forgotten depends on all its records up to the newest trim.
   if (reach.through < std::max(fetch.min_through, trims.at)) return Awaits::kCut;
 
+  CHECK(reach.through <= ledger_.through() && reach.clear <= ledger_.end().length);
   wire::FetchReply reply{.route = fetch.route,
                          .through = reach.through,
                          .clear = {ledger_.ordering().epoch, reach.clear},

@@ -1,5 +1,7 @@
 #include "storage/replica/judge.h"
 
+#include <iomanip>
+
 namespace metalog::storage {
 
 using wire::AppendStatus;
@@ -20,14 +22,12 @@ bool Proposal::parse(const Context& context, ShardId shard, Bytes packed, const 
 }
 
 Ruling Judge::rule(const Proposal& proposal) {
-  const auto& [trim_index, if_last] = proposal.conditions;
-  if (const MetaIndex applied = context_.state().trims().index; trim_index != wire::kAnyTrim) {
-    if (applied < trim_index) return {Ruling::Kind::kWait};
-    if (applied > trim_index) return {Ruling::Kind::kAnswer, {.status = AppendStatus::kOutdated}};
-  }
+  const auto& [since, forgotten_before, id_was_quoted, if_last] = proposal.conditions;
+  const Trims& trims = context_.state().trims();
+  if (trims.before < since || trims.forgotten_before() < forgotten_before) return {Ruling::Kind::kWait};
   const Ruling ruling = rule_on_ids(proposal);
   if (ruling.kind != Ruling::Kind::kAdmit || !if_last) return ruling;
-  return rule_on_condition(proposal.tag, *if_last);
+  return rule_on_condition(proposal.tag, *if_last, forgotten_before);
 }
 
 Ruling Judge::wait_for(Lookup lookup) {
@@ -45,25 +45,60 @@ bool Judge::stuck() const {
 // Several records are a duplicate only as a whole: each is there, unchanged, and they stand in a row.
 Ruling Judge::rule_on_ids(const Proposal& proposal) {
   std::optional<wire::ShardAppendReply> first;
-  bool duplicate = true;
+  size_t first_index = 0;
+  bool unchanged = true;  // From the first that is found on.
+  SeqNum trimmed;
   for (size_t i = 0; i < proposal.records.size(); ++i) {
     std::optional<wire::ShardAppendReply> earlier;
-    const Lookup lookup = find_id(proposal.tag, proposal.records[i], earlier);
+    const RecordView& record = proposal.records[i];
+    Lookup lookup = Lookup::kReady;
+    if (proposal.conditions.id_was_quoted)
+      lookup = find_id(proposal.tag, text(std::quoted(record.id)), record, earlier, trimmed);
+    if (lookup == Lookup::kReady && !earlier)
+      lookup = find_id(proposal.tag, record.id, record, earlier, trimmed);
     if (lookup != Lookup::kReady) return wait_for(lookup);
     // Neighbours in this log may be ordered by different cuts, so only their numbers can tell.
     if (earlier && earlier->seq == SeqNum() && proposal.records.size() > 1) return {Ruling::Kind::kWait};
-    if (!first) first = earlier;
-    duplicate =
-        duplicate && earlier && earlier->status == AppendStatus::kDuplicate && earlier->seq == first->seq + i;
+    if (!first) {
+      first = earlier;
+      first_index = i;
+    }
+    unchanged = unchanged && (!first || (earlier && earlier->status == AppendStatus::kDuplicate &&
+                                         earlier->seq == first->seq + (i - first_index)));
   }
-  if (!first) return {Ruling::Kind::kAdmit};
-  first->status = duplicate ? AppendStatus::kDuplicate : AppendStatus::kIdReused;
+  if (!first) {
+    const SeqNum since = proposal.conditions.since;
+    if (trimmed != SeqNum() && trimmed >= since) return refuse_for_trim(AppendStatus::kTrimmed, trimmed);
+    return rule_on_age(proposal.tag, since);
+  }
+  // A trim may cut through a batch, and its retry must not be told that it has other content.
+  if (unchanged && first_index > 0 && first->seq.value > first_index &&
+      first->seq == context_.state().trims().before) {
+    return refuse_for_trim(AppendStatus::kTrimmed, first->seq);
+  }
+  first->status = unchanged && first_index == 0 ? AppendStatus::kDuplicate : AppendStatus::kIdReused;
   return {Ruling::Kind::kAnswer, *first};
 }
 
-Lookup Judge::find_id(const TagKey& tag, const RecordView& record,
-                      std::optional<wire::ShardAppendReply>& earlier) {
-  const uint32_t hash = id_hash(context_.env.cluster, record.id);
+// Where the index may have dropped IDs, the tag's marker still shows whether it had any record there.
+Ruling Judge::rule_on_age(const TagKey& tag, SeqNum since) {
+  const Trims& reclaimed = context_.index.reclaimed(ledger_.shard());
+  if (reclaimed.before <= since) return {Ruling::Kind::kAdmit};
+  if (reclaimed.forgotten_before() > since) return refuse_for_trim(AppendStatus::kTooOld, {});
+  SeqNum lost;
+  const Lookup lookup = history_.newest_in(tag, since, reclaimed.before, lost);
+  if (lookup != Lookup::kReady) return wait_for(lookup);
+  return lost == SeqNum() ? Ruling{Ruling::Kind::kAdmit} : refuse_for_trim(AppendStatus::kTooOld, {});
+}
+
+Ruling Judge::refuse_for_trim(AppendStatus status, SeqNum seq) const {
+  return {Ruling::Kind::kAnswer,
+          {.status = status, .seq = seq, .trimmed_before = context_.state().trims().before}};
+}
+
+Lookup Judge::find_id(const TagKey& tag, Bytes id, const RecordView& record,
+                      std::optional<wire::ShardAppendReply>& earlier, SeqNum& trimmed) {
+  const uint32_t hash = id_hash(context_.env.cluster, id);
   const auto status_of = [&](const Entry& entry) {
     return same_content(entry.record, record) ? AppendStatus::kDuplicate : AppendStatus::kIdReused;
   };
@@ -74,7 +109,7 @@ Lookup Judge::find_id(const TagKey& tag, const RecordView& record,
     if (ledger_.staged(mention.offset)) writer_.flush();
     Entry entry;
     lookup = history_.read(mention.location, entry);
-    if (lookup != Lookup::kReady || entry.record.id != record.id) return;
+    if (lookup != Lookup::kReady || entry.record.id != id) return;
     earlier = {.status = status_of(entry),
                .claim = {writer_.epoch(), mention.offset + 1},
                .ordinal = mention.ordinal};
@@ -83,13 +118,14 @@ Lookup Judge::find_id(const TagKey& tag, const RecordView& record,
 
   std::optional<Identified> found;
   lookup = history_.identify(
-      tag, hash, context_.state().trims().before,
-      [&](const Entry& entry) { return entry.record.id == record.id; }, found);
+      tag, hash, context_.state().trims().before, [&](const Entry& entry) { return entry.record.id == id; },
+      found);
   if (found) earlier = {.status = status_of(found->entry), .seq = found->posting.seq};
+  trimmed = std::max(trimmed, history_.newest_passed_over());
   return lookup;
 }
 
-Ruling Judge::rule_on_condition(const TagKey& tag, SeqNum if_last) {
+Ruling Judge::rule_on_condition(const TagKey& tag, SeqNum if_last, SeqNum forgotten_before) {
   Ruling conflict{Ruling::Kind::kAnswer,
                   {.status = AppendStatus::kConflict, .seq = SeqNum::max(), .claim = writer_.claim()}};
   if (if_last == SeqNum::max()) return conflict;
@@ -101,6 +137,13 @@ Ruling Judge::rule_on_condition(const TagKey& tag, SeqNum if_last) {
   if (const Lookup lookup = history_.last(tag, last); lookup != Lookup::kReady) return wait_for(lookup);
   conflict.reply.seq = last;
   if (last > if_last) return conflict;
+  if (if_last == SeqNum() && context_.state().trims().forgotten_before() > forgotten_before) {
+    // The tag is new, but perhaps only since this copy was sent. If so, the engine will send another.
+    if (context_.index.reclaimed(ledger_.shard()).forgotten_before() > forgotten_before) return conflict;
+    const Lookup lookup = history_.newest_in(tag, forgotten_before, SeqNum::max(), last);
+    if (lookup != Lookup::kReady) return wait_for(lookup);
+    if (last != SeqNum()) return conflict;
+  }
 
   Ruling ruling;
   ledger_.links().for_each(tag, [&](const OpenLink& link) {

@@ -11,7 +11,9 @@ namespace metalog::storage {
 struct Conditions {
   bool operator==(const Conditions&) const = default;
 
-  MetaIndex trim_index;
+  SeqNum since;
+  SeqNum forgotten_before;
+  bool id_was_quoted = false;
   std::optional<SeqNum> if_last;
 };
 
@@ -50,10 +52,16 @@ class Judge {
 
  private:
   // If the ID is taken, `earlier` says by which record, and whether its content is the same.
-  Lookup find_id(const TagKey& tag, const RecordView& record, std::optional<wire::ShardAppendReply>& earlier);
+  // Otherwise `trimmed` rises to the newest trimmed record that may have had it, if the index still knows
+  // one.
+  Lookup find_id(const TagKey& tag, Bytes id, const RecordView& record,
+                 std::optional<wire::ShardAppendReply>& earlier, SeqNum& trimmed);
   Ruling wait_for(Lookup lookup);
   Ruling rule_on_ids(const Proposal& proposal);
-  Ruling rule_on_condition(const TagKey& tag, SeqNum if_last);
+  // For IDs that the index doesn't have.
+  Ruling rule_on_age(const TagKey& tag, SeqNum since);
+  Ruling refuse_for_trim(wire::AppendStatus status, SeqNum seq) const;
+  Ruling rule_on_condition(const TagKey& tag, SeqNum if_last, SeqNum forgotten_before);
 
   Context& context_;
   const Ledger& ledger_;

@@ -21,7 +21,14 @@ void MarkerCopy::on_page(Address from, const PulledMarkers& page) {
 }
 
 MarkerCopy::Stage MarkerCopy::poll() {
-  if (!cursor_) return Stage::kDone;
+  if (!cursor_) {
+    // The index must remember that it lacks the peer's trimmed IDs and forgotten markers. It may drop no
+    // marker until it has the log too, so the forgetting is one that never happens.
+    const Trims& lacking = context_.state().reclaimable();
+    context_.index.reclaim(
+        shard_, {.before = lacking.before, .forgettings = {{SeqNum::max(), lacking.forgotten_before()}}});
+    return Stage::kDone;
+  }
   if (context_.index.congested()) heard_at_ = context_.env.now;
   if (context_.due(heard_at_ + kPatience)) return Stage::kFailed;
   if (context_.due(ask_at_) && !context_.index.congested()) {

@@ -4,6 +4,7 @@
 
 #include <vector>
 
+#include "base/check.h"
 #include "base/memory.h"
 #include "storage/lookup.h"
 #include "wire/tag.h"
@@ -37,8 +38,12 @@ class Mentions {
     mention.previous_by_id = std::exchange(id_heads_[id_chain(mention.tag, mention.id_hash)], end_);
     (*this)[end_++] = mention;
   }
-  void drop_before(uint64_t number) { begin_ = number; }
+  void drop_before(uint64_t number) {
+    CHECK(begin_ <= number && number <= end_);
+    begin_ = number;
+  }
   void drop_from(uint64_t number) {
+    CHECK(number >= begin_);  // What is settled never rolls back.
     while (end_ > number) {
       const Mention& last = (*this)[--end_];
       heads_[last.tag.high % kChains] = last.previous;

@@ -27,6 +27,7 @@ bool has_payload(Bytes entries) {
 
 Address next_peer(const Context& context, ShardId shard, Address previous) {
   const std::vector<Address>& replicas = context.state().shard(shard).replicas;
+  CHECK(!replicas.empty());
   const size_t at = std::ranges::find(replicas, previous) - replicas.begin();
   const Address next = replicas[(at + 1) % replicas.size()];
   return next != context.env.self ? next : replicas[(at + 2) % replicas.size()];
@@ -125,6 +126,7 @@ void Puller::poll() {
 }
 
 void Puller::pull(Offset from, uint32_t limit_bytes) {
+  CHECK(!asked_);  // One request is awaited at a time.
   const ShardState& shard = ledger_.ordering();
   if (source_ == Address{}) {
     const bool long_way = from + kLongWayEntries < shard.ordered.length;

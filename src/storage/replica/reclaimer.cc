@@ -7,6 +7,7 @@ namespace {
 // all but that much.
 constexpr uint64_t kLandmarkDensity = 64;
 constexpr Duration kHoldTime = 2s;
+constexpr Duration kLongestGrace = 15s;
 
 }  // namespace
 
@@ -36,15 +37,30 @@ void Reclaimer::poll() {
   const State& state = context_.state();
   const Landmark closed = ledger_.landmark();
   add_landmark(closed);
+  await(reported_, state.trims());
+  await(indexed_, state.reclaimable());
   if (arrived(reported_, state.trims(), closed)) reclaimable_before_ = reported_.trims.before;
-  if (arrived(indexed_, state.reclaimable(), closed)) context_.index.reclaim(ledger_.shard(), indexed_.trims);
+  if (indexed_.waiting && grace_is_over(indexed_) && arrived(indexed_, state.reclaimable(), closed)) {
+    context_.index.reclaim(ledger_.shard(), indexed_.trims);
+    context_.request_checkpoint();  // Merges go by the durable one.
+  }
   move_base();
 }
 
+void Reclaimer::await(Awaited& awaited, const Trims& newest) const {
+  if (awaited.waiting || awaited.trims.index == newest.index) return;
+  awaited = {newest, ledger_.ordering().ordered.length, true, context_.env.now, context_.state().tail()};
+}
+
+// An append that began before a trim can be told from a repeat only while the index has the trimmed IDs, and
+// is refused afterwards. So they stay for a while, but never make the index much larger.
+bool Reclaimer::grace_is_over(const Awaited& awaited) const {
+  const uint64_t kept = awaited.tail + 1 - awaited.trims.before;
+  return context_.state().tail() - awaited.tail >= std::max(context_.id_grace_records, kept / 4) ||
+         context_.log.full() || context_.due(awaited.seen_at + kLongestGrace);
+}
+
 bool Reclaimer::arrived(Awaited& awaited, const Trims& newest, const Landmark& closed) const {
-  if (!awaited.waiting && awaited.trims.index != newest.index) {
-    awaited = {newest, ledger_.ordering().ordered.length, true};
-  }
   if (!awaited.waiting || closed.extent.length < awaited.ordered) return false;
   awaited.waiting = false;
   if (awaited.trims.index != newest.index) context_.wake_at(context_.env.now);

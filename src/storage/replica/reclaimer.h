@@ -30,9 +30,13 @@ class Reclaimer {
     Trims trims;
     Offset ordered;
     bool waiting = false;
+    Time seen_at;
+    SeqNum tail;  // When they were seen.
   };
 
+  void await(Awaited& awaited, const Trims& newest) const;
   bool arrived(Awaited& awaited, const Trims& newest, const Landmark& closed) const;
+  bool grace_is_over(const Awaited& awaited) const;
   void add_landmark(const Landmark& landmark);
   void move_base();
 

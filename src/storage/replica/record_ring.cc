@@ -62,6 +62,7 @@ void RecordRing::push(Label label, const char* bytes) {
 }
 
 void RecordRing::drop_oldest() {
+  CHECK(begin_ < end_);
   const size_t size_bytes = slot_bytes(oldest().size_bytes);
   prefetch_memory(&label_at(begin_ + kLookAheadBytes), std::min(size_bytes, kLookAheadBytes));
   begin_ += size_bytes;

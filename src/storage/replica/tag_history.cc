@@ -70,6 +70,10 @@ Lookup TagHistory::last(const TagKey& tag, SeqNum& last) {
   return lookup;
 }
 
+Lookup TagHistory::newest_in(const TagKey& tag, SeqNum begin, SeqNum end, SeqNum& seq) {
+  return find_one(tag, {std::max(begin, SeqNum(1)) - 1, end - 1, 1, true}, seq);
+}
+
 Lookup TagHistory::read(Location location, Entry& entry) {
   Bytes bytes;
   const Lookup lookup = context_.log.read(location, bytes);

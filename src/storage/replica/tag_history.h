@@ -29,6 +29,8 @@ class TagHistory {
   Lookup marker(const TagKey& tag, SeqNum after, SeqNum& marker);
   // What a condition compares with: the tag's last record, trimmed or not.
   Lookup last(const TagKey& tag, SeqNum& last);
+  // The tag's newest posting in [begin, end), even if it is trimmed or forgotten. Zero if there is none.
+  Lookup newest_in(const TagKey& tag, SeqNum begin, SeqNum end, SeqNum& seq);
   Lookup read(Location location, Entry& entry);
 
   // The settled record, numbered `from` or higher, that has this ID hash and that `matches(Entry)`.
@@ -36,18 +38,24 @@ class TagHistory {
   Lookup identify(const TagKey& tag, uint32_t id_hash, SeqNum from, Matches matches,
                   std::optional<Identified>& found) {
     found.reset();
+    passed_over_ = {};
     if (const Lookup lookup = context_.index.find_id(ledger_.shard(), tag, id_hash, scratch_);
         lookup != Lookup::kReady) {
       return lookup;
     }
     for (const Posting& posting : scratch_) {
-      if (posting.seq < from) continue;
+      if (posting.seq < from) {
+        passed_over_ = posting.seq;
+        continue;
+      }
       Entry entry;
       if (const Lookup lookup = read(posting.location, entry); lookup != Lookup::kReady) return lookup;
       if (matches(entry)) found = {posting, entry};
     }
     return Lookup::kReady;
   }
+  // The newest record with the hash that the last `identify` found below `from`, or zero.
+  SeqNum newest_passed_over() const { return passed_over_; }
 
  private:
   // The first in the range, or zero.
@@ -56,6 +64,7 @@ class TagHistory {
   Context& context_;
   const Ledger& ledger_;
   std::vector<Posting> scratch_;
+  SeqNum passed_over_;
 };
 
 }  // namespace metalog::storage

@@ -69,7 +69,9 @@ class FakeCluster::Server final : public client::Connection::Listener,
     const std::scoped_lock lock(mutex);
     const Peer& peer = peers_.at(label);
     const Mood mood = peer.engine->mood;
-    if (message.type == wire::Append::kType) ++peer.engine->appends;
+    const auto append = message.as<wire::DatedAppend>();
+    const bool asks_for_date = append && append->since == SeqNum();
+    if (append && !asks_for_date) ++peer.engine->appends;
     if (mood == Mood::kFrozen) return;
     Buffer& out = peer.connection->output();
     if (message.type == wire::Hello::kType) {
@@ -79,6 +81,12 @@ class FakeCluster::Server final : public client::Connection::Listener,
     }
     if (const auto ask = message.as<wire::AskProgress>())
       return append_message(out, wire::Done{.request = ask->request});
+    if (asks_for_date) {
+      return append_message(out, wire::Error{.request = append->request,
+                                             .code = wire::ErrorCode::kTrimmed,
+                                             .retry = true,
+                                             .seq = SeqNum(log.trimmed_before())});
+    }
     if (mood == Mood::kServes) return serve(label, message, out);
     const bool applies = mood == Mood::kAppliesAndDoubts || mood == Mood::kAppliesAndHangsUp;
     if (Buffer unsent; applies) serve(label, message, unsent);
@@ -97,9 +105,11 @@ class FakeCluster::Server final : public client::Connection::Listener,
   }
 
   void serve(size_t label, const Message& message, Buffer& out) {
-    if (const auto append = message.as<wire::Append>()) {
+    if (const auto append = message.as<wire::DatedAppend>()) {
       log.answer(*append, out);
       std::erase_if(waiters_, [&](const Waiter& waiter) { return wake(waiter); });
+    } else if (const auto passed = message.as<wire::PassedAppend>()) {
+      log.answer({.request = passed->request, .if_last = passed->if_last, .records = passed->records}, out);
     } else if (const auto read = message.as<wire::Read>()) {
       if (!log.answer(*read, out)) waiters_.push_back({label, std::string(message.body)});
     } else if (const auto trim = message.as<wire::Trim>()) {

@@ -22,7 +22,7 @@ RecordView FakeLog::record_at(uint64_t seq) const {
   return record;
 }
 
-void FakeLog::answer(const wire::Append& append, Buffer& out) {
+void FakeLog::answer(const wire::DatedAppend& append, Buffer& out) {
   RecordView record;
   Bytes rest = append.records;
   CHECK(take_record(rest, record));
@@ -32,14 +32,16 @@ void FakeLog::answer(const wire::Append& append, Buffer& out) {
       const RecordView other = record_at(last = seq);
       if (other.id != record.id || other.tag != record.tag || lie_ == Lie::kNoDeduplication) continue;
       if (!same_content(record, other)) return refuse(out, append.request, wire::ErrorCode::kIdReused, seq);
-      return append_message(out, wire::Appended{append.request, SeqNum(seq), true});
+      return append_message(out,
+                            wire::DatedAppended{append.request, SeqNum(seq), true, SeqNum(trimmed_before_)});
     }
   }
   if (append.if_last && lie_ != Lie::kIgnoredCondition &&
       (append.if_last->value != last || tells(Lie::kFalseConflict))) {
     return refuse(out, append.request, wire::ErrorCode::kConflict, last);
   }
-  append_message(out, wire::Appended{append.request, SeqNum(tail() + 1), false});
+  append_message(out,
+                 wire::DatedAppended{append.request, SeqNum(tail() + 1), false, SeqNum(trimmed_before_)});
   for (rest = append.records; take_record(rest, record);) {
     records_.emplace_back(record.bytes);
     record = record_at(tail());

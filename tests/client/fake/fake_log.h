@@ -25,7 +25,7 @@ class FakeLog {
  public:
   explicit FakeLog(Lie lie) : lie_(lie) {}
 
-  void answer(const wire::Append& append, Buffer& out);
+  void answer(const wire::DatedAppend& append, Buffer& out);
   // False, with no answer, if the read should wait.
   bool answer(const wire::Read& read, Buffer& out);
   void answer(const wire::Trim& trim, Buffer& out);

@@ -33,6 +33,7 @@ class Operation:
         "maybe_applied",
         "request",
         "sent_at",
+        "since",
         "wait_until",
         "waiter",
     )
@@ -43,10 +44,16 @@ class Operation:
         self.deadline = deadline
         self.wait_until = 0.0  # In real time, unlike the others.
         self.sent_at = 0.0
+        # An append's date. While it is 0, attempts only ask for one, and can't take effect.
+        self.since = 0
         self.failures = 0
         self.in_window = False
         self.maybe_applied = False
         self.last_error: MetalogError | None = None
+
+    def in_doubt(self) -> bool:
+        kind = self.request.kind
+        return self.maybe_applied and kind != _wire.READ and (kind != _wire.DATED_APPEND or self.since > 0)
 
 
 class Transport(Protocol):

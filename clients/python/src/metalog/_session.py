@@ -23,6 +23,11 @@ from .request import Request
 _WINDOW = 4096
 # A name's next address is dialled after this part of the silence limit: 250 ms by default, as in RFC 8305.
 _DIAL_STAGGER = 0.25
+# With a date from long ago, an append whose attempt got lost could not be told from a repeat of a trimmed
+# record, and would fail. So an append first asks for the date if the last one is this many seconds old. That
+# is rare: the answer to an append brings a date, and a read asks for one in passing.
+_DATE_LIFETIME = 1.0
+_DATE_REQUEST = Request(_wire.DATED_APPEND, _wire.dated(b"", 0), _wire.appended_of)
 _PING_REQUEST = request.read(upto=0, limit=0)  # Needs no other node.
 _TRIAL_REQUEST = request.tail()  # Needs the quorum.
 
@@ -41,6 +46,8 @@ class Session:
         self._queued: deque[Operation] = deque()
         self._in_window = 0
         self._first_deadline = math.inf
+        self._trimmed_before = 0  # As an engine last said. It dates appends until the time below.
+        self._date_is_fresh_until = self._ask_date_at = -math.inf
         self._pending = 0
         self._pending_bytes = 0
         self._last_failure = MetalogError("unavailable", "no engine could be reached", retry=True)
@@ -182,11 +189,18 @@ class Session:
         if request.wait:
             wait = max(operation.wait_until - self.clock.real, 0)
             body, left = request.body_waiting(wait), left - wait
+        elif request.kind == _wire.DATED_APPEND:
+            if not operation.since and self.clock.real < self._date_is_fresh_until:
+                operation.since, operation.maybe_applied = self._trimmed_before, False
+            body = _wire.dated(body, operation.since)
         # A little short of the deadline, so that the engine's own account of a failure arrives in time. If
         # there are other engines it is shorter still, in case this one is cut off from the cluster.
         left = left - 0.05 if left > 0.5 else max(left * 0.9, 0)
         if self._fails_over:
             left = min(left, settings.silence_limit * (1 << min(operation.failures, 2)))
+        if request.kind == _wire.READ and self.clock.real >= self._ask_date_at:
+            self._ask_date_at = self.clock.real + _DATE_LIFETIME / 2
+            connection.send(_DATE_REQUEST, PING, left, _DATE_REQUEST.body)
         connection.send(request, number, left, body)
 
     def _try_out(self, engine: Engine) -> None:
@@ -216,12 +230,19 @@ class Session:
         elif operation := connection.operations.get(number):
             result = operation.request.decode(message)
             del connection.operations[number]
+            if kind == _wire.DATED_APPENDED:
+                self._note_trim_point(_wire.trimmed_before_of(message))
             if operation.request.needs_quorum:
                 self._engines[connection.index].note_served(self.clock.now)
             if self._release(operation):
                 operation.waiter.set_result(result)
         elif number == TRIAL:
             self._end_trial(connection, passed=True)
+
+    def _note_trim_point(self, trimmed_before: int) -> None:
+        self._trimmed_before = trimmed_before
+        self._date_is_fresh_until = self.clock.real + _DATE_LIFETIME
+        self._ask_date_at = self.clock.real + _DATE_LIFETIME / 2
 
     def _on_refusal(self, connection: Connection, number: int, error: MetalogError) -> None:
         engine = self._engines[connection.index]
@@ -233,6 +254,8 @@ class Session:
             self._on_failed_attempt(connection, operation, error, error.outcome == "unknown")
         elif number == TRIAL:
             self._end_trial(connection, passed=not error.retry)
+        elif number == PING and error.code == "trimmed":
+            self._note_trim_point(error.seq)
         elif number == 0:
             self.on_lost(connection, error.message)
 
@@ -261,10 +284,22 @@ class Session:
         self, connection: Connection, operation: Operation, error: MetalogError, doubt: bool
     ) -> None:
         operation.maybe_applied |= doubt
-        if error.retry and self._settings.retry:
+        if error.code == "trimmed" and operation.request.kind == _wire.DATED_APPEND:
+            self._on_trim(connection, operation, error)
+        elif error.retry and self._settings.retry:
             self._rest(operation, error, connection.index + 1)
         else:
             self._fail(operation, error)
+
+    def _on_trim(self, connection: Connection, operation: Operation, error: MetalogError) -> None:
+        """If nothing of the call is on its way, it can begin again after the trim. Otherwise a retry
+        could make a second record."""
+        if operation.in_doubt() or error.seq <= operation.since:
+            self._fail(operation, error_for(error.code, error.message, error.outcome, False, error.seq))
+            return
+        self._note_trim_point(error.seq)
+        operation.since, operation.maybe_applied = error.seq, False
+        self._attempt(operation, connection.index)
 
     def _rest(self, operation: Operation, error: MetalogError, next_engine: int) -> None:
         pause = backoff(0.005 if error.code == "unavailable" else 0.02, operation.failures)
@@ -355,9 +390,8 @@ class Session:
 
     def _fail(self, operation: Operation, error: MetalogError) -> None:
         # Even a definite refusal speaks only for its own attempt. An earlier one may still be on its way.
-        unknown = (
-            operation.maybe_applied or error.outcome == "unknown"
-        ) and operation.request.kind != _wire.READ
+        operation.maybe_applied |= error.outcome == "unknown"
+        unknown = operation.in_doubt()
         if self._release(operation):
             operation.waiter.set_exception(
                 error_for(

@@ -6,8 +6,9 @@ from struct import Struct
 from .errors import MetalogError, error_for
 from .values import Appended, Page, Record
 
-HELLO, WELCOME, APPEND, APPENDED, READ, PAGE, TRIM, DONE, ERROR = 1, 2, 3, 4, 5, 6, 7, 9, 10
+HELLO, WELCOME, READ, PAGE, TRIM, DONE, ERROR = 1, 2, 5, 6, 7, 9, 10
 ASK_PROGRESS, PROGRESS = 11, 12
+DATED_APPEND, DATED_APPENDED = 16, 17
 MAX_MESSAGE_BYTES = 16 << 20
 MALFORMED = (struct.error, ValueError, IndexError)
 
@@ -18,7 +19,10 @@ REQUEST_HEAD_BYTES = REQUEST_HEAD.size - U32.size  # What its size field counts.
 
 _HELLO = Struct("<IB4sHI")
 _WELCOME = Struct("<BHQ")
-_APPENDED = Struct("<9xQ?")
+_APPENDED = Struct("<9xQ?8x")
+_TRIMMED_BEFORE = Struct("<18xQ")
+_SINCE = Struct("<Q")
+_ASK_DATE = bytes(13)  # No date, no condition and no records.
 _PAGE = Struct("<9xQQ?I")
 _ITEM = Struct("<QQBBBI")
 _ERROR = Struct("<9xB??QI")
@@ -59,9 +63,18 @@ def error_of(message: bytes) -> MetalogError:
 
 
 def appended_of(message: bytes) -> Appended:
-    if message[0] != APPENDED:
+    if message[0] != DATED_APPENDED:
         raise ValueError("not an append's answer")
     return _new(Appended, _APPENDED.unpack(message))
+
+
+def dated(append: bytes, since: int) -> bytes:
+    """An append's body with its date. Without one, a body that only asks for a date."""
+    return _SINCE.pack(since) + append if since else _ASK_DATE
+
+
+def trimmed_before_of(appended: bytes) -> int:
+    return int(_TRIMMED_BEFORE.unpack(appended)[0])
 
 
 def done_of(message: bytes) -> None:

@@ -35,7 +35,7 @@ class IdReused(MetalogError):
 
 
 class Trimmed(MetalogError):
-    """The answer would have included a trimmed record. `seq` is the first number that is kept."""
+    """A read needed a trimmed record, or a trim overtook an append. `seq` is the first that is kept."""
 
 
 class BeyondTail(MetalogError):

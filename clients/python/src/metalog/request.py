@@ -145,7 +145,7 @@ def _append(records: bytes, if_last: int | None, timeout: float | None) -> Reque
         head = _APPEND.pack(len(records))
     else:
         head = _APPEND_IF.pack(True, checked_number("if_last", if_last), len(records))
-    return Request(_wire.APPEND, head + records, _wire.appended_of, timeout)
+    return Request(_wire.DATED_APPEND, head + records, _wire.appended_of, timeout)
 
 
 def _read(
