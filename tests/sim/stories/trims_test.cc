@@ -38,6 +38,18 @@ TEST_F(Trimming, ATagsLastNumberOutlivesItsRecordsAndEveryDisk) {
   EXPECT_TRUE(engine(1).append(tag, "go on", {.if_last = last}).ok());
 }
 
+TEST_F(Trimming, AReplicaThatNeverHadTheTrimmedIdsTakesNoLateAttempt) {
+  Append call = append_of(tag, "charge");
+  call.since = SeqNum(1);
+  EXPECT_TRUE(engine(0).call(call).ok());
+  trim_the_tag_away(true);
+  rebuild_every_replica();
+  EXPECT_EQ(engine(1).call(call).error, ErrorCode::kTrimmed);
+  cluster.power_cycle_all();
+  cluster.settle();
+  EXPECT_EQ(engine(1).call(call).error, ErrorCode::kTrimmed);
+}
+
 struct OnlyCopy : Story {
   OnlyCopy() : Story({.f = 0, .storage_nodes = 1}) {}
 };
