@@ -28,8 +28,9 @@ SIGNALS = {"kill": signal.SIGKILL, "freeze": signal.SIGSTOP, "thaw": signal.SIGC
 
 
 class Driver:
-    def __init__(self, kind):
+    def __init__(self, kind, variables=()):
         environment = {key: value for key, value in os.environ.items() if not key.startswith("METALOG_")}
+        environment.update(variables)
         self.process = subprocess.Popen(
             COMMANDS[kind], stdin=subprocess.PIPE, stdout=subprocess.PIPE, encoding="utf-8", env=environment
         )

@@ -33,6 +33,19 @@ class Pasted(unittest.TestCase):
     def test_clean_values_work(self):
         self.assertRegex(" ".join(self.answers()), r"^(\d+) \1 \1 \1$")
 
+    def test_an_argument_beats_its_variable_even_if_it_is_empty(self):
+        for kind in COMMANDS:
+            variables = {VARIABLES[name]: value for name, value in self.clean.items()}
+            with contextlib.closing(Driver(kind, variables)) as driver:
+                self.assertIsInstance(driver.result(driver.start({"do": "tail", "client": {}})), int)
+                for name, cause in (
+                    ("endpoints", "no endpoint"),
+                    ("token", "needs a token"),
+                    ("ca_file", "CA file"),
+                ):
+                    result = driver.result(driver.start({"do": "tail", "client": {name: ""}}))
+                    self.assertIn(cause, result["message"], kind)
+
     def test_padding_is_dropped(self):
         for name, value in self.clean.items():
             for form in ("{}\n", "{}\r\n", " \t{} ", "\ufeff{}", "\u00a0{}\u200b"):

@@ -48,9 +48,11 @@ class Configured:
             endpoints = os.environ.get("METALOG_ENDPOINT", "")
         if token is None:
             token = os.environ.get("METALOG_TOKEN", "")
+        if ca_file is None:
+            ca_file = os.environ.get("METALOG_CA")
         self._closed = False
         self._settings = Settings(
-            endpoints=_parse_endpoints(endpoints, ca_file or os.environ.get("METALOG_CA")),
+            endpoints=_parse_endpoints(endpoints, ca_file),
             hello=_wire.hello(token.strip(_PADDING).encode(errors="replace")),
             timeout=checked_seconds("timeout", timeout),
             silence_limit=max(checked_seconds("silence_limit", silence_limit), 0.002),
