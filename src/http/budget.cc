@@ -8,7 +8,9 @@ bool Budget::Claim::take(Budget& budget, TenantId tenant, size_t size, Time now)
   while (size > size_ && !budget.has_room(tenant, size - size_)) {
     if (!budget.evict_oldest(tenant, now, this)) return false;
   }
-  for (size_t* sum : {&budget.held_, &budget.accounts_[tenant].held}) *sum = *sum - size_ + size;
+  // For a claim that shrinks the difference wraps round, and so does the sum.
+  budget.held_ += size - size_;
+  budget.accounts_[tenant].held += size - size_;
   size_ = size;
   tenant_ = tenant;
   if (std::exchange(budget_, &budget) == nullptr) renew(now);

@@ -1,6 +1,7 @@
 // Shares something that is scarce, such as connections or memory, among one thread's callers.
 #pragma once
 
+#include <atomic>
 #include <boost/intrusive/list.hpp>
 #include <functional>
 #include <map>
@@ -52,6 +53,7 @@ class Budget {
 
   // False if the tenant has no claim but `spared` that may be evicted.
   bool evict_oldest(TenantId tenant, Time now, const Claim* spared = nullptr);
+  // Any thread may call it.
   size_t held() const { return held_; }
 
  private:
@@ -64,7 +66,7 @@ class Budget {
 
   const Options options_;
   std::map<TenantId, Account> accounts_;  // Each holds something.
-  size_t held_ = 0;
+  std::atomic<size_t> held_ = 0;
 };
 
 }  // namespace metalog::http

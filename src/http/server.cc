@@ -54,6 +54,7 @@ class Worker final : public Service {
   }
 
   asio::io_context& context() { return context_; }
+  const Budgets& budgets() const { return budgets_; }
 
   const PollClock& poll_clock() const { return poll_clock_; }
 
@@ -117,6 +118,7 @@ class RealServer final : public Server {
   // Throws what Asio throws.
   RealServer(ServerOptions options, const Fd& listener) : options_(std::move(options)) {
     CHECK(options_.threads > 0 && (!options_.https || options_.security != nullptr));
+    options_.health = [this, of_node = std::move(options_.health)] { return with_own_metrics(of_node()); };
     const std::string host = near_end(listener).host;
     while (workers_.size() < options_.threads) workers_.emplace_back(options_, prober_, is_loopback(host));
     // Accepted sockets inherit this, so a caller whose machine is gone is noticed.
@@ -138,6 +140,21 @@ class RealServer final : public Server {
   }
 
  private:
+  NodeHealth with_own_metrics(NodeHealth health) const {
+    const auto add = [&](const char* name, const char* help, std::initializer_list<Budget Budgets::*> parts) {
+      size_t sum = 0;
+      for (const Worker& worker : workers_) {
+        for (const auto part : parts) sum += (worker.budgets().*part).held();
+      }
+      health.process.push_back({name, help, Metric::Kind::kGauge, static_cast<double>(sum)});
+    };
+    add("metalog_http_connections", "Open HTTP connections.", {&Budgets::connections});
+    add("metalog_http_calls", "HTTP calls in progress, blocking reads included.", {&Budgets::calls});
+    add("metalog_http_buffered_bytes", "Large bodies and answers that are on their way.",
+        {&Budgets::call_bytes, &Budgets::stranger_bytes});
+    return health;
+  }
+
   void accept() {
     Worker& worker = workers_[accepted_++ % workers_.size()];
     arrival_->look_at(acceptor_->native_handle());
@@ -155,7 +172,7 @@ class RealServer final : public Server {
                             });
   }
 
-  const ServerOptions options_;
+  ServerOptions options_;
   asio::thread_pool prober_{1};
   std::deque<Worker> workers_;
   std::vector<std::thread> threads_;

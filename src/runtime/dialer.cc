@@ -140,7 +140,8 @@ class Dialer::Attempt {
     if (status) status = connection_->watch(space, connection_->socket().get());
     if (status) return std::nullopt;
     if (status.failure().error_number != EPROTO) return status.failure();
-    return Failure{status.failure().message + " (do both nodes have the same secret?)", EPROTO};
+    return Failure{status.failure().message + " (do both nodes have the same secret, and the same release?)",
+                   EPROTO};
   }
 
   Result<Dialed> judge(const Message& answer) const {

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <boost/algorithm/hex.hpp>
-#include <boost/algorithm/string/case_conv.hpp>
 
 #include "base/text.h"
 #include "wire/client.h"
@@ -90,7 +89,13 @@ Result<Rights> check_token(const Secrets& secrets, Bytes token, uint64_t now_ms)
   return *std::move(rights);
 }
 
-std::string normal_form(Bytes token) { return boost::algorithm::to_lower_copy(std::string(token)); }
+std::string normal_form(Bytes token) {
+  std::string lower(token);
+  for (char& letter : lower) {
+    if (letter >= 'A' && letter <= 'F') letter += 'a' - 'A';
+  }
+  return lower;
+}
 
 std::optional<std::string> refusal(const Rights& rights, const Message& request) {
   if (const auto read = request.as<wire::Read>()) return read_refusal(rights, *read);

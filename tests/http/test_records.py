@@ -1,8 +1,11 @@
 import base64
 import json
+import re
 import socket
+import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor
+from email.utils import parsedate_to_datetime
 
 from api import Api
 from local_cluster import LocalCluster
@@ -135,6 +138,41 @@ class Records(unittest.TestCase):
             b" 413 ", self.exchange(b"POST /v1/records?tag=t HTTP/1.1\r\nContent-Length: 9999999999\r\n\r\n")
         )
         self.assertEqual(self.api.get("/healthz"), (200, {"status": "ok"}))
+
+    def test_head_has_the_headers_of_get_and_every_answer_a_date(self):
+        self.api.append(b"x", tag="headed")
+        for target in (b"/v1/records?tag=headed", b"/v1/tail", b"/healthz", b"/missing"):
+            get, head = (
+                self.exchange(method + target + b" HTTP/1.1\r\nConnection: close\r\n\r\n")
+                for method in (b"GET ", b"HEAD ")
+            )
+            date = re.compile(rb"\r\nDate: (\w{3}, \d\d \w{3} \d{4} \d\d:\d\d:\d\d GMT)")
+            self.assertEqual(date.sub(b"", head), date.sub(b"", get).partition(b"{")[0])
+            sent_at = parsedate_to_datetime(date.findall(head)[0].decode())
+            self.assertAlmostEqual(sent_at.timestamp(), time.time(), delta=600)
+        self.assertEqual(self.api.raw("HEAD", "/v1/trim?before=1")[0], 405)
+
+    def test_a_precondition_header_is_refused_and_appends_nothing(self):
+        for name in (
+            "If-Match",
+            "if-none-match",
+            "If-Unmodified-Since",
+            "If-Modified-Since",
+            "If-Range",
+            "If",
+        ):
+            for method, path, query in (
+                ("POST", "/v1/records", {"tag": "guarded"}),
+                ("POST", "/v1/trim", {"before": 1}),
+                ("GET", "/v1/tail", {}),
+            ):
+                status, error = self.api.call(method, path, None, {name: "*"}, query)
+                self.assertEqual((status, error["outcome"]), (400, "not_applied"))
+                self.assertIn(name, error["message"])
+        self.assertEqual(self.seqs(tag="guarded"), [])
+
+    def test_headers_past_the_limit_are_refused_however_they_arrive(self):
+        self.assertIn(b" 413 ", self.exchange(b"GET /v1/tail HTTP/1.1\r\n" + b"a: b\r\n" * 7000 + b"\r\n"))
 
     def test_a_chunk_header_that_never_ends_is_refused(self):
         start = b"POST /v1/records?tag=t HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n1;"

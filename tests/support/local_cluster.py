@@ -25,9 +25,11 @@ class LocalCluster:
             subprocess.run([METALOG, "down", "--dir", str(self.dir)], check=False)
             raise
 
-    def run(self, *arguments: str) -> str:
+    def run(self, *arguments: str, prepare: Callable[[], None] | None = None) -> str:
         command = [METALOG, *arguments, "--dir", str(self.dir)]
-        return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
+        return subprocess.run(
+            command, check=True, stdout=subprocess.PIPE, text=True, preexec_fn=prepare
+        ).stdout
 
     def nodes(self, role: str | None = None) -> list[dict[str, Any]]:
         status = json.loads(self.run("status", "--json"))

@@ -10,7 +10,7 @@ constexpr TenantId kFlooder{1};
 
 class Tenants : public Story {
  protected:
-  Tenants() : Story({.engine_memory_bytes = kMiB}) {}
+  explicit Tenants(size_t memory_bytes = kMiB) : Story({.engine_memory_bytes = memory_bytes}) {}
 
   Client& connect(TenantId tenant) {
     Client& client = clients_.emplace_back(cluster.world(), cluster.evidence(), engine(0).host());
@@ -103,6 +103,31 @@ TEST_F(Tenants, ThoseThatLeaveTakeOnlyTheirOwnReadsFromACrowd) {
   const SeqNum seq = append(tag, "awaited");
   for (const Pending& read : staying) EXPECT_THAT(engine(0).await(read).seqs(), ElementsAre(seq));
   EXPECT_EQ(metric("engine_request_bytes"), 0);
+}
+
+class RoomyTenants : public Tenants {
+ protected:
+  RoomyTenants() : Tenants(256 * kMiB) {}
+};
+
+TEST_F(RoomyTenants, ACrowdsPagesFillOnlyItsTenantsShareOfATurn) {
+  append_many(tag, 1, 15 * kKiB);
+  const Read latest{.tag = tag, .limit = 1, .backward = true};
+  ASSERT_TRUE(engine(0).call(latest).ok());
+  const size_t filter = cluster.drop({.types = {wire::FenceRequest::kType}});
+  std::vector<Pending> crowd;
+  for (int i = 0; i < 10; ++i) {
+    Client& client = connect(kFlooder);
+    for (int j = 0; j < 1000; ++j) crowd.push_back(client.start(latest));
+  }
+  cluster.run_for(10ms);
+  const Pending bystander = engine(0).start(latest);
+  cluster.run_for(10ms);
+  network().remove_filter(filter);
+  EXPECT_TRUE(engine(0).await(bystander).ok());
+  size_t refused = 0;
+  for (const Pending& read : crowd) refused += engine(0).await(read).error == ErrorCode::kOverloaded ? 1 : 0;
+  EXPECT_THAT(refused, testing::AllOf(testing::Gt(0), testing::Lt(crowd.size() / 2)));
 }
 
 }  // namespace

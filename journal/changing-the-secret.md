@@ -1,0 +1,26 @@
+# Changing the secret of a running cluster
+
+## The problem
+A new secret needed all nodes to restart together, and made every token and the CA certificate void at that moment. It is also the
+only way to revoke a token.
+
+## Choices
+| question | chosen | not chosen |
+| --- | --- | --- |
+| How many steps? | Three: accept, use, retire. Nodes that are one step apart always talk. | Two, with a dialer that tries each secret and a cross-signed authority. That rests on how each client's TLS library builds a chain. |
+| Where do the secrets lie? | In the one file, as a list that a command writes and that ends with a fingerprint. Half a copy is then refused. | One secret on each line: a released secret may have several lines, or be binary. A second file: two files can't be replaced at once. The metalog: nodes need the secret to reach it. |
+| How does a node learn of it? | It reads the file every second, which also suits a mounted secret. It ignores one that has none of its secrets. | A signal: one more thing to send to every node, and to forget. |
+| What of connections made with the old secret? | They fail at their next use once it is retired, since a thief could otherwise stay. | Proving the new secret inside each connection, which needs a message and a state in every one. |
+
+## What was measured
+The longest append of one client, in ms, beside `metalog bench --rate 10000` over TLS, on 4 cores of a busy VM: 3 sequencers, 3 storage
+nodes and 2 engines, which all read one file. No run of the benchmark failed.
+
+| | three changes in a row |
+| --- | --- |
+| calm | 16, 20, 24 |
+| `--promote` | 23, 16, 24 |
+| `--retire` | 78, 82, 47 |
+
+Retiring breaks every connection between nodes within a second. The first time five shards failed over, and the second time
+the leader changed. Clients of 0.2.0 in C++, Python and TypeScript, and curl, took the file with both authorities before and after `--promote`.

@@ -1,0 +1,48 @@
+# Bounding what callers can hold
+
+## The problem
+An engine shared its memory among connections, so one token with 20 of them filled it with blocking reads. All HTTP callers were
+one client with every right, whose requests nothing could take back, and whose bodies and answers had no bound. Expiry was checked
+only when a request arrived. Closing a client looked at every request in the engine.
+
+## Choices
+| question | chosen | not chosen |
+| --- | --- | --- |
+| Who is a tenant? | A token, in one spelling. Hexadecimal has two cases, so the text itself would give one token any number of names. | Its rights: two applications with the same rights would be one tenant. |
+| How is a budget shared? | Whoever takes must leave a fraction of its holding free. That needs no search and takes nothing back. | Evicting from the largest tenant. It is fair to any number of tokens, but needs a heap on the path of every request. The same rule with a factor of 1 for tenants would halve the capacity of a cluster with one token. |
+| What of many tokens that all wait? | Blocking reads have a second budget. | A reserve inside the one budget: it takes from what one client could hold before. |
+| How does a token's expiry reach its requests? | The driver tells the engine, which refuses each with its true outcome. The connection closes 10 s later. | Closing at once: an append that crosses the close has an unknown outcome for no reason. |
+| How is a client's request found? | A list for each client, in one array of 16-byte items. | Links in the slots, which cost a miss for each neighbour. A vector for each client, which keeps its greatest size. |
+| How does HTTP give up a blocking read? | At most 32 share a connection to the engine, which closes with the last of their callers. | A connection for each: three files a caller, so 6,600 callers at a limit of 20,000. Short waits in a row: a timer, and steady work for idle callers. A cancel message: a search by request number. |
+| Who checks an HTTP caller's rights? | The engine, since the connection shows the caller's own token. Expiry, revocation and shares then need no second copy. | |
+
+HTTP's TLS now uses the nodes' own channel. Asio's stream keeps buffers for every connection, and this keeps none: 4,000 idle HTTPS
+connections took 33 MiB (measured once). The driver used to close the connection with the largest buffers, so a tenant with many small
+hoards had others' large requests closed. It now begins with the largest tenant.
+
+## What was measured
+Once each, on 4 cores of a busy VM, with a cluster of one engine and tokens.
+
+| | 0.2.0 | now |
+| --- | --- | --- |
+| the longest wait of a bystander while 18,000 connections with two blocking reads each close, on different tags | 1,484 ms | 17 ms |
+| the same on one tag | 1,683 ms | 6 ms |
+| the engine's CPU for `GET /v1/tail` with a token, three runs | 23 to 27 µs | 22 to 24 µs |
+
+The first version cost 31 µs. It put the token in lower case through the locale, twice for each request.
+
+One engine then met each of these in turn. After each, `/healthz` and another tenant's append of 1 MiB succeeded.
+
+| the crowd | greatest resident memory so far, MiB |
+| --- | --- |
+| 2,000 unfinished bodies of 1 MiB with no token | 58 |
+| the same with a token | 173 |
+| 400 callers each take a page of 4 MiB and stay, one by one and then all at once | 234 |
+| 400 ask for one and don't take it | 352 |
+| the same on binary connections, then 200 pages of 100 KB on each, then 2,000 unfinished messages | 708 |
+| 11,000 blocking reads whose callers die, twice; 15,000 unfinished headers of 30 KB; 19,900 silent connections | 746 |
+
+## What is left
+- Several tokens together can fill a budget: each may take four fifths of what the others left.
+- Held-back requests take turns by connection, so a tenant with many connections gets more turns.
+- A TLS handshake counts as some 64 KiB. By OpenSSL's limit on a first message it can be about three times that (not measured).

@@ -1,0 +1,131 @@
+"""Callers that are slow, gone, many or out of time hold little of an engine, and keep nobody out."""
+
+import http.client
+import json
+import resource
+import socket
+import unittest
+from contextlib import suppress
+from urllib.parse import urlsplit
+
+from api import Api
+from secure_cluster import SecureCluster
+from watching import PATIENCE_S, eventually, fetch, metrics
+
+MIB = 1 << 20
+# The engine then serves 625 connections, and a token may have 538 calls.
+FILES = 1000
+
+
+class Crowds(unittest.TestCase):
+    @classmethod
+    def setUpClass(cls):
+        cls.cluster = SecureCluster("--engines", "1", "--shards", "4", "--set", "engine.memory=32MiB")
+        cls.addClassCleanup(cls.cluster.close)
+        cls.cluster.run("down")
+        cls.cluster.run("up", prepare=lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (FILES, FILES)))
+        cls.url = cls.cluster.nodes("engine")[0]["http"]
+        cls.ours = cls.cluster.token("--all")
+        cls.theirs = cls.cluster.token("--read", "*", "--append", "theirs/")
+
+    def send(self, method, target, token=None, headers="", body=b""):
+        address = urlsplit(self.url)
+        connection = socket.socket()
+        self.addCleanup(connection.close)
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 65536)
+        connection.settimeout(PATIENCE_S)
+        connection.connect((address.hostname, address.port))
+        headers += f"Authorization: Bearer {token}\r\n" if token else ""
+        with suppress(ConnectionError):  # It may be refused before it has finished.
+            connection.sendall(f"{method} {target} HTTP/1.1\r\n{headers}\r\n".encode() + body)
+        return connection
+
+    def answer(self, connection):
+        with http.client.HTTPResponse(connection) as response:
+            response.begin()
+            return response.status, json.loads(response.read())
+
+    def append(self, tag, data=b"x"):
+        headers = {"Authorization": "Bearer " + self.ours}
+        return Api(self.url).call("POST", "/v1/records", data, headers, {"tag": tag})[0]
+
+    def await_reads(self, condition):
+        eventually(
+            "the reads are as expected", lambda: condition(metrics([self.url])["engine_reads_in_flight"])
+        )
+
+    def assert_others_are_served(self):
+        self.assertEqual(fetch(self.url + "/healthz")[0], 200)
+        self.assertEqual(self.append("ours", bytes(MIB)), 201)
+
+    def assert_callers_hold(self, most_bytes):
+        self.assertLessEqual(metrics([self.url])["http_buffered_bytes"], most_bytes)
+
+    def test_a_caller_without_a_token_is_refused_before_its_body(self):
+        connection = self.send("POST", "/v1/records?tag=t", headers=f"Content-Length: {MIB}\r\n")
+        self.assertEqual(self.answer(connection)[0], 401)
+
+    def test_slow_bodies_take_only_their_tokens_share(self):
+        length = f"Content-Length: {MIB}\r\n"
+        for _ in range(100):
+            self.send("POST", "/v1/records?tag=theirs/1", self.theirs, length, bytes(MIB - 1))
+        self.assert_callers_hold(32 * MIB)
+        self.assert_others_are_served()
+
+    def test_pages_are_held_only_until_they_are_taken_and_only_so_many(self):
+        for _ in range(4):
+            self.assertEqual(self.append("large", bytes(MIB)), 201)
+        for _ in range(10):
+            status, page = self.answer(self.send("GET", "/v1/records?tag=large", self.theirs))
+            self.assertEqual((status, len(page["records"])), (200, 4))
+        eventually("the pages are freed", lambda: metrics([self.url])["http_buffered_bytes"] < MIB)
+        unread = [self.send("GET", "/v1/records?tag=large", self.theirs) for _ in range(20)]
+        for connection in unread:
+            with suppress(ConnectionError):
+                connection.recv(1)
+        self.assert_callers_hold(32 * MIB)
+        self.assert_others_are_served()
+
+    def test_the_reads_of_callers_that_die_are_given_up(self):
+        for _ in range(4):
+            crowd = [self.send("GET", "/v1/records?tag=never&wait=3600", self.theirs) for _ in range(300)]
+            self.await_reads(lambda count: count == 300)
+            for connection in crowd:
+                connection.close()
+            self.await_reads(lambda count: count == 0)
+        self.assert_others_are_served()
+
+    def test_one_tokens_blocking_reads_leave_room(self):
+        crowd = [self.send("GET", "/v1/records?tag=never&wait=3600", self.theirs) for _ in range(700)]
+        status, error = self.answer(crowd[-1])
+        self.assertEqual((status, error["error"], error["retry"]), (429, "overloaded", True))
+        self.assert_others_are_served()
+        self.doCleanups()
+        self.await_reads(lambda count: count == 0)
+
+    def test_idle_connections_make_room_for_newcomers_and_end_no_call(self):
+        waiting = self.send("GET", "/v1/records?tag=awaited&wait=3600", self.ours)
+        self.await_reads(lambda count: count == 1)
+        for _ in range(700):
+            self.send("GET", "/healthz", headers="Unfinished: ")
+        self.assert_others_are_served()
+        self.assertEqual(self.append("awaited"), 201)
+        self.assertEqual(len(self.answer(waiting)[1]["records"]), 1)
+
+    def test_a_blocking_read_ends_with_its_token(self):
+        for query in ("tag=late", f"after={self.answer(self.send('GET', '/v1/tail', self.ours))[1]['seq']}"):
+            brief = self.cluster.token("--read", "*", "--expires", "1s")
+            status, error = self.answer(self.send("GET", f"/v1/records?{query}&wait=3600", brief))
+            self.assertEqual((status, error["message"]), (401, "the token has expired"))
+
+    def test_a_token_has_only_its_rights(self):
+        narrow = self.cluster.token("--read", "theirs/", "--append", "theirs/")
+        for method, target in (
+            ("GET", "/v1/records?tag=ours"),
+            ("GET", "/v1/records?wait=1"),
+            ("GET", "/v1/records/latest"),
+            ("POST", "/v1/records?tag=theirs/1&also=ours"),
+            ("POST", "/v1/trim?before=1"),
+        ):
+            self.assertEqual(self.answer(self.send(method, target, narrow))[0], 403, target)
+        self.assertEqual(self.answer(self.send("GET", "/v1/tail", narrow))[0], 200)
