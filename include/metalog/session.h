@@ -67,6 +67,8 @@ class Session {
   size_t pending() const;
   // Known once an engine has answered.
   std::optional<uint64_t> cluster_id() const;
+  // It covers every answer so far.
+  Mark mark() const;
   // How many attempts have been repeated.
   uint64_t retries() const;
 

@@ -17,6 +17,12 @@ namespace metalog::client {
 
 using Milliseconds = std::chrono::milliseconds;
 
+// The furthest that a client has seen of the log. Engines tell by it whether the log was restored since.
+struct Mark {
+  uint64_t life = 0;
+  uint64_t seq = 0;
+};
+
 struct Options {
   // Each is `host:port`, `tls://host:port` or `unix:PATH`. The first that works is used: put the nearest
   // first.
@@ -33,6 +39,8 @@ struct Options {
   // Past either bound, a new operation fails at once as `overloaded`.
   size_t max_pending = 200'000;
   size_t max_pending_bytes = size_t{256} << 20;
+  // An earlier session's, for a program that has kept sequence numbers from that one.
+  Mark mark;
 };
 
 enum class ErrorCode : uint8_t {
@@ -47,6 +55,8 @@ enum class ErrorCode : uint8_t {
   kOverloaded,
   kUnavailable,  // Also when the timeout passes with no answer.
   kDiskFull,
+  kRestored,  // The log lacks what this client has seen. It is final: drop old numbers, and make a new
+              // client.
 };
 
 // What became of a failed append, trim or command. kNotApplied means that no attempt can have taken effect.

@@ -39,7 +39,12 @@ class Client::Worker {
     thread_.join();
   }
 
-  const Options& options() const { return options_; }
+  // Only in a forked child, where the worker's thread is gone.
+  Options options_for_heir() const {
+    Options options = options_;
+    options.mark = dispatcher_->mark();
+    return options;
+  }
   bool is_inherited() const { return dispatcher_->is_inherited(); }
 
   // Encodes on the caller's thread, while the operation's views are valid.
@@ -77,7 +82,7 @@ Client::~Client() {
 Client::Worker& Client::worker() {
   Worker* current = worker_;
   if (!current->is_inherited()) return *current;
-  auto own = std::make_unique<Worker>(current->options());
+  auto own = std::make_unique<Worker>(current->options_for_heir());
   return worker_.compare_exchange_strong(current, own.get()) ? *own.release() : *current;
 }
 

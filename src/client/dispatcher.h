@@ -38,6 +38,7 @@ class Dispatcher final : public Engines::Owner, public std::enable_shared_from_t
   std::optional<uint64_t> cluster_id() const { return engines_ ? engines_->cluster_id() : std::nullopt; }
   // Whether a fork has happened that it hasn't yet dealt with. Any thread may ask.
   bool is_inherited() const { return fork_watch_.is_inherited(); }
+  Mark mark() const { return engines_ ? engines_->mark() : options_.mark; }
   uint64_t retries() const { return retries_; }
 
  private:

@@ -4,6 +4,7 @@
 
 #include "base/text.h"
 #include "wire/client.h"
+#include "wire/mark.h"
 
 namespace metalog::client {
 namespace {
@@ -13,6 +14,16 @@ constexpr uint64_t kTrial = 2;
 constexpr Duration kFirstRest = 20ms;
 // Less than this crosses any usable link well within the silence limit.
 constexpr size_t kQuickBytes = 4 * kKiB;
+
+// A sequence number that the answer shows the log to have reached, or zero.
+SeqNum reach_of(const Message& answer) {
+  if (const auto page = answer.as<wire::Page>()) return page->upto;
+  if (const auto appended = answer.as<wire::DatedAppended>()) return appended->seq;
+  if (const auto appended = answer.as<wire::Appended>()) return appended->seq;
+  const auto error = answer.as<wire::Error>();
+  // The first number that a trim keeps may lie past the tail.
+  return error && error->code != wire::ErrorCode::kTrimmed ? error->seq : SeqNum();
+}
 
 }  // namespace
 
@@ -56,7 +67,8 @@ Engines::Engines(boost::asio::io_context& context, const Options& options,
       silence_limit_(std::clamp<Milliseconds>(options.silence_limit, 2ms, 24h)),
       max_unsent_bytes_(options.max_pending_bytes),
       retry_(options.retry),
-      random_(seed) {}
+      random_(seed),
+      mark_(options.mark) {}
 
 void Engines::flush() {
   for (const Engine& engine : engines_) {
@@ -97,6 +109,8 @@ Buffer& Engines::output_for_request(size_t index, Time now, size_t size_bytes) {
     engine.connection =
         Connection::open(context_, engine.endpoint, trust_.get(), self_, index, silence_limit_ / 4);
     append_message(engine.connection->output(), wire::Hello{.token = token_});
+    append_message(engine.connection->output(),
+                   wire::Resume{.life = LifeId{mark_.life}, .seq = SeqNum(mark_.seq)});
   }
   engine.request_bytes += size_bytes;
   if (engine.request_bytes > kQuickBytes && !engine.reports_progress) {
@@ -175,6 +189,8 @@ void Engines::on_message(size_t label, const Message& message) {
   Engine& engine = engines_[label];
   if (!engine.welcomed) return on_greeting(label, message);
   if (message.type == wire::Progress::kType) return;
+  if (const auto life = message.as<wire::Life>()) return on_life(engine, *life);
+  if (const SeqNum seq = reach_of(message); seq.value > mark_.seq) mark_ = {engine.life, seq.value};
   uint64_t request = 0;
   Bytes body = message.body;
   if (!take(body, request) || engine.answers_owed == 0) return on_lost(label, "it sent an answer to nothing");
@@ -192,6 +208,14 @@ void Engines::on_message(size_t label, const Message& message) {
   } else {
     const auto error = message.as<wire::Error>();
     on_lost(label, error ? std::string(error->message) : "it sent an answer to nothing");
+  }
+}
+
+void Engines::on_life(Engine& engine, const wire::Life& life) {
+  const uint64_t old_life = std::exchange(engine.life, static_cast<uint64_t>(life.life));
+  // Otherwise this engine is behind another that the session has used.
+  if (mark_.life == old_life || life.tail.value >= mark_.seq) {
+    mark_ = {engine.life, std::max(mark_.seq, life.tail.value)};
   }
 }
 

@@ -10,7 +10,8 @@
 
 namespace metalog::wire {
 struct Error;
-}
+struct Life;
+}  // namespace metalog::wire
 
 namespace metalog::client {
 
@@ -68,6 +69,7 @@ class Engines final : public Connection::Listener {
   Duration silence_limit() const { return silence_limit_; }
   const Error& last_failure() const { return last_failure_; }
   std::optional<uint64_t> cluster_id() const { return cluster_id_; }
+  Mark mark() const { return mark_; }
 
  private:
   struct Engine {
@@ -76,6 +78,7 @@ class Engines final : public Connection::Listener {
     Endpoint endpoint;
     std::shared_ptr<Connection> connection;
     bool welcomed = false;
+    uint64_t life = 0;  // Of the answers on this connection.
     bool reports_progress = false;
     size_t request_bytes = 0;
     size_t answers_owed = 0;
@@ -93,6 +96,7 @@ class Engines final : public Connection::Listener {
   void on_message(size_t label, const Message& message) override;
   void on_lost(size_t label, const std::string& reason) override;
   void on_greeting(size_t index, const Message& message);
+  void on_life(Engine& engine, const wire::Life& life);
   void start_trial(size_t index, Time now);
   void suspect(Engine& engine);
   void drop(size_t index, const Error& error);
@@ -110,6 +114,7 @@ class Engines final : public Connection::Listener {
   size_t max_unsent_bytes_;
   bool retry_;
   Random random_;
+  Mark mark_;
   Error last_failure_;
   std::optional<uint64_t> cluster_id_;
 };

@@ -67,6 +67,8 @@ size_t Session::pending() const { return dispatcher_->pending(); }
 
 std::optional<uint64_t> Session::cluster_id() const { return dispatcher_->cluster_id(); }
 
+Mark Session::mark() const { return dispatcher_->mark(); }
+
 uint64_t Session::retries() const { return dispatcher_->retries(); }
 
 }  // namespace metalog::client

@@ -4,6 +4,7 @@
 #include "engine/backlog.h"
 #include "engine/commands.h"
 #include "engine/hint_demand.h"
+#include "engine/marks.h"
 #include "engine/reads.h"
 #include "engine/scans.h"
 #include "engine/trim_points.h"
@@ -50,6 +51,7 @@ class Engine final : public Actor, Feed::Listener {
 
   Time poll() override {
     handle_staged();
+    marks_.poll();
     if (router_.poll()) appends_.resend_unanswered();
     reads_.poll();
     for (const Check& check : reads_.checks()) appends_.on_check(check);
@@ -77,6 +79,7 @@ class Engine final : public Actor, Feed::Listener {
     }
     abandon_requests(peer, std::nullopt);
     clients_.forget(peer);
+    marks_.forget(peer);
   }
 
   void revoke(Address client, const std::string& reason) override {
@@ -188,6 +191,7 @@ class Engine final : public Actor, Feed::Listener {
   }
 
   void on_entry(const Change& change) override {
+    marks_.follow_life();
     if (!change.only_cut) note_trim_point();
     appends_.on_entry(change);
     reads_.on_entry(change);
@@ -195,6 +199,7 @@ class Engine final : public Actor, Feed::Listener {
   }
 
   void on_snapshot() override {
+    marks_.follow_life();
     note_trim_point();
     appends_.on_snapshot();
     reads_.on_snapshot();
@@ -215,6 +220,7 @@ class Engine final : public Actor, Feed::Listener {
         serve<wire::Admin>(client, message)) {
       return;
     }
+    if (const auto resume = message.as<wire::Resume>()) return marks_.on_resume(client, *resume);
     const uint64_t request = message.body.size() < sizeof(uint64_t) ? 0 : load<uint64_t>(message.body.data());
     clients_.refuse({client, request}, {wire::ErrorCode::kInvalid, text("a message of type ", +message.type,
                                                                         " is malformed or is no request")});
@@ -224,6 +230,10 @@ class Engine final : public Actor, Feed::Listener {
   bool serve(Address client, const Message& message, auto... more) {
     const std::optional<Request> request = message.as<Request>();
     if (!request) return false;
+    if (const Refusal* refusal = marks_.refusal_for(client)) {
+      clients_.refuse({client, request->request}, *refusal);
+      return true;
+    }
     const Duration timeout = request->timeout_ms == 0 ? kDefaultTimeout : milliseconds(request->timeout_ms);
     start({client, request->request, env_.now + timeout}, *request, more...);
     return true;
@@ -330,6 +340,7 @@ class Engine final : public Actor, Feed::Listener {
   Scans scans_;
   Commands commands_;
   HintDemand hint_demand_;
+  Marks marks_{env_, feed_, [this](Address client, const Refusal& why) { abandon_requests(client, why); }};
   TrimPoints trim_points_;
   bool wants_turn_ = false;
   Buffer staged_;

@@ -32,6 +32,8 @@ unsigned status_of(ErrorCode code) {
       return 409;
     case ErrorCode::kTrimmed:
       return 410;
+    case ErrorCode::kRestored:
+      return 412;
     case ErrorCode::kTooLarge:
       return 413;
     case ErrorCode::kIdReused:
@@ -86,6 +88,14 @@ std::string render_latest(const client::Page& page) {
     body += "null";
   }
   return body + R"(,"upto":)" + std::to_string(page.upto) + "}";
+}
+
+// The session outlives its callbacks.
+Respond with_mark(const client::Session& session, Respond respond) {
+  return [&session, respond = std::move(respond)](Response response) {
+    if (const client::Mark mark = session.mark(); mark.life != 0) response.mark = text_of(mark);
+    respond(std::move(response));
+  };
 }
 
 std::string render_tail(const client::Page& page) { return R"({"seq":)" + std::to_string(page.upto) + "}"; }
@@ -156,6 +166,12 @@ std::string Api::token_of(const Request& request) const {
   return normal_form(boost::trim_copy(request.authorization.substr(kScheme.size())));
 }
 
+Sessions::Held Api::session_for(const Request& request, std::optional<client::Mark> mark, bool blocking) {
+  const std::string token = token_of(request);
+  if (mark) return sessions_.connect(token, *mark);
+  return blocking ? sessions_.for_blocking_read(token) : sessions_.for_call(token);
+}
+
 Api::Started Api::append(const Request& request, QueryString& query, const Respond& respond) {
   const std::optional<std::string> tag = query.take("tag");
   const std::vector<std::string> also = query.take_all("also");
@@ -164,6 +180,7 @@ Api::Started Api::append(const Request& request, QueryString& query, const Respo
                         .also = also_views,
                         .if_last = query.take_number("if_last"),
                         .timeout = query.take_seconds("timeout")};
+  const std::optional<client::Mark> mark = query.take_mark("mark");
   if (std::optional<Response> refused = mistake_in(query)) return *refused;
   if (!tag) return failure(ErrorCode::kInvalid, "the parameter tag is missing");
   append.tag = *tag;
@@ -176,10 +193,11 @@ Api::Started Api::append(const Request& request, QueryString& query, const Respo
     }
   }
   append.passed = {request.arrived_after, unquoted_key.has_value()};
-  const Sessions::Held session = sessions_.for_call(token_of(request));
-  session->append(append, [respond](const client::Reply<client::Appended>& reply) {
-    respond(reply ? Response{reply->duplicate ? 200U : 201U, json::of(*reply)} : failure(reply.error()));
-  });
+  const Sessions::Held session = session_for(request, mark, false);
+  session->append(
+      append, [respond = with_mark(*session, respond)](const client::Reply<client::Appended>& reply) {
+        respond(reply ? Response{reply->duplicate ? 200U : 201U, json::of(*reply)} : failure(reply.error()));
+      });
   return Call{session};
 }
 
@@ -206,13 +224,14 @@ Api::Started Api::start_read(const Request& request, QueryString& query, client:
   const std::string tag = only_tail ? "" : query.take("tag").value_or("");
   read.tag = tag;
   read.timeout = query.take_seconds("timeout");
+  const std::optional<client::Mark> mark = query.take_mark("mark");
   if (std::optional<Response> refused = mistake_in(query)) return *refused;
   const bool blocking = read.wait > 0ms;
-  const Sessions::Held session =
-      blocking ? sessions_.for_blocking_read(token_of(request)) : sessions_.for_call(token_of(request));
-  session->read(read, [respond, render](const client::Reply<client::Page>& reply) {
-    respond(reply ? Response{200, render(*reply)} : failure(reply.error()));
-  });
+  const Sessions::Held session = session_for(request, mark, blocking);
+  session->read(read,
+                [respond = with_mark(*session, respond), render](const client::Reply<client::Page>& reply) {
+                  respond(reply ? Response{200, render(*reply)} : failure(reply.error()));
+                });
   return Call{session, blocking};
 }
 
@@ -223,10 +242,11 @@ Api::Started Api::tail(const Request& request, QueryString& query, const Respond
 Api::Started Api::trim(const Request& request, QueryString& query, const Respond& respond) {
   const std::optional<uint64_t> before = query.take_number("before");
   const client::Trim trim{before.value_or(0), query.take_flag("forget"), query.take_seconds("timeout")};
+  const std::optional<client::Mark> mark = query.take_mark("mark");
   if (std::optional<Response> refused = mistake_in(query)) return *refused;
   if (!before) return failure(ErrorCode::kInvalid, "the parameter before is missing");
-  const Sessions::Held session = sessions_.for_call(token_of(request));
-  session->trim(trim, [respond](const client::Reply<std::string>& reply) {
+  const Sessions::Held session = session_for(request, mark, false);
+  session->trim(trim, [respond = with_mark(*session, respond)](const client::Reply<std::string>& reply) {
     respond(reply ? Response{200, "{}"} : failure(reply.error()));
   });
   return Call{session};

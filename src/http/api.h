@@ -26,6 +26,7 @@ class Api final : public Service {
   static std::variant<Response, Handler> route(const Request& request, const QueryString& query);
   Admission authenticate(const Request& request) const;
   std::string token_of(const Request& request) const;
+  Sessions::Held session_for(const Request& request, std::optional<client::Mark> mark, bool blocking);
 
   Started append(const Request& request, QueryString& query, const Respond& respond);
   Started read(const Request& request, QueryString& query, const Respond& respond);

@@ -30,6 +30,7 @@ struct Response {
   std::string body;
   const char* content_type = "application/json";
   const char* allow = nullptr;  // For 405.
+  std::string mark;             // For the header Metalog-Mark.
 };
 
 using Respond = std::function<void(Response)>;

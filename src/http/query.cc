@@ -78,6 +78,20 @@ std::optional<std::chrono::milliseconds> QueryString::take_seconds(std::string_v
   return std::chrono::ceil<std::chrono::milliseconds>(std::chrono::duration<double>(seconds));
 }
 
+std::string text_of(client::Mark mark) { return std::to_string(mark.life) + "-" + std::to_string(mark.seq); }
+
+std::optional<client::Mark> QueryString::take_mark(std::string_view name) {
+  const std::optional<std::string> given = take(name);
+  if (!given) return std::nullopt;
+  client::Mark mark;
+  const char* const end = given->data() + given->size();
+  const char* const dash = std::from_chars(given->data(), end, mark.life).ptr;
+  if (dash != end) std::from_chars(dash + 1, end, mark.seq);
+  if (text_of(mark) == *given && mark.life != 0) return mark;
+  fail(std::string(name) + " must be a value of the header Metalog-Mark");
+  return std::nullopt;
+}
+
 bool QueryString::take_flag(std::string_view name) {
   const std::optional<std::string> word = take(name);
   if (word && word != "true" && word != "false") fail(text("the parameter ", name, " must be true or false"));

@@ -8,7 +8,12 @@
 #include <string_view>
 #include <vector>
 
+#include "metalog/types.h"
+
 namespace metalog::http {
+
+// As `take_mark` reads it.
+std::string text_of(client::Mark mark);
 
 class QueryString {
  public:
@@ -21,6 +26,7 @@ class QueryString {
   std::optional<std::string> take(std::string_view name);
   std::optional<uint64_t> take_number(std::string_view name);
   std::optional<std::chrono::milliseconds> take_seconds(std::string_view name);
+  std::optional<client::Mark> take_mark(std::string_view name);
   bool take_flag(std::string_view name);
 
   void fail(std::string message);

@@ -34,9 +34,9 @@ Sessions::Open& Sessions::open_for(const std::string& token) {
   return open_[token];
 }
 
-Sessions::Held Sessions::connect(const std::string& token) {
-  return std::make_shared<client::Session>(context_,
-                                           client::Options{.endpoints = endpoints_, .token = token});
+Sessions::Held Sessions::connect(const std::string& token, client::Mark mark) {
+  return std::make_shared<client::Session>(
+      context_, client::Options{.endpoints = endpoints_, .token = token, .mark = mark});
 }
 
 }  // namespace metalog::http

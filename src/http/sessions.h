@@ -23,6 +23,8 @@ class Sessions {
   // Only closing its connection takes a request back. So few blocking reads share a session, and those of
   // callers that are gone end with the last of their neighbours'.
   Held for_blocking_read(const std::string& token);
+  // A session shows its mark only when it connects, so a caller's mark takes a session of its own.
+  Held connect(const std::string& token, client::Mark mark = {});
 
  private:
   struct Open {
@@ -31,7 +33,6 @@ class Sessions {
   };
 
   Open& open_for(const std::string& token);
-  Held connect(const std::string& token);
 
   boost::asio::io_context& context_;
   const std::vector<std::string> endpoints_;

@@ -7,6 +7,7 @@
 
 #include "base/text.h"
 #include "wire/client.h"
+#include "wire/mark.h"
 
 namespace metalog {
 namespace {
@@ -102,6 +103,7 @@ std::optional<std::string> refusal(const Rights& rights, const Message& request)
   if (const auto append = request.as<wire::Append>()) return append_refusal(rights, append->records);
   if (const auto append = request.as<wire::DatedAppend>()) return append_refusal(rights, append->records);
   if (const auto append = request.as<wire::PassedAppend>()) return append_refusal(rights, append->records);
+  if (request.as<wire::Resume>()) return std::nullopt;  // It shows only the tail, which every token may read.
   if (!request.as<wire::Trim>() && !request.as<wire::Admin>()) return "the request is malformed";
   if (!rights.admin) return "the token has no admin right";
   return std::nullopt;

@@ -147,6 +147,7 @@ enum class ErrorCode : uint8_t {
   kOverloaded,
   kUnavailable,
   kDiskFull,
+  kRestored,  // See wire/mark.h.
 };
 
 struct Error {

@@ -8,6 +8,7 @@
 #include "base/text.h"
 #include "metalog/client.h"
 #include "wire/client.h"
+#include "wire/mark.h"
 
 namespace metalog::client {
 namespace {
@@ -43,6 +44,7 @@ TEST(Outcome, Rule18AnAppendGivenUpAsNotAppliedIsNeverSent) {
   listener.accept();
   tcp::socket engine = listener.accept();
   EXPECT_EQ(type_of_next_message(engine), wire::Hello::kType);
+  EXPECT_EQ(type_of_next_message(engine), wire::Resume::kType);
   EXPECT_EQ(type_of_next_message(engine), wire::Read::kType);
   EXPECT_EQ(type_of_next_message(engine), wire::Read::kType);
 }

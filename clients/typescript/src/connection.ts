@@ -4,6 +4,7 @@ import tls from "node:tls";
 
 import type { Clock } from "./clock.js";
 import { Dialer } from "./dialer.js";
+import type { Mark } from "./mark.js";
 import { type Request, WAIT_OFFSET } from "./request.js";
 import type { Endpoint, Settings } from "./settings.js";
 import { ASK_PROGRESS, HELLO, Malformed, Reader } from "./wire.js";
@@ -33,6 +34,8 @@ export interface Listener {
 export class Connection {
   established = false;
   closed = false;
+  /** Of its answers. */
+  life = 0n;
   answersOwed = 0;
   silentSince = 0;
   pingedAt = Infinity;
@@ -47,10 +50,11 @@ export class Connection {
   #input: Buffer[] = [];
   #missingBytes = 0;
 
-  constructor({ address, ca }: Endpoint, settings: Settings, clock: Clock, listener: Listener) {
+  constructor({ address, ca }: Endpoint, settings: Settings, clock: Clock, mark: Mark, listener: Listener) {
     this.#clock = clock;
     this.#listener = listener;
     this.#greet(Buffer.from(settings.token));
+    mark.resume(this.#output);
     this.#dialer = new Dialer(address, settings.silenceLimitMs / 4, {
       onProgress: () => this.noteActivity(clock.read()),
       onConnected: (socket) => this.#adopt(socket, ca),

@@ -2,13 +2,16 @@
 import type { Clock } from "./clock.js";
 import type { Failure } from "./errors.js";
 import { Connection, PING, TRIAL } from "./connection.js";
+import type { Mark } from "./mark.js";
 import { ASK_DATE, dated, read, type Request } from "./request.js";
 import type { Endpoint, Settings } from "./settings.js";
 import {
   clusterOf,
   DATED_APPEND,
+  DONE,
   ERROR,
   failureOf,
+  LIFE,
   Malformed,
   PROGRESS,
   READ,
@@ -38,6 +41,7 @@ export interface Operation {
 export interface Owner {
   readonly settings: Settings;
   readonly clock: Clock;
+  readonly mark: Mark;
   ringBy(time: number): void;
   acceptsCluster(cluster: bigint): boolean;
   /** Gives an append a date if it has none and a fresh one is known, and returns its date. */
@@ -159,7 +163,8 @@ export class Engine {
   }
 
   #connect(): Connection {
-    const connection: Connection = new Connection(this.endpoint, this.owner.settings, this.owner.clock, {
+    const { settings, clock, mark } = this.owner;
+    const connection: Connection = new Connection(this.endpoint, settings, clock, mark, {
       onEstablished: () => {
         for (const [number, operation] of this.#operations)
           this.#send(connection, number, operation, connection.silentSince);
@@ -204,12 +209,24 @@ export class Engine {
 
   #onAnswer(connection: Connection, answer: Reader): void {
     if (answer.type === PROGRESS) return;
+    const { mark } = this.owner;
+    if (answer.type === LIFE) {
+      connection.life = mark.onLife(connection.life, answer);
+      return;
+    }
     const number = answer.u53();
     if (connection.answersOwed-- === 0) throw new Malformed();
     const now = connection.silentSince;
-    if (answer.type === ERROR) return this.#onRefusal(number, failureOf(answer), now);
+    if (answer.type === ERROR) {
+      const failure = failureOf(answer);
+      // The first number that a trim keeps may lie past the tail.
+      if (failure.code !== "trimmed") mark.note(connection.life, failure.seq ?? 0n);
+      return this.#onRefusal(number, failure, now);
+    }
     const operation = this.#operations.get(number);
     if (operation) {
+      // An append's answer begins with its number, and a page with its snapshot.
+      if (answer.type !== DONE) mark.note(connection.life, answer.peekU64());
       const result = operation.request.decode(answer);
       if (operation.request.type === DATED_APPEND) this.owner.noteTrimPoint(answer.u64());
       this.#operations.delete(number);

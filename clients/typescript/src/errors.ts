@@ -14,6 +14,7 @@ export const ERROR_CODES = [
   "overloaded",
   "unavailable",
   "disk_full",
+  "restored",
 ] as const;
 
 export type ErrorCode = (typeof ERROR_CODES)[number];

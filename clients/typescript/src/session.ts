@@ -2,6 +2,7 @@
 import { Clock } from "./clock.js";
 import { backoff, Engine, type Operation, type Owner, unavailable } from "./engine.js";
 import { type Failure, MetalogError } from "./errors.js";
+import { Mark } from "./mark.js";
 import { checkedMs, type Request } from "./request.js";
 import type { Settings } from "./settings.js";
 import type { CallOptions } from "./values.js";
@@ -23,6 +24,7 @@ function inDoubt({ maybeApplied, request, since }: Operation): boolean {
 
 export class Session implements Owner {
   readonly clock = new Clock();
+  readonly mark = new Mark();
   readonly #engines: Engine[];
   readonly #resting = new Map<Operation, NodeJS.Timeout>();
   #cluster: bigint | undefined;

@@ -11,6 +11,8 @@ export const DONE = 9;
 export const ERROR = 10;
 export const ASK_PROGRESS = 11;
 export const PROGRESS = 12;
+export const RESUME = 14;
+export const LIFE = 15;
 export const DATED_APPEND = 16;
 export const DATED_APPENDED = 17;
 export const MAX_MESSAGE_BYTES = 16 << 20;
@@ -69,6 +71,13 @@ export class Reader {
 
   u64(): bigint {
     return this.#view.getBigUint64(this.skip(8), true);
+  }
+
+  /** The next u64, which is left to be read. */
+  peekU64(): bigint {
+    const value = this.u64();
+    this.#at -= 8;
+    return value;
   }
 
   /** For values that can't reach 2^53: times, and our own request numbers. */

@@ -8,6 +8,7 @@
 
 #include "base/text.h"
 #include "client/connection.h"
+#include "wire/mark.h"
 
 namespace metalog::fake {
 
@@ -72,7 +73,7 @@ class FakeCluster::Server final : public client::Connection::Listener,
     const auto append = message.as<wire::DatedAppend>();
     const bool asks_for_date = append && append->since == SeqNum();
     if (append && !asks_for_date) ++peer.engine->appends;
-    if (mood == Mood::kFrozen) return;
+    if (mood == Mood::kFrozen || message.type == wire::Resume::kType) return;
     Buffer& out = peer.connection->output();
     if (message.type == wire::Hello::kType) {
       if (mood != Mood::kRejectsToken) return append_message(out, wire::Welcome{.cluster = cluster_});

@@ -1,6 +1,7 @@
 // Folders are copied back from a backup, and the log gives its numbers out again. That breaks the promises on
 // purpose, so these stories do without the history's checker.
 #include "sim/stories/story.h"
+#include "wire/mark.h"
 
 namespace metalog::sim {
 namespace {
@@ -48,11 +49,75 @@ class Restores : public testing::Test {
     cluster.engine(0).host().boot();
   }
 
+  wire::Resume mark_now() {
+    const SeqNum tail = cluster.engine(0).insist(Read{.limit = 0}).upto;
+    return {.life = cluster.state().lives().current(), .seq = tail};
+  }
+
+  // Connects to engine 0 with this mark, and reads until the answer is final.
+  std::optional<ErrorCode> resume(const wire::Resume& mark) {
+    Host& client = cluster.world().add_host("client", make_address(Role::kClient, ++clients_));
+    const Address engine = cluster.engine(0).host().address();
+    const wire::Read read{.request = 1, .limit = 1, .tag = Bytes("tag")};
+    std::optional<ErrorCode> error;
+    bool answered = false;
+    client.on_receive = [&](Address, const Message& message) {
+      const auto refusal = message.as<wire::Error>();
+      if (refusal && refusal->retry) return client.send(engine, read);
+      if (refusal) error = refusal->code;
+      answered |= message.type != wire::Life::kType;
+    };
+    client.send(engine, mark);
+    client.send(engine, read);
+    EXPECT_TRUE(cluster.world().run_until([&] { return answered; }));
+    client.crash();
+    return error;
+  }
+
   SimCluster cluster;
 
  private:
   std::map<const Host*, Folder> backup_;
+  uint64_t clients_ = 0;
 };
+
+TEST_F(Restores, AClientIsToldOnlyIfItHasSeenPastTheBackup) {
+  const wire::Resume early = mark_now();
+  back_up();
+  append("lost", 5);
+  const wire::Resume late = mark_now();
+  cluster.power_cycle_all();
+  EXPECT_EQ(resume(late), std::nullopt);
+  restore();
+  EXPECT_EQ(resume(late), ErrorCode::kRestored);
+  append("new", 20);
+  EXPECT_EQ(resume(late), ErrorCode::kRestored);
+  EXPECT_EQ(resume(early), std::nullopt);
+}
+
+TEST_F(Restores, OfARunningClustersCopyAreNoticedToo) {
+  const wire::Resume early = mark_now();
+  back_up(false);
+  append("lost", 1);
+  const wire::Resume late = mark_now();
+  ASSERT_EQ(late.life, early.life);
+  restore();
+  // The engine is still in the old life when this client comes.
+  EXPECT_EQ(resume(late), ErrorCode::kRestored);
+  append("new", 20);
+  EXPECT_EQ(resume(late), ErrorCode::kRestored);
+  EXPECT_EQ(resume(early), std::nullopt);
+}
+
+TEST_F(Restores, AnEngineThatIsALifeBehindDoesNotCallARestartOne) {
+  cluster.engine(0).host().pause();
+  const size_t deaf = cluster.drop({.types = {wire::Update::kType}, .to = {&cluster.engine(0).host()}});
+  for (const Node* node : cluster.nodes(Role::kSequencer)) node->restart();
+  append("more", 1, 1);
+  cluster.engine(0).host().resume();
+  cluster.world().scheduler().after(200ms, [&] { cluster.network().remove_filter(deaf); });
+  EXPECT_EQ(resume({.life = cluster.state().lives().current(), .seq = SeqNum(4)}), std::nullopt);
+}
 
 TEST_F(Restores, AnEngineThatOutlivesOneHaltsHoweverFarTheLogHasGrown) {
   back_up();

@@ -3,7 +3,7 @@
 from . import request, workflow
 from .async_client import AsyncClient
 from .client import Client
-from .errors import BeyondTail, Conflict, IdReused, MetalogError, Trimmed
+from .errors import BeyondTail, Conflict, IdReused, MetalogError, Restored, Trimmed
 from .values import Appended, Entry, Page, Record
 
 __all__ = [
@@ -17,6 +17,7 @@ __all__ = [
     "MetalogError",
     "Page",
     "Record",
+    "Restored",
     "Trimmed",
     "request",
     "workflow",

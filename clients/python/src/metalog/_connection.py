@@ -76,6 +76,7 @@ class Connection:
         self.output: list[bytes] = []
         self.established = False
         self.welcomed = False
+        self.life = 0  # Of its answers.
         self.on_trial = False
         self.closed = False
         self.answers_owed = 0

@@ -174,7 +174,7 @@ class Session:
         connection = engine.connection
         if connection is None:
             connection = engine.connection = Connection(engine.index, self._settings.endpoints[engine.index])
-            connection.output.append(self._settings.hello)
+            connection.output += self._settings.hello, self._settings.mark.resume()
             connection.transport = self._connect(connection)
             self.on_progress(connection)
         elif not connection.is_awaited():
@@ -221,6 +221,9 @@ class Session:
     def _on_answer(self, connection: Connection, message: bytes) -> None:
         if message[0] == _wire.PROGRESS:
             return
+        if message[0] == _wire.LIFE:
+            connection.life = self._settings.mark.on_life(connection.life, message)
+            return
         kind, number = _wire.ANSWER_HEAD.unpack_from(message)
         if not connection.answers_owed:
             raise ValueError("an answer to nothing")
@@ -229,6 +232,8 @@ class Session:
             self._on_refusal(connection, number, _wire.error_of(message))
         elif operation := connection.operations.get(number):
             result = operation.request.decode(message)
+            if kind != _wire.DONE:
+                self._settings.mark.note(connection.life, _wire.reach_of(message))
             del connection.operations[number]
             if kind == _wire.DATED_APPENDED:
                 self._note_trim_point(_wire.trimmed_before_of(message))
@@ -246,6 +251,8 @@ class Session:
 
     def _on_refusal(self, connection: Connection, number: int, error: MetalogError) -> None:
         engine = self._engines[connection.index]
+        if error.code != "trimmed":  # The first number that a trim keeps may lie past the tail.
+            self._settings.mark.note(connection.life, error.seq)
         if operation := connection.operations.pop(number, None):
             # One shard's trouble brings refusals from every engine: keep one that serves the rest.
             stalled = error.code in ("unavailable", "overloaded") and engine.served_at < operation.sent_at

@@ -7,6 +7,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from . import _wire
+from ._mark import Mark
 from .errors import invalid
 from .request import checked_seconds
 
@@ -60,6 +61,7 @@ class Configured:
             max_pending=max_pending,
             max_pending_bytes=max_pending_bytes,
             identity={},
+            mark=Mark(),
         )
         self._start()
 
@@ -76,6 +78,7 @@ class Settings(NamedTuple):
     max_pending: int
     max_pending_bytes: int
     identity: dict[str, int]
+    mark: Mark
 
     def accepts_cluster(self, cluster: int) -> bool:
         """Whether this is the cluster that the client first reached, on any thread."""

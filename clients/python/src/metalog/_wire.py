@@ -8,6 +8,7 @@ from .values import Appended, Page, Record
 
 HELLO, WELCOME, READ, PAGE, TRIM, DONE, ERROR = 1, 2, 5, 6, 7, 9, 10
 ASK_PROGRESS, PROGRESS = 11, 12
+RESUME, LIFE = 14, 15
 DATED_APPEND, DATED_APPENDED = 16, 17
 MAX_MESSAGE_BYTES = 16 << 20
 MALFORMED = (struct.error, ValueError, IndexError)
@@ -23,6 +24,7 @@ _APPENDED = Struct("<9xQ?8x")
 _TRIMMED_BEFORE = Struct("<18xQ")
 _SINCE = Struct("<Q")
 _ASK_DATE = bytes(13)  # No date, no condition and no records.
+_REACH = Struct("<9xQ")
 _PAGE = Struct("<9xQQ?I")
 _ITEM = Struct("<QQBBBI")
 _ERROR = Struct("<9xB??QI")
@@ -38,6 +40,7 @@ _ERROR_CODES = {
     9: "overloaded",
     10: "unavailable",
     11: "disk_full",
+    12: "restored",
 }
 
 # Skips a named tuple's constructor, which is written in Python and is most of a record's cost.
@@ -75,6 +78,11 @@ def dated(append: bytes, since: int) -> bytes:
 
 def trimmed_before_of(appended: bytes) -> int:
     return int(_TRIMMED_BEFORE.unpack(appended)[0])
+
+
+def reach_of(answer: bytes) -> int:
+    """An append's number, or a page's snapshot."""
+    return int(_REACH.unpack_from(answer)[0])
 
 
 def done_of(message: bytes) -> None:

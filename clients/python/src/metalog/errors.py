@@ -42,7 +42,17 @@ class BeyondTail(MetalogError):
     """A position lies beyond the log. `seq` is the tail."""
 
 
-_CLASSES = {"conflict": Conflict, "id_reused": IdReused, "trimmed": Trimmed, "beyond_tail": BeyondTail}
+class Restored(MetalogError):
+    """The log was restored, and lacks what this client has seen. Drop old numbers, and make a new client."""
+
+
+_CLASSES = {
+    "conflict": Conflict,
+    "id_reused": IdReused,
+    "trimmed": Trimmed,
+    "beyond_tail": BeyondTail,
+    "restored": Restored,
+}
 
 
 def error_for(code: str, message: str, outcome: Outcome, retry: bool, seq: int) -> MetalogError:

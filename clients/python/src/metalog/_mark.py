@@ -1,0 +1,31 @@
+"""The furthest that a client has seen of the log. An engine tells by it whether the log was restored."""
+
+from struct import Struct
+
+from . import _wire
+
+_RESUME = Struct("<IBQIQQ")
+_LIFE = Struct("<9xQQ")
+
+
+class Mark:
+    """All of a client's threads share one. A race between them only leaves it a little behind."""
+
+    def __init__(self) -> None:
+        self._life_and_seq = (0, 0)
+
+    def resume(self) -> bytes:
+        """The message that follows a connection's hello."""
+        return _RESUME.pack(_RESUME.size - _wire.U32.size, _wire.RESUME, 0, 0, *self._life_and_seq)
+
+    def note(self, life: int, seq: int) -> None:
+        if seq > self._life_and_seq[1]:
+            self._life_and_seq = (life, seq)
+
+    def on_life(self, old_life: int, message: bytes) -> int:
+        """A connection has gone on from `old_life`, or from none. Returns its new life."""
+        life, tail = _LIFE.unpack(message)
+        known_life, seq = self._life_and_seq
+        if known_life == old_life or tail >= seq:
+            self._life_and_seq = (life, max(seq, tail))
+        return int(life)

@@ -1,0 +1,37 @@
+// The furthest that a client has seen of the log. An engine tells by it whether the log was restored.
+import { RESUME, type Reader } from "./wire.js";
+import type { Writer } from "./writer.js";
+
+/** Type, request number, timeout, life and sequence number. */
+const RESUME_BYTES = 29;
+
+export class Mark {
+  #life = 0n;
+  #seq = 0n;
+
+  /** Writes the message that follows a connection's hello. */
+  resume(output: Writer): void {
+    const message = Buffer.alloc(RESUME_BYTES);
+    message.writeUInt8(RESUME);
+    message.writeBigUInt64LE(this.#life, 13);
+    message.writeBigUInt64LE(this.#seq, 21);
+    output.u32(RESUME_BYTES);
+    output.bytes(message);
+  }
+
+  note(life: bigint, seq: bigint): void {
+    if (seq <= this.#seq) return;
+    this.#life = life;
+    this.#seq = seq;
+  }
+
+  /** A connection has gone on from `oldLife`, or from none. Returns its new life. */
+  onLife(oldLife: bigint, message: Reader): bigint {
+    message.skip(8);
+    const life = message.u64();
+    const tail = message.u64();
+    if (this.#life === oldLife || tail >= this.#seq) this.#life = life;
+    if (tail > this.#seq) this.#seq = tail;
+    return life;
+  }
+}
