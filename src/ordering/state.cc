@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "base/check.h"
 #include "base/text.h"
 
 namespace metalog {
@@ -51,6 +52,7 @@ Result<Change> State::apply(Bytes entry) {
   }
   if (!taken) return Failure{text("metalog entry ", index_ + 1, " is malformed")};
 
+  CHECK(trims_are_in_order());
   ++index_;
   hash_ = header->hash;
   if (first) {
@@ -59,6 +61,11 @@ Result<Change> State::apply(Bytes entry) {
   }
   term_ = header->term;
   return Change{advanced_, tail_before, only_cut};
+}
+
+// Nothing is deleted before it is trimmed, or trimmed before it is ordered.
+bool State::trims_are_in_order() const {
+  return reclaimable_.before <= trims_.before && trims_.before <= tail_ + 1;
 }
 
 bool State::fits(const entry::Cut& cut) const {
@@ -86,6 +93,7 @@ bool State::take_in(const entry::Cut& cut) {
     shard.ordered.length += advance.length;
     shard.ordered.records += advance.records;
     shard.ordered.numbered += advance.numbered;
+    CHECK(shard.ordered.numbered <= shard.ordered.records);
     advanced_.push_back(advance.shard);
   }
   return true;

@@ -135,6 +135,7 @@ class State {
   bool take_in(const entry::Declaration& declaration);
   bool take_in(const entry::NewLife& life);
 
+  bool trims_are_in_order() const;
   bool fits(const entry::Cut& cut) const;
   bool set_slots(const std::vector<ShardId>& pattern, size_t shard_count);
   void set_boot(const entry::Boot& boot);

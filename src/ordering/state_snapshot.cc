@@ -108,7 +108,9 @@ Result<State> State::from_snapshot(Bytes snapshot) {
   for (const entry::Boot& boot : image->boots) state.set_boot(boot);
   state.trims_ = std::move(image->trims);
   state.reclaimable_ = std::move(image->reclaimable);
+  if (!state.trims_are_in_order() || state.tail_ > SeqNum(uint64_t{1} << 63)) return damaged;
   for (ShardImage& shard : image->shards) {
+    if (shard.ordered.numbered > shard.ordered.records) return damaged;
     state.shards_.push_back({.primary = shard.primary,
                              .primary_boot = shard.primary_boot,
                              .replicas = std::move(shard.replicas),

@@ -74,6 +74,7 @@ RunTarget RunSet::new_target() {
 }
 
 void RunSet::start_flush() {
+  CHECK(!flushing_ && !flush_->slices.empty());
   flushing_ = true;
   start_job(
       env_.disk(),
@@ -93,6 +94,7 @@ void RunSet::start_flush() {
 }
 
 void RunSet::adopt_flush() {
+  CHECK(!flushing_);
   runs_.insert(runs_.end(), flush_->runs.begin(), flush_->runs.end());
   current_ = flush_->checkpoint;
   flush_.reset();
@@ -102,6 +104,7 @@ void RunSet::adopt_flush() {
 }
 
 void RunSet::start_manifest() {
+  CHECK(!committing_ && !failed());
   committing_ = true;
   std::vector<RunInfo> infos;
   for (const auto& run : runs_) infos.push_back(run->info);
@@ -113,6 +116,7 @@ void RunSet::start_manifest() {
       [this, checkpoint = current_, version = version_, freed = std::ssize(replaced_)](const Status& status) {
         committing_ = false;
         if (!status) return retry_later("write its manifest", status.failure());
+        CHECK(version > durable_version_ && freed <= std::ssize(replaced_));
         durable_ = checkpoint;
         durable_version_ = version;
         trouble_.clear();
@@ -177,6 +181,7 @@ void RunSet::plan() {
 }
 
 void RunSet::start_merge_step() {
+  CHECK(!stepping_ && !loading_);  // A merge reads summaries off the loop.
   stepping_ = true;
   env_.disk().start_job(
       [merge = merges_.back().merge.get(), postings = std::max(table_postings_ / 4, kLeastStepPostings)] {
@@ -211,7 +216,7 @@ void RunSet::replace(const Runs& old, std::shared_ptr<Run> merged) {
     merged_bytes_ += merged->size_bytes();
     runs_.insert(std::ranges::find(runs_, old.front()), std::move(merged));
   }
-  for (const auto& run : old) std::erase(runs_, run);
+  for (const auto& run : old) CHECK(std::erase(runs_, run) == 1);
   replaced_.insert(replaced_.end(), old.begin(), old.end());
   ++version_;
 }

@@ -33,6 +33,7 @@ void RunWriter::begin_part(Space space, SeqNum forgotten_before) {
 }
 
 void RunWriter::begin_tag(const TagKey& tag) {
+  CHECK(group_.empty());
   tag_ = tag;
   kind_ = GroupKind::kWhole;
   tag_begun_ = false;
@@ -124,6 +125,7 @@ void RunWriter::end_section() {
 }
 
 void RunWriter::end_part() {
+  CHECK(group_.empty());
   end_block();
   end_section();
   if (part_.sections.empty()) return;
@@ -148,6 +150,7 @@ Status RunWriter::open_file() {
 }
 
 void RunWriter::write_out(size_t size_bytes) {
+  CHECK(size_bytes % kBlockBytes == 0 && size_bytes <= out_.size());
   if (status_ && !run_->file) status_ = open_file();
   if (status_) {
     mirror_.cover({written_bytes_, size_bytes});
@@ -159,6 +162,7 @@ void RunWriter::write_out(size_t size_bytes) {
 }
 
 Result<std::shared_ptr<Run>> RunWriter::finish() {
+  CHECK(!block_.open() && signposts_.empty());
   if (directory_.empty()) return std::shared_ptr<Run>();
   const uint64_t offset = position();
   encode(out_, directory_);

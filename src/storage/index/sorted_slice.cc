@@ -29,6 +29,7 @@ SortedSlice::SortedSlice(const Slice& slice)
   boost::sort::pdqsort_branchless(tags_.begin(), tags_.end(), InRunOrder{});
   uint32_t total = 0;
   for (const Tag& tag : tags_) total += std::exchange(ends_[tag.number], total);
+  CHECK(total == postings_.size());  // Every posting's tag was there when the slice was frozen.
   for (uint32_t at = slice.after + 1; at <= slice.upto; ++at) postings_[ends_[table_.tag_of(at)]++] = at;
 }
 

@@ -42,6 +42,7 @@ void Table::prepare(uint32_t expected_tags) {
 }
 
 void Table::add(Space space, const TagKey& tag, const Posting& posting) {
+  CHECK(size_ < capacity_);
   const uint32_t tag_number = enter(space, tag);
   const uint32_t number = ++size_;
   const Location& location = posting.location;
@@ -61,6 +62,7 @@ void Table::add(Space space, const TagKey& tag, const Posting& posting) {
 uint32_t Table::enter(Space space, const TagKey& tag) {
   uint32_t& slot = slots_[slot_of(space, tag)];
   if (slot == 0) {
+    CHECK(tags_ < tag_capacity_);
     entries_[++tags_] = Entry{.tag = tag, .space = space};
     slot = check_bits(hash_of(space, tag)) | tags_;
   }
@@ -77,6 +79,7 @@ void Table::link_last(Entry& entry, uint32_t number) {
 }
 
 void Table::link_late(Entry& entry, uint32_t number) {
+  CHECK(number == size_);
   Node& node = nodes_[number];
   const size_t at = chain_reaching(entry, node.seq);
   Chain& chain = at < older_[entry.older].size() ? older_[entry.older][at] : entry.newest;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/check.h"
+
 namespace metalog::wal {
 namespace {
 
@@ -59,6 +61,7 @@ Buffer BatchTable::encode(const Segment& segment) const {
   Buffer out;
   append_varint(out, rows_.size());
   for (const auto& [shard, row] : rows_) {
+    CHECK(!row.empty());
     append_varint(out, shard);
     append_varint(out, row.front().first.value);
     append_varint(out, row.size());

@@ -96,6 +96,7 @@ void BlockCache::open_files() {
       openings->push_back({load.segment});
     }
   }
+  CHECK(!opening_);
   opening_ = true;
   Disk& disk = shared_.env.disk();
   disk.start_job(
@@ -135,6 +136,7 @@ void BlockCache::start(const Load& load, const std::shared_ptr<File>& file) {
   if (free_buffers_.empty()) free_buffers_.push_back(std::make_shared<Blocks>(kMaxLoadBlocks));
   const std::shared_ptr<Blocks> buffer = std::move(free_buffers_.back());
   free_buffers_.pop_back();
+  CHECK(load.last->block - load.first->block < kMaxLoadBlocks && load.last->block < load.segment.end_block());
   const std::span<char> into = buffer->span(0, load.last->block - load.first->block + 1);
   ++running_;
   ++reads_total_;
@@ -161,6 +163,7 @@ void BlockCache::fill(const Load& load, const Blocks& buffer) {
 
 // Callers hear once for a whole wave, since each time they ask for everything again.
 void BlockCache::finish(const Load& load) {
+  CHECK(load.wave->loads_left > 0);
   if (--load.wave->loads_left > 0) return;
   for (Frame& frame : load.wave->frames) {
     frame.loading = false;

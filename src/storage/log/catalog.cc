@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/check.h"
+
 namespace metalog::wal {
 
 const Segment* Catalog::at_or_after(uint64_t block) const {
@@ -12,6 +14,12 @@ const Segment* Catalog::at_or_after(uint64_t block) const {
 const Segment* Catalog::find(uint64_t block) const {
   const Segment* segment = at_or_after(block);
   return segment != nullptr && segment->id <= block ? segment : nullptr;
+}
+
+const Segment& Catalog::at(uint64_t block) const {
+  const Segment* segment = find(block);
+  CHECK(segment != nullptr);
+  return *segment;
 }
 
 void Catalog::put(const Segment& segment) {
@@ -28,9 +36,10 @@ void Catalog::put(const Segment& segment) {
 void Catalog::remove(const std::vector<Segment>& gone) {
   if (gone.empty()) return;
   for (const Segment& segment : gone) size_bytes_ -= segment.size_bytes();
-  std::erase_if(segments_, [&](const Segment& segment) {
+  const size_t removed = std::erase_if(segments_, [&](const Segment& segment) {
     return std::ranges::binary_search(gone, segment.id, {}, &Segment::id);
   });
+  CHECK(removed == gone.size() && (size_bytes_ == 0) == segments_.empty());
 }
 
 }  // namespace metalog::wal

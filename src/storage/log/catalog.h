@@ -12,6 +12,8 @@ class Catalog {
   const std::vector<Segment>& all() const { return segments_; }
   // The segment with the block, or with that ID. Null if there is none.
   const Segment* find(uint64_t block) const;
+  // The same, for a block that it is known to have.
+  const Segment& at(uint64_t block) const;
   // The first one that ends after the block. Null if there is none.
   const Segment* at_or_after(uint64_t block) const;
   uint64_t size_bytes() const { return size_bytes_; }

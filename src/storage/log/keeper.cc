@@ -62,6 +62,7 @@ Time Keeper::poll() {
 }
 
 void Keeper::start(std::function<Status()> job, std::function<void()> on_success) {
+  CHECK(!running_);  // A second job could write to a file that the first has recycled.
   running_ = true;
   auto status = std::make_shared<Status>();
   shared_.env.disk().start_job([job = std::move(job), status] { *status = job(); },
@@ -154,6 +155,7 @@ void Keeper::on_saved(const std::vector<Segment>& unused, const std::vector<Patc
   }
   shared_.catalog.remove(unused);
   for (const Segment& segment : unused) {
+    CHECK(segment.id < writer_.first_open());
     shared_.tables.erase(segment.id);
     repairs_.forget(segment);
     cache_.close(segment.id);
@@ -166,7 +168,7 @@ void Keeper::on_saved(const std::vector<Segment>& unused, const std::vector<Patc
 
 Time Keeper::load_table() {
   if (wanted_tables_.empty()) return kNever;
-  const Segment segment = *shared_.catalog.find(wanted_tables_.front());
+  const Segment segment = shared_.catalog.at(wanted_tables_.front());
   auto table = std::make_shared<BatchTable>();
   start_on(
       segment,
@@ -190,7 +192,7 @@ Time Keeper::reread() {
   if (shared_.env.now < next_reread_) return next_reread_;
 
   reread_block_ = *block + 1;
-  const Segment segment = *shared_.catalog.find(*block);
+  const Segment segment = shared_.catalog.at(*block);
   auto sound = std::make_shared<bool>();
   start_on(
       segment,

@@ -45,6 +45,7 @@ void Layout::add(const StoredBatch& batch, SegmentId segment) {
 
 void Layout::mark_durable(ShardId shard, Offset end) {
   ShardLayout& held = at(shard);
+  CHECK(end <= held.end());  // The writer disowns the batches that are dropped.
   held.durable = std::max(held.durable, end);
 }
 
@@ -53,6 +54,7 @@ void Layout::truncate(ShardId shard, Offset end) {
   ShardLayout& held = at(shard);
   if (end <= held.begin) return reset(shard, end);
   const auto last = std::ranges::lower_bound(held.shares, end, {}, &Share::end);
+  CHECK(last != held.shares.end());
   last->end = end;
   shares_dropped_ += held.shares.end() - (last + 1);
   held.shares.erase(last + 1, held.shares.end());

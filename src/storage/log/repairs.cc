@@ -90,7 +90,7 @@ std::vector<Patch> Repairs::patches() const {
   for (const auto& [block, bad] : blocks_) {
     if (bad.payload.empty() || !bad.missing.empty()) continue;
     // A boot scans an unsealed segment, and a patch would end that scan.
-    const Segment& segment = *shared_.catalog.find(block);
+    const Segment& segment = shared_.catalog.at(block);
     if (segment.sealed()) patches.push_back({segment, block, bad.payload});
   }
   return patches;

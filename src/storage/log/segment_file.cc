@@ -115,6 +115,7 @@ std::vector<uint64_t> SegmentFile::bad_blocks(const Segment& segment, uint64_t f
 }
 
 Status SegmentFile::write_patch(const Patch& patch) {
+  CHECK(patch.segment.sealed() && patch.block > patch.segment.id && patch.block < patch.segment.end_block());
   return write(patch.segment, patch.block, patch.payload, BlockKind::kPatch);
 }
 

@@ -34,6 +34,7 @@ SegmentId Writer::append(StoredBatch& batch, Bytes entries) {
 
   Image& image = *images_.back();
   if (blocks_for(image.used + size) > blocks_for(image.used)) last_block_began_ = shared_.env.now;
+  CHECK(blocks_for(image.used + size) <= image.capacity_blocks);
   image.blocks.put(image.used, header);
   image.blocks.put(image.used + header.size(), entries);
   image.used += size;
@@ -53,6 +54,7 @@ void Writer::roll(size_t needed_bytes) {
     pad(*images_.back());
     next_segment_ = blocks_for(end_position_);
   }
+  CHECK(next_segment_ >= blocks_for(end_position_));  // Positions never repeat.
   Image& image = *images_.emplace_back(std::make_unique<Image>());
   image.segment = {.id = next_segment_, .salt = shared_.env.random.next() | 1};
   image.capacity_blocks = std::max(space_.begin_segment() / kBlockBytes, 1 + blocks_for(needed_bytes));
@@ -129,6 +131,7 @@ bool Writer::start_next_write(Image& image) {
   }
   const size_t first = image.started_blocks;
   image.started_blocks = std::min(image.used / kPayloadBytes, first + kMaxWriteBlocks);
+  CHECK(image.started_blocks > first);  // A block is written only once.
   for (size_t i = std::max<size_t>(first, 1); i < image.started_blocks; ++i) {
     sign_block(image.blocks.at(i), image.segment.salt, image.segment.id + i, BlockKind::kData);
   }
@@ -146,6 +149,7 @@ void Writer::start(Write& write) {
 }
 
 void Writer::on_written(Write& write, const Status& status) {
+  CHECK(write.state == Write::State::kRunning);
   if (shared_.failed) return;
   if (!status) {
     if (status.failure().error_number != ENOSPC) return shared_.fail(status.failure());
@@ -163,6 +167,7 @@ void Writer::mark_durable(Image& image, size_t end_index) {
   const uint64_t end = (image.segment.id + end_index) * kPayloadBytes;
   for (; !unsynced_.empty() && unsynced_.front().end_position <= end; unsynced_.pop_front()) {
     const Unsynced& batch = unsynced_.front();
+    CHECK(batch.end_position > shared_.durable_position && batch.size_bytes <= unsynced_bytes_);
     if (!batch.disowned) shared_.layout.mark_durable(batch.shard, batch.end);
     unsynced_bytes_ -= batch.size_bytes;
     shared_.durable_position = image.segment.end = batch.end_position;
@@ -185,6 +190,7 @@ void Writer::drop_old_images() {
   }
   while (open_ > 0 &&
          end_position_ - images_[1]->segment.id * kPayloadBytes >= shared_.options.recent_bytes) {
+    CHECK(writes_.empty() || writes_.front().image != images_.front().get());
     leaving_.push_back(std::move(images_.front()));
     images_.erase(images_.begin());
     --open_;
