@@ -51,4 +51,15 @@ have put the log ahead by the pause. The anchor is now taken in the next turn.
 Two more causes lay behind the estimate. Segments of 64 MiB can't hold a size of 8, so they now follow the size. Landmarks were spaced
 by entries, so after many small records all the large ones lay between two of them, and could only go together. They are now spaced by bytes too.
 
+With a size of 8 MiB and one client appending 256 bytes at a time, a node's log now stays between 9.4 and 10.3 MiB, and its folder at 15
+(measured once, over 16,000 appends on tmpfs). Before, it had reached 48 MiB with nothing trimmed.
+
 The index isn't counted. Its markers outlast any trim, so counting them could delete every record and still not reach the size.
+
+## A shard that is down
+Space is freed only once every shard has said that no open link needs a trimmed record, so one dead shard stopped it for all. A shard whose last report
+showed no open link now counts as having said so for every later trim. That covers only loads with few tags across shards, and only until the next election.
+
+The rest is not built. It needs three things: the home shards copy the numbers of the records that were linked to the dead shard into their checkpoints before
+they free them; live shards keep their open links to its records below their bases; and a rebuilt replica copies both with the markers. Request IDs can't stand
+in for those numbers, since another attempt with the same ID may have had other tags. Guessing is no option either: the outcome decides a tag's last number.

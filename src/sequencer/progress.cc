@@ -215,7 +215,17 @@ size_t Progress::count_healthy(ShardId shard, Address except) const {
 
 SeqNum Progress::reclaimable_before() const {
   CHECK(!shards_.empty() && shards_.size() == tip_.shard_count());
-  return std::ranges::min_element(shards_, {}, &Shard::reclaimable_before)->reclaimable_before;
+  SeqNum lowest = tip_.trims().before;
+  for (ShardId id = 0; id < tip_.shard_count(); ++id) {
+    // A record is ordered after its links. So a shard that has none open needs no trimmed record, and that
+    // stays true while it is down and hears of no trim.
+    const auto has_none_open = [&](Address replica) {
+      return holds_ordered(id, replica) && report(id, replica)->links_closed;
+    };
+    if (std::ranges::none_of(tip_.shard(id).replicas, has_none_open))
+      lowest = std::min(lowest, shards_[id].reclaimable_before);
+  }
+  return lowest;
 }
 
 }  // namespace metalog

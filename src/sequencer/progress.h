@@ -69,7 +69,7 @@ class Progress {
   bool healthy(ShardId shard, Address replica) const;
   size_t count_healthy(ShardId shard, Address except = {}) const;
 
-  // The lowest, over the shards, of the highest `reclaimable_before` reported.
+  // No open link on any shard can belong to a record below this.
   SeqNum reclaimable_before() const;
 
  private:

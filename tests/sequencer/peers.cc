@@ -121,7 +121,8 @@ void FakeStore::report() {
   }
   // As if it had every record, in segments of ten.
   report.kept.emplace();
-  for (SeqNum before = state.trims().before; before <= state.tail(); before += 10)
+  const bool asked = state.policy().retention.size_bytes > 0;
+  for (SeqNum before = state.trims().before; asked && before <= state.tail(); before += 10)
     report.kept->push_back({before, (state.tail() + 1 - before) * kRecordBytes});
   reported_to_ = metalog_.leader;
   if (reported_to_ != Address{}) env_.send(reported_to_, report);

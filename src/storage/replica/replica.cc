@@ -86,7 +86,8 @@ wire::ShardReport Replica::report() const {
           .durable = saved ? parts_->ledger.durable() : Extent{},
           .written = parts_->ledger.end().length,
           .reclaimable_before = parts_->reclaimer.reclaimable_before(),
-          .damaged = parts_->puller.damage().has_value() || (parts_->primary && parts_->primary->stuck())};
+          .damaged = parts_->puller.damage().has_value() || (parts_->primary && parts_->primary->stuck()),
+          .links_closed = parts_->ledger.links().all().empty()};
 }
 
 bool Replica::is_primary() const {
