@@ -32,6 +32,8 @@ class File {
   // After a failure, what was written since the last sync may be lost even if it still reads back.
   virtual Status sync() = 0;
   virtual Status resize(uint64_t size_bytes) = 0;
+  // Grows it to at least this size, which isn't zero. Unlike `resize`, that takes room on the disk.
+  virtual Status allocate(uint64_t size_bytes) = 0;
   virtual Result<uint64_t> size() = 0;
 
   // Not blocking. The file and the memory must stay until `done` runs. Several may be in flight, and
@@ -56,6 +58,7 @@ class Disk {
   virtual Status rename(const std::string& from, const std::string& to) = 0;
   virtual Status remove(const std::string& name) = 0;
   virtual Status sync_folder() = 0;
+  // Very large if the file system has no size.
   virtual Result<uint64_t> free_bytes() = 0;
 
   // Runs `job` off the loop, and then `done` on it. Jobs may run at the same time, so a job touches only

@@ -34,6 +34,12 @@ class RealFile final : public File {
     return {};
   }
 
+  Status allocate(uint64_t size_bytes) override {
+    errno = posix_fallocate(fd_.get(), 0, static_cast<off_t>(size_bytes));
+    if (errno != 0) return system_failure("can't allocate room for " + path_);
+    return {};
+  }
+
   Result<uint64_t> size() override {
     struct stat facts {};
     if (fstat(fd_.get(), &facts) != 0) return system_failure("can't find the size of " + path_);
@@ -117,6 +123,9 @@ Status RealDisk::sync_folder() {
 Result<uint64_t> RealDisk::free_bytes() {
   struct statvfs facts {};
   if (fstatvfs(folder_.get(), &facts) != 0) return system_failure("can't find the free space of " + path_);
+  // Such as ramfs, and some FUSE file systems. A write that doesn't fit still fails with ENOSPC.
+  constexpr uint64_t kUnlimitedBytes = uint64_t{1} << 60;
+  if (facts.f_blocks == 0) return kUnlimitedBytes;
   return uint64_t{facts.f_bavail} * facts.f_frsize;
 }
 

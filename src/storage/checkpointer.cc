@@ -5,6 +5,9 @@ namespace {
 
 constexpr uint64_t kBusyBytes = 16 * kMiB;
 constexpr Duration kLongestDelay = 1s;
+// The ballast also covers the manifests, and what the log had yet to write when the disk filled.
+constexpr uint64_t kManifestBytes = 64 * kKiB;
+constexpr uint64_t kMostUnwrittenLogBytes = 32 * kMiB;
 
 }  // namespace
 
@@ -23,6 +26,8 @@ void Checkpointer::note_progress() {
 bool Checkpointer::is_due() {
   const uint64_t logged_bytes = context_.counters.logged_bytes - frozen_bytes_;
   if (context_.index.wants_checkpoint() || logged_bytes >= interval_bytes_) return true;
+  // A checkpoint must fit in what a full disk has left.
+  if (context_.index.unwritten_bytes() > context_.log.reserve_bytes() / 2) return true;
   if (context_.checkpoints_wanted <= context_.checkpoints_begun) return false;
   if (logged_bytes < kBusyBytes || context_.log.full()) return true;
   if (begin_at_ == kNever) begin_at_ = context_.env.now + context_.env.random.between(0s, kLongestDelay);
@@ -43,6 +48,20 @@ void Checkpointer::poll() {
     awaits_log_ = false;
     context_.index.persist();
   }
+  keep_room();
+}
+
+// A program that is still writing would take the ballast's room too, so it is given up only for a trim.
+void Checkpointer::keep_room() {
+  const State& state = context_.state();
+  const bool trim_waits = state.trims().index != state.reclaimable().index ||
+                          context_.checkpoints_done < context_.checkpoints_wanted;
+  ballast_released_ = trim_waits && (ballast_released_ || context_.log.full());
+  if (ballast_released_) return context_.wake_at(ballast_.release());
+  const uint64_t index_bytes =
+      context_.index.unwritten_bytes() + 2 * context_.index.checkpoint_state().size();
+  const uint64_t log_bytes = std::min(context_.log.stored_bytes() / 16, kMostUnwrittenLogBytes);
+  context_.wake_at(ballast_.grow_to(index_bytes + log_bytes + kManifestBytes));
 }
 
 }  // namespace metalog::storage

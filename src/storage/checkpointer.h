@@ -3,6 +3,7 @@
 
 #include <functional>
 
+#include "storage/ballast.h"
 #include "storage/replica/replica.h"
 
 namespace metalog::storage {
@@ -23,6 +24,7 @@ class Checkpointer {
 
  private:
   bool is_due();
+  void keep_room();
 
   Context& context_;
   const uint64_t interval_bytes_;
@@ -31,6 +33,8 @@ class Checkpointer {
   uint64_t frozen_bytes_ = 0;  // and how much this boot had logged by then.
   Time begin_at_ = kNever;
   bool awaits_log_ = false;
+  Ballast ballast_{context_.env};
+  bool ballast_released_ = false;
 };
 
 }  // namespace metalog::storage

@@ -54,6 +54,8 @@ class SimDisk::OpenFile final : public File {
     return status;
   }
 
+  Status allocate(uint64_t size_bytes) override { return resize(std::max(size_bytes, inode_->size())); }
+
   Result<uint64_t> size() override { return inode_->size(); }
 
   void start_read(uint64_t offset, std::span<char> into, Callback done) override {

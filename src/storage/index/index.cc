@@ -91,6 +91,11 @@ class FileIndex final : public Index {
 
   bool checkpoint_running() const override { return frozen_.has_value() || files_.writing(); }
 
+  uint64_t unwritten_bytes() const override {
+    constexpr uint64_t kPostingBytes = 48;  // With a tag of its own.
+    return recent_.unwritten_postings() * kPostingBytes;
+  }
+
   void freeze(std::string state) override {
     CHECK(!checkpoint_running());
     follow_files();  // The last checkpoint must be accounted for before the next is marked.

@@ -27,12 +27,19 @@ bool Recent::congested() const {
   return tables_.size() > kTables && tables_[kTables].written < tables_[kTables].table->size();
 }
 
+uint64_t Recent::unwritten_postings() const {
+  uint64_t postings = 0;
+  for (const Held& held : tables_) postings += held.table->size() - held.written;
+  return postings;
+}
+
 std::vector<Slice> Recent::freeze() {
   // Closing it now makes one file of it, instead of a large one and a scrap.
   if (active().filled_to(4)) open_table();
   std::vector<Slice> slices;
   for (Held& held : tables_) {
     const uint32_t size = held.table->size();
+    CHECK(held.written == held.frozen && held.frozen <= size);  // One checkpoint runs at a time.
     if (held.frozen < size)
       slices.push_back({held.table, held.generation, held.frozen, size, held.table->tags()});
     held.frozen = size;

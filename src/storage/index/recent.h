@@ -40,6 +40,7 @@ class Recent {
 
   bool wants_checkpoint() const;
   bool congested() const;
+  uint64_t unwritten_postings() const;
   // All that was added since the last call.
   std::vector<Slice> freeze();
   // What was frozen is in files now.

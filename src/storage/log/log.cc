@@ -41,7 +41,7 @@ class SegmentedLog final : public Log {
   }
 
   uint64_t append(const Batch& batch) override {
-    CHECK(batch.count > 0);
+    CHECK(batch.count > 0 && batch.entries.size() <= UINT32_MAX);
     const Span held = span(batch.shard);
     StoredBatch stored{.first = batch.first,
                        .size_bytes = static_cast<uint32_t>(batch.entries.size()),
@@ -150,6 +150,7 @@ class SegmentedLog final : public Log {
   }
   size_t loading_blocks() const override { return cache_.loading_blocks(); }
   bool full() const override { return space_.full(writer_.unsynced_bytes()); }
+  uint64_t reserve_bytes() const override { return space_.reserve_bytes(); }
   uint64_t stored_bytes() const override { return shared_.catalog.size_bytes() + writer_.unsynced_bytes(); }
 
   std::vector<SegmentUse> segment_uses(const NeededUntil& needed_until) const override {

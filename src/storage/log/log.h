@@ -101,6 +101,8 @@ class Log {
   virtual size_t loading_blocks() const = 0;
   // Records should be refused. Room remains for the small entries and index files that a trim needs.
   virtual bool full() const = 0;
+  // How much room that is, unless another program takes it.
+  virtual uint64_t reserve_bytes() const = 0;
   virtual uint64_t stored_bytes() const = 0;
   // For each segment. It takes time in proportion to their number.
   virtual std::vector<SegmentUse> segment_uses(const NeededUntil& needed_until) const = 0;

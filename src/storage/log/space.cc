@@ -160,6 +160,7 @@ Status DiskSpace::run(Disk& disk, Errand& errand) {
 }
 
 void DiskSpace::finish(Errand& errand, const Status& status, uint64_t appended_before) {
+  CHECK(errand_running_);
   errand_running_ = false;
   if (!status) {
     if (status.failure().error_number != ENOSPC) return shared_.fail(status.failure());

@@ -38,6 +38,7 @@ class DiskSpace {
   void on_padding(size_t size_bytes) { appended_bytes_ += size_bytes; }
   void on_no_space();
   bool full(uint64_t unsynced_bytes) const;
+  uint64_t reserve_bytes() const;
   uint64_t bytes_per_second() const { return bytes_per_second_; }
 
   Time poll();
@@ -55,7 +56,6 @@ class DiskSpace {
 
   static Status run(Disk& disk, Errand& errand);
   uint64_t free_bytes() const;
-  uint64_t reserve_bytes() const;
   bool is_tight() const;
   size_t spares_wanted() const;
   size_t spares_allowed() const;

@@ -1,7 +1,10 @@
 // What actor/disk.h promises, asked of the real disk and of the simulated one.
 #include <gmock/gmock.h>
+#include <sched.h>
+#include <sys/mount.h>
 
 #include <filesystem>
+#include <thread>
 
 #include "runtime/real_disk.h"
 #include "sim/world/world.h"
@@ -88,6 +91,13 @@ TYPED_TEST(DiskContract, GapsReadAsZeros) {
   EXPECT_EQ(this->content(*file), "ab" + std::string(4998, '\0') + "z");
 }
 
+TYPED_TEST(DiskContract, AllocateGrowsAFileAndNeverShrinksIt) {
+  const auto file = this->make("a", "abc");
+  ASSERT_TRUE(file->allocate(5));
+  ASSERT_TRUE(file->allocate(1));
+  EXPECT_EQ(this->content(*file), "abc" + std::string(2, '\0'));
+}
+
 TYPED_TEST(DiskContract, AReadPastTheEndFails) {
   const auto file = this->make("a", "abc");
   std::string into(3, '?');
@@ -141,6 +151,19 @@ TYPED_TEST(DiskContract, AJobIsDoneAfterItHasRun) {
   EXPECT_EQ(seen, "");
   this->finish_work();
   EXPECT_EQ(seen, "by a job");
+}
+
+TEST(RealDisk, AFileSystemWithoutASizeIsNotFull) {
+  const std::string path = testing::TempDir();
+  // Only this thread sees the mount, which ends with it.
+  std::thread([&] {
+    if (unshare(CLONE_NEWNS) != 0 || mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr) != 0 ||
+        mount("none", path.c_str(), "ramfs", 0, nullptr) != 0) {
+      GTEST_SKIP() << "mounting a ramfs needs root";
+    }
+    EXPECT_GT(*(*RealDisk::in_folder(path + "folder", DiskBackend::kThreads))->free_bytes(),
+              uint64_t{1} << 40);
+  }).join();
 }
 
 }  // namespace

@@ -1,0 +1,87 @@
+// A trim must free space however the disks came to be full.
+#include "sim/stories/story.h"
+
+namespace metalog::sim {
+namespace {
+
+class FullDisks : public Story {
+ protected:
+  FullDisks() : Story({.log = {.segment_bytes = kMiB}, .index = {.table_postings = 1 << 19}}) {}
+
+  // Another program takes every byte that is free now.
+  void take_the_last_bytes() {
+    for (Host* host : cluster.hosts(Role::kStorage))
+      host->disk().options.capacity_bytes = host->disk().folder().used_bytes();
+  }
+
+  // Each record has eight tags of its own, so the index is larger than the log.
+  Append batch_of_many_tags() {
+    Append batch{.tag = tag};
+    for (size_t i = 0; i < 100; ++i) {
+      auto& record = batch.records.emplace_back();
+      record.id = text(++names_);
+      while (record.also.size() < 8) {
+        if (std::string name = text(++names_); cluster.home_of(name) == 0)
+          record.also.push_back(std::move(name));
+      }
+    }
+    return batch;
+  }
+
+  void append_until_refused(const std::function<Append()>& next) {
+    Answer answer;
+    for (size_t i = 0; i < 5000 && !answer.error; ++i) answer = engine(0).call(next(), 2s);
+    ASSERT_TRUE(answer.error);
+    cluster.run_for(2s);
+    EXPECT_EQ(engine(0).call(next(), 2s).error, ErrorCode::kDiskFull);
+  }
+
+  Append large_append() {
+    return append_of(tag, text(++names_), {.data = std::string(50'000, 'd'), .also = {other_tag}});
+  }
+
+  void expect_a_trim_to_help() {
+    trim(cluster.state().tail() + 1);
+    cluster.run_for(3s);
+    for (Host* host : cluster.hosts(Role::kStorage)) EXPECT_EQ(host->health().problem, "");
+    EXPECT_TRUE(engine(0).call(large_append(), 2s).ok());
+  }
+
+ private:
+  size_t names_ = 0;
+};
+
+TEST_F(FullDisks, ThatAnotherFileFilledAreFreedByATrimAgainAndAgain) {
+  for (int round = 0; round < 2; ++round) {
+    for (Host* host : cluster.hosts(Role::kStorage)) host->disk().options = {};
+    cluster.run_for(2s);
+    append_many(tag, 200, 50'000);
+    for (int i = 0; i < 20; ++i) ASSERT_TRUE(engine(0).insist(batch_of_many_tags()).ok());
+    cluster.run_for(1s);
+    take_the_last_bytes();
+    append_until_refused([this] { return large_append(); });
+    take_the_last_bytes();
+    expect_a_trim_to_help();
+  }
+}
+
+TEST_F(FullDisks, AreFreedByATrimAfterARestart) {
+  append_many(tag, 200, 50'000);
+  cluster.run_for(1s);
+  take_the_last_bytes();
+  cluster.power_cycle_all();
+  for (int i = 0; i < 10; ++i) {
+    cluster.run_for(200ms);
+    take_the_last_bytes();
+  }
+  expect_a_trim_to_help();
+}
+
+TEST_F(FullDisks, ThatTheIndexHelpedToFillAreFreedByATrim) {
+  for (Host* host : cluster.hosts(Role::kStorage)) host->disk().options.capacity_bytes = 12 * kMiB;
+  append_until_refused([this] { return batch_of_many_tags(); });
+  expect_a_trim_to_help();
+}
+
+}  // namespace
+}  // namespace metalog::sim
