@@ -133,6 +133,9 @@ TEST_F(Restores, AnEngineThatOutlivesOneHaltsHoweverFarTheLogHasGrown) {
     survivor.resume();
     EXPECT_FALSE(cluster.engine(1).await(read).ok()) << grown;
     EXPECT_THAT(survivor.halt_reason(), Optional(HasSubstr("restored"))) << grown;
+    // No connection outlives a process, but here entries that are on their way would reach the next boot.
+    for (Host* host : hosts_with_disks()) host->crash();
+    cluster.run_for(10ms);
     restore();
   }
 }
