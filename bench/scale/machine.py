@@ -184,6 +184,9 @@ class Machine:
     def is_healthy(self, node: Node) -> bool:
         return self._get(node, "/healthz") is not None
 
+    def trace(self, node: Node) -> str:
+        return self._get(node, "/trace") or ""
+
     def metrics(self, node: Node) -> dict[str, float]:
         """Summed over its loops. Empty if it doesn't answer."""
         sums: dict[str, float] = defaultdict(float)

@@ -7,8 +7,10 @@ from pathlib import Path
 from typing import Any
 
 from machine import SLOWED_BY, Machine
+from ways import Passings, add_events, describe_ways
 
 Json = dict[str, Any]
+_TRACED_S = 4  # The busiest nodes keep little more.
 
 
 def _sum_by(usages: list[Json], key: str) -> Json:
@@ -41,6 +43,15 @@ def _merge_loads(machine: Machine, gathered: Path) -> Json:
     return loads
 
 
+def _trace_ways(gathered: Path) -> list[str]:
+    passings: Passings = {}
+    for path in gathered.glob("*/part.json"):
+        part = json.loads(path.read_text())
+        trace = path.with_name("trace").read_text()
+        add_events(passings, trace, 1000 * part["behind_s"], since_ms=1000 * (part["end_s"] - _TRACED_S))
+    return describe_ways(passings)
+
+
 def make_report(machine: Machine, gathered: Path) -> Json:
     parts = [json.loads(path.read_text()) for path in sorted(gathered.glob("*/part.json"))]
     notes = {
@@ -59,6 +70,7 @@ def make_report(machine: Machine, gathered: Path) -> Json:
         "events": parts[0]["events"],
         "notes": notes,
         "failures": [failure for part in parts for failure in part["failures"]],
+        "ways": _trace_ways(gathered),
         "loads": _merge_loads(machine, gathered),
         "roles": _sum_by([usage for part in parts for usage in part["nodes"]], "role"),
         "machines": _sum_by([part["machine"] for part in parts], "roles"),
@@ -111,6 +123,13 @@ def _cpu_lines(report: Json) -> list[str]:
             f"{usage['most']['process_cpu_seconds_total']:.2f}; each {each['loop_turns_total']:.0f} turns/s, "
             f"{each['socket_writes_total']:.0f} writes/s, {each['socket_sent_bytes_total'] / 1e6:.1f} MB/s"
         )
+        peers = (
+            f"{peer} {frames:.0f}/s ({1000 * each[f'round_trip_to_{peer}_seconds']:.1f} ms, "
+            f"most {1000 * usage['most'][f'round_trip_to_{peer}_seconds']:.1f})"
+            for peer in ("engines", "relays", "storage", "sequencers")
+            if (frames := each.get(f"frames_to_{peer}_total", 0)) >= 100
+        )
+        lines.append(f"{'':15}frames (and round trip) to {', '.join(peers)}")
     cores = sum(usage["sum"]["process_cpu_seconds_total"] for usage in report["roles"].values())
     lines.append(f"     servers   {1e6 * cores / steps:6.1f} us a step, {cores:6.1f} cores")
     for roles, usage in report["machines"].items():
@@ -139,7 +158,7 @@ def describe(report: Json) -> str:
         lines.append(f"All clocks ran {report['slowed_by']} times too slowly: times and rates are by them.")
     for name, load in report["loads"].items():
         lines += _load_lines(name, load)
-    lines += _cpu_lines(report)
+    lines += _cpu_lines(report) + report["ways"]
     lines.append(f"round trips under load, in ms, from: {report['loaded_round_trip_ms']}")
     lines.append(_traffic_line(report))
     lines += [f"{name}: {value:.2f}" for name, value in report["notes"].items()]

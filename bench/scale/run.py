@@ -75,6 +75,7 @@ class Usage(threading.Thread):
         self._run = run
         self.nodes: list[Json] = []
         self.machine: Json = {}
+        self.trace = ""
 
     def _sample(self, second: float) -> list[tuple[float, dict[str, float]]]:
         self._run.at(second)
@@ -93,6 +94,7 @@ class Usage(threading.Thread):
         ]
         echoes = round_trips_ms(others or [machine.host], self._run.begin + machine.arguments.seconds - 0.6)
         last = self._sample(machine.arguments.seconds - 0.5)
+        self.trace = "".join(machine.trace(node) for node in machine.nodes)
         whole, *rates = (
             {
                 name: (value - before.get(name, 0)) / (end - start) if name.endswith("_total") else value
@@ -168,10 +170,11 @@ def perform(machine: Machine, meeting: Meeting) -> None:
         run.notes["records_scanned"], gaps = scan_log(machine)
         failures += gaps
     meeting.share(None)
-    clock_error_s = (
-        correct_histories(machine, clock, meeting.compare_clocks()) if arguments.history_sample else 0
-    )
+    clock_after = meeting.compare_clocks()
+    clock_error_s = correct_histories(machine, clock, clock_after) if arguments.history_sample else 0
+    (machine.out / "trace").write_text(usage.trace)
     part: Json = {"cores": os.cpu_count(), "round_trip_s": clock.round_trip_s, "clock_error_s": clock_error_s}
+    part |= {"behind_s": clock_after.behind_s, "end_s": run.begin + arguments.seconds - 0.5}
     part |= {"events": run.events, "notes": run.notes, "nodes": usage.nodes, "machine": usage.machine}
     (machine.out / "part.json").write_text(json.dumps({**part, "failures": failures}))
 

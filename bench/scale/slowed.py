@@ -33,8 +33,6 @@ def main() -> None:
         "warmup": 4,
         "trim": 3,
         "history-sample": 10 * size,
-        # By a slowed clock a loop's turns look short, so it would take itself for idle.
-        "set": "cluster.pace_from_percent=0",
     }
     words = [word for key, value in options.items() for word in (f"--{key}", str(value))]
     words += [] if own.scenario == "paused-shard" else ["--no-own-shard"]

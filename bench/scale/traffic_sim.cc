@@ -151,11 +151,8 @@ int main(int argc, char** argv) {
                               .relays = 30,
                               .snapshot_every_entries = 50'000,
                               .metalog_file_bytes = 8 * kMiB,
-                              .cuts_in_flight = 8,
                               .log = {.segment_bytes = 4 * kMiB, .recent_bytes = 64 * kMiB},
                               .index = {}};
-  const std::map<std::string, RelayUse> uses{{"metalog", RelayUse::kMetalog},
-                                             {"everything", RelayUse::kEverything}};
   unsigned tick_us = 1000;
   unsigned round_trip_us = 2000;
   CLI::App app("Counts the traffic of a simulated cluster, at 3,333 steps/s for each engine");
@@ -164,9 +161,8 @@ int main(int argc, char** argv) {
   app.add_option("--shards", options.shards)->check(CLI::PositiveNumber);
   app.add_option("--storage", options.storage_nodes)->check(CLI::Range(3, 10'000));
   app.add_option("--relays", options.relays);
-  app.add_option("--relay-use", options.relay_use)->transform(CLI::CheckedTransformer(uses));
-  app.add_option("--doors-from-relays", options.doors_from_relays);
-  app.add_option("--hinted-records-per-read", options.hinted_records_per_read);
+  app.add_option("--doors-from-relays", options.tuning.doors_from_relays);
+  app.add_option("--hinted-records-per-read", options.tuning.hinted_records_per_read);
   app.add_option("--tick-us", tick_us, "The time between a node's turns");
   app.add_option("--round-trip-us", round_trip_us);
   CLI11_PARSE(app, argc, argv);

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "actor/trace.h"
 #include "base/types.h"
 #include "wire/address.h"
 #include "wire/message.h"
@@ -12,11 +13,13 @@
 namespace metalog {
 
 struct Metric {
-  enum class Kind { kCounter, kGauge };
+  // The last three are the parts of a histogram, which share its name.
+  enum class Kind { kCounter, kGauge, kBucket, kSum, kCount };
   const char* name;  // Prometheus style, without the "metalog_" prefix. A counter's ends in "_total".
   const char* help;
   Kind kind;
   double value;
+  double bound = 0;  // Of a bucket.
 };
 
 struct Health {
@@ -29,9 +32,13 @@ struct Health {
   void gauge(const char* name, const char* help, uint64_t value) {
     metrics.push_back({name, help, Metric::Kind::kGauge, static_cast<double>(value)});
   }
+  void gauge(const char* name, const char* help, Duration time) {
+    metrics.push_back({name, help, Metric::Kind::kGauge, std::chrono::duration<double>(time).count()});
+  }
 
   std::string problem;  // Why it can't do its job. Empty if it can.
   std::vector<Metric> metrics;
+  std::vector<TraceEvent> trace;
 };
 
 // The boot that a node's metalog gives a loop's name to, or zero.
@@ -57,9 +64,6 @@ class Actor {
   // The node has been told to stop. Called every turn from then on, until it has handed its duties over
   // and returns true, or the driver stops waiting.
   virtual bool hand_over() { return true; }
-  // The peer that nearly all its traffic with other nodes goes through, or zero. A driver may time the turns
-  // by that peer's.
-  virtual Address pacemaker() const { return {}; }
   // For a driver that meets two processes under one name, and has to choose.
   virtual Tenure tenure(Address /*loop*/) const { return {}; }
   // A second process, on this host, runs under that loop's name and is being turned away.

@@ -4,7 +4,10 @@
 #include <string>
 
 #include "actor/disk.h"
+#include "actor/frames.h"
 #include "actor/outbox.h"
+#include "actor/peer_health.h"
+#include "actor/trace.h"
 #include "base/random.h"
 #include "base/text.h"
 #include "wire/member.h"
@@ -59,7 +62,11 @@ class Env {
   // yet. It may have waited in its socket for long, as when the process was paused.
   Time arrived_after{};
   Random random;
+  Tuning tuning;
   Outbox outbox;
+  Frames frames{self, tuning};
+  PeerHealth peers{now, tuning};
+  Trace trace;
 };
 
 }  // namespace metalog

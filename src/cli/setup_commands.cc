@@ -35,15 +35,6 @@ void warn_of_shared_domains(const Config& config) {
   }
 }
 
-// Among many machines a write costs far more than what it carries, and a cut is several hops from its commit.
-void tune_for_relays(Config& config) {
-  config.pace = {.period = 500us, .busy_percent = 2};
-  config.relay_pace = 2ms;
-  config.engine.hinted_records_per_read = 16;  // Through a relay, a fetch takes no longer than the fence.
-  config.sequencer.cut_interval = 1ms;
-  config.sequencer.cuts_in_flight = 8;
-}
-
 Status make_config(const ConfigFlags& flags) {
   const Result<std::string> list = read_text_file(flags.hosts_file == "-" ? "/dev/stdin" : flags.hosts_file);
   if (!list) return list.failure();
@@ -57,7 +48,6 @@ Status make_config(const ConfigFlags& flags) {
   layout.nodes = flags.shape.nodes;
   layout.loops = flags.shape.loops;
   if (Status laid = lay_out(*hosts, layout, config); !laid) return laid;
-  if (config.count(Role::kRelay) > 0) tune_for_relays(config);
   // Again, so that --set has the last word.
   if (Status applied = flags.shape.apply(config); !applied) return applied;
   if (std::filesystem::exists(config.file)) {

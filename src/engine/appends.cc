@@ -10,7 +10,10 @@ using wire::ErrorCode;
 
 // More would only queue behind what the path hasn't taken yet.
 constexpr size_t kMaxBacklogBytes = 8 * kMiB;
+constexpr int kQueues = 3;  // At the primary, at a follower and at the sequencers.
 constexpr Duration kTimeForEachKiB = 20us;
+// A record with links gets its claim only after a cut has ordered those.
+constexpr Duration kLinkingTime = 16ms;
 
 RecordView first_of(Bytes valid_records) {
   RecordView first;
@@ -25,11 +28,12 @@ Appends::Appends(const Context& context, Reads& reads, bool network_repeats)
       reads_(reads),
       network_repeats_(network_repeats),
       slots_(Pool::kAppends, static_cast<uint32_t>(context.env.random.next())),
-      fencing_(context.feed) {}
+      fencing_(context.feed),
+      credits_(context.env, kQueues) {}
 
 void Appends::start(const Caller& caller, const wire::Append& request) {
   ++started_;
-  budget_.earn(context_.env.now);
+  context_.env.peers.earn();
   Append& append = slots_.acquire();
   static_cast<AppendState&>(append) = {.caller = caller,
                                        .tag = tag_key(context_.env.cluster, first_of(request.records).tag),
@@ -37,6 +41,13 @@ void Appends::start(const Caller& caller, const wire::Append& request) {
                                        .tail_at_start = context_.state().tail()};
   context_.clients.track(append.caller, append.token);
   append.records.append(request.records);
+  RecordView record;
+  for (Bytes rest = request.records; take_record(rest, record);) {
+    size_t copies = 1;
+    record.for_each_also([&](Bytes /*tag*/) { ++copies; });
+    append.cost += copies * (Credits::kRequestCost + record.bytes.size());
+    append.may_link |= copies > 1;
+  }
   CHECK(caller.since != SeqNum());
   const State& state = context_.state();
   if (context_.founded() && append.if_last <= state.tail() && caller.since <= state.trims().before)
@@ -76,23 +87,30 @@ void Appends::await_answer(Append& append) {
   append.stage = Stage::kSent;
   append.resting = false;
   const auto transfer = kTimeForEachKiB * static_cast<int64_t>(append.records.size() / kKiB);
-  set_timer(append, append.sent_at + patience_.wait(append.timeouts) + transfer);
+  const Duration timeout = context_.env.peers.timeout(Role::kStorage, append.timeouts) + kLinkingTime;
+  set_timer(append, append.sent_at + timeout + transfer);
 }
 
 void Appends::send(Append& append) {
   Env& env = context_.env;
   append.sent_at = env.now;
   append.shard = context_.state().home_of(append.tag);
+  if (!credits_.borrow(append.shard, append.loan, append.cost, append.caller.client, append.token)) {
+    append.stage = Stage::kWantsCredit;
+    return set_timer(append, kNever);
+  }
   await_answer(append);
 
   const ShardState& shard = context_.state().shard(append.shard);
   append.epoch = shard.epoch;
   if (shard.epoch == Epoch()) return;
-  const Address entrance = append.timeouts == 0 ? context_.router.entrance(append.shard) : shard.primary;
+  const Address entrance = append.timeouts == 0
+                               ? context_.router.entrance(append.shard, append.sends == 0 && !append.may_link)
+                               : shard.primary;
   if (append.timeouts == 0) append.door = entrance == shard.primary ? Address() : entrance;
   const Address path = context_.router.path_to(entrance, append.timeouts);
   if (append.sends > 0 && env.backlog_bytes(path) > kMaxBacklogBytes) return;
-  env.send(path, wire::ShardAppend{.route = {env.self, entrance, append.token},
+  env.send(path, wire::ShardAppend{.route = context_.router.route(entrance, append.token),
                                    .primary = shard.primary,
                                    .shard = append.shard,
                                    .epoch = shard.epoch,
@@ -103,7 +121,8 @@ void Appends::send(Append& append) {
                                    .records = append.records.view(),
                                    .life = context_.state().lives().current_in_short()});
   resent_ += append.sends > 0 ? 1 : 0;
-  if (append.sends == 0) append.first_sent_at = env.now;
+  if (!append.may_link) env.peers.asked(entrance);
+  env.trace.request("append sent", env.self, append.token, env.now);
   append.sends += append.sends < UINT16_MAX ? 1 : 0;
 }
 
@@ -120,23 +139,19 @@ void Appends::back_off(Append& append) {
 void Appends::send_to_new_primary(Append& append) {
   append.timeouts = 0;
   const bool first = append.sends == 0 || !std::exchange(append.met_failover, true);
-  if (first || budget_.spend(append.sent_at, context_.env.now, true)) return send(append);
+  if (first || context_.env.peers.may_repeat(append.sent_at)) return send(append);
   append.stage = Stage::kSent;
-  set_timer(append, RepeatBudget::next_try(append.sent_at, context_.env.now));
+  set_timer(append, context_.env.peers.next_try(append.sent_at));
 }
 
 void Appends::on_reply(const wire::ShardAppendReply& reply) {
   Append* append = slots_.find(reply.route.token);
   // While it holds a claim, another answer could only say the same, or call its own record a duplicate.
   if (append == nullptr || append->stage != Stage::kSent || append->sends == 0) return;
-  newest_answered_[append->shard] = std::max(newest_answered_[append->shard], append->first_sent_at);
+  context_.env.trace.request("claimed", context_.env.self, append->token, context_.env.now);
   if (append->door != Address() && reply.route.replica != append->door)
-    context_.router.shut_door(append->door);
+    context_.env.peers.failed(append->door);
   if (reply.status > AppendStatus::kConflict) return on_refusal(*append, reply);
-  const Duration took = context_.env.now - append->first_sent_at;
-  context_.throttle.observe(append->first_sent_at, context_.env.now);
-  if (append->sends == 1) budget_.observe(took);
-  if (append->sends == 1 || append->timeouts > 0) patience_.observe(took);
 
   append->answer = reply;
   if (reply.seq != SeqNum() && reply.status != AppendStatus::kConflict) return on_numbered(*append);
@@ -157,6 +172,7 @@ void Appends::on_refusal(Append& append, const wire::ShardAppendReply& reply) {
   if (status == AppendStatus::kTrimmed) return refuse_as_trimmed(append, reply.seq, reply.trimmed_before);
   const bool maybe_applied = has_other_copies(append);
   if (status == AppendStatus::kOverloaded) {
+    credits_.repay(append.shard, append.loan, true);
     refuse(append,
            {ErrorCode::kOverloaded, text("shard ", append.shard, " is overloaded"), {}, maybe_applied});
   } else if (status == AppendStatus::kDiskFull) {
@@ -200,12 +216,17 @@ bool Appends::settle(Append& append) {
     return true;
   }
   append.appended = append.appended || answer.status == AppendStatus::kAppended;
-  const Streak* streak = shard.streak_of(answer.ordinal);
+  const Streak* streak = context_.streaks.find(append.shard, answer.ordinal);
   if (streak == nullptr) {  // Ordered so long ago that only the shard has its number.
     back_off(append);
     return true;
   }
   answer.seq = streak->seq_of(answer.ordinal);
+  if (answer.status == AppendStatus::kAppended) {
+    Env& env = context_.env;
+    env.trace.entries("sent", append.shard, answer.claim.length - 1, answer.claim.length, append.sent_at);
+    env.trace.entries("done", append.shard, answer.claim.length - 1, answer.claim.length, env.now);
+  }
   if (answer.status == AppendStatus::kAppended && context_.hinted()) {
     reads_.learn_append(append.tag, answer.claim.length - 1, answer.seq, streak->time_ms,
                         append.records.view());
@@ -255,7 +276,9 @@ void Appends::settle_claims(ShardId shard) {
 
 void Appends::on_entry(const Change& change) {
   if (!change.only_cut) notice_epochs();
-  for (const ShardId shard : change.advanced) settle_claims(shard);
+  for (const entry::Advance& advance : change.advances) {
+    if (!claims_[advance.shard].empty()) settle_claims(advance.shard);
+  }
 }
 
 void Appends::on_snapshot() {
@@ -267,7 +290,6 @@ void Appends::notice_epochs() {
   const State& state = context_.state();
   claims_.resize(state.shard_count());
   epochs_.resize(state.shard_count());
-  newest_answered_.resize(state.shard_count());
   const auto has_changed = [&](ShardId shard) { return epochs_[shard] != state.shard(shard).epoch; };
   slots_.for_each([&](Append& append) {
     if (append.stage == Stage::kSent && has_changed(append.shard)) send_to_new_primary(append);
@@ -280,7 +302,7 @@ void Appends::notice_epochs() {
 
 void Appends::resend_unanswered() {
   slots_.for_each([&](Append& append) {
-    if (append.stage != Stage::kSent || !budget_.spend(append.sent_at, context_.env.now, true)) return;
+    if (append.stage != Stage::kSent) return;
     append.timeouts = 0;
     send(append);
   });
@@ -290,12 +312,11 @@ void Appends::set_timer(const Append& append, Time due) {
   slots_.set_timer(append, std::min(due, append.caller.deadline));
 }
 
-// A primary answers most appends in their order. One that answers none is soon replaced.
-bool Appends::looks_lost(const Append& append) const {
-  return context_.router.sent_by_old_relay(append.sent_at) ||
-         append.epoch != context_.state().shard(append.shard).epoch ||
-         (newest_answered_[append.shard] > append.sent_at &&
-          context_.env.now - append.sent_at >= RepeatBudget::kLikelyLost);
+// Its door has fallen behind, and the primary hasn't.
+bool Appends::is_stranded(const Append& append) const {
+  PeerHealth& peers = context_.env.peers;
+  return append.timeouts == 0 && append.door != Address() && peers.suspects(append.door) &&
+         !peers.suspects(context_.state().shard(append.shard).primary);
 }
 
 void Appends::on_timer(Append& append) {
@@ -306,9 +327,9 @@ void Appends::on_timer(Append& append) {
     return refuse(append, refusal);
   }
   context_.feed.expect_entry();  // It may have missed a new epoch.
-  const Time now = context_.env.now;
-  if (!append.resting && !budget_.spend(append.sent_at, now, looks_lost(append))) {
-    return set_timer(append, RepeatBudget::next_try(append.sent_at, now));
+  PeerHealth& peers = context_.env.peers;
+  if (!append.resting && !is_stranded(append) && !peers.may_repeat(append.sent_at)) {
+    return set_timer(append, peers.next_try(append.sent_at));
   }
   ++append.timeouts;
   send(append);
@@ -316,7 +337,9 @@ void Appends::on_timer(Append& append) {
 
 void Appends::acknowledge(Append& append, bool duplicate) {
   duplicates_ += duplicate ? 1 : 0;
+  credits_.repay(append.shard, append.loan);
   const Caller& caller = append.caller;
+  latencies_.add(context_.env.now - caller.began);
   const SeqNum seq = append.answer.seq;
   CHECK(seq != SeqNum());
   if (caller.dated) {
@@ -334,6 +357,7 @@ void Appends::refuse(Append& append, const Refusal& refusal) {
 }
 
 void Appends::close(Append& append) {
+  credits_.cancel(append.shard, append.loan);
   recycle(append.records);
   slots_.release(append);
 }
@@ -347,10 +371,12 @@ void Appends::abandon(Token first_token, const std::optional<Refusal>& refusal) 
 void Appends::poll() {
   fencing_.drain(slots_, [&](Append& append) { on_fence(append); });
   slots_.fire_timers(context_.env.now, [&](Append& append) { on_timer(append); });
+  credits_.grant(slots_, [&](Append& append) { send(append); });
   if (claim_count_ > 0 && slots_.size() > 0) context_.feed.expect_entry();
 }
 
 void Appends::describe(Health& health) const {
+  latencies_.describe(health, "engine_append_seconds", "From taking an append to acknowledging it.");
   health.counter("engine_appends_total", "Appends admitted.", started_);
   health.counter("engine_duplicates_total", "Appends answered as duplicates.", duplicates_);
   health.counter("engine_conflicts_total", "Appends whose condition didn't hold.", conflicts_);

@@ -26,11 +26,13 @@ class Appends {
   void poll();
   Time next_timer() const { return slots_.next_timer(); }
   size_t active() const { return slots_.size(); }
+  size_t backlog() const { return credits_.waiting(); }
   void describe(Health& health) const;
 
  private:
   enum class Stage : uint8_t {
-    kFencing,     // The engine has yet to learn of the shards, of `if_last`, or of the caller's trim point.
+    kFencing,  // The engine has yet to learn of the shards, of `if_last`, or of the caller's trim point.
+    kWantsCredit,
     kSent,        // Or waiting for a primary to send it to.
     kClaimed,     // Waiting for the claim's verdict.
     kChecking,    // A strong read decides whether it conflicts.
@@ -43,14 +45,16 @@ class Appends {
     ShardId shard = 0;
     std::optional<SeqNum> if_last;
     SeqNum tail_at_start;
+    bool may_link = false;  // Then its claim waits for a cut.
+    size_t cost = 0;
+    Loan loan;
     bool impossible = false;  // `if_last` was beyond the tail.
     Stage stage{};
     wire::ShardAppendReply answer;
     bool appended = false;  // One of its own kAppended claims was ordered.
-    Time first_sent_at;
-    Time sent_at;    // The latest copy,
-    Epoch epoch;     // and to whose primary.
-    Address door{};  // The one that the copy before the timeouts went through.
+    Time sent_at;           // The latest copy,
+    Epoch epoch;            // and to whose primary.
+    Address door{};         // The one that the copy before the timeouts went through.
     bool met_failover = false;
     uint16_t sends = 0;
     uint16_t timeouts = 0;
@@ -84,7 +88,7 @@ class Appends {
   void settle_claims(ShardId shard);
   void notice_epochs();
   void on_numbered(Append& append);
-  bool looks_lost(const Append& append) const;
+  bool is_stranded(const Append& append) const;
   void on_timer(Append& append);
   void set_timer(const Append& append, Time due);
   void acknowledge(Append& append, bool duplicate);
@@ -96,13 +100,12 @@ class Appends {
   const bool network_repeats_;
   Slots<Append> slots_;
   FenceQueue fencing_;
+  Credits credits_;
   std::vector<std::vector<Claimed>> claims_;  // By shard.
   std::vector<Epoch> epochs_;
-  std::vector<Time> newest_answered_;  // By shard: when its newest append that has an answer was first sent.
   size_t claim_count_ = 0;
-  Patience patience_{20ms, 500ms};
-  RepeatBudget budget_;
 
+  Latencies latencies_;
   uint64_t started_ = 0;
   uint64_t duplicates_ = 0;
   uint64_t conflicts_ = 0;

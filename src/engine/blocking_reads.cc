@@ -15,7 +15,8 @@ void Reads::sleep(Read& read, Reach& reach, SeqNum snapshot) {
   recycle(read.early);
   read.query.after = snapshot;
   read.tries = {};
-  waiting_ += std::exchange(read.waited, true) ? 0 : 1;
+  read.waited = true;
+  credits_.cancel(read.shard, read.loan);
   set_timer(read, read.query.wait_until);
   if (is_current(read, reach)) {
     read.stage = Stage::kSleeping;

@@ -73,17 +73,6 @@ bool Clients::is_greedy(Address client) const {
   return found != accounts_.end() && env_.now < found->second.greedy_until && has_neighbours(client);
 }
 
-bool Clients::quota_is_full(Address client) const {
-  if (!has_neighbours(client)) return false;
-  const auto found = accounts_.find(client);
-  return found != accounts_.end() && found->second.quota.is_full(env_.now);
-}
-
-void Clients::enter_quota(Caller& caller) {
-  caller.quota_bytes = caller.held_bytes;
-  caller.quota_period = account_of(caller.client).quota.enter(env_.now, caller.quota_bytes);
-}
-
 size_t Clients::scan_page_bytes(Address client, size_t record_bytes) const {
   if (!is_greedy(client)) return wire::kPageBytes;
   // A page of a single record would be fetched without a permit.
@@ -158,7 +147,6 @@ void Clients::release(const Caller& caller) {
   if (caller.held_bytes == 0) return;
   Account& own = account_of(caller.client);
   CHECK(own.held_by(caller) >= caller.held_bytes);
-  own.quota.leave(caller.quota_period, caller.quota_bytes);
   if (caller.link != 0) requests_.remove(own.requests, caller.link);
   for (Usage* usage : std::initializer_list<Usage*>{&own, own.tenant, &total_}) {
     usage->held_by(caller) -= caller.held_bytes;

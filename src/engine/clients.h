@@ -8,7 +8,6 @@
 
 #include "actor/actor.h"
 #include "actor/env.h"
-#include "engine/append_quota.h"
 #include "engine/request_lists.h"
 #include "wire/client.h"
 
@@ -19,13 +18,12 @@ struct Caller {
   Address client{};
   uint64_t request = 0;
   Time deadline;
+  Time began;
   uint32_t held_bytes = 0;
   RequestLists::Link link = 0;  // Set once it has a slot.
   bool blocking = false;
   bool large_page = false;
   uint8_t permit_tries = 0;
-  uint32_t quota_period = 0;  // When it entered its client's AppendQuota, if it has.
-  uint32_t quota_bytes = 0;
   SeqNum since;        // For an append: as in wire::ShardAppend,
   bool dated = false;  // and whether the client gave it.
   bool id_was_quoted = false;
@@ -65,10 +63,6 @@ class Clients {
   size_t scan_page_bytes(Address client, size_t record_bytes) const;
   // When to ask for a permit again. It backs off, since one client may have thousands waiting.
   Time next_permit_try(Caller& caller);
-
-  // While others use the engine too, a client's appends go to storage only as its AppendQuota allows.
-  bool quota_is_full(Address client) const;
-  void enter_quota(Caller& caller);
 
   // Each of these ends the request.
   template <class T>
@@ -110,7 +104,6 @@ class Clients {
     Tenant* tenant = nullptr;
     RequestLists::Link requests = 0;
     Time greedy_until;
-    AppendQuota quota;
   };
 
   Account& account_of(Address client);

@@ -3,8 +3,8 @@
 
 #include "actor/env.h"
 #include "engine/clients.h"
+#include "engine/recent_streaks.h"
 #include "engine/router.h"
-#include "engine/throttle.h"
 #include "ordering/feed.h"
 
 namespace metalog::engine {
@@ -24,7 +24,7 @@ struct Context {
   Feed& feed;
   Clients& clients;
   Router& router;
-  Throttle& throttle;
+  const RecentStreaks& streaks;
 };
 
 }  // namespace metalog::engine

@@ -1,7 +1,6 @@
 #include "engine/engine.h"
 
 #include "engine/appends.h"
-#include "engine/backlog.h"
 #include "engine/commands.h"
 #include "engine/hint_demand.h"
 #include "engine/marks.h"
@@ -20,23 +19,30 @@ constexpr size_t kMaxStaged = 16;
 constexpr size_t kMaxStagedMessageBytes = 2 * kKiB;
 constexpr size_t kMaxCommandBytes = 64 * kKiB;
 
+Upstream::IsNear in_domain_of(const Member& engine) {
+  return [domain = engine.domain](const Member& relay, Address /*loop*/) { return relay.domain == domain; };
+}
+
 // A quarter of the memory goes to the cache, a quarter to blocking reads and a quarter to other requests. The
 // rest is for hints and large pages.
 class Engine final : public Actor, Feed::Listener {
  public:
   Engine(Env& env, const EngineOptions& options)
       : env_(env),
-        feed_(env, {options.seeds, HintLevel::kAll, options.relay_use != RelayUse::kNothing, options.self},
+        feed_(env,
+              {.seeds = options.seeds,
+               .is_near = in_domain_of(options.self),
+               .engine = options.self,
+               .keeps_streaks = false},
               *this),
         clients_(env, options.memory_bytes / 4),
-        router_(env, feed_, options.relay_use == RelayUse::kEverything, options.doors_from_relays),
-        context_{env, feed_, clients_, router_, throttle_},
-        backlog_(clients_),
+        router_(env, feed_),
+        context_{env, feed_, clients_, router_, streaks_},
         reads_(context_, options.memory_bytes / 4),
         appends_(context_, reads_, options.network_repeats),
         scans_(context_),
         commands_(context_),
-        hint_demand_(options.hinted_records_per_read) {}
+        hint_demand_(env.tuning.hinted_records_per_read) {}
 
   // Small messages wait for a few more, while what they will touch is fetched into the cache.
   void receive(Address from, const Message& message) override {
@@ -59,11 +65,10 @@ class Engine final : public Actor, Feed::Listener {
     appends_.poll();
     scans_.poll();
     commands_.poll();
-    const Time backlog_due = work_off_backlog();
     if (hint_demand_.is_due(env_.now))
       hint_demand_.review(env_.now, feed_.state().tail(), reads_.has_waiters());
     feed_.want_hints(hint_demand_.gains() ? HintLevel::kAll : HintLevel::kNone);
-    const Time next = std::min(feed_.poll(), backlog_due);
+    const Time next = feed_.poll();
     clients_.end_turn();
     if (std::exchange(wants_turn_, false)) return env_.now;
     return std::min(
@@ -72,11 +77,7 @@ class Engine final : public Actor, Feed::Listener {
 
   void lost(Address peer) override {
     handle_staged();
-    if (role_of(peer) != Role::kClient) {
-      feed_.lost(peer);
-      router_.lost(peer);
-      return;
-    }
+    if (role_of(peer) != Role::kClient) return feed_.lost(peer);
     abandon_requests(peer, std::nullopt);
     clients_.forget(peer);
     marks_.forget(peer);
@@ -91,10 +92,8 @@ class Engine final : public Actor, Feed::Listener {
   bool hand_over() override {
     handle_staged();
     stopping_ = true;
-    return appends_.active() == 0 && backlog_.size() == 0;
+    return appends_.active() == 0;
   }
-
-  Address pacemaker() const override { return router_.relay(); }
 
   void describe(Health& health) const override {
     if (stopping_) {
@@ -108,10 +107,8 @@ class Engine final : public Actor, Feed::Listener {
     health.gauge("engine_tail", "The last sequence number that this engine has applied.", state.tail().value);
     health.gauge("engine_metalog_index", "The last metalog entry that it has applied.", state.index().value);
     health.counter("engine_fence_rounds_total", "Fence rounds begun.", feed_.fence_rounds());
-    health.gauge("engine_backlog", "Requests held back, because storage is slow or their client floods.",
-                 backlog_.size());
-    health.gauge("engine_request_limit",
-                 "How many requests it works on at once. It falls while storage queues.", throttle_.limit());
+    health.gauge("engine_backlog", "Requests that wait for credit, because their shards are slow or flooded.",
+                 reads_.backlog() + appends_.backlog());
     health.gauge("engine_takes_hints", "1 while hints save more than they cost.",
                  hint_demand_.gains() ? 1 : 0);
     clients_.describe(health);
@@ -129,7 +126,6 @@ class Engine final : public Actor, Feed::Listener {
   };
 
   void abandon_requests(Address client, const std::optional<Refusal>& refusal) {
-    backlog_.abandon(client, refusal);
     while (const Token token = clients_.any_request_of(client)) {
       switch (pool_of(token)) {
         case Pool::kAppends:
@@ -173,12 +169,14 @@ class Engine final : public Actor, Feed::Listener {
     switch (message.type) {
       case wire::FetchReply::kType:
         if (const auto reply = message.as<wire::FetchReply>(); reply && reply->route.engine == env_.self) {
+          if (!reply->from_disk) env_.peers.answered(reply->route.replica, reply->route.sent);
           pool_of(reply->route.token) == Pool::kScans ? scans_.on_reply(*reply) : reads_.on_reply(*reply);
         }
         return;
       case wire::ShardAppendReply::kType:
         if (const auto reply = message.as<wire::ShardAppendReply>();
             reply && reply->route.engine == env_.self) {
+          env_.peers.answered(reply->route.replica, reply->route.sent);
           appends_.on_reply(*reply);
         }
         return;
@@ -193,17 +191,17 @@ class Engine final : public Actor, Feed::Listener {
   void on_entry(const Change& change) override {
     marks_.follow_life();
     if (!change.only_cut) note_trim_point();
+    streaks_.on_entry(feed_.state(), change);
     appends_.on_entry(change);
     reads_.on_entry(change);
-    scans_.on_entry(change);
   }
 
   void on_snapshot() override {
     marks_.follow_life();
     note_trim_point();
+    streaks_.on_snapshot(feed_.state());
     appends_.on_snapshot();
     reads_.on_snapshot();
-    scans_.on_snapshot();
   }
 
   void on_new_upstream() override { commands_.resend(); }
@@ -235,37 +233,8 @@ class Engine final : public Actor, Feed::Listener {
       return true;
     }
     const Duration timeout = request->timeout_ms == 0 ? kDefaultTimeout : milliseconds(request->timeout_ms);
-    start({client, request->request, env_.now + timeout}, *request, more...);
+    start({client, request->request, env_.now + timeout, env_.now}, *request, more...);
     return true;
-  }
-
-  size_t active() const { return reads_.active() + appends_.active(); }
-  bool has_room() const { return active() < throttle_.limit(); }
-  // A client with nothing held back may go a little past the limit, so that it doesn't wait for a flood to
-  // drain.
-  bool may_skip_backlog(Address client) const {
-    return !backlog_.holds(client) && active() < throttle_.limit() + throttle_.limit() / 4;
-  }
-
-  void begin_append(Caller caller, const wire::Append& request) {
-    clients_.enter_quota(caller);
-    appends_.start(caller, request);
-  }
-
-  Time work_off_backlog() {
-    throttle_.adjust(env_.now, active());
-    while (has_room()) {
-      const std::optional<Backlog::Request> held = backlog_.pop();
-      if (!held) break;
-      if (env_.now >= held->caller.deadline) {
-        clients_.refuse(held->caller, too_busy());
-      } else if (held->type == wire::Append::kType) {
-        begin_append(held->caller, *decode<wire::Append>(held->body));
-      } else {
-        reads_.start(held->caller, *decode<wire::Read>(held->body));
-      }
-    }
-    return backlog_.size() == 0 ? kNever : throttle_.next_adjustment();
   }
 
   bool admit(Caller& caller, size_t request_bytes) {
@@ -298,8 +267,7 @@ class Engine final : public Actor, Feed::Listener {
   void admit_append(Caller caller, const wire::Append& request) {
     if (const auto fault = fault_in(request)) return clients_.refuse(caller, *fault);
     if (!admit(caller, request.records.size())) return;
-    const bool at_once = may_skip_backlog(caller.client) && !clients_.quota_is_full(caller.client);
-    at_once ? begin_append(caller, request) : backlog_.push(caller, request);
+    appends_.start(caller, request);
   }
 
   void start(Caller caller, const wire::Read& request) {
@@ -313,7 +281,7 @@ class Engine final : public Actor, Feed::Listener {
     if (request.tag.empty() || (request.limit == 0 && request.id.empty()))
       return scans_.start(caller, request);
     hint_demand_.note_read(request.wait_ms > 0);
-    may_skip_backlog(caller.client) ? reads_.start(caller, request) : backlog_.push(caller, request);
+    reads_.start(caller, request);
   }
 
   void start(Caller caller, const wire::Trim& request) {
@@ -332,9 +300,8 @@ class Engine final : public Actor, Feed::Listener {
   Feed feed_;
   Clients clients_;
   Router router_;
-  Throttle throttle_;
+  RecentStreaks streaks_{env_.tuning.recent_streaks};
   Context context_;
-  Backlog backlog_;
   Reads reads_;
   Appends appends_;
   Scans scans_;

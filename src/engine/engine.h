@@ -9,17 +9,10 @@
 
 namespace metalog {
 
-// What goes through relays, if the cluster has any.
-enum class RelayUse : uint8_t { kNothing, kMetalog, kEverything };
-
 struct EngineOptions {
   std::vector<Member> seeds;
-  Member self;                       // For status.
+  Member self;                       // For status, and to find a relay of its own domain.
   size_t memory_bytes = 256 * kMiB;  // For this loop: its cache, hints and requests in flight.
-  RelayUse relay_use = RelayUse::kEverything;
-  uint32_t doors_from_relays = 6;  // See doors.h. Zero is never.
-  // It takes hints while the log gains fewer records than this for each of its own reads.
-  uint32_t hinted_records_per_read = 64;
   // Whether a message that is sent once may arrive twice. If it can't, as on TCP, a shard's refusal of an
   // append that was sent once proves that it wasn't applied.
   bool network_repeats = true;

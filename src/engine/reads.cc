@@ -29,6 +29,7 @@ Reads::Reads(const Context& context, size_t cache_bytes)
     : context_(context),
       slots_(Pool::kReads, static_cast<uint32_t>(context.env.random.next())),
       fencing_(context.feed),
+      credits_(context.env, 1),
       cache_(cache_bytes),
       waiters_(context.feed) {}
 
@@ -91,6 +92,7 @@ void Reads::pin(Read& read, bool fenced) {
   CHECK(read.stage == Stage::kFencing);
   CHECK(fenced || read.query.upto);  // Only a read of a known snapshot may skip the fence.
   if (const auto refusal = read.query.pin(context_, fenced)) return refuse(read, *refusal);
+  context_.env.trace.request("fenced", context_.env.self, read.token, context_.env.now);
   read.stage = Stage::kFetching;
   read.shard = context_.state().home_of(read.tag);
   if (!read.early.empty()) return judge(read, *decode<wire::FetchReply>(read.early.view()));
@@ -141,6 +143,11 @@ bool Reads::answer_from_cache(Read& read) {
 }
 
 void Reads::fetch(Read& read) {
+  // Work that is under way comes first, so only a first fetch waits for credit.
+  if (read.tries.count == 0 &&
+      !credits_.borrow(read.shard, read.loan, Credits::kRequestCost, read.caller.client, read.token)) {
+    return set_timer(read, kNever);
+  }
   const Query& query = read.query;
   const bool by_id = !read.id.empty() && read.append == 0;
   // A replica that is cut off from the sequencers may never get to `upto`, and still be able to vouch for it.
@@ -162,12 +169,10 @@ void Reads::fetch(Read& read) {
 void Reads::on_reply(const wire::FetchReply& reply) {
   Read* read = slots_.find(reply.route.token);
   if (read == nullptr || read->tries.count == 0) return;
-  context_.router.on_reply(reply, read->tries);
-  // Reads from disk queue at the replicas. If they closed the throttle, all other work would wait behind
-  // them.
-  if (!reply.from_disk && reply.status != wire::FetchStatus::kUnavailable) {
-    context_.throttle.observe(read->tries.first_sent_at, context_.env.now);
-  }
+  // A fetch in line for the disk gives its credit back too, or reads from memory would wait behind it.
+  credits_.repay(read->shard, read->loan);
+  if (!context_.router.on_reply(reply, read->tries)) return;
+  context_.env.trace.request("fetched", context_.env.self, read->token, context_.env.now);
   if (read->stage == Stage::kFetching) return judge(*read, reply);
   if (read->stage == Stage::kFencing && !read->fetched && read->early.empty()) keep_for_fence(*read, reply);
 }
@@ -242,6 +247,7 @@ void Reads::fetch_large_page(Read& read) {
     return set_timer(read, context_.clients.next_permit_try(read.caller));
   }
   slots_.rename(read);
+  credits_.cancel(read.shard, read.loan);
   read.stage = Stage::kFetching;
   read.tries = {};
   fetch(read);
@@ -252,6 +258,8 @@ void Reads::deliver(Read& read, const Excerpt& excerpt, Reach& reach, SeqNum sna
   CHECK(snapshot >= read.query.least);  // An older snapshot could lack an acknowledged record.
   CHECK(excerpt.last <= snapshot);
   if (excerpt.items.empty() && read.query.waits(context_.env.now)) return sleep(read, reach, snapshot);
+  if (!read.waited) latencies_.add(context_.env.now - read.caller.began);
+  context_.env.trace.request("read done", context_.env.self, read.token, context_.env.now);
   if (!read.waited && !read.query.upto)
     busy_.note_read(read.tag, newest_of(excerpt, read.query) > read.tail_at_start);
   context_.clients.answer_page(
@@ -274,7 +282,7 @@ void Reads::on_timer(Read& read) {
   if (read.stage == Stage::kWantsPermit) return fetch_large_page(read);
   if (read.stage == Stage::kRiding) return resume(read);
   if (context_.router.may_hedge(read.tries)) return fetch(read);
-  set_timer(read, context_.router.next_hedge_try(read.tries));
+  set_timer(read, context_.env.peers.next_try(read.tries.sent_at));
 }
 
 void Reads::refuse(Read& read, const Refusal& refusal) {
@@ -284,7 +292,7 @@ void Reads::refuse(Read& read, const Refusal& refusal) {
 
 void Reads::close(Read& read) {
   if (read.stage == Stage::kSleeping) stop_sleeping(read);
-  waiting_ -= read.waited ? 1 : 0;
+  credits_.cancel(read.shard, read.loan);
   release_riders(read);
   recycle(read.early);
   slots_.release(read);
@@ -302,9 +310,12 @@ void Reads::poll() {
       [&](const Read& read) { cache_.prefetch_items(read.tag); });
   slots_.fire_timers(context_.env.now, [&](Read& read) { on_timer(read); });
   wake();
+  credits_.grant(slots_, [&](Read& read) { fetch(read); });
 }
 
 void Reads::describe(Health& health) const {
+  latencies_.describe(health, "engine_read_seconds",
+                      "From taking a read by tag to answering it, unless it waited for a record.");
   health.counter("engine_reads_total", "Reads by tag.", started_);
   health.counter("engine_local_reads_total", "Reads by tag that needed no fetch.", local_);
   health.counter("engine_refetches_total", "Answers from replicas that were too old to use.", refetched_);

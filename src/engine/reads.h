@@ -6,7 +6,9 @@
 #include <vector>
 
 #include "engine/busy_tags.h"
+#include "engine/credits.h"
 #include "engine/fence_queue.h"
+#include "engine/latencies.h"
 #include "engine/query.h"
 #include "engine/tag_cache.h"
 #include "engine/waiters.h"
@@ -43,8 +45,7 @@ class Reads {
   void abandon(Token first_token, const std::optional<Refusal>& refusal);
   void poll();
   Time next_timer() const { return slots_.next_timer(); }
-  // Not counting those that have begun to wait for a record.
-  size_t active() const { return slots_.size() - waiting_; }
+  size_t backlog() const { return credits_.waiting(); }
   void describe(Health& health) const;
 
  private:
@@ -69,6 +70,7 @@ class Reads {
     bool waited = false;
     uint32_t waiter_place = 0;  // While it sleeps.
     Tries tries;
+    Loan loan;
     bool fetched = false;  // Its answer came before the fence, and is best looked for in the cache.
   };
 
@@ -111,6 +113,7 @@ class Reads {
   Context context_;
   Slots<Read> slots_;
   FenceQueue fencing_;
+  Credits credits_;
   TagCache cache_;
   BusyTags busy_;
   Waiters waiters_;
@@ -118,8 +121,8 @@ class Reads {
   std::vector<Token> woken_;
   std::vector<Check> checks_;
   Buffer appended_;
-  size_t waiting_ = 0;
 
+  Latencies latencies_;
   uint64_t started_ = 0;
   uint64_t local_ = 0;
   uint64_t refetched_ = 0;

@@ -5,21 +5,23 @@
 namespace metalog::engine {
 namespace {
 
-// A slow replica gets one fetch this often, and is trusted again once it answers in time.
-constexpr Duration kProbation = 100ms;
-constexpr Duration kSilence = 100ms;
 // Back with a relay, an engine keeps its connections to replicas this long, for the answers on their way.
 constexpr Duration kLinger = 2s;
 constexpr Duration kLargeAnswerTime = 40ms;
 constexpr size_t kLargeAnswerBytes = 256 * kKiB;
 
+size_t place_of(const ShardState& shard, Address replica) {
+  return std::ranges::find(shard.replicas, replica) - shard.replicas.begin();
+}
+
 }  // namespace
 
-Address Router::relay() const { return through_relays_ ? feed_.upstream().gateway() : Address(); }
-
 bool Router::poll() {
+  const State& state = feed_.state();
   const Address before = std::exchange(relay_, relay());
-  doors_.follow(relay_);
+  if (std::exchange(members_index_, state.members_index()) != members_index_ || before != relay_) {
+    doors_ = Doors(state, relay_, env_.tuning.doors_from_relays);
+  }
   if (relay_ == Address()) {
     hang_up_at_ = kNever;
   } else if (before == Address()) {
@@ -29,6 +31,7 @@ bool Router::poll() {
   }
   if (before == Address() || before == relay_) return false;
   left_relay_at_ = env_.now;
+  env_.peers.excuse(Role::kStorage);
   return true;
 }
 
@@ -40,141 +43,116 @@ void Router::hang_up_on_replicas() {
   }
 }
 
-// A repeat through the spare is a packet of its own each way. So while the usual relay is plainly alive, the
-// replica is suspected first.
+// A relay that serves well otherwise may be unable to reach this one replica.
 Address Router::path_to(Address replica, unsigned timeouts) const {
   const Address usual = relay();
   if (usual == Address()) return replica;
-  if (timeouts == 0) return usual;
-  const bool alive = env_.now - feed_.upstream().served_at() < patience_.wait() / 2;
   const Address spare = feed_.upstream().spare();
-  return spare != Address() && timeouts % 2 == (alive ? 0 : 1) ? spare : usual;
+  return timeouts > 0 && timeouts % 2 == 0 && spare != Address() ? spare : usual;
 }
 
-bool Router::is_usable(Address replica) {
-  if (slow_.empty()) return true;
-  const auto found = slow_.find(replica);
-  if (found == slow_.end()) return true;
-  if (env_.now < found->second) return false;
-  found->second = env_.now + kProbation;
-  return true;
+Address Router::entrance(ShardId id, bool may_probe) {
+  const ShardState& shard = feed_.state().shard(id);
+  const Address door = doors_.to(shard);
+  if (door == Address()) return shard.primary;
+  return (may_probe ? env_.peers.admits(door) : !env_.peers.suspects(door)) ? door : shard.primary;
 }
 
-Address Router::entrance(ShardId shard) const {
-  const Address door = doors_.open_door(shard, env_.now);
-  return door == Address() || slow_.contains(door) ? feed_.state().shard(shard).primary : door;
-}
-
-// Without doors the primary comes first: it never lags its shard, its caches have just seen the tag, and
+// Without a door the primary comes first: it never lags its shard, its caches have just seen the tag, and
 // primaries are spread over the nodes already. For a hot tag the engines of one relay agree on a replica, so
 // that it can merge their fetches.
-Address Router::usual_replica(ShardId shard, bool hot) {
-  if (const Address door = doors_.open_door(shard, env_.now); door != Address()) return door;
-  const ShardState& state = feed_.state().shard(shard);
-  if (!hot) return state.primary;
-  const uint64_t choice = relay() == Address() ? env_.random.next() : hash64(encoded(relay()));
-  return state.replicas[choice % state.replicas.size()];
+Address Router::first_choice(const ShardState& shard, bool hot) {
+  Address usual = doors_.to(shard);
+  if (usual == Address() && hot) {
+    const uint64_t choice = relay_ == Address() ? env_.random.next() : hash64(encoded(relay_));
+    usual = shard.replicas[choice % shard.replicas.size()];
+  }
+  if (usual != Address() && env_.peers.admits(usual)) return usual;
+  const size_t primary = place_of(shard, shard.primary);
+  for (size_t i = 0; i < shard.replicas.size(); ++i) {
+    const Address replica = shard.replicas[(primary + i) % shard.replicas.size()];
+    if (env_.peers.admits(replica)) return replica;
+  }
+  return usual != Address() ? usual : shard.replicas[primary % shard.replicas.size()];
 }
 
-Address Router::choose(const ShardState& shard, const Tries& tries, Address usual) {
-  const std::vector<Address>& replicas = shard.replicas;
-  const auto place_of = [&](Address replica) -> size_t {
-    return std::ranges::find(replicas, replica) - replicas.begin();
-  };
-  const size_t first =
-      tries.count == 0 ? place_of(usual) : place_of(tries.replica) + (tries.answered ? 0 : 1);
-  // Once each has had its turn, a slow one may be the only one that can answer.
-  for (size_t i = 0; i < replicas.size() && tries.count < replicas.size(); ++i) {
-    const Address replica = replicas[(first + i) % replicas.size()];
-    if (is_usable(replica)) return replica;
+// A replica that was merely asked too early is asked again, and one that has the fetch in line keeps it. Once
+// each has had its turn, a suspect may be the only one that can answer.
+Address Router::next_choice(const ShardState& shard, const Tries& tries) {
+  const size_t count = shard.replicas.size();
+  const size_t last = place_of(shard, tries.replica);
+  if (tries.answer != Tries::Answer::kNone && last < count && !env_.peers.suspects(tries.replica))
+    return tries.replica;
+  if (tries.count == 1 && tries.replica != shard.primary && shard.primary != Address() &&
+      !env_.peers.suspects(shard.primary))
+    return shard.primary;
+  for (size_t i = 1; i < count && tries.count < count; ++i) {
+    const Address replica = shard.replicas[(last + i) % count];
+    if (!env_.peers.suspects(replica)) return replica;
   }
-  return replicas[(tries.detour ? place_of(shard.primary) : first) % replicas.size()];
+  return shard.replicas[(last + 1) % count];
 }
 
 Time Router::fetch(wire::Fetch& request, Token token, Tries& tries, bool hot) {
   const ShardState& shard = feed_.state().shard(request.shard);
-  if (shard.replicas.empty()) return env_.now + kSilence;
-  const Address usual = tries.count == 0 ? usual_replica(request.shard, hot) : Address();
+  if (shard.replicas.empty()) return env_.now + env_.tuning.longest_timeout;
+  if (tries.count == 0) env_.peers.earn();
   tries.shard = request.shard;
-  // A door that is slow or shut leaves its fetches to the primary, and to its line for the disk.
-  if (tries.count == 0) tries.detour = !hot && (usual == shard.primary || slow_.contains(usual));
-  tries.replica = choose(shard, tries, usual);
-  tries.detour = tries.detour && tries.replica != shard.primary;
+  tries.replica = tries.count == 0 ? first_choice(shard, hot) : next_choice(shard, tries);
   tries.sent_at = env_.now;
-  if (tries.count == 0) {
-    tries.first_sent_at = env_.now;
-    budget_.earn(env_.now);
-  }
-  tries.answered = false;
+  tries.answer = Tries::Answer::kNone;
   ++tries.count;
   // A hot tag gains a record between its fetch and its fence. The relay can put them in turn, a hop sooner.
   const bool before_fence = request.min_through == SeqNum() && request.upto == SeqNum::max();
   const bool fenced = hot && before_fence && tries.count == 1 && relay() != Address();
   if (fenced) request.min_through = wire::kThroughNextFence;
-  request.route = {env_.self, tries.replica, token};
+  env_.peers.asked(tries.replica);
+  request.route = route(tries.replica, token);
   request.life = feed_.state().lives().current_in_short();
+  env_.trace.request("fetch sent", env_.self, token, env_.now);
   env_.send(path_to(tries.replica, tries.timeouts), request);
   ++fetches_;
-  const Duration transfer = request.limit_bytes > kLargeAnswerBytes ? kLargeAnswerTime : Duration();
-  return retry_time(tries) + transfer + (fenced ? patience_.wait() / 2 : Duration());
+  const Duration transfer = request.limit_bytes > kLargeAnswerBytes ? kLargeAnswerTime : 0s;
+  return retry_time(tries) + transfer + (fenced ? env_.peers.timeout(Role::kRelay) / 2 : 0s);
 }
 
-void Router::on_reply(const wire::FetchReply& reply, Tries& tries) {
+bool Router::on_reply(const wire::FetchReply& reply, Tries& tries) {
+  const bool queued = reply.status == wire::FetchStatus::kQueued;
   if (reply.status == wire::FetchStatus::kUnavailable) {
-    if (reply.route.replica == doors_.open_door(tries.shard, env_.now))
-      doors_.shut_for_shard(tries.shard, env_.now);
-    return;
+    // A primary that refuses is still the best bet, since only it keeps a line for its disk.
+    if (reply.route.replica != feed_.state().shard(tries.shard).primary)
+      env_.peers.failed(reply.route.replica);
+    tries.answer = Tries::Answer::kNone;
+  } else if (queued) {
+    tries.replica = reply.route.replica;
+    tries.answer = Tries::Answer::kQueued;
+  } else if (reply.route.replica == tries.replica) {
+    tries.answer = tries.count == 1 ? Tries::Answer::kTooOld : Tries::Answer::kNone;
   }
-  if (!slow_.empty()) heard_[reply.route.replica] = env_.now;
-  const Duration took = env_.now - tries.sent_at;
-  if (reply.route.replica != tries.replica) {
-    if (tries.timeouts > 0) patience_.observe(patience_.wait() + took);  // The hedge was needless.
-    return;
-  }
-  if (tries.count == 1) budget_.observe(took);
-  if (tries.count <= 2) newest_answered_ = std::max(newest_answered_, tries.sent_at);
-  if (tries.count == 2 && tries.timeouts == 1) budget_.refund();
-  // A replica that was merely asked too early is asked again. After that the next has its turn.
-  tries.answered = tries.count == 1;
-  if (!slow_.empty() && took < patience_.wait()) slow_.erase(tries.replica);
-  if (reply.items.size() < kLargeAnswerBytes) patience_.observe(took);
-}
-
-// A replica's silence says nothing while the others are no further on: then the queue is on the way to all.
-bool Router::looks_lost(const Tries& tries) const {
-  if (sent_by_old_relay(tries.sent_at)) return true;
-  if (env_.now - tries.sent_at < RepeatBudget::kLikelyLost || newest_answered_ <= tries.sent_at) return false;
-  return is_silent(tries.replica);
-}
-
-bool Router::is_silent(Address replica) const {
-  const auto heard = heard_.find(replica);
-  return heard == heard_.end() || env_.now - heard->second >= kSilence;
-}
-
-Time Router::next_hedge_try(const Tries& tries) const {
-  return RepeatBudget::next_try(tries.sent_at, env_.now);
+  return !queued;
 }
 
 bool Router::may_hedge(Tries& tries) {
-  slow_.try_emplace(tries.replica, env_.now + kProbation);
-  // Only the primary keeps a line for its disk. Few fetches take a detour to a follower that is slow too.
-  const bool free = tries.detour && tries.timeouts < 2;
-  if (!free && !budget_.spend(tries.sent_at, env_.now, looks_lost(tries))) return false;
+  const std::vector<Address>& replicas = feed_.state().shard(tries.shard).replicas;
+  const auto is_trusted = [&](Address replica) { return !env_.peers.suspects(replica); };
+  const bool stranded = !is_trusted(tries.replica) && tries.timeouts < replicas.size() &&
+                        std::ranges::any_of(replicas, is_trusted);
+  if (!stranded && !sent_by_old_relay(tries.sent_at)) {
+    const bool in_line =
+        tries.answer == Tries::Answer::kQueued && env_.now - tries.sent_at < env_.tuning.longest_timeout;
+    if (in_line || !env_.peers.may_repeat(tries.sent_at)) return false;
+  }
   ++hedges_;
   ++tries.timeouts;
-  tries.answered = false;
+  if (tries.answer == Tries::Answer::kTooOld) tries.answer = Tries::Answer::kNone;
   return true;
-}
-
-void Router::lost(Address peer) {
-  if (role_of(peer) == Role::kStorage) slow_[peer] = env_.now + kProbation;
 }
 
 void Router::describe(Health& health) const {
   health.counter("engine_fetches_total", "Fetches sent to replicas.", fetches_);
   health.counter("engine_hedges_total", "Fetches sent again because a replica was slow.", hedges_);
-  health.gauge("engine_slow_replicas", "Storage loops that fetches avoid.", slow_.size());
+  health.gauge("engine_slow_replicas", "Storage loops and relays that requests avoid.",
+               env_.peers.suspects());
 }
 
 }  // namespace metalog::engine

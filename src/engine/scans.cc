@@ -80,24 +80,27 @@ void Scans::open_window(Scan& scan) {
   scan.space->places.assign(size, {});
   scan.missing = size;
 
-  const auto may_have_some = [&](SeqNum newest) { return newest > scan.window_low; };
-  scan.unanswered = std::ranges::count_if(newest_, may_have_some);
+  const ShardId shards = context_.state().shard_count();
+  const auto may_have_some = [&](ShardId shard) {
+    return context_.streaks.last_seq(shard) > scan.window_low;
+  };
+  scan.unanswered = 0;
+  for (ShardId shard = 0; shard < shards; ++shard) scan.unanswered += may_have_some(shard) ? 1 : 0;
   // Twice an even share. If a shard has more than that, the window is cut short and another follows.
   // A shard's records come in streaks, so a page that was made smaller keeps the shares of a full one.
   const size_t shared_bytes = large ? room_bytes + (wire::kPageBytes - scan.page_bytes) : kSmallPageBytes;
   const size_t share = 2 * shared_bytes / std::max<size_t>(scan.unanswered, 2);
-  given_bytes_.resize(newest_.size());
+  given_bytes_.resize(shards);
   const size_t all_given_bytes = std::reduce(given_bytes_.begin(), given_bytes_.end(), size_t{1});
-  for (size_t shard = 0; shard < newest_.size(); ++shard) {
-    if (!may_have_some(newest_[shard])) {
+  for (ShardId shard = 0; shard < shards; ++shard) {
+    if (!may_have_some(shard)) {
       given_bytes_[shard] = 0;
       continue;
     }
     Part& part = parts_.acquire();
     // A shard that lately had more than its share probably has again.
     const size_t usual = shared_bytes * given_bytes_[shard] / all_given_bytes;
-    part = {part.token, &scan, static_cast<ShardId>(shard),
-            static_cast<uint32_t>(std::max({share, usual * 3 / 2, kMinPartBytes}))};
+    part = {part.token, &scan, shard, static_cast<uint32_t>(std::max({share, usual * 3 / 2, kMinPartBytes}))};
     scan.parts.push_back(part.token);
     fetch(part);
   }
@@ -109,7 +112,7 @@ void Scans::fetch(Part& part) {
                       .tag = kWholeShard,
                       .after = scan.window_low,
                       .upto = scan.window_high,
-                      .min_through = std::min(scan.window_high, newest_[part.shard]),
+                      .min_through = std::min(scan.window_high, context_.streaks.last_seq(part.shard)),
                       .limit = static_cast<uint32_t>(scan.space->places.size()),
                       .limit_bytes = part.limit_bytes,
                       .backward = scan.query.backward};
@@ -136,12 +139,12 @@ void Scans::on_reply(const wire::FetchReply& reply) {
   Part* part = parts_.find(reply.route.token);
   if (part == nullptr) return;
   Scan& scan = *part->scan;
-  context_.router.on_reply(reply, part->tries);
+  if (!context_.router.on_reply(reply, part->tries)) return;
   // The replica may have trimmed further than this engine knows.
   if (reply.status != wire::FetchStatus::kUnavailable && scan.window_low + 1 < reply.trimmed_before) {
     return refuse(scan, trimmed(reply.trimmed_before));
   }
-  const bool far_enough = reply.through >= std::min(scan.window_high, newest_[part->shard]);
+  const bool far_enough = reply.through >= std::min(scan.window_high, context_.streaks.last_seq(part->shard));
   if (reply.status != wire::FetchStatus::kOk || !far_enough || !take_items(scan, reply.items)) {
     if (Router::may_hurry(part->tries)) fetch(*part);
     return;
@@ -271,23 +274,6 @@ void Scans::on_timer(Scan& scan) {
   refuse(scan, context_.timed_out(awaited));
 }
 
-void Scans::on_entry(const Change& change) {
-  const State& state = context_.state();
-  newest_.resize(state.shard_count());
-  for (const ShardId shard : change.advanced) {
-    const std::deque<Streak>& streaks = state.shard(shard).streaks;
-    if (!streaks.empty()) newest_[shard] = streaks.back().first_seq + (streaks.back().count - 1);
-  }
-}
-
-void Scans::on_snapshot() {
-  const State& state = context_.state();
-  newest_.resize(state.shard_count());
-  for (size_t shard = 0; shard < state.shard_count(); ++shard) {
-    if (state.shard(shard).ordered.records != Ordinal()) newest_[shard] = state.tail();
-  }
-}
-
 void Scans::abandon(Token first_token, const std::optional<Refusal>& refusal) {
   Scan& scan = slots_.renamed_from(first_token);
   context_.clients.abandon(scan.caller, scan.ahead ? std::nullopt : refusal);
@@ -305,7 +291,7 @@ void Scans::poll() {
   slots_.fire_timers(now, [&](Scan& scan) { on_timer(scan); });
   parts_.fire_timers(now, [&](Part& part) {
     if (context_.router.may_hedge(part.tries)) return fetch(part);
-    parts_.set_timer(part, context_.router.next_hedge_try(part.tries));
+    parts_.set_timer(part, context_.env.peers.next_try(part.tries.sent_at));
   });
 }
 

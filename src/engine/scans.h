@@ -16,8 +16,6 @@ class Scans {
 
   void start(const Caller& caller, const wire::Read& request);
   void on_reply(const wire::FetchReply& reply);
-  void on_entry(const Change& change);
-  void on_snapshot();
   void abandon(Token first_token, const std::optional<Refusal>& refusal);
   void poll();
   Time next_timer() const { return std::min(slots_.next_timer(), parts_.next_timer()); }
@@ -89,7 +87,6 @@ class Scans {
   std::vector<Token> waiting_;
   SeqNum woken_at_;
   std::vector<Scan*> ahead_;         // Each follows one with a permit, so there are few.
-  std::vector<SeqNum> newest_;       // By shard: none of its records is later.
   std::vector<size_t> given_bytes_;  // By shard, in its last answer.
   std::vector<std::unique_ptr<Workspace>> spare_;
   size_t item_bytes_ = kKiB;  // As last seen.

@@ -30,7 +30,9 @@ bool Waiters::empty() const {
 }
 
 void Waiters::on_entry(const Change& change, std::vector<Token>& woken) {
-  for (const ShardId id : change.advanced) {
+  if (shards_.empty()) return;
+  for (const entry::Advance& advance : change.advances) {
+    const ShardId id = advance.shard;
     if (id >= shards_.size() || shards_[id].tokens.empty()) continue;
     Shard& shard = shards_[id];
     const Offset length = feed_.state().shard(id).ordered.length;

@@ -32,6 +32,7 @@ using Render = Response (*)(const NodeHealth&);
 Render monitor_for(const Request& request) {
   const std::string_view target = request.target;
   const QueryString bare(target.substr(0, target.find('?')));
+  if (bare.path() == "/trace") return render_trace;
   return bare.path() == "/healthz" ? render_health : bare.path() == "/metrics" ? render_metrics : nullptr;
 }
 
@@ -79,7 +80,7 @@ class Worker final : public Service {
   Admission admit(const Request& request) override {
     if (monitor_for(request) != nullptr) return Anyone();
     if (api_) return api_->admit(request);
-    return refusal(404, "not_found", "this node serves only /healthz and /metrics: ask an engine");
+    return refusal(404, "not_found", "this node serves only /healthz, /metrics and /trace: ask an engine");
   }
 
   Call serve(const Request& request, const Respond& respond) override {

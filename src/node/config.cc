@@ -39,15 +39,12 @@ constexpr Setting choice(Bytes key, std::span<const Bytes> names, auto field) {
 }
 
 constexpr std::array<Bytes, 2> kLocalTransports{"tcp", "unix"};
-constexpr std::array<Bytes, 3> kRelayUses{"nothing", "metalog", "everything"};
 
 #define FIELD(path) ([](auto& config) -> auto& { return config.path; })
 using enum Unit;
 const std::array kSettings{
     setting("cluster.shards", kCount, 1, 4096, FIELD(sequencer.shards)),
     setting("cluster.f", kCount, 0, 3, FIELD(sequencer.f)),
-    setting("cluster.pace", kNanoseconds, 0, number_of(5ms), FIELD(pace.period)),
-    setting("cluster.pace_from_percent", kCount, 0, 100, FIELD(pace.busy_percent)),
     choice("cluster.local_transport", kLocalTransports, FIELD(local_transport)),
     setting("retention.age", kNanoseconds, 0, kCentury, FIELD(sequencer.policy.retention.age)),
     setting("retention.size", kBytes, 0, kAny, FIELD(sequencer.policy.retention.size_bytes)),
@@ -56,8 +53,6 @@ const std::array kSettings{
             FIELD(sequencer.policy.rebuild_after)),
     setting("sequencer.snapshot_every", kCount, 100, 100'000'000, FIELD(sequencer.snapshot_every_entries)),
     setting("sequencer.file", kBytes, 64 * kKiB, kGiB, FIELD(sequencer.file_bytes)),
-    setting("sequencer.cuts_in_flight", kCount, 1, 64, FIELD(sequencer.cuts_in_flight)),
-    setting("sequencer.cut_interval", kNanoseconds, 0, number_of(20ms), FIELD(sequencer.cut_interval)),
     setting("storage.write_depth", kCount, 1, 4, FIELD(storage.log.write_depth)),
     setting("storage.linger", kNanoseconds, 0, number_of(20ms), FIELD(storage.log.linger)),
     setting("storage.segment", kBytes, 64 * kKiB, kGiB, FIELD(storage.log.segment_bytes)),
@@ -69,11 +64,7 @@ const std::array kSettings{
     setting("storage.scrub_per_second", kBytes, 0, 16 * kGiB, FIELD(storage.log.scrub_bytes_per_second)),
     setting("storage.index_postings", kCount, 64, 1 << 26, FIELD(storage.index.table_postings)),
     setting("storage.index_cache", kBytes, kMiB, 1024 * kGiB, FIELD(storage.index.cache_bytes)),
-    setting("relay.pace", kNanoseconds, 0, number_of(5ms), FIELD(relay_pace)),
     setting("engine.memory", kBytes, 16 * kMiB, 1024 * kGiB, FIELD(engine.memory_bytes)),
-    choice("engine.relay_use", kRelayUses, FIELD(engine.relay_use)),
-    setting("engine.doors_from_relays", kCount, 0, 1'000'000, FIELD(engine.doors_from_relays)),
-    setting("engine.hinted_records_per_read", kCount, 0, 1'000'000, FIELD(engine.hinted_records_per_read)),
     setting("engine.http_threads", kCount, 1, kMaxLoops, FIELD(http_threads)),
 };
 #undef FIELD
@@ -198,10 +189,18 @@ SequencerOptions Config::sequencer_options() const {
   return options;
 }
 
-Pace Config::pace_of(Role role) const {
-  const bool with_relays =
-      role == Role::kRelay || (role == Role::kEngine && engine.relay_use == RelayUse::kEverything);
-  return {with_relays && relay_pace > 0s ? relay_pace : pace.period, pace.busy_percent};
+bool Config::note_if_retired(Bytes key) {
+  constexpr std::array<Bytes, 8> kRetired{"cluster.pace",
+                                          "cluster.pace_from_percent",
+                                          "sequencer.cut_interval",
+                                          "sequencer.cuts_in_flight",
+                                          "relay.pace",
+                                          "engine.relay_use",
+                                          "engine.doors_from_relays",
+                                          "engine.hinted_records_per_read"};
+  if (std::ranges::find(kRetired, key) == kRetired.end()) return false;
+  retired_keys.emplace_back(key);
+  return true;
 }
 
 std::string Config::http_url(const NodeConfig& node) const {
@@ -235,6 +234,7 @@ std::span<const Setting> settings() { return kSettings; }
 
 Status assign_setting(Config& config, Bytes assignment) {
   const Bytes key = assignment.substr(0, assignment.find('='));
+  if (config.note_if_retired(key)) return {};
   const auto* found = std::ranges::find(kSettings, key, &Setting::key);
   if (found == kSettings.end() || key == assignment) {
     std::string keys;

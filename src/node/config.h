@@ -10,13 +10,15 @@
 #include "node/quantity.h"
 #include "runtime/dialer.h"
 #include "runtime/endpoint.h"
-#include "runtime/pacer.h"
 #include "sequencer/sequencer.h"
 #include "storage/storage.h"
 
 namespace metalog {
 
 inline constexpr uint8_t kMaxLoops = 64;
+
+// How nodes on one machine reach each other.
+enum class LocalTransport : uint8_t { kTcp, kUnix };
 
 struct NodeConfig {
   Member member() const { return {name, role, address.text(), domain, loops}; }
@@ -45,7 +47,8 @@ struct Config {
   std::vector<Member> members() const;
   // With the members and their pins filled in.
   SequencerOptions sequencer_options() const;
-  Pace pace_of(Role role) const;
+  // Earlier releases wrote every setting into their files, so those that are gone are passed over.
+  bool note_if_retired(Bytes key);
   // Empty if it has none.
   std::string http_url(const NodeConfig& node) const;
   // A path in the file counts from the file's folder.
@@ -54,15 +57,14 @@ struct Config {
   std::string file;  // Absolute.
   ClusterId cluster{};
   std::string secret_file;
-  Pace pace;
-  Duration relay_pace{};  // Zero leaves relays to `pace`.
-  LocalTransport local_transport = LocalTransport::kTcp;
+  LocalTransport local_transport = LocalTransport::kUnix;
   // Their lists of members stay empty here.
   SequencerOptions sequencer;
   StorageOptions storage;
   EngineOptions engine;  // Its memory is for all of a node's loops.
   size_t http_threads = 1;
   std::vector<NodeConfig> nodes;
+  std::vector<std::string> retired_keys;
 };
 
 // A value that the file or `--set` can change.

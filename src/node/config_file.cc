@@ -95,6 +95,7 @@ std::string keys_of(Bytes table) {
 Status read_setting(Config& config, Bytes table, const std::string& key, const toml::node& value) {
   if (key == "cluster.id") return read_as(value, config.cluster, parse_cluster_id);
   if (key == "cluster.secret_file") return read_text(value, config.secret_file);
+  if (config.note_if_retired(key)) return {};
   const auto found = std::ranges::find(settings(), key, &Setting::key);
   if (found == settings().end()) return Failure{text("unknown key ([", table, "] has ", keys_of(table), ")")};
   if (const auto number = value.value_exact<int64_t>()) return found->assign(config, std::to_string(*number));
@@ -123,9 +124,9 @@ class Reader {
 
  private:
   Status read_table(Bytes name, const toml::node& table) {
-    if (keys_of(name).empty()) {
+    if (keys_of(name).empty() && name != "relay") {
       return at(table, name,
-                "unknown key (the file has [cluster], [retention], [sequencer], [storage], [relay], [engine] "
+                "unknown key (the file has [cluster], [retention], [sequencer], [storage], [engine] "
                 "and [[node]])");
     }
     if (!table.is_table()) return at(table, name, text("must be a table: [", name, "]"));

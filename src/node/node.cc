@@ -54,6 +54,8 @@ class Node {
     }
     log(text("running as ", name_of(node_.role), " on ", node_.listening().text(), ", with ",
              int{node_.loops}, " loops, ", security_ ? "with" : "without", " TLS and tokens"));
+    for (const std::string& key : config_.retired_keys)
+      log(key + " has no effect any more, and can be deleted");
     return wait();
   }
 
@@ -135,7 +137,8 @@ class Node {
     sockets.push_back(listen_on(node_.listening(), kPatience));
     if (!node_.socket.empty()) sockets.push_back(listen_on_path(config_.path_to(node_.socket), kPatience));
     if (serves_api()) sockets.push_back(listen_on_path(gateway_socket_, 0s));
-    if (config_.local_transport == LocalTransport::kUnix && is_loopback(node_.address.host)) {
+    // What stands between `address` and `listen`, such as a proxy, must not be passed by.
+    if (config_.local_transport == LocalTransport::kUnix && !node_.listen) {
       sockets.push_back(listen_on_path(unix_twin_of(node_.address), kPatience));
     }
     std::vector<Fd> listeners;
@@ -154,8 +157,8 @@ class Node {
          .self = node_.member(),
          .seeds = members_,
          .dir = node_.keeps_data() ? dir_ : "",
-         .pace = config_.pace_of(node_.role),
-         .local_transport = config_.local_transport,
+         .own_host = config_.local_transport == LocalTransport::kUnix ? std::optional(node_.address.host)
+                                                                      : std::nullopt,
          .security = security_ ? &*security_ : nullptr,
          .make_actor = factory_for(config_, node_, members_),
          .on_loop_end = [this](Status end) { ended_loops_.post(std::move(end)); },

@@ -85,6 +85,7 @@ void Applier::install(Bytes snapshot) {
     return halt_on_other_history("a snapshot doesn't continue what this node has applied");
   }
   state_ = std::move(*next);
+  if (!keeps_streaks_) state_.stop_keeping_streaks();
   tails_.fill(state_.tail());
   listener_.jumped();
   apply_early_entries();

@@ -21,7 +21,10 @@ class Applier {
     virtual void jumped() = 0;
   };
 
-  Applier(Env& env, Listener& listener) : env_(env), listener_(listener) {}
+  Applier(Env& env, Listener& listener, bool keeps_streaks)
+      : env_(env), listener_(listener), keeps_streaks_(keeps_streaks) {
+    if (!keeps_streaks) state_.stop_keeping_streaks();
+  }
 
   // `streaming`: the sender is the publisher whose stream this node takes.
   void on_update(Address from, const wire::Update& update, bool streaming);
@@ -54,6 +57,7 @@ class Applier {
 
   Env& env_;
   Listener& listener_;
+  const bool keeps_streaks_;
   State state_;
   bool halted_ = false;
   std::array<SeqNum, 256> tails_{};  // By index, modulo its size.

@@ -6,17 +6,15 @@ namespace metalog {
 namespace {
 
 constexpr size_t kMaxUnappliedFences = 1024;
-// A second relay gets a report this often, so that the loss of one never makes a replica look dead.
-constexpr Duration kReportCopyInterval = wire::kReportInterval * 4 / 5;
 
 }  // namespace
 
 Feed::Feed(Env& env, const FeedOptions& options, Listener& listener)
     : env_(env),
       listener_(listener),
-      applier_(env, *this),
+      applier_(env, *this, options.keeps_streaks),
       hints_(applier_.state()),
-      upstream_(env, options.seeds, options.hints, options.use_relays),
+      upstream_(env, options.seeds, options.hints, options.is_near),
       fences_(env, applier_.state(), upstream_),
       reach_(env, applier_.state(), upstream_, options.seeds, options.engine) {}
 
@@ -45,12 +43,14 @@ bool Feed::receive(Address from, const Message& message) {
 }
 
 void Feed::lost(Address peer) {
+  if (role_of(peer) == Role::kRelay || role_of(peer) == Role::kStorage) env_.peers.failed(peer);
   upstream_.lost(peer);
   reach_.lost(peer);
 }
 
 void Feed::on_update(Address from, const wire::Update& update) {
   upstream_.on_update(from, update);
+  if (from != upstream_.current() && update.newest > state().index()) upstream_.expect_entry();
   applier_.on_update(from, update, from == upstream_.current());
   notice_upstream();
 }
@@ -58,7 +58,11 @@ void Feed::on_update(Address from, const wire::Update& update) {
 void Feed::on_fence_reply(Address from, wire::FenceReply reply) {
   // A reply to an earlier boot may carry a round number that this one has used too.
   if (reply.boot != env_.boot) return;
-  upstream_.on_fence_reply(from, reply.round);
+  if (role_of(from) == Role::kRelay) {
+    env_.peers.answered(from, reply.asked);
+    upstream_.on_fence_from(from);
+    notice_upstream();
+  }
   const std::optional<Fence> fence = fences_.on_reply(from, std::move(reply));
   if (!fence) return;
   if (fence->index < fence->applied_at_start) {
@@ -110,20 +114,15 @@ bool Feed::notice_upstream() {
   return true;
 }
 
-void Feed::send_report(const wire::Report& report) {
-  if (upstream_.current() == Address()) return;
-  env_.send(upstream_.current(), report);
-  if (!upstream_.through_relay() || upstream_.spare() == Address()) return;
-
+void Feed::send_report(const wire::Report& report, Address way, bool heartbeat) {
+  env_.send(way, report);
+  if (!upstream_.through_relay()) return;
+  if (heartbeat) env_.send(upstream_.current(), report);
   const auto awaits_cut = [&](const wire::ShardReport& shard) {
     return shard.shard < state().shard_count() &&
            shard.durable.length > state().shard(shard.shard).ordered.length;
   };
   if (std::ranges::any_of(report.shards, awaits_cut)) upstream_.expect_entry();
-  if (upstream_.doubtful() || env_.now - copied_report_at_ >= kReportCopyInterval) {
-    env_.send(upstream_.spare(), report);
-    copied_report_at_ = env_.now;
-  }
 }
 
 void Feed::pass_up(const Message& message) {

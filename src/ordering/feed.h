@@ -20,8 +20,9 @@ namespace metalog {
 struct FeedOptions {
   std::vector<Member> seeds;  // Sequencers to ask first. One that is up is enough.
   HintLevel hints = HintLevel::kAll;
-  bool use_relays = true;  // If the cluster has any.
-  Member engine;           // What status shows of this node, if it is an engine.
+  Upstream::IsNear is_near;   // Without it, the feed uses no relay.
+  Member engine;              // What status shows of this node, if it is an engine.
+  bool keeps_streaks = true;  // See State::stop_keeping_streaks.
 };
 
 class Feed : Applier::Listener {
@@ -67,7 +68,9 @@ class Feed : Applier::Listener {
   uint64_t fence_rounds() const { return fences_.rounds_begun(); }
 
   // Toward the leading sequencer. Any of these may be lost.
-  void send_report(const wire::Report& report);
+  // The `way` is the leader or a relay. A `heartbeat` also goes through the relay, in case only that can
+  // reach the leader.
+  void send_report(const wire::Report& report, Address way, bool heartbeat);
   void send_hints(const Stretch& stretch) { stretch.append_to(unsent_hints_); }
   void pass_up(const Message& message);
 
@@ -94,7 +97,6 @@ class Feed : Applier::Listener {
   SeqNum fenced_tail_;
 
   Buffer unsent_hints_;
-  Time copied_report_at_;
 };
 
 }  // namespace metalog

@@ -7,9 +7,9 @@ namespace {
 
 using wire::Standing;
 
-// A round costs several wake-ups, so on a busy node they are spaced and each serves more.
-constexpr Duration kBusyGap = 250us;
-constexpr size_t kBusyWaiters = 8;
+// A sequencer that has become slow would stay in the quickest majority if no other were ever asked.
+constexpr uint64_t kRoundsForEachWideOne = 64;
+constexpr Duration kLongestTimeout = 50ms;
 constexpr size_t kMaxOpenRounds = 64;
 
 }  // namespace
@@ -46,10 +46,12 @@ std::optional<Fence> Fences::on_reply(Address from, wire::FenceReply reply) {
   CHECK(round->ticket.value == reply.round);
   Fence fence{round->ticket, reply.commit, round->applied, from, reply.life};
   if (role_of(from) == Role::kSequencer) {
+    const wire::Timestamp asked = reply.asked;
     count(*round, from, std::move(reply));
     if (!round->leader) return std::nullopt;
     std::vector<Address> majority = supporters(*round);
     if (majority.size() * 2 <= round->leader->sequencers.size()) return std::nullopt;
+    env_.peers.answered(from, asked);
     quickest_ = std::move(majority);
     fence.index = round->leader->commit;
     fence.life = round->leader->life;
@@ -57,41 +59,50 @@ std::optional<Fence> Fences::on_reply(Address from, wire::FenceReply reply) {
   } else if (role_of(from) != Role::kRelay || reply.standing != Standing::kRelay) {
     return std::nullopt;
   }
-  patience_.observe(env_.now - round->began);
   open_.erase(open_.begin(), round + 1);
   failures_ = 0;
   // While answers keep coming, the later rounds are only queueing behind this one.
-  retry_at_ = open_.empty() ? kNever : env_.now + patience_.wait();
+  retry_at_ = open_.empty() ? kNever : env_.now + timeout(0);
   return fence;
 }
 
-void Fences::ask(const Round& round) {
-  const wire::FenceRequest request{env_.boot, round.ticket.value};
-  const bool widely = failures_ > 0;
-  if (upstream_.through_relay()) {
-    env_.send(upstream_.current(), request);
-    if (widely && upstream_.spare() != Address()) env_.send(upstream_.spare(), request);
-    return;
-  }
-  const bool has_leader = std::ranges::find(quickest_, upstream_.current()) != quickest_.end();
-  for (const Address sequencer : widely || !has_leader ? upstream_.sequencers() : quickest_) {
-    env_.send(sequencer, request);
-  }
+Duration Fences::timeout(unsigned failures) const {
+  return std::min(env_.peers.timeout(role_of(upstream_.current()), failures), kLongestTimeout);
 }
 
+void Fences::ask(const Round& round) {
+  const wire::FenceRequest request{env_.boot, round.ticket.value, wire::Timestamp::of(env_.now)};
+  std::vector<Address>& relays = upstream_.to_test();
+  if (upstream_.through_relay()) {
+    relays.push_back(upstream_.current());
+    if (failures_ > 0 && upstream_.spare() != Address()) relays.push_back(upstream_.spare());
+  } else {
+    const bool widely = failures_ > 0 || round.ticket.value % kRoundsForEachWideOne == 0 ||
+                        std::ranges::find(quickest_, upstream_.current()) == quickest_.end();
+    for (const Address sequencer : widely ? upstream_.sequencers() : quickest_) env_.send(sequencer, request);
+  }
+  std::ranges::sort(relays);
+  relays.erase(std::unique(relays.begin(), relays.end()), relays.end());
+  for (const Address relay : relays) {
+    env_.peers.asked(relay);
+    env_.send(relay, request);
+  }
+  relays.clear();
+}
+
+// A round begins when its request can leave, so it serves all who came while the frame gathered.
 Time Fences::next_start() const {
-  if (waiting_ == 0 || open_.size() == kMaxOpenRounds) return kNever;
-  if (failures_ > 0) return began_at_ + patience_.wait(failures_ - 1) / 2;
-  // To a relay it travels with its reads' fetches. If it left a frame later, their answers would be too old.
-  return upstream_.through_relay() || (open_.empty() && !busy_) ? env_.now : began_at_ + kBusyGap;
+  if ((!wanted_ && upstream_.to_test().empty()) || open_.size() == kMaxOpenRounds) return kNever;
+  if (failures_ > 0) return began_at_ + timeout(failures_ - 1) / 2;
+  return env_.frames.ready_at(upstream_.current());
 }
 
 void Fences::begin_round() {
   CHECK(open_.empty() || open_.back().ticket + 1 == next_);
-  if (open_.empty()) retry_at_ = env_.now + patience_.wait();
-  open_.push_back({next_, env_.now, state_.index()});
+  if (open_.empty()) retry_at_ = env_.now + timeout(0);
+  open_.push_back({next_, state_.index()});
   ++next_;
-  busy_ = std::exchange(waiting_, 0) >= kBusyWaiters;
+  wanted_ = false;
   began_at_ = env_.now;
   ask(open_.back());
 }
@@ -99,13 +110,14 @@ void Fences::begin_round() {
 Time Fences::poll() {
   if (open_.empty()) retry_at_ = kNever;
   const bool overdue = env_.now >= retry_at_;
-  if (overdue) retry_at_ = env_.now + patience_.wait(++failures_);
-  if (env_.now >= next_start() || (overdue && next_start() != kNever)) {
+  if (overdue) retry_at_ = env_.now + timeout(++failures_);
+  const Time start = next_start();
+  if (env_.now >= start || (overdue && start != kNever)) {
     begin_round();
-  } else if (overdue) {
-    ask(open_.back());
+    return retry_at_;
   }
-  return std::min(retry_at_, next_start());
+  if (overdue) ask(open_.back());
+  return std::min(retry_at_, start);
 }
 
 }  // namespace metalog

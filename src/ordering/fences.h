@@ -5,7 +5,7 @@
 #include <deque>
 #include <optional>
 
-#include "ordering/patience.h"
+#include "ordering/state.h"
 #include "ordering/upstream.h"
 
 namespace metalog {
@@ -23,12 +23,11 @@ struct Fence {
 
 class Fences {
  public:
-  Fences(Env& env, const State& state, const Upstream& upstream)
-      : env_(env), state_(state), upstream_(upstream) {}
+  Fences(Env& env, const State& state, Upstream& upstream) : env_(env), state_(state), upstream_(upstream) {}
 
   // The ticket is always that of a round that hasn't begun: one in flight may predate the caller.
   FenceTicket request() {
-    ++waiting_;
+    wanted_ = true;
     return next_;
   }
   // The fence, if this reply completes a round.
@@ -47,7 +46,6 @@ class Fences {
   };
   struct Round {
     FenceTicket ticket;
-    Time began;
     MetaIndex applied;
     std::vector<Vote> votes;
     std::optional<wire::FenceReply> leader;
@@ -59,17 +57,16 @@ class Fences {
   Time next_start() const;
   void begin_round();
   void ask(const Round& round);
+  Duration timeout(unsigned failures) const;
 
   Env& env_;
   const State& state_;
-  const Upstream& upstream_;
+  Upstream& upstream_;
   FenceTicket next_{1};
-  size_t waiting_ = 0;  // For the next round.
-  bool busy_ = false;   // The last round served many.
+  bool wanted_ = false;  // Someone waits for the next round.
   Time began_at_;
   std::deque<Round> open_;         // By ticket, with no gaps.
-  std::vector<Address> quickest_;  // The last majority. Only they are asked, until they fail to answer.
-  Patience patience_{2ms, 50ms};
+  std::vector<Address> quickest_;  // The last majority. Most rounds ask only them.
   Time retry_at_ = kNever;
   unsigned failures_ = 0;
 };

@@ -53,7 +53,10 @@ void Publisher::subscribe(Address from, const wire::Subscribe& request) {
   } else {
     subscribers_.erase(from);
   }
-  env_.send(from, wire::Update{.term = term_, .newest = state_.index(), .life = state_.lives().current()});
+  env_.send(
+      from,
+      wire::Update{
+          .term = term_, .newest = state_.index(), .life = state_.lives().current(), .leader = leader_});
 }
 
 void Publisher::catch_up(Address from, const wire::CatchUp& request) {
@@ -69,7 +72,7 @@ void Publisher::catch_up(Address from, const wire::CatchUp& request) {
     encode(entries, recent_[i]);
   }
   env_.send(from, wire::Update{term_, newest_, state_.lives().at(newest_).value_or(LifeId{}),
-                               request.have + 1, entries.view()});
+                               request.have + 1, entries.view(), leader_});
 }
 
 void Publisher::send_snapshot(Address to, const wire::CatchUp& request) {
@@ -123,10 +126,11 @@ void Publisher::add_hints(Bytes stretches) {
   broadcast_at_ = std::min(broadcast_at_, env_.now + kHintDelay);
 }
 
-void Publisher::serve(Term term) {
+void Publisher::serve(Term term, Address leader) {
   CHECK(term != Term());
   if (term == term_) return;
   term_ = term;
+  leader_ = leader;
   broadcast_at_ = env_.now;
   quiet_ = kFirstHeartbeat;
 }
@@ -140,8 +144,12 @@ void Publisher::pause() {
 
 void Publisher::broadcast() {
   CHECK(unsent_count_ <= newest_.value && newest_ <= state_.index());
-  const wire::Update update{term_, newest_, state_.lives().at(newest_).value_or(LifeId{}),
-                            newest_ + 1 - unsent_count_, unsent_entries_.view()};
+  const wire::Update update{term_,
+                            newest_,
+                            state_.lives().at(newest_).value_or(LifeId{}),
+                            newest_ + 1 - unsent_count_,
+                            unsent_entries_.view(),
+                            leader_};
   for (Buffer& frame : frames_) frame.clear();
   for (const auto& [address, subscriber] : subscribers_) {
     if (env_.backlog_bytes(address) > kMaxBacklogBytes) continue;

@@ -34,7 +34,7 @@ class Publisher {
 
   // Streams from now on, and tells every subscriber so at once. A leader calls it once it has committed in
   // its own term. Calling it again with the same term does nothing.
-  void serve(Term term);
+  void serve(Term term, Address leader);
   // The state at first. A paused publisher only answers.
   void pause();
 
@@ -65,6 +65,7 @@ class Publisher {
   std::map<Address, Subscriber> subscribers_;
   Time tags_wanted_until_;
   Term term_;
+  Address leader_{};
 
   std::deque<std::string> recent_;  // Ends with the entry at newest_.
   size_t recent_bytes_ = 0;

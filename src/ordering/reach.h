@@ -5,6 +5,7 @@
 
 #include <map>
 
+#include "ordering/state.h"
 #include "ordering/upstream.h"
 #include "wire/reach.h"
 

@@ -42,7 +42,7 @@ Result<Change> State::apply(Bytes entry) {
   const SeqNum tail_before = tail_;
   const bool only_cut = is_cut(entry);
   const bool first = index_ == MetaIndex(0);
-  advanced_.clear();
+  cut_.advances.clear();
   bool taken = false;
   if (only_cut) {
     taken = !first && decode_cut(entry, cut_) && take_in(cut_);
@@ -60,7 +60,12 @@ Result<Change> State::apply(Bytes entry) {
     lives_.begin({LifeId{origin_}, index_, tail_});
   }
   term_ = header->term;
-  return Change{advanced_, tail_before, only_cut};
+  return Change{cut_.advances, tail_before, only_cut};
+}
+
+void State::stop_keeping_streaks() {
+  keeps_streaks_ = false;
+  for (ShardState& shard : shards_) shard.streaks.clear();
 }
 
 // Nothing is deleted before it is trimmed, or trimmed before it is ordered.
@@ -86,15 +91,14 @@ bool State::take_in(const entry::Cut& cut) {
   time_ms_ = std::max(time_ms_, cut.time_ms);
   for (const entry::Advance& advance : cut.advances) {
     ShardState& shard = shards_[advance.shard];
-    if (advance.numbered > 0) drop_numbered_streaks(shard);
-    if (advance.records > 0)
+    if (keeps_streaks_ && advance.numbered > 0) drop_numbered_streaks(shard);
+    if (keeps_streaks_ && advance.records > 0)
       shard.streaks.push_back({shard.ordered.records, advance.records, tail_ + 1, time_ms_});
     tail_ += advance.records;
     shard.ordered.length += advance.length;
     shard.ordered.records += advance.records;
     shard.ordered.numbered += advance.numbered;
     CHECK(shard.ordered.numbered <= shard.ordered.records);
-    advanced_.push_back(advance.shard);
   }
   return true;
 }
@@ -214,6 +218,14 @@ void State::set_boot(const entry::Boot& boot) {
 BootId State::boot_of(Address replica) const {
   const auto place = std::ranges::lower_bound(boots_, replica, {}, &entry::Boot::address);
   return place != boots_.end() && place->address == replica ? place->id : BootId{};
+}
+
+void trace_cut(Trace& trace, const char* point, const State& state, std::span<const entry::Advance> advances,
+               Time now) {
+  for (const entry::Advance& advance : advances) {
+    const Offset length = state.shard(advance.shard).ordered.length;
+    trace.entries(point, advance.shard, length - advance.length, length, now);
+  }
 }
 
 const Member* State::member_at(Address loop) const {

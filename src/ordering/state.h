@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "actor/actor.h"
+#include "actor/trace.h"
 #include "base/result.h"
 #include "ordering/entry.h"
 #include "ordering/lives.h"
@@ -59,7 +60,7 @@ struct ShardState {
 
 // What one entry did, for those who react to it.
 struct Change {
-  std::span<const ShardId> advanced;  // The shards whose ordered length grew.
+  std::span<const entry::Advance> advances;
   SeqNum tail_before;
   bool only_cut = false;  // Nothing else changed: no epoch, replica, boot, member or trim.
 };
@@ -69,6 +70,9 @@ class State {
   // Applies the encoded entry at index() + 1. Fails, changing nothing, if it is malformed or doesn't
   // continue the hash chain. The Change is valid until the next call.
   Result<Change> apply(Bytes entry);
+  // Makes cuts much cheaper, for a node that takes what it needs from each Change. It can make no snapshot
+  // then.
+  void stop_keeping_streaks();
   std::string snapshot() const;
   static Result<State> from_snapshot(Bytes snapshot);
 
@@ -159,10 +163,14 @@ class State {
   std::vector<entry::Boot> boots_;  // By rising address.
   Trims trims_;
   Trims reclaimable_;
+  bool keeps_streaks_ = true;
 
   // Kept between calls, so that applying a cut allocates nothing.
   entry::Cut cut_;
-  std::vector<ShardId> advanced_;
 };
+
+// For a cut that `state` has just applied.
+void trace_cut(Trace& trace, const char* point, const State& state, std::span<const entry::Advance> advances,
+               Time now);
 
 }  // namespace metalog

@@ -66,6 +66,7 @@ struct State::Additions {
 };
 
 std::string State::snapshot() const {
+  CHECK(keeps_streaks_);
   Image image{index_,        hash_,    origin_,        term_,     tail_,  time_ms_, timeline_,   f_,
               slot_pattern_, members_, members_index_, draining_, boots_, trims_,   reclaimable_};
   for (const ShardState& shard : shards_) {

@@ -15,7 +15,7 @@ class Relay final : public Actor, Feed::Listener {
  public:
   Relay(Env& env, const RelayOptions& options)
       : env_(env),
-        feed_(env, {options.seeds, HintLevel::kAll, /*use_relays=*/false}, *this),
+        feed_(env, {options.seeds, HintLevel::kAll}, *this),
         publisher_(env, feed_.state()),
         merger_(env) {}
 
@@ -28,8 +28,8 @@ class Relay final : public Actor, Feed::Listener {
       case wire::ShardAppendReply::kType:
       case wire::FetchReply::kType:
         return pass_reply(from, message);
-      case wire::Report::kType:
       case wire::HintsUp::kType:
+      case wire::Report::kType:
         if (role_of(from) == Role::kStorage) feed_.pass_up(message);
         return;
       case wire::Presence::kType:
@@ -53,7 +53,7 @@ class Relay final : public Actor, Feed::Listener {
     release_fetches();
     merger_.end_turn();
     if (feed_.connected()) {
-      publisher_.serve(feed_.upstream().term());
+      publisher_.serve(feed_.upstream().term(), feed_.upstream().leader());
     } else {
       publisher_.pause();
     }
@@ -97,7 +97,9 @@ class Relay final : public Actor, Feed::Listener {
   };
 
   void on_entry_bytes(Bytes entry) override { publisher_.publish(entry); }
-  void on_entry(const Change& /*change*/) override {}
+  void on_entry(const Change& change) override {
+    trace_cut(env_.trace, "at relay", feed_.state(), change.advances, env_.now);
+  }
   void on_snapshot() override {}
 
   void pass_request(Address from, const Message& message) {
@@ -109,6 +111,7 @@ class Relay final : public Actor, Feed::Listener {
       return;
     }
     ++passed_;
+    env_.trace.request("relay out", route.engine, route.token, env_.now);
     env_.send(route.replica, message);
   }
 
@@ -136,6 +139,7 @@ class Relay final : public Actor, Feed::Listener {
     wire::Route route;
     if (!take(rest, route) || role_of(from) != Role::kStorage || role_of(route.engine) != Role::kEngine)
       return;
+    env_.trace.request("relay back", route.engine, route.token, env_.now);
     env_.send(route.engine, message);
     if (message.type == wire::FetchReply::kType) merger_.on_reply(route, rest);
   }
@@ -154,7 +158,8 @@ class Relay final : public Actor, Feed::Listener {
                                                .round = fence.request.round,
                                                .standing = wire::Standing::kRelay,
                                                .commit = feed_.state().index(),
-                                               .life = feed_.state().lives().current()});
+                                               .life = feed_.state().lives().current(),
+                                               .asked = fence.request.sent});
     }
   }
 

@@ -65,6 +65,7 @@ void Clients::receive(Address from, Client& client, Actor& actor) {
     sound = is_request(request);
     if (!sound) return false;
     ++requests_;
+    env_.frames.count_message();
     request_bytes += request.body.size();
     if (const auto ask = request.as<wire::AskProgress>()) {
       client.next_progress = env_.now + kProgressPeriod;

@@ -16,7 +16,6 @@ struct Workspace {
   Buffer sealed;
   // A read stopped at its limit, or a full socket drained. So bytes are waiting, and pausing gains nothing.
   bool streaming = false;
-  uint64_t messages = 0;
   uint64_t reads = 0;
   uint64_t writes = 0;
   uint64_t received_bytes = 0;
@@ -43,7 +42,6 @@ class Connection {
     Framing framing = Framing::kWhole;
     do {
       framing = take_message(rest, message);
-      space.messages += framing == Framing::kWhole ? 1 : 0;
     } while (framing == Framing::kWhole && deliver(message));
     keep(input, rest);
     if (framing == Framing::kMalformed) return Failure{"a message's size is out of range", EBADMSG};

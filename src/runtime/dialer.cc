@@ -166,8 +166,8 @@ class Dialer::Attempt {
   bool greeted_ = false;
 };
 
-Dialer::Dialer(const TlsContext* tls, LocalTransport local, Resolver resolver)
-    : tls_(tls), local_(local), resolve_(std::move(resolver)), thread_([this] { run(); }) {}
+Dialer::Dialer(const TlsContext* tls, std::optional<std::string> own_host, Resolver resolver)
+    : tls_(tls), own_host_(std::move(own_host)), resolve_(std::move(resolver)), thread_([this] { run(); }) {}
 
 Result<Dialed> Dialer::dial_and_wait(Dial request) {
   const auto outcome = std::make_shared<std::promise<Result<Dialed>>>();
@@ -226,7 +226,8 @@ Dialer::Name& Dialer::name_of(const std::string& endpoint, Time now) {
 
 std::optional<SocketAddress> Dialer::twin_of(const std::string& endpoint) const {
   const Result<Endpoint> parsed = Endpoint::parse(endpoint);
-  if (local_ != LocalTransport::kUnix || !parsed || !is_loopback(parsed->host)) return std::nullopt;
+  if (!own_host_ || !parsed) return std::nullopt;
+  if (!is_loopback(parsed->host) && parsed->host != own_host_) return std::nullopt;
   return SocketAddress::of_path(unix_twin_of(*parsed));
 }
 

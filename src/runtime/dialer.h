@@ -29,16 +29,14 @@ struct Dial {
   std::function<void(Result<Dialed>)> done;
 };
 
-// How loopback endpoints are reached. A node that has no Unix twin is reached by TCP all the same.
-enum class LocalTransport : uint8_t { kTcp, kUnix };
-
 class Dialer {
  public:
   // It may block, and is called from many threads at once.
   using Resolver = std::function<Result<std::vector<SocketAddress>>(const Endpoint&)>;
 
-  // Without `tls`, connections are plain.
-  explicit Dialer(const TlsContext* tls, LocalTransport local = LocalTransport::kTcp,
+  // Without `tls`, connections are plain. With `own_host`, nodes there and on loopback are reached by their
+  // Unix twins, if they have any.
+  explicit Dialer(const TlsContext* tls, std::optional<std::string> own_host = {},
                   Resolver resolver = resolve);
   ~Dialer() { stop(); }
 
@@ -71,7 +69,7 @@ class Dialer {
   void remember(Resolved resolved);
 
   const TlsContext* tls_;
-  const LocalTransport local_;
+  const std::optional<std::string> own_host_;
   const Resolver resolve_;
   Workspace space_;
   // Shared with the look-ups, which can't be cancelled, and so may outlive this.

@@ -16,7 +16,6 @@ constexpr uint64_t kWakeKey = 0;
 constexpr Duration kOverslept = 2ms;
 // Less isn't worth a timer.
 constexpr Duration kShortestPause = 20us;
-constexpr Duration kClientsAnswerIn = 200us;
 constexpr Duration kSlowTurn = 3ms;
 constexpr Duration kHandOverInterval = 2ms;
 constexpr Duration kFirstRebootDelay = 50ms;
@@ -39,7 +38,6 @@ class Loop::Boot final : public Env {
       : Env(loop.options_.cluster, address_for(loop.options_), BootId{random_id()}, random_id()),
         loop_(loop),
         space_(loop.space_),
-        pacer_(loop.options_.pace),
         peers_(
             *this, space_, [this](Dial dial) { start_dial(std::move(dial)); }, lost_),
         clients_(*this, space_, lost_) {}
@@ -52,7 +50,7 @@ class Loop::Boot final : public Env {
       receive(wait(due));
       clients_.note_wait();
       due = finish_turn();
-      if (ending_ == Ending::kNone) due = pause(due);
+      if (ending_ == Ending::kNone) pause(due);
     }
     loop_.booted_ = false;
     loop_.clients_ = 0;
@@ -152,13 +150,14 @@ class Loop::Boot final : public Env {
     if (ending_ > Ending::kStopped) return now;
     // The disk takes longest, so it goes first.
     if (loop_.disk_) loop_.disk_->queue().submit();
-    outbox.drain([this](Address to, const Buffer& messages) { transmit(to, messages.view()); });
+    const Time frame_due = frames.flush(
+        outbox, now, [this](Address to, Bytes frame) { transmit(to, frame); }, stopping);
     clients_.shed();
     loop_.clients_.store(clients_.size(), std::memory_order_relaxed);
     for (std::promise<Health>& asker : health_askers_) asker.set_value(health());
     health_askers_.clear();
     if (!lost_.empty() || !to_self_.empty()) return now;
-    return std::max(now, stopping ? std::min(due, now + kHandOverInterval) : due);
+    return std::max(now, std::min({due, frame_due, stopping ? now + kHandOverInterval : kNever}));
   }
 
   void transmit(Address to, Bytes messages) {
@@ -171,43 +170,16 @@ class Loop::Boot final : public Env {
     }
   }
 
-  // A plain sleep, and not a wait on the sockets, so those who send meanwhile have no one to wake. Returns
-  // when the next turn is due.
-  Time pause(Time due) {
+  // A plain sleep, and not a wait on the sockets, so those who send meanwhile have no one to wake. Timers
+  // wait too, unless the actor has work left over.
+  void pause(Time due) {
     const Time ended = monotonic_now();
-    // Behind a relay, timers wait too. When answers are late there are many, and each would bring a packet.
-    const Address pacemaker = actor_->pacemaker();
-    const Time until = std::min(pacemaker == Address() ? due : kNever, note_turn(ended));
-    if (messages_before_pause_)
-      yield_.note(space_.messages - *std::exchange(messages_before_pause_, {}), ended);
-    if (space_.streaming || until - ended < kShortestPause || !yield_.worth_pausing(ended)) return due;
-    messages_before_pause_ = space_.messages;
-    ++pauses_;
-    if (pacemaker != Address()) return keep_step_with(pacemaker, until, due);
-    sleep_until(until);
-    return due;
-  }
-
-  // An engine's pause ends with its relay's frame, which is passed on at once. The turn that follows comes
-  // just late enough for the clients' next requests, so neither answers nor requests wait out a period here.
-  Time keep_step_with(Address pacemaker, Time until, Time due) {
-    const Duration period = loop_.options_.pace.period;
-    const std::optional<epoll_event> frame = peers_.await(pacemaker, until + period / 2);
-    if (!frame) return due;
-    now = monotonic_now();
-    receive({&*frame, 1});
-    due = finish_turn();
-    const Time ended = monotonic_now();
-    note_turn(ended);
-    if (ending_ == Ending::kNone) sleep_until(ended + std::min(kClientsAnswerIn, period / 2));
-    return due;
-  }
-
-  // Returns the earliest time for the next turn.
-  Time note_turn(Time ended) {
     busy_ += ended - now;
     slow_turns_ += ended - now > kSlowTurn ? 1 : 0;
-    return pacer_.after_turn(now, ended);
+    const Time until = now + frames.period(now);
+    if (space_.streaming || due <= now || until - ended < kShortestPause) return;
+    ++pauses_;
+    sleep_until(until);
   }
 
   Health health() const {
@@ -224,6 +196,8 @@ class Loop::Boot final : public Env {
     health.counter("socket_writes_total", "System calls that wrote a socket.", space_.writes);
     health.counter("socket_received_bytes_total", "Bytes read from sockets.", space_.received_bytes);
     health.counter("socket_sent_bytes_total", "Bytes written to sockets.", space_.sent_bytes);
+    frames.describe(health);
+    health.trace = trace.events();
     peers_.describe(health);
     if (role_of(self) == Role::kEngine) clients_.describe(health);
     return health;
@@ -231,9 +205,6 @@ class Loop::Boot final : public Env {
 
   Loop& loop_;
   Workspace& space_;
-  Pacer pacer_;
-  PauseYield yield_;
-  std::optional<uint64_t> messages_before_pause_;  // Set in the turn after a pause.
   std::vector<Address> lost_;
   Peers peers_;
   Clients clients_;

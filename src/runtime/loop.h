@@ -11,7 +11,6 @@
 #include "actor/env.h"
 #include "runtime/acceptor.h"
 #include "runtime/dialer.h"
-#include "runtime/pacer.h"
 #include "runtime/real_disk.h"
 
 namespace metalog {
@@ -22,7 +21,6 @@ struct LoopOptions {
   ClusterId cluster{};
   Member node;
   uint8_t index = 0;
-  Pace pace;
   ActorFactory make_actor;
   // Runs on the loop's thread, as its last act. A failure means that the actor halted.
   std::function<void(Status)> on_end;

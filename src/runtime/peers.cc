@@ -55,17 +55,6 @@ void Peers::hang_up(Address peer) {
   if (const auto found = peers_.find(peer); found != peers_.end()) found->second->lines = {};
 }
 
-std::optional<epoll_event> Peers::await(Address peer, Time deadline) const {
-  const auto found = peers_.find(peer);
-  if (found == peers_.end() || !found->second->connected()) {
-    sleep_until(deadline);
-    return std::nullopt;
-  }
-  const size_t line = found->second->sending_line();
-  if (!await_readable(found->second->lines[line].connection->socket(), deadline)) return std::nullopt;
-  return epoll_event{.events = EPOLLIN, .data = {.u64 = key_of(peer, line)}};
-}
-
 void Peers::start_dial(Address to, Peer& peer, const Whereabouts& node) {
   peer.dialing = true;
   dial_({.endpoint = node.endpoints[peer.failed_dials % 2],
@@ -187,6 +176,7 @@ void Peers::on_event(const epoll_event& event, Actor& actor) {
 void Peers::receive(Address from, Peer& peer, size_t line, Actor& actor) {
   settle(from, peer, line,
          peer.lines[line].connection->receive(space_, kReadBytes, [&](const Message& message) {
+           if (env_.frames.take(from, message, env_.now)) return true;
            ++messages_;
            message.type < wire::Ping::kType ? actor.receive(from, message)
                                             : on_name_check(from, peer, message, actor);

@@ -28,8 +28,6 @@ class Peers {
   void send(Address to, Bytes messages);
   // Not while the actor is receiving.
   void hang_up(Address peer);
-  // Waits for that peer alone. Returns its event, or nothing at the deadline.
-  std::optional<epoll_event> await(Address peer, Time deadline) const;
 
   size_t backlog_bytes(Address peer) const;
   void describe(Health& health) const;

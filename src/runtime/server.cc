@@ -47,11 +47,11 @@ Result<std::unique_ptr<Server>> Server::start(ServerOptions options, std::vector
 }
 
 Server::Server(ServerOptions options, std::vector<Fd> listeners, std::vector<std::unique_ptr<RealDisk>> disks)
-    : dialer_(options.security != nullptr ? &options.security->tls : nullptr, options.local_transport) {
+    : dialer_(options.security != nullptr ? &options.security->tls : nullptr, options.own_host) {
   process_metrics();  // Notes the time of the start.
   for (uint8_t i = 0; i < options.self.loops; ++i) {
     loops_.push_back(std::make_unique<Loop>(
-        LoopOptions{options.cluster, options.self, i, options.pace, options.make_actor, options.on_loop_end},
+        LoopOptions{options.cluster, options.self, i, options.make_actor, options.on_loop_end},
         std::move(disks[i]), dialer_));
   }
   acceptor_.emplace(
@@ -101,6 +101,7 @@ NodeHealth Server::health(Duration timeout) {
     if (node.problem.empty() && !health.problem.empty())
       node.problem = text("loop ", i, ": ", health.problem);
     node.loops.push_back(std::move(health.metrics));
+    node.trace.insert(node.trace.end(), health.trace.begin(), health.trace.end());
   }
   return node;
 }

@@ -11,12 +11,11 @@ namespace metalog {
 struct ServerOptions {
   ClusterId cluster{};
   Member self;
-  std::vector<Member> seeds;  // Told to engines that join through this node.
-  std::string dir;            // Each loop's folder goes in here. Empty for a role with no disk.
-  Pace pace;
-  LocalTransport local_transport{};
-  const Security* security = nullptr;  // Must outlive the server. Null: no TLS and no tokens.
-  ActorFactory make_actor;             // Runs on each loop's thread.
+  std::vector<Member> seeds;            // Told to engines that join through this node.
+  std::string dir;                      // Each loop's folder goes in here. Empty for a role with no disk.
+  std::optional<std::string> own_host;  // See Dialer.
+  const Security* security = nullptr;   // Must outlive the server. Null: no TLS and no tokens.
+  ActorFactory make_actor;              // Runs on each loop's thread.
   // Runs on a loop's thread when it ends. A failure means that its actor halted.
   std::function<void(Status)> on_loop_end;
   uint64_t max_clients = UINT32_MAX;

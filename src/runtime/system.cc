@@ -40,12 +40,6 @@ void sleep_until(Time deadline) {
   clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &wake, nullptr);
 }
 
-bool await_readable(const Fd& fd, Time deadline) {
-  pollfd watched{.fd = fd.get(), .events = POLLIN};
-  const timespec timeout = to_timespec(std::max(deadline - monotonic_now(), Duration()));
-  return ppoll(&watched, 1, &timeout, nullptr) > 0;
-}
-
 uint64_t unix_time_ms() {
   const auto since_epoch = std::chrono::system_clock::now().time_since_epoch();
   return std::chrono::duration_cast<std::chrono::milliseconds>(since_epoch).count();

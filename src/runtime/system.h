@@ -36,8 +36,6 @@ Failure system_failure(const std::string& what, int error_number = errno);
 timespec to_timespec(Duration duration);
 inline Time monotonic_now() { return std::chrono::steady_clock::now(); }
 void sleep_until(Time deadline);
-// Whether it has something to read, or has failed, before the deadline.
-bool await_readable(const Fd& fd, Time deadline);
 uint64_t unix_time_ms();
 // From the operating system's randomness, and never zero.
 uint64_t random_id();

@@ -16,6 +16,7 @@ constexpr Duration kSurveyInterval = 1s;
 constexpr uint64_t kMaxInFlight = 4096;
 constexpr Duration kCutOffTimeout = 1s;
 constexpr int kMaxDoublings = 3;
+constexpr Duration kTrailing = 20ms;
 
 }  // namespace
 
@@ -69,6 +70,14 @@ void Leader::on_report(const wire::Report& report, bool relayed) {
     raft_.propose(entry::Registration{{report.replica, report.boot}});
   }
   progress_.on_report(report, relayed);
+  // A loop whose relay has stalled can't tell that from a quiet log, and would soon lose its primaries.
+  if (progress_.absence(report.replica) > kTrailing) {
+    const State& committed = raft_.log().committed();
+    env_.send(report.replica, wire::Update{.term = raft_.log().term(),
+                                           .newest = committed.index(),
+                                           .life = committed.lives().current(),
+                                           .leader = env_.self});
+  }
 }
 
 Time Leader::poll() {
@@ -82,14 +91,21 @@ Time Leader::poll() {
 }
 
 Time Leader::cut() {
-  if (!progress_.may_cut() || in_flight() >= std::max(options_.cuts_in_flight, 1U)) return kNever;
-  if (clock_.now() < cut_at_) return cut_at_;
+  if (!progress_.may_cut() || in_flight() >= env_.tuning.cuts_in_flight) return kNever;
+  // Every node applies every cut, so a frame to the followers carries one large cut, and not several small
+  // ones.
+  Time frame_at = raft_.followers().all().empty() ? env_.now : kNever;
+  for (const raft::Follower& follower : raft_.followers().all()) {
+    if (raft_.followers().responsive(follower))
+      frame_at = std::min(frame_at, env_.frames.ready_at(follower.address));
+  }
+  if (env_.now < frame_at && frame_at != kNever) return clock_.now() + (frame_at - env_.now);
   auto& cut = std::get<entry::Cut>(cut_);
   progress_.fill_cut(cut);
   if (cut.advances.empty()) return kNever;
   cut.time_ms = timekeeper_.time_ms();
   raft_.propose(cut_);
-  cut_at_ = clock_.now() + options_.cut_interval;
+  trace_cut(env_.trace, "cut", raft_.tip(), cut.advances, env_.now);
   return kNever;
 }
 

@@ -145,6 +145,9 @@ class Sequencer final : public Actor {
 
   void on_commit(Bytes entry) {
     if (is_cut(entry)) ++cuts_;
+    if (leader_ && is_cut(entry) && decode_cut(entry, cut_)) {
+      trace_cut(env_.trace, "committed", log_.committed(), cut_.advances, env_.now);
+    }
     publisher_.publish(entry);
   }
 
@@ -155,7 +158,7 @@ class Sequencer final : public Actor {
       publisher_.pause();
     } else {
       leader_.emplace(env_, clock_, raft_, options_, outage_);
-      publisher_.serve(log_.term());
+      publisher_.serve(log_.term(), env_.self);
     }
   }
 
@@ -172,6 +175,7 @@ class Sequencer final : public Actor {
   Outage outage_;
   std::optional<Leader> leader_;
   Time hand_over_by_ = kNever;
+  entry::Cut cut_;
   uint64_t cuts_ = 0;
   uint64_t fences_ = 0;
 };

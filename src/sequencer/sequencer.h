@@ -20,10 +20,6 @@ struct SequencerOptions {
   uint32_t kept_epochs = 256;  // Of each shard, and up to twice as many. At least 2.
   uint64_t snapshot_every_entries = 50'000;
   size_t file_bytes = 8 * kMiB;  // Of each of its two files. A full one makes a snapshot too.
-
-  // A cut is made as soon as a shard has advanced, unless this many entries await their commit,
-  uint32_t cuts_in_flight = 2;
-  Duration cut_interval = 250us;  // or the last cut is younger than this.
 };
 
 // Its metric "sequencer_leader" is 1 while it leads.

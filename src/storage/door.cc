@@ -5,7 +5,6 @@ namespace {
 
 constexpr size_t kMaxEngines = 1 << 16;
 constexpr Duration kIdleAfter = 10s;
-constexpr Duration kSteadyGap = 3ms;
 
 }  // namespace
 
@@ -15,33 +14,16 @@ void Door::pass_append(Address from, const wire::ShardAppend& append, const Mess
   if (relay_of_.size() == kMaxEngines) relay_of_.clear();
   relay_of_[append.route.engine] = from;
   env_.send(append.primary, message);
+  env_.trace.request("door", append.route.engine, append.route.token, env_.now);
   ++passed_;
   in_use_until_ = env_.now + kIdleAfter;
-  Caller& caller = callers_[from];
-  const Duration gap = env_.now - std::exchange(caller.last_frame, env_.now);
-  if (gap > 0s) caller.hold_until = env_.now + (gap <= kSteadyGap ? gap * 3 / 2 : Duration());
 }
 
 void Door::pass_reply(const Message& message) {
-  const auto reply = message.as<wire::ShardAppendReply>();
-  const auto relay = reply ? relay_of_.find(reply->route.engine) : relay_of_.end();
-  if (relay != relay_of_.end()) append_message(callers_[relay->second].replies, *reply);
-}
-
-Time Door::poll() {
-  Time next = kNever;
-  for (auto& [relay, caller] : callers_) {
-    if (caller.replies.empty()) continue;
-    Buffer& stream = env_.outbox.stream_to(relay);
-    if (stream.empty() && caller.last_frame < env_.now && env_.now < caller.hold_until) {
-      next = std::min(next, caller.hold_until);
-      continue;
-    }
-    stream.append(caller.replies.view());
-    caller.replies.clear();
-  }
-  if (!in_use()) callers_.clear();
-  return next;
+  wire::Route route;
+  Bytes body = message.body;
+  const auto relay = take(body, route) ? relay_of_.find(route.engine) : relay_of_.end();
+  if (relay != relay_of_.end()) env_.send(relay->second, message);
 }
 
 }  // namespace metalog::storage

@@ -3,6 +3,7 @@
 #include <cerrno>
 
 #include "actor/folder_owner.h"
+#include "ordering/doors.h"
 #include "storage/anchor.h"
 #include "storage/checkpointer.h"
 #include "storage/congestion.h"
@@ -26,7 +27,7 @@ class Storage final : public Actor, private Feed::Listener {
         owner_(owner),
         log_(std::move(log)),
         index_(std::move(index)),
-        feed_(env, {options.seeds, HintLevel::kAttempts}, *this),
+        feed_(env, {options.seeds, HintLevel::kAttempts, std::bind_front(&Storage::is_door_of, this)}, *this),
         live_(*log_, options.log.recent_bytes, options.live_bytes),
         context_{env, feed_, *log_, *index_, live_, options.id_grace_records},
         checkpointer_(context_, kSegmentsPerCheckpoint * options.log.segment_bytes,
@@ -36,6 +37,7 @@ class Storage final : public Actor, private Feed::Listener {
 
   void receive(Address from, const Message& message) override {
     if (const auto fetch = message.as<wire::Fetch>()) {
+      if (role_of(from) == Role::kRelay) asking_relay_ = from;
       Replica* replica = find_for(*fetch);
       return replica != nullptr ? replica->on_fetch(from, *fetch) : Fetcher::refuse(context_, from, *fetch);
     }
@@ -72,7 +74,6 @@ class Storage final : public Actor, private Feed::Listener {
     context_.wake_at(index_->poll());
     report();
     context_.wake_at(feed_.poll());
-    context_.wake_at(door_.poll());
     return context_.next_turn;
   }
 
@@ -130,6 +131,16 @@ class Storage final : public Actor, private Feed::Listener {
   // An engine that has outlived a restore would read the answer against a history that is gone.
   Replica* find_for(const auto& request) const {
     return request.life == feed_.state().lives().current_in_short() ? find(request.shard) : nullptr;
+  }
+
+  // Cuts ride for free on the frames that such a relay sends here anyway.
+  bool is_door_of(const Member& /*relay*/, Address loop) const {
+    const State& state = feed_.state();
+    const Doors doors(state, loop, env_.tuning.doors_from_relays);
+    for (ShardId shard = 0; shard < state.shard_count(); ++shard) {
+      if (doors.to(state.shard(shard)) == env_.self) return true;
+    }
+    return false;
   }
 
   void on_entry(const Change& change) override {
@@ -240,11 +251,22 @@ class Storage final : public Actor, private Feed::Listener {
     if (!context_.disk_line.advance() || !context_.to_self.empty()) context_.wake_at(env_.now);
   }
 
+  // A report takes the first frame that leaves toward the leader. In a large cluster the leader can take few
+  // of them, so under load that is mostly an answer to a relay. Zero if none leaves in this turn.
+  Address way_to_leader() {
+    const Address leader = feed_.upstream().leader();
+    const Address asker = std::exchange(asking_relay_, Address());
+    if (asker != Address() && env_.now < env_.frames.ready_at(leader)) return asker;
+    return context_.due(env_.frames.ready_at(leader)) ? leader : Address();
+  }
+
   void report() {
     const bool stuck = congestion_.stuck();
     // A loop that hears no cuts is no use as a primary, and its silence says so.
     if (!replaces_ || leftovers_ || !feed_.connected()) return;
     const bool all = context_.due(report_at_);
+    const Address way = all ? feed_.upstream().leader() : way_to_leader();
+    if (way == Address()) return;
     report_.shards.clear();
     for (Held& held : held_) {
       wire::ShardReport now = held.replica->report();
@@ -261,7 +283,7 @@ class Storage final : public Actor, private Feed::Listener {
     report_.disk_full = log_->full();
     report_.stored_bytes = log_->stored_bytes();
     report_.kept = all ? std::optional(footprint_.kept()) : std::nullopt;
-    feed_.send_report(report_);
+    feed_.send_report(report_, way, all);
     if (all) context_.wake_at(report_at_ = env_.now + wire::kReportInterval);
   }
 
@@ -289,6 +311,7 @@ class Storage final : public Actor, private Feed::Listener {
   Buffer from_self_;
   wire::Report report_;
   Time report_at_{};
+  Address asking_relay_{};  // One that is answered in this turn.
 };
 
 // Stands in for a loop whose files can't be opened, until the driver stops it.

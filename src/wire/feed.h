@@ -3,6 +3,7 @@
 
 #include "wire/address.h"
 #include "wire/message.h"
+#include "wire/timestamp.h"
 
 namespace metalog {
 
@@ -39,7 +40,8 @@ struct Update {
   MetaIndex newest;  // The sender's.
   LifeId life{};     // Of that entry, or zero if it has none.
   MetaIndex first;
-  Bytes entries;  // (u32 size, entry)...
+  Bytes entries;     // (u32 size, entry)...
+  Address leader{};  // Of `term`.
 };
 
 // From a relay that serves to an engine, just before its answer to a Subscribe.
@@ -73,6 +75,7 @@ struct FenceRequest {
   static constexpr uint8_t kType = 70;
   BootId boot{};
   uint64_t round = 0;
+  Timestamp sent;
 };
 
 enum class Standing : uint8_t {
@@ -92,7 +95,8 @@ struct FenceReply {
   // Only from a leader: its commit index, and the boots of which it needs a majority, its own included.
   MetaIndex commit;
   std::vector<BootId> sequencers;
-  LifeId life{};  // Of the entry at `commit`.
+  LifeId life{};    // Of the entry at `commit`.
+  Timestamp asked;  // The request's.
 };
 
 }  // namespace metalog::wire

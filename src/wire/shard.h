@@ -4,6 +4,7 @@
 #include "wire/address.h"
 #include "wire/message.h"
 #include "wire/tag.h"
+#include "wire/timestamp.h"
 
 namespace metalog {
 
@@ -22,6 +23,7 @@ struct Route {
   Address engine{};
   Address replica{};
   uint64_t token = 0;
+  Timestamp sent;
 };
 
 struct ShardAppend {
@@ -94,6 +96,7 @@ enum class FetchStatus : uint8_t {
   kTrimmed,      // The answer would have included a trimmed record.
   kUnavailable,  // Catching up, damaged or overloaded: ask another replica.
   kTooLarge,     // The tag's first record alone exceeds `limit_bytes`.
+  kQueued,       // It waits for the disk, and another reply will follow.
 };
 
 // The exact answer at the snapshot min(upto, through). It holds only ordered records.

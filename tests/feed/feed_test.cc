@@ -50,7 +50,7 @@ class FeedTest : public testing::Test, Feed::Listener {
     commit(founding(1));
     commit(entry::Registration{primary});
     commit(entry::ShardChanges{{{.shard = 0, .primary = primary}}});
-    sequencers[0].publisher.serve(Term(1));
+    sequencers[0].publisher.serve(Term(1), addresses[0]);
     world.run_for(100ms);
   }
 
@@ -101,7 +101,7 @@ TEST_F(FeedTest, OneSeedThatDoesNotLeadIsEnough) {
 
 TEST_F(FeedTest, ANewLeaderAnnouncesItself) {
   sequencers[0].host.pause();
-  sequencers[1].publisher.serve(Term(2));
+  sequencers[1].publisher.serve(Term(2), addresses[1]);
   world.run_for(1ms);
   EXPECT_EQ(feed->upstream().current(), addresses[1]);
 }

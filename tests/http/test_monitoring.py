@@ -1,8 +1,10 @@
 import json
 import os
+import re
 import signal
 import socket
 import subprocess
+import sys
 import unittest
 
 from api import Api
@@ -15,7 +17,7 @@ PROMTOOL = PROMETHEUS.with_name("promtool")
 
 class Monitoring(unittest.TestCase):
     def setUp(self):
-        self.cluster = LocalCluster("--relays", "1", "--storage-loops", "2")
+        self.cluster = LocalCluster("--relays", "1", "--storage-loops", "2", "--shards", "2")
         self.addCleanup(self.cluster.close)
         self.nodes = self.cluster.nodes()
 
@@ -26,6 +28,21 @@ class Monitoring(unittest.TestCase):
             self.assertIn(f"metalog_{node['role']}_".encode(), text)
             checked = subprocess.run([PROMTOOL, "check", "metrics"], input=text, capture_output=True)
             self.assertEqual(checked.returncode, 0, checked)
+
+    def test_an_engine_counts_its_latencies_and_traces_show_an_appends_way(self):
+        self.cluster.run("bench", "--functions", "50", "--rate", "3000", "--warmup", "0", "--seconds", "3")
+        engine = next(Api(node["http"]) for node in self.nodes if node["role"] == "engine")
+        text = engine.raw("GET", "/metrics")[1].decode()
+        counts = re.findall(r'(?m)^metalog_engine_append_seconds_bucket\{loop="0",le=".*"\} (\S+)$', text)
+        counts = [float(count) for count in counts]
+        self.assertEqual(counts, sorted(counts))
+        self.assertLess(counts[0], counts[-1])
+        self.assertIn(f'metalog_engine_append_seconds_count{{loop="0"}} {counts[-1]:.0f}\n', text)
+
+        urls = [f"http://{Api(node['http']).address}" for node in self.nodes]
+        ways = subprocess.check_output([sys.executable, ROOT / "bench/scale/ways.py", *urls], text=True)
+        for leg in ("to replica", "to fenced", "to synced", "to committed", "to at relay"):
+            self.assertIn(leg, ways)
 
     def test_prometheus_scrapes_every_node(self):
         targets = [Api(node["http"]).address for node in self.nodes]

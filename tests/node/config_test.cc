@@ -68,6 +68,13 @@ TEST(Config, LookAlikeCharactersAreNamed) {
   EXPECT_THAT(mistake_with("\"16h\"", "\xe2\x80\x9c 16h\xe2\x80\x9d"), HasSubstr("curly quotes"));
 }
 
+TEST(Config, SettingsOfEarlierReleasesArePassedOver) {
+  Result<Config> config = parse_config(text("[relay]\npace = \"2ms\"\n", kSound), "c.toml");
+  ASSERT_TRUE(config) << config.failure().message;
+  EXPECT_TRUE(assign_setting(*config, "cluster.pace=4ms"));
+  EXPECT_THAT(config->retired_keys, testing::ElementsAre("relay.pace", "cluster.pace"));
+}
+
 TEST(Config, WhatIsWrittenReadsBack) {
   Config config = *parse_config(kSound, "c.toml");
   config.nodes[0].dir = "a \"b\" \\ 'c' \xc3\xa9 # d";
@@ -97,7 +104,7 @@ TEST(Config, EachMistakeNamesItsLineAndKey) {
       {"16h", "1M", "c.toml:5: retention.age: '1M' isn't a duration"},
       {"16h\"", "16h\"\nforget_age = \"1h\"", "c.toml:6: retention.forget_age: must not be shorter"},
       {"1.5GiB", "1kB", "c.toml:7: engine.memory: must be at least 16MiB"},
-      {"memory", "relay_use", "c.toml:7: engine.relay_use: must be one of"},
+      {"f = 0", "local_transport = \"udp\"", "c.toml:3: cluster.local_transport: must be one of"},
       {"name = \"q\"", "", "c.toml:8: node.name: is missing"},
       {"name = \"q\"", "name = \"../q\"", "c.toml:9: node.name: '../q' isn't a name"},
       {"name = \"s\"", "name = \"q\"", "c.toml:14: node.name: the name q is already taken"},

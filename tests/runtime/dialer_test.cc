@@ -3,6 +3,7 @@
 
 #include <filesystem>
 
+#include "runtime/await_readable.h"
 #include "runtime/rig.h"
 
 namespace metalog {
@@ -16,7 +17,7 @@ SocketAddress socket_address(const TestNode& node) {
 }
 
 Dialer dialer_that_finds(const Addresses& addresses) {
-  return Dialer(nullptr, LocalTransport::kTcp, [addresses](const Endpoint& /*name*/) { return addresses; });
+  return Dialer(nullptr, std::nullopt, [addresses](const Endpoint& /*name*/) { return addresses; });
 }
 
 ptrdiff_t count_open_files() {
@@ -29,7 +30,7 @@ class SilentPort {
   SilentPort() {
     CHECK(listen(listener_.get(), 0) == 0);
     filler_ = std::move(*start_connecting(address()));
-    CHECK(await_readable(listener_, monotonic_now() + 60s));
+    CHECK(await_readable(listener_));
   }
 
   SocketAddress address() const { return socket_address(near_end(listener_)); }
@@ -72,7 +73,7 @@ TEST(Dialer, AnAddressAtWhichAnotherNodeAnswersIsTriedLastNextTime) {
 class SlowNames : public testing::Test {
  protected:
   SlowNames() {
-    dialer_.emplace(nullptr, LocalTransport::kTcp,
+    dialer_.emplace(nullptr, std::nullopt,
                     [answered = answer_.get_future().share(), found = socket_address(node_),
                      silent = silent_.address()](const Endpoint& name) {
                       if (name.host == "slow.test") answered.wait();

@@ -8,6 +8,7 @@
 
 #include "base/buffer.h"
 #include "base/text.h"
+#include "runtime/await_readable.h"
 #include "runtime/system.h"
 
 namespace metalog {
@@ -20,7 +21,7 @@ INSTANTIATE_TEST_SUITE_P(PipeFlags, StalledReader, testing::Values(0, O_NONBLOCK
 std::string read_through(const Fd& pipe, Bytes ending) {
   std::string all;
   std::array<char, 4096> part{};
-  while (!all.ends_with(ending) && await_readable(pipe, monotonic_now() + 60s)) {
+  while (!all.ends_with(ending) && await_readable(pipe)) {
     all.append(part.data(), read(pipe.get(), part.data(), part.size()));
   }
   return all;

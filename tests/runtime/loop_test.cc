@@ -1,7 +1,6 @@
 // A loop's life: boots, stops, health and pacing.
 #include <gmock/gmock.h>
 
-#include "runtime/pacer.h"
 #include "runtime/rig.h"
 #include "runtime/scratch_folder.h"
 
@@ -104,48 +103,6 @@ TEST(Loop, OneThatIsStuckIsUnhealthy) {
   node.run([&](Env&) { EXPECT_EQ(node.server().health(1ms).problem, "loop 0: it doesn't answer"); });
   EXPECT_EQ(node.server().health(60s).problem, "");
 }
-
-// Turns that each take `work`, with the next event `gap` after each.
-struct PacedLoop {
-  size_t pauses_in(int turns, Duration work, Duration gap) {
-    size_t pauses = 0;
-    for (int i = 0; i < turns; ++i) {
-      const Time ended = now + work;
-      const Time next = pacer.after_turn(now, ended);
-      EXPECT_LE(next, std::max(ended, now + 400us));
-      pauses += next > ended ? 1 : 0;
-      now = std::max(next, ended + gap);
-    }
-    return pauses;
-  }
-
-  Pacer pacer{Pace()};
-  Time now{1h};
-};
-
-TEST(Pacer, ALightLoadIsAnsweredAtOnce) { EXPECT_EQ(PacedLoop().pauses_in(10'000, 15us, 100us), 0); }
-
-TEST(Pacer, AShortBurstIsAnsweredAtOnce) { EXPECT_EQ(PacedLoop().pauses_in(10, 30us, 0us), 0); }
-
-TEST(Pacer, AHeavyLoadIsGatheredUntilItEnds) {
-  PacedLoop loop;
-  EXPECT_GT(loop.pauses_in(1000, 200us, 0us), 980);
-  loop.pauses_in(1, 10us, 10ms);
-  EXPECT_EQ(loop.pauses_in(100, 10us, 1ms), 0);
-}
-
-TEST(PauseYield, PausesThatGatherNothingStopUntilATrialGathersMuch) {
-  PauseYield yield;
-  const Time now{1h};
-  yield.note(2, now);
-  EXPECT_FALSE(yield.worth_pausing(now + 1ms));
-  ASSERT_TRUE(yield.worth_pausing(now + 1s));
-  yield.note(100, now + 1s);
-  yield.note(0, now + 1s);
-  EXPECT_TRUE(yield.worth_pausing(now + 1s)) << "one empty pause among full ones";
-}
-
-TEST(Pacer, ASaturatedLoopNeverWaits) { EXPECT_EQ(PacedLoop().pauses_in(1000, 500us, 0us), 0); }
 
 }  // namespace
 }  // namespace metalog

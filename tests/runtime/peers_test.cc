@@ -161,7 +161,7 @@ TEST(Secrets, OnlyNodesWithTheSameSecretConnect) {
 
 TEST(LocalTransport, UnixIsUsedIfTheNodeOffersItAndTcpIfNot) {
   const auto family_to = [](const TestNode& node) {
-    Dialer dialer(nullptr, LocalTransport::kUnix);
+    Dialer dialer(nullptr, "");
     const Result<Dialed> dialed = dialer.dial_and_wait({node.member().endpoint, hello_to(node)});
     SocketAddress address;
     getsockname(dialed->connection->socket().get(), address.get(), &address.size);

@@ -128,7 +128,7 @@ void RawClient::send_bytes(Bytes bytes) {
 
 bool RawClient::take_next() {
   const auto gather = [&](const Message& message) {
-    received_.emplace_back(message.type, message.body);
+    if (message.type != wire::Stamp::kType) received_.emplace_back(message.type, message.body);
     return true;
   };
   EXPECT_TRUE(eventually([&] {

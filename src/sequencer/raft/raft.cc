@@ -55,8 +55,11 @@ Time Raft::flush() {
 }
 
 wire::FenceReply Raft::fence(const wire::FenceRequest& request, bool may_lead) const {
-  wire::FenceReply reply{
-      .boot = request.boot, .round = request.round, .term = log_.term(), .voter = env_.boot};
+  wire::FenceReply reply{.boot = request.boot,
+                         .round = request.round,
+                         .term = log_.term(),
+                         .voter = env_.boot,
+                         .asked = request.sent};
   if (!serving() || !may_lead) {
     reply.standing = voter_ ? wire::Standing::kVoter : wire::Standing::kLearner;
     return reply;

@@ -38,7 +38,9 @@ Member SimCluster::name_member(Role role) {
   constexpr std::array kStems{"", "seq", "store", "engine", "relay"};
   const auto kind = static_cast<size_t>(role);
   const std::string name = text(kStems[kind], named_[kind]++);
-  return {name, role, name + ":1", name, role == Role::kStorage ? options_.loops : uint8_t{1}};
+  const bool racked = options_.racks && role == Role::kEngine;
+  const std::string domain = racked ? text("relay", (named_[kind] - 1) % options_.relays) : name;
+  return {name, role, name + ":1", domain, role == Role::kStorage ? options_.loops : uint8_t{1}};
 }
 
 Node& SimCluster::add_node(Role role) { return boot_node(name_member(role)); }
@@ -47,8 +49,9 @@ Node& SimCluster::boot_node(const Member& member) {
   Node& node = nodes_.emplace_back(Node{member, {}});
   for (uint8_t loop = 0; loop < member.loops; ++loop) {
     const std::string name = member.loops == 1 ? member.name : text(member.name, ".", int{loop});
-    node.loops.push_back(&world_.add_host(name, member.address(loop), factory(member),
-                                          {.fresh_address = member.role == Role::kEngine}));
+    node.loops.push_back(
+        &world_.add_host(name, member.address(loop), factory(member),
+                         {.tuning = options_.tuning, .fresh_address = member.role == Role::kEngine}));
   }
   return node;
 }
@@ -71,8 +74,7 @@ ActorFactory SimCluster::factory(const Member& member) const {
                                     .policy = {options_.retention, options_.rebuild_after},
                                     .kept_epochs = options_.kept_epochs,
                                     .snapshot_every_entries = options_.snapshot_every_entries,
-                                    .file_bytes = options_.metalog_file_bytes,
-                                    .cuts_in_flight = options_.cuts_in_flight});
+                                    .file_bytes = options_.metalog_file_bytes});
       case Role::kStorage:
         return make_storage(env, {.seeds = members,
                                   .log = options_.log,
@@ -85,9 +87,6 @@ ActorFactory SimCluster::factory(const Member& member) const {
         return make_engine(env, {.seeds = members,
                                  .self = member,
                                  .memory_bytes = options_.engine_memory_bytes,
-                                 .relay_use = options_.relay_use,
-                                 .doors_from_relays = options_.doors_from_relays,
-                                 .hinted_records_per_read = options_.hinted_records_per_read,
                                  .network_repeats = options_.network_repeats});
     }
   };

@@ -22,22 +22,20 @@ struct ClusterOptions {
   ShardId shards = 2;
   size_t engines = 2;
   size_t relays = 0;
+  bool racks = false;  // Engine N then shares a failure domain with relay N modulo the relays.
 
   Retention retention;
   Duration rebuild_after = 60s;
   uint32_t kept_epochs = SequencerOptions().kept_epochs;
   uint64_t snapshot_every_entries = 100;
   size_t metalog_file_bytes = 64 * kKiB;
-  uint32_t cuts_in_flight = SequencerOptions().cuts_in_flight;
   LogOptions log{.segment_bytes = 64 * kKiB, .recent_bytes = 64 * kKiB, .cache_bytes = 4 * kMiB};
   IndexOptions index{.table_postings = 64, .cache_bytes = 256 * kKiB};
   uint64_t id_grace_records = 1000;
   size_t live_bytes = 0;  // So that stories about the disk reach it.
   size_t engine_memory_bytes = 16 * kMiB;
-  RelayUse relay_use = RelayUse::kEverything;
-  uint32_t doors_from_relays = EngineOptions().doors_from_relays;
   bool network_repeats = true;  // If not, engines rely on it, and random faults repeat no message.
-  uint32_t hinted_records_per_read = EngineOptions().hinted_records_per_read;
+  Tuning tuning;
 };
 
 // Empty lists match everything.

@@ -87,7 +87,7 @@ void Watcher::apply(Bytes entry) {
   if (world_.tracing != Tracing::kOff) {
     world_.trace("metalog", state_.index(), " tail=", state_.tail(), " ", describe_entry(world_, entry));
   }
-  for (const ShardId shard : change->advanced) check_cut_was_durable(shard);
+  for (const entry::Advance& advance : change->advances) check_cut_was_durable(advance.shard);
   record_new_trims();
 }
 

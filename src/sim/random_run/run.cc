@@ -7,6 +7,25 @@
 namespace metalog::sim {
 namespace {
 
+Tuning draw_tuning(Random& random) {
+  Tuning tuning;
+  if (random.chance(0.5)) tuning.doors_from_relays = 1;
+  if (random.chance(0.3)) tuning.hinted_records_per_read = 0;
+  if (random.chance(0.5)) return tuning;
+  tuning.frames_per_peer = 1 + random.below(8);
+  tuning.frames_per_role = any_scale(random, 1, 64);
+  tuning.frames_of_reports = any_scale(random, 1, 16);
+  tuning.period_for_each_message = any_scale(random, 1, 100) * 1us;
+  tuning.round_trips_behind = 1 + random.below(8);
+  tuning.probation = any_scale(random, 5, 200) * 1ms;
+  tuning.least_timeout = any_scale(random, 1, 10) * 1ms;
+  tuning.recent_streaks = any_scale(random, 1, 1024);
+  tuning.tolerable_queue = any_scale(random, 1, 20) * 1ms;
+  tuning.most_credit_bytes = any_scale(random, 1, 4096) * kKiB;
+  tuning.cuts_in_flight = any_scale(random, 1, 16);
+  return tuning;
+}
+
 ClusterOptions draw_cluster(Random& random) {
   ClusterOptions options{.seed = random.next()};
   options.network_repeats = options.seed % 2 == 0;
@@ -18,7 +37,6 @@ ClusterOptions draw_cluster(Random& random) {
   options.shards = one_of<ShardId>(random, {1, 2, 2, 3, 3, 5});
   options.engines = 2 + random.below(2);
   options.relays = one_of<size_t>(random, {0, 0, 0, 0, 1, 2, 2, 3});
-  if (random.chance(0.2)) options.relay_use = RelayUse::kMetalog;
   if (random.chance(0.04))
     options.retention = {.age = 300ms, .forget_age = one_of<Duration>(random, {0s, 600ms})};
   if (random.chance(0.02)) options.retention.size_bytes = 16 * kKiB;
@@ -33,11 +51,10 @@ ClusterOptions draw_cluster(Random& random) {
   options.log.scrub_bytes_per_second = one_of<size_t>(random, {64, 1024}) * kKiB;
   options.index.table_postings = any_scale(random, 8, 1000);
   options.index.cache_bytes = one_of<size_t>(random, {16, 1024}) * kKiB;
-  if (random.chance(0.3)) options.hinted_records_per_read = 0;
   options.engine_memory_bytes = one_of<size_t>(random, {1, 16}) * kMiB;
   options.live_bytes = options.seed / 4 % 2 * 32 * kKiB;
   options.id_grace_records = options.seed / 8 % 2 * 20;
-  options.doors_from_relays = options.seed / 2 % 2;
+  options.tuning = draw_tuning(random);
   return options;
 }
 

@@ -13,7 +13,9 @@ class Host::HostEnv final : public Env {
  public:
   explicit HostEnv(Host& host)
       : Env(host.world_.cluster(), host.address_, BootId{host.random_.next() | 1}, host.random_.next()),
-        host_(host) {}
+        host_(host) {
+    tuning = host.options.tuning;
+  }
 
   void introduce(const Member& member) override { host_.introduced_.insert(member.address()); }
   void hang_up(Address peer) override { host_.world_.network().hang_up(host_, peer); }
@@ -217,11 +219,18 @@ void Host::turn() {
     take(arrival);
   }
   const bool stopped = stop_by_ && (!actor_ || actor_->hand_over() || world_.now() >= *stop_by_);
-  const Time next = actor_ ? actor_->poll() : on_poll ? on_poll() : kNever;
+  Time next = actor_ ? actor_->poll() : on_poll ? on_poll() : kNever;
   if (fuse_blown_) return;
   if (quitting_) return quit();
-  envs_.back()->outbox.drain(
-      [&](Address to, Buffer& stream) { world_.network().send(*this, to, stream.view()); });
+  Env& env = *envs_.back();
+  const auto send = [&](Address to, Bytes frame) { world_.network().send(*this, to, frame); };
+  if (actor_) {
+    next = std::min(next, env.frames.flush(env.outbox, env.now, send, stop_by_.has_value()));
+    const Duration period = env.frames.period(env.now);
+    if (next > env.now && inbox_.empty()) busy_until_ = std::max(busy_until_, world_.now() + period);
+  } else {
+    env.outbox.drain([&](Address to, Buffer& stream) { send(to, stream.view()); });
+  }
   if (stopped) return stop_cleanly();
   if (stop_by_) schedule_turn(*stop_by_);
   if (!inbox_.empty()) wake();
@@ -245,6 +254,7 @@ void Host::receive(const Packet& packet) {
   envs_.back()->arrived_after = packet.arrived_at;
   Message message;
   for (Bytes rest = packet.bytes; take_message(rest, message) == Framing::kWhole;) {
+    if (envs_.back()->frames.take(packet.from_address, message, envs_.back()->now)) continue;
     busy_until_ += options.message_cost;
     world_.trace_message(*packet.from, *this, message, "<-");
     if (actor_) actor_->receive(packet.from_address, message);

@@ -36,6 +36,7 @@ struct HostOptions {
   // How long a turn loses its core between reading the clock and reading the sockets.
   Duration stall_after_clock{};
   Duration reboot_delay = 10ms;
+  Tuning tuning;               // From the next boot on.
   bool fresh_address = false;  // Draws another at every boot, as engines and client connections do.
 };
 

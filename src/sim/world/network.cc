@@ -144,6 +144,11 @@ void Network::send(Host& from, Address to_address, Bytes stream) {
     const Bytes before = rest;
     CHECK(take_message(rest, message) == Framing::kWhole);
     const Bytes whole = before.substr(0, before.size() - rest.size());
+    if (message.type ==
+        wire::Stamp::kType) {  // It is part of the frame, and shares the fate of its last message.
+      if (!cut && (!together.bytes.empty() || before.size() == stream.size())) together.bytes += whole;
+      continue;
+    }
     ++traffic.messages;
     const Treatment treatment = judge(from, to, message);
     if ((treatment == Treatment::kHold || treatment == Treatment::kEcho) && !cut)

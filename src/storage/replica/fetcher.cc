@@ -106,7 +106,11 @@ void Fetcher::wait_for_disk(Request& request, bool may_load) {
     }
   }
   place->second.asked_at = context_.env.now;
-  request.waited_for_disk = true;
+  // The engine would take silence for a fault, and ask the other replicas to read the same blocks.
+  if (!std::exchange(request.waited_for_disk, true)) {
+    context_.env.send(request.from,
+                      wire::FetchReply{.route = request.fetch.route, .status = wire::FetchStatus::kQueued});
+  }
   // An engine that waits sends its fetch again, and one answer does for both.
   const wire::Route route = request.fetch.route;
   std::vector<Request>& requests = place->second.requests;
@@ -178,6 +182,7 @@ Fetcher::Awaits Fetcher::serve(Request& request, bool may_load) {
   if (lookup != Lookup::kReady || (large && unsent_bytes(context_.env, request.from) > kMaxBacklogBytes)) {
     refuse(context_, request.from, fetch);
   } else {
+    context_.env.trace.request("replica", fetch.route.engine, fetch.route.token, context_.env.now);
     context_.env.send(request.from, reply);
   }
   return Awaits::kNothing;

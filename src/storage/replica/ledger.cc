@@ -135,6 +135,9 @@ void Ledger::hold(const Batch& batch, uint64_t position) {
   held_.push_back({batch.epoch, end_, location, mentions_.end(), std::exchange(staged_outcomes_, {}),
                    end_.length <= ordering().ordered.length});
   held_bytes_ += location.size_bytes;
+  Env& env = context_.env;
+  env.trace.entries(ordering().primary == env.self ? "written" : "copied", shard_, batch.first, batch.end(),
+                    env.now);
   context_.counters.logged_bytes += location.size_bytes;
   unsynced_.push_back(end_);
 }
@@ -166,6 +169,8 @@ void Ledger::poll() {
   if (!unsynced_.empty()) {
     const Offset synced = context_.log.durable(shard_);
     for (; !unsynced_.empty() && unsynced_.front().length <= synced; unsynced_.pop_front()) {
+      context_.env.trace.entries("synced", shard_, durable_.length, unsynced_.front().length,
+                                 context_.env.now);
       durable_ = unsynced_.front();
     }
   }

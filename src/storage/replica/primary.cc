@@ -89,6 +89,7 @@ ShardAppendReply Primary::write(const Proposal& proposal, const Linking* linking
 
 void Primary::reply(const Asker& asker, ShardAppendReply answer) {
   answer.route = asker.route;
+  context_.env.trace.request("primary", asker.route.engine, asker.route.token, context_.env.now);
   context_.env.send(asker.via, answer);
 }
 

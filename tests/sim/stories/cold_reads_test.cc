@@ -11,7 +11,7 @@ class ColdFlood : public Story, public testing::WithParamInterface<bool> {
       : Story({.shards = 1,
                .relays = GetParam() ? 3U : 0U,
                .log = {.segment_bytes = kMiB, .recent_bytes = 64 * kKiB},
-               .doors_from_relays = 3}) {}
+               .tuning = {.doors_from_relays = 3}}) {}
 
   // As the real client does, it gives each attempt a short while, and then goes to the other engine.
   void replay(size_t number, size_t attempt = 0) {

@@ -15,8 +15,7 @@ class Doors : public Story {
                .shards = kShards,
                .engines = 12,
                .relays = 3,
-               .doors_from_relays = 3,
-               .hinted_records_per_read = 0}) {
+               .tuning = {.doors_from_relays = 3, .hinted_records_per_read = 0}}) {
     cluster.run_for(3s);
   }
 

@@ -6,6 +6,8 @@ namespace {
 
 class Engines : public Story {
  protected:
+  Engines() : Story({.tuning = {.recent_streaks = 32}}) {}
+
   double metric(size_t index, Bytes name) { return engine(index).host().metric(name); }
   std::vector<Host*> host_of(size_t index) { return {&engine(index).host()}; }
   // The engine's next fetch is answered at once, but its fence only after `meanwhile`.

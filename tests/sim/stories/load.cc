@@ -9,7 +9,6 @@ ClusterOptions large_cluster(size_t engines, size_t relays) {
           .relays = relays,
           .snapshot_every_entries = 50'000,
           .metalog_file_bytes = 8 * kMiB,
-          .cuts_in_flight = 8,
           .log = {.segment_bytes = 4 * kMiB, .recent_bytes = 32 * kMiB},
           .index = {.table_postings = 1 << 16, .cache_bytes = 4 * kMiB},
           .engine_memory_bytes = 16 * kMiB};

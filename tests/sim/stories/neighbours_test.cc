@@ -48,13 +48,15 @@ TEST_F(Neighbours, AFloodOfAppendsWaitsInTheEngineAndOthersPassIt) {
   expect_all_ok(appends);
 }
 
-TEST_F(Neighbours, AClientThatIsAloneIsNotHeldBack) {
-  cluster.run_for(1s);
-  stall(tag);
-  flood(tag);
-  cluster.run_until("the appends",
-                    [&] { return engine(0).host().metric("engine_request_bytes") >= 12 * kMiB; });
-  EXPECT_EQ(backlog(), 0);
+TEST_F(Neighbours, AnAppendToTheFloodedShardPassesTheFloodToo) {
+  const size_t filter = stall(tag);
+  const std::vector<Pending> appends = flood(tag);
+  cluster.run_until("a backlog", [&] { return backlog() >= 128; });
+  const Pending neighbour = engine(0).start(append_of(cluster.tag_on(0, "neighbour"), "only"));
+  network().remove_filter(filter);
+  network().release_held();
+  expect_all_ok(appends);
+  EXPECT_LE(engine(0).await(neighbour).seq, SeqNum(66)) << "64 were under way, and the two take turns";
 }
 
 TEST_F(Neighbours, AppendsThatAreStuckLeaveTheWindow) {

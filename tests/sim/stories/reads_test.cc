@@ -179,9 +179,8 @@ TEST_F(Requests, AnswersThatAwaitAFenceCountAgainstTheMemory) {
 TEST_F(Requests, WhileStorageIsSlowAFloodWaitsAndOthersGoAhead) {
   Host& host = engine(0).host();
   engine(0).latest(tag);
-  // A fetch waits for the next turn, so five in eight wait longer than the throttle tolerates.
   for (Host* loop : cluster.hosts(Role::kStorage))
-    loop->options.min_turn_delay = loop->options.max_turn_delay = 40ms;
+    loop->options.min_turn_delay = loop->options.max_turn_delay = 30ms;
   for (int i = 0; i < 300 && host.metric("engine_backlog") < 1000; ++i) {
     for (int j = 0; j < 20; ++j) send(wire::Read{.limit = 1, .tag = Bytes(text(i, "/", j))});
     cluster.run_for(1ms);

@@ -33,10 +33,10 @@ class Relays : public Story {
   size_t steps_ = 0;
 };
 
-TEST_F(Relays, CarryAllThatEnginesSayAndAllReports) {
+TEST_F(Relays, CarryAllThatEnginesSay) {
   const auto direct = [&] {
     return messages(Role::kEngine, Role::kSequencer) + messages(Role::kSequencer, Role::kEngine) +
-           messages(Role::kEngine, Role::kStorage) + messages(Role::kStorage, Role::kSequencer);
+           messages(Role::kEngine, Role::kStorage);
   };
   const uint64_t before = direct();
   step_everywhere();

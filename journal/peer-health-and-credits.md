@@ -1,0 +1,40 @@
+# One table of peers' health, and credits
+
+## The problem, and how it was known
+A review of 0.2.0 counted five places that judged a peer, four estimators of timeouts and four accounts for repeats. Under overload they disagreed: one late
+fetch marked a replica slow, with all replicas slow every fetch left its door, and that tripled the writes. The throttle had one limit for a whole engine, and a floor
+that let through more than the engine's functions could ask.
+
+## Health
+A peer is suspected only when another has overtaken it, so a stall on the common way suspects nobody. Each request carries its time, which its answer echoes. So every answer
+counts, also one for a request that has ended, and no repeat is mistaken for its original. Relays are judged by fences alone, which removed the challenges and their
+five durations. An overdue entry now just asks for a fence.
+
+What failed:
+
+- **A probation that doubled with each relapse, from 100 ms.** It passed every story. On virtual machines, whose round trips have a p99 of five times their median,
+  each engine soon suspected most of its doors. A relay then wrote to all 48 storage nodes and not 16, which lengthened the round trips and made more suspects:
+  0.62M steps/s, against 0.86M with suspicion turned off (one run each, at similar gaps and 18 against 24 racks). A peer is now avoided for twice as long as it was late.
+  A stuttering one is found anew each time, within a few round trips, which costs less than it seemed. `Racks.JitterMovesNoRequestOffItsDoor` is the story.
+- **Starting the estimator from its first sample,** as TCP does. The first fence waits for an election, so idle engines had a timeout of 50 ms for good.
+- **Counting every answer in the estimator.** A relay that came back delivered 40 old answers at once, and the timeout rose to its limit. Only the slowest answer of a turn counts now.
+- **Choosing the spare relay by suspicion.** After an election relays recover a few milliseconds apart, each overtakes another, and 96 of 160 engines dialed a third relay.
+  A spare is now kept until it is silent or has no leader.
+
+A fetch that waits for a disk is now answered at once with "queued". Without that, a busy disk and a dead node look alike.
+
+## Credits
+The plan was for each storage loop to grant work by its own queueing delay. I put the measurement in the engine, by reasoning and without building both:
+
+- The queues that mattered in the overload runs were at relays, at followers and in tunnels. A primary sees none of them. The time until an append is ordered shows all.
+- A primary that went by its unordered entries would take a paused follower or a lost leader for overload, and starve its other shards' reads.
+- It needs no message. A primary's `overloaded` still counts as a slow answer.
+
+The cost is that a shard can't lower the total quickly when hundreds of engines each hold the least credit, so its own limits stay.
+
+Credits are for each shard, so a paused one holds only its own work. That made the quota for appends, and its 50 ms periods, needless. Waiting requests keep their slots, so
+deadlines and clients that leave need no second path.
+
+- **A tolerance of 10 ms for appends was too tight.** With 20,000 functions in a closed loop on one machine the median append takes that long. The slowest shard's credit
+  collapsed, the functions piled up behind it, and append p99 was 43 to 56 ms against 22 to 25. Appends pass three queues, and now tolerate three times as much.
+- **A credit that could grow past 4 MiB** ran a flood into the primary's own limit. It no longer can.

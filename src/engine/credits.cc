@@ -1,0 +1,96 @@
+#include "engine/credits.h"
+
+#include <algorithm>
+
+namespace metalog::engine {
+namespace {
+
+constexpr size_t kLeastCredit = 4 * Credits::kRequestCost;
+constexpr Duration kPeriod = 10s;
+
+}  // namespace
+
+bool Credits::borrow(ShardId shard, Loan& loan, size_t cost, Address client, Token token) {
+  if (loan.state != Loan::State::kNone) return loan.state == Loan::State::kHeld;
+  if (shard >= accounts_.size()) accounts_.resize(shard + 1, {.credit = env_.tuning.most_credit_bytes});
+  Account& account = accounts_[shard];
+  loan.cost = static_cast<uint32_t>(cost);
+  if (account.lent < account.credit && account.lines.empty()) {
+    lend(account, loan);
+    return true;
+  }
+  loan.state = Loan::State::kWaiting;
+  account.lines[client].push_back(token);
+  ++waiting_;
+  ++tokens_;
+  return false;
+}
+
+void Credits::lend(Account& account, Loan& loan) const {
+  loan = {env_.now, loan.cost, Loan::State::kHeld};
+  account.lent += loan.cost;
+  account.most_lent = std::max(account.most_lent, account.lent);
+}
+
+void Credits::repay(ShardId shard, Loan& loan, bool refused) {
+  if (loan.state == Loan::State::kHeld) {
+    Account& account = accounts_[shard];
+    account.slow_less_quick += refused || has_queued(env_.now - loan.since) ? 1 : -1;
+    if (loan.since >= account.round_began) end_round(account);
+  }
+  cancel(shard, loan);
+}
+
+void Credits::cancel(ShardId shard, Loan& loan) {
+  const Loan::State state = std::exchange(loan.state, Loan::State::kNone);
+  waiting_ -= state == Loan::State::kWaiting ? 1 : 0;
+  if (state != Loan::State::kHeld) return;
+  Account& account = accounts_[shard];
+  CHECK(account.lent >= loan.cost);
+  account.lent -= loan.cost;
+  if (!account.lines.empty() && (freed_.empty() || freed_.back() != shard)) freed_.push_back(shard);
+}
+
+void Credits::end_round(Account& account) const {
+  if (account.slow_less_quick > 0) {
+    account.credit = std::max(std::min(account.credit, account.most_lent) * 3 / 4, kLeastCredit);
+  } else {
+    account.credit = std::min(account.credit + account.credit / 4, env_.tuning.most_credit_bytes);
+  }
+  account.round_began = env_.now;
+  account.most_lent = account.lent;
+  account.slow_less_quick = 0;
+}
+
+// A long overload must not come to pass for distance, so that grows only slowly.
+bool Credits::has_queued(Duration took) {
+  quickest_ = std::min(quickest_, took);
+  distance_ = std::min(distance_, took);
+  if (env_.now >= period_ends_) {
+    period_ends_ = env_.now + kPeriod;
+    distance_ = std::min(std::exchange(quickest_, Duration::max()), distance_ + distance_ / 8 + 1ms);
+  }
+  // A long way has more hops, each with its own ordinary wait.
+  return took > 2 * distance_ + queues_ * env_.tuning.tolerable_queue;
+}
+
+Token Credits::next_in_line(Account& account) {
+  if (account.lines.empty() || account.lent >= account.credit) return 0;
+  auto line = account.lines.upper_bound(account.served);
+  if (line == account.lines.end()) line = account.lines.begin();
+  account.served = line->first;
+  const Token token = line->second.front();
+  line->second.pop_front();
+  if (line->second.empty()) account.lines.erase(line);
+  --tokens_;
+  return token;
+}
+
+void Credits::keep_only(const std::function<bool(Token)>& waits) {
+  for (Account& account : accounts_) {
+    for (auto& [client, line] : account.lines) tokens_ -= std::erase_if(line, std::not_fn(waits));
+    std::erase_if(account.lines, [](const auto& line) { return line.second.empty(); });
+  }
+}
+
+}  // namespace metalog::engine

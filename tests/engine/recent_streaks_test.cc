@@ -1,0 +1,47 @@
+#include "engine/recent_streaks.h"
+
+#include <gtest/gtest.h>
+
+#include "base/random.h"
+
+namespace metalog::engine {
+namespace {
+
+TEST(RecentStreaks, NumbersRecordsAsTheWholeStateDoesOrNotAtAll) {
+  constexpr ShardId kShards = 5;
+  constexpr size_t kKept = 16;
+  State state;
+  RecentStreaks recent(kKept);
+  const auto apply = [&](const Entry& entry) {
+    recent.on_entry(state, *state.apply(encode_entry(state.hash(), entry)));
+  };
+  apply(entry::Founding{.replicas = std::vector<std::vector<Address>>(kShards)});
+  Random random(1);
+  for (uint64_t time_ms = 1; time_ms < 100; ++time_ms) {
+    entry::Cut cut{time_ms};
+    for (ShardId shard = 0; shard < kShards; ++shard) {
+      if (random.chance(1.0 / (1 + shard * shard))) cut.advances.push_back({shard, 3, random.below(4), 0});
+    }
+    apply(cut);
+    size_t found = 0;
+    size_t all = 0;
+    for (ShardId id = 0; id < kShards; ++id) {
+      const ShardState& shard = state.shard(id);
+      EXPECT_EQ(recent.find(id, shard.ordered.records), nullptr);
+      all += shard.streaks.size();
+      for (const Streak& streak : shard.streaks) {
+        const Ordinal last = streak.first + (streak.count - 1);
+        EXPECT_GE(recent.last_seq(id), streak.seq_of(last));
+        const Streak* known = recent.find(id, last);
+        if (known == nullptr) continue;
+        ++found;
+        EXPECT_EQ(known->seq_of(last), streak.seq_of(last));
+        EXPECT_EQ(known->time_ms, streak.time_ms);
+      }
+    }
+    EXPECT_EQ(found, std::min(all, kKept));
+  }
+}
+
+}  // namespace
+}  // namespace metalog::engine

@@ -1,0 +1,124 @@
+// Loops that exchange frames over a simulated network with a fixed delay.
+#include <gtest/gtest.h>
+
+#include "sim/world/world.h"
+
+namespace metalog {
+namespace {
+
+struct Ping {
+  static constexpr uint8_t kType = 200;
+  bool wants_answer = false;
+};
+
+class Talker final : public Actor {
+ public:
+  explicit Talker(Env& env) : env_(env) {}
+
+  void receive(Address from, const Message& message) override {
+    if (message.as<Ping>()->wants_answer) env_.send(from, Ping{});
+    arrived_at = env_.now;
+    ++arrived;
+  }
+  Time poll() override { return kNever; }
+  void describe(Health& /*health*/) const override {}
+
+  Time arrived_at;
+  size_t arrived = 0;
+
+ private:
+  Env& env_;
+};
+
+class FramesTest : public testing::Test {
+ protected:
+  static constexpr Duration kRoundTrip = 2ms;
+
+  FramesTest() { world.network().options.min_delay = world.network().options.max_delay = kRoundTrip / 2; }
+
+  sim::Host& add(Role role) {
+    ++hosts_;
+    return world.add_host(text("host", hosts_), make_address(role, hosts_),
+                          [](Env& env) { return std::make_unique<Talker>(env); });
+  }
+  static const Talker& talker(sim::Host& host) { return static_cast<Talker&>(*host.actor()); }
+  uint64_t frames(Role from, Role to) { return world.network().traffic(from, to).packets; }
+
+  // Returns the frames that a relay sent in each round trip, once that had been measured.
+  double keep_asking(size_t relay_count, const std::function<void(Address relay)>& meanwhile = {}) {
+    constexpr int kRoundTrips = 50;
+    std::vector<sim::Host*> relays;
+    while (relays.size() < relay_count) relays.push_back(&add(Role::kRelay));
+    uint64_t before = 0;
+    for (int half = 0; half < 2; ++half) {
+      before = frames(Role::kRelay, Role::kStorage);
+      answers_before = frames(Role::kStorage, Role::kRelay);
+      for (Duration left = kRoundTrips * kRoundTrip; left > 0s; left -= 100us) {
+        for (sim::Host* relay : relays) relay->send(storage.address(), Ping{true});
+        if (meanwhile) meanwhile(relays[0]->address());
+        world.run_for(100us);
+      }
+    }
+    return static_cast<double>(frames(Role::kRelay, Role::kStorage) - before) / kRoundTrips /
+           static_cast<double>(relay_count);
+  }
+
+  sim::World world{1};
+  uint64_t answers_before = 0;
+
+ private:
+  uint64_t hosts_ = 0;
+
+ protected:
+  sim::Host& storage = add(Role::kStorage);
+};
+
+TEST_F(FramesTest, OneWhoWaitsForEachAnswerWaitsForNoFrame) {
+  sim::Host& relay = add(Role::kRelay);
+  for (size_t asked = 1; asked <= 200; ++asked) {
+    const Time began = world.now();
+    relay.send(storage.address(), Ping{true});
+    ASSERT_TRUE(world.run_until([&] { return talker(relay).arrived == asked; }));
+    ASSERT_LT(world.now() - began, kRoundTrip + 100us);
+  }
+}
+
+TEST_F(FramesTest, ABusyConnectionHasAFewFramesInFlightAndLosesNoMessage) {
+  EXPECT_NEAR(keep_asking(1), Tuning().frames_per_peer, 0.5);
+  world.run_for(10ms);
+  EXPECT_EQ(talker(storage).arrived, 2000);
+}
+
+TEST_F(FramesTest, ManyPeersShareWhatTheirReceiverTakes) {
+  constexpr size_t kRelays = 96;
+  const double each = keep_asking(kRelays);
+  EXPECT_LT(each * kRelays, Tuning().frames_per_role);
+  EXPECT_GT(each * kRelays, Tuning().frames_per_role * 0.7);
+}
+
+TEST_F(FramesTest, WhatIsSentUnaskedRidesWithTheAnswers) {
+  const double asked = 50 * keep_asking(1, [&](Address relay) { storage.send(relay, Ping{}); });
+  EXPECT_LT(static_cast<double>(frames(Role::kStorage, Role::kRelay) - answers_before), asked * 1.1);
+}
+
+TEST_F(FramesTest, WhatIsSentUnaskedLeavesByItselfOnceNobodyAsks) {
+  Address relay{};
+  keep_asking(1, [&](Address asker) { relay = asker; });
+  world.run_for(2 * kRoundTrip);
+  const uint64_t before = frames(Role::kStorage, Role::kRelay);
+  storage.send(relay, Ping{});
+  world.run_for(100us);
+  EXPECT_EQ(frames(Role::kStorage, Role::kRelay), before + 1);
+}
+
+TEST_F(FramesTest, APauseOfThePeerDoesNotLengthenTheGapsAfterIt) {
+  Time pause_at = world.now() + 20ms;
+  const double each = keep_asking(1, [&](Address /*relay*/) {
+    const Duration since = world.now() - pause_at;
+    since >= 0s && since < 60ms ? storage.pause() : storage.resume();
+  });
+  EXPECT_GT(each, Tuning().frames_per_peer * 0.7);
+}
+
+}  // namespace
+}  // namespace metalog
