@@ -49,7 +49,8 @@ class Env {
   // Unix milliseconds. It may jump either way.
   virtual uint64_t wall_clock_ms() const = 0;
   virtual void log(Severity severity, const std::string& line) = 0;
-  // After this turn, whose messages are dropped, the actor is destroyed, and a new one boots shortly.
+  // The actor is polled no more. After this turn, whose messages are dropped, it is destroyed, and a new one
+  // boots shortly.
   virtual void reboot(const std::string& reason) = 0;
   // The same, but nothing boots again: going on could give a wrong answer, and a person must look.
   virtual void halt(const std::string& reason) = 0;

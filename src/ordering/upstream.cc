@@ -154,7 +154,7 @@ void Upstream::switch_to(Address publisher) {
   moved_at_ = env_.now;
   probe_now_ = probe_now_ || !relays_.empty();  // The new spare needs its connection before it is needed.
   served_at_ = env_.now;
-  if (to_relay) take_spare_from(rank_of(left));
+  if (to_relay || spare_ == Address()) take_spare_from(rank_of(left));
 }
 
 // Each new spare costs a handshake, so one is kept until it is of no use.

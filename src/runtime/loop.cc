@@ -146,6 +146,7 @@ class Loop::Boot final : public Env {
     ++turns_;
     const bool stopping = stop_by_ != kNever;
     if (stopping && (now >= stop_by_ || actor_->hand_over())) end(Ending::kStopped, "");
+    if (ending_ > Ending::kStopped) return now;
     const Time due = std::min(actor_->poll(), clients_.next_review());
     if (ending_ > Ending::kStopped) return now;
     // The disk takes longest, so it goes first.

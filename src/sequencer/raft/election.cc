@@ -71,7 +71,8 @@ void Raft::step_election() {
 void Raft::begin_pre_vote() {
   campaign_.reset();
   campaign_at_ = clock_.now() + kPreVoteLife;
-  if (retired_ || std::ranges::count(sequencers_, env_.self) == 0) return;
+  // Only a damaged message can have brought the last term.
+  if (retired_ || log_.term() == Term::max() || std::ranges::count(sequencers_, env_.self) == 0) return;
   campaign_.emplace(VoteRequest{log_.term() + 1, true, env_.boot, ++rounds_, log_.last_term(), log_.last()},
                     sequencers_);
   ask_at_ = clock_.now();

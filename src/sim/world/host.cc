@@ -218,6 +218,7 @@ void Host::turn() {
     inbox_.pop_front();
     take(arrival);
   }
+  if (quitting_ && !fuse_blown_) return quit();
   const bool stopped = stop_by_ && (!actor_ || actor_->hand_over() || world_.now() >= *stop_by_);
   Time next = actor_ ? actor_->poll() : on_poll ? on_poll() : kNever;
   if (fuse_blown_) return;
