@@ -38,7 +38,7 @@ void Primary::admit_arrivals() {
     arrivals_[sound++] = arrival;
   }
   for (size_t i = 0; i < sound; ++i) {
-    const Ruling ruling = admission(proposals_[i]);
+    const Ruling ruling = admission(proposals_[i], false);
     if (ruling.kind == Ruling::Kind::kAnswer) {
       reply(arrivals_[i].asker, ruling.reply);
     } else if (ruling.kind == Ruling::Kind::kAdmit && !needs_links(proposals_[i])) {
@@ -51,10 +51,10 @@ void Primary::admit_arrivals() {
   arrived_bytes_.clear();
 }
 
-Ruling Primary::admission(const Proposal& proposal) {
+Ruling Primary::admission(const Proposal& proposal, bool under_way) {
   const Ruling ruling = judge_.rule(proposal);
   if (ruling.kind != Ruling::Kind::kAdmit) return ruling;
-  const std::optional<AppendStatus> refusal = refuse_if_no_room(false);
+  const std::optional<AppendStatus> refusal = refuse_if_no_room(under_way);
   return refusal ? Ruling{Ruling::Kind::kAnswer, {.status = *refusal}} : ruling;
 }
 
@@ -125,7 +125,8 @@ std::optional<ShardAppendReply> Primary::advance(Aside& aside) {
     return ShardAppendReply{.status = *refusal};
   }
   // The IDs and the condition may have gone stale while the links were being ordered.
-  const Ruling ruling = admission(aside.proposal);
+  // Refusing it for load now would waste its links, which may be that load.
+  const Ruling ruling = admission(aside.proposal, aside.linking.has_value());
   if (ruling.kind == Ruling::Kind::kWait) {
     // Two conditions may each wait for the other's link. The younger yields, and tries again later.
     if (ruling.rival && *ruling.rival < aside.age) end_attempt(aside, false);

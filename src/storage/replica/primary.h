@@ -51,7 +51,7 @@ class Primary {
 
   void admit_arrivals();
   // Either the ruling, or a refusal in place of an admission.
-  Ruling admission(const Proposal& proposal);
+  Ruling admission(const Proposal& proposal, bool under_way);
   std::optional<wire::AppendStatus> refuse_if_no_room(bool under_way);
   bool needs_links(const Proposal& proposal) const;
   wire::ShardAppendReply write(const Proposal& proposal, const Linking* linking);
