@@ -106,10 +106,14 @@ class Loader {
 
  private:
   // Calls `use(seq, target)` for each record, after hinting at them all.
-  template <class Use, class... Hint>
-  double time_batch(uint64_t first, Use use, const Hint&... hint) {
+  template <class Use>
+  double time_batch(uint64_t first, Use use, std::optional<PostingRange> range = std::nullopt) {
     return cpu_ns_of([&] {
-      for (const Target& target : targets_) index_.prefetch(target.shard, target.key, hint...);
+      for (uint64_t i = 0; i < kBatch; ++i) {
+        const Target& target = targets_[i];
+        range ? index_.prefetch(target.shard, target.key, *range)
+              : index_.prefetch(target.shard, target.key, Workload::posting(first + i).id_hash);
+      }
       for (uint64_t i = 0; i < kBatch; ++i) use(first + i, targets_[i]);
     });
   }

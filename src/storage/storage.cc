@@ -11,6 +11,7 @@
 #include "storage/footprint.h"
 #include "storage/leftovers.h"
 #include "storage/replica/fetcher.h"
+#include "storage/scheduler.h"
 
 namespace metalog {
 namespace storage {
@@ -54,7 +55,7 @@ class Storage final : public Actor, private Feed::Listener {
     if (message.type == wire::ShardAppendReply::kType) return door_.pass_reply(message);
     ShardId shard = 0;
     if (Bytes body = message.body; take(body, shard) && find(shard) != nullptr)
-      find(shard)->receive(from, message);
+      wake(shard)->receive(from, message);
   }
 
   void lost(Address peer) override { feed_.lost(peer); }
@@ -126,11 +127,15 @@ class Storage final : public Actor, private Feed::Listener {
     wire::ShardReport reported;
   };
 
-  Replica* find(ShardId shard) const { return shard < by_shard_.size() ? by_shard_[shard] : nullptr; }
+  Replica* find(ShardId shard) const { return scheduler_.find(shard); }
+  Replica* wake(ShardId shard) {
+    scheduler_.wake(shard);
+    return find(shard);
+  }
 
   // An engine that has outlived a restore would read the answer against a history that is gone.
-  Replica* find_for(const auto& request) const {
-    return request.life == feed_.state().lives().current_in_short() ? find(request.shard) : nullptr;
+  Replica* find_for(const auto& request) {
+    return request.life == feed_.state().lives().current_in_short() ? wake(request.shard) : nullptr;
   }
 
   // Cuts ride for free on the frames that such a relay sends here anyway.
@@ -144,6 +149,7 @@ class Storage final : public Actor, private Feed::Listener {
   }
 
   void on_entry(const Change& change) override {
+    for (const entry::Advance& advance : change.advances) scheduler_.wake(advance.shard);
     if (!change.only_cut || !replaces_) follow_metalog();
   }
   void on_snapshot() override { follow_metalog(); }
@@ -195,7 +201,6 @@ class Storage final : public Actor, private Feed::Listener {
     registered_ = true;
     leftovers_.reset();
     owner_.claim(state.member_at(env_.self)->name);
-    by_shard_.resize(state.shard_count());
     for (const ShardId shard : unplaced_on_disk()) discard_unless_placed(shard);
     follow_placement(checkpointer_.saved());
   }
@@ -205,7 +210,12 @@ class Storage final : public Actor, private Feed::Listener {
       if (placed_here(shard) && find(shard) == nullptr) add_replica(shard, saved);
     }
     std::erase_if(held_, [&](const Held& held) { return discard_unless_placed(held.shard); });
-    for (Held& held : held_) held.replica->follow_epoch();
+    std::vector<Replica*> replicas;
+    for (const Held& held : held_) {
+      held.replica->follow_epoch();
+      replicas.push_back(held.replica.get());
+    }
+    scheduler_.assign(replicas);
     footprint_.limit_segments(held_.size());
   }
 
@@ -218,14 +228,12 @@ class Storage final : public Actor, private Feed::Listener {
     const auto found = std::ranges::find(saved, shard, &SavedReplica::shard);
     held_.push_back(
         {shard, std::make_unique<Replica>(context_, shard, found != saved.end() ? &*found : nullptr)});
-    by_shard_[shard] = held_.back().replica.get();
     anchor_.hurry();
   }
 
   bool discard_unless_placed(ShardId shard) {
     if (placed_here(shard)) return false;
     CHECK(registered_);  // Only then is the State newer than all that the disk has seen.
-    if (shard < by_shard_.size()) by_shard_[shard] = nullptr;
     index_->drop(shard);
     log_->reset(shard, {});
     context_.request_checkpoint();
@@ -247,7 +255,8 @@ class Storage final : public Actor, private Feed::Listener {
       receive(env_.self, message);
     }
     from_self_.clear();
-    for (Held& held : held_) held.replica->poll();
+    if (report_at_ <= env_.now) scheduler_.wake_all();
+    scheduler_.poll();
     if (!context_.disk_line.advance() || !context_.to_self.empty()) context_.wake_at(env_.now);
   }
 
@@ -268,12 +277,15 @@ class Storage final : public Actor, private Feed::Listener {
     const Address way = all ? feed_.upstream().leader() : way_to_leader();
     if (way == Address()) return;
     report_.shards.clear();
-    for (Held& held : held_) {
+    // The turn of a heartbeat has polled every replica, so it finds them all among these.
+    scheduler_.take_changed([&](size_t place) {
+      Held& held = held_[place];
       wire::ShardReport now = held.replica->report();
       now.damaged |= stuck;
-      if (!all && now.epoch == held.reported.epoch && now.durable == held.reported.durable) continue;
+      if (!all && now.epoch == held.reported.epoch && now.durable == held.reported.durable) return;
       report_.shards.push_back(held.reported = now);
-    }
+    });
+    CHECK(!all || report_.shards.size() == held_.size());
     if (!all && report_.shards.empty()) return;
     report_.replica = env_.self;
     report_.boot = env_.boot;
@@ -307,7 +319,7 @@ class Storage final : public Actor, private Feed::Listener {
   bool registered_ = false;
   bool leaving_ = false;
   std::vector<Held> held_;
-  std::vector<Replica*> by_shard_;
+  Scheduler scheduler_{context_};
   Buffer from_self_;
   wire::Report report_;
   Time report_at_{};

@@ -90,7 +90,7 @@ class Scenario {
   }
 
   void put(ShardId shard, const TagKey& tag, const Posting& posting) {
-    rig_.index->prefetch(shard, tag);
+    rig_.index->prefetch(shard, tag, 1);
     rig_.index->add(shard, tag, posting);
     Posting& held = model_.shards[shard].tags[tag].try_emplace(posting.seq, posting).first->second;
     if (posting.location.position > held.location.position) held = posting;
@@ -207,7 +207,7 @@ class Scenario {
     const History& history = model_.shards[shard].tags[tag];
     const Trims& trims = model_.shards[shard].trims;
     std::vector<Posting> found;
-    rig_.index->prefetch(shard, tag);
+    rig_.index->prefetch(shard, tag, 1);
     const auto find = [&](const PostingRange& range) {
       rig_.index->prefetch(shard, tag, range);
       return answered([&] { return rig_.index->find(shard, tag, range, found); });

@@ -71,8 +71,8 @@ class FileIndex final : public Index {
     });
   }
 
-  void prefetch(ShardId id, const TagKey& tag) const override {
-    if (known(id)) prefetcher_.wish_tag(shards_[id].space, tag);
+  void prefetch(ShardId id, const TagKey& tag, uint32_t id_hash) const override {
+    if (known(id)) prefetcher_.wish_tag(shards_[id].space, tag, id_hash);
   }
 
   void prefetch(ShardId id, const TagKey& tag, const PostingRange& range) const override {

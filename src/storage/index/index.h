@@ -70,7 +70,7 @@ class Index {
   virtual Lookup markers(ShardId shard, SeqNum before, std::optional<TagKey>& cursor,
                          std::vector<Marker>& found) = 0;
   // Announces that `add` or `find_id`, and that `find`, will follow shortly. They pay when given in batches.
-  virtual void prefetch(ShardId shard, const TagKey& tag) const = 0;
+  virtual void prefetch(ShardId shard, const TagKey& tag, uint32_t id_hash) const = 0;
   virtual void prefetch(ShardId shard, const TagKey& tag, const PostingRange& range) const = 0;
   // Before an announced `find`, this is told of the records that it will probably lead to.
   virtual void on_upcoming(std::function<void(Location)> upcoming) = 0;

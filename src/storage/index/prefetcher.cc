@@ -26,23 +26,32 @@ void Prefetcher::fetch_entries(std::vector<Wish>& wishes, Settles settles) {
     for (const Wish& wish : wishes) table.prefetch_entry(wish.space, wish.tag);
     std::erase_if(wishes, [&](const Wish& wish) {
       const Table::Entry* entry = table.find(wish.space, wish.tag);
-      return entry != nullptr && (settles(table, *entry, wish.range) || entry->born_here);
+      return entry != nullptr && (settles(table, *entry, wish) || entry->born_here);
     });
   }
   wishes.clear();
 }
 
 void Prefetcher::fetch_for_adds() {
-  for (const Wish& wish : tags_) recent_.active().prefetch_entry(wish.space, wish.tag);
+  const Table& table = recent_.active();
+  for (const Wish& wish : tags_) table.prefetch_entry(wish.space, wish.tag);
+  for (const Wish& wish : tags_) {
+    const Table::Entry* entry = wish.id_hash != 0 ? table.find(wish.space, wish.tag) : nullptr;
+    if (entry != nullptr) table.prefetch_id(*entry, wish.id_hash);
+  }
   tags_.clear();
 }
 
 void Prefetcher::fetch_for_ids() {
-  fetch_entries(tags_, [](const Table&, const Table::Entry&, const PostingRange&) { return false; });
+  fetch_entries(tags_, [](const Table& table, const Table::Entry& entry, const Wish& wish) {
+    table.prefetch_id(entry, wish.id_hash);
+    return false;
+  });
 }
 
 void Prefetcher::fetch_for_ranges() {
-  fetch_entries(ranges_, [&](const Table& table, const Table::Entry& entry, const PostingRange& range) {
+  fetch_entries(ranges_, [&](const Table& table, const Table::Entry& entry, const Wish& wish) {
+    const PostingRange& range = wish.range;
     if (entry.newest.last <= range.after) return false;
     table.prefetch_posting(entry.newest.head);
     const bool latest = range.backward && range.limit == 1;

@@ -10,9 +10,9 @@ class Prefetcher {
  public:
   explicit Prefetcher(const Recent& recent) : recent_(recent) {}
 
-  void wish_tag(Space space, const TagKey& tag) { save(tags_, {space, tag}); }
+  void wish_tag(Space space, const TagKey& tag, uint32_t id_hash) { save(tags_, {space, id_hash, tag}); }
   void wish_range(Space space, const TagKey& tag, const PostingRange& range) {
-    save(ranges_, {space, tag, range});
+    save(ranges_, {space, 0, tag, range});
   }
 
   void on_upcoming(std::function<void(Location)> upcoming) { upcoming_ = std::move(upcoming); }
@@ -31,6 +31,7 @@ class Prefetcher {
  private:
   struct Wish {
     Space space;
+    uint32_t id_hash;
     TagKey tag;
     PostingRange range;
   };

@@ -131,7 +131,7 @@ void Table::note_id(Entry& entry, uint32_t number) {
     for (size_t word = 0; word < entry.ids.size(); ++word) entry.ids[word] |= id_bit(node.id_hash, word);
     return;
   }
-  const uint64_t hash = request_hash(entry.tag.high + entry.space, node.id_hash);
+  const uint64_t hash = hash_of_id(entry, node.id_hash);
   size_t at = hash & id_mask_;
   while (id_slots_[at] != 0) at = (at + 1) & id_mask_;
   id_slots_[at] = check_bits(hash) | number;
@@ -147,7 +147,7 @@ void Table::collect_id(const Entry& entry, uint32_t id_hash, std::vector<Posting
     }
     return;
   }
-  const uint64_t hash = request_hash(entry.tag.high + entry.space, id_hash);
+  const uint64_t hash = hash_of_id(entry, id_hash);
   for (size_t at = hash & id_mask_; id_slots_[at] != 0; at = (at + 1) & id_mask_) {
     if ((id_slots_[at] & ~kNumberMask) != check_bits(hash)) continue;
     const uint32_t number = id_slots_[at] & kNumberMask;

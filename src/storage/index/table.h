@@ -53,6 +53,9 @@ class Table {
     const uint64_t hash = hash_of(space, tag);
     prefetch_memory(&entries_[slots_[next_candidate(hash, hash)] & kNumberMask]);
   }
+  void prefetch_id(const Entry& entry, uint32_t id_hash) const {
+    if (entry.older != 0) prefetch_memory(&id_slots_[hash_of_id(entry, id_hash) & id_mask_]);
+  }
   // These append to `found`: the first in the range's order, the second in any.
   void collect(const Entry& entry, const PostingRange& range, std::vector<Posting>& found) const;
   void collect_id(const Entry& entry, uint32_t id_hash, std::vector<Posting>& found) const;
@@ -90,6 +93,9 @@ class Table {
   static constexpr uint32_t kNumberMask = (1U << 24) - 1;
   static uint32_t check_bits(uint64_t hash) { return static_cast<uint32_t>(hash >> 32) & ~kNumberMask; }
   static uint64_t hash_of(Space space, const TagKey& tag) { return mix(tag.high + space, tag.low); }
+  static uint64_t hash_of_id(const Entry& entry, uint32_t id_hash) {
+    return request_hash(entry.tag.high + entry.space, id_hash);
+  }
 
   // The first slot from `at` on that is free or has the hash's check bits.
   size_t next_candidate(uint64_t hash, size_t at) const {

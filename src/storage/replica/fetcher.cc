@@ -39,25 +39,43 @@ void Fetcher::add(Address from, const wire::Fetch& fetch) {
   if (fresh_.size() + held_.size() >= kMaxRequests || (far_behind && fetch.upto > ledger_.through())) {
     return refuse(context_, from, fetch);
   }
-  context_.index.prefetch(ledger_.shard(), fetch.tag, {fetch.after, fetch.upto, fetch.limit, fetch.backward});
   Request& request = fresh_.emplace_back(Request{from, fetch, std::string(fetch.id), context_.env.now});
   request.fetch.id = {};
   request.fetch.limit = std::min(fetch.limit, wire::kMaxPageRecords);
   request.fetch.limit_bytes = std::min(fetch.limit_bytes, kMaxAnswerBytes);
 }
 
-void Fetcher::poll() {
+void Fetcher::begin_turn() {
   turn_bytes_ = 0;
-  const bool loaded = std::exchange(seen_loads_, context_.loads_finished()) != context_.loads_finished();
-  if (fresh_.empty() && held_.empty() && loading_.empty()) return;
+  if (is_idle()) return;
+  const uint64_t loads = context_.loads_finished();
+  const bool loaded = std::exchange(seen_loads_, loads) != loads;
   const bool settled = std::exchange(seen_through_, ledger_.through()) != ledger_.through();
   const bool learned = std::exchange(seen_news_, ledger_.links().news()) != ledger_.links().news();
   resume_held(settled || learned);
   context_.disk_line.end_loads(
       std::erase_if(loading_, [&](Places::iterator place) { return resume(place, loaded); }));
-  auto request = fresh_.begin();
-  for (; request != fresh_.end() && turn_bytes_ < kMaxTurnBytes; ++request) begin(*request);
-  fresh_.erase(fresh_.begin(), request);
+}
+
+size_t Fetcher::announce(size_t limit) {
+  if (turn_bytes_ >= kMaxTurnBytes) return 0;
+  const size_t first = announced_;
+  for (; announced_ - first < limit && announced_ < fresh_.size(); ++announced_) {
+    const wire::Fetch& fetch = fresh_[announced_].fetch;
+    context_.index.prefetch(ledger_.shard(), fetch.tag,
+                            {fetch.after, fetch.upto, fetch.limit, fetch.backward});
+    ledger_.mentions().prefetch_chain(fetch.tag);
+  }
+  return announced_ - first;
+}
+
+void Fetcher::serve_announced() {
+  for (; served_ < announced_ && turn_bytes_ < kMaxTurnBytes; ++served_) begin(fresh_[served_]);
+}
+
+void Fetcher::end_turn() {
+  fresh_.erase(fresh_.begin(), fresh_.begin() + static_cast<ptrdiff_t>(served_));
+  announced_ = served_ = 0;
   if (turn_bytes_ >= kMaxTurnBytes) context_.wake_at(context_.env.now);
 }
 

@@ -19,7 +19,13 @@ class Fetcher final : private DiskLine::Member {
   ~Fetcher() override;
 
   void add(Address from, const wire::Fetch& fetch);
-  void poll();
+  // A turn calls these in this order, and the middle two until nothing more is announced.
+  void begin_turn();
+  // Prefetches for up to `limit` fetches, and returns how many.
+  size_t announce(size_t limit);
+  void serve_announced();
+  void end_turn();
+  bool is_idle() const { return fresh_.empty() && held_.empty() && places_.empty(); }
 
   static void refuse(Context& context, Address from, const wire::Fetch& fetch);
 
@@ -60,6 +66,8 @@ class Fetcher final : private DiskLine::Member {
   TagHistory history_;
   Answerer answerer_;
   std::vector<Request> fresh_;
+  size_t announced_ = 0;  // These count from its front.
+  size_t served_ = 0;
   std::vector<Request> held_;  // For a cut.
   Places places_;
   std::deque<Places::iterator> queued_;

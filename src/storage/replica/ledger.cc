@@ -139,7 +139,7 @@ void Ledger::hold(const Batch& batch, uint64_t position) {
   env.trace.entries(ordering().primary == env.self ? "written" : "copied", shard_, batch.first, batch.end(),
                     env.now);
   context_.counters.logged_bytes += location.size_bytes;
-  unsynced_.push_back(end_);
+  unsynced_.push_back({end_, position + location.size_bytes});
 }
 
 void Ledger::drop_staged() {
@@ -157,27 +157,50 @@ void Ledger::drop_dead() {
     held_bytes_ -= held_.back().location.size_bytes;
     held_.pop_back();
   }
+  announced_ = std::min(announced_, held_.size());
   drop_staged();
   CHECK(settled_.length <= end_.length && end_.length <= logged);
   if (end_.length == logged) return;
   context_.log.truncate(shard_, end_.length);
-  while (!unsynced_.empty() && unsynced_.back().length > end_.length) unsynced_.pop_back();
+  while (!unsynced_.empty() && unsynced_.back().end.length > end_.length) unsynced_.pop_back();
   if (durable_.length > end_.length) durable_ = end_;
 }
 
-void Ledger::poll() {
-  if (!unsynced_.empty()) {
-    const Offset synced = context_.log.durable(shard_);
-    for (; !unsynced_.empty() && unsynced_.front().length <= synced; unsynced_.pop_front()) {
-      context_.env.trace.entries("synced", shard_, durable_.length, unsynced_.front().length,
-                                 context_.env.now);
-      durable_ = unsynced_.front();
-    }
-  }
+size_t Ledger::announce(size_t limit) {
   const Offset ordered = ordering().ordered.length;
-  for (; !held_.empty() && held_.front().end.length <= ordered && settle(held_.front()); held_.pop_front()) {
+  size_t postings = 0;
+  for (; postings < limit && announced_ < held_.size() && held_[announced_].end.length <= ordered;
+       ++announced_) {
+    const uint64_t begin = announced_ == 0 ? mentions_.begin() : held_[announced_ - 1].mentions_end;
+    const uint64_t end = held_[announced_].mentions_end;
+    if (postings == 0) context_.index.prefetch(shard_, kWholeShard, 0);
+    const bool read_here = is_read_here();
+    for (uint64_t number = begin; number < end; ++number) {
+      const Mention& mention = mentions_[number];
+      context_.index.prefetch(shard_, mention.tag, mention.id_hash);
+      if (read_here) context_.live.prefetch(mention.tag);
+    }
+    postings += 1 + end - begin;
+  }
+  return postings;
+}
+
+void Ledger::settle_announced() {
+  for (; announced_ > 0 && settle(held_.front()); --announced_, held_.pop_front()) {
     held_bytes_ -= held_.front().location.size_bytes;
   }
+}
+
+void Ledger::poll() {
+  if (next_sync_position() <= context_.log.durable_position()) {
+    const Offset synced = context_.log.durable(shard_);
+    for (; !unsynced_.empty() && unsynced_.front().end.length <= synced; unsynced_.pop_front()) {
+      context_.env.trace.entries("synced", shard_, durable_.length, unsynced_.front().end.length,
+                                 context_.env.now);
+      durable_ = unsynced_.front().end;
+    }
+  }
+  settle_announced();  // An earlier turn may have lacked their numbers.
   CHECK(durable_.length <= end_.length);
   CHECK(!held_.empty() || held_bytes_ == 0);
   if (complete()) through_ = std::max(through_, context_.state().tail());
@@ -194,10 +217,7 @@ bool Ledger::settle(const HeldBatch& batch) {
       context_.env.halt(text("shard ", shard_, "'s log and the metalog disagree on how many records it has"));
       return false;
     }
-    for (uint64_t number = mentions_.begin(); number < batch.mentions_end; ++number) {
-      index.prefetch(shard_, mentions_[number].tag);
-    }
-    const bool read_here = ordering().primary == context_.env.self || context_.followers_are_read;
+    const bool read_here = is_read_here();
     for (uint64_t number = mentions_.begin(); number < batch.mentions_end; ++number) {
       const Mention& mention = mentions_[number];
       if (mention.id_hash != 0) context_.live.on_settled(mention.tag, mention.location, read_here);

@@ -55,8 +55,13 @@ class Ledger {
 
   // Call it when the shard has a new epoch. Staged entries go too.
   void drop_dead();
-  // Settles what it can, and notes what is durable.
+  // Prefetches for ordered batches, until they have `limit` postings or more, and returns how many.
+  size_t announce(size_t limit);
+  void settle_announced();
+  // Notes what is durable, and how far the settled part reaches.
   void poll();
+  // No more is durable until the loop's log is up to this position.
+  uint64_t next_sync_position() const { return unsynced_.empty() ? UINT64_MAX : unsynced_.front().position; }
 
  private:
   struct HeldBatch {
@@ -68,6 +73,11 @@ class Ledger {
     bool came_ordered = false;     // Then it stays, even if its epoch is forgotten.
   };
 
+  struct Unsynced {
+    Extent end;
+    uint64_t position = 0;  // Of its end.
+  };
+
   const Extent& closed() const { return held_.empty() ? settled_ : held_.back().end; }
   uint64_t closed_mentions() const { return held_.empty() ? mentions_.begin() : held_.back().mentions_end; }
   bool note(const Entry& entry, Location at, Stretch* hints);
@@ -75,6 +85,7 @@ class Ledger {
   bool note_link(const Entry& entry, Location at, Stretch* hints);
   void hold(const Batch& batch, uint64_t position);
   void drop_staged();
+  bool is_read_here() const { return context_.followers_are_read || ordering().primary == context_.env.self; }
   bool settle(const HeldBatch& batch);
   const Streak* streak_of(Ordinal record);
 
@@ -87,7 +98,8 @@ class Ledger {
   SeqNum max_seq_;
   std::deque<HeldBatch> held_;
   size_t held_bytes_ = 0;
-  std::deque<Extent> unsynced_;
+  size_t announced_ = 0;  // So many of the oldest in `held_`.
+  std::deque<Unsynced> unsynced_;
   std::vector<Offset> staged_outcomes_;
   std::deque<Streak> logged_streaks_;  // For records that were ordered too long ago for the metalog to tell.
   Mentions mentions_;

@@ -2,6 +2,8 @@
 // the log's order, so they sit in a ring, chained by hash, and leaving costs nothing.
 #pragma once
 
+#include <algorithm>
+#include <utility>
 #include <vector>
 
 #include "base/check.h"
@@ -29,14 +31,17 @@ class Mentions {
   Mention& operator[](uint64_t number) { return ring_[number & (ring_.size() - 1)]; }
   const Mention& operator[](uint64_t number) const { return ring_[number & (ring_.size() - 1)]; }
 
-  void prefetch_chain(const TagKey& tag) const { prefetch_memory(&heads_[tag.high % kChains]); }
+  void prefetch_chain(const TagKey& tag) const { prefetch_memory(&heads_[chain(tag)]); }
+  void prefetch_id_chain(const TagKey& tag, uint32_t id_hash) const {
+    prefetch_memory(&heads_[id_chain(tag, id_hash)]);
+  }
 
-  void push(Mention mention) {
-    if (end_ - begin_ == ring_.size()) grow();
-    prefetch_memory(&(*this)[end_ + kWriteAhead]);
-    mention.previous = std::exchange(heads_[mention.tag.high % kChains], end_);
-    mention.previous_by_id = std::exchange(id_heads_[id_chain(mention.tag, mention.id_hash)], end_);
-    (*this)[end_++] = mention;
+  void push(const Mention& mention) {
+    if (end_ - begin_ == ring_.size()) resize(2 * ring_.size());
+    if ((end_ & (kLapsToShrink * ring_.size() - 1)) == 0) shrink_if_sparse();
+    (*this)[end_] = mention;
+    link(end_++);
+    peak_ = std::max(peak_, end_ - begin_);
   }
   void drop_before(uint64_t number) {
     CHECK(begin_ <= number && number <= end_);
@@ -46,15 +51,15 @@ class Mentions {
     CHECK(number >= begin_);  // What is settled never rolls back.
     while (end_ > number) {
       const Mention& last = (*this)[--end_];
-      heads_[last.tag.high % kChains] = last.previous;
-      id_heads_[id_chain(last.tag, last.id_hash)] = last.previous_by_id;
+      heads_[chain(last.tag)] = last.previous;
+      heads_[id_chain(last.tag, last.id_hash)] = last.previous_by_id;
     }
   }
 
   // None of these walks all of a tag's mentions: behind a stall, a hot tag has thousands.
   bool has(const TagKey& tag) const {
     if (begin_ == end_) return false;
-    for (uint64_t number = heads_[tag.high % kChains]; number >= begin_; number = (*this)[number].previous) {
+    for (uint64_t number = heads_[chain(tag)]; number >= begin_; number = (*this)[number].previous) {
       if ((*this)[number].tag == tag) return true;
     }
     return false;
@@ -65,7 +70,7 @@ class Mentions {
     if (begin_ == end_) return if_none;
     Offset oldest = if_none;
     size_t seen = 0;
-    for (uint64_t number = heads_[tag.high % kChains]; number >= begin_; number = (*this)[number].previous) {
+    for (uint64_t number = heads_[chain(tag)]; number >= begin_; number = (*this)[number].previous) {
       if ((*this)[number].tag != tag) continue;
       if (++seen > kLongestWalk) return (*this)[begin_].offset;
       oldest = (*this)[number].offset;
@@ -77,7 +82,7 @@ class Mentions {
   template <class Visit>
   void for_each_with_id(const TagKey& tag, uint32_t id_hash, Visit visit) const {
     if (begin_ == end_) return;
-    for (uint64_t number = id_heads_[id_chain(tag, id_hash)]; number >= begin_;) {
+    for (uint64_t number = heads_[id_chain(tag, id_hash)]; number >= begin_;) {
       const Mention& mention = (*this)[number];
       number = mention.previous_by_id;
       if (mention.tag == tag && mention.id_hash == id_hash) visit(mention);
@@ -85,23 +90,43 @@ class Mentions {
   }
 
  private:
-  static constexpr size_t kChains = 1024;
-  static constexpr size_t kWriteAhead = 8;
+  static constexpr size_t kLeastSize = 8;
+  static constexpr size_t kLapsToShrink = 16;
+  // Half of them are by tag, and half by ID.
+  static constexpr size_t kChainsPerMention = 4;
   static constexpr size_t kLongestWalk = 32;
 
-  static size_t id_chain(const TagKey& tag, uint32_t id_hash) { return (tag.high ^ id_hash) % kChains; }
-
-  void grow() {
-    std::vector<Mention> larger(2 * ring_.size());
-    for (uint64_t number = begin_; number < end_; ++number) {
-      larger[number & (larger.size() - 1)] = (*this)[number];
-    }
-    ring_ = std::move(larger);
+  size_t chain(const TagKey& tag) const { return 2 * tag.high & (heads_.size() - 1); }
+  size_t id_chain(const TagKey& tag, uint32_t id_hash) const {
+    return (2 * (tag.high ^ id_hash) + 1) & (heads_.size() - 1);
   }
 
-  std::vector<Mention> ring_ = std::vector<Mention>(16);
-  std::vector<uint64_t> heads_ = std::vector<uint64_t>(kChains);
-  std::vector<uint64_t> id_heads_ = std::vector<uint64_t>(kChains);
+  void link(uint64_t number) {
+    Mention& mention = (*this)[number];
+    mention.previous = std::exchange(heads_[chain(mention.tag)], number);
+    mention.previous_by_id = std::exchange(heads_[id_chain(mention.tag, mention.id_hash)], number);
+  }
+
+  // A ring that a backlog has left large would miss the cache at every step.
+  void shrink_if_sparse() {
+    const uint64_t peak = std::max(std::exchange(peak_, 0), end_ - begin_);
+    if (ring_.size() > kLeastSize && 4 * peak <= ring_.size()) resize(ring_.size() / 2);
+  }
+
+  // The chains grow with the ring, so they stay short under a backlog.
+  void resize(size_t size) {
+    CHECK(end_ - begin_ < size);
+    const std::vector<Mention> old = std::exchange(ring_, std::vector<Mention>(size));
+    heads_ = std::vector<uint64_t>(kChainsPerMention * size);
+    for (uint64_t number = begin_; number < end_; ++number) {
+      (*this)[number] = old[number & (old.size() - 1)];
+      link(number);
+    }
+  }
+
+  std::vector<Mention> ring_ = std::vector<Mention>(kLeastSize);
+  std::vector<uint64_t> heads_ = std::vector<uint64_t>(kChainsPerMention * kLeastSize);
+  uint64_t peak_ = 0;  // The most that it has held lately.
   uint64_t begin_ = 1;
   uint64_t end_ = 1;
 };

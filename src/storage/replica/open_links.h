@@ -46,6 +46,8 @@ class OpenLinks {
 
   // Learns what the hints show, and asks home shards for the rest.
   void poll(bool primary);
+  // Whether any shard's cut may tell it more.
+  bool follows_cuts() const { return !undecided_.empty(); }
   // `complete`: this replica has settled all that is ordered.
   void on_fate(const TellFate& told, bool complete);
 

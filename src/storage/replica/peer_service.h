@@ -18,6 +18,7 @@ class PeerService {
   void add(Address from, const Request& request);
   // Call it when the primary, if this replica is one, has no staged entries.
   void poll(const Primary* primary);
+  bool is_idle() const { return waiting_.empty(); }
 
  private:
   struct Waiting {

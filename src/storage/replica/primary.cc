@@ -26,18 +26,25 @@ void Primary::on_append(Address from, const wire::ShardAppend& request) {
   arrived_bytes_.append(request.records);
 }
 
-void Primary::admit_arrivals() {
-  if (proposals_.size() < arrivals_.size()) proposals_.resize(arrivals_.size());
-  Bytes rest = arrived_bytes_.view();
-  size_t sound = 0;
-  for (const Arrival& arrival : arrivals_) {
-    const Bytes records = std::exchange(rest, rest.substr(arrival.size_bytes)).substr(0, arrival.size_bytes);
-    if (!proposals_[sound].parse(context_, ledger_.shard(), records, arrival.conditions)) continue;
-    context_.index.prefetch(ledger_.shard(), proposals_[sound].tag);
-    ledger_.mentions().prefetch_chain(proposals_[sound].tag);
-    arrivals_[sound++] = arrival;
+size_t Primary::announce(size_t limit) {
+  CHECK(announced_ == 0);
+  for (; announced_ < limit && next_arrival_ < arrivals_.size(); ++next_arrival_) {
+    const Arrival& arrival = arrivals_[next_arrival_];
+    const Bytes records = arrived_bytes_.view().substr(next_byte_, arrival.size_bytes);
+    next_byte_ += arrival.size_bytes;
+    Proposal& proposal = announced_ < proposals_.size() ? proposals_[announced_] : proposals_.emplace_back();
+    if (!proposal.parse(context_, ledger_.shard(), records, arrival.conditions)) continue;
+    const uint32_t id = id_hash(context_.env.cluster, proposal.records.front().id);
+    context_.index.prefetch(ledger_.shard(), proposal.tag, id);
+    ledger_.mentions().prefetch_chain(proposal.tag);
+    ledger_.mentions().prefetch_id_chain(proposal.tag, id);
+    arrivals_[announced_++] = arrival;
   }
-  for (size_t i = 0; i < sound; ++i) {
+  return announced_;
+}
+
+void Primary::admit_announced() {
+  for (size_t i = 0; i < announced_; ++i) {
     const Ruling ruling = admission(proposals_[i], false);
     if (ruling.kind == Ruling::Kind::kAnswer) {
       reply(arrivals_[i].asker, ruling.reply);
@@ -47,8 +54,7 @@ void Primary::admit_arrivals() {
       set_aside(arrivals_[i].asker, proposals_[i]);
     }
   }
-  arrivals_.clear();
-  arrived_bytes_.clear();
+  announced_ = 0;
 }
 
 Ruling Primary::admission(const Proposal& proposal, bool under_way) {
@@ -230,7 +236,10 @@ void Primary::advance_all() {
 }
 
 void Primary::poll() {
-  admit_arrivals();
+  CHECK(announced_ == 0 && next_arrival_ == arrivals_.size());
+  arrivals_.clear();
+  arrived_bytes_.clear();
+  next_arrival_ = next_byte_ = 0;
   if (!asides_.empty()) advance_all();
   CHECK(attempts_.size() <= asides_.size());
   writer_.poll();

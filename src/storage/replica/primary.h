@@ -22,10 +22,15 @@ class Primary {
 
   // It is ruled on at the end of the turn, so that the cache misses of a turn's lookups overlap.
   void on_append(Address from, const wire::ShardAppend& request);
+  // Prefetches for up to `limit` of those, and returns how many. They must be admitted before the next call.
+  size_t announce(size_t limit);
+  void admit_announced();
   // While a link is open, a repeat gets the first one's claim and writes nothing.
   void on_link(Address from, const AddLink& request);
   void on_link_added(const LinkAdded& added);
+  // Call it once all arrivals are admitted.
   void poll();
+  bool is_idle() const { return asides_.empty(); }
 
  private:
   struct Asker {
@@ -49,7 +54,6 @@ class Primary {
     std::optional<Linking> linking;
   };
 
-  void admit_arrivals();
   // Either the ruling, or a refusal in place of an admission.
   Ruling admission(const Proposal& proposal, bool under_way);
   std::optional<wire::AppendStatus> refuse_if_no_room(bool under_way);
@@ -71,7 +75,10 @@ class Primary {
   Judge judge_;
   std::vector<Arrival> arrivals_;
   Buffer arrived_bytes_;
-  std::vector<Proposal> proposals_;  // The arrivals'. It never shrinks, so that they keep their memory.
+  size_t next_arrival_ = 0;  // The first that isn't announced,
+  size_t next_byte_ = 0;     // and where its records begin.
+  size_t announced_ = 0;     // The sound ones, which stand at the front of `arrivals_` and `proposals_`.
+  std::vector<Proposal> proposals_;  // It never shrinks, so that they keep their memory.
   uint64_t next_attempt_ = 0;
   std::list<Aside> asides_;
   boost::unordered_flat_map<uint64_t, Aside*> aside_by_hash_;

@@ -39,8 +39,8 @@ void Reclaimer::poll() {
   add_landmark(closed);
   await(reported_, state.trims());
   await(indexed_, state.reclaimable());
-  if (arrived(reported_, state.trims(), closed)) reclaimable_before_ = reported_.trims.before;
-  if (indexed_.waiting && grace_is_over(indexed_) && arrived(indexed_, state.reclaimable(), closed)) {
+  if (arrived(reported_, closed)) reclaimable_before_ = reported_.trims.before;
+  if (indexed_.waiting && grace_is_over(indexed_) && arrived(indexed_, closed)) {
     context_.index.reclaim(ledger_.shard(), indexed_.trims);
     context_.request_checkpoint();  // Merges go by the durable one.
   }
@@ -57,23 +57,25 @@ void Reclaimer::await(Awaited& awaited, const Trims& newest) const {
 bool Reclaimer::grace_is_over(const Awaited& awaited) const {
   const uint64_t kept = awaited.tail + 1 - awaited.trims.before;
   return context_.state().tail() - awaited.tail >= std::max(context_.id_grace_records, kept / 4) ||
-         context_.log.full() || context_.due(awaited.seen_at + kLongestGrace);
+         context_.log.full() || context_.env.now >= awaited.seen_at + kLongestGrace;
 }
 
-bool Reclaimer::arrived(Awaited& awaited, const Trims& newest, const Landmark& closed) const {
+bool Reclaimer::arrived(Awaited& awaited, const Landmark& closed) {
   if (!awaited.waiting || closed.extent.length < awaited.ordered) return false;
   awaited.waiting = false;
-  if (awaited.trims.index != newest.index) context_.wake_at(context_.env.now);
   return true;
 }
 
 void Reclaimer::add_landmark(const Landmark& landmark) {
   const Offset length = landmark.extent.length;
+  const uint64_t spacing = (std::max(length, base().extent.length) - base().extent.length) / kLandmarkDensity;
+  const uint64_t spacing_bytes = context_.log.stored_bytes() / kLandmarkDensity;
+  next_length_ = ledger_.settled().length + spacing / 2;
+  next_logged_bytes_ = context_.counters.logged_bytes + spacing_bytes / 2;
   if (length <= landmarks_.back().extent.length) return;
-  const uint64_t spacing = (length - base().extent.length) / kLandmarkDensity;
   const uint64_t position = context_.log.end_position();
   const bool crowded = landmarks_.size() > 1 && length - landmarks_.end()[-2].extent.length <= spacing &&
-                       position - spaced_at_ <= context_.log.stored_bytes() / kLandmarkDensity;
+                       position - spaced_at_ <= spacing_bytes;
   if (crowded) {
     landmarks_.pop_back();
   } else {
@@ -85,7 +87,7 @@ void Reclaimer::add_landmark(const Landmark& landmark) {
 // A restart checks the log against the checkpoint's base, so the checkpoint moves first.
 void Reclaimer::move_base() {
   if (release_after_checkpoint_) {
-    if (context_.checkpoints_done < *release_after_checkpoint_ || !context_.due(held_until_)) return;
+    if (context_.checkpoints_done < *release_after_checkpoint_ || context_.env.now < held_until_) return;
     CHECK(base().extent.length <= ledger_.settled().length);
     context_.log.release(ledger_.shard(), base().extent.length);
     release_after_checkpoint_.reset();

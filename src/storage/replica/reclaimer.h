@@ -22,6 +22,10 @@ class Reclaimer {
   void adopt(const Landmark& landmark);
   // Deletes nothing for a while, since a peer is copying the markers that go with its present base.
   void hold();
+  // Whether the log has grown enough for another landmark. Otherwise `poll` can wait for the next heartbeat.
+  bool needs_landmark() const {
+    return ledger_.settled().length > next_length_ || context_.counters.logged_bytes > next_logged_bytes_;
+  }
   void poll();
 
  private:
@@ -35,13 +39,15 @@ class Reclaimer {
   };
 
   void await(Awaited& awaited, const Trims& newest) const;
-  bool arrived(Awaited& awaited, const Trims& newest, const Landmark& closed) const;
+  static bool arrived(Awaited& awaited, const Landmark& closed);
   bool grace_is_over(const Awaited& awaited) const;
   void add_landmark(const Landmark& landmark);
   void move_base();
 
   Context& context_;
   const Ledger& ledger_;
+  Offset next_length_;
+  uint64_t next_logged_bytes_ = 0;
   std::vector<Landmark> landmarks_;
   uint64_t spaced_at_ = 0;  // The loop's log position when a landmark was last kept for good.
   Awaited reported_;

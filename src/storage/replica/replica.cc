@@ -138,7 +138,7 @@ void Replica::on_pulled(Address from, const Pulled& pulled) {
   context_.index.drop(shard_);
   context_.log.reset(shard_, {});
   start({});
-  marker_copy_.emplace(context_, shard_, from, *base);
+  marker_copy_ = std::make_unique<MarkerCopy>(context_, shard_, from, *base);
 }
 
 void Replica::on_append(Address from, const wire::ShardAppend& request) {
@@ -153,6 +153,7 @@ void Replica::on_append(Address from, const wire::ShardAppend& request) {
 }
 
 void Replica::retry_early_appends() {
+  if (early_appends_.empty()) return;
   std::erase_if(early_appends_, [&](const EarlyAppend& early) {
     const auto request = decode<wire::ShardAppend>(early.request);
     const bool ready = parts_->primary && request->epoch <= epoch_;
@@ -238,23 +239,56 @@ bool Replica::load() {
   return true;
 }
 
-void Replica::poll() {
-  if (stranded_ || (marker_copy_ && !copy_markers())) return;
-  loaded_ = loaded_ || load();
+void Replica::prefetch() const { prefetch_memory(parts_.get(), sizeof(Parts)); }
+
+void Replica::prepare(Stage stage) {
+  if (stranded_ || (marker_copy_ && (stage != Stage::kSettle || !copy_markers()))) return;
   Parts& parts = *parts_;
-  CHECK(!parts.primary || (is_primary() && parts.primary->epoch() == epoch_));
-  parts.ledger.poll();
-  if (loaded_) {
-    take_over();
-    parts.ledger.links().poll(parts.primary.has_value());
+  switch (stage) {
+    case Stage::kSettle:
+      loaded_ = loaded_ || load();
+      CHECK(!parts.primary || (is_primary() && parts.primary->epoch() == epoch_));
+      return;
+    case Stage::kAppend:
+      parts.ledger.poll();
+      take_over();
+      if (loaded_) parts.ledger.links().poll(parts.primary.has_value());
+      return retry_early_appends();
+    case Stage::kFetch:
+      if (parts.primary) parts.primary->poll();
+      return parts.fetcher.begin_turn();
   }
-  retry_early_appends();
-  if (!loaded_) return;
-  if (parts.primary) parts.primary->poll();
-  parts.fetcher.poll();
+}
+
+size_t Replica::announce(Stage stage, size_t limit) {
+  if (!is_running()) return 0;
+  Parts& parts = *parts_;
+  if (stage == Stage::kSettle) return parts.ledger.announce(limit);
+  if (stage == Stage::kFetch) return parts.fetcher.announce(limit);
+  return parts.primary ? parts.primary->announce(limit) : 0;
+}
+
+void Replica::serve(Stage stage) {
+  if (!is_running()) return;
+  Parts& parts = *parts_;
+  if (stage == Stage::kSettle) return parts.ledger.settle_announced();
+  if (stage == Stage::kFetch) return parts.fetcher.serve_announced();
+  if (parts.primary) parts.primary->admit_announced();
+}
+
+void Replica::end_turn(bool thorough, Wait& wait) {
+  wait.event = Wait::Event::kTurn;
+  if (!is_running() || !loaded_) return;
+  Parts& parts = *parts_;
+  parts.fetcher.end_turn();
   parts.peers.poll(parts.primary ? &*parts.primary : nullptr);
   parts.puller.poll();
-  parts.reclaimer.poll();
+  if (thorough || parts.reclaimer.needs_landmark()) parts.reclaimer.poll();
+
+  wait.position = parts.ledger.next_sync_position();
+  const bool idle = early_appends_.empty() && parts.fetcher.is_idle() && parts.peers.is_idle() &&
+                    (!parts.primary || parts.primary->is_idle());
+  if (idle) wait.event = parts.ledger.links().follows_cuts() ? Wait::Event::kCut : Wait::Event::kNone;
 }
 
 }  // namespace metalog::storage

@@ -19,9 +19,22 @@ struct SavedReplica {
 
 class Replica {
  public:
+  // A turn's lookups, in their order.
+  enum class Stage : uint8_t { kSettle, kAppend, kFetch };
+
+  // What a replica needs its next turn for, apart from a message, a cut of its own shard and any other entry.
+  struct Wait {
+    enum class Event : uint8_t { kNone, kCut, kTurn };
+
+    Time time = kNever;
+    uint64_t position = UINT64_MAX;  // The log is durable up to here.
+    Event event = Event::kNone;
+  };
+
   Replica(Context& context, ShardId shard, const SavedReplica* saved);
   ~Replica();
 
+  ShardId shard() const { return shard_; }
   // Empty while the index holds nothing for this shard that a restart could use.
   std::optional<SavedReplica> save() const;
   wire::ShardReport report() const;
@@ -36,7 +49,16 @@ class Replica {
   void on_fetch(Address from, const wire::Fetch& fetch);
   // The metalog may have given the shard a new epoch.
   void follow_epoch();
-  void poll();
+
+  // A turn calls these in this order, and those with a stage for each stage.
+  void prefetch() const;
+  void prepare(Stage stage);
+  // Prefetches for about `limit` more lookups, and returns how many. Fewer means that no more are left.
+  size_t announce(Stage stage, size_t limit);
+  // Does the lookups that were announced.
+  void serve(Stage stage);
+  // `thorough` adds the work that can wait for some turns. It leaves `wait.time` to Context::wake_at.
+  void end_turn(bool thorough, Wait& wait);
 
  private:
   struct Parts;
@@ -55,6 +77,7 @@ class Replica {
   // for the disk.
   std::optional<Offset> vouched_length();
   bool load();
+  bool is_running() const { return !stranded_ && !marker_copy_; }
   void take_over();
   void retry_early_appends();
 
@@ -64,9 +87,9 @@ class Replica {
   std::unique_ptr<Parts> parts_;
   bool loaded_ = false;
   bool stranded_ = false;  // The loop halts after this turn, which must leave the log as it is.
-  uint64_t markers_checkpoint_ = 0;
-  std::optional<MarkerCopy> marker_copy_;
+  std::unique_ptr<MarkerCopy> marker_copy_;
   std::vector<EarlyAppend> early_appends_;
+  uint64_t markers_checkpoint_ = 0;
   size_t early_bytes_ = 0;
 };
 
