@@ -44,45 +44,45 @@ Offset start_of(const ShardState& shard, Epoch epoch) {
 }  // namespace
 
 void Hints::add(Bytes stretches) {
-  if (rings_.size() < state_.shard_count()) rings_.resize(state_.shard_count());
+  heads_.resize(state_.shard_count());
+  rings_.resize(state_.shard_count());
   for (StretchView stretch; take_stretch(stretches, stretch);) {
     if (stretch.shard < rings_.size()) add(stretch);
   }
 }
 
 void Hints::add(const StretchView& stretch) {
+  Span& newest = heads_[stretch.shard].newest;
+  if (std::tie(stretch.epoch, stretch.first) < std::tie(newest.epoch, newest.end)) return;
+  if (stretch.epoch != newest.epoch || stretch.first != newest.end) begin_span(stretch);
+  newest.end += stretch.count;
+  if (stretch.has_tags()) {
+    add_tags(stretch);
+  } else {
+    heads_[stretch.shard].tags_from = newest.end;
+  }
+  if (!stretch.attempts.empty()) add_completions(rings_[stretch.shard], stretch);
+}
+
+void Hints::begin_span(const StretchView& stretch) {
+  Head& head = heads_[stretch.shard];
   Ring& ring = rings_[stretch.shard];
-  std::vector<Span>& spans = ring.spans;
-  if (!spans.empty()) {
-    const Span newest = spans.back();
-    if (std::tie(stretch.epoch, stretch.first) < std::tie(newest.epoch, newest.end)) return;
-    // A later epoch has an entry at this offset, so the earlier ones ended at or below it.
-    if (stretch.first < newest.end) drop_from(ring, stretch.first);
-  }
-  if (spans.empty() || spans.back().epoch != stretch.epoch || spans.back().end != stretch.first) {
-    if (spans.size() == limits_.spans) spans.erase(spans.begin());
-    spans.push_back({stretch.epoch, stretch.first, stretch.first});
-  }
-  spans.back().end += stretch.count;
-  add_tags(ring, stretch);
-  add_completions(ring, stretch);
+  const Offset first = stretch.first;
+  ring.spans.push_back(std::exchange(head.newest, {stretch.epoch, first, first}));
+  // If a later epoch has an entry at this offset, the earlier ones ended at or below it.
+  while (!ring.spans.empty() && ring.spans.back().begin >= first) ring.spans.pop_back();
+  if (!ring.spans.empty()) ring.spans.back().end = std::min(ring.spans.back().end, first);
+  ring.extras.erase(first_at_or_after(ring.extras, first), ring.extras.end());
+  ring.completions.erase(first_at_or_after(ring.completions, first), ring.completions.end());
+  head.tags_from = std::min(head.tags_from, first);
+  ring.completions_from = std::min(ring.completions_from, first);
+  if (ring.spans.size() == limits_.spans) ring.spans.erase(ring.spans.begin());
 }
 
-void Hints::drop_from(Ring& ring, Offset first_dead) {
-  while (!ring.spans.empty() && ring.spans.back().begin >= first_dead) ring.spans.pop_back();
-  if (!ring.spans.empty()) ring.spans.back().end = std::min(ring.spans.back().end, first_dead);
-  ring.extras.erase(first_at_or_after(ring.extras, first_dead), ring.extras.end());
-  ring.completions.erase(first_at_or_after(ring.completions, first_dead), ring.completions.end());
-  ring.tags_from = std::min(ring.tags_from, first_dead);
-  ring.completions_from = std::min(ring.completions_from, first_dead);
-}
-
-void Hints::add_tags(Ring& ring, const StretchView& stretch) const {
+void Hints::add_tags(const StretchView& stretch) {
+  Ring& ring = rings_[stretch.shard];
+  Offset& tags_from = heads_[stretch.shard].tags_from;
   const Offset end = stretch.first + stretch.count;
-  if (!stretch.has_tags()) {
-    ring.tags_from = end;
-    return;
-  }
   const size_t size = limits_.fingerprints;
   ring.fingerprints.resize(size);
   Offset at = stretch.first;
@@ -93,16 +93,16 @@ void Hints::add_tags(Ring& ring, const StretchView& stretch) const {
     rest.remove_prefix(count * sizeof(Fingerprint));
     at += count;
   }
-  if (end.value > size) ring.tags_from = std::max(ring.tags_from, end - size);
+  if (end.value > size) tags_from = std::max(tags_from, end - size);
+  if (stretch.extras.empty()) return;
 
   Bytes extras = stretch.extras;
   for (ExtraTag extra; take(extras, extra);)
     ring.extras.push_back({stretch.first + extra.entry, extra.fingerprint});
-  ring.tags_from = keep_newest(ring.extras, limits_.extras, ring.tags_from);
+  tags_from = keep_newest(ring.extras, limits_.extras, tags_from);
 }
 
 void Hints::add_completions(Ring& ring, const StretchView& stretch) const {
-  if (stretch.attempts.empty()) return;
   Bytes attempts = stretch.attempts;
   for (AttemptRecord attempt; take(attempts, attempt);) {
     ring.completions.push_back(
@@ -115,8 +115,8 @@ void Hints::add_completions(Ring& ring, const StretchView& stretch) const {
 bool Hints::covers(ShardId shard, Offset from, Offset to) const {
   const std::vector<Span>& spans = rings_[shard].spans;
   const ShardState& ordered = state_.shard(shard);
-  for (size_t i = spans.size(); i > 0; --i) {
-    const Span& span = spans[i - 1];
+  for (size_t back = 0; back <= spans.size(); ++back) {
+    const Span& span = back == 0 ? heads_[shard].newest : spans[spans.size() - back];
     if (span.begin >= to) continue;
     const Offset live_end =
         span.epoch == ordered.epoch ? span.end : std::min(span.end, ordered.end_of(span.epoch));
@@ -129,7 +129,7 @@ bool Hints::covers(ShardId shard, Offset from, Offset to) const {
 
 bool Hints::has_tags(ShardId shard, Offset from, Offset to) const {
   CHECK(to <= state_.shard(shard).ordered.length);  // Hints for later offsets may be of entries that die.
-  return shard < rings_.size() && from >= rings_[shard].tags_from && covers(shard, from, to);
+  return shard < rings_.size() && from >= heads_[shard].tags_from && covers(shard, from, to);
 }
 
 bool Hints::list_tags(ShardId shard, Offset from, Offset to, std::vector<Fingerprint>& out) const {

@@ -66,25 +66,30 @@ class Hints {
     uint64_t counter = 0;
     Ordinal record;
   };
+  // All that the usual stretch without tags changes. It is apart from the rest, to stay in the cache.
+  struct Head {
+    Span newest;       // Empty at first.
+    Offset tags_from;  // Below this, some were dropped.
+  };
   // Each sequence rises by offset.
   struct Ring {
-    std::vector<Span> spans;
+    std::vector<Span> spans;                // Those before the newest.
     std::vector<Fingerprint> fingerprints;  // By offset, modulo its size.
     std::deque<Extra> extras;
     std::deque<Completion> completions;
-    Offset tags_from;  // Below these, some were dropped.
-    Offset completions_from;
+    Offset completions_from;  // Below this, some were dropped.
   };
 
   void add(const StretchView& stretch);
-  static void drop_from(Ring& ring, Offset first_dead);
-  void add_tags(Ring& ring, const StretchView& stretch) const;
+  void begin_span(const StretchView& stretch);
+  void add_tags(const StretchView& stretch);
   void add_completions(Ring& ring, const StretchView& stretch) const;
   bool has_tags(ShardId shard, Offset from, Offset to) const;
   bool covers(ShardId shard, Offset from, Offset to) const;
 
   const State& state_;
   const HintLimits limits_;
+  std::vector<Head> heads_;
   std::vector<Ring> rings_;
 };
 

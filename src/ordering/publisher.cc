@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "ordering/stretch.h"
-
 namespace metalog {
 namespace {
 
@@ -119,10 +117,12 @@ void Publisher::publish(Bytes entry) {
 
 void Publisher::add_hints(Bytes stretches) {
   if (!serving() || all_hints_.size() + stretches.size() > kMaxUnsentBytes) return;
-  for (StretchView stretch; take_stretch(stretches, stretch);) {
-    all_hints_.append(stretch.bytes);
-    append_without_tags(attempt_hints_, stretch);
+  size_t sound_bytes = 0;
+  Bytes rest = stretches;
+  for (StretchView stretch; take_stretch(rest, stretch); sound_bytes += stretch.bytes.size()) {
+    if (stretch.shard < state_.shard_count()) attempt_hints_.add(stretch);
   }
+  all_hints_.append(stretches.substr(0, sound_bytes));
   broadcast_at_ = std::min(broadcast_at_, env_.now + kHintDelay);
 }
 
@@ -155,9 +155,9 @@ void Publisher::broadcast() {
     if (env_.backlog_bytes(address) > kMaxBacklogBytes) continue;
     Buffer& frame = frames_[static_cast<size_t>(subscriber.hints)];
     if (frame.empty()) {
-      const Buffer& hints = subscriber.hints == HintLevel::kAll ? all_hints_ : attempt_hints_;
-      if (subscriber.hints != HintLevel::kNone && !hints.empty()) {
-        append_message(frame, wire::HintsDown{hints.view()});
+      if (subscriber.hints != HintLevel::kNone && !all_hints_.empty()) {
+        const bool all = subscriber.hints == HintLevel::kAll;
+        append_message(frame, wire::HintsDown{all ? all_hints_.view() : attempt_hints_.finish()});
       }
       append_message(frame, update);
     }

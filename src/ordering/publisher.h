@@ -8,6 +8,7 @@
 
 #include "actor/env.h"
 #include "ordering/state.h"
+#include "ordering/stretch.h"
 #include "wire/feed.h"
 
 namespace metalog {
@@ -77,7 +78,7 @@ class Publisher {
   Buffer unsent_entries_;
   size_t unsent_count_ = 0;
   Buffer all_hints_;
-  Buffer attempt_hints_;
+  AttemptStretches attempt_hints_;
   Buffer frames_[3];  // By HintLevel.
 
   Time broadcast_at_ = kNever;

@@ -9,6 +9,12 @@ namespace {
 
 template <class Integer>
 bool take_number(Bytes& in, Integer& number) {
+  // Most numbers here take one byte.
+  if (!in.empty() && static_cast<uint8_t>(in[0]) < 0x80) {
+    number = static_cast<uint8_t>(in[0]);
+    in.remove_prefix(1);
+    return true;
+  }
   uint64_t wide = 0;
   if (!take_varint(in, wide) || wide > std::numeric_limits<Integer>::max()) return false;
   number = static_cast<Integer>(wide);
@@ -35,7 +41,9 @@ void append_stretch(Buffer& out, const StretchView& stretch) {
   const uint64_t header[] = {stretch.shard,          stretch.epoch.value,         stretch.first.value,
                              stretch.count,          stretch.fingerprints.size(), stretch.extras.size(),
                              stretch.attempts.size()};
-  for (const uint64_t number : header) append_varint(out, number);
+  char* end = out.extend(std::size(header) * kMaxVarintBytes);
+  for (const uint64_t number : header) end = write_varint(end, number);
+  out.shrink_to(end - out.data());
   out.append(stretch.fingerprints);
   out.append(stretch.extras);
   out.append(stretch.attempts);
@@ -60,9 +68,40 @@ bool take_stretch(Bytes& in, StretchView& stretch) {
          names_rising_entries<AttemptRecord>(stretch.attempts, stretch.count);
 }
 
-void append_without_tags(Buffer& out, StretchView stretch) {
-  stretch.fingerprints = stretch.extras = {};
-  append_stretch(out, stretch);
+void AttemptStretches::add(const StretchView& stretch) {
+  if (stretch.shard >= pending_.size()) pending_.resize(stretch.shard + 1);
+  Pending& pending = pending_[stretch.shard];
+  if (pending.epoch != stretch.epoch || pending.first + pending.count != stretch.first ||
+      stretch.count > UINT32_MAX - pending.count) {
+    flush(stretch.shard, {});
+    pending = {stretch.first, stretch.epoch};
+  }
+  const uint32_t before = std::exchange(pending.count, pending.count + stretch.count);
+  if (stretch.attempts.empty()) return;
+  attempts_.clear();
+  Bytes rest = stretch.attempts;
+  for (AttemptRecord attempt; take(rest, attempt);) {
+    attempt.entry += before;
+    encode(attempts_, attempt);
+  }
+  flush(stretch.shard, attempts_.view());
+}
+
+void AttemptStretches::flush(ShardId shard, Bytes attempts) {
+  Pending& pending = pending_[shard];
+  if (pending.count == 0) return;
+  append_stretch(joined_, {{}, shard, pending.epoch, pending.first, pending.count, {}, {}, attempts});
+  pending.first += std::exchange(pending.count, 0);
+}
+
+Bytes AttemptStretches::finish() {
+  for (size_t shard = 0; shard < pending_.size(); ++shard) flush(static_cast<ShardId>(shard), {});
+  return joined_.view();
+}
+
+void AttemptStretches::clear() {
+  for (Pending& pending : pending_) pending.count = 0;
+  joined_.clear();
 }
 
 void Stretch::begin(ShardId shard, Epoch epoch, Offset first) {

@@ -5,6 +5,8 @@
 //   attempts      (u32 entry, u64 counter, u64 ordinal) for each record that has links, by rising entry
 #pragma once
 
+#include <vector>
+
 #include "base/buffer.h"
 #include "base/types.h"
 #include "wire/tag.h"
@@ -37,7 +39,30 @@ struct StretchView {
 
 // Takes a stretch off the front of `in`. False at the end, or if it is malformed.
 [[nodiscard]] bool take_stretch(Bytes& in, StretchView& stretch);
-void append_without_tags(Buffer& out, StretchView stretch);
+
+// Makes the hints for those who want only attempts. Most stretches have none, and say only that no hint is
+// missing. So it leaves out the tags, and joins the stretches of a shard that follow each other.
+class AttemptStretches {
+ public:
+  void add(const StretchView& stretch);
+  // All that was added since `clear`. The bytes stay until the next change.
+  Bytes finish();
+  void clear();
+
+ private:
+  // Entries without attempts that the next stretch may continue.
+  struct Pending {
+    Offset first;
+    Epoch epoch;
+    uint32_t count = 0;
+  };
+
+  void flush(ShardId shard, Bytes attempts);
+
+  std::vector<Pending> pending_;  // By shard.
+  Buffer attempts_;
+  Buffer joined_;
+};
 
 // Gathers the hints for one batch.
 class Stretch {

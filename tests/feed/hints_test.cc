@@ -62,6 +62,12 @@ class Shard {
   Address primary_{};
 };
 
+std::string only_attempts(Bytes stretches) {
+  AttemptStretches joiner;
+  for (StretchView stretch; take_stretch(stretches, stretch);) joiner.add(stretch);
+  return std::string(joiner.finish());
+}
+
 TEST(Hints, AMissingStretchMatchesEveryTag) {
   Shard shard;
   shard.hints.add(shard.write({{.tags = {1}}}));
@@ -87,16 +93,33 @@ TEST(Hints, ADeadEntrysHintsSayNothingOfItsSuccessor) {
 TEST(Hints, WithoutTagsTheyStillNameAttempts) {
   Shard shard;
   const std::string full = shard.write({{.tags = {1}}, {.tags = {1, 2}, .attempt = 7}});
-  Bytes rest = full;
-  StretchView stretch;
-  ASSERT_TRUE(take_stretch(rest, stretch));
-  Buffer stripped;
-  append_without_tags(stripped, stretch);
-  shard.hints.add(stripped.view());
+  shard.hints.add(only_attempts(full));
   shard.order(2);
   EXPECT_TRUE(shard.hints.may_have_tag(0, Offset(0), Offset(2), 9));
   EXPECT_EQ(shard.hints.find({0, Epoch(1), 7}, Offset(0)).record, Ordinal(1));
   EXPECT_EQ(shard.hints.find({0, Epoch(1), 8}, Offset(0)).kind, Kind::kNotOrdered);
+}
+
+TEST(Hints, WithoutTagsTheyJoinButNeverOverAGap) {
+  Shard shard;
+  std::string sent;
+  for (uint64_t i = 0; i < 50; ++i) sent += shard.write({{.tags = {1}}, {.tags = {2}}});
+  sent += shard.write({{.tags = {1}}, {.tags = {1}, .attempt = 7}});
+  sent += shard.write({{.tags = {1}}});
+  shard.write({{.tags = {1}, .attempt = 8}});
+  sent += shard.write({{.tags = {1}}});
+  const std::string joined = only_attempts(sent);
+  EXPECT_LT(joined.size(), 50);
+  shard.hints.add(joined);
+
+  shard.order(101);
+  EXPECT_EQ(shard.hints.find({0, Epoch(1), 7}, Offset(0)).kind, Kind::kNotOrdered);
+  shard.order(2);
+  EXPECT_EQ(shard.hints.find({0, Epoch(1), 7}, Offset(0)).record, Ordinal(101));
+  EXPECT_EQ(shard.hints.find({0, Epoch(1), 8}, Offset(0)).kind, Kind::kNotOrdered);
+  shard.order(2);
+  EXPECT_EQ(shard.hints.find({0, Epoch(1), 8}, Offset(0)).kind, Kind::kUnknown);
+  EXPECT_EQ(shard.hints.find({0, Epoch(1), 9}, Offset(104)).kind, Kind::kNotOrdered);
 }
 
 TEST(Hints, TheyDoNotDenyAnAttemptOfAForgottenEpoch) {
