@@ -18,6 +18,8 @@ Waiting is the default. Below 1.5 MiB/s latency wins, and a lone append takes a 
 far over the disk target. The first version counted padding toward the rate, so a quiet log made itself look
 busy, and p50 at 2,000 a second was 1.06 ms.
 
+[Drafts](log-drafts.md) have since replaced the padding of a quiet log.
+
 ## Writes in flight
 At 2M entries a second, depths 1, 2 and 4 all kept up, with p50 from 0.48 to 0.55 ms. At 500,000 the noise was larger
 than any difference. The default of 2 is a judgement: a second write starts only when 128 KiB wait, so it costs nothing

@@ -6,6 +6,7 @@ import statistics
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import rude_clients
 from rig import MIB, Report, Rig, disk_bytes, memory_bytes, metrics, report_of, show
@@ -276,17 +277,25 @@ def retention(_: argparse.Namespace) -> None:
 
 
 def quiet(_: argparse.Namespace) -> None:
-    """What a record takes in the log at low rates, where writes are padded."""
+    """What a record takes on each replica at low rates: bytes that the log holds, and bytes written."""
+
+    def totals() -> list[float]:
+        accounts = [Path(f"/proc/{node['pid']}/io").read_text().split() for node in rig.nodes("storage")]
+        written = sum(int(words[words.index("write_bytes:") + 1]) for words in accounts)
+        return [rig.status()["tail"], total(rig, "storage", "log_stored_bytes") / 3, written / 3]
+
     with Rig() as rig:
-        figures = {}
+        rig.bench(rate=100, seconds=1)
         for rate in (100, 1000, 4000, 10_000, 50_000):
-            before = total(rig, "storage", "log_written_bytes_total"), rig.status()["tail"]
+            before = totals()
             report = rig.bench(rate=rate, seconds=3)
-            written = (total(rig, "storage", "log_written_bytes_total") - before[0]) / 3
-            figures[f"at_{rate}"] = (
-                f"{written / (rig.status()['tail'] - before[1]):.0f}B/{report['append_ms']['p50']:.2g}ms"
+            records, held, written = (now - then for now, then in zip(totals(), before, strict=True))
+            show(
+                f"{rate} appends a second",
+                held_bytes=round(held / records),
+                written_bytes=round(written / records),
+                append_ms=p50_p99(report["append_ms"]),
             )
-        show("log bytes a record, append p50", **figures)
 
 
 SHORT = [growth, resume, reads, tags, overload, rude]

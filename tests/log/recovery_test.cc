@@ -47,9 +47,8 @@ TEST(LogRecovery, AResetHoldsEvenIfTheNextBatchWouldFit) {
 
 TEST(LogRecovery, BlocksBehindATornOneNeverComeBack) {
   Rig rig;
-  rig.fill(1, 100);
-  rig.fill(1, 100);
-  rig.fill(1, 100);
+  // Each ends in a block of its own, and the newest drafts are of later blocks.
+  for (const size_t size_bytes : {4000, 4000, 100, 8000, 8000}) rig.fill(1, size_bytes);
   rig.host.power_loss();
   flip(rig, rig.written[1]);
   rig.restart();
@@ -62,6 +61,53 @@ TEST(LogRecovery, BlocksBehindATornOneNeverComeBack) {
   ASSERT_TRUE(rig.sync());
   rig.restart();
   EXPECT_TRUE(rig.holds_all());
+}
+
+TEST(LogRecovery, APowerLossAtAnyWriteKeepsWhatEarlierDraftsHeld) {
+  for (uint64_t seed = 1; seed <= 300; ++seed) {
+    SCOPED_TRACE(text("seed ", seed));
+    LogOptions options = tiny_options();
+    options.prepared_segments = seed % 2;
+    Rig rig(seed, options);
+    for (uint64_t i = 0; i < seed % 60; ++i) {
+      rig.append(0, 700);
+      ASSERT_TRUE(rig.sync());
+    }
+    rig.append(0, rig.world.random().below(6000));
+    rig.world.run_for(rig.world.random().between(0us, 400us));
+    const Offset durable = rig.log->durable(0);
+    rig.host.power_loss();
+    rig.host.disk().options.capacity_bytes = rig.disk_bytes();
+    rig.restart();
+    const Offset end = rig.log->span(0).end;
+    ASSERT_GE(end, durable);
+    rig.truncate(0, end);
+    rig.restart();
+    ASSERT_EQ(rig.log->span(0).end, end);
+    ASSERT_TRUE(rig.holds_all());
+  }
+}
+
+TEST(LogRecovery, BlocksBehindARestoredDraftNeverComeBack) {
+  Rig rig;
+  rig.fill(1, 100);
+  rig.fill(1, 4500);
+  rig.host.power_loss();
+  // The first block's own write is torn, and the second has a draft that continues it.
+  flip(rig, rig.written[1]);
+  const sim::Folder torn = rig.host.disk().backup();
+  rig.truncate(0, Offset(1));
+  for (size_t changes = 0; changes < 20; ++changes) {
+    rig.host.power_loss();
+    rig.host.disk().restore(torn);
+    rig.log.reset();
+    rig.host.boot();
+    rig.host.end_after_disk_changes(changes, sim::Ending::kCrash);
+    (void)rig.boot();
+    rig.restart(sim::Ending::kCrash);
+    ASSERT_EQ(rig.log->span(0).end, Offset(1));
+    ASSERT_TRUE(rig.holds_all());
+  }
 }
 
 TEST(LogRecovery, ABootReadsOnlyTheTail) {
@@ -92,11 +138,12 @@ TEST(LogRecovery, AnotherClustersFilesAreRefusedAndLeftAlone) {
   const sim::Folder original = theirs.host.disk().backup();
   ours.host.crash();
   ours.host.disk().restore(original);
+  const uint64_t writes = ours.host.disk().counts().writes;
   EXPECT_EQ(ours.boot().failure().error_number, EPROTO);
   ASSERT_TRUE(ours.host.disk().remove("manifest-a"));
   ASSERT_TRUE(ours.host.disk().remove("manifest-b"));
   EXPECT_EQ(ours.boot().failure().error_number, EPROTO);
-  EXPECT_EQ(ours.host.disk().counts().writes, 0);
+  EXPECT_EQ(ours.host.disk().counts().writes, writes);
 }
 
 TEST(LogRecovery, AFailedSyncRebootsAndReportsNothing) {

@@ -87,6 +87,20 @@ TEST(LogSpace, ABusyLogWastesLittleOnHeadersAndPadding) {
   EXPECT_LT(rig.log->stored_bytes(), kBatches * 360);
 }
 
+TEST(LogSpace, AQuietLogHoldsNoMoreThanABusyOneAndWritesLittleOverABlockForEachSync) {
+  Rig rig(1, {});
+  constexpr size_t kBatches = 3000;
+  for (size_t i = 0; i < kBatches; ++i) {
+    rig.append(i % 4, 300);
+    ASSERT_TRUE(rig.sync());
+    rig.world.run_for(1ms);
+  }
+  EXPECT_LT(rig.log->stored_bytes(), kBatches * 360);
+  EXPECT_LT(rig.metric("log_written_bytes_total"), kBatches * (kBlockBytes + 360));
+  rig.restart();
+  EXPECT_TRUE(rig.holds_all());
+}
+
 TEST(LogSpace, AnIdleShardPinsOnlyItsOwnSegmentAndFilesAreReused) {
   Rig rig;
   rig.fill(1, 100, {1});

@@ -22,10 +22,24 @@ bool is_signed(const char* block, uint64_t salt, uint64_t number, BlockKind kind
 
 bool is_readable(const char* block, uint64_t salt, uint64_t number) {
   return is_signed(block, salt, number, BlockKind::kData) ||
-         is_signed(block, salt, number, BlockKind::kPatch);
+         is_signed(block, salt, number, BlockKind::kPatch) ||
+         is_signed(block, salt, number, BlockKind::kLast);
+}
+
+void read_or_zero(File& file, uint64_t offset, char* block) {
+  for (int attempt = 0; attempt < kReadAttempts; ++attempt) {
+    if (file.read(offset, {block, kBlockBytes})) return;
+  }
+  std::memset(block, 0, kBlockBytes);
 }
 
 Blocks::Blocks(size_t count) : memory_(allocate_block_memory(count * kBlockBytes)), count_(count) {}
+
+Blocks Blocks::zeros(size_t count) {
+  Blocks blocks(count);
+  std::memset(blocks.at(0), 0, count * kBlockBytes);
+  return blocks;
+}
 
 void Blocks::put(uint64_t offset, Bytes bytes) {
   while (!bytes.empty()) {

@@ -13,6 +13,7 @@ inline constexpr size_t kPayloadBytes = kBlockBytes - sizeof(uint64_t);
 
 // Part of a checksum's seed, so that one kind of block never passes for another.
 enum class BlockKind : uint8_t {
+  kLast = 0,  // A draft, or a boot's copy of one. Whatever follows it in the segment doesn't continue it.
   kData = 1,
   kPatch = 2,  // Rewritten by a repair. It has the live batches' entries, and zeros for all else.
   kTable = 3,
@@ -34,12 +35,15 @@ void sign_block(char* block, uint64_t salt, uint64_t number, BlockKind kind);
 bool is_signed(const char* block, uint64_t salt, uint64_t number, BlockKind kind);
 // Whether entries may be read from it.
 bool is_readable(const char* block, uint64_t salt, uint64_t number);
+// A block that can't be read comes back as zeros, which fail its checksum. It blocks.
+void read_or_zero(File& file, uint64_t offset, char* block);
 
 // Memory for direct reads and writes. Its bytes are unset at first.
 class Blocks {
  public:
   Blocks() = default;
   explicit Blocks(size_t count);
+  static Blocks zeros(size_t count);
 
   char* at(size_t index) const { return memory_.get() + index * kBlockBytes; }
   std::span<char> span(size_t first, size_t count) const { return {at(first), count * kBlockBytes}; }

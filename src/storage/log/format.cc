@@ -10,7 +10,8 @@
 namespace metalog::wal {
 namespace {
 
-constexpr uint32_t kVersion = 1;
+constexpr uint32_t kVersion = 2;
+constexpr uint32_t kOldestVersion = 1;  // It only lacks drafts.
 constexpr Bytes kFilePrefix = "segment-";
 constexpr size_t kFileDigits = 8;
 // Far beyond any real log, and low enough that sums of positions can't wrap.
@@ -49,11 +50,12 @@ std::string wrap(Magic magic, ClusterId cluster, Bytes content) {
 }
 
 Result<Bytes> unwrap(Magic magic, ClusterId cluster, Bytes bytes) {
-  const FileFormat wanted = format_of(magic, cluster);
+  FileFormat wanted = format_of(magic, cluster);
   Envelope envelope;
   if (!take_envelope(bytes, envelope) || envelope.format.magic != wanted.magic) {
     return Failure{"a file of the log is damaged", EBADMSG};
   }
+  wanted.version = std::clamp(envelope.format.version, kOldestVersion, kVersion);
   if (Status status = check_format(envelope.format, wanted, "a file of the log"); !status)
     return status.failure();
   return envelope.content;

@@ -16,10 +16,10 @@ constexpr Duration kIdleRound = 100ms;
 
 class SegmentedLog final : public Log {
  public:
-  SegmentedLog(Shared shared, const Recovered& recovered)
+  SegmentedLog(Shared shared, Recovered recovered)
       : shared_(std::move(shared)),
         space_(shared_, recovered),
-        writer_(shared_, space_, recovered.next_segment),
+        writer_(shared_, space_, recovered.next_segment, std::move(recovered.drafts)),
         warm_tail_(shared_),
         cache_(shared_, shared_.options.cache_bytes - table_cache_bytes()),
         repairs_(shared_),
@@ -175,7 +175,7 @@ class SegmentedLog final : public Log {
     scratch_.poll();
     Time wake = writer_.poll();
     wake = std::min(wake, advance_round());
-    warm_tail_.poll(writer_.written_bytes());
+    warm_tail_.poll(writer_.added_bytes());
     cache_.poll(writer_.unsynced_bytes() > 0);
     wake = std::min(wake, keeper_.poll());
     return std::min(wake, space_.poll());
@@ -277,9 +277,9 @@ namespace metalog {
 
 Result<std::unique_ptr<Log>> Log::open(Env& env, const LogOptions& options) {
   wal::Shared shared{env, options};
-  const Result<wal::Recovered> recovered = wal::recover(shared);
+  Result<wal::Recovered> recovered = wal::recover(shared);
   if (!recovered) return recovered.failure();
-  return std::unique_ptr<Log>(std::make_unique<wal::SegmentedLog>(std::move(shared), *recovered));
+  return std::unique_ptr<Log>(std::make_unique<wal::SegmentedLog>(std::move(shared), std::move(*recovered)));
 }
 
 }  // namespace metalog

@@ -28,18 +28,23 @@ class Recovery {
       start.position = unlisted_.begin()->second.header.follows;
     }
 
+    auto found = FoundDrafts::read(disk_);
+    if (!found) return found.failure();
+    drafts_ = std::move(*found);
     shared_.layout = Layout(std::move(start.shards));
     shared_.durable_position = start.position;
     for (const Segment& segment : start.segments) {
       if (Status status = restore_listed(segment); !status) return status.failure();
     }
     if (Status status = follow_chain(); !status) return status.failure();
+    auto draft_file = DraftFile::reset(disk_);
+    if (!draft_file) return draft_file.failure();
 
     SegmentId next = blocks_for(shared_.durable_position);
     if (!unlisted_.empty()) next = std::max(next, unlisted_.rbegin()->first);
     if (manifest->has_value() || !files_.empty()) next += kBootGapBlocks;
     for (const Segment& segment : shared_.catalog.all()) files_.erase(segment.file);
-    return Recovered{next, next_file_, {files_.begin(), files_.end()}};
+    return Recovered{next, next_file_, {files_.begin(), files_.end()}, std::move(*draft_file)};
   }
 
  private:
@@ -115,12 +120,12 @@ class Recovery {
     auto file = SegmentFile::open(disk_, segment.file);
     if (!file) return file.failure();
     const bool is_closed = segment.end != 0 && segment.end < shared_.durable_position;
-    const std::vector<StoredBatch> batches =
-        file->scan(segment, is_closed ? segment.end_block() : UINT64_MAX);
-    if (batches.empty() || end_of(batches.back().location()) < segment.end) return false;
+    const auto batches = file->scan(segment, is_closed ? segment.end_block() : UINT64_MAX, drafts_);
+    if (!batches) return batches.failure();
+    if (batches->empty() || end_of(batches->back().location()) < segment.end) return false;
 
     auto table = std::make_shared<BatchTable>();
-    for (const StoredBatch& batch : batches) {
+    for (const StoredBatch& batch : *batches) {
       table->add(batch);
       segment.end = end_of(batch.location());
       if (segment.end <= shared_.durable_position) continue;
@@ -142,6 +147,7 @@ class Recovery {
   Disk& disk_;
   std::set<FileId> files_;
   FileId next_file_ = 0;
+  FoundDrafts drafts_;
   std::map<SegmentId, Unlisted> unlisted_;
 };
 

@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "storage/log/drafts.h"
 #include "storage/log/shared.h"
 
 namespace metalog::wal {
@@ -11,6 +12,7 @@ struct Recovered {
   SegmentId next_segment = 0;
   FileId next_file = 0;
   std::vector<FileId> unused_files;
+  DraftFile drafts;
 };
 
 // Blocks. Fills in `shared`. A crash or a full disk at any point leaves what gives the same result again.

@@ -21,27 +21,30 @@ Result<SegmentFile> SegmentFile::open(Disk& disk, FileId id) {
 Blocks SegmentFile::read(const Segment& segment, uint64_t first, size_t count) {
   Blocks blocks(count);
   if (file_->read(segment.file_offset(first), blocks.span(0, count))) return blocks;
-  for (size_t i = 0; i < count; ++i) {
-    int attempts_left = kReadAttempts;
-    while (attempts_left > 0 && !file_->read(segment.file_offset(first + i), blocks.span(i, 1)))
-      --attempts_left;
-    if (attempts_left == 0) std::memset(blocks.at(i), 0, kBlockBytes);
-  }
+  for (size_t i = 0; i < count; ++i) read_or_zero(*file_, segment.file_offset(first + i), blocks.at(i));
   return blocks;
 }
 
-// Stops at the first bad block.
-Buffer SegmentFile::read_payloads(const Segment& segment, uint64_t first, uint64_t end, BlockKind kind) {
+SegmentFile::Stretch SegmentFile::read_stretch(const Segment& segment, uint64_t first, uint64_t end,
+                                               BlockKind kind) {
   if (const auto size = file_->size()) end = std::min(end, segment.id + *size / kBlockBytes);
-  Buffer payloads;
+  Stretch stretch;
   for (; first < end; first += kStepBlocks) {
     const Blocks blocks = read(segment, first, std::min(kStepBlocks, end - first));
     for (size_t i = 0; i < blocks.count(); ++i) {
-      if (!is_signed(blocks.at(i), segment.salt, first + i, kind)) return payloads;
-      payloads.append({blocks.at(i), kPayloadBytes});
+      if (is_signed(blocks.at(i), segment.salt, first + i, kind)) {
+        stretch.payloads.append({blocks.at(i), kPayloadBytes});
+        continue;
+      }
+      if (kind == BlockKind::kData && is_signed(blocks.at(i), segment.salt, first + i, BlockKind::kLast)) {
+        stretch.payloads.append({blocks.at(i), kPayloadBytes});
+      } else {
+        stretch.bad_block = first + i;
+      }
+      return stretch;
     }
   }
-  return payloads;
+  return stretch;
 }
 
 Status SegmentFile::write(const Segment& segment, uint64_t first, Bytes payloads, BlockKind kind) {
@@ -59,9 +62,15 @@ Result<SegmentHeader> SegmentFile::header(ClusterId cluster) {
   return parse_segment_header(read(Segment{}, 0, 1).view(0, 1), cluster);
 }
 
-std::vector<StoredBatch> SegmentFile::scan(const Segment& segment, uint64_t end_block) {
+Result<std::vector<StoredBatch>> SegmentFile::scan(const Segment& segment, uint64_t end_block,
+                                                   const FoundDrafts& drafts) {
+  auto [payloads, bad_block] = read_stretch(segment, segment.id + 1, end_block, BlockKind::kData);
+  if (const Bytes draft = bad_block ? drafts.find(segment.salt, *bad_block) : Bytes(); !draft.empty()) {
+    if (Status status = write(segment, *bad_block, draft, BlockKind::kLast); !status) return status.failure();
+    payloads.append(draft);
+  }
   std::vector<StoredBatch> batches;
-  parse_batches(read_payloads(segment, segment.id + 1, end_block, BlockKind::kData).view(), segment.begin(),
+  parse_batches(payloads.view(), segment.begin(),
                 [&](const StoredBatch& batch) { batches.push_back(batch); });
   return batches;
 }
@@ -90,17 +99,18 @@ Status SegmentFile::shrink(const Segment& segment) {
 Status SegmentFile::load_table(Segment segment, ClusterId cluster, BatchTable& table) {
   const uint64_t first = segment.end_block();
   const Buffer bytes =
-      read_payloads(segment, first, first + blocks_for(segment.table_bytes), BlockKind::kTable);
+      read_stretch(segment, first, first + blocks_for(segment.table_bytes), BlockKind::kTable).payloads;
   if (auto stored = BatchTable::decode(bytes.view().substr(0, segment.table_bytes), segment)) {
     table = std::move(*stored);
     return {};
   }
   if (auto found = header(cluster); !found && found.failure().error_number == EPROTO) return found.failure();
-  const std::vector<StoredBatch> batches = scan(segment, first);
-  if (batches.empty() || end_of(batches.back().location()) != segment.end) {
+  const auto batches = scan(segment, first, {});
+  if (!batches) return batches.failure();
+  if (batches->empty() || end_of(batches->back().location()) != segment.end) {
     return Failure{text(file_name(segment.file), " is damaged beyond repair"), EBADMSG};
   }
-  for (const StoredBatch& batch : batches) table.add(batch);
+  for (const StoredBatch& batch : *batches) table.add(batch);
   const Status status = seal(segment, table);
   return status || status.failure().error_number == ENOSPC ? Status() : status;
 }

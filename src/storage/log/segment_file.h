@@ -2,9 +2,11 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "storage/log/batch_table.h"
+#include "storage/log/drafts.h"
 
 namespace metalog::wal {
 
@@ -24,8 +26,10 @@ class SegmentFile {
 
   Blocks read(const Segment& segment, uint64_t first, size_t count);
   Result<SegmentHeader> header(ClusterId cluster);
-  // The whole batches before the first bad block, or before `end_block`.
-  std::vector<StoredBatch> scan(const Segment& segment, uint64_t end_block);
+  // The whole batches before the first bad block, or before `end_block`. If the bad block has a draft, that
+  // takes its place on the disk, and ends the segment.
+  Result<std::vector<StoredBatch>> scan(const Segment& segment, uint64_t end_block,
+                                        const FoundDrafts& drafts);
   // Makes durable what was scanned. After a failed sync that takes writing it again.
   Status harden(const Segment& segment);
   // Writes the table behind the batches, durably, and sets `table_bytes`.
@@ -38,9 +42,15 @@ class SegmentFile {
   Status write_patch(const Patch& patch);
 
  private:
+  // Sound blocks in a row.
+  struct Stretch {
+    Buffer payloads;
+    std::optional<uint64_t> bad_block;  // If one ended it.
+  };
+
   explicit SegmentFile(std::shared_ptr<File> file) : file_(std::move(file)) {}
 
-  Buffer read_payloads(const Segment& segment, uint64_t first, uint64_t end, BlockKind kind);
+  Stretch read_stretch(const Segment& segment, uint64_t first, uint64_t end, BlockKind kind);
   Status write(const Segment& segment, uint64_t first, Bytes payloads, BlockKind kind);
 
   std::shared_ptr<File> file_;

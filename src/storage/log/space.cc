@@ -188,15 +188,12 @@ Time DiskSpace::prepare() {
       spares_, {}, [&](const Spare& spare) { return is_ready(spare) ? 0 : spare.size_bytes + 1; });
   preparing_ = std::move(*chosen);
   spares_.erase(chosen);
-  if (zeros_.count() == 0) {
-    zeros_ = Blocks(kPrepareStepBytes / kBlockBytes);
-    std::memset(zeros_.at(0), 0, kPrepareStepBytes);
-  }
+  if (zeros_.count() == 0) zeros_ = Blocks::zeros(kPrepareStepBytes / kBlockBytes);
   const Bytes step(zeros_.at(0), std::min(kPrepareStepBytes, goal - preparing_->size_bytes));
   preparing_->file->start_durable_write(preparing_->size_bytes, step, [this, step](const Status& status) {
     if (!status && status.failure().error_number != ENOSPC) return shared_.fail(status.failure());
     if (!status) on_no_space();
-    preparing_->size_bytes += step.size();
+    if (status) preparing_->size_bytes += step.size();
     spares_.push_back(*std::exchange(preparing_, std::nullopt));
     next_prepare_ = shared_.env.now + kPrepareGap;
   });

@@ -12,7 +12,7 @@ namespace metalog::wal {
 struct Spare {
   FileId id = 0;
   std::shared_ptr<File> file;
-  uint64_t size_bytes = 0;
+  uint64_t size_bytes = 0;  // The file is at least this large.
 };
 
 class DiskSpace {

@@ -14,16 +14,20 @@ constexpr size_t kMaxWriteDepth = 4;
 constexpr size_t kMaxWriteBlocks = kMaxUnsyncedBlocks / kMaxWriteDepth;
 // Less than this waits for the write in flight, and so gathers more.
 constexpr size_t kOverlapBytes = 128 * kKiB;
-// A slower log pads its blocks at once: it takes little room anyway, and its callers want low latency.
+// A slower log doesn't wait for a block to fill.
 constexpr uint64_t kBusyBytesPerSecond = 1536 * kKiB;
-// A busy log pads at once only while padding stays within one part in this many.
+// Padding spares a write, while it stays within one part in this many.
 constexpr size_t kPaddingShare = 12;
 constexpr size_t kHugePageBlocks = 2 * kMiB / kBlockBytes;
 
 }  // namespace
 
-Writer::Writer(Shared& shared, DiskSpace& space, SegmentId next_segment)
-    : shared_(shared), space_(space), next_segment_(next_segment), end_position_(shared.durable_position) {}
+Writer::Writer(Shared& shared, DiskSpace& space, SegmentId next_segment, DraftFile drafts)
+    : shared_(shared),
+      space_(space),
+      next_segment_(next_segment),
+      end_position_(shared.durable_position),
+      drafts_(std::move(drafts)) {}
 
 SegmentId Writer::append(StoredBatch& batch, Bytes entries) {
   std::array<char, kMaxBatchHeaderBytes> buffer;
@@ -97,55 +101,90 @@ Time Writer::poll() {
 }
 
 Time Writer::start_writes() {
-  const size_t depth = std::clamp<size_t>(shared_.options.write_depth, 1, kMaxWriteDepth);
   for (size_t i = open_; i < images_.size(); ++i) {
     Image& image = *images_[i];
-    const bool is_newest = i + 1 == images_.size();
-    while (image.used > image.started_blocks * kPayloadBytes) {
-      const size_t waiting_bytes = image.used - image.started_blocks * kPayloadBytes;
-      if (writes_.size() >= depth) return kNever;
-      if (is_newest && !writes_.empty() && waiting_bytes < kOverlapBytes) return kNever;
-      if (pad_due(image) <= shared_.env.now) pad(image);
-      if (image.used / kPayloadBytes <= std::max<size_t>(1, image.started_blocks)) return pad_due(image);
-      if (!start_next_write(image)) return kNever;
+    while (image.used > std::max(image.started_blocks * kPayloadBytes, image.drafted)) {
+      if (!may_start(image) || !take_file(image)) return kNever;
+      const Time due = tail_due(image);
+      const bool with_tail = due <= shared_.env.now;
+      // A draft replaces the one before the last, which is needed until all earlier writes are durable.
+      const bool may_draft = drafts_.file() != nullptr && writes_.empty();
+      if (with_tail && (affords_padding(image) || !may_draft)) pad(image);
+      const size_t whole_blocks = image.used / kPayloadBytes;
+      if (!with_tail && whole_blocks <= std::max<size_t>(1, image.started_blocks)) return due;
+      if (whole_blocks > image.started_blocks) start_blocks(image);
+      if (with_tail && image.started_blocks == whole_blocks && image.used % kPayloadBytes != 0) {
+        CHECK(may_draft);
+        start_draft(image);
+      }
     }
   }
   return kNever;
 }
 
-// A block is written only once, since a torn second write could lose the first. So a part-filled block
-// either wastes its rest or waits for more.
-Time Writer::pad_due(const Image& image) const {
-  const size_t padding = blocks_for(image.used) * kPayloadBytes - image.used;
-  if (space_.bytes_per_second() < kBusyBytesPerSecond || padding <= padding_credit_bytes_)
-    return shared_.env.now;
+bool Writer::may_start(const Image& image) const {
+  if (writes_.empty()) return true;
+  if (writes_.size() >= std::clamp<size_t>(shared_.options.write_depth, 1, kMaxWriteDepth)) return false;
+  // Writes finish in any order, so a placeholder could land on top of its block.
+  if (std::ranges::count(writes_, Write::Kind::kPlaceholder, &Write::kind) > 0) return false;
+  return &image != images_.back().get() || image.used - image.started_blocks * kPayloadBytes >= kOverlapBytes;
+}
+
+bool Writer::affords_padding(const Image& image) const {
+  return blocks_for(image.used) * kPayloadBytes - image.used <= padding_credit_bytes_;
+}
+
+// A part-filled block that isn't padded costs a write of its own, so a busy log waits for it to fill.
+Time Writer::tail_due(const Image& image) const {
+  if (space_.bytes_per_second() < kBusyBytesPerSecond || affords_padding(image)) return shared_.env.now;
   return last_block_began_ + shared_.options.linger;
 }
 
-bool Writer::start_next_write(Image& image) {
-  if (!image.file) {
-    std::optional<Spare> spare = space_.take();
-    if (!spare) return false;
-    image.segment.file = spare->id;
-    image.file = std::move(spare->file);
-  }
+bool Writer::take_file(Image& image) {
+  if (image.file) return true;
+  std::optional<Spare> spare = space_.take();
+  if (!spare) return false;
+  image.segment.file = spare->id;
+  image.file = std::move(spare->file);
+  image.file_blocks = spare->size_bytes / kBlockBytes;
+  return true;
+}
+
+void Writer::start_blocks(Image& image) {
   const size_t first = image.started_blocks;
-  image.started_blocks = std::min(image.used / kPayloadBytes, first + kMaxWriteBlocks);
-  CHECK(image.started_blocks > first);  // A block is written only once.
-  for (size_t i = std::max<size_t>(first, 1); i < image.started_blocks; ++i) {
+  const size_t end = std::min(image.used / kPayloadBytes, first + kMaxWriteBlocks);
+  CHECK(end > first);  // A block is written only once.
+  image.started_blocks = end;
+  added_bytes_ += (end - first) * kBlockBytes;
+  for (size_t i = std::max<size_t>(first, 1); i < end; ++i) {
     sign_block(image.blocks.at(i), image.segment.salt, image.segment.id + i, BlockKind::kData);
   }
-  start(writes_.emplace_back(Write{&image, first, image.started_blocks - first}));
-  return true;
+  start(writes_.emplace_back(Write{Write::Kind::kBlocks, &image, first * kBlockBytes,
+                                   image.blocks.view(first, end - first), end * kPayloadBytes}));
+}
+
+void Writer::start_draft(Image& image) {
+  const size_t index = image.started_blocks;
+  const size_t begin = index * kPayloadBytes;
+  // A boot copies the draft into the segment, and must not need free space for that.
+  if (index >= image.file_blocks) {
+    image.file_blocks = index + 1;
+    start(writes_.emplace_back(
+        Write{Write::Kind::kPlaceholder, &image, index * kBlockBytes, placeholder_.view(0, 1), begin}));
+  }
+  image.drafted = image.used;
+  const auto [offset, bytes] = drafts_.next({image.blocks.at(index), image.used - begin}, image.segment.salt,
+                                            image.segment.id + index);
+  start(writes_.emplace_back(Write{Write::Kind::kDraft, &image, offset, bytes, image.used}));
 }
 
 void Writer::start(Write& write) {
   write.state = Write::State::kRunning;
   ++writes_total_;
-  written_bytes_total_ += write.count * kBlockBytes;
-  write.image->file->start_durable_write(write.first * kBlockBytes,
-                                         write.image->blocks.view(write.first, write.count),
-                                         [this, &write](const Status& status) { on_written(write, status); });
+  written_bytes_total_ += write.bytes.size();
+  File& file = write.kind == Write::Kind::kDraft ? *drafts_.file() : *write.image->file;
+  file.start_durable_write(write.offset, write.bytes,
+                           [this, &write](const Status& status) { on_written(write, status); });
 }
 
 void Writer::on_written(Write& write, const Status& status) {
@@ -159,12 +198,14 @@ void Writer::on_written(Write& write, const Status& status) {
   }
   write.state = Write::State::kDone;
   for (; !writes_.empty() && writes_.front().state == Write::State::kDone; writes_.pop_front()) {
-    mark_durable(*writes_.front().image, writes_.front().first + writes_.front().count);
+    mark_durable(writes_.front());
   }
 }
 
-void Writer::mark_durable(Image& image, size_t end_index) {
-  const uint64_t end = (image.segment.id + end_index) * kPayloadBytes;
+void Writer::mark_durable(const Write& write) {
+  Image& image = *write.image;
+  image.written_blocks = write.end / kPayloadBytes;
+  const uint64_t end = image.segment.id * kPayloadBytes + write.end;
   for (; !unsynced_.empty() && unsynced_.front().end_position <= end; unsynced_.pop_front()) {
     const Unsynced& batch = unsynced_.front();
     CHECK(batch.end_position > shared_.durable_position && batch.size_bytes <= unsynced_bytes_);
@@ -185,7 +226,7 @@ void Writer::drop_old_images() {
 
   for (; open_ + 1 < images_.size(); ++open_) {
     Image& image = *images_[open_];
-    if (image.segment.end == 0 || image.segment.end_block() < images_[open_ + 1]->segment.id) break;
+    if (image.written_blocks < blocks_for(image.used)) break;
     image.file.reset();
   }
   while (open_ > 0 &&

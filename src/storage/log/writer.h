@@ -10,7 +10,7 @@ namespace metalog::wal {
 
 class Writer {
  public:
-  Writer(Shared& shared, DiskSpace& space, SegmentId next_segment);
+  Writer(Shared& shared, DiskSpace& space, SegmentId next_segment, DraftFile drafts);
 
   // Sets the batch's position, and returns its segment.
   SegmentId append(StoredBatch& batch, Bytes entries);
@@ -35,7 +35,8 @@ class Writer {
   SegmentId first_open() const { return open_ < images_.size() ? images_[open_]->segment.id : next_segment_; }
 
   uint64_t end_position() const { return end_position_; }
-  uint64_t written_bytes() const { return written_bytes_total_; }
+  // How much the segments have grown in this boot.
+  uint64_t added_bytes() const { return added_bytes_; }
   uint64_t unsynced_bytes() const { return unsynced_bytes_; }
 
   Time poll();
@@ -50,14 +51,20 @@ class Writer {
     size_t capacity_blocks = 0;
     size_t used = 1 * kPayloadBytes;  // Of the payloads, counting the header's block.
     size_t started_blocks = 0;
+    size_t drafted = 0;  // What `used` was at its newest draft.
+    size_t written_blocks = 0;
+    size_t file_blocks = 0;  // The file has room for at least these.
     bool populated = false;
   };
 
   struct Write {
     enum class State { kRunning, kRefused, kDone };
+    enum class Kind { kBlocks, kPlaceholder, kDraft };
+    Kind kind = Kind::kBlocks;
     Image* image = nullptr;
-    size_t first = 0;
-    size_t count = 0;
+    uint64_t offset = 0;
+    Bytes bytes;
+    size_t end = 0;  // With all earlier writes, it makes the image's payloads durable up to here.
     State state = State::kRunning;
   };
 
@@ -72,11 +79,15 @@ class Writer {
   void roll(size_t needed_bytes);
   void pad(Image& image);
   Time start_writes();
-  Time pad_due(const Image& image) const;
-  bool start_next_write(Image& image);
+  bool may_start(const Image& image) const;
+  bool affords_padding(const Image& image) const;
+  Time tail_due(const Image& image) const;
+  bool take_file(Image& image);
+  void start_blocks(Image& image);
+  void start_draft(Image& image);
   void start(Write& write);
   void on_written(Write& write, const Status& status);
-  void mark_durable(Image& image, size_t end_index);
+  void mark_durable(const Write& write);
   void drop_old_images();
   void prepare_memory();
   void discard(Blocks blocks);
@@ -95,10 +106,13 @@ class Writer {
   std::deque<Unsynced> unsynced_;
   uint64_t unsynced_bytes_ = 0;
   std::deque<Write> writes_;
+  DraftFile drafts_;
+  const Blocks placeholder_ = Blocks::zeros(1);
   Time retry_at_ = kNever;
   Time last_block_began_{};
   size_t padding_credit_bytes_ = 0;
 
+  uint64_t added_bytes_ = 0;
   uint64_t writes_total_ = 0;
   uint64_t written_bytes_total_ = 0;
 };
