@@ -199,6 +199,8 @@ void SimDisk::abandon_work() {
 void SimDisk::start(Work work) {
   Duration latency = random_.between(options.min_latency, options.max_latency);
   if (random_.chance(options.stall_chance)) latency += random_.between(0ms, options.max_stall);
+  busy_until_ = std::max(busy_until_, scheduler_.now()) + options.cost;
+  latency += busy_until_ - scheduler_.now();
   in_flight_[++started_] = std::move(work);
   scheduler_.after(latency, [this, id = started_] { finish(id); });
 }

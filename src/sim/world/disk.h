@@ -15,6 +15,7 @@ struct DiskOptions {
   // For each job, and each read or write that doesn't block.
   Duration min_latency = 50us;
   Duration max_latency = 400us;
+  Duration cost{};          // The disk is busy for so long with each, one at a time.
   double stall_chance = 0;  // Of up to `max_stall` more.
   Duration max_stall = 50ms;
   uint64_t capacity_bytes = uint64_t{1} << 40;  // A file takes up its whole size.
@@ -92,6 +93,7 @@ class SimDisk final : public Disk {
   Folder folder_;
   DiskCounts counts_;
   std::map<uint64_t, Work> in_flight_;
+  Time busy_until_{};
   uint64_t started_ = 0;
   uint64_t boot_ = 0;
   std::optional<size_t> fuse_;

@@ -224,7 +224,10 @@ void Host::turn() {
   if (fuse_blown_) return;
   if (quitting_) return quit();
   Env& env = *envs_.back();
-  const auto send = [&](Address to, Bytes frame) { world_.network().send(*this, to, frame); };
+  const auto send = [&](Address to, Bytes frame) {
+    busy_until_ += options.packet_cost;
+    world_.network().send(*this, to, frame);
+  };
   if (actor_) {
     next = std::min(next, env.frames.flush(env.outbox, env.now, send, stop_by_.has_value()));
     const Duration period = env.frames.period(env.now);
@@ -252,6 +255,7 @@ void Host::take(Arrival& arrival) {
 
 void Host::receive(const Packet& packet) {
   if (!world_.network().take(packet)) return;
+  busy_until_ += options.packet_cost;
   envs_.back()->arrived_after = packet.arrived_at;
   Message message;
   for (Bytes rest = packet.bytes; take_message(rest, message) == Framing::kWhole;) {

@@ -33,6 +33,9 @@ struct HostOptions {
   Duration max_turn_delay = 20us;
   // The CPU for each message that arrives. It puts off the next turn.
   Duration message_cost{};
+  // The same for each packet that it reads or writes.
+  Duration packet_cost{};
+  LinkOptions link;
   // How long a turn loses its core between reading the clock and reading the sockets.
   Duration stall_after_clock{};
   Duration reboot_delay = 10ms;

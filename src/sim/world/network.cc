@@ -195,10 +195,17 @@ void Network::garble(Packet packet) {
   launch(std::move(packet), false);
 }
 
+Duration Network::delay_on(const LinkOptions& link) {
+  return link.delay + (link.loss > 0 && random_.chance(link.loss) ? link.resend_after : 0s);
+}
+
 void Network::launch(Packet packet, bool late) {
   Path& way = path(*packet.from, *packet.to);
   if (packet.connection == way.connection) way.untaken_bytes += packet.bytes.size();
   Time arrival = world_.now() + random_.between(options.min_delay, options.max_delay);
+  if (!is_client(packet.from_address) && !is_client(packet.to_address)) {
+    for (const Host* end : {packet.from, packet.to}) arrival += delay_on(end->options.link);
+  }
   if (late) {
     // Most are only just late enough to be overtaken.
     arrival += random_.between(0s, options.max_lateness / (1 << random_.below(8)));

@@ -39,6 +39,14 @@ struct NetworkOptions {
   bool needs_introductions = false;
 };
 
+// One host's own connection to the network, both ways. Its clients don't use it.
+struct LinkOptions {
+  Duration delay{};
+  // A packet that is lost is sent again after a while, and holds up those behind it, as in TCP.
+  double loss = 0;
+  Duration resend_after = 200ms;
+};
+
 // Messages on their way.
 struct Packet {
   Host* from = nullptr;
@@ -123,6 +131,7 @@ class Network {
   Treatment judge(const Host& from, const Host& to, const Message& message);
   void disturb(Packet packet);
   void garble(Packet packet);
+  Duration delay_on(const LinkOptions& link);
   void launch(Packet packet, bool late);
   void arrive(Packet& packet);
   void hint_lost(Host& host, Address peer);
