@@ -92,6 +92,7 @@ void Failover::watch(ShardId shard, MetaIndex commit) {
   restful_ &= idle && held >= watch.length;
   const bool rested = idle && now - watch.since > 4 * timeout_after(watch.doublings);
   if (advanced || rested) watch.doublings = 0;
+  if (watch.heavy && now - watch.since >= Delays::kMemory) watch.heavy = !keeps_up(shard, state.primary);
 }
 
 Failover::Fault Failover::diagnose(ShardId shard) const {
@@ -109,7 +110,11 @@ Failover::Fault Failover::diagnose(ShardId shard) const {
   if (stalled(shard, timeout)) return Fault::kStalled;
   // Complaints about a loop that was away a moment ago may be about that absence.
   const bool steady = clock_.now() - progress_.loop(state.primary).steady_since >= kSteady;
-  return steady && complaints(state.primary) > 0 ? Fault::kUnreachable : Fault::kNone;
+  if (steady && complaints(state.primary) > 0) return Fault::kUnreachable;
+  // A move gains nothing unless the others can order entries without it.
+  const bool slow =
+      !watch.heavy && progress_.delays().count_quicker(state.primary, state.replicas) > tip_.f();
+  return slow ? Fault::kSlow : Fault::kNone;
 }
 
 // When the other replicas trail too, all are overloaded. A failover would bring every pending append again,
@@ -162,6 +167,12 @@ std::optional<entry::Boot> Failover::replace(ShardId shard, Fault fault) {
       return unfit(shard, other) || complaints(other) >= complaints(state.primary);
     });
   }
+  if (fault == Fault::kSlow) {
+    std::erase_if(others, [&](Address other) {
+      return unfit(shard, other) || complaints(other) > complaints(state.primary) || on_probation(other) ||
+             !keeps_up(shard, other);
+    });
+  }
   const std::optional<entry::Boot> other = choose(shard, others);
   // One that has just restarted has cold caches, so it is the last resort.
   return other || fault != Fault::kRestarted ? other : choose(shard, {&state.primary, 1});
@@ -182,7 +193,8 @@ std::optional<entry::Boot> Failover::choose(ShardId shard, std::span<const Addre
     const Load load = load_of(replica);
     // Among those on probation, the one that failed longest ago.
     const Time probation = on_probation(replica) ? probations_.at(replica).until : Time{};
-    return std::tuple(unfit(shard, replica), complaints(replica), probation, load.loop, load.node);
+    return std::tuple(unfit(shard, replica), complaints(replica), !keeps_up(shard, replica), probation,
+                      load.loop, load.node);
   };
   std::optional<entry::Boot> best;
   for (const Address replica : among) {
@@ -198,12 +210,12 @@ std::optional<entry::ShardChange> Failover::spread() const {
   for (ShardId id = 0; id < tip_.shard_count(); ++id) {
     const ShardState& state = tip_.shard(id);
     const Load from = load_of(state.primary);
-    if (state.primary == Address{} || now - watches_[id].since < kSteady) continue;
+    if (state.primary == Address{} || now - watches_[id].since < kSteady || watches_[id].heavy) continue;
     std::vector<Address> lighter = state.replicas;
     std::erase_if(lighter, [&](Address replica) {
       const Load to = load_of(replica);
       const bool evens = to.loop + 1 < from.loop || (to.loop < from.loop && to.node + 1 < from.node);
-      return !evens || unfit(id, replica) || on_probation(replica) ||
+      return !evens || unfit(id, replica) || on_probation(replica) || !keeps_up(id, replica) ||
              complaints(replica) > complaints(state.primary) ||
              now - progress_.loop(replica).steady_since < kSteady;
     });
@@ -224,6 +236,8 @@ const char* Failover::reason(ShardId shard, Fault fault) const {
       return "has a slow disk";
     case Fault::kUnreachable:
       return "can't be connected to";
+    case Fault::kSlow:
+      return "is slower than its followers";
     default:
       break;
   }
@@ -241,6 +255,7 @@ void Failover::blame(ShardId shard, Fault fault) {
            text("shard ", shard, " fails over: ", member != nullptr ? member->name : "its primary", " ",
                 reason(shard, fault)));
   ++count_;
+  watches_[shard].heavy = fault == Fault::kSlow;
   if (fault == Fault::kRestarted || fault == Fault::kUnfit) return;
 
   watches_[shard].doublings = std::min(watches_[shard].doublings + 1, kMaxDoublings);
@@ -269,6 +284,10 @@ bool Failover::unfit(ShardId shard, Address replica) const {
   const wire::ShardReport* report = progress_.report(shard, replica);
   return loop.leaving || loop.disk_full != out_of_room(shard) || (report != nullptr && report->damaged) ||
          tip_.is_draining(replica);
+}
+
+bool Failover::keeps_up(ShardId shard, Address replica) const {
+  return progress_.delays().keeps_up(replica, tip_.shard(shard).replicas);
 }
 
 bool Failover::on_probation(Address loop) const {

@@ -30,6 +30,8 @@ class Failover {
     Offset owed;     // What was ordered
     Time owed_at{};  // when the primary's disk had last caught up with the `owed` before.
     int doublings = 0;
+    // The primary took over from a slow one, and has not kept up since. So the cause is the shard's load.
+    bool heavy = false;
   };
   struct Probation {
     Time until{};
@@ -39,7 +41,17 @@ class Failover {
     int loop = 0;
     int node = 0;
   };
-  enum class Fault { kNone, kNoPrimary, kRestarted, kSilent, kStalled, kSlowDisk, kUnfit, kUnreachable };
+  enum class Fault {
+    kNone,
+    kNoPrimary,
+    kRestarted,
+    kSilent,
+    kStalled,
+    kSlowDisk,
+    kUnfit,
+    kUnreachable,
+    kSlow
+  };
 
   bool nothing_new() const;
   void watch(ShardId shard, MetaIndex commit);
@@ -57,6 +69,7 @@ class Failover {
   bool out_of_room(ShardId shard) const;
   bool unfit(ShardId shard, Address replica) const;
   size_t complaints(Address loop) const { return progress_.attendance().complaints(loop); }
+  bool keeps_up(ShardId shard, Address replica) const;
   bool on_probation(Address loop) const;
   Load load_of(Address loop) const;
   void add_load(Address loop, int primaries);

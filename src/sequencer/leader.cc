@@ -27,7 +27,7 @@ Leader::Leader(Env& env, const AwakeClock& clock, raft::Raft& raft, const Sequen
       raft_(raft),
       options_(options),
       outage_(outage),
-      progress_(clock, raft.tip()),
+      progress_(clock, raft.tip(), env.tuning),
       failover_(env, clock, raft.tip(), progress_),
       declarations_(env, raft, options.policy),
       timekeeper_(env, clock, raft),

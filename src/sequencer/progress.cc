@@ -27,8 +27,12 @@ bool leads_to(const Extent& from, const Extent& to) {
 
 }  // namespace
 
-Progress::Progress(const AwakeClock& clock, const State& tip)
-    : clock_(clock), tip_(tip), unheard_{.heard = clock.now() + kNewLeaderGrace}, shards_(tip.shard_count()) {
+Progress::Progress(const AwakeClock& clock, const State& tip, const Tuning& tuning)
+    : clock_(clock),
+      tip_(tip),
+      unheard_{.heard = clock.now() + kNewLeaderGrace},
+      delays_(clock, tuning),
+      shards_(tip.shard_count()) {
   for (ShardId id = 0; id < tip_.shard_count(); ++id) {
     std::ranges::fill(shards_[id].lately_ordered, tip.shard(id).ordered.length);
   }
@@ -43,6 +47,9 @@ void Progress::on_report(const wire::Report& report, bool relayed) {
   if (!was_live || report.leaving || report.disk_full != loop.disk_full) ++news_;
   loop.heard = clock_.now();
   loop.applied = std::max(loop.applied, report.applied);
+  const Time due = std::exchange(
+      loop.next_report, loop.heard + (report.busy ? wire::kBusyReportInterval : wire::kReportInterval));
+  delays_.note(report.replica, std::max(loop.heard - std::min(due, loop.heard), absence(report.replica)));
   loop.relayed = relayed;
   loop.leaving |= report.leaving;
   loop.disk_full = report.disk_full;
@@ -101,6 +108,7 @@ void Progress::observe(MetaIndex commit) {
     commits_.push_back({commit, now});
     if (commits_.size() > kMaxCommits) commits_.pop_front();
   }
+  delays_.advance();
   if (now < sample_at_) return;
   sample_at_ = now + kSampleInterval;
   attendance_.expire();

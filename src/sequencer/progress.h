@@ -7,13 +7,15 @@
 
 #include "ordering/state.h"
 #include "sequencer/attendance.h"
+#include "sequencer/delays.h"
 
 namespace metalog {
 
 struct LoopProgress {
   BootId boot{};  // Zero until it has reported to this leader.
   Time heard{};
-  Time steady_since{};  // It has been live without a break since then.
+  Time steady_since{};        // It has been live without a break since then.
+  Time next_report = kNever;  // When that is due.
   MetaIndex applied;
   bool relayed = false;  // Its last report came through a relay.
   bool leaving = false;
@@ -27,7 +29,7 @@ class Progress {
   // A loop that is silent for this long is suspected.
   static constexpr Duration kSilence = 150ms;
 
-  Progress(const AwakeClock& clock, const State& tip);
+  Progress(const AwakeClock& clock, const State& tip, const Tuning& tuning);
 
   // The report is from the boot that `tip` names.
   void on_report(const wire::Report& report, bool relayed);
@@ -49,6 +51,8 @@ class Progress {
 
   Attendance& attendance() { return attendance_; }
   const Attendance& attendance() const { return attendance_; }
+  // How late each loop's reports come, and how far they trail the metalog.
+  const Delays& delays() const { return delays_; }
   const LoopProgress& loop(Address address) const;
   // For how long it has been silent, or has trailed the metalog.
   Duration absence(Address loop) const;
@@ -99,6 +103,7 @@ class Progress {
   const State& tip_;
   const LoopProgress unheard_;
   Attendance attendance_{clock_};
+  Delays delays_;
   boost::unordered_flat_map<Address, LoopProgress> loops_;
   std::map<Address, Time> inherited_;
   std::map<Address, Twin> twins_;

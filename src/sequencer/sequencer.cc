@@ -7,6 +7,7 @@
 #include "ordering/reach.h"
 #include "sequencer/founding_check.h"
 #include "sequencer/leader.h"
+#include "sequencer/leader_watch.h"
 #include "sequencer/status.h"
 
 namespace metalog {
@@ -44,7 +45,7 @@ class Sequencer final : public Actor {
       env_.send(from, PolicyReply{env_.boot, options_.policy});
     } else if (raft_.receive(from, message)) {
       follow_role();
-    } else if (!publisher_.receive(from, message) && leader_) {
+    } else if (!publisher_.receive(from, message) && !leader_watch_.receive(from, message) && leader_) {
       leader_->receive(from, message);
     }
   }
@@ -58,9 +59,10 @@ class Sequencer final : public Actor {
     seekers_.poll(raft_.sequencers());
     founding_check_.poll(log_.committed());
     const Time leader_due = leader_ ? leader_->poll() : kNever;
+    const Time watch_due = leader_watch_.poll();
     const Time raft_due = raft_.flush();
     follow_role();
-    return std::min(publisher_.poll(), clock_.wake_for(std::min(leader_due, raft_due)));
+    return std::min(publisher_.poll(), clock_.wake_for(std::min({leader_due, watch_due, raft_due})));
   }
 
   void lost(Address peer) override {
@@ -144,7 +146,10 @@ class Sequencer final : public Actor {
   }
 
   void on_commit(Bytes entry) {
-    if (is_cut(entry)) ++cuts_;
+    if (is_cut(entry)) {
+      ++cuts_;
+      leader_watch_.on_cut();
+    }
     if (leader_ && is_cut(entry) && decode_cut(entry, cut_)) {
       trace_cut(env_.trace, "committed", log_.committed(), cut_.advances, env_.now);
     }
@@ -170,6 +175,7 @@ class Sequencer final : public Actor {
   const Status started_;
   Publisher publisher_;
   raft::Raft raft_;
+  LeaderWatch leader_watch_{env_, clock_, raft_};
   SeekerCount seekers_{env_};
   FoundingCheck founding_check_{env_, options_};
   Outage outage_;

@@ -18,6 +18,7 @@ namespace storage {
 namespace {
 
 constexpr uint64_t kSegmentsPerCheckpoint = 8;
+constexpr Duration kBusyFor = 200ms;
 
 class Storage final : public Actor, private Feed::Listener {
  public:
@@ -282,11 +283,17 @@ class Storage final : public Actor, private Feed::Listener {
       Held& held = held_[place];
       wire::ShardReport now = held.replica->report();
       now.damaged |= stuck;
-      if (!all && now.epoch == held.reported.epoch && now.durable == held.reported.durable) return;
-      report_.shards.push_back(held.reported = now);
+      const bool moved = now.epoch != held.reported.epoch || now.durable != held.reported.durable;
+      if (moved) busy_until_ = env_.now + kBusyFor;
+      if (all || moved) report_.shards.push_back(held.reported = now);
     });
     CHECK(!all || report_.shards.size() == held_.size());
-    if (!all && report_.shards.empty()) return;
+    if (!all && report_.shards.empty() && env_.now < busy_report_at_)
+      return context_.wake_at(busy_report_at_);
+    // Only a short silence shows the leader a short stall, and an idle loop's stalls harm no one.
+    report_.busy = env_.now < busy_until_;
+    busy_report_at_ = report_.busy ? env_.now + wire::kBusyReportInterval : kNever;
+    context_.wake_at(busy_report_at_);
     report_.replica = env_.self;
     report_.boot = env_.boot;
     report_.replaces = *replaces_;
@@ -323,6 +330,8 @@ class Storage final : public Actor, private Feed::Listener {
   Buffer from_self_;
   wire::Report report_;
   Time report_at_{};
+  Time busy_report_at_ = kNever;
+  Time busy_until_{};
   Address asking_relay_{};  // One that is answered in this turn.
 };
 

@@ -47,6 +47,7 @@ struct Report {
   MetaIndex applied;     // Its State's index. A loop that trails the metalog is a poor primary.
   bool leaving = false;  // It is about to stop, so its shards should get other primaries now.
   bool disk_full = false;
+  bool busy = false;  // It has lately made progress, so its next report follows within kBusyReportInterval.
   uint64_t stored_bytes = 0;
   // Only with all the shards, and empty unless the retention has a size. `before` rises and `bytes` falls.
   std::optional<std::vector<KeptBytes>> kept;
@@ -54,5 +55,6 @@ struct Report {
 };
 
 inline constexpr Duration kReportInterval = 40ms;
+inline constexpr Duration kBusyReportInterval = 10ms;
 
 }  // namespace metalog::wire

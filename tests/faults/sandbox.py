@@ -90,6 +90,12 @@ class Network:
         run("nft", "-f", "-", stdin=f"table inet {table} {{\n{chain}\n}}\n")
         return table
 
+    def limit(self, host: int, kbit_s: int | None) -> None:
+        """Limits what the host sends. None ends that."""
+        bucket = ["tbf", "rate", f"{kbit_s}kbit", "burst", "4k", "latency", "50ms"]
+        change = ["del", "dev", "eth0", "root"] if kbit_s is None else ["add", "dev", "eth0", "root", *bucket]
+        run(*self.on_host(host), "tc", "qdisc", *change)
+
     @staticmethod
     def restore(table: str) -> None:
         run("nft", "delete", "table", "inet", table)

@@ -5,7 +5,7 @@ import argparse
 import statistics
 import sys
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from random import Random
@@ -14,6 +14,7 @@ import faults
 from cluster import Cluster, Failed, Node, add_cluster_options, log, open_cluster
 from load import Recorder, check
 
+KINDS = ["storage node", "leading sequencer", "following sequencer"]
 _OUTAGE_S = 1.5
 _RECOVERY_S = 1.5
 
@@ -87,38 +88,47 @@ def summarise(waits: list[float]) -> str:
 
 
 def report(periods: list[Period], calls: list[Call]) -> None:
-    print(f"{'waits in ms, appends and reads':40}{'its work':>16}{'other work':>16}")
-    print(f"{'':40}{'p99':>8}{'max':>8}{'p99':>8}{'max':>8}")
+    print(f"{'waits in ms, appends and reads':44}{'its work':>16}{'other work':>16}")
+    print(f"{'':44}{'p99':>8}{'max':>8}{'p99':>8}{'max':>8}")
     for name in dict.fromkeys(period.name for period in periods):
         waits: dict[bool, list[float]] = {True: [], False: []}
         for period in (period for period in periods if period.name == name):
             for call in calls:
                 if period.start_ns <= call.start_ns < period.end_ns:
                     waits[call.shard in period.hit_shards].append(call.wait_ms)
-        print(f"{name:40}{summarise(waits[True])}{summarise(waits[False])}", flush=True)
+        print(f"{name:44}{summarise(waits[True])}{summarise(waits[False])}", flush=True)
+
+
+def stay_calm(cluster: Cluster, seconds: float) -> Period:
+    time.sleep(2)
+    start, failovers_before = time.time_ns(), failovers(cluster)
+    time.sleep(seconds)
+    calm = Period("calm", start, time.time_ns(), frozenset())
+    log(f"failovers and elections in {seconds} calm seconds: {failovers(cluster) - failovers_before}")
+    time.sleep(0.1)
+    return calm
 
 
 def disturb_all(cluster: Cluster, arguments: argparse.Namespace) -> list[Period]:
-    time.sleep(2)
-    start, failovers_before = time.time_ns(), failovers(cluster)
-    time.sleep(arguments.calm)
-    periods = [Period("calm", start, time.time_ns(), frozenset())]
-    log(f"failovers and elections in {arguments.calm} calm seconds: {failovers(cluster) - failovers_before}")
-    time.sleep(0.1)
+    periods = [stay_calm(cluster, arguments.calm)]
     random = Random(arguments.seed)
-    for kind in ["storage node", "leading sequencer", "following sequencer"] * arguments.repeats:
+    for kind in KINDS * arguments.repeats:
         for fault in [faults.kill, faults.pause, faults.stutter]:
             periods += disturb(cluster, kind, fault, random)
     return periods
 
 
-def measure(cluster: Cluster, arguments: argparse.Namespace) -> None:
+def measure(
+    cluster: Cluster,
+    arguments: argparse.Namespace,
+    scenario: Callable[[Cluster, argparse.Namespace], list[Period]],
+) -> None:
     bench_output = cluster.client.folder / "bench.log"
     start = time.monotonic()
     bench = cluster.client.start(["bench", "--rate", str(arguments.rate), "--seconds", "10000"], bench_output)
     probe = Recorder(cluster.client, arguments.seed, 4000, "--probe")
     try:
-        periods = disturb_all(cluster, arguments)
+        periods = scenario(cluster, arguments)
         probe.finish()
         if bench.poll() is not None:
             raise Failed(f"the load ended before the faults did: {bench_output.read_text()}")
@@ -131,17 +141,21 @@ def measure(cluster: Cluster, arguments: argparse.Namespace) -> None:
     check(cluster.client)
 
 
-def main() -> int:
+def parse_arguments(description: str | None) -> argparse.Namespace:
     parser = argparse.ArgumentParser(
-        description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
+        description=description, formatter_class=argparse.ArgumentDefaultsHelpFormatter
     )
     add_cluster_options(parser)
     parser.add_argument("--seed", type=int, default=1, help="draws the victims")
     parser.add_argument("--rate", type=int, default=20000, help="steps a second of `metalog bench`")
     parser.add_argument("--calm", type=float, default=10, help="seconds without a fault, at the start")
     parser.add_argument("--repeats", type=int, default=3, help="how often each fault comes")
-    arguments = parser.parse_args()
-    return open_cluster(arguments, lambda cluster: measure(cluster, arguments), own_disks=False)
+    return parser.parse_args()
+
+
+def main() -> int:
+    arguments = parse_arguments(__doc__)
+    return open_cluster(arguments, lambda cluster: measure(cluster, arguments, disturb_all), own_disks=False)
 
 
 if __name__ == "__main__":

@@ -41,6 +41,8 @@ class Raft {
   bool serving() const { return leading() && log_.commit() >= office_->first; }
   // Whether it leads or has lately heard from a leader.
   bool has_leader() const;
+  // The newest known, perhaps of an earlier term.
+  Address leader() const { return leader_; }
   const Log& log() const { return log_; }
   const std::vector<Address>& sequencers() const { return sequencers_; }
   // Unless `may_lead`, even a leader answers as a mere voter.
@@ -123,7 +125,7 @@ class Raft {
   Time ask_at_{};
   int fruitless_terms_ = 0;  // Since it last heard from a leader, or committed as one.
 
-  Address leader_{};  // The newest known, perhaps of an earlier term.
+  Address leader_{};
   Time leader_heard_{};
   MetaIndex matched_;  // With this term's leader.
   std::optional<MetaIndex> resend_after_;

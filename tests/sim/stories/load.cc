@@ -37,7 +37,7 @@ void Load::start(size_t steps) {
     Client& client = cluster_.engine(started_ % cluster_.options().engines);
     const std::string tag = text("step/", started_++);
     const auto end = [this, began = cluster_.world().now()] {
-      ++finished_;
+      finished_.emplace_back(began, cluster_.world().now() - began);
       longest_ = std::max(longest_, cluster_.world().now() - began);
     };
     insist(client, Read{.tag = tag, .limit = 1, .backward = true},
@@ -55,6 +55,16 @@ void Load::run_for(Duration duration, size_t steps_per_ms) {
 Duration Load::finish() {
   cluster_.run_until("the end of all steps", [&] { return unfinished() == 0; });
   return std::exchange(longest_, {});
+}
+
+Duration Load::p99(Time from, Time to) const {
+  std::vector<Duration> times;
+  for (const auto& [began, took] : finished_) {
+    if (began >= from && began < to) times.push_back(took);
+  }
+  CHECK(!times.empty());
+  std::ranges::sort(times);
+  return times[times.size() * 99 / 100];
 }
 
 double Load::total(Bytes metric) const {

@@ -20,8 +20,11 @@ class Load {
   // Runs until every step has ended. Returns the longest that any took since the last call.
   Duration finish();
 
+  // Of the steps that began in this time, which must all have ended.
+  Duration p99(Time from, Time to = kNever) const;
+
   size_t started() const { return started_; }
-  size_t unfinished() const { return started_ - finished_; }
+  size_t unfinished() const { return started_ - finished_.size(); }
   // Over all engines.
   double total(Bytes metric) const;
 
@@ -30,7 +33,7 @@ class Load {
 
   SimCluster& cluster_;
   size_t started_ = 0;
-  size_t finished_ = 0;
+  std::vector<std::pair<Time, Duration>> finished_;  // When each began, and how long it took.
   Duration longest_{};
   // The cluster may end calls after this is gone.
   const std::shared_ptr<bool> alive_ = std::make_shared<bool>();

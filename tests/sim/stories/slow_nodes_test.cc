@@ -1,0 +1,129 @@
+// A node that is slower than its peers loses its duties, and nothing else moves any.
+#include "sim/stories/load.h"
+#include "sim/stories/story.h"
+
+namespace metalog::sim {
+namespace {
+
+// With and without relays.
+class SlowNodes : public Story, public testing::WithParamInterface<size_t> {
+ protected:
+  SlowNodes() : Story(large_cluster(6, GetParam())) {
+    load.run_for(1s, 1);
+    load.finish();
+    calm = load.p99({});
+    began = cluster.world().now();
+  }
+
+  // The load goes on, while the node stops for 60 ms in every 100.
+  void stutter(const Node& node, Duration duration) {
+    for (; duration > 0s; duration -= 100ms) {
+      node.pause();
+      load.run_for(60ms, 1);
+      node.resume();
+      load.run_for(40ms, 1);
+    }
+  }
+  void expect_calm_after_two_seconds() {
+    load.finish();
+    EXPECT_LT(load.p99(began + 2s) / 1us, 2 * calm / 1us);
+  }
+  uint64_t moves() {
+    uint64_t sum = cluster.state().term().value;
+    for (ShardId id = 0; id < cluster.state().shard_count(); ++id) sum += shard(id).epoch.value;
+    return sum;
+  }
+  // Round trips get a median of 4 ms and a p99 of 20.
+  void add_noise() {
+    network().options.min_delay = 1ms;
+    network().options.max_delay = 3ms;
+    for (Node& node : cluster.nodes()) node.host().options.link = {.loss = 0.003, .resend_after = 18ms};
+  }
+  // The load goes on, while whichever node has the duty is slow.
+  void slow_down(const std::function<Node*()>& on_duty, Duration duration) {
+    for (; duration > 0s; duration -= 50ms) {
+      cluster.run_until("a node on duty", [&] { return on_duty() != nullptr; });
+      HostOptions& options = on_duty()->host().options;
+      options.link.delay = 15ms;
+      load.run_for(50ms, 1);
+      options.link.delay = {};
+    }
+  }
+
+  Load load{cluster};
+  Duration calm{};
+  Time began;
+};
+
+TEST_P(SlowNodes, ALeaderThatStuttersLosesTheLead) {
+  stutter(*cluster.leader(), 5s);
+  expect_calm_after_two_seconds();
+}
+
+TEST_P(SlowNodes, ALeaderWithASlowAndLossyNetworkLosesTheLead) {
+  cluster.leader()->host().options.link = {.delay = 20ms, .loss = 0.002};
+  load.run_for(5s, 1);
+  expect_calm_after_two_seconds();
+}
+
+TEST_P(SlowNodes, AFollowerThatStuttersMovesNothing) {
+  const uint64_t before = moves();
+  stutter(cluster.sequencer(cluster.leader() == &cluster.sequencer(0) ? 1 : 0), 4s);
+  expect_calm_after_two_seconds();
+  EXPECT_EQ(moves(), before);
+}
+
+TEST_P(SlowNodes, AStorageNodeThatStuttersLosesItsPrimariesUntilItIsWell) {
+  const Node& slow = cluster.primary(0);
+  stutter(slow, 6s);
+  expect_calm_after_two_seconds();
+  load.run_for(2s, 1);
+  EXPECT_EQ(slow.host().metric("storage_primaries"), 1);
+}
+
+TEST_P(SlowNodes, AStorageNodeWithASlowNetworkLosesItsPrimaries) {
+  cluster.primary(0).host().options.link.delay = 20ms;
+  load.run_for(5s, 1);
+  expect_calm_after_two_seconds();
+}
+
+TEST_P(SlowNodes, SlownessThatGoesWithTheLeadMovesItOnce) {
+  const uint64_t before = moves();
+  slow_down([&] { return cluster.leader(); }, 8s);
+  EXPECT_EQ(moves() - before, 1);
+}
+
+TEST_P(SlowNodes, SlownessThatGoesWithAShardMovesItOnce) {
+  const Epoch before = shard(0).epoch;
+  slow_down([&] { return &cluster.primary(0); }, 8s);
+  EXPECT_EQ(shard(0).epoch - before, 1);
+}
+
+TEST_P(SlowNodes, AStutterIsNoticedAmidNoise) {
+  add_noise();
+  const Node& leader = *cluster.leader();
+  stutter(leader, 2s);
+  EXPECT_NE(cluster.leader(), &leader);
+  const Node& primary = cluster.primary(0);
+  stutter(primary, 2s);
+  EXPECT_NE(&cluster.primary(0), &primary);
+}
+
+TEST_P(SlowNodes, NoiseAndRareStallsMoveNothing) {
+  const uint64_t before = moves();
+  add_noise();
+  Random random(1);
+  for (int second = 0; second < 20; ++second) {
+    const Node& node = cluster.nodes()[random.below(cluster.nodes().size())];
+    node.pause();
+    load.run_for(100ms, 1);
+    node.resume();
+    load.run_for(900ms, 1);
+  }
+  EXPECT_EQ(moves(), before);
+}
+
+INSTANTIATE_TEST_SUITE_P(Relays, SlowNodes, testing::Values(0, 2));
+
+}  // namespace
+}  // namespace metalog::sim
