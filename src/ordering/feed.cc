@@ -48,7 +48,16 @@ void Feed::lost(Address peer) {
   reach_.lost(peer);
 }
 
+// A relay in another life of the log may be ahead, or may have slept through a restore. Its entries would
+// then halt this node, and its term would hide the real leader. Only one that has the real log can give a
+// fence.
+bool Feed::believes(Address publisher, LifeId life) const {
+  return role_of(publisher) != Role::kRelay || life == LifeId{} || life == state().lives().current() ||
+         std::ranges::find(unapplied_, publisher, &Fence::source) != unapplied_.end();
+}
+
 void Feed::on_update(Address from, const wire::Update& update) {
+  if (!believes(from, update.life)) return upstream_.to_test().push_back(from);
   upstream_.on_update(from, update);
   if (from != upstream_.current() && update.newest > state().index()) upstream_.expect_entry();
   applier_.on_update(from, update, from == upstream_.current());

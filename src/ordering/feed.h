@@ -77,6 +77,7 @@ class Feed : Applier::Listener {
  private:
   void applied(Bytes entry, const Change& change) override;
   void jumped() override;
+  bool believes(Address publisher, LifeId life) const;
   void on_update(Address from, const wire::Update& update);
   void on_fence_reply(Address from, wire::FenceReply reply);
   void pass_fences();

@@ -178,5 +178,53 @@ TEST_F(RestoresWithRelays, RelaysThatOutliveOneHaltAndMisleadNoOne) {
   for (const Host* host : hosts_with_disks()) EXPECT_EQ(host->halt_reason(), std::nullopt);
 }
 
+// It wakes to the questions of nodes that have the new life, and answers before it hears from a sequencer.
+TEST_F(RestoresWithRelays, ARelayThatSleptThroughOneHaltsNoOtherNode) {
+  back_up();
+  for (const size_t grown : {1, 50}) {
+    for (Host* relay : cluster.hosts(Role::kRelay)) relay->boot();
+    append("lost", 5);
+    cluster.run_for(100ms);
+    Host& sleeper = cluster.relay(0).host();
+    sleeper.pause();
+    cluster.relay(1).host().crash();
+    restore();
+    cluster.relay(1).host().boot();
+    append("new", grown);
+    cluster.run_for(1s);
+    const size_t deaf = cluster.drop({.from = cluster.hosts(Role::kSequencer), .to = {&sleeper}});
+    sleeper.resume();
+    cluster.run_for(3s);
+    for (const Host* host : hosts_with_disks()) ASSERT_EQ(host->halt_reason(), std::nullopt) << grown;
+    ASSERT_EQ(cluster.engine(0).host().halt_reason(), std::nullopt) << grown;
+    cluster.network().remove_filter(deaf);
+    append("later", 1);
+    cluster.run_for(1s);
+    EXPECT_TRUE(sleeper.halt_reason()) << grown;
+  }
+}
+
+TEST_F(RestoresWithRelays, AnEngineThatOutlivesOneHaltsThoughItHearsOnlyRelays) {
+  Host& survivor = cluster.engine(1).host();
+  back_up();
+  append("lost", 5, 1);
+  survivor.pause();
+  for (Host* relay : cluster.hosts(Role::kRelay)) relay->crash();
+  restore();
+  for (Host* relay : cluster.hosts(Role::kRelay)) relay->boot();
+  append("new", 50);
+  cluster.network().partition({&survivor}, cluster.hosts(Role::kSequencer));
+  survivor.resume();
+  cluster.run_for(1s);
+  EXPECT_THAT(survivor.halt_reason(), Optional(HasSubstr("restored")));
+}
+
+TEST_F(RestoresWithRelays, AnEngineThatHearsOnlyRelaysFollowsThemIntoANewLife) {
+  cluster.network().partition({&cluster.engine(1).host()}, cluster.hosts(Role::kSequencer));
+  for (const Node* node : cluster.nodes(Role::kSequencer)) node->restart();
+  append("more", 1);
+  EXPECT_TRUE(cluster.engine(1).call(append_of("tag", "soon"), 200ms).ok());
+}
+
 }  // namespace
 }  // namespace metalog::sim
