@@ -29,7 +29,8 @@ Appends::Appends(const Context& context, Reads& reads, bool network_repeats)
       network_repeats_(network_repeats),
       slots_(Pool::kAppends, static_cast<uint32_t>(context.env.random.next())),
       fencing_(context.feed),
-      credits_(context.env, kQueues) {}
+      plain_credits_(context.env, kQueues),
+      linked_credits_(context.env, kQueues) {}
 
 void Appends::start(const Caller& caller, const wire::Append& request) {
   ++started_;
@@ -95,7 +96,8 @@ void Appends::send(Append& append) {
   Env& env = context_.env;
   append.sent_at = env.now;
   append.shard = context_.state().home_of(append.tag);
-  if (!credits_.borrow(append.shard, append.loan, append.cost, append.caller.client, append.token)) {
+  if (!credits_for(append).borrow(append.shard, append.loan, append.cost, append.caller.client,
+                                  append.token)) {
     append.stage = Stage::kWantsCredit;
     return set_timer(append, kNever);
   }
@@ -172,7 +174,7 @@ void Appends::on_refusal(Append& append, const wire::ShardAppendReply& reply) {
   if (status == AppendStatus::kTrimmed) return refuse_as_trimmed(append, reply.seq, reply.trimmed_before);
   const bool maybe_applied = has_other_copies(append);
   if (status == AppendStatus::kOverloaded) {
-    credits_.repay(append.shard, append.loan, true);
+    credits_for(append).repay(append.shard, append.loan, true);
     refuse(append,
            {ErrorCode::kOverloaded, text("shard ", append.shard, " is overloaded"), {}, maybe_applied});
   } else if (status == AppendStatus::kDiskFull) {
@@ -337,7 +339,7 @@ void Appends::on_timer(Append& append) {
 
 void Appends::acknowledge(Append& append, bool duplicate) {
   duplicates_ += duplicate ? 1 : 0;
-  credits_.repay(append.shard, append.loan);
+  credits_for(append).repay(append.shard, append.loan);
   const Caller& caller = append.caller;
   latencies_.add(context_.env.now - caller.began);
   const SeqNum seq = append.answer.seq;
@@ -357,7 +359,7 @@ void Appends::refuse(Append& append, const Refusal& refusal) {
 }
 
 void Appends::close(Append& append) {
-  credits_.cancel(append.shard, append.loan);
+  credits_for(append).cancel(append.shard, append.loan);
   recycle(append.records);
   slots_.release(append);
 }
@@ -371,7 +373,8 @@ void Appends::abandon(Token first_token, const std::optional<Refusal>& refusal) 
 void Appends::poll() {
   fencing_.drain(slots_, [&](Append& append) { on_fence(append); });
   slots_.fire_timers(context_.env.now, [&](Append& append) { on_timer(append); });
-  credits_.grant(slots_, [&](Append& append) { send(append); });
+  for (Credits* credits : {&plain_credits_, &linked_credits_})
+    credits->grant(slots_, [&](Append& append) { send(append); });
   if (claim_count_ > 0 && slots_.size() > 0) context_.feed.expect_entry();
 }
 

@@ -26,7 +26,7 @@ class Appends {
   void poll();
   Time next_timer() const { return slots_.next_timer(); }
   size_t active() const { return slots_.size(); }
-  size_t backlog() const { return credits_.waiting(); }
+  size_t backlog() const { return plain_credits_.waiting() + linked_credits_.waiting(); }
   void describe(Health& health) const;
 
  private:
@@ -71,6 +71,9 @@ class Appends {
     Claim claim;
   };
 
+  // An append with links keeps its loan while it waits for other shards, which may be down. It must not use
+  // up the credit of those that need only their home.
+  Credits& credits_for(const Append& append) { return append.may_link ? linked_credits_ : plain_credits_; }
   void on_fence(Append& append);
   void await_answer(Append& append);
   void send(Append& append);
@@ -100,7 +103,8 @@ class Appends {
   const bool network_repeats_;
   Slots<Append> slots_;
   FenceQueue fencing_;
-  Credits credits_;
+  Credits plain_credits_;
+  Credits linked_credits_;
   std::vector<std::vector<Claimed>> claims_;  // By shard.
   std::vector<Epoch> epochs_;
   size_t claim_count_ = 0;

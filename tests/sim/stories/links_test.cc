@@ -63,6 +63,17 @@ TEST_F(Links, ADeadShardsOpenOneStillLearnsItsTrimmedRecordsNumber) {
   EXPECT_EQ(again.seq, pending->seq);
 }
 
+TEST_F(Links, ToADeadShardKeepNoPlainAppendFromTheirHome) {
+  for (Host* host : replicas_of(1)) host->power_loss();
+  const AppendOptions linked{.data = std::string(8 * kKiB, 'd'),
+                             .also = {other_tag, cluster.tag_on(1, "more")}};
+  for (size_t i = 0; i < 200; ++i) engine(0).start(append_of(tag, text(i), linked), 3s);
+  cluster.run_for(100ms);
+  ASSERT_GT(engine(0).host().metric("engine_backlog"), 0);
+  const Answer answer = engine(0).call(append_of(cluster.tag_on(0, "plain"), "only"), 100ms);
+  EXPECT_TRUE(answer.ok()) << answer;
+}
+
 TEST_F(Links, OneThatIsSlowOnItsWayIsNotSentAgain) {
   const size_t filter = cluster.hold({.types = {storage::AddLink::kType}});
   const Pending pending = engine(0).start(append_of(tag, "charge", {.also = {other_tag}}));
