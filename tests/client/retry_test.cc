@@ -37,6 +37,17 @@ TEST(Retry, LeavesAnEngineThatIsFrozenRefusingOrBabbling) {
   }
 }
 
+TEST(Retry, LeavesSuchAnEngineInItsVeryFirstCall) {
+  for (const Mood mood : {Mood::kFrozen, Mood::kRefuses, Mood::kBabbles}) {
+    FakeCluster cluster(2);
+    cluster.set_mood(0, mood);
+    Client client({.endpoints = cluster.endpoints(), .silence_limit = 500ms});
+    EXPECT_EQ(client.append(kAppend)->seq, 1U);
+    EXPECT_EQ(client.append(kAppend)->seq, 2U);
+    EXPECT_EQ(cluster.appends_at(0), mood == Mood::kFrozen ? 0U : 1U) << "a frozen one gives no date";
+  }
+}
+
 TEST(Retry, ReturnsToTheFirstEngineOnceItServes) {
   FakeCluster cluster(2);
   cluster.set_mood(0, Mood::kRefuses);

@@ -21,10 +21,10 @@ uint8_t type_of_next_message(tcp::socket& socket) {
   asio::read(socket, asio::buffer(&size, sizeof size));
   std::vector<uint8_t> message(size);
   asio::read(socket, asio::buffer(message));
-  // A read may bring a question for the date, under the first request number.
-  const bool asks_date = message.at(0) == wire::DatedAppend::kType &&
-                         load<uint64_t>(reinterpret_cast<const char*>(&message[1])) == 1;
-  return asks_date ? type_of_next_message(socket) : message[0];
+  // A read may bring a question for the date, which is an append without one.
+  const Message whole{message.at(0), Bytes(reinterpret_cast<const char*>(message.data()), size).substr(1)};
+  const auto append = whole.as<wire::DatedAppend>();
+  return append && append->since == SeqNum() ? type_of_next_message(socket) : whole.type;
 }
 
 TEST(Outcome, Rule18AnAppendGivenUpAsNotAppliedIsNeverSent) {
@@ -39,6 +39,8 @@ TEST(Outcome, Rule18AnAppendGivenUpAsNotAppliedIsNeverSent) {
   Client client({.endpoints = {text(listener.local_endpoint())}, .timeout = 1h, .silence_limit = 1h});
   const auto patient = client.read_async(Read::tail());
   EXPECT_EQ(client.append(Append{.tag = "t", .timeout = 50ms}).error().outcome, Outcome::kNotApplied);
+  // That append was still waiting for its date. A trim needs none, so it waits for the connection itself.
+  EXPECT_EQ(client.trim({.before = 1, .timeout = 50ms}).error().outcome, Outcome::kNotApplied);
   const auto later = client.read_async(Read::tail());
 
   listener.accept();

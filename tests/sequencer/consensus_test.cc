@@ -1,6 +1,7 @@
 // Elections, learners, fences and the sequencers' disks.
 #include <gmock/gmock.h>
 
+#include "sequencer/raft/campaign.h"
 #include "sequencer/raft/messages.h"
 #include "sequencer/rig.h"
 
@@ -85,6 +86,17 @@ TEST(PreVote, AFollowerThatWasCutOffDeposesNoOne) {
   rig.world.network().heal();
   rig.world.run_for(1s);
   EXPECT_EQ(rig.leader().metric("sequencer_term"), term);
+}
+
+TEST(PreVote, AnElectionByAllCountsOnlyTheBootsThatGaveIt) {
+  const Address sequencer = make_address(Role::kSequencer, 1);
+  for (const BootId voter : {BootId{1}, BootId{2}}) {
+    raft::Campaign campaign({.term = Term(2), .pre = true, .round = 1}, {sequencer});
+    campaign.count(sequencer, {.round = 1, .granted = true, .boot = BootId{1}});
+    campaign.begin_voting(2);
+    campaign.count(sequencer, {.round = 2, .granted = true, .boot = voter});
+    EXPECT_EQ(campaign.won_by_all().empty(), voter != BootId{1});
+  }
 }
 
 TEST(PauseOfEverything, CausesNoElectionAndNoFailover) {
