@@ -14,21 +14,20 @@ struct Copy {
   std::string bytes;
 };
 
-Copy random_copy(Random& random, uint64_t position) {
-  const size_t most_bytes = random.chance(0.01) ? RecordRing::kMaxEntryBytes : 600;
+Copy random_copy(Random& random, uint64_t position, size_t usual_bytes) {
+  const size_t most_bytes = random.chance(0.001) ? RecordRing::kMaxEntryBytes : usual_bytes;
   Copy copy{position, std::string(1 + random.below(most_bytes), '\0')};
   for (char& byte : copy.bytes) byte = static_cast<char>(random.next());
   return copy;
 }
 
-TEST(RecordRing, FindsNearlyAllThatAQueueWouldHoldAndNothingElse) {
+void compare_with_a_queue(size_t usual_bytes) {
   constexpr size_t kPushes = 20'000;
   Random random(1);
   RecordRing ring(64 * kKiB);
   std::deque<Copy> model;
-  size_t missed = 0;
   for (uint64_t push = 1; push <= kPushes; ++push) {
-    const Copy copy = random_copy(random, push * 300);
+    const Copy copy = random_copy(random, push * 300, usual_bytes);
     for (; !ring.has_room(copy.bytes.size()); model.pop_front()) {
       ASSERT_EQ(ring.oldest().position, model.front().position);
       if (random.chance(0.5)) {
@@ -45,12 +44,13 @@ TEST(RecordRing, FindsNearlyAllThatAQueueWouldHoldAndNothingElse) {
     ASSERT_LE(ring.size_bytes(), 64 * kKiB);
 
     const Copy& held = model[random.below(model.size())];
-    const Bytes found = ring.find(held.position, 0);
-    missed += found.empty() ? 1 : 0;
-    ASSERT_TRUE(found.empty() || found == held.bytes);
+    ASSERT_EQ(ring.find(held.position, 0), held.bytes);
   }
-  EXPECT_LT(missed, kPushes / 100);
 }
+
+TEST(RecordRing, FindsAllThatAQueueWouldHoldAndNothingElse) { compare_with_a_queue(600); }
+
+TEST(RecordRing, LosesNoneWhenItsTableFillsFirst) { compare_with_a_queue(16); }
 
 }  // namespace
 }  // namespace metalog::storage

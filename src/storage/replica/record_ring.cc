@@ -1,9 +1,8 @@
 #include "storage/replica/record_ring.h"
 
 #include <algorithm>
-#include <bit>
 #include <cstring>
-#include <span>
+#include <utility>
 
 #include "base/check.h"
 #include "base/memory.h"
@@ -11,39 +10,40 @@
 namespace metalog::storage {
 namespace {
 
-constexpr size_t kBucketCells = kCacheLineBytes / sizeof(uint64_t);
+constexpr size_t kWordBytes = 8;
 constexpr size_t kBytesPerCell = 128;
 constexpr size_t kLeastMemoryBytes = 2 * RecordRing::kMaxEntryBytes;
+// A cell can name no later word.
+constexpr size_t kMostMemoryBytes = kWordBytes * UINT32_MAX;
 constexpr size_t kLookAheadBytes = 4 * kKiB;
 
-uint64_t hash_of(uint64_t position) {
-  const uint64_t product = position * 0x9e3779b97f4a7c15;
-  return product ^ (product >> 32);
-}
+size_t usable(size_t memory_bytes) { return std::clamp(memory_bytes, kLeastMemoryBytes, kMostMemoryBytes); }
 
-// An offset is a multiple of 8, and takes centuries to reach 59 bits.
-uint64_t cell_of(uint64_t offset, uint64_t hash) { return (offset << 5) | (hash >> 56); }
-uint64_t offset_in(uint64_t cell) { return cell >> 8 << 3; }
+uint32_t hash_of(uint64_t position) {
+  const uint64_t product = position * 0x9e3779b97f4a7c15;
+  return static_cast<uint32_t>((product ^ (product >> 32)) * 0x9e3779b97f4a7c15 >> 32);
+}
 
 }  // namespace
 
 RecordRing::RecordRing(size_t memory_bytes)
-    : table_size_(std::bit_floor(std::max(memory_bytes, kLeastMemoryBytes) / kBytesPerCell)),
-      capacity_(std::max(memory_bytes, kLeastMemoryBytes) / 8 * 8 - table_size_ * sizeof(uint64_t)),
+    : table_size_(usable(memory_bytes) / kBytesPerCell),
+      capacity_(usable(memory_bytes) / kWordBytes * kWordBytes - table_size_ * sizeof(Cell)),
       table_(table_size_),
       ring_(capacity_ + slot_bytes(kMaxEntryBytes)) {}
 
-size_t RecordRing::bucket_of(uint64_t hash) const { return (hash * kBucketCells) & (table_size_ - 1); }
+RecordRing::Cell RecordRing::cell_for(uint64_t offset) {
+  return {hash_of(label_at(offset).position), static_cast<uint32_t>(offset % capacity_ / kWordBytes + 1)};
+}
 
-void RecordRing::prefetch(uint64_t position) const { prefetch_memory(&table_[bucket_of(hash_of(position))]); }
+void RecordRing::prefetch(uint64_t position) const { prefetch_memory(&table_[home_of(hash_of(position))]); }
 
 Bytes RecordRing::find(uint64_t position, uint16_t now) {
-  if (begin_ == end_) return {};
-  const uint64_t hash = hash_of(position);
-  for (const uint64_t cell : std::span(&table_[bucket_of(hash)], kBucketCells)) {
-    const uint64_t offset = offset_in(cell);
-    if (cell != cell_of(offset, hash) || offset < begin_) continue;
-    Label& label = label_at(offset);
+  if (copies_ == 0) return {};
+  const uint32_t hash = hash_of(position);
+  for (size_t at = home_of(hash); table_[at].place != 0; at = next(at)) {
+    if (table_[at].hash != hash) continue;
+    Label& label = label_at((table_[at].place - 1) * kWordBytes);
     if (label.position != position) continue;
     label.used_at = now;
     return {reinterpret_cast<const char*>(&label + 1), label.size_bytes};
@@ -56,16 +56,34 @@ void RecordRing::push(Label label, const char* bytes) {
   Label& stored = label_at(end_);
   std::memmove(&stored + 1, bytes, label.size_bytes);  // A renewed copy may overlap its old place.
   stored = label;
-  const uint64_t hash = hash_of(label.position);
-  *std::ranges::min_element(std::span(&table_[bucket_of(hash)], kBucketCells)) = cell_of(end_, hash);
+  const Cell cell = cell_for(end_);
+  size_t at = home_of(cell.hash);
+  while (table_[at].place != 0) at = next(at);
+  table_[at] = cell;
+  ++copies_;
   end_ += slot_bytes(label.size_bytes);
 }
 
+// A search stops at a free cell, so each later cell whose search passes the hole moves into it.
+void RecordRing::erase(Cell cell) {
+  size_t hole = home_of(cell.hash);
+  for (; table_[hole].place != cell.place; hole = next(hole)) CHECK(table_[hole].place != 0);
+  const auto distance = [&](size_t from, size_t to) { return to - from + (to < from ? table_size_ : 0); };
+  for (size_t at = next(hole); table_[at].place != 0; at = next(at)) {
+    if (distance(home_of(table_[at].hash), at) < distance(hole, at)) continue;
+    table_[std::exchange(hole, at)] = table_[at];
+  }
+  table_[hole] = {};
+}
+
 void RecordRing::drop_oldest() {
-  CHECK(begin_ < end_);
+  CHECK(copies_ > 0);
   const size_t size_bytes = slot_bytes(oldest().size_bytes);
   prefetch_memory(&label_at(begin_ + kLookAheadBytes), std::min(size_bytes, kLookAheadBytes));
+  const Cell cell = cell_for(begin_);
   begin_ += size_bytes;
+  if (--copies_ > 0) prefetch(oldest().position);
+  erase(cell);
 }
 
 void RecordRing::renew_oldest() {

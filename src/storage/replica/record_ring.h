@@ -1,5 +1,5 @@
 // Copies of single entries of the log, found by their position, in fixed memory. Positions are never reused,
-// so a copy can't go stale. It is only a cache: now and then it loses one early.
+// so a copy can't go stale. It loses none but the oldest, and only when told to.
 #pragma once
 
 #include "base/buffer.h"
@@ -26,7 +26,9 @@ class RecordRing {
   void prefetch(uint64_t position) const;
 
   // An empty ring has room for any entry within the limit.
-  bool has_room(size_t size_bytes) const { return end_ + slot_bytes(size_bytes) - begin_ <= capacity_; }
+  bool has_room(size_t size_bytes) const {
+    return end_ + slot_bytes(size_bytes) - begin_ <= capacity_ && copies_ < table_size_ / 4 * 3;
+  }
   void push(Label label, const char* bytes);
   // These need a ring that isn't empty.
   const Label& oldest() { return label_at(begin_); }
@@ -36,18 +38,26 @@ class RecordRing {
   size_t size_bytes() const { return end_ - begin_; }
 
  private:
+  struct Cell {
+    uint32_t hash = 0;
+    uint32_t place = 0;  // Of the copy in the ring, in words and counted from 1. Zero in a free cell.
+  };
+
   static size_t slot_bytes(size_t size_bytes) { return sizeof(Label) + (size_bytes + 7) / 8 * 8; }
   Label& label_at(uint64_t offset) { return *reinterpret_cast<Label*>(&ring_[offset % capacity_]); }
-  size_t bucket_of(uint64_t hash) const;
+  Cell cell_for(uint64_t offset);
+  size_t home_of(uint32_t hash) const { return uint64_t{hash} * table_size_ >> 32; }
+  size_t next(size_t at) const { return at + 1 < table_size_ ? at + 1 : 0; }
+  void erase(Cell cell);
 
   const size_t table_size_;
   const size_t capacity_;
-  // Each cell has a copy's offset above a byte of its hash. One whose offset lies before `begin_` is free.
-  tag_index::LazyArray<uint64_t> table_;
+  tag_index::LazyArray<Cell> table_;  // With linear probing.
   // A copy that begins near the end runs on into spare bytes, so none is split.
   tag_index::LazyArray<char> ring_;
-  uint64_t begin_ = capacity_;  // Offsets only grow.
-  uint64_t end_ = capacity_;
+  uint64_t begin_ = 0;  // Offsets only grow.
+  uint64_t end_ = 0;
+  size_t copies_ = 0;
 };
 
 }  // namespace metalog::storage

@@ -112,13 +112,10 @@ TEST_F(LongWorkflows, ReplayWithoutTheDiskWhileTheyRunAndThenMakeRoom) {
   for (size_t i = 0; i < kWorkflows; ++i) EXPECT_EQ(disk_reads_to_replay(i), 0);
 
   // All but two end, and those two fill the ring.
-  double misses = 0;
   while (rounds < 180) {
     step(kWorkflows - 2);
-    misses += disk_reads_to_replay(kWorkflows - 1 - rounds % 2);
+    EXPECT_EQ(disk_reads_to_replay(kWorkflows - 1 - rounds % 2), 0);
   }
-  // A full bucket of the ring's table forgets a record. At this load, half a bucket is expected to fill.
-  EXPECT_LE(misses, 4);
   EXPECT_GT(disk_reads_to_replay(0), 0);
 }
 
