@@ -145,14 +145,9 @@ Ruling Judge::rule_on_condition(const TagKey& tag, SeqNum if_last, SeqNum forgot
     if (last != SeqNum()) return conflict;
   }
 
-  Ruling ruling;
-  ledger_.links().for_each(tag, [&](const OpenLink& link) {
-    if (link.fate) return;
-    ruling.kind = Ruling::Kind::kWait;
-    if (link.header.conditional && (!ruling.rival || link.header.age < *ruling.rival))
-      ruling.rival = link.header.age;
-  });
-  return ruling.kind == Ruling::Kind::kWait || last == if_last ? ruling : conflict;
+  const LinkSummary* links = ledger_.links().summary(tag);
+  if (links != nullptr && links->undecided) return {Ruling::Kind::kWait, {}, links->oldest_condition};
+  return last == if_last ? Ruling() : conflict;
 }
 
 }  // namespace metalog::storage

@@ -1,5 +1,7 @@
 #include "storage/replica/open_links.h"
 
+#include "storage/index/order.h"
+
 namespace metalog::storage {
 namespace {
 
@@ -15,14 +17,48 @@ void OpenLinks::add(StoredLink stored) {
   static_cast<StoredLink&>(link) = std::move(stored);
   const State& state = context_.state();
   // A record enters its home shard only after its links are ordered.
-  const bool ordered = link.offset < state.shard(shard_).ordered.length;
-  link.not_through = ordered ? link.header.age.tail : state.tail();
-  if (ordered) next_ask_ = {};
+  const bool is_ordered = link.offset < ordered();
+  link.not_through = is_ordered ? link.header.age.tail : state.tail();
+  if (is_ordered) next_ask_ = {};
   link.home_searched = link.header.home_from;
   link.place = undecided_.size();
   undecided_.push_back(&link);
-  for (const TagKey& tag : link.tags) by_tag_[tag].push_back(&link);
+  for (const TagKey& tag : link.tags) {
+    TagLinks& of_tag = by_tag_[tag];
+    of_tag.links.push_back(&link);
+    count_undecided(link, of_tag.summary);
+  }
   by_attempt_.try_emplace(link.header.attempt, &link);
+}
+
+void OpenLinks::count_undecided(const OpenLink& link, LinkSummary& summary) const {
+  summary.undecided = true;
+  if (link.offset >= ordered()) {
+    summary.first_unordered = std::min(summary.first_unordered, link.offset);
+  } else {
+    summary.not_through = std::min(summary.not_through, link.not_through);
+  }
+  const Age& age = link.header.age;
+  if (link.header.conditional)
+    summary.oldest_condition = std::min(age, summary.oldest_condition.value_or(age));
+}
+
+const LinkSummary* OpenLinks::summarize(const TagKey& tag) const {
+  const auto found = by_tag_.find(tag);
+  if (found == by_tag_.end()) return nullptr;
+  auto& [links, summary, summarized_at] = found->second;
+  if (std::exchange(summarized_at, version()) == version()) return &summary;
+  summary = {.postings = std::move(summary.postings)};
+  summary.postings.clear();
+  for (const OpenLink* link : links) {
+    if (!link->fate) {
+      count_undecided(*link, summary);
+    } else if (!link->fate->given_up()) {
+      summary.postings.push_back({link->fate->seq, link->fate->time_ms, link->location});
+    }
+  }
+  tag_index::sort_by_seq(summary.postings);
+  return &summary;
 }
 
 const OpenLink* OpenLinks::find(const Attempt& attempt) const {
@@ -84,7 +120,8 @@ void OpenLinks::erase(std::map<Offset, OpenLink>::iterator link) {
   for (const TagKey& tag : link->second.tags) {
     const auto found = by_tag_.find(tag);
     CHECK(found != by_tag_.end());
-    auto& links = found->second;
+    found->second.summarized_at.reset();
+    auto& links = found->second.links;
     links.erase(std::find(links.begin(), links.end(), &link->second));
     if (links.empty()) by_tag_.erase(found);
   }
@@ -99,7 +136,7 @@ void OpenLinks::erase(std::map<Offset, OpenLink>::iterator link) {
 
 void OpenLinks::poll(bool primary) {
   if (!primary) unlogged_.clear();
-  if (links_.empty()) return;
+  if (undecided_.empty()) return;
   if (learned_at_ == context_.state().index() && !context_.due(next_ask_)) return;
   learned_at_ = context_.state().index();
   next_ask_ = kNever;
@@ -117,7 +154,7 @@ void OpenLinks::poll(bool primary) {
 
 void OpenLinks::learn(OpenLink& link, bool primary) {
   const State& state = context_.state();
-  if (link.offset >= state.shard(shard_).ordered.length) {
+  if (link.offset >= ordered()) {
     link.not_through = state.tail();
     return;
   }

@@ -32,6 +32,15 @@ struct OpenLink : StoredLink {
   Backoff asking{5ms, 200ms};
 };
 
+// What all the open links of one tag say together.
+struct LinkSummary {
+  std::vector<Posting> postings;           // Of the records that have a number, rising.
+  SeqNum not_through = SeqNum::max();      // The lowest among the ordered links without a fate.
+  Offset first_unordered = Offset::max();  // Among those without a fate.
+  bool undecided = false;                  // A link has no fate.
+  std::optional<Age> oldest_condition;     // Among those without a fate.
+};
+
 class OpenLinks {
  public:
   OpenLinks(Context& context, ShardId shard) : context_(context), shard_(shard) {}
@@ -60,13 +69,8 @@ class OpenLinks {
   // Oldest first.
   std::map<Offset, OpenLink>& all() { return links_; }
   const std::map<Offset, OpenLink>& all() const { return links_; }
-  template <class Visit>
-  void for_each(const TagKey& tag, Visit visit) const {
-    if (links_.empty()) return;
-    const auto found = by_tag_.find(tag);
-    if (found == by_tag_.end()) return;
-    for (const OpenLink* link : found->second) visit(*link);
-  }
+  // Null if the tag has no open link. Only the first call after news walks the tag's links.
+  const LinkSummary* summary(const TagKey& tag) const { return links_.empty() ? nullptr : summarize(tag); }
   // Grows whenever more is known.
   uint64_t news() const { return news_; }
 
@@ -77,6 +81,17 @@ class OpenLinks {
     }
   };
 
+  struct TagLinks {
+    boost::container::small_vector<OpenLink*, 2> links;
+    LinkSummary summary;
+    std::optional<uint64_t> summarized_at;  // By `version`.
+  };
+
+  // Changes whenever a link does, or becomes ordered.
+  uint64_t version() const { return news_ + ordered().value; }
+  Offset ordered() const { return context_.state().shard(shard_).ordered.length; }
+  const LinkSummary* summarize(const TagKey& tag) const;
+  void count_undecided(const OpenLink& link, LinkSummary& summary) const;
   void learn(OpenLink& link, bool primary);
   // Whether they show where the record stands.
   bool read_hints(OpenLink& link);
@@ -86,7 +101,7 @@ class OpenLinks {
   Context& context_;
   const ShardId shard_;
   std::map<Offset, OpenLink> links_;
-  boost::unordered_flat_map<TagKey, boost::container::small_vector<OpenLink*, 2>> by_tag_;
+  mutable boost::unordered_flat_map<TagKey, TagLinks> by_tag_;
   // A log from an earlier version may have several links of one attempt. This has the first.
   boost::unordered_flat_map<Attempt, const OpenLink*, AttemptHash> by_attempt_;
   // These two spare a turn the walk over all links. Either may name links that no longer belong in it.

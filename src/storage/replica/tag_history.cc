@@ -7,18 +7,13 @@ Reach TagHistory::reach(const TagKey& tag) const {
   if (tag == kWholeShard) return {reach.through, ledger_.settled().length};
   reach.clear = ledger_.mentions().none_below(tag, reach.clear);
 
-  const Offset ordered = ledger_.ordering().ordered.length;
   SeqNum newest = ledger_.max_seq();
-  ledger_.links().for_each(tag, [&](const OpenLink& link) {
-    if (link.fate) {
-      newest = std::max(newest, link.fate->seq);
-    } else if (link.offset >= ordered) {
-      reach.clear = std::min(reach.clear, link.offset);
-    } else {
-      reach.through = std::min(reach.through, link.not_through);
-      reach.open_links = true;
-    }
-  });
+  if (const LinkSummary* links = ledger_.links().summary(tag)) {
+    if (!links->postings.empty()) newest = std::max(newest, links->postings.back().seq);
+    reach.clear = std::min(reach.clear, links->first_unordered);
+    reach.through = std::min(reach.through, links->not_through);
+    reach.open_links = links->not_through != SeqNum::max();
+  }
   if (newest > reach.through) reach.open_links = true;
   return reach;
 }
@@ -29,16 +24,15 @@ Lookup TagHistory::find(const TagKey& tag, const PostingRange& range, std::vecto
     return Lookup::kReady;
   }
   const Lookup lookup = context_.index.find(ledger_.shard(), tag, range, found);
-  if (lookup != Lookup::kReady) return lookup;
+  const LinkSummary* links = ledger_.links().summary(tag);
+  if (lookup != Lookup::kReady || links == nullptr) return lookup;
 
   // A link stands at its record's number, wherever it lies in this log.
-  const size_t indexed = found.size();
-  ledger_.links().for_each(tag, [&](const OpenLink& link) {
-    if (link.fate && link.fate->seq > range.after && link.fate->seq <= range.upto) {
-      found.push_back({link.fate->seq, link.fate->time_ms, link.location});
-    }
-  });
-  if (found.size() == indexed) return Lookup::kReady;
+  const auto low = std::ranges::upper_bound(links->postings, range.after, {}, &Posting::seq);
+  const auto high = std::ranges::upper_bound(links->postings, range.upto, {}, &Posting::seq);
+  const auto count = static_cast<ptrdiff_t>(std::min<size_t>(high - low, range.limit));
+  if (count == 0) return Lookup::kReady;
+  found.insert(found.end(), range.backward ? high - count : low, range.backward ? high : low + count);
   std::sort(found.begin(), found.end(), [&](const Posting& a, const Posting& b) {
     return range.backward ? a.seq > b.seq : a.seq < b.seq;
   });
