@@ -146,6 +146,7 @@ def _traffic_line(report: Json) -> str:
     sums = {name: value for usage in report["roles"].values() for name, value in usage["sum"].items()}
     names = "engine_reads engine_fetches engine_refetches engine_hedges engine_resent_appends storage_fetches"
     names += " relay_merged_fetches storage_refused_appends sequencer_cuts shard_failovers"
+    names += " engine_scan_fetches engine_scan_hedges engine_scan_cut_short"
     return "each second: " + ", ".join(f"{name} {sums.get(f'{name}_total', 0):.0f}" for name in names.split())
 
 

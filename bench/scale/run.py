@@ -162,7 +162,7 @@ def perform(machine: Machine, meeting: Meeting) -> None:
     try:
         SCENARIOS[arguments.scenario](run)
         usage.join()
-        failures = failures_of(run)
+        failures = failures_of(run) + run.failures
     finally:
         for load in run.loads.values():
             load.kill()

@@ -1,5 +1,6 @@
 """What happens to the cluster under load. Every machine runs the same function, and does its own part."""
 
+import json
 import signal
 import subprocess
 import time
@@ -24,6 +25,7 @@ class Run:
     round_trip_ms: float
     events: list[tuple[float, float, str]] = field(default_factory=list)  # From, to and what, in seconds.
     notes: dict[str, float] = field(default_factory=dict)
+    failures: list[str] = field(default_factory=list)
     loads: dict[str, subprocess.Popen[bytes]] = field(default_factory=dict)
 
     def at(self, second: float) -> None:
@@ -211,7 +213,40 @@ def joining(run: Run) -> None:
         run.notes["joined_in_s"] = time.time() - began
 
 
+def scan(run: Run) -> None:
+    """Beside the main load, one reader scans the log's last seconds, again and again."""
+    run.start_steps("--window", str(_OUTAGE_S))
+    machine = run.machine
+    if machine.host not in machine.hosts_with("engine"):
+        return
+    endpoint = machine.endpoint_of(machine.of_role("engine")[-1])
+    # The trims must not overtake the reader.
+    behind_s = machine.arguments.trim / 4 if 0 < machine.arguments.trim < 8 else 2
+    for second in (4, 8, 12):
+        run.at(second - behind_s)
+        after = machine.ask("tail", "--endpoint", endpoint).stdout.strip()
+        run.events.append((second, second + _OUTAGE_S, "one reader"))
+        run.at(second)
+        if run.meeting.is_chair:
+            scanned = machine.ask("bench", "--json", "--endpoint", endpoint, "scan", "--after", after)
+            if scanned.returncode != 0:
+                run.failures.append(f"a scan failed: {scanned.stderr.strip()}")
+            run.notes[f"one_reader_at_{second}_s_records_per_s"] = json.loads(scanned.stdout or "{}").get(
+                "records_read_per_s", 0
+            )
+
+
 SCENARIOS: dict[str, Callable[[Run], None]] = {
     scenario.__name__.replace("_", "-"): scenario
-    for scenario in (calm, paused_shard, hot_tag, lost_leader, lost_storage, partition, lost_relay, joining)
+    for scenario in (
+        calm,
+        paused_shard,
+        hot_tag,
+        lost_leader,
+        lost_storage,
+        partition,
+        lost_relay,
+        joining,
+        scan,
+    )
 }

@@ -24,7 +24,7 @@ Upstream::IsNear in_domain_of(const Member& engine) {
 }
 
 // A quarter of the memory goes to the cache, a quarter to blocking reads and a quarter to other requests. The
-// rest is for hints and large pages.
+// rest is for hints, large pages and what scans read ahead.
 class Engine final : public Actor, Feed::Listener {
  public:
   Engine(Env& env, const EngineOptions& options)
@@ -36,11 +36,11 @@ class Engine final : public Actor, Feed::Listener {
                .keeps_streaks = false},
               *this),
         clients_(env, options.memory_bytes / 4),
-        router_(env, feed_),
+        router_(env, feed_, env.peers),
         context_{env, feed_, clients_, router_, streaks_},
         reads_(context_, options.memory_bytes / 4),
         appends_(context_, reads_, options.network_repeats),
-        scans_(context_),
+        scans_(context_, options.memory_bytes / 8),
         commands_(context_),
         hint_demand_(env.tuning.hinted_records_per_read) {}
 
@@ -135,6 +135,7 @@ class Engine final : public Actor, Feed::Listener {
           reads_.abandon(token, refusal);
           break;
         case Pool::kScans:
+        case Pool::kBulkScans:
           scans_.abandon(token, refusal);
           break;
         case Pool::kCommands:
@@ -169,8 +170,9 @@ class Engine final : public Actor, Feed::Listener {
     switch (message.type) {
       case wire::FetchReply::kType:
         if (const auto reply = message.as<wire::FetchReply>(); reply && reply->route.engine == env_.self) {
+          if (pool_of(reply->route.token) != Pool::kReads) return scans_.on_reply(*reply);
           if (!reply->from_disk) env_.peers.answered(reply->route.replica, reply->route.sent);
-          pool_of(reply->route.token) == Pool::kScans ? scans_.on_reply(*reply) : reads_.on_reply(*reply);
+          reads_.on_reply(*reply);
         }
         return;
       case wire::ShardAppendReply::kType:

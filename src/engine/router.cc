@@ -31,8 +31,12 @@ bool Router::poll() {
   }
   if (before == Address() || before == relay_) return false;
   left_relay_at_ = env_.now;
-  env_.peers.excuse(Role::kStorage);
+  peers_.excuse(Role::kStorage);
   return true;
+}
+
+void Router::keep_direct_connections() {
+  if (relay_ != Address()) hang_up_at_ = env_.now + kLinger;
 }
 
 void Router::hang_up_on_replicas() {
@@ -47,6 +51,7 @@ void Router::hang_up_on_replicas() {
 Address Router::path_to(Address replica, unsigned timeouts) const {
   const Address usual = relay();
   if (usual == Address()) return replica;
+  if (path_ == Path::kDirect) return timeouts > 0 && timeouts % 2 == 0 ? usual : replica;
   const Address spare = feed_.upstream().spare();
   return timeouts > 0 && timeouts % 2 == 0 && spare != Address() ? spare : usual;
 }
@@ -55,7 +60,7 @@ Address Router::entrance(ShardId id, bool may_probe) {
   const ShardState& shard = feed_.state().shard(id);
   const Address door = doors_.to(shard);
   if (door == Address()) return shard.primary;
-  return (may_probe ? env_.peers.admits(door) : !env_.peers.suspects(door)) ? door : shard.primary;
+  return (may_probe ? peers_.admits(door) : !peers_.suspects(door)) ? door : shard.primary;
 }
 
 // Without a door the primary comes first: it never lags its shard, its caches have just seen the tag, and
@@ -67,11 +72,11 @@ Address Router::first_choice(const ShardState& shard, bool hot) {
     const uint64_t choice = relay_ == Address() ? env_.random.next() : hash64(encoded(relay_));
     usual = shard.replicas[choice % shard.replicas.size()];
   }
-  if (usual != Address() && env_.peers.admits(usual)) return usual;
+  if (usual != Address() && peers_.admits(usual)) return usual;
   const size_t primary = place_of(shard, shard.primary);
   for (size_t i = 0; i < shard.replicas.size(); ++i) {
     const Address replica = shard.replicas[(primary + i) % shard.replicas.size()];
-    if (env_.peers.admits(replica)) return replica;
+    if (peers_.admits(replica)) return replica;
   }
   return usual != Address() ? usual : shard.replicas[primary % shard.replicas.size()];
 }
@@ -81,14 +86,14 @@ Address Router::first_choice(const ShardState& shard, bool hot) {
 Address Router::next_choice(const ShardState& shard, const Tries& tries) {
   const size_t count = shard.replicas.size();
   const size_t last = place_of(shard, tries.replica);
-  if (tries.answer != Tries::Answer::kNone && last < count && !env_.peers.suspects(tries.replica))
+  if (tries.answer != Tries::Answer::kNone && last < count && !peers_.suspects(tries.replica))
     return tries.replica;
   if (tries.count == 1 && tries.replica != shard.primary && shard.primary != Address() &&
-      !env_.peers.suspects(shard.primary))
+      !peers_.suspects(shard.primary))
     return shard.primary;
   for (size_t i = 1; i < count && tries.count < count; ++i) {
     const Address replica = shard.replicas[(last + i) % count];
-    if (!env_.peers.suspects(replica)) return replica;
+    if (!peers_.suspects(replica)) return replica;
   }
   return shard.replicas[(last + 1) % count];
 }
@@ -96,7 +101,7 @@ Address Router::next_choice(const ShardState& shard, const Tries& tries) {
 Time Router::fetch(wire::Fetch& request, Token token, Tries& tries, bool hot) {
   const ShardState& shard = feed_.state().shard(request.shard);
   if (shard.replicas.empty()) return env_.now + env_.tuning.longest_timeout;
-  if (tries.count == 0) env_.peers.earn();
+  if (tries.count == 0) peers_.earn();
   tries.shard = request.shard;
   tries.replica = tries.count == 0 ? first_choice(shard, hot) : next_choice(shard, tries);
   tries.sent_at = env_.now;
@@ -106,22 +111,21 @@ Time Router::fetch(wire::Fetch& request, Token token, Tries& tries, bool hot) {
   const bool before_fence = request.min_through == SeqNum() && request.upto == SeqNum::max();
   const bool fenced = hot && before_fence && tries.count == 1 && relay() != Address();
   if (fenced) request.min_through = wire::kThroughNextFence;
-  env_.peers.asked(tries.replica);
+  peers_.asked(tries.replica);
   request.route = route(tries.replica, token);
   request.life = feed_.state().lives().current_in_short();
   env_.trace.request("fetch sent", env_.self, token, env_.now);
   env_.send(path_to(tries.replica, tries.timeouts), request);
   ++fetches_;
   const Duration transfer = request.limit_bytes > kLargeAnswerBytes ? kLargeAnswerTime : 0s;
-  return retry_time(tries) + transfer + (fenced ? env_.peers.timeout(Role::kRelay) / 2 : 0s);
+  return retry_time(tries) + transfer + (fenced ? peers_.timeout(Role::kRelay) / 2 : 0s);
 }
 
 bool Router::on_reply(const wire::FetchReply& reply, Tries& tries) {
   const bool queued = reply.status == wire::FetchStatus::kQueued;
   if (reply.status == wire::FetchStatus::kUnavailable) {
     // A primary that refuses is still the best bet, since only it keeps a line for its disk.
-    if (reply.route.replica != feed_.state().shard(tries.shard).primary)
-      env_.peers.failed(reply.route.replica);
+    if (reply.route.replica != feed_.state().shard(tries.shard).primary) peers_.failed(reply.route.replica);
     tries.answer = Tries::Answer::kNone;
   } else if (queued) {
     tries.replica = reply.route.replica;
@@ -134,13 +138,13 @@ bool Router::on_reply(const wire::FetchReply& reply, Tries& tries) {
 
 bool Router::may_hedge(Tries& tries) {
   const std::vector<Address>& replicas = feed_.state().shard(tries.shard).replicas;
-  const auto is_trusted = [&](Address replica) { return !env_.peers.suspects(replica); };
+  const auto is_trusted = [&](Address replica) { return !peers_.suspects(replica); };
   const bool stranded = !is_trusted(tries.replica) && tries.timeouts < replicas.size() &&
                         std::ranges::any_of(replicas, is_trusted);
   if (!stranded && !sent_by_old_relay(tries.sent_at)) {
     const bool in_line =
         tries.answer == Tries::Answer::kQueued && env_.now - tries.sent_at < env_.tuning.longest_timeout;
-    if (in_line || !env_.peers.may_repeat(tries.sent_at)) return false;
+    if (in_line || !peers_.may_repeat(tries.sent_at)) return false;
   }
   ++hedges_;
   ++tries.timeouts;
@@ -151,8 +155,7 @@ bool Router::may_hedge(Tries& tries) {
 void Router::describe(Health& health) const {
   health.counter("engine_fetches_total", "Fetches sent to replicas.", fetches_);
   health.counter("engine_hedges_total", "Fetches sent again because a replica was slow.", hedges_);
-  health.gauge("engine_slow_replicas", "Storage loops and relays that requests avoid.",
-               env_.peers.suspects());
+  health.gauge("engine_slow_replicas", "Storage loops and relays that requests avoid.", peers_.suspects());
 }
 
 }  // namespace metalog::engine

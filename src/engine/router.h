@@ -20,7 +20,11 @@ struct Tries {
 
 class Router {
  public:
-  Router(Env& env, const Feed& feed) : env_(env), feed_(feed) {}
+  // A direct router is for fetches only, and needs no `poll`.
+  enum class Path : uint8_t { kByRelay, kDirect };
+
+  Router(Env& env, const Feed& feed, PeerHealth& peers, Path path = Path::kByRelay)
+      : env_(env), feed_(feed), peers_(peers), path_(path) {}
 
   // The relay that first tries go through, or zero.
   Address relay() const { return feed_.upstream().gateway(); }
@@ -29,6 +33,8 @@ class Router {
   // Call it early in each turn. True if the relay has been left, so that what was sent through it may be
   // lost.
   [[nodiscard]] bool poll();
+  // Behind a relay, connections to replicas are closed soon after the last call of this.
+  void keep_direct_connections();
   bool sent_by_old_relay(Time sent) const { return sent < left_relay_at_; }
 
   // The replica that the first copy of an append goes to: the primary, or a door to it.
@@ -47,7 +53,7 @@ class Router {
   // Whether to go on to another replica at once after a useless answer, and not wait for the timer.
   static bool may_hurry(const Tries& tries) { return tries.count - tries.timeouts <= kQuickTries; }
   Time retry_time(const Tries& tries) const {
-    return tries.sent_at + env_.peers.timeout(Role::kStorage, tries.timeouts);
+    return tries.sent_at + peers_.timeout(Role::kStorage, tries.timeouts);
   }
 
   void describe(Health& health) const;
@@ -61,6 +67,8 @@ class Router {
 
   Env& env_;
   const Feed& feed_;
+  PeerHealth& peers_;
+  const Path path_;
   Address relay_{};  // As of the last poll.
   MetaIndex members_index_;
   Doors doors_;

@@ -3,6 +3,7 @@
 
 #include "wire/address.h"
 #include "wire/message.h"
+#include "wire/share.h"
 #include "wire/tag.h"
 #include "wire/timestamp.h"
 
@@ -89,6 +90,9 @@ struct Fetch {
   bool backward = false;
   ShortBytes id;      // If not empty, `id_seq` is wanted. With a limit of 0, `items` is then that record.
   uint32_t life = 0;  // As an append's.
+  // Only with kWholeShard. Then `limit` is unused, and `id` is a prefix that one of a record's tags must
+  // have.
+  std::optional<Share> share;
 };
 
 enum class FetchStatus : uint8_t {
@@ -116,6 +120,8 @@ struct FetchReply {
   SeqNum id_seq;           // The kept record with the request ID, or zero.
   bool more = false;       // Forward: the snapshot has more. Backward: it may have.
   bool from_disk = false;  // It waited for the disk, so its delay says nothing of the load.
+  // For kWholeShard, in place of `more`: the next fetch's `after`, or going backward its `upto`.
+  std::optional<SeqNum> cut_at;
   Bytes items;
 };
 

@@ -1,46 +1,69 @@
 #include "storage/replica/scanner.h"
 
-namespace metalog::storage {
+#include "wire/client.h"
 
-// The index has a posting for each batch's row of records, under the last one's number.
+namespace metalog::storage {
+namespace {
+
+constexpr size_t kMaxRows = 8192;
+constexpr size_t kLeastFilteredBytes = kMiB;
+
+// Rows have links too, and records that a filter leaves out, so more is read than is sent.
+size_t most_read_bytes(const wire::Fetch& fetch) {
+  const bool filtered = !fetch.id.empty() || fetch.share->count > 1;
+  return std::clamp(2 * size_t{fetch.limit_bytes}, filtered ? kLeastFilteredBytes : 0, wire::kPageBytes);
+}
+
+}  // namespace
+
 Lookup Scanner::answer(const wire::Fetch& fetch, SeqNum snapshot, bool may_load, Buffer& items,
                        wire::FetchReply& reply) {
+  if (!fetch.share || !fetch.share->is_valid()) {
+    reply.status = wire::FetchStatus::kUnavailable;
+    return Lookup::kReady;
+  }
   if (fetch.after >= snapshot) return Lookup::kReady;
   if (fetch.after + 1 < context_.state().trims().before) {
     reply.status = wire::FetchStatus::kTrimmed;
     return Lookup::kReady;
   }
+  if (const Lookup lookup = find_rows(fetch, snapshot); lookup != Lookup::kReady) return lookup;
+  if (const Lookup lookup = read_rows(fetch, may_load); lookup != Lookup::kReady) return lookup;
+  SeqNum reached;
+  bool whole = true;
+  for (size_t i = 0; i < stored_.size() && whole; ++i) {
+    if (!parse_row(fetch, stored_[i])) return Lookup::kDamaged;
+    whole = add_row(postings_[i], fetch, snapshot, items, reached);
+  }
+  if (!whole || stored_.size() < postings_.size()) {
+    reply.cut_at = reached;
+  } else if (!fetch.backward && !postings_.empty()) {
+    read_ahead(fetch, snapshot);
+  }
+  return Lookup::kReady;
+}
+
+// The index has a posting for each batch's row of records, under the last one's number.
+Lookup Scanner::find_rows(const wire::Fetch& fetch, SeqNum snapshot) {
   Lookup lookup =
-      history_.find(kWholeShard, {fetch.after, snapshot, fetch.limit + 1, fetch.backward}, postings_);
+      history_.find(kWholeShard, {fetch.after, snapshot, kMaxRows + 1, fetch.backward}, postings_);
   if (lookup == Lookup::kReady)
     lookup = history_.find(kWholeShard, {snapshot, SeqNum::max(), 1}, straddling_);
   if (lookup != Lookup::kReady) return lookup;
   if (!straddling_.empty() && straddling_[0].seq - straddling_[0].id_hash < snapshot) {
     postings_.insert(fetch.backward ? postings_.begin() : postings_.end(), straddling_[0]);
   }
-
-  // The first row may lie mostly outside the range, so it isn't counted.
-  const size_t found = postings_.size();
-  size_t rows = std::min<size_t>(found, 1);
-  for (uint64_t records = 0; rows < found && records < fetch.limit; ++rows)
-    records += postings_[rows].id_hash;
-  postings_.resize(rows);
-  if (lookup = read_rows(fetch, may_load); lookup != Lookup::kReady) return lookup;
-  reply.more = stored_.size() < found;
-  uint32_t room = fetch.limit;
-  for (size_t i = 0; i < stored_.size() && lookup == Lookup::kReady; ++i) {
-    lookup = add_row(postings_[i], stored_[i], fetch, snapshot, room, items, reply);
-  }
-  if (lookup == Lookup::kReady && !fetch.backward && !reply.more && rows > 0) read_ahead(fetch, snapshot);
-  return lookup;
+  return Lookup::kReady;
 }
 
 Lookup Scanner::read_rows(const wire::Fetch& fetch, bool may_load) {
   stored_.clear();
+  const size_t most_bytes = most_read_bytes(fetch);
   size_t total_bytes = 0;
   for (const Posting& row : postings_) {
-    if (total_bytes > fetch.limit_bytes) break;
-    total_bytes += row.location.size_bytes;
+    if (total_bytes > most_bytes || stored_.size() == kMaxRows) break;
+    // The first row may lie mostly outside the range, so it isn't counted.
+    total_bytes += stored_.empty() ? 0 : row.location.size_bytes;
     if (!may_load && !context_.log.in_memory(row.location)) return Lookup::kWait;
     context_.log.prefetch(row.location);
     stored_.emplace_back();
@@ -54,42 +77,49 @@ Lookup Scanner::read_rows(const wire::Fetch& fetch, bool may_load) {
   return all;
 }
 
-// An engine that scans has asked for the next window already, so this loads the one after it.
-void Scanner::read_ahead(const wire::Fetch& fetch, SeqNum snapshot) {
-  const uint64_t width = snapshot - fetch.after;
-  const SeqNum last_end = std::exchange(scanned_upto_, snapshot);
-  const bool in_a_row =
-      last_end != snapshot && last_end + 2 * width >= fetch.after && last_end <= snapshot + 2 * width;
-  if (!in_a_row || !context_.live.is_old(postings_[0].location) || !context_.disk_line.is_open()) return;
-  const PostingRange later{snapshot + width, snapshot + 2 * width, fetch.limit};
-  if (history_.find(kWholeShard, later, postings_) != Lookup::kReady) return;
-  size_t total_bytes = 0;
-  for (const Posting& row : postings_) {
-    total_bytes += row.location.size_bytes;
-    if (total_bytes > fetch.limit_bytes) return;
-    context_.log.start_loading(row.location);
-  }
-}
-
-Lookup Scanner::add_row(const Posting& posting, Bytes entries, const wire::Fetch& fetch, SeqNum snapshot,
-                        uint32_t& room, Buffer& items, wire::FetchReply& reply) {
+bool Scanner::parse_row(const wire::Fetch& fetch, Bytes entries) {
   row_.clear();
   for (Entry entry; !entries.empty();) {
-    if (!take_entry(entries, entry)) return Lookup::kDamaged;
-    if (entry.is_record()) row_.push_back(entry.record.bytes);
+    if (!take_entry(entries, entry)) return false;
+    if (entry.is_record()) row_.push_back(selects(fetch, entry.record) ? entry.record.bytes : Bytes());
   }
+  return true;
+}
+
+bool Scanner::selects(const wire::Fetch& fetch, const RecordView& record) const {
+  bool found = fetch.id.empty() || record.tag.starts_with(fetch.id);
+  if (!found) record.for_each_also([&](Bytes tag) { found |= tag.starts_with(fetch.id); });
+  return found && (fetch.share->count == 1 || fetch.share->has(context_.key_of(record.tag), fetch.shard,
+                                                               context_.state().shard_count()));
+}
+
+bool Scanner::add_row(const Posting& posting, const wire::Fetch& fetch, SeqNum snapshot, Buffer& items,
+                      SeqNum& reached) {
   for (size_t i = 0; i < row_.size(); ++i) {
     const size_t from_last = fetch.backward ? i : row_.size() - 1 - i;
     const SeqNum seq = posting.seq - from_last;
     if (seq <= fetch.after || seq > snapshot) continue;
-    if (room == 0 || items.size() > fetch.limit_bytes) {
-      reply.more = true;
-      break;
-    }
-    --room;
-    append_item(items, seq, posting.time_ms, row_[row_.size() - 1 - from_last]);
+    if (items.size() > fetch.limit_bytes) return false;
+    const Bytes record = row_[row_.size() - 1 - from_last];
+    if (!record.empty()) append_item(items, seq, posting.time_ms, record);
+    reached = fetch.backward ? seq - 1 : seq;
   }
-  return Lookup::kReady;
+  return true;
+}
+
+// An engine asks for a shard's next range only when it has this one, so the disk would idle meanwhile. That
+// range may be longer than this one.
+void Scanner::read_ahead(const wire::Fetch& fetch, SeqNum snapshot) {
+  const bool in_a_row = std::exchange(scanned_upto_, snapshot) == fetch.after;
+  if (!in_a_row || !context_.live.is_old(postings_[0].location) || !context_.disk_line.is_open()) return;
+  const PostingRange next{snapshot, snapshot + 2 * (snapshot - fetch.after), kMaxRows};
+  if (history_.find(kWholeShard, next, postings_) != Lookup::kReady) return;
+  size_t total_bytes = 0;
+  for (const Posting& row : postings_) {
+    total_bytes += row.location.size_bytes;
+    if (total_bytes > most_read_bytes(fetch)) return;
+    context_.log.start_loading(row.location);
+  }
 }
 
 }  // namespace metalog::storage

@@ -15,11 +15,16 @@ class Scanner {
                 wire::FetchReply& reply);
 
  private:
-  // Reads the postings into `stored_`. All the reads start before any is waited for.
+  Lookup find_rows(const wire::Fetch& fetch, SeqNum snapshot);
+  // Reads the first rows into `stored_`. All the reads start before any is waited for.
   Lookup read_rows(const wire::Fetch& fetch, bool may_load);
+  // Fills `row_`. False if the entries are damaged.
+  [[nodiscard]] bool parse_row(const wire::Fetch& fetch, Bytes entries);
+  bool selects(const wire::Fetch& fetch, const RecordView& record) const;
+  // False if the answer is full before the row's end. `reached` is the position behind the last record.
+  [[nodiscard]] bool add_row(const Posting& posting, const wire::Fetch& fetch, SeqNum snapshot, Buffer& items,
+                             SeqNum& reached);
   void read_ahead(const wire::Fetch& fetch, SeqNum snapshot);
-  Lookup add_row(const Posting& posting, Bytes entries, const wire::Fetch& fetch, SeqNum snapshot,
-                 uint32_t& room, Buffer& items, wire::FetchReply& reply);
 
   Context& context_;
   TagHistory& history_;
@@ -27,7 +32,7 @@ class Scanner {
   std::vector<Posting> postings_;
   std::vector<Posting> straddling_;
   std::vector<Bytes> stored_;
-  std::vector<Bytes> row_;
+  std::vector<Bytes> row_;  // Empty in place of a record that isn't selected.
 };
 
 }  // namespace metalog::storage
