@@ -37,13 +37,20 @@ function(metalog_library name)
   metalog_use_precompiled(metalog_${name} standard)
 endfunction()
 
-# For tests that start a local cluster. A stopped node's ports are free, so a second cluster could draw them.
-set(METALOG_PORT_LOCK RESOURCE_LOCK local_ports)
+# A stopped node's ports are free, so a second local cluster could draw them. Tests that start one therefore get a
+# network each. That takes root, and without it they take turns.
+set(METALOG_TAKE_TURNS RESOURCE_LOCK local_ports)
+execute_process(COMMAND unshare --net true RESULT_VARIABLE unshare_status OUTPUT_QUIET ERROR_QUIET)
+if(unshare_status EQUAL 0)
+  set(METALOG_CLUSTER_LAUNCHER ${PROJECT_SOURCE_DIR}/tests/support/in-own-network)
+else()
+  set(METALOG_CLUSTER_PROPERTIES ${METALOG_TAKE_TURNS})
+endif()
 
 # Builds the calling folder's sources as the GoogleTest program NAME_test. Further arguments are what it links,
-# and then PROPERTIES and those of its tests.
+# and then STARTS_CLUSTERS if it does.
 function(metalog_test name)
-  cmake_parse_arguments(PARSE_ARGV 1 test "" "" PROPERTIES)
+  cmake_parse_arguments(PARSE_ARGV 1 test STARTS_CLUSTERS "" "")
   find_package(GTest REQUIRED)
   include(GoogleTest)
   file(GLOB sources CONFIGURE_DEPENDS *.cc)
@@ -51,16 +58,34 @@ function(metalog_test name)
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${name}_test PRIVATE ${test_UNPARSED_ARGUMENTS} GTest::gmock GTest::gtest_main)
   metalog_use_precompiled(${name}_test gmock)
+  if(test_STARTS_CLUSTERS)
+    set_target_properties(${name}_test PROPERTIES CROSSCOMPILING_EMULATOR "${METALOG_CLUSTER_LAUNCHER}")
+    set(properties ${METALOG_CLUSTER_PROPERTIES})
+  endif()
   gtest_discover_tests(${name}_test NO_PRETTY_VALUES DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 120
-    PROPERTIES LABELS ${name} TIMEOUT 900 ${test_PROPERTIES})
+    PROPERTIES LABELS ${name} TIMEOUT 900 ${properties})
 endfunction()
 
-# Runs the calling folder's test_*.py with Debian's Python, which sees the packages that apt installs.
+# Runs each test_FILE.py of the calling folder as the test NAME.FILE, with Debian's Python, which sees the packages
+# that apt installs. Further arguments go on its path. The files after ONLINE keep the machine's network.
 function(metalog_python_test name)
-  add_test(NAME ${name} COMMAND /usr/bin/python3 -m unittest discover WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
-  set(paths ${PROJECT_SOURCE_DIR}/tests/support ${ARGN})
+  cmake_parse_arguments(PARSE_ARGV 1 test "" "" "ONLINE;PROPERTIES")
+  set(paths ${PROJECT_SOURCE_DIR}/tests/support ${test_UNPARSED_ARGUMENTS})
   list(JOIN paths : paths)
-  set_tests_properties(${name} PROPERTIES LABELS ${name} TIMEOUT 1800 ${METALOG_PORT_LOCK}
-    COST 100  # Costly tests start first.
-    ENVIRONMENT "METALOG_BINARY=$<TARGET_FILE:metalog>;PYTHONPATH=${paths}")
+  file(GLOB files CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} test_*.py)
+  foreach(file IN LISTS files)
+    string(REGEX REPLACE "^test_(.*)\\.py$" "${name}.\\1" test ${file})
+    if(file IN_LIST test_ONLINE)
+      set(launcher)
+      set(properties ${METALOG_TAKE_TURNS})
+    else()
+      set(launcher ${METALOG_CLUSTER_LAUNCHER})
+      set(properties ${METALOG_CLUSTER_PROPERTIES})
+    endif()
+    add_test(NAME ${test} COMMAND ${launcher} /usr/bin/python3 -m unittest discover --pattern ${file}
+      WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
+    set_tests_properties(${test} PROPERTIES LABELS ${name} TIMEOUT 1800 ${properties} ${test_PROPERTIES}
+      COST 100  # Costly tests start first.
+      ENVIRONMENT "METALOG_BINARY=$<TARGET_FILE:metalog>;PYTHONPATH=${paths}")
+  endforeach()
 endfunction()

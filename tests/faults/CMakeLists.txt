@@ -7,7 +7,7 @@ endfunction()
 
 set(short --rate 1500 --keep 3000 --longest 1.5)
 fault_test(EveryProcessIsKilledUnderLoad kill_everything.py)
-set_tests_properties(Faults.EveryProcessIsKilledUnderLoad PROPERTIES ${METALOG_PORT_LOCK})
+set_tests_properties(Faults.EveryProcessIsKilledUnderLoad PROPERTIES ${METALOG_TAKE_TURNS})
 fault_test(Random random_faults.py ${short} --seed 1 --seconds 15)
 fault_test(PowerCuts random_faults.py ${short} --seed 3 --seconds 10 --wide 1 --only power_loss kill)
 fault_test(RandomWithTwoFailuresAndRelays random_faults.py ${short} --seed 2 --seconds 12
