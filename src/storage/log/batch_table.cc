@@ -26,15 +26,17 @@ bool take_row(Bytes& in, ShardId shard, const Segment& segment, BatchTable::Row&
 }  // namespace
 
 void BatchTable::add(const StoredBatch& batch) {
-  Row& row = rows_[batch.shard];
-  while (!row.empty() && (batch.fresh || row.back().end() != batch.first)) row.pop_back();
+  auto& [shard, end, row] = finder_.enter(rows_, batch.shard);
+  if (std::exchange(end, batch.end()) != batch.first || batch.fresh) {
+    while (!row.empty() && (batch.fresh || row.back().end() != batch.first)) row.pop_back();
+  }
   row.push_back(batch);
 }
 
 BatchTable::Range BatchTable::from(ShardId shard, Offset first) const {
-  const auto found = rows_.find(shard);
-  if (found == rows_.end()) return {};
-  const Row& row = found->second;
+  const auto found = finder_.lower_bound(rows_, shard);
+  if (found == rows_.end() || found->shard != shard) return {};
+  const Row& row = found->row;
   const auto batch = std::ranges::lower_bound(row, first, {}, &StoredBatch::first);
   if (batch == row.end() || batch->first != first) return {};
   return {batch, row.end()};
@@ -42,7 +44,7 @@ BatchTable::Range BatchTable::from(ShardId shard, Offset first) const {
 
 std::vector<StoredBatch> BatchTable::touching(uint64_t block) const {
   std::vector<StoredBatch> found;
-  for (const auto& [shard, row] : rows_) {
+  for (const auto& [shard, end, row] : rows_) {
     auto batch = std::partition_point(row.begin(), row.end(), [&](const StoredBatch& earlier) {
       return end_of(earlier.location()) <= block * kPayloadBytes;
     });
@@ -53,14 +55,14 @@ std::vector<StoredBatch> BatchTable::touching(uint64_t block) const {
 
 size_t BatchTable::memory_bytes() const {
   size_t bytes = 0;
-  for (const auto& [shard, row] : rows_) bytes += kKiB + row.size() * sizeof(StoredBatch);
+  for (const auto& [shard, end, row] : rows_) bytes += kKiB + row.size() * sizeof(StoredBatch);
   return bytes;
 }
 
 Buffer BatchTable::encode(const Segment& segment) const {
   Buffer out;
   append_varint(out, rows_.size());
-  for (const auto& [shard, row] : rows_) {
+  for (const auto& [shard, end, row] : rows_) {
     CHECK(!row.empty());
     append_varint(out, shard);
     append_varint(out, row.front().first.value);
@@ -68,8 +70,8 @@ Buffer BatchTable::encode(const Segment& segment) const {
     uint64_t position = segment.begin();
     for (const StoredBatch& batch : row) {
       append_varint(out, batch.position - position);
-      const char* end = write_shape(out.extend(kMaxBatchHeaderBytes), batch);
-      out.shrink_to(end - out.data());
+      const char* shape_end = write_shape(out.extend(kMaxBatchHeaderBytes), batch);
+      out.shrink_to(shape_end - out.data());
       position = end_of(batch.location());
     }
   }
@@ -82,8 +84,10 @@ std::optional<BatchTable> BatchTable::decode(Bytes bytes, const Segment& segment
   if (!take_varint(bytes, shards)) return std::nullopt;
   while (table.rows_.size() < shards) {
     ShardId shard = 0;
-    if (!take_number(bytes, shard) || table.rows_.contains(shard)) return std::nullopt;
-    if (!take_row(bytes, shard, segment, table.rows_[shard])) return std::nullopt;
+    if (!take_number(bytes, shard)) return std::nullopt;
+    ShardRow& stored = table.finder_.enter(table.rows_, shard);
+    if (!stored.row.empty() || !take_row(bytes, shard, segment, stored.row)) return std::nullopt;
+    stored.end = stored.row.back().end();
   }
   if (!bytes.empty()) return std::nullopt;
   return table;

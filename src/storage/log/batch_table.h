@@ -1,11 +1,11 @@
 // Where one segment's batches are. The layout says which of them still count.
 #pragma once
 
-#include <boost/container/flat_map.hpp>
 #include <deque>
 #include <vector>
 
 #include "storage/log/format.h"
+#include "storage/log/shard_finder.h"
 
 namespace metalog::wal {
 
@@ -31,7 +31,14 @@ class BatchTable {
   static std::optional<BatchTable> decode(Bytes bytes, const Segment& segment);
 
  private:
-  boost::container::flat_map<ShardId, Row> rows_;
+  struct ShardRow {
+    ShardId shard = 0;
+    Offset end;  // Of the last batch, which has mostly left the cache when the next one comes.
+    Row row;
+  };
+
+  std::vector<ShardRow> rows_;  // By rising shard.
+  ShardFinder finder_;
 };
 
 }  // namespace metalog::wal

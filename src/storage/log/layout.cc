@@ -5,14 +5,11 @@
 namespace metalog::wal {
 
 const ShardLayout* Layout::known(ShardId shard) const {
-  const auto found = std::ranges::lower_bound(shards_, shard, {}, &ShardLayout::shard);
+  const auto found = finder_.lower_bound(shards_, shard);
   return found != shards_.end() && found->shard == shard ? &*found : nullptr;
 }
 
-ShardLayout& Layout::at(ShardId shard) {
-  const auto found = std::ranges::lower_bound(shards_, shard, {}, &ShardLayout::shard);
-  return found != shards_.end() && found->shard == shard ? *found : *shards_.insert(found, {.shard = shard});
-}
+ShardLayout& Layout::at(ShardId shard) { return finder_.enter(shards_, shard); }
 
 Span Layout::span(ShardId shard) const {
   const ShardLayout* held = known(shard);

@@ -6,6 +6,7 @@
 
 #include "storage/log/format.h"
 #include "storage/log/log.h"
+#include "storage/log/shard_finder.h"
 
 namespace metalog::wal {
 
@@ -59,6 +60,7 @@ class Layout {
   ShardLayout& at(ShardId shard);
 
   std::vector<ShardLayout> shards_;
+  ShardFinder finder_;
   uint64_t shares_dropped_ = 0;
 };
 

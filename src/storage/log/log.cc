@@ -1,6 +1,7 @@
 #include "storage/log/log.h"
 
 #include <algorithm>
+#include <boost/container/flat_map.hpp>
 
 #include "base/memory.h"
 #include "storage/log/keeper.h"

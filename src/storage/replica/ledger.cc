@@ -1,6 +1,12 @@
 #include "storage/replica/ledger.h"
 
 namespace metalog::storage {
+namespace {
+
+// The processor prefetches a longer row by itself.
+constexpr uint64_t kFirstMentions = 8;
+
+}  // namespace
 
 Ledger::Ledger(Context& context, ShardId shard, SavedLedger saved)
     : context_(context),
@@ -31,6 +37,7 @@ Landmark Ledger::landmark() const {
 // (epoch, offset) names one entry for good, so it doesn't matter who sent it.
 bool Ledger::is_alive(const Batch& batch, Offset vouched) const {
   const ShardState& shard = ordering();
+  if (batch.first >= shard.ordered.length) return batch.epoch == shard.epoch;
   if (batch.first < shard.known_from()) {
     return shard.has_forgotten(batch.epoch) && batch.end() <= std::min(vouched, shard.known_from());
   }
@@ -42,6 +49,7 @@ bool Ledger::add_batch(const Batch& batch, Offset vouched, std::optional<uint64_
       !is_alive(batch, vouched)) {
     return false;
   }
+  if (!held_.empty()) prefetch_memory(&held_.back());
   Entry entry;
   bool sound = true;
   for (Bytes rest = batch.entries; sound && !rest.empty();) {
@@ -164,6 +172,16 @@ void Ledger::drop_dead() {
   context_.log.truncate(shard_, end_.length);
   while (!unsynced_.empty() && unsynced_.back().end.length > end_.length) unsynced_.pop_back();
   if (durable_.length > end_.length) durable_ = end_;
+}
+
+void Ledger::prefetch() const {
+  if (!unsynced_.empty()) prefetch_memory(&unsynced_.front());
+  const ShardState& shard = ordering();
+  if (held_.empty() || settled_.length >= shard.ordered.length) return;
+  prefetch_memory(&held_.front(), sizeof(HeldBatch) + kCacheLineBytes);
+  if (!shard.streaks.empty()) prefetch_memory(&shard.streaks.back());
+  const uint64_t end = mentions_.begin() + std::min(shard.ordered.records - settled_.records, kFirstMentions);
+  for (uint64_t number = mentions_.begin(); number < end; ++number) prefetch_memory(&mentions_[number]);
 }
 
 size_t Ledger::announce(size_t limit) {

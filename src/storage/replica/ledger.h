@@ -55,6 +55,8 @@ class Ledger {
 
   // Call it when the shard has a new epoch. Staged entries go too.
   void drop_dead();
+  // Prefetches what `announce` reads.
+  void prefetch() const;
   // Prefetches for ordered batches, until they have `limit` postings or more, and returns how many.
   size_t announce(size_t limit);
   void settle_announced();

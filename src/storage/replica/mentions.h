@@ -1,8 +1,10 @@
 // The tags of the records that a replica holds but hasn't indexed yet, oldest first. They come and go in
-// the log's order, so they sit in a ring, chained by hash, and leaving costs nothing.
+// the log's order, so they sit in a ring, chained by hash, and leaving costs nothing. They are chained only
+// when a lookup comes, since a follower is never asked for IDs, and often for nothing.
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <utility>
 #include <vector>
 
@@ -13,14 +15,13 @@
 
 namespace metalog::storage {
 
-struct Mention {
+struct alignas(kCacheLineBytes) Mention {
   TagKey tag;
   Offset offset;
   Ordinal ordinal;
   Location location;
-  uint32_t id_hash = 0;  // Zero unless this is the record's home tag.
-  uint64_t previous = 0;
-  uint64_t previous_by_id = 0;
+  uint32_t id_hash = 0;                    // Zero unless this is the record's home tag.
+  mutable std::array<uint32_t, 2> back{};  // For each key, how far back its chain goes on. Zero at the end.
 };
 
 class Mentions {
@@ -31,16 +32,17 @@ class Mentions {
   Mention& operator[](uint64_t number) { return ring_[number & (ring_.size() - 1)]; }
   const Mention& operator[](uint64_t number) const { return ring_[number & (ring_.size() - 1)]; }
 
-  void prefetch_chain(const TagKey& tag) const { prefetch_memory(&heads_[chain(tag)]); }
+  void prefetch_chain(const TagKey& tag) const {
+    if (begin_ != end_) prefetch_memory(&head(kTag, tag, 0));
+  }
   void prefetch_id_chain(const TagKey& tag, uint32_t id_hash) const {
-    prefetch_memory(&heads_[id_chain(tag, id_hash)]);
+    prefetch_memory(&head(kId, tag, id_hash));
   }
 
   void push(const Mention& mention) {
     if (end_ - begin_ == ring_.size()) resize(2 * ring_.size());
     if ((end_ & (kLapsToShrink * ring_.size() - 1)) == 0) shrink_if_sparse();
-    (*this)[end_] = mention;
-    link(end_++);
+    (*this)[end_++] = mention;
     peak_ = std::max(peak_, end_ - begin_);
   }
   void drop_before(uint64_t number) {
@@ -48,18 +50,13 @@ class Mentions {
     begin_ = number;
   }
   void drop_from(uint64_t number) {
-    CHECK(number >= begin_);  // What is settled never rolls back.
-    while (end_ > number) {
-      const Mention& last = (*this)[--end_];
-      heads_[chain(last.tag)] = last.previous;
-      heads_[id_chain(last.tag, last.id_hash)] = last.previous_by_id;
-    }
+    CHECK(begin_ <= number && number <= end_);  // What is settled never rolls back.
+    if (std::exchange(end_, number) != number) unchain();
   }
 
   // None of these walks all of a tag's mentions: behind a stall, a hot tag has thousands.
   bool has(const TagKey& tag) const {
-    if (begin_ == end_) return false;
-    for (uint64_t number = heads_[chain(tag)]; number >= begin_; number = (*this)[number].previous) {
+    for (uint64_t number = newest(kTag, tag, 0); number >= begin_; number = previous(kTag, number)) {
       if ((*this)[number].tag == tag) return true;
     }
     return false;
@@ -67,10 +64,9 @@ class Mentions {
 
   // The tag has no mention below this. It is the oldest one's offset, unless there are many.
   Offset none_below(const TagKey& tag, Offset if_none) const {
-    if (begin_ == end_) return if_none;
     Offset oldest = if_none;
     size_t seen = 0;
-    for (uint64_t number = heads_[chain(tag)]; number >= begin_; number = (*this)[number].previous) {
+    for (uint64_t number = newest(kTag, tag, 0); number >= begin_; number = previous(kTag, number)) {
       if ((*this)[number].tag != tag) continue;
       if (++seen > kLongestWalk) return (*this)[begin_].offset;
       oldest = (*this)[number].offset;
@@ -81,30 +77,45 @@ class Mentions {
   // Newest first.
   template <class Visit>
   void for_each_with_id(const TagKey& tag, uint32_t id_hash, Visit visit) const {
-    if (begin_ == end_) return;
-    for (uint64_t number = heads_[id_chain(tag, id_hash)]; number >= begin_;) {
+    for (uint64_t number = newest(kId, tag, id_hash); number >= begin_; number = previous(kId, number)) {
       const Mention& mention = (*this)[number];
-      number = mention.previous_by_id;
       if (mention.tag == tag && mention.id_hash == id_hash) visit(mention);
     }
   }
 
  private:
+  enum Key : uint8_t { kTag, kId };
+
   static constexpr size_t kLeastSize = 8;
   static constexpr size_t kLapsToShrink = 16;
-  // Half of them are by tag, and half by ID.
+  // Half of them are for each key.
   static constexpr size_t kChainsPerMention = 4;
   static constexpr size_t kLongestWalk = 32;
 
-  size_t chain(const TagKey& tag) const { return 2 * tag.high & (heads_.size() - 1); }
-  size_t id_chain(const TagKey& tag, uint32_t id_hash) const {
-    return (2 * (tag.high ^ id_hash) + 1) & (heads_.size() - 1);
+  uint64_t& head(Key key, const TagKey& tag, uint32_t id_hash) const {
+    const size_t chains = heads_.size() / 2;
+    return heads_[key * chains + ((tag.high ^ (key == kId ? id_hash : 0)) & (chains - 1))];
   }
 
-  void link(uint64_t number) {
-    Mention& mention = (*this)[number];
-    mention.previous = std::exchange(heads_[chain(mention.tag)], number);
-    mention.previous_by_id = std::exchange(heads_[id_chain(mention.tag, mention.id_hash)], number);
+  // These two return a number below `begin` at the end of a chain.
+  uint64_t newest(Key key, const TagKey& tag, uint32_t id_hash) const {
+    if (begin_ == end_) return 0;
+    for (uint64_t number = std::max(begin_, std::exchange(chained_[key], end_)); number < end_; ++number) {
+      const Mention& mention = (*this)[number];
+      const uint64_t before = std::exchange(head(key, mention.tag, mention.id_hash), number);
+      mention.back[key] = before >= begin_ ? static_cast<uint32_t>(number - before) : 0;
+    }
+    return head(key, tag, id_hash);
+  }
+  uint64_t previous(Key key, uint64_t number) const {
+    const uint32_t back = (*this)[number].back[key];
+    return back == 0 ? 0 : number - back;
+  }
+
+  // The chains grow with the ring, so they stay short under a backlog.
+  void unchain() {
+    heads_ = std::vector<uint64_t>(kChainsPerMention * ring_.size());
+    chained_ = {};
   }
 
   // A ring that a backlog has left large would miss the cache at every step.
@@ -113,22 +124,19 @@ class Mentions {
     if (ring_.size() > kLeastSize && 4 * peak <= ring_.size()) resize(ring_.size() / 2);
   }
 
-  // The chains grow with the ring, so they stay short under a backlog.
   void resize(size_t size) {
-    CHECK(end_ - begin_ < size);
+    CHECK(end_ - begin_ < size && size <= UINT32_MAX);
     const std::vector<Mention> old = std::exchange(ring_, std::vector<Mention>(size));
-    heads_ = std::vector<uint64_t>(kChainsPerMention * size);
-    for (uint64_t number = begin_; number < end_; ++number) {
-      (*this)[number] = old[number & (old.size() - 1)];
-      link(number);
-    }
+    for (uint64_t number = begin_; number < end_; ++number) (*this)[number] = old[number & (old.size() - 1)];
+    unchain();
   }
 
   std::vector<Mention> ring_ = std::vector<Mention>(kLeastSize);
-  std::vector<uint64_t> heads_ = std::vector<uint64_t>(kChainsPerMention * kLeastSize);
-  uint64_t peak_ = 0;  // The most that it has held lately.
   uint64_t begin_ = 1;
   uint64_t end_ = 1;
+  uint64_t peak_ = 0;  // The most that it has held lately.
+  mutable std::vector<uint64_t> heads_ = std::vector<uint64_t>(kChainsPerMention * kLeastSize);
+  mutable std::array<uint64_t, 2> chained_{};  // For each key, the first mention that its chains lack.
 };
 
 }  // namespace metalog::storage

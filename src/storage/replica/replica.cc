@@ -239,7 +239,10 @@ bool Replica::load() {
   return true;
 }
 
-void Replica::prefetch() const { prefetch_memory(parts_.get(), sizeof(Parts)); }
+void Replica::prefetch() const {
+  prefetch_memory(parts_.get(), sizeof(Parts));
+  prefetch_memory(&context_.state().shard(shard_), sizeof(ShardState));
+}
 
 void Replica::prepare(Stage stage) {
   if (stranded_ || (marker_copy_ && (stage != Stage::kSettle || !copy_markers()))) return;
@@ -248,7 +251,7 @@ void Replica::prepare(Stage stage) {
     case Stage::kSettle:
       loaded_ = loaded_ || load();
       CHECK(!parts.primary || (is_primary() && parts.primary->epoch() == epoch_));
-      return;
+      return parts.ledger.prefetch();
     case Stage::kAppend:
       parts.ledger.poll();
       take_over();
