@@ -1,8 +1,9 @@
 // `metalog up` and `metalog down`: a cluster on this machine.
+#include "cli/local_commands.h"
+
 #include <CLI/CLI.hpp>
 #include <iostream>
 
-#include "cli/shape_flags.h"
 #include "node/bring_up.h"
 #include "node/local_endpoints.h"
 
@@ -15,21 +16,21 @@ struct UpFlags {
   int timeout_seconds = 60;
 };
 
-Result<LocalCluster> create(const UpFlags& flags) {
+Result<LocalCluster> create(const std::string& dir, const ShapeFlags& flags) {
   Config config;
 
-  if (flags.shape.nodes.at(Role::kStorage) == 1) config.sequencer.f = 0;
-  if (const Status applied = flags.shape.apply(config); !applied) return applied.failure();
+  if (flags.nodes.at(Role::kStorage) == 1) config.sequencer.f = 0;
+  if (const Status applied = flags.apply(config); !applied) return applied.failure();
   if (config.sequencer.f == 0) std::cerr << "metalog: f is 0, so losing one storage node's disk loses data\n";
   Shape shape{{{Role::kSequencer, {3}},
                {Role::kStorage, {config.sequencer.f + size_t{2}}},
                {Role::kEngine, {2}},
                {Role::kRelay, {0}}}};
-  for (const auto& [role, nodes] : flags.shape.nodes) {
+  for (const auto& [role, nodes] : flags.nodes) {
     if (nodes) shape.groups[role].nodes = *nodes;
   }
-  for (const auto& [role, loops] : flags.shape.loops) shape.groups[role].loops = loops.value_or(1);
-  return LocalCluster::create(flags.dir, std::move(config), shape);
+  for (const auto& [role, loops] : flags.loops) shape.groups[role].loops = loops.value_or(1);
+  return LocalCluster::create(dir, std::move(config), shape);
 }
 
 // Flags that an existing cluster would ignore are an error. Repeating those that made it is fine.
@@ -76,10 +77,8 @@ Status up(const UpFlags& flags) {
   // Keeps two of these commands from starting the same nodes.
   const Result<Fd> lock = lock_folder(flags.dir, timeout);
   if (!lock) return lock.failure();
-  Result<LocalCluster> cluster = LocalCluster::open(flags.dir);
-  if (!cluster && cluster.failure().error_number == ENOENT) cluster = create(flags);
+  Result<LocalCluster> cluster = open_or_create(flags.dir, flags.shape);
   if (!cluster) return cluster.failure();
-  if (Status same = check_same_shape(cluster->config(), flags.shape); !same) return same;
   const Result<Started> started = bring_up(*cluster, timeout);
   if (!started) return started.failure();
   print_summary(flags, cluster->config(), *started);
@@ -96,6 +95,14 @@ Status down(const std::string& dir) {
 }
 
 }  // namespace
+
+Result<LocalCluster> open_or_create(const std::string& dir, const ShapeFlags& shape) {
+  Result<LocalCluster> cluster = LocalCluster::open(dir);
+  if (!cluster && cluster.failure().error_number == ENOENT) cluster = create(dir, shape);
+  if (!cluster) return cluster;
+  if (Status same = check_same_shape(cluster->config(), shape); !same) return same.failure();
+  return cluster;
+}
 
 void add_local_commands(CLI::App& app) {
   const auto flags = std::make_shared<UpFlags>();

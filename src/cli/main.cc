@@ -30,6 +30,8 @@ int run(int argc, char** argv) {
   add_node_commands(app);
   add_setup_commands(app);
   add_member_commands(app);
+  add_backup_command(app);
+  add_restore_command(app);
   CLI11_PARSE(app, argc, argv);
   return 0;
 }

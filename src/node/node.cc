@@ -4,6 +4,7 @@
 
 #include "http/server.h"
 #include "node/process.h"
+#include "node/restore_folders.h"
 #include "node/secret_file.h"
 #include "relay/relay.h"
 #include "runtime/server.h"
@@ -101,8 +102,10 @@ class Node {
     Result<Fd> locked = lock_folder(dir_, kPatience);
     if (!locked) return locked.failure();
     dir_lock_ = std::move(*locked);
-    // A start with too many loops leaves folders that have never held anything. A loop in use has an anchor.
     std::error_code ignored;
+    if (std::filesystem::exists(restoring_folder(dir_), ignored))
+      return Failure{"a restore into " + dir_ + " is unfinished: run `metalog restore` again"};
+    // A start with too many loops leaves folders that have never held anything. A loop in use has an anchor.
     if (std::filesystem::exists(loop_folder(dir_, node_.loops) + "/anchor", ignored)) {
       return Failure{text(dir_, " holds data of more than ", int{node_.loops},
                           " loops: a storage node's loops are fixed")};

@@ -121,6 +121,8 @@ void Reach::ask_for_sequencers() {
 }
 
 void Reach::tell_leader() {
+  // A backup has an engine's address and serves no client, so whom it can't reach must move no primary.
+  if (role_of(env_.self) == Role::kEngine && presence_.engine.role != Role::kEngine) return;
   const bool complained = !presence_.unreachable.empty();
   presence_.unreachable.clear();
   for (const auto& [loop, doubt] : doubts_) {

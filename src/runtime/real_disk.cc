@@ -79,8 +79,14 @@ Result<std::unique_ptr<RealDisk>> RealDisk::in_folder(const std::string& path, D
   return std::make_unique<RealDisk>(path, std::move(*folder), backend);
 }
 
+Result<std::unique_ptr<RealDisk>> RealDisk::for_reading(const std::string& path) {
+  Fd folder(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!folder) return system_failure("can't open the folder " + path);
+  return std::make_unique<RealDisk>(path, std::move(folder), DiskBackend::kUring, false);
+}
+
 Result<std::shared_ptr<File>> RealDisk::open(const std::string& name, OpenMode mode) {
-  const int flags = O_RDWR | O_CLOEXEC | (mode.create ? O_CREAT : 0);
+  const int flags = (writable_ ? O_RDWR : O_RDONLY) | O_CLOEXEC | (mode.create ? O_CREAT : 0);
   Fd fd(openat(folder_.get(), name.c_str(), flags | (mode.direct ? O_DIRECT : 0), 0640));
   // Some file systems have no direct I/O. Through the page cache it is slower, and just as durable.
   if (!fd && errno == EINVAL) fd = Fd(openat(folder_.get(), name.c_str(), flags, 0640));

@@ -14,8 +14,10 @@ class RealDisk final : public Disk {
   // Makes the folder if it is missing, and keeps others out of it for as long as the disk lives.
   static Result<std::unique_ptr<RealDisk>> in_folder(const std::string& path,
                                                      DiskBackend backend = DiskBackend::kUring);
-  RealDisk(std::string path, Fd folder, DiskBackend backend)
-      : path_(std::move(path)), folder_(std::move(folder)), queue_(backend) {}
+  // For a folder that may be read-only, or shared with other readers. Writes to its files fail.
+  static Result<std::unique_ptr<RealDisk>> for_reading(const std::string& path);
+  RealDisk(std::string path, Fd folder, DiskBackend backend, bool writable = true)
+      : path_(std::move(path)), folder_(std::move(folder)), writable_(writable), queue_(backend) {}
 
   DiskQueue& queue() { return queue_; }
 
@@ -32,6 +34,7 @@ class RealDisk final : public Disk {
 
   const std::string path_;
   const Fd folder_;
+  const bool writable_;
   DiskQueue queue_;
 };
 

@@ -52,6 +52,10 @@ class Storage final : public Actor, private Feed::Listener {
       if (leftovers_ && leftovers_->are_spare(*reply)) take_over_disk();
       return;
     }
+    if (const auto pull = message.as<BackupPull>()) {
+      if (Replica* replica = find_for(*pull)) replica->on_backup_pull(from, *pull);
+      return;
+    }
     if (feed_.receive(from, message) || role_of(from) != Role::kStorage) return;
     if (message.type == wire::ShardAppendReply::kType) return door_.pass_reply(message);
     ShardId shard = 0;

@@ -21,7 +21,7 @@ bool Match::operator()(const Host& sender, const Host& receiver, const Message& 
 }
 
 SimCluster::SimCluster(const ClusterOptions& options)
-    : options_(options), world_(options.seed), evidence_(world_), watcher_(world_, evidence_) {
+    : options_(options), world_(options.seed, options.id), evidence_(world_), watcher_(world_, evidence_) {
   world_.describe_message = [this](const Message& message) { return describe_message(world_, message); };
   network().options.needs_introductions = true;
   if (options.retention.age > 0s || options.retention.size_bytes > 0) watcher_.record_trims();

@@ -15,6 +15,7 @@ namespace metalog::sim {
 // The sizes are tiny, so that a short run rolls segments, misses caches and compacts.
 struct ClusterOptions {
   uint64_t seed = 1;
+  std::optional<ClusterId> id;  // Otherwise the seed draws it.
   uint8_t f = 1;
   size_t sequencers = 3;
   size_t storage_nodes = 3;

@@ -8,6 +8,13 @@ constexpr Duration kPatience = 1s;
 
 }  // namespace
 
+// The index must remember that it lacks the peer's trimmed IDs and forgotten markers. It may drop no marker
+// until it has the log too, so the forgetting is one that never happens.
+void finish_copied_markers(Index& index, ShardId shard, const Trims& lacking) {
+  index.reclaim(shard,
+                {.before = lacking.before, .forgettings = {{SeqNum::max(), lacking.forgotten_before()}}});
+}
+
 void MarkerCopy::on_page(Address from, const PulledMarkers& page) {
   if (from != source_ || page.base != base_.extent.length || page.cursor != cursor_) return;
   // Until this loop has heard of the peer's trim, it would take a marker for a record.
@@ -22,11 +29,7 @@ void MarkerCopy::on_page(Address from, const PulledMarkers& page) {
 
 MarkerCopy::Stage MarkerCopy::poll() {
   if (!cursor_) {
-    // The index must remember that it lacks the peer's trimmed IDs and forgotten markers. It may drop no
-    // marker until it has the log too, so the forgetting is one that never happens.
-    const Trims& lacking = context_.state().reclaimable();
-    context_.index.reclaim(
-        shard_, {.before = lacking.before, .forgettings = {{SeqNum::max(), lacking.forgotten_before()}}});
+    finish_copied_markers(context_.index, shard_, context_.state().reclaimable());
     return Stage::kDone;
   }
   if (context_.index.congested()) heard_at_ = context_.env.now;

@@ -7,6 +7,9 @@
 
 namespace metalog::storage {
 
+// Call it once the index has a shard's copied markers. `lacking` is at least what their source had reclaimed.
+void finish_copied_markers(Index& index, ShardId shard, const Trims& lacking);
+
 class MarkerCopy {
  public:
   enum class Stage { kRunning, kDone, kFailed };

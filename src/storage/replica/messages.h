@@ -91,4 +91,13 @@ struct TellFate {
   SeqNum reclaimed_before;  // The sender could not have found a record below this.
 };
 
+// From a backup, which copies a shard as a new replica would. It is no member, so it may have outlived a
+// restore, and says which history it follows.
+struct BackupPull {
+  static constexpr uint8_t kType = 63;
+  ShardId shard = 0;
+  uint32_t life = 0;
+  std::variant<Pull, PullMarkers> request;
+};
+
 }  // namespace metalog::storage

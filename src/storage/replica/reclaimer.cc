@@ -7,6 +7,9 @@ namespace {
 // all but that much.
 constexpr uint64_t kLandmarkDensity = 64;
 constexpr Duration kHoldTime = 2s;
+// A backup holds up the freeing of space while the log grows by this share, or by so many bytes.
+constexpr uint64_t kBackupShare = 8;
+constexpr uint64_t kLeastBackupBytes = 128 * kMiB;
 constexpr Duration kLongestGrace = 15s;
 
 }  // namespace
@@ -32,6 +35,19 @@ SeqNum Reclaimer::needed_until(Offset end) const {
 }
 
 void Reclaimer::hold() { held_until_ = context_.env.now + kHoldTime; }
+
+void Reclaimer::keep_for_backup(Offset from) {
+  backup_from_ = from;
+  backup_until_ = context_.env.now + kHoldTime;
+}
+
+// A backup that is overtaken starts again from the new base, so it never needs to fill the disk.
+bool Reclaimer::waits_for_backup() const {
+  const Log& log = context_.log;
+  const uint64_t allowed_bytes = std::max(log.stored_bytes() / kBackupShare, kLeastBackupBytes);
+  return backup_from_ < base().extent.length && !log.full() &&
+         log.end_position() - base_moved_at_ < allowed_bytes && context_.env.now < backup_until_;
+}
 
 void Reclaimer::poll() {
   const State& state = context_.state();
@@ -88,6 +104,7 @@ void Reclaimer::add_landmark(const Landmark& landmark) {
 void Reclaimer::move_base() {
   if (release_after_checkpoint_) {
     if (context_.checkpoints_done < *release_after_checkpoint_ || context_.env.now < held_until_) return;
+    if (waits_for_backup()) return;
     CHECK(base().extent.length <= ledger_.settled().length);
     context_.log.release(ledger_.shard(), base().extent.length);
     release_after_checkpoint_.reset();
@@ -98,6 +115,7 @@ void Reclaimer::move_base() {
   while (before > SeqNum(1) && base + 1 != landmarks_.end() && base[1].max_seq < before) ++base;
   if (base == landmarks_.begin()) return;
   landmarks_.erase(landmarks_.begin(), base);
+  base_moved_at_ = context_.log.end_position();
   release_after_checkpoint_ = context_.request_checkpoint();
 }
 

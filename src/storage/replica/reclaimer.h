@@ -26,6 +26,8 @@ class Reclaimer {
   bool needs_landmark() const {
     return ledger_.settled().length > next_length_ || context_.counters.logged_bytes > next_logged_bytes_;
   }
+  // Deletes nothing from this offset on for a while, unless the disk needs the room.
+  void keep_for_backup(Offset from);
   void poll();
 
  private:
@@ -42,6 +44,7 @@ class Reclaimer {
   static bool arrived(Awaited& awaited, const Landmark& closed);
   bool grace_is_over(const Awaited& awaited) const;
   void add_landmark(const Landmark& landmark);
+  bool waits_for_backup() const;
   void move_base();
 
   Context& context_;
@@ -54,6 +57,9 @@ class Reclaimer {
   Awaited indexed_;
   SeqNum reclaimable_before_;
   Time held_until_{};
+  Offset backup_from_;
+  Time backup_until_{};
+  uint64_t base_moved_at_ = 0;  // The loop's log position then.
   std::optional<uint64_t> release_after_checkpoint_;
 };
 

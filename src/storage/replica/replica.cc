@@ -172,6 +172,15 @@ void Replica::on_fetch(Address from, const wire::Fetch& fetch) {
   }
 }
 
+void Replica::on_backup_pull(Address from, const BackupPull& pull) {
+  const auto add = [&](const auto& request) {
+    if (loaded_ && request.shard == shard_) parts_->peers.add(from, request);
+  };
+  std::visit(add, pull.request);
+  if (const auto* batches = std::get_if<Pull>(&pull.request))
+    parts_->reclaimer.keep_for_backup(batches->from);
+}
+
 void Replica::follow_epoch() {
   const Epoch epoch = context_.state().shard(shard_).epoch;
   CHECK(epoch >= epoch_);
@@ -193,7 +202,7 @@ bool Replica::copy_markers() {
   if (progress == MarkerCopy::Stage::kDone) {
     const Landmark base = marker_copy_->base();
     context_.log.reset(shard_, base.extent.length);
-    start({shard_, {.settled = base.extent, .max_seq = base.max_seq}, {base}});
+    start(replica_at(shard_, base));
     markers_checkpoint_ = context_.request_checkpoint();
   } else {
     context_.index.drop(shard_);

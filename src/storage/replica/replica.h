@@ -17,6 +17,11 @@ struct SavedReplica {
   uint64_t stamp = 0;  // Of the last settled entry.
 };
 
+// One that has the markers for this base, and has indexed nothing of the log that follows.
+inline SavedReplica replica_at(ShardId shard, const Landmark& base) {
+  return {shard, {.settled = base.extent, .max_seq = base.max_seq}, {base}};
+}
+
 class Replica {
  public:
   // A turn's lookups, in their order.
@@ -47,6 +52,7 @@ class Replica {
   void receive(Address from, const Message& message);
   void on_append(Address from, const wire::ShardAppend& request);
   void on_fetch(Address from, const wire::Fetch& fetch);
+  void on_backup_pull(Address from, const BackupPull& pull);
   // The metalog may have given the shard a new epoch.
   void follow_epoch();
 

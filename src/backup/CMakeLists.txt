@@ -1,0 +1,1 @@
+metalog_library(backup metalog_sequencer metalog_storage)

@@ -1,0 +1,50 @@
+// Writes and reads the files that hold a backup's markers and batches. All calls block.
+#pragma once
+
+#include "backup/manifest.h"
+
+namespace metalog::backup {
+
+// Adds a chunk to the piece, durably, and updates `piece`. An empty one gets its file.
+Status append_chunk(Disk& folder, ShardId shard, Piece& piece, Bytes body);
+
+// A file that is missing, short or changed fails with EBADMSG.
+Status check_piece(Disk& folder, ShardId shard, const Piece& piece);
+// The same, but it reads nothing, and so misses a changed byte.
+Status check_piece_size(Disk& folder, ShardId shard, const Piece& piece);
+
+// Reads one shard of a finished backup: first its markers, and then its batches from the base to the cut.
+class ShardReader {
+ public:
+  // The folder and the manifest must outlive this.
+  ShardReader(Disk& folder, const Manifest& manifest, ShardId shard);
+
+  // Once this is true, all was sound, and the log has just the entries and records that the cut counts.
+  bool done() const { return done_; }
+  // Reads one more chunk. Damage is EBADMSG.
+  Status advance();
+
+  // The chunk's content, which holds until the next `advance`.
+  const std::vector<Marker>& markers() const { return markers_; }
+  const std::vector<Batch>& batches() const { return batches_; }
+  uint64_t chunk_bytes() const { return chunk_bytes_; }
+
+ private:
+  bool take_markers();
+  bool take_batches();
+
+  Disk& folder_;
+  const State& cut_;
+  const ShardId shard_;
+  const ShardManifest& manifest_;
+  size_t piece_ = 0;  // Counts through the markers' pieces, and on through the log's.
+  Piece read_;        // The part of it that has been read.
+  Extent end_;
+  bool done_ = false;
+  std::string body_;
+  uint64_t chunk_bytes_ = 0;
+  std::vector<Marker> markers_;
+  std::vector<Batch> batches_;
+};
+
+}  // namespace metalog::backup

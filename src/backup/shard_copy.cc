@@ -1,0 +1,190 @@
+#include "backup/shard_copy.h"
+
+#include "backup/pieces.h"
+#include "base/backoff.h"
+
+namespace metalog::backup {
+namespace {
+
+constexpr Duration kFirstTimeout = 200ms;
+constexpr unsigned kMaxDoublings = 4;
+// After an answer that brought nothing.
+constexpr Duration kFirstPause = 10ms;
+// Markers come from one replica, which says nothing once it has deleted the log that follows them.
+constexpr unsigned kMarkerTries = 4;
+constexpr unsigned kMaxOvertaken = 16;
+// A short answer may have cost as much as a long one: a page of the index, or a read of the disk.
+constexpr uint32_t kLeastShareOfChunk = 8;
+
+Address replica_after(const ShardState& shard, Address previous) {
+  CHECK(!shard.replicas.empty());
+  const size_t at = std::ranges::find(shard.replicas, previous) - shard.replicas.begin();
+  return shard.replicas[(at + 1) % shard.replicas.size()];
+}
+
+}  // namespace
+
+Time ShardCopy::poll(Offset target) {
+  target_ = target;
+  if (!job_.running() && stage_ == Stage::kChecking) check_next_piece();
+  if (!job_.running() && stage_ == Stage::kMarkers && !markers_.cursor) end_markers();
+  if (job_.running()) return kNever;
+  if (stage_ == Stage::kLog && manifest_.end() >= target_) {
+    asked_ = false;
+    return kNever;
+  }
+  if (shared_.env.now >= ask_at_) ask();
+  return ask_at_;
+}
+
+// What is damaged is copied again. The log after a damaged piece is of no use, nor is any without markers.
+void ShardCopy::check_next_piece() {
+  const size_t marker_pieces = manifest_.markers.size();
+  if (checked_ >= marker_pieces + manifest_.log.size()) return enter(Stage::kProbing);
+  const Piece piece =
+      checked_ < marker_pieces ? manifest_.markers[checked_] : manifest_.log[checked_ - marker_pieces];
+  const auto check = shared_.options.reread ? check_piece : check_piece_size;
+  job_.start(
+      [&folder = shared_.env.disk(), check, shard = shard_, piece] { return check(folder, shard, piece); },
+      [this, marker_pieces, piece](const Status& status) {
+        shared_.progressed_at = shared_.env.now;
+        if (status) {
+          shared_.progress.checked_bytes += piece.size_bytes;
+          ++checked_;
+          return;
+        }
+        shared_.env.log(Severity::kWarning, status.failure().message + ", so it is copied again");
+        if (checked_ < marker_pieces) {
+          manifest_ = {};
+        } else {
+          manifest_.log.resize(checked_ - marker_pieces);
+        }
+      });
+}
+
+void ShardCopy::enter(Stage stage) {
+  stage_ = stage;
+  asked_ = false;
+  failures_ = 0;
+}
+
+void ShardCopy::ask() {
+  // Followers are asked first, to spare the primary.
+  const ShardState& shard = shared_.state.shard(shard_);
+  if (source_ == Address{}) source_ = replica_after(shard, shard.primary);
+  if (asked_) try_elsewhere();
+  storage::BackupPull pull{shard_, shared_.state.lives().current_in_short()};
+  if (stage_ == Stage::kMarkers) {
+    pull.request = storage::PullMarkers{shard_, markers_.base.extent.length, *markers_.cursor};
+  } else if (stage_ == Stage::kProbing) {
+    pull.request = storage::Pull{shard_, manifest_.base.extent.length, 0};
+  } else {
+    pull.request = storage::Pull{shard_, manifest_.end(), shared_.options.chunk_bytes};
+  }
+  shared_.env.send(source_, pull);
+  asked_ = true;
+  ask_at_ = shared_.env.now + doubled(kFirstTimeout, failures_ / 2, kMaxDoublings);
+}
+
+void ShardCopy::try_elsewhere() {
+  ++failures_;
+  if (stage_ == Stage::kMarkers && failures_ < kMarkerTries) return;
+  if (stage_ == Stage::kMarkers) stage_ = Stage::kProbing;
+  source_ = replica_after(shared_.state.shard(shard_), source_);
+}
+
+// The shards that a loop serves line up behind each other, so together they keep to the rate.
+void ShardCopy::answered(Address from, size_t size_bytes) {
+  const BackupOptions& options = shared_.options;
+  const uint64_t cost = std::max<uint64_t>(size_bytes, options.chunk_bytes / kLeastShareOfChunk);
+  Time& rested_at = shared_.rested_at[from];
+  rested_at = std::max(rested_at, shared_.env.now) + Duration(1s) * cost / options.bytes_per_second;
+  ask_at_ = rested_at;
+  asked_ = false;
+}
+
+void ShardCopy::on_pulled(Address from, const storage::Pulled& pulled, size_t size_bytes) {
+  const bool probed = stage_ == Stage::kProbing && pulled.from == manifest_.base.extent.length;
+  const bool continues = stage_ == Stage::kLog && pulled.from == manifest_.end();
+  if (job_.running() || (!probed && !continues)) return;
+  answered(from, size_bytes);
+  if (pulled.base && pulled.base->extent.length > pulled.from) {
+    // New markers also let the folder drop what is trimmed, which pays once that is most of it.
+    const Offset base = pulled.base->extent.length;
+    const bool gap = base > manifest_.end();
+    if (gap || base - pulled.from > manifest_.end() - base) return begin_markers(from, *pulled.base);
+  }
+  if (probed) return enter(Stage::kLog);
+  take_batches(pulled);
+}
+
+// A replica's newest batches may yet die with their epoch, and those past the target may lie past the cut.
+void ShardCopy::take_batches(const storage::Pulled& pulled) {
+  std::vector<Batch> batches;
+  Offset end = manifest_.end();
+  for (const Batch& batch : pulled.batches) {
+    if (batch.first != end || batch.end() > std::min(pulled.settled, target_)) break;
+    batches.push_back(batch);
+    end = batch.end();
+  }
+  if (batches.empty()) {
+    try_elsewhere();
+    ask_at_ = std::max(ask_at_, shared_.env.now + doubled(kFirstPause, failures_, kMaxDoublings));
+    return;
+  }
+  failures_ = 0;
+  shared_.progress.copied_entries += end - manifest_.end();
+  write(manifest_.log, encoded(batches), end);
+}
+
+void ShardCopy::begin_markers(Address source, const storage::Landmark& base) {
+  if (stage_ == Stage::kLog && ++overtaken_ > kMaxOvertaken) {
+    shared_.fail({text("shard ", shard_, " is trimmed faster than it is copied: raise --rate")});
+  }
+  markers_ = {.base = base};
+  source_ = source;
+  enter(Stage::kMarkers);
+}
+
+void ShardCopy::on_markers(Address from, const storage::PulledMarkers& page, size_t size_bytes) {
+  if (stage_ != Stage::kMarkers || job_.running() || from != source_) return;
+  if (page.base != markers_.base.extent.length || page.cursor != markers_.cursor) return;
+  answered(from, size_bytes);
+  failures_ = 0;
+  shared_.progressed_at = shared_.env.now;
+  markers_.cursor = page.next;
+  std::vector<Marker>& unwritten = markers_.unwritten;
+  unwritten.insert(unwritten.end(), page.markers.begin(), page.markers.end());
+  if (!unwritten.empty() &&
+      (!page.next || unwritten.size() * sizeof(Marker) >= shared_.options.chunk_bytes)) {
+    write(markers_.pieces, encoded(std::exchange(unwritten, {})), Offset());
+  }
+}
+
+void ShardCopy::end_markers() {
+  CHECK(markers_.unwritten.empty() && markers_.base.extent.length > manifest_.base.extent.length);
+  manifest_.base = markers_.base;
+  manifest_.markers = std::move(markers_.pieces);
+  std::erase_if(manifest_.log,
+                [this](const Piece& piece) { return piece.end <= manifest_.base.extent.length; });
+  enter(Stage::kLog);
+}
+
+void ShardCopy::write(std::vector<Piece>& pieces, std::string body, Offset end) {
+  const bool fresh = pieces.empty() || pieces.back().id != open_piece_ ||
+                     pieces.back().size_bytes >= shared_.options.piece_bytes;
+  const auto piece = std::make_shared<Piece>(fresh ? Piece{shared_.env.random.next()} : pieces.back());
+  piece->end = end;
+  const uint64_t size_before = piece->size_bytes;
+  job_.start([&folder = shared_.env.disk(), shard = shard_, piece,
+              body = std::move(body)] { return append_chunk(folder, shard, *piece, body); },
+             [this, &pieces, piece, fresh, size_before](const Status& status) {
+               if (!status) return shared_.fail(status.failure());
+               (fresh ? pieces.emplace_back() : pieces.back()) = *piece;
+               open_piece_ = piece->id;
+               shared_.progress.copied_bytes += piece->size_bytes - size_before;
+               shared_.progressed_at = shared_.env.now;
+             });
+}
+
+}  // namespace metalog::backup

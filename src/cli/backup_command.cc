@@ -1,0 +1,121 @@
+// `metalog backup`: copies a running cluster into a folder.
+#include <CLI/CLI.hpp>
+#include <cstdlib>
+
+#include "cli/commands.h"
+#include "cli/progress_line.h"
+#include "cli/validators.h"
+#include "node/back_up.h"
+#include "node/config_file.h"
+#include "node/local_cluster.h"
+#include "node/local_endpoints.h"
+
+namespace metalog::cli {
+namespace {
+
+struct BackupFlags {
+  std::string folder;
+  std::string dir;
+  std::string config;
+  std::vector<std::string> endpoints;
+  std::string secret_file;
+  bool insecure = false;
+  std::string rate = format_quantity(BackupOptions().bytes_per_second, Unit::kBytes);
+  bool quick = false;
+  int timeout_seconds = 60;
+};
+
+BackupSource source_in(const Config& config) {
+  constexpr size_t kMostAsked = 16;
+  BackupSource source{.cluster = config.cluster, .secret_file = config.path_to(config.secret_file)};
+  for (const Member& member : config.members()) {
+    if (source.endpoints.size() < kMostAsked) source.endpoints.push_back(member.endpoint);
+  }
+  return source;
+}
+
+Result<BackupSource> source_at(const std::vector<std::string>& endpoints) {
+  constexpr Bytes kTls = "tls://";
+  BackupSource source;
+  for (const std::string& endpoint : endpoints) {
+    if (endpoint.starts_with("unix:")) continue;
+    source.endpoints.push_back(endpoint.substr(endpoint.starts_with(kTls) ? kTls.size() : 0));
+  }
+  if (source.endpoints.empty()) return Failure{"a backup needs a node's HOST:PORT, --config or --dir"};
+  return source;
+}
+
+// As for the other commands, a flag beats the environment.
+Result<BackupSource> find_source(const BackupFlags& flags) {
+  if (!flags.endpoints.empty()) return source_at(flags.endpoints);
+  if (!flags.config.empty()) {
+    const Result<Config> config = load_config(flags.config);
+    return config ? Result<BackupSource>(source_in(*config)) : config.failure();
+  }
+  const char* listed = std::getenv("METALOG_ENDPOINT");  // NOLINT(concurrency-mt-unsafe)
+  if (flags.dir.empty() && listed != nullptr && *listed != '\0')
+    return source_at(CLI::detail::split(listed, ','));
+  const Result<LocalCluster> cluster = LocalCluster::open(flags.dir.empty() ? kDefaultClusterDir : flags.dir);
+  return cluster ? Result<BackupSource>(source_in(cluster->config())) : cluster.failure();
+}
+
+Status run_backup(const BackupFlags& flags) {
+  constexpr uint64_t kLeastRate = 64 * kKiB;
+  const Result<uint64_t> rate = parse_quantity(flags.rate, Unit::kBytes);
+  if (!rate) return Failure{"--rate: " + rate.failure().message};
+  if (*rate < kLeastRate) return Failure{"--rate: it must be at least 64KiB"};
+  Result<BackupSource> source = find_source(flags);
+  if (!source) return source.failure();
+  if (!flags.secret_file.empty() || flags.insecure) source->secret_file = flags.secret_file;
+
+  ProgressLine line;
+  BackupOptions options{.bytes_per_second = *rate,
+                        .reread = !flags.quick,
+                        .timeout = std::chrono::seconds(flags.timeout_seconds)};
+  // A replica keeps trimmed records only for a backup that asks often.
+  options.chunk_bytes = std::min<uint64_t>(options.chunk_bytes, *rate / 16);
+  options.on_progress = [&](const BackupProgress& now) {
+    line.show(now.copied_entries, now.copied_entries + now.missing_entries,
+              text(in_mebibytes(now.copied_bytes), " copied, ", in_mebibytes(now.checked_bytes),
+                   " of earlier backups checked"));
+  };
+  const Result<BackupSummary> summary = back_up(*source, flags.folder, options);
+  if (!summary) return summary.failure();
+  std::cout << "Backed up the log through record " << summary->tail << ". Copied "
+            << in_mebibytes(summary->copied_bytes) << ", and " << flags.folder << " holds "
+            << in_mebibytes(summary->total_bytes) << ".\n";
+  return {};
+}
+
+}  // namespace
+
+void add_backup_command(CLI::App& app) {
+  const auto flags = std::make_shared<BackupFlags>();
+  CLI::App& command =
+      *app.add_subcommand("backup", "Copy a running cluster as of one cut, adding to what the folder has");
+  command.add_option("folder", flags->folder, "Where the backup is kept")->required()->check(not_empty());
+  auto* dir = command
+                  .add_option("--dir", flags->dir,
+                              text("A local cluster's folder (default ", kDefaultClusterDir, ")"))
+                  ->check(not_empty());
+  auto* config = command.add_option("--config", flags->config, "The cluster's configuration")
+                     ->check(not_empty())
+                     ->excludes(dir);
+  command.add_option("--endpoint", flags->endpoints, "Any of the cluster's nodes (Env:METALOG_ENDPOINT)")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->excludes(dir, config);
+  auto* secret = command.add_option("--secret-file", flags->secret_file,
+                                    "The cluster's secret, in place of cluster.secret_file");
+  command.add_flag("--insecure", flags->insecure, "For nodes that run with --insecure")->excludes(secret);
+  command.add_option("--rate", flags->rate, "The most that it takes from one storage loop in a second")
+      ->capture_default_str();
+  command.add_flag("--quick", flags->quick, "Checks only the sizes of the files that the folder has");
+  command
+      .add_option("--timeout", flags->timeout_seconds, "Seconds without progress, after which it gives up")
+      ->check(CLI::Range(1, 86'400))
+      ->capture_default_str();
+  on_run(command, [flags] { return run_backup(*flags); });
+}
+
+}  // namespace metalog::cli

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "cli/shape_flags.h"
+#include "node/local_cluster.h"
+
+namespace metalog::cli {
+
+// The cluster in `dir`, which must have this shape, or else a new one of this shape. Nothing is started.
+Result<LocalCluster> open_or_create(const std::string& dir, const ShapeFlags& shape);
+
+}  // namespace metalog::cli

@@ -1,0 +1,205 @@
+// `metalog restore`: makes a stopped or new cluster's data from a backup.
+#include <CLI/CLI.hpp>
+#include <filesystem>
+
+#include "backup/pieces.h"
+#include "cli/local_commands.h"
+#include "cli/progress_line.h"
+#include "cli/validators.h"
+#include "node/config_file.h"
+#include "node/files.h"
+#include "node/local_endpoints.h"
+#include "node/machine.h"
+#include "node/restore_folders.h"
+#include "runtime/real_disk.h"
+
+namespace metalog::cli {
+namespace {
+
+struct RestoreFlags {
+  std::string folder;
+  std::string dir = kDefaultClusterDir;
+  ShapeFlags shape;
+  std::string config;
+  std::vector<std::string> names;
+  bool check = false;
+};
+
+class RestoreCommand {
+ public:
+  RestoreCommand(const RestoreFlags& flags, Disk& folder, const backup::Manifest& manifest)
+      : flags_(flags), folder_(folder), manifest_(manifest) {}
+
+  Status run() {
+    if (flags_.check) return check();
+    return flags_.config.empty() ? restore_local_cluster() : restore_this_host();
+  }
+
+ private:
+  std::string describe_cut() const { return text("the log through record ", manifest_.state.tail()); }
+
+  Status check() {
+    const uint64_t total = manifest_.size_bytes();
+    uint64_t done = 0;
+    for (ShardId shard = 0; shard < manifest_.state.shard_count(); ++shard) {
+      for (backup::ShardReader reader(folder_, manifest_, shard); !reader.done();) {
+        if (Status status = reader.advance(); !status) return status;
+        done += reader.chunk_bytes();
+        line_.show(done, total, in_mebibytes(done) + " checked");
+      }
+    }
+    std::cout << "The backup is sound. It has " << describe_cut() << ", in " << in_mebibytes(total) << ".\n";
+    return {};
+  }
+
+  // The ID seeds the hashes of tags, so it belongs to the data, as the shards do.
+  Config with_backups_identity(Config config) const {
+    config.cluster = manifest_.cluster;
+    config.sequencer.shards = manifest_.state.shard_count();
+    config.sequencer.f = static_cast<uint8_t>(manifest_.state.f());
+    return config;
+  }
+
+  static bool same_identity(const Config& a, const Config& b) {
+    return a.cluster == b.cluster && a.sequencer.shards == b.sequencer.shards &&
+           a.sequencer.f == b.sequencer.f;
+  }
+
+  Status restore_local_cluster() {
+    const State& cut = manifest_.state;
+    ShapeFlags shape = flags_.shape;
+    if (shape.shards.value_or(cut.shard_count()) != cut.shard_count() ||
+        shape.f.value_or(cut.f()) != static_cast<int>(cut.f())) {
+      return Failure{text("a restore keeps the backup's ", cut.shard_count(), " shards and f = ", cut.f())};
+    }
+    if (Status made = make_folders(flags_.dir); !made) return made;
+    // Keeps `metalog up` from starting the nodes meanwhile.
+    const Result<Fd> lock = lock_folder(flags_.dir, 0s);
+    if (!lock) return lock.failure();
+    const std::string file = LocalCluster::config_file(flags_.dir);
+    const bool fresh = !std::filesystem::exists(file);
+    shape.shards = fresh ? std::optional<int>(cut.shard_count()) : std::nullopt;
+    shape.f = fresh ? std::optional<int>(cut.f()) : std::nullopt;
+    const Result<LocalCluster> cluster = open_or_create(flags_.dir, shape);
+    if (!cluster) return cluster.failure();
+    Status status = restore_all_nodes(*cluster, fresh);
+    // `metalog up` would start an empty cluster in the backup's place.
+    if (!status && fresh && !installed_) std::filesystem::remove(file);
+    return status;
+  }
+
+  Status restore_all_nodes(const LocalCluster& cluster, bool fresh) {
+    const Config& old = cluster.config();
+    const Config config = with_backups_identity(old);
+    if (Status fits = check_config(config); !fits) return fits;
+    std::vector<NodeConfig> nodes;
+    for (const NodeConfig& node : config.nodes) {
+      if (cluster.pid_of(node))
+        return Failure{node.name + " is running: stop the cluster with `metalog down`"};
+      if (node.keeps_data()) nodes.push_back(node);
+    }
+    Status restored = restore(config, nodes, [&]() -> Status {
+      if (same_identity(old, config)) return {};
+      if (!fresh) {
+        const std::string kept = text(old.file, ".replaced-", std::hex, static_cast<uint64_t>(old.cluster));
+        if (Status saved = replace_file(kept, format_config(old)); !saved) return saved;
+      }
+      return replace_file(config.file, format_config(config));
+    });
+    if (restored) std::cout << "Start the cluster with `metalog up --dir " << flags_.dir << "`.\n";
+    return restored;
+  }
+
+  Status restore_this_host() {
+    const Result<Config> config = load_config(flags_.config);
+    if (!config) return config.failure();
+    const Config wanted = with_backups_identity(*config);
+    if (!same_identity(*config, wanted)) {
+      return Failure{text("the backup is of a cluster with id = \"", std::hex, std::setfill('0'),
+                          std::setw(16), static_cast<uint64_t>(wanted.cluster), std::dec,
+                          "\", shards = ", wanted.sequencer.shards, " and f = ", int{wanted.sequencer.f},
+                          ": put those under [cluster] in every host's ", flags_.config)};
+    }
+    const Result<std::vector<NodeConfig>> nodes = chosen_nodes(*config);
+    if (!nodes) return nodes.failure();
+    Status restored = restore(*config, *nodes, [] { return Status(); });
+    if (restored) std::cout << "Start the nodes once every host is restored.\n";
+    return restored;
+  }
+
+  Result<std::vector<NodeConfig>> chosen_nodes(const Config& config) const {
+    for (const std::string& name : flags_.names) {
+      if (config.find(name) == nullptr) return Failure{flags_.config + " has no node named '" + name + "'"};
+    }
+    std::set<std::string> hosts;
+    for (const NodeConfig& node : config.nodes) hosts.insert(node.address.host);
+    const OwnHosts own = flags_.names.empty() ? find_own_hosts(hosts) : OwnHosts();
+    std::vector<NodeConfig> nodes = config.nodes;
+    std::erase_if(nodes, [&](const NodeConfig& node) {
+      return !node.keeps_data() ||
+             (!own.contains(node.address.host) && std::ranges::count(flags_.names, node.name) == 0);
+    });
+    if (nodes.empty()) return Failure{"no sequencer or storage node is on this machine, or named by --name"};
+    return nodes;
+  }
+
+  // `before_start` runs when the data is in place, and the nodes can't start yet.
+  Status restore(const Config& config, const std::vector<NodeConfig>& nodes,
+                 const std::function<Status()>& before_start) {
+    FolderRestore folders(config, nodes);
+    const auto progress = [this](uint64_t done, uint64_t total) {
+      line_.show(done, total, in_mebibytes(done) + " checked and written");
+    };
+    if (Status built = folders.build(folder_, manifest_, progress); !built) return built;
+    installed_ = true;
+    const Result<std::vector<std::string>> old = folders.install();
+    if (!old) return old.failure();
+    if (Status status = before_start(); !status) return status;
+    if (Status status = folders.finish(); !status) return status;
+    std::cout << "Restored " << describe_cut() << " to " << nodes.size() << " nodes.\n";
+    if (!old->empty()) std::cout << "Their earlier data is kept. Delete it when you no longer need it:\n";
+    for (const std::string& folder : *old) std::cout << "  " << folder << '\n';
+    return {};
+  }
+
+  const RestoreFlags& flags_;
+  Disk& folder_;
+  const backup::Manifest& manifest_;
+  ProgressLine line_;
+  bool installed_ = false;
+};
+
+Status run_restore(const RestoreFlags& flags) {
+  const auto folder = RealDisk::for_reading(flags.folder);
+  if (!folder) return folder.failure();
+  const Result<backup::Manifest> manifest = backup::read_finished(**folder);
+  if (!manifest) return Failure{flags.folder + ": " + manifest.failure().message};
+  if ((*folder)->open(backup::kDraftName, {}))
+    std::cerr << "metalog: a later backup into this folder is unfinished, so the one before it is used\n";
+  return RestoreCommand(flags, **folder, *manifest).run();
+}
+
+}  // namespace
+
+void add_restore_command(CLI::App& app) {
+  const auto flags = std::make_shared<RestoreFlags>();
+  CLI::App& command = *app.add_subcommand("restore", "Make a stopped or new cluster's data from a backup");
+  command.add_option("folder", flags->folder, "Where the backup is kept")->required()->check(not_empty());
+  CLI::App& local = *command.add_option_group("A local cluster");
+  local.add_option("--dir", flags->dir, "The cluster's folder")->check(not_empty())->capture_default_str();
+  flags->shape.add_to(local);
+  auto* config =
+      command.add_option("--config", flags->config, "Restores this machine's nodes of that configuration")
+          ->check(not_empty());
+  for (CLI::Option* option :
+       local.get_options([](const CLI::Option* own) { return own->get_name() != "--help"; }))
+    option->excludes(config);
+  command.add_option("--name", flags->names, "Restores just these nodes")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->needs(config);
+  command.add_flag("--check", flags->check, "Only reads all of the backup, and says whether it is sound");
+  on_run(command, [flags] { return run_restore(*flags); });
+}
+
+}  // namespace metalog::cli

@@ -1,0 +1,80 @@
+// Backups under the simulator's random workload and faults. METALOG_SEEDS=FIRST,COUNT runs other seeds.
+#include <cstdlib>
+
+#include "backup/rig.h"
+#include "sim/random_run/faults.h"
+#include "sim/random_run/workload.h"
+
+namespace metalog::sim {
+namespace {
+
+ClusterOptions draw_shape(Random& random, ClusterOptions shape) {
+  shape.sequencers = one_of<size_t>(random, {3, 3, 5});
+  shape.storage_nodes = 3 + random.below(3);
+  shape.loops = random.chance(0.2) ? 2 : 1;
+  shape.relays = random.chance(0.2) ? 2 : 0;
+  shape.index.table_postings = any_scale(random, 8, 1000);
+  return shape;
+}
+
+void work(Rig& rig, Workload& workload, Faults& faults, Random& random) {
+  const Duration period = any_scale(random, 5ms, 300ms);
+  workload.start(any_scale(random, 4, 40), period);
+  if (random.chance(0.5))
+    rig.cluster.world().scheduler().after(random.between(0s, period), [&] { faults.inject(); });
+  rig.cluster.run_for(period);
+}
+
+void run_seed(uint64_t seed) {
+  Random random(seed);
+  ClusterOptions first{.seed = seed, .shards = one_of<ShardId>(random, {1, 2, 3, 5}), .rebuild_after = 1s};
+  first.id_grace_records = random.chance(0.5) ? 0 : 1000;
+  if (random.chance(0.2)) first.retention = {.age = 500ms, .forget_age = one_of<Duration>(random, {0s, 1s})};
+  Rig rig(draw_shape(random, first));
+  Workload workload(rig.cluster, random.next());
+  Faults faults(rig.cluster, random.next(), false);
+  rig.options.bytes_per_second = one_of<uint64_t>(random, {64 * kKiB, 32 * kMiB});
+  rig.options.chunk_bytes = any_scale(random, 64, 8 * kKiB);
+
+  for (size_t backups = 0; backups < 3 && !testing::Test::HasFailure(); ++backups) {
+    for (size_t left = random.below(8); left > 0; --left) work(rig, workload, faults, random);
+    const SeqNum tail_before = rig.cluster.state().tail();
+    rig.start_backup();
+    for (size_t rounds = 0; !rig.outcome && rounds < 30; ++rounds) {
+      if (random.chance(0.2)) rig.machine->end_after_disk_changes(random.below(60), Ending::kPowerLoss);
+      work(rig, workload, faults, random);
+      // Whenever it is interrupted, the folder has a whole backup or none.
+      if (rig.machine->up() && (!rig.outcome || *rig.outcome)) continue;
+      if (rig.manifest()) rig.expect_exact_restore();
+      rig.start_backup();
+    }
+    if (!rig.outcome) faults.heal();
+    rig.folder().set_fuse(std::nullopt);
+    if (!rig.machine->up()) rig.start_backup();
+    const Result<BackupSummary> summary = rig.await_backup();
+    ASSERT_TRUE(summary) << summary.failure().message;
+    rig.machine->power_loss();
+    ASSERT_EQ(rig.manifest()->state.tail(), summary->tail);
+    EXPECT_GE(summary->tail, tail_before);
+    rig.expect_exact_restore(draw_shape(random, first));
+  }
+  workload.stop();
+  faults.heal();
+  EXPECT_EQ(rig.cluster.verdict(), "");
+}
+
+TEST(RandomBackups, RestoreToExactlyTheLogUpToTheirCuts) {
+  uint64_t first = 1;
+  uint64_t count = 40;
+  if (const char* seeds = std::getenv("METALOG_SEEDS")) {  // NOLINT(concurrency-mt-unsafe)
+    char comma = 0;
+    std::istringstream(seeds) >> first >> comma >> count;
+  }
+  for (uint64_t seed = first; seed < first + count && !HasFailure(); ++seed) {
+    SCOPED_TRACE(text("seed ", seed));
+    run_seed(seed);
+  }
+}
+
+}  // namespace
+}  // namespace metalog::sim

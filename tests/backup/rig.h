@@ -1,0 +1,51 @@
+// A simulated cluster, a machine that backs it up, and clusters that are restored from that.
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include "backup/backup.h"
+#include "backup/manifest.h"
+#include "backup/true_log.h"
+
+namespace metalog::sim {
+
+class Rig {
+ public:
+  explicit Rig(const ClusterOptions& cluster_options = {});
+
+  // Ends the one that runs, as if it were killed.
+  void start_backup();
+  Result<BackupSummary> await_backup();
+  // Expects success.
+  BackupSummary back_up();
+  // From now on the backups are of this cluster.
+  void back_up_from(SimCluster& other);
+  SimDisk& folder() { return machine->disk(); }
+  Result<backup::Manifest> manifest();
+
+  // For a cluster that can be restored to. Each call gives another seed.
+  ClusterOptions with_same_id(ClusterOptions shape);
+  ClusterOptions same_shape() { return with_same_id(cluster.options()); }
+  // Stops the cluster, gives its sequencers and storage nodes the backup's data, and starts it.
+  Status restore(SimCluster& target, const std::vector<const Node*>& except = {});
+  // Restores to a new cluster of this shape, and expects exactly the log up to the cut there.
+  void expect_exact_restore(ClusterOptions shape);
+  void expect_exact_restore() { expect_exact_restore(cluster.options()); }
+
+  std::vector<SeqNum> append(const std::string& tag, size_t count, size_t data_bytes = 200);
+  // Returns once the replicas have had the time to delete what it frees.
+  void trim(SeqNum before, bool forget = false);
+
+  SimCluster cluster;
+  TrueLog truth{cluster};
+  BackupOptions options{.draft_interval = 20ms, .chunk_bytes = 2 * kKiB, .piece_bytes = 8 * kKiB};
+  Host* machine = nullptr;
+  std::optional<Result<BackupSummary>> outcome;
+
+ private:
+  SimCluster* source_ = nullptr;
+  size_t ids_ = 0;
+  uint64_t restores_ = 0;
+};
+
+}  // namespace metalog::sim

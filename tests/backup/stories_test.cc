@@ -1,0 +1,476 @@
+// One story for each race of a backup, and for each way in which a restore could go wrong.
+#include "backup/rig.h"
+
+namespace metalog::sim {
+namespace {
+
+using storage::BackupPull;
+using storage::Pulled;
+using storage::PulledMarkers;
+using testing::HasSubstr;
+
+class Backups : public testing::Test, public Rig {
+ protected:
+  explicit Backups(const ClusterOptions& shape = {.id_grace_records = 0}) : Rig(shape) {}
+
+  // Calls `action` just after the backup has sent or been sent the first message that `matches`.
+  void when(const std::function<bool(const Message&)>& matches, const std::function<void()>& action) {
+    bool seen = false;
+    const size_t filter =
+        cluster.network().add_filter([&](const Host& from, const Host& to, const Message& sent) {
+          seen |= (&from == machine || &to == machine) && matches(sent);
+          return Treatment::kDeliver;
+        });
+    ASSERT_TRUE(cluster.world().run_until([&] { return seen; }));
+    cluster.network().remove_filter(filter);
+    action();
+  }
+
+  static bool is_marker_page(const Message& message) { return message.type == PulledMarkers::kType; }
+  static bool has_batches(const Message& message) {
+    const auto pulled = message.as<Pulled>();
+    return pulled && pulled->batches.size() > 1;
+  }
+
+  // Many tags, of which the first half is trimmed away.
+  void fill_and_trim() {
+    for (size_t i = 0; i < 40; ++i) append(text("old", i), 5, 1000);
+    const SeqNum half = append(tag, 1).front();
+    for (size_t i = 0; i < 40; ++i) append(text("new", i), 5, 1000);
+    trim(half);
+  }
+
+  void expect_success() {
+    const Result<BackupSummary> summary = await_backup();
+    ASSERT_TRUE(summary) << summary.failure().message;
+  }
+
+  std::string failure_of_backup() {
+    const Result<BackupSummary> summary = await_backup();
+    return summary ? "it succeeded" : summary.failure().message;
+  }
+
+  std::string failure_of_restore() {
+    SimCluster target(same_shape());
+    const Status status = restore(target);
+    return status ? "it succeeded" : status.failure().message;
+  }
+
+  std::vector<std::string> files() {
+    std::vector<std::string> names;
+    for (const auto& [name, inode] : folder().folder().files()) names.push_back(name);
+    return names;
+  }
+
+  const std::string tag = cluster.tag_on(0);
+  const std::string other_tag = cluster.tag_on(1, "other");
+};
+
+TEST_F(Backups, AnEmptyLogIsRestored) {
+  EXPECT_EQ(back_up().tail, SeqNum());
+  expect_exact_restore();
+}
+
+TEST_F(Backups, ARestoreMayHaveFewerOrMoreNodes) {
+  fill_and_trim();
+  back_up();
+  append(tag, 3);
+  expect_exact_restore({.sequencers = 1, .storage_nodes = 2});
+  expect_exact_restore({.sequencers = 5, .storage_nodes = 7, .loops = 2, .relays = 2});
+}
+
+TEST_F(Backups, ASecondCopiesOnlyWhatIsNew) {
+  fill_and_trim();
+  const BackupSummary first = back_up();
+  append(tag, 5, 1000);
+  const BackupSummary second = back_up();
+  EXPECT_LT(second.copied_bytes, 6000);
+  EXPECT_EQ(second.total_bytes, first.total_bytes + second.copied_bytes);
+  expect_exact_restore();
+}
+
+TEST_F(Backups, TheFolderDropsWhatIsTrimmedOnceThatIsMostOfIt) {
+  append(tag, 300, 1000);
+  const BackupSummary first = back_up();
+  trim(SeqNum(280));
+  const BackupSummary second = back_up();
+  EXPECT_LT(second.copied_bytes, 1000);
+  EXPECT_LT(folder().folder().used_bytes(), first.total_bytes / 4);
+  expect_exact_restore();
+}
+
+TEST_F(Backups, ATrimPassesTheEndOfTheLastBackup) {
+  append("gone", 3);
+  back_up();
+  fill_and_trim();
+  back_up();
+  expect_exact_restore();
+}
+
+TEST_F(Backups, ABatchThatDiesWithItsEpochIsNotCopied) {
+  append(tag, 3);
+  // Its followers never get the batch, and only the primary answers the backup.
+  const Node& primary = cluster.primary(0);
+  const size_t unreplicated = cluster.drop({.types = {storage::Replicate::kType}, .from = primary.loops});
+  for (const Node* follower : cluster.followers(0)) cluster.network().block(*machine, follower->host());
+  cluster.engine(1).start(append_of(tag, "dies"), 1ms);
+  options.bytes_per_second = kMiB;
+  start_backup();
+  cluster.run_until("a failover", [&] { return &cluster.primary(0) != &primary; });
+  cluster.network().remove_filter(unreplicated);
+  expect_success();
+  append(tag, 3);
+  back_up();
+  expect_exact_restore();
+}
+
+// The replica's own log is dead from the same offset on, but it hasn't heard.
+TEST_F(Backups, AReplicaThatIsCutOffGivesNoDeadBatch) {
+  append(tag, 3);
+  const Node& old = cluster.primary(0);
+  std::vector<Host*> others;
+  for (const Node& node : cluster.nodes()) {
+    if (&node != &old && node.role() != Role::kEngine) others.push_back(&node.host());
+  }
+  cluster.network().partition(old.loops, others);
+  cluster.engine(1).start(append_of(tag, "dies"), 1ms);
+  cluster.run_until("a failover", [&] { return &cluster.primary(0) != &old; });
+  append(tag, 3);
+  const size_t only_the_old = cluster.drop({.types = {BackupPull::kType}, .to = others});
+  start_backup();
+  cluster.run_for(5s);
+  EXPECT_FALSE(outcome);
+  cluster.network().remove_filter(only_the_old);
+  expect_success();
+  expect_exact_restore();
+}
+
+TEST_F(Backups, ALinkWhoseRecordIsPastTheCutIsGivenUp) {
+  const size_t stalled = cluster.drop({.types = {storage::LinkAdded::kType}});
+  const Pending pending = cluster.engine(1).start(append_of(tag, "linked", {.also = {other_tag}}));
+  cluster.run_until("the link", [&] { return cluster.state().shard(1).ordered.length > Offset(); });
+  EXPECT_EQ(back_up().tail, SeqNum());
+  cluster.network().remove_filter(stalled);
+  EXPECT_TRUE(cluster.engine(1).await(pending).ok());
+  expect_exact_restore();
+}
+
+TEST_F(Backups, ALinkWhoseOutcomeIsPastTheCutFindsItsRecord) {
+  cluster.drop({.types = {wire::HintsDown::kType, storage::TellFate::kType}});
+  EXPECT_TRUE(cluster.engine(1).append(tag, "linked", {.also = {other_tag}}).ok());
+  back_up();
+  EXPECT_EQ(manifest()->state.shard(1).ordered.length, Offset(1));
+  expect_exact_restore();
+}
+
+TEST_F(Backups, TheCutHasTheTrimAndTheForgettingThatTheMarkersShow) {
+  fill_and_trim();
+  append("old0", 1);
+  const size_t early = cluster.drop({.types = {PulledMarkers::kType}, .to = {machine}});
+  start_backup();
+  cluster.run_for(20ms);
+  // The backup has no news of the metalog when it gets the markers.
+  const size_t news = cluster.drop({.types = {wire::Update::kType}, .to = {machine}});
+  EXPECT_TRUE(cluster.engine(0).insist(Trim{cluster.state().tail() + 1, true}).ok());
+  cluster.run_for(100ms);
+  cluster.network().remove_filter(early);
+  cluster.run_for(1s);
+  cluster.network().remove_filter(news);
+  expect_success();
+  EXPECT_EQ(manifest()->state.trims(), cluster.state().trims());
+  expect_exact_restore();
+}
+
+TEST_F(Backups, AReplicaKeepsWhatASlowBackupHasYetToCopy) {
+  append(tag, 300, 1000);
+  options.bytes_per_second = 64 * kKiB;
+  start_backup();
+  cluster.run_for(500ms);
+  trim(SeqNum(300));
+  expect_success();
+  EXPECT_EQ(manifest()->state.trims().before, SeqNum(1));
+  expect_exact_restore();
+}
+
+TEST_F(Backups, OneThatHasDiedHoldsNoSpace) {
+  append(tag, 300, 1000);
+  options.bytes_per_second = 64 * kKiB;
+  start_backup();
+  cluster.run_for(500ms);
+  machine->pause();
+  trim(SeqNum(300));
+  cluster.run_for(3s);
+  for (const Host* host : cluster.hosts(Role::kStorage)) EXPECT_LT(host->metric("log_stored_bytes"), 200'000);
+}
+
+class BackupsOfSmallDisks : public Backups {
+ protected:
+  BackupsOfSmallDisks()
+      : Backups({.log = {.segment_bytes = 64 * kKiB, .recent_bytes = 64 * kKiB, .capacity_bytes = kMiB}}) {}
+};
+
+TEST_F(BackupsOfSmallDisks, AFullDiskKeepsNothingForABackup) {
+  for (size_t i = 0; cluster.engine(0).append(tag, text(i), {.data = std::string(4000, 'd')}).ok();) ++i;
+  options.bytes_per_second = 16 * kKiB;
+  start_backup();
+  cluster.run_for(500ms);
+  trim(cluster.state().tail());
+  for (const Host* host : cluster.hosts(Role::kStorage)) EXPECT_EQ(host->health().problem, "");
+  expect_success();
+  expect_exact_restore();
+}
+
+TEST_F(Backups, OneThatATrimOvertakesTakesALaterCut) {
+  append(other_tag, 5);
+  append(tag, 300, 1000);
+  options.bytes_per_second = 64 * kKiB;
+  start_backup();
+  cluster.run_for(500ms);
+  machine->pause();
+  append(other_tag, 5);
+  trim(SeqNum(250));
+  cluster.run_for(3s);
+  machine->resume();
+  expect_success();
+  EXPECT_EQ(manifest()->state.tail(), SeqNum(310));
+  expect_exact_restore();
+}
+
+TEST_F(Backups, ItOutlivesItsSourcesAndAllTheSequencers) {
+  fill_and_trim();
+  options.bytes_per_second = 64 * kKiB;
+  start_backup();
+  when(is_marker_page, [&] { cluster.followers(0).front()->crash(); });
+  when(has_batches, [&] { cluster.power_cycle_all(); });
+  expect_success();
+  expect_exact_restore();
+}
+
+TEST_F(Backups, ItGivesUpOnAShardThatIsDownAndSaysSo) {
+  append(tag, 3);
+  for (const Node* node : cluster.nodes(Role::kStorage)) node->crash();
+  options.timeout = 3s;
+  start_backup();
+  EXPECT_THAT(failure_of_backup(), HasSubstr("no replica of shard 0"));
+  EXPECT_THAT(failure_of_restore(), HasSubstr("no finished backup"));
+}
+
+TEST_F(Backups, WhomItCannotReachStaysPrimary) {
+  append(tag, 100, 1000);
+  const Epoch epoch = cluster.state().shard(0).epoch;
+  cluster.network().refuse_dials(*machine, cluster.primary(0).host());
+  options.bytes_per_second = 16 * kKiB;
+  back_up();
+  EXPECT_EQ(cluster.state().shard(0).epoch, epoch);
+}
+
+TEST_F(Backups, AnInterruptedOneIsRefusedAndGoesOnWhereItWas) {
+  append(tag, 300, 1000);
+  options.bytes_per_second = 100'000;
+  start_backup();
+  cluster.run_for(2s);
+  machine->power_loss();
+  EXPECT_THAT(failure_of_restore(), HasSubstr("no finished backup"));
+  EXPECT_LT(back_up().copied_bytes, 150'000);
+  expect_exact_restore();
+}
+
+TEST_F(Backups, APowerCutAtAnyWriteLeavesTheLastBackupOrTheNew) {
+  append(tag, 30, 1000);
+  back_up();
+  const Folder before = folder().backup();
+  append(other_tag, 10, 1000);
+  trim(SeqNum(30));
+  for (size_t changes = 0; !HasFailure(); ++changes) {
+    SCOPED_TRACE(changes);
+    folder().restore(before);
+    start_backup();
+    machine->end_after_disk_changes(changes, Ending::kPowerLoss);
+    const bool finished = await_backup().ok();
+    expect_exact_restore();
+    if (finished) break;
+  }
+}
+
+TEST_F(Backups, AFullFolderFailsItAndKeepsTheLastBackup) {
+  append(tag, 3);
+  back_up();
+  append(tag, 100, 1000);
+  folder().options.capacity_bytes = folder().folder().used_bytes() + 20'000;
+  start_backup();
+  EXPECT_EQ(await_backup().failure().error_number, ENOSPC);
+  EXPECT_EQ(manifest()->state.tail(), SeqNum(3));
+  expect_exact_restore();
+}
+
+TEST_F(Backups, DamageToAnyFileIsRefusedAndTheNextBackupMendsIt) {
+  for (size_t i = 0; i < 6; ++i) append(text("tag", i), 5, 1000);
+  trim(SeqNum(12));
+  back_up();
+  const Folder sound = folder().backup();
+  for (const std::string& name : files()) {
+    const uint64_t size = sound.find(name)->size();
+    for (const uint64_t offset : {uint64_t{0}, uint64_t{9}, size / 2, size - 1}) {
+      SCOPED_TRACE(text(name, " at ", offset));
+      folder().restore(sound);
+      folder().flip_bit(name, offset);
+      EXPECT_THAT(failure_of_restore(), HasSubstr("damaged"));
+    }
+    start_backup();
+    if (name == backup::kManifestName) {
+      EXPECT_THAT(failure_of_backup(), HasSubstr("back up into another"));
+      continue;
+    }
+    expect_success();
+    expect_exact_restore();
+  }
+}
+
+TEST_F(Backups, AMissingPieceIsRefusedAndAQuickBackupMendsIt) {
+  append(tag, 30, 1000);
+  back_up();
+  Folder damaged = folder().backup();
+  damaged.remove(manifest()->shards[0].log[1].name(0));
+  folder().restore(damaged);
+  EXPECT_THAT(failure_of_restore(), HasSubstr("is missing"));
+  options.reread = false;
+  back_up();
+  expect_exact_restore();
+}
+
+TEST_F(Backups, AnotherClustersFolderIsLeftAlone) {
+  back_up();
+  const std::vector<std::string> before = files();
+  SimCluster other({.seed = 2});
+  back_up_from(other);
+  start_backup();
+  EXPECT_THAT(failure_of_backup(), HasSubstr("another cluster"));
+  EXPECT_EQ(files(), before);
+}
+
+TEST_F(Backups, TheFolderGoesOnAfterARestoreFromItButNotFromAnOlderOne) {
+  append(tag, 3);
+  back_up();
+  const Folder older = folder().backup();
+  append(tag, 30, 1000);
+  // What this leaves is of a history that the restore takes back.
+  options.bytes_per_second = 16 * kKiB;
+  start_backup();
+  cluster.run_for(1s);
+  machine->crash();
+  const Folder drafted = folder().backup();
+  back_up();
+  const Folder newer = folder().backup();
+
+  folder().restore(older);
+  SimCluster restored(same_shape());
+  ASSERT_TRUE(restore(restored));
+  ASSERT_TRUE(restored.settle());
+  back_up_from(restored);
+  append(tag, 100, 10);
+  folder().restore(newer);
+  start_backup();
+  EXPECT_THAT(failure_of_backup(), HasSubstr("was restored to a point before"));
+
+  folder().restore(drafted);
+  back_up();
+  SimCluster again(same_shape());
+  ASSERT_TRUE(restore(again));
+  ASSERT_TRUE(again.settle());
+  const Answer read = again.engine(0).read(tag);
+  ASSERT_EQ(read.records.size(), 103);
+  EXPECT_EQ(read.records[3].id, restored.engine(0).read(tag).records[3].id);
+}
+
+TEST_F(Backups, OneThatOutlivesARestoreTakesNothingOfTheNewHistory) {
+  append(tag, 3);
+  back_up();
+  append(tag, 30, 1000);
+  options.bytes_per_second = 16 * kKiB;
+  start_backup();
+  cluster.run_for(500ms);
+  machine->pause();
+  ASSERT_TRUE(restore(cluster));
+  cluster.run_for(2s);
+  append(tag, 60, 1000);
+  cluster.network().partition({machine}, cluster.hosts(Role::kSequencer));
+  machine->resume();
+  cluster.run_for(100ms);
+  const double copied = machine->metric("backup_copied_bytes_total");
+  cluster.run_for(5s);
+  EXPECT_EQ(machine->metric("backup_copied_bytes_total"), copied);
+  cluster.network().heal();
+  EXPECT_THAT(failure_of_backup(), HasSubstr("restored from a backup"));
+}
+
+TEST_F(Backups, TheCutsLifeEndsAtTheCut) {
+  append(tag, 3);
+  back_up();
+  const State cut = manifest()->state;
+  SimCluster restored(same_shape());
+  ASSERT_TRUE(restore(restored));
+  ASSERT_TRUE(restored.settle());
+  const Lives& lives = restored.state().lives();
+  EXPECT_TRUE(lives.reaches(cut.lives().current(), cut.tail()));
+  EXPECT_FALSE(lives.reaches(cut.lives().current(), cut.tail() + 1));
+  EXPECT_FALSE(lives.reaches(cut.lives().current(), cut.index() + 1));
+}
+
+TEST_F(Backups, AStorageNodeThatWasLeftOutHalts) {
+  append(tag, 3);
+  back_up();
+  append(tag, 3);
+  cluster.run_for(2s);
+  ASSERT_TRUE(restore(cluster, {&cluster.storage(0)}));
+  cluster.run_for(2s);
+  EXPECT_TRUE(cluster.storage(0).host().halt_reason());
+  EXPECT_EQ(cluster.engine(0).read(tag).records.size(), 3);
+}
+
+TEST_F(Backups, RestoredStorageNodesHaltUnderSequencersThatWereLeftOut) {
+  append(tag, 3);
+  back_up();
+  append(tag, 3);
+  ASSERT_TRUE(restore(cluster, {&cluster.sequencer(0), &cluster.sequencer(1), &cluster.sequencer(2)}));
+  cluster.run_for(2s);
+  for (const Host* host : cluster.hosts(Role::kStorage)) EXPECT_TRUE(host->halt_reason());
+}
+
+class BackupsWithRetention : public Backups {
+ protected:
+  BackupsWithRetention() : Backups({.retention = {.age = 10s}}) {}
+};
+
+TEST_F(BackupsWithRetention, RecordsDoNotAgeInTheFolder) {
+  append(tag, 3);
+  back_up();
+  SimCluster restored(same_shape());
+  for (Host* host : restored.world().hosts()) host->jump_wall_clock(24h);
+  ASSERT_TRUE(restore(restored));
+  restored.run_for(8s);
+  EXPECT_EQ(restored.engine(0).read(tag).records.size(), 3);
+  restored.run_for(4s);
+  EXPECT_EQ(restored.engine(0).read(tag).error, wire::ErrorCode::kTrimmed);
+}
+
+class BackupsOfOldEpochs : public Backups {
+ protected:
+  BackupsOfOldEpochs() : Backups({.kept_epochs = 2}) {}
+};
+
+TEST_F(BackupsOfOldEpochs, BatchesOfForgottenEpochsAreRestored) {
+  std::vector<SeqNum> seqs;
+  while (cluster.state().shard(0).known_from() == Offset()) {
+    seqs.push_back(append(tag, 1).front());
+    cluster.primary(0).restart();
+    cluster.settle();
+  }
+  back_up();
+  SimCluster restored(same_shape());
+  ASSERT_TRUE(restore(restored));
+  ASSERT_TRUE(restored.settle());
+  EXPECT_EQ(restored.engine(0).read(tag).seqs(), seqs);
+}
+
+}  // namespace
+}  // namespace metalog::sim

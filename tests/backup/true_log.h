@@ -1,0 +1,30 @@
+// Every record that a simulated cluster has ordered, trimmed or not. It is put together from what replicas
+// send each other, so it owes nothing to a backup or to a reader.
+#pragma once
+
+#include "sim/cluster/cluster.h"
+
+namespace metalog::sim {
+
+class TrueLog {
+ public:
+  struct Record {
+    std::string tag;
+    NewRecord content;
+  };
+
+  // Before the cluster's first append. Its shards need followers, and must forget no epoch.
+  explicit TrueLog(SimCluster& cluster);
+
+  std::map<SeqNum, Record> records() const;
+
+ private:
+  SimCluster& cluster_;
+  std::map<std::tuple<ShardId, Epoch, Offset>, std::string> batches_;
+};
+
+// Expects the cluster to have just the records up to the cut, under all their tags, with the cut's trims, and
+// to decide request IDs and conditions by them. It appends to the cluster.
+void expect_log_up_to(const State& cut, const TrueLog& truth, SimCluster& cluster);
+
+}  // namespace metalog::sim

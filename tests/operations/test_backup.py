@@ -1,0 +1,169 @@
+"""`metalog backup` and `metalog restore`, on real clusters."""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+import tempfile
+from base64 import b64decode
+from pathlib import Path
+from typing import Any
+
+from local_cluster import METALOG
+from operator_case import OperatorCase
+from secure_cluster import SecureCluster
+from watching import PATIENCE_S, eventually
+
+SMALL = ["--set", "storage.segment=1MiB", "--set", "storage.recent=8MiB", "--set", "sequencer.file=1MiB"]
+
+
+def metalog(*arguments: object, **environment: str) -> subprocess.CompletedProcess[str]:
+    command = [METALOG, *map(str, arguments)]
+    return subprocess.run(
+        command, capture_output=True, text=True, timeout=PATIENCE_S, check=False, env=os.environ | environment
+    )
+
+
+class Backup(OperatorCase):
+    def setUp(self) -> None:
+        self.scratch = Path(tempfile.mkdtemp(prefix="metalog-"))
+        self.addCleanup(shutil.rmtree, self.scratch)
+        self.folder = self.scratch / "backup"
+        self.other = self.scratch / "other"
+        self.addCleanup(metalog, "down", "--dir", self.other)
+
+    def succeed(self, *arguments: object, **environment: str) -> str:
+        result = metalog(*arguments, **environment)
+        self.assertEqual(result.returncode, 0, result)
+        return result.stdout
+
+    def refuse(self, reason: str, *arguments: object, **environment: str) -> None:
+        result = metalog(*arguments, **environment)
+        self.assertEqual(result.returncode, 1, result)
+        self.assertIn(reason, result.stderr)
+
+    def back_up(self) -> int:
+        """Returns the last record of the cut."""
+        return int(self.do("backup", str(self.folder)).split("through record ")[1].split(".")[0])
+
+    def records(self, cluster: Path, *flags: object) -> list[dict[str, Any]]:
+        lines = self.succeed("read", "--json", "--dir", cluster, *flags).splitlines()
+        return [json.loads(line) for line in lines]
+
+    def test_one_taken_under_load_and_faults_restores_to_another_shape(self) -> None:
+        self.start_cluster()
+        with self.load():
+            self.back_up()
+            nodes = self.healthy_nodes()
+            acknowledged = int(self.do("tail"))
+            self.stop(nodes["storage0"], signal.SIGKILL)
+            os.kill(self.cluster.nodes("sequencer")[0]["pid"], signal.SIGKILL)
+            cut = self.back_up()
+            self.do("up")
+        self.assertGreaterEqual(cut, acknowledged)
+        self.assertIn(f"through record {cut},", self.succeed("restore", self.folder, "--check"))
+        self.succeed("restore", self.folder, "--dir", self.other, "--storage=4", "--storage-loops=2", *SMALL)
+        self.succeed("up", "--dir", self.other)
+        original = self.records(self.cluster.dir, "--upto", cut)
+        self.assertEqual(len(original), cut)
+        self.assertEqual(self.records(self.other), original)
+        for tag in sorted({tag for record in original for tag in record["also"]})[:10]:
+            self.assertEqual(
+                self.records(self.other, tag), self.records(self.cluster.dir, tag, "--upto", cut)
+            )
+
+    def test_a_restore_in_place_keeps_the_old_data_and_tells_a_reader(self) -> None:
+        self.start_cluster()
+        self.do("append", "gone", "trimmed")
+        self.do("append", "parcel", "kept", "--id", "first")
+        self.do("trim", "--before", "2")
+        self.back_up()
+        self.do("append", "parcel", "lost")
+        self.assertIn("metalog down", self.refusal("restore", str(self.folder)))
+        follow = [METALOG, "read", "parcel", "--follow", "--dir", self.cluster.dir, "--timeout", "100"]
+        with subprocess.Popen(follow, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as reader:
+            try:
+                assert reader.stdout
+                self.assertIn("lost", reader.stdout.readline() + reader.stdout.readline())
+                self.do("down")
+                self.assertIn("storage0/replaced-1", self.do("restore", str(self.folder)))
+                self.do("up")
+                self.assertIn("restored", reader.communicate(timeout=PATIENCE_S)[1])
+            finally:
+                reader.kill()
+        self.assertTrue((self.cluster.dir / "storage0/replaced-1/loop-0/anchor").exists())
+        self.assertIn("trimmed", self.refusal("read", "gone"))
+        self.assertIn("2", self.do("append", "parcel", "kept", "--id", "first"))
+        self.do("append", "parcel", "new", "--if-last", "2")
+        self.assertEqual(
+            [b64decode(record["data"]) for record in self.records(self.cluster.dir, "parcel")],
+            [b"kept", b"new"],
+        )
+        self.assertEqual(self.back_up(), 3)
+
+    def test_each_host_restores_its_own_nodes_and_needs_the_backups_id(self) -> None:
+        self.start_cluster()
+        self.do("append", "parcel", "kept")
+        self.back_up()
+        self.succeed("up", "--dir", self.other, "--shards", "4", "--storage", "4", *SMALL)
+        self.succeed("down", "--dir", self.other)
+        config = self.other / "cluster.toml"
+        own, wanted = (
+            next(line for line in file.read_text().splitlines() if line.startswith("id ="))
+            for file in (config, self.cluster.dir / "cluster.toml")
+        )
+        self.refuse(wanted, "restore", self.folder, "--config", config)
+        config.write_text(config.read_text().replace(own, wanted))
+        for names in ("sequencer0,storage0", "sequencer1,storage1", "sequencer2,storage2", "storage3"):
+            self.succeed("restore", self.folder, "--config", config, "--name", names)
+        self.succeed("up", "--dir", self.other)
+        self.assertEqual(self.records(self.other), self.records(self.cluster.dir))
+        self.refuse("is running", "restore", self.folder, "--config", config)
+
+    def test_a_damaged_or_unfinished_one_is_refused_and_changes_nothing(self) -> None:
+        self.start_cluster()
+        for _ in range(4):
+            self.do("append", "parcel", "x" * 100_000)
+        command = [METALOG, "backup", self.folder, "--dir", self.cluster.dir, "--rate", "64KiB"]
+        with subprocess.Popen(command) as slow:
+            try:
+                eventually("it has begun", lambda: list(self.folder.glob("*piece")))
+                self.assertIn("in use", self.refusal("backup", str(self.folder)))
+            finally:
+                slow.kill()
+        self.refuse("no finished backup", "restore", self.folder, "--dir", self.other)
+        self.back_up()
+        (piece,) = self.folder.glob("*piece")
+        piece.write_bytes(piece.read_bytes().replace(b"xx", b"xy", 1))
+        self.refuse("damaged", "restore", self.folder, "--check")
+        self.refuse("damaged", "restore", self.folder, "--dir", self.other, *SMALL)
+        self.assertFalse((self.other / "cluster.toml").exists())
+        self.do("append", "parcel", "later")
+        self.do("down")
+        self.assertIn("damaged", self.refusal("restore", str(self.folder)))
+        self.do("up")
+        self.assertEqual(self.back_up(), 5)
+
+        # A stopped cluster with another ID takes the backup's.
+        self.succeed("up", "--dir", self.other, *SMALL)
+        self.succeed("down", "--dir", self.other)
+        (self.other / "storage0/restoring").mkdir()
+        self.refuse("is unfinished", "node", "--config", self.other / "cluster.toml", "--name", "storage0")
+        self.succeed("restore", self.folder, "--dir", self.other)
+        self.succeed("up", "--dir", self.other)
+        self.assertEqual(self.records(self.other), self.records(self.cluster.dir))
+
+    def test_it_needs_the_secret_of_a_cluster_that_has_one(self) -> None:
+        cluster = SecureCluster("--shards", "2", *SMALL)
+        self.addCleanup(cluster.close)
+        token = cluster.token("--all")
+        cluster.run("append", "parcel", "private", "--token", token)
+        endpoint = "tls://" + cluster.nodes("engine")[0]["address"]
+        self.refuse("--secret-file", "backup", self.folder, METALOG_ENDPOINT=endpoint, METALOG_TOKEN=token)
+        wrong = self.scratch / "wrong.secret"
+        self.succeed("secret", wrong)
+        self.refuse("secret", "backup", self.folder, "--endpoint", endpoint, "--secret-file", wrong)
+        self.assertFalse(self.folder.exists())
+        for flags in (["--endpoint", endpoint, "--secret-file", cluster.secret], ["--dir", cluster.dir]):
+            self.assertIn("through record 1.", self.succeed("backup", self.folder, *flags))
