@@ -141,10 +141,12 @@ bool Failover::stalled(ShardId shard, Duration timeout) const {
   return writing <= tip_.f() || waited >= 16 * timeout;
 }
 
-// Whether the replica could take the shard's next entries.
+// Whether the replica could take the shard's next entries. A full primary adds only the small ones that a
+// trim needs, which full disks take too. If those are stuck behind its last record, only a new epoch frees
+// them.
 bool Failover::able(ShardId shard, Address replica) const {
   return progress_.live(replica) && progress_.holds_ordered(shard, replica) &&
-         !progress_.loop(replica).disk_full;
+         (!progress_.loop(replica).disk_full || progress_.loop(tip_.shard(shard).primary).disk_full);
 }
 
 // No primary is to blame for a wait while a cut is due, or too few replicas could make one.

@@ -83,5 +83,32 @@ TEST_F(FullDisks, ThatTheIndexHelpedToFillAreFreedByATrim) {
   expect_a_trim_to_help();
 }
 
+class FullAtOnce : public Story {
+ protected:
+  FullAtOnce() : Story({.shards = 3, .log = {.segment_bytes = 64 * kKiB, .capacity_bytes = kMiB}}) {}
+};
+
+// Each primary fills its disk with a record that its followers then have no room for. The outcome of a link
+// comes after that record, and a trim frees nothing until the outcome is ordered.
+TEST_F(FullAtOnce, DisksAreFreedByATrimThoughEachPrimaryHasARecordThatNoFollowerTakes) {
+  append_many(tag, 60, 10'000);
+  const Offset length = shard(2).ordered.length;
+  const size_t open = cluster.drop({.types = {storage::LinkAdded::kType}});
+  engine(0).start(append_of(tag, "linked", {.also = {other_tag}}), 1s);
+  cluster.run_until("the link", [&] { return shard(2).ordered.length > length; });
+  const size_t late = cluster.drop({.types = kEntries});
+  for (ShardId id = 0; id < 3; ++id)
+    engine(0).start(append_of(cluster.tag_on(id), "last", {.data = std::string(300'000, 'd')}), 1s);
+  cluster.run_for(10ms);
+  for (const size_t filter : {open, late}) network().remove_filter(filter);
+  for (Host* host : cluster.hosts(Role::kStorage)) ASSERT_EQ(host->health().problem, "the disk is full");
+  cluster.run_for(2s);
+
+  trim(cluster.state().tail() + 1);
+  cluster.run_for(3s);
+  for (ShardId id = 0; id < 3; ++id)
+    EXPECT_TRUE(engine(0).call(append_of(cluster.tag_on(id), "again"), 2s).ok()) << id;
+}
+
 }  // namespace
 }  // namespace metalog::sim
