@@ -39,6 +39,9 @@ std::vector<std::string> seeds() {
       entry::Cut{9000, {{0, 3, 2, 4}}},
       entry::Trim{SeqNum(3), SeqNum(3)},
       entry::Reclaim{},
+      entry::Tick{5000, 9500},
+      entry::Declaration{boot, {.retention = {1h, kMiB, 2h}, .pins = {{1, {node.name}}}}},
+      entry::NewLife{LifeId{7}},
       entry::Membership{{node}, {node.address()}}};
   Stretch stretch;
   stretch.begin(0, Epoch(1), Offset(0));

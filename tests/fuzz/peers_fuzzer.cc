@@ -6,10 +6,6 @@
 namespace metalog::fuzz {
 namespace {
 
-// The types that nodes send each other, as ranges.
-constexpr std::array<std::pair<uint8_t, uint8_t>, 5> kTypes{
-    {{32, 35}, {48, 56}, {64, 71}, {96, 99}, {112, 117}}};
-
 struct Spoil {
   enum class Way : uint8_t { kOverwrite, kNudge, kCut, kExtend, kRetype, kMisdeliver, kCount };
 
@@ -20,21 +16,30 @@ struct Spoil {
   ShortBytes bytes;
 };
 
+bool between_nodes(const sim::Host& from, const sim::Host& to) {
+  return role_of(from.address()) != Role::kClient && role_of(to.address()) != Role::kClient;
+}
+
 class Spoiler {
  public:
   Spoiler(sim::SimCluster& cluster, Bytes input) : cluster_(cluster) {
     for (Spoil spoil; take(input, spoil);) spoils_.emplace(std::pair(spoil.type, spoil.skip), spoil);
     cluster.network().add_filter([this](const sim::Host& from, const sim::Host& to, const Message& message) {
-      if (role_of(from.address()) == Role::kClient || role_of(to.address()) == Role::kClient)
-        return sim::Treatment::kDeliver;
-      const auto [begin, end] = spoils_.equal_range({message.type, seen_[message.type]++});
-      for (auto found = begin; found != end; ++found)
-        deliver(found->second, from.address(), to.index(), message);
+      if (!between_nodes(from, to)) return sim::Treatment::kDeliver;
+      strike(from, to, message);
+      // Filters aren't shown the stamps that end frames.
+      strike(from, to, {wire::Stamp::kType, stamp_});
       return sim::Treatment::kDeliver;
     });
   }
 
  private:
+  void strike(const sim::Host& from, const sim::Host& to, const Message& message) {
+    const auto [begin, end] = spoils_.equal_range({message.type, seen_[message.type]++});
+    for (auto found = begin; found != end; ++found)
+      deliver(found->second, from.address(), to.index(), message);
+  }
+
   void deliver(const Spoil& spoil, Address from, size_t to, const Message& original) {
     uint8_t type = original.type;
     std::string body(original.body);
@@ -62,16 +67,22 @@ class Spoiler {
     cluster_.world().scheduler().after(0s, [=, this, copy = std::vector(body.begin(), body.end())] {
       sim::Host& host = *cluster_.world().hosts()[to];
       if (host.actor() == nullptr) return;
-      host.env();
-      host.actor()->receive(from, {type, {copy.data(), copy.size()}});
+      Env& env = host.env();
+      const Message message{type, {copy.data(), copy.size()}};
+      if (!env.frames.take(from, message, env.now)) host.actor()->receive(from, message);
       host.wake();
     });
   }
 
   sim::SimCluster& cluster_;
+  const std::string stamp_ = encoded(wire::Stamp{.echo = wire::Timestamp(), .busy_peers = 1});
   std::multimap<std::pair<uint8_t, uint8_t>, Spoil> spoils_;
   std::array<uint8_t, 256> seen_{};
 };
+
+sim::ClusterOptions options_for(uint8_t seed) {
+  return {.relays = seed / 3 % 2U, .snapshot_every_entries = 8, .engine_memory_bytes = kMiB};
+}
 
 void tell_story(sim::SimCluster& cluster, uint8_t seed) {
   sim::Workload workload(cluster, seed);
@@ -94,22 +105,37 @@ void tell_story(sim::SimCluster& cluster, uint8_t seed) {
   work(50ms);
 }
 
+// A list would miss each new type, so this watches the story. It gives each type a seed that sends it.
+std::map<uint8_t, uint8_t> seeds_by_type() {
+  std::map<uint8_t, uint8_t> seeds{{wire::Stamp::kType, 0}};
+  for (const uint8_t seed : {0, 1, 2, 3, 4, 5}) {
+    sim::SimCluster cluster(options_for(seed));
+    cluster.network().add_filter(
+        [&, seed](const sim::Host& from, const sim::Host& to, const Message& message) {
+          // Later seeds take over some types, so that all seeds are used.
+          if (between_nodes(from, to) && (!seeds.contains(message.type) || message.type % 6 == seed))
+            seeds[message.type] = seed;
+          return sim::Treatment::kDeliver;
+        });
+    tell_story(cluster, seed);
+  }
+  return seeds;
+}
+
 }  // namespace
 
 std::vector<std::string> seeds() {
   std::vector<std::string> inputs;
   Random random(1);
-  for (const auto& [first, last] : kTypes) {
-    for (uint8_t type = first; type <= last; ++type) {
-      std::string input(1, static_cast<char>(type));
-      for (int count = 0; count < 100; ++count) {
-        const std::string bytes = encoded(random.next()).substr(0, 1 + random.below(8));
-        input += encoded(Spoil{type, static_cast<uint8_t>(random.below(1 + 2 * count)),
-                               static_cast<Spoil::Way>(random.below(6)),
-                               static_cast<uint16_t>(random.below(200)), Bytes(bytes)});
-      }
-      inputs.push_back(input);
+  for (const auto& [type, seed] : seeds_by_type()) {
+    std::string input(1, static_cast<char>(seed));
+    for (int count = 0; count < 100; ++count) {
+      const std::string bytes = encoded(random.next()).substr(0, 1 + random.below(8));
+      input += encoded(Spoil{type, static_cast<uint8_t>(random.below(1 + 2 * count)),
+                             static_cast<Spoil::Way>(random.below(6)),
+                             static_cast<uint16_t>(random.below(200)), Bytes(bytes)});
     }
+    inputs.push_back(input);
   }
   return inputs;
 }
@@ -117,8 +143,7 @@ std::vector<std::string> seeds() {
 void run(Bytes input) {
   uint8_t seed = 0;
   if (!take(input, seed)) return;
-  sim::SimCluster cluster(
-      {.relays = seed / 3 % 2U, .snapshot_every_entries = 8, .engine_memory_bytes = kMiB});
+  sim::SimCluster cluster(options_for(seed));
   const Spoiler spoiler(cluster, input);
   tell_story(cluster, seed);
 }

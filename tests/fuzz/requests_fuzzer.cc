@@ -3,6 +3,7 @@
 #include "fuzz.h"
 #include "security/token.h"
 #include "sim/cluster/cluster.h"
+#include "wire/mark.h"
 
 namespace metalog::fuzz {
 namespace {
@@ -32,6 +33,7 @@ std::vector<std::string> seeds() {
   const Member node{"store9", Role::kStorage, "store9:1", "rack"};
   return {appends + stream_of(read, backward, by_id, waiting),
           appends + stream_of(wire::Trim{5, 1000, SeqNum(3), true}, read) + appends,
+          appends + stream_of(wire::Resume{.life = LifeId{1}, .seq = SeqNum(2)}, read),
           appends + admin(wire::StatusCommand{}) + admin(wire::TrimCommand{SeqNum(2)}),
           admin(wire::AddCommand{node}) + admin(wire::DrainCommand{"store0"}) +
               admin(wire::RemoveCommand{"store9"})};
