@@ -16,14 +16,18 @@ struct UpFlags {
   int timeout_seconds = 60;
 };
 
-Result<LocalCluster> create(const std::string& dir, const ShapeFlags& flags) {
-  Config config;
+size_t default_storage_nodes(const Config& config) { return config.sequencer.f + size_t{2}; }
 
-  if (flags.nodes.at(Role::kStorage) == 1) config.sequencer.f = 0;
+Result<LocalCluster> create(const std::string& dir, const ShapeFlags& given) {
+  Config config;
+  if (given.nodes.at(Role::kStorage) == 1) config.sequencer.f = 0;
+  // What the cores choose depends on f, so that is set first.
+  if (const Status applied = given.apply(config); !applied) return applied.failure();
+  const ShapeFlags flags = given.for_one_machine(default_storage_nodes(config));
   if (const Status applied = flags.apply(config); !applied) return applied.failure();
   if (config.sequencer.f == 0) std::cerr << "metalog: f is 0, so losing one storage node's disk loses data\n";
   Shape shape{{{Role::kSequencer, {3}},
-               {Role::kStorage, {config.sequencer.f + size_t{2}}},
+               {Role::kStorage, {default_storage_nodes(config)}},
                {Role::kEngine, {2}},
                {Role::kRelay, {0}}}};
   for (const auto& [role, nodes] : flags.nodes) {
@@ -34,7 +38,8 @@ Result<LocalCluster> create(const std::string& dir, const ShapeFlags& flags) {
 }
 
 // Flags that an existing cluster would ignore are an error. Repeating those that made it is fine.
-Status check_same_shape(const Config& config, const ShapeFlags& flags) {
+Status check_same_shape(const Config& config, const ShapeFlags& given) {
+  const ShapeFlags flags = given.for_one_machine(default_storage_nodes(config));
   const auto differs = [&](const std::string& fact) {
     return Failure{text("the cluster exists already, with ", fact,
                         ". Leave that flag out, choose another --dir, ", "or edit ", config.file)};

@@ -47,6 +47,7 @@ Status make_config(const ConfigFlags& flags) {
   HostPlan layout = flags.layout;
   layout.nodes = flags.shape.nodes;
   layout.loops = flags.shape.loops;
+  layout.cores = flags.shape.cores;
   if (Status laid = lay_out(*hosts, layout, config); !laid) return laid;
   // Again, so that --set has the last word.
   if (Status applied = flags.shape.apply(config); !applied) return applied;

@@ -2,6 +2,9 @@
 
 #include <CLI/CLI.hpp>
 
+#include "cli/validators.h"
+#include "node/sizing.h"
+
 namespace metalog::cli {
 
 void ShapeFlags::add_to(CLI::App& command) {
@@ -9,6 +12,9 @@ void ShapeFlags::add_to(CLI::App& command) {
   const auto count = [&](const char* flag, Role role, int least, int most, const char* help) {
     command.add_option(flag, nodes[role], help)->check(CLI::Range(least, most));
   };
+  command
+      .add_option("--cores", cores, "Choose what other flags leave open, for a machine with so many cores")
+      ->transform(whole_number(1, kMaxCores));
   count("--sequencers", Role::kSequencer, 1, 7, "Sequencers: 3, or 5 to outlive two failures");
   count("--storage", Role::kStorage, 1, kMaxNodes, "Storage nodes");
   count("--engines", Role::kEngine, 1, kMaxNodes, "Engines");
@@ -33,6 +39,23 @@ Status ShapeFlags::apply(Config& config) const {
     if (Status assigned = assign_setting(config, assignment); !assigned) return assigned;
   }
   return {};
+}
+
+ShapeFlags ShapeFlags::for_one_machine(size_t default_storage_nodes) const {
+  ShapeFlags filled = *this;
+  if (!cores) return filled;
+  // Functions spread over engines by their endpoints, so more nodes come before more loops.
+  std::optional<int>& engines = filled.nodes[Role::kEngine];
+  std::optional<int>& engine_loops = filled.loops[Role::kEngine];
+  if (!engines) engines = std::max<size_t>(local_engine_loops(*cores) / engine_loops.value_or(1), 2);
+  if (!engine_loops) engine_loops = loops_for_each(local_engine_loops(*cores), *engines);
+  const size_t storage_nodes = filled.nodes[Role::kStorage].value_or(default_storage_nodes);
+  std::optional<int>& storage_loops = filled.loops[Role::kStorage];
+  if (!storage_loops) storage_loops = loops_for_each(local_storage_loops(*cores), storage_nodes);
+  // Of two assignments the later counts, so this one yields to --shards and --set.
+  filled.settings.insert(filled.settings.begin(),
+                         text("cluster.shards=", shards_for(storage_nodes * *storage_loops)));
+  return filled;
 }
 
 }  // namespace metalog::cli

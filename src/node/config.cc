@@ -43,7 +43,7 @@ constexpr std::array<Bytes, 2> kLocalTransports{"tcp", "unix"};
 #define FIELD(path) ([](auto& config) -> auto& { return config.path; })
 using enum Unit;
 const std::array kSettings{
-    setting("cluster.shards", kCount, 1, 4096, FIELD(sequencer.shards)),
+    setting("cluster.shards", kCount, 1, kMaxShards, FIELD(sequencer.shards)),
     setting("cluster.f", kCount, 0, 3, FIELD(sequencer.f)),
     choice("cluster.local_transport", kLocalTransports, FIELD(local_transport)),
     setting("retention.age", kNanoseconds, 0, kCentury, FIELD(sequencer.policy.retention.age)),

@@ -16,6 +16,7 @@
 namespace metalog {
 
 inline constexpr uint8_t kMaxLoops = 64;
+inline constexpr size_t kMaxShards = 4096;
 
 // How nodes on one machine reach each other.
 enum class LocalTransport : uint8_t { kTcp, kUnix };

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/algorithm/string.hpp>
 
+#include "node/sizing.h"
 #include "node/spelling.h"
 #include "sequencer/placement.h"
 
@@ -48,10 +49,18 @@ Status read_attribute(const std::string& word, Host& host) {
     host.domain = value;
     return check_node_name(value);
   }
+  if (key == "cores") {
+    const Result<uint64_t> cores = parse_quantity(value, Unit::kCount);
+    if (!cores || *cores == 0 || *cores > kMaxCores)
+      return Failure{text("'", word, "' needs a count from 1 to ", kMaxCores)};
+    if (host.cores) return Failure{"a host has only one number of cores"};
+    host.cores = *cores;
+    return {};
+  }
   const std::optional<Role> role = role_named(key);
   if (!role) {
     return Failure{"'" + word +
-                   "' isn't a role (sequencer, storage, engine, relay) or domain=NAME. Each host " +
+                   "' isn't a role (sequencer, storage, engine, relay), domain=NAME or cores=N. Each host " +
                    "goes on a line of its own"};
   }
   const Result<uint64_t> count = parse_quantity(equals == std::string::npos ? "1" : value, Unit::kCount);
@@ -87,8 +96,10 @@ Status add_host(std::vector<Host>& hosts, std::map<std::string, size_t>& places,
   const std::string key = spelling_key(host.name);
   if (const auto place = places.find(key); place != places.end()) {
     const Host& earlier = hosts[place->second];
-    if (earlier.nodes == host.nodes && spelling_key(earlier.domain) == spelling_key(host.domain)) return {};
-    return Failure{host.name + " is listed twice, with different roles or domains"};
+    if (earlier.nodes == host.nodes && earlier.cores == host.cores &&
+        spelling_key(earlier.domain) == spelling_key(host.domain))
+      return {};
+    return Failure{host.name + " is listed twice, with different roles, domains or cores"};
   }
   if (const auto twin = find_short_or_full(places, key)) {
     return Failure{host.name + " and " + *twin + " may be one host: write both names in full"};
@@ -132,6 +143,22 @@ void spread_roles(std::vector<Host>& hosts, const HostPlan& layout, size_t f) {
   }
 }
 
+uint8_t loops_of(Role role, const Host& host, const HostPlan& layout) {
+  const auto given = layout.loops.find(role);
+  if (given != layout.loops.end() && given->second) return *given->second;
+  if (role == Role::kSequencer || !host.cores) return 1;
+  size_t sequencers = 0;
+  size_t others = 0;
+  for (const auto& [kind, count] : host.nodes) (kind == Role::kSequencer ? sequencers : others) += count;
+  return loops_for_each(host_loops(*host.cores, sequencers), others);
+}
+
+void raise_shards(Config& config) {
+  size_t loops = 0;
+  for (const NodeConfig& node : config.nodes) loops += node.role == Role::kStorage ? node.loops : 0;
+  config.sequencer.shards = std::max<size_t>(config.sequencer.shards, shards_for(loops));
+}
+
 }  // namespace
 
 Result<std::vector<Host>> parse_hosts(Bytes content, const std::string& file) {
@@ -157,9 +184,11 @@ Status lay_out(std::vector<Host> hosts, const HostPlan& layout, Config& config) 
   } else if (std::ranges::any_of(layout.nodes, [](const auto& entry) { return entry.second.has_value(); })) {
     return Failure{"the list names the hosts' roles, so leave out the flags that count nodes"};
   }
+  for (Host& host : hosts) {
+    if (!host.cores) host.cores = layout.cores;
+  }
   std::vector<size_t> next_port(hosts.size(), layout.first_port);
   for (const Role role : kRoles) {
-    const auto loops = layout.loops.find(role);
     size_t made = 0;
     for (size_t i = 0; i < hosts.size(); ++i) {
       for (size_t left = hosts[i].nodes[role]; left > 0; --left, next_port[i] += 2) {
@@ -168,13 +197,15 @@ Status lay_out(std::vector<Host> hosts, const HostPlan& layout, Config& config) 
                         .role = role,
                         .address = {hosts[i].name, static_cast<uint16_t>(next_port[i])},
                         .http = Endpoint{hosts[i].name, static_cast<uint16_t>(next_port[i] + 1)},
-                        .domain = hosts[i].domain};
-        if (loops != layout.loops.end()) node.loops = loops->second.value_or(1);
+                        .domain = hosts[i].domain,
+                        .loops = loops_of(role, hosts[i], layout)};
         if (node.keeps_data()) node.dir = layout.data_dir + "/" + node.name;
         config.nodes.push_back(std::move(node));
       }
     }
   }
+  if (std::ranges::any_of(hosts, [](const Host& host) { return host.cores.has_value(); }))
+    raise_shards(config);
   unify_domains(config.nodes);
   return check_config(config);
 }

@@ -56,6 +56,10 @@ TEST(HostList, WhatCouldBeMisreadIsRefusedWithItsLine) {
   EXPECT_THAT(failure("a domain=x domain=y\n"), StartsWith("hosts:1: a host has only one domain"));
   EXPECT_THAT(failure("a\na.test\n"), StartsWith("hosts:2: a.test and a may be one host"));
   EXPECT_THAT(failure("a.test\na\n"), StartsWith("hosts:2: a and a.test may be one host"));
+  for (const Bytes cores : {"cores", "cores=", "cores=0", "cores=-4", "cores=2.5", "cores=1025"})
+    EXPECT_EQ(failure(text("a ", cores)), text("hosts:1: '", cores, "' needs a count from 1 to 1024"));
+  EXPECT_THAT(failure("a cores=2 cores=4\n"), StartsWith("hosts:1: a host has only one number of cores"));
+  EXPECT_THAT(failure("a cores=2\na cores=4\n"), StartsWith("hosts:2: a is listed twice"));
   EXPECT_EQ(failure("# nothing\n"), "hosts lists no host");
 }
 
@@ -93,6 +97,35 @@ TEST(HostList, NamedRolesAreKept) {
       laid_out("a sequencer storage\nb storage=2 engine=3\n", {.loops = {{Role::kStorage, 4}}});
   EXPECT_EQ(config.count(Role::kEngine), 3);
   EXPECT_EQ(config.find("storage2")->member(), (Member{"storage2", Role::kStorage, "b:7402", "b", 4}));
+}
+
+std::vector<int> loops_of(const Config& config, Role role) {
+  std::vector<int> loops;
+  for (const NodeConfig& node : config.nodes) {
+    if (node.role == role) loops.push_back(node.loops);
+  }
+  return loops;
+}
+
+TEST(HostList, AHostsNodesShareHalfOfItsCores) {
+  const Config config = laid_out(
+      "a sequencer storage engine CORES=32\nb storage cores=16\nc storage=2 cores=1\nd engine\n"
+      "e relay cores=1024\n");
+  EXPECT_THAT(loops_of(config, Role::kSequencer), ElementsAre(1));
+  EXPECT_THAT(loops_of(config, Role::kStorage), ElementsAre(7, 8, 1, 1));
+  EXPECT_THAT(loops_of(config, Role::kEngine), ElementsAre(7, 1));
+  EXPECT_THAT(loops_of(config, Role::kRelay), ElementsAre(kMaxLoops));
+  EXPECT_EQ(config.sequencer.shards, 34);
+}
+
+TEST(HostList, ThePlanHasTheLastWordOnLoopsAndTheListOnCores) {
+  const Config config = laid_out("a cores=18\nb\nc\n", {.loops = {{Role::kEngine, 3}}, .cores = 10});
+  EXPECT_THAT(loops_of(config, Role::kStorage), ElementsAre(4, 2, 2));
+  EXPECT_THAT(loops_of(config, Role::kEngine), ElementsAre(3, 3, 3));
+}
+
+TEST(HostList, CoresNeverGiveFewerShardsThanTheDefault) {
+  EXPECT_EQ(laid_out("a cores=2\nb cores=2\nc cores=2\n").sequencer.shards, Config().sequencer.shards);
 }
 
 }  // namespace
