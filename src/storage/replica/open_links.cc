@@ -8,6 +8,8 @@ namespace {
 // A home shard announces that it gave up, and hints show the rest, so asking is for when those got lost.
 constexpr Duration kPrimaryPatience = 50ms;
 constexpr Duration kFollowerPatience = 500ms;
+// Hints and reports take different ways to the leader, so a cut may overtake its hints.
+constexpr Duration kLateHints = 10ms;
 
 }  // namespace
 
@@ -163,7 +165,8 @@ void OpenLinks::learn(OpenLink& link, bool primary) {
   const Time now = context_.env.now;
   link.ordered_since = std::min(link.ordered_since, now);
   const Duration patience = primary ? kPrimaryPatience : kFollowerPatience;
-  const Time earliest = known ? link.ordered_since + patience : now;
+  link.unknown_since = known ? kNever : std::min(link.unknown_since, now);
+  const Time earliest = known ? link.ordered_since + patience : link.unknown_since + kLateHints;
   if (std::max(earliest, link.asking.next()) <= now) ask(link);
   next_ask_ = std::min(next_ask_, std::max(earliest, link.asking.next()));
 }

@@ -29,6 +29,7 @@ struct OpenLink : StoredLink {
   Offset home_searched;               // The record is not in its home shard below this.
   size_t place = SIZE_MAX;            // In OpenLinks::undecided_.
   Time ordered_since = kNever;
+  Time unknown_since = kNever;  // While hints of its home shard are missing.
   Backoff asking{5ms, 200ms};
 };
 

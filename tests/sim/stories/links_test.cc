@@ -134,6 +134,20 @@ TEST_F(Links, OneThatReachesANewPrimaryTooEarlyIsSoonSentAgain) {
   EXPECT_LT(cluster.world().now() - began, 50ms);
 }
 
+TEST_F(Links, HintsThatComeJustAfterTheirCutCauseNoQuestions) {
+  size_t questions = 0;
+  network().add_filter([&](const Host&, const Host&, const Message& message) {
+    questions += message.type == storage::AskFate::kType ? 1 : 0;
+    return message.type == wire::HintsDown::kType ? Treatment::kHold : Treatment::kDeliver;
+  });
+  const SeqNum seq = append(tag, "charge", {.also = {other_tag}});
+  cluster.run_for(3ms);
+  network().release_held();
+  cluster.run_for(20ms);
+  EXPECT_EQ(questions, 0);
+  expect_on_every_replica(other_tag, {seq});
+}
+
 TEST_F(Links, ALinkOfAnEarlierAttemptDoesNotShareTheRetrysRecord) {
   lose_hints();
   const Pending pending = start_with_open_link("charge");
