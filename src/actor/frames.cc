@@ -1,6 +1,7 @@
 #include "actor/frames.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace metalog {
 namespace {
@@ -9,10 +10,7 @@ namespace {
 constexpr size_t kFullFrameBytes = 60 * kKiB;
 // A peer that is sent nothing still needs its round trip, so it gets a bare stamp after so many frames.
 constexpr uint32_t kMostUnanswered = 16;
-// A peer is busy if more frames pass in a period than heartbeats would, and a quarter as many as with the
-// busiest.
 constexpr Duration kCountPeriod = 50ms;
-constexpr uint32_t kBusyFrames = 8;
 constexpr Duration kForgetAfter = 10s;
 constexpr Duration kMessageMemory = 2ms;
 
@@ -20,6 +18,12 @@ constexpr Duration kMessageMemory = 2ms;
 bool serves(Role server, Role asker) {
   constexpr std::array kOrder{Role::kEngine, Role::kRelay, Role::kStorage, Role::kSequencer};
   return std::ranges::find(kOrder, asker) < std::ranges::find(kOrder, server);
+}
+
+uint32_t count_messages(Bytes stream) {
+  uint32_t count = 0;
+  for (Message message; take_message(stream, message) == Framing::kWhole;) ++count;
+  return count;
 }
 
 }  // namespace
@@ -41,8 +45,8 @@ void Frames::on_stamp(Address from, const Message& message, Time now) {
   Lane& lane = lane_to(from);
   lane.heard_at = now;
   lane.heard = stamp->sent;
-  lane.busy_peers = stamp->busy_peers;
-  ++lane.recent_frames;
+  lane.crowd = stamp->crowd;
+  lane.messages += std::exchange(unstamped_messages_, 0);
   if (++lane.unanswered >= kMostUnanswered) list(lane);
   if (!stamp->echo) return;
   // A pause at either end says nothing of the frames after it, so one sample can do little.
@@ -54,8 +58,16 @@ void Frames::list(Lane& lane) {
   if (!std::exchange(lane.listed, true)) waiting_.push_back(&lane);
 }
 
-Duration Frames::gap(const Lane& lane) const {
-  const int peers = std::max(lane.busy_peers, totals_of(lane.peer).busy_peers);
+// Messages wait least in all when each connection's frames go by the square root of its messages. One that
+// has just become busy needn't wait for the period's end.
+uint16_t Frames::crowd(const Lane& lane) const {
+  const double weight = std::max({lane.weight, std::sqrt(lane.messages), 1.0});
+  const double others = totals_of(lane.peer).weight - lane.weight;
+  return static_cast<uint16_t>(std::lround(std::min(1 + others / weight, 1.0 * UINT16_MAX)));
+}
+
+Duration Frames::gap(const Lane& lane, uint16_t crowd) const {
+  const int peers = std::max(lane.crowd, crowd);
   const bool reports =
       std::minmax({role_of(self_), role_of(lane.peer)}) == std::pair(Role::kSequencer, Role::kStorage);
   const Duration share =
@@ -70,16 +82,16 @@ bool Frames::is_due(const Lane& lane, size_t size_bytes, Time now) const {
 
 void Frames::send(Lane& lane, Buffer& frame, Time now, const Write& write) {
   Totals& totals = totals_of(lane.peer);
-  wire::Stamp stamp{.sent = wire::Timestamp::of(now), .busy_peers = totals.busy_peers};
+  lane.messages += count_messages(frame.view());
+  wire::Stamp stamp{.sent = wire::Timestamp::of(now), .crowd = crowd(lane)};
   if (lane.heard) stamp.echo = *lane.heard + (now - lane.heard_at);
   append_message(frame, stamp);
   write(lane.peer, frame.view());
   // After a quiet time two frames may leave in a row. Answers may run half a gap into debt, so that what
   // rides with them doesn't leave just before the next one.
-  const Duration gap = this->gap(lane);
+  const Duration gap = this->gap(lane, stamp.crowd);
   lane.ready_at = std::min(std::max(lane.ready_at + gap, now), now + gap * 3 / 2);
   lane.unanswered = 0;
-  ++lane.recent_frames;
   ++totals.frames;
 }
 
@@ -103,29 +115,31 @@ Time Frames::flush(Outbox& outbox, Time now, const Write& write, bool all) {
     lane->listed = false;
     return true;
   });
-  if (now >= count_at_) count_busy_peers(now);
+  if (now >= count_at_) weigh_lanes(now);
   return next;
 }
 
-void Frames::count_busy_peers(Time now) {
+void Frames::weigh_lanes(Time now) {
   const int64_t periods = 1 + (now - std::exchange(count_at_, now + kCountPeriod)) / kCountPeriod;
   for (Totals& totals : totals_) totals = {.frames = totals.frames};
-  for (const auto& [peer, lane] : lanes_)
-    totals_of(peer).most_frames = std::max(totals_of(peer).most_frames, lane->recent_frames);
   erase_if(lanes_, [&](const auto& item) {
     Lane& lane = *item.second;
-    if (std::exchange(lane.recent_frames, 0) >=
-        std::max<int64_t>(kBusyFrames * periods, totals_of(lane.peer).most_frames / 4)) {
-      ++totals_of(lane.peer).busy_peers;
-      totals_of(lane.peer).round_trip += lane.round_trip;
+    Totals& totals = totals_of(lane.peer);
+    lane.weight = std::sqrt(std::exchange(lane.messages, 0) / periods);
+    totals.weight += lane.weight;
+    if (lane.weight > 0) {
+      totals.round_trip +=
+          std::chrono::round<Duration>((lane.round_trip - totals.round_trip) * (lane.weight / totals.weight));
     }
     return !lane.listed && now - std::max(lane.heard_at, lane.ready_at) > kForgetAfter;
   });
-  for (Totals& totals : totals_) totals.round_trip /= std::max<int>(totals.busy_peers, 1);
 }
 
 Duration Frames::period(Time now) {
   recent_messages_ /= 1 + (now - std::exchange(faded_at_, now)) / (1.0 * kMessageMemory);
+  // Far peers' messages have gathered already.
+  const Duration round_trip = std::ranges::max(totals_, {}, &Totals::round_trip).round_trip;
+  if (round_trip / tuning_.frames_per_peer > tuning_.longest_period) return {};
   return std::min(static_cast<int64_t>(recent_messages_) * tuning_.period_for_each_message,
                   tuning_.longest_period);
 }
@@ -144,7 +158,7 @@ void Frames::describe(Health& health) const {
     const Totals& totals = totals_[static_cast<size_t>(names.role)];
     health.counter(names.frames, "Writes to loops of that role.", totals.frames);
     health.gauge(names.round_trip,
-                 "The mean over the busy connections to that role, with queueing. 0 if there are none.",
+                 "The mean over the connections in use to that role, with queueing. 0 if there are none.",
                  totals.round_trip);
   }
 }

@@ -1,10 +1,10 @@
 // Decides when a loop's messages leave, and when it takes its next turn.
 //
 // A write costs its sender, its receiver and the network about the same whatever it carries. So a connection
-// has only a few frames in flight, and what is sent meanwhile gathers. The more busy peers either end has,
-// the fewer each may have in flight. Frames carry stamps that measure the round trip, queues included, so
-// frames grow by themselves with distance, with the size of the cluster, and when a machine runs short of
-// packets.
+// has only a few frames in flight, and what is sent meanwhile gathers. A loop's connections to one role also
+// share a bound, at either end, and the busier ones get more of it. Frames carry stamps that measure the
+// round trip, queues included, so frames grow by themselves with distance, with the size of the cluster, and
+// when a machine runs short of packets.
 //
 // A node answers a frame of a role that it serves at once. What it sends there unasked rides with the next
 // answer, or leaves by itself if that is overdue.
@@ -29,7 +29,8 @@ struct Stamp {
   static constexpr uint8_t kType = 245;
   Timestamp sent;
   std::optional<Timestamp> echo;  // That of the receiver's newest frame, plus how long ago it came.
-  uint16_t busy_peers = 0;        // The sender's, of the receiver's role.
+  // The sender's connections to the receiver's role are worth so many like this one.
+  uint16_t crowd = 0;
 };
 
 }  // namespace wire
@@ -49,6 +50,7 @@ class Frames {
   [[nodiscard]] bool take(Address from, const Message& message, Time now) {
     if (message.type == wire::Stamp::kType) return on_stamp(from, message, now), true;
     count_message();
+    ++unstamped_messages_;
     return false;
   }
   void count_message() { ++recent_messages_; }
@@ -71,15 +73,15 @@ class Frames {
     Time heard_at;
     std::optional<wire::Timestamp> heard;  // Of the peer's newest frame.
     uint32_t unanswered = 0;               // The peer's frames since this side's last.
-    uint32_t recent_frames = 0;
-    uint16_t busy_peers = 0;  // The peer's.
-    bool listed = false;      // In `waiting_`.
+    uint32_t messages = 0;                 // In this period, both ways.
+    double weight = 0;                     // From the last period.
+    uint16_t crowd = 0;                    // The peer's.
+    bool listed = false;                   // In `waiting_`.
   };
 
   struct Totals {
-    uint16_t busy_peers = 0;
-    Duration round_trip{};  // The mean of the busy peers'.
-    uint32_t most_frames = 0;
+    double weight = 0;
+    Duration round_trip{};  // The mean, by weight.
     uint64_t frames = 0;
   };
 
@@ -87,9 +89,10 @@ class Frames {
   void on_stamp(Address from, const Message& message, Time now);
   void list(Lane& lane);
   bool is_due(const Lane& lane, size_t size_bytes, Time now) const;
-  Duration gap(const Lane& lane) const;
+  uint16_t crowd(const Lane& lane) const;
+  Duration gap(const Lane& lane, uint16_t crowd) const;
   void send(Lane& lane, Buffer& frame, Time now, const Write& write);
-  void count_busy_peers(Time now);
+  void weigh_lanes(Time now);
   Totals& totals_of(Address peer) { return totals_[static_cast<size_t>(role_of(peer)) % kRoles]; }
   const Totals& totals_of(Address peer) const { return totals_[static_cast<size_t>(role_of(peer)) % kRoles]; }
 
@@ -99,6 +102,7 @@ class Frames {
   std::vector<Lane*> waiting_;
   std::array<Totals, kRoles> totals_{};
   Time count_at_;
+  uint32_t unstamped_messages_ = 0;  // Of the frame that is being read.
   double recent_messages_ = 0;
   Time faded_at_;
 };

@@ -7,11 +7,11 @@
 namespace metalog {
 
 struct Tuning {
-  // Frames in flight on one connection, and on all of a loop's busy connections to one role.
+  // Frames in flight on one connection, and on all of a loop's connections to one role.
   uint32_t frames_per_peer = 4;
-  uint32_t frames_per_role = 48;
+  uint32_t frames_per_role = 36;
   // The same for reports. The leader's frames are the scarcest, and fences need them more.
-  uint32_t frames_of_reports = 16;
+  uint32_t frames_of_reports = 12;
   // However slow the peer, a message waits no longer than this for its frame.
   Duration longest_gap = 8ms;
   // The time from one turn to the next grows with the messages of the last 2 ms, up to a limit.
@@ -35,7 +35,7 @@ struct Tuning {
   // Fewer relay loops would load the members of a group unevenly, so they write to the primaries.
   uint32_t doors_from_relays = 6;
   // An engine takes hints while the log gains fewer records than this for each of its own reads.
-  uint32_t hinted_records_per_read = 32;
+  uint32_t hinted_records_per_read = 16;
   uint32_t cuts_in_flight = 6;
   // An append whose claim comes more streaks late than this is sent again, to learn its number.
   uint32_t recent_streaks = 8192;

@@ -45,7 +45,7 @@ class FramesTest : public testing::Test {
   uint64_t frames(Role from, Role to) { return world.network().traffic(from, to).packets; }
 
   // Returns the frames that a relay sent in each round trip, once that had been measured.
-  double keep_asking(size_t relay_count, const std::function<void(Address relay)>& meanwhile = {}) {
+  double keep_asking(size_t relay_count, const std::function<void(sim::Host& relay)>& meanwhile = {}) {
     constexpr int kRoundTrips = 50;
     std::vector<sim::Host*> relays;
     while (relays.size() < relay_count) relays.push_back(&add(Role::kRelay));
@@ -55,7 +55,7 @@ class FramesTest : public testing::Test {
       answers_before = frames(Role::kStorage, Role::kRelay);
       for (Duration left = kRoundTrips * kRoundTrip; left > 0s; left -= 100us) {
         for (sim::Host* relay : relays) relay->send(storage.address(), Ping{true});
-        if (meanwhile) meanwhile(relays[0]->address());
+        if (meanwhile) meanwhile(*relays[0]);
         world.run_for(100us);
       }
     }
@@ -92,18 +92,31 @@ TEST_F(FramesTest, ABusyConnectionHasAFewFramesInFlightAndLosesNoMessage) {
 TEST_F(FramesTest, ManyPeersShareWhatTheirReceiverTakes) {
   constexpr size_t kRelays = 96;
   const double each = keep_asking(kRelays);
-  EXPECT_LT(each * kRelays, Tuning().frames_per_role);
+  // The time that is counted may take in one more frame of each.
+  EXPECT_LT((each - 1.0 / 50) * kRelays, Tuning().frames_per_role);
   EXPECT_GT(each * kRelays, Tuning().frames_per_role * 0.7);
 }
 
+TEST_F(FramesTest, ManyPeersWithLittleToSayTakeFewFramesFromABusyOne) {
+  std::vector<sim::Host*> quiet;
+  while (quiet.size() < 20) quiet.push_back(&add(Role::kRelay));
+  size_t turn = 0;
+  const double all = keep_asking(1, [&](sim::Host& relay) {
+    for (int more = 0; more < 9; ++more) relay.send(storage.address(), Ping{true});
+    quiet[turn++ % quiet.size()]->send(storage.address(), Ping{true});
+  });
+  // Each of the quiet ones speaks once in a round trip.
+  EXPECT_NEAR(all - static_cast<double>(quiet.size()), Tuning().frames_per_peer, 0.5);
+}
+
 TEST_F(FramesTest, WhatIsSentUnaskedRidesWithTheAnswers) {
-  const double asked = 50 * keep_asking(1, [&](Address relay) { storage.send(relay, Ping{}); });
+  const double asked = 50 * keep_asking(1, [&](sim::Host& relay) { storage.send(relay.address(), Ping{}); });
   EXPECT_LT(static_cast<double>(frames(Role::kStorage, Role::kRelay) - answers_before), asked * 1.1);
 }
 
 TEST_F(FramesTest, WhatIsSentUnaskedLeavesByItselfOnceNobodyAsks) {
   Address relay{};
-  keep_asking(1, [&](Address asker) { relay = asker; });
+  keep_asking(1, [&](sim::Host& asker) { relay = asker.address(); });
   world.run_for(2 * kRoundTrip);
   const uint64_t before = frames(Role::kStorage, Role::kRelay);
   storage.send(relay, Ping{});
@@ -113,7 +126,7 @@ TEST_F(FramesTest, WhatIsSentUnaskedLeavesByItselfOnceNobodyAsks) {
 
 TEST_F(FramesTest, APauseOfThePeerDoesNotLengthenTheGapsAfterIt) {
   Time pause_at = world.now() + 20ms;
-  const double each = keep_asking(1, [&](Address /*relay*/) {
+  const double each = keep_asking(1, [&](sim::Host& /*relay*/) {
     const Duration since = world.now() - pause_at;
     since >= 0s && since < 60ms ? storage.pause() : storage.resume();
   });
