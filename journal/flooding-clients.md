@@ -48,3 +48,19 @@ stay large. An honest scan runs as before.
 | a limit on each client's rate | It needs a number from the operator, and wastes an idle cluster. |
 | a window that counts an append until it is answered | One dead shard would fill it, and stop the client's appends to the others. |
 | a second connection to storage for large answers | It shortens neither storage's turn nor the engine's. |
+
+## Loaders whose batches span shards
+96 loaders each sent one batch at a time, of 1,000 records with three further tags. An engine's least credit is one request for each shard, so all their
+288,000 links were under way at once. Measured with `tests/faults/link_flood.py --seconds 8`, once each, with 10 nodes and the loaders on 5 cores:
+
+| change, each on top of the last | records/s, 8 loaders | 96 loaders | failovers | a bystander's longest wait |
+| --- | --- | --- | --- | --- |
+| none | 65,000 | 45,000 | 16 | 2.2 s |
+| a loop has about 1,000 links of batches under way | 74,000 | 62,000 | 0 | 2.1 s |
+| such batches have an account of their own at the engine | 80,000 | 83,000 | 0 | 0.15 s |
+
+The bound is a loop's and not a primary's, or it would grow with the shards on a machine. It is split by the shard that links go to, and a link counts only until it is
+ordered, so a dead shard blocks nothing else. Pacing one batch's links would have kept more batches open for longer, so a batch starts whole.
+
+I took the bound for the whole cure. With a cost for each message, the simulator still ground to a halt: 12 batches of 96 got through in 10 s. A link that had been open
+for 50 ms asked all three home replicas for its fate, again and again, and nine messages in ten were those questions and their answers. Now one link asks for its whole append.

@@ -38,3 +38,9 @@ deadlines and clients that leave need no second path.
 - **A tolerance of 10 ms for appends was too tight.** With 20,000 functions in a closed loop on one machine the median append takes that long. The slowest shard's credit
   collapsed, the functions piled up behind it, and append p99 was 43 to 56 ms against 22 to 25. Appends pass three queues, and now tolerate three times as much.
 - **A credit that could grow past 4 MiB** ran a flood into the primary's own limit. It no longer can.
+
+## Slow links
+Behind a link of 1.5 Mbit/s, an engine sent an append of 1 MiB six times, and asked every replica for a page of that size. Timeouts follow round trips, and those say
+nothing of a link's rate. The sender could ask its kernel what has been acknowledged, but that stops at the first proxy or tunnel. So the receiver says that it is in the middle of a
+message, and only once that has taken 10 ms, which costs a fast network nothing. Either now takes 6.0 s, with 1.2 MB on the link (measured once, with `tc tbf`).
+A slow link between a relay and a replica is not covered: the engine sees only its own connection.

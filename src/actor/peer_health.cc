@@ -40,6 +40,7 @@ void PeerHealth::answered(Address address, wire::Timestamp asked_at) {
   const auto found = peers_.find(address);
   if (found == peers_.end()) return;
   Peer& peer = found->second;
+  peer.newest_answered = std::max(peer.newest_answered, sent);
   const bool all = sent + wire::Timestamp::kGrain >= peer.newest_asked;
   peer.oldest_open = all ? kNever : std::max(peer.oldest_open, sent);
   // Turning away from a peer costs packets, so a hiccup does that only briefly.
@@ -67,6 +68,24 @@ void PeerHealth::excuse(Role role) {
   for (auto& [address, peer] : peers_) {
     if (role_of(address) == role) peer.oldest_open = kNever;
   }
+}
+
+bool PeerHealth::on_part(Address address, Time began) {
+  if (now_ - began < tuning_.tolerable_queue) return false;
+  Time& moved_at = peers_[address].moved_at;
+  if (now_ - moved_at < tuning_.tolerable_queue) return false;
+  moved_at = now_;
+  return true;
+}
+
+// A connection keeps its order, so it is ruled out by the answer to a question that came after the slow
+// message, or long after the request.
+bool PeerHealth::is_in_transit(Address neighbour, Time sent_at) const {
+  const auto found = peers_.find(neighbour);
+  if (found == peers_.end()) return false;
+  const Peer& peer = found->second;
+  return now_ - peer.moved_at < tuning_.surely_lost &&
+         peer.newest_answered < std::min(peer.moved_at, sent_at + tuning_.longest_timeout);
 }
 
 bool PeerHealth::suspects(Address address, const Peer& peer) const {

@@ -14,6 +14,15 @@
 
 namespace metalog {
 
+namespace wire {
+
+// The sender is in the middle of a message from the receiver, whose bytes keep coming.
+struct Receiving {
+  static constexpr uint8_t kType = 246;
+};
+
+}  // namespace wire
+
 class PeerHealth {
  public:
   PeerHealth(const Time& now, const Tuning& tuning) : now_(now), tuning_(tuning) {}
@@ -25,6 +34,14 @@ class PeerHealth {
   void failed(Address peer);
   // The way to this role has changed, so the open questions may be lost through no fault of its peers.
   void excuse(Role role);
+
+  // For drivers. More has come of a message that `began` to arrive then. True if the peer should be sent a
+  // Receiving.
+  [[nodiscard]] bool on_part(Address peer, Time began);
+  void on_receiving(Address peer) { peers_[peer].moved_at = now_; }
+  // Whether a request that was sent to this neighbour, or its answer, may be in or behind a message that
+  // is crossing a slow link. Another copy would only queue there too.
+  bool is_in_transit(Address neighbour, Time sent_at) const;
 
   bool suspects(Address peer) const;
   // Whether to ask it now. A suspect gets one question from time to time, and is trusted again once it
@@ -47,6 +64,8 @@ class PeerHealth {
     Time oldest_open = kNever;  // Taking its answers to come in order.
     Time newest_asked;
     Time shunned_until;
+    Time newest_answered;  // When that question was asked.
+    Time moved_at;         // The last sign of a slow message, either way.
   };
 
   struct Answers {

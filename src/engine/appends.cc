@@ -30,7 +30,8 @@ Appends::Appends(const Context& context, Reads& reads, bool network_repeats)
       slots_(Pool::kAppends, static_cast<uint32_t>(context.env.random.next())),
       fencing_(context.feed),
       plain_credits_(context.env, kQueues),
-      linked_credits_(context.env, kQueues) {}
+      linked_credits_(context.env, kQueues),
+      batch_credits_(context.env, kQueues) {}
 
 void Appends::start(const Caller& caller, const wire::Append& request) {
   ++started_;
@@ -47,7 +48,7 @@ void Appends::start(const Caller& caller, const wire::Append& request) {
     size_t copies = 1;
     record.for_each_also([&](Bytes /*tag*/) { ++copies; });
     append.cost += copies * (Credits::kRequestCost + record.bytes.size());
-    append.may_link |= copies > 1;
+    append.further_tags += copies - 1;
   }
   CHECK(caller.since != SeqNum());
   const State& state = context_.state();
@@ -106,9 +107,10 @@ void Appends::send(Append& append) {
   const ShardState& shard = context_.state().shard(append.shard);
   append.epoch = shard.epoch;
   if (shard.epoch == Epoch()) return;
-  const Address entrance = append.timeouts == 0
-                               ? context_.router.entrance(append.shard, append.sends == 0 && !append.may_link)
-                               : shard.primary;
+  const Address entrance =
+      append.timeouts == 0
+          ? context_.router.entrance(append.shard, append.sends == 0 && append.further_tags == 0)
+          : shard.primary;
   if (append.timeouts == 0) append.door = entrance == shard.primary ? Address() : entrance;
   const Address path = context_.router.path_to(entrance, append.timeouts);
   if (append.sends > 0 && env.backlog_bytes(path) > kMaxBacklogBytes) return;
@@ -123,7 +125,7 @@ void Appends::send(Append& append) {
                                    .records = append.records.view(),
                                    .life = context_.state().lives().current_in_short()});
   resent_ += append.sends > 0 ? 1 : 0;
-  if (!append.may_link) env.peers.asked(entrance);
+  if (append.further_tags == 0) env.peers.asked(entrance);
   env.trace.request("append sent", env.self, append.token, env.now);
   append.sends += append.sends < UINT16_MAX ? 1 : 0;
 }
@@ -330,7 +332,9 @@ void Appends::on_timer(Append& append) {
   }
   context_.feed.expect_entry();  // It may have missed a new epoch.
   PeerHealth& peers = context_.env.peers;
-  if (!append.resting && !is_stranded(append) && !peers.may_repeat(append.sent_at)) {
+  const Address primary = context_.state().shard(append.shard).primary;
+  const bool moving = peers.is_in_transit(context_.router.path_to(primary, append.timeouts), append.sent_at);
+  if (!append.resting && (moving || (!is_stranded(append) && !peers.may_repeat(append.sent_at)))) {
     return set_timer(append, peers.next_try(append.sent_at));
   }
   ++append.timeouts;
@@ -373,7 +377,7 @@ void Appends::abandon(Token first_token, const std::optional<Refusal>& refusal) 
 void Appends::poll() {
   fencing_.drain(slots_, [&](Append& append) { on_fence(append); });
   slots_.fire_timers(context_.env.now, [&](Append& append) { on_timer(append); });
-  for (Credits* credits : {&plain_credits_, &linked_credits_})
+  for (Credits* credits : {&plain_credits_, &linked_credits_, &batch_credits_})
     credits->grant(slots_, [&](Append& append) { send(append); });
   if (claim_count_ > 0 && slots_.size() > 0) context_.feed.expect_entry();
 }

@@ -26,7 +26,9 @@ class Appends {
   void poll();
   Time next_timer() const { return slots_.next_timer(); }
   size_t active() const { return slots_.size(); }
-  size_t backlog() const { return plain_credits_.waiting() + linked_credits_.waiting(); }
+  size_t backlog() const {
+    return plain_credits_.waiting() + linked_credits_.waiting() + batch_credits_.waiting();
+  }
   void describe(Health& health) const;
 
  private:
@@ -45,7 +47,7 @@ class Appends {
     ShardId shard = 0;
     std::optional<SeqNum> if_last;
     SeqNum tail_at_start;
-    bool may_link = false;  // Then its claim waits for a cut.
+    uint32_t further_tags = 0;  // With any it may have links, and then its claim waits for a cut.
     size_t cost = 0;
     Loan loan;
     bool impossible = false;  // `if_last` was beyond the tail.
@@ -73,7 +75,10 @@ class Appends {
 
   // An append with links keeps its loan while it waits for other shards, which may be down. It must not use
   // up the credit of those that need only their home.
-  Credits& credits_for(const Append& append) { return append.may_link ? linked_credits_ : plain_credits_; }
+  Credits& credits_for(const Append& append) {
+    if (append.further_tags == 0) return plain_credits_;
+    return append.further_tags <= kMaxAlsoTags ? linked_credits_ : batch_credits_;
+  }
   void on_fence(Append& append);
   void await_answer(Append& append);
   void send(Append& append);
@@ -105,6 +110,7 @@ class Appends {
   FenceQueue fencing_;
   Credits plain_credits_;
   Credits linked_credits_;
+  Credits batch_credits_;  // For those with so many links that they wait in line at their primaries.
   std::vector<std::vector<Claimed>> claims_;  // By shard.
   std::vector<Epoch> epochs_;
   size_t claim_count_ = 0;

@@ -137,6 +137,7 @@ bool Router::on_reply(const wire::FetchReply& reply, Tries& tries) {
 }
 
 bool Router::may_hedge(Tries& tries) {
+  if (env_.peers.is_in_transit(path_to(tries.replica, tries.timeouts), tries.sent_at)) return false;
   const std::vector<Address>& replicas = feed_.state().shard(tries.shard).replicas;
   const auto is_trusted = [&](Address replica) { return !peers_.suspects(replica); };
   const bool stranded = !is_trusted(tries.replica) && tries.timeouts < replicas.size() &&

@@ -174,14 +174,29 @@ void Peers::on_event(const epoll_event& event, Actor& actor) {
 }
 
 void Peers::receive(Address from, Peer& peer, size_t line, Actor& actor) {
-  settle(from, peer, line,
-         peer.lines[line].connection->receive(space_, kReadBytes, [&](const Message& message) {
-           if (env_.frames.take(from, message, env_.now)) return true;
-           ++messages_;
-           message.type < wire::Ping::kType ? actor.receive(from, message)
-                                            : on_name_check(from, peer, message, actor);
-           return true;
-         }));
+  const uint64_t bytes_before = space_.received_bytes;
+  bool whole = false;
+  const Status status = peer.lines[line].connection->receive(space_, kReadBytes, [&](const Message& message) {
+    whole = true;
+    if (env_.frames.take(from, message, env_.now)) return true;
+    ++messages_;
+    if (message.type < wire::Ping::kType) {
+      actor.receive(from, message);
+    } else if (message.type == wire::Receiving::kType) {
+      env_.peers.on_receiving(from);
+    } else {
+      on_name_check(from, peer, message, actor);
+    }
+    return true;
+  });
+  Time& part_since = peer.lines[line].part_since;
+  if (whole) {
+    part_since = kNever;
+  } else if (space_.received_bytes > bytes_before) {
+    part_since = std::min(part_since, env_.now);
+    if (env_.peers.on_part(from, part_since)) env_.send(from, wire::Receiving{});
+  }
+  settle(from, peer, line, status);
 }
 
 void Peers::settle(Address address, Peer& peer, size_t line, Status status) {

@@ -37,6 +37,7 @@ class Peers {
     std::unique_ptr<Connection> connection;
     BootId boot{};
     Time since{};
+    Time part_since = kNever;  // When the first of the reads came that have brought no whole message.
   };
 
   // Two loops that dial each other at once get two lines. Both then send on the first, which is the one

@@ -116,6 +116,8 @@ class Storage final : public Actor, private Feed::Listener {
                    counters.attempts_given_up);
     health.gauge("storage_queued_fetches", "Fetches that wait for their turn at the disk.",
                  context_.disk_line.size());
+    health.gauge("storage_queued_batches", "Batches whose links wait for their turn.",
+                 context_.link_line.size());
     live_.describe(health);
     log_->describe(health);
     index_->describe(health);
@@ -262,6 +264,7 @@ class Storage final : public Actor, private Feed::Listener {
     from_self_.clear();
     if (report_at_ <= env_.now) scheduler_.wake_all();
     scheduler_.poll();
+    if (context_.link_line.advance()) context_.wake_at(env_.now);
     if (!context_.disk_line.advance() || !context_.to_self.empty()) context_.wake_at(env_.now);
   }
 

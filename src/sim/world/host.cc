@@ -175,6 +175,14 @@ void Host::arrive(Packet packet) {
   wake();
 }
 
+void Host::arrive_in_part(Address from, Duration age) {
+  if (!up_ || !actor_) return;
+  post([this, from, age] {
+    Env& env = *envs_.back();
+    if (env.peers.on_part(from, env.now - age)) env.send(from, wire::Receiving{});
+  });
+}
+
 void Host::hint_lost(Address peer) {
   if (!up_) return;
   inbox_.emplace_back(peer);
@@ -260,6 +268,10 @@ void Host::receive(const Packet& packet) {
   Message message;
   for (Bytes rest = packet.bytes; take_message(rest, message) == Framing::kWhole;) {
     if (envs_.back()->frames.take(packet.from_address, message, envs_.back()->now)) continue;
+    if (message.type == wire::Receiving::kType) {
+      envs_.back()->peers.on_receiving(packet.from_address);
+      continue;
+    }
     busy_until_ += options.message_cost;
     world_.trace_message(*packet.from, *this, message, "<-");
     if (actor_) actor_->receive(packet.from_address, message);

@@ -94,6 +94,8 @@ class Host final : private SimDisk::Owner {
 
   // For the network.
   void arrive(Packet packet);
+  // More has come of a packet that began to arrive so long ago.
+  void arrive_in_part(Address from, Duration age);
   void hint_lost(Address peer);
   bool introduced_to(Address peer) const { return introduced_.contains(with_loop(peer, 0)); }
   bool powered() const { return powered_; }

@@ -199,12 +199,28 @@ Duration Network::delay_on(const LinkOptions& link) {
   return link.delay + (link.loss > 0 && random_.chance(link.loss) ? link.resend_after : 0s);
 }
 
+Time Network::cross(const Host& end, const Packet& packet, Time start) {
+  constexpr Duration kPartInterval = 5ms;
+  const auto rate = static_cast<int64_t>(end.options.link.bytes_per_second);
+  if (rate == 0) return start;
+  Time& busy_until = links_busy_until_[{end.index(), &end == packet.from}];
+  start = std::max(start, busy_until);
+  busy_until = start + Duration(1s) * std::ssize(packet.bytes) / rate;
+  for (Time part = start + kPartInterval; part < busy_until; part += kPartInterval) {
+    world_.scheduler().at(part, [to = packet.to, from = packet.from_address, age = part - start] {
+      to->arrive_in_part(from, age);
+    });
+  }
+  return busy_until;
+}
+
 void Network::launch(Packet packet, bool late) {
   Path& way = path(*packet.from, *packet.to);
   if (packet.connection == way.connection) way.untaken_bytes += packet.bytes.size();
   Time arrival = world_.now() + random_.between(options.min_delay, options.max_delay);
   if (!is_client(packet.from_address) && !is_client(packet.to_address)) {
-    for (const Host* end : {packet.from, packet.to}) arrival += delay_on(end->options.link);
+    for (const Host* end : {packet.from, packet.to})
+      arrival = cross(*end, packet, arrival) + delay_on(end->options.link);
   }
   if (late) {
     // Most are only just late enough to be overtaken.

@@ -42,6 +42,7 @@ struct NetworkOptions {
 // One host's own connection to the network, both ways. Its clients don't use it.
 struct LinkOptions {
   Duration delay{};
+  uint64_t bytes_per_second = 0;  // Each way. Zero is no limit.
   // A packet that is lost is sent again after a while, and holds up those behind it, as in TCP.
   double loss = 0;
   Duration resend_after = 200ms;
@@ -132,6 +133,8 @@ class Network {
   void disturb(Packet packet);
   void garble(Packet packet);
   Duration delay_on(const LinkOptions& link);
+  // When its last byte has left the link. The receiver hears of the parts before that.
+  Time cross(const Host& end, const Packet& packet, Time start);
   void launch(Packet packet, bool late);
   void arrive(Packet& packet);
   void hint_lost(Host& host, Address peer);
@@ -140,6 +143,7 @@ class Network {
   Random random_;
   boost::unordered_flat_map<Address, Host*> hosts_;
   boost::unordered_flat_map<uint64_t, Path> paths_;
+  std::map<std::pair<size_t, bool>, Time> links_busy_until_;  // By host, and whether it sends.
   std::map<size_t, Filter> filters_;
   size_t filters_added_ = 0;
   std::vector<Packet> held_;

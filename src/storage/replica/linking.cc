@@ -8,8 +8,8 @@ bool needs_links(const Context& context, ShardId home, const RecordView& record)
   return elsewhere;
 }
 
-Linking::Linking(Context& context, const Proposal& proposal, const LinkHeader& first)
-    : context_(context), first_(first), records_(proposal.records.size()) {
+Linking::Linking(Context& context, const Ledger& home, const Proposal& proposal, const LinkHeader& first)
+    : context_(context), home_(home), first_(first), records_(proposal.records.size()) {
   for (size_t i = 0; i < records_; ++i) {
     const auto own_links = static_cast<ptrdiff_t>(links_.size());
     proposal.records[i].for_each_also([&](Bytes tag) {
@@ -21,6 +21,11 @@ Linking::Linking(Context& context, const Proposal& proposal, const LinkHeader& f
     });
   }
   CHECK(!links_.empty());
+  // A function's single record must not wait behind loaders' batches, and engines' credits bound its links.
+  if (links_.size() <= kMaxAlsoTags) return;
+  std::vector<uint32_t> counts(context.state().shard_count());
+  for (const Link& link : links_) ++counts[link.shard];
+  place_.join(std::move(counts));
 }
 
 Attempt Linking::attempt(size_t record) const {
@@ -45,11 +50,18 @@ void Linking::on_added(const LinkAdded& added) {
 }
 
 bool Linking::poll() {
+  if (place_.waiting()) return false;
+  if (!std::exchange(begun_, true)) first_.home_from = home_.end().length;
   bool ordered = true;
   for (Link& link : links_) {
+    if (link.ordered) continue;
     const ShardState& shard = context_.state().shard(link.shard);
     const Verdict verdict = link.claim ? shard.judge(*link.claim) : Verdict::kPending;
-    if (verdict == Verdict::kOrdered) continue;
+    if (verdict == Verdict::kOrdered) {
+      link.ordered = true;
+      place_.on_ordered(link.shard);
+      continue;
+    }
     ordered = false;
     if (verdict == Verdict::kDead) link.claim.reset();
     if (!link.claim && (shard.epoch != link.sent_in || context_.due(link.sending.next()))) send(link);

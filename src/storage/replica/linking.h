@@ -11,15 +11,15 @@ bool needs_links(const Context& context, ShardId home, const RecordView& record)
 
 class Linking {
  public:
-  // The proposal's bytes must outlive this.
-  Linking(Context& context, const Proposal& proposal, const LinkHeader& first);
+  // The proposal's bytes must outlive this. The header's `home_from` is set when the first link is sent.
+  Linking(Context& context, const Ledger& home, const Proposal& proposal, const LinkHeader& first);
 
   Attempt attempt(size_t record) const;
   bool covers(const Attempt& attempt) const;
 
   // It must cover the attempt.
   void on_added(const LinkAdded& added);
-  // Sends the links that are missing or dead. True once all are ordered.
+  // Sends the links that are missing or dead, once it is their turn. True once all are ordered.
   bool poll();
   // Why a shard did not take its link, if one didn't.
   std::optional<wire::AppendStatus> refusal() const { return refusal_; }
@@ -33,6 +33,7 @@ class Linking {
     ShardId shard = 0;
     Epoch sent_in;
     std::optional<Claim> claim;
+    bool ordered = false;
     // Each copy carries the whole record, so a shard that is only slow should not get many.
     Backoff sending{200ms, 1s};
   };
@@ -40,7 +41,10 @@ class Linking {
   void send(Link& link);
 
   Context& context_;
-  const LinkHeader first_;
+  const Ledger& home_;
+  LinkHeader first_;
+  LinkLine::Place place_{context_.link_line};
+  bool begun_ = false;
   const size_t records_;
   std::vector<Link> links_;  // By rising record.
   std::optional<wire::AppendStatus> refusal_;

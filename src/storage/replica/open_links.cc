@@ -142,6 +142,7 @@ void OpenLinks::poll(bool primary) {
   if (learned_at_ == context_.state().index() && !context_.due(next_ask_)) return;
   learned_at_ = context_.state().index();
   next_ask_ = kNever;
+  asking_.clear();
   size_t kept = 0;
   for (OpenLink* link : undecided_) {
     if (link == nullptr) continue;
@@ -164,6 +165,10 @@ void OpenLinks::learn(OpenLink& link, bool primary) {
   if (link.fate) return unlogged_.push_back(link.offset);
   const Time now = context_.env.now;
   link.ordered_since = std::min(link.ordered_since, now);
+  // A batch waits for its slowest link, and a question for each of the others would be most of the load. They
+  // are given up together, so one asks for all until that has happened.
+  const Age& age = link.header.age;
+  if (known && age != given_up_ && !asking_.insert(age.first_attempt).second) return;
   const Duration patience = primary ? kPrimaryPatience : kFollowerPatience;
   link.unknown_since = known ? kNever : std::min(link.unknown_since, now);
   const Time earliest = known ? link.ordered_since + patience : link.unknown_since + kLateHints;
@@ -206,6 +211,10 @@ void OpenLinks::on_fate(const TellFate& told, bool complete) {
   if (!found_record && maybe_deleted && !up_to_date) return;
   link.fate = told.fate;
   if (link.fate) unlogged_.push_back(link.offset);
+  if (link.fate && link.fate->given_up()) {
+    given_up_ = link.header.age;
+    next_ask_ = {};
+  }
   link.not_through = std::max(link.not_through, told.not_through);
   ++news_;
 }

@@ -3,6 +3,7 @@
 
 #include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <map>
 
 #include "base/backoff.h"
@@ -108,6 +109,8 @@ class OpenLinks {
   // These two spare a turn the walk over all links. Either may name links that no longer belong in it.
   std::vector<OpenLink*> undecided_;  // Null for one that is erased.
   std::vector<Offset> unlogged_;
+  boost::unordered_flat_set<Attempt, AttemptHash> asking_;  // The appends that have a link to ask for them.
+  Age given_up_;                                            // Of the last link that was.
   uint64_t news_ = 0;
   MetaIndex learned_at_;
   Time next_ask_{};

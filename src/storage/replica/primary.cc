@@ -116,7 +116,12 @@ void Primary::set_aside(const Asker& asker, const Proposal& proposal) {
     return reply(asker, {.status = AppendStatus::kOverloaded});
   }
   const Age age{context_.state().tail(), {ledger_.shard(), epoch(), next_attempt_++}};
-  Aside& aside = asides_.emplace_back(Aside{std::string(proposal.bytes), hash, {}, {asker}, age, expires});
+  Aside& aside = asides_.emplace_back();
+  aside.bytes = proposal.bytes;
+  aside.hash = hash;
+  aside.askers = {asker};
+  aside.age = age;
+  aside.expires = expires;
   CHECK(aside.proposal.parse(context_, ledger_.shard(), aside.bytes, proposal.conditions));
   aside_by_hash_[hash] = &aside;
   aside_bytes_ += aside.bytes.size();
@@ -155,9 +160,8 @@ void Primary::start_attempt(Aside& aside) {
   CHECK(!aside.linking);
   const Attempt first{ledger_.shard(), epoch(), next_attempt_};
   next_attempt_ += aside.proposal.records.size();
-  const LinkHeader header{first, ledger_.end().length, aside.age,
-                          aside.proposal.conditions.if_last.has_value()};
-  attempts_[first] = &aside.linking.emplace(context_, aside.proposal, header);
+  const LinkHeader header{first, {}, aside.age, aside.proposal.conditions.if_last.has_value()};
+  attempts_[first] = &aside.linking.emplace(context_, ledger_, aside.proposal, header);
   aside.linking->poll();
 }
 
@@ -214,7 +218,7 @@ void Primary::on_link_added(const LinkAdded& added) {
 
 void Primary::advance_all() {
   const uint64_t events = context_.state().index().value + ledger_.settled().length.value +
-                          ledger_.links().news() + context_.loads_finished();
+                          ledger_.links().news() + context_.loads_finished() + context_.link_line.turns();
   if (std::exchange(seen_events_, events) == events && !context_.due(advance_at_)) return;
   // Collects the earliest time that any of them waits for.
   const Time others = std::exchange(context_.next_turn, kNever);

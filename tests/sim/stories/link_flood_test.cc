@@ -1,0 +1,61 @@
+// Many loaders send batches whose records have tags on other shards.
+#include "sim/stories/load.h"
+#include "sim/stories/story.h"
+
+namespace metalog::sim {
+namespace {
+
+class LinkFlood : public Story {
+ protected:
+  static constexpr size_t kRecords = 500;
+
+  LinkFlood() : Story(large_cluster(6, 0)) {
+    for (Host* host : cluster.hosts(Role::kStorage)) host->options.message_cost = 20us;
+  }
+
+  // Each record has a further tag on each of these shards.
+  Pending load(size_t loader, ShardId home, const std::vector<ShardId>& others) {
+    Append batch{cluster.tag_on(home, text("loader/", loader, '/'))};
+    for (size_t i = 0; i < kRecords; ++i) {
+      NewRecord& record = batch.records.emplace_back(text(i));
+      for (const ShardId other : others) record.also.push_back(cluster.tag_on(other, text(i, '/')));
+    }
+    return engine(loader % 6).start(batch);
+  }
+  double total(Bytes metric) {
+    double sum = 0;
+    for (const Host* host : cluster.hosts(Role::kStorage)) sum += host->metric(metric);
+    return sum;
+  }
+};
+
+TEST_F(LinkFlood, BatchesTakeTurnsAndASingleRecordPassesThem) {
+  std::vector<Pending> batches;
+  for (size_t loader = 0; loader < 96; ++loader) {
+    const auto shard = [&](size_t step) { return static_cast<ShardId>((loader / 6 + step) % 6); };
+    batches.push_back(load(loader, shard(0), {shard(1), shard(2), shard(3)}));
+  }
+  cluster.run_for(100ms);
+  const Time began = cluster.world().now();
+  EXPECT_TRUE(engine(0).append(tag, "bystander", {.also = {other_tag}}).ok());
+  EXPECT_LT((cluster.world().now() - began) / 1ms, 200);
+  EXPECT_GT(total("storage_queued_batches"), 0);
+
+  for (const Pending& batch : batches) EXPECT_TRUE(engine(0).await(batch).ok());
+  EXPECT_EQ(total("storage_links_total"), 96 * 3 * kRecords + 1);
+  for (ShardId id = 0; id < 6; ++id) EXPECT_EQ(shard(id).epoch, Epoch(1));
+}
+
+TEST_F(LinkFlood, BatchesThatWaitForAPausedShardHoldUpNoOthers) {
+  for (const Address replica : shard(1).replicas) cluster.host_at(replica).pause();
+  const std::vector<Pending> stuck{load(0, 0, {1, 2}), load(1, 0, {1, 2})};
+  cluster.run_for(100ms);
+  const Time began = cluster.world().now();
+  EXPECT_TRUE(engine(0).await(load(2, 0, {2, 4})).ok());
+  EXPECT_LT((cluster.world().now() - began) / 1ms, 200);
+  for (const Address replica : shard(1).replicas) cluster.host_at(replica).resume();
+  for (const Pending& batch : stuck) EXPECT_TRUE(engine(0).await(batch).ok());
+}
+
+}  // namespace
+}  // namespace metalog::sim

@@ -1,0 +1,50 @@
+// An engine whose link takes seconds for one large message.
+#include "sim/stories/load.h"
+#include "sim/stories/story.h"
+
+namespace metalog::sim {
+namespace {
+
+// With and without a relay.
+class SlowLinks : public Story, public testing::WithParamInterface<size_t> {
+ protected:
+  static constexpr uint64_t kBytesPerSecond = 200'000;
+
+  SlowLinks() : Story(large_cluster(2, GetParam())) {
+    append(tag, "first");
+    cluster.run_for(3s);  // The engines move to their relay.
+    engine(1).latest(other_tag);
+    engine(1).host().options.link.bytes_per_second = kBytesPerSecond;
+  }
+
+  uint64_t bytes(Role from, Role to) { return network().traffic(from, to).bytes; }
+
+  const Role neighbour = GetParam() == 0 ? Role::kStorage : Role::kRelay;
+  const std::string data = std::string(kMiB, 'd');
+};
+
+TEST_P(SlowLinks, ALargeAppendCrossesOnce) {
+  EXPECT_TRUE(engine(1).append(tag, "large", {data}).ok());
+  EXPECT_LT(bytes(Role::kEngine, neighbour), 3 * kMiB / 2);
+}
+
+TEST_P(SlowLinks, ALargeRecordIsFetchedOnce) {
+  const SeqNum seq = append(tag, "large", {data});
+  EXPECT_THAT(engine(1).read(tag, seq - 1).seqs(), ElementsAre(seq));
+  cluster.run_for(1s);
+  EXPECT_LT(bytes(Role::kStorage, GetParam() == 0 ? Role::kEngine : Role::kRelay), 3 * kMiB / 2);
+}
+
+TEST_P(SlowLinks, ARequestThatIsLostAfterwardsIsStillRepeated) {
+  EXPECT_TRUE(engine(1).append(tag, "large", {data}).ok());
+  const size_t filter = cluster.drop({.types = {wire::ShardAppend::kType}});
+  const Pending lost = engine(1).start(append_of(tag, "small"));
+  cluster.run_for(10ms);
+  network().remove_filter(filter);
+  EXPECT_TRUE(engine(1).await(lost).ok());
+}
+
+INSTANTIATE_TEST_SUITE_P(Relays, SlowLinks, testing::Values(0, 1));
+
+}  // namespace
+}  // namespace metalog::sim
