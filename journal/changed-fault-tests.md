@@ -111,3 +111,32 @@ The other changes rename things, share helpers with the same limits, or add test
 wait over 15 ms, and a trace showed 300 slow answers against 312 quick ones. It failed on 10 of 20 seeds, and on its own seed once probes
 shifted the random numbers. A first guess, that intervals without answers reopen the throttle, changed nothing. Turns now come every
 40 ms, which makes storage slow by the throttle's own rule. The expectations are the same, and 40 of 40 seeds pass.
+
+## The changes after 0.2.0
+A model that had made none of them read every change to an existing test, the simulator and the models, from e21aa9e to 7c42019. These
+verdicts are model-made. Most changes follow a renamed field or add cases, and both history checkers became stricter.
+
+| change | was the new one as strict? | now |
+| --- | --- | --- |
+| Three `Elections` stories, and the watcher, want the metalog to name a sequencer's live boot. | Stricter. A dead boot's name is no longer excused. | Unchanged. |
+| `KnowingTheCommitIndexIsNotEnough` lets earlier entries through. | Yes. A learner needs them to name the boot that it replaces, and now lacks only its own admission. | Unchanged. |
+| The model no longer has to fail without `PRE_VOTE_BOOTS`. | The model was right to drop it, since committing on all makes it redundant there. But the code keeps the rule, and nothing tested it. | `AnElectionByAllCountsOnlyTheBootsThatGaveIt`. |
+| `ANewBootReplacesAHalfOpenConnection` dials until it is welcome. | Yes. The wait is what refuses twins, and the old boot must also have been asked. | Unchanged. |
+| `AnOverloadedShardRefusesOneAtOnce` slows the disk. | Yes. That only keeps the shard overloaded, and the refusal has the same 10 ms. | Unchanged. |
+| `PassesTheLeadToEachOfTheOthersInTurn` drops `Seekers`. | Yes, that is its premise. With real storage loops and no such filter, 45 of 45 runs also got an append through in 3 s (simulated). | Unchanged. |
+| `AnEngineThatOutlivesOne…` drains the network between restores. | Yes. It is after the assertions, and no real connection outlives its process. | Unchanged. |
+| `RelaysThatOutliveOneHalt…` depends on timing. | No, it hid a fault: its relays hear a sequencer before anyone hears them. | Three more stories, and a [fix](independent-check.md#after-020-a-search-and-a-second-reading). All four pass on 200 seeds each. |
+| An idle cluster writes one tick in 10 s, and not nothing. | Yes. The count is exact, and retention needs the tick. | Unchanged. |
+| Two tests in `retry_test.cc` append once before the engine goes bad. | The one on outcomes, yes, and it has a new twin. The other no longer had a client's first call meet the bad engine. | That is `LeavesSuchAnEngineInItsVeryFirstCall`. |
+| `slow_connect_test.cc` passes over a question for the date. | No. It passed over any append numbered 1. And its append never got a date, so it couldn't have been sent whatever the client did. | It passes over only an append without a date, and also gives up a trim, which needs none. |
+| The SDKs' broken engine reads two more messages. | Yes. | Unchanged. |
+| Four `Strays` stories, and the planted holes in the numbering. | Stricter. A stray that used to make a record must make none, and a call that a trim overtook excuses no hole. | Unchanged. |
+| "Signals cross languages" repeats a signal with the same value. | Yes. Another value must now be `HistoryMismatch`, and the manual always asked for determinism. | Unchanged. |
+| The fork test moved. | Stricter: three children, two ways to fork, and no answer may be a duplicate. | Unchanged. |
+| `Relays.CarryAllThatEnginesSay` no longer counts reports. | Yes. They go straight to the leader by design. | Unchanged. |
+| `AClientThatIsAloneIsNotHeldBack` was replaced. | It tested the old design. Credits hold back a lone client too, and `DistanceIsNoQueue` and `AnOverloadWaitsInTheEngineAndTheShardStaysBusy` ask that its shard stays busy. | Unchanged. |
+| `HugeCut` has more credit, and sends in two halves. | Yes. It is about one cut, which the usual credit would split. With that credit, the million sent at once is all acknowledged too (simulated once). | Unchanged. |
+| The `Engines` fixture keeps 32 streaks. | Yes. A claim can then still come too late for its number. | Unchanged. |
+| The tests of the pacer and the throttle went with their code. | Nearly. The `traffic` suite has their cases, but none for `TheEnginesOwnLongTurnsAreNoQueue`: credits do shrink when the engine itself is slow. That costs only time. | Unchanged. |
+| `ANewLeaderDoesNotTakeItsFirstRecordsForTypical` went with the estimate that it tested. | Yes. `RetentionBySize` and `OneBusyShard` vary sizes and restart leaders on real logs. | Unchanged. |
+| The list of mutations. | No. Two no longer matched the source, and `a-primary-rules-before-it-knows-the-engines-trim` was dropped though its rule stayed. | All apply, and a story catches the third. |

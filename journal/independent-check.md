@@ -235,3 +235,39 @@ This list was compared with [the promises](../docs/promises.md), the changelog a
 - A trim that overtakes a call is allowed for, but not provoked. Retention by age or size, and tokens that expire, aren't used.
 - The TypeScript SDK, `AsyncClient` and Unix sockets for clients under faults, the Debian packages and systemd, and `pip install`
   with an index.
+
+## After 0.2.0: a search and a second reading
+All of this is model-made, by a model that had written none of the changes.
+
+### The search, from the manual alone
+It ran on local clusters of 7b0b936, before any source was read. All 27 scripts of earlier faults passed, and so did `make demo`.
+
+| kind | tried | found |
+| --- | --- | --- |
+| An operator loses records | Folders swapped between sequencers, roles and loops. Another cluster ID, shard count, f, segment size or data path. 15 changes of members in a row, down to one sequencer and back. A short retention on each sequencer in turn. Retentions with a wrong unit. | Nothing. Each mistake could be undone with every record kept. |
+| A wrong answer | Ten kinds of last call before a restart, a restore, the same backup twice and a copy of paused nodes. Six restores of only some folders. All folders emptied. Late HTTP attempts on an idle, a new and a pipelined connection. | Nothing. |
+| Someone gets in, or keeps others out | Ten calls beyond a token's rights, `/trace`, and a tenant that floods with 31 further tags. | Nothing. |
+| Appends stop | Eleven pauses and kills under a load of links, large records and trims. A disk taken by another file, with a restart. A capacity filled by three shapes of record. | **One fault.** |
+
+After records with 31 further tags had filled `storage.capacity`, a trim of everything freed nothing, in two runs of two. Each primary had filled
+its disk with a last record, which its full followers refused. The outcomes of open links lay behind that record, so no trim became
+reclaimable. The leader excused the wait, since no replica had room. Now a full primary's followers count as able, so the shard fails over and the record
+dies. The story is `FullAtOnce`. Afterwards 120 rounds of filling and trimming, on 24 random clusters, all took appends again within 0.4 s (measured).
+
+Once, on overloaded cores, `metalog up --timeout 4` gave up after old storage folders had been put back and replaced again. Every record was readable, and three more tries
+didn't repeat it.
+
+### The reading
+It covered every change to the roles, the ordering, the wire formats, traffic control and the runtime, from e21aa9e to 7c42019.
+
+| fault | fix | story |
+| --- | --- | --- |
+| A relay that was paused during a restore woke as if it still had a leader. Storage nodes of the new life fetched its entries, and halted. | A relay of another life is believed only once it has given a fence. Having the relay pause first wouldn't do: its socket may still hold the old leader's updates. | `ARelayThatSleptThroughOneHaltsNoOtherNode` |
+| Appends with a further tag on a dead shard kept their home's credit until their deadline, so plain appends to that healthy shard timed out. | They have a credit of their own. Returning a loan after a while would have let the next doomed ones take it. | `ToADeadShardKeepNoPlainAppendFromTheirHome` |
+
+It found no fault in consensus by boots, the dating of appends, the retention's policy or `RecentStreaks`, and no loan that is never given back.
+
+Seen and left:
+- Appends with further tags can still hold up each other at one home. Conditions that wait for a dead shard's open link keep their loans too.
+- Connections take turns for credit, and tenants don't. So a tenant with many connections gets more of a flooded shard.
+- Hints name no life. A relay that slept through a restore could pass on some that it had buffered. No story provoked that.
