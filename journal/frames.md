@@ -15,7 +15,8 @@ packets: near 20,000 writes a second its round trip climbs from 2 ms to 5, and a
 | **A rate from the round trip** | Built. Each frame carries a stamp, and a connection sends a few frames in each round trip. Nothing waits for an acknowledgement, and the gap still grows with any queue on the way. |
 
 One rule then gave the gaps that I had worked out by hand for each pair of roles: a loop has 48 frames in flight toward each role, shared among the
-busy peers of whichever end has more, and at most 4 for one peer.
+busy peers of whichever end has more, and at most 4 for one peer. Equal shares among "busy" peers later proved wrong, and
+[the runs on many machines](way-of-a-step.md) replaced them by square roots, with 36 in all and 12 for reports.
 
 Answers are clocked by their requests and wait for nothing. What a server sends unasked shares the connection's rate with them, so it rides with
 the next answer. That replaced held claims, and made cuts ride on fences' answers, with no code in the roles.

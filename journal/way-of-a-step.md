@@ -1,0 +1,81 @@
+# The way of a step on many machines
+
+## The problem
+40,000 functions in a closed loop get 40,000 divided by the step's time. With 600 engines, 0.2.0's step took 54 to 66 ms where 2M a second
+needs 20. The cluster had the capacity, so the time was waiting. A skeleton that only sends the step's messages is the yardstick.
+
+Every figure here is measured, in one run of 4 to 8 s unless it says otherwise, on virtual machines whose traffic passes through tunnels, with TLS.
+Two runs of one build a minute apart differ by up to 15%, as the hosts' other tenants come and go. So **a gain under 10% is only a lean**.
+"18 × 24" is racks × storage nodes. Each rack has 8 cores, a relay, its share of the engines and a generator.
+
+| cluster | storage; sequencers | idle round trip | skeleton's best | skeleton at 18 × 24, counting f+1 reports |
+| --- | --- | --- | --- | --- |
+| C | 3 cores; 4 | 1.7–1.9 ms | 1.63M, at 12 × 12 | 1.14M |
+| D | 6 cores; 6 | 2.0–2.1 | 1.37M, at 12 × 12 | 1.13M |
+| E: 3 × 6, 100 engines, 6,000 functions | 5 cores; 2 | 2.2–2.6 | 272k | |
+
+## Seeing the time
+Each node notes when one operation in 2,048 passes, chosen by its token or its offset, so no message grew. The legs' means, in ms, on D at 18 × 24 and 806k steps/s:
+
+| read, 2.5 in a step | | append | |
+| --- | --- | --- | --- |
+| engine to relay | 0.9 | engine to primary, through relay and door | 5.9 |
+| relay to replica | 3.3 | to a follower | 2.9 |
+| back to the relay | 2.4 | its sync | 1.2 |
+| to the engine | 0.9 | report, until the cut | 4.4 |
+| waiting for the fence, or a second fetch | 1.1 | commit | 3.1 |
+| | | to the relay | 3.1 |
+| | | to the engine | 0.9 |
+| in the engine | 8.6 | | 21.5 |
+
+That makes 43 ms. The step took 49.6: the rest is 3.5 trips between function and engine at about 1.6 ms, and the 2% of appends that span shards, which take twice as long.
+A hop between machines costs 2.4 to 3.3 ms. A bare datagram under the same load takes 1.5 at the median and 5.5 at p99, one way. The frame gathers for about 0.6,
+and the receiver is in another turn for 0.3.
+
+## The three largest parts, and what was tried on each
+### Hops between machines: 14 ms in reads, 9 in an append's way to its replicas
+| attempt | result |
+| --- | --- |
+| A relay in the engine's own rack | Kept. It was worth a third on 0.2.0. |
+| [Frames](frames.md) in place of paces | Kept. On C at 24 × 48, 24 frames for each role gave 696k, and 64 gave 708k. On D, 96 gave 614k against 677k for 48, and 28 gave 806k against 774k. It is 36. |
+| Suspicion that needs several round trips of lag | Kept. A twitchy one sent traffic past the doors, which made more packets and more suspicion: 560–637k against 863k on C. |
+| Frames shared by the square root of each connection's messages | Kept. With equal shares, 33 connections that carried a link now and then counted as busy, and doors got a frame every 4.6 ms. At 18 × 36 the way to a replica fell from 4.9–5.5 ms to 3.6, and 594k became 632k. Nothing changed at 18 × 24. |
+| Patience with late hints | Kept. A report that rides can overtake its hints, and then three replicas each asked three about an open link. Frames between storage nodes fell from 4,450 a second to 3,350, and the rate didn't move (708k, 719k). |
+| No sleep between turns when peers are far | Kept: 677k to 710k, and 676k to 719k. |
+| Two loops on each storage node | Lost: 557k at 18 × 18. Each loop has its own frames, and a machine's packets are what is scarce. |
+| More, smaller machines | Lost: 542k at 24 × 36 and 594k at 18 × 36, against 677k at 18 × 24. |
+| One connection for two processes | Not built. Nodes do best with one loop here, and then there is only one. |
+
+### Ordering: 10.6 ms of an append, and the fence of every read
+| attempt | result |
+| --- | --- |
+| Every report straight to the leader | Lost: 745k against 863k on C. The leader's tunnel filled at 62,000 steps/s, and a fence took 7 ms. |
+| Reports that take the first frame toward the leader, mostly an answer to a relay | Kept. It adds a hop and no packet. |
+| Cuts that ride on fences' answers, and several cuts in flight | Kept. |
+| The leader writes to only two followers | Lost: a commit took 3.8 ms against 3.2. |
+| One member forwards its group's reports | Not built. It is the same extra hop as riding, and saves 0.2 to 0.3 ms at best (estimated). |
+| Sequencers tell relays what they have accepted | Not built. An append would save a hop of 1.5 ms, but each of its 2.5 fences would have to reach the last proposed entry, which costs more (estimated). |
+
+### Inside the rack: 12 ms of a step
+An engine's turn costs 45 to 50 µs with cold caches, and its profile is flat: the largest function has 2%. A relay spends 29% of its time in the
+interrupts that wake its 33 engines. Each waking then waits 0.12 ms for a core.
+
+| attempt | result |
+| --- | --- |
+| Unix sockets between nodes of one host; one ring of streaks for all shards | Kept. |
+| The relay writes to its engines once for each fence | Lost: 725k to 704k on C. |
+| Engines that sleep up to 1 ms between turns | Lost: 106k against 114k on E. |
+| Engines under `SCHED_BATCH`, so that they don't preempt the relay | 123–127k against 96–114k on E, but 664k against 677k on D. Beside functions that use their cores it would delay every answer by a time slice. Dropped. |
+| Engines at a lower priority | No change: 115k on E. |
+| No hints for 100 engines | 84 µs of engine a step against 105, at the same rate. Engines now stop taking them at 16 records for each read, not 32. |
+| 12 racks of 50 engines | 727k against 774–806k. The rack's legs doubled. |
+| **One large engine for each rack** | **968k** against 774–806k on D, at 49 µs a step against 116. Hints then pay, and save 42% of the fetches. Its functions were on the same machine, so a real rack's switch is not in that figure. |
+
+The last row bounds what anything in the rack can gain with 600 engines: about a fifth. On E, going from 100 engines to 6 gained 6 to 13%.
+So a second thread for the relay's writes was not built.
+
+## Wrong guesses
+- That the rack was the gap. It is the largest user of CPU, but with it gone the product still had only half of the skeleton's rate on E.
+  The gap is about a millisecond at each of a dozen hops, and two syncs that the skeleton doesn't have.
+- That packets were the frames that I had planned. Counting them by connection showed that half of a storage node's were for the 2% of appends with links.
+- That a machine has the cores that it shows. The tunnel's work on the host is charged to it, so 3-core storage nodes were throttled at 2.15.
