@@ -2,8 +2,12 @@
 
 #include <algorithm>
 
+#include "base/memory.h"
+
 namespace metalog {
 namespace {
+
+constexpr size_t kHeadBytesPerHintByte = 32;
 
 // Works in blocks with no early exit, which compilers turn into vector code. The newest come first, since
 // a tag that is in use has most likely been written lately.
@@ -46,6 +50,9 @@ Offset start_of(const ShardState& shard, Epoch epoch) {
 void Hints::add(Bytes stretches) {
   heads_.resize(state_.shard_count());
   rings_.resize(state_.shard_count());
+  // A small message touches few heads, and a large one nearly all.
+  const size_t heads_bytes = heads_.size() * sizeof(Head);
+  if (stretches.size() >= heads_bytes / kHeadBytesPerHintByte) prefetch_memory(heads_.data(), heads_bytes);
   for (StretchView stretch; take_stretch(stretches, stretch);) {
     if (stretch.shard < rings_.size()) add(stretch);
   }

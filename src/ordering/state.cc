@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "base/check.h"
+#include "base/memory.h"
 #include "base/text.h"
 
 namespace metalog {
@@ -18,6 +19,21 @@ void drop_numbered_streaks(ShardState& shard) {
   auto& streaks = shard.streaks;
   while (!streaks.empty() && streaks.front().first + streaks.front().count <= shard.ordered.numbered)
     streaks.pop_front();
+}
+
+// A cut touches a few lines of each of hundreds of shards, and most have left the cache since the last one.
+void prefetch_shards(const std::vector<ShardState>& shards, const entry::Cut& cut) {
+  for (const entry::Advance& advance : cut.advances) {
+    if (advance.shard >= shards.size()) return;
+    prefetch_memory(&shards[advance.shard].ordered);
+    prefetch_memory(&shards[advance.shard].streaks, 2 * kCacheLineBytes);
+  }
+  for (const entry::Advance& advance : cut.advances) {
+    const std::deque<Streak>& streaks = shards[advance.shard].streaks;
+    if (streaks.empty()) continue;
+    prefetch_memory(&streaks.back() + 1);
+    if (advance.numbered > 0) prefetch_memory(&streaks.front(), 4 * kCacheLineBytes);
+  }
 }
 
 void change_shard(ShardState& shard, const entry::ShardChange& change) {
@@ -84,6 +100,7 @@ bool State::fits(const entry::Cut& cut) const {
 }
 
 bool State::take_in(const entry::Cut& cut) {
+  if (keeps_streaks_) prefetch_shards(shards_, cut);
   if (!fits(cut)) return false;
   // Metalogs of the formats 1 and 2 have no ticks. Until the first, the cuts date the records.
   if (!served_ms_ && cut.time_ms / kDatingGrainMs > time_ms_ / kDatingGrainMs)
