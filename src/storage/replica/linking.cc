@@ -69,6 +69,14 @@ bool Linking::poll() {
   return ordered;
 }
 
+std::optional<Waitlist::Wait> Linking::wait() const {
+  if (links_.size() > kMaxAlsoTags) return std::nullopt;
+  const auto link = std::ranges::find(links_, false, &Link::ordered);
+  if (link == links_.end()) return std::nullopt;
+  // One that has no answer is sent again when its shard's epoch ends.
+  return Waitlist::Wait{link->shard, link->claim.value_or(Claim{link->sent_in, Offset::max()})};
+}
+
 void Linking::send(Link& link) {
   const ShardState& shard = context_.state().shard(link.shard);
   LinkHeader header = first_;

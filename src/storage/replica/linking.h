@@ -3,6 +3,7 @@
 
 #include "base/backoff.h"
 #include "storage/replica/judge.h"
+#include "storage/replica/waitlist.h"
 
 namespace metalog::storage {
 
@@ -21,6 +22,9 @@ class Linking {
   void on_added(const LinkAdded& added);
   // Sends the links that are missing or dead, once it is their turn. True once all are ordered.
   bool poll();
+  // After a poll: a link that must be decided before all can be ordered. Nothing if they are, or if it has a
+  // place in the line of links, to which it must give back each one at once.
+  std::optional<Waitlist::Wait> wait() const;
   // Why a shard did not take its link, if one didn't.
   std::optional<wire::AppendStatus> refusal() const { return refusal_; }
   // Tells the shards that the records will never be appended under this attempt.

@@ -116,13 +116,14 @@ void Primary::set_aside(const Asker& asker, const Proposal& proposal) {
     return reply(asker, {.status = AppendStatus::kOverloaded});
   }
   const Age age{context_.state().tail(), {ledger_.shard(), epoch(), next_attempt_++}};
-  Aside& aside = asides_.emplace_back();
+  Aside& aside = asides_[age.first_attempt.counter];
   aside.bytes = proposal.bytes;
   aside.hash = hash;
   aside.askers = {asker};
   aside.age = age;
   aside.expires = expires;
   CHECK(aside.proposal.parse(context_, ledger_.shard(), aside.bytes, proposal.conditions));
+  active_.insert(aside.id());
   aside_by_hash_[hash] = &aside;
   aside_bytes_ += aside.bytes.size();
   advance_at_ = {};
@@ -161,7 +162,8 @@ void Primary::start_attempt(Aside& aside) {
   const Attempt first{ledger_.shard(), epoch(), next_attempt_};
   next_attempt_ += aside.proposal.records.size();
   const LinkHeader header{first, {}, aside.age, aside.proposal.conditions.if_last.has_value()};
-  attempts_[first] = &aside.linking.emplace(context_, ledger_, aside.proposal, header);
+  attempts_[first] = &aside;
+  aside.linking.emplace(context_, ledger_, aside.proposal, header);
   aside.linking->poll();
 }
 
@@ -172,11 +174,11 @@ void Primary::end_attempt(Aside& aside, bool appended) {
   aside.linking.reset();
 }
 
-Linking* Primary::find(const Attempt& attempt) const {
+Primary::Aside* Primary::find(const Attempt& attempt) const {
   const auto later = attempts_.upper_bound(attempt);
   if (later == attempts_.begin()) return nullptr;
-  Linking* linking = std::prev(later)->second;
-  return linking->covers(attempt) ? linking : nullptr;
+  Aside* aside = std::prev(later)->second;
+  return aside->linking->covers(attempt) ? aside : nullptr;
 }
 
 void Primary::on_link(Address from, const AddLink& request) {
@@ -210,33 +212,49 @@ void Primary::on_link(Address from, const AddLink& request) {
 }
 
 void Primary::on_link_added(const LinkAdded& added) {
-  Linking* linking = find(added.attempt);
-  if (linking == nullptr || !is_answer_to_link(added.status)) return;
-  linking->on_added(added);
+  Aside* aside = find(added.attempt);
+  if (aside == nullptr || !is_answer_to_link(added.status)) return;
+  aside->linking->on_added(added);
+  waitlist_.remove(aside->id());
+  active_.insert(aside->id());
   advance_at_ = {};
 }
 
+bool Primary::advance_and_park(Waitlist::Id id) {
+  Aside& aside = asides_.at(id);
+  context_.next_turn = kNever;  // Collects the earliest time that it waits for.
+  std::optional<ShardAppendReply> answer = advance(aside);
+  if (!answer && !context_.due(aside.expires)) {
+    const std::optional<Waitlist::Wait> wait = aside.linking ? aside.linking->wait() : std::nullopt;
+    if (wait) waitlist_.add(id, {wait->shard, wait->claim, context_.next_turn});
+    if (!wait) advance_at_ = std::min(advance_at_, context_.next_turn);
+    return wait.has_value();
+  }
+  end_attempt(aside, false);
+  for (size_t i = 0; answer && i < aside.askers.size(); ++i) {
+    reply(aside.askers[i], *answer);
+    if (answer->status == AppendStatus::kAppended) answer->status = AppendStatus::kDuplicate;
+  }
+  aside_by_hash_.erase(aside.hash);
+  CHECK(aside_bytes_ >= aside.bytes.size());
+  aside_bytes_ -= aside.bytes.size();
+  asides_.erase(id);
+  return true;
+}
+
 void Primary::advance_all() {
+  const size_t were_active = active_.size();
+  waitlist_.take_ended(context_.state(), context_.env.now, active_);
+  if (active_.size() > were_active) advance_at_ = {};
   const uint64_t events = context_.state().index().value + ledger_.settled().length.value +
                           ledger_.links().news() + context_.loads_finished() + context_.link_line.turns();
-  if (std::exchange(seen_events_, events) == events && !context_.due(advance_at_)) return;
-  // Collects the earliest time that any of them waits for.
-  const Time others = std::exchange(context_.next_turn, kNever);
-  asides_.remove_if([&](Aside& aside) {
-    std::optional<ShardAppendReply> answer = advance(aside);
-    if (!answer && !context_.due(aside.expires)) return false;
-    end_attempt(aside, false);
-    for (size_t i = 0; answer && i < aside.askers.size(); ++i) {
-      reply(aside.askers[i], *answer);
-      if (answer->status == AppendStatus::kAppended) answer->status = AppendStatus::kDuplicate;
-    }
-    aside_by_hash_.erase(aside.hash);
-    CHECK(aside_bytes_ >= aside.bytes.size());
-    aside_bytes_ -= aside.bytes.size();
-    return true;
-  });
-  advance_at_ = context_.next_turn;
-  context_.wake_at(others);
+  if (std::exchange(seen_events_, events) != events || advance_at_ <= context_.env.now) {
+    const Time others = context_.next_turn;
+    advance_at_ = kNever;
+    std::erase_if(active_, [this](Waitlist::Id id) { return advance_and_park(id); });
+    context_.next_turn = others;
+  }
+  context_.wake_at(std::min(advance_at_, waitlist_.next_time()));
 }
 
 void Primary::poll() {

@@ -2,7 +2,8 @@
 // wait, for its links or for its ruling, waits aside, and holds up nothing behind it.
 #pragma once
 
-#include <list>
+#include <map>
+#include <set>
 
 #include "storage/replica/linking.h"
 
@@ -45,6 +46,8 @@ class Primary {
   };
 
   struct Aside {
+    Waitlist::Id id() const { return age.first_attempt.counter; }
+
     std::string bytes;
     uint64_t hash = 0;
     Proposal proposal;
@@ -67,7 +70,9 @@ class Primary {
   void start_attempt(Aside& aside);
   void end_attempt(Aside& aside, bool appended);
   void advance_all();
-  Linking* find(const Attempt& attempt) const;
+  // Whether it waits for nothing more, and is gone, or only for a link.
+  bool advance_and_park(Waitlist::Id id);
+  Aside* find(const Attempt& attempt) const;
 
   Context& context_;
   Ledger& ledger_;
@@ -80,9 +85,11 @@ class Primary {
   size_t announced_ = 0;     // The sound ones, which stand at the front of `arrivals_` and `proposals_`.
   std::vector<Proposal> proposals_;  // It never shrinks, so that they keep their memory.
   uint64_t next_attempt_ = 0;
-  std::list<Aside> asides_;
+  std::map<Waitlist::Id, Aside> asides_;
+  Waitlist waitlist_;
+  std::set<Waitlist::Id> active_;  // The asides that aren't on the waitlist.
   boost::unordered_flat_map<uint64_t, Aside*> aside_by_hash_;
-  std::map<Attempt, Linking*> attempts_;
+  std::map<Attempt, Aside*> attempts_;
   boost::unordered_flat_map<ShardId, Age>
       newest_linked_;  // The append that each home last put a link here for.
   size_t aside_bytes_ = 0;
