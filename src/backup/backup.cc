@@ -11,6 +11,8 @@ namespace backup {
 namespace {
 
 constexpr Duration kProgressInterval = 1s;
+// In that time, for each storage loop. It is a few hundredths of what one can take.
+constexpr uint64_t kQuietRecords = 1000;
 
 class Backup final : public Actor, private Feed::Listener {
  public:
@@ -100,6 +102,7 @@ class Backup final : public Actor, private Feed::Listener {
     if (draft_ && is_continued_by_cluster(*draft_)) shards = draft_->shards;
     for (size_t id = 0; id < shards.size(); ++id) shards_.emplace_back(shared_, id, std::move(shards[id]));
     shared_.progressed_at = env_.now;
+    reported_tail_ = feed_.state().tail();
     draft_at_ = env_.now + options_.draft_interval;
     stage_ = Stage::kCopyingMarkers;
   }
@@ -160,6 +163,8 @@ class Backup final : public Actor, private Feed::Listener {
 
   void report() {
     report_at_ = env_.now + kProgressInterval;
+    const SeqNum tail = feed_.state().tail();
+    shared_.quiet = tail - std::exchange(reported_tail_, tail) < kQuietRecords * shared_.first_sources.size();
     BackupProgress& progress = shared_.progress;
     progress.missing_entries = 0;
     for (size_t id = 0; id < shards_.size(); ++id) {
@@ -192,6 +197,7 @@ class Backup final : public Actor, private Feed::Listener {
   std::deque<ShardCopy> shards_;
   Job job_{env_};
   std::optional<Draft> unsaved_;
+  SeqNum reported_tail_;
   Time draft_at_ = kNever;
   Time report_at_ = env_.now + kProgressInterval;
 };

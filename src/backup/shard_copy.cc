@@ -12,6 +12,7 @@ constexpr unsigned kMaxDoublings = 4;
 constexpr Duration kFirstPause = 10ms;
 // Markers come from one replica, which says nothing once it has deleted the log that follows them.
 constexpr unsigned kMarkerTries = 4;
+constexpr unsigned kQuietDoublings = 3;
 constexpr unsigned kMaxOvertaken = 16;
 // A short answer may have cost as much as a long one: a page of the index, or a read of the disk.
 constexpr uint32_t kLeastShareOfChunk = 8;
@@ -68,10 +69,17 @@ void ShardCopy::enter(Stage stage) {
   failures_ = 0;
 }
 
-void ShardCopy::ask() {
-  // Followers are asked first, to spare the primary.
+// A follower spares the primary, and the rate is for each loop, so the shards spread out.
+void ShardCopy::choose_first_source() {
   const ShardState& shard = shared_.state.shard(shard_);
-  if (source_ == Address{}) source_ = replica_after(shard, shard.primary);
+  source_ = std::ranges::min(shard.replicas, {}, [&](Address replica) {
+    return std::pair(replica == shard.primary, shared_.first_sources[replica]);
+  });
+  ++shared_.first_sources[source_];
+}
+
+void ShardCopy::ask() {
+  if (source_ == Address{}) choose_first_source();
   if (asked_) try_elsewhere();
   storage::BackupPull pull{shard_, shared_.state.lives().current_in_short()};
   if (stage_ == Stage::kMarkers) {
@@ -97,8 +105,10 @@ void ShardCopy::try_elsewhere() {
 void ShardCopy::answered(Address from, size_t size_bytes) {
   const BackupOptions& options = shared_.options;
   const uint64_t cost = std::max<uint64_t>(size_bytes, options.chunk_bytes / kLeastShareOfChunk);
+  const unsigned doublings = options.speeds_up ? overtaken_ + (shared_.quiet ? kQuietDoublings : 0) : 0;
   Time& rested_at = shared_.rested_at[from];
-  rested_at = std::max(rested_at, shared_.env.now) + Duration(1s) * cost / options.bytes_per_second;
+  rested_at = std::max(rested_at, shared_.env.now) +
+              Duration(1s) * cost / options.bytes_per_second / (1 << doublings);
   ask_at_ = rested_at;
   asked_ = false;
 }
@@ -139,7 +149,7 @@ void ShardCopy::take_batches(const storage::Pulled& pulled) {
 
 void ShardCopy::begin_markers(Address source, const storage::Landmark& base) {
   if (stage_ == Stage::kLog && ++overtaken_ > kMaxOvertaken) {
-    shared_.fail({text("shard ", shard_, " is trimmed faster than it is copied: raise --rate")});
+    shared_.fail({text("shard ", shard_, " is trimmed faster than it is copied")});
   }
   markers_ = {.base = base};
   source_ = source;

@@ -16,7 +16,9 @@ struct Shared {
   Env& env;
   const BackupOptions& options;
   const State& state;
-  std::map<Address, Time> rested_at;  // When a storage loop has made up for what it has sent.
+  std::map<Address, Time> rested_at;        // When a storage loop has made up for what it has sent.
+  std::map<Address, size_t> first_sources;  // For how many shards a loop was asked first.
+  bool quiet = false;                       // Few records are being appended.
   BackupProgress progress;
   Time progressed_at = env.now;
   std::optional<Failure> failure;
@@ -60,6 +62,7 @@ class ShardCopy {
   void end_markers();
   void take_batches(const storage::Pulled& pulled);
   void write(std::vector<Piece>& pieces, std::string body, Offset end);
+  void choose_first_source();
   void ask();
   void answered(Address from, size_t size_bytes);
   void try_elsewhere();

@@ -20,7 +20,7 @@ struct BackupFlags {
   std::vector<std::string> endpoints;
   std::string secret_file;
   bool insecure = false;
-  std::string rate = format_quantity(BackupOptions().bytes_per_second, Unit::kBytes);
+  std::optional<std::string> rate;
   bool quick = false;
   int timeout_seconds = 60;
 };
@@ -61,7 +61,8 @@ Result<BackupSource> find_source(const BackupFlags& flags) {
 
 Status run_backup(const BackupFlags& flags) {
   constexpr uint64_t kLeastRate = 64 * kKiB;
-  const Result<uint64_t> rate = parse_quantity(flags.rate, Unit::kBytes);
+  const Result<uint64_t> rate =
+      flags.rate ? parse_quantity(*flags.rate, Unit::kBytes) : BackupOptions().bytes_per_second;
   if (!rate) return Failure{"--rate: " + rate.failure().message};
   if (*rate < kLeastRate) return Failure{"--rate: it must be at least 64KiB"};
   Result<BackupSource> source = find_source(flags);
@@ -70,6 +71,7 @@ Status run_backup(const BackupFlags& flags) {
 
   ProgressLine line;
   BackupOptions options{.bytes_per_second = *rate,
+                        .speeds_up = !flags.rate,
                         .reread = !flags.quick,
                         .timeout = std::chrono::seconds(flags.timeout_seconds)};
   // A replica keeps trimmed records only for a backup that asks often.
@@ -108,8 +110,9 @@ void add_backup_command(CLI::App& app) {
   auto* secret = command.add_option("--secret-file", flags->secret_file,
                                     "The cluster's secret, in place of cluster.secret_file");
   command.add_flag("--insecure", flags->insecure, "For nodes that run with --insecure")->excludes(secret);
-  command.add_option("--rate", flags->rate, "The most that it takes from one storage loop in a second")
-      ->capture_default_str();
+  command.add_option("--rate", flags->rate,
+                     "The most that it takes from one storage loop in a second. Default: 6MiB, and more "
+                     "while the log is quiet or trims outrun it");
   command.add_flag("--quick", flags->quick, "Checks only the sizes of the files that the folder has");
   command
       .add_option("--timeout", flags->timeout_seconds, "Seconds without progress, after which it gives up")

@@ -34,6 +34,7 @@ void run_seed(uint64_t seed) {
   Workload workload(rig.cluster, random.next());
   Faults faults(rig.cluster, random.next(), false);
   rig.options.bytes_per_second = one_of<uint64_t>(random, {64 * kKiB, 32 * kMiB});
+  rig.options.speeds_up = true;
   rig.options.chunk_bytes = any_scale(random, 64, 8 * kKiB);
 
   for (size_t backups = 0; backups < 3 && !testing::Test::HasFailure(); ++backups) {

@@ -236,6 +236,21 @@ TEST_F(Backups, OneThatATrimOvertakesTakesALaterCut) {
   expect_exact_restore();
 }
 
+// The replicas keep nothing for one that asks as seldom as this does at first.
+TEST_F(Backups, ItSpeedsUpUntilItOutrunsTheTrims) {
+  options.bytes_per_second = 500;
+  options.timeout = 1h;
+  for (const bool speeds_up : {false, true}) {
+    options.speeds_up = speeds_up;
+    append(tag, 100, 1000);
+    start_backup();
+    for (size_t rounds = 0; !outcome && rounds < 500; ++rounds) trim(append(tag, 10, 1000).back() - 50);
+    ASSERT_TRUE(outcome);
+    EXPECT_EQ(outcome->ok(), speeds_up);
+  }
+  expect_exact_restore();
+}
+
 TEST_F(Backups, ItOutlivesItsSourcesAndAllTheSequencers) {
   fill_and_trim();
   options.bytes_per_second = 64 * kKiB;
