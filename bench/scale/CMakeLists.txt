@@ -8,3 +8,6 @@ if(NOT METALOG_SANITIZE)
   target_compile_options(slow_clock PRIVATE -fno-threadsafe-statics)
   set_target_properties(slow_clock PROPERTIES PREFIX "" LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 endif()
+
+file(GLOB skeleton_sources CONFIGURE_DEPENDS skeleton/*.cc)
+add_executable(skeleton ${skeleton_sources})

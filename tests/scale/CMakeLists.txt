@@ -5,3 +5,9 @@ foreach(scenario paused-shard hot-tag lost-leader lost-storage partition joining
   set_tests_properties(Scale.${scenario} PROPERTIES
     LABELS faults TIMEOUT 600 PROCESSORS 3 COST 30 SKIP_RETURN_CODE 77)
 endforeach()
+
+add_test(NAME Scale.skeleton
+  COMMAND /usr/bin/python3 -B ${PROJECT_SOURCE_DIR}/bench/scale/skeleton.py --binary $<TARGET_FILE:skeleton>
+    --hosts ${CMAKE_CURRENT_SOURCE_DIR}/skeleton_hosts --start "sh -c" functions=10 seconds=1)
+set_tests_properties(Scale.skeleton PROPERTIES
+  LABELS bench PASS_REGULAR_EXPRESSION "[1-9][0-9]* steps/s from 3 relays" ${METALOG_PORT_LOCK})
