@@ -2,14 +2,17 @@
 """Measures a local cluster against its size, its ways of reading, and overload. See docs/capacity.md."""
 
 import argparse
+import mmap
+import os
+import random
 import statistics
 import time
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 
 import rude_clients
-from rig import MIB, Report, Rig, disk_bytes, memory_bytes, metrics, report_of, show
+from rig import MIB, Report, Rig, disk_bytes, files_in, memory_bytes, metrics, report_of, show
 
 PAYLOAD_BYTES = 256
 PER_TAG = 20
@@ -37,6 +40,10 @@ def most_mib(rig: Rig, role: str, measure: Callable[[Report], int] = memory_byte
 
 def total(rig: Rig, role: str, metric: str) -> int:
     return sum(metrics(node)[metric] for node in rig.nodes(role))
+
+
+def disk_reads(rig: Rig) -> int:
+    return total(rig, "storage", "log_disk_reads_total") + total(rig, "storage", "index_reads_total")
 
 
 def power_cycle(rig: Rig) -> float:
@@ -139,18 +146,53 @@ def scan_rates(rig: Rig) -> str:
     return spread([rig.bench("scan")["records_read_per_s"] / 1e6 for _repeat in range(3)])
 
 
+def random_reads(paths: list[Path], seed: int, seconds: float) -> int:
+    files = [(os.open(path, os.O_RDONLY | os.O_DIRECT), path.stat().st_size // 4096) for path in paths]
+    block, draw, count = mmap.mmap(-1, 4096), random.Random(seed), 0
+    end = time.monotonic() + seconds
+    while time.monotonic() < end:
+        file, blocks = draw.choice(files)
+        os.preadv(file, [block], 4096 * draw.randrange(blocks))
+        count += 1
+    return count
+
+
+def random_reads_per_s(rig: Rig) -> int:
+    """What the disk allows: reads of 4 KiB from the logs' own files, 32 at a time."""
+    paths = [path for node in rig.nodes("storage") for path in files_in(node)]
+    paths = [path for path in paths if path.name.startswith("segment-") and path.stat().st_size > 16 * MIB]
+    with ProcessPoolExecutor(32) as pool:
+        return sum(pool.map(random_reads, [paths] * 32, range(32), [1] * 32))
+
+
 def flood(_: argparse.Namespace) -> None:
-    """What 10,000 steps/s see while many old shipments replay from disk."""
+    """What 10,000 steps/s, and one tag of 50,000 records, see while many old shipments replay from disk."""
     old: dict[str, object] = {"records": 2_000_000, "per_tag": PER_TAG}
+    long: dict[str, object] = {"name": "long", "records": 1_000_000, "per_tag": 50_000}
     with Rig(settings=SMALL_MEMORY) as rig:
+        rig.bench("fill", functions=8000, **long)
         rig.bench("fill", functions=8000, **old)
+        calm = rig.bench(rate=10_000, seconds=2, warmup=0.5)
+        show(
+            "calm",
+            disk_reads_per_s=random_reads_per_s(rig),
+            long_ms=replay_ms(rig, long, 1),
+            warm_read_ms=p50_p99(calm["read_ms"]),
+            warm_append_ms=p50_p99(calm["append_ms"]),
+        )
         for functions in (100, 10_000):
+            before = disk_reads(rig)
             bench = rig.start_bench(rate=10_000, seconds=2, warmup=0.5)
-            cold = rig.bench("replay", functions=functions, replays=10_000, seed=functions, **old)
-            warm = report_of(bench)
+            replays = rig.start_bench("replay", functions=functions, replays=15_000, seed=functions, **old)
+            time.sleep(0.5)
+            long_ms = replay_ms(rig, long, functions)
+            cold, warm = report_of(replays), report_of(bench)
             show(
                 f"{functions} cold replays at once",
                 per_s=round(cold["steps_per_s"]),
+                ms=p50_p99(cold["step_ms"]),
+                disk_reads_per_s=round((disk_reads(rig) - before) / cold["seconds"]),
+                long_ms=long_ms,
                 warm_read_ms=p50_p99(warm["read_ms"]),
                 warm_append_ms=p50_p99(warm["append_ms"]),
             )
