@@ -9,6 +9,8 @@ namespace {
 constexpr size_t kMaxRunning = 128;
 // A write waits behind the reads that the disk already has.
 constexpr size_t kMaxRunningBesideWrites = 32;
+// A log that has just written will write again before a deep queue has drained.
+constexpr Duration kWriteMemory = 50ms;
 constexpr size_t kMaxLoadingBlocks = 16384;
 constexpr uint64_t kMaxLoadBlocks = 32;
 constexpr size_t kMaxOpenFiles = 256;
@@ -24,7 +26,8 @@ Lookup BlockCache::get(uint64_t block, const char*& payload) {
   if (found == frames_.end()) {
     if (shared_.catalog.find(block) == nullptr) return Lookup::kDamaged;
     // Past the bound the caller just asks again, after one of the loads that are ahead of it.
-    if (loading_blocks() < kMaxLoadingBlocks) {
+    if (frames_.size() - settled_.size() < kMaxLoadingBlocks) {
+      ++unread_blocks_;
       frames_.emplace(block, missed_.insert(missed_.end(), {.block = block}));
     }
     return Lookup::kWait;
@@ -39,6 +42,11 @@ Lookup BlockCache::get(uint64_t block, const char*& payload) {
   return payload != nullptr ? Lookup::kReady : Lookup::kDamaged;
 }
 
+bool BlockCache::is_loading(uint64_t block) const {
+  const auto found = frames_.find(block);
+  return found != frames_.end() && found->second->loading;
+}
+
 void BlockCache::forget_damage(uint64_t block) {
   const auto found = frames_.find(block);
   if (found == frames_.end() || found->second->loading || found->second->payload) return;
@@ -51,7 +59,8 @@ void BlockCache::poll(bool writing) {
     frames_.erase(settled_.front().block);
   }
   if (!missed_.empty()) form_wave();
-  start_loads(writing ? kMaxRunningBesideWrites : kMaxRunning);
+  if (writing) wrote_at_ = shared_.env.now;
+  start_loads(shared_.env.now < wrote_at_ + kWriteMemory ? kMaxRunningBesideWrites : kMaxRunning);
 }
 
 void BlockCache::form_wave() {
@@ -63,6 +72,7 @@ void BlockCache::form_wave() {
       if (frame->block < std::min({load.segment.end_block(), load.first->block + kMaxLoadBlocks,
                                    load.last->block + kMaxGapBlocks + 2})) {
         load.last = frame;
+        ++load.count;
         continue;
       }
     }
@@ -163,7 +173,8 @@ void BlockCache::fill(const Load& load, const Blocks& buffer) {
 
 // Callers hear once for a whole wave, since each time they ask for everything again.
 void BlockCache::finish(const Load& load) {
-  CHECK(load.wave->loads_left > 0);
+  CHECK(load.wave->loads_left > 0 && load.count <= unread_blocks_);
+  unread_blocks_ -= load.count;
   if (--load.wave->loads_left > 0) return;
   for (Frame& frame : load.wave->frames) {
     frame.loading = false;

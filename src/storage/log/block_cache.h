@@ -28,7 +28,9 @@ class BlockCache {
   // How many blocks this turn has added to the loads.
   size_t misses() const { return missed_.size(); }
   bool is_loading() const { return !waves_.empty() || !missed_.empty(); }
-  size_t loading_blocks() const { return frames_.size() - settled_.size(); }
+  bool is_loading(uint64_t block) const;
+  // Those that the disk has yet to read.
+  size_t loading_blocks() const { return unread_blocks_; }
   bool is_overfull() const { return settled_.size() > capacity_blocks_; }
   void poll(bool writing);
   void describe(Health& health) const;
@@ -53,6 +55,7 @@ class BlockCache {
     Segment segment;
     Frames::iterator first;
     Frames::iterator last;
+    size_t count = 1;
     int failures = 0;
   };
 
@@ -83,7 +86,9 @@ class BlockCache {
   Frames settled_;  // The least recently used first.
 
   std::deque<Load> loads_;
+  size_t unread_blocks_ = 0;
   size_t running_ = 0;
+  Time wrote_at_ = Time::min();
   std::vector<std::shared_ptr<Blocks>> free_buffers_;
   std::map<SegmentId, OpenFile> files_;
   uint64_t file_uses_ = 0;

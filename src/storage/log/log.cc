@@ -141,6 +141,8 @@ class SegmentedLog final : public Log {
   }
 
   uint64_t loads_finished() const override { return shared_.rounds.loads_finished; }
+  uint64_t take_awaited_block() override { return std::exchange(awaited_block_, 0); }
+  bool is_loading(uint64_t block) const override { return cache_.is_loading(block); }
   const std::vector<Damage>& damage() const override { return repairs_.damage(); }
   void repair(const Batch& batch) override { repairs_.restore(batch); }
 
@@ -209,6 +211,7 @@ class SegmentedLog final : public Log {
     payload = recent_block(block);
     if (payload != nullptr) return Lookup::kReady;
     const Lookup result = cache_.get(block, payload);
+    if (result == Lookup::kWait) awaited_block_ = std::max(awaited_block_, block);
     if (result != Lookup::kDamaged) return result;
     repairs_.report(block);
     const char* restored = repairs_.restored(part_in(block, wanted));
@@ -267,6 +270,7 @@ class SegmentedLog final : public Log {
   Scratch scratch_;
   std::vector<const char*> payloads_;
   boost::container::flat_map<ShardId, Offset> read_ahead_marks_;
+  uint64_t awaited_block_ = 0;
   uint64_t loads_at_round_ = 0;
   Time round_began_{};
 };

@@ -86,6 +86,10 @@ class Log {
   // A hint that `read` will follow shortly.
   virtual void prefetch(Location location) const = 0;
   virtual uint64_t loads_finished() const = 0;
+  // The last of the blocks that lookups have been told to wait for since the previous call, or zero. A caller
+  // need not ask again while that one is loading, but its other blocks may then leave a small cache.
+  virtual uint64_t take_awaited_block() = 0;
+  virtual bool is_loading(uint64_t block) const = 0;
 
   // What reads and the background scrub have found. An item stays until it is repaired or dropped.
   virtual const std::vector<Damage>& damage() const = 0;
@@ -97,7 +101,7 @@ class Log {
   virtual uint64_t durable_position() const = 0;
   // Too much is waiting for the disk. Appends are still taken, but the caller should hold back.
   virtual bool congested() const = 0;
-  // How many blocks have been asked for, and aren't there yet.
+  // How many blocks have been asked for, and the disk has yet to read.
   virtual size_t loading_blocks() const = 0;
   // Records should be refused. Room remains for the small entries and index files that a trim needs.
   virtual bool full() const = 0;

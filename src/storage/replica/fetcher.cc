@@ -17,6 +17,12 @@ constexpr uint32_t kMaxAnswerBytes = wire::kPageBytes;
 constexpr size_t kMaxBacklogBytes = 6 * size_t{kMaxAnswerBytes};
 // The rest waits for the next turn, so that reports and other shards' work get their chance.
 constexpr size_t kMaxTurnBytes = wire::kPageBytes;
+constexpr size_t kLargeAnswerBytes = 64 * kKiB;
+// While others want the disk too, a tag's page is cut short, since each record may cost a read.
+constexpr uint32_t kMaxQueuedPageRecords = 1024;
+constexpr size_t kMaxLongReads = 64;
+// A page that still lacks blocks after so many looks is losing them from the cache between looks.
+constexpr size_t kMaxLazyLooks = 2;
 
 size_t unsent_bytes(Env& env, Address peer) {
   return env.backlog_bytes(peer) + env.outbox.stream_to(peer).size();
@@ -79,9 +85,15 @@ void Fetcher::end_turn() {
   if (turn_bytes_ >= kMaxTurnBytes) context_.wake_at(context_.env.now);
 }
 
-void Fetcher::begin(Request& request) {
+bool Fetcher::may_load_at_once(const wire::Fetch& fetch) const {
+  const DiskLine& line = context_.disk_line;
   // When the disks are busy every fetch is slow and is tried everywhere. Only one replica should do the work.
-  const bool may_load = is_primary() ? context_.disk_line.is_open() : context_.disk_line.is_idle();
+  if (!is_primary()) return line.is_idle();
+  return fetch.limit_bytes == kMaxAnswerBytes && fetch.tag != kWholeShard ? line.is_unused() : line.is_open();
+}
+
+void Fetcher::begin(Request& request) {
+  const bool may_load = may_load_at_once(request.fetch);
   const Awaits awaits = serve(request, may_load);
   if (awaits == Awaits::kNothing) return;
   context_.counters.fetches_held += std::exchange(request.counted, true) ? 0 : 1;
@@ -109,7 +121,9 @@ void Fetcher::resume_held(bool advanced) {
 void Fetcher::wait_for_disk(Request& request, bool may_load) {
   const Question question{request.fetch.tag, request.fetch.after, request.fetch.backward};
   auto place = places_.find(question);
-  const bool may_queue = is_primary() && !context_.disk_line.is_full();
+  const auto lane =
+      std::ranges::count(long_reads_, request.fetch.tag) > 0 ? DiskLine::kLaterPages : DiskLine::kFirstPages;
+  const bool may_queue = is_primary() && !context_.disk_line.is_full(lane);
   if (placed_requests_ >= kMaxRequests || (place == places_.end() && !may_load && !may_queue)) {
     if (place != places_.end()) place->second.asked_at = context_.env.now;
     return refuse(context_, request.from, request.fetch);
@@ -119,11 +133,13 @@ void Fetcher::wait_for_disk(Request& request, bool may_load) {
     if (may_load) {
       begin_loading(place);
     } else {
-      queued_.push_back(place);
-      context_.disk_line.join(*this);
+      queued_[lane].push_back(place);
+      context_.disk_line.join(*this, lane);
     }
   }
   place->second.asked_at = context_.env.now;
+  if (!may_load && request.fetch.tag != kWholeShard)
+    request.fetch.limit = std::min(request.fetch.limit, kMaxQueuedPageRecords);
   // The engine would take silence for a fault, and ask the other replicas to read the same blocks.
   if (!std::exchange(request.waited_for_disk, true)) {
     context_.env.send(request.from,
@@ -139,13 +155,19 @@ void Fetcher::wait_for_disk(Request& request, bool may_load) {
   (twin == requests.end() ? requests.emplace_back() : *twin) = std::move(request);
 }
 
-bool Fetcher::take_turn() {
+bool Fetcher::take_turn(DiskLine::Lane lane) {
   if (turn_bytes_ >= kMaxTurnBytes) return false;
-  CHECK(!queued_.empty());  // It has as many places in the line as it has queued.
-  const auto place = queued_.front();
-  queued_.pop_front();
+  CHECK(!queued_[lane].empty());  // It has as many places in the line as it has queued.
+  const auto place = queued_[lane].front();
+  queued_[lane].pop_front();
   if (!resume(place, true)) begin_loading(place);
   return true;
+}
+
+void Fetcher::note_long_read(const TagKey& tag) {
+  std::erase(long_reads_, tag);
+  long_reads_.push_back(tag);
+  if (long_reads_.size() > kMaxLongReads) long_reads_.pop_front();
 }
 
 void Fetcher::begin_loading(Places::iterator place) {
@@ -155,8 +177,10 @@ void Fetcher::begin_loading(Places::iterator place) {
 
 bool Fetcher::resume(Places::iterator place, bool look) {
   const bool abandoned = context_.due(place->second.asked_at + kAbandonedAfter);
-  if (!abandoned && !look) return false;
   std::vector<Request>& requests = place->second.requests;
+  CHECK(!requests.empty());
+  // A look costs as much as an answer, and loads finish in nearly every turn.
+  if (!abandoned && (!look || context_.log.is_loading(requests.front().awaited_block))) return false;
   auto request = abandoned ? requests.end() : requests.begin();
   for (; request != requests.end(); ++request) {
     // What the first has loaded is still in memory in the next turn.
@@ -193,10 +217,17 @@ Fetcher::Awaits Fetcher::serve(Request& request, bool may_load) {
                          .trim_index = trims.index,
                          .trimmed_before = trims.before,
                          .from_disk = request.waited_for_disk};
+  if (may_load) context_.log.take_awaited_block();
   const Lookup lookup = answerer_.answer(fetch, may_load, reply);
-  if (lookup == Lookup::kWait) return Awaits::kDisk;
+  if (lookup == Lookup::kWait) {
+    const uint64_t block = may_load ? context_.log.take_awaited_block() : 0;
+    request.awaited_block = block != 0 && ++request.looks <= kMaxLazyLooks ? block : 0;
+    return Awaits::kDisk;
+  }
   turn_bytes_ += reply.items.size();
-  const bool large = reply.items.size() > 64 * kKiB;
+  const bool large = reply.items.size() > kLargeAnswerBytes;
+  if (request.waited_for_disk && reply.more && (large || fetch.limit == kMaxQueuedPageRecords))
+    note_long_read(fetch.tag);
   if (lookup != Lookup::kReady || (large && unsent_bytes(context_.env, request.from) > kMaxBacklogBytes)) {
     refuse(context_, request.from, fetch);
   } else {

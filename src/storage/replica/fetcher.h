@@ -39,6 +39,8 @@ class Fetcher final : private DiskLine::Member {
     Time arrived;
     bool counted = false;
     bool waited_for_disk = false;
+    uint64_t awaited_block = 0;  // It need not look again while the log loads this.
+    size_t looks = 0;            // That ended in a wait for the log.
   };
 
   // The fetches that read a tag from one point on share a place at the disk. So a read keeps its place when
@@ -51,11 +53,13 @@ class Fetcher final : private DiskLine::Member {
   using Places = std::map<Question, Place>;
 
   void begin(Request& request);
+  bool may_load_at_once(const wire::Fetch& fetch) const;
   Awaits serve(Request& request, bool may_load);
   void wait_for_cut(Request& request);
   void resume_held(bool advanced);
   void wait_for_disk(Request& request, bool may_load);
-  bool take_turn() override;
+  bool take_turn(DiskLine::Lane lane) override;
+  void note_long_read(const TagKey& tag);
   void begin_loading(Places::iterator place);
   // Removes the place if nobody is left waiting in it, and says so.
   bool resume(Places::iterator place, bool look);
@@ -70,7 +74,8 @@ class Fetcher final : private DiskLine::Member {
   size_t served_ = 0;
   std::vector<Request> held_;  // For a cut.
   Places places_;
-  std::deque<Places::iterator> queued_;
+  std::array<std::deque<Places::iterator>, DiskLine::kLanes> queued_;
+  std::deque<TagKey> long_reads_;  // The latest tags whose page from the disk was not their last.
   std::vector<Places::iterator> loading_;
   size_t placed_requests_ = 0;
   size_t turn_bytes_ = 0;
