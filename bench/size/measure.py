@@ -198,6 +198,22 @@ def flood(_: argparse.Namespace) -> None:
             )
 
 
+def catch_up(_: argparse.Namespace) -> None:
+    """What 200,000 steps/s see of a storage node that comes back after 4 s."""
+    with Rig("--engines=4", "--storage-loops=2", "--shards=6") as rig:
+        bench = rig.start_bench(rate=200_000, seconds=9, window=1, threads=4)
+        time.sleep(2)
+        rig.crash("storage", 1)
+        time.sleep(4)
+        restart = rig.restart_seconds()
+        windows = report_of(bench)["windows"]
+        each_s = {
+            f"{kind}_p99_ms": ",".join(f"{window[f'{kind}_ms']['p99']:.1f}" for window in windows)
+            for kind in ("append", "read")
+        }
+        show("catching up", restart_s=restart, **each_s)
+
+
 def tags(_: argparse.Namespace) -> None:
     """Appends whose tags span shards, and one extra tag on every record."""
     with Rig() as rig:
@@ -341,7 +357,7 @@ def quiet(_: argparse.Namespace) -> None:
 
 
 SHORT = [growth, resume, reads, tags, overload, rude]
-JOBS = {job.__name__: job for job in [*SHORT, flood, waiters, huge_tag, retention, quiet]}
+JOBS = {job.__name__: job for job in [*SHORT, flood, catch_up, waiters, huge_tag, retention, quiet]}
 
 
 def main() -> None:

@@ -55,6 +55,56 @@ TEST_P(ColdFlood, IsServedOldestFirstThoughClientsRetryElsewhere) {
 
 INSTANTIATE_TEST_SUITE_P(WithAndWithoutDoors, ColdFlood, testing::Bool());
 
+class ColdLongTag : public Story {
+ protected:
+  ColdLongTag()
+      : Story({.shards = 1,
+               .log = {.segment_bytes = kMiB, .recent_bytes = 64 * kKiB, .cache_bytes = kMiB},
+               .live_bytes = 0}) {}
+};
+
+TEST_F(ColdLongTag, WaitsOutAFloodsLineOnlyOnce) {
+  constexpr size_t kLine = 1000;
+  constexpr size_t kTags = 8 * kLine;
+  const std::vector<SeqNum> seqs = append_many("long", 6000, 200);
+  for (size_t i = 0; i < kTags; ++i) append(text("old", i), "only", {.data = std::string(2 * kKiB, 'd')});
+  append_many(tag, 40, 64 * kKiB);
+  cluster.run_for(1s);
+  for (const Node* follower : cluster.followers(0)) {
+    cluster.drop({.types = {wire::Fetch::kType}, .to = follower->loops});
+  }
+  DiskOptions& disk = cluster.primary(0).disk().options;
+  disk.min_latency = disk.max_latency = 20ms;
+
+  // The line stays long, since another joins it for each that is served.
+  size_t started = 0;
+  size_t served = 0;
+  std::function<void()> replay_next = [&] {
+    engine(0).start(Read{.tag = text("old", started++)}, 30s, [&](const Answer& answer) {
+      EXPECT_EQ(answer.records.size(), 1);
+      ++served;
+      if (started < kTags) replay_next();
+    });
+  };
+  while (started < kLine) replay_next();
+  cluster.run_for(10ms);
+
+  std::vector<SeqNum> found;
+  size_t pages = 0;
+  for (Read read{.tag = "long", .limit = 100'000}; found.size() < seqs.size(); ++pages) {
+    const Answer page = engine(1).call(read);
+    ASSERT_FALSE(page.records.empty());
+    std::ranges::copy(page.seqs(), std::back_inserter(found));
+    read = next_page(read, page);
+  }
+  EXPECT_EQ(found, seqs);
+  EXPECT_GE(pages, 5) << "its pages kept the disk to themselves";
+  EXPECT_LT(served, 5 * kLine);
+  EXPECT_GT(served, 2 * kLine) << "the short tags got too little";
+  ASSERT_TRUE(cluster.run_until(
+      "the flood to end", [&] { return served == kTags; }, 30s));
+}
+
 class ColdScan : public Story {
  protected:
   ColdScan() : Story({.shards = 1, .index = {.table_postings = 4096}}) {}
