@@ -19,13 +19,6 @@ void Scheduler::assign(const std::vector<Replica*>& replicas) {
   wake_all();
 }
 
-Replica* Scheduler::wake(ShardId shard) {
-  if (!has(shard)) return nullptr;
-  Slot& slot = slots_[places_[shard]];
-  if (std::exchange(slot.wait.time, {}) != Time{}) slot.replica->prefetch();
-  return slot.replica;
-}
-
 void Scheduler::choose_awake() {
   using Event = Replica::Wait::Event;
   all_ |= std::exchange(seen_checkpoints_, context_.checkpoints_done) != context_.checkpoints_done;

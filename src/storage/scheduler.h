@@ -14,11 +14,10 @@ class Scheduler {
   void assign(const std::vector<Replica*>& replicas);
   // The shard's replica, or null.
   Replica* find(ShardId shard) const { return has(shard) ? slots_[places_[shard]].replica : nullptr; }
-  // The same, for one that is about to get a message, and so is polled in this turn.
-  Replica* wake(ShardId shard);
-  // A cut has ordered more of the shard.
-  void on_ordered(ShardId shard) {
-    if (has(shard) && slots_[places_[shard]].wait.own_cut) slots_[places_[shard]].wait.time = {};
+
+  // The shard has a message, or a cut has ordered more of it.
+  void wake(ShardId shard) {
+    if (has(shard)) slots_[places_[shard]].wait.time = {};
   }
   // The next turn polls every replica, and they do the work that isn't urgent too.
   void wake_all() { all_ = true; }

@@ -60,7 +60,7 @@ class Storage final : public Actor, private Feed::Listener {
     if (message.type == wire::ShardAppendReply::kType) return door_.pass_reply(message);
     ShardId shard = 0;
     if (Bytes body = message.body; take(body, shard) && find(shard) != nullptr)
-      scheduler_.wake(shard)->receive(from, message);
+      wake(shard)->receive(from, message);
   }
 
   void lost(Address peer) override { feed_.lost(peer); }
@@ -135,11 +135,14 @@ class Storage final : public Actor, private Feed::Listener {
   };
 
   Replica* find(ShardId shard) const { return scheduler_.find(shard); }
+  Replica* wake(ShardId shard) {
+    scheduler_.wake(shard);
+    return find(shard);
+  }
 
   // An engine that has outlived a restore would read the answer against a history that is gone.
   Replica* find_for(const auto& request) {
-    return request.life == feed_.state().lives().current_in_short() ? scheduler_.wake(request.shard)
-                                                                    : nullptr;
+    return request.life == feed_.state().lives().current_in_short() ? wake(request.shard) : nullptr;
   }
 
   // Cuts ride for free on the frames that such a relay sends here anyway.
@@ -153,7 +156,7 @@ class Storage final : public Actor, private Feed::Listener {
   }
 
   void on_entry(const Change& change) override {
-    for (const entry::Advance& advance : change.advances) scheduler_.on_ordered(advance.shard);
+    for (const entry::Advance& advance : change.advances) scheduler_.wake(advance.shard);
     if (!change.only_cut || !replaces_) follow_metalog();
   }
   void on_snapshot() override { follow_metalog(); }

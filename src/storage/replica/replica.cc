@@ -298,8 +298,6 @@ void Replica::end_turn(bool thorough, Wait& wait) {
   if (thorough || parts.reclaimer.needs_landmark()) parts.reclaimer.poll();
 
   wait.position = parts.ledger.next_sync_position();
-  // A follower settles before it answers, so until then its cuts can gather.
-  wait.own_cut = parts.primary.has_value();
   const bool idle = early_appends_.empty() && parts.fetcher.is_idle() && parts.peers.is_idle() &&
                     (!parts.primary || parts.primary->is_idle());
   if (idle) wait.event = parts.ledger.links().follows_cuts() ? Wait::Event::kCut : Wait::Event::kNone;

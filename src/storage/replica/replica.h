@@ -27,14 +27,13 @@ class Replica {
   // A turn's lookups, in their order.
   enum class Stage : uint8_t { kSettle, kAppend, kFetch };
 
-  // What a replica needs its next turn for, apart from a message, and an entry of the metalog that is no cut.
+  // What a replica needs its next turn for, apart from a message, a cut of its own shard and any other entry.
   struct Wait {
     enum class Event : uint8_t { kNone, kCut, kTurn };
 
     Time time = kNever;
     uint64_t position = UINT64_MAX;  // The log is durable up to here.
     Event event = Event::kNone;
-    bool own_cut = true;  // Whether one that orders more of its shard can't wait for another reason to poll.
   };
 
   Replica(Context& context, ShardId shard, const SavedReplica* saved);
