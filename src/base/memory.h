@@ -2,14 +2,17 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 
 namespace metalog {
 
 inline constexpr size_t kCacheLineBytes = 64;
 
+// Any address will do, null too.
 inline void prefetch_memory(const void* memory, size_t size_bytes = 1) {
   for (size_t at = 0; at < size_bytes; at += kCacheLineBytes) {
-    __builtin_prefetch(static_cast<const char*>(memory) + at);
+    // NOLINTNEXTLINE(performance-no-int-to-ptr): adding to a null pointer is undefined.
+    __builtin_prefetch(reinterpret_cast<const void*>(reinterpret_cast<uintptr_t>(memory) + at));
   }
   asm volatile("");  // Or g++ takes this for a function without effect, and drops the call.
 }
