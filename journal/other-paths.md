@@ -13,3 +13,20 @@ so the profiles' shares are the better evidence.
 
 What remains for links is flat: a record that spans shards is three entries and not one (link, record, outcome), on
 three replicas each, and it allocates. Allocation is now the largest item in user space, at about 9%.
+
+## After the new traffic control
+0.2.0 and commit 0f201b0, alternately on a quiet 32-core VM, three runs each, in thousands a second.
+
+| path | 0.2.0 | 0f201b0 | why |
+| --- | --- | --- | --- |
+| a connection for each function | 77–85 | 109–120 | The engine's CPU a step fell from 46–52 to 30–33 µs. |
+| 4 KiB records | 82–89 | 92–101 | |
+| HTTP `latest`, one thread | 63–74 | 50–59 | A `poll` to date each request is 4% of the thread, and parsing the URL four times is 4.5%. Two runs had a p99 of 200 ms, which is unexplained. |
+| HTTP appends, one thread | 38–50 | 41–45 | |
+| Python, 1,000 asyncio tasks | 114–119 | 90–95 | Each call now checks for a fork, a stalled clock, a date and a restore (read, not profiled). |
+| Python, `gather` | 119–142 | 103–113 | The same. |
+| Node, 1,000 tasks | 250–303 | 252–355 | |
+
+A new TLS connection's first answer takes ten times a plain one's. The guess was Nagle's algorithm, since the acceptor tunes a socket only after
+its hello. It is CPU: the machine's OpenSSL configuration put P-384 first, for which OpenSSL 3.0 has only generic code. Naming X25519 in the
+clients would be faster, but would override a policy that the machine's operator set, so they don't.
