@@ -140,3 +140,8 @@ verdicts are model-made. Most changes follow a renamed field or add cases, and b
 | The tests of the pacer and the throttle went with their code. | Nearly. The `traffic` suite has their cases, but none for `TheEnginesOwnLongTurnsAreNoQueue`: credits do shrink when the engine itself is slow. That costs only time. | Unchanged. |
 | `ANewLeaderDoesNotTakeItsFirstRecordsForTypical` went with the estimate that it tested. | Yes. `RetentionBySize` and `OneBusyShard` vary sizes and restart leaders on real logs. | Unchanged. |
 | The list of mutations. | No. Two no longer matched the source, and `a-primary-rules-before-it-knows-the-engines-trim` was dropped though its rule stayed. | All apply, and a story catches the third. |
+
+## A storage twin's complaint
+`TheNewcomerWaitsWhileTheIncumbentReports` failed when built with clang. The twin gets the name's messages for only half of the time, so whether it
+had heard a heartbeat lately was luck, and that complaint comes before "yet to register". Uneven turns didn't help. The story now waits for the
+same complaint, and only then asks that the incumbent still has the name.

@@ -154,8 +154,10 @@ TEST_F(StorageTwins, TheNewcomerWaitsWhileTheIncumbentReports) {
     network().attach(turn % 2 == 0 ? first : twin);
     cluster.run_for(10ms);
   }
+  // The twin has missed half of the heartbeats, and may first complain of that.
+  cluster.run_until("its complaint",
+                    [&] { return twin.health().problem.find("yet to register") != std::string::npos; });
   EXPECT_EQ(cluster.state().boot_of(first.address()), first.env().boot);
-  EXPECT_THAT(twin.health().problem, HasSubstr("yet to register"));
 }
 
 TEST_F(StorageTwins, TheDisplacedOneHaltsForGood) {
