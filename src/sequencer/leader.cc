@@ -149,7 +149,7 @@ size_t Leader::count_unheard(const std::vector<Address>& seekers) const {
   for (ShardId id = 0; id < tip.shard_count(); ++id) {
     const ShardState& shard = tip.shard(id);
     const size_t heard = std::ranges::count_if(shard.replicas, [&](Address loop) {
-      return progress_.live(loop) || std::ranges::binary_search(seekers, loop);
+      return progress_.heard(loop) || std::ranges::binary_search(seekers, loop);
     });
     if (shard.epoch != Epoch() && heard <= tip.f()) ++unheard;
   }

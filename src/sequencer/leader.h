@@ -38,7 +38,7 @@ class Leader {
   void resign_if_cut_off();
   // To the heir, or else to the next sequencer in turn, or else to any. False if none is fit.
   bool pass_the_lead(std::optional<Address> heir);
-  // How many shards have too few replicas that are live or among `seekers`.
+  // How many shards have too few replicas that are heard or among `seekers`.
   size_t count_unheard(const std::vector<Address>& seekers = {}) const;
   bool hears_enough(size_t unheard) const { return unheard <= raft_.tip().shard_count() / 2U; }
   void propose(const entry::ShardChanges& entry);

@@ -59,6 +59,8 @@ class Progress {
   // How far it trailed the metalog when it last reported. Nothing if it has been silent for kSilence.
   std::optional<Duration> lag(Address loop) const;
   bool live(Address loop) const;
+  // It is live, or only trails the metalog, which an overloaded loop does under any leader.
+  bool heard(Address loop) const { return this->loop(loop).boot != BootId{} && lag(loop); }
   // When it was last heard. That may have been in an earlier term, if absences were inherited.
   Time away_since(Address loop) const;
   // The same for every replica that isn't live.

@@ -1,9 +1,8 @@
 // Backups under the simulator's random workload and faults. METALOG_SEEDS=FIRST,COUNT runs other seeds.
-#include <cstdlib>
-
 #include "backup/rig.h"
 #include "sim/random_run/faults.h"
 #include "sim/random_run/workload.h"
+#include "support/seeds.h"
 
 namespace metalog::sim {
 namespace {
@@ -65,13 +64,8 @@ void run_seed(uint64_t seed) {
 }
 
 TEST(RandomBackups, RestoreToExactlyTheLogUpToTheirCuts) {
-  uint64_t first = 1;
-  uint64_t count = 40;
-  if (const char* seeds = std::getenv("METALOG_SEEDS")) {  // NOLINT(concurrency-mt-unsafe)
-    char comma = 0;
-    std::istringstream(seeds) >> first >> comma >> count;
-  }
-  for (uint64_t seed = first; seed < first + count && !HasFailure(); ++seed) {
+  const Seeds seeds = chosen_seeds({1, 40});
+  for (uint64_t seed = seeds.first; seed < seeds.end() && !HasFailure(); ++seed) {
     SCOPED_TRACE(text("seed ", seed));
     run_seed(seed);
   }

@@ -1,8 +1,7 @@
 // Random faults on the sequencers. The Rig checks commits and fences throughout.
-#include <cstdlib>
-
 #include "sequencer/raft/messages.h"
 #include "sequencer/rig.h"
+#include "support/seeds.h"
 
 namespace metalog::test {
 namespace {
@@ -117,14 +116,8 @@ class Chaos {
 
 // METALOG_SEEDS=FIRST,COUNT runs others.
 TEST(Chaos, NoCommitIsUndoneAndNoFenceIsStale) {
-  uint64_t first = 0;
-  uint64_t count = 150;
-  if (const char* seeds = std::getenv("METALOG_SEEDS")) {
-    char* rest = nullptr;
-    first = std::strtoull(seeds, &rest, 10);
-    count = *rest == ',' ? std::strtoull(rest + 1, nullptr, 10) : 1;
-  }
-  for (uint64_t seed = first; seed < first + count; ++seed) {
+  const Seeds seeds = chosen_seeds({0, 150});
+  for (uint64_t seed = seeds.first; seed < seeds.end(); ++seed) {
     Chaos(seed).run();
     ASSERT_FALSE(HasFailure()) << "seed " << seed;
   }

@@ -272,7 +272,8 @@ void Host::receive(const Packet& packet) {
       envs_.back()->peers.on_receiving(packet.from_address);
       continue;
     }
-    busy_until_ += options.message_cost;
+    const auto cost = options.cost_by_type.find(message.type);
+    busy_until_ += cost != options.cost_by_type.end() ? cost->second : options.message_cost;
     world_.trace_message(*packet.from, *this, message, "<-");
     if (actor_) actor_->receive(packet.from_address, message);
     if (on_receive) on_receive(packet.from_address, message);

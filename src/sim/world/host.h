@@ -33,6 +33,7 @@ struct HostOptions {
   Duration max_turn_delay = 20us;
   // The CPU for each message that arrives. It puts off the next turn.
   Duration message_cost{};
+  std::map<uint8_t, Duration> cost_by_type;  // In place of that.
   // The same for each packet that it reads or writes.
   Duration packet_cost{};
   LinkOptions link;

@@ -7,6 +7,7 @@
 #include "storage/index/index.h"
 #include "storage/log/log.h"
 #include "storage/replica/disk_line.h"
+#include "storage/replica/fate_line.h"
 #include "storage/replica/link_line.h"
 #include "storage/replica/live_records.h"
 
@@ -53,6 +54,7 @@ struct Context {
   uint64_t id_grace_records = 0;  // As in StorageOptions.
   DiskLine disk_line{log};
   LinkLine link_line;
+  FateLine fate_line;
   Counters counters;
   bool followers_are_read = false;  // As much as primaries, since relays use this loop as a door.
   Buffer to_self;                   // Messages between shards of this loop.

@@ -1,6 +1,11 @@
 #include "storage/replica/linking.h"
 
 namespace metalog::storage {
+namespace {
+
+constexpr Duration kNewPrimaryPause = 20ms;
+
+}  // namespace
 
 bool needs_links(const Context& context, ShardId home, const RecordView& record) {
   bool elsewhere = false;
@@ -43,6 +48,10 @@ void Linking::on_added(const LinkAdded& added) {
     if (link->shard != added.shard || link->claim) continue;
     if (added.status == wire::AppendStatus::kAppended) {
       link->claim = added.claim;
+    } else if (added.status == wire::AppendStatus::kNotPrimary) {
+      // A new primary may get the link before it hears of its epoch.
+      link->sending = Backoff(kNewPrimaryPause, 1s);
+      link->sending.tried(context_.env.now);
     } else {
       refusal_ = added.status;
     }
@@ -82,8 +91,8 @@ void Linking::send(Link& link) {
   LinkHeader header = first_;
   header.attempt = attempt(link.record);
   if (shard.primary != Address{}) context_.send(shard.primary, AddLink{link.shard, header, link.bytes});
-  // A new primary may get the link before it hears of its epoch, and then drops it.
-  if (link.sent_in != Epoch() && link.sent_in != shard.epoch) link.sending = Backoff(20ms, 1s);
+  // A new primary drops the link if it is still reading its log.
+  if (link.sent_in != Epoch() && link.sent_in != shard.epoch) link.sending = Backoff(kNewPrimaryPause, 1s);
   link.sent_in = shard.epoch;
   link.sending.tried(context_.env.now);
   context_.wake_at(link.sending.next());

@@ -67,7 +67,7 @@ struct LinkAdded {
   ShardId home = 0;
   ShardId shard = 0;
   Attempt attempt;
-  wire::AppendStatus status{};  // kAppended, kOverloaded or kDiskFull.
+  wire::AppendStatus status{};  // kAppended, kOverloaded, kDiskFull or kNotPrimary.
   Claim claim;                  // If it was appended. The link is the last entry that this covers.
 };
 

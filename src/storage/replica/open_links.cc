@@ -6,8 +6,13 @@ namespace metalog::storage {
 namespace {
 
 // A home shard announces that it gave up, and hints show the rest, so asking is for when those got lost.
-constexpr Duration kPrimaryPatience = 50ms;
-constexpr Duration kFollowerPatience = 500ms;
+// It must come later than a record does under load, or the questions would keep that load up.
+constexpr Duration kPrimaryPatience = 500ms;
+constexpr Duration kFollowerPatience = 2s;
+
+void take_question_back(const OpenLink& link) {
+  if (const auto question = link.question.lock()) question->reset();
+}
 // Hints and reports take different ways to the leader, so a cut may overtake its hints.
 constexpr Duration kLateHints = 10ms;
 
@@ -119,6 +124,7 @@ SeqNum OpenLinks::close(Offset link) {
 }
 
 void OpenLinks::erase(std::map<Offset, OpenLink>::iterator link) {
+  take_question_back(link->second);
   for (const TagKey& tag : link->second.tags) {
     const auto found = by_tag_.find(tag);
     CHECK(found != by_tag_.end());
@@ -147,6 +153,7 @@ void OpenLinks::poll(bool primary) {
   for (OpenLink* link : undecided_) {
     if (link == nullptr) continue;
     if (!link->fate) learn(*link, primary);
+    if (link->fate) take_question_back(*link);
     link->place = link->fate ? SIZE_MAX : kept;
     if (!link->fate) undecided_[kept++] = link;
   }
@@ -194,9 +201,13 @@ bool OpenLinks::read_hints(OpenLink& link) {
 void OpenLinks::ask(OpenLink& link) {
   const Attempt& attempt = link.header.attempt;
   link.asking.tried(context_.env.now);
-  for (const Address replica : context_.state().shard(attempt.home).replicas) {
-    context_.send(replica, AskFate{attempt.home, shard_, link.offset, attempt, link.home_tag, link.id_hash});
-  }
+  const ShardState& home = context_.state().shard(attempt.home);
+  if (!link.question.expired() || home.replicas.empty()) return;
+  // The primary knows most, so it is asked first.
+  const size_t first = std::ranges::find(home.replicas, home.primary) - home.replicas.begin();
+  link.question =
+      context_.fate_line.add(home.replicas[(first + link.questions++) % home.replicas.size()],
+                             {attempt.home, shard_, link.offset, attempt, link.home_tag, link.id_hash});
 }
 
 void OpenLinks::on_fate(const TellFate& told, bool complete) {

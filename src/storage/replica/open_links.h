@@ -32,6 +32,8 @@ struct OpenLink : StoredLink {
   Time ordered_since = kNever;
   Time unknown_since = kNever;  // While hints of its home shard are missing.
   Backoff asking{5ms, 200ms};
+  uint32_t questions = 0;
+  FateLine::Ticket question;
 };
 
 // What all the open links of one tag say together.

@@ -14,7 +14,7 @@ constexpr Duration kAsideLifetime = 3s;
 
 bool is_answer_to_link(AppendStatus status) {
   return status == AppendStatus::kAppended || status == AppendStatus::kOverloaded ||
-         status == AppendStatus::kDiskFull;
+         status == AppendStatus::kDiskFull || status == AppendStatus::kNotPrimary;
 }
 
 }  // namespace

@@ -111,10 +111,13 @@ void Replica::receive(Address from, const Message& message) {
   if (const auto replicate = message.as<Replicate>()) {
     if (!parts.primary) parts.puller.on_replicate(replicate->batch);
   } else if (const auto link = message.as<AddLink>()) {
-    if (parts.primary) parts.primary->on_link(from, *link);
+    if (parts.primary) return parts.primary->on_link(from, *link);
+    const Attempt& attempt = link->header.attempt;
+    context_.send(from, LinkAdded{attempt.home, shard_, attempt, wire::AppendStatus::kNotPrimary});
   } else if (const auto added = message.as<LinkAdded>()) {
     if (parts.primary) parts.primary->on_link_added(*added);
   } else if (const auto told = message.as<TellFate>()) {
+    context_.fate_line.on_answer(from, context_.env.now);
     parts.ledger.links().on_fate(*told, parts.ledger.complete());
   } else if (const auto pulled = message.as<Pulled>()) {
     on_pulled(from, *pulled);

@@ -17,7 +17,7 @@ class LinkFlood : public Story {
   Pending load(size_t loader, ShardId home, const std::vector<ShardId>& others) {
     Append batch{cluster.tag_on(home, text("loader/", loader, '/'))};
     for (size_t i = 0; i < kRecords; ++i) {
-      NewRecord& record = batch.records.emplace_back(text(i));
+      NewRecord& record = batch.records.emplace_back(NewRecord{text(i)});
       for (const ShardId other : others) record.also.push_back(cluster.tag_on(other, text(i, '/')));
     }
     return engine(loader % 6).start(batch);
@@ -55,6 +55,36 @@ TEST_F(LinkFlood, BatchesThatWaitForAPausedShardHoldUpNoOthers) {
   EXPECT_LT((cluster.world().now() - began) / 1ms, 200);
   for (const Address replica : shard(1).replicas) cluster.host_at(replica).resume();
   for (const Pending& batch : stuck) EXPECT_TRUE(engine(0).await(batch).ok());
+}
+
+TEST_F(LinkFlood, LostHintsBringNoLastingStormOfQuestions) {
+  for (Host* host : cluster.hosts(Role::kStorage)) host->options.message_cost = 100us;
+  Load steps(cluster);
+  steps.shape = [](size_t step) {
+    return append_of(text(step), "only", {.also = {text("a/", step), text("b/", step), text("c/", step)}});
+  };
+  const size_t filter = cluster.drop({.types = {wire::HintsUp::kType}});
+  steps.run_for(1s, 2);
+  network().remove_filter(filter);
+  steps.run_for(3s, 2);
+  EXPECT_LT(steps.unfinished(), 200);
+  steps.finish();
+}
+
+TEST_F(LinkFlood, ALinkThatIsEarlyForANewPrimaryIsSoonSentAgain) {
+  std::vector<Host*> replicas;
+  for (const Address replica : shard(1).replicas) replicas.push_back(&cluster.host_at(replica));
+  const size_t filter = cluster.hold({.types = {wire::Update::kType}, .to = replicas});
+  const Epoch epoch = shard(1).epoch;
+  cluster.primary(1).host().stop();
+  cluster.run_until("a new primary", [&] { return shard(1).epoch > epoch; });
+  cluster.run_for(1ms);
+  const Pending linked = engine(0).start(append_of(tag, "early", {.also = {cluster.tag_on(1)}}));
+  cluster.run_for(2ms);
+  network().remove_filter(filter);
+  network().release_held();
+  cluster.run_for(50ms);
+  EXPECT_TRUE(linked->ok());
 }
 
 }  // namespace

@@ -35,21 +35,35 @@ void Load::insist(Client& client, const Request& request, const std::function<vo
 void Load::start(size_t steps) {
   for (size_t i = 0; i < steps; ++i) {
     Client& client = cluster_.engine(started_ % cluster_.options().engines);
-    const std::string tag = text("step/", started_++);
+    const Append append = shape(started_++);
     const auto end = [this, began = cluster_.world().now()] {
       finished_.emplace_back(began, cluster_.world().now() - began);
       longest_ = std::max(longest_, cluster_.world().now() - began);
     };
-    insist(client, Read{.tag = tag, .limit = 1, .backward = true},
-           [=, this, &client] { insist(client, append_of(tag, "only"), end); });
+    insist(client, Read{.tag = append.tag, .limit = 1, .backward = true},
+           [=, this, &client] { insist(client, append, end); });
   }
 }
 
-void Load::run_for(Duration duration, size_t steps_per_ms) {
+void Load::run_for(Duration duration, double steps_per_ms) {
   for (Duration left = duration; left > 0s; left -= 1ms) {
-    start(steps_per_ms);
+    owed_steps_ += steps_per_ms;
+    const auto steps = static_cast<size_t>(owed_steps_);
+    owed_steps_ -= static_cast<double>(steps);
+    start(steps);
     cluster_.run_for(1ms);
   }
+}
+
+double Load::measure_peak(Duration duration, size_t functions) {
+  const size_t before = finished_.size();
+  const Time began = cluster_.world().now();
+  for (Duration left = duration; left > 0s; left -= 1ms) {
+    start(functions - std::min(functions, unfinished()));
+    cluster_.run_for(1ms);
+  }
+  finish();
+  return static_cast<double>(finished_.size() - before) / ((cluster_.world().now() - began) / 1.0ms);
 }
 
 Duration Load::finish() {

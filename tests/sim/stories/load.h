@@ -16,7 +16,9 @@ class Load {
   explicit Load(SimCluster& cluster) : cluster_(cluster) {}
 
   void start(size_t steps);
-  void run_for(Duration duration, size_t steps_per_ms);
+  void run_for(Duration duration, double steps_per_ms);
+  // Keeps so many steps under way, and then lets them end. Returns how many that made in each ms.
+  double measure_peak(Duration duration, size_t functions);
   // Runs until every step has ended. Returns the longest that any took since the last call.
   Duration finish();
 
@@ -28,12 +30,18 @@ class Load {
   // Over all engines.
   double total(Bytes metric) const;
 
+  // The tag of the step with this number, and what it appends there.
+  std::function<Append(size_t step)> shape = [](size_t step) {
+    return append_of(text("step/", step), "only");
+  };
+
  private:
   void insist(Client& client, const Request& request, const std::function<void()>& then);
 
   SimCluster& cluster_;
   size_t started_ = 0;
   std::vector<std::pair<Time, Duration>> finished_;  // When each began, and how long it took.
+  double owed_steps_ = 0;
   Duration longest_{};
   // The cluster may end calls after this is gone.
   const std::shared_ptr<bool> alive_ = std::make_shared<bool>();

@@ -1,0 +1,22 @@
+# Searching for collapses
+
+## The problem
+The random runs check answers, and their turns cost nothing, so they can't find a state in which the cluster's own reactions keep it overloaded.
+`Strain.*` gives messages, packets and disks a cost, offers 70% of the measured peak, strikes once, and requires calm to return. All figures are simulated.
+
+## Found
+| what stayed overloaded | cause | fix |
+| --- | --- | --- |
+| 10 of the first 30 seeds, all with links | A link without hints asked three replicas for its fate, and again after 5 ms. The queue of questions made the next hints late. Throughput fell to a tenth, for good. | A loop has 32 questions open at each peer, and a link asks one replica at a time. |
+| 3 of the next 80 | A link whose hints were fine still asked after 50 ms, in case a notice was lost. Once a fault had made appends that slow, the questions kept them so. | It asks after 500 ms. A lost notice is rare, and delays only conditions on that link's tags. |
+| the lead, which went round every second | Overloaded loops trail the metalog, and the leader counted them as unheard. | Only silence counts. |
+| appends with links, for 200 ms after each move of a primary | The new primary dropped a link that came before its epoch did. | It says so, and the link comes again in 20 ms. |
+
+## Wrong guesses
+- The peak of a closed loop, measured over a fixed time, was far too high for mixed work: light steps ended, and heavy ones piled up. It now counts the time to drain.
+- One cost for all of storage's messages made cuts as dear as appends, and showed collapses that no real machine has. Only requests are dear now.
+
+## Seen, and not fixed
+- With fewer engines than relays, two of the relays in use may share a door. That loop then has twice the load, and 70% of the peak was too much for it. The search now draws
+  at least three engines for each relay.
+- When a batch's links keep a loop busy for over 100 ms while its peers are idle, it loses its primaries as silent, and gets them back later. That costs a p99 of 200 ms.
