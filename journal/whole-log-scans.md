@@ -46,3 +46,34 @@ nodes load their newest segments.
 
 On a quiet VM, scanning what the main job had written went from 1.7M to between 2.2 and 2.4M with the first cure. Two of the three scans
 before it ran at only 0.17M. That wasn't traced, and hasn't been seen since.
+
+## Two hundred shards
+On 600 engines and 200 shards a scan made under 0.1M records/s. The simulator gave the same order of speed, with 200 shards, two relays, round trips of
+3 to 5 ms, 2% of packets up to 60 ms late, and 600,000 records of 300 bytes. Work takes no time there, so its rates show only what waiting allows.
+
+| simulated, three scans each | a window for each page | a stream |
+| --- | --- | --- |
+| pages of 4 MiB | 0.15 to 0.16M records/s, 29,000 to 31,000 fetches | 1.2 to 1.7M, about 4,000 fetches |
+| the same, with a tenth of the records on one shard | 0.15 to 0.20M | 1.2 to 1.8M |
+| pages of 1,000 (two scans) | 0.04 to 0.05M, 120,000 to 150,000 fetches | 0.21M, which is the client's own round trip; 11,000 fetches |
+
+The three cures came together, so their gains weren't measured apart.
+
+| cause | cure |
+| --- | --- |
+| The log has 50 pages, which should take 10,000 fetches, and took three times that. A shard's answer that was cut short wasted the others', and the page read ahead too. | Only that shard is asked again, for the rest. |
+| Each page waited for the slowest of 200 answers, which is the network's p99, with two pages in flight. | Each shard has its own position, and up to 32 MiB are read ahead, whatever the page's size. |
+| A million records a second are 330 MB/s through one relay's loop, ahead of its other engines' answers, and their delay fed the engine's table of peers' health. | Large fetches go straight to the replicas, with a table of their own. This one is by reasoning: the simulator has no cost for bytes. |
+
+Hedges of large answers were a suspect, but were under 1% of the old scan's fetches in the simulator. More windows in flight was not built: it
+cures only the second cause.
+
+The stream first lost on one machine, since 32 MiB don't stay in the processor's cache. Measured in turn with `metalog bench scan`, 16 shards, everything
+on 3 cores of a VM at a load of 20 to 40, in millions of records a second. Each boot's first scan is included.
+
+| | from memory, 12 scans | mostly from disk, 8 to 16 scans |
+| --- | --- | --- |
+| a window for each page | 2.1 to 2.9 | 1.8 to 3.9 |
+| a stream, 32 MiB ahead | 1.4 to 2.8 | |
+| 256 KiB for each shard, and at least 8 MiB | 1.5 to 3.1 | 1.7 to 2.3 |
+| and a replica loads six ranges ahead, not two | | 1.4 to 2.7, which the noise doesn't tell from the row above |

@@ -7,6 +7,9 @@ namespace {
 
 // The slowest of hundreds of shards takes tens of milliseconds. This much covers that at 2M records a second.
 constexpr size_t kMaxAheadBytes = 32 * kMiB;
+// Fewer shards need less, and then more of it is still in the processor's cache when it is read.
+constexpr size_t kLeastAheadBytes = 8 * kMiB;
+constexpr size_t kAheadBytesForAShard = 256 * kKiB;
 // The horizon moves in steps, since each one costs a fetch from every shard.
 constexpr uint64_t kStepsAhead = 4;
 constexpr size_t kMaxIdle = 64;
@@ -81,7 +84,9 @@ void ScanStreams::close(Entry& entry) {
 
 // It grows with what has been read, so a reader that stops has wasted little.
 void ScanStreams::read_ahead(ScanStream& stream, uint64_t most_span) const {
-  const size_t size_bytes = std::min({2 * stream.taken_bytes(), kMaxAheadBytes, ahead_bytes_ / continued_});
+  const size_t most_bytes =
+      std::clamp(context_.state().shard_count() * kAheadBytesForAShard, kLeastAheadBytes, kMaxAheadBytes);
+  const size_t size_bytes = std::min({2 * stream.taken_bytes(), most_bytes, ahead_bytes_ / continued_});
   const size_t records = size_bytes / stream.item_bytes();
   if (records == 0) return;
   const uint64_t full_span = stream.span_of(records);

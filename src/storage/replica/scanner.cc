@@ -7,6 +7,8 @@ namespace {
 
 constexpr size_t kMaxRows = 8192;
 constexpr size_t kLeastFilteredBytes = kMiB;
+// An engine's ranges are a fraction of what it reads ahead, and they grow.
+constexpr uint64_t kRangesAhead = 6;
 
 // Rows have links too, and records that a filter leaves out, so more is read than is sent.
 size_t most_read_bytes(const wire::Fetch& fetch) {
@@ -107,12 +109,11 @@ bool Scanner::add_row(const Posting& posting, const wire::Fetch& fetch, SeqNum s
   return true;
 }
 
-// An engine asks for a shard's next range only when it has this one, so the disk would idle meanwhile. That
-// range may be longer than this one.
+// An engine asks for a shard's next range only when it has this one, so the disk would idle meanwhile.
 void Scanner::read_ahead(const wire::Fetch& fetch, SeqNum snapshot) {
   const bool in_a_row = std::exchange(scanned_upto_, snapshot) == fetch.after;
   if (!in_a_row || !context_.live.is_old(postings_[0].location) || !context_.disk_line.is_open()) return;
-  const PostingRange next{snapshot, snapshot + 2 * (snapshot - fetch.after), kMaxRows};
+  const PostingRange next{snapshot, snapshot + kRangesAhead * (snapshot - fetch.after), kMaxRows};
   if (history_.find(kWholeShard, next, postings_) != Lookup::kReady) return;
   size_t total_bytes = 0;
   for (const Posting& row : postings_) {
