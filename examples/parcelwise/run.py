@@ -39,12 +39,24 @@ def make_inputs(containers: int) -> dict[str, Any]:
     return inputs
 
 
-def clear_customs(client: metalog.Client, ledger: Ledger) -> None:
+def trimmed_but_held(client: metalog.Client) -> int:
+    try:
+        client.read(limit=1)
+    except metalog.Trimmed as trimmed:
+        return sum(held.first < trimmed.seq for held in client.held())
+    return 0
+
+
+def clear_customs(client: metalog.Client, ledger: Ledger, opens_at: float) -> None:
     """Customs opens the file of each sealed container, and clears the parcels that it lists."""
+    if time.monotonic() < opens_at:
+        return
     for seal in ledger.deeds("seal"):
         if ledger.deeds("inspect", "customs/" + seal.subject):
             continue
         ledger.enter("inspect " + seal.subject, "inspect", "customs/" + seal.subject)
+        if trimmed := trimmed_but_held(client):
+            say(f"the retention has passed {trimmed} waiting workflows, whose records are held")
         say(f"{seal.subject} is sealed with its {len(seal.detail)} parcels, and clears customs")
         for label in ledger.deeds("label"):
             if label.receipt in seal.detail:
@@ -52,7 +64,7 @@ def clear_customs(client: metalog.Client, ledger: Ledger) -> None:
                 workflow.signal(client, label.subject, "customs", clearance, id="cleared")
 
 
-def ship(cluster: Cluster, ledger: Ledger, inputs: dict[str, Any]) -> Platform:
+def ship(cluster: Cluster, ledger: Ledger, inputs: dict[str, Any], wait_seconds: float) -> Platform:
     endpoints = ",".join(node["address"] for node in cluster.nodes("engine"))
     platform = Platform(
         inputs, {"METALOG_ENDPOINT": endpoints, "PARCELWISE_OUTSIDE": Service(ledger).address}
@@ -63,11 +75,11 @@ def ship(cluster: Cluster, ledger: Ledger, inputs: dict[str, Any]) -> Platform:
         failing = threads.submit(cluster.fail_nodes, calm, say)
         try:
             while platform.busy() and time.monotonic() < began + GIVE_UP_SECONDS:
-                if time.monotonic() < began + CHAOS_SECONDS:
+                if time.monotonic() < began + max(CHAOS_SECONDS, wait_seconds + 1):
                     platform.misbehave()
                 else:
                     calm.set()
-                clear_customs(client, ledger)
+                clear_customs(client, ledger, began + wait_seconds)
                 time.sleep(0.15)
         finally:
             calm.set()
@@ -80,6 +92,9 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--containers", type=int, default=3, choices=range(1, 26), metavar="N")
     parser.add_argument("--metalog", default=os.environ.get("METALOG_BINARY", str(built)), help="the binary")
+    parser.add_argument(
+        "--retention", type=int, default=0, metavar="SECONDS", help="customs then opens ten times as late"
+    )
     arguments = parser.parse_args()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
 
@@ -90,8 +105,8 @@ def main() -> int:
     with tempfile.TemporaryDirectory(prefix="parcelwise-") as folder:
         cluster = Cluster(arguments.metalog, folder)
         try:
-            cluster.run("up")
-            platform = ship(cluster, ledger, inputs)
+            cluster.run("up", "--set", f"retention.age={arguments.retention}s")
+            platform = ship(cluster, ledger, inputs, 10 * arguments.retention)
         finally:
             cluster.run("down")
 

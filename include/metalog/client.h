@@ -33,6 +33,9 @@ class Client {
   Reply<uint64_t> tail();
   // The value is empty.
   Reply<std::string> trim(const Trim& trim);
+  // The value is empty.
+  Reply<std::string> release(Release release);
+  Reply<HeldPage> held(const ListHeld& list);
   // Passes an encoded command to the leading sequencer, and gives its encoded result.
   Reply<std::string> admin(std::string_view command);
 

@@ -58,6 +58,9 @@ class Session {
   void read(const Read& read, Callback<Page> done);
   // The value is empty.
   void trim(const Trim& trim, Callback<std::string> done);
+  // The value is empty.
+  void release(const Release& release, Callback<std::string> done);
+  void held(const ListHeld& list, Callback<HeldPage> done);
   // Passes an encoded command to the leading sequencer, and gives its encoded result.
   void admin(std::string_view command, Callback<std::string> done);
 

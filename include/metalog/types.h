@@ -100,6 +100,15 @@ struct Passed {
   bool id_was_quoted = false;
 };
 
+// What an append does to its home tag's hold, unless it is a duplicate. Trims and retention pass over the
+// records that carry a held tag.
+enum class Hold : uint8_t {
+  kUnchanged,
+  kHold,       // The records that the tag still has, this one, and all later ones.
+  kRelease,    // They go with the trim that passes this record.
+  kHoldIfNew,  // As kHold, if this is the tag's first record.
+};
+
 // Requests hold views. They are copied before the call that takes them returns.
 struct Append {
   std::string_view tag;
@@ -111,6 +120,7 @@ struct Append {
   std::optional<uint64_t> if_last;
   std::optional<Milliseconds> timeout;
   std::optional<Passed> passed;
+  Hold hold = Hold::kUnchanged;
 };
 
 // Records with one home tag: all or none are appended, and they are numbered in a row.
@@ -125,6 +135,7 @@ struct Batch {
   std::span<const Entry> entries;
   std::optional<uint64_t> if_last;
   std::optional<Milliseconds> timeout;
+  Hold hold = Hold::kUnchanged;
 };
 
 struct Appended {
@@ -156,6 +167,36 @@ struct Trim {
   uint64_t before = 0;
   bool forget = false;  // Makes wholly trimmed tags new again.
   std::optional<Milliseconds> timeout;
+};
+
+// Ends a hold as if the tag's last record had released it. It succeeds also if the tag isn't held.
+struct Release {
+  std::string_view tag;
+  std::optional<uint64_t> before;  // The hold goes on, and only the records below this are given up.
+  // The tail when the call began, so that a late attempt can't end a later hold. Client fills it in.
+  std::optional<uint64_t> upto;
+  std::optional<Milliseconds> timeout;
+};
+
+// One page of the held tags that begin with `prefix`.
+struct ListHeld {
+  std::string_view prefix;
+  std::string_view cursor;  // The page before's.
+  std::optional<Milliseconds> timeout;
+};
+
+struct HeldTag {
+  std::string tag;
+  uint64_t first = 0;    // The oldest record that it keeps, or zero,
+  uint64_t time_ms = 0;  // and its time.
+  uint64_t records = 0;
+  uint64_t bytes = 0;  // On one replica's disk.
+};
+
+// Tags come in no useful order, and a page may be empty.
+struct HeldPage {
+  std::vector<HeldTag> tags;
+  std::string cursor;  // Empty after the last page.
 };
 
 // A record's views are valid as long as its page's, and a copy of the record keeps an owned page alive.

@@ -32,6 +32,8 @@ class Backup final : public Actor, private Feed::Listener {
       shards_[pulled->shard].on_pulled(from, *pulled, message.body.size());
     } else if (const auto page = message.as<storage::PulledMarkers>(); page && page->shard < shards_.size()) {
       shards_[page->shard].on_markers(from, *page, message.body.size());
+    } else if (const auto held = message.as<storage::PulledHeld>(); held && held->shard < shards_.size()) {
+      shards_[held->shard].on_held(from, *held, message.body.size());
     }
     // The markers that a shard is about to copy will be newer than the cut.
     if (stage_ > Stage::kCopyingMarkers && stage_ < Stage::kFinishing && !all_have_markers())

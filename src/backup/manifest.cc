@@ -27,10 +27,15 @@ std::string Piece::name(ShardId shard) const {
   return text(shard, '-', std::hex, std::setfill('0'), std::setw(16), id, kPieceSuffix);
 }
 
+const Piece& ShardManifest::piece(size_t number) const {
+  if (number < markers.size()) return markers[number];
+  number -= markers.size();
+  return number < held.size() ? held[number] : log.at(number - held.size());
+}
+
 uint64_t ShardManifest::size_bytes() const {
   uint64_t total = 0;
-  for (const Piece& piece : markers) total += piece.size_bytes;
-  for (const Piece& piece : log) total += piece.size_bytes;
+  for (size_t number = 0; number < piece_count(); ++number) total += piece(number).size_bytes;
   return total;
 }
 
@@ -78,8 +83,10 @@ Status finish(Disk& folder, const Manifest& manifest) {
     const ShardManifest& shard = manifest.shards[id];
     CHECK(shard.end() == manifest.state.shard(id).ordered.length);
     CHECK(shard.base.max_seq < manifest.state.reclaimable().before);
-    for (const Piece& piece : shard.markers) needed.insert(piece.name(id));
-    for (const Piece& piece : shard.log) needed.insert(piece.name(id));
+    CHECK(shard.holds.points.carried <= manifest.state.reclaimable().before);
+    CHECK(shard.holds.points.decided <= manifest.state.trims().before);
+    for (size_t number = 0; number < shard.piece_count(); ++number)
+      needed.insert(shard.piece(number).name(id));
   }
   if (Status written = write_manifest(folder, kManifestName, manifest); !written) return written;
   const Result<std::vector<std::string>> names = folder.list();

@@ -18,16 +18,22 @@ struct Piece {
   uint64_t id = 0;  // Random.
   uint64_t size_bytes = 0;
   uint64_t checksum = 0;  // The last chunk's, which covers all before it.
-  Offset end;             // Of its last batch. Zero for markers.
+  Offset end;             // Of its last batch. Zero unless it has batches.
 };
 
 struct ShardManifest {
   Offset end() const { return log.empty() ? base.extent.length : log.back().end; }
   uint64_t size_bytes() const;
+  // These count through all three lists.
+  size_t piece_count() const { return markers.size() + held.size() + log.size(); }
+  const Piece& piece(size_t number) const;
 
   storage::Landmark base;
-  std::vector<Piece> markers;  // They stand in for the log below the base.
-  std::vector<Piece> log;      // With no gap. The first may begin below the base.
+  // One replica's markers and held file stand in for the log below the base.
+  storage::SavedHolds holds;
+  std::vector<Piece> markers;
+  std::vector<Piece> held;
+  std::vector<Piece> log;  // With no gap. The first may begin below the base.
 };
 
 struct Manifest {

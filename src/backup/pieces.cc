@@ -96,18 +96,22 @@ Status ShardReader::advance() {
   markers_.clear();
   batches_.clear();
   chunk_bytes_ = 0;
-  const size_t marker_pieces = manifest_.markers.size();
-  if (piece_ == marker_pieces + manifest_.log.size()) {
+  held_frames_ = {};
+  if (piece_ == manifest_.piece_count()) {
     const Extent& ordered = cut_.shard(shard_).ordered;
-    done_ = end_.length == ordered.length && end_.records == ordered.records;
+    done_ = end_.length == ordered.length && end_.records == ordered.records &&
+            held_bytes_ == manifest_.holds.file.size_bytes;
     if (done_) return {};
     return Failure{text("the backup is damaged: shard ", shard_, " doesn't end at the cut"), EBADMSG};
   }
-  const bool of_markers = piece_ < marker_pieces;
-  const Piece& piece = of_markers ? manifest_.markers[piece_] : manifest_.log[piece_ - marker_pieces];
+  const Piece& piece = manifest_.piece(piece_);
   read_.id = piece.id;
   if (Status status = read_chunk(folder_, shard_, piece, read_, body_); !status) return status;
-  if (!(of_markers ? take_markers() : take_batches())) return damage(shard_, piece, "doesn't fit the cut");
+  const bool of_log = piece_ >= manifest_.markers.size() + manifest_.held.size();
+  const bool fits = of_log                              ? take_batches()
+                    : piece_ < manifest_.markers.size() ? take_markers()
+                                                        : take_held_frames();
+  if (!fits) return damage(shard_, piece, "doesn't fit the cut");
   chunk_bytes_ = kHeaderBytes + body_.size();
   if (read_.size_bytes == piece.size_bytes) {
     ++piece_;
@@ -119,8 +123,13 @@ Status ShardReader::advance() {
 bool ShardReader::take_markers() {
   Bytes body = body_;
   return take(body, markers_) && body.empty() && std::ranges::all_of(markers_, [this](const Marker& marker) {
-           return marker.tag != kWholeShard && marker.seq < cut_.reclaimable().before;
+           return marker.tag != kWholeShard && marker.seq < manifest_.holds.points.carried;
          });
+}
+
+bool ShardReader::take_held_frames() {
+  held_frames_ = body_;
+  return storage::are_sound_frames(body_, std::exchange(held_bytes_, held_bytes_ + body_.size()));
 }
 
 bool ShardReader::take_batches() {

@@ -1,4 +1,4 @@
-// Writes and reads the files that hold a backup's markers and batches. All calls block.
+// Writes and reads the files that hold a backup's markers, held records and batches. All calls block.
 #pragma once
 
 #include "backup/manifest.h"
@@ -13,7 +13,7 @@ Status check_piece(Disk& folder, ShardId shard, const Piece& piece);
 // The same, but it reads nothing, and so misses a changed byte.
 Status check_piece_size(Disk& folder, ShardId shard, const Piece& piece);
 
-// Reads one shard of a finished backup: first its markers, and then its batches from the base to the cut.
+// Reads one shard of a finished backup: its markers, its held file, and its batches from the base to the cut.
 class ShardReader {
  public:
   // The folder and the manifest must outlive this.
@@ -26,24 +26,28 @@ class ShardReader {
 
   // The chunk's content, which holds until the next `advance`.
   const std::vector<Marker>& markers() const { return markers_; }
+  Bytes held_frames() const { return held_frames_; }
   const std::vector<Batch>& batches() const { return batches_; }
   uint64_t chunk_bytes() const { return chunk_bytes_; }
 
  private:
   bool take_markers();
+  bool take_held_frames();
   bool take_batches();
 
   Disk& folder_;
   const State& cut_;
   const ShardId shard_;
   const ShardManifest& manifest_;
-  size_t piece_ = 0;  // Counts through the markers' pieces, and on through the log's.
-  Piece read_;        // The part of it that has been read.
+  size_t piece_ = 0;
+  Piece read_;  // The part of it that has been read.
   Extent end_;
+  uint64_t held_bytes_ = 0;
   bool done_ = false;
   std::string body_;
   uint64_t chunk_bytes_ = 0;
   std::vector<Marker> markers_;
+  Bytes held_frames_;
   std::vector<Batch> batches_;
 };
 

@@ -57,7 +57,8 @@ class SequencerRestore final : public Restore {
   raft::Log log_;
 };
 
-// It leaves what a replica has when it has copied a peer's markers and log, and has yet to index the log.
+// It leaves what a replica has when it has copied a peer's markers, held file and log, and has yet to index
+// the log.
 class StorageRestore final : public Restore {
  public:
   StorageRestore(Env& env, const RestoreOptions& options) : Restore(env, options) {
@@ -82,7 +83,7 @@ class StorageRestore final : public Restore {
     if (stage_ == Stage::kCopying) copy();
     if (stage_ == Stage::kSyncingLog && log_->durable_position() >= log_->end_position() &&
         !index_->checkpoint_running()) {
-      checkpoint(encoded(replicas_));
+      checkpoint(storage::encode_replicas(replicas_));
       stage_ = Stage::kCheckpointing;
     }
     if (stage_ == Stage::kCheckpointing && !index_->checkpoint_running()) stage_ = Stage::kAnchoring;
@@ -98,7 +99,14 @@ class StorageRestore final : public Restore {
   void copy() {
     // A checkpoint that names no replica only empties the memory.
     if (index_->wants_checkpoint()) checkpoint("");
-    if (job_.running() || log_->congested() || index_->congested()) return;
+    if (held_) {
+      if (Status status = held_->poll(log_->reserve_bytes()); !status) return end(status);
+    }
+    if (job_.running() || log_->congested() || index_->congested() || (held_ && held_->congested())) return;
+    if (reader_ && reader_->done()) {
+      if (!held_->flushed()) return;
+      end_shard();
+    }
     if (!reader_ && !begin_next_shard()) {
       stage_ = Stage::kSyncingLog;
       return;
@@ -116,19 +124,29 @@ class StorageRestore final : public Restore {
     replicas_.push_back(storage::replica_at(shard, base));
     log_->reset(shard, base.extent.length);
     reader_.emplace(options_.folder, options_.manifest, shard);
+    held_.emplace(env_, *index_, held_disk_, shard, 0, storage::HeldFileInfo());
     return true;
   }
 
   void store_chunk() {
     const ShardId shard = replicas_.back().shard;
     for (const Marker& marker : reader_->markers()) index_->add(shard, marker.tag, {marker.seq});
+    CHECK(held_->add_frames(reader_->held_frames()));
     for (const Batch& batch : reader_->batches()) log_->append(batch);
     if (options_.on_progress) options_.on_progress(reader_->chunk_bytes());
-    if (!reader_->done()) return;
-    CHECK(log_->span(shard).end == options_.state.shard(shard).ordered.length);
-    if (options_.manifest.shards[shard].base.extent.length > Offset())
-      storage::finish_copied_markers(*index_, shard, options_.state.reclaimable());
+  }
+
+  void end_shard() {
+    storage::SavedReplica& replica = replicas_.back();
+    const ShardManifest& copied = options_.manifest.shards[replica.shard];
+    CHECK(log_->span(replica.shard).end == options_.state.shard(replica.shard).ordered.length);
+    replica.holds = {copied.holds.points, held_->generation(), held_->info()};
+    replica.holds.file.live_bytes = copied.holds.file.live_bytes;
+    if (copied.base.extent.length > Offset())
+      storage::finish_copied_markers(*index_, replica.shard, copied.holds.points.carried,
+                                     options_.state.reclaimable());
     reader_.reset();
+    held_.reset();
   }
 
   void checkpoint(std::string state) {
@@ -140,11 +158,14 @@ class StorageRestore final : public Restore {
 
   std::unique_ptr<Log> log_;
   std::unique_ptr<Index> index_;
+  storage::HeldDisk held_disk_{env_, options_.storage.log.capacity_bytes};
   storage::Anchor anchor_{env_};
   Job job_{env_};
   Stage stage_ = Stage::kCopying;
   std::vector<storage::SavedReplica> replicas_;
-  std::optional<ShardReader> reader_;  // For the last of them.
+  // These two are for the last of them.
+  std::optional<ShardReader> reader_;
+  std::optional<storage::HeldFile> held_;
 };
 
 }  // namespace

@@ -28,7 +28,7 @@ Address replica_after(const ShardState& shard, Address previous) {
 Time ShardCopy::poll(Offset target) {
   target_ = target;
   if (!job_.running() && stage_ == Stage::kChecking) check_next_piece();
-  if (!job_.running() && stage_ == Stage::kMarkers && !markers_.cursor) end_markers();
+  if (!job_.running() && stage_ == Stage::kMarkers && markers_.has_held) end_markers();
   if (job_.running()) return kNever;
   if (stage_ == Stage::kLog && manifest_.end() >= target_) {
     asked_ = false;
@@ -38,16 +38,15 @@ Time ShardCopy::poll(Offset target) {
   return ask_at_;
 }
 
-// What is damaged is copied again. The log after a damaged piece is of no use, nor is any without markers.
+// What is damaged is copied again. The log after a damaged piece is of no use, nor is any without its base.
 void ShardCopy::check_next_piece() {
-  const size_t marker_pieces = manifest_.markers.size();
-  if (checked_ >= marker_pieces + manifest_.log.size()) return enter(Stage::kProbing);
-  const Piece piece =
-      checked_ < marker_pieces ? manifest_.markers[checked_] : manifest_.log[checked_ - marker_pieces];
+  if (checked_ >= manifest_.piece_count()) return enter(Stage::kProbing);
+  const Piece piece = manifest_.piece(checked_);
+  const size_t base_pieces = manifest_.piece_count() - manifest_.log.size();
   const auto check = shared_.options.reread ? check_piece : check_piece_size;
   job_.start(
       [&folder = shared_.env.disk(), check, shard = shard_, piece] { return check(folder, shard, piece); },
-      [this, marker_pieces, piece](const Status& status) {
+      [this, base_pieces, piece](const Status& status) {
         shared_.progressed_at = shared_.env.now;
         if (status) {
           shared_.progress.checked_bytes += piece.size_bytes;
@@ -55,10 +54,10 @@ void ShardCopy::check_next_piece() {
           return;
         }
         shared_.env.log(Severity::kWarning, status.failure().message + ", so it is copied again");
-        if (checked_ < marker_pieces) {
+        if (checked_ < base_pieces) {
           manifest_ = {};
         } else {
-          manifest_.log.resize(checked_ - marker_pieces);
+          manifest_.log.resize(checked_ - base_pieces);
         }
       });
 }
@@ -82,8 +81,12 @@ void ShardCopy::ask() {
   if (source_ == Address{}) choose_first_source();
   if (asked_) try_elsewhere();
   storage::BackupPull pull{shard_, shared_.state.lives().current_in_short()};
-  if (stage_ == Stage::kMarkers) {
-    pull.request = storage::PullMarkers{shard_, markers_.base.extent.length, *markers_.cursor};
+  const ShardManifest& next = markers_.next;
+  if (stage_ == Stage::kMarkers && markers_.cursor) {
+    pull.request = storage::PullMarkers{shard_, next.base.extent.length, *markers_.cursor};
+  } else if (stage_ == Stage::kMarkers) {
+    pull.request = storage::PullHeld{shard_, next.base.extent.length, next.holds.file.number,
+                                     next.holds.file.size_bytes};
   } else if (stage_ == Stage::kProbing) {
     pull.request = storage::Pull{shard_, manifest_.base.extent.length, 0};
   } else {
@@ -151,30 +154,49 @@ void ShardCopy::begin_markers(Address source, const storage::Landmark& base) {
   if (stage_ == Stage::kLog && ++overtaken_ > kMaxOvertaken) {
     shared_.fail({text("shard ", shard_, " is trimmed faster than it is copied")});
   }
-  markers_ = {.base = base};
+  // A held file only grows, so the folder's copy serves again if it is of this replica's present file.
+  markers_ = {.next = {.base = base, .holds = manifest_.holds, .held = manifest_.held}};
   source_ = source;
   enter(Stage::kMarkers);
 }
 
 void ShardCopy::on_markers(Address from, const storage::PulledMarkers& page, size_t size_bytes) {
   if (stage_ != Stage::kMarkers || job_.running() || from != source_) return;
-  if (page.base != markers_.base.extent.length || page.cursor != markers_.cursor) return;
+  if (page.base != markers_.next.base.extent.length || page.cursor != markers_.cursor) return;
   answered(from, size_bytes);
   failures_ = 0;
   shared_.progressed_at = shared_.env.now;
   markers_.cursor = page.next;
+  markers_.before = std::max(markers_.before, page.before);
   std::vector<Marker>& unwritten = markers_.unwritten;
   unwritten.insert(unwritten.end(), page.markers.begin(), page.markers.end());
   if (!unwritten.empty() &&
       (!page.next || unwritten.size() * sizeof(Marker) >= shared_.options.chunk_bytes)) {
-    write(markers_.pieces, encoded(std::exchange(unwritten, {})), Offset());
+    write(markers_.next.markers, encoded(std::exchange(unwritten, {})), Offset());
   }
 }
 
+void ShardCopy::on_held(Address from, const storage::PulledHeld& page, size_t size_bytes) {
+  ShardManifest& next = markers_.next;
+  if (stage_ != Stage::kMarkers || job_.running() || from != source_ || markers_.cursor || markers_.has_held)
+    return;
+  // A late page may be of a time when the replica had carried less than the markers leave out.
+  if (page.base != next.base.extent.length || page.holds.points.carried < markers_.before) return;
+  const bool same_file = page.holds.file.number == next.holds.file.number;
+  if (page.from != (same_file ? next.holds.file.size_bytes : 0)) return;
+  answered(from, size_bytes);
+  failures_ = 0;
+  if (!same_file) next.held.clear();
+  next.holds = page.holds;
+  next.holds.file.size_bytes = page.from + page.frames.size();
+  markers_.has_held = page.is_last();
+  if (!page.frames.empty()) write(next.held, std::string(page.frames), Offset());
+}
+
 void ShardCopy::end_markers() {
-  CHECK(markers_.unwritten.empty() && markers_.base.extent.length > manifest_.base.extent.length);
-  manifest_.base = markers_.base;
-  manifest_.markers = std::move(markers_.pieces);
+  CHECK(markers_.unwritten.empty() && markers_.next.base.extent.length > manifest_.base.extent.length);
+  markers_.next.log = std::move(manifest_.log);
+  manifest_ = std::move(markers_.next);
   std::erase_if(manifest_.log,
                 [this](const Piece& piece) { return piece.end <= manifest_.base.extent.length; });
   enter(Stage::kLog);

@@ -38,6 +38,7 @@ class ShardCopy {
 
   void on_pulled(Address from, const storage::Pulled& pulled, size_t size_bytes);
   void on_markers(Address from, const storage::PulledMarkers& page, size_t size_bytes);
+  void on_held(Address from, const storage::PulledHeld& page, size_t size_bytes);
   // It copies the log up to `target`, which is an ordered length. Returns when to call it again.
   Time poll(Offset target);
 
@@ -45,15 +46,16 @@ class ShardCopy {
   enum class Stage {
     kChecking,  // The pieces that the folder had.
     kProbing,   // Asks a replica whether the log still begins at the copy's base.
-    kMarkers,   // Copies the markers for a newer base.
+    kMarkers,   // Copies the markers for a newer base, and then the held file.
     kLog,
   };
 
   struct MarkerCopy {
-    storage::Landmark base;
+    ShardManifest next;  // With no log. Its held file has the size that is copied.
     std::optional<TagKey> cursor = TagKey{};
     std::vector<Marker> unwritten;
-    std::vector<Piece> pieces;
+    SeqNum before;  // Every marker is below this.
+    bool has_held = false;
   };
 
   void check_next_piece();
@@ -72,7 +74,7 @@ class ShardCopy {
   ShardManifest manifest_;
   Job job_;
   Stage stage_ = Stage::kChecking;
-  size_t checked_ = 0;  // Counts through the markers' pieces, and on through the log's.
+  size_t checked_ = 0;  // Pieces.
   MarkerCopy markers_;
   uint64_t open_piece_ = 0;  // A piece of an earlier backup never changes.
   Offset target_;

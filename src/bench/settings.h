@@ -37,6 +37,8 @@ struct Settings {
   double stale_share = 0.001;
   double write_share = 0.001;  // Of the hot tag's steps.
 
+  bool hold = false;             // Each shipment holds its tag from its first record to its last.
+  double waiting_share = 0.1;    // Of those, this share stays held.
   double trim_keep_seconds = 0;  // Zero means no trimming.
   bool cluster_trims = false;    // Its retention does that trimming, so the benchmark need not.
 

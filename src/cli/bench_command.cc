@@ -115,6 +115,11 @@ class BenchCommand {
     real("--resend", s.resend_share, 0, 1, "Share of appends that are sent again")->capture_default_str();
     real("--stale", s.stale_share, 0, 1, "Share followed by an append that must conflict")
         ->capture_default_str();
+    command_.add_flag("--hold", s.hold, "Hold each shipment from its first record to its last")
+        ->group(group_);
+    real("--waiting", s.waiting_share, 0, 1, "Share of the held shipments that are never released")
+        ->capture_default_str()
+        ->needs("--hold");
     real("--trim", s.trim_keep_seconds, 0, kMostSeconds,
          "DELETE all records older than this many seconds; 0: none");
     real("--retention", s.trim_keep_seconds, 0, kMostSeconds, "The cluster's retention.age, in seconds")

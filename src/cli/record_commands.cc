@@ -1,4 +1,4 @@
-// append, read, latest, tail and trim.
+// append, read, latest, tail, trim, release and held.
 #include <CLI/CLI.hpp>
 #include <cstdio>
 #include <iostream>
@@ -6,6 +6,7 @@
 #include "cli/target.h"
 #include "cli/validators.h"
 #include "json/answers.h"
+#include "runtime/system.h"
 #include "wire/client.h"
 
 namespace metalog::cli {
@@ -24,7 +25,9 @@ struct Arguments {
   uint64_t after = 0;
   std::optional<uint64_t> upto;
   uint64_t limit = client::Cursor::kAll;
-  uint64_t before = 0;
+  std::optional<uint64_t> before;
+  bool hold = false;
+  bool release = false;
   bool backward = false;
   bool follow = false;
   bool forget = false;
@@ -77,8 +80,15 @@ Status append(const Arguments& arguments, Client& client) {
   const auto data = arguments.data ? Result(*arguments.data) : data_from_standard_input();
   if (!data) return data.failure();
   const std::vector<std::string_view> also(arguments.also.begin(), arguments.also.end());
-  const auto appended = client.append(client::Append{
-      .tag = arguments.tag, .data = *data, .id = arguments.id, .also = also, .if_last = arguments.if_last});
+  const client::Hold hold = arguments.hold      ? client::Hold::kHold
+                            : arguments.release ? client::Hold::kRelease
+                                                : client::Hold::kUnchanged;
+  const auto appended = client.append(client::Append{.tag = arguments.tag,
+                                                     .data = *data,
+                                                     .id = arguments.id,
+                                                     .also = also,
+                                                     .if_last = arguments.if_last,
+                                                     .hold = hold});
   if (!appended) return failure_of(appended.error());
   return print((arguments.json ? json::of(*appended) : std::to_string(appended->seq)) + '\n');
 }
@@ -119,8 +129,33 @@ Status tail(const Arguments& arguments, Client& client) {
 }
 
 Status trim(const Arguments& arguments, Client& client) {
-  const auto done = client.trim({.before = arguments.before, .forget = arguments.forget});
+  const auto done = client.trim({.before = arguments.before.value_or(0), .forget = arguments.forget});
   return done ? Status() : failure_of(done.error());
+}
+
+Status release(const Arguments& arguments, Client& client) {
+  const auto done = client.release({.tag = arguments.tag, .before = arguments.before});
+  return done ? Status() : failure_of(done.error());
+}
+
+std::string line_of(const client::HeldTag& held, bool as_json) {
+  const uint64_t now_ms = unix_time_ms();
+  if (as_json) return json::of(held, now_ms) + '\n';
+  std::string out;
+  append_escaped(out, held.tag);
+  return out + text('\t', json::age_ms(held, now_ms) / 1000, " s\t", held.records, " records\t", held.bytes,
+                    " bytes\n");
+}
+
+Status held(const Arguments& arguments, Client& client) {
+  for (std::string cursor;;) {
+    const auto page = client.held({.prefix = arguments.tag, .cursor = cursor});
+    if (!page) return failure_of(page.error());
+    std::string out;
+    for (const client::HeldTag& held : page->tags) out += line_of(held, arguments.json);
+    cursor = page->cursor;
+    if (Status status = print(out); !status || cursor.empty()) return status;
+  }
 }
 
 }  // namespace
@@ -131,7 +166,7 @@ void add_record_commands(CLI::App& app) {
                        Status (*action)(const Arguments&, Client&)) {
     CLI::App* command = app.add_subcommand(name, description);
     arguments->target.add_options(*command);
-    if (action != trim) command->add_flag("--json", arguments->json, "Print JSON");
+    if (action != trim && action != release) command->add_flag("--json", arguments->json, "Print JSON");
     on_run(*command, [arguments, action] {
       return arguments->target.with_client([&](Client& client) { return action(*arguments, client); });
     });
@@ -149,6 +184,8 @@ void add_record_commands(CLI::App& app) {
       ->check(not_empty());
   command->add_option("--also", arguments->also, "A further tag; may be repeated")->allow_extra_args(false);
   number(command, "--if-last", arguments->if_last, "Only if this is the tag's last record; 0 means none");
+  auto* hold = command->add_flag("--hold", arguments->hold, "From now on, trims pass over the tag's records");
+  command->add_flag("--release", arguments->release, "End the tag's hold with this record")->excludes(hold);
 
   command = add("read", "Print a tag's records, or the whole log's", read);
   auto* tag = command->add_option("TAG", arguments->tag, "Default: the whole log")->check(not_empty());
@@ -170,6 +207,13 @@ void add_record_commands(CLI::App& app) {
   command = add("trim", "Delete the records below a sequence number, for good", trim);
   number(command, "--before", arguments->before, "The first sequence number to keep")->required();
   command->add_flag("--forget", arguments->forget, "Make wholly trimmed tags new again");
+
+  command = add("release", "End a tag's hold, so that trims take its records", release);
+  command->add_option("TAG", arguments->tag, "The held tag")->required();
+  number(command, "--before", arguments->before, "Give up only the records below this, and keep the hold");
+
+  command = add("held", "List the held tags, with the age of their oldest record and their size", held);
+  command->add_option("PREFIX", arguments->tag, "Only the tags that begin with this");
 }
 
 }  // namespace metalog::cli

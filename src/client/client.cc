@@ -110,6 +110,17 @@ Reply<uint64_t> Client::tail() {
 
 Reply<std::string> Client::trim(const Trim& trim) { return worker().start<std::string>(trim).get(); }
 
+Reply<std::string> Client::release(Release release) {
+  if (!release.before && !release.upto) {
+    const Reply<Page> page = read({.limit = 0, .timeout = release.timeout});
+    if (!page) return page.error();
+    release.upto = page->upto;
+  }
+  return worker().start<std::string>(release).get();
+}
+
+Reply<HeldPage> Client::held(const ListHeld& list) { return worker().start<HeldPage>(list).get(); }
+
 Reply<std::string> Client::admin(std::string_view command) {
   return worker().start<std::string>(Command{command}).get();
 }

@@ -9,7 +9,7 @@
 #include "base/check.h"
 #include "base/memory.h"
 #include "base/text.h"
-#include "wire/client.h"
+#include "wire/hold.h"
 
 namespace metalog::client {
 namespace {
@@ -52,6 +52,17 @@ std::optional<Appended> appended_of(const Message& answer) {
 std::optional<std::string> result_of(const Message& answer) {
   const auto message = answer.as<wire::Done>();
   return message ? std::optional(std::string(message->result)) : std::nullopt;
+}
+
+std::optional<HeldPage> held_page_of(const Message& answer) {
+  const auto message = answer.as<wire::Done>();
+  auto listed = message ? decode<wire::HeldPage>(message->result) : std::nullopt;
+  if (!listed) return std::nullopt;
+  HeldPage page{.cursor = std::move(listed->cursor)};
+  for (wire::HeldTag& held : listed->tags) {
+    page.tags.push_back({std::move(held.tag), held.first.value, held.time_ms, held.records, held.bytes});
+  }
+  return page;
 }
 
 }  // namespace
@@ -244,6 +255,8 @@ bool Dispatcher::on_answer(size_t engine, uint64_t request, const Message& answe
   if (std::holds_alternative<Callback<Page>>(operation->done)) return succeed(*operation, page_of(answer));
   if (std::holds_alternative<Callback<Appended>>(operation->done))
     return succeed(*operation, appended_of(answer));
+  if (std::holds_alternative<Callback<HeldPage>>(operation->done))
+    return succeed(*operation, held_page_of(answer));
   return succeed(*operation, result_of(answer));
 }
 

@@ -10,7 +10,8 @@
 
 namespace metalog::client {
 
-using AnyCallback = std::variant<Callback<Appended>, Callback<Page>, Callback<std::string>>;
+using AnyCallback =
+    std::variant<Callback<Appended>, Callback<Page>, Callback<std::string>, Callback<HeldPage>>;
 
 class Dispatcher final : public Engines::Owner, public std::enable_shared_from_this<Dispatcher> {
  public:

@@ -6,7 +6,7 @@
 #include <array>
 
 #include "base/text.h"
-#include "wire/client.h"
+#include "wire/hold.h"
 
 namespace metalog::client {
 namespace {
@@ -59,8 +59,8 @@ std::optional<SeqNum> as_seq(std::optional<uint64_t> number) {
   return number ? std::optional(SeqNum(*number)) : std::nullopt;
 }
 
-wire::Append append_in(const Buffer& message) {
-  return decode<wire::Append>(message.view().substr(kMessageHeaderBytes)).value_or(wire::Append{});
+wire::DatedAppend append_in(const Buffer& message) {
+  return decode<wire::DatedAppend>(message.view().substr(kMessageHeaderBytes)).value_or(wire::DatedAppend{});
 }
 
 template <class WireMessage>
@@ -70,8 +70,9 @@ void fill(Request& request, const WireMessage& message, std::optional<Millisecon
   request.timeout = timeout ? std::optional(clamped(*timeout)) : std::nullopt;
   request.wait = {};
   request.paged = false;
-  request.needs_date = WireMessage::kType == wire::Append::kType;
-  request.changes_log = WireMessage::kType != wire::Read::kType;
+  request.needs_date = WireMessage::kType == wire::DatedAppend::kType;
+  request.changes_log =
+      WireMessage::kType != wire::Read::kType && WireMessage::kType != wire::ListHeld::kType;
   request.needs_quorum = true;
 }
 
@@ -92,13 +93,15 @@ std::optional<Error> prepare_batch(const Batch& batch, const std::optional<Passe
     }
   }
   const std::optional<SeqNum> if_last = as_seq(batch.if_last);
+  const auto hold = static_cast<wire::HoldChange>(batch.hold);
   if (passed) {
     fill(request,
          wire::PassedAppend{0, 0, passed->arrived_after.time_since_epoch() / 1ns, passed->id_was_quoted,
-                            if_last, records.view()},
+                            if_last, records.view(), hold},
          batch.timeout);
   } else {
-    fill(request, wire::Append{.if_last = if_last, .records = records.view()}, batch.timeout);
+    fill(request, wire::DatedAppend{.if_last = if_last, .records = records.view(), .hold = hold},
+         batch.timeout);
   }
   return std::nullopt;
 }
@@ -109,9 +112,9 @@ void Request::write_attempt(Buffer& out, uint64_t number, Milliseconds attempt_t
                             Milliseconds wait_left, SeqNum since) const {
   const size_t start = out.size();
   if (needs_date) {
-    const wire::Append append = since == SeqNum() ? wire::Append{} : append_in(message);
-    append_message(out,
-                   wire::DatedAppend{.since = since, .if_last = append.if_last, .records = append.records});
+    wire::DatedAppend append = since == SeqNum() ? wire::DatedAppend{} : append_in(message);
+    append.since = since;
+    append_message(out, append);
   } else if (wait_left == wait) {
     out.append(message.view());
   } else {
@@ -127,7 +130,8 @@ void Request::write_attempt(Buffer& out, uint64_t number, Milliseconds attempt_t
 
 std::optional<Error> prepare(const Append& append, Request& request) {
   const Batch::Entry entry{append.data, append.id, append.also};
-  return prepare_batch({append.tag, {&entry, 1}, append.if_last, append.timeout}, append.passed, request);
+  return prepare_batch({append.tag, {&entry, 1}, append.if_last, append.timeout, append.hold}, append.passed,
+                       request);
 }
 
 std::optional<Error> prepare(const Batch& batch, Request& request) {
@@ -161,6 +165,21 @@ std::optional<Error> prepare(const Read& read, Request& request) {
 
 std::optional<Error> prepare(const Trim& trim, Request& request) {
   fill(request, wire::Trim{.before = SeqNum(trim.before), .forget = trim.forget}, trim.timeout);
+  return std::nullopt;
+}
+
+std::optional<Error> prepare(const Release& release, Request& request) {
+  if (const auto broken = broken_tag_limit(release.tag)) return error_of(*broken);
+  fill(request, wire::Release{0, 0, release.tag, as_seq(release.upto), as_seq(release.before)},
+       release.timeout);
+  return std::nullopt;
+}
+
+std::optional<Error> prepare(const ListHeld& list, Request& request) {
+  if (list.prefix.size() > kMaxTagBytes)
+    return too_large(text("the prefix has more bytes than a tag's limit of ", kMaxTagBytes));
+  if (list.cursor.size() > UINT8_MAX) return invalid("the cursor isn't one that a page gave");
+  fill(request, wire::ListHeld{0, 0, list.prefix, list.cursor}, list.timeout);
   return std::nullopt;
 }
 

@@ -18,7 +18,7 @@ struct Request {
   bool changes_log = false;
   bool needs_quorum = false;  // An engine that is cut off can't answer it.
   bool paged = false;
-  bool needs_date = false;  // The message is a wire::Append, which is sent as a wire::DatedAppend.
+  bool needs_date = false;  // The message is a wire::DatedAppend, whose date each attempt fills in.
 };
 
 struct Command {
@@ -30,6 +30,8 @@ struct Command {
 [[nodiscard]] std::optional<Error> prepare(const Batch& batch, Request& request);
 [[nodiscard]] std::optional<Error> prepare(const Read& read, Request& request);
 [[nodiscard]] std::optional<Error> prepare(const Trim& trim, Request& request);
+[[nodiscard]] std::optional<Error> prepare(const Release& release, Request& request);
+[[nodiscard]] std::optional<Error> prepare(const ListHeld& list, Request& request);
 [[nodiscard]] std::optional<Error> prepare(const Command& command, Request& request);
 
 }  // namespace metalog::client

@@ -57,6 +57,14 @@ void Session::trim(const Trim& trim, Callback<std::string> done) {
   dispatcher_->start(trim, std::move(done));
 }
 
+void Session::release(const Release& release, Callback<std::string> done) {
+  dispatcher_->start(release, std::move(done));
+}
+
+void Session::held(const ListHeld& list, Callback<HeldPage> done) {
+  dispatcher_->start(list, std::move(done));
+}
+
 void Session::admin(std::string_view command, Callback<std::string> done) {
   dispatcher_->start(Command{command}, std::move(done));
 }

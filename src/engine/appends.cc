@@ -52,13 +52,36 @@ void Appends::start(const Caller& caller, const wire::Append& request) {
   }
   CHECK(caller.since != SeqNum());
   const State& state = context_.state();
-  if (context_.founded() && append.if_last <= state.tail() && caller.since <= state.trims().before)
+  if (context_.founded() && !is_command(caller.hold) && append.if_last <= state.tail() &&
+      caller.since <= state.trims().before)
     return send(append);
   fencing_.add(append.token);
   set_timer(append, kNever);
 }
 
+void Appends::start(Caller caller, const wire::Release& request) {
+  caller.hold = request.before ? wire::HoldChange::kGiveUp : wire::HoldChange::kEnd;
+  caller.since = SeqNum(1);
+  Buffer stand_in;
+  append_record(stand_in, request.tag, "-", {}, encoded(request.before.value_or(SeqNum())));
+  start(caller, wire::Append{.if_last = request.upto, .records = stand_in.view()});
+}
+
+// A point past the tail would reach records that are younger than the call.
+void Appends::send_command(Append& append) {
+  const SeqNum tail = context_.state().tail();
+  const SeqNum before = decode<SeqNum>(first_of(append.records.view()).data).value_or(SeqNum());
+  if (before > tail + 1 || append.if_last > tail) {
+    const std::string what =
+        before > tail + 1 ? text("`before` is ", before) : text("`upto` is ", *append.if_last);
+    return refuse(append, {ErrorCode::kBeyondTail, text(what, ", but the log ends at ", tail), tail});
+  }
+  append.if_last = append.if_last.value_or(tail);
+  send(append);
+}
+
 void Appends::on_fence(Append& append) {
+  if (is_command(append.caller.hold)) return send_command(append);
   const SeqNum trimmed_before = context_.state().trims().before;
   if (append.stage == Stage::kFencing) {
     if (append.caller.since > trimmed_before) {
@@ -71,11 +94,17 @@ void Appends::on_fence(Append& append) {
     return send(append);
   }
   if (append.stage != Stage::kConfirming) return;
+  if (append.answer.seq >= trimmed_before) return confirm(append, trimmed_before);
+  check_held(append);
+}
+
+void Appends::check_held(Append& append) {
+  append.stage = Stage::kConfirmingHeld;
+  reads_.check(append.token, append.tag, first_of(append.records.view()).id, append.caller.deadline);
+}
+
+void Appends::confirm(Append& append, SeqNum trimmed_before) {
   const SeqNum seq = append.answer.seq;
-
-  // Another attempt may have begun after that trim, and would then be taken as new.
-  if (seq < trimmed_before) return refuse_as_trimmed(append, seq, trimmed_before);
-
   // After a trim of its own record, the ID may belong to someone else's.
   const bool own =
       append.appended && seq > append.tail_at_start && trimmed_before <= append.tail_at_start + 1;
@@ -123,7 +152,8 @@ void Appends::send(Append& append) {
                                    .id_was_quoted = append.caller.id_was_quoted,
                                    .if_last = append.impossible ? SeqNum::max() : append.if_last,
                                    .records = append.records.view(),
-                                   .life = context_.state().lives().current_in_short()});
+                                   .life = context_.state().lives().current_in_short(),
+                                   .hold = append.caller.hold});
   resent_ += append.sends > 0 ? 1 : 0;
   if (append.further_tags == 0) env.peers.asked(entrance);
   env.trace.request("append sent", env.self, append.token, env.now);
@@ -184,6 +214,13 @@ void Appends::on_refusal(Append& append, const wire::ShardAppendReply& reply) {
                     text("shard ", append.shard, " has no disk space left; trim the log or add storage"),
                     {},
                     maybe_applied});
+  } else if (status == AppendStatus::kTooMuchHeld) {
+    refuse(append,
+           {ErrorCode::kDiskFull,
+            text("held records take half of shard ", append.shard,
+                 "'s disk, so it holds no further tag; release tags and trim the log, or add storage"),
+            {},
+            maybe_applied});
   } else if (status == AppendStatus::kTooOld) {
     ++met_trim_;
     // Sent again it has a new date, which is safe unless a copy may have made a record.
@@ -219,6 +256,12 @@ bool Appends::settle(Append& append) {
     append.epoch == shard.epoch ? await_answer(append) : send_to_new_primary(append);
     return true;
   }
+  if (is_command(append.caller.hold)) {
+    credits_for(append).repay(append.shard, append.loan);
+    context_.clients.answer(append.caller, wire::Done{append.caller.request});
+    close(append);
+    return true;
+  }
   append.appended = append.appended || answer.status == AppendStatus::kAppended;
   const Streak* streak = context_.streaks.find(append.shard, answer.ordinal);
   if (streak == nullptr) {  // Ordered so long ago that only the shard has its number.
@@ -248,6 +291,12 @@ void Appends::on_numbered(Append& append) {
 
 void Appends::on_check(const Check& check) {
   Append* append = slots_.find(check.append);
+  if (append != nullptr && append->stage == Stage::kConfirmingHeld) {
+    if (check.trimmed_before <= append->answer.seq) return check_held(*append);  // That replica lags.
+    if (check.kept_from <= append->answer.seq) return confirm(*append, check.trimmed_before);
+    // Another attempt may have begun after that trim, and would then be taken as new.
+    return refuse_as_trimmed(*append, append->answer.seq, check.trimmed_before);
+  }
   if (append == nullptr || append->stage != Stage::kChecking) return;
   if (check.has_id) return back_off(*append);
   if (!append->if_last || check.last == append->if_last) {

@@ -7,6 +7,7 @@
 #include "engine/context.h"
 #include "engine/fence_queue.h"
 #include "engine/reads.h"
+#include "wire/hold.h"
 
 namespace metalog::engine {
 
@@ -15,6 +16,8 @@ class Appends {
   Appends(const Context& context, Reads& reads, bool network_repeats);
 
   void start(const Caller& caller, const wire::Append& request);
+  // It goes the way of an append, and has an entry in the log but no record.
+  void start(Caller caller, const wire::Release& request);
   void prefetch_slot(Token token) const { slots_.prefetch_slot(token); }
   void on_reply(const wire::ShardAppendReply& reply);
   void on_check(const Check& check);
@@ -35,10 +38,11 @@ class Appends {
   enum class Stage : uint8_t {
     kFencing,  // The engine has yet to learn of the shards, of `if_last`, or of the caller's trim point.
     kWantsCredit,
-    kSent,        // Or waiting for a primary to send it to.
-    kClaimed,     // Waiting for the claim's verdict.
-    kChecking,    // A strong read decides whether it conflicts.
-    kConfirming,  // The ID is taken. A fence shows that this engine isn't cut off, and so may say so.
+    kSent,            // Or waiting for a primary to send it to.
+    kClaimed,         // Waiting for the claim's verdict.
+    kChecking,        // A strong read decides whether it conflicts.
+    kConfirming,      // The ID is taken. A fence shows that this engine isn't cut off, and so may say so.
+    kConfirmingHeld,  // Its record lies below the trim point. A strong read shows whether it is still held.
   };
 
   struct AppendState {
@@ -80,6 +84,9 @@ class Appends {
     return append.further_tags <= kMaxAlsoTags ? linked_credits_ : batch_credits_;
   }
   void on_fence(Append& append);
+  void send_command(Append& append);
+  void check_held(Append& append);
+  void confirm(Append& append, SeqNum trimmed_before);
   void await_answer(Append& append);
   void send(Append& append);
   void send_to_new_primary(Append& append);

@@ -27,6 +27,7 @@ struct Caller {
   SeqNum since;        // For an append: as in wire::ShardAppend,
   bool dated = false;  // and whether the client gave it.
   bool id_was_quoted = false;
+  wire::HoldChange hold{};
 };
 
 struct Refusal {

@@ -2,6 +2,7 @@
 
 #include "engine/appends.h"
 #include "engine/commands.h"
+#include "engine/held_lists.h"
 #include "engine/hint_demand.h"
 #include "engine/marks.h"
 #include "engine/reads.h"
@@ -65,14 +66,15 @@ class Engine final : public Actor, Feed::Listener {
     appends_.poll();
     scans_.poll();
     commands_.poll();
+    held_lists_.poll();
     if (hint_demand_.is_due(env_.now))
       hint_demand_.review(env_.now, feed_.state().tail(), reads_.has_waiters());
     feed_.want_hints(hint_demand_.gains() ? HintLevel::kAll : HintLevel::kNone);
     const Time next = feed_.poll();
     clients_.end_turn();
     if (std::exchange(wants_turn_, false)) return env_.now;
-    return std::min(
-        {next, reads_.next_timer(), appends_.next_timer(), scans_.next_timer(), commands_.next_timer()});
+    return std::min({next, reads_.next_timer(), appends_.next_timer(), scans_.next_timer(),
+                     commands_.next_timer(), held_lists_.next_timer()});
   }
 
   void lost(Address peer) override {
@@ -141,6 +143,9 @@ class Engine final : public Actor, Feed::Listener {
         case Pool::kCommands:
           commands_.abandon(token, refusal);
           break;
+        case Pool::kHeldLists:
+          held_lists_.abandon(token, refusal);
+          break;
       }
     }
   }
@@ -170,6 +175,7 @@ class Engine final : public Actor, Feed::Listener {
     switch (message.type) {
       case wire::FetchReply::kType:
         if (const auto reply = message.as<wire::FetchReply>(); reply && reply->route.engine == env_.self) {
+          if (pool_of(reply->route.token) == Pool::kHeldLists) return held_lists_.on_reply(*reply);
           if (pool_of(reply->route.token) != Pool::kReads) return scans_.on_reply(*reply);
           if (!reply->from_disk) env_.peers.answered(reply->route.replica, reply->route.sent);
           reads_.on_reply(*reply);
@@ -217,7 +223,8 @@ class Engine final : public Actor, Feed::Listener {
     if (serve<wire::Read>(client, message) || serve<wire::DatedAppend>(client, message) ||
         serve<wire::Append>(client, message, arrived_after_ns) ||
         serve<wire::PassedAppend>(client, message) || serve<wire::Trim>(client, message) ||
-        serve<wire::Admin>(client, message)) {
+        serve<wire::Admin>(client, message) || serve<wire::Release>(client, message) ||
+        serve<wire::ListHeld>(client, message)) {
       return;
     }
     if (const auto resume = message.as<wire::Resume>()) return marks_.on_resume(client, *resume);
@@ -252,11 +259,13 @@ class Engine final : public Actor, Feed::Listener {
     }
     caller.since = request.since;
     caller.dated = true;
+    caller.hold = request.hold;
     admit_append(caller, {.if_last = request.if_last, .records = request.records});
   }
 
   void start(Caller caller, const wire::PassedAppend& request) {
     caller.id_was_quoted = request.id_was_quoted;
+    caller.hold = request.hold;
     start(caller, wire::Append{.if_last = request.if_last, .records = request.records},
           request.arrived_after_ns);
   }
@@ -268,6 +277,9 @@ class Engine final : public Actor, Feed::Listener {
 
   void admit_append(Caller caller, const wire::Append& request) {
     if (const auto fault = fault_in(request)) return clients_.refuse(caller, *fault);
+    if (caller.hold > wire::HoldChange::kHoldIfNew)
+      return clients_.refuse(caller,
+                             {wire::ErrorCode::kInvalid, "the append's change of its hold is unknown"});
     if (!admit(caller, request.records.size())) return;
     appends_.start(caller, request);
   }
@@ -284,6 +296,15 @@ class Engine final : public Actor, Feed::Listener {
       return scans_.start(caller, request);
     hint_demand_.note_read(request.wait_ms > 0);
     reads_.start(caller, request);
+  }
+
+  void start(Caller caller, const wire::Release& request) {
+    if (const auto fault = fault_in(request)) return clients_.refuse(caller, *fault);
+    if (admit(caller, request.tag.size())) appends_.start(caller, request);
+  }
+
+  void start(Caller caller, const wire::ListHeld& request) {
+    if (admit(caller, request.prefix.size())) held_lists_.start(caller, request);
   }
 
   void start(Caller caller, const wire::Trim& request) {
@@ -308,6 +329,7 @@ class Engine final : public Actor, Feed::Listener {
   Appends appends_;
   Scans scans_;
   Commands commands_;
+  HeldLists held_lists_{context_};
   HintDemand hint_demand_;
   Marks marks_{env_, feed_, [this](Address client, const Refusal& why) { abandon_requests(client, why); }};
   TrimPoints trim_points_;

@@ -8,6 +8,7 @@ std::optional<Excerpt> usable_excerpt(const wire::FetchReply& reply, const Query
                                       const Trims& trims) {
   // The missed trim may have taken an item, or made a trimmed tag new again.
   const bool missed_trim = reply.trim_index < trims.index;
+  if (missed_trim && reply.kept_from < reply.trimmed_before) return std::nullopt;
   if (reply.status == wire::FetchStatus::kTrimmed && !missed_trim) return Excerpt();
   if (reply.status != wire::FetchStatus::kOk) return std::nullopt;
   const auto is_trimmed = [&](SeqNum seq) { return missed_trim && seq != SeqNum() && seq < trims.before; };

@@ -95,6 +95,7 @@ void Reads::pin(Read& read, bool fenced) {
   context_.env.trace.request("fenced", context_.env.self, read.token, context_.env.now);
   read.stage = Stage::kFetching;
   read.shard = context_.state().home_of(read.tag);
+  if (fenced) read.fenced_length = context_.state().shard(read.shard).ordered.length;
   if (!read.early.empty()) return judge(read, *decode<wire::FetchReply>(read.early.view()));
   const bool fetching = read.tries.count > 0 && !read.fetched;
   if (fetching || answer_from_cache(read)) return;
@@ -206,6 +207,8 @@ void Reads::judge(Read& read, const wire::FetchReply& reply) {
   if (!excerpt) return fetch_again(read);
 
   Reach reach = reach_of(reply, state.shard(read.shard));
+  // A release without a record has no number, so only the log's length shows that the replica knows of it.
+  if (reach.clear < read.fenced_length && reply.kept_from < reply.trimmed_before) return fetch_again(read);
   // Going forward, later records change neither a page that is full nor the start of a history.
   const bool settled =
       !query.backward && !by_id && (excerpt->more || reply.status == wire::FetchStatus::kTrimmed);
@@ -220,7 +223,7 @@ void Reads::accept(Read& read, const wire::FetchReply& reply, const Excerpt& exc
   const bool is_trimmed = reply.status == wire::FetchStatus::kTrimmed;
   if (read.append != 0) {
     checks_.push_back({read.append, is_trimmed ? reply.last_trimmed : excerpt.last, reply.id_seq != SeqNum(),
-                       reply.trimmed_before});
+                       reply.trimmed_before, reply.kept_from});
     return close(read);
   }
   if (is_trimmed) return refuse(read, trimmed(reply.trimmed_before));

@@ -20,7 +20,8 @@ struct Check {
   Token append = 0;
   SeqNum last;  // The tag's last record, kept or trimmed.
   bool has_id = false;
-  SeqNum trimmed_before;  // No record below this was searched for the ID.
+  SeqNum trimmed_before;  // No record below this was searched for the ID, unless it is held.
+  SeqNum kept_from;       // The tag's own trim point.
 };
 
 class Reads {
@@ -66,6 +67,7 @@ class Reads {
     ShardId shard = 0;
     Stage stage{};
     SeqNum tail_at_start = SeqNum::max();  // Only for a read with a fence.
+    Offset fenced_length;                  // Its shard's, once it has a fence.
     bool hot = false;
     bool waited = false;
     uint32_t waiter_place = 0;  // While it sleeps.

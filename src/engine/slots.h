@@ -16,7 +16,7 @@ namespace metalog::engine {
 // 8 bits that name the pool, 32 that tell a slot's uses apart, and 24 of slot. Never zero.
 using Token = uint64_t;
 
-enum class Pool : uint8_t { kAppends = 1, kReads, kScans, kBulkScans, kCommands };
+enum class Pool : uint8_t { kAppends = 1, kReads, kScans, kBulkScans, kCommands, kHeldLists };
 
 constexpr Pool pool_of(Token token) { return static_cast<Pool>(token >> 56); }
 

@@ -64,4 +64,9 @@ std::optional<Refusal> fault_in(const wire::Read& request) {
   return std::nullopt;
 }
 
+std::optional<Refusal> fault_in(const wire::Release& request) {
+  const auto broken = broken_tag_limit(request.tag);
+  return broken ? std::optional(refusal_for(*broken)) : std::nullopt;
+}
+
 }  // namespace metalog::engine

@@ -4,10 +4,12 @@
 #include <optional>
 
 #include "engine/clients.h"
+#include "wire/hold.h"
 
 namespace metalog::engine {
 
 std::optional<Refusal> fault_in(const wire::Append& request);
 std::optional<Refusal> fault_in(const wire::Read& request);
+std::optional<Refusal> fault_in(const wire::Release& request);
 
 }  // namespace metalog::engine

@@ -72,7 +72,10 @@ std::optional<LinePosition> AppendChecks::broken_condition(const Operation& op, 
   const SeqList tag = log_.with_tag(*op.tag);
   const uint64_t last = tag.last_upto(seq - 1);
   if (expected == last) return std::nullopt;
-  if (expected == 0 && log_.trims().may_be_forgotten(last, kNoBound, seq)) return std::nullopt;
+  if (expected == 0 && log_.trims().may_be_forgotten(last, kNoBound, seq) &&
+      log_.may_be_gone(*op.tag, last, op.acknowledged() ? op.end : kNoBound)) {
+    return std::nullopt;
+  }
   if (expected > last && expected < seq && log_.find(expected) == nullptr) return std::nullopt;
   return log_.place_of(last);
 }
@@ -128,7 +131,8 @@ void AppendChecks::take_maker(const KnownRecord& record) {
 }
 
 void AppendChecks::check_was_kept(const Operation& op) {
-  if (const auto trim = log_.trims().surely_trimmed(op.start); op.seq < trim.value) {
+  if (const auto trim = log_.trims().surely_trimmed(op.start);
+      op.seq < trim.value && !log_.holds().may_keep(op.seq, op)) {
     findings_.add(Promise::kTrim, {trim.place, op.place}, "an answer names record ", op.seq,
                   ", which was trimmed before the call began");
   }
@@ -141,7 +145,7 @@ void AppendChecks::check_trimmed(const Operation& op) {
                          ", which no one had asked for");
   }
   const uint64_t same_id = log_.with_key(op.records.front().key).last_upto(log_.tail_before(op.start).value);
-  if (same_id != 0 && !trims.may_be_trimmed(same_id, op.end)) {
+  if (same_id != 0 && !log_.may_be_gone(*op.tag, same_id, op.end)) {
     return findings_.add(Promise::kExactlyOnce, {log_.place_of(same_id), op.place},
                          "trimmed, though the request ID belongs to record ", same_id, ", which is kept");
   }
@@ -159,7 +163,7 @@ void AppendChecks::check_conflict(const Operation& op) {
   check_conflict_last(op);
   const uint64_t snapshot = std::max(op.seq, log_.tail_before(op.start).value);
   const uint64_t same_id = log_.with_key(op.records.front().key).last_upto(snapshot);
-  if (same_id != 0 && !log_.trims().may_be_trimmed(same_id, op.end)) {
+  if (same_id != 0 && !log_.may_be_gone(*op.tag, same_id, op.end)) {
     findings_.add(Promise::kExactlyOnce, {log_.place_of(same_id), op.place},
                   "a conflict, though the request ID belongs to record ", same_id);
   }
@@ -169,13 +173,13 @@ void AppendChecks::check_conflict_last(const Operation& op) {
   const SeqList tag = log_.with_tag(*op.tag);
   const auto tail = log_.tail_before(op.start);
   const uint64_t last = tag.last_upto(tail.value);
-  if (op.seq < last && (op.seq != 0 || !log_.may_be_new(tag, last, kNoBound, op.end))) {
+  if (op.seq < last && (op.seq != 0 || !log_.may_be_new(*op.tag, last, kNoBound, op.end))) {
     findings_.add(Promise::kConditions, {log_.place_of(last), tail.place, op.place}, "a conflict gives ",
                   op.seq, " as the last record, but the tag had reached ", last);
   } else if (log_.find(op.seq) != nullptr && !tag.contains(op.seq)) {
     findings_.add(Promise::kConditions, {log_.place_of(op.seq), op.place}, "a conflict gives ", op.seq,
                   " as the last record, which doesn't carry the tag");
-  } else if (const auto trim = op.seq == 0 ? std::nullopt : log_.surely_new(tag, op.seq, op.start)) {
+  } else if (const auto trim = op.seq == 0 ? std::nullopt : log_.surely_new(*op.tag, op.seq, op.start)) {
     findings_.add(Promise::kTrim, {*trim, op.place}, "a conflict with record ", op.seq,
                   " of a forgotten tag");
   }

@@ -51,7 +51,8 @@ class Checker {
     const KnownRecord* last_read = nullptr;
     for (const KnownRecord& record : log_.records()) {
       const uint64_t earlier = log_.with_key(record.key).last_upto(record.seq - 1);
-      if (earlier != 0 && !log_.trims().may_be_trimmed(earlier, kNoBound, record.seq)) {
+      if (earlier != 0 && !(log_.trims().may_be_trimmed(earlier, kNoBound, record.seq) &&
+                            log_.may_be_gone(record.tag, earlier, record.not_after))) {
         findings_.add(Promise::kExactlyOnce, {log_.place_of(earlier), record.place}, "records ", earlier,
                       " and ", record.seq, " have the same home tag and request ID");
       }

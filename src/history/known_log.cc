@@ -18,6 +18,7 @@ void KnownLog::learn(const Operation& op) {
   if (op.acknowledged()) learn_acknowledgement(op);
   if (op.answer == Answer::kPage) learn_page(op);
   if (op.verb == Verb::kTrim && (op.answer == Answer::kDone || op.answer == Answer::kUnknown)) trims_.add(op);
+  holds_.add(op);
 }
 
 void KnownLog::learn_acknowledgement(const Operation& op) {
@@ -34,6 +35,7 @@ void KnownLog::learn_acknowledgement(const Operation& op) {
     }
     record->made = true;
     record->not_before = op.start;
+    record->not_after = op.end;
     record->batch_goes_on = i + 1 < op.records.size();
   }
 }
@@ -60,7 +62,11 @@ KnownRecord* KnownLog::sight(const Operation& op, const Sighting& sighting, uint
   }
   const auto [slot, is_new] = index_of_seq_.try_emplace(seq, records_.size());
   if (is_new) {
-    records_.push_back({.seq = seq, .key = sighting.key, .content = sighting.content, .place = op.place});
+    records_.push_back({.seq = seq,
+                        .tag = sighting.tag,
+                        .key = sighting.key,
+                        .content = sighting.content,
+                        .place = op.place});
     by_key_.add(sighting.key, seq);
     by_tag_.add(sighting.tag, seq);
     hash_also(sighting.also, also_);
@@ -87,6 +93,7 @@ void KnownLog::finish() {
   by_key_.finish();
   tail_.finish();
   trims_.finish(tail_);
+  holds_.finish();
 }
 
 size_t KnownLog::rank(uint64_t seq) const {
@@ -113,17 +120,26 @@ uint64_t KnownLog::holes(uint64_t after, uint64_t upto) const {
   return upto <= after ? 0 : (upto - after) - (rank(upto) - rank(after));
 }
 
-bool KnownLog::may_be_new(SeqList tag, uint64_t from, uint64_t below, uint64_t time) const {
-  for (uint64_t seq = from; seq < below && trims_.may_be_trimmed(seq, time);) {
-    const uint64_t next = tag.first_after(seq);
+uint64_t KnownLog::last_begun_by(SeqList tag, uint64_t time) const {
+  const auto later = std::ranges::find_if(tag, [&](uint64_t seq) { return find(seq)->not_before > time; });
+  const uint64_t last = later == tag.begin() ? 0 : *std::prev(later);
+  const uint64_t end = later == tag.end() ? tail_before(kNoBound).value : *later;
+  return holes(last, end) == 0 ? last : end;
+}
+
+bool KnownLog::may_be_new(uint64_t tag, uint64_t from, uint64_t below, uint64_t time) const {
+  const SeqList records = with_tag(tag);
+  for (uint64_t seq = from; seq < below && may_be_gone(tag, seq, time);) {
+    const uint64_t next = records.first_after(seq);
     if (trims_.may_be_forgotten(seq, time, next)) return true;
     seq = next;
   }
   return false;
 }
 
-std::optional<LinePosition> KnownLog::surely_new(SeqList tag, uint64_t seq, uint64_t time) const {
-  const KnownRecord* next = find(tag.first_after(seq));
+std::optional<LinePosition> KnownLog::surely_new(uint64_t tag, uint64_t seq, uint64_t time) const {
+  if (holds_.may_ever_keep(tag, seq)) return std::nullopt;
+  const KnownRecord* next = find(with_tag(tag).first_after(seq));
   if (holes(seq, next != nullptr ? next->seq : tail_before(kNoBound).value) > 0) return std::nullopt;
   return trims_.surely_forgotten(seq, next != nullptr ? std::min(time, next->not_before) : time);
 }

@@ -5,6 +5,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "history/findings.h"
+#include "history/hold_history.h"
 #include "history/seq_lists.h"
 #include "history/timeline.h"
 
@@ -12,11 +13,13 @@ namespace metalog::history {
 
 struct KnownRecord {
   uint64_t seq = 0;
+  uint64_t tag = 0;
   uint64_t key = 0;
   uint64_t content = 0;
-  uint64_t time_ms = 0;     // Zero until it is read.
-  uint64_t not_before = 0;  // The start of the append that made it, if one said so.
-  LinePosition place;       // An acknowledgement if there is one, or else a read.
+  uint64_t time_ms = 0;           // Zero until it is read.
+  uint64_t not_before = 0;        // The start of the append that made it, if one said so,
+  uint64_t not_after = kNoBound;  // and its end.
+  LinePosition place;             // An acknowledgement if there is one, or else a read.
   LinePosition read_at;
   bool acknowledged = false;
   bool made = false;           // Acknowledged as no duplicate.
@@ -46,10 +49,17 @@ class KnownLog {
   // The highest snapshot of a strong read.
   Watermark::Mark last_strong_snapshot() const { return last_strong_snapshot_; }
   const TrimHistory& trims() const { return trims_; }
+  const HoldHistory& holds() const { return holds_; }
+  // Whether a trim may have taken this record of the tag by `time`.
+  bool may_be_gone(uint64_t tag, uint64_t seq, uint64_t time) const {
+    return trims_.may_be_trimmed(seq, time) && seq < holds_.surely_kept_from(tag, time);
+  }
+  // No record of the tag with a higher number can have been there at `time`.
+  uint64_t last_begun_by(SeqList tag, uint64_t time) const;
   // Whether a forgetting that began by `time` may have made the tag new somewhere in [from, below).
-  bool may_be_new(SeqList tag, uint64_t from, uint64_t below, uint64_t time) const;
+  bool may_be_new(uint64_t tag, uint64_t from, uint64_t below, uint64_t time) const;
   // A forgetting, done before `time`, that found `seq` to be the tag's last record.
-  std::optional<LinePosition> surely_new(SeqList tag, uint64_t seq, uint64_t time) const;
+  std::optional<LinePosition> surely_new(uint64_t tag, uint64_t seq, uint64_t time) const;
 
  private:
   KnownRecord* sight(const Operation& op, const Sighting& sighting, uint64_t seq);
@@ -66,6 +76,7 @@ class KnownLog {
   Watermark tail_;
   Watermark::Mark last_strong_snapshot_;
   TrimHistory trims_;
+  HoldHistory holds_{*this};
   std::vector<uint64_t> also_;
 };
 

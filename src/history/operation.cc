@@ -33,7 +33,7 @@ constexpr std::array<AnswerName, 10> kAnswers{{{"page", Answer::kPage, Verb::kRe
                                                {"conflict", Answer::kConflict, Verb::kAppend, true},
                                                {"id_reused", Answer::kIdReused, Verb::kAppend, true},
                                                {"trimmed", Answer::kTrimmed, {}, true},
-                                               {"done", Answer::kDone, Verb::kTrim, false},
+                                               {"done", Answer::kDone, {}, false},
                                                {"beyond_tail", Answer::kBeyondTail, {}, true},
                                                {"not_applied", Answer::kNotApplied, {}, false},
                                                {"unknown", Answer::kUnknown, {}, false}}};
@@ -86,6 +86,7 @@ class Parser {
     if (verb == "read") return Verb::kRead;
     if (verb == "append") return Verb::kAppend;
     if (verb == "trim") return Verb::kTrim;
+    if (verb == "release") return Verb::kRelease;
     if (verb == "cutoff") return Verb::kCutOff;
     require(verb == "partial", "unknown kind of line");
     return Verb::kPartial;
@@ -105,13 +106,18 @@ class Parser {
 
   void parse_request() {
     bool has_limit = false;
+    bool has_before = false;
     for (std::string_view field = word(); field != "->" && mistake_.empty(); field = word()) {
       require(!field.empty(), "expected -> and an answer");
       has_limit |= field.starts_with("limit=");
+      has_before |= field.starts_with("before=");
       parse_field(field);
     }
     require(op_.verb != Verb::kAppend || !op_.records.empty(), "an append needs a record");
     require(op_.verb != Verb::kRead || has_limit, "a read needs limit=");
+    if (op_.verb != Verb::kRelease) return;
+    require(op_.tag.has_value(), "a release needs tag=");
+    op_.hold = has_before ? HoldKind::kGiveUp : HoldKind::kEnd;
   }
 
   void parse_field(std::string_view field) {
@@ -136,6 +142,12 @@ class Parser {
       op_.backward = true;
     } else if (field == "forget") {
       op_.forget = true;
+    } else if (op_.verb == Verb::kAppend && field == "hold") {
+      op_.hold = HoldKind::kHold;
+    } else if (op_.verb == Verb::kAppend && field == "hold_if_new") {
+      op_.hold = HoldKind::kHoldIfNew;
+    } else if (op_.verb == Verb::kAppend && field == "release") {
+      op_.hold = HoldKind::kRelease;
     } else {
       require(op_.verb == Verb::kAppend && name == field, "unknown field");
       require(op_.tag.has_value(), "tag= must come before the records");
@@ -156,8 +168,9 @@ class Parser {
 
   void parse_answer() {
     const auto* known = std::ranges::find(kAnswers, word(), &AnswerName::name);
+    const bool is_command = op_.verb == Verb::kTrim || op_.verb == Verb::kRelease;
     require(known != kAnswers.end() && known->only_for.value_or(op_.verb) == op_.verb &&
-                !(known->answer == Answer::kTrimmed && op_.verb == Verb::kTrim),
+                known->answer != (is_command ? Answer::kTrimmed : Answer::kDone),
             "not an answer to this kind of call");
     if (!mistake_.empty()) return;
     op_.answer = known->answer;

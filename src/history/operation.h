@@ -17,7 +17,10 @@ struct LinePosition {
   uint64_t offset : 48 = 0;
 };
 
-enum class Verb : uint8_t { kAppend, kRead, kTrim, kCutOff, kPartial };
+enum class Verb : uint8_t { kAppend, kRead, kTrim, kRelease, kCutOff, kPartial };
+
+// The last two are what a release without a record does.
+enum class HoldKind : uint8_t { kNone, kHold, kRelease, kHoldIfNew, kEnd, kGiveUp };
 
 enum class Answer : uint8_t {
   kOk,
@@ -65,6 +68,7 @@ struct Operation {
   uint64_t before = 0;
   bool backward = false;
   bool forget = false;
+  HoldKind hold{};
 
   Answer answer = Answer::kUnknown;
   uint64_t seq = 0;  // The answer's number. For a page, its snapshot.

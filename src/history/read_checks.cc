@@ -67,7 +67,8 @@ void ReadChecks::check_records(const Operation& op, uint64_t after, uint64_t upt
   }
   if (op.limit > 0) check_nothing_left_out(op, after, upto);
   if (op.records.empty() || !op.strong()) return;
-  if (const auto trim = log_.trims().surely_trimmed(op.start); nth_lowest(op, 0) < trim.value) {
+  if (const auto trim = log_.trims().surely_trimmed(op.start);
+      nth_lowest(op, 0) < trim.value && !log_.holds().may_keep(nth_lowest(op, 0), op)) {
     findings_.add(Promise::kTrim, {trim.place, op.place}, "record ", nth_lowest(op, 0),
                   " was read after its trim");
   }
@@ -92,10 +93,10 @@ void ReadChecks::check_nothing_left_out(const Operation& op, uint64_t after, uin
   }
   if (left_out == 0) return;
   // An ID that was used again after a trim names its new record.
-  if (op.key && wanted(op).first_after(left_out) <= op.seq && log_.trims().may_be_trimmed(left_out, op.end))
+  if (op.key && wanted(op).first_after(left_out) <= op.seq && log_.may_be_gone(*op.tag, left_out, op.end))
     return;
   const uint64_t first_given = op.records.empty() ? kNoBound : nth_lowest(op, 0);
-  if (!log_.may_be_new(log_.with_tag(*op.tag), left_out, first_given, op.end)) report_left_out(op, left_out);
+  if (!log_.may_be_new(*op.tag, left_out, first_given, op.end)) report_left_out(op, left_out);
 }
 
 void ReadChecks::report_left_out(const Operation& op, uint64_t seq) {
@@ -139,7 +140,8 @@ void ReadChecks::check_trim_point(const Operation& op) {
 // A tag's marker is only its newest trimmed number, so any read that reaches down past that may fail.
 void ReadChecks::check_something_trimmed(const Operation& op) {
   if (op.seq == 0) return;
-  const uint64_t last_trimmed = op.seq - 1;
+  const uint64_t held_from = op.tag ? log_.holds().surely_kept_from(*op.tag, op.end) : kNoBound;
+  const uint64_t last_trimmed = std::min(op.seq, held_from) - 1;
   const uint64_t upto = op.upto.value_or(log_.tail_before(op.start).value);
   const uint64_t kept = op.tag ? wanted(op).between(std::max(op.after, last_trimmed), upto).size()
                                : upto - std::min(upto, last_trimmed);
@@ -152,7 +154,7 @@ void ReadChecks::check_something_trimmed(const Operation& op) {
     return findings_.add(Promise::kTrim, {op.place}, "`trimmed`, though the read's range lost nothing");
   }
   if (!op.tag || !op.strong()) return;
-  if (const auto trim = log_.surely_new(log_.with_tag(*op.tag), marker, op.start)) {
+  if (const auto trim = log_.surely_new(*op.tag, marker, op.start)) {
     findings_.add(Promise::kTrim, {log_.place_of(marker), *trim, op.place}, "`trimmed` for a forgotten tag");
   }
 }

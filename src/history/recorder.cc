@@ -24,13 +24,13 @@ void append_number(std::string& out, uint64_t number, int base) {
 
 Recorder::Recorder() : text_(kHeader) { text_ += '\n'; }
 
-void Recorder::add(const Call& call, const wire::Append& request, const wire::Appended& answer) {
+void Recorder::add(const Call& call, const wire::DatedAppend& request, const wire::Appended& answer) {
   put_request(call, request);
   put(answer.duplicate ? " -> duplicate " : " -> ok ", answer.seq.value);
   text_ += '\n';
 }
 
-void Recorder::add(const Call& call, const wire::Append& request, const wire::Error& answer) {
+void Recorder::add(const Call& call, const wire::DatedAppend& request, const wire::Error& answer) {
   put_request(call, request);
   put_error(answer.maybe_applied ? kNoAnswer : answer);
 }
@@ -66,6 +66,16 @@ void Recorder::add(const Call& call, const wire::Trim& request, const wire::Erro
   put_error(answer.maybe_applied ? kNoAnswer : answer);
 }
 
+void Recorder::add(const Call& call, const wire::Release& request, const wire::Done& /*answer*/) {
+  put_request(call, request);
+  text_ += " -> done\n";
+}
+
+void Recorder::add(const Call& call, const wire::Release& request, const wire::Error& answer) {
+  put_request(call, request);
+  put_error(answer.maybe_applied ? kNoAnswer : answer);
+}
+
 void Recorder::cut_off(const Call& period) {
   begin("cutoff", period);
   text_ += '\n';
@@ -96,9 +106,12 @@ void Recorder::begin(std::string_view verb, const Call& call) {
   put_name(" ", call.via.empty() ? "-" : call.via);
 }
 
-void Recorder::put_request(const Call& call, const wire::Append& request) {
+void Recorder::put_request(const Call& call, const wire::DatedAppend& request) {
   begin("append", call);
   if (request.if_last) put(" if_last=", request.if_last->value);
+  if (request.hold == wire::HoldChange::kHold) text_ += " hold";
+  if (request.hold == wire::HoldChange::kHoldIfNew) text_ += " hold_if_new";
+  if (request.hold == wire::HoldChange::kRelease) text_ += " release";
   RecordView record;
   bool first = true;
   for (Bytes rest = request.records; take_record(rest, record); first = false) {
@@ -122,6 +135,13 @@ void Recorder::put_request(const Call& call, const wire::Trim& request) {
   begin("trim", call);
   put(" before=", request.before.value);
   if (request.forget) text_ += " forget";
+}
+
+void Recorder::put_request(const Call& call, const wire::Release& request) {
+  begin("release", call);
+  put_name(" tag=", request.tag);
+  if (request.upto) put(" upto=", request.upto->value);
+  if (request.before) put(" before=", request.before->value);
 }
 
 void Recorder::put_error(const wire::Error& error) {

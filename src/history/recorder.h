@@ -6,7 +6,7 @@
 #include <string_view>
 
 #include "base/result.h"
-#include "wire/client.h"
+#include "wire/hold.h"
 
 namespace metalog::history {
 
@@ -23,14 +23,21 @@ struct Call {
 // An answer for a call that never got one.
 inline constexpr wire::Error kNoAnswer{.code = wire::ErrorCode::kUnavailable, .maybe_applied = true};
 
-// Collects lines in memory, in any order. Every append and trim must be added, answered or not. Failed reads
-// may be left out. One call may be one attempt, or a series of retries.
+// Collects lines in memory, in any order. Every append, release and trim must be added, answered or not.
+// Failed reads may be left out. One call may be one attempt, or a series of retries.
 class Recorder {
  public:
   Recorder();
 
-  void add(const Call& call, const wire::Append& request, const wire::Appended& answer);
-  void add(const Call& call, const wire::Append& request, const wire::Error& answer);
+  void add(const Call& call, const wire::DatedAppend& request, const wire::Appended& answer);
+  void add(const Call& call, const wire::DatedAppend& request, const wire::Error& answer);
+  template <class Answer>
+  requires std::same_as<Answer, wire::Appended> || std::same_as<Answer, wire::Error>
+  void add(const Call& call, const wire::Append& request, const Answer& answer) {
+    add(call, wire::DatedAppend{.if_last = request.if_last, .records = request.records}, answer);
+  }
+  void add(const Call& call, const wire::Release& request, const wire::Done& answer);
+  void add(const Call& call, const wire::Release& request, const wire::Error& answer);
   void add(const Call& call, const wire::Read& request, const wire::Page& answer);
   void add(const Call& call, const wire::Read& request, const wire::Error& answer);
   void add(const Call& call, const wire::Trim& request, const wire::Done& answer);
@@ -52,7 +59,8 @@ class Recorder {
 
  private:
   void begin(std::string_view verb, const Call& call);
-  void put_request(const Call& call, const wire::Append& request);
+  void put_request(const Call& call, const wire::DatedAppend& request);
+  void put_request(const Call& call, const wire::Release& request);
   void put_request(const Call& call, const wire::Read& request);
   void put_request(const Call& call, const wire::Trim& request);
   void put_error(const wire::Error& error);

@@ -15,6 +15,7 @@
 namespace metalog::http {
 namespace {
 
+using client::Callback;
 using client::ErrorCode;
 
 constexpr std::string_view kScheme = "Bearer ";
@@ -100,6 +101,34 @@ Respond with_mark(const client::Session& session, Respond respond) {
 
 std::string render_tail(const client::Page& page) { return R"({"seq":)" + std::to_string(page.upto) + "}"; }
 
+std::string render_held(const client::HeldPage& page) {
+  const uint64_t now_ms = unix_time_ms();
+  std::string body = R"({"tags":[)";
+  for (const client::HeldTag& held : page.tags)
+    (body += body.ends_with('[') ? "" : ",") += json::of(held, now_ms);
+  body += R"(],"cursor":)";
+  page.cursor.empty() ? void(body += "null") : json::append_string(body, page.cursor);
+  return body + "}";
+}
+
+client::Hold take_hold(QueryString& query) {
+  const bool hold = query.take_flag("hold");
+  const bool release = query.take_flag("release");
+  const bool if_new = query.take_flag("hold_if_new");
+  if (int{hold} + int{release} + int{if_new} > 1)
+    query.fail("give only one of hold, hold_if_new and release");
+  return hold      ? client::Hold::kHold
+         : release ? client::Hold::kRelease
+         : if_new  ? client::Hold::kHoldIfNew
+                   : client::Hold::kUnchanged;
+}
+
+Callback<std::string> when_done(Respond respond) {
+  return [respond = std::move(respond)](const client::Reply<std::string>& reply) {
+    respond(reply ? Response{200, "{}"} : failure(reply.error()));
+  };
+}
+
 }  // namespace
 
 Service::Admission Api::admit(const Request& request) {
@@ -132,7 +161,9 @@ std::variant<Response, Api::Handler> Api::route(const Request& request, const Qu
   static constexpr Route kRoutes[] = {{"/v1/records", &Api::read, &Api::append, "GET, HEAD, POST"},
                                       {"/v1/records/latest", &Api::latest, nullptr, "GET, HEAD"},
                                       {"/v1/tail", &Api::tail, nullptr, "GET, HEAD"},
-                                      {"/v1/trim", nullptr, &Api::trim, "POST"}};
+                                      {"/v1/trim", nullptr, &Api::trim, "POST"},
+                                      {"/v1/release", nullptr, &Api::release, "POST"},
+                                      {"/v1/held", &Api::held, nullptr, "GET, HEAD"}};
   const Route* route = std::ranges::find(kRoutes, query.path(), &Route::path);
   if (route == std::end(kRoutes)) return refusal(404, "not_found", "there is no such path");
   const Handler handler = request.method == "GET" || request.method == "HEAD" ? route->get
@@ -179,7 +210,8 @@ Api::Started Api::append(const Request& request, QueryString& query, const Respo
   client::Append append{.data = request.body,
                         .also = also_views,
                         .if_last = query.take_number("if_last"),
-                        .timeout = query.take_seconds("timeout")};
+                        .timeout = query.take_seconds("timeout"),
+                        .hold = take_hold(query)};
   const std::optional<client::Mark> mark = query.take_mark("mark");
   if (std::optional<Response> refused = mistake_in(query)) return *refused;
   if (!tag) return failure(ErrorCode::kInvalid, "the parameter tag is missing");
@@ -246,8 +278,31 @@ Api::Started Api::trim(const Request& request, QueryString& query, const Respond
   if (std::optional<Response> refused = mistake_in(query)) return *refused;
   if (!before) return failure(ErrorCode::kInvalid, "the parameter before is missing");
   const Sessions::Held session = session_for(request, mark, false);
-  session->trim(trim, [respond = with_mark(*session, respond)](const client::Reply<std::string>& reply) {
-    respond(reply ? Response{200, "{}"} : failure(reply.error()));
+  session->trim(trim, when_done(with_mark(*session, respond)));
+  return Call{session};
+}
+
+Api::Started Api::release(const Request& request, QueryString& query, const Respond& respond) {
+  const std::string tag = query.take("tag").value_or("");
+  const client::Release release{tag, query.take_number("before"), query.take_number("upto"),
+                                query.take_seconds("timeout")};
+  const std::optional<client::Mark> mark = query.take_mark("mark");
+  if (std::optional<Response> refused = mistake_in(query)) return *refused;
+  if (tag.empty()) return failure(ErrorCode::kInvalid, "the parameter tag is missing");
+  const Sessions::Held session = session_for(request, mark, false);
+  session->release(release, when_done(with_mark(*session, respond)));
+  return Call{session};
+}
+
+Api::Started Api::held(const Request& request, QueryString& query, const Respond& respond) {
+  const std::string prefix = query.take("prefix").value_or("");
+  const std::string cursor = query.take("cursor").value_or("");
+  const client::ListHeld list{prefix, cursor, query.take_seconds("timeout")};
+  const std::optional<client::Mark> mark = query.take_mark("mark");
+  if (std::optional<Response> refused = mistake_in(query)) return *refused;
+  const Sessions::Held session = session_for(request, mark, false);
+  session->held(list, [respond = with_mark(*session, respond)](const client::Reply<client::HeldPage>& reply) {
+    respond(reply ? Response{200, render_held(*reply)} : failure(reply.error()));
   });
   return Call{session};
 }

@@ -33,6 +33,8 @@ class Api final : public Service {
   Started latest(const Request& request, QueryString& query, const Respond& respond);
   Started tail(const Request& request, QueryString& query, const Respond& respond);
   Started trim(const Request& request, QueryString& query, const Respond& respond);
+  Started release(const Request& request, QueryString& query, const Respond& respond);
+  Started held(const Request& request, QueryString& query, const Respond& respond);
   Started start_read(const Request& request, QueryString& query, client::Read read, const Respond& respond,
                      std::string (*render)(const client::Page&));
 

@@ -4,6 +4,8 @@
 #include <boost/beast/core/detail/base64.hpp>
 #include <nlohmann/json.hpp>
 
+#include "base/text.h"
+
 namespace metalog::json {
 namespace {
 
@@ -73,6 +75,17 @@ std::string of(const client::Page& page) {
 
 std::string of(const client::Appended& appended) {
   return R"({"seq":)" + std::to_string(appended.seq) + R"(,"duplicate":)" + literal(appended.duplicate) + "}";
+}
+
+uint64_t age_ms(const client::HeldTag& held, uint64_t now_ms) {
+  return held.records == 0 ? 0 : now_ms - std::min(now_ms, held.time_ms);
+}
+
+std::string of(const client::HeldTag& held, uint64_t now_ms) {
+  std::string out = R"({"tag":)";
+  append_string(out, held.tag);
+  return out + text(R"(,"first":)", held.first, R"(,"time":)", held.time_ms, R"(,"age_ms":)",
+                    age_ms(held, now_ms), R"(,"records":)", held.records, R"(,"bytes":)", held.bytes, "}");
 }
 
 std::string of(const client::Error& error) {

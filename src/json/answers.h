@@ -16,6 +16,10 @@ void append_record(std::string& out, const client::Record& record);
 std::string of(const client::Page& page);
 // {"seq", "duplicate"}
 std::string of(const client::Appended& appended);
+// Of its oldest record. Zero if it has none.
+uint64_t age_ms(const client::HeldTag& held, uint64_t now_ms);
+// {"tag", "first", "time", "age_ms", "records", "bytes"}
+std::string of(const client::HeldTag& held, uint64_t now_ms);
 // {"error", "message", "outcome", "retry"}, and "last", "seq", "trimmed_before" or "tail" if the error has
 // one.
 std::string of(const client::Error& error);

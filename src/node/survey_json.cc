@@ -73,6 +73,8 @@ std::string format_json(const Survey& survey) {
                  {"index", known(cluster.index.value)},
                  {"tail", known(cluster.tail.value)},
                  {"trimmed_before", known(cluster.trimmed_before.value)},
+                 {"held_bytes", known(cluster.additions.held_bytes)},
+                 {"marker_bytes", known(cluster.additions.marker_bytes)},
                  {"f", known(cluster.f)},
                  {"retention", survey.silence.empty() ? json_of(cluster.additions.policy.retention) : Json()},
                  {"twins", list_of(cluster.additions.twins)},

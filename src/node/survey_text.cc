@@ -78,6 +78,10 @@ std::string format_text(const Survey& survey, bool all_shards) {
                 ", ", cluster.shards.size(), " shards, f = ", int{cluster.f}, ", term ", cluster.term, ".\n");
     const std::string retention = format_retention(cluster.additions.policy.retention);
     out += text("Retention: ", retention.empty() ? "none" : retention, ".\n");
+    if (cluster.trimmed_before > SeqNum(1)) {
+      out += text("Left by trims, on all replicas: ", cluster.additions.held_bytes / kKiB,
+                  " KiB of held records, ", cluster.additions.marker_bytes / kKiB, " KiB of markers.\n");
+    }
   }
   for (const wire::Twin& twin : cluster.additions.twins) {
     out +=

@@ -19,6 +19,8 @@ void drop_numbered_streaks(ShardState& shard) {
   auto& streaks = shard.streaks;
   while (!streaks.empty() && streaks.front().first + streaks.front().count <= shard.ordered.numbered)
     streaks.pop_front();
+  std::erase_if(shard.trim_points,
+                [&](const TrimPoint& point) { return point.end <= shard.ordered.numbered; });
 }
 
 // A cut touches a few lines of each of hundreds of shards, and most have left the cache since the last one.
@@ -198,9 +200,21 @@ bool State::take_in(const entry::Membership& membership) {
   return true;
 }
 
+TrimPoint State::trim_point_of(ShardId id, Ordinal record) const {
+  const ShardState& shard = shards_[id];
+  const auto point = std::ranges::upper_bound(shard.trim_points, record, {}, &TrimPoint::end);
+  if (point != shard.trim_points.end()) return *point;
+  return {shard.ordered.records, trims_.before, trims_.forgotten_before()};
+}
+
 bool State::take_in(const entry::Trim& trim) {
   const SeqNum before = std::max(trims_.before, trim.before);
   if (before > tail_ + 1 || trim.forget_before > before) return false;
+  for (ShardState& shard : shards_) {
+    const Ordinal end = shard.ordered.records;
+    if (!shard.streaks.empty() && (shard.trim_points.empty() || shard.trim_points.back().end < end))
+      shard.trim_points.push_back({end, trims_.before, trims_.forgotten_before()});
+  }
   trims_.before = before;
   trims_.index = index_ + 1;
   trims_.at = tail_;

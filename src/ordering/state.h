@@ -28,6 +28,13 @@ struct EpochStart {
   Offset start;
 };
 
+// How the log was trimmed when a shard's records below `end` were ordered, back to the point before this one.
+struct TrimPoint {
+  Ordinal end;
+  SeqNum before;
+  SeqNum forgotten_before;
+};
+
 enum class Verdict { kPending, kOrdered, kDead };
 
 struct ShardState {
@@ -56,6 +63,8 @@ struct ShardState {
   std::vector<EpochStart> epochs;  // Rising in both fields.
   // Every streak from `ordered.numbered` on, and some before, for answers that are still on their way.
   std::deque<Streak> streaks;
+  // For those of the streaks that a later trim has followed. A hold begins at the trim point of its cut.
+  std::vector<TrimPoint> trim_points;
 };
 
 // What one entry did, for those who react to it.
@@ -120,6 +129,8 @@ class State {
   // An earlier or the same value of trims(), by which every link had an ordered outcome. Only what this
   // covers may be deleted, since a link learns its fate from its record.
   const Trims& reclaimable() const { return reclaimable_; }
+  // For an ordered record whose streak the shard still has.
+  TrimPoint trim_point_of(ShardId id, Ordinal record) const;
 
  private:
   struct Image;

@@ -63,17 +63,20 @@ struct State::Additions {
   std::optional<uint64_t> served_ms;
   Policies policies;
   Lives lives;
+  std::vector<std::vector<TrimPoint>> trim_points;  // By shard.
 };
 
 std::string State::snapshot() const {
   CHECK(keeps_streaks_);
   Image image{index_,        hash_,    origin_,        term_,     tail_,  time_ms_, timeline_,   f_,
               slot_pattern_, members_, members_index_, draining_, boots_, trims_,   reclaimable_};
+  Additions additions{served_ms_, policies_, lives_};
   for (const ShardState& shard : shards_) {
+    additions.trim_points.push_back(shard.trim_points);
     image.shards.push_back({shard.primary, shard.primary_boot, shard.replicas, shard.last_removal,
                             shard.ordered, shard.epochs, pack_streaks(shard.streaks)});
   }
-  const std::string content = encoded(image) + encoded(Additions{served_ms_, policies_, lives_});
+  const std::string content = encoded(image) + encoded(additions);
   return content + encoded(hash64(content));
 }
 
@@ -110,13 +113,15 @@ Result<State> State::from_snapshot(Bytes snapshot) {
   state.trims_ = std::move(image->trims);
   state.reclaimable_ = std::move(image->reclaimable);
   if (!state.trims_are_in_order() || state.tail_ > SeqNum(uint64_t{1} << 63)) return damaged;
+  additions->trim_points.resize(image->shards.size());
   for (ShardImage& shard : image->shards) {
     if (shard.ordered.numbered > shard.ordered.records) return damaged;
     state.shards_.push_back({.primary = shard.primary,
                              .primary_boot = shard.primary_boot,
                              .replicas = std::move(shard.replicas),
                              .last_removal = shard.last_removal,
-                             .ordered = shard.ordered});
+                             .ordered = shard.ordered,
+                             .trim_points = std::move(additions->trim_points[state.shards_.size()])});
     for (const EpochStart& start : shard.epochs) state.shards_.back().add_epoch(start);
     if (!unpack_streaks(shard.streaks, state.shards_.back())) return damaged;
   }

@@ -10,7 +10,8 @@ void AppendCall::send(Channel& channel, client::Callback<client::Appended> done)
     tags.assign(entry.also.begin(), entry.also.end());
     views.push_back({.data = entry.data, .id = entry.id, .also = tags});
   }
-  channel.append(client::Batch{.tag = tag, .entries = views, .if_last = if_last}, std::move(done));
+  channel.append(client::Batch{.tag = tag, .entries = views, .if_last = if_last, .hold = hold},
+                 std::move(done));
 }
 
 }  // namespace metalog::recording

@@ -17,6 +17,7 @@ struct AppendCall {
   std::string tag;
   std::vector<Entry> entries;
   std::optional<uint64_t> if_last;
+  client::Hold hold{};
 };
 
 }  // namespace metalog::recording

@@ -61,18 +61,23 @@ Status HistoryFile::finish() {
 }
 
 void Channel::append(const client::Append& append, client::Callback<client::Appended> done) {
-  if (records(append.tag)) done = recorded<wire::Append>(*history_, via_, append, std::move(done));
+  if (records(append.tag)) done = recorded<wire::DatedAppend>(*history_, via_, append, std::move(done));
   session_.append(append, std::move(done));
 }
 
 void Channel::append(const client::Batch& batch, client::Callback<client::Appended> done) {
-  if (records(batch.tag)) done = recorded<wire::Append>(*history_, via_, batch, std::move(done));
+  if (records(batch.tag)) done = recorded<wire::DatedAppend>(*history_, via_, batch, std::move(done));
   session_.append(batch, std::move(done));
 }
 
 void Channel::read(const client::Read& read, client::Callback<client::Page> done) {
   if (records(read.tag)) done = recorded<wire::Read>(*history_, via_, read, std::move(done));
   session_.read(read, std::move(done));
+}
+
+void Channel::release(const client::Release& release, client::Callback<std::string> done) {
+  if (records(release.tag)) done = recorded<wire::Release>(*history_, via_, release, std::move(done));
+  session_.release(release, std::move(done));
 }
 
 void Channel::trim(const client::Trim& trim, client::Callback<std::string> done) {

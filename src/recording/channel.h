@@ -51,6 +51,7 @@ class Channel {
   void append(const client::Append& append, client::Callback<client::Appended> done);
   void append(const client::Batch& batch, client::Callback<client::Appended> done);
   void read(const client::Read& read, client::Callback<client::Page> done);
+  void release(const client::Release& release, client::Callback<std::string> done);
   void trim(const client::Trim& trim, client::Callback<std::string> done);
 
   client::Session& session() { return session_; }

@@ -9,6 +9,7 @@ namespace metalog::recording {
 namespace {
 
 constexpr size_t kRecentAppends = 50'000;
+constexpr size_t kHeldAppends = 5000;
 constexpr uint64_t kHotTags = 6;
 constexpr uint64_t kRareTags = 20'000;
 constexpr uint64_t kStepsOfAJob = 12;
@@ -40,6 +41,7 @@ void MixedCalls::start_one() {
   if (draw < 71) return read(client::Read::tail());
   if (draw < 73) return read(client::Read::by_seq(draw_position()));
   if (draw < 78) return read_by_id();
+  if (draw < 79) return use_held_tag();
   read_range();
 }
 
@@ -84,6 +86,11 @@ AppendCall MixedCalls::draw_append() {
         draw_entry(call.tag, is_step ? text("step", first_step + n) : text(id_prefix_, next_id_++)));
   }
   if (random_.chance(0.3)) call.if_last = random_.chance(0.2) ? 0 : last_seen(call.tag);
+  // A busy tag would have too many changes for the checker to weigh against each other.
+  if (!call.tag.starts_with("hot") && random_.chance(0.1)) {
+    call.hold = static_cast<client::Hold>(1 + random_.below(3));
+    if (call.hold != client::Hold::kRelease) held_.push_back(call);
+  }
   return call;
 }
 
@@ -139,6 +146,22 @@ void MixedCalls::append(const AppendCall& call) {
     if (read_back) read(client::Read::latest(probe));
   };
   call.send(channels_.any(random_), done);
+}
+
+// Comes back to an append that held its tag, which the trims may have passed long ago.
+void MixedCalls::use_held_tag() {
+  if (held_.empty()) return;
+  std::swap(held_[random_.below(held_.size())], held_.back());
+  const AppendCall& call = held_.back();
+  const uint64_t draw = random_.below(4);
+  if (draw == 0) append(call);
+  read(draw == 1 ? client::Read::by_id(call.tag, call.entries[0].id) : client::Read{.tag = call.tag});
+  while (held_.size() > kHeldAppends || (draw == 2 && held_.size() % 2 == 1)) {
+    const std::optional<uint64_t> before =
+        random_.chance(0.3) ? std::optional(draw_position()) : std::nullopt;
+    channels_.any(random_).release({held_.back().tag, before, tail_}, [](const auto& /*reply*/) {});
+    held_.pop_back();
+  }
 }
 
 void MixedCalls::read_range() {

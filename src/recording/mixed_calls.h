@@ -29,6 +29,7 @@ class MixedCalls {
   void append_again();
   void race_on_last();
   void append(const AppendCall& call);
+  void use_held_tag();
   void read_range();
   void read_by_id();
   void read(const client::Read& read);
@@ -41,6 +42,7 @@ class MixedCalls {
   uint64_t trimmed_before_ = 0;
   std::vector<uint64_t> last_seen_;  // By a tag's hash. A collision only makes a conflict.
   std::deque<AppendCall> recent_appends_;
+  std::vector<AppendCall> held_;
 };
 
 }  // namespace metalog::recording

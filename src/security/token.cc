@@ -7,6 +7,7 @@
 
 #include "base/text.h"
 #include "wire/client.h"
+#include "wire/hold.h"
 #include "wire/mark.h"
 
 namespace metalog {
@@ -42,6 +43,10 @@ std::optional<std::string> append_refusal(const Rights& rights, Bytes records) {
   if (!denied) return std::nullopt;
   // A tag that isn't text can't be shown.
   return "the token may not append to the tag" + (broken_tag_limit(*denied) ? "" : text(" '", *denied, "'"));
+}
+
+std::optional<std::string> unless(bool allowed, const char* reason) {
+  return allowed ? std::nullopt : std::optional<std::string>(reason);
 }
 
 std::optional<std::string> read_refusal(const Rights& rights, const wire::Read& read) {
@@ -103,6 +108,12 @@ std::optional<std::string> refusal(const Rights& rights, const Message& request)
   if (const auto append = request.as<wire::Append>()) return append_refusal(rights, append->records);
   if (const auto append = request.as<wire::DatedAppend>()) return append_refusal(rights, append->records);
   if (const auto append = request.as<wire::PassedAppend>()) return append_refusal(rights, append->records);
+  if (const auto release = request.as<wire::Release>()) {
+    return unless(rights.may_append(release->tag),
+                  "the token may not append to this tag, and so not release it");
+  }
+  if (const auto list = request.as<wire::ListHeld>())
+    return unless(rights.may_read(list->prefix), "the token may not read all tags with this prefix");
   if (request.as<wire::Resume>()) return std::nullopt;  // It shows only the tail, which every token may read.
   if (!request.as<wire::Trim>() && !request.as<wire::Admin>()) return "the request is malformed";
   if (!rights.admin) return "the token has no admin right";

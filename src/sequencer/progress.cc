@@ -54,6 +54,7 @@ void Progress::on_report(const wire::Report& report, bool relayed) {
   loop.leaving |= report.leaving;
   loop.disk_full = report.disk_full;
   loop.stored_bytes = report.stored_bytes;
+  loop.untrimmable = report.untrimmable.value_or(loop.untrimmable);
   if (report.kept) loop.kept = *report.kept;
   for (const wire::ShardReport& shard : report.shards) on_shard_report(report, shard);
 }

@@ -110,6 +110,11 @@ wire::ClusterStatus cluster_status(const raft::Raft& raft, const Progress& progr
           {member.name, declared != nullptr ? std::optional(declared->policy) : std::nullopt});
     } else if (member.role == Role::kStorage) {
       status.nodes.push_back(storage_status(tip, progress, member));
+      for (uint8_t i = 0; i < member.loops; ++i) {
+        const wire::Untrimmable& left = progress.loop(with_loop(member.address(), i)).untrimmable;
+        status.additions.held_bytes += left.held_bytes;
+        status.additions.marker_bytes += left.marker_bytes;
+      }
     } else {
       status.nodes.push_back({.member = member, .safe_to_stop = true});
     }

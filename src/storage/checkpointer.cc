@@ -12,13 +12,18 @@ constexpr uint64_t kMostUnwrittenLogBytes = 32 * kMiB;
 }  // namespace
 
 std::vector<SavedReplica> Checkpointer::saved() const {
-  return decode<std::vector<SavedReplica>>(context_.index.checkpoint_state())
-      .value_or(std::vector<SavedReplica>());
+  return decode_replicas(context_.index.checkpoint_state());
 }
 
 void Checkpointer::note_progress() {
-  if (!awaits_log_ && !context_.index.checkpoint_running())
-    context_.checkpoints_done = context_.checkpoints_begun;
+  if (context_.checkpoints_done == context_.checkpoints_begun || awaits_log_ ||
+      context_.index.checkpoint_running())
+    return;
+  context_.checkpoints_done = context_.checkpoints_begun;
+  if (!context_.held_disk.has_unused()) return;
+  std::vector<uint64_t> files;
+  for (const SavedReplica& replica : saved()) files.push_back(replica.holds.file.number);
+  context_.held_disk.remove_unused(files);
 }
 
 // A trim makes every loop ask at once, and their index files together would hold up the logs' syncs. So a
@@ -38,7 +43,7 @@ void Checkpointer::poll() {
   if (context_.checkpoints_done == context_.checkpoints_begun && is_due()) {
     ++context_.checkpoints_begun;
     begin_at_ = kNever;
-    context_.index.freeze(encoded(save_()));
+    context_.index.freeze(encode_replicas(save_()));
     frozen_at_ = context_.log.end_position();
     frozen_bytes_ = context_.counters.logged_bytes;
     awaits_log_ = true;

@@ -31,7 +31,8 @@ class Storage final : public Actor, private Feed::Listener {
         index_(std::move(index)),
         feed_(env, {options.seeds, HintLevel::kAttempts, std::bind_front(&Storage::is_door_of, this)}, *this),
         live_(*log_, options.log.recent_bytes, options.live_bytes),
-        context_{env, feed_, *log_, *index_, live_, options.id_grace_records},
+        held_disk_(env, options.log.capacity_bytes),
+        context_{env, feed_, *log_, *index_, live_, held_disk_, options.id_grace_records},
         checkpointer_(context_, kSegmentsPerCheckpoint * options.log.segment_bytes,
                       [this] { return save(); }) {
     index_->on_upcoming([&log = *log_](Location record) { log.prefetch(record); });
@@ -78,6 +79,7 @@ class Storage final : public Actor, private Feed::Listener {
     if (leftovers_) context_.wake_at(leftovers_->poll());
     context_.wake_at(log_->poll());
     context_.wake_at(index_->poll());
+    context_.wake_at(held_disk_.poll());
     report();
     context_.wake_at(feed_.poll());
     return context_.next_turn;
@@ -119,6 +121,7 @@ class Storage final : public Actor, private Feed::Listener {
     health.gauge("storage_queued_batches", "Batches whose links wait for their turn.",
                  context_.link_line.size());
     live_.describe(health);
+    held_disk_.describe(health);
     log_->describe(health);
     index_->describe(health);
     if (log_->full()) health.problem = "the disk is full";
@@ -241,7 +244,7 @@ class Storage final : public Actor, private Feed::Listener {
   bool discard_unless_placed(ShardId shard) {
     if (placed_here(shard)) return false;
     CHECK(registered_);  // Only then is the State newer than all that the disk has seen.
-    index_->drop(shard);
+    drop_from_index(*index_, shard);
     log_->reset(shard, {});
     context_.request_checkpoint();
     return true;
@@ -310,6 +313,9 @@ class Storage final : public Actor, private Feed::Listener {
     report_.disk_full = log_->full();
     report_.stored_bytes = log_->stored_bytes();
     report_.kept = all ? std::optional(footprint_.kept()) : std::nullopt;
+    report_.untrimmable =
+        all ? std::optional(wire::Untrimmable{held_disk_.live_bytes(), index_->marker_bytes()})
+            : std::nullopt;
     feed_.send_report(report_, way, all);
     if (all) context_.wake_at(report_at_ = env_.now + wire::kReportInterval);
   }
@@ -321,6 +327,7 @@ class Storage final : public Actor, private Feed::Listener {
   const std::unique_ptr<Index> index_;
   Feed feed_;
   LiveRecords live_;
+  HeldDisk held_disk_;
   Context context_;
   Checkpointer checkpointer_;
   Anchor anchor_{env_};

@@ -100,6 +100,9 @@ struct StatusAdditions {
   std::vector<Member> engines;  // That the leader has lately heard of.
   std::vector<Unreachable> unreachable;
   std::vector<std::string> mistakes;  // In the nodes' configurations.
+  // What trims leave, on all replicas together.
+  uint64_t held_bytes = 0;
+  uint64_t marker_bytes = 0;
 };
 
 struct ClusterStatus {

@@ -2,6 +2,7 @@
 // answer, in any order, with the `request` number that the client chose.
 #pragma once
 
+#include "wire/hold_change.h"
 #include "wire/message.h"
 #include "wire/record.h"
 
@@ -53,6 +54,7 @@ struct DatedAppend {
   SeqNum since;
   std::optional<SeqNum> if_last;
   Bytes records;
+  HoldChange hold{};
 };
 
 struct DatedAppended {
@@ -72,6 +74,7 @@ struct PassedAppend {
   bool id_was_quoted = false;    // As in ShardAppend.
   std::optional<SeqNum> if_last;
   Bytes records;
+  HoldChange hold{};
 };
 
 // Reads the records in (after, upto]. The latest record is `backward` with a limit of 1, and the tail is

@@ -38,6 +38,12 @@ struct KeptBytes {
   uint64_t bytes = 0;
 };
 
+// What trims leave on a disk.
+struct Untrimmable {
+  uint64_t held_bytes = 0;
+  uint64_t marker_bytes = 0;
+};
+
 // Sent on progress, with the shards that changed, and with all of them every kReportInterval.
 struct Report {
   static constexpr uint8_t kType = 96;
@@ -52,6 +58,7 @@ struct Report {
   // Only with all the shards, and empty unless the retention has a size. `before` rises and `bytes` falls.
   std::optional<std::vector<KeptBytes>> kept;
   std::vector<ShardReport> shards;
+  std::optional<Untrimmable> untrimmable;  // Only with all the shards.
 };
 
 inline constexpr Duration kReportInterval = 40ms;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "wire/address.h"
+#include "wire/hold_change.h"
 #include "wire/message.h"
 #include "wire/share.h"
 #include "wire/tag.h"
@@ -47,6 +48,9 @@ struct ShardAppend {
   std::optional<SeqNum> if_last;
   Bytes records;      // Within the limits.
   uint32_t life = 0;  // The engine's, in short. A replica in another life of the log refuses the request.
+  // A command has one record that is never appended, whose data is a kGiveUp's point. Its `if_last` is the
+  // tail when the call began, and it is answered with kAppended and a claim.
+  HoldChange hold{};
 };
 
 enum class AppendStatus : uint8_t {
@@ -62,6 +66,7 @@ enum class AppendStatus : uint8_t {
   kTrimmed,  // A trim has taken the ID's record, or the start of the batch. `seq` is a record with an ID of
              // it.
   kTooOld,   // The primary no longer knows all IDs from `since` on.
+  kTooMuchHeld,
 };
 
 struct ShardAppendReply {
@@ -90,6 +95,7 @@ struct Fetch {
   bool backward = false;
   ShortBytes id;      // If not empty, `id_seq` is wanted. With a limit of 0, `items` is then that record.
   uint32_t life = 0;  // As an append's.
+  bool lists_held = false;  // Then `tag` is a cursor, `id` a prefix, and `items` will be a HeldPage.
   // Only with kWholeShard. Then `limit` is unused, and `id` is a prefix that one of a record's tags must
   // have.
   std::optional<Share> share;
@@ -115,6 +121,7 @@ struct FetchReply {
   bool open_links = false;  // The tag may gain a record by another shard's cut, with no fingerprint here.
   MetaIndex trim_index;     // The newest trim that the answer reflects,
   SeqNum trimmed_before;    // and its point.
+  SeqNum kept_from;         // For a tag: the same, or lower if a hold keeps trimmed records.
   // The tag's newest trimmed record, if a backward fetch got that far, or the status is kTrimmed.
   SeqNum last_trimmed;
   SeqNum id_seq;           // The kept record with the request ID, or zero.

@@ -451,6 +451,96 @@ TEST_F(Backups, RestoredStorageNodesHaltUnderSequencersThatWereLeftOut) {
   for (const Host* host : cluster.hosts(Role::kStorage)) EXPECT_TRUE(host->halt_reason());
 }
 
+class BackupsOfHolds : public Backups {
+ protected:
+  // Its records lie among others, and one has its home on the other shard.
+  void hold(const std::string& held) {
+    append(held, 2, 1000);
+    EXPECT_TRUE(cluster.engine(0).append(held, "hold", {.hold = wire::HoldChange::kHold}).ok());
+    EXPECT_TRUE(cluster.engine(0).append(other_tag, held, {.also = {held}}).ok());
+    append(held, 20, 1000);
+  }
+
+  void trim_everything() {
+    append(tag, 100, 1000);
+    trim(append(other_tag, 100, 1000).back() + 1);
+    cluster.run_for(16s);
+  }
+
+  const std::string first = cluster.tag_on(0, "first");
+  const std::string second = cluster.tag_on(0, "second");
+};
+
+TEST_F(BackupsOfHolds, RecordsThatOnlyTheHeldFilesHaveAreRestored) {
+  hold(first);
+  trim_everything();
+  back_up();
+  const backup::ShardManifest shard = manifest()->shards[0];
+  EXPECT_GT(shard.base.max_seq, SeqNum(24));
+  EXPECT_GT(shard.holds.file.size_bytes, 20'000);
+  expect_exact_restore({.storage_nodes = 5});
+}
+
+TEST_F(BackupsOfHolds, ARestoredClusterCarriesWhatTheFolderHasOnlyInItsLog) {
+  hold(first);
+  trim_everything();
+  hold(second);
+  append(tag, 400, 1000);
+  back_up();
+  trim(cluster.state().tail() - 390);
+  back_up();
+  SimCluster restored(same_shape());
+  ASSERT_TRUE(restore(restored));
+  ASSERT_TRUE(restored.settle());
+  ASSERT_TRUE(restored.engine(0).insist(Trim{restored.state().tail() + 1}).ok());
+  restored.run_for(20s);
+  restored.power_cycle_all();
+  ASSERT_TRUE(restored.settle());
+  EXPECT_EQ(restored.engine(0).held().size(), 2);
+  for (const std::string& held : {first, second}) {
+    EXPECT_EQ(restored.engine(0).read(held).records.size(), 24);
+    EXPECT_EQ(restored.engine(0).read(held).seqs(), cluster.engine(0).read(held).seqs());
+  }
+}
+
+TEST_F(BackupsOfHolds, AHeldFileIsCopiedOnceUnlessItsReplicaRestarts) {
+  cluster.drop(
+      {.types = {BackupPull::kType}, .to = {&cluster.storage(1).host(), &cluster.storage(2).host()}});
+  hold(first);
+  trim_everything();
+  back_up();
+  trim_everything();
+  EXPECT_LT(back_up().copied_bytes, 10'000);
+  expect_exact_restore();
+  cluster.power_cycle_all();
+  trim_everything();
+  EXPECT_GT(back_up().copied_bytes, 20'000);
+  expect_exact_restore();
+}
+
+TEST_F(BackupsOfHolds, AHeldFileThatIsRewrittenIsCopiedAfresh) {
+  for (size_t i = 0; i < 5; ++i) hold(cluster.tag_on(0, text("brief", i)));
+  hold(first);
+  trim_everything();
+  const BackupSummary before = back_up();
+  for (size_t i = 0; i < 5; ++i)
+    EXPECT_TRUE(cluster.engine(0).insist(Release{cluster.tag_on(0, text("brief", i))}).ok());
+  trim_everything();
+  trim_everything();
+  EXPECT_LT(back_up().total_bytes, before.total_bytes / 2);
+  expect_exact_restore();
+}
+
+TEST_F(BackupsOfHolds, ADamagedCopyOfAHeldFileIsRefusedAndMended) {
+  hold(first);
+  trim_everything();
+  back_up();
+  folder().flip_bit(manifest()->shards[0].held.front().name(0), 100);
+  EXPECT_THAT(failure_of_restore(), HasSubstr("damaged"));
+  back_up();
+  expect_exact_restore();
+}
+
 class BackupsWithRetention : public Backups {
  protected:
   BackupsWithRetention() : Backups({.retention = {.age = 10s}}) {}

@@ -29,10 +29,11 @@ void expect_records(const Answer& answer, const std::vector<SeqNum>& seqs, const
 
 // `seqs` are all the records that have ever carried the tag. Returns its last number, as a condition sees it.
 SeqNum expect_tag(Client& client, const std::string& tag, const std::vector<SeqNum>& seqs, const Trims& trims,
-                  const Records& records) {
-  const std::vector<SeqNum> kept(std::ranges::lower_bound(seqs, trims.before), seqs.end());
+                  const storage::Hold& hold, const Records& records) {
+  const std::vector<SeqNum> kept(std::ranges::lower_bound(seqs, hold.kept_from(trims.before)), seqs.end());
   SeqNum marker = kept.size() < seqs.size() ? seqs[seqs.size() - kept.size() - 1] : SeqNum();
-  if (trims.forgotten(marker, kept.empty() ? SeqNum::max() : kept.front())) marker = {};
+  const SeqNum first = kept.empty() ? SeqNum::max() : kept.front();
+  if (hold.keeps(trims.before) ? marker < hold.forgotten_before : trims.forgotten(marker, first)) marker = {};
   if (marker != SeqNum()) {
     EXPECT_EQ(client.read(tag, marker - 1).error, ErrorCode::kTrimmed);
   }
@@ -44,6 +45,7 @@ SeqNum expect_tag(Client& client, const std::string& tag, const std::vector<SeqN
 
 TrueLog::TrueLog(SimCluster& cluster) : cluster_(cluster) {
   cluster.network().add_filter([this](const Host&, const Host&, const Message& message) {
+    trims_[cluster_.state().trims().at] = cluster_.state().trims();
     std::vector<Batch> batches;
     if (const auto replicate = message.as<storage::Replicate>()) batches = {replicate->batch};
     if (const auto pulled = message.as<storage::Pulled>()) batches = pulled->batches;
@@ -54,27 +56,66 @@ TrueLog::TrueLog(SimCluster& cluster) : cluster_(cluster) {
   });
 }
 
+std::vector<storage::Entry> TrueLog::entries(ShardId id) const {
+  const ShardState& shard = cluster_.state().shard(id);
+  std::vector<storage::Entry> all;
+  while (Offset(all.size()) < shard.ordered.length) {
+    const Offset next(all.size());
+    for (Bytes rest = batches_.at({id, shard.epoch_at(next), next}); !rest.empty();)
+      CHECK(storage::take_entry(rest, all.emplace_back()));
+  }
+  return all;
+}
+
+std::vector<SeqNum> TrueLog::numbers(ShardId id) const {
+  const ShardState& shard = cluster_.state().shard(id);
+  std::deque<Streak> streaks;
+  for (const storage::Entry& entry : entries(id)) {
+    if (entry.kind == storage::EntryKind::kNumbering) CHECK(unpack_streaks(entry.numbering, streaks));
+  }
+  streaks.insert(streaks.end(), shard.streaks.begin(), shard.streaks.end());
+  std::vector<SeqNum> seqs(shard.ordered.records.value);
+  for (const Streak& streak : streaks) {
+    for (uint64_t i = 0; i < streak.count; ++i) seqs.at(streak.first.value + i) = streak.first_seq + i;
+  }
+  return seqs;
+}
+
 Records TrueLog::records() const {
   Records numbered;
   for (ShardId id = 0; id < cluster_.state().shard_count(); ++id) {
-    const ShardState& shard = cluster_.state().shard(id);
-    std::vector<Record> records;
-    std::deque<Streak> streaks;
-    for (Offset next; next < shard.ordered.length;) {
-      Bytes rest = batches_.at({id, shard.epoch_at(next), next});
-      for (storage::Entry entry; storage::take_entry(rest, entry); ++next) {
-        if (entry.is_record()) records.push_back(copy_of(entry.record));
-        if (entry.kind == storage::EntryKind::kNumbering) CHECK(unpack_streaks(entry.numbering, streaks));
-      }
-    }
-    streaks.insert(streaks.end(), shard.streaks.begin(), shard.streaks.end());
-    for (const Streak& streak : streaks) {
-      for (uint64_t i = 0; i < streak.count; ++i)
-        numbered[streak.first_seq + i] = records.at(streak.first.value + i);
+    const std::vector<SeqNum> seqs = numbers(id);
+    auto seq = seqs.begin();
+    for (const storage::Entry& entry : entries(id)) {
+      if (entry.is_record()) numbered[*seq++] = copy_of(entry.record);
     }
   }
   CHECK(numbered.size() == cluster_.state().tail().value);
   return numbered;
+}
+
+std::map<TagKey, storage::Hold> TrueLog::holds(const State& cut) const {
+  std::map<TagKey, storage::Hold> holds;
+  for (ShardId id = 0; id < cut.shard_count(); ++id) {
+    const std::vector<SeqNum> seqs = numbers(id);
+    Ordinal next;
+    std::vector<storage::Entry> before_cut = entries(id);
+    before_cut.resize(cut.shard(id).ordered.length.value);
+    for (const storage::Entry& entry : before_cut) {
+      if (entry.is_record()) ++next;
+      if (entry.kind != storage::EntryKind::kHold) continue;
+      const auto& [change, tag, last, point] = entry.hold;
+      storage::Hold& hold = holds[tag];
+      if (change == wire::HoldChange::kEnd) hold.release(last);
+      if (change == wire::HoldChange::kGiveUp) hold.give_up(last);
+      if (change == wire::HoldChange::kRelease) hold.release(seqs[next.value]);
+      if (change != wire::HoldChange::kHold) continue;
+      const Trims& then = std::prev(trims_.lower_bound(seqs[next.value]))->second;
+      const SeqNum forgotten = last < then.forgotten_before() ? then.forgotten_before() : SeqNum();
+      hold.hold(seqs[next.value], then.before, std::max(forgotten, point));
+    }
+  }
+  return holds;
 }
 
 void expect_log_up_to(const State& cut, const TrueLog& truth, SimCluster& cluster) {
@@ -96,14 +137,17 @@ void expect_log_up_to(const State& cut, const TrueLog& truth, SimCluster& cluste
   ASSERT_EQ(client.tail(), cut.tail());
   EXPECT_EQ(cluster.state().trims(), cut.trims());
   expect_records(client.read("", cut.trims().before - 1), kept, records);
+  auto holds = truth.holds(cut);
+  const auto hold_of = [&](const std::string& tag) { return holds[tag_key(cluster.world().cluster(), tag)]; };
   std::map<std::string, SeqNum> lasts;
   for (const auto& [tag, seqs] : tags) {
     SCOPED_TRACE(tag);
-    lasts[tag] = expect_tag(client, tag, seqs, cut.trims(), records);
+    lasts[tag] = expect_tag(client, tag, seqs, cut.trims(), hold_of(tag), records);
   }
   // Other data or further tags would make it `id_reused`.
-  for (const SeqNum seq : kept) {
-    const Answer again = client.insist(Append{records.at(seq).tag, {records.at(seq).content}});
+  for (const auto& [seq, record] : records) {
+    if (seq < hold_of(record.tag).kept_from(cut.trims().before) || seq > cut.tail()) continue;
+    const Answer again = client.insist(Append{record.tag, {record.content}});
     ASSERT_TRUE(again.ok() && again.duplicate && again.seq == seq) << seq << ": " << again;
   }
   SeqNum next = cut.tail() + 1;

@@ -3,6 +3,8 @@
 #pragma once
 
 #include "sim/cluster/cluster.h"
+#include "storage/holds/hold.h"
+#include "storage/replica/entry.h"
 
 namespace metalog::sim {
 
@@ -17,14 +19,22 @@ class TrueLog {
   explicit TrueLog(SimCluster& cluster);
 
   std::map<SeqNum, Record> records() const;
+  // What the changes up to the cut make of each tag's hold.
+  std::map<TagKey, storage::Hold> holds(const State& cut) const;
 
  private:
+  // All that are ordered.
+  std::vector<storage::Entry> entries(ShardId id) const;
+  // For each of those that is a record.
+  std::vector<SeqNum> numbers(ShardId id) const;
+
   SimCluster& cluster_;
+  std::map<SeqNum, Trims> trims_{{SeqNum(), Trims()}};  // The last at each tail.
   std::map<std::tuple<ShardId, Epoch, Offset>, std::string> batches_;
 };
 
-// Expects the cluster to have just the records up to the cut, under all their tags, with the cut's trims, and
-// to decide request IDs and conditions by them. It appends to the cluster.
+// Expects the cluster to have just the records up to the cut, under all their tags, with the cut's trims and
+// holds, and to decide request IDs and conditions by them. It appends to the cluster.
 void expect_log_up_to(const State& cut, const TrueLog& truth, SimCluster& cluster);
 
 }  // namespace metalog::sim

@@ -27,6 +27,23 @@ class Records(unittest.TestCase):
         self.assertEqual((reply[0], reply[1]["error"]), (status, error), reply)
         self.assertEqual({name: reply[1][name] for name in fields}, fields)
 
+    def test_holding_listing_and_releasing(self):
+        def held():
+            tags, query = [], {}
+            while query.get("cursor", "") is not None:
+                page = self.other.get("/v1/held", prefix="kept/", **query)[1]
+                tags, query = tags + [it["tag"] for it in page["tags"]], {"cursor": page["cursor"]}
+            return sorted(tags)
+
+        self.api.append(b"", tag="kept/a", hold="true")
+        self.api.append(b"", tag="kept/b", hold_if_new="true")
+        self.assertEqual(held(), ["kept/a", "kept/b"])
+        self.api.append(b"", tag="kept/a", release="true")
+        self.assertEqual(self.api.call("POST", "/v1/release", None, None, {"tag": "kept/b"}), (200, {}))
+        self.assertEqual(held(), [])
+        self.assert_refused(self.api.append(b"", tag="kept/a", hold="true", release="true"), 400, "invalid")
+        self.assert_refused(self.api.get("/v1/held", cursor="zz"), 400, "invalid")
+
     def test_a_retry_through_another_engine_is_a_duplicate(self):
         status, first = self.api.append(b"x", "charge", tag="once")
         self.assertEqual((status, first["duplicate"]), (201, False))

@@ -102,6 +102,27 @@ class Backup(OperatorCase):
         )
         self.assertEqual(self.back_up(), 3)
 
+    def test_held_records_that_the_log_has_freed_are_restored(self) -> None:
+        self.start_cluster()
+        self.do("append", "account", "+10", "--hold")
+        self.do("append", "transfer", "+5", "--also", "account")
+        self.do("bench", "--seconds", "0.5", "--functions", "50", "--warmup", "0")
+        self.do("trim", "--before", str(int(self.do("tail")) + 1))
+        # Replicas carry the records once the log has grown, or has been idle for long.
+        eventually(
+            "the held file is copied",
+            lambda: (
+                self.do("bench", "--seconds", "0.5", "--functions", "200", "--warmup", "0")
+                and len(list(self.cluster.dir.glob("storage*/loop-0/held-*"))) == 3
+            ),
+        )
+        self.back_up()
+        self.succeed("restore", self.folder, "--dir", self.other, *SMALL)
+        self.succeed("up", "--dir", self.other)
+        self.assertEqual(len(self.records(self.other, "account")), 2)
+        self.assertEqual(self.records(self.other, "account"), self.records(self.cluster.dir, "account"))
+        self.assertIn("account", self.succeed("held", "--dir", self.other))
+
     def test_each_host_restores_its_own_nodes_and_needs_the_backups_id(self) -> None:
         self.start_cluster()
         self.do("append", "parcel", "kept")

@@ -25,13 +25,20 @@ def problems_after(actions, twin_result=None):
 
 
 class Parcelwise(unittest.TestCase):
-    def test_each_shipment_is_billed_once(self):
+    def run_example(self, *flags):
         done = subprocess.run(
-            [sys.executable, ROOT / "examples/parcelwise/run.py"], stdout=subprocess.PIPE, text=True
+            [sys.executable, ROOT / "examples/parcelwise/run.py", *flags], stdout=subprocess.PIPE, text=True
         )
         self.assertEqual(done.returncode, 0, done.stdout)
         self.assertIn("kill -9 engine0", done.stdout)
         self.assertIn("billed exactly once", done.stdout)
+        return done.stdout
+
+    def test_each_shipment_is_billed_once(self):
+        self.run_example()
+
+    def test_shipments_wait_ten_times_as_long_as_the_retention(self):
+        self.assertIn("whose records are held", self.run_example("--retention", "2"))
 
     def test_the_audit_notices_breaches(self):
         self.assertEqual(problems_after(IN_ORDER), [])

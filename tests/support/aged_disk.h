@@ -20,7 +20,7 @@ inline std::map<std::string, std::string> aged_files(World& world, const std::ve
   Host& host = world.add_host("aged", make_address(Role::kClient, 1 << 20));
   const auto index = Index::open(host.env(), {.table_postings = 64});
   CHECK(index);
-  (*index)->freeze(encoded(replicas));
+  (*index)->freeze(storage::encode_replicas(replicas));
   (*index)->persist();
   host.on_poll = [&] { return (*index)->poll(); };
   host.wake();

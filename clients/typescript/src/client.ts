@@ -11,11 +11,13 @@ import type {
   Data,
   Entry,
   FollowOptions,
+  HeldTag,
   LatestOptions,
   LogRecord,
   Page,
   ReadOptions,
   RecordsOptions,
+  ReleaseOptions,
   Seq,
   TrimOptions,
 } from "./values.js";
@@ -34,12 +36,12 @@ export class Client {
 
   /** Appends once for each (tag, id). */
   append(tag: string, data: Data, options: AppendOptions = {}): Promise<Appended> {
-    return this.#call(() => request.append(tag, data, options, options.ifLast), options);
+    return this.#call(() => request.append(tag, data, options), options);
   }
 
   /** Appends all the entries or none, numbered in a row. */
   appendBatch(tag: string, entries: readonly Entry[], options: BatchOptions = {}): Promise<Appended> {
-    return this.#call(() => request.appendBatch(tag, entries, options.ifLast), options);
+    return this.#call(() => request.appendBatch(tag, entries, options), options);
   }
 
   /** One page of (after, upto]. */
@@ -72,6 +74,22 @@ export class Client {
   /** Deletes the records below `before`. */
   trim(before: Seq, options: TrimOptions = {}): Promise<void> {
     return this.#call(() => request.trim(before, options.forget ?? false), options);
+  }
+
+  /** Ends the tag's hold, or gives up its older records. */
+  async release(tag: string, options: ReleaseOptions = {}): Promise<void> {
+    const upto = options.before === undefined ? await this.tail(options) : undefined;
+    return this.#call(() => request.release(tag, upto, options.before), options);
+  }
+
+  /** The held tags that begin with `prefix`, in no useful order. The timeout is for each page. */
+  async *held(prefix = "", options: CallOptions = {}): AsyncGenerator<HeldTag> {
+    let cursor = "";
+    do {
+      const page = await this.#call(() => request.held(prefix, cursor), options);
+      yield* page.tags;
+      cursor = page.cursor;
+    } while (cursor !== "");
   }
 
   /** The pages of (after, upto], all from the snapshot of the first. */

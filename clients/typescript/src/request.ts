@@ -3,7 +3,16 @@ import { randomFillSync } from "node:crypto";
 import { existsSync, openSync, readSync } from "node:fs";
 
 import { invalid, MetalogError } from "./errors.js";
-import type { Appended, Data, Entry, ReadOptions, RecordOptions, Seq } from "./values.js";
+import type {
+  Appended,
+  AppendOptions,
+  BatchOptions,
+  Data,
+  Entry,
+  ReadOptions,
+  RecordOptions,
+  Seq,
+} from "./values.js";
 import * as wire from "./wire.js";
 import { Writer } from "./writer.js";
 
@@ -31,25 +40,29 @@ export interface Request<T> {
 
 const out = new Writer();
 
-export function append(tag: string, data: Data, options: RecordOptions, ifLast?: Seq): Request<Appended> {
-  const start = beginAppend(ifLast);
+export function append(tag: string, data: Data, options: AppendOptions): Request<Appended> {
+  const start = beginAppend(options.ifLast);
   record(tag, data, options);
-  return finishAppend(start);
+  return finishAppend(start, options);
 }
 
-export function appendBatch(tag: string, entries: readonly Entry[], ifLast?: Seq): Request<Appended> {
+export function appendBatch(
+  tag: string,
+  entries: readonly Entry[],
+  options: BatchOptions,
+): Request<Appended> {
   if (entries.length === 0) throw invalid("the batch is empty");
   checkLimit("the batch", entries.length, MAX_BATCH_RECORDS, "records");
-  const start = beginAppend(ifLast);
+  const start = beginAppend(options.ifLast);
   for (const entry of entries) {
     record(tag, entry.data, entry);
     checkLimit("the batch", out.size - start, MAX_BATCH_BYTES);
   }
-  return finishAppend(start);
+  return finishAppend(start, options);
 }
 
-/** An append with no date, no condition and no records only asks for a date. */
-export const ASK_DATE = { type: wire.DATED_APPEND, body: new Uint8Array(13) };
+/** An append with no date, no condition, no records and no hold only asks for a date. */
+export const ASK_DATE = { type: wire.DATED_APPEND, body: new Uint8Array(14) };
 
 /** What to send for an attempt at the append. It holds until the next call for the same request. */
 export function dated(append: Request<unknown>, since: bigint): Pick<Request<unknown>, "type" | "body"> {
@@ -87,6 +100,24 @@ export function trim(before: Seq, forget: boolean): Request<void> {
   return { type: wire.TRIM, body: out.take(), decode: wire.doneOf, waitMs: 0, needsQuorum: true };
 }
 
+/** `upto` is the tail when the call began, so that a late attempt can't end a later hold. */
+export function release(tag: string, upto?: Seq, before?: Seq): Request<void> {
+  out.discard();
+  sizedName("a tag", tag, MAX_TAG_BYTES);
+  optionalSeq("upto", upto);
+  optionalSeq("before", before);
+  return { type: wire.RELEASE, body: out.take(), decode: wire.doneOf, waitMs: 0, needsQuorum: true };
+}
+
+export function held(prefix: string, cursor: string): Request<wire.HeldPage> {
+  out.discard();
+  for (const text of [prefix, cursor]) {
+    if (text === "") out.u8(0);
+    else sizedName("the prefix", text, MAX_TAG_BYTES);
+  }
+  return { type: wire.LIST_HELD, body: out.take(), decode: wire.heldPageOf, waitMs: 0, needsQuorum: true };
+}
+
 export function checkedWhole<T extends Seq>(what: string, value: T): T {
   const exact = typeof value === "bigint" ? BigInt.asUintN(64, value) === value : Number.isSafeInteger(value);
   if (exact && value >= 0) return value;
@@ -116,8 +147,16 @@ function beginAppend(ifLast: Seq | undefined): number {
   return out.size;
 }
 
-function finishAppend(start: number): Request<Appended> {
+function holdChange({ hold = false, release = false }: BatchOptions): number {
+  if (hold === false) return release ? 2 : 0;
+  if (release) throw invalid("an append can't both hold and release its tag");
+  if (hold !== true && hold !== "ifNew") throw invalid('`hold` must be true, false or "ifNew"');
+  return hold === true ? 1 : 3;
+}
+
+function finishAppend(start: number, options: BatchOptions): Request<Appended> {
   out.setU32(start - 4, out.size - start);
+  out.u8(holdChange(options));
   return { type: wire.DATED_APPEND, body: out.take(), decode: wire.appendedOf, waitMs: 0, needsQuorum: true };
 }
 

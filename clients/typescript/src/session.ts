@@ -6,7 +6,7 @@ import { Mark } from "./mark.js";
 import { checkedMs, type Request } from "./request.js";
 import type { Settings } from "./settings.js";
 import type { CallOptions } from "./values.js";
-import { DATED_APPEND, READ } from "./wire.js";
+import { DATED_APPEND, LIST_HELD, READ } from "./wire.js";
 
 const CLOSED: Failure = { code: "unavailable", message: "the client was closed" };
 const FULL: Failure = { code: "overloaded", message: "the client has too much pending", retry: true };
@@ -19,7 +19,8 @@ const FULL: Failure = { code: "overloaded", message: "the client has too much pe
 const DATE_LIFETIME_MS = 1000;
 
 function inDoubt({ maybeApplied, request, since }: Operation): boolean {
-  return maybeApplied && request.type !== READ && (request.type !== DATED_APPEND || since > 0n);
+  const reads = request.type === READ || request.type === LIST_HELD;
+  return maybeApplied && !reads && (request.type !== DATED_APPEND || since > 0n);
 }
 
 export class Session implements Owner {

@@ -54,6 +54,10 @@ export interface CallOptions {
 export interface BatchOptions extends CallOptions {
   /** Append only if this is the last record that carries the home tag. Zero means that there is none. */
   ifLast?: Seq;
+  /** From now on, trims pass over the tag's records. With "ifNew", only if this is its first record. */
+  hold?: boolean | "ifNew";
+  /** Ends the hold: the tag's records go with the trim that passes this one. */
+  release?: boolean;
 }
 
 export interface AppendOptions extends BatchOptions, RecordOptions {}
@@ -86,6 +90,22 @@ export interface FollowOptions extends CallOptions {
 export interface TrimOptions extends CallOptions {
   /** Makes wholly trimmed tags new again. */
   forget?: boolean;
+}
+
+export interface ReleaseOptions extends CallOptions {
+  /** The hold goes on, and only the records below this are given up. */
+  before?: Seq;
+}
+
+export interface HeldTag {
+  tag: string;
+  /** The oldest record that it keeps, or 0. */
+  first: bigint;
+  /** That record's. */
+  time: number;
+  records: number;
+  /** On one replica's disk. */
+  bytes: number;
 }
 
 export interface ClientOptions {

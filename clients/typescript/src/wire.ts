@@ -1,6 +1,6 @@
 // The binary protocol's message types, and decoders for its answers.
 import { ERROR_CODES, type Failure } from "./errors.js";
-import type { Appended, LogRecord, Page } from "./values.js";
+import type { Appended, HeldTag, LogRecord, Page } from "./values.js";
 
 export const HELLO = 1;
 export const WELCOME = 2;
@@ -15,6 +15,8 @@ export const RESUME = 14;
 export const LIFE = 15;
 export const DATED_APPEND = 16;
 export const DATED_APPENDED = 17;
+export const RELEASE = 19;
+export const LIST_HELD = 20;
 export const MAX_MESSAGE_BYTES = 16 << 20;
 
 export class Malformed extends Error {}
@@ -138,6 +140,29 @@ export function appendedOf(answer: Reader): Appended {
 
 export function doneOf(answer: Reader): void {
   answer.expect(DONE);
+}
+
+export interface HeldPage {
+  tags: HeldTag[];
+  /** Empty after the last page. */
+  cursor: string;
+}
+
+export function heldPageOf(answer: Reader): HeldPage {
+  answer.expect(DONE);
+  answer.skip(4);
+  const page: HeldPage = { cursor: answer.text(answer.u32()), tags: [] };
+  for (let left = answer.u32(); left > 0; left--) {
+    const tag = answer.text(answer.u32());
+    page.tags.push({
+      tag,
+      first: answer.u64(),
+      time: answer.u53(),
+      records: answer.u53(),
+      bytes: answer.u53(),
+    });
+  }
+  return page;
 }
 
 export function pageOf(answer: Reader): Page {

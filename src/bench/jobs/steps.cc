@@ -130,13 +130,25 @@ class StepFunction final : public Function {
     if (passes(flaw, depots.name(depot_).view(), reply, now)) go_on(now);
   }
 
+  // A waiting shipment is never released, so the trims overtake it.
+  client::Hold hold_of(uint32_t index) const {
+    const Settings& settings = plan_.settings;
+    if (!settings.hold) return client::Hold::kUnchanged;
+    if (index == 0) return client::Hold::kHold;
+    const bool ends = index + 1 == shipment_.length && !Random(shipment_.id).chance(settings.waiting_share);
+    return ends ? client::Hold::kRelease : client::Hold::kUnchanged;
+  }
+
   Call send_record(Channel& channel, uint32_t index, Time began, client::Callback<client::Appended> done) {
     const Name id = ShipmentRules::id_of(index);
     const auto depot = rules_.depot_of(tag_.view(), id.view());
     const Name depot_name = depot ? rules_.depots().name(*depot) : Name();
     const Bytes also = depot_name.view();
-    const client::Append append{
-        .tag = tag_.view(), .id = id.view(), .also = {&also, depot ? 1U : 0U}, .if_last = condition_};
+    const client::Append append{.tag = tag_.view(),
+                                .id = id.view(),
+                                .also = {&also, depot ? 1U : 0U},
+                                .if_last = condition_,
+                                .hold = hold_of(index)};
     return send(channel, append, began, std::move(done));
   }
 

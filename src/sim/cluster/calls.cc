@@ -6,6 +6,8 @@ namespace {
 void print(std::ostream& out, const Append& append) {
   out << "append " << append.tag;
   if (append.if_last) out << " if_last=" << *append.if_last;
+  if (append.since) out << " since=" << *append.since;
+  if (append.hold != wire::HoldChange::kNone) out << " hold=" << static_cast<int>(append.hold);
   for (const NewRecord& record : append.records) {
     out << " (" << record.id << ", " << record.data.size() << " bytes";
     for (const std::string& tag : record.also) out << ", also " << tag;
@@ -24,6 +26,14 @@ void print(std::ostream& out, const Read& read) {
 void print(std::ostream& out, const Trim& trim) {
   out << "trim before=" << trim.before << (trim.forget ? " forget" : "");
 }
+
+void print(std::ostream& out, const Release& release) {
+  out << "release " << release.tag;
+  if (release.before) out << " before=" << *release.before;
+  if (release.upto) out << " upto=" << *release.upto;
+}
+
+void print(std::ostream& out, const ListHeld& list) { out << "held " << list.prefix; }
 
 void print(std::ostream& out, const wire::Command& command) { out << "command " << command.index(); }
 

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "wire/admin.h"
-#include "wire/client.h"
+#include "wire/hold.h"
 
 namespace metalog::sim {
 
@@ -24,6 +24,7 @@ struct Append {
   std::vector<NewRecord> records;
   std::optional<SeqNum> if_last;
   std::optional<SeqNum> since;  // Without it, the engine dates the append.
+  wire::HoldChange hold{};
 };
 
 struct Read {
@@ -41,7 +42,18 @@ struct Trim {
   bool forget = false;
 };
 
-using Request = std::variant<Append, Read, Trim, wire::Command>;
+struct Release {
+  std::string tag;
+  std::optional<SeqNum> before;
+  std::optional<SeqNum> upto;
+};
+
+struct ListHeld {
+  std::string prefix;
+  std::string cursor;
+};
+
+using Request = std::variant<Append, Read, Trim, Release, ListHeld, wire::Command>;
 
 struct ReadRecord {
   SeqNum seq;

@@ -12,7 +12,8 @@ void encode_request(Buffer& out, uint64_t number, uint32_t timeout_ms, const App
     append_record(records, append.tag, record.id, also, record.data);
   }
   if (append.since) {
-    append_message(out, wire::DatedAppend{number, timeout_ms, *append.since, append.if_last, records.view()});
+    append_message(out, wire::DatedAppend{number, timeout_ms, *append.since, append.if_last, records.view(),
+                                          append.hold});
   } else {
     append_message(out, wire::Append{number, timeout_ms, append.if_last, records.view()});
   }
@@ -25,6 +26,14 @@ void encode_request(Buffer& out, uint64_t number, uint32_t timeout_ms, const Rea
 
 void encode_request(Buffer& out, uint64_t number, uint32_t timeout_ms, const Trim& trim) {
   append_message(out, wire::Trim{number, timeout_ms, trim.before, trim.forget});
+}
+
+void encode_request(Buffer& out, uint64_t number, uint32_t timeout_ms, const Release& release) {
+  append_message(out, wire::Release{number, timeout_ms, Bytes(release.tag), release.upto, release.before});
+}
+
+void encode_request(Buffer& out, uint64_t number, uint32_t timeout_ms, const ListHeld& list) {
+  append_message(out, wire::ListHeld{number, timeout_ms, Bytes(list.prefix), Bytes(list.cursor)});
 }
 
 void encode_request(Buffer& out, uint64_t number, uint32_t timeout_ms, const wire::Command& command) {
@@ -72,9 +81,10 @@ Message message_in(Bytes stream) {
 
 }  // namespace
 
-Client::Client(World& world, Evidence& evidence, Host& engine)
+Client::Client(World& world, Evidence& evidence, const State& committed, Host& engine)
     : world_(world),
       evidence_(evidence),
+      committed_(committed),
       engine_(engine),
       socket_(world.add_host(engine.name() + "-user", make_address(Role::kClient, 0), nullptr,
                              {.fresh_address = true})) {
@@ -94,6 +104,9 @@ void Client::start(Request request, Duration timeout, Callback done) {
   if (std::exchange(connected_to_, engine_.address()) != engine_.address()) fail_all();
   Buffer stream;
   ++requests_;
+  if (auto* append = std::get_if<Append>(&request);
+      append != nullptr && append->hold != wire::HoldChange::kNone)
+    append->since = append->since.value_or(committed_.trims().before);
   std::visit([&](const auto& held) { encode_request(stream, requests_, to_ms(timeout), held); }, request);
   world_.trace(socket_.name(), "#", requests_, " ", request);
   socket_.env().outbox.stream_to(connected_to_).append(stream.view());
@@ -133,6 +146,18 @@ Answer Client::read(std::string tag, SeqNum after) {
     page.records.insert(page.records.begin(), all.records.begin(), all.records.end());
     all = std::move(page);
   }
+  return all;
+}
+
+std::vector<wire::HeldTag> Client::held(const std::string& prefix) {
+  std::vector<wire::HeldTag> all;
+  for (ListHeld list{prefix};;) {
+    const wire::HeldPage page = decode<wire::HeldPage>(insist(list).text).value_or(wire::HeldPage());
+    all.insert(all.end(), page.tags.begin(), page.tags.end());
+    if (page.cursor.empty()) break;
+    list.cursor = page.cursor;
+  }
+  std::ranges::sort(all, {}, &wire::HeldTag::tag);
   return all;
 }
 
@@ -177,16 +202,13 @@ void Client::finish(const Call& call, const Reply& reply) {
   Answer answer = answer_of(reply);
   world_.trace(socket_.name(), "#", reply.request, " -> ", answer);
   const history::Call period{call.started, evidence_.tick(), engine_.name()};
-  Message sent = message_in(call.message);
-  std::string undated;
-  if (const auto dated = sent.as<wire::DatedAppend>()) {
-    undated = encoded(wire::Append{.if_last = dated->if_last, .records = dated->records});
-    sent = {wire::Append::kType, undated};
-  }
+  const Message sent = message_in(call.message);
   const bool fits = record<wire::Append>(evidence_.history, period, sent, reply) ||
                     record<wire::Read>(evidence_.history, period, sent, reply) ||
                     record<wire::Trim>(evidence_.history, period, sent, reply) ||
-                    sent.type == wire::Admin::kType;
+                    record<wire::DatedAppend>(evidence_.history, period, sent, reply) ||
+                    record<wire::Release>(evidence_.history, period, sent, reply) ||
+                    sent.type == wire::Admin::kType || sent.type == wire::ListHeld::kType;
   if (!fits) evidence_.problem(call.request, " got an answer of type ", int{Reply::kType});
   world_.scheduler().after(0s, [done = call.done, answer = std::move(answer)] { done(answer); });
 }

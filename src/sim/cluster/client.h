@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 
+#include "ordering/state.h"
 #include "sim/cluster/calls.h"
 #include "sim/cluster/evidence.h"
 
@@ -17,18 +18,23 @@ struct AppendOptions {
   std::string data;
   std::vector<std::string> also;
   std::optional<SeqNum> if_last;
+  wire::HoldChange hold{};
 };
 
 inline Append append_of(std::string tag, std::string id, AppendOptions options = {}) {
-  return {
-      std::move(tag), {{std::move(id), std::move(options.data), std::move(options.also)}}, options.if_last};
+  return {std::move(tag),
+          {{std::move(id), std::move(options.data), std::move(options.also)}},
+          options.if_last,
+          {},
+          options.hold};
 }
 
 class Client {
  public:
   using Callback = std::function<void(const Answer&)>;
 
-  Client(World& world, Evidence& evidence, Host& engine);
+  // An append that changes a hold needs a date, and takes that of `committed` if it has none.
+  Client(World& world, Evidence& evidence, const State& committed, Host& engine);
 
   // `done` runs later, once.
   void start(Request request, Duration timeout, Callback done);
@@ -47,6 +53,8 @@ class Client {
   // All pages. An empty tag reads the whole log.
   Answer read(std::string tag, SeqNum after = {});
   Answer latest(std::string tag) { return call(Read{.tag = std::move(tag), .limit = 1, .backward = true}); }
+  // All pages, by name.
+  std::vector<wire::HeldTag> held(const std::string& prefix = "");
   SeqNum tail() { return call(Read{.limit = 0}).upto; }
 
   // Closes the connection. What was in flight ends with an unknown outcome.
@@ -74,6 +82,7 @@ class Client {
 
   World& world_;
   Evidence& evidence_;
+  const State& committed_;
   Host& engine_;
   Host& socket_;
   Address connected_to_{};

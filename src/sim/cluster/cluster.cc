@@ -30,7 +30,7 @@ SimCluster::SimCluster(const ClusterOptions& options)
   for (size_t i = 0; i < options.relays; ++i) founders_.push_back(name_member(Role::kRelay));
   for (const Member& member : founders_) boot_node(member);
   for (size_t i = 0; i < options.engines; ++i) {
-    clients_.emplace_back(world_, evidence_, add_node(Role::kEngine).host());
+    clients_.emplace_back(world_, evidence_, state(), add_node(Role::kEngine).host());
   }
 }
 

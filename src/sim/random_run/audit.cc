@@ -17,7 +17,7 @@ class Audit {
     for (const auto step :
          {&Audit::settle, &Audit::finish_calls, &Audit::retry_abandoned, &Audit::append_to_every_shard,
           &Audit::meet_conditions, &Audit::cross_conditions, &Audit::work_around_a_fault, &Audit::reclaim,
-          &Audit::settle, &Audit::lose_nodes, &Audit::read_back}) {
+          &Audit::settle, &Audit::lose_nodes, &Audit::read_back, &Audit::read_held}) {
       if (!cluster_.evidence().problems().empty()) return;
       (this->*step)();
     }
@@ -135,6 +135,17 @@ class Audit {
     read_all("");
     const std::vector<std::string>& tags = workload_.tags();
     for (size_t i = 0; i < std::min(kMostTagsToRead, tags.size()) && sound(); ++i) read_all(tags[i]);
+  }
+
+  void read_held() {
+    std::vector<wire::HeldTag> all = any_engine().held();
+    all.resize(std::min(kMostTagsToRead, all.size()));
+    for (const wire::HeldTag& held : all) {
+      if (held.records == 0 || !sound()) continue;
+      const Answer page = insist(Read{.tag = held.tag, .after = held.first - 1, .limit = 1});
+      if (sound() && page.seqs() != std::vector{held.first})
+        cluster_.evidence().problem(held.tag, " is listed as held from ", held.first, ", but reads: ", page);
+    }
   }
 
   void read_all(const std::string& tag) {

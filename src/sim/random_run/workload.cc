@@ -12,6 +12,7 @@ Workload::Workload(SimCluster& cluster, uint64_t seed)
       random_(seed),
       max_data_bytes_(one_of<size_t>(random_, {16, 16, 300, 5000})),
       fresh_tag_chance_(one_of(random_, {0.0, 0.05, 0.3})),
+      hold_chance_(one_of(random_, {0.0, 0.0, 0.03, 0.3})),
       hot_tags_(any_scale(random_, 2, 12)) {
   while (tags_.size() < hot_tags_) tags_.push_back(text("t", tags_.size()));
   mix_.add(&Workload::append_plain, 20);
@@ -34,6 +35,11 @@ Workload::Workload(SimCluster& cluster, uint64_t seed)
                                                                      {&Workload::follow, 3},
                                                                      {&Workload::trim, 3}};
   for (const auto& [operation, weight] : others) mix_.maybe_add(random_, operation, weight);
+  if (hold_chance_ > 0) {
+    mix_.add(&Workload::trim, 3);
+    mix_.maybe_add(random_, &Workload::release, 4);
+    mix_.maybe_add(random_, &Workload::list_held, 1);
+  }
   if (random_.chance(0.05)) mix_.add(&Workload::append_large, 3);
   if (random_.chance(0.03)) mix_.add(&Workload::append_flood, 5);
 }
@@ -54,7 +60,7 @@ void Workload::append_linked() {
 }
 
 void Workload::append_batch() {
-  Append append{.tag = tag_for_append()};
+  Append append{.tag = tag_for_append(), .hold = any_hold_change()};
   const bool linked = random_.chance(0.3);
   for (size_t left = any_scale(random_, 2, 12); left > 0; --left) {
     append.records.push_back(new_record(linked ? random_.below(3) : 0));
@@ -228,6 +234,16 @@ void Workload::trim() {
   send(Trim{random_.chance(0.2) ? tail_ + 1 : any_position(), random_.chance(0.4)}, nullptr);
 }
 
+void Workload::release() {
+  Release release{.tag = any_tag()};
+  if (random_.chance(0.5)) release.before = random_.chance(0.5) ? last_[release.tag] : any_position();
+  if (random_.chance(0.8)) release.upto = tail_;
+  const Duration delay = random_.chance(0.2) ? any_scale(random_, 100us, 1s) : 0s;
+  cluster_.world().scheduler().after(delay, [this, release] { send(release, nullptr); });
+}
+
+void Workload::list_held() { send(ListHeld{}, nullptr); }
+
 const std::string& Workload::any_tag() {
   if (random_.chance(0.7)) return tags_[random_.below(hot_tags_)];
   return tags_[tags_.size() - any_scale(random_, 1, tags_.size())];
@@ -253,8 +269,13 @@ NewRecord Workload::new_record(size_t also_count) {
   return record;
 }
 
+wire::HoldChange Workload::any_hold_change() {
+  using enum wire::HoldChange;
+  return random_.chance(hold_chance_) ? one_of(random_, {kHold, kHold, kHoldIfNew, kRelease}) : kNone;
+}
+
 Append Workload::new_append(std::string tag, size_t also_count) {
-  return {std::move(tag), {new_record(also_count)}};
+  return {std::move(tag), {new_record(also_count)}, {}, {}, any_hold_change()};
 }
 
 Client& Workload::any_engine() {
@@ -322,8 +343,8 @@ void Workload::learn(const Request& request, const Answer& answer) {
     }
   } else if (const auto* read = std::get_if<Read>(&request)) {
     for (const ReadRecord& record : answer.records) saw(read->tag, record.seq);
-  } else if (answer.ok()) {
-    trimmed_before_ = std::max(trimmed_before_, std::get<Trim>(request).before);
+  } else if (const auto* trim = std::get_if<Trim>(&request); trim != nullptr && answer.ok()) {
+    trimmed_before_ = std::max(trimmed_before_, trim->before);
   }
 }
 

@@ -45,11 +45,14 @@ class Workload {
   void scan();
   void follow();
   void trim();
+  void release();
+  void list_held();
 
   const std::string& any_tag();
   std::string tag_for_append();
   SeqNum any_position();
   NewRecord new_record(size_t also_count = 0);
+  wire::HoldChange any_hold_change();
   Append new_append(std::string tag, size_t also_count = 0);
   Client& any_engine();
 
@@ -64,6 +67,7 @@ class Workload {
   Mix<Operation> mix_;
   size_t max_data_bytes_;
   double fresh_tag_chance_;
+  double hold_chance_;
   bool stopped_ = false;
 
   std::vector<std::string> tags_;  // The first `hot_tags_` get most of the work.

@@ -96,6 +96,15 @@ class FileIndex final : public Index {
     return recent_.unwritten_postings() * kPostingBytes;
   }
 
+  uint64_t marker_bytes() const override {
+    constexpr uint64_t kMarkerBytes = 26;
+    uint64_t markers = 0;
+    for (const auto& run : viewed_) {
+      for (const Part& part : run->parts) markers += part.stats.markers;
+    }
+    return markers * kMarkerBytes;
+  }
+
   void freeze(std::string state) override {
     CHECK(!checkpoint_running());
     follow_files();  // The last checkpoint must be accounted for before the next is marked.

@@ -83,6 +83,8 @@ class Index {
   virtual bool checkpoint_running() const = 0;
   // About the most room that the postings need which are in no file yet.
   virtual uint64_t unwritten_bytes() const = 0;
+  // About the room of the markers that merges have kept.
+  virtual uint64_t marker_bytes() const = 0;
   virtual void freeze(std::string state) = 0;
   virtual void persist() = 0;
   // The state of the newest durable checkpoint. Empty if there is none.

@@ -1,5 +1,7 @@
 #include "storage/replica/answerer.h"
 
+#include "storage/replica/held_list.h"
+
 namespace metalog::storage {
 namespace {
 
@@ -21,13 +23,16 @@ Lookup Answerer::answer(const wire::Fetch& fetch, bool may_load, wire::FetchRepl
   may_load_ = may_load;
   items_.clear();
   const SeqNum snapshot = std::min(fetch.upto, reply.through);
-  const Lookup lookup = fetch.tag == kWholeShard ? scanner_.answer(fetch, snapshot, may_load, items_, reply)
-                                                 : answer_tag(fetch, snapshot, reply);
+  const Lookup lookup = fetch.lists_held           ? list_held(context_, history_, fetch, items_)
+                        : fetch.tag == kWholeShard ? scanner_.answer(fetch, snapshot, may_load, items_, reply)
+                                                   : answer_tag(fetch, snapshot, reply);
   if (reply.status == wire::FetchStatus::kOk) reply.items = items_.view();
   return lookup;
 }
 
 Lookup Answerer::answer_tag(const wire::Fetch& fetch, SeqNum snapshot, wire::FetchReply& reply) {
+  if (const Lookup lookup = history_.hold_at_trim(fetch.tag, hold_); lookup != Lookup::kReady) return lookup;
+  reply.kept_from = kept_from();
   if (!fetch.id.empty()) {
     const Lookup lookup = answer_id(fetch, snapshot, reply);
     if (lookup != Lookup::kReady || fetch.limit == 0) return lookup;
@@ -38,7 +43,7 @@ Lookup Answerer::answer_tag(const wire::Fetch& fetch, SeqNum snapshot, wire::Fet
   }
 
   // Going forward, one more posting tells whether there are more. Going back it would often be a cold one.
-  const SeqNum kept_after = std::max(fetch.after, context_.state().trims().before - 1);
+  const SeqNum kept_after = std::max(fetch.after, kept_from() - 1);
   const size_t wanted = size_t{fetch.limit} + (fetch.backward ? 0 : 1);
   if (const Lookup lookup = find_page(fetch, {kept_after, snapshot, wanted, fetch.backward});
       lookup != Lookup::kReady) {
@@ -62,7 +67,7 @@ Lookup Answerer::answer_tag(const wire::Fetch& fetch, SeqNum snapshot, wire::Fet
 Lookup Answerer::find_page(const wire::Fetch& fetch, PostingRange range) {
   const size_t wanted = range.limit;
   for (range.limit = std::min(wanted, kSamplePostings);;) {
-    const Lookup lookup = history_.find(fetch.tag, range, postings_);
+    const Lookup lookup = history_.find_held(fetch.tag, range, postings_);
     if (lookup != Lookup::kReady || range.limit == wanted || postings_.size() < range.limit) return lookup;
     size_t size_bytes = 0;
     for (size_t i = 0; i + 1 < postings_.size(); ++i) size_bytes += postings_[i].location.size_bytes;
@@ -75,7 +80,7 @@ Lookup Answerer::find_page(const wire::Fetch& fetch, PostingRange range) {
 Lookup Answerer::answer_id(const wire::Fetch& fetch, SeqNum snapshot, wire::FetchReply& reply) {
   std::optional<Identified> found;
   const Lookup lookup = history_.identify(
-      fetch.tag, id_hash(context_.env.cluster, fetch.id), context_.state().trims().before,
+      fetch.tag, id_hash(context_.env.cluster, fetch.id), kept_from(),
       [&](const Entry& entry) { return entry.record.id == fetch.id; }, found);
   if (lookup != Lookup::kReady) return lookup;
   if (found) reply.id_seq = found->posting.seq;
@@ -90,7 +95,7 @@ Lookup Answerer::answer_id(const wire::Fetch& fetch, SeqNum snapshot, wire::Fetc
 
 Lookup Answerer::check_trimmed(const wire::Fetch& fetch, wire::FetchReply& reply) {
   if (fetch.after >= fetch.upto) return Lookup::kReady;
-  const Lookup lookup = history_.marker(fetch.tag, fetch.after, reply.last_trimmed);
+  const Lookup lookup = history_.marker(fetch.tag, hold_, fetch.after, reply.last_trimmed);
   if (reply.last_trimmed != SeqNum()) reply.status = wire::FetchStatus::kTrimmed;
   return lookup;
 }
@@ -105,13 +110,17 @@ Lookup Answerer::read_postings(const wire::Fetch& fetch) {
     total_bytes += location.size_bytes;
     const bool may_be_live = from_log_.size() < kMaxLiveMisses && context_.live.is_old(location);
     if (!stored_.emplace_back(may_be_live ? context_.live.find(location) : Bytes()).empty()) continue;
-    if (!may_load_ && !context_.log.in_memory(location)) return Lookup::kWait;
-    context_.log.prefetch(location);
+    if (!is_copy(location)) {
+      if (!may_load_ && !context_.log.in_memory(location)) return Lookup::kWait;
+      context_.log.prefetch(location);
+    } else if (!may_load_) {
+      return Lookup::kWait;
+    }
     from_log_.push_back(stored_.size() - 1);
   }
   Lookup all = Lookup::kReady;
   for (const size_t i : from_log_) {
-    const Lookup lookup = context_.log.read(postings_[i].location, stored_[i]);
+    const Lookup lookup = history_.read(postings_[i].location, stored_[i]);
     if (lookup == Lookup::kDamaged) return lookup;
     if (lookup == Lookup::kWait) all = lookup;
   }

@@ -20,6 +20,7 @@ class Answerer {
   Lookup find_page(const wire::Fetch& fetch, PostingRange range);
   Lookup answer_id(const wire::Fetch& fetch, SeqNum snapshot, wire::FetchReply& reply);
   Lookup check_trimmed(const wire::Fetch& fetch, wire::FetchReply& reply);
+  SeqNum kept_from() const { return hold_.kept_from(context_.state().trims().before); }
   // Reads the postings into `stored_`. All the reads start before any is waited for.
   Lookup read_postings(const wire::Fetch& fetch);
   // Call it once the bytes in `stored_` have been used.
@@ -29,6 +30,7 @@ class Answerer {
   TagHistory& history_;
   Scanner scanner_{context_, history_};
   bool may_load_ = true;
+  Hold hold_;  // The fetched tag's.
   std::vector<Posting> postings_;
   std::vector<Bytes> stored_;
   std::vector<size_t> from_log_;  // The places in `stored_` that no live record filled.

@@ -65,8 +65,13 @@ void BatchWriter::log_numbers() {
   number_at_ = std::min(number_at_, context_.env.now + kNumberingInterval);
   if (!context_.due(number_at_)) return;
   Buffer packed;
-  const Numbering numbering = pack_streaks(ledger_.ordering().streaks, ledger_.end().numbered, packed);
-  make_room(packed.size());
+  Numbering numbering = pack_streaks(ledger_.ordering().streaks, ledger_.end().numbered, packed);
+  Buffer points;
+  for (TrimPoint point{numbering.first}; point.end < numbering.end;) {
+    encode(points, point = context_.state().trim_point_of(ledger_.shard(), point.end));
+  }
+  numbering.trim_points = points.view();
+  make_room(packed.size() + points.size());
   add({.kind = EntryKind::kNumbering, .numbering = numbering});
   number_at_ = kNever;
 }

@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "ordering/feed.h"
+#include "storage/holds/held_disk.h"
 #include "storage/index/index.h"
 #include "storage/log/log.h"
 #include "storage/replica/disk_line.h"
@@ -28,7 +29,9 @@ struct Context {
   const State& state() const { return feed.state(); }
   TagKey key_of(Bytes tag) const { return tag_key(env.cluster, tag); }
   // Changes whenever a lookup that had to wait is worth repeating.
-  uint64_t loads_finished() const { return log.loads_finished() + index.loads_finished(); }
+  uint64_t loads_finished() const {
+    return log.loads_finished() + index.loads_finished() + held_disk.loads_finished();
+  }
 
   template <class T>
   void send(Address to, const T& message) {
@@ -51,6 +54,7 @@ struct Context {
   Log& log;
   Index& index;
   LiveRecords& live;
+  HeldDisk& held_disk;
   uint64_t id_grace_records = 0;  // As in StorageOptions.
   DiskLine disk_line{log};
   LinkLine link_line;

@@ -15,8 +15,14 @@ bool take_entry(Bytes& in, Entry& entry) {
       return take(in, entry.link) && take_record(in, entry.record);
     case EntryKind::kOutcome:
       return take(in, entry.outcome);
+    case EntryKind::kOldNumbering:
+      entry.numbering = {};
+      return take(in, entry.numbering.first) && take(in, entry.numbering.end) &&
+             take(in, entry.numbering.streaks);
     case EntryKind::kNumbering:
       return take(in, entry.numbering);
+    case EntryKind::kHold:
+      return take(in, entry.hold);
   }
   return false;
 }
@@ -34,8 +40,14 @@ void append_entry(Buffer& out, const Entry& entry) {
       break;
     case EntryKind::kOutcome:
       return encode(out, entry.outcome);
+    case EntryKind::kOldNumbering:
+      encode(out, entry.numbering.first);
+      encode(out, entry.numbering.end);
+      return encode(out, entry.numbering.streaks);
     case EntryKind::kNumbering:
       return encode(out, entry.numbering);
+    case EntryKind::kHold:
+      return encode(out, entry.hold);
   }
   out.append(entry.record.bytes);
 }

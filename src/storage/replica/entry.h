@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "ordering/hints.h"
+#include "wire/hold_change.h"
 #include "wire/record.h"
 
 namespace metalog::storage {
@@ -13,7 +14,9 @@ enum class EntryKind : uint8_t {
   kLinkedRecord,  // An Attempt, and a record that has links on other shards.
   kLink,          // A LinkHeader, and a copy of a record whose home is another shard.
   kOutcome,       // An Outcome.
+  kOldNumbering,  // A Numbering without its trim points, as versions up to 0.2.0 wrote it.
   kNumbering,     // A Numbering.
+  kHold,          // A HoldEntry.
 };
 
 // Orders conditional appends that wait for each other's links. It stays the same over a record's attempts.
@@ -48,7 +51,19 @@ struct Outcome {
 struct Numbering {
   Ordinal first;
   Ordinal end;
-  Bytes streaks;  // As `append_streak` writes them.
+  Bytes streaks;      // As `append_streak` writes them.
+  Bytes trim_points;  // Those records' TrimPoints, in a row.
+};
+
+// A change of a tag's hold. Unless it is a command, it belongs to the batch's next record.
+struct HoldEntry {
+  wire::HoldChange change{};
+  TagKey tag;
+  // kHold and kEnd: the tag's last record, or for kHold SeqNum::max() if one is on its way.
+  // kGiveUp: the first number to keep.
+  SeqNum seq;
+  // kHold: the tag's records below this were forgotten. A command: the trim point that the primary knew.
+  SeqNum point;
 };
 
 // A view. Only the fields of its kind are set.
@@ -60,6 +75,7 @@ struct Entry {
   LinkHeader link;  // A linked record has only the attempt.
   Outcome outcome;
   Numbering numbering;
+  HoldEntry hold;
 };
 
 [[nodiscard]] bool take_entry(Bytes& in, Entry& entry);

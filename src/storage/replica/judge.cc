@@ -22,12 +22,21 @@ bool Proposal::parse(const Context& context, ShardId shard, Bytes packed, const 
 }
 
 Ruling Judge::rule(const Proposal& proposal) {
-  const auto& [since, forgotten_before, id_was_quoted, if_last] = proposal.conditions;
+  const auto& [since, forgotten_before, id_was_quoted, if_last, change] = proposal.conditions;
   const Trims& trims = context_.state().trims();
   if (trims.before < since || trims.forgotten_before() < forgotten_before) return {Ruling::Kind::kWait};
-  const Ruling ruling = rule_on_ids(proposal);
-  if (ruling.kind != Ruling::Kind::kAdmit || !if_last) return ruling;
-  return rule_on_condition(proposal.tag, *if_last, forgotten_before);
+  if (is_command(change)) return rule_on_command(proposal);
+  // What counts as trimmed depends on every hold that was ordered before the trim, and on the tag's commands.
+  if (ledger_.through() < trims.at || ledger_.hold_changes().first_command(proposal.tag) != Offset::max())
+    return {Ruling::Kind::kWait};
+  if (const Lookup lookup = history_.hold_at_trim(proposal.tag, hold_); lookup != Lookup::kReady)
+    return wait_for(lookup);
+  Ruling ruling = rule_on_ids(proposal);
+  if (ruling.kind == Ruling::Kind::kAdmit && if_last)
+    ruling = rule_on_condition(proposal.tag, *if_last, forgotten_before);
+  if (ruling.kind == Ruling::Kind::kAdmit && change != wire::HoldChange::kNone)
+    return rule_on_hold(proposal.tag, change);
+  return ruling;
 }
 
 Ruling Judge::wait_for(Lookup lookup) {
@@ -69,12 +78,15 @@ Ruling Judge::rule_on_ids(const Proposal& proposal) {
   if (!first) {
     const SeqNum since = proposal.conditions.since;
     if (trimmed != SeqNum() && trimmed >= since) return refuse_for_trim(AppendStatus::kTrimmed, trimmed);
+    if (const auto refusal = rule_on_lost_holds(proposal.tag, since, trimmed)) return *refusal;
     return rule_on_age(proposal.tag, since);
   }
   // A trim may cut through a batch, and its retry must not be told that it has other content.
-  if (unchanged && first_index > 0 && first->seq.value > first_index &&
-      first->seq == context_.state().trims().before) {
-    return refuse_for_trim(AppendStatus::kTrimmed, first->seq);
+  if (unchanged && first_index > 0 && first->seq.value > first_index && first->seq == kept_from()) {
+    SeqNum before_it;
+    const Lookup lookup = history_.marker(proposal.tag, hold_, first->seq - 2, before_it);
+    if (lookup != Lookup::kReady) return wait_for(lookup);
+    if (before_it != SeqNum()) return refuse_for_trim(AppendStatus::kTrimmed, first->seq);
   }
   first->status = unchanged && first_index == 0 ? AppendStatus::kDuplicate : AppendStatus::kIdReused;
   return {Ruling::Kind::kAnswer, *first};
@@ -118,8 +130,7 @@ Lookup Judge::find_id(const TagKey& tag, Bytes id, const RecordView& record,
 
   std::optional<Identified> found;
   lookup = history_.identify(
-      tag, hash, context_.state().trims().before, [&](const Entry& entry) { return entry.record.id == id; },
-      found);
+      tag, hash, kept_from(), [&](const Entry& entry) { return entry.record.id == id; }, found);
   if (found) earlier = {.status = status_of(found->entry), .seq = found->posting.seq};
   trimmed = std::max(trimmed, history_.newest_passed_over());
   return lookup;
@@ -130,11 +141,12 @@ Ruling Judge::rule_on_condition(const TagKey& tag, SeqNum if_last, SeqNum forgot
                   {.status = AppendStatus::kConflict, .seq = SeqNum::max(), .claim = writer_.claim()}};
   if (if_last == SeqNum::max()) return conflict;
   // The caller may have seen a cut that is still on its way here.
-  if (ledger_.through() < std::max(if_last, context_.state().trims().at)) return {Ruling::Kind::kWait};
+  if (ledger_.through() < if_last) return {Ruling::Kind::kWait};
 
   if (ledger_.mentions().has(tag)) return conflict;
   SeqNum last;
-  if (const Lookup lookup = history_.last(tag, last); lookup != Lookup::kReady) return wait_for(lookup);
+  if (const Lookup lookup = history_.last(tag, hold_, last); lookup != Lookup::kReady)
+    return wait_for(lookup);
   conflict.reply.seq = last;
   if (last > if_last) return conflict;
   if (if_last == SeqNum() && context_.state().trims().forgotten_before() > forgotten_before) {

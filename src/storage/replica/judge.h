@@ -15,6 +15,7 @@ struct Conditions {
   SeqNum forgotten_before;
   bool id_was_quoted = false;
   std::optional<SeqNum> if_last;
+  wire::HoldChange hold{};
 };
 
 // Views of a request's records, which share a home tag.
@@ -38,6 +39,7 @@ struct Ruling {
   Kind kind = Kind::kAdmit;
   wire::ShardAppendReply reply;
   std::optional<Age> rival;  // The oldest conditional append whose link it waits for.
+  HoldEntry hold;            // To be written with what is admitted, unless its change is kNone.
 };
 
 class Judge {
@@ -63,10 +65,19 @@ class Judge {
   Ruling refuse_for_trim(wire::AppendStatus status, SeqNum seq) const;
   Ruling rule_on_condition(const TagKey& tag, SeqNum if_last, SeqNum forgotten_before);
 
+  // `trimmed_id` is the newest trimmed record that may have had one of the IDs.
+  std::optional<Ruling> rule_on_lost_holds(const TagKey& tag, SeqNum since, SeqNum trimmed_id);
+  // For an append that may otherwise be admitted.
+  Ruling rule_on_hold(const TagKey& tag, wire::HoldChange change);
+  Ruling rule_on_command(const Proposal& proposal);
+  bool may_gain_records(const TagKey& tag) const;
+  SeqNum kept_from() const { return hold_.kept_from(context_.state().trims().before); }
+
   Context& context_;
   const Ledger& ledger_;
   BatchWriter& writer_;
   TagHistory history_;
+  Hold hold_;  // Of the tag that is being ruled on.
   std::optional<uint64_t> loads_at_wait_;
   Time waiting_since_;
 };

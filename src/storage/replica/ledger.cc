@@ -8,7 +8,7 @@ constexpr uint64_t kFirstMentions = 8;
 
 }  // namespace
 
-Ledger::Ledger(Context& context, ShardId shard, SavedLedger saved)
+Ledger::Ledger(Context& context, ShardId shard, SavedLedger saved, const SavedHolds& holds)
     : context_(context),
       shard_(shard),
       end_(saved.settled),
@@ -16,7 +16,8 @@ Ledger::Ledger(Context& context, ShardId shard, SavedLedger saved)
       settled_(saved.settled),
       through_(saved.through),
       max_seq_(saved.max_seq),
-      links_(context, shard) {
+      links_(context, shard),
+      holds_(context.env, context.index, context.held_disk, shard, holds) {
   for (StoredLink& link : saved.links) links_.add(std::move(link));
 }
 
@@ -90,9 +91,14 @@ bool Ledger::note(const Entry& entry, Location at, Stretch* hints) {
       links_.add_outcome(entry.outcome, end_.length);
       staged_outcomes_.push_back(entry.outcome.link);
       break;
+    case EntryKind::kHold:
+      if (!hold_changes_.add(entry.hold, end_)) return false;
+      break;
+    case EntryKind::kOldNumbering:
     case EntryKind::kNumbering:
       if (entry.numbering.end > settled_.records && !unpack_streaks(entry.numbering, logged_streaks_))
         return false;
+      if (!hold_changes_.add_trim_points(entry.numbering.trim_points, settled_.records)) return false;
       end_.numbered = entry.numbering.end;
       break;
   }
@@ -154,6 +160,7 @@ void Ledger::drop_staged() {
   end_ = closed();
   mentions_.drop_from(closed_mentions());
   links_.truncate(end_.length);
+  hold_changes_.truncate(end_.length);
   staged_outcomes_.clear();
 }
 
@@ -227,9 +234,10 @@ void Ledger::poll() {
 bool Ledger::settle(const HeldBatch& batch) {
   CHECK(batch.end.length > settled_.length && batch.end.records >= settled_.records);
   Index& index = context_.index;
+  const Streak* streak = nullptr;
   if (const uint64_t count = batch.end.records - settled_.records; count > 0) {
     // No cut splits a batch, so one streak numbers all of it.
-    const Streak* streak = streak_of(settled_.records);
+    streak = streak_of(settled_.records);
     if (streak == nullptr) return false;
     if (batch.end.records > streak->first + streak->count) {
       context_.env.halt(text("shard ", shard_, "'s log and the metalog disagree on how many records it has"));
@@ -249,6 +257,7 @@ bool Ledger::settle(const HeldBatch& batch) {
     through_ = std::max(through_, last);
     max_seq_ = std::max(max_seq_, last);
   }
+  hold_changes_.settle(batch.end, streak);
   for (const Offset link : batch.outcomes) max_seq_ = std::max(max_seq_, links_.close(link));
 
   mentions_.drop_before(batch.mentions_end);

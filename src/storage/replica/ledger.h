@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "storage/replica/hold_changes.h"
 #include "storage/replica/mentions.h"
 #include "storage/replica/open_links.h"
 
@@ -19,7 +20,7 @@ struct SavedLedger {
 
 class Ledger {
  public:
-  Ledger(Context& context, ShardId shard, SavedLedger saved);
+  Ledger(Context& context, ShardId shard, SavedLedger saved, const SavedHolds& holds);
   SavedLedger save() const;
 
   ShardId shard() const { return shard_; }
@@ -37,6 +38,9 @@ class Ledger {
   const Mentions& mentions() const { return mentions_; }
   OpenLinks& links() { return links_; }
   const OpenLinks& links() const { return links_; }
+  Holds& holds() { return holds_; }
+  const Holds& holds() const { return holds_; }
+  const HoldChanges& hold_changes() const { return hold_changes_; }
   size_t held_bytes() const { return held_bytes_; }
 
   // By the metalog. If that has forgotten the batch's epoch, it must lie below `vouched`, up to which its
@@ -106,6 +110,8 @@ class Ledger {
   std::deque<Streak> logged_streaks_;  // For records that were ordered too long ago for the metalog to tell.
   Mentions mentions_;
   OpenLinks links_;
+  Holds holds_;
+  HoldChanges hold_changes_{context_, shard_, holds_};
 };
 
 }  // namespace metalog::storage

@@ -10,9 +10,8 @@ constexpr Duration kPatience = 1s;
 
 // The index must remember that it lacks the peer's trimmed IDs and forgotten markers. It may drop no marker
 // until it has the log too, so the forgetting is one that never happens.
-void finish_copied_markers(Index& index, ShardId shard, const Trims& lacking) {
-  index.reclaim(shard,
-                {.before = lacking.before, .forgettings = {{SeqNum::max(), lacking.forgotten_before()}}});
+void finish_copied_markers(Index& index, ShardId shard, SeqNum carried, const Trims& lacking) {
+  index.reclaim(shard, {.before = carried, .forgettings = {{SeqNum::max(), lacking.forgotten_before()}}});
 }
 
 void MarkerCopy::on_page(Address from, const PulledMarkers& page) {
@@ -27,15 +26,45 @@ void MarkerCopy::on_page(Address from, const PulledMarkers& page) {
   heard_at_ = ask_at_ = context_.env.now;
 }
 
+void MarkerCopy::on_page(Address from, const PulledHeld& page) {
+  if (from != source_ || page.base != base_.extent.length || cursor_ || has_held_) return;
+  // The file lacks what the peer's trims have taken, and the log what its reclaims have.
+  const HoldPoints& points = page.holds.points;
+  const State& state = context_.state();
+  if (points.decided > state.trims().before || points.carried > state.reclaimable().before) return;
+  // If the peer has rewritten its file meanwhile, this copy runs out of patience.
+  HeldFile& file = holds_.file();
+  if (page.from != file.end() || !file.add_frames(page.frames)) return;
+  source_holds_ = page.holds;
+  has_held_ = page.is_last();
+  heard_at_ = ask_at_ = context_.env.now;
+}
+
+SavedHolds MarkerCopy::holds() const {
+  SavedHolds saved = holds_.save();
+  saved.points = source_holds_.points;
+  saved.file.live_bytes = source_holds_.file.live_bytes;
+  return saved;
+}
+
 MarkerCopy::Stage MarkerCopy::poll() {
-  if (!cursor_) {
-    finish_copied_markers(context_.index, shard_, context_.state().reclaimable());
+  HeldFile& file = holds_.file();
+  if (!file.poll(context_.log.reserve_bytes() / 2)) return Stage::kFailed;
+  if (has_held_) {
+    if (!file.flushed()) return Stage::kRunning;
+    finish_copied_markers(context_.index, shard_, source_holds_.points.carried,
+                          context_.state().reclaimable());
     return Stage::kDone;
   }
-  if (context_.index.congested()) heard_at_ = context_.env.now;
+  if (file.congested()) heard_at_ = context_.env.now;
   if (context_.due(heard_at_ + kPatience)) return Stage::kFailed;
-  if (context_.due(ask_at_) && !context_.index.congested()) {
-    context_.env.send(source_, PullMarkers{shard_, base_.extent.length, *cursor_});
+  if (context_.due(ask_at_) && !file.congested()) {
+    if (cursor_) {
+      context_.env.send(source_, PullMarkers{shard_, base_.extent.length, *cursor_});
+    } else {
+      context_.env.send(source_,
+                        PullHeld{shard_, base_.extent.length, source_holds_.file.number, file.end()});
+    }
     ask_at_ = context_.env.now + kResendTime;
     context_.wake_at(ask_at_);
   }

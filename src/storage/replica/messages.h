@@ -1,7 +1,7 @@
 // What storage loops send each other. Each message opens with the shard that it is for.
 #pragma once
 
-#include "storage/index/index.h"
+#include "storage/holds/holds.h"
 #include "storage/replica/entry.h"
 #include "wire/batch.h"
 
@@ -35,6 +35,7 @@ struct Pulled {
   std::optional<Landmark> base;  // Where the log now begins, if what was asked for is deleted.
   bool more = false;
   std::vector<Batch> batches;
+  SeqNum unheld_before;  // No hold keeps a record below this.
 };
 
 // Markers stand in for the deleted part of a log.
@@ -53,6 +54,26 @@ struct PulledMarkers {
   SeqNum before;  // Every marker is below this.
   std::optional<TagKey> next;
   std::vector<Marker> markers;
+};
+
+// The held file stands in for the held records of that part. It is copied after the markers.
+struct PullHeld {
+  static constexpr uint8_t kType = 57;
+  ShardId shard = 0;
+  Offset base;
+  uint64_t file = 0;  // The number that the last page gave,
+  uint64_t from = 0;  // and how many of that file's bytes the asker has.
+};
+
+struct PulledHeld {
+  static constexpr uint8_t kType = 58;
+  bool is_last() const { return from + frames.size() == holds.file.size_bytes; }
+
+  ShardId shard = 0;
+  Offset base;
+  SavedHolds holds;   // Its points go with all of its file.
+  uint64_t from = 0;  // Zero if that isn't the file that was asked for.
+  Bytes frames;
 };
 
 struct AddLink {
@@ -97,7 +118,7 @@ struct BackupPull {
   static constexpr uint8_t kType = 63;
   ShardId shard = 0;
   uint32_t life = 0;
-  std::variant<Pull, PullMarkers> request;
+  std::variant<Pull, PullMarkers, PullHeld> request;
 };
 
 }  // namespace metalog::storage

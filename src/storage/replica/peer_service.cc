@@ -24,6 +24,7 @@ void PeerService::poll(const Primary* primary) {
 
 bool PeerService::serve(Address from, const Pull& pull) {
   Pulled pulled{pull.shard, pull.from, ledger_.settled().length};
+  if (!ledger_.holds().any()) pulled.unheld_before = ledger_.holds().carried();
   Offset next = pull.from;
   if (next < context_.log.span(pull.shard).begin) {
     if (next < reclaimer_.base().extent.length) pulled.base = reclaimer_.base();
@@ -46,12 +47,30 @@ bool PeerService::serve(Address from, const Pull& pull) {
   return true;
 }
 
-bool PeerService::serve(Address from, const PullMarkers& pull) {
-  // The markers must cover all that lies below the asker's base, and the log all that lies above it.
-  if (pull.base > reclaimer_.base().extent.length || pull.base < context_.log.span(pull.shard).begin)
-    return true;
+// The markers must cover all that lies below the asker's base, and the log all that lies above it.
+bool PeerService::keep_base(Offset base) {
+  if (base > reclaimer_.base().extent.length || base < context_.log.span(ledger_.shard()).begin) return false;
   reclaimer_.hold();
-  PulledMarkers page{pull.shard, pull.base, pull.cursor, context_.state().reclaimable().before, pull.cursor};
+  return true;
+}
+
+bool PeerService::serve(Address from, const PullHeld& pull) {
+  if (!keep_base(pull.base)) return true;
+  HeldFile& file = ledger_.holds().file();
+  // A restart cuts the file back to its checkpoint, and other frames follow. So it has another name in each
+  // boot.
+  SavedHolds holds = ledger_.holds().save();
+  holds.file.number ^= static_cast<uint64_t>(context_.env.boot);
+  const bool same_file = pull.file == holds.file.number && pull.from <= file.info().size_bytes;
+  PulledHeld page{pull.shard, pull.base, holds, same_file ? pull.from : 0};
+  const Lookup lookup = file.read_frames(page.from, page.frames);
+  if (lookup == Lookup::kReady) context_.send(from, page);
+  return lookup != Lookup::kWait;
+}
+
+bool PeerService::serve(Address from, const PullMarkers& pull) {
+  if (!keep_base(pull.base)) return true;
+  PulledMarkers page{pull.shard, pull.base, pull.cursor, ledger_.holds().carried(), pull.cursor};
   const Lookup lookup = context_.index.markers(pull.shard, page.before, page.next, page.markers);
   if (lookup == Lookup::kReady) context_.send(from, page);
   return lookup != Lookup::kWait;

@@ -10,7 +10,7 @@ namespace metalog::storage {
 
 class PeerService {
  public:
-  using Request = std::variant<Pull, PullMarkers, AskFate>;
+  using Request = std::variant<Pull, PullMarkers, PullHeld, AskFate>;
 
   PeerService(Context& context, const Ledger& ledger, Reclaimer& reclaimer)
       : context_(context), ledger_(ledger), reclaimer_(reclaimer), history_(context, ledger) {}
@@ -30,8 +30,11 @@ class PeerService {
   // These return false if they wait for the disk.
   bool serve(Address from, const Pull& pull);
   bool serve(Address from, const PullMarkers& pull);
+  bool serve(Address from, const PullHeld& pull);
   bool serve(Address from, const AskFate& ask);
   bool has_given_up(const AskFate& ask) const;
+  // Whether this replica can serve a copy that begins at `base`. If so, it stays able to for a while.
+  bool keep_base(Offset base);
 
   Context& context_;
   const Ledger& ledger_;

@@ -20,8 +20,8 @@ bool is_answer_to_link(AppendStatus status) {
 }  // namespace
 
 void Primary::on_append(Address from, const wire::ShardAppend& request) {
-  const Conditions conditions{request.since, request.forgotten_before, request.id_was_quoted,
-                              request.if_last};
+  const Conditions conditions{request.since, request.forgotten_before, request.id_was_quoted, request.if_last,
+                              request.hold};
   arrivals_.push_back({{from, request.route}, conditions, request.records.size()});
   arrived_bytes_.append(request.records);
 }
@@ -49,7 +49,7 @@ void Primary::admit_announced() {
     if (ruling.kind == Ruling::Kind::kAnswer) {
       reply(arrivals_[i].asker, ruling.reply);
     } else if (ruling.kind == Ruling::Kind::kAdmit && !needs_links(proposals_[i])) {
-      reply(arrivals_[i].asker, write(proposals_[i], nullptr));
+      reply(arrivals_[i].asker, write(proposals_[i], ruling.hold, nullptr));
     } else {
       set_aside(arrivals_[i].asker, proposals_[i]);
     }
@@ -59,7 +59,8 @@ void Primary::admit_announced() {
 
 Ruling Primary::admission(const Proposal& proposal, bool under_way) {
   const Ruling ruling = judge_.rule(proposal);
-  if (ruling.kind != Ruling::Kind::kAdmit) return ruling;
+  // A command takes next to no room, and is the way to get some.
+  if (ruling.kind != Ruling::Kind::kAdmit || is_command(ruling.hold.change)) return ruling;
   const std::optional<AppendStatus> refusal = refuse_if_no_room(under_way);
   return refusal ? Ruling{Ruling::Kind::kAnswer, {.status = *refusal}} : ruling;
 }
@@ -77,11 +78,19 @@ bool Primary::needs_links(const Proposal& proposal) const {
   });
 }
 
-ShardAppendReply Primary::write(const Proposal& proposal, const Linking* linking) {
+ShardAppendReply Primary::write(const Proposal& proposal, const HoldEntry& hold, const Linking* linking) {
   CHECK(epoch() == ledger_.ordering().epoch);  // A primary ends with its epoch.
   const Ordinal first = ledger_.end().records;
   writer_.make_room(proposal.bytes.size());
+  if (is_command(hold.change)) {
+    writer_.add({.kind = EntryKind::kHold, .hold = hold});
+    return {.status = AppendStatus::kAppended, .claim = writer_.claim()};
+  }
+  // A hold goes with a batch's first record, and a release with its last.
+  const size_t changes_at = hold.change == wire::HoldChange::kRelease ? proposal.records.size() - 1 : 0;
   for (size_t i = 0; i < proposal.records.size(); ++i) {
+    if (hold.change != wire::HoldChange::kNone && i == changes_at)
+      writer_.add({.kind = EntryKind::kHold, .hold = hold});
     Entry entry{.kind = EntryKind::kRecord, .record = proposal.records[i]};
     if (linking != nullptr) {
       entry.kind = EntryKind::kLinkedRecord;
@@ -152,7 +161,8 @@ std::optional<ShardAppendReply> Primary::advance(Aside& aside) {
     start_attempt(aside);
     return std::nullopt;
   }
-  const ShardAppendReply answer = write(aside.proposal, aside.linking ? &*aside.linking : nullptr);
+  const ShardAppendReply answer =
+      write(aside.proposal, ruling.hold, aside.linking ? &*aside.linking : nullptr);
   end_attempt(aside, true);
   return answer;
 }

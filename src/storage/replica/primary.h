@@ -61,7 +61,7 @@ class Primary {
   Ruling admission(const Proposal& proposal, bool under_way);
   std::optional<wire::AppendStatus> refuse_if_no_room(bool under_way);
   bool needs_links(const Proposal& proposal) const;
-  wire::ShardAppendReply write(const Proposal& proposal, const Linking* linking);
+  wire::ShardAppendReply write(const Proposal& proposal, const HoldEntry& hold, const Linking* linking);
   void reply(const Asker& asker, wire::ShardAppendReply answer);
 
   void set_aside(const Asker& asker, const Proposal& proposal);

@@ -14,8 +14,12 @@ constexpr Duration kLongestGrace = 15s;
 
 }  // namespace
 
-Reclaimer::Reclaimer(Context& context, const Ledger& ledger, std::vector<Landmark> landmarks)
-    : context_(context), ledger_(ledger), landmarks_(std::move(landmarks)), release_after_checkpoint_(0) {
+Reclaimer::Reclaimer(Context& context, Ledger& ledger, std::vector<Landmark> landmarks)
+    : context_(context),
+      ledger_(ledger),
+      carrier_(context, ledger),
+      landmarks_(std::move(landmarks)),
+      release_after_checkpoint_(0) {
   CHECK(!landmarks_.empty());
 }
 
@@ -56,7 +60,10 @@ void Reclaimer::poll() {
   await(reported_, state.trims());
   await(indexed_, state.reclaimable());
   if (arrived(reported_, closed)) reclaimable_before_ = reported_.trims.before;
-  if (indexed_.waiting && grace_is_over(indexed_) && arrived(indexed_, closed)) {
+  carrier_.poll();
+  if (indexed_.waiting && grace_is_over(indexed_) && closed.extent.length >= indexed_.ordered &&
+      carrier_.carry_to(indexed_.trims.before, landmarks_)) {
+    indexed_.waiting = false;
     context_.index.reclaim(ledger_.shard(), indexed_.trims);
     context_.request_checkpoint();  // Merges go by the durable one.
   }
@@ -109,10 +116,14 @@ void Reclaimer::move_base() {
     context_.log.release(ledger_.shard(), base().extent.length);
     release_after_checkpoint_.reset();
   }
-  const SeqNum before = context_.state().reclaimable().before;
+  const HoldPoints& points = ledger_.holds().points();
+  const SeqNum before = std::min(context_.state().reclaimable().before, points.carried);
   auto base = landmarks_.begin();
   // Without a trim nothing goes, not even links that were given up.
-  while (before > SeqNum(1) && base + 1 != landmarks_.end() && base[1].max_seq < before) ++base;
+  while (before > SeqNum(1) && base + 1 != landmarks_.end() && base[1].max_seq < before &&
+         base[1].extent.length <= points.carried_length) {
+    ++base;
+  }
   if (base == landmarks_.begin()) return;
   landmarks_.erase(landmarks_.begin(), base);
   base_moved_at_ = context_.log.end_position();

@@ -2,14 +2,14 @@
 // what it may drop.
 #pragma once
 
-#include "storage/replica/ledger.h"
+#include "storage/replica/carrier.h"
 
 namespace metalog::storage {
 
 class Reclaimer {
  public:
   // The first landmark is the base. There is always one.
-  Reclaimer(Context& context, const Ledger& ledger, std::vector<Landmark> landmarks);
+  Reclaimer(Context& context, Ledger& ledger, std::vector<Landmark> landmarks);
 
   const std::vector<Landmark>& landmarks() const { return landmarks_; }
   const Landmark& base() const { return landmarks_.front(); }
@@ -28,6 +28,9 @@ class Reclaimer {
   }
   // Deletes nothing from this offset on for a while, unless the disk needs the room.
   void keep_for_backup(Offset from);
+  // Held records are being copied, so `poll` should come in every turn.
+  bool is_carrying() const { return carrier_.is_busy(); }
+  bool needs_repair() const { return carrier_.needs_repair(); }
   void poll();
 
  private:
@@ -49,6 +52,7 @@ class Reclaimer {
 
   Context& context_;
   const Ledger& ledger_;
+  Carrier carrier_;
   Offset next_length_;
   uint64_t next_logged_bytes_ = 0;
   std::vector<Landmark> landmarks_;

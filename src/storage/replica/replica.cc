@@ -15,7 +15,7 @@ constexpr Duration kEarlyPatience = 200ms;
 
 struct Replica::Parts {
   Parts(Context& context, ShardId shard, SavedReplica saved)
-      : ledger(context, shard, std::move(saved.ledger)),
+      : ledger(context, shard, std::move(saved.ledger), saved.holds),
         reclaimer(context, ledger, std::move(saved.landmarks)),
         puller(context, ledger, reclaimer),
         fetcher(context, ledger),
@@ -39,9 +39,24 @@ Replica::Replica(Context& context, ShardId shard, const SavedReplica* saved)
     return;
   }
   // A whole log can be indexed again. One that has lost its beginning needs a peer's markers.
-  context.index.drop(shard);
+  drop_from_index(context.index, shard);
   if (context.log.span(shard).begin > Offset()) discard_trimmed_log();
   start({});
+}
+
+// Each replica's held file is its own, so a peer's can't patch it. Nor can peers repair a held record in the
+// log once they have carried it.
+bool Replica::must_be_rebuilt() const {
+  if (parts_->reclaimer.needs_repair() && parts_->puller.cannot_repair()) return true;
+  return parts_->ledger.holds().file().damaged() && context_.state().shard(shard_).replicas.size() > 1;
+}
+
+// The next boot finds no checkpoint of this shard, and so copies it again.
+void Replica::await_rebuild() {
+  if (rebuild_checkpoint_ == 0) rebuild_checkpoint_ = context_.request_checkpoint();
+  if (context_.checkpoints_done >= rebuild_checkpoint_)
+    context_.env.reboot(
+        text("shard ", shard_, "'s held records are damaged, and will be copied from its peers"));
 }
 
 void Replica::discard_trimmed_log() {
@@ -72,10 +87,11 @@ bool Replica::matches_log(const SavedReplica& saved) const {
 }
 
 std::optional<SavedReplica> Replica::save() const {
-  if (marker_copy_) return std::nullopt;
+  if (marker_copy_ || rebuild_checkpoint_ != 0) return std::nullopt;
   const Ledger& ledger = parts_->ledger;
-  return SavedReplica{shard_, ledger.save(), parts_->reclaimer.landmarks(),
-                      context_.log.stamp(shard_, ledger.settled().length - 1)};
+  return SavedReplica{{shard_, ledger.save(), parts_->reclaimer.landmarks(),
+                       context_.log.stamp(shard_, ledger.settled().length - 1)},
+                      ledger.holds().save()};
 }
 
 wire::ShardReport Replica::report() const {
@@ -86,7 +102,8 @@ wire::ShardReport Replica::report() const {
           .durable = saved ? parts_->ledger.durable() : Extent{},
           .written = parts_->ledger.end().length,
           .reclaimable_before = parts_->reclaimer.reclaimable_before(),
-          .damaged = parts_->puller.damage().has_value() || (parts_->primary && parts_->primary->stuck()),
+          .damaged = must_be_rebuilt() || parts_->puller.damage().has_value() ||
+                     (parts_->primary && parts_->primary->stuck()),
           .links_closed = parts_->ledger.links().all().empty()};
 }
 
@@ -105,6 +122,7 @@ SeqNum Replica::needed_until(Offset end) const { return parts_->reclaimer.needed
 void Replica::receive(Address from, const Message& message) {
   if (marker_copy_) {
     if (const auto page = message.as<PulledMarkers>()) marker_copy_->on_page(from, *page);
+    if (const auto page = message.as<PulledHeld>()) marker_copy_->on_page(from, *page);
   }
   if (!loaded_) return;
   Parts& parts = *parts_;
@@ -125,6 +143,8 @@ void Replica::receive(Address from, const Message& message) {
     parts.peers.add(from, *pull);
   } else if (const auto pull_markers = message.as<PullMarkers>()) {
     parts.peers.add(from, *pull_markers);
+  } else if (const auto pull_held = message.as<PullHeld>()) {
+    parts.peers.add(from, *pull_held);
   } else if (const auto ask = message.as<AskFate>()) {
     parts.peers.add(from, *ask);
   }
@@ -138,10 +158,10 @@ void Replica::on_pulled(Address from, const Pulled& pulled) {
   }
   context_.env.log(Severity::kInfo, text("shard ", shard_, " starts again at offset ", base->extent.length,
                                          ": its peers have trimmed what it lacks"));
-  context_.index.drop(shard_);
+  drop_from_index(context_.index, shard_);
   context_.log.reset(shard_, {});
   start({});
-  marker_copy_ = std::make_unique<MarkerCopy>(context_, shard_, from, *base);
+  marker_copy_ = std::make_unique<MarkerCopy>(context_, shard_, from, *base, parts_->ledger.holds());
 }
 
 void Replica::on_append(Address from, const wire::ShardAppend& request) {
@@ -205,10 +225,13 @@ bool Replica::copy_markers() {
   if (progress == MarkerCopy::Stage::kDone) {
     const Landmark base = marker_copy_->base();
     context_.log.reset(shard_, base.extent.length);
-    start(replica_at(shard_, base));
+    SavedReplica copied = replica_at(shard_, base);
+    copied.holds = marker_copy_->holds();
+    start(std::move(copied));
     markers_checkpoint_ = context_.request_checkpoint();
   } else {
-    context_.index.drop(shard_);
+    drop_from_index(context_.index, shard_);
+    start({});
   }
   marker_copy_.reset();
   return true;
@@ -298,11 +321,12 @@ void Replica::end_turn(bool thorough, Wait& wait) {
   parts.fetcher.end_turn();
   parts.peers.poll(parts.primary ? &*parts.primary : nullptr);
   parts.puller.poll();
-  if (thorough || parts.reclaimer.needs_landmark()) parts.reclaimer.poll();
+  if (thorough || parts.reclaimer.needs_landmark() || parts.reclaimer.is_carrying()) parts.reclaimer.poll();
+  if (thorough && (rebuild_checkpoint_ != 0 || must_be_rebuilt())) await_rebuild();
 
   wait.position = parts.ledger.next_sync_position();
   const bool idle = early_appends_.empty() && parts.fetcher.is_idle() && parts.peers.is_idle() &&
-                    (!parts.primary || parts.primary->is_idle());
+                    !parts.reclaimer.is_carrying() && (!parts.primary || parts.primary->is_idle());
   if (idle) wait.event = parts.ledger.links().follows_cuts() ? Wait::Event::kCut : Wait::Event::kNone;
 }
 

@@ -5,21 +5,14 @@
 #include <memory>
 
 #include "storage/replica/context.h"
-#include "storage/replica/ledger.h"
 #include "storage/replica/marker_copy.h"
+#include "storage/replica/saved_replica.h"
 
 namespace metalog::storage {
 
-struct SavedReplica {
-  ShardId shard = 0;
-  SavedLedger ledger;
-  std::vector<Landmark> landmarks{Landmark{}};
-  uint64_t stamp = 0;  // Of the last settled entry.
-};
-
 // One that has the markers for this base, and has indexed nothing of the log that follows.
 inline SavedReplica replica_at(ShardId shard, const Landmark& base) {
-  return {shard, {.settled = base.extent, .max_seq = base.max_seq}, {base}};
+  return {{shard, {.settled = base.extent, .max_seq = base.max_seq}, {base}}};
 }
 
 class Replica {
@@ -79,6 +72,8 @@ class Replica {
   bool matches_log(const SavedReplica& saved) const;
   void on_pulled(Address from, const Pulled& pulled);
   bool copy_markers();
+  bool must_be_rebuilt() const;
+  void await_rebuild();
   // How much of its own log is ordered, though the metalog has forgotten its epochs. Nothing while it waits
   // for the disk.
   std::optional<Offset> vouched_length();
@@ -96,6 +91,7 @@ class Replica {
   std::unique_ptr<MarkerCopy> marker_copy_;
   std::vector<EarlyAppend> early_appends_;
   uint64_t markers_checkpoint_ = 0;
+  uint64_t rebuild_checkpoint_ = 0;
   size_t early_bytes_ = 0;
 };
 

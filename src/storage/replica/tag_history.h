@@ -25,12 +25,30 @@ class TagHistory {
   Reach reach(const TagKey& tag) const;
   // Trimmed postings are not left out.
   Lookup find(const TagKey& tag, const PostingRange& range, std::vector<Posting>& found);
+  // The same with the held copies, for a range that the tag's hold keeps.
+  Lookup find_held(const TagKey& tag, const PostingRange& range, std::vector<Posting>& found);
+
+  const Holds& holds() const { return ledger_.holds(); }
+  Lookup hold(const TagKey& tag, Hold& hold);
+  // The same, but cheaper: it gives no hold for a tag that no trim has reached.
+  Lookup hold_at_trim(const TagKey& tag, Hold& hold) {
+    if (holds().any()) return find_hold(tag, false, hold);
+    hold = {};
+    return Lookup::kReady;
+  }
+  // The name of a tag whose hold keeps records.
+  Lookup name_of(const TagKey& tag, const StoredHold& hold, Bytes& name);
+  // Its newest record below `end`. Zero if there is none, or it was forgotten when the hold began.
+  Lookup newest_below(const TagKey& tag, const Hold& hold, SeqNum end, SeqNum& seq);
+
   // The tag's newest trimmed record above `after`. Zero if there is none, or it is forgotten.
-  Lookup marker(const TagKey& tag, SeqNum after, SeqNum& marker);
+  Lookup marker(const TagKey& tag, const Hold& hold, SeqNum after, SeqNum& marker);
   // What a condition compares with: the tag's last record, trimmed or not.
-  Lookup last(const TagKey& tag, SeqNum& last);
+  Lookup last(const TagKey& tag, const Hold& hold, SeqNum& last);
   // The tag's newest posting in [begin, end), even if it is trimmed or forgotten. Zero if there is none.
   Lookup newest_in(const TagKey& tag, SeqNum begin, SeqNum end, SeqNum& seq);
+  // From the log, or from the held file.
+  Lookup read(Location location, Bytes& entry);
   Lookup read(Location location, Entry& entry);
 
   // The settled record, numbered `from` or higher, that has this ID hash and that `matches(Entry)`.
@@ -39,13 +57,10 @@ class TagHistory {
                   std::optional<Identified>& found) {
     found.reset();
     passed_over_ = {};
-    if (const Lookup lookup = context_.index.find_id(ledger_.shard(), tag, id_hash, scratch_);
-        lookup != Lookup::kReady) {
-      return lookup;
-    }
+    if (const Lookup lookup = find_id(tag, id_hash, from); lookup != Lookup::kReady) return lookup;
     for (const Posting& posting : scratch_) {
       if (posting.seq < from) {
-        passed_over_ = posting.seq;
+        passed_over_ = std::max(passed_over_, posting.seq);
         continue;
       }
       Entry entry;
@@ -58,12 +73,17 @@ class TagHistory {
   SeqNum newest_passed_over() const { return passed_over_; }
 
  private:
+  // Unless `always`, only for a tag that a trim has reached.
+  Lookup find_hold(const TagKey& tag, bool always, Hold& hold);
+  // Fills `scratch_`. The postings from `from` on can be read.
+  Lookup find_id(const TagKey& tag, uint32_t id_hash, SeqNum from);
   // The first in the range, or zero.
   Lookup find_one(const TagKey& tag, const PostingRange& range, SeqNum& seq);
 
   Context& context_;
   const Ledger& ledger_;
   std::vector<Posting> scratch_;
+  std::vector<Posting> copies_;
   SeqNum passed_over_;
 };
 

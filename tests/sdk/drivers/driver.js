@@ -47,7 +47,7 @@ async function collect(client, records, { take, appendEach }) {
   return found;
 }
 
-async function runScript(client, { id, input, name, script }) {
+async function runScript(client, { id, input, name, hold, script }) {
   const calls = [];
   async function work(line, key) {
     calls.push([line.step, key]);
@@ -76,7 +76,7 @@ async function runScript(client, { id, input, name, script }) {
     return { input, results };
   }
   return {
-    ...(await workflow.run(client, id, body, input, { name }).then((value) => ({ value }), described)),
+    ...(await workflow.run(client, id, body, input, { name, hold }).then((value) => ({ value }), described)),
     calls,
   };
 }
@@ -90,6 +90,8 @@ const operations = {
   by_seq: (client, it) => client.bySeq(it.seq, it),
   tail: (client, it) => client.tail(it),
   trim: (client, it) => client.trim(it.before, it),
+  release: (client, it) => client.release(it.tag, it),
+  held: (client, it) => collect(client, client.held(it.prefix), it),
   close: (client) => client.close(),
   records: (client, it) => collect(client, client.records(it.tag, it), it),
   follow: (client, it) => collect(client, client.follow(it.tag, it), it),

@@ -76,9 +76,9 @@ class Script:
     def __init__(self, client, script):
         self.client, self.script, self.calls = client, script, []
 
-    async def run(self, id, input=None, name=None):
+    async def run(self, id, input=None, **options):
         try:
-            value = await resolved(entry_point("run")(self.client, id, adapted(self.body), input, name=name))
+            value = await resolved(entry_point("run")(self.client, id, adapted(self.body), input, **options))
         except Exception as error:
             return {**described(error), "calls": self.calls}
         return {"value": value, "calls": self.calls}
@@ -123,7 +123,7 @@ async def perform(do, client, **arguments):
     if name not in clients:
         clients.setdefault(name, (metalog.Client if BLOCKING else metalog.AsyncClient)(**client))
     client = clients[name]
-    if do in ("records", "follow"):
+    if do in ("records", "follow", "held"):
         take, append_each = arguments.pop("take", None), arguments.pop("append_each", None)
         return await collect(client, getattr(client, do)(**native(arguments)), take, append_each)
     if do == "append_many":

@@ -11,7 +11,7 @@ class Neighbours : public Story {
   Neighbours()
       : Story({.log = {.segment_bytes = 4 * kMiB, .recent_bytes = 32 * kMiB, .cache_bytes = 4 * kMiB},
                .engine_memory_bytes = 256 * kMiB}),
-        flooder(cluster.world(), cluster.evidence(), engine(0).host()) {}
+        flooder(cluster.world(), cluster.evidence(), cluster.state(), engine(0).host()) {}
 
   // Three windows' worth.
   std::vector<Pending> flood(const std::string& target) {

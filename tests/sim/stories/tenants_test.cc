@@ -13,7 +13,8 @@ class Tenants : public Story {
   explicit Tenants(size_t memory_bytes = kMiB) : Story({.engine_memory_bytes = memory_bytes}) {}
 
   Client& connect(TenantId tenant) {
-    Client& client = clients_.emplace_back(cluster.world(), cluster.evidence(), engine(0).host());
+    Client& client =
+        clients_.emplace_back(cluster.world(), cluster.evidence(), cluster.state(), engine(0).host());
     engine(0).host().tenants[client.address()] = tenant;
     return client;
   }

@@ -4,7 +4,7 @@ from . import request, workflow
 from .async_client import AsyncClient
 from .client import Client
 from .errors import BeyondTail, Conflict, IdReused, MetalogError, Restored, Trimmed
-from .values import Appended, Entry, Page, Record
+from .values import Appended, Entry, HeldTag, Page, Record
 
 __all__ = [
     "Appended",
@@ -13,6 +13,7 @@ __all__ = [
     "Client",
     "Conflict",
     "Entry",
+    "HeldTag",
     "IdReused",
     "MetalogError",
     "Page",

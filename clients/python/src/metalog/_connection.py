@@ -14,6 +14,7 @@ PING, TRIAL = 1, 2
 # Less than this crosses any usable link well within the silence limit.
 _QUICK_BYTES = 4 << 10
 _ASK_PROGRESS = _wire.REQUEST_HEAD.pack(_wire.REQUEST_HEAD_BYTES, _wire.ASK_PROGRESS, PING, 0)
+_READS = (_wire.READ, _wire.LIST_HELD)
 
 
 class Waiter(Protocol):
@@ -53,7 +54,7 @@ class Operation:
 
     def in_doubt(self) -> bool:
         kind = self.request.kind
-        return self.maybe_applied and kind != _wire.READ and (kind != _wire.DATED_APPEND or self.since > 0)
+        return self.maybe_applied and kind not in _READS and (kind != _wire.DATED_APPEND or self.since > 0)
 
 
 class Transport(Protocol):

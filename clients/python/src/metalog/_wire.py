@@ -4,12 +4,15 @@ import struct
 from struct import Struct
 
 from .errors import MetalogError, error_for
-from .values import Appended, Page, Record
+from .values import Appended, HeldPage, HeldTag, Page, Record
 
 HELLO, WELCOME, READ, PAGE, TRIM, DONE, ERROR = 1, 2, 5, 6, 7, 9, 10
 ASK_PROGRESS, PROGRESS = 11, 12
 RESUME, LIFE = 14, 15
 DATED_APPEND, DATED_APPENDED = 16, 17
+RELEASE, LIST_HELD = 19, 20
+# What an append does to its tag's hold.
+UNCHANGED, HOLDS, RELEASES, HOLDS_IF_NEW = b"\0", b"\1", b"\2", b"\3"
 MAX_MESSAGE_BYTES = 16 << 20
 MALFORMED = (struct.error, ValueError, IndexError)
 
@@ -23,10 +26,12 @@ _WELCOME = Struct("<BHQ")
 _APPENDED = Struct("<9xQ?8x")
 _TRIMMED_BEFORE = Struct("<18xQ")
 _SINCE = Struct("<Q")
-_ASK_DATE = bytes(13)  # No date, no condition and no records.
+_ASK_DATE = bytes(14)  # No date, no condition, no records and no hold.
 _REACH = Struct("<9xQ")
 _PAGE = Struct("<9xQQ?I")
 _ITEM = Struct("<QQBBBI")
+_RESULT_AT = 13
+_HELD = Struct("<QQQQ")
 _ERROR = Struct("<9xB??QI")
 _ERROR_CODES = {
     1: "invalid",
@@ -87,7 +92,20 @@ def reach_of(answer: bytes) -> int:
 
 def done_of(message: bytes) -> None:
     if message[0] != DONE:
-        raise ValueError("not a trim's answer")
+        raise ValueError("not a command's answer")
+
+
+def held_page_of(message: bytes) -> HeldPage:
+    done_of(message)
+    cursor, at = _text(message, _RESULT_AT)
+    (count,) = U32.unpack_from(message, at)
+    at += U32.size
+    tags = []
+    for _ in range(count):
+        tag, at = _text(message, at)
+        tags.append(HeldTag(tag, *_HELD.unpack_from(message, at)))
+        at += _HELD.size
+    return HeldPage(tags, cursor or None)
 
 
 def page_of(message: bytes) -> Page:
@@ -117,6 +135,11 @@ def first_record_of(message: bytes) -> Record | None:
 
 def tail_of(message: bytes) -> int:
     return page_of(message).upto
+
+
+def _text(message: bytes, at: int) -> tuple[str, int]:
+    end = at + U32.size + U32.unpack_from(message, at)[0]
+    return message[at + U32.size : end].decode(), end
 
 
 def _further_tags(message: bytes, at: int, count: int) -> tuple[tuple[str, ...], int]:

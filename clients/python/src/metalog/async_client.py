@@ -10,7 +10,7 @@ from ._event_loop import LoopDriver
 from ._settings import Configured
 from .errors import MetalogError, client_closed
 from .request import Request
-from .values import Appended, Entry, Page, Record
+from .values import Appended, Entry, HeldTag, Hold, Page, Record
 
 T = TypeVar("T")
 
@@ -49,18 +49,34 @@ class AsyncClient(Configured):
         id: str | None = None,
         also: Sequence[str] = (),
         if_last: int | None = None,
+        hold: Hold = False,
+        release: bool = False,
         timeout: float | None = None,
     ) -> Appended:
-        """Appends once for each (tag, id). With `if_last`, only if that is the tag's last (0: none)."""
+        """Appends once for each (tag, id). With `if_last`, only if that is the tag's last (0: none).
+
+        After `hold`, trims pass over the tag's records, until one passes a record that has `release`.
+        """
         return await self._submit(
-            request.append(tag, data, id=id, also=also, if_last=if_last, timeout=timeout)
+            request.append(
+                tag, data, id=id, also=also, if_last=if_last, hold=hold, release=release, timeout=timeout
+            )
         )
 
     async def append_batch(
-        self, tag: str, entries: Iterable[Entry], *, if_last: int | None = None, timeout: float | None = None
+        self,
+        tag: str,
+        entries: Iterable[Entry],
+        *,
+        if_last: int | None = None,
+        hold: Hold = False,
+        release: bool = False,
+        timeout: float | None = None,
     ) -> Appended:
         """Appends all the entries or none, numbered in a row."""
-        return await self._submit(request.append_batch(tag, entries, if_last=if_last, timeout=timeout))
+        return await self._submit(
+            request.append_batch(tag, entries, if_last=if_last, hold=hold, release=release, timeout=timeout)
+        )
 
     async def read(
         self,
@@ -101,6 +117,20 @@ class AsyncClient(Configured):
     async def trim(self, before: int, *, forget: bool = False, timeout: float | None = None) -> None:
         """Deletes the records below `before`. `forget` makes wholly trimmed tags new again."""
         await self._submit(request.trim(before, forget=forget, timeout=timeout))
+
+    async def release(self, tag: str, *, before: int | None = None, timeout: float | None = None) -> None:
+        """Ends the tag's hold. With `before` it goes on, and gives up only the records below that."""
+        upto = await self.tail(timeout=timeout) if before is None else None
+        await self._submit(request.release(tag, before=before, upto=upto, timeout=timeout))
+
+    async def held(self, prefix: str = "") -> AsyncIterator[HeldTag]:
+        """The held tags that begin with `prefix`, in no useful order."""
+        cursor: str | None = ""
+        while cursor is not None:
+            page = await self._submit(request.held(prefix, cursor=cursor))
+            cursor = page.cursor
+            for tag in page.tags:
+                yield tag
 
     def records(
         self,

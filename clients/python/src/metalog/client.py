@@ -10,7 +10,7 @@ from ._cursor import OUTAGE_PAUSE_SECONDS, Cursor
 from ._settings import Configured
 from .errors import MetalogError, client_closed
 from .request import Request
-from .values import Appended, Entry, Page, Record
+from .values import Appended, Entry, HeldTag, Hold, Page, Record
 
 T = TypeVar("T")
 
@@ -69,16 +69,34 @@ class Client(Configured):
         id: str | None = None,
         also: Sequence[str] = (),
         if_last: int | None = None,
+        hold: Hold = False,
+        release: bool = False,
         timeout: float | None = None,
     ) -> Appended:
-        """Appends once for each (tag, id). With `if_last`, only if that is the tag's last (0: none)."""
-        return self.call(request.append(tag, data, id=id, also=also, if_last=if_last, timeout=timeout))
+        """Appends once for each (tag, id). With `if_last`, only if that is the tag's last (0: none).
+
+        After `hold`, trims pass over the tag's records, until one passes a record that has `release`.
+        """
+        return self.call(
+            request.append(
+                tag, data, id=id, also=also, if_last=if_last, hold=hold, release=release, timeout=timeout
+            )
+        )
 
     def append_batch(
-        self, tag: str, entries: Iterable[Entry], *, if_last: int | None = None, timeout: float | None = None
+        self,
+        tag: str,
+        entries: Iterable[Entry],
+        *,
+        if_last: int | None = None,
+        hold: Hold = False,
+        release: bool = False,
+        timeout: float | None = None,
     ) -> Appended:
         """Appends all the entries or none, numbered in a row."""
-        return self.call(request.append_batch(tag, entries, if_last=if_last, timeout=timeout))
+        return self.call(
+            request.append_batch(tag, entries, if_last=if_last, hold=hold, release=release, timeout=timeout)
+        )
 
     def read(
         self,
@@ -119,6 +137,18 @@ class Client(Configured):
     def trim(self, before: int, *, forget: bool = False, timeout: float | None = None) -> None:
         """Deletes the records below `before`. `forget` makes wholly trimmed tags new again."""
         self.call(request.trim(before, forget=forget, timeout=timeout))
+
+    def release(self, tag: str, *, before: int | None = None, timeout: float | None = None) -> None:
+        """Ends the tag's hold. With `before` it goes on, and gives up only the records below that."""
+        upto = self.tail(timeout=timeout) if before is None else None
+        self.call(request.release(tag, before=before, upto=upto, timeout=timeout))
+
+    def held(self, prefix: str = "") -> Iterator[HeldTag]:
+        """The held tags that begin with `prefix`, in no useful order."""
+        cursor: str | None = ""
+        while cursor is not None:
+            tags, cursor = self.call(request.held(prefix, cursor=cursor))
+            yield from tags
 
     def records(
         self,

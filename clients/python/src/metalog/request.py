@@ -10,7 +10,7 @@ from typing import Generic, TypeVar
 
 from . import _wire
 from .errors import MetalogError, invalid
-from .values import Appended, Entry, Page, Record
+from .values import Appended, Entry, HeldPage, Hold, Page, Record
 
 T = TypeVar("T")
 
@@ -29,6 +29,7 @@ _APPEND = Struct("<xI")
 _APPEND_IF = Struct("<?QI")
 _READ = Struct("<QxI?I")
 _READ_UPTO = Struct("<Q?QI?I")
+_PRESENT = Struct("<?Q")
 _TRIM = Struct("<Q?")
 _WAIT_AT = _READ.size - _wire.U32.size
 _SIZES = [bytes([size]) for size in range(256)]
@@ -62,13 +63,21 @@ def append(
     id: str | None = None,
     also: Sequence[str] = (),
     if_last: int | None = None,
+    hold: Hold = False,
+    release: bool = False,
     timeout: float | None = None,
 ) -> Request[Appended]:
-    return _append(_record(_tag(tag), data, id, also), if_last, timeout)
+    return _append(_record(_tag(tag), data, id, also), if_last, _change(hold, release), timeout)
 
 
 def append_batch(
-    tag: str, entries: Iterable[Entry], *, if_last: int | None = None, timeout: float | None = None
+    tag: str,
+    entries: Iterable[Entry],
+    *,
+    if_last: int | None = None,
+    hold: Hold = False,
+    release: bool = False,
+    timeout: float | None = None,
 ) -> Request[Appended]:
     home = _tag(tag)
     records = [_record(home, *entry) for entry in entries]
@@ -79,7 +88,7 @@ def append_batch(
     joined = b"".join(records)
     if len(joined) > MAX_BATCH_BYTES:
         raise _too_large("the batch", len(joined), MAX_BATCH_BYTES)
-    return _append(joined, if_last, timeout)
+    return _append(joined, if_last, _change(hold, release), timeout)
 
 
 def read(
@@ -128,6 +137,20 @@ def trim(before: int, *, forget: bool = False, timeout: float | None = None) -> 
     return Request(_wire.TRIM, _TRIM.pack(checked_number("before", before), forget), _wire.done_of, timeout)
 
 
+def release(
+    tag: str, *, before: int | None = None, upto: int | None = None, timeout: float | None = None
+) -> Request[None]:
+    """`upto` is the tail when the call began, so that a late attempt can't end a later hold."""
+    body = _sized(_tag(tag)) + _optional("upto", upto) + _optional("before", before)
+    return Request(_wire.RELEASE, body, _wire.done_of, timeout)
+
+
+def held(prefix: str = "", *, cursor: str | None = None, timeout: float | None = None) -> Request[HeldPage]:
+    names = (("the prefix", prefix), ("the cursor", cursor))
+    body = b"".join(_sized(_name(what, text, MAX_TAG_BYTES) if text else b"") for what, text in names)
+    return Request(_wire.LIST_HELD, body, _wire.held_page_of, timeout)
+
+
 def checked_number(what: str, value: int) -> int:
     if type(value) is not int or not 0 <= value < 1 << 64:
         raise invalid(f"`{what}` must be a whole number from 0 to 2**64 - 1, not {value!r}")
@@ -140,12 +163,30 @@ def checked_seconds(what: str, value: float) -> float:
     return min(value, _LONGEST_SECONDS)
 
 
-def _append(records: bytes, if_last: int | None, timeout: float | None) -> Request[Appended]:
+def _change(hold: Hold, release: bool) -> bytes:
+    if not hold:
+        return _wire.RELEASES if release else _wire.UNCHANGED
+    if release:
+        raise invalid("an append can't both hold and release its tag")
+    if isinstance(hold, str) and hold != "if_new":
+        raise invalid(f"`hold` must be True, False or 'if_new', not {hold!r}")
+    return _wire.HOLDS_IF_NEW if hold == "if_new" else _wire.HOLDS
+
+
+def _optional(what: str, number: int | None) -> bytes:
+    return b"\0" if number is None else _PRESENT.pack(True, checked_number(what, number))
+
+
+def _sized(name: bytes) -> bytes:
+    return _SIZES[len(name)] + name
+
+
+def _append(records: bytes, if_last: int | None, change: bytes, timeout: float | None) -> Request[Appended]:
     if if_last is None:
         head = _APPEND.pack(len(records))
     else:
         head = _APPEND_IF.pack(True, checked_number("if_last", if_last), len(records))
-    return Request(_wire.DATED_APPEND, head + records, _wire.appended_of, timeout)
+    return Request(_wire.DATED_APPEND, b"".join((head, records, change)), _wire.appended_of, timeout)
 
 
 def _read(

@@ -1,7 +1,10 @@
 """What operations take and return."""
 
 from collections.abc import Sequence
-from typing import NamedTuple
+from typing import Literal, NamedTuple
+
+Hold = bool | Literal["if_new"]
+"""Whether an append holds its tag. "if_new" holds it only if this is the tag's first record."""
 
 
 class Record(NamedTuple):
@@ -38,3 +41,20 @@ class Entry(NamedTuple):
     data: bytes | str
     id: str | None = None
     also: Sequence[str] = ()
+
+
+class HeldTag(NamedTuple):
+    tag: str
+    first: int
+    """The oldest record that it keeps, or 0."""
+    time: int
+    """That record's."""
+    records: int
+    bytes: int
+    """On one replica's disk."""
+
+
+class HeldPage(NamedTuple):
+    tags: list[HeldTag]
+    cursor: str | None
+    """For the next page. None after the last."""

@@ -18,16 +18,16 @@ export { HistoryMismatch, TerminalError, WaitTimeout } from "./errors.js";
 /**
  * Starts or resumes the workflow `id`, and gives its result. Every run gets the first run's input.
  * Rejects with HistoryMismatch if the first run had a `name` and this is not it, and with the error `trimmed`
- * if any of the history is gone.
+ * if any of the history is gone. Trims pass over it until the result, unless the first run turns `hold` off.
  */
 export async function run<Result, Input = undefined>(
   client: Client,
   id: string,
   workflow: (context: Context, input: Input) => Promise<Result>,
   input?: Input,
-  { name }: { name?: string } = {},
+  { name, hold = true }: { name?: string; hold?: boolean } = {},
 ): Promise<Result> {
-  const recorder = new Recorder(client, id);
+  const recorder = new Recorder(client, id, hold);
   const firstInput = (await openHistory(recorder, name, input)) as Input;
   if (!recorder.history.get("result")) {
     const context = new Run(recorder);
@@ -46,7 +46,7 @@ export async function signal(
 ): Promise<void> {
   const data = Buffer.from(encode({ event: checkEvent(event), value }));
   try {
-    await client.append(workflow, data, { id: SIGNAL_PREFIX + id });
+    await client.append(workflow, data, { id: SIGNAL_PREFIX + id, hold: "ifNew" });
   } catch (error) {
     if (!hasCode(error, "id_reused")) throw error;
     // Another language or release may have spelled the same JSON otherwise.

@@ -18,11 +18,13 @@ type Queued = Pick<Entry, "tag" | "id" | "data">;
 export class Recorder {
   readonly history: History;
   readonly #client: Client;
+  readonly #hold: boolean;
   readonly #queued = new Map<string, Queued>();
   #readUpto = 0n;
 
-  constructor(client: Client, tag: string) {
+  constructor(client: Client, tag: string, hold = true) {
     this.history = new History(tag);
+    this.#hold = hold;
     this.#client = client;
   }
 
@@ -112,10 +114,14 @@ export class Recorder {
   }
 
   async #append(tag: string, batch: Queued[], ifLast?: bigint): Promise<Appended | undefined> {
-    const also = tag === this.history.tag ? [] : [this.history.tag];
+    const own = tag === this.history.tag;
+    const also = own ? [] : [this.history.tag];
+    // A signal may be its workflow's first record, but must not hold one that has ended.
+    const hold = own ? this.#hold && batch.some(({ id }) => id === "input") : "ifNew";
+    const release = own && batch.some(({ id }) => id === "result");
     const entries = batch.map(({ id, data }) => ({ id, data, also }));
     try {
-      return await this.#client.appendBatch(tag, entries, { ifLast });
+      return await this.#client.appendBatch(tag, entries, { ifLast, hold, release });
     } catch (error) {
       if (hasCode(error, "conflict") && error.seq < (ifLast ?? 0n)) throw forgotten(tag);
       if (hasCode(error, "conflict") || hasCode(error, "id_reused")) return undefined;

@@ -30,14 +30,15 @@ def run(
     input: Any = None,
     *,
     name: str | None = None,
+    hold: bool = True,
 ) -> T:
     """Starts or resumes the workflow `id`, and gives its result. Every run gets the first run's input.
 
     Raises HistoryMismatch if the first run had a `name` and this is not it, and Trimmed if any of the
-    history is gone.
+    history is gone. Trims pass over it until the result, unless the first run turns `hold` off.
     """
     io = BlockingIo(client)
-    recorder = Recorder(io, id)
+    recorder = Recorder(io, id, hold)
     first_input = complete(open_history(recorder, name, input))
     if not recorder.history.get("result"):
         BlockingRun(io, recorder).complete(lambda context: workflow(context, first_input))
@@ -51,9 +52,10 @@ async def run_async(
     input: Any = None,
     *,
     name: str | None = None,
+    hold: bool = True,
 ) -> T:
     io = AsyncIo(client)
-    recorder = Recorder(io, id)
+    recorder = Recorder(io, id, hold)
     first_input = await open_history(recorder, name, input)
     if not recorder.history.get("result"):
         await AsyncRun(io, recorder).complete(lambda context: workflow(context, first_input))
@@ -84,7 +86,7 @@ async def _signal(io: Io, workflow: str, event: str, value: Any, name: str | Non
     id = SIGNAL_PREFIX + (os.urandom(16).hex() if name is None else name)
     data = encode({"event": check_event(event), "value": value})
     try:
-        await io.call(request.append(workflow, data, id=id))
+        await io.call(request.append(workflow, data, id=id, hold="if_new"))
     except IdReused:
         # Another language or release may have spelled the same JSON otherwise.
         with contextlib.suppress(ValueError, MetalogError):

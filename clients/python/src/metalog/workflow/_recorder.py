@@ -5,7 +5,7 @@ from collections import defaultdict
 from .. import request, values
 from .._cursor import FOLLOW_WAIT_SECONDS, OUTAGE_PAUSE_SECONDS, Cursor
 from ..errors import Conflict, IdReused, MetalogError
-from ..values import Appended, Page
+from ..values import Appended, Hold, Page
 from ._history import Entry, History, forgotten, is_timer
 from ._io import Io
 from ._values import Content, encode
@@ -18,8 +18,9 @@ _TAGS_AT_ONCE = 256
 class Recorder:
     """`put` queues a record, and `flush` appends what is queued. Call `flush` from one place at a time."""
 
-    def __init__(self, io: Io, tag: str) -> None:
+    def __init__(self, io: Io, tag: str, hold: bool = True) -> None:
         self.history = History(tag)
+        self._hold = hold
         self._io = io
         self._queued: dict[tuple[str, str], bytes] = {}
         self._read_upto = 0
@@ -100,10 +101,16 @@ class Recorder:
         return not all((history.tag, id) in self._queued for id in batch)
 
     async def _append(self, tag: str, batch: dict[str, bytes], if_last: int | None = None) -> Appended | None:
-        also = () if tag == self.history.tag else (self.history.tag,)
+        own = tag == self.history.tag
+        also = () if own else (self.history.tag,)
+        # A signal may be its workflow's first record, but must not hold one that has ended.
+        hold: Hold = self._hold and "input" in batch if own else "if_new"
+        release = own and "result" in batch
         entries = [values.Entry(data, id, also) for id, data in batch.items()]
         try:
-            appended = await self._io.call(request.append_batch(tag, entries, if_last=if_last))
+            appended = await self._io.call(
+                request.append_batch(tag, entries, if_last=if_last, hold=hold, release=release)
+            )
         except IdReused:
             return None
         except Conflict as conflict:

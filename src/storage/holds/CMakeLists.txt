@@ -1,0 +1,1 @@
+metalog_library(holds metalog_index metalog_ordering)

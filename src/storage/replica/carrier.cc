@@ -1,0 +1,251 @@
+#include "storage/replica/carrier.h"
+
+#include <cerrno>
+
+namespace metalog::storage {
+namespace {
+
+constexpr size_t kMaxListedTags = 1 << 18;
+constexpr size_t kListedPagesPerTurn = 16;
+// The tags whose reads are in flight together.
+constexpr size_t kWindowTags = 64;
+constexpr size_t kPagePostings = 64;
+constexpr size_t kPageBytes = 256 * kKiB;
+// Appends and fetches wait while a turn copies.
+constexpr size_t kTurnBytes = 256 * kKiB;
+constexpr size_t kCostOfATagBytes = 512;
+// Every pass looks at every held tag. This keeps that to about a hundredth of a core.
+constexpr Duration kRestPerUnchangedTag = 100us;
+constexpr Duration kRetryDelay = 200ms;
+constexpr uint64_t kLeastRewriteBytes = 64 * kKiB;
+constexpr Duration kScrubInterval = 250ms;
+
+}  // namespace
+
+bool Carrier::carry_to(SeqNum before, const std::vector<Landmark>& landmarks) {
+  if (!holds_.any() && stage_ == Stage::kResting) holds_.skip_to(before, ledger_.settled().length);
+  if (holds_.carried() >= before) return true;
+  if (stage_ != Stage::kResting) return false;
+  const bool hurried = context_.log.full() && !starved_;
+  if (!hurried && !context_.due(rest_until_)) return false;
+
+  settled_trim_ = std::max(settled_trim_, before);
+  // Copies take room before the log gives any back, so a disk that is short of it goes in small steps.
+  if (context_.held_disk.free_bytes() < context_.log.stored_bytes() || context_.log.full()) {
+    const auto step = std::ranges::lower_bound(landmarks, holds_.carried(), {}, &Landmark::max_seq);
+    if (step != landmarks.end()) before = std::min(before, step->max_seq + 1);
+  }
+  // Without room, what has been released must not be copied for the sake of its IDs.
+  ids_from_ = starved_ ? SeqNum::max() : before;
+  holds_.begin_carrying(before, settled_trim_, std::min(ids_from_, settled_trim_));
+  length_ = ledger_.settled().length;
+  begin_pass(before);
+  return false;
+}
+
+void Carrier::begin_pass(SeqNum before) {
+  CHECK(listed_.empty() && window_.empty());
+  stage_ = Stage::kListing;
+  before_ = before;
+  cursor_ = TagKey{};
+  live_bytes_ = unchanged_tags_ = 0;
+  awaited_loads_.reset();
+  context_.wake_at(context_.env.now);
+}
+
+void Carrier::poll() {
+  const State& state = context_.state();
+  if (ledger_.through() >= state.trims().at) settled_trim_ = state.trims().before;
+  if (stage_ == Stage::kResting) {
+    if (holds_.any()) return scrub();
+    // A hold that has yet to settle may reach below any trim that this replica hasn't caught up with.
+    if (ledger_.through() >= state.reclaimable().at)
+      holds_.skip_to(state.reclaimable().before, ledger_.settled().length);
+    return;
+  }
+  if (stage_ == Stage::kListing) list();
+  if (stage_ == Stage::kCopying) copy();
+  const bool was_congested = output().congested();
+  if (const Status status = output().poll(context_.log.reserve_bytes() / 2); !status)
+    return give_up(status.failure());
+  if (was_congested && !output().congested()) context_.wake_at(context_.env.now);
+  if (stage_ == Stage::kFlushing && output().flushed()) end_pass();
+}
+
+void Carrier::list() {
+  std::vector<TagKey> page;
+  for (size_t pages = 0; cursor_ && listed_.size() < kMaxListedTags; ++pages) {
+    if (pages == kListedPagesPerTurn) return context_.wake_at(context_.env.now);
+    if (holds_.tags(before_, cursor_, page) != Lookup::kReady) return;
+    listed_.insert(listed_.end(), page.begin(), page.end());
+  }
+  stage_ = Stage::kCopying;
+}
+
+void Carrier::copy() {
+  // A damaged batch is repaired without a load, so that is waited for by the clock.
+  if (output().congested() || (awaited_loads_ == context_.loads_finished() && !context_.due(rest_until_)))
+    return;
+  for (; window_.size() < kWindowTags && !listed_.empty(); listed_.pop_front()) {
+    window_.push_back({listed_.front()});
+  }
+  turn_bytes_ = 0;
+  needs_repair_ = false;
+  const size_t done = std::erase_if(window_, [&](Work& work) {
+    const Lookup lookup = advance(work);
+    needs_repair_ |= lookup == Lookup::kDamaged;
+    return lookup == Lookup::kReady;
+  });
+  if (window_.empty() && listed_.empty()) stage_ = cursor_ ? Stage::kListing : Stage::kFlushing;
+  const bool goes_on = done > 0 || turn_bytes_ >= kTurnBytes;
+  awaited_loads_ = goes_on ? std::nullopt : std::optional(context_.loads_finished());
+  context_.wake_at(rest_until_ = context_.env.now + (goes_on ? 0ms : kRetryDelay));
+}
+
+Lookup Carrier::advance(Work& work) {
+  if (turn_bytes_ >= kTurnBytes) return Lookup::kWait;
+  if (!work.next) {
+    if (const Lookup lookup = plan(work); lookup != Lookup::kReady) return lookup;
+    turn_bytes_ += kCostOfATagBytes;
+  }
+  StoredHold& next = *work.next;
+  while (next.in_use() && work.cursor < before_) {
+    if (turn_bytes_ >= kTurnBytes) return Lookup::kWait;
+    if (const Lookup lookup = copy_page(work); lookup != Lookup::kReady) return lookup;
+  }
+  if (work.changed) {
+    Bytes name;
+    if (next.floor != SeqNum()) {
+      if (const Lookup lookup = history_.name_of(work.tag, next, name); lookup != Lookup::kReady)
+        return lookup;
+    }
+    // It follows the copies, so a restart that has it has them too.
+    next.copied_before = next.in_use() ? std::max(work.copy_from, before_) : SeqNum();
+    output().add_hold(work.tag, next, name);
+  }
+  unchanged_tags_ += !work.changed && next.in_use() ? 1 : 0;
+  live_bytes_ += next.in_use() ? next.bytes + HeldFile::kHoldFrameBytes : 0;
+  return Lookup::kReady;
+}
+
+Lookup Carrier::plan(Work& work) {
+  Hold hold;
+  Location frame;
+  const SeqNum decided = holds_.points().decided;
+  Lookup lookup = holds_.file().find_hold(work.tag, hold, frame);
+  const StoredHold stored = hold;
+  if (lookup == Lookup::kReady) lookup = holds_.add_events(work.tag, decided, hold);
+  if (lookup != Lookup::kReady) return lookup;
+
+  StoredHold next = hold;
+  if (!hold.keeps(decided)) next.floor = {};
+  if (hold.commanded < ids_from_) next.copied_from = next.floor;
+  if (!next.in_use()) {
+    work.next = StoredHold{.newest = next.newest};
+    work.changed = stored.in_use() && !next_file_;
+    return lookup;
+  }
+  const bool moved = next.copied_from != stored.copied_from;
+  if (moved || next.copied_from >= holds_.carried()) {
+    lookup = history_.newest_below(work.tag, hold, std::min(next.copied_from, before_), next.marker);
+    if (lookup != Lookup::kReady) return lookup;
+  }
+  work.copy_from =
+      next_file_ ? next.copied_from : std::max({next.copied_from, stored.copied_before, holds_.carried()});
+  work.cursor = moved ? next.copied_from : work.copy_from;
+  if (moved || next_file_) next.bytes = 0;
+  work.changed = next != stored || next_file_;
+  work.next = next;
+  return lookup;
+}
+
+Lookup Carrier::copy_page(Work& work) {
+  Lookup lookup = history_.find_held(work.tag, {work.cursor - 1, before_ - 1, kPagePostings}, postings_);
+  if (lookup != Lookup::kReady) return lookup;
+  const size_t found = postings_.size();
+  entries_.clear();
+  for (size_t size_bytes = 0; entries_.size() < found && size_bytes < kPageBytes;) {
+    const Posting& posting = postings_[entries_.size()];
+    Bytes& bytes = entries_.emplace_back();
+    if (posting.seq < work.copy_from) continue;
+    size_bytes += posting.location.size_bytes;
+    lookup = std::max(lookup, history_.read(posting.location, bytes));
+  }
+  if (lookup != Lookup::kReady) return lookup;
+
+  for (size_t i = 0; i < entries_.size(); ++i) {
+    uint64_t size_bytes = postings_[i].location.size_bytes;
+    if (postings_[i].seq >= work.copy_from) {
+      Entry entry;
+      if (!take_entry(entries_[i], entry)) return Lookup::kDamaged;
+      entry_.clear();
+      append_entry(entry_, {.kind = EntryKind::kRecord, .record = entry.record});
+      size_bytes = output().add_copy(work.tag, postings_[i], entry_.view());
+      turn_bytes_ += size_bytes;
+      work.changed = true;
+    }
+    work.next->bytes += size_bytes;
+    work.cursor = postings_[i].seq + 1;
+  }
+  turn_bytes_ += found;
+  if (entries_.size() == found && found < kPagePostings) work.cursor = before_;
+  return lookup;
+}
+
+void Carrier::end_pass() {
+  stage_ = Stage::kResting;
+  output().set_live_bytes(live_bytes_);
+  context_.wake_at(context_.env.now);
+  if (next_file_) {
+    holds_.replace_file(std::move(next_file_));
+    scrubbed_bytes_ = 0;
+    context_.request_checkpoint();  // The old file goes after it.
+    return;
+  }
+  starved_ = false;
+  rest_until_ = context_.env.now + static_cast<int64_t>(unchanged_tags_) * kRestPerUnchangedTag;
+  holds_.end_carrying(before_, length_);
+
+  // A rewrite copies no more than has been released since the last one.
+  const uint64_t size_bytes = holds_.file().info().size_bytes;
+  const bool worthwhile = size_bytes > (live_bytes_ == 0 ? 0 : std::max(2 * live_bytes_, kLeastRewriteBytes));
+  const bool fits =
+      live_bytes_ == 0 || live_bytes_ + context_.log.reserve_bytes() < context_.held_disk.free_bytes();
+  if (!worthwhile || !fits) return;
+  next_file_ = holds_.next_file();
+  begin_pass(before_);
+}
+
+// What has reached the file stays valid, and the next pass goes on from there.
+void Carrier::give_up(const Failure& failure) {
+  if (failure.error_number != ENOSPC)
+    return context_.env.reboot(text("can't write held records: ", failure.message));
+  if (next_file_) {
+    std::exchange(next_file_, nullptr)->drop_postings();
+    context_.request_checkpoint();
+  } else if (!std::exchange(starved_, true)) {
+    context_.env.log(Severity::kWarning,
+                     text("shard ", ledger_.shard(), " has no room to copy held records to, ",
+                          "so its log can't be freed: release tags, or add disk space"));
+  }
+  stage_ = Stage::kResting;
+  listed_.clear();
+  window_.clear();
+  needs_repair_ = false;
+  context_.wake_at(rest_until_ = context_.env.now + kRetryDelay);
+}
+
+// Held records may lie unread for weeks, and damage must be found while the other replicas are sound.
+void Carrier::scrub() {
+  HeldFile& file = holds_.file();
+  if (file.empty() || file.damaged() || !context_.due(scrub_at_)) return;
+  if (scrubbed_bytes_ == file.info().size_bytes) scrubbed_bytes_ = 0;
+  Bytes frames;
+  if (file.read_frames(scrubbed_bytes_, frames) == Lookup::kWait) return;
+  scrubbed_bytes_ += frames.size();
+  // The next round begins once the cache has let go of this one.
+  const bool whole = scrubbed_bytes_ == file.info().size_bytes;
+  context_.wake_at(scrub_at_ = context_.env.now + (whole ? 2 * HeldDisk::kLoadLifetime : kScrubInterval));
+}
+
+}  // namespace metalog::storage

@@ -1,0 +1,81 @@
+// Copies what is still held out of the log before that is freed, and rewrites the held file once most of it
+// is released. Either is one *pass* over the held tags.
+#pragma once
+
+#include <deque>
+
+#include "storage/replica/tag_history.h"
+
+namespace metalog::storage {
+
+class Carrier {
+ public:
+  Carrier(Context& context, Ledger& ledger)
+      : context_(context), ledger_(ledger), holds_(ledger.holds()), history_(context, ledger) {}
+
+  // Whether the log below this trim point may go. If not, it works toward that. Every entry that was ordered
+  // when the trim was must be settled, and every link among them closed.
+  bool carry_to(SeqNum before, const std::vector<Landmark>& landmarks);
+  bool is_busy() const { return stage_ != Stage::kResting; }
+  // The pass needs a batch of the log that awaits repair.
+  bool needs_repair() const { return needs_repair_; }
+  void poll();
+
+ private:
+  enum class Stage : uint8_t {
+    kResting,
+    kListing,  // The index is slow to list while it is added to, so the two take turns.
+    kCopying,
+    kFlushing,
+  };
+
+  struct Work {
+    TagKey tag;
+    std::optional<StoredHold> next;  // What the file will say, once the tag has been looked at.
+    bool changed = false;
+    SeqNum cursor;     // Records from here on have yet to be counted,
+    SeqNum copy_from;  // and from here on copied.
+  };
+
+  HeldFile& output() { return next_file_ ? *next_file_ : holds_.file(); }
+  void begin_pass(SeqNum before);
+  void list();
+  void copy();
+  void end_pass();
+  void give_up(const Failure& failure);
+  void scrub();
+  Lookup advance(Work& work);
+  Lookup plan(Work& work);
+  Lookup copy_page(Work& work);
+
+  Context& context_;
+  Ledger& ledger_;
+  Holds& holds_;
+  TagHistory history_;
+  Stage stage_ = Stage::kResting;
+  Time rest_until_{};
+  bool starved_ = false;  // The last pass found no room.
+  SeqNum settled_trim_;   // The newest trim point that no unsettled hold reaches below.
+
+  // The pass.
+  SeqNum before_;
+  SeqNum ids_from_;
+  Offset length_;
+  std::unique_ptr<HeldFile> next_file_;  // If it rewrites.
+  std::optional<TagKey> cursor_;
+  std::deque<TagKey> listed_;
+  std::vector<Work> window_;
+  std::optional<uint64_t> awaited_loads_;
+  uint64_t live_bytes_ = 0;
+  uint64_t unchanged_tags_ = 0;
+  size_t turn_bytes_ = 0;
+  bool needs_repair_ = false;
+
+  uint64_t scrubbed_bytes_ = 0;
+  Time scrub_at_{};
+  std::vector<Posting> postings_;
+  std::vector<Bytes> entries_;
+  Buffer entry_;
+};
+
+}  // namespace metalog::storage

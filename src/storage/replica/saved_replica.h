@@ -1,0 +1,39 @@
+// What a checkpoint keeps of each replica, beside the index.
+#pragma once
+
+#include "storage/replica/ledger.h"
+
+namespace metalog::storage {
+
+struct SavedLog {
+  ShardId shard = 0;
+  SavedLedger ledger;
+  std::vector<Landmark> landmarks{Landmark{}};
+  uint64_t stamp = 0;  // Of the last settled entry.
+};
+
+struct SavedReplica : SavedLog {
+  SavedHolds holds;
+};
+
+// The holds follow all the rest, since versions up to 0.2.0 end there.
+inline std::string encode_replicas(const std::vector<SavedReplica>& replicas) {
+  std::string state = encoded(std::vector<SavedLog>(replicas.begin(), replicas.end()));
+  for (const SavedReplica& replica : replicas) state += encoded(replica.holds);
+  return state;
+}
+
+// Empty if it is malformed.
+inline std::vector<SavedReplica> decode_replicas(Bytes state) {
+  std::vector<SavedLog> logs;
+  if (!take(state, logs)) return {};
+  const bool has_holds = !state.empty();
+  std::vector<SavedReplica> replicas;
+  for (SavedLog& log : logs) {
+    replicas.push_back({std::move(log)});
+    if (has_holds && !take(state, replicas.back().holds)) return {};
+  }
+  return replicas;
+}
+
+}  // namespace metalog::storage
