@@ -84,8 +84,8 @@ function(metalog_python_test name)
     endif()
     add_test(NAME ${test} COMMAND ${launcher} /usr/bin/python3 -m unittest discover --pattern ${file}
       WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
-    set_tests_properties(${test} PROPERTIES LABELS ${name} TIMEOUT 1800 ${properties} ${test_PROPERTIES}
+    set_tests_properties(${test} PROPERTIES LABELS ${name} TIMEOUT 1800 ${properties}
       COST 100  # Costly tests start first.
-      ENVIRONMENT "METALOG_BINARY=$<TARGET_FILE:metalog>;PYTHONPATH=${paths}")
+      ENVIRONMENT "METALOG_BINARY=$<TARGET_FILE:metalog>;PYTHONPATH=${paths}" ${test_PROPERTIES})
   endforeach()
 endfunction()
