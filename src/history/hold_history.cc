@@ -1,7 +1,5 @@
 #include "history/hold_history.h"
 
-#include <ranges>
-
 #include "history/known_log.h"
 
 namespace metalog::history {
@@ -52,9 +50,16 @@ const HoldHistory::Changes& HoldHistory::of(uint64_t tag) const {
 
 // A hold begins at the trim point of the cut that orders its record.
 uint64_t HoldHistory::highest_floor(const Change& hold) const {
-  return *std::ranges::partition_point(std::views::iota(uint64_t{1}, hold.low + 1), [&](uint64_t seq) {
-    return log_.trims().may_be_trimmed(seq, hold.end, hold.low);
-  });
+  uint64_t low = 1;
+  for (uint64_t high = hold.low; low < high;) {
+    const uint64_t middle = low + (high - low) / 2;
+    if (log_.trims().may_be_trimmed(middle, hold.end, hold.low)) {
+      low = middle + 1;
+    } else {
+      high = middle;
+    }
+  }
+  return low;
 }
 
 bool HoldHistory::may_cover(const Change& hold, uint64_t seq) const {
