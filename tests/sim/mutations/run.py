@@ -13,7 +13,7 @@ from pathlib import Path
 HERE = Path(__file__).resolve().parent
 ROOT = HERE.parents[2]
 
-SUITES = ["sim_stories", "sequencer", "feed"]  # Those that tell stories on the simulator.
+SUITES = ["sim_stories", "sequencer", "feed", "backup"]  # Those that tell stories on the simulator.
 
 Edit = list[str]
 

@@ -1,0 +1,54 @@
+# Backups
+
+A cluster could be copied only while stopped, and put back only onto nodes of the same names and number.
+
+## What is copied
+| option | verdict |
+| --- | --- |
+| the records, read through an engine | Request IDs, numbers and times can't be appended back, and a reader can't list markers. |
+| each node's files | Three copies, tied to one placement, and segments are recycled under the copy. |
+| **each shard, as a new replica pulls it** | Chosen. Both the serving side and the first start after a restore are paths that every rebuild already takes. |
+
+The price is that a backup needs the cluster's secret. Passing pulls through an engine would allow a token, but would put every byte through the engines.
+
+## Which comes first, the cut or the markers
+The first design fixed the cut, and then held back all reclaiming with an entry in the metalog. A backup that died would then fill the disks,
+unless the entry ran out by a clock, and then it would need a way to fail anyway.
+
+Only the markers need the order. A replica's page shows whatever it has trimmed and forgotten, so it fits any later cut and no earlier one. The log fits any
+cut. So the cut is taken last, by a fence, and the metalog has no new rule and needs no model. Keeping the log for a slow backup is then only a
+courtesy, which one replica grants in memory and may withdraw.
+
+I first meant to copy a few shards at a time, into large buffers. With a short retention the finished ones would be overtaken while the others
+waited. So all shards run at once, and each answer goes straight to its file.
+
+## The rate
+Measured with `metalog bench` in a closed loop, with all 7 nodes, the generator and the backup on 3 cores and one disk of a busy VM.
+
+| from each of 3 loops | the main job lost | runs |
+| --- | --- | --- |
+| 16 MiB/s | 7% to 23%, median 20% | 6 pairs of 3 s |
+| **6 MiB/s** | 5.2%, 1.3% and 2.0% | 3 runs, each of 15 pairs of 1 s, with the backup paused in between. Single seconds vary by 13% to 24%. |
+
+I had guessed that a byte costs a storage loop 1 ns. In the runs at 16 MiB/s it was about 5, probably because a shard's old batches lie scattered
+among other shards'. The backup's own process takes 2.5 ms for a MiB, mostly in the kernel.
+
+A fixed low rate never finishes under a short retention, and wastes a quiet night. So it is eight times as high while few records are appended,
+and doubles for a shard that a trim has overtaken. With a retention of 5 s and 114,000 steps a second, a first backup took 24 s, and a second took 15 s
+while a storage node and a sequencer were killed (measured once). Many reads with few appends count as quiet, since the metalog doesn't show them.
+
+A second backup of 1.2 GB with nothing new took 0.2 s, from the page cache. Restoring it to three replicas took 4.3 s, and the first start 4.9 s (measured once).
+
+## Restoring
+Hosts restore alone, so the entries that follow the cut can't be random. The life's ID is a hash of the cut and the placement. Without that life, the
+new membership would stand at an index that the old life also had, and restored storage nodes would follow sequencers that had been left out.
+
+The index could be built by the restore, but that needs a replica without a feed. The first start builds it, as after a lost index. Records age during that start.
+
+## Held records
+A second backup goes on in a replica's held file. But a restart cuts that file back to its checkpoint and refills it under the same number,
+so a reader could have joined two files, or begun inside a frame. A peer that copies it had the same race. The number now differs in each boot.
+
+## Checks
+Each of 14 rules was taken out in turn. The stories noticed 13 at once. The last, the boot in a held file's number, hid behind a change of the
+source, and its story now has only one. 1,200 random seeds restored exactly.
