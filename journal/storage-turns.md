@@ -7,7 +7,7 @@ A backlog made things worse: a long turn outran its prefetches, held tags shared
 links, and each cut walked all of a primary's waiting appends.
 
 ## What each change gained
-All figures are measured, on five cores of a busy virtual machine, where two copies of one build differ by up to 10%. "User" is the user time
+These figures are measured, on five cores of a busy virtual machine, where two copies of one build differ by up to 10%. "User" is the user time
 of all storage loops for each step. A share is of all their samples in `perf`.
 
 | change | gain |
@@ -19,15 +19,18 @@ of all storage loops for each step. A share is of all their samples in `perf`.
 | Prefetch the shards of a cut and its hints (87871e4) | `State::take_in` went from 2.0–2.3% to 0.8–1.8%, and `Hints::add` from 0.7–0.8% to 0.2–0.6%. |
 | Park appends that wait for a link (12a9808) | Not timed. A cut now costs one look for each shard that is waited for, and not one for each append. |
 
-All but the last together, against 7b0b936, three alternating runs each:
+All but the last together, against 7b0b936, three alternating runs each. These and the later figures come from an otherwise idle 32-core
+machine, with the data on a RAM disk. The first four shapes ran at once, on eight cores each.
 
-| user, µs | before | after |
-| --- | --- | --- |
-| 3 loops, 3 shards, 4,000 functions | 4.7–5.4 | 3.7–4.9 |
-| 3 loops, 200 shards, 4,000 functions | 8.6–13.7 | 6.7–10.0 |
-| 24 loops, 200 shards, a relay, 15,000 steps/s | 73–78 | 56–59 |
+| µs a step | user, before | after | all of storage, before | after |
+| --- | --- | --- | --- | --- |
+| 3 loops, 3 shards, 4,000 functions | 5.1–5.6 | 4.8–5.1 | 10.1–15.0 | 9.4–10.1 |
+| 3 loops, 200 shards, 4,000 functions | 11.2–12.0 | 9.3–9.6 | 15.6–21.1 | 13.5–14.8 |
+| 3 loops, 12 shards, 50,000 steps/s | 12.4–16.8 | 11.9–16.8 | 35–40 | 33–42 |
+| 3 loops, 200 shards, 50,000 steps/s | 30–34 | 23–25 | 48–55 | 40–47 |
+| 12 loops, 200 shards, 2 relays, 200,000 steps/s | 23.5–25.5 | 19.9–21.6 | 46–49 | 44–49 |
 
-The last row's whole CPU stayed at 233 µs. Its cores were full, and most of that is the kernel's cost of nearly empty turns.
+So a lightly loaded loop with few shards gained nothing, and in the last row the whole hardly moved. At such loads over half of the CPU is the kernel's.
 
 ## 200 shards still cost too much
 The target is 15% above the best number. They cost about twice the user time, and half as much again in all. With 200 shards on three loops
@@ -38,14 +41,14 @@ of user time. What is left to try is one batch for all the shards that share a p
 ## Whether followers index every record
 | followers | user at the peak, 3 shards | 200 shards | price |
 | --- | --- | --- | --- |
-| index each record when it is ordered (kept) | 3.7–4.9 | 6.7–10.0 | |
-| let their cuts gather until something else polls them (ced1d9c) | 3.6–4.8 | 7.4–9.6 | One that is behind notices up to a heartbeat later. |
-| keep no index, and refuse fetches | 3.1–4.1 | 6.6–9.0 | below |
+| index each record when it is ordered (kept) | 4.8–5.1 | 9.3–9.6 | |
+| let their cuts gather until something else polls them (ced1d9c) | 5.1–5.2 | 9.2–9.7 | One that is behind notices up to a heartbeat later. |
+| keep no index, and refuse fetches | 4.4–4.6 | 8.6–8.8 | below |
 
 The last row is only a bound. It was a three-line patch that gives wrong answers after a failover, so it is not in the history. A whole version
-would ship the primary's index files, and index the rest on promotion. That was not built, since the bound is about 0.8 µs of 10 to 12, and:
+would ship the primary's index files, and index the rest on promotion. That was not built, since the bound is 1 µs of 10 with the kernel's part, and nothing at 50,000 steps/s. Also:
 - Behind relays two fetches in three go to a follower, as [a door](doors.md). Each would take another hop, and no fetch could be hedged.
-- A new primary would first index its share of up to a million postings. At the 0.4 µs each that the bound implies, that is up to 0.4 s
+- A new primary would first index its share of up to a million postings. At the 0.3 µs each that the bound implies, that is up to 0.3 s
   (extrapolated), against a limit of 250 ms.
 
 ## What else lost, or wasn't worth it
