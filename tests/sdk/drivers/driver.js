@@ -70,6 +70,11 @@ async function runScript(client, { id, input, name, hold, script }) {
   async function body(context, input = null) {
     const results = [];
     for (const line of script) {
+      if (line.rounds) {
+        const earlier = input ?? [];
+        if (earlier.length + 1 < line.rounds) return new workflow.Checkpoint([...earlier, results]);
+        continue;
+      }
       const caught = (error) => (line.catch ? { caught: described(error).error } : Promise.reject(error));
       results.push(await begin(context, line).catch(caught));
     }

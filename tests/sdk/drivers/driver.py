@@ -86,6 +86,11 @@ class Script:
     async def body(self, context, input):
         results = []
         for line in self.script:
+            if "rounds" in line:
+                earlier = input or []
+                if len(earlier) + 1 < line["rounds"]:
+                    return workflow.Checkpoint([*earlier, results])
+                continue
             try:
                 results.append(await resolved(self.begin(context, line)))
             except Exception as error:

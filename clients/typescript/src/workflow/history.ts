@@ -7,6 +7,7 @@ import { type Content, decode, withoutBigints } from "./values.js";
 
 export const FORMAT = 2;
 export const SIGNAL_PREFIX = "signal/";
+const REMEMBERED_SIGNALS = 10_000;
 
 export interface Entry {
   seq: bigint;
@@ -35,7 +36,17 @@ export function forgotten(tag: string): MetalogError {
   return new MetalogError({ code: "trimmed", message: `the history of ${tag} was trimmed while it ran` });
 }
 
+interface Carried {
+  round?: number;
+  untaken?: (number | bigint)[];
+  signals?: string[];
+}
+
+/** Those of one round: from the start or from a checkpoint, up to the result or the next checkpoint. */
 export class History {
+  readonly round: number;
+  /** It needs no earlier record. */
+  readonly first: bigint;
   readonly entries: Entry[] = [];
   /** The last record that carries the tag. */
   last = 0n;
@@ -47,8 +58,61 @@ export class History {
   readonly #events = new Map<string, Entry[]>();
   readonly #openTimers = new Map<string, number>();
   #format = FORMAT;
+  readonly #prefix: string;
+  readonly #began: bigint;
+  /** Their digests, oldest first. */
+  readonly #signals: Set<string>;
+  readonly #untaken: Set<bigint>;
 
-  constructor(readonly tag: string) {}
+  constructor(
+    readonly tag: string,
+    checkpoint?: Entry,
+  ) {
+    const { round = 0, untaken = [], signals } = (checkpoint ? this.content(checkpoint) : {}) as Carried;
+    this.round = round;
+    this.#prefix = round > 0 ? `${round}/` : "";
+    this.#signals = new Set(signals);
+    this.#untaken = new Set(untaken.map(BigInt));
+    this.last = this.#began = checkpoint?.seq ?? 0n;
+    this.first = BigInt(untaken[0] ?? this.#began);
+    this.time = checkpoint?.time ?? 0;
+    if (checkpoint) this.#addOwn({ ...checkpoint, id: "input" });
+  }
+
+  hasEnded(): boolean {
+    return this.#byId.has("result") || this.#byId.has("checkpoint");
+  }
+
+  /** Rounds may use the same names, so the log has most IDs with their round. */
+  storedId(id: string): string {
+    return id === "result" || id.startsWith(SIGNAL_PREFIX) ? id : this.#prefix + id;
+  }
+
+  /** Another round's record gets an ID that nothing asks for. */
+  localId({ tag, id, seq }: Entry): string {
+    const local = id.startsWith(this.#prefix) ? id.slice(this.#prefix.length) : id;
+    return tag !== this.tag ? id : this.storedId(local) === id ? local : `stale/${seq}`;
+  }
+
+  keyOf(id: string): string {
+    return keyOf(this.tag, this.#prefix + id);
+  }
+
+  /** What begins the next round, if it follows the last record. `taken` counts each event's waits. */
+  checkpoint(state: unknown, taken: ReadonlyMap<string, number>): Content {
+    const start = this.get("input");
+    const untaken = [...this.#events].flatMap(([event, events]) => events.slice(taken.get(event) ?? 0));
+    return {
+      value: state,
+      workflow_format: FORMAT,
+      round: this.round + 1,
+      untaken: untaken
+        .sort((one, other) => Number(one.seq - other.seq))
+        .map(({ seq }) => (seq <= Number.MAX_SAFE_INTEGER ? Number(seq) : seq)),
+      signals: [...this.#signals].slice(-REMEMBERED_SIGNALS),
+      name: start && this.content(start).name,
+    };
+  }
 
   get(id: string, tag = this.tag): Entry | undefined {
     return tag === this.tag ? this.#byId.get(id) : this.#foreign.get(pairOf(tag, id));
@@ -95,6 +159,10 @@ export class History {
 
   add(entry: Entry): void {
     const { tag, id } = entry;
+    if (entry.seq <= this.#began) {
+      if (this.#untaken.has(entry.seq)) this.#addEvent(entry);
+      return;
+    }
     if (tag !== this.tag) {
       if (!this.get(id, tag)) this.#foreign.set(pairOf(tag, id), entry);
     } else if (!id.startsWith(SIGNAL_PREFIX)) {
@@ -102,7 +170,9 @@ export class History {
     } else if (!this.get(id)) {
       // A trim ends the protection of an ID, so the log may have a signal twice. It counts once.
       this.#byId.set(id, entry);
-      this.#addEvent(entry);
+      const digest = keyOf(tag, id).slice(0, 16);
+      if (!this.#signals.has(digest)) this.#addEvent(entry);
+      this.#signals.add(digest);
     }
     this.entries.push(entry);
     this.last = entry.seq;

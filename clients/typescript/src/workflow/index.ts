@@ -3,6 +3,7 @@
 import type { Client } from "../client.js";
 import { hasCode } from "../errors.js";
 import { drawId } from "../request.js";
+import type { Checkpoint } from "./checkpoints.js";
 import type { Context } from "./context.js";
 import { HistoryMismatch, valueOf } from "./errors.js";
 import { type Entry, FORMAT, SIGNAL_PREFIX } from "./history.js";
@@ -12,6 +13,7 @@ import { Run } from "./run.js";
 import { outside } from "./scope.js";
 import { decode, encode, same } from "./values.js";
 
+export { Checkpoint } from "./checkpoints.js";
 export type { CancelOptions, Context } from "./context.js";
 export { HistoryMismatch, TerminalError, WaitTimeout } from "./errors.js";
 
@@ -23,16 +25,20 @@ export { HistoryMismatch, TerminalError, WaitTimeout } from "./errors.js";
 export async function run<Result, Input = undefined>(
   client: Client,
   id: string,
-  workflow: (context: Context, input: Input) => Promise<Result>,
+  workflow: (context: Context, input: Input) => Promise<Result | Checkpoint<Input>>,
   input?: Input,
   { name, hold = true }: { name?: string; hold?: boolean } = {},
 ): Promise<Result> {
   const recorder = new Recorder(client, id, hold);
-  const firstInput = (await openHistory(recorder, name, input)) as Input;
-  if (!recorder.history.get("result")) {
+  do {
+    const firstInput = (await openHistory(recorder, name, input)) as Input;
+    if (recorder.history.hasEnded()) continue;
     const context = new Run(recorder);
-    await outside(() => context.complete(() => workflow(context, firstInput)));
-  }
+    // A twin may have gone on, and released this round.
+    await outside(() => context.complete(() => workflow(context, firstInput))).catch((error: unknown) =>
+      recorder.skipPast(error),
+    );
+  } while (!recorder.history.get("result"));
   return recordedResult(recorder) as Result;
 }
 
@@ -66,8 +72,11 @@ export async function result<T = unknown>(
 ): Promise<T> {
   const [recorder, deadline] = [new Recorder(client, workflow), performance.now() + timeoutMs];
   const finished = (): boolean => recorder.history.get("result") !== undefined;
-  while (!finished() && performance.now() < deadline) await recorder.follow(deadline - performance.now());
-  if (!finished()) await recorder.catchUp();
+  while (!finished() && performance.now() < deadline) {
+    await recorder.follow(deadline - performance.now()).catch((error: unknown) => recorder.skipPast(error));
+    if (recorder.history.get("checkpoint")) await recorder.open();
+  }
+  if (!finished()) await recorder.open();
   if (finished()) return recordedResult(recorder) as T;
   throw Object.assign(new Error(`${workflow} didn't finish within ${timeoutMs} ms`), {
     name: "TimeoutError",
@@ -76,15 +85,18 @@ export async function result<T = unknown>(
 
 /** Reads the history, or starts it, and gives the first run's input. */
 async function openHistory(recorder: Recorder, name: string | undefined, input: unknown): Promise<unknown> {
-  const { history } = recorder;
   if (name !== undefined && typeof name !== "string")
     throw new TypeError("a workflow's name must be a string");
-  await recorder.catchUp();
+  await recorder.open();
+  const { history } = recorder;
   recorder.put("input", { value: input, workflow_format: FORMAT, name: name || undefined });
   await recorder.flush();
   const entry = history.get("input");
   const first = (entry ? history.content(entry) : {}) as { name?: string; value?: unknown };
-  if ((first.name ?? name) === name) return first.value;
+  if ((first.name ?? name) === name) {
+    await recorder.releaseEarlierRounds();
+    return first.value;
+  }
   const mine = name === undefined ? "one without a name" : `'${name}'`;
   throw new HistoryMismatch(`${history.tag} belongs to the workflow '${first.name}', not to ${mine}`);
 }

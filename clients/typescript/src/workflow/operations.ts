@@ -2,7 +2,7 @@
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { HistoryMismatch, recordedForm, WaitTimeout } from "./errors.js";
-import { type Entry, type History, keyOf, SIGNAL_PREFIX } from "./history.js";
+import { type Entry, type History, SIGNAL_PREFIX } from "./history.js";
 import { earlier, type Position, positionOf, precedes } from "./position.js";
 import type { Recorder } from "./recorder.js";
 import { Timer } from "./timer.js";
@@ -71,7 +71,7 @@ export class Step extends Recorded {
     for (let failures = 0; this.#isNeeded(); failures++) {
       let content: Content | undefined;
       try {
-        content = { value: await this.fn(keyOf(this.tag, this.id)) };
+        content = { value: await this.fn(this.history.keyOf(this.id)) };
       } catch (error) {
         content = recordedForm(error);
         if (!content && this.#isNeeded() && failures >= this.retries) throw error;
@@ -92,7 +92,7 @@ export class Send extends Recorded {
   readonly #content: Content;
 
   constructor(recorder: Recorder, workflow: string, event: string, value: unknown, number: number) {
-    super(recorder, workflow, SIGNAL_PREFIX + keyOf(recorder.history.tag, `signal/${number}/${event}`));
+    super(recorder, workflow, SIGNAL_PREFIX + recorder.history.keyOf(`signal/${number}/${event}`));
     this.#name = `signal ${number} of '${event}' to ${workflow}`;
     this.#content = this.history.content({
       tag: workflow,

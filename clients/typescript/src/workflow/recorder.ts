@@ -3,6 +3,7 @@ import type { Client } from "../client.js";
 import { hasCode } from "../errors.js";
 import { FOLLOW_WAIT_MS, unlessOutage } from "../paging.js";
 import type { Appended, Page } from "../values.js";
+import { Checkpoint, findCheckpoint } from "./checkpoints.js";
 import { type Entry, forgotten, History, isTimer, pairOf } from "./history.js";
 import { type Content, encode } from "./values.js";
 
@@ -16,7 +17,7 @@ type Queued = Pick<Entry, "tag" | "id" | "data">;
 
 /** `put` queues a record, and `flush` appends what is queued. Call `flush` from one place at a time. */
 export class Recorder {
-  readonly history: History;
+  history: History;
   readonly #client: Client;
   readonly #hold: boolean;
   readonly #queued = new Map<string, Queued>();
@@ -38,9 +39,56 @@ export class Recorder {
     this.#queued.set(pairOf(tag, id), { tag, id, data: Buffer.from(encode(content)) });
   }
 
+  /** Reads the newest round. */
+  async open(): Promise<void> {
+    for (;;) {
+      try {
+        await this.catchUp();
+      } catch (error) {
+        await this.skipPast(error);
+        continue;
+      }
+      if (!this.history.get("checkpoint")) return;
+      await this.skipPast(forgotten(this.history.tag));
+    }
+  }
+
+  /** Throws the error, unless it is `trimmed` and there is a later round to go on with. */
+  async skipPast(error: unknown): Promise<void> {
+    if (!hasCode(error, "trimmed")) throw error;
+    const history = new History(this.history.tag, await findCheckpoint(this.#client, this.history.tag));
+    if (history.round <= this.history.round) throw error;
+    this.history = history;
+    this.#readUpto = history.first - 1n;
+    this.#queued.clear();
+  }
+
+  async releaseEarlierRounds(): Promise<void> {
+    const { history } = this;
+    if (history.round > 0 && !history.hasEnded())
+      await this.#client.release(history.tag, { before: history.first });
+  }
+
+  /** Records the result or a checkpoint, unless a twin does. */
+  async endRound(result: Content, taken: ReadonlyMap<string, number>): Promise<void> {
+    const { history } = this;
+    if (!(result.value instanceof Checkpoint)) {
+      this.put("result", result);
+      return this.flush();
+    }
+    // A checkpoint sums up all that precedes it, so it has a condition.
+    while (!history.hasEnded()) {
+      const data = Buffer.from(encode(history.checkpoint(result.value.state, taken)));
+      await this.#extend([{ tag: history.tag, id: "checkpoint", data }]);
+    }
+  }
+
   async catchUp(signal?: AbortSignal): Promise<void> {
     const pages = this.#client.pages(this.history.tag, { after: this.#readUpto, signal });
-    for await (const page of pages) this.#addPage(page);
+    for await (const page of pages) {
+      this.#addPage(page);
+      if (this.history.get("checkpoint")) return;
+    }
   }
 
   /** Waits up to `ms` for more records. An outage only makes it resolve without any. */
@@ -75,11 +123,12 @@ export class Recorder {
     for (const outcome of outcomes) if (outcome.status === "rejected") throw outcome.reason;
     await this.catchUp();
     // A batch is refused whole if a twin has appended any of it. Then that much is in the history.
+    if (this.history.get("checkpoint")) return;
     if (![...batches.values()].every((batch) => this.#hasAnyOf(batch))) throw forgotten(this.history.tag);
   }
 
   #batches(): Map<string, Queued[]> {
-    if (this.history.get("result")) this.#queued.clear();
+    if (this.history.hasEnded()) this.#queued.clear();
     const batches = new Map<string, Queued[]>();
     let size = 0;
     for (const record of this.#queued.values()) {
@@ -119,7 +168,7 @@ export class Recorder {
     // A signal may be its workflow's first record, but must not hold one that has ended.
     const hold = own ? this.#hold && batch.some(({ id }) => id === "input") : "ifNew";
     const release = own && batch.some(({ id }) => id === "result");
-    const entries = batch.map(({ id, data }) => ({ id, data, also }));
+    const entries = batch.map(({ id, data }) => ({ id: this.history.storedId(id), data, also }));
     try {
       return await this.#client.appendBatch(tag, entries, { ifLast, hold, release });
     } catch (error) {
@@ -130,7 +179,7 @@ export class Recorder {
   }
 
   #addPage(page: Page): void {
-    for (const record of page.records) this.#add(record);
+    for (const record of page.records) this.#add({ ...record, id: this.history.localId(record) });
     if (page.next > this.#readUpto) this.#readUpto = page.next;
   }
 

@@ -38,7 +38,7 @@ export class Replay {
   #uncalled: Step[] = [];
   readonly #names = new Set<string>();
   readonly #sent = new Map<string, number>();
-  readonly #taken = new Map<string, number>();
+  readonly taken = new Map<string, number>();
   readonly #lastWait = new Map<string, Wait>();
   // Waits are told apart by counting, so changed code could get another wait's event. To notice that, a step
   // that begins alone records the counts that have changed since the last such step.
@@ -78,7 +78,7 @@ export class Replay {
       throw new HistoryMismatch(`${tag} made wait ${number} for '${event}' before a step that it has passed`);
     }
     this.#unrecordedWaits.set(event, number);
-    const wait = new Wait(this.#recorder, event, number, timeoutMs, this.#taken);
+    const wait = new Wait(this.#recorder, event, number, timeoutMs, this.taken);
     this.#lastWait.set(event, wait);
     return this.#begin(wait);
   }

@@ -54,7 +54,7 @@ export class Run implements Context {
     return this.#life.signal;
   }
 
-  /** Afterwards the history has a result. Whatever it throws, the run starts and records nothing more. */
+  /** Afterwards the history has ended. Whatever it throws, the run starts and records nothing more. */
   async complete(body: () => unknown): Promise<void> {
     void asWorkflow(() => this.#runBody(body));
     while (!this.#end) await this.#advance().catch((failure: unknown) => this.#fail(failure));
@@ -72,8 +72,7 @@ export class Run implements Context {
       throw end.failure;
     }
     await this.#recorder.flush();
-    if (end.result) this.#recorder.put("result", end.result);
-    await this.#recorder.flush();
+    if (end.result) await this.#recorder.endRound(end.result, this.#replay.taken);
   }
 
   step<T>(
@@ -183,7 +182,7 @@ export class Run implements Context {
       this.#turnIsRecorded = true;
       this.#waiters.get(operation)?.resolve(content);
       this.#waiters.delete(operation);
-    } else if (this.#recorder.history.get("result")) {
+    } else if (this.#recorder.history.hasEnded()) {
       this.#end = {};
     } else {
       await new Promise<void>((resolve) => {

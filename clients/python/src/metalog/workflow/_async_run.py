@@ -87,7 +87,7 @@ class AsyncRun:
         self._failure: BaseException | None = None
 
     async def complete(self, body: Callable[[AsyncContext], Any]) -> None:
-        """Afterwards the history has a result. Whatever it raises, none of the run's tasks is left."""
+        """Afterwards the history has ended. Whatever it raises, none of the run's tasks is left."""
         main = self._loop.create_task(self._run_body(body), context=self._turns.inside())
         self._tasks.add(main)
         self._wake()
@@ -99,8 +99,7 @@ class AsyncRun:
                 raise self._failure
             await self._flush()
             if self._result:
-                self._recorder.put("result", self._result)
-                await self._flush()
+                await self._recorder.end_round(self._result, self._replay.taken)
         finally:
             if self._writer:
                 self._tasks.add(self._writer)
@@ -163,7 +162,7 @@ class AsyncRun:
     def _advance(self) -> None:
         try:
             at_rest = self._take_turns()
-            if self._recorder.history.get("result"):
+            if self._recorder.history.has_ended():
                 self._end(None)
             if self._ended.is_set():
                 return

@@ -50,7 +50,7 @@ class BlockingRun:
         self._ended = False
 
     def complete(self, body: Callable[[Context], Any]) -> None:
-        """Afterwards the history has a result."""
+        """Afterwards the history has a result or a checkpoint."""
         result: Content | None = None
         try:
             result = {"value": body(Context(self, self._recorder.history.tag))}
@@ -65,8 +65,7 @@ class BlockingRun:
         if self._failure:
             raise self._failure
         if result:
-            self._recorder.put("result", result)
-            complete(self._recorder.flush())
+            complete(self._recorder.end_round(result, self._replay.taken))
 
     def perform(self, begin: Callable[[Replay], Operation], counted: str | None = None) -> Any:
         """Other runs don't see an unrecorded failure. So the workflow must not go on after catching one."""
@@ -94,7 +93,7 @@ class BlockingRun:
         if ended := self._replay.next():
             self._outcomes[ended[0]] = ended[1]
             return
-        if self._recorder.history.get("result"):
+        if self._recorder.history.has_ended():
             raise _Ended
         for step in self._replay.steps_to_call():
             self._call(step)

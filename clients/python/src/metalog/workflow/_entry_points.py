@@ -5,14 +5,16 @@ import math
 import os
 import time
 from collections.abc import Awaitable, Callable
+from functools import partial
 from typing import Any, TypeVar, cast
 
 from .. import request
 from ..async_client import AsyncClient
 from ..client import Client
-from ..errors import IdReused, MetalogError
+from ..errors import IdReused, MetalogError, Trimmed
 from ._async_run import AsyncContext, AsyncRun
 from ._blocking_run import BlockingRun, Context
+from ._checkpoints import Checkpoint
 from ._errors import value_of
 from ._history import SIGNAL_PREFIX
 from ._io import AsyncIo, BlockingIo, Io, complete
@@ -26,7 +28,7 @@ T = TypeVar("T")
 def run(
     client: Client,
     id: str,
-    workflow: Callable[[Context, Any], T],
+    workflow: Callable[[Context, Any], T | Checkpoint],
     input: Any = None,
     *,
     name: str | None = None,
@@ -39,16 +41,23 @@ def run(
     """
     io = BlockingIo(client)
     recorder = Recorder(io, id, hold)
-    first_input = complete(open_history(recorder, name, input))
-    if not recorder.history.get("result"):
-        BlockingRun(io, recorder).complete(lambda context: workflow(context, first_input))
-    return cast(T, _recorded_result(recorder))
+    while True:
+        first_input = complete(open_history(recorder, name, input))
+        try:
+            if not recorder.history.has_ended():
+                BlockingRun(io, recorder).complete(partial(_with_input, workflow, first_input))
+        except Trimmed:
+            # A twin may have gone on, and released this round.
+            if not complete(recorder.skip_to_checkpoint()):
+                raise
+        if recorder.history.get("result"):
+            return cast(T, _recorded_result(recorder))
 
 
 async def run_async(
     client: AsyncClient,
     id: str,
-    workflow: Callable[[AsyncContext, Any], Awaitable[T]],
+    workflow: Callable[[AsyncContext, Any], Awaitable[T | Checkpoint]],
     input: Any = None,
     *,
     name: str | None = None,
@@ -56,10 +65,16 @@ async def run_async(
 ) -> T:
     io = AsyncIo(client)
     recorder = Recorder(io, id, hold)
-    first_input = await open_history(recorder, name, input)
-    if not recorder.history.get("result"):
-        await AsyncRun(io, recorder).complete(lambda context: workflow(context, first_input))
-    return cast(T, _recorded_result(recorder))
+    while True:
+        first_input = await open_history(recorder, name, input)
+        try:
+            if not recorder.history.has_ended():
+                await AsyncRun(io, recorder).complete(partial(_with_input, workflow, first_input))
+        except Trimmed:
+            if not await recorder.skip_to_checkpoint():
+                raise
+        if recorder.history.get("result"):
+            return cast(T, _recorded_result(recorder))
 
 
 def signal(client: Client, workflow: str, event: str, value: Any = None, *, id: str | None = None) -> None:
@@ -82,6 +97,10 @@ async def result_async(client: AsyncClient, workflow: str, *, timeout: float = m
     return await _result(AsyncIo(client), workflow, timeout)
 
 
+def _with_input(workflow: Callable[[Any, Any], Any], input: Any, context: Any) -> Any:
+    return workflow(context, input)
+
+
 async def _signal(io: Io, workflow: str, event: str, value: Any, name: str | None) -> None:
     id = SIGNAL_PREFIX + (os.urandom(16).hex() if name is None else name)
     data = encode({"event": check_event(event), "value": value})
@@ -99,9 +118,14 @@ async def _signal(io: Io, workflow: str, event: str, value: Any, name: str | Non
 async def _result(io: Io, workflow: str, timeout: float) -> Any:
     recorder, deadline = Recorder(io, workflow), time.monotonic() + timeout
     while not recorder.history.get("result") and time.monotonic() < deadline:
-        await recorder.follow(deadline - time.monotonic())
+        try:
+            await recorder.follow(deadline - time.monotonic())
+        except Trimmed:
+            await recorder.open()
+        if recorder.history.get("checkpoint"):
+            await recorder.open()
     if not recorder.history.get("result"):
-        await recorder.catch_up()
+        await recorder.open()
     if not recorder.history.get("result"):
         raise TimeoutError(f"{workflow} didn't finish within {timeout} s")
     return _recorded_result(recorder)

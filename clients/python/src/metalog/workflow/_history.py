@@ -3,8 +3,8 @@
 import bisect
 import hashlib
 import logging
-from collections import defaultdict
-from typing import NamedTuple
+from collections import Counter, defaultdict
+from typing import Any, NamedTuple
 
 from ..errors import Trimmed
 from ._errors import HistoryMismatch
@@ -12,6 +12,7 @@ from ._values import Content, decode
 
 FORMAT = 2
 SIGNAL_PREFIX = "signal/"
+_REMEMBERED_SIGNALS = 10_000
 
 _log = logging.getLogger("metalog.workflow")
 
@@ -50,7 +51,9 @@ class Entry(NamedTuple):
 
 
 class History:
-    def __init__(self, tag: str) -> None:
+    """Those of one round: from the start or from a checkpoint, up to the result or the next checkpoint."""
+
+    def __init__(self, tag: str, checkpoint: Entry | None = None) -> None:
         self.tag = tag
         self.entries: list[Entry] = []
         self.last = 0  # The last record that carries the tag.
@@ -59,6 +62,44 @@ class History:
         self._by_id: dict[tuple[str, str], Entry] = {}
         self._events: defaultdict[str, list[Entry]] = defaultdict(list)
         self._open_timers: dict[str, float] = {}
+        carried = checkpoint.content() if checkpoint else {}
+        self.round: int = carried.get("round", 0)
+        self._prefix = f"{self.round}/" if self.round else ""
+        self._signals = dict.fromkeys(carried.get("signals", ()))  # Their digests, oldest first.
+        self._untaken = set(carried.get("untaken", ()))
+        self._began = checkpoint.seq if checkpoint else 0
+        self.first: int = min(self._untaken, default=self._began)  # It needs no earlier record.
+        if checkpoint:
+            self._add_own(checkpoint._replace(id="input"))
+            self.last, self.time = checkpoint.seq, checkpoint.time
+
+    def has_ended(self) -> bool:
+        return bool(self.get("result") or self.get("checkpoint"))
+
+    def stored_id(self, id: str) -> str:
+        """Rounds may use the same names, so the log has most IDs with their round."""
+        return id if id == "result" or id.startswith(SIGNAL_PREFIX) else self._prefix + id
+
+    def local_id(self, stored: str, seq: int) -> str:
+        """Another round's record gets an ID that nothing asks for."""
+        id = stored.removeprefix(self._prefix)
+        return id if self.stored_id(id) == stored else f"stale/{seq}"
+
+    def key_of(self, id: str) -> str:
+        return key_of(self.tag, self._prefix + id)
+
+    def checkpoint(self, state: Any, taken: Counter[str]) -> Content:
+        """What begins the next round, if it follows the last record. `taken` counts each event's waits."""
+        start = self.get("input")
+        name = start and start.content().get("name")
+        untaken = sorted(it.seq for event, events in self._events.items() for it in events[taken[event] :])
+        return {
+            "value": state,
+            "workflow_format": FORMAT,
+            "round": self.round + 1,
+            "untaken": untaken,
+            "signals": list(self._signals)[-_REMEMBERED_SIGNALS:],
+        } | ({"name": name} if name else {})
 
     def get(self, id: str, tag: str | None = None) -> Entry | None:
         return self._by_id.get((tag or self.tag, id))
@@ -78,9 +119,15 @@ class History:
         return bool(self._open_timers)
 
     def add(self, entry: Entry) -> None:
+        if entry.seq <= self._began:
+            if entry.seq in self._untaken:
+                self._add_event(entry)
+            return
         if entry.id.startswith(SIGNAL_PREFIX) or entry.tag != self.tag:
             # A trim ends the protection of an ID, so the log may have a signal twice. It counts once.
-            if self._by_id.setdefault((entry.tag, entry.id), entry) is entry and entry.tag == self.tag:
+            self._by_id.setdefault((entry.tag, entry.id), entry)
+            if entry.tag == self.tag and (digest := key_of(self.tag, entry.id)[:16]) not in self._signals:
+                self._signals[digest] = None
                 self._add_event(entry)
         else:
             self._add_own(entry)

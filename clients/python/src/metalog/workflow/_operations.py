@@ -6,7 +6,7 @@ from collections.abc import Callable
 from typing import Any
 
 from ._errors import HistoryMismatch, WaitTimeout, recorded_form
-from ._history import SIGNAL_PREFIX, Entry, key_of
+from ._history import SIGNAL_PREFIX, Entry
 from ._io import Io
 from ._recorder import Recorder
 from ._timer import Position, Timer, position_of
@@ -72,7 +72,7 @@ class Step(Recorded):
         pause, retries = _FIRST_RETRY_SECONDS, self._retries
         while self.is_needed():
             try:
-                content: Content | None = {"value": await io.resolve(self._fn(key_of(self.tag, self.id)))}
+                content: Content | None = {"value": await io.resolve(self._fn(self._history.key_of(self.id)))}
             except Exception as error:
                 content = recorded_form(error)
                 if not content and self.is_needed() and retries <= 0:
@@ -86,7 +86,7 @@ class Step(Recorded):
 
 class Send(Recorded):
     def __init__(self, recorder: Recorder, workflow: str, event: str, value: Any, number: int) -> None:
-        id = SIGNAL_PREFIX + key_of(recorder.history.tag, f"signal/{number}/{event}")
+        id = SIGNAL_PREFIX + recorder.history.key_of(f"signal/{number}/{event}")
         super().__init__(recorder, workflow, id)
         self._name = f"signal {number} of {event!r} to {workflow}"
         self._content = decode(encode({"event": event, "value": value}))

@@ -1,11 +1,12 @@
 """Moves a workflow's records between the log and its History."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 
 from .. import request, values
 from .._cursor import FOLLOW_WAIT_SECONDS, OUTAGE_PAUSE_SECONDS, Cursor
-from ..errors import Conflict, IdReused, MetalogError
+from ..errors import Conflict, IdReused, MetalogError, Trimmed
 from ..values import Appended, Hold, Page
+from ._checkpoints import Checkpoint, find_checkpoint
 from ._history import Entry, History, forgotten, is_timer
 from ._io import Io
 from ._values import Content, encode
@@ -33,9 +34,47 @@ class Recorder:
         if not self.history.get(id, tag):
             self._queued.setdefault((tag or self.history.tag, id), encode(content))
 
+    async def open(self) -> None:
+        """Reads the newest round."""
+        while True:
+            try:
+                await self.catch_up()
+            except Trimmed:
+                if not await self.skip_to_checkpoint():
+                    raise
+                continue
+            if not self.history.get("checkpoint"):
+                return
+            if not await self.skip_to_checkpoint():
+                raise forgotten(self.history.tag)
+
+    async def skip_to_checkpoint(self) -> bool:
+        """Goes on with a later round, if there is one."""
+        history = History(self.history.tag, await find_checkpoint(self._io, self.history.tag))
+        if history.round <= self.history.round:
+            return False
+        self.history, self._read_upto = history, history.first - 1
+        self._queued.clear()
+        return True
+
+    async def release_earlier_rounds(self) -> None:
+        if self.history.round and not self.history.has_ended():
+            await self._io.call(request.release(self.history.tag, before=self.history.first))
+
+    async def end_round(self, result: Content, taken: Counter[str]) -> None:
+        """Records the result or a checkpoint, unless a twin does."""
+        value = result.get("value")
+        if not isinstance(value, Checkpoint):
+            self.put("result", result)
+            return await self.flush()
+        await self.flush()
+        # A checkpoint sums up all that precedes it, so it has a condition.
+        while not self.history.has_ended():
+            await self._extend({"checkpoint": encode(self.history.checkpoint(value.state, taken))})
+
     async def catch_up(self) -> None:
         cursor = Cursor(self.history.tag, self._read_upto, page_size=10_000)
-        while not cursor.done:
+        while not cursor.done and not self.history.get("checkpoint"):
             page = await self._io.call(cursor.next_read())
             cursor.advance(page)
             self._add_page(page)
@@ -72,11 +111,11 @@ class Recorder:
         await self.catch_up()
         # A batch is refused whole if a twin has appended any of it. Then that much is in the history.
         for tag, batch in batches.items():
-            if all((tag, id) in self._queued for id in batch):
+            if all((tag, id) in self._queued for id in batch) and not self.history.get("checkpoint"):
                 raise forgotten(self.history.tag)
 
     def _batches(self) -> dict[str, dict[str, bytes]]:
-        if self.history.get("result"):
+        if self.history.has_ended():
             self._queued.clear()
         batches: defaultdict[str, dict[str, bytes]] = defaultdict(dict)
         size = 0
@@ -106,7 +145,7 @@ class Recorder:
         # A signal may be its workflow's first record, but must not hold one that has ended.
         hold: Hold = self._hold and "input" in batch if own else "if_new"
         release = own and "result" in batch
-        entries = [values.Entry(data, id, also) for id, data in batch.items()]
+        entries = [values.Entry(data, self.history.stored_id(id), also) for id, data in batch.items()]
         try:
             appended = await self._io.call(
                 request.append_batch(tag, entries, if_last=if_last, hold=hold, release=release)
@@ -121,7 +160,9 @@ class Recorder:
 
     def _add_page(self, page: Page) -> None:
         for record in page.records:
-            self._add(Entry(record.seq, record.tag, record.id, record.time, record.data))
+            own = record.tag == self.history.tag
+            id = self.history.local_id(record.id, record.seq) if own else record.id
+            self._add(Entry(record.seq, record.tag, id, record.time, record.data))
         self._read_upto = max(self._read_upto, page.next)
 
     def _add(self, entry: Entry) -> None:

@@ -24,16 +24,17 @@ Begun = TypeVar("Begun", bound=Operation)
 
 async def open_history(recorder: Recorder, name: str | None, input: Any) -> Any:
     """Reads the history, or starts it, and gives the first run's input."""
-    history = recorder.history
     if name is not None and not isinstance(name, str):
         raise TypeError(f"a workflow's name must be a string, not {name!r}")
-    await recorder.catch_up()
+    await recorder.open()
+    history = recorder.history
     recorder.put("input", {"value": input, "workflow_format": FORMAT} | ({"name": name} if name else {}))
     await recorder.flush()
     entry = history.get("input")
     content = entry.content() if entry else {}
     if content.get("name", name) != name:
         raise HistoryMismatch(f"{history.tag} belongs to the workflow {content['name']!r}, not to {name!r}")
+    await recorder.release_earlier_rounds()
     return content.get("value")
 
 
@@ -51,7 +52,7 @@ class Replay:
         self._uncalled: list[Step] = []
         self._names: set[str] = set()
         self._sent: Counter[tuple[str, str]] = Counter()
-        self._taken: Counter[str] = Counter()
+        self.taken: Counter[str] = Counter()
         self._last_wait: dict[str, Wait] = {}
         # Waits are told apart by counting, so changed code could get another wait's event. To notice that,
         # a step that begins alone records the counts that have changed since the last such step.
@@ -79,7 +80,7 @@ class Replay:
         if number <= self._recorded_waits[event]:
             raise HistoryMismatch(f"{tag} made wait {number} for {event!r} before a step that it has passed")
         self._waits[event] = self._unrecorded_waits[event] = number
-        self._last_wait[event] = Wait(self._recorder, event, number, timeout, self._taken)
+        self._last_wait[event] = Wait(self._recorder, event, number, timeout, self.taken)
         return self._begin(self._last_wait[event])
 
     def signal(self, workflow: str, event: str, value: Any) -> Send:
@@ -134,7 +135,9 @@ class Replay:
 
     def _claim(self, id: str) -> str:
         tag = self._history.tag
-        request.by_id(tag, id)  # A name that can't be recorded is refused before anything is done.
+        request.by_id(
+            tag, self._history.stored_id(id)
+        )  # A name that can't be recorded is refused before anything is done.
         if id in self._names:
             raise ValueError(f"{tag} uses the name {id!r} twice: in a loop, put the index in the name")
         self._names.add(id)
