@@ -205,7 +205,7 @@ Fetcher::Awaits Fetcher::serve(Request& request, bool may_load) {
   wire::Fetch fetch = request.fetch;
   fetch.id = Bytes(request.id);
   const Trims& trims = context_.state().trims();
-  const Reach reach = history_.reach(fetch.tag);
+  const Reach reach = history_.reach(fetch.lists_held ? kWholeShard : fetch.tag);
   // Whether a tag is forgotten depends on all its records up to the newest trim.
   if (reach.through < std::max(fetch.min_through, trims.at)) return Awaits::kCut;
 
