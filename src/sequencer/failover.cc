@@ -58,9 +58,8 @@ entry::ShardChanges Failover::review(MetaIndex commit) {
     watch(id, commit);
     const Fault fault = diagnose(id);
     restful_ &= fault == Fault::kNone;
-    const std::optional<entry::Boot> primary = fault == Fault::kNone ? std::nullopt : replace(id, fault);
+    const std::optional<entry::Boot> primary = fault == Fault::kNone ? std::nullopt : remedy(id, fault);
     if (!primary) continue;
-    if (fault != Fault::kNoPrimary) blame(id, fault);
     add_load(tip_.shard(id).primary, -1);
     add_load(primary->address, 1);
     entry.changes.push_back({.shard = id, .primary = primary});
@@ -157,6 +156,28 @@ bool Failover::excused(ShardId shard) const {
   return count <= tip_.f() || progress_.durable_on_quorum(shard) != state.ordered;
 }
 
+// A loop may be behind only because it has more than its share of primaries. If it lost them all, the next
+// would have more still. So it first sheds its surplus, and gets time to show what that has done.
+std::optional<entry::Boot> Failover::remedy(ShardId shard, Fault fault) {
+  const ShardState& state = tip_.shard(shard);
+  const bool behind = fault == Fault::kSilent || fault == Fault::kSlow || fault == Fault::kSlowDisk;
+  if (behind && progress_.heard(state.primary)) {
+    std::vector<Address> lighter = state.replicas;
+    std::erase_if(lighter, [&](Address replica) {
+      return load_of(replica).loop + 1 >= load_of(state.primary).loop || !may_take_over(shard, replica);
+    });
+    Time& relieved_at = relieved_at_[state.primary];
+    if (const auto other = watches_[shard].heavy ? std::nullopt : choose(shard, lighter)) {
+      relieved_at = clock_.now();
+      return other;
+    }
+    if (clock_.now() - relieved_at < Delays::kMemory) return std::nullopt;
+  }
+  const std::optional<entry::Boot> other = replace(shard, fault);
+  if (other && fault != Fault::kNoPrimary) blame(shard, fault);
+  return other;
+}
+
 std::optional<entry::Boot> Failover::replace(ShardId shard, Fault fault) {
   if (fault == Fault::kNoPrimary) return first_primary(shard);
   const ShardState& state = tip_.shard(shard);
@@ -170,10 +191,7 @@ std::optional<entry::Boot> Failover::replace(ShardId shard, Fault fault) {
     });
   }
   if (fault == Fault::kSlow) {
-    std::erase_if(others, [&](Address other) {
-      return unfit(shard, other) || complaints(other) > complaints(state.primary) || on_probation(other) ||
-             !keeps_up(shard, other);
-    });
+    std::erase_if(others, [&](Address other) { return !may_take_over(shard, other) || on_probation(other); });
   }
   const std::optional<entry::Boot> other = choose(shard, others);
   // One that has just restarted has cold caches, so it is the last resort.
@@ -217,8 +235,7 @@ std::optional<entry::ShardChange> Failover::spread() const {
     std::erase_if(lighter, [&](Address replica) {
       const Load to = load_of(replica);
       const bool evens = to.loop + 1 < from.loop || (to.loop < from.loop && to.node + 1 < from.node);
-      return !evens || unfit(id, replica) || on_probation(replica) || !keeps_up(id, replica) ||
-             complaints(replica) > complaints(state.primary) ||
+      return !evens || !may_take_over(id, replica) || on_probation(replica) ||
              now - progress_.loop(replica).steady_since < kSteady;
     });
     if (const auto primary = choose(id, lighter)) return entry::ShardChange{.shard = id, .primary = primary};
@@ -290,6 +307,12 @@ bool Failover::unfit(ShardId shard, Address replica) const {
 
 bool Failover::keeps_up(ShardId shard, Address replica) const {
   return progress_.delays().keeps_up(replica, tip_.shard(shard).replicas);
+}
+
+// From a primary that still works.
+bool Failover::may_take_over(ShardId shard, Address replica) const {
+  return !unfit(shard, replica) && complaints(replica) <= complaints(tip_.shard(shard).primary) &&
+         keeps_up(shard, replica);
 }
 
 bool Failover::on_probation(Address loop) const {

@@ -58,6 +58,7 @@ class Failover {
   Fault diagnose(ShardId shard) const;
   Duration allowance_for_load(const ShardState& shard) const;
   bool stalled(ShardId shard, Duration timeout) const;
+  std::optional<entry::Boot> remedy(ShardId shard, Fault fault);
   std::optional<entry::Boot> replace(ShardId shard, Fault fault);
   std::optional<entry::Boot> first_primary(ShardId shard) const;
   std::optional<entry::ShardChange> spread() const;
@@ -70,6 +71,7 @@ class Failover {
   bool unfit(ShardId shard, Address replica) const;
   size_t complaints(Address loop) const { return progress_.attendance().complaints(loop); }
   bool keeps_up(ShardId shard, Address replica) const;
+  bool may_take_over(ShardId shard, Address replica) const;
   bool on_probation(Address loop) const;
   Load load_of(Address loop) const;
   void add_load(Address loop, int primaries);
@@ -80,6 +82,7 @@ class Failover {
   const Progress& progress_;
   std::vector<Watch> watches_;
   std::map<Address, Probation> probations_;
+  std::map<Address, Time> relieved_at_;  // When each loop last shed a surplus.
   boost::unordered_flat_map<Address, int> loop_primaries_;
   boost::unordered_flat_map<Address, int> node_primaries_;
   Time spread_at_{};

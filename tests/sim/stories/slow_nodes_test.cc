@@ -99,6 +99,20 @@ TEST_P(SlowNodes, SlownessThatGoesWithAShardMovesItOnce) {
   EXPECT_EQ(shard(0).epoch - before, 1);
 }
 
+// A loop can carry one shard, and not two. If it then lost both, the third would have three.
+TEST_P(SlowNodes, ALoopThatAFailoverHasOverloadedShedsOnlyItsSurplus) {
+  for (Host* host : cluster.hosts(Role::kStorage))
+    host->options.cost_by_type = {{wire::ShardAppend::kType, 200us}, {wire::Fetch::kType, 200us}};
+  const uint64_t before = moves();
+  const Node& paused = cluster.primary(0);
+  paused.pause();
+  load.run_for(300ms, 10);
+  paused.resume();
+  load.run_for(3s, 10);
+  EXPECT_EQ(moves() - before, 2);
+  EXPECT_LT(load.unfinished(), 100);
+}
+
 TEST_P(SlowNodes, AStutterIsNoticedAmidNoise) {
   add_noise();
   const Node& leader = *cluster.leader();
