@@ -61,3 +61,8 @@ would ship the primary's index files, and index the rest on promotion. That was 
 ## The ring of live records
 Its table had buckets of eight, and a full one forgot a record, so a story had been loosened to allow four reads of the disk. Now it probes
 linearly, and the ring erases a cell when it drops the copy (c875527). That costs one prefetched line for each drop. The story expects no read again.
+
+## A retry's search for its ID
+Counters showed that 85% of the walks along a tag's postings were retries, which went on for 11 postings on average, though they had found
+their ID. Now a tag notes whether its filter ever held an ID before it was added. If not, no two are alike, and the walk stops at the first.
+The function's share was 0.3 to 0.45% before. Afterwards it was too small to list in two runs, and 0.6% in a third, so the gain is not proven.

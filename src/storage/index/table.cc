@@ -12,6 +12,13 @@ constexpr size_t kMostPostings = 1 << 23;
 
 uint64_t id_bit(uint32_t id_hash, size_t word) { return uint64_t{1} << ((id_hash >> (6 * word)) % 64); }
 
+bool may_have_id(const Table::Entry& entry, uint32_t id_hash) {
+  for (size_t word = 0; word < entry.ids.size(); ++word) {
+    if ((entry.ids[word] & id_bit(id_hash, word)) == 0) return false;
+  }
+  return true;
+}
+
 }  // namespace
 
 Table::Table(size_t postings)
@@ -128,6 +135,7 @@ void Table::note_id(Entry& entry, uint32_t number) {
   if (!has_id(entry.tag, posting(number))) return;
   const Node& node = nodes_[number];
   if (entry.older == 0) {
+    if (may_have_id(entry, node.id_hash)) entry.ids_may_repeat = 1;
     for (size_t word = 0; word < entry.ids.size(); ++word) entry.ids[word] |= id_bit(node.id_hash, word);
     return;
   }
@@ -139,11 +147,12 @@ void Table::note_id(Entry& entry, uint32_t number) {
 
 void Table::collect_id(const Entry& entry, uint32_t id_hash, std::vector<Posting>& found) const {
   if (entry.older == 0) {
-    for (size_t word = 0; word < entry.ids.size(); ++word) {
-      if ((entry.ids[word] & id_bit(id_hash, word)) == 0) return;
-    }
+    if (!may_have_id(entry, id_hash)) return;
     for (uint32_t at = entry.newest.head; at != 0; at = nodes_[at].previous) {
-      if (nodes_[at].id_hash == id_hash) found.push_back(posting(at));
+      if (nodes_[at].id_hash != id_hash) continue;
+      found.push_back(posting(at));
+      // A retry mostly finds the newest posting, and each older one would be another miss of the cache.
+      if (entry.ids_may_repeat == 0) return;
     }
     return;
   }

@@ -24,7 +24,8 @@ class Table {
     TagKey tag;
     Chain newest;
     Space space;
-    uint32_t older : 31;             // Names the tag's other chains, if it has any.
+    uint32_t ids_may_repeat : 1;     // The filter held a posting's ID before it was added.
+    uint32_t older : 30;             // Names the tag's other chains, if it has any.
     mutable uint32_t born_here : 1;  // No older table or file has the tag. Set by whoever finds that out.
     std::array<uint64_t, 3> ids;     // A filter of request IDs, while the tag has one chain.
   };
