@@ -267,9 +267,10 @@ It covered every change to the roles, the ordering, the wire formats, traffic co
 
 It found no fault in consensus by boots, the dating of appends, the retention's policy or `RecentStreaks`, and no loan that is never given back.
 
+About 52,000 random inputs to the peers' fuzzer broke two `CHECK`s in `Ledger::settle`, and no others. A batch whose numbering lies past the tail now
+halts the loop, and a pulled base with more records than are ordered is ignored. The inputs are in `tests/fuzz/found/peers`.
+
 Seen and left:
-- About 52,000 random inputs to the peers' fuzzer broke two `CHECK`s in `Ledger::settle`, and no others. One takes a batch whose numbering lies past the
-  tail, and the other a pulled base with more records than entries. Both need a well-formed lie from a replica, and should halt or be ignored.
 - Appends with further tags can still hold up each other at one home. Conditions that wait for a dead shard's open link keep their loans too.
 - Connections take turns for credit, and tenants don't. So a tenant with many connections gets more of a flooded shard.
 - Hints name no life. A relay that slept through a restore could pass on some that it had buffered. No story provoked that.

@@ -239,7 +239,9 @@ bool Ledger::settle(const HeldBatch& batch) {
     // No cut splits a batch, so one streak numbers all of it.
     streak = streak_of(settled_.records);
     if (streak == nullptr) return false;
-    if (batch.end.records > streak->first + streak->count) {
+    // The streak may come from a peer's bytes, or the disk's.
+    const SeqNum last = streak->seq_of(batch.end.records - 1);
+    if (batch.end.records > streak->first + streak->count || last > context_.state().tail()) {
       context_.env.halt(text("shard ", shard_, "'s log and the metalog disagree on how many records it has"));
       return false;
     }
@@ -250,9 +252,7 @@ bool Ledger::settle(const HeldBatch& batch) {
       index.add(shard_, mention.tag,
                 {streak->seq_of(mention.ordinal), streak->time_ms, mention.location, mention.id_hash});
     }
-    const SeqNum last = streak->seq_of(batch.end.records - 1);
     index.add(shard_, kWholeShard, {last, streak->time_ms, batch.location, static_cast<uint32_t>(count)});
-    CHECK(last <= context_.state().tail());
     // Whatever follows in this log, a link's record too, gets a higher number.
     through_ = std::max(through_, last);
     max_seq_ = std::max(max_seq_, last);

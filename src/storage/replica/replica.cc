@@ -153,7 +153,8 @@ void Replica::receive(Address from, const Message& message) {
 void Replica::on_pulled(Address from, const Pulled& pulled) {
   const std::optional<Landmark> base = parts_->puller.on_pulled(from, pulled);
   if (!base || base->max_seq >= context_.state().reclaimable().before ||
-      base->extent.length > context_.state().shard(shard_).ordered.length) {
+      base->extent.length > context_.state().shard(shard_).ordered.length ||
+      base->extent.records > context_.state().shard(shard_).ordered.records) {
     return;
   }
   context_.env.log(Severity::kInfo, text("shard ", shard_, " starts again at offset ", base->extent.length,
