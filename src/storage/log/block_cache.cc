@@ -6,6 +6,8 @@
 namespace metalog::wal {
 namespace {
 
+// These count in reads of one block. A read of this many more blocks takes the disk as long as another.
+constexpr size_t kBlocksPerRead = 6;
 constexpr size_t kMaxRunning = 128;
 // A write waits behind the reads that the disk already has.
 constexpr size_t kMaxRunningBesideWrites = 32;
@@ -148,13 +150,14 @@ void BlockCache::start(const Load& load, const std::shared_ptr<File>& file) {
   free_buffers_.pop_back();
   CHECK(load.last->block - load.first->block < kMaxLoadBlocks && load.last->block < load.segment.end_block());
   const std::span<char> into = buffer->span(0, load.last->block - load.first->block + 1);
-  ++running_;
+  const size_t cost = 1 + into.size() / kBlockBytes / kBlocksPerRead;
+  running_ += cost;
   ++reads_total_;
   read_bytes_total_ += into.size();
   // The callback holds the file, which may leave `files_` meanwhile.
   file->start_read(load.segment.file_offset(load.first->block), into,
-                   [this, load, buffer, file](const Status& status) {
-                     --running_;
+                   [this, load, buffer, file, cost](const Status& status) {
+                     running_ -= cost;
                      if (status) fill(load, *buffer);
                      free_buffers_.push_back(buffer);
                      if (status || load.failures + 1 == kReadAttempts) return finish(load);
