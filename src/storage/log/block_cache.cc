@@ -7,10 +7,10 @@ namespace metalog::wal {
 namespace {
 
 // These count in reads of one block. A read of this many more blocks takes the disk as long as another.
-constexpr size_t kBlocksPerRead = 6;
+constexpr size_t kBlocksPerRead = 16;
 constexpr size_t kMaxRunning = 128;
 // A write waits behind the reads that the disk already has.
-constexpr size_t kMaxRunningBesideWrites = 32;
+constexpr size_t kMaxRunningBesideWrites = 12;
 // A log that has just written will write again before a deep queue has drained.
 constexpr Duration kWriteMemory = 50ms;
 constexpr size_t kMaxLoadingBlocks = 16384;
