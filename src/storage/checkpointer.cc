@@ -3,7 +3,7 @@
 namespace metalog::storage {
 namespace {
 
-constexpr uint64_t kBusyBytes = 16 * kMiB;
+constexpr uint64_t kBusyBytesPerSecond = 16 * kMiB;
 constexpr Duration kLongestDelay = 1s;
 // The ballast also covers the manifests, and what the log had yet to write when the disk filled.
 constexpr uint64_t kManifestBytes = 64 * kKiB;
@@ -27,15 +27,19 @@ void Checkpointer::note_progress() {
 }
 
 // A trim makes every loop ask at once, and their index files together would hold up the logs' syncs. So a
-// busy loop waits for a while of its own choosing.
+// busy loop waits for a while of its own choosing, and one checkpoint serves all the trims of that while.
 bool Checkpointer::is_due() {
   const uint64_t logged_bytes = context_.counters.logged_bytes - frozen_bytes_;
   if (context_.index.wants_checkpoint() || logged_bytes >= interval_bytes_) return true;
   // A checkpoint must fit in what a full disk has left.
   if (context_.index.unwritten_bytes() > context_.log.reserve_bytes() / 2) return true;
   if (context_.checkpoints_wanted <= context_.checkpoints_begun) return false;
-  if (logged_bytes < kBusyBytes || context_.log.full()) return true;
-  if (begin_at_ == kNever) begin_at_ = context_.env.now + context_.env.random.between(0s, kLongestDelay);
+  if (context_.log.full()) return true;
+  if (begin_at_ == kNever) {
+    const Duration span = std::clamp<Duration>(context_.env.now - frozen_time_, 1ms, 1s);
+    if (logged_bytes < kBusyBytesPerSecond * (span / 1ms) / 1000) return true;
+    begin_at_ = context_.env.now + context_.env.random.between(kLongestDelay / 2, kLongestDelay);
+  }
   return context_.due(begin_at_);
 }
 
@@ -46,6 +50,7 @@ void Checkpointer::poll() {
     context_.index.freeze(encode_replicas(save_()));
     frozen_at_ = context_.log.end_position();
     frozen_bytes_ = context_.counters.logged_bytes;
+    frozen_time_ = context_.env.now;
     awaits_log_ = true;
   }
   // Other replicas may have made a record durable, and so ordered, before this one did.

@@ -31,6 +31,7 @@ class Checkpointer {
   const Save save_;
   uint64_t frozen_at_ = 0;     // The log's end at the newest checkpoint,
   uint64_t frozen_bytes_ = 0;  // and how much this boot had logged by then.
+  Time frozen_time_{};
   Time begin_at_ = kNever;
   bool awaits_log_ = false;
   Ballast ballast_{context_.env};
