@@ -209,5 +209,19 @@ TEST_F(Trimming, FullDisksRefuseAppendsButServeReadsAndATrim) {
   EXPECT_EQ(append(tag, "room again"), last + 1);
 }
 
+class BusyLoop : public Story {
+ protected:
+  BusyLoop() : Story({.shards = 1, .log = {.recent_bytes = kMiB}, .index = {.table_postings = 4096}}) {}
+};
+
+TEST_F(BusyLoop, WritesOneCheckpointForManyTrimsAndStillFreesTheirSpace) {
+  const Host& primary = cluster.primary(0).host();
+  const double before = primary.metric("index_checkpoints_total");
+  for (size_t round = 0; round < 20; ++round) trim(append_many(tag, 4, 256 * kKiB).back());
+  EXPECT_LE(primary.metric("index_checkpoints_total") - before, 3);
+  EXPECT_TRUE(cluster.run_until(
+      "the space", [&] { return primary.metric("log_segments") <= 2; }, 5s));
+}
+
 }  // namespace
 }  // namespace metalog::sim
