@@ -67,7 +67,9 @@ class StepFunction final : public Function {
     shipment_ = hand().take();
     if (shipment_.written.count > 0 && plan_.has_aged(shipment_.born_unix_ms, kRetirementAge, due)) {
       ++totals().shipments_retired;
-      shipment_ = rules_.give_birth(random());
+      // A held one needs a last record for its release.
+      shipment_.length = shipment_.written.count + 1;
+      if (!plan_.settings.hold) shipment_ = rules_.give_birth(random());
     }
     if (shipment_.written.count == 0) shipment_.born_unix_ms = plan_.unix_ms(due);
     generator_.note_ordered(std::max(shipment_.last_seq, shipment_.cursor));

@@ -30,8 +30,25 @@ Lookup Answerer::answer(const wire::Fetch& fetch, bool may_load, wire::FetchRepl
   return lookup;
 }
 
+// Most fetches end above the trim point, and so need not look for a hold.
 Lookup Answerer::answer_tag(const wire::Fetch& fetch, SeqNum snapshot, wire::FetchReply& reply) {
-  if (const Lookup lookup = history_.hold_at_trim(fetch.tag, hold_); lookup != Lookup::kReady) return lookup;
+  const SeqNum trimmed_before = context_.state().trims().before;
+  hold_ = {};
+  if (!history_.holds().any() || (fetch.id.empty() && fetch.after + 1 >= trimmed_before))
+    return answer_kept(fetch, snapshot, reply);
+  if (fetch.backward && fetch.id.empty()) {
+    wire::FetchReply newest = reply;
+    if (const Lookup lookup = answer_kept(fetch, snapshot, newest); lookup != Lookup::kReady || newest.more) {
+      reply = newest;
+      return lookup;
+    }
+    items_.clear();
+  }
+  const Lookup lookup = history_.hold_at_trim(fetch.tag, hold_);
+  return lookup == Lookup::kReady ? answer_kept(fetch, snapshot, reply) : lookup;
+}
+
+Lookup Answerer::answer_kept(const wire::Fetch& fetch, SeqNum snapshot, wire::FetchReply& reply) {
   reply.kept_from = kept_from();
   if (!fetch.id.empty()) {
     const Lookup lookup = answer_id(fetch, snapshot, reply);

@@ -17,6 +17,8 @@ class Answerer {
 
  private:
   Lookup answer_tag(const wire::Fetch& fetch, SeqNum snapshot, wire::FetchReply& reply);
+  // Goes by `hold_`.
+  Lookup answer_kept(const wire::Fetch& fetch, SeqNum snapshot, wire::FetchReply& reply);
   Lookup find_page(const wire::Fetch& fetch, PostingRange range);
   Lookup answer_id(const wire::Fetch& fetch, SeqNum snapshot, wire::FetchReply& reply);
   Lookup check_trimmed(const wire::Fetch& fetch, wire::FetchReply& reply);

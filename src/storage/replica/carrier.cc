@@ -169,6 +169,7 @@ Lookup Carrier::copy_page(Work& work) {
     Bytes& bytes = entries_.emplace_back();
     if (posting.seq < work.copy_from) continue;
     size_bytes += posting.location.size_bytes;
+    if (!is_copy(posting.location)) context_.log.prefetch(posting.location);
     lookup = std::max(lookup, history_.read(posting.location, bytes));
   }
   if (lookup != Lookup::kReady) return lookup;

@@ -29,8 +29,18 @@ Ruling Judge::rule(const Proposal& proposal) {
   // What counts as trimmed depends on every hold that was ordered before the trim, and on the tag's commands.
   if (ledger_.through() < trims.at || ledger_.hold_changes().first_command(proposal.tag) != Offset::max())
     return {Ruling::Kind::kWait};
-  if (const Lookup lookup = history_.hold_at_trim(proposal.tag, hold_); lookup != Lookup::kReady)
-    return wait_for(lookup);
+  hold_ = {};
+  met_trimmed_ = since < trims.before || change != wire::HoldChange::kNone;
+  if (!ledger_.holds().any()) return rule_on_records(proposal);
+  if (!met_trimmed_) {
+    if (const Ruling ruling = rule_on_records(proposal); !met_trimmed_) return ruling;
+  }
+  const Lookup lookup = history_.hold_at_trim(proposal.tag, hold_);
+  return lookup == Lookup::kReady ? rule_on_records(proposal) : wait_for(lookup);
+}
+
+Ruling Judge::rule_on_records(const Proposal& proposal) {
+  const auto& [since, forgotten_before, id_was_quoted, if_last, change] = proposal.conditions;
   Ruling ruling = rule_on_ids(proposal);
   if (ruling.kind == Ruling::Kind::kAdmit && if_last)
     ruling = rule_on_condition(proposal.tag, *if_last, forgotten_before);
@@ -82,6 +92,7 @@ Ruling Judge::rule_on_ids(const Proposal& proposal) {
     return rule_on_age(proposal.tag, since);
   }
   // A trim may cut through a batch, and its retry must not be told that it has other content.
+  met_trimmed_ |= first_index > 0;
   if (unchanged && first_index > 0 && first->seq.value > first_index && first->seq == kept_from()) {
     SeqNum before_it;
     const Lookup lookup = history_.marker(proposal.tag, hold_, first->seq - 2, before_it);
@@ -133,6 +144,7 @@ Lookup Judge::find_id(const TagKey& tag, Bytes id, const RecordView& record,
       tag, hash, kept_from(), [&](const Entry& entry) { return entry.record.id == id; }, found);
   if (found) earlier = {.status = status_of(found->entry), .seq = found->posting.seq};
   trimmed = std::max(trimmed, history_.newest_passed_over());
+  met_trimmed_ |= trimmed != SeqNum();
   return lookup;
 }
 
@@ -147,6 +159,7 @@ Ruling Judge::rule_on_condition(const TagKey& tag, SeqNum if_last, SeqNum forgot
   SeqNum last;
   if (const Lookup lookup = history_.last(tag, hold_, last); lookup != Lookup::kReady)
     return wait_for(lookup);
+  met_trimmed_ |= last < context_.state().trims().before;
   conflict.reply.seq = last;
   if (last > if_last) return conflict;
   if (if_last == SeqNum() && context_.state().trims().forgotten_before() > forgotten_before) {

@@ -59,6 +59,8 @@ class Judge {
   Lookup find_id(const TagKey& tag, Bytes id, const RecordView& record,
                  std::optional<wire::ShardAppendReply>& earlier, SeqNum& trimmed);
   Ruling wait_for(Lookup lookup);
+  // Goes by `hold_`.
+  Ruling rule_on_records(const Proposal& proposal);
   Ruling rule_on_ids(const Proposal& proposal);
   // For IDs that the index doesn't have.
   Ruling rule_on_age(const TagKey& tag, SeqNum since);
@@ -77,7 +79,9 @@ class Judge {
   const Ledger& ledger_;
   BatchWriter& writer_;
   TagHistory history_;
-  Hold hold_;  // Of the tag that is being ruled on.
+  // Of the tag that is being ruled on. Most rulings meet nothing below the trim point, and so go without it.
+  Hold hold_;
+  bool met_trimmed_ = false;
   std::optional<uint64_t> loads_at_wait_;
   Time waiting_since_;
 };
