@@ -24,3 +24,4 @@ The random runs check answers, and their turns cost nothing, so they can't find 
   so all are fetched, and then hedged outside the budget, since their replica has become a suspect. In the fifth, a leader with a lossy network moves 100 primaries, and
   they come back at ten a second. One more seed ran out of time.
 - When a batch's links keep a loop busy for over 100 ms while its peers are idle, it loses its primaries as silent, and gets them back later. That costs a p99 of 200 ms.
+- With all the fixes above, 118 of 120 new seeds pass. One of the other two has those 5,000 readers, and one has batches of 600 links. Neither was looked into.

@@ -36,3 +36,4 @@ start keeps the duty until it has once kept up. That needs no timer, and a load 
 | follower | 16.1 | 10.5 |
 
 Before it lost the lead, the leader with the narrow network also replaced eight primaries that seemed to trail.
+A second run, with a calm p99 of 17.3, gave 16.2, 26.1 and 12.9 for the stops, and 31.7, 31.4 and 15.6 for the network.
