@@ -18,7 +18,7 @@ Host& World::add_host(std::string name, Address address, ActorFactory factory, H
   owned_hosts_.push_back(
       std::make_unique<Host>(*this, hosts_.size(), std::move(name), address, std::move(factory)));
   Host& host = *hosts_.emplace_back(owned_hosts_.back().get());
-  host.options = options;
+  host.options = std::move(options);
   host.boot();
   return host;
 }
