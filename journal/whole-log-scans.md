@@ -77,3 +77,11 @@ on 3 cores of a VM at a load of 20 to 40, in millions of records a second. Each 
 | a stream, 32 MiB ahead | 1.4 to 2.8 | |
 | 256 KiB for each shard, and at least 8 MiB | 1.5 to 3.1 | 1.7 to 2.3 |
 | and a replica loads six ranges ahead, not two | | 1.4 to 2.7, which the noise doesn't tell from the row above |
+
+## Shares, prefixes and batches
+| question | chosen | not chosen |
+| --- | --- | --- |
+| how to share | The tags are laid in a row by shard, and the row is cut evenly, so each shard is read about once. | A hash of the tag modulo the readers makes each reader ask and filter every shard. Whole shards are uneven with 3 readers on 8 shards. |
+| what a prefix matches | Any of a record's tags, as reads by tag and tokens do. | The home tag only. |
+| where a batch's end is kept | A spare bit of the entry's kind. | In the record's bytes, which every read would then have to clean for released clients. |
+| who gets the mark | Only a scan that asks, so the answers of released programs are unchanged. | Every read: links and the tag cache would have to carry it. |

@@ -15,6 +15,7 @@ _GENERATOR_PORT = 7300
 _LOOKS = 3
 _OUTAGE_S = 2
 _HOT_TAG_RECORDS = 100_000
+_READERS = 8
 
 
 @dataclass
@@ -214,26 +215,45 @@ def joining(run: Run) -> None:
 
 
 def scan(run: Run) -> None:
-    """Beside the main load, one reader scans the log's last seconds, again and again."""
+    """Beside the main load, one reader scans the log's last seconds, and then several share that work."""
     run.start_steps("--window", str(_OUTAGE_S))
+    hosts = run.machine.hosts_with("engine")
+    for second, readers in ((4, 1), (8, 1), (12, _READERS), (16, _READERS)):
+        _scan_last_seconds(run, second, hosts[:readers])
+
+
+def _scan_last_seconds(run: Run, second: float, readers: list[str]) -> None:
     machine = run.machine
-    if machine.host not in machine.hosts_with("engine"):
-        return
-    endpoint = machine.endpoint_of(machine.of_role("engine")[-1])
-    # The trims must not overtake the reader.
-    behind_s = machine.arguments.trim / 4 if 0 < machine.arguments.trim < 8 else 2
-    for second in (4, 8, 12):
-        run.at(second - behind_s)
-        after = machine.ask("tail", "--endpoint", endpoint).stdout.strip()
-        run.events.append((second, second + _OUTAGE_S, "one reader"))
-        run.at(second)
-        if run.meeting.is_chair:
-            scanned = machine.ask("bench", "--json", "--endpoint", endpoint, "scan", "--after", after)
-            if scanned.returncode != 0:
-                run.failures.append(f"a scan failed: {scanned.stderr.strip()}")
-            run.notes[f"one_reader_at_{second}_s_records_per_s"] = json.loads(scanned.stdout or "{}").get(
-                "records_read_per_s", 0
-            )
+    reads = machine.host in readers
+    endpoint = ["--endpoint", machine.endpoint_of(machine.of_role("engine")[-1])] if reads else []
+
+    def tail_at(moment: float) -> int:
+        run.at(moment)
+        return int(max(run.meeting.share(int(machine.ask("tail", *endpoint).stdout) if reads else 0)))
+
+    # The trims must not overtake the readers.
+    after = tail_at(second - min(machine.arguments.trim / 4 or _OUTAGE_S, _OUTAGE_S))
+    upto = tail_at(second)
+    result = {"seconds": 0.0, "records_read_per_s": 0.0}
+    if reads:
+        words = [
+            "--after",
+            str(after),
+            "--upto",
+            str(upto),
+            "--share",
+            f"{readers.index(machine.host)}/{len(readers)}",
+        ]
+        scanned = machine.ask("bench", "--json", *endpoint, "scan", *words)
+        if scanned.returncode == 0:
+            result = json.loads(scanned.stdout)
+        else:
+            run.failures.append(f"a scan failed: {scanned.stderr.strip()}")
+    parts = run.meeting.share([result["seconds"], result["records_read_per_s"]])
+    took = max(seconds for seconds, _ in parts)
+    records = sum(seconds * rate for seconds, rate in parts)
+    run.events.append((second, second + took, f"{len(readers)} reading"))
+    run.notes[f"records/s scanned at {second} s, by {len(readers)}"] = records / took if took else 0
 
 
 SCENARIOS: dict[str, Callable[[Run], None]] = {

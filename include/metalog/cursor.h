@@ -26,6 +26,7 @@ class Cursor {
 
   std::string tag_;
   std::string id_;
+  std::string prefix_;
   Read range_;
   uint64_t records_left_;
   bool follows_;

@@ -144,6 +144,15 @@ struct Appended {
   bool duplicate = false;
 };
 
+// One of `count` parts of the log, numbered from 0. All the records of a home tag are in one, for good.
+struct Share {
+  // From text such as "0/4".
+  static std::optional<Share> parse(std::string_view text);
+
+  uint32_t index = 0;
+  uint32_t count = 1;
+};
+
 // One page of the records in (after, upto].
 struct Read {
   static Read latest(std::string_view tag = {}) { return {.tag = tag, .limit = 1, .backward = true}; }
@@ -161,6 +170,12 @@ struct Read {
   std::string_view id{};                  // Only the record with this request ID, and `tag` as its home tag.
   std::optional<Milliseconds> timeout{};  // On top of `wait`.
   bool paged = false;  // It doesn't time out while its page is arriving, as suits a part of a long read.
+
+  // These are for the whole log. With a prefix or a share, a page may be empty though it has `more`.
+  std::string_view prefix{};  // Only the records that carry a tag which begins with this.
+  Share share{};
+  bool batches = false;  // Fills in Record::batch_continues.
+  bool is_scan() const { return !prefix.empty() || share.index != 0 || share.count != 1 || batches; }
 };
 
 struct Trim {
@@ -210,6 +225,8 @@ struct Record {
   std::string_view data;
   std::string_view packed_also;  // Each further tag, after a byte with its size.
   std::shared_ptr<const std::string> storage;
+  bool batch_continues =
+      false;  // With Read::batches: a later record of this scan is of the same atomic batch.
 };
 
 // A range of Records, in the order of reading.

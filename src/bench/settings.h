@@ -49,6 +49,9 @@ struct Settings {
   bool common_tag = false;
   uint64_t replays = 0;  // Zero means each tag once.
   uint64_t after = 0;    // Where a scan starts.
+  std::optional<uint64_t> upto;
+  std::string prefix;
+  client::Share share;
 
   double window_seconds = 10;
   double round_trip_ms = 0;

@@ -180,9 +180,13 @@ class BenchCommand {
     hot->add_option("--writes", s.write_share, "Share of steps that append")
         ->check(between(0, 1))
         ->capture_default_str();
-    add_job("scan", JobKind::kScan, "Read the whole log")
-        ->add_option("--after", s.after, "Start after this sequence number")
+    CLI::App* scan = add_job("scan", JobKind::kScan, "Read the whole log");
+    scan->add_option("--after", s.after, "Start after this sequence number")
         ->transform(whole_number(0, INT64_MAX));
+    scan->add_option("--upto", s.upto, "End with this sequence number")
+        ->transform(whole_number(0, INT64_MAX));
+    scan->add_option("--prefix", s.prefix, "Only records with a tag that begins with this");
+    add_share_option(*scan, s.share);
     add_job("waiters", JobKind::kWaiters, "Wake functions that wait in blocking reads");
     command_.add_subcommand("merge", "Report on the --out files of a run's processes")
         ->fallthrough()

@@ -20,6 +20,7 @@ struct Arguments {
   std::string tag;
   std::optional<std::string> data;
   std::string id;
+  std::string prefix;
   std::vector<std::string> also;
   std::optional<uint64_t> if_last;
   uint64_t after = 0;
@@ -28,6 +29,8 @@ struct Arguments {
   std::optional<uint64_t> before;
   bool hold = false;
   bool release = false;
+  client::Share share;
+  bool batches = false;
   bool backward = false;
   bool follow = false;
   bool forget = false;
@@ -94,12 +97,16 @@ Status append(const Arguments& arguments, Client& client) {
 }
 
 Status read(const Arguments& arguments, Client& client) {
+  if (arguments.batches && !arguments.json) return Failure{"--batches needs --json"};
   const client::Read range{.tag = arguments.tag,
                            .after = arguments.after,
                            .upto = arguments.upto,
                            .limit = wire::kMaxPageRecords,
                            .backward = arguments.backward,
-                           .id = arguments.id};
+                           .id = arguments.id,
+                           .prefix = arguments.prefix,
+                           .share = arguments.share,
+                           .batches = arguments.batches};
   auto cursor =
       (arguments.follow ? client::Cursor::follow : client::Cursor::snapshot)(range, arguments.limit);
   std::optional<Status> printed;
@@ -195,6 +202,11 @@ void add_record_commands(CLI::App& app) {
   command->add_option("--id", arguments->id, "Only the record with this request ID")
       ->check(not_empty())
       ->needs(tag);
+  command->add_option("--prefix", arguments->prefix, "Only records with a tag that begins with this")
+      ->excludes(tag);
+  add_share_option(*command, arguments->share)->excludes(tag);
+  command->add_flag("--batches", arguments->batches, "Mark the records whose atomic batch continues")
+      ->excludes(tag);
   auto* backward = command->add_flag("--backward", arguments->backward, "Newest first");
   command->add_flag("--follow", arguments->follow, "Go on to wait for new records")->excludes(backward, upto);
 

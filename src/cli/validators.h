@@ -5,6 +5,7 @@
 #include <charconv>
 
 #include "base/text.h"
+#include "metalog/types.h"
 
 namespace metalog::cli {
 
@@ -26,6 +27,17 @@ inline CLI::Validator whole_number(uint64_t least = 0, uint64_t most = UINT64_MA
     return std::string();
   };
   return {check, ""};
+}
+
+inline CLI::Option* add_share_option(CLI::App& command, client::Share& share) {
+  const auto take = [&share](const std::string& value) {
+    const std::optional<client::Share> parsed = client::Share::parse(value);
+    if (!parsed) throw CLI::ValidationError("--share", text("'", value, "' is not INDEX/COUNT, such as 0/4"));
+    share = *parsed;
+  };
+  return command
+      .add_option_function<std::string>("--share", take, "Only one of COUNT parts of the log, from 0")
+      ->type_name("INDEX/COUNT");
 }
 
 // CLI::Range lets NaN through.

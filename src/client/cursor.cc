@@ -10,7 +10,12 @@ constexpr Milliseconds kFollowWait{30'000};
 }  // namespace
 
 Cursor::Cursor(const Read& range, uint64_t max_records, bool follows)
-    : tag_(range.tag), id_(range.id), range_(range), records_left_(max_records), follows_(follows) {
+    : tag_(range.tag),
+      id_(range.id),
+      prefix_(range.prefix),
+      range_(range),
+      records_left_(max_records),
+      follows_(follows) {
   range_.limit = std::max(range_.limit, uint32_t{1});
 }
 
@@ -27,6 +32,7 @@ Read Cursor::read() const {
   Read read = range_;
   read.tag = tag_;
   read.id = id_;
+  read.prefix = prefix_;
   read.paged = !read.timeout;
   read.limit = static_cast<uint32_t>(std::min<uint64_t>(read.limit, records_left_));
   // A follower's first read doesn't wait, so that a cluster that can't be reached is reported promptly.

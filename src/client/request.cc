@@ -5,8 +5,10 @@
 #include <algorithm>
 #include <array>
 
+#include "base/check.h"
 #include "base/text.h"
 #include "wire/hold.h"
+#include "wire/scan.h"
 
 namespace metalog::client {
 namespace {
@@ -71,8 +73,8 @@ void fill(Request& request, const WireMessage& message, std::optional<Millisecon
   request.wait = {};
   request.paged = false;
   request.needs_date = WireMessage::kType == wire::DatedAppend::kType;
-  request.changes_log =
-      WireMessage::kType != wire::Read::kType && WireMessage::kType != wire::ListHeld::kType;
+  request.changes_log = WireMessage::kType != wire::Read::kType && WireMessage::kType != wire::Scan::kType &&
+                        WireMessage::kType != wire::ListHeld::kType;
   request.needs_quorum = true;
 }
 
@@ -118,9 +120,13 @@ void Request::write_attempt(Buffer& out, uint64_t number, Milliseconds attempt_t
   } else if (wait_left == wait) {
     out.append(message.view());
   } else {
-    wire::Read read = decode<wire::Read>(message.view().substr(kMessageHeaderBytes)).value_or(wire::Read{});
+    // A Scan begins with a Read too.
+    Bytes body = message.view().substr(kMessageHeaderBytes);
+    wire::Read read;
+    CHECK(take(body, read));
     read.wait_ms = static_cast<uint32_t>(wait_left.count());
-    append_message(out, read);
+    out.append(message.view());
+    encode_at(out.data() + start + kMessageHeaderBytes, read);
   }
   // Every request begins with these two fields.
   char* body = out.data() + start + kMessageHeaderBytes;
@@ -148,15 +154,20 @@ std::optional<Error> prepare(const Read& read, Request& request) {
   }
   const Milliseconds wait = clamped(read.wait);
   if (read.upto && wait.count() > 0) return invalid("a read with `upto` can't wait");
-  fill(request,
-       wire::Read{.after = SeqNum(read.after),
-                  .upto = as_seq(read.upto),
-                  .limit = std::min(read.limit, wire::kMaxPageRecords),
-                  .backward = read.backward,
-                  .wait_ms = static_cast<uint32_t>(wait.count()),
-                  .tag = read.tag,
-                  .id = read.id},
-       read.timeout);
+  const wire::Read message{.after = SeqNum(read.after),
+                           .upto = as_seq(read.upto),
+                           .limit = std::min(read.limit, wire::kMaxPageRecords),
+                           .backward = read.backward,
+                           .wait_ms = static_cast<uint32_t>(wait.count()),
+                           .tag = read.tag,
+                           .id = read.id};
+  if (read.is_scan()) {
+    const metalog::Share share{read.share.index, read.share.count};
+    if (const auto broken = broken_limit(message, read.prefix, share)) return error_of(*broken);
+    fill(request, wire::Scan{message, read.prefix, share, read.batches}, read.timeout);
+  } else {
+    fill(request, message, read.timeout);
+  }
   request.wait = wait;
   request.paged = read.paged;
   request.needs_quorum = !read.upto;

@@ -1,6 +1,7 @@
 #include "metalog/types.h"
 
 #include <array>
+#include <charconv>
 
 #include "base/text.h"
 #include "wire/client.h"
@@ -27,6 +28,20 @@ std::string describe(const Error& error) {
               error.outcome == Outcome::kUnknown ? " (it may or may not have taken effect)" : "");
 }
 
+std::optional<Share> Share::parse(std::string_view text) {
+  const auto take = [](std::string_view digits, uint32_t& number) {
+    const auto [end, error] = std::from_chars(digits.begin(), digits.end(), number);
+    return error == std::errc() && end == digits.end();
+  };
+  const size_t slash = text.find('/');
+  Share share;
+  if (slash == std::string_view::npos || !take(text.substr(0, slash), share.index) ||
+      !take(text.substr(slash + 1), share.count)) {
+    return std::nullopt;
+  }
+  return share;
+}
+
 std::vector<std::string_view> Record::also() const {
   std::vector<std::string_view> tags;
   RecordView{.also = packed_also}.for_each_also([&](Bytes other) { tags.push_back(other); });
@@ -38,6 +53,7 @@ Page::Iterator& Page::Iterator::operator++() {
   ended_ = !take_item(rest_, item);
   record_.seq = item.seq.value;
   record_.time_ms = item.time_ms;
+  record_.batch_continues = item.batch_continues;
   record_.tag = item.record.tag;
   record_.id = item.record.id;
   record_.data = item.record.data;

@@ -101,6 +101,12 @@ bool Clients::permit_large_page(Caller& caller) {
   return caller.large_page = true;
 }
 
+void Clients::return_permit(Caller& caller) {
+  if (!std::exchange(caller.large_page, false)) return;
+  Account& own = account_of(caller.client);
+  for (Usage* usage : std::initializer_list<Usage*>{&own, own.tenant, &total_}) --usage->large_pages;
+}
+
 Time Clients::next_permit_try(Caller& caller) {
   caller.permit_tries = std::min<uint8_t>(caller.permit_tries + 1, kMaxPermitBackoff);
   return std::min(env_.now + env_.random.between(0ms, 1ms * caller.permit_tries * caller.permit_tries),

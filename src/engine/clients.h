@@ -59,6 +59,7 @@ class Clients {
   void track(Caller& caller, Token token);
   // A permit to fetch a full page. There are few, and none for a client that isn't reading its answers.
   [[nodiscard]] bool permit_large_page(Caller& caller);
+  void return_permit(Caller& caller);
 
   // How full to make a page of the whole log. Others' answers queue behind it, so a flood gets small ones.
   size_t scan_page_bytes(Address client, size_t record_bytes) const;

@@ -20,6 +20,10 @@ constexpr size_t kMaxStaged = 16;
 constexpr size_t kMaxStagedMessageBytes = 2 * kKiB;
 constexpr size_t kMaxCommandBytes = 64 * kKiB;
 
+// What has the request's number and its timeout.
+const wire::Read& head_of(const wire::Scan& scan) { return scan.read; }
+const auto& head_of(const auto& request) { return request; }
+
 Upstream::IsNear in_domain_of(const Member& engine) {
   return [domain = engine.domain](const Member& relay, Address /*loop*/) { return relay.domain == domain; };
 }
@@ -223,8 +227,8 @@ class Engine final : public Actor, Feed::Listener {
     if (serve<wire::Read>(client, message) || serve<wire::DatedAppend>(client, message) ||
         serve<wire::Append>(client, message, arrived_after_ns) ||
         serve<wire::PassedAppend>(client, message) || serve<wire::Trim>(client, message) ||
-        serve<wire::Admin>(client, message) || serve<wire::Release>(client, message) ||
-        serve<wire::ListHeld>(client, message)) {
+        serve<wire::Admin>(client, message) || serve<wire::Scan>(client, message) ||
+        serve<wire::Release>(client, message) || serve<wire::ListHeld>(client, message)) {
       return;
     }
     if (const auto resume = message.as<wire::Resume>()) return marks_.on_resume(client, *resume);
@@ -237,12 +241,13 @@ class Engine final : public Actor, Feed::Listener {
   bool serve(Address client, const Message& message, auto... more) {
     const std::optional<Request> request = message.as<Request>();
     if (!request) return false;
+    const auto& head = head_of(*request);
     if (const Refusal* refusal = marks_.refusal_for(client)) {
-      clients_.refuse({client, request->request}, *refusal);
+      clients_.refuse({client, head.request}, *refusal);
       return true;
     }
-    const Duration timeout = request->timeout_ms == 0 ? kDefaultTimeout : milliseconds(request->timeout_ms);
-    start({client, request->request, env_.now + timeout, env_.now}, *request, more...);
+    const Duration timeout = head.timeout_ms == 0 ? kDefaultTimeout : milliseconds(head.timeout_ms);
+    start({client, head.request, env_.now + timeout, env_.now}, *request, more...);
     return true;
   }
 
@@ -289,11 +294,9 @@ class Engine final : public Actor, Feed::Listener {
     // The empty prefix needs nothing, so clients use it to see whether the engine is alive.
     if (request.upto == SeqNum() && request.after == SeqNum())
       return env_.send(caller.client, wire::Page{caller.request});
-    caller.deadline += end_of_wait(request, env_) - env_.now;
-    caller.blocking = request.wait_ms > 0;
-    if (!admit(caller, 0)) return;
+    if (!admit_read(caller, request, 0)) return;
     if (request.tag.empty() || (request.limit == 0 && request.id.empty()))
-      return scans_.start(caller, request);
+      return scans_.start(caller, {request});
     hint_demand_.note_read(request.wait_ms > 0);
     reads_.start(caller, request);
   }
@@ -305,6 +308,17 @@ class Engine final : public Actor, Feed::Listener {
 
   void start(Caller caller, const wire::ListHeld& request) {
     if (admit(caller, request.prefix.size())) held_lists_.start(caller, request);
+  }
+
+  void start(Caller caller, const wire::Scan& request) {
+    if (const auto fault = fault_in(request)) return clients_.refuse(caller, *fault);
+    if (admit_read(caller, request.read, request.prefix.size())) scans_.start(caller, request);
+  }
+
+  bool admit_read(Caller& caller, const wire::Read& request, size_t request_bytes) {
+    caller.deadline += end_of_wait(request, env_) - env_.now;
+    caller.blocking = request.wait_ms > 0;
+    return admit(caller, request_bytes);
   }
 
   void start(Caller caller, const wire::Trim& request) {

@@ -112,7 +112,7 @@ wire::Fetch ScanStream::fetch_for(ShardId shard) const {
           .limit_bytes = lane.limit_bytes,
           .backward = selection_.backward,
           .id = Bytes(selection_.prefix),
-          .share = selection_.share};
+          .scan = wire::ShardScan{selection_.share, selection_.batches}};
 }
 
 bool ScanStream::are_in_order(Bytes items, Rank after, Rank upto) const {

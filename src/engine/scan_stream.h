@@ -26,6 +26,7 @@ struct Selection {
   bool backward = false;
   std::string prefix;
   Share share;
+  bool batches = false;
 };
 
 class ScanStream {

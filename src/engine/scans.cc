@@ -6,19 +6,20 @@ namespace metalog::engine {
 namespace {
 
 constexpr size_t kSparePages = 4;
+constexpr Duration kLongestSearch = 200ms;
 
 }  // namespace
 
 Scans::Scans(const Context& context, size_t ahead_bytes)
     : context_(context), slots_(Pool::kScans, 0), streams_(context, ahead_bytes), fencing_(context.feed) {}
 
-void Scans::start(const Caller& caller, const wire::Read& request) {
+void Scans::start(const Caller& caller, const wire::Scan& request) {
   ++started_;
   Scan& scan = slots_.acquire();
   scan = {.token = scan.token,
           .caller = caller,
-          .query = Query::from(request, context_.env),
-          .selection = {.backward = request.backward}};
+          .query = Query::from(request.read, context_.env),
+          .selection = {request.read.backward, std::string(request.prefix), request.share, request.batches}};
   context_.clients.track(scan.caller, scan.token);
   slots_.set_timer(scan, caller.deadline);
   if (!scan.query.needs_fence(context_)) return pin(scan, false);
@@ -27,11 +28,11 @@ void Scans::start(const Caller& caller, const wire::Read& request) {
 
 void Scans::pin(Scan& scan, bool fenced) {
   if (const auto refusal = scan.query.pin(context_, fenced)) return refuse(scan, *refusal);
-  scan.query.after < context_.state().tail() || !scan.query.waits(context_.env.now) ? begin(scan)
-                                                                                    : wait(scan);
+  begin_or_wait(scan);
 }
 
-void Scans::wait(Scan& scan) {
+void Scans::begin_or_wait(Scan& scan) {
+  if (scan.query.after < context_.state().tail() || !scan.query.waits(context_.env.now)) return begin(scan);
   scan.stage = Stage::kWaiting;
   slots_.set_timer(scan, scan.query.wait_until);
   if (waiting_.size() > 2 * slots_.size()) {
@@ -54,6 +55,10 @@ void Scans::begin(Scan& scan) {
     return close(scan);
   }
   scan.stream = streams_.acquire(scan.token, scan.selection, from);
+  const Time now = context_.env.now;
+  scan.answer_by = scan.selection.takes_all()
+                       ? kNever
+                       : now + std::min<Duration>(kLongestSearch, (scan.caller.deadline - now) / 2);
   if (!spare_pages_.empty()) {
     scan.page = std::move(spare_pages_.back());
     spare_pages_.pop_back();
@@ -80,7 +85,10 @@ void Scans::advance(Scan& scan) {
     if (!make_room(scan, records, size_bytes)) return;
     const size_t full_bytes = scan.caller.large_page ? scan.page_bytes : kSmallPageBytes;
     scan.count += stream.take(scan.page, left, scan.query.limit - scan.count, full_bytes);
-    if (stream.span_to(scan.end) < left) continue;
+    if (stream.span_to(scan.end) < left) {
+      if (context_.env.now >= scan.answer_by) return finish(scan);
+      continue;
+    }
 
     if (stream.open_span() == 0) stream.open(std::min(left, stream.span_of(records)), size_bytes);
     if (streams_.fetch(scan.stream, left)) continue;
@@ -111,6 +119,7 @@ bool Scans::make_room(Scan& scan, size_t records, size_t size_bytes) {
 void Scans::finish(Scan& scan) {
   const ScanStream& stream = streams_.at(scan.stream);
   const uint64_t left = stream.span_to(scan.end);
+  if (scan.count == 0 && left == 0 && scan.query.waits(context_.env.now)) return wait_again(scan);
   const SeqNum last = scan.query.backward ? stream.position() + 1 : stream.position();
   records_ += scan.count;
   context_.clients.answer_page(scan.caller,
@@ -121,6 +130,21 @@ void Scans::finish(Scan& scan) {
   close(scan);
 }
 
+// The new records were all for other readers. This one may wait for hours, so it holds nothing meanwhile.
+void Scans::wait_again(Scan& scan) {
+  streams_.release(std::exchange(scan.stream, 0), false);
+  give_back(scan.page);
+  context_.clients.return_permit(scan.caller);
+  scan.query.after = scan.snapshot;
+  begin_or_wait(scan);
+}
+
+void Scans::give_back(Buffer& page) {
+  page.clear();
+  if (page.capacity() > 0 && spare_pages_.size() < kSparePages) spare_pages_.push_back(std::move(page));
+  page = Buffer();
+}
+
 void Scans::refuse(Scan& scan, const Refusal& refusal) {
   context_.clients.refuse(scan.caller, refusal);
   close(scan);
@@ -128,9 +152,7 @@ void Scans::refuse(Scan& scan, const Refusal& refusal) {
 
 void Scans::close(Scan& scan) {
   if (scan.stream != 0) streams_.release(scan.stream, false);
-  Buffer page = std::move(scan.page);
-  page.clear();
-  if (page.capacity() > 0 && spare_pages_.size() < kSparePages) spare_pages_.push_back(std::move(page));
+  give_back(scan.page);
   slots_.release(scan);
 }
 

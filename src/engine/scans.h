@@ -6,6 +6,7 @@
 #include "engine/fence_queue.h"
 #include "engine/query.h"
 #include "engine/scan_streams.h"
+#include "wire/scan.h"
 
 namespace metalog::engine {
 
@@ -13,7 +14,7 @@ class Scans {
  public:
   Scans(const Context& context, size_t ahead_bytes);
 
-  void start(const Caller& caller, const wire::Read& request);
+  void start(const Caller& caller, const wire::Scan& request);
   void on_reply(const wire::FetchReply& reply) { streams_.on_reply(reply); }
   void abandon(Token first_token, const std::optional<Refusal>& refusal);
   void poll();
@@ -32,6 +33,7 @@ class Scans {
     SeqNum snapshot;
     SeqNum end;  // The position at which the range ends.
     Token stream = 0;
+    Time answer_by;         // A filter may leave too little to ever fill the page.
     size_t page_bytes = 0;  // How full to make the page.
     size_t reserved_bytes = 0;
     uint32_t count = 0;  // On the page.
@@ -39,13 +41,15 @@ class Scans {
   };
 
   void pin(Scan& scan, bool fenced);
-  void wait(Scan& scan);
+  void begin_or_wait(Scan& scan);
   void begin(Scan& scan);
   void advance(Scan& scan);
   // False if the scan has ended, or must wait for a permit.
   [[nodiscard]] bool make_room(Scan& scan, size_t records, size_t size_bytes);
   void on_timer(Scan& scan);
   void finish(Scan& scan);
+  void wait_again(Scan& scan);
+  void give_back(Buffer& page);
   void refuse(Scan& scan, const Refusal& refusal);
   void close(Scan& scan);
 

@@ -52,6 +52,12 @@ std::optional<Refusal> fault_in(const wire::Append& request) {
   return fault_in_batch(first, records);
 }
 
+std::optional<Refusal> fault_in(const wire::Scan& request) {
+  if (const auto broken = broken_limit(request.read, request.prefix, request.share))
+    return refusal_for(*broken);
+  return fault_in(request.read);
+}
+
 std::optional<Refusal> fault_in(const wire::Read& request) {
   if (request.upto && request.wait_ms > 0) return invalid("a read with `upto` can't wait");
   if (request.tag.empty()) {

@@ -5,11 +5,13 @@
 
 #include "engine/clients.h"
 #include "wire/hold.h"
+#include "wire/scan.h"
 
 namespace metalog::engine {
 
 std::optional<Refusal> fault_in(const wire::Append& request);
 std::optional<Refusal> fault_in(const wire::Read& request);
+std::optional<Refusal> fault_in(const wire::Scan& request);
 std::optional<Refusal> fault_in(const wire::Release& request);
 
 }  // namespace metalog::engine

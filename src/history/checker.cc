@@ -4,6 +4,7 @@
 
 #include "history/append_checks.h"
 #include "history/read_checks.h"
+#include "history/scan_checks.h"
 
 namespace metalog::history {
 namespace {
@@ -17,6 +18,11 @@ class Checker {
     const Status parsed = for_each_operation(sources_, options_, [&](const Operation& op) { learn(op); });
     if (!parsed) return parsed.failure();
     log_.finish();
+    if (scans_.has_prefixes()) {
+      const Status again =
+          for_each_operation(sources_, options_, [&](const Operation& op) { scans_.learn_tags(op); });
+      if (!again) return again.failure();
+    }
     verdict_.records = log_.records().size();
     verdict_.tail = log_.tail_before(kNoBound).value;
     check_records();
@@ -40,6 +46,7 @@ class Checker {
     } else {
       ++verdict_.operations;
       log_.learn(op);
+      scans_.learn_scan(op);
     }
     if (op.verb == Verb::kAppend && op.answer == Answer::kUnknown) {
       ++verdict_.unknown_appends;
@@ -95,6 +102,7 @@ class Checker {
         note_overtaken(op);
       } else {
         reads.check(op);
+        scans_.check(op);
       }
       check_not_cut_off(op);
     });
@@ -120,6 +128,7 @@ class Checker {
   CheckResult verdict_;
   Findings findings_;
   KnownLog log_;
+  ScanChecks scans_{log_, findings_};
   std::map<std::string_view, std::vector<CutOff>> cut_offs_;  // By engine.
   uint64_t unknown_records_ = 0;
 };

@@ -125,6 +125,15 @@ class Parser {
     const std::string_view name = take_until(value, '=');
     if (name == "tag") {
       op_.tag = hash64(value);
+      tag_name_ = value;
+    } else if (name == "prefix") {
+      op_.prefix = value;
+    } else if (name == "share") {
+      op_.share = number(take_until(value, '/'));
+      op_.shares = number(value);
+      require(op_.share < op_.shares, "a share's index must be below its count");
+    } else if (field == "batches") {
+      op_.batches = true;
     } else if (name == "limit") {
       op_.limit = number(value);
     } else if (name == "after") {
@@ -151,7 +160,7 @@ class Parser {
     } else {
       require(op_.verb == Verb::kAppend && name == field, "unknown field");
       require(op_.tag.has_value(), "tag= must come before the records");
-      parse_record({.tag = op_.tag.value_or(0)}, field);
+      parse_record({.tag = op_.tag.value_or(0), .tag_name = tag_name_}, field);
     }
   }
 
@@ -185,9 +194,13 @@ class Parser {
     op_.more = more == "more";
     while (!rest_.empty() && mistake_.empty()) {
       std::string_view fields = word();
-      const Sighting record{.seq = number(take_until(fields, ',')),
-                            .time_ms = number(take_until(fields, ',')),
-                            .tag = hash64(take_until(fields, ','))};
+      std::string_view seq = take_until(fields, ',');
+      Sighting record{.batch_continues = seq.ends_with('+')};
+      seq.remove_suffix(record.batch_continues ? 1 : 0);
+      record.seq = number(seq);
+      record.time_ms = number(take_until(fields, ','));
+      record.tag_name = take_until(fields, ',');
+      record.tag = hash64(record.tag_name);
       parse_record(record, fields);
     }
   }
@@ -196,6 +209,7 @@ class Parser {
   uint64_t clock_error_ = 0;
   std::string_view rest_;
   std::string_view mistake_;
+  std::string_view tag_name_;
   std::vector<uint64_t> also_;
   Operation op_;
 };

@@ -43,6 +43,8 @@ struct Sighting {
   uint64_t key = 0;       // Of the home tag and the request ID.
   uint64_t content = 0;   // Of the data and the set of further tags.
   std::string_view also;  // Separated by commas.
+  std::string_view tag_name;
+  bool batch_continues = false;
 };
 
 // The further tags, sorted and without repeats.
@@ -51,6 +53,11 @@ void hash_also(std::string_view also, std::vector<uint64_t>& tags);
 struct Operation {
   bool acknowledged() const { return answer == Answer::kOk || answer == Answer::kDuplicate; }
   bool strong() const { return !upto; }
+  bool filtered() const { return !prefix.empty() || shares > 1; }
+  // The stretch (after, upto] that a page claims to have covered.
+  std::pair<uint64_t, uint64_t> covered() const {
+    return {more && backward ? std::max(after, next) : after, more && !backward ? std::min(seq, next) : seq};
+  }
 
   Verb verb{};
   LinePosition place;
@@ -66,6 +73,10 @@ struct Operation {
   uint64_t after = 0;
   uint64_t limit = 0;
   uint64_t before = 0;
+  std::string_view prefix;
+  uint64_t share = 0;
+  uint64_t shares = 1;
+  bool batches = false;
   bool backward = false;
   bool forget = false;
   HoldKind hold{};

@@ -13,9 +13,7 @@ uint64_t nth_lowest(const Operation& page, size_t n) {
 void ReadChecks::check(const Operation& op) {
   if (op.answer == Answer::kPage) {
     check_snapshot(op);
-    // The stretch that the page claims to have covered.
-    const uint64_t after = op.more && op.backward ? std::max(op.after, op.next) : op.after;
-    const uint64_t upto = op.more && !op.backward ? std::min(op.seq, op.next) : op.seq;
+    const auto [after, upto] = op.covered();
     check_records(op, after, upto);
     if (op.limit > 0) check_cursor(op);
   } else if (op.answer == Answer::kTrimmed) {
@@ -65,7 +63,7 @@ void ReadChecks::check_records(const Operation& op, uint64_t after, uint64_t upt
     }
     previous = seq;
   }
-  if (op.limit > 0) check_nothing_left_out(op, after, upto);
+  if (op.limit > 0 && !op.filtered()) check_nothing_left_out(op, after, upto);
   if (op.records.empty() || !op.strong()) return;
   if (const auto trim = log_.trims().surely_trimmed(op.start);
       nth_lowest(op, 0) < trim.value && !log_.holds().may_keep(nth_lowest(op, 0), op)) {
@@ -145,7 +143,7 @@ void ReadChecks::check_something_trimmed(const Operation& op) {
   const uint64_t upto = op.upto.value_or(log_.tail_before(op.start).value);
   const uint64_t kept = op.tag ? wanted(op).between(std::max(op.after, last_trimmed), upto).size()
                                : upto - std::min(upto, last_trimmed);
-  if (op.limit == 0 || (op.backward && kept >= op.limit) || (op.key && kept > 0)) {
+  if (op.limit == 0 || (op.backward && !op.filtered() && kept >= op.limit) || (op.key && kept > 0)) {
     return findings_.add(Promise::kTrim, {op.place}, "`trimmed`, though kept records answer the read");
   }
   const uint64_t marker = op.tag ? log_.with_tag(*op.tag).last_upto(last_trimmed) : last_trimmed;

@@ -36,6 +36,10 @@ void Recorder::add(const Call& call, const wire::DatedAppend& request, const wir
 }
 
 void Recorder::add(const Call& call, const wire::Read& request, const wire::Page& answer) {
+  add(call, wire::Scan{request}, answer);
+}
+
+void Recorder::add(const Call& call, const wire::Scan& request, const wire::Page& answer) {
   put_request(call, request);
   put(" -> page ", answer.upto.value);
   put(" ", answer.next.value);
@@ -43,6 +47,7 @@ void Recorder::add(const Call& call, const wire::Read& request, const wire::Page
   Item item;
   for (Bytes rest = answer.items; take_item(rest, item);) {
     put(" ", item.seq.value);
+    if (item.batch_continues) text_ += '+';
     put(",", item.time_ms);
     put_name(",", item.record.tag);
     text_ += ',';
@@ -52,6 +57,10 @@ void Recorder::add(const Call& call, const wire::Read& request, const wire::Page
 }
 
 void Recorder::add(const Call& call, const wire::Read& request, const wire::Error& answer) {
+  add(call, wire::Scan{request}, answer);
+}
+
+void Recorder::add(const Call& call, const wire::Scan& request, const wire::Error& answer) {
   put_request(call, request);
   put_error(answer);
 }
@@ -121,7 +130,8 @@ void Recorder::put_request(const Call& call, const wire::DatedAppend& request) {
   }
 }
 
-void Recorder::put_request(const Call& call, const wire::Read& request) {
+void Recorder::put_request(const Call& call, const wire::Scan& scan) {
+  const wire::Read& request = scan.read;
   begin("read", call);
   if (!request.tag.empty()) put_name(" tag=", request.tag);
   if (!request.id.empty()) put_name(" id=", request.id);
@@ -129,6 +139,12 @@ void Recorder::put_request(const Call& call, const wire::Read& request) {
   if (request.upto) put(" upto=", request.upto->value);
   put(" limit=", request.limit);
   if (request.backward) text_ += " backward";
+  if (!scan.prefix.empty()) put_name(" prefix=", scan.prefix);
+  if (scan.share.count != 1) {
+    put(" share=", scan.share.index);
+    put("/", scan.share.count);
+  }
+  if (scan.batches) text_ += " batches";
 }
 
 void Recorder::put_request(const Call& call, const wire::Trim& request) {

@@ -7,6 +7,7 @@
 
 #include "base/result.h"
 #include "wire/hold.h"
+#include "wire/scan.h"
 
 namespace metalog::history {
 
@@ -40,6 +41,8 @@ class Recorder {
   void add(const Call& call, const wire::Release& request, const wire::Error& answer);
   void add(const Call& call, const wire::Read& request, const wire::Page& answer);
   void add(const Call& call, const wire::Read& request, const wire::Error& answer);
+  void add(const Call& call, const wire::Scan& request, const wire::Page& answer);
+  void add(const Call& call, const wire::Scan& request, const wire::Error& answer);
   void add(const Call& call, const wire::Trim& request, const wire::Done& answer);
   void add(const Call& call, const wire::Trim& request, const wire::Error& answer);
 
@@ -61,7 +64,7 @@ class Recorder {
   void begin(std::string_view verb, const Call& call);
   void put_request(const Call& call, const wire::DatedAppend& request);
   void put_request(const Call& call, const wire::Release& request);
-  void put_request(const Call& call, const wire::Read& request);
+  void put_request(const Call& call, const wire::Scan& scan);
   void put_request(const Call& call, const wire::Trim& request);
   void put_error(const wire::Error& error);
   void put_record(const RecordView& record);

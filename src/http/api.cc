@@ -241,6 +241,12 @@ Api::Started Api::read(const Request& request, QueryString& query, const Respond
                     .wait = query.take_seconds("wait").value_or(0ms),
                     .id = id};
   read.limit = std::min<uint64_t>(query.take_number("limit").value_or(read.limit), wire::kMaxPageRecords);
+  const std::string prefix = query.take("prefix").value_or("");
+  const std::optional<client::Share> share = client::Share::parse(query.take("share").value_or("0/1"));
+  if (!share) return failure(ErrorCode::kInvalid, "the parameter share must be INDEX/COUNT, such as 0/4");
+  read.prefix = prefix;
+  read.share = *share;
+  read.batches = query.take_flag("batches");
   return start_read(request, query, read, respond, json::of);
 }
 

@@ -58,7 +58,7 @@ void append_record(std::string& out, const client::Record& record) {
   append_string(out, record.id);
   out.append(R"(,"time":)").append(std::to_string(record.time_ms)).append(R"(,"data":")");
   append_base64(out, record.data);
-  out += R"("})";
+  out += record.batch_continues ? R"(","batch_continues":true})" : R"("})";
 }
 
 std::string of(const client::Page& page) {

@@ -71,7 +71,10 @@ void Channel::append(const client::Batch& batch, client::Callback<client::Append
 }
 
 void Channel::read(const client::Read& read, client::Callback<client::Page> done) {
-  if (records(read.tag)) done = recorded<wire::Read>(*history_, via_, read, std::move(done));
+  if (records(read.tag)) {
+    done = read.is_scan() ? recorded<wire::Scan>(*history_, via_, read, std::move(done))
+                          : recorded<wire::Read>(*history_, via_, read, std::move(done));
+  }
   session_.read(read, std::move(done));
 }
 

@@ -175,6 +175,12 @@ void MixedCalls::read_range() {
     range.after = last_seen(tag);
     range.wait = client::Milliseconds(1 + skewed(random_, 8));
   }
+  if (tag.empty() && random_.chance(0.5)) {
+    range.prefix = std::array{"", "hot/", "job/1"}[random_.below(3)];
+    range.share.count = 1 + static_cast<uint32_t>(random_.below(3));
+    range.share.index = static_cast<uint32_t>(random_.below(range.share.count));
+    range.batches = random_.chance(0.5);
+  }
   read(range);
 }
 
@@ -185,7 +191,7 @@ void MixedCalls::read_by_id() {
 }
 
 void MixedCalls::read(const client::Read& read) {
-  uint64_t* last = read.backward && !read.upto ? &last_seen(read.tag) : nullptr;
+  uint64_t* last = read.backward && !read.upto && !read.is_scan() ? &last_seen(read.tag) : nullptr;
   channels_.any(random_).read(read, [this, last](const client::Reply<client::Page>& reply) {
     if (!reply) {
       if (reply.error().code == client::ErrorCode::kTrimmed) saw_trim(reply.error().seq);

@@ -9,6 +9,7 @@
 #include "wire/client.h"
 #include "wire/hold.h"
 #include "wire/mark.h"
+#include "wire/scan.h"
 
 namespace metalog {
 namespace {
@@ -105,6 +106,11 @@ std::string normal_form(Bytes token) {
 
 std::optional<std::string> refusal(const Rights& rights, const Message& request) {
   if (const auto read = request.as<wire::Read>()) return read_refusal(rights, *read);
+  if (const auto scan = request.as<wire::Scan>()) {
+    if (rights.may_read(scan->prefix)) return std::nullopt;
+    return scan->prefix.empty() ? "the token may not read the whole log"
+                                : "the token may not read all tags with this prefix";
+  }
   if (const auto append = request.as<wire::Append>()) return append_refusal(rights, append->records);
   if (const auto append = request.as<wire::DatedAppend>()) return append_refusal(rights, append->records);
   if (const auto append = request.as<wire::PassedAppend>()) return append_refusal(rights, append->records);

@@ -83,9 +83,12 @@ struct Item {
   SeqNum seq;
   uint64_t time_ms = 0;
   RecordView record;
+  bool batch_continues = false;
 };
 
 inline constexpr size_t kItemHeaderBytes = 16;
+// In the time, only for a scan that asks: a later record of that scan is of the same atomic batch.
+inline constexpr uint64_t kBatchContinues = uint64_t{1} << 63;
 
 inline void append_item(Buffer& out, SeqNum seq, uint64_t time_ms, Bytes record) {
   char* at = out.extend(kItemHeaderBytes + record.size());
@@ -97,7 +100,9 @@ inline void append_item(Buffer& out, SeqNum seq, uint64_t time_ms, Bytes record)
 [[nodiscard]] inline bool take_item(Bytes& in, Item& item) {
   if (in.size() < kItemHeaderBytes) return false;
   item.seq = SeqNum(load<uint64_t>(in.data()));
-  item.time_ms = load<uint64_t>(in.data() + 8);
+  const auto time = load<uint64_t>(in.data() + 8);
+  item.time_ms = time & ~kBatchContinues;
+  item.batch_continues = time >= kBatchContinues;
   in.remove_prefix(kItemHeaderBytes);
   return take_record(in, item.record);
 }

@@ -82,6 +82,11 @@ struct ShardAppendReply {
 // As a fetch's `min_through`, only toward a relay: it takes a fence, and puts that here.
 inline constexpr SeqNum kThroughNextFence = SeqNum::max();
 
+struct ShardScan {
+  Share share;
+  bool batches = false;  // As in wire::Scan.
+};
+
 struct Fetch {
   static constexpr uint8_t kType = 34;
   Route route;
@@ -98,7 +103,7 @@ struct Fetch {
   bool lists_held = false;  // Then `tag` is a cursor, `id` a prefix, and `items` will be a HeldPage.
   // Only with kWholeShard. Then `limit` is unused, and `id` is a prefix that one of a record's tags must
   // have.
-  std::optional<Share> share;
+  std::optional<ShardScan> scan;
 };
 
 enum class FetchStatus : uint8_t {

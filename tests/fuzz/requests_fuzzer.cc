@@ -4,6 +4,7 @@
 #include "security/token.h"
 #include "sim/cluster/cluster.h"
 #include "wire/mark.h"
+#include "wire/scan.h"
 
 namespace metalog::fuzz {
 namespace {
@@ -32,6 +33,10 @@ std::vector<std::string> seeds() {
   const wire::Read waiting{.request = 4, .timeout_ms = 1000, .after = SeqNum(3), .limit = 1, .wait_ms = 5};
   const Member node{"store9", Role::kStorage, "store9:1", "rack"};
   return {appends + stream_of(read, backward, by_id, waiting),
+          appends +
+              stream_of(wire::Scan{{.request = 3, .limit = 10}, Bytes("a"), {1, 2}, true},
+                        wire::Scan{waiting, Bytes("b")}) +
+              appends,
           appends + stream_of(wire::Trim{5, 1000, SeqNum(3), true}, read) + appends,
           appends + stream_of(wire::Resume{.life = LifeId{1}, .seq = SeqNum(2)}, read),
           appends + admin(wire::StatusCommand{}) + admin(wire::TrimCommand{SeqNum(2)}),

@@ -27,6 +27,15 @@ class Records(unittest.TestCase):
         self.assertEqual((reply[0], reply[1]["error"]), (status, error), reply)
         self.assertEqual({name: reply[1][name] for name in fields}, fields)
 
+    def test_scanning_a_prefix_in_shares(self):
+        seqs = [self.api.append(b"", tag=f"scanned/{number}")[1]["seq"] for number in range(8)]
+        self.api.append(b"", tag="scanned")
+        query = {"prefix": "scanned/", "after": seqs[0] - 1, "batches": "true"}
+        self.assertEqual(self.seqs(**query), seqs)
+        self.assertCountEqual(self.seqs(**query, share="0/2") + self.seqs(**query, share="1/2"), seqs)
+        for wrong in ({"share": "2/2"}, {"share": "half"}, {"tag": "scanned", "prefix": "s"}):
+            self.assert_refused(self.api.get("/v1/records", **wrong), 400, "invalid")
+
     def test_holding_listing_and_releasing(self):
         def held():
             tags, query = [], {}

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "wire/client.h"
+#include "wire/scan.h"
 
 namespace metalog {
 namespace {
@@ -21,6 +22,16 @@ bool allows_append(const Rights& rights, const std::vector<std::vector<Bytes>>& 
   for (const auto& tags : tags_of_records)
     append_record(records, tags[0], "id", std::span(tags).subspan(1), "data");
   return allows(rights, wire::Append{.records = records.view()});
+}
+
+TEST(Rights, AScanNeedsAPrefixThatTheTokenCovers) {
+  const Rights rights{.read = {"ship/"}};
+  EXPECT_TRUE(allows(rights, wire::Scan{.prefix = Bytes("ship/")}));
+  EXPECT_TRUE(allows(rights, wire::Scan{.prefix = Bytes("ship/4"), .share = {1, 2}}));
+  EXPECT_FALSE(allows(rights, wire::Scan{.prefix = Bytes("ship")}));
+  EXPECT_FALSE(allows(rights, wire::Scan{.share = {1, 2}}));
+  EXPECT_FALSE(allows(rights, wire::Scan{.read = {.tag = Bytes("ship/4")}}));
+  EXPECT_TRUE(allows({.read = {""}}, wire::Scan{.share = {1, 2}}));
 }
 
 TEST(Secret, AShortOneIsRefusedAndALineEndDoesntCount) {

@@ -23,6 +23,7 @@ const MAX_ALSO_TAGS = 31;
 const MAX_BATCH_RECORDS = 1000;
 const MAX_BATCH_BYTES = 2 << 20;
 const MAX_PAGE_RECORDS = 100_000;
+const MAX_SHARES = 4096;
 /** Longer times are cut to this, so that two of them add up to what a timer can hold. */
 export const LONGEST_MS = 1e9;
 /** Where a blocking read's body has its wait. */
@@ -75,7 +76,16 @@ export function dated(append: Request<unknown>, since: bigint): Pick<Request<unk
 export function read<T>(
   decode: (answer: wire.Reader) => T,
   tag: string | undefined,
-  { after = 0, upto, limit = 1000, backward = false, waitMs = 0 }: ReadOptions,
+  {
+    after = 0,
+    upto,
+    limit = 1000,
+    backward = false,
+    waitMs = 0,
+    prefix = "",
+    share,
+    batches = false,
+  }: ReadOptions,
   id?: string,
 ): Request<T> {
   waitMs = checkedMs("waitMs", waitMs);
@@ -90,7 +100,29 @@ export function read<T>(
   else sizedName("a tag", tag, MAX_TAG_BYTES);
   if (id === undefined) out.u8(0);
   else sizedName("the request ID", id, MAX_ID_BYTES);
-  return { type: wire.READ, body: out.take(), decode, waitMs, needsQuorum: upto === undefined };
+  const scans = prefix !== "" || share !== undefined || batches;
+  if (scans && tag !== undefined)
+    throw invalid("`prefix`, `share` and `batches` are for the whole log, and can't go with a tag");
+  if (scans) selection(prefix, share ?? [0, 1], batches);
+  return {
+    type: scans ? wire.SCAN : wire.READ,
+    body: out.take(),
+    decode,
+    waitMs,
+    needsQuorum: upto === undefined,
+  };
+}
+
+function selection(prefix: string, share: unknown, batches: boolean): void {
+  const [index, count] = Array.isArray(share) ? (share as [number, number]) : [NaN, NaN];
+  if (![index, count].every(Number.isInteger) || index < 0 || index >= count || count > MAX_SHARES) {
+    throw invalid(`\`share\` must be [index, count], with 0 <= index < count <= ${MAX_SHARES}`);
+  }
+  if (prefix === "") out.u8(0);
+  else sizedName("the prefix", prefix, MAX_TAG_BYTES);
+  out.u32(index);
+  out.u32(count);
+  out.u8(batches ? 1 : 0);
 }
 
 export function trim(before: Seq, forget: boolean): Request<void> {

@@ -16,6 +16,8 @@ export interface LogRecord {
   time: number;
   /** A view into the bytes that were received with it. Copy it to keep a few records of many. */
   data: Buffer;
+  /** With `batches`: a later record of this scan is of the same atomic batch. */
+  batchContinues?: true;
 }
 
 export interface Page {
@@ -67,7 +69,17 @@ export interface LatestOptions extends CallOptions {
   upto?: Seq;
 }
 
-export interface RangeOptions extends LatestOptions {
+/** For the whole log. With a prefix or a share, a page may be empty though it has `more`. */
+export interface ScanOptions {
+  /** Only the records that carry a tag which begins with this. */
+  prefix?: string;
+  /** One of `count` parts of the log, numbered from 0. All the records of a home tag are in one, for good. */
+  share?: readonly [index: number, count: number];
+  /** Fills in `batchContinues`. */
+  batches?: boolean;
+}
+
+export interface RangeOptions extends LatestOptions, ScanOptions {
   after?: Seq;
   limit?: number;
   backward?: boolean;
@@ -82,7 +94,7 @@ export interface RecordsOptions extends RangeOptions {
   pageSize?: number;
 }
 
-export interface FollowOptions extends CallOptions {
+export interface FollowOptions extends CallOptions, ScanOptions {
   after?: Seq;
   pageSize?: number;
 }

@@ -17,7 +17,11 @@ export const DATED_APPEND = 16;
 export const DATED_APPENDED = 17;
 export const RELEASE = 19;
 export const LIST_HELD = 20;
+export const SCAN = 24;
 export const MAX_MESSAGE_BYTES = 16 << 20;
+
+/** In the high half of an item's time. */
+const BATCH_CONTINUES = 2 ** 31;
 
 export class Malformed extends Error {}
 
@@ -183,7 +187,9 @@ export function tailOf(answer: Reader): bigint {
 
 function recordOf(answer: Reader): LogRecord {
   const seq = answer.u64();
-  const time = answer.u53();
+  const timeLow = answer.u32();
+  const timeHigh = answer.u32();
+  const time = timeLow + (timeHigh & ~BATCH_CONTINUES) * 2 ** 32;
   const tagSize = answer.u8();
   const idSize = answer.u8();
   const alsoCount = answer.u8();
@@ -192,5 +198,7 @@ function recordOf(answer: Reader): LogRecord {
   const id = answer.text(idSize);
   const also: string[] = [];
   while (also.length < alsoCount) also.push(answer.text(answer.u8()));
-  return { seq, tag, id, also, time, data: answer.bytes(dataSize) };
+  const record: LogRecord = { seq, tag, id, also, time, data: answer.bytes(dataSize) };
+  if (timeHigh >= BATCH_CONTINUES) record.batchContinues = true;
+  return record;
 }

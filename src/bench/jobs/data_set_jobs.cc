@@ -65,9 +65,10 @@ class PagingFunction : public Function {
   PagingFunction(Generator& generator, Tasks& tasks) : Function(generator), tasks_(tasks) {}
 
  protected:
-  void start_paging(Bytes tag, uint64_t after, Time due) {
-    cursor_ = client::Cursor::snapshot({.tag = tag, .after = after, .limit = wire::kMaxPageRecords});
-    last_seq_ = after;
+  void start_paging(client::Read range, Time due) {
+    range.limit = wire::kMaxPageRecords;
+    cursor_ = client::Cursor::snapshot(range);
+    last_seq_ = range.after;
     read_page(due);
   }
 
@@ -140,7 +141,7 @@ class ReplayFunction final : public PagingFunction {
     const __uint128_t position = __uint128_t{*task} * kStride + hash64({}, plan_.settings.seed);
     tag_ = data.tag_name(static_cast<uint64_t>(position % data.tags()));
     found_.assign(data.records_per_tag(), false);
-    start_paging(tag_.view(), 0, due);
+    start_paging({.tag = tag_.view()}, due);
     return true;
   }
 
@@ -170,17 +171,24 @@ class ScanFunction final : public PagingFunction {
  private:
   bool begin_step(Time due) override {
     if (std::exchange(started_, true)) return false;
-    start_paging({}, plan_.settings.after, due);
+    const Settings& settings = plan_.settings;
+    start_paging(
+        {.after = settings.after, .upto = settings.upto, .prefix = settings.prefix, .share = settings.share},
+        due);
     return true;
   }
 
   Flaw check(const client::Record& record, uint64_t previous_seq) override {
-    return record.seq == previous_seq + 1 ? nullptr : "the sequence numbers have a gap";
+    return is_filtered() || record.seq == previous_seq + 1 ? nullptr : "the sequence numbers have a gap";
   }
 
   Flaw check_end(const client::Page& last_page, uint64_t last_seq) override {
-    return last_seq == last_page.upto ? nullptr : "the scan ended before its snapshot did";
+    return (is_filtered() ? last_page.next : last_seq) == last_page.upto
+               ? nullptr
+               : "the scan ended before its snapshot did";
   }
+
+  bool is_filtered() const { return !plan_.settings.prefix.empty() || plan_.settings.share.count > 1; }
 
   bool started_ = false;
 };

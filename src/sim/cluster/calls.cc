@@ -21,6 +21,9 @@ void print(std::ostream& out, const Read& read) {
   if (read.backward) out << " backward";
   if (read.wait > 0s) out << " wait=" << read.wait / 1ms << "ms";
   if (!read.id.empty()) out << " id=" << read.id;
+  if (!read.prefix.empty()) out << " prefix=" << read.prefix;
+  if (read.share != Share()) out << " share=" << read.share.index << "/" << read.share.count;
+  if (read.batches) out << " batches";
 }
 
 void print(std::ostream& out, const Trim& trim) {

@@ -8,6 +8,7 @@
 
 #include "wire/admin.h"
 #include "wire/hold.h"
+#include "wire/share.h"
 
 namespace metalog::sim {
 
@@ -35,6 +36,9 @@ struct Read {
   bool backward = false;
   Duration wait{};
   std::string id;
+  std::string prefix;
+  Share share;
+  bool batches = false;
 };
 
 struct Trim {
@@ -59,6 +63,7 @@ struct ReadRecord {
   SeqNum seq;
   std::string tag;
   std::string id;
+  bool batch_continues = false;
 };
 
 struct Answer {

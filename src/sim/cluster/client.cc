@@ -20,8 +20,10 @@ void encode_request(Buffer& out, uint64_t number, uint32_t timeout_ms, const App
 }
 
 void encode_request(Buffer& out, uint64_t number, uint32_t timeout_ms, const Read& read) {
-  append_message(out, wire::Read{number, timeout_ms, read.after, read.upto, read.limit, read.backward,
-                                 to_ms(read.wait), Bytes(read.tag), Bytes(read.id)});
+  const wire::Read message{number,        timeout_ms,       read.after,      read.upto,     read.limit,
+                           read.backward, to_ms(read.wait), Bytes(read.tag), Bytes(read.id)};
+  if (read.prefix.empty() && read.share == Share() && !read.batches) return append_message(out, message);
+  append_message(out, wire::Scan{message, Bytes(read.prefix), read.share, read.batches});
 }
 
 void encode_request(Buffer& out, uint64_t number, uint32_t timeout_ms, const Trim& trim) {
@@ -55,7 +57,8 @@ Answer answer_of(const wire::Page& reply) {
   for (Bytes rest = reply.items; !rest.empty();) {
     Item item;
     CHECK(take_item(rest, item));
-    answer.records.push_back({item.seq, std::string(item.record.tag), std::string(item.record.id)});
+    answer.records.push_back(
+        {item.seq, std::string(item.record.tag), std::string(item.record.id), item.batch_continues});
   }
   return answer;
 }
@@ -205,6 +208,7 @@ void Client::finish(const Call& call, const Reply& reply) {
   const Message sent = message_in(call.message);
   const bool fits = record<wire::Append>(evidence_.history, period, sent, reply) ||
                     record<wire::Read>(evidence_.history, period, sent, reply) ||
+                    record<wire::Scan>(evidence_.history, period, sent, reply) ||
                     record<wire::Trim>(evidence_.history, period, sent, reply) ||
                     record<wire::DatedAppend>(evidence_.history, period, sent, reply) ||
                     record<wire::Release>(evidence_.history, period, sent, reply) ||

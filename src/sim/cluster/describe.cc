@@ -11,6 +11,7 @@
 #include "wire/feed.h"
 #include "wire/reach.h"
 #include "wire/report.h"
+#include "wire/scan.h"
 #include "wire/shard.h"
 
 namespace metalog::sim {
@@ -97,7 +98,7 @@ std::string describe_message(const World& world, const Message& message) {
   using namespace wire;
   Printer printer(world);
   const bool known =
-      printer.print_as_one_of<Append, Appended, Read, Page, Trim, Admin, Done, Error>(message) ||
+      printer.print_as_one_of<Append, Appended, Read, Scan, Page, Trim, Admin, Done, Error>(message) ||
       printer.print_as_one_of<ShardAppend, ShardAppendReply, Fetch, FetchReply>(message) ||
       printer.print_as_one_of<Replicate, Pull, Pulled, PullMarkers, PulledMarkers>(message) ||
       printer.print_as_one_of<AddLink, LinkAdded, AskFate, TellFate>(message) ||

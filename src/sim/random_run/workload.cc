@@ -32,6 +32,7 @@ Workload::Workload(SimCluster& cluster, uint64_t seed)
                                                                      {&Workload::read_range, 10},
                                                                      {&Workload::read_by_id, 6},
                                                                      {&Workload::scan, 4},
+                                                                     {&Workload::scan_shares, 4},
                                                                      {&Workload::follow, 3},
                                                                      {&Workload::trim, 3}};
   for (const auto& [operation, weight] : others) mix_.maybe_add(random_, operation, weight);
@@ -220,6 +221,21 @@ void Workload::scan() {
             .backward = random_.chance(0.2)};
   if (random_.chance(0.3)) read.upto = std::max(read.after, any_position());
   read_pages(read, 3);
+}
+
+// One reader for each share, who all page through one range or all follow the log.
+void Workload::scan_shares() {
+  const bool follows = random_.chance(0.3);
+  Read read{.after = follows ? tail_ : any_position(),
+            .limit = one_of<uint32_t>(random_, {1, 7, 50}),
+            .backward = !follows && random_.chance(0.2),
+            .wait = follows ? any_scale(random_, 1ms, 500ms) : 0s,
+            .share = {.count = one_of<uint32_t>(random_, {1, 2, 3, 5})},
+            .batches = random_.chance(0.7)};
+  if (random_.chance(0.5)) read.prefix = any_tag().substr(0, 1 + random_.below(3));
+  for (; read.share.index < read.share.count; ++read.share.index) {
+    follows ? keep_following(read, 4) : read_pages(read, 5);
+  }
 }
 
 void Workload::follow() {

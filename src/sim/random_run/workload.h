@@ -43,6 +43,7 @@ class Workload {
   void read_range();
   void read_by_id();
   void scan();
+  void scan_shares();
   void follow();
   void trim();
   void release();

@@ -3,9 +3,18 @@
 #include <algorithm>
 
 namespace metalog::storage {
+namespace {
+
+constexpr uint8_t kContinues = 0x80;  // In the kind byte.
+
+}  // namespace
 
 bool take_entry(Bytes& in, Entry& entry) {
-  if (!take(in, entry.kind)) return false;
+  uint8_t kind = 0;
+  if (!take(in, kind)) return false;
+  entry.kind = static_cast<EntryKind>(kind & ~kContinues);
+  entry.continues = (kind & kContinues) != 0;
+  if (entry.continues && !entry.is_record()) return false;
   switch (entry.kind) {
     case EntryKind::kRecord:
       return take_record(in, entry.record);
@@ -28,7 +37,7 @@ bool take_entry(Bytes& in, Entry& entry) {
 }
 
 void append_entry(Buffer& out, const Entry& entry) {
-  encode(out, entry.kind);
+  encode(out, static_cast<uint8_t>(static_cast<uint8_t>(entry.kind) | (entry.continues ? kContinues : 0)));
   switch (entry.kind) {
     case EntryKind::kRecord:
       break;

@@ -72,7 +72,8 @@ struct Entry {
 
   EntryKind kind{};
   RecordView record;
-  LinkHeader link;  // A linked record has only the attempt.
+  bool continues = false;  // The next record is of the same atomic append.
+  LinkHeader link;         // A linked record has only the attempt.
   Outcome outcome;
   Numbering numbering;
   HoldEntry hold;

@@ -92,6 +92,7 @@ ShardAppendReply Primary::write(const Proposal& proposal, const HoldEntry& hold,
     if (hold.change != wire::HoldChange::kNone && i == changes_at)
       writer_.add({.kind = EntryKind::kHold, .hold = hold});
     Entry entry{.kind = EntryKind::kRecord, .record = proposal.records[i]};
+    entry.continues = i + 1 < proposal.records.size();
     if (linking != nullptr) {
       entry.kind = EntryKind::kLinkedRecord;
       entry.link.attempt = linking->attempt(i);

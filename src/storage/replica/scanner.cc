@@ -1,5 +1,7 @@
 #include "storage/replica/scanner.h"
 
+#include <ranges>
+
 #include "wire/client.h"
 
 namespace metalog::storage {
@@ -12,7 +14,7 @@ constexpr uint64_t kRangesAhead = 6;
 
 // Rows have links too, and records that a filter leaves out, so more is read than is sent.
 size_t most_read_bytes(const wire::Fetch& fetch) {
-  const bool filtered = !fetch.id.empty() || fetch.share->count > 1;
+  const bool filtered = !fetch.id.empty() || fetch.scan->share.count > 1;
   return std::clamp(2 * size_t{fetch.limit_bytes}, filtered ? kLeastFilteredBytes : 0, wire::kPageBytes);
 }
 
@@ -20,7 +22,7 @@ size_t most_read_bytes(const wire::Fetch& fetch) {
 
 Lookup Scanner::answer(const wire::Fetch& fetch, SeqNum snapshot, bool may_load, Buffer& items,
                        wire::FetchReply& reply) {
-  if (!fetch.share || !fetch.share->is_valid()) {
+  if (!fetch.scan || !fetch.scan->share.is_valid()) {
     reply.status = wire::FetchStatus::kUnavailable;
     return Lookup::kReady;
   }
@@ -83,7 +85,15 @@ bool Scanner::parse_row(const wire::Fetch& fetch, Bytes entries) {
   row_.clear();
   for (Entry entry; !entries.empty();) {
     if (!take_entry(entries, entry)) return false;
-    if (entry.is_record()) row_.push_back(selects(fetch, entry.record) ? entry.record.bytes : Bytes());
+    if (!entry.is_record()) continue;
+    row_.push_back({selects(fetch, entry.record) ? entry.record.bytes : Bytes(),
+                    entry.continues && fetch.scan->batches});
+  }
+  // A row has whole batches. For this reader, one ends with its last selected record.
+  bool more_selected = false;
+  for (Listed& listed : std::views::reverse(row_)) {
+    listed.continues &= more_selected;
+    more_selected = listed.continues || !listed.record.empty();
   }
   return true;
 }
@@ -91,8 +101,9 @@ bool Scanner::parse_row(const wire::Fetch& fetch, Bytes entries) {
 bool Scanner::selects(const wire::Fetch& fetch, const RecordView& record) const {
   bool found = fetch.id.empty() || record.tag.starts_with(fetch.id);
   if (!found) record.for_each_also([&](Bytes tag) { found |= tag.starts_with(fetch.id); });
-  return found && (fetch.share->count == 1 || fetch.share->has(context_.key_of(record.tag), fetch.shard,
-                                                               context_.state().shard_count()));
+  return found &&
+         (fetch.scan->share.count == 1 ||
+          fetch.scan->share.has(context_.key_of(record.tag), fetch.shard, context_.state().shard_count()));
 }
 
 bool Scanner::add_row(const Posting& posting, const wire::Fetch& fetch, SeqNum snapshot, Buffer& items,
@@ -102,8 +113,8 @@ bool Scanner::add_row(const Posting& posting, const wire::Fetch& fetch, SeqNum s
     const SeqNum seq = posting.seq - from_last;
     if (seq <= fetch.after || seq > snapshot) continue;
     if (items.size() > fetch.limit_bytes) return false;
-    const Bytes record = row_[row_.size() - 1 - from_last];
-    if (!record.empty()) append_item(items, seq, posting.time_ms, record);
+    const auto [record, continues] = row_[row_.size() - 1 - from_last];
+    if (!record.empty()) append_item(items, seq, posting.time_ms | (continues ? kBatchContinues : 0), record);
     reached = fetch.backward ? seq - 1 : seq;
   }
   return true;

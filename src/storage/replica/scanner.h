@@ -15,6 +15,11 @@ class Scanner {
                 wire::FetchReply& reply);
 
  private:
+  struct Listed {
+    Bytes record;  // Empty if it isn't selected.
+    bool continues = false;
+  };
+
   Lookup find_rows(const wire::Fetch& fetch, SeqNum snapshot);
   // Reads the first rows into `stored_`. All the reads start before any is waited for.
   Lookup read_rows(const wire::Fetch& fetch, bool may_load);
@@ -32,7 +37,7 @@ class Scanner {
   std::vector<Posting> postings_;
   std::vector<Posting> straddling_;
   std::vector<Bytes> stored_;
-  std::vector<Bytes> row_;  // Empty in place of a record that isn't selected.
+  std::vector<Listed> row_;
 };
 
 }  // namespace metalog::storage

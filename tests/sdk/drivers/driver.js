@@ -42,7 +42,11 @@ async function collect(client, records, { take, appendEach }) {
   const found = [];
   for await (const record of records) {
     if (appendEach) await client.append(appendEach, "");
-    if (found.push(record) === take) break;
+    if (
+      found.push("also" in record ? { ...record, continues: record.batchContinues ?? false } : record) ===
+      take
+    )
+      break;
   }
   return found;
 }

@@ -28,6 +28,11 @@ def entry_point(name):
 
 
 def plain(value):
+    if isinstance(value, metalog.Record):
+        return {
+            **{key: plain(item) for key, item in value._asdict().items()},
+            "continues": value.batch_continues,
+        }
     if hasattr(value, "_asdict"):
         return {key: plain(item) for key, item in value._asdict().items()}
     if isinstance(value, list | tuple):

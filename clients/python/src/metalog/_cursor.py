@@ -19,6 +19,9 @@ class Cursor:
         *,
         page_size: int,
         follows: bool = False,
+        prefix: str = "",
+        share: tuple[int, int] = (0, 1),
+        batches: bool = False,
     ) -> None:
         self.done = False
         self._tag = tag
@@ -28,6 +31,9 @@ class Cursor:
         self._backward = backward
         self._page_size = max(request.checked_number("page_size", page_size), 1)
         self._follows = follows
+        self._prefix = prefix
+        self._share = share
+        self._batches = batches
         # A follower's first read doesn't wait, so that a cluster that can't be reached is reported promptly.
         self._waits = False
 
@@ -39,6 +45,9 @@ class Cursor:
             limit=min(self._page_size, self._left),
             backward=self._backward,
             wait=FOLLOW_WAIT_SECONDS if self._waits else 0,
+            prefix=self._prefix,
+            share=self._share,
+            batches=self._batches,
         )
         read.paged = True
         return read

@@ -4,7 +4,7 @@ import struct
 from struct import Struct
 
 from .errors import MetalogError, error_for
-from .values import Appended, HeldPage, HeldTag, Page, Record
+from .values import Appended, ContinuedRecord, HeldPage, HeldTag, Page, Record
 
 HELLO, WELCOME, READ, PAGE, TRIM, DONE, ERROR = 1, 2, 5, 6, 7, 9, 10
 ASK_PROGRESS, PROGRESS = 11, 12
@@ -13,6 +13,8 @@ DATED_APPEND, DATED_APPENDED = 16, 17
 RELEASE, LIST_HELD = 19, 20
 # What an append does to its tag's hold.
 UNCHANGED, HOLDS, RELEASES, HOLDS_IF_NEW = b"\0", b"\1", b"\2", b"\3"
+SCAN = 24
+_BATCH_CONTINUES = 1 << 63  # In an item's time.
 MAX_MESSAGE_BYTES = 16 << 20
 MALFORMED = (struct.error, ValueError, IndexError)
 
@@ -122,7 +124,10 @@ def page_of(message: bytes) -> Page:
         if also_count:
             also, data_at = _further_tags(message, data_at, also_count)
         at = data_at + data_size
-        records.append(_new(Record, (seq, tag, request_id, also, time, message[data_at:at])))
+        kind = Record
+        if time >= _BATCH_CONTINUES:
+            kind, time = ContinuedRecord, time - _BATCH_CONTINUES
+        records.append(_new(kind, (seq, tag, request_id, also, time, message[data_at:at])))
     if message[0] != PAGE or at != end or size != end - _PAGE.size:
         raise ValueError("not a whole page")
     return _new(Page, (records, upto, next_seq, more))

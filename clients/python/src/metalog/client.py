@@ -107,12 +107,28 @@ class Client(Configured):
         limit: int = 1000,
         backward: bool = False,
         wait: float = 0,
+        prefix: str = "",
+        share: tuple[int, int] = (0, 1),
+        batches: bool = False,
         timeout: float | None = None,
     ) -> Page:
-        """One page of (after, upto], of a tag or the whole log. If there is nothing, waits up to `wait`."""
+        """One page of (after, upto], of a tag or the whole log. If there is nothing, waits up to `wait`.
+
+        Without a tag, `prefix` and `share` (index, count) choose a part of the log, and `batches` fills in
+        each record's `batch_continues`.
+        """
         return self.call(
             request.read(
-                tag, after=after, upto=upto, limit=limit, backward=backward, wait=wait, timeout=timeout
+                tag,
+                after=after,
+                upto=upto,
+                limit=limit,
+                backward=backward,
+                wait=wait,
+                prefix=prefix,
+                share=share,
+                batches=batches,
+                timeout=timeout,
             )
         )
 
@@ -159,13 +175,39 @@ class Client(Configured):
         limit: int | None = None,
         backward: bool = False,
         page_size: int = 10_000,
+        prefix: str = "",
+        share: tuple[int, int] = (0, 1),
+        batches: bool = False,
     ) -> Iterator[Record]:
         """The records of (after, upto], all from the snapshot of the first page."""
-        return self._iterate(Cursor(tag, after, upto, limit, backward, page_size=page_size))
+        return self._iterate(
+            Cursor(
+                tag,
+                after,
+                upto,
+                limit,
+                backward,
+                page_size=page_size,
+                prefix=prefix,
+                share=share,
+                batches=batches,
+            )
+        )
 
-    def follow(self, tag: str | None = None, *, after: int = 0, page_size: int = 1000) -> Iterator[Record]:
+    def follow(
+        self,
+        tag: str | None = None,
+        *,
+        after: int = 0,
+        page_size: int = 1000,
+        prefix: str = "",
+        share: tuple[int, int] = (0, 1),
+        batches: bool = False,
+    ) -> Iterator[Record]:
         """The records after `after`, and then each new one. Once it has begun, it outlasts any outage."""
-        return self._iterate(Cursor(tag, after, page_size=page_size, follows=True))
+        return self._iterate(
+            Cursor(tag, after, page_size=page_size, follows=True, prefix=prefix, share=share, batches=batches)
+        )
 
     def _iterate(self, cursor: Cursor) -> Iterator[Record]:
         while not cursor.done:

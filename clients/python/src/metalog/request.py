@@ -21,6 +21,7 @@ MAX_ALSO_TAGS = 31
 MAX_BATCH_RECORDS = 1000
 MAX_BATCH_BYTES = 2 << 20
 MAX_PAGE_RECORDS = 100_000
+MAX_SHARES = 4096
 # Longer times are cut to this, so that two of them add up within the wire's 32 bits of milliseconds.
 _LONGEST_SECONDS = 2_000_000.0
 
@@ -30,6 +31,7 @@ _APPEND_IF = Struct("<?QI")
 _READ = Struct("<QxI?I")
 _READ_UPTO = Struct("<Q?QI?I")
 _PRESENT = Struct("<?Q")
+_SHARE = Struct("<II?")
 _TRIM = Struct("<Q?")
 _WAIT_AT = _READ.size - _wire.U32.size
 _SIZES = [bytes([size]) for size in range(256)]
@@ -99,6 +101,9 @@ def read(
     limit: int = 1000,
     backward: bool = False,
     wait: float = 0,
+    prefix: str = "",
+    share: tuple[int, int] = (0, 1),
+    batches: bool = False,
     timeout: float | None = None,
 ) -> Request[Page]:
     limit = min(checked_number("limit", limit), MAX_PAGE_RECORDS)
@@ -109,6 +114,12 @@ def read(
         if upto is not None:
             raise invalid("a read with `upto` can't wait")
         request.wait = checked_seconds("wait", wait)
+    if prefix != "" or share != (0, 1) or batches:
+        if tag is not None:
+            raise invalid("`prefix`, `share` and `batches` are for the whole log, and can't go with a tag")
+        request.kind = _wire.SCAN
+        request.body += _sized(b"" if prefix == "" else _name("the prefix", prefix, MAX_TAG_BYTES))
+        request.body += _SHARE.pack(*_checked_share(share), batches)
     return request
 
 
@@ -155,6 +166,13 @@ def checked_number(what: str, value: int) -> int:
     if type(value) is not int or not 0 <= value < 1 << 64:
         raise invalid(f"`{what}` must be a whole number from 0 to 2**64 - 1, not {value!r}")
     return value
+
+
+def _checked_share(share: object) -> tuple[int, int]:
+    match share:
+        case (int(index), int(count)) if 0 <= index < count <= MAX_SHARES:
+            return index, count
+    raise invalid(f"`share` must be (index, count), with 0 <= index < count <= {MAX_SHARES}, not {share!r}")
 
 
 def checked_seconds(what: str, value: float) -> float:

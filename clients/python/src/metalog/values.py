@@ -17,6 +17,17 @@ class Record(NamedTuple):
     """Unix milliseconds, for information only."""
     data: bytes
 
+    @property
+    def batch_continues(self) -> bool:
+        """For a read with `batches`: a later record of that read is of the same atomic batch."""
+        return isinstance(self, ContinuedRecord)
+
+
+class ContinuedRecord(Record):
+    """A further field would break programs that unpack a record."""
+
+    __slots__ = ()
+
 
 class Page(NamedTuple):
     records: list[Record]
