@@ -25,7 +25,7 @@ _DOWN_S = 1.5
 _FLOOD = 3
 
 
-def _pid(cluster: Cluster, wanted: Callable[[dict[str, Any]], bool]) -> int:
+def _pid(cluster: Cluster, wanted: Callable[[dict[str, Any]], object]) -> int:
     return next(
         int(node["pid"]) for node in json.loads(cluster.run("status --json"))["nodes"] if wanted(node)
     )
@@ -43,7 +43,7 @@ def _pause(_: Cluster, pid: int) -> None:
     os.kill(pid, signal.SIGCONT)
 
 
-_VICTIMS: dict[str, Callable[[dict[str, Any]], bool]] = {
+_VICTIMS: dict[str, Callable[[dict[str, Any]], object]] = {
     "storage": lambda node: node["role"] == "storage",
     "relay": lambda node: node["role"] == "relay",
     "follower": lambda node: node["role"] == "sequencer" and not node["leader"],
