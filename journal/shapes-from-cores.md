@@ -29,6 +29,21 @@ cores and a storage loop for five, which gives the bold rows, and 4 + 3 on 16 co
 and lets clients fail over. With the sequencers, about half of the cores have a loop. A list of hosts uses that same half, which was not
 measured on separate machines.
 
+## Shards
+A cluster can't add shards, so `config` should found it with ten times what it needs, once 200 cost at most 15% more than the best number.
+They don't yet. These are µs a step, with 400,000 steps/s offered to 6 storage loops, three runs each.
+
+| shards | 7c42019, 4 engines | 3d97e31, 8 engines |
+| --- | --- | --- |
+| 6 | 19.9–25.1 | 27.1–29.3 |
+| 16, then 12 | 20.4–21.3 | 25.9–28.2 |
+| 60 | 21.7–22.6 | 28.0–31.4 |
+| 200 | 25.2–27.1 | 31.2–32.5 |
+
+By the medians, 200 cost 24% more than the best, and 60 cost 9% more. Most of it is in storage. The second column says 14%, but its machine
+was starved by its host and carried only about 300,000, and long queues hide what a shard costs. So cores give two shards to a storage loop:
+with one, a failed loop's whole work would go to one other.
+
 ## Without the flag
 `up` could take the machine's cores. But its documented nodes are what scripts name, and a developer's large machine would start
 dozens of processes for a demonstration. So the default stays.
