@@ -96,6 +96,7 @@ Records TrueLog::records() const {
 
 std::map<TagKey, storage::Hold> TrueLog::holds(const State& cut) const {
   std::map<TagKey, storage::Hold> holds;
+  std::map<TagKey, SeqNum> given_up;
   for (ShardId id = 0; id < cut.shard_count(); ++id) {
     const std::vector<SeqNum> seqs = numbers(id);
     Ordinal next;
@@ -107,7 +108,7 @@ std::map<TagKey, storage::Hold> TrueLog::holds(const State& cut) const {
       const auto& [change, tag, last, point] = entry.hold;
       storage::Hold& hold = holds[tag];
       if (change == wire::HoldChange::kEnd) hold.release(last);
-      if (change == wire::HoldChange::kGiveUp) hold.give_up(last);
+      if (change == wire::HoldChange::kGiveUp) given_up[tag] = std::max(given_up[tag], last);
       if (change == wire::HoldChange::kRelease) hold.release(seqs[next.value]);
       if (change != wire::HoldChange::kHold) continue;
       const Trims& then = std::prev(trims_.lower_bound(seqs[next.value]))->second;
@@ -115,6 +116,8 @@ std::map<TagKey, storage::Hold> TrueLog::holds(const State& cut) const {
       hold.hold(seqs[next.value], then.before, std::max(forgotten, point));
     }
   }
+  // A later hold doesn't take back what was given up.
+  for (const auto& [tag, before] : given_up) holds[tag].give_up(before);
   return holds;
 }
 
