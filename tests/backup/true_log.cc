@@ -45,7 +45,6 @@ SeqNum expect_tag(Client& client, const std::string& tag, const std::vector<SeqN
 
 TrueLog::TrueLog(SimCluster& cluster) : cluster_(cluster) {
   cluster.network().add_filter([this](const Host&, const Host&, const Message& message) {
-    trims_[cluster_.state().trims().at] = cluster_.state().trims();
     std::vector<Batch> batches;
     if (const auto replicate = message.as<storage::Replicate>()) batches = {replicate->batch};
     if (const auto pulled = message.as<storage::Pulled>()) batches = pulled->batches;
@@ -111,7 +110,7 @@ std::map<TagKey, storage::Hold> TrueLog::holds(const State& cut) const {
       if (change == wire::HoldChange::kGiveUp) given_up[tag] = std::max(given_up[tag], last);
       if (change == wire::HoldChange::kRelease) hold.release(seqs[next.value]);
       if (change != wire::HoldChange::kHold) continue;
-      const Trims& then = std::prev(trims_.lower_bound(seqs[next.value]))->second;
+      const Trims& then = cluster_.watcher().trims_at(seqs[next.value]);
       const SeqNum forgotten = last < then.forgotten_before() ? then.forgotten_before() : SeqNum();
       hold.hold(seqs[next.value], then.before, std::max(forgotten, point));
     }

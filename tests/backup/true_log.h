@@ -29,7 +29,6 @@ class TrueLog {
   std::vector<SeqNum> numbers(ShardId id) const;
 
   SimCluster& cluster_;
-  std::map<SeqNum, Trims> trims_{{SeqNum(), Trims()}};  // The last at each tail.
   std::map<std::tuple<ShardId, Epoch, Offset>, std::string> batches_;
 };
 

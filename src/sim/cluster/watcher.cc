@@ -89,6 +89,7 @@ void Watcher::apply(Bytes entry) {
   }
   for (const entry::Advance& advance : change->advances) check_cut_was_durable(advance.shard);
   record_new_trims();
+  if (state_.trims().index == state_.index()) past_trims_[state_.tail()] = state_.trims();
 }
 
 void Watcher::note_proposals(const raft::AppendEntries& append) {

@@ -28,6 +28,8 @@ class Watcher {
 
   // For a cluster that trims by itself: puts each trim in the history, as if someone had asked for it.
   void record_trims() { recorded_trims_ = state_.trims(); }
+  // The trims that applied when this record was ordered.
+  const Trims& trims_at(SeqNum seq) const { return std::prev(past_trims_.lower_bound(seq))->second; }
   // Every type of message that one node has sent another.
   const std::vector<uint8_t>& types_seen() const { return types_seen_; }
 
@@ -54,6 +56,7 @@ class Watcher {
   Evidence& evidence_;
   State state_;
   std::optional<Trims> recorded_trims_;
+  std::map<SeqNum, Trims> past_trims_{{SeqNum(), Trims()}};  // The last at each tail.
   std::vector<uint8_t> types_seen_;
   std::map<MetaIndex, uint64_t> hashes_;
   std::map<MetaIndex, std::string> unapplied_;
