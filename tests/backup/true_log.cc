@@ -18,6 +18,12 @@ TrueLog::Record copy_of(const RecordView& view) {
   return record;
 }
 
+std::set<std::string> tags_of(const TrueLog::Record& record) {
+  std::set<std::string> tags(record.content.also.begin(), record.content.also.end());
+  tags.insert(record.tag);
+  return tags;
+}
+
 void expect_records(const Answer& answer, const std::vector<SeqNum>& seqs, const Records& records) {
   ASSERT_TRUE(answer.ok()) << answer;
   ASSERT_EQ(answer.seqs(), seqs);
@@ -96,6 +102,11 @@ Records TrueLog::records() const {
 std::map<TagKey, storage::Hold> TrueLog::holds(const State& cut) const {
   std::map<TagKey, storage::Hold> holds;
   std::map<TagKey, SeqNum> given_up;
+  std::map<TagKey, std::set<SeqNum>> carrying;
+  for (const auto& [seq, record] : records()) {
+    for (const std::string& tag : tags_of(record))
+      carrying[tag_key(cluster_.world().cluster(), tag)].insert(seq);
+  }
   for (ShardId id = 0; id < cut.shard_count(); ++id) {
     const std::vector<SeqNum> seqs = numbers(id);
     Ordinal next;
@@ -111,8 +122,10 @@ std::map<TagKey, storage::Hold> TrueLog::holds(const State& cut) const {
       if (change == wire::HoldChange::kRelease) hold.release(seqs[next.value]);
       if (change != wire::HoldChange::kHold) continue;
       const Trims& then = cluster_.watcher().trims_at(seqs[next.value]);
-      const SeqNum forgotten = last < then.forgotten_before() ? then.forgotten_before() : SeqNum();
-      hold.hold(seqs[next.value], then.before, std::max(forgotten, point));
+      const std::set<SeqNum>& own = carrying.at(tag);
+      const auto kept = own.lower_bound(then.before);
+      const bool forgotten = kept != own.begin() && then.forgotten(*std::prev(kept), *kept);
+      hold.hold(seqs[next.value], then.before, forgotten ? then.before : SeqNum());
     }
   }
   // A later hold doesn't take back what was given up.
@@ -127,9 +140,7 @@ void expect_log_up_to(const State& cut, const TrueLog& truth, SimCluster& cluste
   std::map<std::string, std::vector<SeqNum>> tags;
   for (const auto& [seq, record] : records) {
     if (seq >= cut.trims().before && seq <= cut.tail()) kept.push_back(seq);
-    std::set<std::string> carried(record.content.also.begin(), record.content.also.end());
-    carried.insert(record.tag);
-    for (const std::string& tag : carried) {
+    for (const std::string& tag : tags_of(record)) {
       std::vector<SeqNum>& seqs = tags[tag];
       if (seq <= cut.tail()) seqs.push_back(seq);
     }
