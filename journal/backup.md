@@ -51,4 +51,7 @@ so a reader could have joined two files, or begun inside a frame. A peer that co
 
 ## Checks
 Each of 14 rules was taken out in turn. The stories noticed 13 at once. The last, the boot in a held file's number, hid behind a change of the
-source, and its story now has only one. 1,200 random seeds restored exactly.
+source, and its story now has only one.
+
+Some 6,000 random runs showed no fault of a backup or a restore. Two showed faults of the test's own model. About one in 150 shows one of holds: if a forgetting is ordered
+between a hold's ruling and its cut, while another record of the tag is on its way, the forgotten tag may read as `trimmed`. The cluster that was copied says the same (seed 213).
