@@ -176,7 +176,7 @@ void HeldFile::index_frames(Bytes frames) {
   }
 }
 
-Status HeldFile::poll(uint64_t spare_bytes) {
+Status HeldFile::poll(uint64_t spare_bytes, size_t least_bytes) {
   if (writing_) {
     if (!*outcome_) return {};
     const auto written = std::exchange(writing_, nullptr);
@@ -186,7 +186,7 @@ Status HeldFile::poll(uint64_t spare_bytes) {
     }
     index_frames(*written);
   }
-  if (unwritten_.empty()) return {};
+  if (unwritten_.size() < least_bytes) return {};
   if (info_->number == 0) {
     // A number that is never used again keeps a late write or removal away from a newer file.
     info_->number = env_.random.next() | 1;

@@ -51,8 +51,9 @@ class HeldFile {
   uint64_t end() const { return info_->size_bytes + (writing_ ? writing_->size() : 0) + unwritten_.size(); }
   bool congested() const;
   bool flushed() const { return end() == info_->size_bytes; }
-  // Writes what was added. If it fails, all that isn't durable is dropped.
-  Status poll(uint64_t spare_bytes);
+  // Writes what was added, once that is at least `least_bytes`. If it fails, all that isn't durable is
+  // dropped.
+  Status poll(uint64_t spare_bytes, size_t least_bytes = 1);
 
  private:
   void add_frame(const TagKey& tag, const auto& header, Bytes content);

@@ -8,7 +8,7 @@ namespace {
 constexpr size_t kMaxListedTags = 1 << 18;
 constexpr size_t kListedPagesPerTurn = 16;
 // The tags whose reads are in flight together.
-constexpr size_t kWindowTags = 64;
+constexpr size_t kWindowTags = 16;
 constexpr size_t kPagePostings = 64;
 constexpr size_t kPageBytes = 256 * kKiB;
 // Appends and fetches wait while a turn copies.
@@ -17,6 +17,8 @@ constexpr size_t kCostOfATagBytes = 512;
 // Every pass looks at every held tag. This keeps that to about a hundredth of a core.
 constexpr Duration kRestPerUnchangedTag = 100us;
 constexpr Duration kRetryDelay = 200ms;
+// Each write is synced, which costs as much as the bytes of a large one.
+constexpr size_t kLeastWriteBytes = 512 * kKiB;
 constexpr uint64_t kLeastRewriteBytes = 64 * kKiB;
 constexpr Duration kScrubInterval = 250ms;
 
@@ -66,7 +68,8 @@ void Carrier::poll() {
   if (stage_ == Stage::kListing) list();
   if (stage_ == Stage::kCopying) copy();
   const bool was_congested = output().congested();
-  if (const Status status = output().poll(context_.log.reserve_bytes() / 2); !status)
+  const size_t least_bytes = stage_ == Stage::kFlushing ? 1 : kLeastWriteBytes;
+  if (const Status status = output().poll(context_.log.reserve_bytes() / 2, least_bytes); !status)
     return give_up(status.failure());
   if (was_congested && !output().congested()) context_.wake_at(context_.env.now);
   if (stage_ == Stage::kFlushing && output().flushed()) end_pass();
@@ -159,37 +162,65 @@ Lookup Carrier::plan(Work& work) {
   return lookup;
 }
 
+// Starts the page's loads, so that they overlap.
+Lookup Carrier::find_page(Work& work) {
+  std::vector<Posting>& page = work.page;
+  const Lookup lookup = history_.find_held(work.tag, {work.cursor - 1, before_ - 1, kPagePostings}, page);
+  if (lookup != Lookup::kReady) page.clear();
+  work.loaded = 0;
+  work.is_last_page = page.size() < kPagePostings;
+  size_t count = 0;
+  for (size_t size_bytes = 0; count < page.size() && size_bytes < kPageBytes; ++count) {
+    const Location location = page[count].location;
+    if (page[count].seq < work.copy_from) continue;
+    size_bytes += location.size_bytes;
+    if (Bytes bytes; is_copy(location)) {
+      history_.read(location, bytes);
+    } else if (context_.log.in_memory(location)) {
+      context_.log.prefetch(location);
+    } else {
+      context_.log.start_loading(location);
+    }
+  }
+  work.is_last_page &= count == page.size();
+  page.resize(count);
+  return lookup;
+}
+
 Lookup Carrier::copy_page(Work& work) {
-  Lookup lookup = history_.find_held(work.tag, {work.cursor - 1, before_ - 1, kPagePostings}, postings_);
-  if (lookup != Lookup::kReady) return lookup;
-  const size_t found = postings_.size();
-  entries_.clear();
-  for (size_t size_bytes = 0; entries_.size() < found && size_bytes < kPageBytes;) {
-    const Posting& posting = postings_[entries_.size()];
-    Bytes& bytes = entries_.emplace_back();
-    if (posting.seq < work.copy_from) continue;
-    size_bytes += posting.location.size_bytes;
-    if (!is_copy(posting.location)) context_.log.prefetch(posting.location);
-    lookup = std::max(lookup, history_.read(posting.location, bytes));
+  const std::vector<Posting>& page = work.page;
+  Lookup lookup = page.empty() ? find_page(work) : Lookup::kReady;
+  const auto read = [&](const Posting& posting, Bytes& bytes) {
+    return posting.seq < work.copy_from ? Lookup::kReady : history_.read(posting.location, bytes);
+  };
+  // This is called after every load of the loop, so it asks only for the first record that was missing.
+  for (Bytes bytes; lookup == Lookup::kReady && work.loaded < page.size();) {
+    lookup = read(page[work.loaded], bytes);
+    work.loaded += lookup == Lookup::kReady ? 1 : 0;
   }
   if (lookup != Lookup::kReady) return lookup;
+  entries_.clear();
+  for (const Posting& posting : page) lookup = std::max(lookup, read(posting, entries_.emplace_back()));
+  if (lookup != Lookup::kReady) return lookup;
 
-  for (size_t i = 0; i < entries_.size(); ++i) {
-    uint64_t size_bytes = postings_[i].location.size_bytes;
-    if (postings_[i].seq >= work.copy_from) {
+  for (size_t i = 0; i < page.size(); ++i) {
+    if (page[i].seq < work.cursor) continue;
+    uint64_t size_bytes = page[i].location.size_bytes;
+    if (page[i].seq >= work.copy_from) {
       Entry entry;
       if (!take_entry(entries_[i], entry)) return Lookup::kDamaged;
       entry_.clear();
       append_entry(entry_, {.kind = EntryKind::kRecord, .record = entry.record});
-      size_bytes = output().add_copy(work.tag, postings_[i], entry_.view());
+      size_bytes = output().add_copy(work.tag, page[i], entry_.view());
       turn_bytes_ += size_bytes;
       work.changed = true;
     }
     work.next->bytes += size_bytes;
-    work.cursor = postings_[i].seq + 1;
+    work.cursor = page[i].seq + 1;
   }
-  turn_bytes_ += found;
-  if (entries_.size() == found && found < kPagePostings) work.cursor = before_;
+  turn_bytes_ += page.size();
+  if (work.is_last_page) work.cursor = before_;
+  work.page.clear();
   return lookup;
 }
 

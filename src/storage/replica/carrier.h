@@ -33,8 +33,11 @@ class Carrier {
     TagKey tag;
     std::optional<StoredHold> next;  // What the file will say, once the tag has been looked at.
     bool changed = false;
-    SeqNum cursor;     // Records from here on have yet to be counted,
-    SeqNum copy_from;  // and from here on copied.
+    SeqNum cursor;              // Records from here on have yet to be counted,
+    SeqNum copy_from;           // and from here on copied.
+    std::vector<Posting> page;  // The next ones.
+    size_t loaded = 0;          // So many of them have been in memory.
+    bool is_last_page = false;
   };
 
   HeldFile& output() { return next_file_ ? *next_file_ : holds_.file(); }
@@ -46,6 +49,7 @@ class Carrier {
   void scrub();
   Lookup advance(Work& work);
   Lookup plan(Work& work);
+  Lookup find_page(Work& work);
   Lookup copy_page(Work& work);
 
   Context& context_;
@@ -73,7 +77,6 @@ class Carrier {
 
   uint64_t scrubbed_bytes_ = 0;
   Time scrub_at_{};
-  std::vector<Posting> postings_;
   std::vector<Bytes> entries_;
   Buffer entry_;
 };
