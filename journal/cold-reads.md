@@ -107,3 +107,26 @@ one turn before the oldest segment's came free.
 
 A new primary's ring is empty, so after a failover each long workflow goes to the disk once. Rings on followers would cure
 that, for three times the memory and copying. They weren't tried.
+
+## The flood was bound by CPU
+With `measure.py flood` on four shared cores, storage spent about 50 µs of CPU for each disk read. Loads finished in nearly every turn, and each time all 128 loading
+fetches looked up all their postings and blocks again. A long tag waited out the whole line for each page, and then kept the disk to itself.
+
+| change | |
+| --- | --- |
+| A fetch looks again only when the last block that it lacked is there. After two such looks it looks every time, since a small cache may be losing its blocks. | These three together, in one run on those cores with 10,000 at once: 1,500 to 3,000 replays a second, the long tag 8.5 to 4.6 s, and warm appends' p50 850 to 39 ms. |
+| Fetches are let in as reads finish, not as whole waves do. | |
+| A page that queued ends at 1,024 records, and the tag's later pages have their own lane. | |
+
+Then, on a machine of its own, whose disk did 80,000 to 84,000 random reads a second at a depth of 32. One run each, with 100 and with 10,000 at once:
+
+| reads that a loop has at the disk beside writes | disk reads a second | warm appends' p50, against 2.5 ms calm |
+| --- | --- | --- |
+| 32 | 89,000; 91,000 | 9.0; 11.8 |
+| 12 (chosen) | 75,000; 71,000 | 5.2; 6.6 |
+
+So warm appends still notice. The disk has one queue, and a sync's write and flush each wait behind the reads in it. At a depth of 128 the disk does up to 155,000.
+Replays a second are about as before, since the disk sets them.
+
+A large read now counts as several, so a replica that catches up has less of its peers' disks. That wasn't measured by itself. Before it, in one run of `measure.py catch_up`,
+append p99 went from 5.5 ms to 12.6 for the second in which a node came back.

@@ -21,7 +21,7 @@ is virtio with a write cache and no FUA, so a durable write is a write and then 
 | io_uring, into a file that grows | 396 to 446 |
 
 So the worker thread costs about 15 µs, and writing the file's new time costs nothing that shows. The flush is the other half.
-The 0.18 ms that had been taken for the floor wasn't seen after a pause. A lone append took 1.06 ms in a closed loop, and 1.08 to 1.33 at 200 a second.
+The 0.18 ms that had been taken for the floor wasn't seen after a pause. A lone append took 1.06 ms in a closed loop, and 1.08 to 1.38 at 200 a second.
 
 ## The tail is the scheduler's
 A trace of every blocking call showed that 70% of the syncs over 3 ms overlapped a write of an index file, which ran for a tenth of the time.
@@ -48,10 +48,19 @@ After an asynchronous write the kernel starts the flush from a thread that is bo
 | blocking threads for durable writes | append p99 15 to 129 ms against 10 to 12, 2 µs more CPU a step, and a lone append 0.2 ms slower |
 | a linked `fdatasync` | p99 11 to 12, 1.6 µs more, and a lone append 0.3 ms slower |
 | longer slices for jobs and loops | p99 7.6 to 10.4 against 8.3 to 17: within the noise |
+| jobs, or all threads, kept off the interrupts' CPU | no gain that showed, on a busy host. So jobs don't yield: that would starve them on busy cores. |
 | removing no index file (one run) | the same p99 |
 | a draft at once, with no wait for a block to fill, at 60,000 steps/s | append p50 3.4 to 3.6 against 3.1 to 3.2: more flushes queue |
 
 `fallocate` for new segments wasn't built. Writes of 64 KiB took 0.56 to 0.61 ms with it and 0.65 to 0.70 without, against 0.33 into a recycled file.
+
+## Fewer checkpoints
+Each trim asks for checkpoints, and a busy loop was meant to put them off. But it counted as busy by its bytes since the last one, so just after one it never
+did, and each loop wrote four a second. Now the rate decides, and the wait is 0.5 to 1 s. In six pairs of runs append p99 was 8.3 to 17 ms, against 8.8 to 25 and one collapse.
+That is within the noise: three later runs had 10.1 to 11.8. The tail at 500,000 steps/s is not cured.
+
+## At 1.5 GB/s
+Six of `log_bench --seconds 5 --rate 850000 --batch 100 --trim` at once kept up, with p50 1.0 to 1.4 ms and p99 11 to 18, in three runs. That includes their start, with fresh memory and growing files.
 
 ## First touches
 In a loop's first 10 s, three quarters of its jobs' CPU went on clearing huge pages for the recent segments and the index's tables. Half of the page faults were the loop's own,
