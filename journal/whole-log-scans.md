@@ -65,6 +65,8 @@ The three cures came together, so their gains weren't measured apart.
 | Each page waited for the slowest of 200 answers, which is the network's p99, with two pages in flight. | Each shard has its own position, and up to 32 MiB are read ahead, whatever the page's size. |
 | A million records a second are 330 MB/s through one relay's loop, ahead of its other engines' answers, and their delay fed the engine's table of peers' health. | Large fetches go straight to the replicas, with a table of their own. This one is by reasoning: the simulator has no cost for bytes. |
 
+An engine that hears nothing on that way uses its relay, so a firewall that admits only relays costs a timeout for each step of the horizon.
+
 Hedges of large answers were a suspect, but were under 1% of the old scan's fetches in the simulator. More windows in flight was not built: it
 cures only the second cause.
 

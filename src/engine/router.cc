@@ -50,8 +50,7 @@ void Router::hang_up_on_replicas() {
 // A relay that serves well otherwise may be unable to reach this one replica.
 Address Router::path_to(Address replica, unsigned timeouts) const {
   const Address usual = relay();
-  if (usual == Address()) return replica;
-  if (path_ == Path::kDirect) return timeouts > 0 && timeouts % 2 == 0 ? usual : replica;
+  if (usual == Address() || path_ == Path::kDirect) return replica;
   const Address spare = feed_.upstream().spare();
   return timeouts > 0 && timeouts % 2 == 0 && spare != Address() ? spare : usual;
 }

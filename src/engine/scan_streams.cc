@@ -101,23 +101,29 @@ bool ScanStreams::fetch(Token stream, uint64_t most_span) {
   chosen_.clear();
   const bool passed = entry.stream->choose_fetches(context_.streaks, chosen_);
   Way& way = entry.stream->is_bulk() ? bulk_ : usual_;
-  for (const ShardId shard : chosen_) {
-    Part& part = way.parts.acquire();
-    part = {part.token, stream, shard};
-    send(way, part);
-  }
+  for (const ShardId shard : chosen_) begin_fetch(way, stream, shard);
   return passed;
+}
+
+void ScanStreams::begin_fetch(Way& way, Token stream, ShardId shard) {
+  Part& part = way.parts.acquire();
+  part = {part.token, stream, shard};
+  send(way, part);
 }
 
 void ScanStreams::send(Way& way, Part& part) {
   ++fetches_;
-  if (&way == &bulk_) context_.router.keep_direct_connections();
+  if (&way == &bulk_) {
+    context_.router.keep_direct_connections();
+    bulk_silent_since_ = std::min(bulk_silent_since_, context_.env.now);
+  }
   wire::Fetch request = at(part.stream).fetch_for(part.shard);
   way.parts.set_timer(part, way.router.fetch(request, part.token, part.tries));
 }
 
 void ScanStreams::on_reply(const wire::FetchReply& reply) {
   Way& way = pool_of(reply.route.token) == Pool::kBulkScans ? bulk_ : usual_;
+  if (&way == &bulk_) bulk_silent_since_ = kNever;
   if (!reply.from_disk) way.peers.answered(reply.route.replica, reply.route.sent);
   Part* part = way.parts.find(reply.route.token);
   if (part == nullptr) return;
@@ -135,6 +141,13 @@ void ScanStreams::on_reply(const wire::FetchReply& reply) {
 
 void ScanStreams::on_timer(Way& way, Part& part) {
   if (entries_.find(part.stream) == nullptr) return way.parts.release(part);
+  // A firewall may let only the relays reach the replicas.
+  const bool silent = context_.env.now - context_.env.tuning.longest_timeout > bulk_silent_since_;
+  if (&way == &bulk_ && silent && context_.router.relay() != Address() &&
+      part.tries.answer != Tries::Answer::kQueued) {
+    begin_fetch(usual_, part.stream, part.shard);
+    return way.parts.release(part);
+  }
   if (!way.router.may_hedge(part.tries))
     return way.parts.set_timer(part, way.peers.next_try(part.tries.sent_at));
   ++hedges_;

@@ -51,6 +51,7 @@ class ScanStreams {
 
   Entry& entry_at(Token stream);
   void read_ahead(ScanStream& stream, uint64_t most_span) const;
+  void begin_fetch(Way& way, Token stream, ShardId shard);
   void send(Way& way, Part& part);
   void on_timer(Way& way, Part& part);
   void close(Entry& entry);
@@ -71,6 +72,7 @@ class ScanStreams {
   Router bulk_router_;
   Way bulk_;
   Way usual_;
+  Time bulk_silent_since_ = kNever;  // The first bulk fetch after the last answer to any.
 
   uint64_t fetches_ = 0;
   uint64_t hedges_ = 0;

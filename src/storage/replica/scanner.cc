@@ -1,7 +1,5 @@
 #include "storage/replica/scanner.h"
 
-#include <ranges>
-
 #include "wire/client.h"
 
 namespace metalog::storage {
@@ -91,7 +89,8 @@ bool Scanner::parse_row(const wire::Fetch& fetch, Bytes entries) {
   }
   // A row has whole batches. For this reader, one ends with its last selected record.
   bool more_selected = false;
-  for (Listed& listed : std::views::reverse(row_)) {
+  for (size_t i = row_.size(); i-- > 0;) {
+    Listed& listed = row_[i];
     listed.continues &= more_selected;
     more_selected = listed.continues || !listed.record.empty();
   }

@@ -69,6 +69,15 @@ TEST_F(WideScans, SmallPagesCostNeitherARoundTripEachNorAFetchFromEveryShard) {
   EXPECT_LT(scan({.limit = kRecords / kPages, .backward = true}), kPages / 4);
 }
 
+TEST_F(WideScans, AnEngineThatCannotReachTheReplicasScansThroughItsRelayMeanwhile) {
+  const size_t wall =
+      cluster.drop({.from = cluster.hosts(Role::kEngine), .to = cluster.hosts(Role::kStorage)});
+  EXPECT_LT(scan({.limit = 1000}), 1s / kRoundTrip);
+  network().remove_filter(wall);
+  scan({.limit = 1000});
+  EXPECT_GT(direct_bytes, kRecords * kDataBytes / 2);
+}
+
 TEST_F(WideScans, AnEngineLetsGoOfAScanThatWasLeft) {
   const Read first{.limit = 5000};
   EXPECT_TRUE(engine(1).call(next_page(first, engine(1).call(first))).more);
