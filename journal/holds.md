@@ -32,3 +32,52 @@ comes, and numbering entries carry those notes. They cost 28 bytes for each shar
 - `release TAG` has no condition, so a late attempt ended a later hold. It now names the tail at its start.
 - The metalog keeps only the newest forgetting below the trim point. A tag that an older one had made new, and that was then held, read as `trimmed`.
 - A lagging replica can't know what is held, so it could no longer free a full disk in order to catch up. A peer without holds now vouches for it.
+
+## What the tests found
+| found by | fault |
+| --- | --- |
+| the simulator | A new primary took a tag for forgotten while its only kept records were open links, and the hold then hid its marker. |
+| the simulator | A replica that had missed a trim confirmed the duplicate of a trimmed record. |
+| the simulator | A batch was damaged before it was carried, and the peers had freed theirs. The replica waited for a repair for ever. |
+| random backups | A batch that overlapped a tag's first record was told `trimmed`, though the tag had lost nothing. |
+| work on backups | A source that restarts cuts its file back and refills it under the same number, so a copy could mix the two. |
+
+## The cost
+Measured on four cores of a VM whose other cores were busy (load 25 to 70), in three alternating pairs:
+
+```sh
+bench/machine/measure.py --up "--cores 3" --bench "--warmup 12 --seconds 10 --trim 8 --threads 1 --functions 1000" "/" "/ --hold"
+```
+
+| | steps/s, thousands | CPU µs for a step | of that, storage |
+| --- | --- | --- | --- |
+| no holds, first series | 116, 103, 140 | 17, 24, 18 | 9, 13, 9 |
+| held, first series | 42, 46, 73 | 74, 69, 43 | 57, 52, 33 |
+| no holds, second series | 96, 74, 80 | 23, 25, 23 | 12, 13, 12 |
+| held, second series | 93, 70, 93 | 25, 33, 29 | 17, 21, 19 |
+
+In the first, a pass looked all its waiting tags up again whenever any block arrived (52% of storage's samples, then 6%), and synced each few
+records (15%). The second series has both cured. Its rates differ by less than the noise, but storage works half as much again, so the aim
+of at most 10% is **not shown**. Looking for a hold only where an answer meets the trim point came before both series, and its own gain drowned in the noise.
+
+I had expected the lookups on the hot path to matter most. It is the carrying: each copied record is a disk read of 4 KiB on every replica.
+
+## Checkpoints
+A workflow *returns* its checkpoint, so the end of a round is the end of a run, with nothing pending. Copying the untaken signals into it would
+wedge a workflow once they passed 1 MiB. So it names them, and they keep the history from the oldest on. It is a conditional append, which a tag
+that gets a signal in every round trip can starve.
+
+## What remains
+- **Erasing.** None of it is built. The formats leave room: a further value of `HoldChange` for the command, a further kind of frame for an ID without data, and a further
+  key among the commands. It needs a numbered or fenced entry that empties engines' caches and scans' read-ahead, the same entry in each shard that has a link,
+  tombstones in scans, and a rewrite of blocks, drafts, spare segments and held files.
+- **The cost.** Read a pass's records in the log's order, prefetch its index lookups, and give a hold one posting instead of eight. Nobody has yet measured
+  ten million held tags, a long run's memory, or work without holds against the commit before them.
+- A rewrite of the held file holds up the next pass, and so the freeing of that shard's log.
+- Only carried bytes count toward the refusal of new holds. If a full log is nearly all held and the reserve is smaller than a landmark's worth, only releases or more disk help.
+  A replica in that state drops released IDs at once, so a late attempt could then make a second record.
+- A replica that lags on a full disk, in a shard with holds, frees nothing until its peers' base passes it.
+- Damage to a held file costs a whole copy of the shard. Frames could be repaired by tag and number instead.
+- After `--before N`, `trimmed` names the log's trim point and not the tag's. A client that reads on from there skips held records.
+- Workflows that an SDK up to 0.2.0 began, and signals from the command line to one that hasn't started, hold nothing.
+- The second checker (`tests/outside`) knows nothing of holds, and the hold mutations in `tests/sim/mutations` have been checked to fit but not run.
