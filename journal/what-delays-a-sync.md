@@ -61,6 +61,7 @@ That is within the noise: three later runs had 10.1 to 11.8. The tail at 500,000
 
 ## At 1.5 GB/s
 Six of `log_bench --seconds 5 --rate 850000 --batch 100 --trim` at once kept up, with p50 1.0 to 1.4 ms and p99 11 to 18, in three runs. That includes their start, with fresh memory and growing files.
+Over 30 s, p50 was 0.9 ms and p99 3.8 to 6.8.
 
 ## First touches
 In a loop's first 10 s, three quarters of its jobs' CPU went on clearing huge pages for the recent segments and the index's tables. Half of the page faults were the loop's own,
