@@ -116,3 +116,7 @@ could well be missed by the shorter run.
 
 Seed 5699685 also shows a weakness beyond f. Its damage was a read that failed once, and the block was sound. The
 replica waited 30 s for a peer's copy, to the end of the run, and never cured the block by reading it again.
+
+## A damaged claim
+Seed 23 of the garbled mode, in the sanitized build, stopped an engine at a `CHECK` in the hints. By the stack, a damaged answer claimed a
+length of 0, and the engine took the wrapped offset for its record's. The cache now learns nothing from an offset that isn't ordered.

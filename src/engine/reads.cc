@@ -62,6 +62,7 @@ void Reads::learn_append(const TagKey& tag, Offset offset, SeqNum seq, uint64_t 
   const State& state = context_.state();
   const ShardId shard = state.home_of(tag);
   const Offset length = state.shard(shard).ordered.length;
+  if (offset >= length) return;  // It came from a replica's answer, which may be damaged.
   const Hints& hints = context_.feed.hints();
   if (hints.may_have_tag(shard, entry->reach.clear, offset, tag.fingerprint()) ||
       hints.may_have_tag(shard, offset + 1, length, tag.fingerprint())) {
