@@ -80,4 +80,4 @@ that gets a signal in every round trip can starve.
 - Damage to a held file costs a whole copy of the shard. Frames could be repaired by tag and number instead.
 - After `--before N`, `trimmed` names the log's trim point and not the tag's. A client that reads on from there skips held records.
 - Workflows that an SDK up to 0.2.0 began, and signals from the command line to one that hasn't started, hold nothing.
-- The second checker (`tests/outside`) knows nothing of holds, and the hold mutations in `tests/sim/mutations` have been checked to fit but not run.
+- The second checker (`tests/outside`) knows nothing of holds.
