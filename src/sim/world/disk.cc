@@ -126,6 +126,8 @@ class SimDisk::OpenFile final : public File {
 };
 
 Result<std::shared_ptr<File>> SimDisk::open(const std::string& name, OpenMode mode) {
+  if (!options.unopenable.empty() && name.starts_with(options.unopenable))
+    return Failure{"too many open files", EMFILE};
   std::shared_ptr<Inode> inode = folder_.find(name);
   if (!inode) {
     if (!mode.create) return missing(name);

@@ -21,6 +21,7 @@ struct DiskOptions {
   uint64_t capacity_bytes = uint64_t{1} << 40;  // A file takes up its whole size.
   size_t failing_syncs = 0;                     // So many of the next syncs and durable writes fail with EIO.
   size_t failing_reads = 0;
+  std::string unopenable;  // Opening a file whose name begins with this fails for want of a descriptor.
 };
 
 struct DiskCounts {

@@ -19,15 +19,17 @@ constexpr size_t kCacheBytes = 16 * kMiB;
 constexpr Duration kCrowdedLoadLifetime = 100ms;
 constexpr Duration kMeasureInterval = 1s;
 
-Result<std::string> read_range(Disk& disk, uint64_t number, uint64_t position, uint64_t size_bytes) {
+// Nothing if the bytes are lost. A file that is there and can't be opened may well be sound, so that fails.
+using Loaded = Result<std::optional<std::string>>;
+
+Loaded read_range(Disk& disk, uint64_t number, uint64_t position, uint64_t size_bytes) {
+  const auto file = disk.open(held_file_name(number), {});
+  if (!file && file.failure().error_number != ENOENT) return file.failure();
   std::string bytes(size_bytes, '\0');
-  Status status;
-  for (int attempt = 0; attempt < kReadAttempts; ++attempt) {
-    const auto file = disk.open(held_file_name(number), {});
-    status = file ? (*file)->read(position, bytes) : file.failure();
-    if (status) return bytes;
+  for (int attempt = 0; file && attempt < kReadAttempts; ++attempt) {
+    if ((*file)->read(position, bytes)) return std::optional(std::move(bytes));
   }
-  return status.failure();
+  return std::optional<std::string>();
 }
 
 Status write_range(Disk& disk, const HeldFileInfo& info, Bytes bytes, uint64_t spare_bytes) {
@@ -86,11 +88,14 @@ void HeldDisk::start_load(const Range& range) {
       [disk = &env_.disk(), range] {
         return std::optional(std::apply(std::bind_front(read_range, std::ref(*disk)), range));
       },
-      [this, range](std::optional<Result<std::string>> loaded) {
+      [this, range](std::optional<Loaded> loaded) {
+        // Damage makes a replica discard its shard, and all replicas may run out of descriptors at once.
+        if (!*loaded) return env_.reboot(text("can't open held records: ", loaded->failure().message));
+        std::optional<std::string>& bytes = **loaded;
         Load& load = loads_.at(range);
-        load.state = *loaded ? Lookup::kReady : Lookup::kDamaged;
+        load.state = bytes ? Lookup::kReady : Lookup::kDamaged;
         load.used_at = env_.now;
-        if (*loaded) load.bytes = std::move(**loaded);
+        if (bytes) load.bytes = std::move(*bytes);
         loaded_bytes_ += load.bytes.size();
         --loading_;
         ++loads_finished_;

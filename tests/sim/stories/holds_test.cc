@@ -275,6 +275,17 @@ TEST_F(Holding, ADamagedCopyIsFoundAndReplaced) {
   expect_on_every_replica(tag, {held});
 }
 
+TEST_F(Holding, AFileThatCannotBeOpenedForAWhileIsNotDiscarded) {
+  const SeqNum held = hold();
+  lap();
+  const SeqNum later = append(tag, "later");
+  for (Host* host : cluster.hosts(Role::kStorage)) host->disk().options.unopenable = "held-";
+  cluster.run_for(10s);
+  for (Host* host : cluster.hosts(Role::kStorage)) host->disk().options.unopenable.clear();
+  ASSERT_TRUE(cluster.settle());
+  expect_on_every_replica(tag, {held, later});
+}
+
 TEST_F(Holding, ARecordThatIsDamagedBeforeItIsCopiedComesFromThePeersCopies) {
   const SeqNum held = hold();
   append_many(tag, 60, 4000);
