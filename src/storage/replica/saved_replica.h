@@ -23,6 +23,12 @@ inline std::string encode_replicas(const std::vector<SavedReplica>& replicas) {
   return state;
 }
 
+// A replica gives its peers the markers below its carried point, so that must lie above all that it has
+// deleted.
+inline SavedHolds no_holds_below(const Landmark& base) {
+  return {.points = {.carried = base.max_seq + 1, .carried_length = base.extent.length}};
+}
+
 // Empty if it is malformed.
 inline std::vector<SavedReplica> decode_replicas(Bytes state) {
   std::vector<SavedLog> logs;
@@ -30,8 +36,9 @@ inline std::vector<SavedReplica> decode_replicas(Bytes state) {
   const bool has_holds = !state.empty();
   std::vector<SavedReplica> replicas;
   for (SavedLog& log : logs) {
-    replicas.push_back({std::move(log)});
-    if (has_holds && !take(state, replicas.back().holds)) return {};
+    SavedReplica& replica = replicas.emplace_back(SavedReplica{std::move(log)});
+    if (has_holds && !take(state, replica.holds)) return {};
+    if (!has_holds && !replica.landmarks.empty()) replica.holds = no_holds_below(replica.landmarks.front());
   }
   return replicas;
 }

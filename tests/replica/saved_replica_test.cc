@@ -1,0 +1,19 @@
+#include "storage/replica/saved_replica.h"
+
+#include <gtest/gtest.h>
+
+namespace metalog::storage {
+namespace {
+
+TEST(SavedReplica, OneOfAnOlderVersionHasCarriedAllBelowItsBase) {
+  const Landmark base{.extent = {Offset(40), Ordinal(30), Ordinal(30)}, .max_seq = SeqNum(99)};
+  const std::vector<SavedReplica> replicas =
+      decode_replicas(encoded(std::vector<SavedLog>{{.shard = 0, .landmarks = {base}}, {.shard = 1}}));
+  ASSERT_EQ(replicas.size(), 2);
+  EXPECT_EQ(replicas[0].holds.points.carried, SeqNum(100));
+  EXPECT_EQ(replicas[0].holds.points.carried_length, Offset(40));
+  EXPECT_EQ(replicas[1].holds.points.carried, SeqNum(1));
+}
+
+}  // namespace
+}  // namespace metalog::storage
