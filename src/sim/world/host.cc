@@ -11,9 +11,9 @@ constexpr Duration kLongestTurn = 5ms;
 
 class Host::HostEnv final : public Env {
  public:
-  explicit HostEnv(Host& host)
-      : Env(host.world_.cluster(), host.address_, BootId{host.random_.next() | 1}, host.random_.next()),
-        host_(host) {
+  // Compilers evaluate arguments in different orders, so only one of these numbers is drawn here.
+  HostEnv(Host& host, uint64_t seed)
+      : Env(host.world_.cluster(), host.address_, BootId{host.random_.next() | 1}, seed), host_(host) {
     tuning = host.options.tuning;
   }
 
@@ -103,7 +103,7 @@ void Host::boot() {
   halt_reason_.reset();
   world_.network().attach(*this);
   if (factory_) envs_.clear();
-  envs_.push_back(std::make_unique<HostEnv>(*this));
+  envs_.push_back(std::make_unique<HostEnv>(*this, random_.next()));
   if (factory_) actor_ = factory_(env());
   wake();
 }
