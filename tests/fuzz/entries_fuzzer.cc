@@ -27,8 +27,10 @@ std::vector<std::string> seeds() {
   storage::Entry entry;
   CHECK(take_record(rest, entry.record));
   Buffer streaks;
-  entry.numbering =
+  const auto numbering =
       storage::pack_streaks({{Ordinal(0), 2, SeqNum(1), 50}, {Ordinal(2), 1, SeqNum(9), 60}}, {}, streaks);
+  CHECK(numbering);
+  entry.numbering = *numbering;
   Buffer entries;
   for (const EntryKind kind : {EntryKind::kRecord, EntryKind::kLinkedRecord, EntryKind::kLink,
                                EntryKind::kOutcome, EntryKind::kNumbering}) {

@@ -65,14 +65,19 @@ void BatchWriter::log_numbers() {
   number_at_ = std::min(number_at_, context_.env.now + kNumberingInterval);
   if (!context_.due(number_at_)) return;
   Buffer packed;
-  Numbering numbering = pack_streaks(ledger_.ordering().streaks, ledger_.end().numbered, packed);
+  auto numbering = pack_streaks(ledger_.ordering().streaks, ledger_.end().numbered, packed);
+  // An earlier primary's bytes say how far the log is numbered.
+  if (!numbering) {
+    return context_.env.halt(
+        text("shard ", ledger_.shard(), "'s log and the metalog disagree on its records' numbers"));
+  }
   Buffer points;
-  for (TrimPoint point{numbering.first}; point.end < numbering.end;) {
+  for (TrimPoint point{numbering->first}; point.end < numbering->end;) {
     encode(points, point = context_.state().trim_point_of(ledger_.shard(), point.end));
   }
-  numbering.trim_points = points.view();
+  numbering->trim_points = points.view();
   make_room(packed.size() + points.size());
-  add({.kind = EntryKind::kNumbering, .numbering = numbering});
+  add({.kind = EntryKind::kNumbering, .numbering = *numbering});
   number_at_ = kNever;
 }
 

@@ -61,18 +61,18 @@ void append_entry(Buffer& out, const Entry& entry) {
   out.append(entry.record.bytes);
 }
 
-Numbering pack_streaks(const std::deque<Streak>& streaks, Ordinal first, Buffer& packed) {
+std::optional<Numbering> pack_streaks(const std::deque<Streak>& streaks, Ordinal first, Buffer& packed) {
   constexpr size_t kEnoughBytes = 64 * kKiB;
   packed.clear();
   Streak previous{.first = first};
   auto streak =
       std::partition_point(streaks.begin(), streaks.end(), [&](const Streak& r) { return r.first < first; });
   for (; streak != streaks.end() && packed.size() < kEnoughBytes; ++streak) {
-    CHECK(streak->first == previous.first + previous.count);
+    if (streak->first != previous.first + previous.count) return std::nullopt;
     append_streak(packed, *streak, previous);
     previous = *streak;
   }
-  return {first, previous.first + previous.count, packed.view()};
+  return Numbering{first, previous.first + previous.count, packed.view()};
 }
 
 bool unpack_streaks(const Numbering& numbering, std::deque<Streak>& streaks) {

@@ -82,8 +82,9 @@ struct Entry {
 [[nodiscard]] bool take_entry(Bytes& in, Entry& entry);
 void append_entry(Buffer& out, const Entry& entry);
 
-// Packs the streaks that begin at `first` or later, as many as suit one entry, into `packed`.
-Numbering pack_streaks(const std::deque<Streak>& streaks, Ordinal first, Buffer& packed);
+// Packs the streaks that begin at `first` or later, as many as suit one entry, into `packed`. Nothing
+// if `first` is in the middle of one.
+std::optional<Numbering> pack_streaks(const std::deque<Streak>& streaks, Ordinal first, Buffer& packed);
 // Adds the streaks that lie beyond the last of `streaks`.
 [[nodiscard]] bool unpack_streaks(const Numbering& numbering, std::deque<Streak>& streaks);
 

@@ -88,6 +88,7 @@ bool Ledger::note(const Entry& entry, Location at, Stretch* hints) {
       if (!note_link(entry, at, hints)) return false;
       break;
     case EntryKind::kOutcome:
+      if (entry.outcome.link >= end_.length) return false;
       links_.add_outcome(entry.outcome, end_.length);
       staged_outcomes_.push_back(entry.outcome.link);
       break;

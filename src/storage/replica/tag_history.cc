@@ -96,7 +96,11 @@ Lookup TagHistory::name_of(const TagKey& tag, const StoredHold& hold, Bytes& nam
   if (stored.floor != SeqNum()) return holds().file().read(frame, name);
   lookup = find(tag, {hold.newest - 1, hold.newest, 1}, scratch_);
   if (lookup != Lookup::kReady) return lookup;
-  CHECK(hold.newest >= holds().carried() && !scratch_.empty());
+  // The hold may come from a peer's bytes, or the disk's.
+  if (hold.newest < holds().carried() || scratch_.empty()) {
+    context_.env.halt(text("shard ", ledger_.shard(), "'s log has a hold without its record"));
+    return Lookup::kDamaged;
+  }
   Entry entry;
   lookup = read(scratch_.front().location, entry);
   name = entry.record.tag;

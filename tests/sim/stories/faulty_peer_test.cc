@@ -1,0 +1,94 @@
+// A peer's messages are well formed and untrue. A node drops them, or halts and says why if it is too late.
+#include "sim/stories/story.h"
+#include "storage/replica/entry.h"
+#include "storage/replica/messages.h"
+
+namespace metalog::sim {
+namespace {
+
+using storage::EntryKind;
+
+class FaultyPeer : public Story {
+ protected:
+  // To both followers of shard 0. Returns the batch's end.
+  Offset replicate(const std::vector<storage::Entry>& entries) {
+    Buffer bytes;
+    for (const storage::Entry& entry : entries) append_entry(bytes, entry);
+    const Batch batch{0, shard(0).epoch, shard(0).ordered.length, static_cast<uint32_t>(entries.size()),
+                      bytes.view()};
+    for (const Node* follower : cluster.followers(0)) {
+      peer.env().introduce(follower->member);
+      peer.send(follower->host().address(), storage::Replicate{batch});
+    }
+    return batch.end();
+  }
+
+  void replicate_and_fail_over(const std::vector<storage::Entry>& entries) {
+    const Offset end = replicate(entries);
+    cluster.primary(0).pause();
+    cluster.run_until("the batch's cut", [&] { return shard(0).ordered.length == end; });
+  }
+
+  std::string halt_reasons() {
+    std::string all;
+    for (const Host* host : cluster.hosts(Role::kStorage)) all += host->halt_reason().value_or("");
+    return all;
+  }
+
+  Host& peer = cluster.world().add_host("faulty", address_of(Role::kStorage, "faulty"));
+};
+
+TEST_F(FaultyPeer, ANumberingThatEndsInsideAStreakHaltsTheNextPrimary) {
+  const Answer appended = engine(0).await(engine(0).start(Append{tag, {{"one"}, {"two"}}}));
+  ASSERT_TRUE(appended.ok());
+  Buffer packed;
+  const auto half = storage::pack_streaks({{Ordinal(0), 1, appended.seq, 0}}, {}, packed);
+  replicate_and_fail_over(
+      {{.kind = EntryKind::kNumbering, .numbering = half.value_or(storage::Numbering())}});
+  engine(0).start(append_of(tag, "three"));
+  cluster.run_for(2s);
+  EXPECT_THAT(halt_reasons(), testing::HasSubstr("disagree on its records' numbers"));
+}
+
+TEST_F(FaultyPeer, AHoldOnAnotherTagsRecordHaltsTheReplicaThatListsIt) {
+  Buffer packed;
+  append_record(packed, tag, "id", {}, "data");
+  Bytes bytes = packed.view();
+  RecordView record;
+  ASSERT_TRUE(take_record(bytes, record));
+  replicate_and_fail_over({{.kind = EntryKind::kHold, .hold = {wire::HoldChange::kHold, TagKey{1, 1}}},
+                           {.kind = EntryKind::kRecord, .record = record}});
+  engine(0).start(ListHeld{});
+  cluster.run_for(2s);
+  EXPECT_THAT(halt_reasons(), testing::HasSubstr("a hold without its record"));
+}
+
+TEST_F(FaultyPeer, AnOutcomeThatComesBeforeItsLinkIsDropped) {
+  replicate({{.kind = EntryKind::kOutcome, .outcome = {.link = Offset(1)}}});
+  cluster.run_for(100ms);
+  EXPECT_EQ(shard(0).ordered.length, Offset());
+}
+
+TEST_F(FaultyPeer, AClaimOfNoEntryLeavesTheEnginesCacheAlone) {
+  const SeqNum first = engine(0).append(tag, "one").seq;
+  engine(0).append(cluster.tag_on(1), "other");
+  for (int i = 0; i < 100; ++i) engine(0).latest(tag);
+  std::optional<wire::ShardAppendReply> reply;
+  const size_t filter = network().add_filter([&](const Host&, const Host&, const Message& message) {
+    if (message.type != wire::ShardAppendReply::kType) return Treatment::kDeliver;
+    reply = message.as<wire::ShardAppendReply>();
+    return Treatment::kDrop;
+  });
+  const auto pending = engine(0).start(append_of(tag, "two"));
+  cluster.run_until("the cut", [&] { return reply && shard(0).ordered.records == Ordinal(2); });
+  network().remove_filter(filter);
+  cluster.run_for(1ms);
+  ASSERT_TRUE(reply);
+  reply->claim.length = {};
+  cluster.primary(0).host().send(reply->route.engine, *reply);
+  const SeqNum second = engine(0).await(pending).seq;
+  EXPECT_THAT(engine(0).await(engine(0).start(Read{.tag = tag})).seqs(), ElementsAre(first, second));
+}
+
+}  // namespace
+}  // namespace metalog::sim
