@@ -14,9 +14,10 @@ A seed replays only on the commit that it was found on, so each bug has a story.
 | A shard stuck for good | The primary's disk hung. Its followers made the quorum, so it looked well, until an append needed a read or its log filled up. | seed 215, once faults could last | The leader replaces a primary that lags its followers. `APrimaryWhoseDiskHangsIsReplaced` |
 | The same, on an idle shard | The append waited for a read, so it never reached the log, and nothing lagged. | seed 1185 | The primary reports the wait. `AnIdlePrimaryWhoseDiskHangsOnAReadIsReplaced` |
 | An abort on a peer's bad bytes | A replica asserted that the metalog's record count fits its own batch. | garbled seed 7290 | It halts, and says why. `AReplicaWhoseLogDisagreesWithTheMetalogHaltsAndSaysWhy` |
+| Four more such aborts | CHECKs trusted a numbering to end where a streak does, a hold to have its record, an outcome to follow its link, and an append's claim to have a length. | garbled seeds, about one in a thousand | The first two halt the replica, since the entry is ordered by then. The others are dropped. `FaultyPeer.*` |
 | A read that left out records | A replica knew of a forgetting that the engine had yet to apply, and found the tag empty. The engine took that to mean that its own older history of the tag was complete, and served it. | seeds 5743504 and 5917878, two in a million | The engine keeps no answer from a replica that knows a later trim. `AnEngineThatMissedAForgettingDoesNotServeHalfOfAHistory` |
 
-Seven of the ten involve a trim or what follows one, or a link on a replica that lags. None was in consensus.
+Most of them involve a trim or what follows one, or a link on a replica that lags. None was in consensus.
 
 ## What it missed
 - **A batch answered as a duplicate of separate records.** Real machines found it. The workload repeated

@@ -3,11 +3,6 @@
 #include "engine/reads.h"
 
 namespace metalog::engine {
-namespace {
-
-constexpr Duration kFollowPatience = 20ms;
-
-}  // namespace
 
 void Reads::sleep(Read& read, Reach& reach, SeqNum snapshot) {
   release_riders(read);
@@ -75,7 +70,7 @@ void Reads::wake() {
     if (ahead != nullptr && ahead->tag == read->tag && read->id.empty()) {
       read->stage = Stage::kRiding;
       ahead->riders.push_back(read->token);
-      set_timer(*read, context_.env.now + kFollowPatience);
+      set_timer(*read, kNever);  // If the shard is slow, a fetch for each rider would make it slower.
     } else {
       leader = read->token;
       resume(*read);

@@ -15,7 +15,7 @@ bool Credits::borrow(ShardId shard, Loan& loan, size_t cost, Address client, Tok
   if (shard >= accounts_.size()) accounts_.resize(shard + 1, {.credit = env_.tuning.most_credit_bytes});
   Account& account = accounts_[shard];
   loan.cost = static_cast<uint32_t>(cost);
-  if (account.lent < account.credit && account.lines.empty()) {
+  if (account.has_room() && account.lines.empty()) {
     lend(account, loan);
     return true;
   }
@@ -30,6 +30,7 @@ void Credits::lend(Account& account, Loan& loan) const {
   loan = {env_.now, loan.cost, Loan::State::kHeld};
   account.lent += loan.cost;
   account.most_lent = std::max(account.most_lent, account.lent);
+  account.most_loans = std::max(account.most_loans, ++account.loans);
 }
 
 void Credits::repay(ShardId shard, Loan& loan, bool refused) {
@@ -46,8 +47,9 @@ void Credits::cancel(ShardId shard, Loan& loan) {
   waiting_ -= state == Loan::State::kWaiting ? 1 : 0;
   if (state != Loan::State::kHeld) return;
   Account& account = accounts_[shard];
-  CHECK(account.lent >= loan.cost);
+  CHECK(account.lent >= loan.cost && account.loans > 0);
   account.lent -= loan.cost;
+  --account.loans;
   if (!account.lines.empty() && (freed_.empty() || freed_.back() != shard)) freed_.push_back(shard);
 }
 
@@ -57,6 +59,7 @@ void Credits::end_round(Account& account) const {
   } else {
     account.credit = std::min(account.credit + account.credit / 4, env_.tuning.most_credit_bytes);
   }
+  account.window = std::max(2 * std::exchange(account.most_loans, account.loans), kInitialWindow);
   account.round_began = env_.now;
   account.most_lent = account.lent;
   account.slow_less_quick = 0;
@@ -75,7 +78,7 @@ bool Credits::has_queued(Duration took) {
 }
 
 Token Credits::next_in_line(Account& account) {
-  if (account.lines.empty() || account.lent >= account.credit) return 0;
+  if (account.lines.empty() || !account.has_room()) return 0;
   auto line = account.lines.upper_bound(account.served);
   if (line == account.lines.end()) line = account.lines.begin();
   account.served = line->first;

@@ -3,6 +3,9 @@
 //
 // A shard's credit shrinks while most of its answers have queued somewhere on the way, and grows while they
 // haven't. What has no credit waits here, where clients take turns, and other shards' work passes it.
+//
+// Quick answers to a few requests say nothing about thousands. So, as in TCP's slow start, the number under
+// way at most doubles in each round.
 #pragma once
 
 #include <deque>
@@ -63,12 +66,19 @@ class Credits {
   size_t waiting() const { return waiting_; }
 
  private:
+  static constexpr uint32_t kInitialWindow = 64;
+
   struct Account {
+    bool has_room() const { return lent < credit && loans < window; }
+
     size_t credit = 0;
     size_t lent = 0;
+    uint32_t window = kInitialWindow;
+    uint32_t loans = 0;
     // A round ends when a request that began in it is answered.
     Time round_began;
     size_t most_lent = 0;
+    uint32_t most_loans = 0;
     int slow_less_quick = 0;
     std::map<Address, std::deque<Token>> lines;  // None is empty.
     Address served{};

@@ -247,6 +247,7 @@ void Reads::fetch_again(Read& read) {
 void Reads::fetch_large_page(Read& read) {
   if (!context_.clients.permit_large_page(read.caller)) {
     read.stage = Stage::kWantsPermit;
+    release_riders(read);  // They must not wait for another client's permit.
     recycle(read.early);
     return set_timer(read, context_.clients.next_permit_try(read.caller));
   }
@@ -284,7 +285,6 @@ void Reads::on_timer(Read& read) {
                                                                                : text("shard ", read.shard)));
   }
   if (read.stage == Stage::kWantsPermit) return fetch_large_page(read);
-  if (read.stage == Stage::kRiding) return resume(read);
   if (context_.router.may_hedge(read.tries)) return fetch(read);
   set_timer(read, context_.env.peers.next_try(read.tries.sent_at));
 }

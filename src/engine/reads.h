@@ -45,7 +45,7 @@ class Reads {
   void on_snapshot();
   void abandon(Token first_token, const std::optional<Refusal>& refusal);
   void poll();
-  Time next_timer() const { return slots_.next_timer(); }
+  Time next_timer() const { return woken_.empty() ? slots_.next_timer() : context_.env.now; }
   size_t backlog() const { return credits_.waiting(); }
   void describe(Health& health) const;
 

@@ -61,6 +61,14 @@ TEST_F(CreditsTest, ALongOverloadIsNotTakenForDistance) {
   EXPECT_LE(under_way[0].size(), 40);
 }
 
+TEST_F(CreditsTest, ABurstAfterALightLoadWaitsInTheEngine) {
+  run(1s, 1, 10);
+  run(1ms, 5000, 10);
+  size_t most = 0;
+  for (; credits.waiting() > 0; run(1ms, 0, 10)) most = std::max(most, under_way[0].size());
+  EXPECT_LE(most, 10 * 60) << "60 ms of work";
+}
+
 TEST_F(CreditsTest, DistanceIsNoQueue) {
   distance = 100ms;
   run(2s, 30, 100);

@@ -205,5 +205,20 @@ TEST_F(Requests, AClientThatNeverReadsIsSentABoundedAmount) {
   EXPECT_EQ(engine(0).read(tag).records.size(), 8);
 }
 
+using Riders = Story;
+
+TEST_F(Riders, ASlowShardGetsNoFetchForEachWaiterOfATag) {
+  std::vector<Pending> waiters(500);
+  for (Pending& waiter : waiters) waiter = engine(1).start(Read{.tag = tag, .wait = 4s});
+  cluster.run_for(1s);
+  const double before = engine(1).host().metric("engine_fetches_total");
+  const size_t filter = cluster.drop({.types = {wire::FetchReply::kType}});
+  const SeqNum seq = engine(0).append(tag, "wakes them").seq;
+  cluster.run_for(200ms);
+  network().remove_filter(filter);
+  for (const Pending& waiter : waiters) EXPECT_THAT(engine(1).await(waiter).seqs(), ElementsAre(seq));
+  EXPECT_LT(engine(1).host().metric("engine_fetches_total") - before, 20);
+}
+
 }  // namespace
 }  // namespace metalog::sim

@@ -11,8 +11,7 @@ namespace {
 ClusterOptions draw_cluster(uint64_t seed) {
   Random random(seed);
   const auto engines = one_of<size_t>(random, {3, 6, 30});
-  ClusterOptions options =
-      large_cluster(engines, std::min(one_of<size_t>(random, {0, 0, 2, 6}), engines / 3));
+  ClusterOptions options = large_cluster(engines, one_of<size_t>(random, {0, 0, 2, 6}));
   options.seed = random.next();
   options.sequencers = one_of<size_t>(random, {3, 5});
   options.storage_nodes = one_of<size_t>(random, {3, 4, 6});
