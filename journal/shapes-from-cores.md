@@ -33,16 +33,18 @@ measured on separate machines.
 A cluster can't add shards, so `config` should found it with ten times what it needs, once 200 cost at most 15% more than the best number.
 They don't yet. These are µs a step, with 400,000 steps/s offered to 6 storage loops, three runs each.
 
-| shards | 7c42019, 4 engines | 3d97e31, 8 engines |
+| shards | 7c42019, 4 engines | fabd3f4, 8 engines |
 | --- | --- | --- |
-| 6 | 19.9–25.1 | 27.1–29.3 |
-| 16, then 12 | 20.4–21.3 | 25.9–28.2 |
-| 60 | 21.7–22.6 | 28.0–31.4 |
-| 200 | 25.2–27.1 | 31.2–32.5 |
+| 6 | 19.9–25.1 | 27.4–33.9 |
+| 16, then 12 | 20.4–21.3 | 27.9–28.8 |
+| 60 | 21.7–22.6 | 29.4–30.2 |
+| 200 | 25.2–27.1 | 32.4–32.8 |
 
-By the medians, 200 cost 24% more than the best, and 60 cost 9% more. Most of it is in storage. The second column says 14%, but its machine
-was starved by its host and carried only about 300,000, and long queues hide what a shard costs. So cores give two shards to a storage loop:
-with one, a failed loop's whole work would go to one other.
+By the medians, 200 cost 24% more than the best and then 18%, and 60 cost 9% more both times. Most of it is in storage. A set of runs at 3d97e31
+said 14%, but its machine was starved by its host and carried only about 300,000. So cores give two shards to a storage loop: with one, a
+failed loop's whole work would go to one other.
+
+The two columns also show the price of a shape that is made for the peak: at this load, eight engines cost 12 µs a step where four cost 6.5.
 
 ## Without the flag
 `up` could take the machine's cores. But its documented nodes are what scripts name, and a developer's large machine would start
