@@ -12,16 +12,30 @@ The random runs check answers, and their turns cost nothing, so they can't find 
 | 3 of the next 150 | After a failover one loop had two shards, fell behind, and lost both to a third, which then had three. Probation kept the idle loops from getting any back. | A loop that is behind first sheds its surplus, with no blame. |
 | the lead, which went round every second | Overloaded loops trail the metalog, and the leader counted them as unheard. | Only silence counts. |
 | appends with links, for 200 ms after each move of a primary | The new primary dropped a link that came before its epoch did. | It says so, and the link comes again in 20 ms. |
+| 5,000 blocking reads of one tag, for seconds | An unused credit was at its largest, so all were fetched at once, and hedged outside the budget once their replica was a suspect. | Requests under way at a shard at most double in each round, from 64. |
+| the same, when they woke | Each waiter gave up on the shared fetch after 20 ms and sent its own: 1,036 fetches for 500 waiters behind a silent shard. | That timer is gone. The shared fetch is hedged like any other, and lets its riders go if it must wait for a permit. |
+
+### The burst of readers
+The p99 in ms of the last second, on three seeds whose fault was forced to be that burst. Calm is 5, 6 and 13.
+
+| option | 9000 | 9003 | 9006 | |
+| --- | --- | --- | --- | --- |
+| before | 352 | 1,029 | 625 | |
+| hedges away from a suspect come from the budget too | 11 | 14 | 15 | A paused replica's fetches would wait for up to 2 s. |
+| the credit in bytes falls to four times its use, or 256 requests | 5 | 82 | 14 | |
+| the same, or 64 requests | 5 | 6 | 13 | One large append would take it all, and hold up small ones. |
+| a window of requests beside the credit (chosen) | 5 | 6 | 14 | The measured peak was the same on the three seeds compared. |
+
+A burst now needs a few more round trips: seven for 5,000 requests to one shard. On a fourth seed, 9002, removing the riders' timer took that p99 from 2,602 to 1,582.
 
 ## Wrong guesses
 - The peak of a closed loop, measured over a fixed time, was far too high for mixed work: light steps ended, and heavy ones piled up. It now counts the time to drain.
 - One cost for all of storage's messages made cuts as dear as appends, and showed collapses that no real machine has. Only requests are dear now.
 
 ## Seen, and not fixed
-- With fewer engines than relays, two of the relays in use may share a door. That loop then has twice the load, and 70% of the peak was too much for it. The search now draws
-  at least three engines for each relay.
-- Five of those 150 seeds still miss the deadline for calm, though their backlogs shrink. In four, 5,000 blocking reads of one tag begin at once. An unused credit is at its largest,
-  so all are fetched, and then hedged outside the budget, since their replica has become a suspect. In the fifth, a leader with a lossy network moves 100 primaries, and
-  they come back at ten a second. One more seed ran out of time.
+- With fewer engines than relays, two of the relays in use may share a door, which then has twice the load. Engines aren't members, so no node can count them. The search draws that
+  shape again, and 18 of 18 seeds with six relays forced pass. But one with 3 engines had a p99 of 278 ms before any fault, which the search takes for calm.
+- Seed 9002 with the burst still misses its deadline. Its readers are gone after 1.2 s, but by 1.8 s failovers have given one of six loops half of the primaries, and they go on moving.
+- A leader with a lossy network once moved 100 primaries, and they came back at ten a second.
 - When a batch's links keep a loop busy for over 100 ms while its peers are idle, it loses its primaries as silent, and gets them back later. That costs a p99 of 200 ms.
-- With all the fixes above, 118 of 120 new seeds pass. One of the other two has those 5,000 readers, and one has batches of 600 links. Neither was looked into.
+- With all the fixes above, 99 of the new seeds 9200 to 9299 pass. Seed 9228 has batches of 600 links, and a p99 of 550 ms before its fault. Its cause wasn't looked into.

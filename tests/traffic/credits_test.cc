@@ -64,7 +64,7 @@ TEST_F(CreditsTest, ALongOverloadIsNotTakenForDistance) {
 TEST_F(CreditsTest, ABurstAfterALightLoadWaitsInTheEngine) {
   run(1s, 1, 10);
   run(1ms, 5000, 10);
-  size_t most = 0;
+  size_t most = under_way[0].size();
   for (; credits.waiting() > 0; run(1ms, 0, 10)) most = std::max(most, under_way[0].size());
   EXPECT_LE(most, 10 * 60) << "60 ms of work";
 }
