@@ -28,8 +28,8 @@ Upstream::IsNear in_domain_of(const Member& engine) {
   return [domain = engine.domain](const Member& relay, Address /*loop*/) { return relay.domain == domain; };
 }
 
-// A quarter of the memory goes to the cache, a quarter to blocking reads and a quarter to other requests. The
-// rest is for hints, large pages and what scans read ahead.
+// Up to a quarter of the memory goes to the cache, a quarter to blocking reads and a quarter to other
+// requests. The rest is for hints, large pages and what scans read ahead.
 class Engine final : public Actor, Feed::Listener {
  public:
   Engine(Env& env, const EngineOptions& options)
@@ -47,7 +47,8 @@ class Engine final : public Actor, Feed::Listener {
         appends_(context_, reads_, options.network_repeats),
         scans_(context_, options.memory_bytes / 8),
         commands_(context_),
-        hint_demand_(env.tuning.hinted_records_per_read) {}
+        hint_demand_(env.tuning.hinted_records_per_read),
+        on_trim_(options.on_trim) {}
 
   // Small messages wait for a few more, while what they will touch is fetched into the cache.
   void receive(Address from, const Message& message) override {
@@ -220,7 +221,9 @@ class Engine final : public Actor, Feed::Listener {
 
   // A turn at once has the driver look at the sockets, so that the next requests are dated after this trim.
   void note_trim_point() {
-    wants_turn_ |= trim_points_.note(env_.read_clock(), feed_.state().trims().before);
+    if (!trim_points_.note(env_.read_clock(), feed_.state().trims().before)) return;
+    wants_turn_ = true;
+    on_trim_();
   }
 
   void on_request(Address client, Duration::rep arrived_after_ns, const Message& message) {
@@ -347,6 +350,7 @@ class Engine final : public Actor, Feed::Listener {
   HintDemand hint_demand_;
   Marks marks_{env_, feed_, [this](Address client, const Refusal& why) { abandon_requests(client, why); }};
   TrimPoints trim_points_;
+  const std::function<void()> on_trim_;
   bool wants_turn_ = false;
   Buffer staged_;
   size_t staged_count_ = 0;

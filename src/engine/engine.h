@@ -1,6 +1,7 @@
 // The engine role: serves clients' appends and reads. It has no durable state.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <vector>
 
@@ -16,6 +17,9 @@ struct EngineOptions {
   // Whether a message that is sent once may arrive twice. If it can't, as on TCP, a shard's refusal of an
   // append that was sent once proves that it wasn't applied.
   bool network_repeats = true;
+  // Requests are dated by when their sockets were last seen empty, so whoever watches those should look
+  // again.
+  std::function<void()> on_trim = [] {};
 };
 
 // Clients are addresses with Role::kClient. The driver has dealt with their Hello and their rights.

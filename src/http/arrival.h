@@ -14,13 +14,10 @@ class PollClock {
  public:
   explicit PollClock(boost::asio::io_context& context) : timer_(context) {}
 
-  void tick() {
-    // A timer may overtake the sockets that were ready with it, but not twice.
-    polled_since_ = std::exchange(previous_tick_, std::exchange(last_tick_, monotonic_now()));
-    timer_.expires_after(kTick);
-    timer_.async_wait([this](boost::system::error_code error) {
-      if (!error) tick();
-    });
+  // Makes `polled_since` pass this moment soon. An idle clock then stops.
+  void wind() {
+    wanted_ = monotonic_now();
+    if (!std::exchange(ticking_, true)) await_tick();
   }
   // A read that began before this time, and hasn't ended, found its socket empty since then.
   Time polled_since() const { return polled_since_; }
@@ -28,7 +25,20 @@ class PollClock {
  private:
   static constexpr Duration kTick = 5ms;
 
+  void await_tick() {
+    timer_.expires_after(kTick);
+    timer_.async_wait([this](boost::system::error_code error) {
+      if (error) return;
+      // A timer may overtake the sockets that were ready with it, but not twice.
+      polled_since_ = std::exchange(previous_tick_, std::exchange(last_tick_, monotonic_now()));
+      ticking_ = polled_since_ <= wanted_;
+      if (ticking_) await_tick();
+    });
+  }
+
   boost::asio::steady_timer timer_;
+  bool ticking_ = false;
+  Time wanted_{};
   Time last_tick_{};
   Time previous_tick_{};
   Time polled_since_{};
@@ -36,7 +46,7 @@ class PollClock {
 
 class Arrival {
  public:
-  Arrival(const PollClock& clock, Time after) : clock_(clock), after_(after) {}
+  Arrival(PollClock& clock, Time after) : clock_(clock), after_(after) {}
 
   // Whatever is read next arrived after this time.
   Time after() const { return after_; }
@@ -44,13 +54,16 @@ class Arrival {
     const Time now = monotonic_now();
     if (!is_readable(socket)) after_ = now;
   }
-  void begin_wait() { waiting_since_ = monotonic_now(); }
+  void begin_wait() {
+    waiting_since_ = monotonic_now();
+    clock_.wind();
+  }
   void end_wait() {
     if (clock_.polled_since() > waiting_since_) after_ = std::max(after_, clock_.polled_since());
   }
 
  private:
-  const PollClock& clock_;
+  PollClock& clock_;
   Time after_;
   Time waiting_since_ = kNever;
 };

@@ -57,11 +57,10 @@ class Worker final : public Service {
   asio::io_context& context() { return context_; }
   const Budgets& budgets() const { return budgets_; }
 
-  const PollClock& poll_clock() const { return poll_clock_; }
+  PollClock& poll_clock() { return poll_clock_; }
 
   void run() {
     const auto stay = asio::make_work_guard(context_);
-    if (api_) poll_clock_.tick();
     context_.run();
   }
 
@@ -138,6 +137,10 @@ class RealServer final : public Server {
     for (std::thread& thread : threads_) thread.join();
     prober_.stop();
     prober_.join();
+  }
+
+  void look_at_sockets() override {
+    for (Worker& worker : workers_) asio::post(worker.context(), [&worker] { worker.poll_clock().wind(); });
   }
 
  private:

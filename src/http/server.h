@@ -26,6 +26,9 @@ class Server {
   // It serves until it is destroyed.
   static Result<std::unique_ptr<Server>> start(ServerOptions options, const Fd& listener);
   virtual ~Server() = default;
+
+  // Has requests that come from now on dated after this moment. Any thread may call it.
+  virtual void look_at_sockets() = 0;
 };
 
 }  // namespace metalog::http

@@ -22,7 +22,8 @@ constexpr Duration kSecretInterval = 1s;
 constexpr size_t kBytesForAClient = 4 * kKiB;
 constexpr size_t kLeastClients = 16'384;
 
-ActorFactory factory_for(const Config& config, const NodeConfig& node, const std::vector<Member>& members) {
+ActorFactory factory_for(const Config& config, const NodeConfig& node, const std::vector<Member>& members,
+                         Mailbox<bool>& trims) {
   switch (node.role) {
     case Role::kSequencer:
       return [options = config.sequencer_options()](Env& env) { return make_sequencer(env, options); };
@@ -37,6 +38,7 @@ ActorFactory factory_for(const Config& config, const NodeConfig& node, const std
       options.self = node.member();
       options.memory_bytes /= node.loops;
       options.network_repeats = false;
+      options.on_trim = [&trims] { trims.post(true); };
       return [options](Env& env) { return make_engine(env, options); };
     }
     default:
@@ -163,7 +165,7 @@ class Node {
          .own_host = config_.local_transport == LocalTransport::kUnix ? std::optional(node_.address.host)
                                                                       : std::nullopt,
          .security = security_ ? &*security_ : nullptr,
-         .make_actor = factory_for(config_, node_, members_),
+         .make_actor = factory_for(config_, node_, members_, trims_),
          .on_loop_end = [this](Status end) { ended_loops_.post(std::move(end)); },
          .max_clients = std::max(config_.engine.memory_bytes / kBytesForAClient, kLeastClients)},
         std::move(*listeners));
@@ -203,11 +205,16 @@ class Node {
 
   Status wait() {
     Poller poller;
-    CHECK(poller.watch(signals_.fd(), 0) && poller.watch(ended_loops_.fd(), 0));
+    CHECK(poller.watch(signals_.fd(), 0) && poller.watch(ended_loops_.fd(), 0) &&
+          poller.watch(trims_.fd(), 0));
 
     for (size_t running = node_.loops; running > 0;) {
       poller.wait(secret_watch_ ? monotonic_now() + kSecretInterval : kNever);
       if (secret_watch_) secret_watch_->look();
+      if (!trims_.take().empty()) {
+        server_->look_at_sockets();
+        if (http_) http_->look_at_sockets();
+      }
       if (const int signal = signals_.take(); signal != 0) {
         const bool gently = signal == SIGTERM;
         log(gently ? "handing over" : "stopping");
@@ -237,6 +244,7 @@ class Node {
   std::optional<Security> security_;
   std::optional<SecretWatch> secret_watch_;
   Mailbox<Status> ended_loops_;
+  Mailbox<bool> trims_;
   std::unique_ptr<Server> server_;
   std::unique_ptr<http::Server> http_;
 };

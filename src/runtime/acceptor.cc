@@ -2,6 +2,7 @@
 
 #include <poll.h>
 
+#include <algorithm>
 #include <array>
 
 #include "runtime/socket.h"
@@ -10,8 +11,6 @@ namespace metalog {
 namespace {
 
 constexpr Duration kVisitTimeout = 10s;
-// A new client's first appends are dated by the last look at the listener, so an engine takes one this often.
-constexpr Duration kLookInterval = 10ms;
 constexpr size_t kMaxVisitors = 16'384;
 // A handshake holds some 50 KiB.
 constexpr size_t kMaxTlsVisitors = 4096;
@@ -38,7 +37,7 @@ uint64_t files_for_clients() {
   return limit - std::min(kReservedFiles, limit / 4);
 }
 
-// The poller's keys: the listeners' indexes, then the stop signal, then the visitors.
+// The poller's keys: the listeners' indexes, then the mailbox, then the visitors.
 Acceptor::Acceptor(AcceptorOptions options, std::vector<Fd> listeners)
     : options_(std::move(options)),
       listeners_(std::move(listeners)),
@@ -48,22 +47,21 @@ Acceptor::Acceptor(AcceptorOptions options, std::vector<Fd> listeners)
       thread_([this] { run(); }) {}
 
 Acceptor::~Acceptor() {
-  stop_.post(true);
+  orders_.post(Order::kStop);
   thread_.join();
 }
 
 void Acceptor::run() {
   name_this_thread("acceptor");
-  CHECK(space_.poller.watch(stop_.fd(), listeners_.size()));
+  CHECK(space_.poller.watch(orders_.fd(), listeners_.size()));
   set_listening(true);
-  while (stop_.size() == 0) {
+  while (std::ranges::count(orders_.take(), Order::kStop) == 0) {
     const Time oldest = visitors_.empty() ? kNever : visitors_.begin()->second.deadline;
     const Time began = monotonic_now();
     for (size_t i = 0; i < listeners_.size(); ++i) {
       if (!is_readable(listeners_[i].get())) seen_empty_at_[i] = began;
     }
-    const Time next_look = options_.self.role == Role::kEngine ? began + kLookInterval : kNever;
-    const auto events = space_.poller.wait(std::min({oldest, listen_again_at_, next_look}));
+    const auto events = space_.poller.wait(std::min(oldest, listen_again_at_));
     const Time now = monotonic_now();
     for (const epoll_event& event : events) {
       const uint64_t key = event.data.u64;

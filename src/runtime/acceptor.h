@@ -58,7 +58,11 @@ class Acceptor {
   Acceptor(AcceptorOptions options, std::vector<Fd> listeners);
   ~Acceptor();
 
+  // A new client's first appends are dated by the last look at the listeners. Any thread may ask for one.
+  void look() { orders_.post(Order::kLook); }
+
  private:
+  enum class Order { kLook, kStop };
   struct Visitor {
     std::unique_ptr<Connection> connection;
     Time deadline;
@@ -88,7 +92,7 @@ class Acceptor {
   const std::vector<Fd> listeners_;
   const uint64_t client_files_;
   Workspace space_;
-  Mailbox<bool> stop_;
+  Mailbox<Order> orders_;
   std::map<uint64_t, Visitor> visitors_;  // By order of arrival, so also by deadline.
   std::set<uint64_t> tls_visitors_;
   std::map<std::string, std::weak_ptr<const Grant>> grants_;  // By token.

@@ -34,6 +34,8 @@ class Server {
   void stop(Duration grace);
   // A loop that doesn't answer within `timeout` is a problem.
   NodeHealth health(Duration timeout = 1s);
+  // Has clients that connect from now on dated after this moment.
+  void look_at_sockets() { acceptor_->look(); }
 
  private:
   Loop& least_loaded();

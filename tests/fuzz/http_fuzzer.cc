@@ -62,7 +62,7 @@ class Gateway {
   fake::FakeCluster engine_{1};
   http::Budgets budgets_{1000, 32 * kMiB};
   client::Loop loop_;
-  const http::PollClock poll_clock_{loop_.context()};
+  http::PollClock poll_clock_{loop_.context()};
   CheckedApi open_{connect(), nullptr};
   CheckedApi guarded_{connect(), &security_};
 };
