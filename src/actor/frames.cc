@@ -39,6 +39,11 @@ Time Frames::ready_at(Address peer) const {
   return found == lanes_.end() ? Time() : found->second->ready_at;
 }
 
+Duration Frames::round_trip(Address peer) const {
+  const auto found = lanes_.find(peer);
+  return found == lanes_.end() ? Duration() : found->second->round_trip;
+}
+
 void Frames::on_stamp(Address from, const Message& message, Time now) {
   const auto stamp = message.as<wire::Stamp>();
   if (!stamp || role_of(from) == Role::kClient) return;

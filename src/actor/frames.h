@@ -44,6 +44,8 @@ class Frames {
   // The earliest time at which a message to this peer would leave. Work that only makes sense once for each
   // frame can wait for it.
   Time ready_at(Address peer) const;
+  // With the queues on the way. Zero if it isn't known.
+  Duration round_trip(Address peer) const;
 
   // The rest is for drivers. They show it every message from a node, and don't pass on one for which it
   // returns true.

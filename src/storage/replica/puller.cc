@@ -48,7 +48,8 @@ void Puller::on_replicate(const Batch& batch) {
   if (std::pair(batch.epoch, batch.end()) > std::pair(announced_.epoch, announced_.length)) {
     announced_ = {batch.epoch, batch.end()};
   }
-  if (has_room(batch)) ledger_.add_batch(batch, Offset());
+  // The stream is whole, however late it is. What was pulled now would only come twice.
+  if (has_room(batch) && ledger_.add_batch(batch, Offset()) && !damage()) rest();
 }
 
 std::optional<Landmark> Puller::on_pulled(Address from, const Pulled& pulled) {
@@ -108,19 +109,23 @@ bool Puller::behind() {
   if (end >= shard.ordered.length) return false;
   if (source_ != Address{}) return true;
   stalled_at_ = std::min(stalled_at_, context_.env.now);
-  return context_.due(stalled_at_ + kOvertakeTime);
+  return context_.due(stalled_at_ + kOvertakeTime + allowance_for(shard.primary));
+}
+
+// What this peer has sent may be in a queue, and a copy would wait behind it.
+Duration Puller::allowance_for(Address peer) const { return 2 * context_.env.frames.round_trip(peer); }
+
+void Puller::rest() {
+  source_ = {};
+  asked_.reset();
+  ask_at_ = {};
+  failures_ = 0;
 }
 
 void Puller::poll() {
   const bool lacks_end = behind();
   const std::optional<Offset> damaged = damage();
-  if (!lacks_end && !damaged) {
-    source_ = {};
-    asked_.reset();
-    ask_at_ = {};
-    failures_ = 0;
-    return;
-  }
+  if (!lacks_end && !damaged) return rest();
   if (!context_.due(ask_at_)) return;
   if (asked_) {
     ++failures_;
@@ -144,7 +149,7 @@ void Puller::pull(Offset from, uint32_t limit_bytes) {
     source_ = next_peer(context_, ledger_.shard(), source_);
   context_.send(source_, Pull{ledger_.shard(), from, limit_bytes});
   asked_ = from;
-  ask_at_ = context_.env.now + doubled(kFirstTimeout, failures_ / 2, kMaxDoublings);
+  ask_at_ = context_.env.now + doubled(kFirstTimeout, failures_ / 2, kMaxDoublings) + allowance_for(source_);
   context_.wake_at(ask_at_);
 }
 
