@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <boost/container/static_vector.hpp>
+#include <cstring>
 
 #include "base/check.h"
 
@@ -15,6 +16,8 @@ constexpr size_t kMaxRecordBytes = 16 * kKiB;
 constexpr size_t kMaxHistoryBytes = kKiB;
 constexpr size_t kWriteAheadBytes = 2 * kKiB;
 constexpr size_t kMinMemoryBytes = 4 * kMaxRecordBytes;
+// A tag is read again within its step, or seldom on this engine. More memory only brings more cache misses.
+constexpr size_t kMaxMemoryBytes = 8 * kMiB;
 
 struct RecordBytes {
   SeqNum seq;
@@ -47,14 +50,16 @@ Newest newest_of(Bytes items, bool backward) {
 }  // namespace
 
 TagCache::TagCache(size_t memory_bytes) {
-  size_t total = std::max(memory_bytes, kMinMemoryBytes);
+  size_t total = std::clamp(memory_bytes, kMinMemoryBytes, kMaxMemoryBytes);
   mask_ = std::bit_floor(total / 4 / sizeof(Entry)) - 1;
   const size_t table_bytes = (mask_ + 1) * sizeof(Entry);
   ring_bytes_ = total - table_bytes - alignof(Entry);
-  memory_.reset(std::calloc(total, 1));  // NOLINT(*-no-malloc)
+  memory_.reset(std::malloc(total));  // NOLINT(*-no-malloc)
   void* aligned = memory_.get();
   CHECK(aligned != nullptr);
   advise_huge_pages(aligned, total);
+  // The first touch of a huge page takes milliseconds, so it must not happen in a turn.
+  explicit_bzero(aligned, total);
   entries_ = static_cast<Entry*>(std::align(alignof(Entry), table_bytes, aligned, total));
   ring_ = static_cast<char*>(aligned) + table_bytes;
 }

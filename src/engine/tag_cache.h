@@ -65,7 +65,7 @@ class TagCache {
 
   size_t mask_;
   size_t ring_bytes_;
-  std::unique_ptr<void, Free> memory_;  // From calloc, so pages cost nothing until they are used.
+  std::unique_ptr<void, Free> memory_;
   Entry* entries_;
   char* ring_;
   uint64_t written_bytes_ = 0;
