@@ -71,6 +71,11 @@ that gets a signal in every round trip can starve.
 - **Erasing.** None of it is built. The formats leave room: a further value of `HoldChange` for the command, a further kind of frame for an ID without data, and a further
   key among the commands. It needs a numbered or fenced entry that empties engines' caches and scans' read-ahead, the same entry in each shard that has a link,
   tombstones in scans, and a rewrite of blocks, drafts, spare segments and held files.
+- **A wrong `trimmed`.** A hold may be ruled while another record of its tag is on its way, and a forgetting be ordered before both. The tag should then be new,
+  but a read from its start says `trimmed`. `RandomBackups` shows it at seeds 132, 265, 402, 807 and 956 of the first 960. Two cures were tried, and neither kept:
+  - The hold waits until its tag has nothing on its way. All 960 seeds pass, but a tag that is always being written could never be held, unless later appends queue behind the hold.
+  - Reads and the first pass work the forgetting out from the tag's records. Seed 132 still fails, probably because the metalog has dropped that forgetting by then.
+- **A damaged held file makes a replica discard its shard** before it knows that a peer is sound. It should keep its log until the copy is done.
 - **The cost.** Read a pass's records in the log's order, prefetch its index lookups, and give a hold one posting instead of eight. Nobody has yet measured
   ten million held tags, a long run's memory, or work without holds against the commit before them.
 - A rewrite of the held file holds up the next pass, and so the freeing of that shard's log.

@@ -74,6 +74,25 @@ interrupts that wake its 33 engines. Each waking then waits 0.12 ms for a core.
 The last row bounds what anything in the rack can gain with 600 engines: about a fifth. On E, going from 100 engines to 6 gained 6 to 13%.
 So a second thread for the relay's writes was not built.
 
+## At 2M steps a second
+On three further clusters with 24 racks and 36 to 54 storage nodes, whose idle round trips were 1.7 to 2.3 ms:
+
+- **A storage loop is the limit.** With 36 nodes each was 77 to 96% busy. A step costs 14 µs there when saturated, against 7 on one machine: TLS, TCP, and 2.5 fetches instead of 1.4.
+  Two loops on each node were worse again, with append p99 at 247 ms against 82. 36 nodes peaked at 2.8M, and 48 or 54 at 2.9M.
+- **A late follower pulled what its stream was bringing.** One group fell 25 MB behind, pulled 19 MB/s on top, and failed over in circles. Append p99 was 184 ms. A follower now stops
+  pulling when its stream is whole, and allows for its peer's round trip. On the next cluster, pulls at that load were 0.2 MB/s in all against 50, and p99 was 73 ms. The clusters differ,
+  so that isn't all the change's doing. A sudden burst is still pulled once.
+- **Credits starve the busiest shard on a noisy network.** Where a bare datagram's p99 was 45 ms, read p99.9 was 0.3 to 2.2 s, and the hot tag got 133,000 reads a second of 200,000, with a p99 of 7 s.
+  The likely cause, not yet confirmed: any queue on the way shrinks a shard's credit, down to four requests, and each engine needs about 17 in flight for that tag. The credit should answer to the
+  shard's own queue, or compare shards. **This is not fixed.**
+- At the peak with only 3 s of the log kept, one overloaded group held appends for longer than that, and 38 were told `trimmed`. The benchmark counts those as wrong.
+- Start-up's noise can pass for a slow node, and moved the lead or some primaries in the first two seconds of most runs.
+- 0.2.0 carried 521,000 of 2M offered in this shape, as its engines don't prefer their own rack's relay.
+
+## Fixed costs of an engine
+Its HTTP thread and its acceptor woke 300 times a second to date requests, which was 10,000 wakings a second in a rack. They now look only after a trim, or while HTTP is in use.
+Its tag cache is now 8 MiB, touched at boot, and not 64. In three alternating pairs on each of four 8-core machines, that changed neither the rate nor the CPU beyond noise.
+
 ## Wrong guesses
 - That the rack was the gap. It is the largest user of CPU, but with it gone the product still had only half of the skeleton's rate on E.
   The gap is about a millisecond at each of a dozen hops, and two syncs that the skeleton doesn't have.
