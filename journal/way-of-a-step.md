@@ -83,8 +83,10 @@ On three further clusters with 24 racks and 36 to 54 storage nodes, whose idle r
   pulling when its stream is whole, and allows for its peer's round trip. On the next cluster, pulls at that load were 0.2 MB/s in all against 50, and p99 was 73 ms. The clusters differ,
   so that isn't all the change's doing. A sudden burst is still pulled once.
 - **Credits starve the busiest shard on a noisy network.** Where a bare datagram's p99 was 45 ms, read p99.9 was 0.3 to 2.2 s, and the hot tag got 133,000 reads a second of 200,000, with a p99 of 7 s.
-  The likely cause, not yet confirmed: any queue on the way shrinks a shard's credit, down to four requests, and each engine needs about 17 in flight for that tag. The credit should answer to the
-  shard's own queue, or compare shards. **This is not fixed.**
+  Any queue on the way shrinks a shard's credit, down to four requests, and each engine needs about 17 in flight for that tag. A floor of 64 carried all 200,000 at a p99 of 348 ms,
+  against 111,000 at 6 s in the next run, but it failed three stories of overload. A hot tag's fetch now costs a sixteenth, since the relay merges it: all 200,000, at 160 ms.
+  **Other reads still have a p99.9 of 0.9 to 3 s there.** In the simulator, when every hop goes from 0.5 to 6 ms, one engine's 4,000 appends a second to a shard starve too, as the
+  longer way is believed only slowly. The credit should answer to the shard's own queue, or compare shards.
 - At the peak with only 3 s of the log kept, one overloaded group held appends for longer than that, and 38 were told `trimmed`. The benchmark counts those as wrong.
 - Start-up's noise can pass for a slow node, and moved the lead or some primaries in the first two seconds of most runs.
 - 0.2.0 carried 521,000 of 2M offered in this shape, as its engines don't prefer their own rack's relay.

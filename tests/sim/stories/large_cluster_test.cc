@@ -26,6 +26,19 @@ class LargeCluster : public Story {
   int ids_ = 0;
 };
 
+TEST_F(LargeCluster, ReadsOfAHotTagKeepUpWhileTheNetworkQueues) {
+  const auto read_for = [&](int milliseconds) {
+    for (int i = 0; i < milliseconds; ++i) {
+      engine(0).start(Read{.tag = tag, .limit = 1, .backward = true});
+      keep_appending(4, tag);
+    }
+  };
+  read_for(100);
+  network().options.min_delay = network().options.max_delay = 6ms;
+  read_for(500);
+  EXPECT_LT(metric("engine_backlog"), 20);
+}
+
 TEST_F(LargeCluster, WithoutHintsAReadOnABusyShardTakesOneFetch) {
   const SeqNum seq = append(tag, "only");
   ASSERT_EQ(metric("engine_takes_hints"), 0);
