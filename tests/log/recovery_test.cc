@@ -56,7 +56,7 @@ TEST(LogRecovery, BlocksBehindATornOneNeverComeBack) {
 
   rig.truncate(0, Offset(1));
   const Written again = rig.append(0, 100);
-  EXPECT_GT(again.position, rig.written[2].position);
+  EXPECT_GT(again.position, rig.written[4].position);
   EXPECT_NE(again.stamp, rig.written[1].stamp);
   ASSERT_TRUE(rig.sync());
   rig.restart();
