@@ -36,6 +36,14 @@ One 32-core machine, alternating with e21aa9e, three runs of 3 s each, Unix sock
 | 500,000 steps/s | 4.7–5.0; 1.8–1.9, at 15.8–17.8 µs | 4.7–5.0; 2.0–2.1, at 17.1–17.7 µs |
 | 20,000 functions, steps/s | 879–890k | 822–925k |
 
+At commit b9bb3e4, with the later work on storage, 8 engines, 6 storage loops and each release's own transport, three alternating runs of 3 or 4 s:
+
+| load | e21aa9e | b9bb3e4 |
+| --- | --- | --- |
+| a default cluster at 200 steps/s: append p50; read p50, ms | 1.36–1.44; 0.26–0.29 | 1.28–1.38; 0.22–0.24 |
+| 500,000 steps/s: append p99; read p99, ms | 10.0–11.0; 4.7–8.0, at 23.1–23.9 µs | 8.1–18.9; 3.3–14.8, at 22.0–22.6 µs |
+| 20,000 functions, steps/s | 828–897k, at 14.6–16.1 µs | 879–927k, at 15.9–17.0 µs |
+
 So on one machine it is no gain at high load, and at moderate load it buys a third of the latency with a quarter more CPU.
 [The way of a step](way-of-a-step.md) has the runs on many machines.
 
