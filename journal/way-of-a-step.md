@@ -36,7 +36,7 @@ and the receiver is in another turn for 0.3.
 ### Hops between machines: 14 ms in reads, 9 in an append's way to its replicas
 | attempt | result |
 | --- | --- |
-| A relay in the engine's own rack | Kept. It was worth a third on 0.2.0. |
+| A relay in the engine's own rack | Kept. Its own gain was not measured. On 0.2.0, together with other paces, it took 602k to 815k. |
 | [Frames](frames.md) in place of paces | Kept. On C at 24 × 48, 24 frames for each role gave 696k, and 64 gave 708k. On D, 96 gave 614k against 677k for 48, and 28 gave 806k against 774k. It is 36. |
 | Suspicion that needs several round trips of lag | Kept. A twitchy one sent traffic past the doors, which made more packets and more suspicion: 560–637k against 863k on C. |
 | Frames shared by the square root of each connection's messages | Kept. With equal shares, 33 connections that carried a link now and then counted as busy, and doors got a frame every 4.6 ms. At 18 × 36 the way to a replica fell from 4.9–5.5 ms to 3.6, and 594k became 632k. Nothing changed at 18 × 24. |
@@ -89,7 +89,7 @@ On three further clusters with 24 racks and 36 to 54 storage nodes, whose idle r
   longer way is believed only slowly. The credit should answer to the shard's own queue, or compare shards.
 - At the peak with only 3 s of the log kept, one overloaded group held appends for longer than that, and 38 were told `trimmed`. The benchmark counts those as wrong.
 - Start-up's noise can pass for a slow node, and moved the lead or some primaries in the first two seconds of most runs.
-- 0.2.0 carried 521,000 of 2M offered in this shape, as its engines don't prefer their own rack's relay.
+- 0.2.0 carried 521,000 of 2M offered in this shape, probably because its engines don't prefer their own rack's relay.
 
 ## Fixed costs of an engine
 Its HTTP thread and its acceptor woke 300 times a second to date requests, which was 10,000 wakings a second in a rack. They now look only after a trim, or while HTTP is in use.
