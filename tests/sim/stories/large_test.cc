@@ -77,8 +77,6 @@ TEST_F(HugeCut, AMillionRecordsAreNumberedAtOnce) {
     Append batch{.tag = cluster.tag_on(batches.size() % 25, text(batches.size(), '/'))};
     while (batch.records.size() < kMaxAppendRecords) batch.records.push_back({text(batch.records.size())});
     batches.emplace_back(batch.tag, engine(batches.size() % 2).start(batch));
-    if (batches.size() == kBatches / 2)
-      cluster.run_for(20ms);  // All at once would be too much for the disks.
   }
   cluster.run_for(30ms);
   network().remove_filter(filter);
