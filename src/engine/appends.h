@@ -23,7 +23,7 @@ class Appends {
   void on_check(const Check& check);
   void on_entry(const Change& change);
   void on_snapshot();
-  // Whatever was on its way may be lost. What the budget doesn't cover waits for its timer.
+  // Whatever was on its way may be lost.
   void resend_unanswered();
   void abandon(Token first_token, const std::optional<Refusal>& refusal);
   void poll();
