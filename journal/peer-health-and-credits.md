@@ -39,6 +39,23 @@ deadlines and clients that leave need no second path.
   collapsed, the functions piled up behind it, and append p99 was 43 to 56 ms against 22 to 25. Appends pass three queues, and now tolerate three times as much.
 - **A credit that could grow past 4 MiB** ran a flood into the primary's own limit. It no longer can.
 
+### That reasoning was wrong on a noisy network
+Where a bare datagram's p99 was 45 ms, every shard's credit fell to its floor of four requests, and the busiest shards' reads waited for seconds in their engines
+([the runs](way-of-a-step.md#at-2m-steps-a-second)). An engine can't tell a queue that its load causes from one that it doesn't, and with 600 engines its own part is too small to probe.
+
+| option | verdict |
+| --- | --- |
+| a floor of 64 requests | Measured: it cured that, and failed three stories of overload. |
+| a hot tag's fetch costs a sixteenth | Measured: it cured hot tags alone. Removed again. |
+| take a fence's round trip as the way's length | Not built. On one flooded machine fences are slow too, so the more queue, the more would be tolerated. |
+| compare shards | Not built. It misses a flood of all shards, and starves one behind a noisy host. |
+| **loops mark the requests that pass while they have a queue** | Chosen. It is one byte in the route, and no message. |
+
+A loop's queue is the length of its last two turns, with the time by which they were late. Lateness was missing at first, and the story of a storage node that
+gets a turn every 30 ms found that. A primary also marks from an eighth of its limit on unordered entries, which covers slow followers and disks.
+A link that lacks bandwidth queues where no loop sees it, so delay still counts, from 100 ms. The estimate of the way's length lost its period and its slow growth:
+a request that is sent at the least credit measures it anew.
+
 ## Slow links
 Behind a link of 1.5 Mbit/s, an engine sent an append of 1 MiB six times, and asked every replica for a page of that size. Timeouts follow round trips, and those say
 nothing of a link's rate. The sender could ask its kernel what has been acknowledged, but that stops at the first proxy or tunnel. So the receiver says that it is in the middle of a

@@ -7,6 +7,7 @@
 #include "actor/frames.h"
 #include "actor/outbox.h"
 #include "actor/peer_health.h"
+#include "actor/queue_delay.h"
 #include "actor/trace.h"
 #include "base/random.h"
 #include "base/text.h"
@@ -29,6 +30,9 @@ class Env {
   void send(Address to, const T& message) {
     outbox.send(to, message);
   }
+
+  // Whether requests queue here for so long that their engines should send fewer.
+  bool is_congested() const { return queue_delay.get() > tuning.tolerable_queue; }
 
   // Says where a member listens. The first message to one of its loops then opens a connection.
   // Engines and clients are reached only over connections that they opened.
@@ -67,6 +71,7 @@ class Env {
   Outbox outbox;
   Frames frames{self, tuning};
   PeerHealth peers{now, tuning};
+  QueueDelay queue_delay;
   Trace trace;
 };
 

@@ -28,8 +28,10 @@ struct Tuning {
   double repeats_per_request = 0.1;
   Duration surely_lost = 2s;
 
-  // An engine's credit with a shard shrinks while requests queue for longer than this.
+  // An engine's credit with a shard shrinks while requests queue for longer than this at a loop,
   Duration tolerable_queue = 10ms;
+  // or than this on their whole way. A network delays by tens of milliseconds for reasons of its own.
+  Duration tolerable_delay = 100ms;
   size_t most_credit_bytes = 4 * kMiB;
 
   // Fewer relay loops would load the members of a group unevenly, so they write to the primaries.

@@ -10,7 +10,6 @@ using wire::ErrorCode;
 
 // More would only queue behind what the path hasn't taken yet.
 constexpr size_t kMaxBacklogBytes = 8 * kMiB;
-constexpr int kQueues = 3;  // At the primary, at a follower and at the sequencers.
 constexpr Duration kTimeForEachKiB = 20us;
 // A record with links gets its claim only after a cut has ordered those.
 constexpr Duration kLinkingTime = 16ms;
@@ -29,9 +28,9 @@ Appends::Appends(const Context& context, Reads& reads, bool network_repeats)
       network_repeats_(network_repeats),
       slots_(Pool::kAppends, static_cast<uint32_t>(context.env.random.next())),
       fencing_(context.feed),
-      plain_credits_(context.env, kQueues),
-      linked_credits_(context.env, kQueues),
-      batch_credits_(context.env, kQueues) {}
+      plain_credits_(context.env),
+      linked_credits_(context.env),
+      batch_credits_(context.env) {}
 
 void Appends::start(const Caller& caller, const wire::Append& request) {
   ++started_;
@@ -257,7 +256,7 @@ bool Appends::settle(Append& append) {
     return true;
   }
   if (is_command(append.caller.hold)) {
-    credits_for(append).repay(append.shard, append.loan);
+    credits_for(append).repay(append.shard, append.loan, append.answer.route.congested);
     context_.clients.answer(append.caller, wire::Done{append.caller.request});
     close(append);
     return true;
@@ -392,7 +391,7 @@ void Appends::on_timer(Append& append) {
 
 void Appends::acknowledge(Append& append, bool duplicate) {
   duplicates_ += duplicate ? 1 : 0;
-  credits_for(append).repay(append.shard, append.loan);
+  credits_for(append).repay(append.shard, append.loan, append.answer.route.congested);
   const Caller& caller = append.caller;
   latencies_.add(context_.env.now - caller.began);
   const SeqNum seq = append.answer.seq;

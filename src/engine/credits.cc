@@ -6,7 +6,6 @@ namespace metalog::engine {
 namespace {
 
 constexpr size_t kLeastCredit = 4 * Credits::kRequestCost;
-constexpr Duration kPeriod = 10s;
 
 }  // namespace
 
@@ -33,10 +32,10 @@ void Credits::lend(Account& account, Loan& loan) const {
   account.most_loans = std::max(account.most_loans, ++account.loans);
 }
 
-void Credits::repay(ShardId shard, Loan& loan, bool refused) {
+void Credits::repay(ShardId shard, Loan& loan, bool congested) {
   if (loan.state == Loan::State::kHeld) {
     Account& account = accounts_[shard];
-    account.slow_less_quick += refused || has_queued(env_.now - loan.since) ? 1 : -1;
+    account.slow_less_quick += congested || has_queued(account, loan) ? 1 : -1;
     if (loan.since >= account.round_began) end_round(account);
   }
   cancel(shard, loan);
@@ -65,16 +64,13 @@ void Credits::end_round(Account& account) const {
   account.slow_less_quick = 0;
 }
 
-// A long overload must not come to pass for distance, so that grows only slowly.
-bool Credits::has_queued(Duration took) {
-  quickest_ = std::min(quickest_, took);
-  distance_ = std::min(distance_, took);
-  if (env_.now >= period_ends_) {
-    period_ends_ = env_.now + kPeriod;
-    distance_ = std::min(std::exchange(quickest_, Duration::max()), distance_ + distance_ / 8 + 1ms);
-  }
-  // A long way has more hops, each with its own ordinary wait.
-  return took > 2 * distance_ + queues_ * env_.tuning.tolerable_queue;
+// A link that is short of bandwidth has its queue where no loop sees it. If sending the least hasn't
+// shortened the way, it has simply become longer.
+bool Credits::has_queued(Account& account, const Loan& loan) const {
+  const Duration took = env_.now - loan.since;
+  const bool sent_least = account.credit == kLeastCredit && loan.since >= account.round_began;
+  account.distance = sent_least ? took : std::min(account.distance, took);
+  return took > 2 * account.distance + env_.tuning.tolerable_delay;
 }
 
 Token Credits::next_in_line(Account& account) {

@@ -1,8 +1,9 @@
 // How much work of one kind an engine may have under way at each shard. Without a bound, an overload would
 // queue in sockets, relays and logs, where it times out, is sent again and looks like a failure.
 //
-// A shard's credit shrinks while most of its answers have queued somewhere on the way, and grows while they
-// haven't. What has no credit waits here, where clients take turns, and other shards' work passes it.
+// A shard's credit shrinks while most of its answers say that a loop on their way is congested, and grows
+// while they don't. Delay alone counts only when it is gross: sending less cures no network that is merely
+// slow. What has no credit waits here, where clients take turns, and other shards' work passes it.
 //
 // Quick answers to a few requests say nothing about thousands. So, as in TCP's slow start, the number under
 // way at most doubles in each round.
@@ -31,14 +32,12 @@ class Credits {
   // Costs are in bytes. A request, a further record and a link each cost as much as so many.
   static constexpr size_t kRequestCost = 768;
 
-  // A request passes so many `queues` on its way.
-  Credits(const Env& env, int queues) : env_(env), queues_(queues) {}
+  explicit Credits(const Env& env) : env_(env) {}
 
   // If it says no, the request waits, and `grant` names it later.
   [[nodiscard]] bool borrow(ShardId shard, Loan& loan, size_t cost, Address client, Token token);
-  // The request was answered, so its time says how long the queues are. One that was `refused` for
-  // overload says that they are too long.
-  void repay(ShardId shard, Loan& loan, bool refused = false);
+  // The request was answered.
+  void repay(ShardId shard, Loan& loan, bool congested);
   // It has ended, or waits for something that is no queue. The loan may be in any state.
   void cancel(ShardId shard, Loan& loan);
 
@@ -80,28 +79,23 @@ class Credits {
     size_t most_lent = 0;
     uint32_t most_loans = 0;
     int slow_less_quick = 0;
+    Duration distance = Duration::max();         // The time that a request takes without any queue.
     std::map<Address, std::deque<Token>> lines;  // None is empty.
     Address served{};
   };
 
   void lend(Account& account, Loan& loan) const;
   void end_round(Account& account) const;
-  bool has_queued(Duration took);
+  bool has_queued(Account& account, const Loan& loan) const;
   // Zero if there is none, or no credit for it.
   Token next_in_line(Account& account);
   void keep_only(const std::function<bool(Token)>& waits);
 
   const Env& env_;
-  const int queues_;
   std::vector<Account> accounts_;
   std::vector<ShardId> freed_;  // They may have credit for a request that waits.
   size_t waiting_ = 0;
   size_t tokens_ = 0;
-
-  // The time that a request takes without any queue.
-  Duration distance_ = Duration::max();
-  Duration quickest_ = Duration::max();  // In this period.
-  Time period_ends_;
 };
 
 }  // namespace metalog::engine

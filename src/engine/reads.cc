@@ -29,7 +29,7 @@ Reads::Reads(const Context& context, size_t cache_bytes)
     : context_(context),
       slots_(Pool::kReads, static_cast<uint32_t>(context.env.random.next())),
       fencing_(context.feed),
-      credits_(context.env, 1),
+      credits_(context.env),
       cache_(cache_bytes),
       waiters_(context.feed) {}
 
@@ -145,13 +145,9 @@ bool Reads::answer_from_cache(Read& read) {
 }
 
 void Reads::fetch(Read& read) {
-  // A relay merges the fetches of a hot tag, so each costs the shard little.
-  constexpr size_t kUsuallyMerged = 16;
-  const bool merged = read.hot && context_.router.relay() != Address();
-  const size_t cost = Credits::kRequestCost / (merged ? kUsuallyMerged : 1);
   // Work that is under way comes first, so only a first fetch waits for credit.
   if (read.tries.count == 0 &&
-      !credits_.borrow(read.shard, read.loan, cost, read.caller.client, read.token)) {
+      !credits_.borrow(read.shard, read.loan, Credits::kRequestCost, read.caller.client, read.token)) {
     return set_timer(read, kNever);
   }
   const Query& query = read.query;
@@ -176,7 +172,7 @@ void Reads::on_reply(const wire::FetchReply& reply) {
   Read* read = slots_.find(reply.route.token);
   if (read == nullptr || read->tries.count == 0) return;
   // A fetch in line for the disk gives its credit back too, or reads from memory would wait behind it.
-  credits_.repay(read->shard, read->loan);
+  credits_.repay(read->shard, read->loan, reply.route.congested);
   if (!context_.router.on_reply(reply, read->tries)) return;
   context_.env.trace.request("fetched", context_.env.self, read->token, context_.env.now);
   if (read->stage == Stage::kFetching) return judge(*read, reply);

@@ -1,5 +1,7 @@
 #include "relay/fetch_merger.h"
 
+#include "relay/send_routed.h"
+
 namespace metalog::relay {
 namespace {
 
@@ -31,10 +33,9 @@ bool FetchMerger::join(const wire::Route& route, Bytes question) {
 void FetchMerger::on_reply(const wire::Route& route, Bytes answer) {
   const auto found = joined_.find({route.engine, route.token});
   if (found == joined_.end()) return;
-  for (const wire::Route& other : found->second.routes) {
-    char* body = extend_with_message(env_.outbox.stream_to(other.engine), wire::FetchReply::kType,
-                                     encoded_size(other) + answer.size());
-    answer.copy(encode_at(body, other), answer.size());
+  for (wire::Route& other : found->second.routes) {
+    other.congested = route.congested;
+    send_routed(env_, other.engine, wire::FetchReply::kType, other, answer);
   }
   joined_.erase(found);
 }

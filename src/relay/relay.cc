@@ -5,6 +5,7 @@
 #include "ordering/feed.h"
 #include "ordering/publisher.h"
 #include "relay/fetch_merger.h"
+#include "relay/send_routed.h"
 
 namespace metalog::relay {
 namespace {
@@ -112,7 +113,8 @@ class Relay final : public Actor, Feed::Listener {
     }
     ++passed_;
     env_.trace.request("relay out", route.engine, route.token, env_.now);
-    env_.send(route.replica, message);
+    route.congested = env_.is_congested();
+    send_routed(env_, route.replica, message.type, route, rest);
   }
 
   static bool asks_for_fence(const Message& message) {

@@ -43,7 +43,7 @@ Status Connection::read_socket(Workspace& space, Buffer& into, size_t limit_byte
   if (count < 0) return is_passing(errno) ? Status() : system_failure("can't receive");
   space.received_bytes += count;
   read_to_limit_ = static_cast<size_t>(count) == limit_bytes;
-  space.streaming |= read_to_limit_;
+  space.input_left |= read_to_limit_;
   return {};
 }
 
@@ -68,7 +68,7 @@ Status Connection::flush(Workspace& space) {
   if (queued_.empty()) return {};
   const Result<size_t> count = write_socket(space, queued_.view().substr(flushed_bytes_));
   if (!count) return count.failure();
-  space.streaming = true;
+  space.output_left = true;
   flushed_bytes_ += *count;
   if (flushed_bytes_ >= backlog_bytes()) queued_.drop_front(std::exchange(flushed_bytes_, 0));
   if (queued_.empty()) queued_ = Buffer();

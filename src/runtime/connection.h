@@ -14,8 +14,9 @@ struct Workspace {
   Poller poller;
   Buffer plain;
   Buffer sealed;
-  // A read stopped at its limit, or a full socket drained. So bytes are waiting, and pausing gains nothing.
-  bool streaming = false;
+  // A socket had more to read than this turn took, or is being written a backlog.
+  bool input_left = false;
+  bool output_left = false;
   uint64_t reads = 0;
   uint64_t writes = 0;
   uint64_t received_bytes = 0;

@@ -100,7 +100,7 @@ class Loop::Boot final : public Env {
   }
 
   void receive(std::span<const epoll_event> events) {
-    space_.streaming = false;
+    space_.input_left = space_.output_left = false;
     // First, so that an actor hears of a broken connection before anything that its successor brings.
     report_lost();
     clients_.review_tokens(*actor_);
@@ -177,8 +177,9 @@ class Loop::Boot final : public Env {
     const Time ended = monotonic_now();
     busy_ += ended - now;
     slow_turns_ += ended - now > kSlowTurn ? 1 : 0;
+    queue_delay.end_turn(now, ended, !space_.input_left, due);
     const Time until = now + frames.period(now);
-    if (space_.streaming || due <= now || until - ended < kShortestPause) return;
+    if (space_.input_left || space_.output_left || due <= now || until - ended < kShortestPause) return;
     ++pauses_;
     sleep_until(until);
   }
@@ -192,6 +193,8 @@ class Loop::Boot final : public Env {
     health.counter("loop_pauses_total", "Turns that waited for messages to gather.", pauses_);
     health.counter("loop_busy_seconds_total", "Time spent in turns.", busy_);
     health.counter("loop_slow_turns_total", "Turns that took over 3 ms.", slow_turns_);
+    health.gauge("loop_queue_seconds", "How long it takes to get round to a message, or has been behind.",
+                 queue_delay.get());
     if (loop_.disk_) loop_.disk_->queue().describe(health);
     health.counter("socket_reads_total", "System calls that read a socket.", space_.reads);
     health.counter("socket_writes_total", "System calls that wrote a socket.", space_.writes);

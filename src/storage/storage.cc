@@ -39,7 +39,8 @@ class Storage final : public Actor, private Feed::Listener {
   }
 
   void receive(Address from, const Message& message) override {
-    if (const auto fetch = message.as<wire::Fetch>()) {
+    if (auto fetch = message.as<wire::Fetch>()) {
+      fetch->route.congested |= env_.is_congested();
       if (role_of(from) == Role::kRelay) asking_relay_ = from;
       Replica* replica = find_for(*fetch);
       return replica != nullptr ? replica->on_fetch(from, *fetch) : Fetcher::refuse(context_, from, *fetch);

@@ -26,6 +26,7 @@ struct Route {
   Address replica{};
   uint64_t token = 0;
   Timestamp sent;
+  bool congested = false;  // Set by a loop on the way that has too long a queue.
 };
 
 struct ShardAppend {

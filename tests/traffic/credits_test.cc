@@ -33,7 +33,7 @@ class CreditsTest : public testing::Test {
       auto& line = under_way[0];
       for (size_t i = 0; i < capacity && !line.empty() && line.front().first <= env.now; ++i, ++served) {
         Request& request = *slots.find(line.front().second);
-        credits.repay(0, request.loan);
+        credits.repay(0, request.loan, marks && env.now - line.front().first > env.tuning.tolerable_queue);
         slots.release(request);
         line.pop_front();
       }
@@ -44,10 +44,11 @@ class CreditsTest : public testing::Test {
 
   sim::World world{1};
   Env& env = world.add_host("engine", make_address(Role::kEngine, 1)).env();
-  Credits credits{env, 1};
+  Credits credits{env};
   Slots<Request> slots{Pool::kReads, 0};
   std::array<std::deque<std::pair<Time, Token>>, 2> under_way;
   Duration distance = 1ms;
+  bool marks = true;  // Whether the queue is in a loop, which says so.
 };
 
 TEST_F(CreditsTest, AnOverloadWaitsInTheEngineAndTheShardStaysBusy) {
@@ -73,6 +74,27 @@ TEST_F(CreditsTest, DistanceIsNoQueue) {
   distance = 100ms;
   run(2s, 30, 100);
   EXPECT_EQ(credits.waiting(), 0);
+}
+
+TEST_F(CreditsTest, ANetworkThatTurnsSlowHoldsNoRequestBack) {
+  run(1s, 30, 100);
+  distance = 60ms;
+  run(400ms, 30, 100);
+  EXPECT_EQ(credits.waiting(), 0);
+}
+
+TEST_F(CreditsTest, AWayThatHasBecomeFarLongerIsSoonBelieved) {
+  run(1s, 3, 100);
+  distance = 200ms;
+  run(15s, 3, 100);
+  EXPECT_EQ(credits.waiting(), 0);
+}
+
+TEST_F(CreditsTest, AQueueThatNoLoopSeesIsBoundedTooAndItsLinkStaysBusy) {
+  marks = false;
+  run(60s, 2, 1);
+  EXPECT_GE(run(1s, 2, 1), 990);
+  EXPECT_LE(under_way[0].size(), 200) << "200 ms of work";
 }
 
 TEST_F(CreditsTest, TheBacklogDrainsAtTheShardsFullRateOnceItHasRecovered) {

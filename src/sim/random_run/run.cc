@@ -21,6 +21,7 @@ Tuning draw_tuning(Random& random) {
   tuning.least_timeout = any_scale(random, 1, 10) * 1ms;
   tuning.recent_streaks = any_scale(random, 1, 1024);
   tuning.tolerable_queue = any_scale(random, 1, 20) * 1ms;
+  tuning.tolerable_delay = any_scale(random, 1, 200) * 1ms;
   tuning.most_credit_bytes = any_scale(random, 1, 4096) * kKiB;
   tuning.cuts_in_flight = any_scale(random, 1, 16);
   return tuning;

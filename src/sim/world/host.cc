@@ -238,6 +238,7 @@ void Host::turn() {
   };
   if (actor_) {
     next = std::min(next, env.frames.flush(env.outbox, env.now, send, stop_by_.has_value()));
+    env.queue_delay.end_turn(env.now, env.now + (busy_until_ - world_.now()), inbox_.empty(), next);
     const Duration period = env.frames.period(env.now);
     if (next > env.now && inbox_.empty()) busy_until_ = std::max(busy_until_, world_.now() + period);
   } else {

@@ -12,10 +12,13 @@ constexpr Duration kReminderInterval = 15ms;
 
 }  // namespace
 
-bool BatchWriter::overloaded() const {
-  return ledger_.held_bytes() > kMaxHeldBytes ||
-         ledger_.end().length - ledger_.settled().length > kMaxHeldEntries || context_.log.congested() ||
-         context_.index.congested();
+bool BatchWriter::holds_more_than(double share_of_limit) const {
+  const auto exceeds = [&](uint64_t held, double limit) {
+    return static_cast<double>(held) > share_of_limit * limit;
+  };
+  return exceeds(ledger_.held_bytes(), kMaxHeldBytes) ||
+         exceeds(ledger_.end().length - ledger_.settled().length, kMaxHeldEntries) ||
+         context_.log.congested() || context_.index.congested();
 }
 
 void BatchWriter::make_room(size_t size_bytes) {

@@ -17,7 +17,9 @@ class BatchWriter {
   // All that was added so far.
   Claim claim() const { return {epoch_, ledger_.end().length}; }
   // Whether records and links should be refused for now.
-  bool overloaded() const;
+  bool overloaded() const { return holds_more_than(1); }
+  // Whether engines should send fewer, so that it doesn't come to that.
+  bool congested() const { return holds_more_than(1.0 / 8); }
 
   // Entries of up to this size in all, added next, will share a batch, and so one fate.
   void make_room(size_t size_bytes);
@@ -27,6 +29,7 @@ class BatchWriter {
   void poll();
 
  private:
+  bool holds_more_than(double share_of_limit) const;
   void log_outcomes();
   void log_numbers();
   void remind_followers();

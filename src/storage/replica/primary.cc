@@ -105,6 +105,7 @@ ShardAppendReply Primary::write(const Proposal& proposal, const HoldEntry& hold,
 
 void Primary::reply(const Asker& asker, ShardAppendReply answer) {
   answer.route = asker.route;
+  answer.route.congested |= context_.env.is_congested() || writer_.congested();
   context_.env.trace.request("primary", asker.route.engine, asker.route.token, context_.env.now);
   context_.env.send(asker.via, answer);
 }

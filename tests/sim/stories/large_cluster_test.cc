@@ -26,7 +26,7 @@ class LargeCluster : public Story {
   int ids_ = 0;
 };
 
-TEST_F(LargeCluster, ReadsOfAHotTagKeepUpWhileTheNetworkQueues) {
+TEST_F(LargeCluster, ReadsAndAppendsOfAHotTagKeepUpWhileTheNetworkQueues) {
   const auto read_for = [&](int milliseconds) {
     for (int i = 0; i < milliseconds; ++i) {
       engine(0).start(Read{.tag = tag, .limit = 1, .backward = true});
@@ -37,6 +37,7 @@ TEST_F(LargeCluster, ReadsOfAHotTagKeepUpWhileTheNetworkQueues) {
   network().options.min_delay = network().options.max_delay = 6ms;
   read_for(500);
   EXPECT_LT(metric("engine_backlog"), 20);
+  EXPECT_LT(engine(2).host().metric("engine_backlog"), 20);
 }
 
 TEST_F(LargeCluster, WithoutHintsAReadOnABusyShardTakesOneFetch) {
