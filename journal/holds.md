@@ -12,7 +12,8 @@ with `trimmed`, and once it was forgotten it charged again.
 | a file for each replica, indexed under further shard IDs | Chosen. The index needed no change, and a checkpoint covers both at once. |
 
 Each replica copies from its own log, so no copy can die with an epoch, and no reclaim waits for one. The price is that files differ between
-replicas, so damage is cured by copying the whole shard again.
+replicas, so damage is cured by rewriting the file, with the lost records asked for by tag and number. The first cure was to copy the whole
+shard again. It discarded the replica before a peer was known to be sound, so one flipped bit on each replica lost the shard.
 
 ## How a trim finds what is held
 | option | verdict |
@@ -75,14 +76,12 @@ that gets a signal in every round trip can starve.
   but a read from its start says `trimmed`. `RandomBackups` shows it at seeds 132, 265, 402, 807 and 956 of the first 960. Two cures were tried, and neither kept:
   - The hold waits until its tag has nothing on its way. All 960 seeds pass, but a tag that is always being written could never be held, unless later appends queue behind the hold.
   - Reads and the first pass work the forgetting out from the tag's records. Seed 132 still fails, probably because the metalog has dropped that forgetting by then.
-- **A damaged held file makes a replica discard its shard** before it knows that a peer is sound. It should keep its log until the copy is done.
 - **The cost.** Read a pass's records in the log's order, prefetch its index lookups, and give a hold one posting instead of eight. Nobody has yet measured
   ten million held tags, a long run's memory, or work without holds against the commit before them.
 - A rewrite of the held file holds up the next pass, and so the freeing of that shard's log.
 - Only carried bytes count toward the refusal of new holds. If a full log is nearly all held and the reserve is smaller than a landmark's worth, only releases or more disk help.
-  A replica in that state drops released IDs at once, so a late attempt could then make a second record.
 - A replica that lags on a full disk, in a shard with holds, frees nothing until its peers' base passes it.
-- Damage to a held file costs a whole copy of the shard. Frames could be repaired by tag and number instead.
+- Damage to a held file costs a rewrite of it, which needs room, and can't end while a record is lost on every replica.
 - After `--before N`, `trimmed` names the log's trim point and not the tag's. A client that reads on from there skips held records.
 - Workflows that an SDK up to 0.2.0 began, and signals from the command line to one that hasn't started, hold nothing.
 - The second checker (`tests/outside`) knows nothing of holds.

@@ -89,7 +89,7 @@ void HeldDisk::start_load(const Range& range) {
         return std::optional(std::apply(std::bind_front(read_range, std::ref(*disk)), range));
       },
       [this, range](std::optional<Loaded> loaded) {
-        // Damage makes a replica discard its shard, and all replicas may run out of descriptors at once.
+        // All replicas may run out of descriptors at once, and would take their files for damaged.
         if (!*loaded) return env_.reboot(text("can't open held records: ", loaded->failure().message));
         std::optional<std::string>& bytes = **loaded;
         Load& load = loads_.at(range);

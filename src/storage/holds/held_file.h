@@ -18,6 +18,7 @@ bool are_sound_frames(Bytes frames, uint64_t position);
 class HeldFile {
  public:
   static constexpr uint64_t kHoldFrameBytes = 128;  // With a name of usual length.
+  static constexpr uint64_t kIdFrameBytes = 53;     // A copy without its entry.
 
   // `generation` is 0 or 1, and chooses the spaces. They must have exactly the postings of `info`.
   HeldFile(Env& env, Index& index, HeldDisk& disk, ShardId shard, uint8_t generation,
@@ -29,6 +30,7 @@ class HeldFile {
   void set_live_bytes(uint64_t bytes) { info_->live_bytes = bytes; }
   // A read has failed, or met a bad checksum.
   bool damaged() const { return damaged_; }
+  void note_lost() { damaged_ = true; }
   // It is of no use afterwards.
   void drop_postings();
 

@@ -20,6 +20,8 @@ constexpr Duration kRetryDelay = 200ms;
 // Each write is synced, which costs as much as the bytes of a large one.
 constexpr size_t kLeastWriteBytes = 512 * kKiB;
 constexpr uint64_t kLeastRewriteBytes = 64 * kKiB;
+// A record that no peer has fails every rewrite, so those take only a share of the time.
+constexpr int kRestsPerAbandonedPass = 2;
 constexpr Duration kScrubInterval = 250ms;
 
 }  // namespace
@@ -37,9 +39,10 @@ bool Carrier::carry_to(SeqNum before, const std::vector<Landmark>& landmarks) {
     const auto step = std::ranges::lower_bound(landmarks, holds_.carried(), {}, &Landmark::max_seq);
     if (step != landmarks.end()) before = std::min(before, step->max_seq + 1);
   }
-  // Without room, what has been released must not be copied for the sake of its IDs.
-  ids_from_ = starved_ ? SeqNum::max() : before;
-  holds_.begin_carrying(before, settled_trim_, std::min(ids_from_, settled_trim_));
+  // Without room, IDs get no grace. Those of the newest trim point's commands must stay all the same, since a
+  // late attempt has the date of a new call.
+  ids_from_ = starved_ ? settled_trim_ : before;
+  holds_.begin_carrying(before, settled_trim_, ids_from_);
   length_ = ledger_.settled().length;
   begin_pass(before);
   return false;
@@ -49,6 +52,7 @@ void Carrier::begin_pass(SeqNum before) {
   CHECK(listed_.empty() && window_.empty());
   stage_ = Stage::kListing;
   before_ = before;
+  began_at_ = context_.env.now;
   cursor_ = TagKey{};
   live_bytes_ = unchanged_tags_ = 0;
   awaited_loads_.reset();
@@ -59,6 +63,7 @@ void Carrier::poll() {
   const State& state = context_.state();
   if (ledger_.through() >= state.trims().at) settled_trim_ = state.trims().before;
   if (stage_ == Stage::kResting) {
+    if (holds_.file().damaged() && has_room_to_rewrite() && context_.due(mend_at_)) return begin_rewrite();
     if (holds_.any()) return scrub();
     // A hold that has yet to settle may reach below any trim that this replica hasn't caught up with.
     if (ledger_.through() >= state.reclaimable().at)
@@ -68,11 +73,17 @@ void Carrier::poll() {
   if (stage_ == Stage::kListing) list();
   if (stage_ == Stage::kCopying) copy();
   const bool was_congested = output().congested();
-  const size_t least_bytes = stage_ == Stage::kFlushing ? 1 : kLeastWriteBytes;
+  const size_t least_bytes = stage_ >= Stage::kFlushing ? 1 : kLeastWriteBytes;
   if (const Status status = output().poll(context_.log.reserve_bytes() / 2, least_bytes); !status)
     return give_up(status.failure());
   if (was_congested && !output().congested()) context_.wake_at(context_.env.now);
   if (stage_ == Stage::kFlushing && output().flushed()) end_pass();
+  if (stage_ == Stage::kAbandoning && output().flushed())
+    stop_pass(kRestsPerAbandonedPass * (context_.env.now - began_at_));
+}
+
+void Carrier::on_copy(const PulledCopy& copy) {
+  if (borrower_.on_copy(copy)) awaited_loads_.reset();
 }
 
 void Carrier::list() {
@@ -93,12 +104,9 @@ void Carrier::copy() {
     window_.push_back({listed_.front()});
   }
   turn_bytes_ = 0;
-  needs_repair_ = false;
-  const size_t done = std::erase_if(window_, [&](Work& work) {
-    const Lookup lookup = advance(work);
-    needs_repair_ |= lookup == Lookup::kDamaged;
-    return lookup == Lookup::kReady;
-  });
+  const size_t done = std::erase_if(window_, [&](Work& work) { return advance(work) == Lookup::kReady; });
+  // The next pass may go by a later trim, which the peers have followed already.
+  if (borrower_.has_timed_out()) stage_ = Stage::kAbandoning;
   if (window_.empty() && listed_.empty()) stage_ = cursor_ ? Stage::kListing : Stage::kFlushing;
   const bool goes_on = done > 0 || turn_bytes_ >= kTurnBytes;
   awaited_loads_ = goes_on ? std::nullopt : std::optional(context_.loads_finished());
@@ -119,13 +127,15 @@ Lookup Carrier::advance(Work& work) {
   if (work.changed) {
     Bytes name;
     if (next.floor != SeqNum()) {
-      if (const Lookup lookup = history_.name_of(work.tag, next, name); lookup != Lookup::kReady)
-        return lookup;
+      Lookup lookup = history_.name_of(work.tag, next, name);
+      if (lookup == Lookup::kDamaged) lookup = borrower_.get(work.tag, SeqNum(), name);
+      if (lookup != Lookup::kReady) return lookup;
     }
     // It follows the copies, so a restart that has it has them too.
     next.copied_before = next.in_use() ? std::max(work.copy_from, before_) : SeqNum();
     output().add_hold(work.tag, next, name);
   }
+  borrower_.forget(work.tag);
   unchanged_tags_ += !work.changed && next.in_use() ? 1 : 0;
   live_bytes_ += next.in_use() ? next.bytes + HeldFile::kHoldFrameBytes : 0;
   return Lookup::kReady;
@@ -155,8 +165,9 @@ Lookup Carrier::plan(Work& work) {
   }
   work.copy_from =
       next_file_ ? next.copied_from : std::max({next.copied_from, stored.copied_before, holds_.carried()});
-  work.cursor = moved ? next.copied_from : work.copy_from;
-  if (moved || next_file_) next.bytes = 0;
+  const bool recounts = moved || next.floor != stored.floor || next_file_;
+  work.cursor = recounts ? next.copied_from : work.copy_from;
+  if (recounts) next.bytes = 0;
   work.changed = next != stored || next_file_;
   work.next = next;
   return lookup;
@@ -172,7 +183,7 @@ Lookup Carrier::find_page(Work& work) {
   size_t count = 0;
   for (size_t size_bytes = 0; count < page.size() && size_bytes < kPageBytes; ++count) {
     const Location location = page[count].location;
-    if (page[count].seq < work.copy_from) continue;
+    if (!work.must_read(page[count].seq)) continue;
     size_bytes += location.size_bytes;
     if (Bytes bytes; is_copy(location)) {
       history_.read(location, bytes);
@@ -187,30 +198,35 @@ Lookup Carrier::find_page(Work& work) {
   return lookup;
 }
 
+Lookup Carrier::read(const Work& work, const Posting& posting, Bytes& entry) {
+  if (!work.must_read(posting.seq)) return Lookup::kReady;
+  const Lookup lookup = history_.read(posting.location, entry);
+  return lookup == Lookup::kDamaged ? borrower_.get(work.tag, posting.seq, entry) : lookup;
+}
+
 Lookup Carrier::copy_page(Work& work) {
   const std::vector<Posting>& page = work.page;
   Lookup lookup = page.empty() ? find_page(work) : Lookup::kReady;
-  const auto read = [&](const Posting& posting, Bytes& bytes) {
-    return posting.seq < work.copy_from ? Lookup::kReady : history_.read(posting.location, bytes);
-  };
   // This is called after every load of the loop, so it asks only for the first record that was missing.
   for (Bytes bytes; lookup == Lookup::kReady && work.loaded < page.size();) {
-    lookup = read(page[work.loaded], bytes);
+    lookup = read(work, page[work.loaded], bytes);
     work.loaded += lookup == Lookup::kReady ? 1 : 0;
   }
   if (lookup != Lookup::kReady) return lookup;
   entries_.clear();
-  for (const Posting& posting : page) lookup = std::max(lookup, read(posting, entries_.emplace_back()));
+  for (const Posting& posting : page) lookup = std::max(lookup, read(work, posting, entries_.emplace_back()));
   if (lookup != Lookup::kReady) return lookup;
 
   for (size_t i = 0; i < page.size(); ++i) {
     if (page[i].seq < work.cursor) continue;
-    uint64_t size_bytes = page[i].location.size_bytes;
+    const bool keeps_data = work.keeps_data(page[i].seq);
+    uint64_t size_bytes = keeps_data ? page[i].location.size_bytes : HeldFile::kIdFrameBytes;
     if (page[i].seq >= work.copy_from) {
-      Entry entry;
-      if (!take_entry(entries_[i], entry)) return Lookup::kDamaged;
       entry_.clear();
-      append_entry(entry_, {.kind = EntryKind::kRecord, .record = entry.record});
+      if (Entry entry; keeps_data) {
+        if (!take_entry(entries_[i], entry)) return Lookup::kDamaged;
+        append_entry(entry_, {.kind = EntryKind::kRecord, .record = entry.record});
+      }
       size_bytes = output().add_copy(work.tag, page[i], entry_.view());
       turn_bytes_ += size_bytes;
       work.changed = true;
@@ -221,6 +237,7 @@ Lookup Carrier::copy_page(Work& work) {
   turn_bytes_ += page.size();
   if (work.is_last_page) work.cursor = before_;
   work.page.clear();
+  borrower_.forget(work.tag);
   return lookup;
 }
 
@@ -241,30 +258,46 @@ void Carrier::end_pass() {
   // A rewrite copies no more than has been released since the last one.
   const uint64_t size_bytes = holds_.file().info().size_bytes;
   const bool worthwhile = size_bytes > (live_bytes_ == 0 ? 0 : std::max(2 * live_bytes_, kLeastRewriteBytes));
-  const bool fits =
-      live_bytes_ == 0 || live_bytes_ + context_.log.reserve_bytes() < context_.held_disk.free_bytes();
-  if (!worthwhile || !fits) return;
-  next_file_ = holds_.next_file();
-  begin_pass(before_);
+  if (worthwhile && has_room_to_rewrite()) begin_rewrite();
 }
 
-// What has reached the file stays valid, and the next pass goes on from there.
+bool Carrier::has_room_to_rewrite() const {
+  const uint64_t live_bytes = holds_.file().info().live_bytes;
+  return live_bytes == 0 || live_bytes + context_.log.reserve_bytes() / 2 < context_.held_disk.free_bytes();
+}
+
+// The old file stays in use until the new one is whole, so it can lend what it still has.
+void Carrier::begin_rewrite() {
+  next_file_ = holds_.next_file();
+  begin_pass(holds_.carried());
+}
+
 void Carrier::give_up(const Failure& failure) {
-  if (failure.error_number != ENOSPC)
+  if (failure.error_number == ENOENT && !next_file_) {
+    holds_.file().note_lost();
+  } else if (failure.error_number != ENOSPC) {
     return context_.env.reboot(text("can't write held records: ", failure.message));
-  if (next_file_) {
-    std::exchange(next_file_, nullptr)->drop_postings();
-    context_.request_checkpoint();
-  } else if (!std::exchange(starved_, true)) {
+  } else if (!next_file_ && !std::exchange(starved_, true)) {
     context_.env.log(Severity::kWarning,
                      text("shard ", ledger_.shard(), " has no room to copy held records to, ",
                           "so its log can't be freed: release tags, or add disk space"));
   }
+  stop_pass(kRetryDelay);
+}
+
+// What has reached the present file stays valid, and the next pass goes on from there.
+void Carrier::stop_pass(Duration rest) {
+  rest_until_ = context_.env.now + kRetryDelay;
+  if (next_file_) {
+    std::exchange(next_file_, nullptr)->drop_postings();
+    context_.request_checkpoint();
+    mend_at_ = rest_until_ + rest;
+  }
   stage_ = Stage::kResting;
   listed_.clear();
   window_.clear();
-  needs_repair_ = false;
-  context_.wake_at(rest_until_ = context_.env.now + kRetryDelay);
+  borrower_.clear();
+  context_.wake_at(rest_until_);
 }
 
 // Held records may lie unread for weeks, and damage must be found while the other replicas are sound.

@@ -1,9 +1,10 @@
 // Copies what is still held out of the log before that is freed, and rewrites the held file once most of it
-// is released. Either is one *pass* over the held tags.
+// is released, or some of it is damaged. Either is one *pass* over the held tags.
 #pragma once
 
 #include <deque>
 
+#include "storage/replica/borrower.h"
 #include "storage/replica/tag_history.h"
 
 namespace metalog::storage {
@@ -17,8 +18,7 @@ class Carrier {
   // when the trim was must be settled, and every link among them closed.
   bool carry_to(SeqNum before, const std::vector<Landmark>& landmarks);
   bool is_busy() const { return stage_ != Stage::kResting; }
-  // The pass needs a batch of the log that awaits repair.
-  bool needs_repair() const { return needs_repair_; }
+  void on_copy(const PulledCopy& copy);
   void poll();
 
  private:
@@ -27,9 +27,14 @@ class Carrier {
     kListing,  // The index is slow to list while it is added to, so the two take turns.
     kCopying,
     kFlushing,
+    kAbandoning,  // It lacks a record, and only finishes its writes.
   };
 
   struct Work {
+    // A record below the floor stays only for its ID's hash, which its posting has.
+    bool keeps_data(SeqNum seq) const { return next->floor != SeqNum() && seq >= next->floor; }
+    bool must_read(SeqNum seq) const { return seq >= copy_from && keeps_data(seq); }
+
     TagKey tag;
     std::optional<StoredHold> next;  // What the file will say, once the tag has been looked at.
     bool changed = false;
@@ -45,17 +50,22 @@ class Carrier {
   void list();
   void copy();
   void end_pass();
+  bool has_room_to_rewrite() const;
+  void begin_rewrite();
   void give_up(const Failure& failure);
+  void stop_pass(Duration rest);
   void scrub();
   Lookup advance(Work& work);
   Lookup plan(Work& work);
   Lookup find_page(Work& work);
   Lookup copy_page(Work& work);
+  Lookup read(const Work& work, const Posting& posting, Bytes& entry);
 
   Context& context_;
   Ledger& ledger_;
   Holds& holds_;
   TagHistory history_;
+  Borrower borrower_{context_, ledger_.shard()};
   Stage stage_ = Stage::kResting;
   Time rest_until_{};
   bool starved_ = false;  // The last pass found no room.
@@ -73,10 +83,11 @@ class Carrier {
   uint64_t live_bytes_ = 0;
   uint64_t unchanged_tags_ = 0;
   size_t turn_bytes_ = 0;
-  bool needs_repair_ = false;
+  Time began_at_{};
 
   uint64_t scrubbed_bytes_ = 0;
   Time scrub_at_{};
+  Time mend_at_{};  // No rewrite of a damaged file begins before this.
   std::vector<Bytes> entries_;
   Buffer entry_;
 };

@@ -76,6 +76,22 @@ struct PulledHeld {
   Bytes frames;
 };
 
+// For a held record that the asker's own disk has lost. A peer that lacks it too doesn't answer.
+struct PullCopy {
+  static constexpr uint8_t kType = 59;
+  ShardId shard = 0;
+  TagKey tag;
+  SeqNum seq;  // Zero asks for the tag's name.
+};
+
+struct PulledCopy {
+  static constexpr uint8_t kType = 60;
+  ShardId shard = 0;
+  TagKey tag;
+  SeqNum seq;
+  Bytes content;  // The record's entry, or the name.
+};
+
 struct AddLink {
   static constexpr uint8_t kType = 53;
   ShardId shard = 0;

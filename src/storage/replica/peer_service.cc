@@ -27,7 +27,9 @@ bool PeerService::serve(Address from, const Pull& pull) {
   if (!ledger_.holds().any()) pulled.unheld_before = ledger_.holds().carried();
   Offset next = pull.from;
   if (next < context_.log.span(pull.shard).begin) {
-    if (next < reclaimer_.base().extent.length) pulled.base = reclaimer_.base();
+    // The asker would give up its own held records for a copy that can't be finished.
+    if (next < reclaimer_.base().extent.length && !ledger_.holds().file().damaged())
+      pulled.base = reclaimer_.base();
     context_.send(from, pulled);
     return true;
   }
@@ -73,6 +75,23 @@ bool PeerService::serve(Address from, const PullMarkers& pull) {
   PulledMarkers page{pull.shard, pull.base, pull.cursor, ledger_.holds().carried(), pull.cursor};
   const Lookup lookup = context_.index.markers(pull.shard, page.before, page.next, page.markers);
   if (lookup == Lookup::kReady) context_.send(from, page);
+  return lookup != Lookup::kWait;
+}
+
+bool PeerService::serve(Address from, const PullCopy& pull) {
+  PulledCopy copy{pull.shard, pull.tag, pull.seq};
+  Lookup lookup = Lookup::kReady;
+  if (pull.seq == SeqNum()) {
+    Hold hold;
+    lookup = history_.hold(pull.tag, hold);
+    if (lookup == Lookup::kReady && hold.keeps(context_.state().trims().before))
+      lookup = history_.name_of(pull.tag, hold, copy.content);
+  } else {
+    std::vector<Posting> found;
+    lookup = history_.find_held(pull.tag, {pull.seq - 1, pull.seq, 1}, found);
+    if (lookup == Lookup::kReady && !found.empty()) lookup = history_.read(found[0].location, copy.content);
+  }
+  if (lookup == Lookup::kReady && !copy.content.empty()) context_.send(from, copy);
   return lookup != Lookup::kWait;
 }
 

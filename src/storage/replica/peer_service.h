@@ -1,4 +1,5 @@
-// Answers what other storage loops ask of a replica: batches, markers, and the fate of a link's record.
+// Answers what other storage loops ask of a replica: batches, markers, held records, and the fate of a link's
+// record.
 #pragma once
 
 #include <variant>
@@ -10,7 +11,7 @@ namespace metalog::storage {
 
 class PeerService {
  public:
-  using Request = std::variant<Pull, PullMarkers, PullHeld, AskFate>;
+  using Request = std::variant<Pull, PullMarkers, PullHeld, PullCopy, AskFate>;
 
   PeerService(Context& context, const Ledger& ledger, Reclaimer& reclaimer)
       : context_(context), ledger_(ledger), reclaimer_(reclaimer), history_(context, ledger) {}
@@ -31,6 +32,7 @@ class PeerService {
   bool serve(Address from, const Pull& pull);
   bool serve(Address from, const PullMarkers& pull);
   bool serve(Address from, const PullHeld& pull);
+  bool serve(Address from, const PullCopy& pull);
   bool serve(Address from, const AskFate& ask);
   bool has_given_up(const AskFate& ask) const;
   // Whether this replica can serve a copy that begins at `base`. If so, it stays able to for a while.

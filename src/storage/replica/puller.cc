@@ -58,7 +58,6 @@ std::optional<Landmark> Puller::on_pulled(Address from, const Pulled& pulled) {
   if (awaited) asked_.reset();
   if (pulled.base && pulled.base->extent.length > ledger_.end().length) return pulled.base;
   if (pulled.base) reclaimer_.adopt(*pulled.base);
-  if (pulled.base) peers_base_ = std::max(peers_base_, pulled.base->extent.length);
   // A replica that lags can't tell what is held, and on a full disk it can't catch up before it frees space.
   if (!ledger_.holds().any() && pulled.unheld_before <= context_.state().reclaimable().before)
     ledger_.holds().skip_to(pulled.unheld_before, ledger_.settled().length);
@@ -95,10 +94,6 @@ std::optional<Offset> Puller::damage() const {
       return damage.first;
   }
   return std::nullopt;
-}
-
-bool Puller::cannot_repair() const {
-  return damage().value_or(Offset::max()) < peers_base_ && failures_ >= ledger_.ordering().replicas.size();
 }
 
 bool Puller::behind() {

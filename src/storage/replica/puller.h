@@ -21,8 +21,6 @@ class Puller {
 
   // The first batch that awaits repair.
   std::optional<Offset> damage() const;
-  // Every peer has been asked for that batch, and one has said that it is deleted.
-  bool cannot_repair() const;
 
  private:
   bool must_pause() const;
@@ -43,7 +41,6 @@ class Puller {
   std::optional<Offset> asked_;
   Time ask_at_{};
   uint32_t failures_ = 0;
-  Offset peers_base_;  // The highest that one has told of.
 };
 
 }  // namespace metalog::storage

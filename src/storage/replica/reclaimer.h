@@ -30,7 +30,7 @@ class Reclaimer {
   void keep_for_backup(Offset from);
   // Held records are being copied, so `poll` should come in every turn.
   bool is_carrying() const { return carrier_.is_busy(); }
-  bool needs_repair() const { return carrier_.needs_repair(); }
+  void on_copy(const PulledCopy& copy) { carrier_.on_copy(copy); }
   void poll();
 
  private:

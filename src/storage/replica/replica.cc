@@ -44,21 +44,6 @@ Replica::Replica(Context& context, ShardId shard, const SavedReplica* saved)
   start({});
 }
 
-// Each replica's held file is its own, so a peer's can't patch it. Nor can peers repair a held record in the
-// log once they have carried it.
-bool Replica::must_be_rebuilt() const {
-  if (parts_->reclaimer.needs_repair() && parts_->puller.cannot_repair()) return true;
-  return parts_->ledger.holds().file().damaged() && context_.state().shard(shard_).replicas.size() > 1;
-}
-
-// The next boot finds no checkpoint of this shard, and so copies it again.
-void Replica::await_rebuild() {
-  if (rebuild_checkpoint_ == 0) rebuild_checkpoint_ = context_.request_checkpoint();
-  if (context_.checkpoints_done >= rebuild_checkpoint_)
-    context_.env.reboot(
-        text("shard ", shard_, "'s held records are damaged, and will be copied from its peers"));
-}
-
 void Replica::discard_trimmed_log() {
   const std::string trouble = text("shard ", shard_, " has a trimmed log and no index for it");
   stranded_ = context_.state().shard(shard_).replicas.size() == 1;
@@ -87,7 +72,7 @@ bool Replica::matches_log(const SavedReplica& saved) const {
 }
 
 std::optional<SavedReplica> Replica::save() const {
-  if (marker_copy_ || rebuild_checkpoint_ != 0) return std::nullopt;
+  if (marker_copy_) return std::nullopt;
   const Ledger& ledger = parts_->ledger;
   return SavedReplica{{shard_, ledger.save(), parts_->reclaimer.landmarks(),
                        context_.log.stamp(shard_, ledger.settled().length - 1)},
@@ -102,7 +87,7 @@ wire::ShardReport Replica::report() const {
           .durable = saved ? parts_->ledger.durable() : Extent{},
           .written = parts_->ledger.end().length,
           .reclaimable_before = parts_->reclaimer.reclaimable_before(),
-          .damaged = must_be_rebuilt() || parts_->puller.damage().has_value() ||
+          .damaged = parts_->ledger.holds().file().damaged() || parts_->puller.damage().has_value() ||
                      (parts_->primary && parts_->primary->stuck()),
           .links_closed = parts_->ledger.links().all().empty()};
 }
@@ -145,6 +130,10 @@ void Replica::receive(Address from, const Message& message) {
     parts.peers.add(from, *pull_markers);
   } else if (const auto pull_held = message.as<PullHeld>()) {
     parts.peers.add(from, *pull_held);
+  } else if (const auto pull_copy = message.as<PullCopy>()) {
+    parts.peers.add(from, *pull_copy);
+  } else if (const auto copy = message.as<PulledCopy>()) {
+    parts.reclaimer.on_copy(*copy);
   } else if (const auto ask = message.as<AskFate>()) {
     parts.peers.add(from, *ask);
   }
@@ -323,7 +312,6 @@ void Replica::end_turn(bool thorough, Wait& wait) {
   parts.peers.poll(parts.primary ? &*parts.primary : nullptr);
   parts.puller.poll();
   if (thorough || parts.reclaimer.needs_landmark() || parts.reclaimer.is_carrying()) parts.reclaimer.poll();
-  if (thorough && (rebuild_checkpoint_ != 0 || must_be_rebuilt())) await_rebuild();
 
   wait.position = parts.ledger.next_sync_position();
   const bool idle = early_appends_.empty() && parts.fetcher.is_idle() && parts.peers.is_idle() &&

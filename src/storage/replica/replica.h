@@ -72,8 +72,6 @@ class Replica {
   bool matches_log(const SavedReplica& saved) const;
   void on_pulled(Address from, const Pulled& pulled);
   bool copy_markers();
-  bool must_be_rebuilt() const;
-  void await_rebuild();
   // How much of its own log is ordered, though the metalog has forgotten its epochs. Nothing while it waits
   // for the disk.
   std::optional<Offset> vouched_length();
@@ -91,7 +89,6 @@ class Replica {
   std::unique_ptr<MarkerCopy> marker_copy_;
   std::vector<EarlyAppend> early_appends_;
   uint64_t markers_checkpoint_ = 0;
-  uint64_t rebuild_checkpoint_ = 0;
   size_t early_bytes_ = 0;
 };
 

@@ -275,6 +275,69 @@ TEST_F(Holding, ADamagedCopyIsFoundAndReplaced) {
   expect_on_every_replica(tag, {held});
 }
 
+TEST_F(Holding, DamageInDifferentPlacesOnAllReplicasLosesNothing) {
+  std::vector<SeqNum> all{hold()};
+  for (size_t i = 0; i < 3; ++i) all.push_back(append(tag, text(i), {.data = text("copy number ", i)}));
+  lap();
+  all.push_back(append(tag, "in the log"));
+  for (size_t i = 0; i < 3; ++i) corrupt(cluster.storage(i), text("copy number ", i));
+  cluster.run_for(10s);
+  ASSERT_TRUE(cluster.settle());
+  expect_on_every_replica(tag, all);
+  for (const Node* node : cluster.nodes(Role::kStorage)) rebuild(*node);
+  expect_on_every_replica(tag, all);
+}
+
+TEST_F(Holding, ARecordThatEveryReplicaHasLostTakesNoOtherWithIt) {
+  const std::string spared = cluster.tag_on(0, "spared");
+  const SeqNum held = append(spared, "hold", {.hold = kHold});
+  hold();
+  lap();
+  for (const Node* node : cluster.nodes(Role::kStorage)) corrupt(*node, "held data");
+  cluster.run_for(20s);
+  const SeqNum later = append(spared, "later");
+  lap();
+  for (const Node* node : cluster.nodes(Role::kStorage))
+    EXPECT_THAT(read_from(*node, spared).seqs(), ElementsAre(held, later));
+  release();
+  lap();
+  rebuild(cluster.storage(0));
+  expect_on_every_replica(spared, {held, later});
+}
+
+TEST_F(Holding, AMissingFileIsMadeAgainFromThePeersCopies) {
+  const SeqNum held = hold();
+  lap();
+  SimDisk& disk = cluster.storage(0).disk();
+  ASSERT_TRUE(disk.remove(std::string(disk.folder().files().lower_bound("held-")->first)));
+  const SeqNum later = append(tag, "later");
+  lap();
+  expect_on_every_replica(tag, {held, later});
+}
+
+TEST_F(Holding, AReplicaWithoutRoomToCopyKeepsReleasedIdsUntilTheNextTrim) {
+  const std::string data(900'000, 'd');
+  append(tag, "hold", {.data = data, .hold = kHold});
+  append_many(cluster.tag_on(0, "filler"), 30, 4000);
+  cluster.run_for(1s);
+  for (Host* host : cluster.hosts(Role::kStorage))
+    host->disk().options.capacity_bytes = host->disk().folder().used_bytes() + 600'000;
+  trim_all();
+  cluster.run_for(17s);
+  ASSERT_EQ(metric("storage_held_bytes"), 0);
+  Append call = append_of(tag, "hold", {.data = data});
+  call.since = cluster.state().trims().before;
+  EXPECT_TRUE(engine(0).call(call).duplicate);
+
+  release();
+  cluster.run_for(5s);
+  EXPECT_LT(metric("log_stored_bytes"), data.size());
+  for (Host* host : cluster.hosts(Role::kStorage)) host->disk().options.capacity_bytes = 1024 * kMiB;
+  cluster.run_for(5s);
+  EXPECT_EQ(engine(1).call(call).error, ErrorCode::kTrimmed);
+  EXPECT_TRUE(engine(1).append(tag, "another").ok());
+}
+
 TEST_F(Holding, AFileThatCannotBeOpenedForAWhileIsNotDiscarded) {
   const SeqNum held = hold();
   lap();
