@@ -5,13 +5,13 @@
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
-#include <filesystem>
 #include <thread>
 
 #include "client/endpoint.h"
 #include "client/fake/fake_cluster.h"
 #include "metalog/client.h"
 #include "metalog/session.h"
+#include "support/open_sockets.h"
 
 // Stands in for a name server. It knows the names under .test, and passes the others on.
 // NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
@@ -36,10 +36,6 @@ namespace asio = boost::asio;
 using asio::ip::tcp;
 using testing::HasSubstr;
 
-ptrdiff_t open_descriptors() {
-  return std::distance(std::filesystem::directory_iterator("/proc/self/fd"), {});
-}
-
 class Slowness : public testing::Test {
  protected:
   std::string at(const std::string& host) const { return host + ":" + std::to_string(port_); }
@@ -58,9 +54,9 @@ TEST_F(Slowness, SilentAddressesArePassedAndLeaveNothingOpen) {
   blocker.connect(silent.local_endpoint());
 
   Client client({.endpoints = {at("silent.test")}, .retry = false});
-  const ptrdiff_t before = open_descriptors();
+  const ptrdiff_t before = count_open_sockets();
   ASSERT_TRUE(client.tail());
-  EXPECT_EQ(open_descriptors(), before + 2);  // The two ends of the connection.
+  EXPECT_EQ(count_open_sockets(), before + 2);  // The two ends of the connection.
 }
 
 TEST_F(Slowness, ASlowLookupIsLeftToFinish) {

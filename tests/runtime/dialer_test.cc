@@ -1,10 +1,9 @@
 // Names with several addresses, and name servers that are slow.
 #include <gmock/gmock.h>
 
-#include <filesystem>
-
 #include "runtime/await_readable.h"
 #include "runtime/rig.h"
+#include "support/open_sockets.h"
 
 namespace metalog {
 namespace {
@@ -18,10 +17,6 @@ SocketAddress socket_address(const TestNode& node) {
 
 Dialer dialer_that_finds(const Addresses& addresses) {
   return Dialer(nullptr, std::nullopt, [addresses](const Endpoint& /*name*/) { return addresses; });
-}
-
-ptrdiff_t count_open_files() {
-  return std::distance(std::filesystem::directory_iterator("/proc/self/fd"), {});
 }
 
 // A listener whose queue is full, so that the kernel drops further SYNs.
@@ -51,11 +46,11 @@ TEST(Dialer, PassesOverAddressesThatAreSilentOrRefuse) {
 TEST(Dialer, OneAddressThatRefusesDoesNotEndTheWaitForAnotherAndNoSocketIsLeft) {
   const SilentPort slow;
   Dialer dialer = dialer_that_finds({SilentPort().address(), slow.address()});
-  const ptrdiff_t before = count_open_files();
+  const ptrdiff_t before = count_open_sockets();
   const Result<Dialed> outcome = dialer.dial_and_wait({"a.test:1"});
   ASSERT_FALSE(outcome);
   EXPECT_EQ(outcome.failure().error_number, ETIMEDOUT);
-  EXPECT_TRUE(eventually([&] { return count_open_files() == before; }));
+  EXPECT_TRUE(eventually([&] { return count_open_sockets() == before; }));
 }
 
 TEST(Dialer, AnAddressAtWhichAnotherNodeAnswersIsTriedLastNextTime) {
