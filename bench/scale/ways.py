@@ -72,7 +72,7 @@ def main() -> None:
     trust = ssl.create_default_context(cafile=arguments.ca)
     passings: Passings = {}
     for url in arguments.urls:
-        with urllib.request.urlopen(f"{url}/trace", timeout=5, context=trust) as answer:
+        with urllib.request.urlopen(f"{url}/trace", timeout=60, context=trust) as answer:
             add_events(passings, answer.read().decode())
     print("\n".join(describe_ways(passings)) or "no operation has been traced: one in 2,048 is")
 

@@ -30,7 +30,16 @@ class Monitoring(unittest.TestCase):
             self.assertEqual(checked.returncode, 0, checked)
 
     def test_an_engine_counts_its_latencies_and_traces_show_an_appends_way(self):
-        self.cluster.run("bench", "--functions", "50", "--rate", "3000", "--warmup", "0", "--seconds", "3")
+        urls = [f"http://{Api(node['http']).address}" for node in self.nodes]
+        legs = ["to replica", "to fenced", "to synced", "to committed", "to at relay"]
+
+        # Only one operation in 2,048 is traced, and most reads need no replica.
+        def all_legs_show():
+            self.cluster.run("bench", "--functions", "50", "--warmup", "0", "--seconds", "1")
+            ways = subprocess.check_output([sys.executable, ROOT / "bench/scale/ways.py", *urls], text=True)
+            return all(leg in ways for leg in legs)
+
+        eventually(f"the traces show {legs}", all_legs_show)
         engine = next(Api(node["http"]) for node in self.nodes if node["role"] == "engine")
         text = engine.raw("GET", "/metrics")[1].decode()
         counts = re.findall(r'(?m)^metalog_engine_append_seconds_bucket\{loop="0",le=".*"\} (\S+)$', text)
@@ -38,11 +47,6 @@ class Monitoring(unittest.TestCase):
         self.assertEqual(counts, sorted(counts))
         self.assertLess(counts[0], counts[-1])
         self.assertIn(f'metalog_engine_append_seconds_count{{loop="0"}} {counts[-1]:.0f}\n', text)
-
-        urls = [f"http://{Api(node['http']).address}" for node in self.nodes]
-        ways = subprocess.check_output([sys.executable, ROOT / "bench/scale/ways.py", *urls], text=True)
-        for leg in ("to replica", "to fenced", "to synced", "to committed", "to at relay"):
-            self.assertIn(leg, ways)
 
     def test_prometheus_scrapes_every_node(self):
         targets = [Api(node["http"]).address for node in self.nodes]
