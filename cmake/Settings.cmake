@@ -37,20 +37,20 @@ function(metalog_library name)
   metalog_use_precompiled(metalog_${name} standard)
 endfunction()
 
-# A stopped node's ports are free, so a second local cluster could draw them. Tests that start one therefore get a
-# network each. That takes root, and without it they take turns.
+# A stopped node's ports are free, so another test could draw them. Tests that use sockets therefore get a network
+# each. That takes root, and without it they take turns.
 set(METALOG_TAKE_TURNS RESOURCE_LOCK local_ports)
 execute_process(COMMAND unshare --net true RESULT_VARIABLE unshare_status OUTPUT_QUIET ERROR_QUIET)
 if(unshare_status EQUAL 0)
-  set(METALOG_CLUSTER_LAUNCHER ${PROJECT_SOURCE_DIR}/tests/support/in-own-network)
+  set(METALOG_NETWORK_LAUNCHER ${PROJECT_SOURCE_DIR}/tests/support/in-own-network)
 else()
-  set(METALOG_CLUSTER_PROPERTIES ${METALOG_TAKE_TURNS})
+  set(METALOG_NETWORK_PROPERTIES ${METALOG_TAKE_TURNS})
 endif()
 
 # Builds the calling folder's sources as the GoogleTest program NAME_test. Further arguments are what it links,
-# and then STARTS_CLUSTERS if it does.
+# and then USES_SOCKETS if it does. LONG is a filter for the tests that should start first, lest they end last.
 function(metalog_test name)
-  cmake_parse_arguments(PARSE_ARGV 1 test STARTS_CLUSTERS "" "")
+  cmake_parse_arguments(PARSE_ARGV 1 test USES_SOCKETS LONG "")
   find_package(GTest REQUIRED)
   include(GoogleTest)
   file(GLOB sources CONFIGURE_DEPENDS *.cc)
@@ -58,12 +58,16 @@ function(metalog_test name)
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${name}_test PRIVATE ${test_UNPARSED_ARGUMENTS} GTest::gmock GTest::gtest_main)
   metalog_use_precompiled(${name}_test gmock)
-  if(test_STARTS_CLUSTERS)
-    set_target_properties(${name}_test PROPERTIES CROSSCOMPILING_EMULATOR "${METALOG_CLUSTER_LAUNCHER}")
-    set(properties ${METALOG_CLUSTER_PROPERTIES})
+  if(test_USES_SOCKETS)
+    set_target_properties(${name}_test PROPERTIES CROSSCOMPILING_EMULATOR "${METALOG_NETWORK_LAUNCHER}")
+    set(properties ${METALOG_NETWORK_PROPERTIES})
   endif()
-  gtest_discover_tests(${name}_test NO_PRETTY_VALUES DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 120
+  set(discovery NO_PRETTY_VALUES DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 120
     PROPERTIES LABELS ${name} TIMEOUT 900 ${properties})
+  gtest_discover_tests(${name}_test TEST_FILTER "*-${test_LONG}" ${discovery})
+  if(test_LONG)
+    gtest_discover_tests(${name}_test TEST_FILTER ${test_LONG} ${discovery} COST 300)
+  endif()
 endfunction()
 
 # Runs each test_FILE.py of the calling folder as the test NAME.FILE, with Debian's Python, which sees the packages
@@ -79,8 +83,8 @@ function(metalog_python_test name)
       set(launcher)
       set(properties ${METALOG_TAKE_TURNS})
     else()
-      set(launcher ${METALOG_CLUSTER_LAUNCHER})
-      set(properties ${METALOG_CLUSTER_PROPERTIES})
+      set(launcher ${METALOG_NETWORK_LAUNCHER})
+      set(properties ${METALOG_NETWORK_PROPERTIES})
     endif()
     add_test(NAME ${test} COMMAND ${launcher} /usr/bin/python3 -m unittest discover --pattern ${file}
       WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})

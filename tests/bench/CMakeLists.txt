@@ -1,1 +1,1 @@
-metalog_test(bench metalog_bench fake_cluster)
+metalog_test(bench metalog_bench fake_cluster USES_SOCKETS)

@@ -1,13 +1,14 @@
 # Short runs of the fault tests. docs/promises.md describes the long ones.
 function(fault_test name script)
   add_test(NAME Faults.${name}
-    COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/${script} --binary $<TARGET_FILE:metalog> ${ARGN})
-  set_tests_properties(Faults.${name} PROPERTIES LABELS faults TIMEOUT 900 PROCESSORS 3 COST 20)
+    COMMAND ${METALOG_NETWORK_LAUNCHER} /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/${script}
+      --binary $<TARGET_FILE:metalog> ${ARGN})
+  set_tests_properties(Faults.${name} PROPERTIES
+    LABELS faults TIMEOUT 900 PROCESSORS 3 COST 20 ${METALOG_NETWORK_PROPERTIES})
 endfunction()
 
 set(short --rate 1500 --keep 3000 --longest 1.5)
 fault_test(EveryProcessIsKilledUnderLoad kill_everything.py)
-set_tests_properties(Faults.EveryProcessIsKilledUnderLoad PROPERTIES ${METALOG_TAKE_TURNS})
 fault_test(Random random_faults.py ${short} --seed 1 --seconds 15)
 fault_test(PowerCuts random_faults.py ${short} --seed 3 --seconds 10 --wide 1 --only power_loss kill)
 fault_test(RandomWithTwoFailuresAndRelays random_faults.py ${short} --seed 2 --seconds 12

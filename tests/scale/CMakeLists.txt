@@ -7,7 +7,8 @@ foreach(scenario paused-shard hot-tag lost-leader lost-storage partition joining
 endforeach()
 
 add_test(NAME Scale.skeleton
-  COMMAND /usr/bin/python3 -B ${PROJECT_SOURCE_DIR}/bench/scale/skeleton.py --binary $<TARGET_FILE:skeleton>
-    --hosts ${CMAKE_CURRENT_SOURCE_DIR}/skeleton_hosts --start "sh -c" functions=10 seconds=1)
+  COMMAND ${METALOG_NETWORK_LAUNCHER} /usr/bin/python3 -B ${PROJECT_SOURCE_DIR}/bench/scale/skeleton.py
+    --binary $<TARGET_FILE:skeleton> --hosts ${CMAKE_CURRENT_SOURCE_DIR}/skeleton_hosts
+    --start "sh -c" functions=10 seconds=1)
 set_tests_properties(Scale.skeleton PROPERTIES
-  LABELS bench PASS_REGULAR_EXPRESSION "[1-9][0-9]* steps/s from 3 relays" ${METALOG_PORT_LOCK})
+  LABELS bench PASS_REGULAR_EXPRESSION "[1-9][0-9]* steps/s from 3 relays" ${METALOG_NETWORK_PROPERTIES})

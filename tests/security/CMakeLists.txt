@@ -1,1 +1,1 @@
-metalog_test(security metalog_security metalog_http metalog_runtime)
+metalog_test(security metalog_security metalog_http metalog_runtime USES_SOCKETS)
