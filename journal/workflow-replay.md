@@ -39,13 +39,18 @@ twin of the last release knows no other way to agree.
 An append's answer has no time, so while a timer is open each append is read back.
 
 If the log's clock has been ahead, it doesn't count an outage, and a sleep across one is late by that much. Letting the caller's
-clock end it too would let any fast clock end every deadline early, with no second fault needed.
+clock end it too would let any fast clock end every deadline early, with no second fault needed. So the wall clock ends a timer only
+while it is more than 2 s *behind* the log, which a fast clock isn't. If the outage was longer than the log's lead, the log is right again,
+and the history looks just like that of a writer whose clock was slow. The sleep is then late by at most the lead.
 
 ## Counted waits and signals
 Naming them would change every program. So they stay counted, and what could shift the count fails loudly. A signal is compared with
 its record. A plain wait writes nothing, and a record for each would double the cost of a workflow that mostly waits, so the
 counts ride on the next step. Only steps that begin alone carry them: beside another branch, adding a step moves the counts harmlessly.
 Moving a recorded step across a wait looks the same as removing the wait, and is refused too.
+
+That left the waits after the last step unchecked: without the first wait of "vote, sleep, vote", the second got the first vote. So a
+timer, a signal or a wait that has to wait now writes the counts in a record beside its own. A loop that waits for one event writes none.
 
 Several open waits for one event stay an error. Served in order, the forgotten loser of a `Promise.race` would swallow the next event.
 
@@ -60,6 +65,23 @@ the workflow's. The price is that a bug in a branch that is never awaited is sil
 ## Names
 A function's own name would make a default, but renaming it, a minifier or the other language would then strand every running
 workflow. So the name is explicit, and a workflow without one is not checked.
+
+No check is possible there. The last release let code be renamed, and let it add, remove and rename any step, and it gave every run the first
+run's input. So whatever function is run on a finished ID, a correct program exists in which it is the next version of the first one.
+
+| evidence of another function | a correct program that it would refuse |
+| --- | --- |
+| another `__name__`, even with the old one still defined | `ship_v2` beside `ship`, or a wrapper |
+| a replay that reaches an unrecorded step | a step was added, and a queue delivers a finished workflow again |
+| no step in common | its one step was renamed |
+| another input | an input with a timestamp |
+
+A workflow that the cluster calls needs no name, since its ID's prefix chooses the function.
+
+## A tag that is forgotten under a paused run
+Holds don't cure it: a twin can finish and release the workflow, and `hold=False` has none. A forgotten tag reads as if nothing
+had come, so a run that woke up took the next signal for the first. Now each read begins one record earlier. A blocking
+read can't, so it only says that there is news, and a wait that ends costs one more round trip.
 
 ## Wide fan-outs
 Each step's append had its own condition, so all but one failed, and each loser read the history. Now a run has one writer, which

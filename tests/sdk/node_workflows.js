@@ -187,3 +187,13 @@ test("a signal is read up to the same depth as in Python, and format 1 has no bi
   const body = async (context) => [(await context.waitFor("e")).flat(Infinity), await context.waitFor("e")];
   assert.deepEqual(await run(client, "reads", body), [[499], 2 ** 60]);
 });
+
+test("a sleep ends by the wall clock while the log is ahead", async (t) => {
+  // The log is a day ahead of the functions, and left out the outage in which the sleep ran out.
+  const [realNow, now] = [Date.now, Date.now() - 86_400_000];
+  await client.append("ahead", "{}", { id: "input" });
+  await client.append("ahead", JSON.stringify({ value: now - 1, ms: 1e9 }), { id: "sleep/s" });
+  Date.now = () => now;
+  t.after(() => (Date.now = realNow));
+  await run(client, "ahead", (context) => context.sleep("s", 1e9));
+});

@@ -8,6 +8,7 @@ import sys
 import time
 import unittest
 from pathlib import Path
+from unittest import mock
 
 import metalog
 from conformance_cluster import ConformanceCluster
@@ -278,6 +279,14 @@ class Workflows(unittest.IsolatedAsyncioTestCase):
             value = workflow.run(self.blocking, self.tag, lambda context, _: context.wait_for("e"))
         self.assertEqual(value, nested(499, 499))
         self.assertEqual(["nested over 500 deep" in line for line in logs.output], [True, True])
+
+    def test_a_sleep_ends_by_the_wall_clock_while_the_log_is_ahead(self):
+        """The log is a day ahead of the functions, and left out the outage in which the sleep ran out."""
+        now = time.time() - 86_400
+        self.blocking.append(self.tag, "{}", id="input")
+        self.blocking.append(self.tag, f'{{"value": {now * 1000 - 1}, "ms": 1e9}}', id="sleep/s")
+        with mock.patch("time.time", return_value=now):
+            workflow.run(self.blocking, self.tag, lambda context, _: context.sleep("s", 1e6))
 
     def test_node(self):
         script = Path(__file__).with_name("node_workflows.js")

@@ -41,7 +41,7 @@ export async function* followedPages(read: Read, options: FollowOptions): AsyncG
 }
 
 /** Gives undefined, after a pause, in place of an error that may pass. */
-export async function unlessOutage(reading: Promise<Page>): Promise<Page | undefined> {
+export async function unlessOutage<T>(reading: Promise<T>): Promise<T | undefined> {
   try {
     return await reading;
   } catch (error) {

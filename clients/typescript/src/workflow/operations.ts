@@ -16,7 +16,10 @@ export abstract class Operation {
   cancelled = false;
   protected readonly history: History;
 
-  constructor(protected readonly recorder: Recorder) {
+  constructor(
+    protected readonly recorder: Recorder,
+    readonly id: string,
+  ) {
     this.history = recorder.history;
   }
 
@@ -39,9 +42,9 @@ export class Recorded extends Operation {
   constructor(
     recorder: Recorder,
     readonly tag: string,
-    readonly id: string,
+    id: string,
   ) {
-    super(recorder);
+    super(recorder, id);
   }
 
   position(): Position | undefined {
@@ -54,7 +57,7 @@ export class Recorded extends Operation {
 }
 
 export class Step extends Recorded {
-  /** See Replay. */
+  /** See WaitCounts. */
   waits: Record<string, number> | undefined;
 
   constructor(
@@ -113,7 +116,7 @@ export class Sleep extends Operation {
   override readonly timer: Timer;
 
   constructor(recorder: Recorder, id: string, ms: number) {
-    super(recorder);
+    super(recorder, id);
     this.timer = new Timer(recorder, id);
     this.timer.start(ms);
   }
@@ -126,7 +129,6 @@ export class Sleep extends Operation {
 /** An earlier run's timeout holds even if this run's code gives none. */
 export class Wait extends Operation {
   override readonly timer: Timer;
-  readonly #verdictId: string;
 
   constructor(
     recorder: Recorder,
@@ -135,9 +137,8 @@ export class Wait extends Operation {
     private readonly timeoutMs: number | undefined,
     private readonly taken: Map<string, number>,
   ) {
-    super(recorder);
+    super(recorder, `wait/${number}/${event}`);
     this.timer = new Timer(recorder, `deadline/${number}/${event}`);
-    this.#verdictId = `wait/${number}/${event}`;
     if (timeoutMs !== undefined && !this.#candidate() && !this.#verdict()) this.timer.start(timeoutMs);
   }
 
@@ -149,21 +150,20 @@ export class Wait extends Operation {
   override isCertain(): boolean {
     // A twin of format 1 goes by its own clock, and agrees with this run only through the verdict.
     if (this.timeoutMs === undefined && !this.history.get(this.timer.id)) return true;
-    this.recorder.put(this.#verdictId, { value: this.#came() });
+    this.recorder.put(this.id, { value: this.#came() });
     return this.#verdict() !== undefined;
   }
 
   override finish(): Content {
     if (!this.#came()) return { error: `no '${this.event}' came in time`, classes: [WaitTimeout.name] };
     const event = this.#candidate();
-    if (!event)
-      throw new HistoryMismatch(`${this.history.tag} has no '${this.event}' left for ${this.#verdictId}`);
+    if (!event) throw new HistoryMismatch(`${this.history.tag} has no '${this.event}' left for ${this.id}`);
     count(this.taken, this.event);
     return { value: this.history.content(event).value };
   }
 
   #verdict(): Entry | undefined {
-    return this.history.get(this.#verdictId);
+    return this.history.get(this.id);
   }
 
   #candidate(): Entry | undefined {

@@ -22,6 +22,7 @@ export class Recorder {
   readonly #hold: boolean;
   readonly #queued = new Map<string, Queued>();
   #readUpto = 0n;
+  #lastRead = 0n;
 
   constructor(client: Client, tag: string, hold = true) {
     this.history = new History(tag);
@@ -60,6 +61,7 @@ export class Recorder {
     if (history.round <= this.history.round) throw error;
     this.history = history;
     this.#readUpto = history.first - 1n;
+    this.#lastRead = 0n;
     this.#queued.clear();
   }
 
@@ -83,9 +85,16 @@ export class Recorder {
     }
   }
 
+  /**
+   * A tag that was trimmed and forgotten would seem to have nothing new, or only what came later. So this
+   * reads the last known record again.
+   */
   async catchUp(signal?: AbortSignal): Promise<void> {
-    const pages = this.#client.pages(this.history.tag, { after: this.#readUpto, signal });
-    for await (const page of pages) {
+    let known = this.#lastRead;
+    const after = known ? known - 1n : this.#readUpto;
+    for await (const page of this.#client.pages(this.history.tag, { after, signal })) {
+      if (known && page.records[0]?.seq !== known) throw forgotten(this.history.tag);
+      known = 0n;
       this.#addPage(page);
       if (this.history.get("checkpoint")) return;
     }
@@ -96,13 +105,7 @@ export class Recorder {
     const waitMs = Math.min(Math.max(ms, 0), FOLLOW_WAIT_MS);
     // On a slow link a large page would outlast a plain read's timeout, again and again.
     const first = this.#client.read(this.history.tag, { after: this.#readUpto, limit: 1, waitMs, signal });
-    await unlessOutage(
-      first.then(async (page) => {
-        this.#addPage(page);
-        if (page.more) await this.catchUp(signal);
-        return page;
-      }),
-    );
+    await unlessOutage(first.then(() => this.catchUp(signal)));
   }
 
   async flush(): Promise<void> {
@@ -186,7 +189,7 @@ export class Recorder {
   #add(entry: Entry): void {
     if (entry.seq <= this.#readUpto) return;
     this.history.add(entry);
-    this.#readUpto = entry.seq;
+    this.#readUpto = this.#lastRead = entry.seq;
     this.#queued.delete(pairOf(entry.tag, entry.id));
   }
 }

@@ -5,7 +5,6 @@
 // workflow sees, races included.
 import { read } from "../request.js";
 import { pageOf } from "../wire.js";
-import { HistoryMismatch } from "./errors.js";
 import { Heap } from "./heap.js";
 import { type History, pairOf } from "./history.js";
 import { count, type Operation, Recorded, Send, Sleep, Step, Wait } from "./operations.js";
@@ -13,6 +12,7 @@ import { type Position, precedes } from "./position.js";
 import type { Recorder } from "./recorder.js";
 import { checkMs } from "./timer.js";
 import type { Content } from "./values.js";
+import { WaitCounts } from "./wait-counts.js";
 
 interface Ended {
   position: Position;
@@ -40,28 +40,20 @@ export class Replay {
   readonly #sent = new Map<string, number>();
   readonly taken = new Map<string, number>();
   readonly #lastWait = new Map<string, Wait>();
-  // Waits are told apart by counting, so changed code could get another wait's event. To notice that, a step
-  // that begins alone records the counts that have changed since the last such step.
-  readonly #waits = new Map<string, number>();
-  readonly #unrecordedWaits = new Map<string, number>();
-  readonly #recordedWaits = new Map<string, number>();
-  #alone: Step | undefined;
+  readonly #counts: WaitCounts;
+  /** It began with nothing pending, and nothing has since. */
+  #alone: Operation | undefined;
 
   constructor(recorder: Recorder) {
     this.#recorder = recorder;
     this.#history = recorder.history;
     this.#seen = this.#history.entries.length;
+    this.#counts = new WaitCounts(recorder);
   }
 
   step(name: string, fn: (key: string) => unknown, retries: number): Step {
     const step = new Step(this.#recorder, this.#claim(`step/${name}`), fn, retries);
-    const alone = this.#pending.size === 0;
     this.#uncalled.push(this.#begin(step));
-    if (alone) {
-      this.#alone = step;
-      if (this.#unrecordedWaits.size > 0) step.waits = Object.fromEntries(this.#unrecordedWaits);
-      this.#unrecordedWaits.clear();
-    }
     return step;
   }
 
@@ -73,11 +65,7 @@ export class Replay {
     if (last && this.#pending.has(last)) {
       throw new Error(`${tag} is already waiting for '${event}': await or abort that wait first`);
     }
-    const number = count(this.#waits, event);
-    if (number <= (this.#recordedWaits.get(event) ?? 0)) {
-      throw new HistoryMismatch(`${tag} made wait ${number} for '${event}' before a step that it has passed`);
-    }
-    this.#unrecordedWaits.set(event, number);
+    const number = this.#counts.count(event);
     const wait = new Wait(this.#recorder, event, number, timeoutMs, this.taken);
     this.#lastWait.set(event, wait);
     return this.#begin(wait);
@@ -115,7 +103,7 @@ export class Replay {
       }
       this.#pending.delete(operation);
       const content = operation.finish();
-      if (operation === this.#alone) this.#checkWaits(this.#alone, content.waits ?? {});
+      if (operation === this.#alone) this.#counts.check(operation, content);
       return [operation, content];
     }
     return undefined;
@@ -161,7 +149,8 @@ export class Replay {
   }
 
   #begin<Begun extends Operation>(operation: Begun): Begun {
-    this.#alone = undefined;
+    this.#alone = this.#pending.size === 0 ? operation : undefined;
+    if (this.#alone) this.#counts.record(operation);
     this.#pending.set(operation, ++this.#begun);
     this.#locate(operation);
     return operation;
@@ -189,16 +178,5 @@ export class Replay {
       if (operation && this.#byRecord.delete(pairOf(tag, id))) this.#locate(operation);
     }
     for (const operation of this.#watched) this.#locate(operation);
-  }
-
-  #checkWaits(step: Step, recorded: object): void {
-    for (const [event, made] of Object.entries(recorded) as [string, number][]) {
-      if ((this.#waits.get(event) ?? 0) > made) {
-        throw new HistoryMismatch(
-          `${step.tag} made ${made} waits for '${event}' before ${step.id}, and now makes more`,
-        );
-      }
-      this.#recordedWaits.set(event, Math.max(this.#recordedWaits.get(event) ?? 0, made));
-    }
   }
 }

@@ -3,6 +3,9 @@ import type { History } from "./history.js";
 import { earlier, type Position, positionOf } from "./position.js";
 import type { Recorder } from "./recorder.js";
 
+/** Clocks that differ by less than this agree. */
+const CLOCK_SLACK_MS = 2000;
+
 export function checkMs(ms: number): void {
   if (!(Number.isFinite(ms) && ms >= 0)) throw new RangeError(`${ms} is not a number of milliseconds`);
 }
@@ -11,6 +14,8 @@ export class Timer {
   readonly #recorder: Recorder;
   readonly #history: History;
   #ownEnd: number | undefined;
+  /** By the wall clock of the run that started it. */
+  #end = Infinity;
   #due: number | undefined;
   /** By the monotonic clock: when the time is certainly up, and when the wall clock suggests that it is. */
   #ringAt = Infinity;
@@ -38,7 +43,7 @@ export class Timer {
       this.#due = history.due(start);
       this.#ringAt = this.#latestEnd(this.#due);
       // Another run's record may be of any age. The log's clock may be far ahead of that run's.
-      const end = Number(history.content(start).value);
+      const end = (this.#end = Number(history.content(start).value));
       if (end !== this.#ownEnd) this.#askAt = performance.now() + Math.min(this.#due, end) - Date.now();
     }
     const past = positionOf(history.firstPast(start, this.#due), this.#due, start.seq);
@@ -53,7 +58,7 @@ export class Timer {
       this.#ringAt = Math.min(this.#ringAt, this.#latestEnd(this.#due));
       this.#asked = undefined;
     }
-    if (now >= this.#ringAt) {
+    if (now >= this.#ringAt || this.#logIsAheadAtEnd()) {
       this.#recorder.put(`alarm/${start.seq}`, {});
       return Infinity;
     }
@@ -64,6 +69,12 @@ export class Timer {
       this.#recorder.put(this.#asked, {});
     }
     return Math.min(this.#ringAt, this.#askAt);
+  }
+
+  /** A log whose clock is ahead leaves outages out, so then the runs' wall clocks end a timer. */
+  #logIsAheadAtEnd(): boolean {
+    const now = Date.now();
+    return this.#end <= now && now < this.#history.time - CLOCK_SLACK_MS;
   }
 
   #latestEnd(due: number): number {

@@ -3,7 +3,7 @@
 import asyncio
 import inspect
 import time
-from collections.abc import Coroutine
+from collections.abc import Coroutine, Iterable
 from typing import Any, TypeVar, cast
 
 from ..async_client import AsyncClient
@@ -28,7 +28,7 @@ class BlockingIo:
     async def resolve(self, value: Any) -> Any:
         return value
 
-    async def all(self, works: list[Coroutine[Any, Any, Any]]) -> None:
+    async def all(self, works: Iterable[Coroutine[Any, Any, Any]]) -> None:
         for work in works:
             await work
 
@@ -48,7 +48,7 @@ class AsyncIo:
     async def resolve(self, value: Any) -> Any:
         return await value if inspect.isawaitable(value) else value
 
-    async def all(self, works: list[Coroutine[Any, Any, Any]]) -> None:
+    async def all(self, works: Iterable[Coroutine[Any, Any, Any]]) -> None:
         """Does them at once. None is still under way when it raises."""
         for outcome in await asyncio.gather(*works, return_exceptions=True):
             if isinstance(outcome, BaseException):

@@ -21,7 +21,8 @@ class Operation:
     timer: Timer | None = None
     cancelled = False
 
-    def __init__(self, recorder: Recorder) -> None:
+    def __init__(self, recorder: Recorder, id: str) -> None:
+        self.id = id
         self._recorder = recorder
         self._history = recorder.history
 
@@ -42,9 +43,8 @@ class Recorded(Operation):
     """An operation that ends with one record of its own."""
 
     def __init__(self, recorder: Recorder, tag: str, id: str) -> None:
-        super().__init__(recorder)
+        super().__init__(recorder, id)
         self.tag = tag
-        self.id = id
 
     def position(self) -> Position | None:
         entry = self._history.get(self.id, self.tag)
@@ -60,7 +60,7 @@ class Step(Recorded):
     def __init__(self, recorder: Recorder, id: str, fn: Callable[[str], Any], retries: int) -> None:
         super().__init__(recorder, recorder.history.tag, id)
         self.variables = contextvars.copy_context()
-        self.waits: dict[str, int] = {}  # See Replay.
+        self.waits: dict[str, int] = {}  # See WaitCounts.
         self._fn = fn
         self._retries = retries
 
@@ -103,7 +103,7 @@ class Sleep(Operation):
     timer: Timer
 
     def __init__(self, recorder: Recorder, id: str, seconds: float) -> None:
-        super().__init__(recorder)
+        super().__init__(recorder, id)
         self.timer = Timer(recorder, id)
         self.timer.start(seconds)
 
@@ -119,35 +119,34 @@ class Wait(Operation):
     def __init__(
         self, recorder: Recorder, event: str, number: int, timeout: float | None, taken: Counter[str]
     ) -> None:
-        super().__init__(recorder)
+        super().__init__(recorder, f"wait/{number}/{event}")
         self.event = event
         self.timer = Timer(recorder, f"deadline/{number}/{event}")
-        self._verdict_id = f"wait/{number}/{event}"
         self._timeout = timeout
         self._taken = taken
-        if timeout is not None and not self._candidate() and not self._history.get(self._verdict_id):
+        if timeout is not None and not self._candidate() and not self._history.get(self.id):
             self.timer.start(timeout)
 
     def position(self) -> Position | None:
         event, expiry = self._candidate(), self.timer.position()
         if event and self._came():
             return position_of(event)
-        verdict = self._history.get(self._verdict_id)
+        verdict = self._history.get(self.id)
         return min(filter(None, (expiry, verdict and position_of(verdict))), default=None)
 
     def is_certain(self) -> bool:
         # A twin of format 1 goes by its own clock, and agrees with this run only through the verdict.
         if self._timeout is None and not self._history.get(self.timer.id):
             return True
-        self._recorder.put(self._verdict_id, {"value": self._came()})
-        return self._history.get(self._verdict_id) is not None
+        self._recorder.put(self.id, {"value": self._came()})
+        return self._history.get(self.id) is not None
 
     def finish(self) -> Content:
         if not self._came():
             return {"error": f"no {self.event!r} came in time", "classes": [WaitTimeout.__name__]}
         event = self._candidate()
         if not event:
-            raise HistoryMismatch(f"{self._history.tag} has no {self.event!r} left for {self._verdict_id}")
+            raise HistoryMismatch(f"{self._history.tag} has no {self.event!r} left for {self.id}")
         self._taken[self.event] += 1
         return {"value": event.content().get("value")}
 
@@ -155,7 +154,7 @@ class Wait(Operation):
         return self._history.event(self.event, self._taken[self.event])
 
     def _came(self) -> bool:
-        if verdict := self._history.get(self._verdict_id):
+        if verdict := self._history.get(self.id):
             return bool(verdict.content().get("value"))
         event, expiry = self._candidate(), self.timer.position()
         return event is not None and (not expiry or position_of(event) < expiry)

@@ -25,6 +25,7 @@ class Recorder:
         self._io = io
         self._queued: dict[tuple[str, str], bytes] = {}
         self._read_upto = 0
+        self._last_read = 0
 
     def has_queued(self) -> bool:
         return bool(self._queued)
@@ -53,7 +54,7 @@ class Recorder:
         history = History(self.history.tag, await find_checkpoint(self._io, self.history.tag))
         if history.round <= self.history.round:
             return False
-        self.history, self._read_upto = history, history.first - 1
+        self.history, self._read_upto, self._last_read = history, history.first - 1, 0
         self._queued.clear()
         return True
 
@@ -73,25 +74,30 @@ class Recorder:
             await self._extend({"checkpoint": encode(self.history.checkpoint(value.state, taken))})
 
     async def catch_up(self) -> None:
-        cursor = Cursor(self.history.tag, self._read_upto, page_size=10_000)
+        """A tag that was trimmed and forgotten would seem to have nothing new, or only what came later. So
+        this reads the last known record again."""
+        known = self._last_read
+        cursor = Cursor(self.history.tag, known - 1 if known else self._read_upto, page_size=10_000)
         while not cursor.done and not self.history.get("checkpoint"):
             page = await self._io.call(cursor.next_read())
+            if known and not (page.records and page.records[0].seq == known):
+                raise forgotten(self.history.tag)
+            known = 0
             cursor.advance(page)
             self._add_page(page)
 
     async def follow(self, seconds: float = FOLLOW_WAIT_SECONDS) -> None:
         """Waits up to `seconds` for more records. An outage only makes it return without any."""
         wait = min(max(seconds, 0), FOLLOW_WAIT_SECONDS)
-        read = request.read(self.history.tag, after=self._read_upto, wait=wait)
+        read = request.read(self.history.tag, after=self._read_upto, limit=1, wait=wait)
         read.paged = True
         try:
-            page = await self._io.call(read)
+            await self._io.call(read)
+            await self.catch_up()
         except MetalogError as error:
             if not error.retry:
                 raise
             await self._io.sleep(OUTAGE_PAUSE_SECONDS)
-        else:
-            self._add_page(page)
 
     async def flush(self) -> None:
         while self._queued:
@@ -107,7 +113,7 @@ class Recorder:
         if not batches:
             return
         # These have no condition, which a tag that gets many signals could keep failing.
-        await self._io.all([self._append(tag, batch) for tag, batch in batches.items()])
+        await self._io.all(self._append(tag, batch) for tag, batch in batches.items())
         await self.catch_up()
         # A batch is refused whole if a twin has appended any of it. Then that much is in the history.
         for tag, batch in batches.items():
@@ -168,5 +174,5 @@ class Recorder:
     def _add(self, entry: Entry) -> None:
         if entry.seq > self._read_upto:
             self.history.add(entry)
-            self._read_upto = entry.seq
+            self._read_upto = self._last_read = entry.seq
             self._queued.pop((entry.tag, entry.id), None)

@@ -18,6 +18,7 @@ from ._operations import Operation, Recorded, Send, Sleep, Step, Wait
 from ._recorder import Recorder
 from ._timer import Position, check_seconds
 from ._values import Content
+from ._wait_counts import WaitCounts
 
 Begun = TypeVar("Begun", bound=Operation)
 
@@ -54,32 +55,23 @@ class Replay:
         self._sent: Counter[tuple[str, str]] = Counter()
         self.taken: Counter[str] = Counter()
         self._last_wait: dict[str, Wait] = {}
-        # Waits are told apart by counting, so changed code could get another wait's event. To notice that,
-        # a step that begins alone records the counts that have changed since the last such step.
-        self._waits: Counter[str] = Counter()
-        self._unrecorded_waits: dict[str, int] = {}
-        self._recorded_waits: Counter[str] = Counter()
-        self._alone: Step | None = None
+        self._counts = WaitCounts(recorder)
+        self._alone: Operation | None = None  # It began with nothing pending, and nothing has since.
 
     def step(self, name: str, fn: Callable[[str], Any], retries: int) -> Step:
         step = Step(self._recorder, self._claim(f"step/{name}"), fn, retries)
-        alone = not self._pending
         self._uncalled.append(self._begin(step))
-        if alone:
-            self._alone, step.waits, self._unrecorded_waits = step, self._unrecorded_waits, {}
         return step
 
     def wait(self, event: str, timeout: float | None) -> Wait:
-        tag, number = self._history.tag, self._waits[check_event(event)] + 1
+        tag = self._history.tag
         if timeout == math.inf:
             timeout = None
         if timeout is not None:
             check_seconds(timeout)
-        if self._last_wait.get(event) in self._pending:
+        if self._last_wait.get(check_event(event)) in self._pending:
             raise ValueError(f"{tag} is already waiting for {event!r}: await or cancel that wait first")
-        if number <= self._recorded_waits[event]:
-            raise HistoryMismatch(f"{tag} made wait {number} for {event!r} before a step that it has passed")
-        self._waits[event] = self._unrecorded_waits[event] = number
+        number = self._counts.count(event)
         self._last_wait[event] = Wait(self._recorder, event, number, timeout, self.taken)
         return self._begin(self._last_wait[event])
 
@@ -114,7 +106,7 @@ class Replay:
             del self._pending[operation]
             content = operation.finish()
             if operation is self._alone:
-                self._check_waits(self._alone, content.get("waits", {}))
+                self._counts.check(operation, content)
             return operation, content
         return None
 
@@ -145,7 +137,9 @@ class Replay:
 
     def _begin(self, operation: Begun) -> Begun:
         self._begun += 1
-        self._alone = None
+        self._alone = None if self._pending else operation
+        if self._alone:
+            self._counts.record(operation)
         self._pending[operation] = self._begun
         self._locate(operation)
         return operation
@@ -168,14 +162,6 @@ class Replay:
         for operation in (*recorded, *self._watched):
             if operation and operation in self._pending:
                 self._locate(operation)
-
-    def _check_waits(self, step: Step, recorded: dict[str, int]) -> None:
-        for event, count in recorded.items():
-            if self._waits[event] > count:
-                raise HistoryMismatch(
-                    f"{step.tag} made {count} waits for {event!r} before {step.id}, and now makes more"
-                )
-            self._recorded_waits[event] = max(self._recorded_waits[event], count)
 
 
 def check_event(event: str) -> str:

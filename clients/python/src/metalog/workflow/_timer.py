@@ -10,6 +10,9 @@ from ._recorder import Recorder
 # so it adds that time and its own record's number. Whatever ends with the record itself adds infinity.
 Position = tuple[int, float, int]
 
+# Clocks that differ by less than this agree.
+_CLOCK_SLACK_MS = 2000
+
 
 def position_of(entry: Entry) -> Position:
     return entry.seq, math.inf, 0
@@ -31,6 +34,7 @@ class Timer:
         self._ask_at = math.inf
         self._asked: str | None = None
         self._own_end: int | None = None
+        self._end = math.inf  # By the wall clock of the run that started it.
 
     def start(self, seconds: float) -> None:
         ms = math.ceil(seconds * 1000)
@@ -45,8 +49,9 @@ class Timer:
             self._due = start.due()
             self._ring_at = self._latest_end(self._due)
             # Another run's record may be of any age. The log's clock may be far ahead of that run's.
-            if (end := start.content()["value"]) != self._own_end:
-                self._ask_at = time.monotonic() + min(self._due, end) / 1000 - time.time()
+            self._end = start.content()["value"]
+            if self._end != self._own_end:
+                self._ask_at = time.monotonic() + min(self._due, self._end) / 1000 - time.time()
         ends = (self._history.first_past(start, self._due), self._history.get(f"alarm/{start.seq}"))
         return min(((end.seq, self._due, start.seq) for end in ends if end), default=None)
 
@@ -57,7 +62,7 @@ class Timer:
             return math.inf
         if self._asked and self._history.get(self._asked):
             self._ring_at, self._asked = min(self._ring_at, self._latest_end(self._due)), None
-        if now >= self._ring_at:
+        if now >= self._ring_at or self._log_is_ahead_at_end():
             self._recorder.put(f"alarm/{start.seq}", {})
             return math.inf
         if now >= self._ask_at:
@@ -65,6 +70,10 @@ class Timer:
             self._asked, self._ask_at = f"clock/{self._history.last}", math.inf
             self._recorder.put(self._asked, {})
         return min(self._ring_at, self._ask_at)
+
+    def _log_is_ahead_at_end(self) -> bool:
+        """A log whose clock is ahead leaves outages out, so then the runs' wall clocks end a timer."""
+        return self._end <= time.time() * 1000 < self._history.time - _CLOCK_SLACK_MS
 
     def _latest_end(self, due: float) -> float:
         return time.monotonic() + (due - self._history.time) / 1000

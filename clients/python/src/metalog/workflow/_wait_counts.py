@@ -1,0 +1,57 @@
+"""Waits are told apart by counting, so changed code could get another wait's event.
+
+To notice that, an operation that begins alone records the counts that have changed. A step has them in its
+own record, and any other operation in a `waits/` record.
+"""
+
+from ._errors import HistoryMismatch
+from ._operations import Operation, Step, Wait
+from ._recorder import Recorder
+from ._values import Content
+
+
+class WaitCounts:
+    def __init__(self, recorder: Recorder) -> None:
+        self._recorder = recorder
+        self._history = recorder.history
+        self._made: dict[str, int] = {}
+        self._recorded: dict[str, int] = {}
+        self._since_step: dict[str, int] = {}
+        self._since_any: dict[str, int] = {}
+
+    def count(self, event: str) -> int:
+        """The number of a new wait."""
+        number = self._made.get(event, 0) + 1
+        if number <= self._recorded.get(event, 0):
+            raise HistoryMismatch(
+                f"{self._history.tag} made wait {number} for {event!r} before a point that it has passed"
+            )
+        self._made[event] = self._since_step[event] = self._since_any[event] = number
+        return number
+
+    def record(self, alone: Operation) -> None:
+        if isinstance(alone, Step):
+            alone.waits, self._since_step, self._since_any = self._since_step, {}, {}
+        # A wait's own number already says how many there were for its event.
+        elif len(self._since_any) > isinstance(alone, Wait):
+            if not alone.position():
+                self._recorder.put(self._id_for(alone), {"waits": self._since_any})
+            elif not self._history.get(self._id_for(alone)):
+                return
+            self._since_any = {}
+
+    def check(self, alone: Operation, outcome: Content) -> None:
+        """The operation has ended, and no other began meanwhile."""
+        if not isinstance(alone, Step):
+            entry = self._history.get(self._id_for(alone))
+            outcome = entry.content() if entry else {}
+        for event, count in outcome.get("waits", {}).items():
+            if self._made.get(event, 0) > count:
+                raise HistoryMismatch(
+                    f"{self._history.tag} made {count} waits for {event!r} up to {alone.id}, "
+                    "and now makes more"
+                )
+            self._recorded[event] = max(self._recorded.get(event, 0), count)
+
+    def _id_for(self, operation: Operation) -> str:
+        return "waits/" + self._history.key_of(operation.id)[:16]

@@ -1,0 +1,72 @@
+// Waits are told apart by counting, so changed code could get another wait's event.
+//
+// To notice that, an operation that begins alone records the counts that have changed. A step has them in its
+// own record, and any other operation in a `waits/` record.
+import { HistoryMismatch } from "./errors.js";
+import type { History } from "./history.js";
+import { count, type Operation, Step, Wait } from "./operations.js";
+import type { Recorder } from "./recorder.js";
+import type { Content } from "./values.js";
+
+export class WaitCounts {
+  readonly #recorder: Recorder;
+  readonly #history: History;
+  readonly #made = new Map<string, number>();
+  readonly #recorded = new Map<string, number>();
+  readonly #sinceStep = new Map<string, number>();
+  readonly #sinceAny = new Map<string, number>();
+
+  constructor(recorder: Recorder) {
+    this.#recorder = recorder;
+    this.#history = recorder.history;
+  }
+
+  /** The number of a new wait. */
+  count(event: string): number {
+    const number = count(this.#made, event);
+    if (number <= (this.#recorded.get(event) ?? 0)) {
+      throw new HistoryMismatch(
+        `${this.#history.tag} made wait ${number} for '${event}' before a point that it has passed`,
+      );
+    }
+    this.#sinceStep.set(event, number);
+    this.#sinceAny.set(event, number);
+    return number;
+  }
+
+  record(alone: Operation): void {
+    if (this.#sinceStep.size === 0) return;
+    if (alone instanceof Step) {
+      alone.waits = Object.fromEntries(this.#sinceStep);
+      this.#sinceStep.clear();
+    } else {
+      // A wait's own number already says how many there were for its event.
+      if (this.#sinceAny.size <= (alone instanceof Wait ? 1 : 0)) return;
+      const id = this.#idFor(alone);
+      if (!alone.position()) this.#recorder.put(id, { waits: Object.fromEntries(this.#sinceAny) });
+      else if (!this.#history.get(id)) return;
+    }
+    this.#sinceAny.clear();
+  }
+
+  /** The operation has ended, and no other began meanwhile. */
+  check(alone: Operation, outcome: Content): void {
+    if (!(alone instanceof Step)) {
+      const entry = this.#history.get(this.#idFor(alone));
+      outcome = entry ? this.#history.content(entry) : {};
+    }
+    if (!outcome.waits) return;
+    for (const [event, made] of Object.entries(outcome.waits) as [string, number][]) {
+      if ((this.#made.get(event) ?? 0) > made) {
+        throw new HistoryMismatch(
+          `${this.#history.tag} made ${made} waits for '${event}' up to ${alone.id}, and now makes more`,
+        );
+      }
+      this.#recorded.set(event, Math.max(this.#recorded.get(event) ?? 0, made));
+    }
+  }
+
+  #idFor(operation: Operation): string {
+    return `waits/${this.#history.keyOf(operation.id).slice(0, 16)}`;
+  }
+}
