@@ -10,7 +10,7 @@ constexpr Duration kTimeout = 2s;
 
 Lookup Borrower::get(const TagKey& tag, SeqNum seq, Bytes& content) {
   const Time now = context_.env.now;
-  Loan& loan = loans_.try_emplace({tag, seq}, now, now).first->second;
+  Loan& loan = loans_.try_emplace({tag, seq}, Loan{now, now}).first->second;
   content = loan.content;
   if (!content.empty()) return Lookup::kReady;
   if (now < loan.ask_at) return Lookup::kDamaged;
