@@ -227,7 +227,7 @@ void Reads::accept(Read& read, const wire::FetchReply& reply, const Excerpt& exc
                        reply.trimmed_before, reply.kept_from});
     return close(read);
   }
-  if (is_trimmed) return refuse(read, trimmed(reply.trimmed_before));
+  if (is_trimmed) return refuse(read, trimmed(reply.kept_from));
   if (excerpt.more && !read.caller.large_page && read.query.limit > 1 &&
       count_items(excerpt.items) < read.query.limit) {
     return fetch_large_page(read);

@@ -126,12 +126,22 @@ void ReadChecks::check_cursor(const Operation& op) {
   if (!has_more) findings_.add(Promise::kExactReads, {op.place}, "`more`, though the snapshot has no more");
 }
 
+// A floor may lie anywhere between two of the tag's records, so only the next one can show that it is stale.
+bool ReadChecks::may_be_floor(const Operation& op, uint64_t trimmed_before) const {
+  if (!op.tag || !log_.holds().may_ever_keep(*op.tag, op.seq)) return false;
+  const uint64_t next = log_.with_tag(*op.tag).first_after(op.seq - 1);
+  return next >= trimmed_before || log_.holds().may_keep(next, op);
+}
+
 void ReadChecks::check_trim_point(const Operation& op) {
   if (op.seq <= 1 || !log_.trims().may_be_trimmed(op.seq - 1, op.end)) {
     findings_.add(Promise::kDurable, {op.place}, "records below ", op.seq,
                   " are gone, and no one trimmed them");
-  } else if (const auto trim = log_.trims().surely_trimmed(op.start); op.strong() && op.seq < trim.value) {
+  } else if (const auto trim = log_.trims().surely_trimmed(op.start);
+             op.strong() && op.seq < trim.value && !may_be_floor(op, trim.value)) {
     findings_.add(Promise::kTrim, {trim.place, op.place}, "trimmed_before is stale");
+  } else if (op.tag && op.seq > log_.holds().surely_kept_from(*op.tag, op.end)) {
+    findings_.add(Promise::kTrim, {op.place}, "trimmed_before lies past the tag's floor");
   }
 }
 

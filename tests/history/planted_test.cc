@@ -232,7 +232,11 @@ const Story kStories[] = {
      "append 16 17 e0 hold tag=t c,z -> ok 4\ntrim 20 21 e0 before=5 forget -> done\nrelease 22 23 e0 tag=t "
      "before=2 -> done\n",
      "read 30 31 e1 tag=t limit=9 -> page 4 4 end 1,5,t,a,x 3,5,t,b,y,u 4,5,t,c,z",
-     "read 30 31 e1 tag=t limit=9 -> trimmed 5"},
+     "read 30 31 e1 tag=t limit=9 -> trimmed 2"},
+    {"TrimmedLeadsPastHeldRecords", Promise::kTrim,
+     "append 16 17 e0 hold tag=t c,z -> ok 4\ntrim 20 21 e0 before=5 -> done\nrelease 22 23 e0 tag=t "
+     "before=2 -> done\n",
+     "read 30 31 e1 tag=t limit=9 -> trimmed 5", "read 30 31 e1 tag=t limit=9 -> trimmed 2"},
     {"ForgottenTagIsStillTrimmed", Promise::kTrim, kForget, "read 30 31 e0 tag=t limit=9 -> trimmed 4",
      "read 30 31 e0 tag=t limit=9 -> page 3 3 end"},
     {"ForgottenTagStillConflicts", Promise::kTrim, kForget,
