@@ -43,6 +43,19 @@ comes, and numbering entries carry those notes. They cost 28 bytes for each shar
 | random backups | A batch that overlapped a tag's first record was told `trimmed`, though the tag had lost nothing. |
 | work on backups | A source that restarts cuts its file back and refills it under the same number, so a copy could mix the two. |
 
+## A forgetting that crosses a hold
+Random backups showed a held tag that read as `trimmed` though it was new, at 5 seeds of 960. The hold was ruled while another record of its tag
+was on its way, and a forgetting was ordered before both. Whether that made the tag new depends on the other record's number, which the primary can't know.
+
+| option | verdict |
+| --- | --- |
+| The hold waits until its tag has nothing on its way. | Right, but a busy tag could never be held. If later links queue behind the hold, two shards can wait for each other. |
+| Reads work it out from the metalog's forgettings. | Seed 132 still failed: the metalog had dropped the one that mattered. |
+| Log the pending records' ordinals with the hold. | It leaves out links, whose records are numbered on other shards. |
+| The hold remembers the forgettings between its ruling and its cut. | Chosen. Nothing waits, and only a hold that crossed one costs a further lookup. |
+
+A lagging replica needs those forgettings too, so each is now an entry of 17 bytes in every shard that gets records, and the metalog keeps it until then.
+
 ## The cost
 Measured on four cores of a VM whose other cores were busy (load 25 to 70), in three alternating pairs:
 
@@ -72,16 +85,11 @@ that gets a signal in every round trip can starve.
 - **Erasing.** None of it is built. The formats leave room: a further value of `HoldChange` for the command, a further kind of frame for an ID without data, and a further
   key among the commands. It needs a numbered or fenced entry that empties engines' caches and scans' read-ahead, the same entry in each shard that has a link,
   tombstones in scans, and a rewrite of blocks, drafts, spare segments and held files.
-- **A wrong `trimmed`.** A hold may be ruled while another record of its tag is on its way, and a forgetting be ordered before both. The tag should then be new,
-  but a read from its start says `trimmed`. `RandomBackups` shows it at seeds 132, 265, 402, 807 and 956 of the first 960. Two cures were tried, and neither kept:
-  - The hold waits until its tag has nothing on its way. All 960 seeds pass, but a tag that is always being written could never be held, unless later appends queue behind the hold.
-  - Reads and the first pass work the forgetting out from the tag's records. Seed 132 still fails, probably because the metalog has dropped that forgetting by then.
 - **The cost.** Read a pass's records in the log's order, prefetch its index lookups, and give a hold one posting instead of eight. Nobody has yet measured
   ten million held tags, a long run's memory, or work without holds against the commit before them.
 - A rewrite of the held file holds up the next pass, and so the freeing of that shard's log.
 - Only carried bytes count toward the refusal of new holds. If a full log is nearly all held and the reserve is smaller than a landmark's worth, only releases or more disk help.
 - A replica that lags on a full disk, in a shard with holds, frees nothing until its peers' base passes it.
 - Damage to a held file costs a rewrite of it, which needs room, and can't end while a record is lost on every replica.
-- After `--before N`, `trimmed` names the log's trim point and not the tag's. A client that reads on from there skips held records.
 - Workflows that an SDK up to 0.2.0 began, and signals from the command line to one that hasn't started, hold nothing.
 - The second checker (`tests/outside`) knows nothing of holds.

@@ -204,16 +204,19 @@ TrimPoint State::trim_point_of(ShardId id, Ordinal record) const {
   const ShardState& shard = shards_[id];
   const auto point = std::ranges::upper_bound(shard.trim_points, record, {}, &TrimPoint::end);
   if (point != shard.trim_points.end()) return *point;
-  return {shard.ordered.records, trims_.before, trims_.forgotten_before()};
+  return {shard.ordered.records, trims_.before};
 }
 
 bool State::take_in(const entry::Trim& trim) {
   const SeqNum before = std::max(trims_.before, trim.before);
   if (before > tail_ + 1 || trim.forget_before > before) return false;
+  // A hold needs the forgettings of its cut, so they stay until its shard's log has them.
+  SeqNum needed_from = before;
   for (ShardState& shard : shards_) {
     const Ordinal end = shard.ordered.records;
     if (!shard.streaks.empty() && (shard.trim_points.empty() || shard.trim_points.back().end < end))
-      shard.trim_points.push_back({end, trims_.before, trims_.forgotten_before()});
+      shard.trim_points.push_back({end, trims_.before});
+    if (!shard.trim_points.empty()) needed_from = std::min(needed_from, shard.trim_points.front().before);
   }
   trims_.before = before;
   trims_.index = index_ + 1;
@@ -224,7 +227,7 @@ bool State::take_in(const entry::Trim& trim) {
     if (!events.empty() && events.back().at == tail_) events.pop_back();
     events.push_back({tail_, trim.forget_before});
   }
-  const auto recent = std::ranges::lower_bound(events, before, {}, &Forgetting::at);
+  const auto recent = std::ranges::lower_bound(events, needed_from, {}, &Forgetting::at);
   if (recent != events.begin()) events.erase(events.begin(), std::prev(recent));
   return true;
 }

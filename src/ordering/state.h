@@ -32,7 +32,6 @@ struct EpochStart {
 struct TrimPoint {
   Ordinal end;
   SeqNum before;
-  SeqNum forgotten_before;
 };
 
 enum class Verdict { kPending, kOrdered, kDead };

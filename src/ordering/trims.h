@@ -32,7 +32,8 @@ struct Trims {
   SeqNum before{1};  // Records below this are trimmed.
   MetaIndex index;   // The newest trim's entry,
   SeqNum at;         // and the tail at that entry.
-  // Rising in both fields. Of those whose `at` is below `before`, only the newest is kept.
+  // Rising in both fields. Of those whose `at` is below `before` and every shard's TrimPoints, only the
+  // newest is kept.
   std::vector<Forgetting> forgettings;
 };
 

@@ -36,16 +36,19 @@ struct Hold : StoredHold {
   }
 
   // Events come by rising number, and a release after a hold of the same number. Those that the stored part
-  // reflects change nothing. The points are those of the cut that ordered the record.
-  void hold(SeqNum seq, SeqNum trimmed_before, SeqNum forgotten) {
-    if (seq <= newest) return;
-    if (!keeps(trimmed_before)) {
+  // reflects change nothing. The points are those of the cut that ordered the record. True if it sets the
+  // floor.
+  bool hold(SeqNum seq, SeqNum trimmed_before, SeqNum forgotten) {
+    if (seq <= newest) return false;
+    const bool begins = !keeps(trimmed_before);
+    if (begins) {
       floor = trimmed_before;
       forgotten_before = forgotten;
     }
     if (!in_use()) copied_from = floor;
     newest = seq;
     released = SeqNum::max();
+    return begins;
   }
   void release(SeqNum seq) {
     if (seq >= newest) released = std::min(released, seq);
@@ -57,6 +60,7 @@ struct Hold : StoredHold {
 
   SeqNum released = SeqNum::max();  // The hold ends with the trim that passes this.
   SeqNum passed_release;            // The newest releasing record that is trimmed.
+  SeqNum assumes_through;           // `forgotten_before` is right if the tag's records are known up to here.
 };
 
 }  // namespace metalog::storage

@@ -5,7 +5,7 @@ namespace {
 
 // An event's posting has its kind in the low bits of the position, so any other takes a reminder's place.
 // A hold has the forgotten point in the rest of it, and the trim point as its time.
-enum EventKind : uint8_t { kReminder, kHold, kRelease };
+enum EventKind : uint8_t { kReminder, kHold, kRelease, kCrossedHold };
 constexpr int kKindBits = 2;
 
 Location event_location(EventKind kind, SeqNum value = {}) { return {value.value << kKindBits | kind, 1}; }
@@ -17,6 +17,8 @@ EventKind kind_of(const Posting& event) {
 // all that the other does.
 SeqNum value_of(const Posting& command) { return SeqNum(command.location.position); }
 TagKey give_up_key(TagKey tag) { return {~tag.high, tag.low}; }
+// The forgettings that a hold crossed stand under a key of its own, from its number on.
+TagKey crossing_key(TagKey tag, SeqNum hold) { return {tag.high, tag.low ^ hold.value}; }
 
 }  // namespace
 
@@ -32,11 +34,16 @@ Holds::Holds(Env& env, Index& index, HeldDisk& disk, ShardId shard, const SavedH
 }
 
 void Holds::add_hold(const TagKey& tag, SeqNum seq, SeqNum trimmed_before, SeqNum forgotten_before,
-                     bool has_older) {
+                     bool has_older, std::span<const Forgetting> crossed) {
   const ShardId events = space_of(shard_, HoldSpace::kEvents);
   // The trim that reaches the older records must find this tag, long before one reaches the hold.
   if (has_older) index_.add(events, tag, {trimmed_before, 0, event_location(kReminder)});
-  index_.add(events, tag, {seq, trimmed_before.value, event_location(kHold, forgotten_before)});
+  const EventKind kind = crossed.empty() ? kHold : kCrossedHold;
+  index_.add(events, tag, {seq, trimmed_before.value, event_location(kind, forgotten_before)});
+  for (size_t i = 0; i < crossed.size(); ++i) {
+    index_.add(space_of(shard_, HoldSpace::kCommands), crossing_key(tag, seq),
+               {seq + i, crossed[i].at.value, {crossed[i].before.value, 1}});
+  }
   points_.newest_event = std::max(points_.newest_event, seq);
 }
 
@@ -68,7 +75,18 @@ Lookup Holds::find_events(HoldSpace space, const TagKey& key, std::vector<Postin
   return index_.find(space_of(shard_, space), key, {.after = carried() - 1, .limit = UINT32_MAX}, found);
 }
 
-Lookup Holds::add_events(const TagKey& tag, SeqNum trimmed_before, Hold& hold) const {
+Lookup Holds::find_crossing(const TagKey& tag, const Posting& hold, Crossing& crossing) const {
+  crossing = {.floor = SeqNum(hold.time_ms)};
+  if (kind_of(hold) != kCrossedHold) return Lookup::kReady;
+  std::vector<Posting> found;
+  const Lookup lookup = index_.find(space_of(shard_, HoldSpace::kCommands), crossing_key(tag, hold.seq),
+                                    {.limit = UINT32_MAX}, found);
+  for (const Posting& posting : found)
+    crossing.forgettings.push_back({SeqNum(posting.time_ms), value_of(posting)});
+  return lookup;
+}
+
+Lookup Holds::add_events(const TagKey& tag, SeqNum trimmed_before, Hold& hold, Crossing& crossing) const {
   const Lookup lookup =
       std::max({find_events(HoldSpace::kEvents, tag, events_), find_events(HoldSpace::kCommands, tag, ends_),
                 find_events(HoldSpace::kCommands, give_up_key(tag), give_ups_)});
@@ -78,10 +96,12 @@ Lookup Holds::add_events(const TagKey& tag, SeqNum trimmed_before, Hold& hold) c
   }
   std::ranges::sort(ends_, {}, value_of);
   auto end = ends_.begin();
+  const Posting* beginning = nullptr;
   for (const Posting& event : events_) {
     for (; end != ends_.end() && value_of(*end) < event.seq; ++end) hold.release(value_of(*end));
-    if (kind_of(event) == kHold) {
-      hold.hold(event.seq, SeqNum(event.time_ms), SeqNum(event.location.position >> kKindBits));
+    if (kind_of(event) == kHold || kind_of(event) == kCrossedHold) {
+      if (hold.hold(event.seq, SeqNum(event.time_ms), SeqNum(event.location.position >> kKindBits)))
+        beginning = &event;
     } else if (kind_of(event) == kRelease) {
       hold.release(event.seq);
       if (event.seq < trimmed_before) hold.passed_release = event.seq;
@@ -89,7 +109,7 @@ Lookup Holds::add_events(const TagKey& tag, SeqNum trimmed_before, Hold& hold) c
   }
   for (; end != ends_.end(); ++end) hold.release(value_of(*end));
   for (const Posting& give_up : give_ups_) hold.give_up(value_of(give_up));
-  return Lookup::kReady;
+  return beginning != nullptr ? find_crossing(tag, *beginning, crossing) : Lookup::kReady;
 }
 
 Lookup Holds::tags(SeqNum before, std::optional<TagKey>& cursor, std::vector<TagKey>& found) const {

@@ -2,6 +2,8 @@
 // and the index has the events from there on.
 #pragma once
 
+#include <span>
+
 #include "storage/holds/held_file.h"
 
 namespace metalog::storage {
@@ -23,6 +25,13 @@ struct SavedHolds {
   HeldFileInfo file;
 };
 
+// The forgettings that were ordered while the hold that began at `floor` was on its way. Each has made the
+// tag new, unless that had a record from `floor` on by then.
+struct Crossing {
+  SeqNum floor;
+  std::vector<Forgetting> forgettings;
+};
+
 class Holds {
  public:
   Holds(Env& env, Index& index, HeldDisk& disk, ShardId shard, const SavedHolds& saved);
@@ -35,16 +44,16 @@ class Holds {
   HeldFile& file() const { return *file_; }
 
   // These take settled entries, in the log's order. `has_older`: the tag may have records from
-  // `trimmed_before` on that are older than `seq`.
-  void add_hold(const TagKey& tag, SeqNum seq, SeqNum trimmed_before, SeqNum forgotten_before,
-                bool has_older);
+  // `trimmed_before` on that are older than `seq`. `crossed` were ordered between the ruling and the cut.
+  void add_hold(const TagKey& tag, SeqNum seq, SeqNum trimmed_before, SeqNum forgotten_before, bool has_older,
+                std::span<const Forgetting> crossed);
   void add_release(const TagKey& tag, SeqNum seq);
   // Those without a record. `trimmed_before` is what the primary knew.
   void add_end(const TagKey& tag, SeqNum last, SeqNum trimmed_before);
   void add_give_up(const TagKey& tag, SeqNum before, SeqNum trimmed_before);
 
-  // Brings `hold`, which is what the file has, up to date.
-  Lookup add_events(const TagKey& tag, SeqNum trimmed_before, Hold& hold) const;
+  // Brings `hold`, which is what the file has, up to date, except for what `crossing` then says.
+  Lookup add_events(const TagKey& tag, SeqNum trimmed_before, Hold& hold, Crossing& crossing) const;
   // A page of the tags that the file has, or that have an event below `before`. Advances `cursor`, or resets
   // it after the last page.
   Lookup tags(SeqNum before, std::optional<TagKey>& cursor, std::vector<TagKey>& found) const;
@@ -61,6 +70,7 @@ class Holds {
 
  private:
   void add_command(const TagKey& key, SeqNum value, SeqNum trimmed_before);
+  Lookup find_crossing(const TagKey& tag, const Posting& hold, Crossing& crossing) const;
   Lookup find_events(HoldSpace space, const TagKey& key, std::vector<Posting>& found) const;
 
   Env& env_;

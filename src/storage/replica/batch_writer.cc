@@ -74,6 +74,10 @@ void BatchWriter::log_numbers() {
     return context_.env.halt(
         text("shard ", ledger_.shard(), "'s log and the metalog disagree on its records' numbers"));
   }
+  for (const Forgetting& forgetting : ledger_.hold_changes().unlogged_forgettings()) {
+    make_room(sizeof(Forgetting));
+    add({.kind = EntryKind::kForgetting, .forgetting = forgetting});
+  }
   Buffer points;
   for (TrimPoint point{numbering->first}; point.end < numbering->end;) {
     encode(points, point = context_.state().trim_point_of(ledger_.shard(), point.end));

@@ -147,8 +147,11 @@ Lookup Carrier::plan(Work& work) {
   const SeqNum decided = holds_.points().decided;
   Lookup lookup = holds_.file().find_hold(work.tag, hold, frame);
   const StoredHold stored = hold;
-  if (lookup == Lookup::kReady) lookup = holds_.add_events(work.tag, decided, hold);
+  if (lookup == Lookup::kReady) lookup = history_.add_events(work.tag, decided, hold);
   if (lookup != Lookup::kReady) return lookup;
+  // A link that is still open may show that the tag was not forgotten, and the file's word is final.
+  if (hold.assumes_through != SeqNum() && history_.reach(work.tag).through < hold.assumes_through)
+    return Lookup::kWait;
 
   StoredHold next = hold;
   if (!hold.keeps(decided)) next.floor = {};

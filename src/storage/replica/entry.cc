@@ -32,6 +32,8 @@ bool take_entry(Bytes& in, Entry& entry) {
       return take(in, entry.numbering);
     case EntryKind::kHold:
       return take(in, entry.hold);
+    case EntryKind::kForgetting:
+      return take(in, entry.forgetting);
   }
   return false;
 }
@@ -57,6 +59,8 @@ void append_entry(Buffer& out, const Entry& entry) {
       return encode(out, entry.numbering);
     case EntryKind::kHold:
       return encode(out, entry.hold);
+    case EntryKind::kForgetting:
+      return encode(out, entry.forgetting);
   }
   out.append(entry.record.bytes);
 }

@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "ordering/hints.h"
+#include "ordering/trims.h"
 #include "wire/hold_change.h"
 #include "wire/record.h"
 
@@ -17,6 +18,7 @@ enum class EntryKind : uint8_t {
   kOldNumbering,  // A Numbering without its trim points, as versions up to 0.2.0 wrote it.
   kNumbering,     // A Numbering.
   kHold,          // A HoldEntry.
+  kForgetting,    // A Forgetting. It precedes the numbering of every record that was ordered after it.
 };
 
 // Orders conditional appends that wait for each other's links. It stays the same over a record's attempts.
@@ -64,6 +66,8 @@ struct HoldEntry {
   SeqNum seq;
   // kHold: the tag's records below this were forgotten. A command: the trim point that the primary knew.
   SeqNum point;
+  // kHold: how far the newest forgetting reached that `point` takes into account.
+  SeqNum known_forgetting;
 };
 
 // A view. Only the fields of its kind are set.
@@ -77,6 +81,7 @@ struct Entry {
   Outcome outcome;
   Numbering numbering;
   HoldEntry hold;
+  Forgetting forgetting;
 };
 
 [[nodiscard]] bool take_entry(Bytes& in, Entry& entry);

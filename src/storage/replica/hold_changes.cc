@@ -20,7 +20,21 @@ bool HoldChanges::add_trim_points(Bytes packed, Ordinal settled) {
   return true;
 }
 
+void HoldChanges::add_forgetting(const Forgetting& forgetting) {
+  logged_forgetting_ = forgetting.before;
+  for (Change& change : with_records_) {
+    if (change.entry.change == HoldChange::kHold && change.entry.known_forgetting < forgetting.before)
+      change.forgettings.push_back(forgetting);
+  }
+}
+
+std::span<const Forgetting> HoldChanges::forgettings_after(SeqNum forgotten_before) const {
+  const std::vector<Forgetting>& all = context_.state().trims().forgettings;
+  return {std::ranges::upper_bound(all, forgotten_before, {}, &Forgetting::before), all.end()};
+}
+
 void HoldChanges::truncate(Offset end) {
+  logged_forgetting_ = {};
   for (auto* changes : {&with_records_, &commands_}) {
     while (!changes->empty() && changes->back().offset >= end) changes->pop_back();
   }
@@ -28,27 +42,30 @@ void HoldChanges::truncate(Offset end) {
 
 void HoldChanges::settle_some(const Extent& end, const Streak* streak) {
   for (; !with_records_.empty() && with_records_.front().offset < end.length; with_records_.pop_front()) {
-    const Change& change = with_records_.front();
+    Change& change = with_records_.front();
     if (change.record >= end.records) continue;  // No primary writes one without its record.
     const SeqNum seq = streak->seq_of(change.record);
     change.entry.change == HoldChange::kHold ? settle_hold(change, seq)
                                              : holds_.add_release(change.entry.tag, seq);
   }
   for (; !commands_.empty() && commands_.front().offset < end.length; commands_.pop_front()) {
-    const auto& [change, tag, seq, point] = commands_.front().entry;
-    change == HoldChange::kEnd ? holds_.add_end(tag, seq, point) : holds_.add_give_up(tag, seq, point);
+    const HoldEntry& command = commands_.front().entry;
+    command.change == HoldChange::kEnd ? holds_.add_end(command.tag, command.seq, command.point)
+                                       : holds_.add_give_up(command.tag, command.seq, command.point);
   }
 }
 
 // A trim may come between the primary's ruling and the cut, and a reader may have seen it. So what counts is
 // how things stood at the cut.
-void HoldChanges::settle_hold(const Change& change, SeqNum seq) {
+void HoldChanges::settle_hold(Change& change, SeqNum seq) {
   const auto logged = std::ranges::upper_bound(logged_points_, change.record, {}, &TrimPoint::end);
   const TrimPoint cut =
       logged != logged_points_.end() ? *logged : context_.state().trim_point_of(shard_, change.record);
-  const auto& [kind, tag, last, forgotten_before] = change.entry;
-  const SeqNum forgotten = last < cut.forgotten_before ? cut.forgotten_before : SeqNum();
-  holds_.add_hold(tag, seq, cut.before, std::max(forgotten, forgotten_before), last >= cut.before);
+  const auto& [kind, tag, last, forgotten_before, known_forgetting] = change.entry;
+  std::vector<Forgetting>& crossed = change.forgettings;
+  std::ranges::copy(forgettings_after(known_forgetting), std::back_inserter(crossed));
+  std::erase_if(crossed, [&](const Forgetting& forgetting) { return forgetting.at >= seq; });
+  holds_.add_hold(tag, seq, cut.before, forgotten_before, last >= cut.before, crossed);
 }
 
 Offset HoldChanges::first_command(const TagKey& tag, Offset end) const {

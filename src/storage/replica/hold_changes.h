@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <span>
 
 #include "storage/holds/holds.h"
 #include "storage/replica/context.h"
@@ -17,6 +18,9 @@ class HoldChanges {
   // `at` is the log's extent before the entry. False if it is malformed.
   [[nodiscard]] bool add(const HoldEntry& entry, const Extent& at);
   [[nodiscard]] bool add_trim_points(Bytes packed, Ordinal settled);
+  void add_forgetting(const Forgetting& forgetting);
+  // The metalog's forgettings that the log may lack.
+  std::span<const Forgetting> unlogged_forgettings() const { return forgettings_after(logged_forgetting_); }
   // The entries from `end` on are dead.
   void truncate(Offset end);
   // A batch that ends here settles. `streak` numbers its records, if it has any.
@@ -32,11 +36,13 @@ class HoldChanges {
   struct Change {
     HoldEntry entry;
     Offset offset;
-    Ordinal record;  // The next one in the log.
+    Ordinal record;                       // The next one in the log.
+    std::vector<Forgetting> forgettings;  // Those in the log that a hold's ruling didn't know.
   };
 
+  std::span<const Forgetting> forgettings_after(SeqNum forgotten_before) const;
   void settle_some(const Extent& end, const Streak* streak);
-  void settle_hold(const Change& change, SeqNum seq);
+  void settle_hold(Change& change, SeqNum seq);
 
   const Context& context_;
   const ShardId shard_;
@@ -44,7 +50,8 @@ class HoldChanges {
   std::deque<Change> with_records_;
   std::deque<Change> commands_;
   std::deque<TrimPoint>
-      logged_points_;  // For records that were ordered too long ago for the metalog to tell.
+      logged_points_;         // For records that were ordered too long ago for the metalog to tell.
+  SeqNum logged_forgetting_;  // The log has all that reach no further.
 };
 
 }  // namespace metalog::storage

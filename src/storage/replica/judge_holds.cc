@@ -44,7 +44,8 @@ Ruling Judge::rule_on_hold(const TagKey& tag, HoldChange change) {
   }
   // The metalog drops old forgettings, so the hold must remember whether one has made the tag new.
   const SeqNum forgotten = marker == SeqNum() ? hold_.kept_from(context_.state().trims().before) : SeqNum();
-  return {.hold = {HoldChange::kHold, tag, may_gain_records(tag) ? SeqNum::max() : last, forgotten}};
+  return {.hold = {HoldChange::kHold, tag, may_gain_records(tag) ? SeqNum::max() : last, forgotten,
+                   context_.state().trims().forgotten_before()}};
 }
 
 // `if_last` is the tail when the call began, and a give-up has its point as the data.

@@ -95,6 +95,9 @@ bool Ledger::note(const Entry& entry, Location at, Stretch* hints) {
     case EntryKind::kHold:
       if (!hold_changes_.add(entry.hold, end_)) return false;
       break;
+    case EntryKind::kForgetting:
+      hold_changes_.add_forgetting(entry.forgetting);
+      break;
     case EntryKind::kOldNumbering:
     case EntryKind::kNumbering:
       if (entry.numbering.end > settled_.records && !unpack_streaks(entry.numbering, logged_streaks_))

@@ -84,7 +84,25 @@ Lookup TagHistory::find_hold(const TagKey& tag, bool always, Hold& hold) {
     lookup = newest_in(tag, {}, trimmed_before, trimmed);
     if (trimmed == SeqNum()) return lookup;
   }
-  return holds().add_events(tag, trimmed_before, hold);
+  return add_events(tag, trimmed_before, hold);
+}
+
+// Records and links of the tag may have been on their way with the hold, and only their numbers tell whether
+// a forgetting came before them.
+Lookup TagHistory::add_events(const TagKey& tag, SeqNum trimmed_before, Hold& hold) {
+  Crossing crossing;
+  if (const Lookup lookup = holds().add_events(tag, trimmed_before, hold, crossing); lookup != Lookup::kReady)
+    return lookup;
+  for (const Forgetting& forgetting : crossing.forgettings) {
+    SeqNum kept;
+    if (const Lookup lookup = newest_in(tag, crossing.floor, forgetting.at + 1, kept);
+        lookup != Lookup::kReady)
+      return lookup;
+    if (kept != SeqNum()) continue;
+    hold.forgotten_before = std::max(hold.forgotten_before, forgetting.before);
+    hold.assumes_through = std::max(hold.assumes_through, forgetting.at);
+  }
+  return Lookup::kReady;
 }
 
 // A hold rides on a record whose home tag this is. Until the file has the tag, the log has that record.

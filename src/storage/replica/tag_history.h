@@ -36,6 +36,8 @@ class TagHistory {
     hold = {};
     return Lookup::kReady;
   }
+  // Brings `hold`, which is what the held file has, up to date.
+  Lookup add_events(const TagKey& tag, SeqNum trimmed_before, Hold& hold);
   // The name of a tag whose hold keeps records.
   Lookup name_of(const TagKey& tag, const StoredHold& hold, Bytes& name);
   // Its newest record below `end`. Zero if there is none, or it was forgotten when the hold began.

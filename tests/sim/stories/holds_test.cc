@@ -125,6 +125,24 @@ TEST_F(Holding, ReleasingBeforeAPointKeepsTheRestHeld) {
   }
 }
 
+TEST_F(Holding, AReaderThatGoesOnFromTrimmedSkipsNoHeldRecord) {
+  const auto read_on = [&](const std::string& name) {
+    const Answer refused = engine(1).read(name);
+    EXPECT_EQ(refused.error, ErrorCode::kTrimmed);
+    return engine(1).read(name, refused.seq - 1).seqs();
+  };
+  append(tag, "trimmed before the hold");
+  trim_all();
+  const SeqNum held = hold();
+  const SeqNum snapshot = append(tag, "snapshot");
+  trim_all();
+  EXPECT_THAT(read_on(tag), ElementsAre(held, snapshot));
+  release(snapshot);
+  EXPECT_THAT(read_on(tag), ElementsAre(snapshot));
+  lap();
+  EXPECT_THAT(read_on(tag), ElementsAre(snapshot));
+}
+
 TEST_F(Holding, AReleaseWithoutARecordShowsAtOnceEvenWhereItHasNotArrived) {
   hold();
   lap();
@@ -234,6 +252,86 @@ TEST_F(Holding, ATagThatWasForgottenBeforeItsHoldStaysNew) {
   expect_on_every_replica(tag, {held});
   lap();
   expect_on_every_replica(tag, {held});
+}
+
+TEST_F(Holding, AForgettingThatOvertakesAHoldAndAnEarlierRecordMakesTheTagNew) {
+  append(tag, "an earlier life");
+  cluster.settle();
+  const size_t slow = cluster.hold({.types = kEntries});
+  const Pending plain = engine(0).start(append_of(tag, "plain"));
+  cluster.run_for(1ms);
+  const Pending holding = engine(0).start(append_of(tag, "hold", {.hold = kHold}));
+  cluster.run_for(1ms);
+  trim_all(true);
+  ASSERT_FALSE(plain->arrived);
+  const Node& lagging = *cluster.followers(0)[0];
+  lagging.crash();
+  network().remove_filter(slow);
+  const std::vector<SeqNum> all{engine(0).await(plain).seq, engine(0).await(holding).seq};
+  EXPECT_EQ(engine(1).read(tag).seqs(), all);
+
+  // The metalog drops that forgetting, so the replica that was away must learn of it from the log.
+  for (const char* id : {"one", "two", "three"}) {
+    append(other_tag, id);
+    cluster.run_for(300ms);
+    trim_all(true);
+  }
+  lagging.boot();
+  cluster.settle();
+  expect_on_every_replica(tag, all);
+  lap(true);
+  expect_on_every_replica(tag, all);
+}
+
+// The tag has a link whose record is slow, and then a hold that is slow.
+struct HoldingBehindALink : Holding {
+  void SetUp() override {
+    old = append(tag, "old");
+    cluster.settle();
+    slow_home = slow_down(cluster.state().shard_count() - 1);
+    linked = engine(0).start(append_of(other_tag, "linked", {.also = {tag}}));
+    cluster.run_for(5ms);
+    slow_hold = slow_down(0);
+    holding = engine(0).start(append_of(tag, "hold", {.hold = kHold}));
+    cluster.run_for(1ms);
+    ASSERT_FALSE(linked->arrived);
+  }
+  size_t slow_down(size_t id) {
+    return network().add_filter([id](const Host&, const Host&, const Message& message) {
+      const auto replicate = message.as<storage::Replicate>();
+      return replicate && replicate->batch.shard == id ? Treatment::kHold : Treatment::kDeliver;
+    });
+  }
+  SeqNum finish(size_t filter, const Pending& call) {
+    EXPECT_FALSE(call->arrived);
+    network().remove_filter(filter);
+    return engine(0).await(call).seq;
+  }
+
+  SeqNum old;
+  size_t slow_home = 0;
+  size_t slow_hold = 0;
+  Pending linked;
+  Pending holding;
+};
+
+TEST_F(HoldingBehindALink, AForgettingBeforeTheLinksRecordMakesTheTagNew) {
+  trim(old + 1, true);
+  const SeqNum first = finish(slow_home, linked);
+  const SeqNum held = finish(slow_hold, holding);
+  expect_on_every_replica(tag, {first, held});
+  lap(true);
+  expect_on_every_replica(tag, {first, held});
+}
+
+TEST_F(HoldingBehindALink, AForgettingAfterTheLinksRecordDoesNot) {
+  const SeqNum first = finish(slow_home, linked);
+  trim(old + 1, true);
+  const SeqNum held = finish(slow_hold, holding);
+  for (int laps = 0; laps < 2; ++laps, lap(true)) {
+    EXPECT_EQ(engine(1).read(tag).error, ErrorCode::kTrimmed);
+    EXPECT_THAT(engine(1).read(tag, old).seqs(), ElementsAre(first, held));
+  }
 }
 
 TEST_F(Holding, AHoldDoesNotTakeATagForForgottenWhileItsKeptRecordIsAnOpenLink) {
