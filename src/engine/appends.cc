@@ -273,10 +273,6 @@ bool Appends::settle(Append& append) {
     env.trace.entries("sent", append.shard, answer.claim.length - 1, answer.claim.length, append.sent_at);
     env.trace.entries("done", append.shard, answer.claim.length - 1, answer.claim.length, env.now);
   }
-  if (answer.status == AppendStatus::kAppended && context_.hinted()) {
-    reads_.learn_append(append.tag, answer.claim.length - 1, answer.seq, streak->time_ms,
-                        append.records.view());
-  }
   on_numbered(append);
   return true;
 }

@@ -55,24 +55,6 @@ void Reads::check(Token append, const TagKey& tag, Bytes id, Time deadline) {
   begin(read);
 }
 
-void Reads::learn_append(const TagKey& tag, Offset offset, SeqNum seq, uint64_t time_ms, Bytes records) {
-  const TagCache::Entry* entry = cache_.find(tag);
-  if (entry == nullptr || entry->reach.open_links || entry->reach.through >= seq) return;
-  // It must be the tag's only record since the entry was made.
-  const State& state = context_.state();
-  const ShardId shard = state.home_of(tag);
-  const Offset length = state.shard(shard).ordered.length;
-  if (offset >= length) return;  // It came from a replica's answer, which may be damaged.
-  const Hints& hints = context_.feed.hints();
-  if (hints.may_have_tag(shard, entry->reach.clear, offset, tag.fingerprint()) ||
-      hints.may_have_tag(shard, offset + 1, length, tag.fingerprint())) {
-    return;
-  }
-  appended_.clear();
-  append_item(appended_, seq, time_ms, records);
-  cache_.learn(tag, {.after = cache_.newest_in(*entry)}, {appended_.view(), seq}, {state.tail(), length});
-}
-
 void Reads::begin(Read& read) {
   set_timer(read, kNever);
   if (!read.query.needs_fence(context_)) return pin(read, false);

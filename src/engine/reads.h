@@ -33,10 +33,6 @@ class Reads {
   void check(Token append, const TagKey& tag, Bytes id, Time deadline);
   std::vector<Check>& checks() { return checks_; }
 
-  // Tells the cache of an append that has just been ordered, so that the next read need not fetch it.
-  // `offset` is its last record's. The cache passes over a batch, and over a tag that it doesn't have.
-  void learn_append(const TagKey& tag, Offset offset, SeqNum seq, uint64_t time_ms, Bytes records);
-
   void prefetch_tag(Bytes tag) { cache_.prefetch_entry(tag_key(context_.env.cluster, tag)); }
   void prefetch_slot(Token token) const { slots_.prefetch_slot(token); }
   bool has_waiters() const { return !waiters_.empty(); }
@@ -122,7 +118,6 @@ class Reads {
   std::vector<Token> watching_;
   std::vector<Token> woken_;
   std::vector<Check> checks_;
-  Buffer appended_;
 
   Latencies latencies_;
   uint64_t started_ = 0;

@@ -77,10 +77,6 @@ void TagCache::prefetch_items(const TagKey& tag) {
   }
 }
 
-SeqNum TagCache::newest_in(const Entry& entry) const {
-  return entry.size_bytes == 0 ? entry.floor : SeqNum(load<uint64_t>(ring_ + entry.position % ring_bytes_));
-}
-
 std::optional<Excerpt> TagCache::select(const Entry& entry, const Query& query, SeqNum trimmed_before) {
   const bool whole = query.after >= entry.floor;
   if (!whole && !query.backward) return std::nullopt;

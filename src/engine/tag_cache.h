@@ -42,8 +42,6 @@ class TagCache {
   void prefetch_entry(const TagKey& tag) { prefetch_memory(&place_of(tag), sizeof(Entry)); }
   void prefetch_items(const TagKey& tag);
   Entry* find(const TagKey& tag);
-  // The newest record that the entry has, or else its floor.
-  SeqNum newest_in(const Entry& entry) const;
   // A guess at whether `select` would answer, which doesn't touch the items.
   static bool likely_has(const Entry& entry, const Query& query) {
     return query.after >= entry.floor ||
