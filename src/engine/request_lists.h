@@ -1,7 +1,8 @@
-// Each client's requests in flight, so that ending a client takes time in proportion to its own. All lists
-// share one small array, since links in the requests' slots would cost a cache miss for each neighbour.
+// Each client's requests in flight, so that ending a client takes time in proportion to its own. The links
+// lie in small arrays beside the slots, where a request's neighbours mostly share its cache line.
 #pragma once
 
+#include <array>
 #include <vector>
 
 #include "base/check.h"
@@ -15,26 +16,24 @@ class RequestLists {
   using Link = uint32_t;
 
   Link add(Link& list, Token token) {
-    if (free_ == 0) {
-      free_ = static_cast<Link>(items_.size());
-      items_.emplace_back();
-    }
-    const Link link = std::exchange(free_, items_[free_].next);
-    items_[link] = {.token = token, .next = list};
-    items_[list].previous = link;
+    const Link link = static_cast<Link>(pool_of(token)) << kIndexBits | index_of(token);
+    std::vector<Item>& items = items_.at(link >> kIndexBits);
+    if (index_of(token) >= items.size()) items.resize(index_of(token) + 1);
+    CHECK(at(link).token == 0);
+    at(link) = {.token = token, .next = list};
+    at(list).previous = link;
     return list = link;
   }
 
   void remove(Link& list, Link link) {
-    Item& item = items_[link];
+    const Item item = std::exchange(at(link), {});
     CHECK(item.token != 0 && (item.previous == 0) == (list == link));
-    (item.previous == 0 ? list : items_[item.previous].next) = item.next;
-    items_[item.next].previous = item.previous;
-    item = {.next = std::exchange(free_, link)};
+    (item.previous == 0 ? list : at(item.previous).next) = item.next;
+    at(item.next).previous = item.previous;
   }
 
   // Zero for the empty list.
-  Token first(Link list) const { return items_[list].token; }
+  Token first(Link list) const { return items_[list >> kIndexBits][index_of(list)].token; }
 
  private:
   struct Item {
@@ -43,8 +42,10 @@ class RequestLists {
     Link next = 0;
   };
 
-  std::vector<Item> items_{1};  // Item zero stands for the end of every list.
-  Link free_ = 0;
+  Item& at(Link link) { return items_[link >> kIndexBits][index_of(link)]; }
+
+  // By pool and slot. No pool is zero, so that item stands for the end of every list.
+  std::array<std::vector<Item>, kMostPools> items_{std::vector<Item>(1)};
 };
 
 }  // namespace metalog::engine

@@ -154,7 +154,7 @@ template <class T>
 
 // Empty unless `in` is exactly one T.
 template <class T>
-std::optional<T> decode(Bytes in) {
+[[gnu::flatten]] std::optional<T> decode(Bytes in) {
   std::optional<T> value(std::in_place);
   if (!take(in, *value) || !in.empty()) value.reset();
   return value;

@@ -15,7 +15,8 @@ TEST(RequestLists, AgreeWithAVectorForEachClient) {
   Random random(1);
   RequestLists lists;
   std::vector<Client> clients(5);
-  for (Token token = 1; token < 20'000; ++token) {
+  for (Token step = 0; step < 20'000; ++step) {
+    const Token token = (1 + step % 2) << 56 | step / 2;  // Two pools use the same places.
     auto& [list, requests] = clients[random.below(clients.size())];
     if (requests.empty() || random.chance(0.48)) {
       requests.emplace_back(token, lists.add(list, token));
