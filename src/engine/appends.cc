@@ -42,6 +42,8 @@ void Appends::start(const Caller& caller, const wire::Append& request) {
                                        .tail_at_start = context_.state().tail()};
   context_.clients.track(append.caller, append.token);
   append.records.append(request.records);
+  const Buffer& upcoming = slots_.upcoming().records;
+  prefetch_memory(upcoming.view().data(), std::min(upcoming.capacity(), request.records.size()));
   RecordView record;
   for (Bytes rest = request.records; take_record(rest, record);) {
     size_t copies = 1;

@@ -293,7 +293,12 @@ void Reads::abandon(Token first_token, const std::optional<Refusal>& refusal) {
 void Reads::poll() {
   fencing_.drain(
       slots_, [&](Read& read) { pin(read, true); },
-      [&](const Read& read) { cache_.prefetch_items(read.tag); });
+      [&](const Read& read) {
+        if (context_.hinted()) cache_.prefetch_entry(read.tag);
+      },
+      [&](const Read& read) {
+        if (context_.hinted()) cache_.prefetch_items(read.tag);
+      });
   slots_.fire_timers(context_.env.now, [&](Read& read) { on_timer(read); });
   wake();
   credits_.grant(slots_, [&](Read& read) { fetch(read); });

@@ -54,9 +54,12 @@ class Slots {
     rename(slot);
     return slot;
   }
+  // The slot that will probably be acquired after the next one.
+  const T& upcoming() const { return at((next_ + 1) % due_.size()); }
   // Gives it a new token, so that answers to what it sent so far are ignored.
   void rename(T& slot) {
-    slot.token = uint64_t{static_cast<uint8_t>(pool_)} << 56 | uint64_t{++uses_} << kIndexBits | index_of(slot.token);
+    slot.token =
+        uint64_t{static_cast<uint8_t>(pool_)} << 56 | uint64_t{++uses_} << kIndexBits | index_of(slot.token);
   }
   void release(T& slot) {
     CHECK(pool_of(slot.token) == pool_);  // Released twice, a slot would serve two requests at once.
