@@ -91,7 +91,7 @@ void ScanStreams::read_ahead(ScanStream& stream, uint64_t most_span) const {
   if (records == 0) return;
   const uint64_t full_span = stream.span_of(records);
   const uint64_t span = std::min(full_span, most_span);
-  if (span > stream.open_span() + full_span / kStepsAhead) stream.open(span, size_bytes * span / full_span);
+  if (span > stream.open_span() + span / kStepsAhead) stream.open(span, size_bytes * span / full_span);
 }
 
 bool ScanStreams::fetch(Token stream, uint64_t most_span) {

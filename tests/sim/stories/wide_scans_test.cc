@@ -69,6 +69,12 @@ TEST_F(WideScans, SmallPagesCostNeitherARoundTripEachNorAFetchFromEveryShard) {
   EXPECT_LT(scan({.limit = kRecords / kPages, .backward = true}), kPages / 4);
 }
 
+TEST_F(WideScans, TheEndOfARangeIsReadAheadToo) {
+  constexpr size_t kPage = 500;
+  for (size_t records = kRecords / 2; records < kRecords; records += 7 * kPage)
+    EXPECT_LT(scan({.upto = SeqNum(records), .limit = kPage}), 16) << records;
+}
+
 TEST_F(WideScans, AnEngineThatCannotReachTheReplicasScansThroughItsRelayMeanwhile) {
   const size_t wall =
       cluster.drop({.from = cluster.hosts(Role::kEngine), .to = cluster.hosts(Role::kStorage)});
