@@ -67,3 +67,8 @@ growth with fingerprints.
 
 Fingerprints have the same shape of cost, at a ninth of the size. So an engine whose share of the reads is small
 stops taking them (`engine.hinted_records_per_read`), which makes it "none" in a large cluster.
+
+## "Own" lost under load
+Those runs were light. With 6,000 functions, copying its own appends into the cache took 10 to 15% of an engine's user time, since the record and its entry are both cold by the time that the cut comes.
+Prefetching them left 13%. With sticky routing it still cost the engine 0.3 µs a step, and storage saved no more than that: a shipment's next step comes thousands of entries later, and hints aren't searched that far.
+So engines are back at "fingerprints". A read straight after an own append takes one fetch beside its fence. The code is at 7471c76. [The method](engine-cache-misses.md#measuring-in-pairs) is a paired one.

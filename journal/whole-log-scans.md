@@ -87,3 +87,7 @@ on 3 cores of a VM at a load of 20 to 40, in millions of records a second. Each 
 | what a prefix matches | Any of a record's tags, as reads by tag and tokens do. | The home tag only. |
 | where a batch's end is kept | A spare bit of the entry's kind. | In the record's bytes, which every read would then have to clean for released clients. |
 | who gets the mark | Only a scan that asks, so the answers of released programs are unchanged. | Every read: links and the tag cache would have to carry it. |
+
+## The end of a range
+A story took 12 round trips under some draws and 22 under others. The horizon moved only by a quarter of the most that it reads ahead, so a shorter rest was read page by page, with a fetch from every
+shard for each. The step is now a quarter of what is left. Simulated.

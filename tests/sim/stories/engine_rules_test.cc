@@ -90,17 +90,6 @@ TEST_F(Engines, AMissingHintCostsAFetchAndNoRecord) {
   EXPECT_THAT(engine(1).latest(tag).seqs(), ElementsAre(seq));
 }
 
-TEST_F(Engines, ItsOwnAppendIsReadWithoutAFetch) {
-  const SeqNum first = append(tag, "first");
-  engine(1).latest(tag);
-  const SeqNum second = engine(1).append(tag, "second").seq;
-  const double fetches = metric(1, "engine_fetches_total");
-  EXPECT_THAT(engine(1).latest(tag).seqs(), ElementsAre(second));
-  EXPECT_THAT(engine(1).read(tag, first).seqs(), ElementsAre(second));
-  EXPECT_EQ(metric(1, "engine_fetches_total"), fetches);
-  EXPECT_THAT(engine(1).read(tag).seqs(), ElementsAre(first, second));
-}
-
 TEST_F(Engines, ItsOwnAppendDoesNotHideALaterOne) {
   engine(1).latest(tag);
   const size_t filter = cluster.drop({.types = {wire::Report::kType}});
