@@ -87,7 +87,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("scenarios", nargs="+", choices=_SCENARIOS)
     parser.add_argument("--up", default="", help="flags of `metalog up`")
-    parser.add_argument("--bench", default="--trim 8", help="more flags of `metalog bench`")
+    parser.add_argument("--bench", default="--trim 8 --threads 8", help="more flags of `metalog bench`")
     parser.add_argument("--functions", type=int, default=20_000, help="of the closed loop")
     parser.add_argument("--peak", type=float, help="steps a second, if they are known")
     parser.add_argument("--share", type=float, default=0.7, help="of the peak that is offered")

@@ -82,9 +82,10 @@ Status finish(Disk& folder, const Manifest& manifest) {
   for (ShardId id = 0; id < manifest.state.shard_count(); ++id) {
     const ShardManifest& shard = manifest.shards[id];
     CHECK(shard.end() == manifest.state.shard(id).ordered.length);
-    CHECK(shard.base.max_seq < manifest.state.reclaimable().before);
-    CHECK(shard.holds.points.carried <= manifest.state.reclaimable().before);
+    CHECK(shard.base.max_seq < manifest.state.trims().before);
+    CHECK(shard.holds.points.carried <= manifest.state.trims().before);
     CHECK(shard.holds.points.decided <= manifest.state.trims().before);
+    CHECK(shard.fates.dropped.closed_by <= manifest.state.index());
     for (size_t number = 0; number < shard.piece_count(); ++number)
       needed.insert(shard.piece(number).name(id));
   }

@@ -29,8 +29,9 @@ struct ShardManifest {
   const Piece& piece(size_t number) const;
 
   storage::Landmark base;
-  // One replica's markers and held file stand in for the log below the base.
+  // One replica's markers, held file and kept fates stand in for the log below the base.
   storage::SavedHolds holds;
+  storage::SavedFates fates;
   std::vector<Piece> markers;
   std::vector<Piece> held;
   std::vector<Piece> log;  // With no gap. The first may begin below the base.

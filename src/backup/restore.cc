@@ -142,9 +142,10 @@ class StorageRestore final : public Restore {
     CHECK(log_->span(replica.shard).end == options_.state.shard(replica.shard).ordered.length);
     replica.holds = {copied.holds.points, held_->generation(), held_->info()};
     replica.holds.file.live_bytes = copied.holds.file.live_bytes;
+    replica.fates = copied.fates;
     if (copied.base.extent.length > Offset())
       storage::finish_copied_markers(*index_, replica.shard, copied.holds.points.carried,
-                                     options_.state.reclaimable());
+                                     options_.state.trims());
     reader_.reset();
     held_.reset();
   }

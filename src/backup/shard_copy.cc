@@ -188,6 +188,7 @@ void ShardCopy::on_held(Address from, const storage::PulledHeld& page, size_t si
   failures_ = 0;
   if (!same_file) next.held.clear();
   next.holds = page.holds;
+  next.fates = page.fates;
   next.holds.file.size_bytes = page.from + page.frames.size();
   markers_.has_held = page.is_last();
   if (!page.frames.empty()) write(next.held, std::string(page.frames), Offset());

@@ -73,8 +73,9 @@ struct Trim {
   SeqNum forget_before;  // Zero, or at most the trim point.
 };
 
+// Only versions up to 0.2.0 wrote it. It changes nothing.
 struct Reclaim {
-  Trims trims;  // An earlier or the present value of State::trims().
+  Trims trims;
 };
 
 // A leader's first entry.

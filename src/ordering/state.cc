@@ -66,7 +66,7 @@ Result<Change> State::apply(Bytes entry) {
     taken = !first && decode_cut(entry, cut_) && take_in(cut_);
   } else if (const std::optional<Entry> decoded = decode_entry(entry)) {
     taken = first == std::holds_alternative<entry::Founding>(*decoded) &&
-            std::visit([this](const auto& body) { return take_in(body); }, *decoded);
+            std::visit([this](const auto& body) { return this->take_in(body); }, *decoded);
   }
   if (!taken) return Failure{text("metalog entry ", index_ + 1, " is malformed")};
 
@@ -86,10 +86,8 @@ void State::stop_keeping_streaks() {
   for (ShardState& shard : shards_) shard.streaks.clear();
 }
 
-// Nothing is deleted before it is trimmed, or trimmed before it is ordered.
-bool State::trims_are_in_order() const {
-  return reclaimable_.before <= trims_.before && trims_.before <= tail_ + 1;
-}
+// Nothing is trimmed before it is ordered.
+bool State::trims_are_in_order() const { return trims_.before <= tail_ + 1; }
 
 bool State::fits(const entry::Cut& cut) const {
   return std::ranges::all_of(cut.advances, [this](const entry::Advance& advance) {
@@ -229,14 +227,6 @@ bool State::take_in(const entry::Trim& trim) {
   }
   const auto recent = std::ranges::lower_bound(events, needed_from, {}, &Forgetting::at);
   if (recent != events.begin()) events.erase(events.begin(), std::prev(recent));
-  return true;
-}
-
-bool State::take_in(const entry::Reclaim& reclaim) {
-  const Trims& trims = reclaim.trims;
-  if (trims.index < reclaimable_.index || trims.index > trims_.index) return false;
-  if (trims.before < reclaimable_.before || trims.before > trims_.before) return false;
-  reclaimable_ = trims;
   return true;
 }
 

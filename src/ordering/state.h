@@ -125,9 +125,6 @@ class State {
   Tenure tenure(Address loop) const { return {boot_of(loop), index_}; }
 
   const Trims& trims() const { return trims_; }
-  // An earlier or the same value of trims(), by which every link had an ordered outcome. Only what this
-  // covers may be deleted, since a link learns its fate from its record.
-  const Trims& reclaimable() const { return reclaimable_; }
   // For an ordered record whose streak the shard still has.
   TrimPoint trim_point_of(ShardId id, Ordinal record) const;
 
@@ -142,7 +139,7 @@ class State {
   bool take_in(const entry::ShardChanges& entry);
   bool take_in(const entry::Membership& membership);
   bool take_in(const entry::Trim& trim);
-  bool take_in(const entry::Reclaim& reclaim);
+  static bool take_in(const entry::Reclaim& /*reclaim*/) { return true; }
   bool take_in(const entry::TermStart& start);
   bool take_in(const entry::EpochLimit& limit);
   bool take_in(const entry::Tick& tick);
@@ -172,7 +169,6 @@ class State {
   std::vector<Address> draining_;
   std::vector<entry::Boot> boots_;  // By rising address.
   Trims trims_;
-  Trims reclaimable_;
   bool keeps_streaks_ = true;
 
   // Kept between calls, so that applying a cut allocates nothing.

@@ -54,7 +54,7 @@ struct State::Image {
   std::vector<Address> draining;
   std::vector<entry::Boot> boots;
   Trims trims;
-  Trims reclaimable;
+  Trims unused;
   std::vector<ShardImage> shards;
 };
 
@@ -68,8 +68,8 @@ struct State::Additions {
 
 std::string State::snapshot() const {
   CHECK(keeps_streaks_);
-  Image image{index_,        hash_,    origin_,        term_,     tail_,  time_ms_, timeline_,   f_,
-              slot_pattern_, members_, members_index_, draining_, boots_, trims_,   reclaimable_};
+  Image image{index_, hash_,         origin_,  term_,          tail_,     time_ms_, timeline_,
+              f_,     slot_pattern_, members_, members_index_, draining_, boots_,   trims_};
   Additions additions{served_ms_, policies_, lives_};
   for (const ShardState& shard : shards_) {
     additions.trim_points.push_back(shard.trim_points);
@@ -111,7 +111,6 @@ Result<State> State::from_snapshot(Bytes snapshot) {
   state.draining_ = std::move(image->draining);
   for (const entry::Boot& boot : image->boots) state.set_boot(boot);
   state.trims_ = std::move(image->trims);
-  state.reclaimable_ = std::move(image->reclaimable);
   if (!state.trims_are_in_order() || state.tail_ > SeqNum(uint64_t{1} << 63)) return damaged;
   additions->trim_points.resize(image->shards.size());
   for (ShardImage& shard : image->shards) {

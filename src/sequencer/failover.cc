@@ -18,6 +18,8 @@ constexpr Duration kFirstPrimaryWait = 1s;
 constexpr Duration kSpreadInterval = 100ms;
 constexpr Duration kSteady = 2s;
 constexpr Duration kMaxProbation = 64s;
+// A shard that is only paused for a moment keeps its pending entries.
+constexpr Duration kLongestWithoutQuorum = 3s;
 
 Duration timeout_after(int doublings) { return doubled(Progress::kSilence, doublings, kMaxDoublings); }
 
@@ -58,7 +60,8 @@ entry::ShardChanges Failover::review(MetaIndex commit) {
     watch(id, commit);
     const Fault fault = diagnose(id);
     restful_ &= fault == Fault::kNone;
-    const std::optional<entry::Boot> primary = fault == Fault::kNone ? std::nullopt : remedy(id, fault);
+    std::optional<entry::Boot> primary = fault == Fault::kNone ? std::nullopt : remedy(id, fault);
+    if (!primary) primary = end_hopeless_epoch(id);
     if (!primary) continue;
     add_load(tip_.shard(id).primary, -1);
     add_load(primary->address, 1);
@@ -92,6 +95,27 @@ void Failover::watch(ShardId shard, MetaIndex commit) {
   const bool rested = idle && now - watch.since > 4 * timeout_after(watch.doublings);
   if (advanced || rested) watch.doublings = 0;
   if (watch.heavy && now - watch.since >= Delays::kMemory) watch.heavy = !keeps_up(shard, state.primary);
+}
+
+// Other shards' links stay open while the home's record might still be ordered, and an open link keeps its
+// shard from freeing space. So a shard that can order nothing gets a new epoch, with the same primary.
+std::optional<entry::Boot> Failover::end_hopeless_epoch(ShardId shard) {
+  const ShardState& state = tip_.shard(shard);
+  Watch& watch = watches_[shard];
+  const size_t heard =
+      std::ranges::count_if(state.replicas, [&](Address replica) { return progress_.heard(replica); });
+  if (heard > tip_.f()) watch.quorate_at = clock_.now();
+  if (state.epoch == Epoch() ||
+      clock_.now() - std::max(watch.since, watch.quorate_at) < kLongestWithoutQuorum)
+    return std::nullopt;
+  const wire::ShardReport* report = progress_.report(shard, state.primary);
+  const bool in_this_epoch = report != nullptr && report->epoch == state.epoch;
+  const bool may_have_written = progress_.heard(state.primary)
+                                    ? in_this_epoch && report->written > state.ordered.length
+                                    : in_this_epoch || state.epoch != watch.hopeless;
+  if (!may_have_written) return std::nullopt;
+  watch.hopeless = state.epoch + 1;
+  return entry::Boot{state.primary, state.primary_boot};
 }
 
 Failover::Fault Failover::diagnose(ShardId shard) const {

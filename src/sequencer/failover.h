@@ -30,6 +30,8 @@ class Failover {
     Offset owed;     // What was ordered
     Time owed_at{};  // when the primary's disk had last caught up with the `owed` before.
     int doublings = 0;
+    Time quorate_at{};  // When f+1 replicas were last heard.
+    Epoch hopeless;     // The last that began for want of those.
     // The primary took over from a slow one, and has not kept up since. So the cause is the shard's load.
     bool heavy = false;
   };
@@ -55,6 +57,7 @@ class Failover {
 
   bool nothing_new() const;
   void watch(ShardId shard, MetaIndex commit);
+  std::optional<entry::Boot> end_hopeless_epoch(ShardId shard);
   Fault diagnose(ShardId shard) const;
   Duration allowance_for_load(const ShardState& shard) const;
   bool stalled(ShardId shard, Duration timeout) const;

@@ -117,7 +117,6 @@ void Leader::review() {
     declarations_.poll();
     keep_time();
   }
-  if (const auto reclaim = trimmer_.reclaim()) raft_.propose(*reclaim);
   if (clock_.now() >= chores_at_) do_chores();
 }
 

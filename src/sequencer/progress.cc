@@ -82,7 +82,6 @@ void Progress::on_shard_report(const wire::Report& sender, const wire::ShardRepo
     }
   }
   *replica = {sender.replica, sender.boot, report};
-  shard.reclaimable_before = std::max(shard.reclaimable_before, report.reclaimable_before);
   if (!shard.advanced && durable_on_quorum(report.shard) != state.ordered) {
     shard.advanced = true;
     advanced_.push_back(report.shard);
@@ -220,21 +219,6 @@ bool Progress::healthy(ShardId shard, Address replica) const {
 size_t Progress::count_healthy(ShardId shard, Address except) const {
   return std::ranges::count_if(tip_.shard(shard).replicas,
                                [&](Address replica) { return replica != except && healthy(shard, replica); });
-}
-
-SeqNum Progress::reclaimable_before() const {
-  CHECK(!shards_.empty() && shards_.size() == tip_.shard_count());
-  SeqNum lowest = tip_.trims().before;
-  for (ShardId id = 0; id < tip_.shard_count(); ++id) {
-    // A record is ordered after its links. So a shard that has none open needs no trimmed record, and that
-    // stays true while it is down and hears of no trim.
-    const auto has_none_open = [&](Address replica) {
-      return holds_ordered(id, replica) && report(id, replica)->links_closed;
-    };
-    if (std::ranges::none_of(tip_.shard(id).replicas, has_none_open))
-      lowest = std::min(lowest, shards_[id].reclaimable_before);
-  }
-  return lowest;
 }
 
 }  // namespace metalog

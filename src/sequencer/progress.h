@@ -76,9 +76,6 @@ class Progress {
   bool healthy(ShardId shard, Address replica) const;
   size_t count_healthy(ShardId shard, Address except = {}) const;
 
-  // No open link on any shard can belong to a record below this.
-  SeqNum reclaimable_before() const;
-
  private:
   struct Replica {
     Address address{};
@@ -88,7 +85,6 @@ class Progress {
   struct Shard {
     std::vector<Replica> replicas;
     bool advanced = false;
-    SeqNum reclaimable_before;
     Offset lately_ordered[2];  // At the last two samples, the older first.
   };
   struct Twin {

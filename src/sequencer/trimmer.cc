@@ -53,12 +53,6 @@ std::optional<entry::Trim> Trimmer::trim() {
   return changes_anything(trim, tip_.trims()) ? std::optional(trim) : std::nullopt;
 }
 
-std::optional<entry::Reclaim> Trimmer::reclaim() {
-  if (!to_reclaim_ && tip_.trims().index != tip_.reclaimable().index) to_reclaim_ = tip_.trims();
-  if (!to_reclaim_ || progress_.reclaimable_before() < to_reclaim_->before) return std::nullopt;
-  return entry::Reclaim{*std::exchange(to_reclaim_, std::nullopt)};
-}
-
 SeqNum Trimmer::before_by_age(Duration age, uint64_t& last_ms) const {
   const uint64_t now_ms = timekeeper_.served_ms();
   const auto age_ms = static_cast<uint64_t>(age / 1ms);

@@ -1,4 +1,4 @@
-// Trims by the retention, and lets storage loops reclaim what is trimmed.
+// Trims by the retention.
 #pragma once
 
 #include "sequencer/progress.h"
@@ -14,9 +14,8 @@ class Trimmer {
   Trimmer(const State& tip, const Progress& progress, const Timekeeper& timekeeper)
       : tip_(tip), progress_(progress), timekeeper_(timekeeper) {}
 
-  // The entries that are due, if any.
+  // The entry that is due, if any.
   std::optional<entry::Trim> trim();
-  std::optional<entry::Reclaim> reclaim();
 
  private:
   // Nothing is old, except once in a while. `last_ms` is when that last was.
@@ -28,8 +27,6 @@ class Trimmer {
   const Timekeeper& timekeeper_;
   uint64_t trimmed_ms_ = 0;
   uint64_t forgot_ms_ = 0;
-  // Kept while shards catch up with it, so that frequent trims can't put a reclaim off for ever.
-  std::optional<Trims> to_reclaim_;
 };
 
 }  // namespace metalog

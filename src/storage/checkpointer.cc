@@ -63,9 +63,8 @@ void Checkpointer::poll() {
 
 // A program that is still writing would take the ballast's room too, so it is given up only for a trim.
 void Checkpointer::keep_room() {
-  const State& state = context_.state();
-  const bool trim_waits = state.trims().index != state.reclaimable().index ||
-                          context_.checkpoints_done < context_.checkpoints_wanted;
+  const bool trim_waits =
+      !context_.trims_awaiting_links.empty() || context_.checkpoints_done < context_.checkpoints_wanted;
   ballast_released_ = trim_waits && (ballast_released_ || context_.log.full());
   if (ballast_released_) return context_.wake_at(ballast_.release());
   const uint64_t index_bytes =

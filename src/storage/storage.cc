@@ -98,9 +98,11 @@ class Storage final : public Actor, private Feed::Listener {
   void describe(Health& health) const override {
     uint64_t primaries = 0;
     uint64_t lag = 0;
+    uint64_t kept_fates = 0;
     for (const Held& held : held_) {
       primaries += held.replica->is_primary() ? 1 : 0;
       lag += held.replica->lag();
+      kept_fates += held.replica->kept_fates();
     }
     const Counters& counters = context_.counters;
     health.gauge("storage_replicas", "Shards that have a replica here.", held_.size());
@@ -115,6 +117,8 @@ class Storage final : public Actor, private Feed::Listener {
     health.counter("storage_pulled_bytes_total", "Bytes copied from peers to catch up.",
                    counters.pulled_bytes);
     health.counter("storage_links_total", "Links given an offset.", counters.links);
+    health.gauge("storage_kept_fates", "Appends whose numbers other shards' links may still ask for.",
+                 kept_fates);
     health.counter("storage_given_up_attempts_total", "Attempts whose links were given up.",
                    counters.attempts_given_up);
     health.gauge("storage_queued_fetches", "Fetches that wait for their turn at the disk.",

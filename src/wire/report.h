@@ -26,10 +26,7 @@ struct ShardReport {
   Epoch epoch;     // The newest that the replica has applied. Its log holds no entry that was dead by then.
   Extent durable;  // Below the ordered length while it catches up.
   Offset written;  // The log's length, synced or not. Beyond the ordered length, something waits.
-  // No link on this shard without an ordered outcome can belong to a record below this trim point.
-  SeqNum reclaimable_before;
-  bool damaged = false;       // Its log awaits repair, or its disk hangs: a poor primary, and no full copy.
-  bool links_closed = false;  // Every link in its log has an ordered outcome.
+  bool damaged = false;  // Its log awaits repair, or its disk hangs: a poor primary, and no full copy.
 };
 
 // Were the log trimmed before this record, the loop would still need this many bytes of segments.

@@ -163,6 +163,23 @@ TEST_F(Backups, ALinkWhoseOutcomeIsPastTheCutFindsItsRecord) {
   expect_exact_restore();
 }
 
+class BackupsOfSeparateShards : public Backups {
+ protected:
+  BackupsOfSeparateShards() : Backups({.storage_nodes = 6, .id_grace_records = 0}) {}
+};
+
+TEST_F(BackupsOfSeparateShards, ALinkThatIsOpenAtTheCutLearnsTheNumberOfItsDeletedRecord) {
+  cluster.drop({.types = {wire::HintsDown::kType, storage::TellFate::kType}});
+  EXPECT_TRUE(cluster.engine(1).append(tag, "linked", {.also = {other_tag}}).ok());
+  append(tag, 300, 1000);
+  EXPECT_TRUE(cluster.engine(0).insist(Trim{cluster.state().tail() + 1}).ok());
+  cluster.run_for(1s);
+  back_up();
+  EXPECT_GT(manifest()->shards[0].base.extent.length, Offset());
+  EXPECT_EQ(manifest()->shards[0].fates.runs.size(), 1);
+  expect_exact_restore();
+}
+
 TEST_F(Backups, TheCutHasTheTrimAndTheForgettingThatTheMarkersShow) {
   fill_and_trim();
   append("old0", 1);

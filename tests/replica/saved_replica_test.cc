@@ -15,5 +15,13 @@ TEST(SavedReplica, OneOfAnOlderVersionHasCarriedAllBelowItsBase) {
   EXPECT_EQ(replicas[1].holds.points.carried, SeqNum(1));
 }
 
+TEST(SavedReplica, OneOfAnOlderVersionLacksTheFatesOfAllThatItHasSettled) {
+  const SavedLog log{.ledger = {.through = SeqNum(150)}, .landmarks = {{.max_seq = SeqNum(99)}}};
+  const std::vector<SavedReplica> replicas = decode_replicas(encoded(std::vector{log}));
+  ASSERT_EQ(replicas.size(), 1);
+  EXPECT_EQ(replicas[0].fates.lacking_through, SeqNum(150));
+  EXPECT_EQ(replicas[0].fates.dropped.through, SeqNum(99));
+}
+
 }  // namespace
 }  // namespace metalog::storage

@@ -185,20 +185,5 @@ TEST(Rule12Removal, WaitsForFPlusOneOtherCopiesOfEverythingOrdered) {
   EXPECT_EQ(script.shard().last_removal, Epoch(2));
 }
 
-TEST(Reclaim, WaitsUntilEveryShardHasSettledItsLinks) {
-  Script script;
-  script.hold({20, 20, 20});
-  EXPECT_FALSE(script.rig.command(wire::TrimCommand{SeqNum(5)}).error);
-  script.run_for(50ms);
-  EXPECT_FALSE(script.rig.command(wire::TrimCommand{SeqNum(9)}).error);
-  EXPECT_EQ(script.rig.state().reclaimable().before, SeqNum(1));
-  script.reports[1].shards[0].reclaimable_before = SeqNum(6);
-  script.run_for(50ms);
-  EXPECT_EQ(script.rig.state().reclaimable().before, SeqNum(5));
-  script.reports[2].shards[0].reclaimable_before = SeqNum(9);
-  script.run_for(50ms);
-  EXPECT_EQ(script.rig.state().reclaimable(), script.rig.state().trims());
-}
-
 }  // namespace
 }  // namespace metalog::test

@@ -111,12 +111,8 @@ void FakeStore::report() {
                       .disk_full = knobs_.disk_full};
   for (const auto& [shard, replica] : replicas_) {
     const Ordinal records(replica.durable.value);
-    report.shards.push_back({shard,
-                             replica.epoch,
-                             {replica.durable, records, records},
-                             replica.written,
-                             state.trims().before,
-                             knobs_.damaged});
+    report.shards.push_back(
+        {shard, replica.epoch, {replica.durable, records, records}, replica.written, knobs_.damaged});
     report.stored_bytes += records.value * kRecordBytes;
   }
   // As if it had every record, in segments of ten.

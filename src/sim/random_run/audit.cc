@@ -16,8 +16,9 @@ class Audit {
   void run() {
     for (const auto step :
          {&Audit::settle, &Audit::finish_calls, &Audit::retry_abandoned, &Audit::append_to_every_shard,
-          &Audit::meet_conditions, &Audit::cross_conditions, &Audit::work_around_a_fault, &Audit::reclaim,
-          &Audit::settle, &Audit::lose_nodes, &Audit::read_back, &Audit::read_held}) {
+          &Audit::meet_conditions, &Audit::cross_conditions, &Audit::work_around_a_fault,
+          &Audit::trim_beside_a_dead_shard, &Audit::close_links, &Audit::settle, &Audit::lose_nodes,
+          &Audit::read_back, &Audit::read_held}) {
       if (!cluster_.evidence().problems().empty()) return;
       (this->*step)();
     }
@@ -100,10 +101,46 @@ class Audit {
     append_to_every_shard();
   }
 
-  void reclaim() {
-    cluster_.run_until("trimmed records to become reclaimable", [&] {
-      return cluster_.state().reclaimable().before == cluster_.state().trims().before;
-    });
+  // All replicas of a shard go down amid appends with links to it and from it. The history shows afterwards
+  // whether those links have learned their records' numbers.
+  void trim_beside_a_dead_shard() {
+    const ShardId shards = cluster_.options().shards;
+    if (shards == 1 || random_.chance(0.7) || !cluster_.settle()) return;
+    const ShardId dead = random_.below(shards);
+    const ShardId other = (dead + 1 + random_.below(shards - 1)) % shards;
+    std::vector<Node*> victims = cluster_.followers(dead);
+    victims.push_back(&cluster_.primary(dead));
+    std::vector<std::string> linked;
+    for (size_t i = 0; i < 8; ++i) {
+      const auto [home, away] = i % 4 == 0 ? std::pair(dead, other) : std::pair(other, dead);
+      linked.push_back(cluster_.tag_on(away, text("outage", i)));
+      const bool held = random_.chance(0.5) &&
+                        insist(append_of(linked.back(), "hold", {.hold = wire::HoldChange::kHold})).ok();
+      any_engine().start(append_of(cluster_.tag_on(home, "outage"), text(i, held), {.also = {linked.back()}}),
+                         1s);
+      cluster_.run_for(any_scale(random_, 100us, 5ms));
+    }
+    cluster_.world().trace("FAULT", "all replicas of shard ", dead, " lose power");
+    for (const Node* node : victims) node->power_loss();
+    cluster_.run_for(100ms);
+    insist(Trim{cluster_.state().tail() + 1});
+    cluster_.run_for(any_scale(random_, 100ms, 5s));
+    for (const Node* node : victims) node->boot();
+    cluster_.settle();
+    for (size_t i = 0; i < linked.size() && sound(); ++i) {
+      read_all(linked[i]);
+      insist(append_of(linked[i], "after", {.if_last = SeqNum()}));
+    }
+  }
+
+  void close_links() {
+    const auto keeps_none = [](const Host* host) {
+      return !host->up() || host->metric("storage_kept_fates") == 0;
+    };
+    for (int i = 0; !std::ranges::all_of(cluster_.hosts(Role::kStorage), keeps_none); ++i) {
+      if (i == 300) return cluster_.evidence().problem("some links never close");
+      cluster_.run_for(100ms);
+    }
   }
 
   // So that the answers come from disks, and from replicas that haven't given any yet.

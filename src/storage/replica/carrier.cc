@@ -66,8 +66,7 @@ void Carrier::poll() {
     if (holds_.file().damaged() && has_room_to_rewrite() && context_.due(mend_at_)) return begin_rewrite();
     if (holds_.any()) return scrub();
     // A hold that has yet to settle may reach below any trim that this replica hasn't caught up with.
-    if (ledger_.through() >= state.reclaimable().at)
-      holds_.skip_to(state.reclaimable().before, ledger_.settled().length);
+    if (ledger_.through() >= state.trims().at) holds_.skip_to(state.trims().before, ledger_.settled().length);
     return;
   }
   if (stage_ == Stage::kListing) list();

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <set>
 
 #include "ordering/feed.h"
 #include "storage/holds/held_disk.h"
@@ -63,6 +64,7 @@ struct Context {
   bool followers_are_read = false;  // As much as primaries, since relays use this loop as a door.
   Buffer to_self;                   // Messages between shards of this loop.
   Time next_turn = kNever;
+  std::set<ShardId> trims_awaiting_links;  // These shards can free space once they have logged some outcomes.
   uint64_t checkpoints_wanted = 0;
   uint64_t checkpoints_begun = 0;
   uint64_t checkpoints_done = 0;

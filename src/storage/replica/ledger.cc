@@ -8,7 +8,8 @@ constexpr uint64_t kFirstMentions = 8;
 
 }  // namespace
 
-Ledger::Ledger(Context& context, ShardId shard, SavedLedger saved, const SavedHolds& holds)
+Ledger::Ledger(Context& context, ShardId shard, SavedLedger saved, const SavedHolds& holds,
+               const SavedFates& fates)
     : context_(context),
       shard_(shard),
       end_(saved.settled),
@@ -17,6 +18,7 @@ Ledger::Ledger(Context& context, ShardId shard, SavedLedger saved, const SavedHo
       through_(saved.through),
       max_seq_(saved.max_seq),
       links_(context, shard),
+      fates_(context, shard, fates),
       holds_(context.env, context.index, context.held_disk, shard, holds) {
   for (StoredLink& link : saved.links) links_.add(std::move(link));
 }
@@ -82,7 +84,7 @@ bool Ledger::note(const Entry& entry, Location at, Stretch* hints) {
   switch (entry.kind) {
     case EntryKind::kRecord:
     case EntryKind::kLinkedRecord:
-      note_record(entry.record, at, hints);
+      note_record(entry, at, hints);
       break;
     case EntryKind::kLink:
       if (!note_link(entry, at, hints)) return false;
@@ -110,7 +112,8 @@ bool Ledger::note(const Entry& entry, Location at, Stretch* hints) {
   return true;
 }
 
-void Ledger::note_record(const RecordView& record, Location at, Stretch* hints) {
+void Ledger::note_record(const Entry& entry, Location at, Stretch* hints) {
+  const RecordView& record = entry.record;
   const auto mention = [&](const TagKey& tag, uint32_t id) {
     mentions_.push({tag, end_.length, end_.records, at, id});
     if (hints != nullptr) hints->add_tag(tag.fingerprint());
@@ -118,7 +121,10 @@ void Ledger::note_record(const RecordView& record, Location at, Stretch* hints) 
   mention(context_.key_of(record.tag), id_hash(context_.env.cluster, record.id));
   record.for_each_also([&](Bytes also) {
     const TagKey tag = context_.key_of(also);
-    if (also != record.tag && context_.state().home_of(tag) == shard_) mention(tag, 0);
+    const ShardId home = context_.state().home_of(tag);
+    if (home == shard_ && also != record.tag) mention(tag, 0);
+    if (home != shard_ && entry.kind == EntryKind::kLinkedRecord)
+      fates_.add(end_.records, entry.link.attempt, home);
   });
   ++end_.records;
 }
@@ -164,6 +170,7 @@ void Ledger::drop_staged() {
   end_ = closed();
   mentions_.drop_from(closed_mentions());
   links_.truncate(end_.length);
+  fates_.truncate(end_.records);
   hold_changes_.truncate(end_.length);
   staged_outcomes_.clear();
 }
@@ -257,6 +264,7 @@ bool Ledger::settle(const HeldBatch& batch) {
                 {streak->seq_of(mention.ordinal), streak->time_ms, mention.location, mention.id_hash});
     }
     index.add(shard_, kWholeShard, {last, streak->time_ms, batch.location, static_cast<uint32_t>(count)});
+    fates_.settle(batch.end.records, *streak);
     // Whatever follows in this log, a link's record too, gets a higher number.
     through_ = std::max(through_, last);
     max_seq_ = std::max(max_seq_, last);

@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "storage/replica/hold_changes.h"
+#include "storage/replica/kept_fates.h"
 #include "storage/replica/mentions.h"
 #include "storage/replica/open_links.h"
 
@@ -20,7 +21,8 @@ struct SavedLedger {
 
 class Ledger {
  public:
-  Ledger(Context& context, ShardId shard, SavedLedger saved, const SavedHolds& holds);
+  Ledger(Context& context, ShardId shard, SavedLedger saved, const SavedHolds& holds,
+         const SavedFates& fates);
   SavedLedger save() const;
 
   ShardId shard() const { return shard_; }
@@ -38,6 +40,8 @@ class Ledger {
   const Mentions& mentions() const { return mentions_; }
   OpenLinks& links() { return links_; }
   const OpenLinks& links() const { return links_; }
+  KeptFates& fates() { return fates_; }
+  const KeptFates& fates() const { return fates_; }
   Holds& holds() { return holds_; }
   const Holds& holds() const { return holds_; }
   const HoldChanges& hold_changes() const { return hold_changes_; }
@@ -87,7 +91,7 @@ class Ledger {
   const Extent& closed() const { return held_.empty() ? settled_ : held_.back().end; }
   uint64_t closed_mentions() const { return held_.empty() ? mentions_.begin() : held_.back().mentions_end; }
   bool note(const Entry& entry, Location at, Stretch* hints);
-  void note_record(const RecordView& record, Location at, Stretch* hints);
+  void note_record(const Entry& entry, Location at, Stretch* hints);
   bool note_link(const Entry& entry, Location at, Stretch* hints);
   void hold(const Batch& batch, uint64_t position);
   void drop_staged();
@@ -110,6 +114,7 @@ class Ledger {
   std::deque<Streak> logged_streaks_;  // For records that were ordered too long ago for the metalog to tell.
   Mentions mentions_;
   OpenLinks links_;
+  KeptFates fates_;
   Holds holds_;
   HoldChanges hold_changes_{context_, shard_, holds_};
 };

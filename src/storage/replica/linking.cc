@@ -4,6 +4,8 @@ namespace metalog::storage {
 namespace {
 
 constexpr Duration kNewPrimaryPause = 20ms;
+// An open link keeps its shard from freeing space, and a client may wait for a dead shard for ever.
+constexpr Duration kLongestStandstill = 5s;
 
 }  // namespace
 
@@ -68,6 +70,7 @@ bool Linking::poll() {
     const Verdict verdict = link.claim ? shard.judge(*link.claim) : Verdict::kPending;
     if (verdict == Verdict::kOrdered) {
       link.ordered = true;
+      ordered_at_ = context_.env.now;
       place_.on_ordered(link.shard);
       continue;
     }
@@ -75,6 +78,9 @@ bool Linking::poll() {
     if (verdict == Verdict::kDead) link.claim.reset();
     if (!link.claim && (shard.epoch != link.sent_in || context_.due(link.sending.next()))) send(link);
   }
+  // On this answer the engine sends the append again, for a new attempt.
+  if (!ordered && ordered_at_ && context_.due(*ordered_at_ + kLongestStandstill))
+    refusal_ = wire::AppendStatus::kNotPrimary;
   return ordered;
 }
 

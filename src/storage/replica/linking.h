@@ -25,7 +25,7 @@ class Linking {
   // After a poll: a link that must be decided before all can be ordered. Nothing if they are, or if it has a
   // place in the line of links, to which it must give back each one at once.
   std::optional<Waitlist::Wait> wait() const;
-  // Why a shard did not take its link, if one didn't.
+  // Why a shard did not take its link, if one didn't, or not in time.
   std::optional<wire::AppendStatus> refusal() const { return refusal_; }
   // Tells the shards that the records will never be appended under this attempt.
   void give_up();
@@ -50,7 +50,8 @@ class Linking {
   LinkLine::Place place_{context_.link_line};
   bool begun_ = false;
   const size_t records_;
-  std::vector<Link> links_;  // By rising record.
+  std::vector<Link> links_;         // By rising record.
+  std::optional<Time> ordered_at_;  // When a link last was.
   std::optional<wire::AppendStatus> refusal_;
 };
 

@@ -17,7 +17,7 @@ void finish_copied_markers(Index& index, ShardId shard, SeqNum carried, const Tr
 void MarkerCopy::on_page(Address from, const PulledMarkers& page) {
   if (from != source_ || page.base != base_.extent.length || page.cursor != cursor_) return;
   // Until this loop has heard of the peer's trim, it would take a marker for a record.
-  if (page.before > context_.state().reclaimable().before) return;
+  if (page.before > context_.state().trims().before) return;
   for (const Marker& marker : page.markers) {
     if (marker.tag != kWholeShard && marker.seq < page.before)
       context_.index.add(shard_, marker.tag, {marker.seq});
@@ -28,14 +28,14 @@ void MarkerCopy::on_page(Address from, const PulledMarkers& page) {
 
 void MarkerCopy::on_page(Address from, const PulledHeld& page) {
   if (from != source_ || page.base != base_.extent.length || cursor_ || has_held_) return;
-  // The file lacks what the peer's trims have taken, and the log what its reclaims have.
+  // The file and the log lack what the peer's trims have taken.
   const HoldPoints& points = page.holds.points;
-  const State& state = context_.state();
-  if (points.decided > state.trims().before || points.carried > state.reclaimable().before) return;
+  if (std::max(points.decided, points.carried) > context_.state().trims().before) return;
   // If the peer has rewritten its file meanwhile, this copy runs out of patience.
   HeldFile& file = holds_.file();
   if (page.from != file.end() || !file.add_frames(page.frames)) return;
   source_holds_ = page.holds;
+  fates_ = page.fates;
   has_held_ = page.is_last();
   heard_at_ = ask_at_ = context_.env.now;
 }
@@ -52,8 +52,7 @@ MarkerCopy::Stage MarkerCopy::poll() {
   if (!file.poll(context_.log.reserve_bytes() / 2)) return Stage::kFailed;
   if (has_held_) {
     if (!file.flushed()) return Stage::kRunning;
-    finish_copied_markers(context_.index, shard_, source_holds_.points.carried,
-                          context_.state().reclaimable());
+    finish_copied_markers(context_.index, shard_, source_holds_.points.carried, context_.state().trims());
     return Stage::kDone;
   }
   if (file.congested()) heard_at_ = context_.env.now;

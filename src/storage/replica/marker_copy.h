@@ -29,6 +29,7 @@ class MarkerCopy {
   Stage poll();
   // Once it is done.
   SavedHolds holds() const;
+  const SavedFates& fates() const { return fates_; }
 
  private:
   Context& context_;
@@ -37,6 +38,7 @@ class MarkerCopy {
   const Landmark base_;
   Holds& holds_;  // They begin empty.
   SavedHolds source_holds_;
+  SavedFates fates_;
   bool has_held_ = false;
   std::optional<TagKey> cursor_ = TagKey{};
   Time heard_at_;

@@ -14,6 +14,26 @@ struct Landmark {
   SeqNum max_seq;
 };
 
+// Attempts in a row, whose records have numbers in a row. Some of them have a link in `shard`.
+struct FateRun {
+  ShardId shard = 0;
+  Attempt attempt;  // The first.
+  uint32_t count = 0;
+  Fate fate;  // The first's.
+};
+
+// The fates that a home shard's replica no longer keeps.
+struct Dropped {
+  SeqNum through;       // None is of a later record.
+  MetaIndex closed_by;  // Their links' outcomes were ordered by this entry.
+};
+
+struct SavedFates {
+  Dropped dropped;
+  SeqNum lacking_through;  // Versions up to 0.2.0 kept none. This is how far they settled.
+  std::vector<FateRun> runs;
+};
+
 // From a primary to its followers, unasked and unanswered. An empty batch only says how long the log is.
 struct Replicate {
   static constexpr uint8_t kType = 48;
@@ -74,6 +94,7 @@ struct PulledHeld {
   SavedHolds holds;   // Its points go with all of its file.
   uint64_t from = 0;  // Zero if that isn't the file that was asked for.
   Bytes frames;
+  SavedFates fates;  // On the last page, those of the records below the base.
 };
 
 // For a held record that the asker's own disk has lost. A peer that lacks it too doesn't answer.
@@ -124,8 +145,23 @@ struct TellFate {
   Offset link;
   Attempt attempt;
   std::optional<Fate> fate;
-  SeqNum not_through;       // Without a fate: the record has no number up to this one.
-  SeqNum reclaimed_before;  // The sender could not have found a record below this.
+  SeqNum not_through;  // Without a fate: the record has no number up to this one.
+  Dropped dropped;     // The sender could not have found these.
+};
+
+struct AskClosed {
+  static constexpr uint8_t kType = 61;
+  ShardId shard = 0;
+  ShardId home = 0;
+};
+
+// By this entry of the metalog, the shard's links to the home's records up to `through` had ordered outcomes.
+struct TellClosed {
+  static constexpr uint8_t kType = 62;
+  ShardId home = 0;
+  ShardId shard = 0;
+  SeqNum through;
+  MetaIndex index;
 };
 
 // From a backup, which copies a shard as a new replica would. It is no member, so it may have outlived a

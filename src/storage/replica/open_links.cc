@@ -73,6 +73,15 @@ const OpenLink* OpenLinks::find(const Attempt& attempt) const {
   return found == by_attempt_.end() ? nullptr : found->second;
 }
 
+SeqNum OpenLinks::closed_through(ShardId home) const {
+  SeqNum through = SeqNum::max();
+  for (const auto& [offset, link] : links_) {
+    if (link.header.attempt.home != home || (link.fate && link.fate->given_up())) continue;
+    through = std::min(through, link.fate ? link.fate->seq - 1 : link.not_through);
+  }
+  return through;
+}
+
 void OpenLinks::add_outcome(const Outcome& outcome, Offset offset) {
   const auto found = links_.find(outcome.link);
   if (found == links_.end()) return;
@@ -214,12 +223,12 @@ void OpenLinks::on_fate(const TellFate& told, bool complete) {
   const auto found = links_.find(told.link);
   if (found == links_.end() || found->second.header.attempt != told.attempt || found->second.fate) return;
   OpenLink& link = found->second;
-  // The sender may have missed the record because it is deleted. Then this link's outcome was ordered
-  // before that, and a replica that lags must take it from the log.
+  // The sender may have missed the record because it has dropped its fate. Then this link's outcome was
+  // ordered before that, and a replica that lags must take it from the log.
   const bool found_record = told.fate && !told.fate->given_up();
-  const bool maybe_deleted = told.reclaimed_before > link.header.age.tail + 1;
-  const bool up_to_date = complete && context_.state().reclaimable().before >= told.reclaimed_before;
-  if (!found_record && maybe_deleted && !up_to_date) return;
+  const bool maybe_dropped = told.dropped.through > link.not_through;
+  const bool up_to_date = complete && context_.state().index() >= told.dropped.closed_by;
+  if (!found_record && maybe_dropped && !up_to_date) return;
   link.fate = told.fate;
   if (link.fate) unlogged_.push_back(link.offset);
   if (link.fate && link.fate->given_up()) {

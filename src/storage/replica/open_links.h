@@ -70,6 +70,8 @@ class OpenLinks {
 
   // The attempt's link, or null.
   const OpenLink* find(const Attempt& attempt) const;
+  // None of these links belongs to a record of this shard up to the result.
+  SeqNum closed_through(ShardId home) const;
   // Oldest first.
   std::map<Offset, OpenLink>& all() { return links_; }
   const std::map<Offset, OpenLink>& all() const { return links_; }

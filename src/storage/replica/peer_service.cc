@@ -66,7 +66,10 @@ bool PeerService::serve(Address from, const PullHeld& pull) {
   const bool same_file = pull.file == holds.file.number && pull.from <= file.info().size_bytes;
   PulledHeld page{pull.shard, pull.base, holds, same_file ? pull.from : 0};
   const Lookup lookup = file.read_frames(page.from, page.frames);
-  if (lookup == Lookup::kReady) context_.send(from, page);
+  if (lookup == Lookup::kReady) {
+    if (page.is_last()) page.fates = ledger_.fates().below(reclaimer_.base());
+    context_.send(from, page);
+  }
   return lookup != Lookup::kWait;
 }
 
@@ -96,24 +99,37 @@ bool PeerService::serve(Address from, const PullCopy& pull) {
 }
 
 bool PeerService::serve(Address from, const AskFate& ask) {
+  const KeptFates& fates = ledger_.fates();
   TellFate told{.shard = ask.shard,
                 .link = ask.link,
                 .attempt = ask.attempt,
+                .fate = fates.find(ask.shard, ask.attempt),
                 .not_through = ledger_.through(),
-                .reclaimed_before = context_.state().reclaimable().before};
+                .dropped = fates.dropped()};
+  if (!told.fate && fates.lacks_some()) {
+    if (const Lookup lookup = find_in_log(ask, told.fate); lookup != Lookup::kReady)
+      return lookup == Lookup::kDamaged;
+  }
+  if (!told.fate && has_given_up(ask)) told.fate = Fate{};
+  context_.send(from, told);
+  return true;
+}
+
+Lookup PeerService::find_in_log(const AskFate& ask, std::optional<Fate>& fate) {
   std::optional<Identified> found;
   const auto is_attempt = [&](const Entry& entry) {
     return entry.kind == EntryKind::kLinkedRecord && entry.link.attempt == ask.attempt;
   };
   const Lookup lookup =
-      history_.identify(ask.home_tag, ask.id_hash, told.reclaimed_before, is_attempt, found);
-  if (lookup != Lookup::kReady) return lookup == Lookup::kDamaged;
-  if (found) {
-    told.fate = {found->posting.seq, found->posting.time_ms};
-  } else if (has_given_up(ask)) {
-    told.fate = Fate{};
-  }
-  context_.send(from, told);
+      history_.identify(ask.home_tag, ask.id_hash, ledger_.holds().carried(), is_attempt, found);
+  if (found) fate = {found->posting.seq, found->posting.time_ms};
+  return lookup;
+}
+
+// A record is ordered after its links, so this replica has had the links of all records up to `through`.
+bool PeerService::serve(Address from, const AskClosed& ask) {
+  const SeqNum through = std::min(ledger_.through(), ledger_.links().closed_through(ask.home));
+  context_.send(from, TellClosed{ask.home, ask.shard, through, context_.state().index()});
   return true;
 }
 

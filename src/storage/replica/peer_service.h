@@ -11,7 +11,7 @@ namespace metalog::storage {
 
 class PeerService {
  public:
-  using Request = std::variant<Pull, PullMarkers, PullHeld, PullCopy, AskFate>;
+  using Request = std::variant<Pull, PullMarkers, PullHeld, PullCopy, AskFate, AskClosed>;
 
   PeerService(Context& context, const Ledger& ledger, Reclaimer& reclaimer)
       : context_(context), ledger_(ledger), reclaimer_(reclaimer), history_(context, ledger) {}
@@ -34,6 +34,8 @@ class PeerService {
   bool serve(Address from, const PullHeld& pull);
   bool serve(Address from, const PullCopy& pull);
   bool serve(Address from, const AskFate& ask);
+  bool serve(Address from, const AskClosed& ask);
+  Lookup find_in_log(const AskFate& ask, std::optional<Fate>& fate);
   bool has_given_up(const AskFate& ask) const;
   // Whether this replica can serve a copy that begins at `base`. If so, it stays able to for a while.
   bool keep_base(Offset base);

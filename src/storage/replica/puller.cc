@@ -59,7 +59,8 @@ std::optional<Landmark> Puller::on_pulled(Address from, const Pulled& pulled) {
   if (pulled.base && pulled.base->extent.length > ledger_.end().length) return pulled.base;
   if (pulled.base) reclaimer_.adopt(*pulled.base);
   // A replica that lags can't tell what is held, and on a full disk it can't catch up before it frees space.
-  if (!ledger_.holds().any() && pulled.unheld_before <= context_.state().reclaimable().before)
+  if (!ledger_.holds().any() && !ledger_.fates().lacks_some() &&
+      pulled.unheld_before <= context_.state().trims().before)
     ledger_.holds().skip_to(pulled.unheld_before, ledger_.settled().length);
 
   bool useful = false;

@@ -54,25 +54,28 @@ bool Reclaimer::waits_for_backup() const {
 }
 
 void Reclaimer::poll() {
-  const State& state = context_.state();
   const Landmark closed = ledger_.landmark();
   add_landmark(closed);
-  await(reported_, state.trims());
-  await(indexed_, state.reclaimable());
-  if (arrived(reported_, closed)) reclaimable_before_ = reported_.trims.before;
-  carrier_.poll();
-  if (indexed_.waiting && grace_is_over(indexed_) && closed.extent.length >= indexed_.ordered &&
-      carrier_.carry_to(indexed_.trims.before, landmarks_)) {
-    indexed_.waiting = false;
-    context_.index.reclaim(ledger_.shard(), indexed_.trims);
-    context_.request_checkpoint();  // Merges go by the durable one.
-  }
+  if (!ledger_.fates().lacks_some()) reclaim(closed);
   move_base();
 }
 
-void Reclaimer::await(Awaited& awaited, const Trims& newest) const {
-  if (awaited.waiting || awaited.trims.index == newest.index) return;
-  awaited = {newest, ledger_.ordering().ordered.length, true, context_.env.now, context_.state().tail()};
+void Reclaimer::reclaim(const Landmark& closed) {
+  const State& state = context_.state();
+  carrier_.poll();
+  if (!awaited_ && reclaimed_ == state.trims().index) return;
+  // It is kept until it counts, so that frequent trims can't put it off for ever.
+  if (!awaited_)
+    awaited_ = {state.trims(), ledger_.ordering().ordered.length, context_.env.now, state.tail()};
+  if (closed.extent.length < awaited_->ordered) {
+    context_.trims_awaiting_links.insert(ledger_.shard());
+    return;
+  }
+  context_.trims_awaiting_links.erase(ledger_.shard());
+  if (!grace_is_over(*awaited_) || !carrier_.carry_to(awaited_->trims.before, landmarks_)) return;
+  context_.index.reclaim(ledger_.shard(), awaited_->trims);
+  context_.request_checkpoint();  // Merges go by the durable one.
+  reclaimed_ = std::exchange(awaited_, std::nullopt)->trims.index;
 }
 
 // An append that began before a trim can be told from a repeat only while the index has the trimmed IDs, and
@@ -81,12 +84,6 @@ bool Reclaimer::grace_is_over(const Awaited& awaited) const {
   const uint64_t kept = awaited.tail + 1 - awaited.trims.before;
   return context_.state().tail() - awaited.tail >= std::max(context_.id_grace_records, kept / 4) ||
          context_.log.full() || context_.env.now >= awaited.seen_at + kLongestGrace;
-}
-
-bool Reclaimer::arrived(Awaited& awaited, const Landmark& closed) {
-  if (!awaited.waiting || closed.extent.length < awaited.ordered) return false;
-  awaited.waiting = false;
-  return true;
 }
 
 void Reclaimer::add_landmark(const Landmark& landmark) {
@@ -117,7 +114,7 @@ void Reclaimer::move_base() {
     release_after_checkpoint_.reset();
   }
   const HoldPoints& points = ledger_.holds().points();
-  const SeqNum before = std::min(context_.state().reclaimable().before, points.carried);
+  const SeqNum before = std::min(context_.state().trims().before, points.carried);
   auto base = landmarks_.begin();
   // Without a trim nothing goes, not even links that were given up.
   while (before > SeqNum(1) && base + 1 != landmarks_.end() && base[1].max_seq < before &&

@@ -10,11 +10,11 @@ class Reclaimer {
  public:
   // The first landmark is the base. There is always one.
   Reclaimer(Context& context, Ledger& ledger, std::vector<Landmark> landmarks);
+  Reclaimer(const Reclaimer&) = delete;
+  ~Reclaimer() { context_.trims_awaiting_links.erase(ledger_.shard()); }
 
   const std::vector<Landmark>& landmarks() const { return landmarks_; }
   const Landmark& base() const { return landmarks_.front(); }
-  // The newest trim point that no open link here can still need.
-  SeqNum reclaimable_before() const { return reclaimable_before_; }
   // The lowest trim point that lets the log below `end` go. Past the last landmark, all of the log must go.
   SeqNum needed_until(Offset end) const;
 
@@ -38,13 +38,11 @@ class Reclaimer {
   struct Awaited {
     Trims trims;
     Offset ordered;
-    bool waiting = false;
     Time seen_at;
     SeqNum tail;  // When they were seen.
   };
 
-  void await(Awaited& awaited, const Trims& newest) const;
-  static bool arrived(Awaited& awaited, const Landmark& closed);
+  void reclaim(const Landmark& closed);
   bool grace_is_over(const Awaited& awaited) const;
   void add_landmark(const Landmark& landmark);
   bool waits_for_backup() const;
@@ -57,9 +55,8 @@ class Reclaimer {
   uint64_t next_logged_bytes_ = 0;
   std::vector<Landmark> landmarks_;
   uint64_t spaced_at_ = 0;  // The loop's log position when a landmark was last kept for good.
-  Awaited reported_;
-  Awaited indexed_;
-  SeqNum reclaimable_before_;
+  std::optional<Awaited> awaited_;
+  MetaIndex reclaimed_;  // The entry of the last trim that the index was told of.
   Time held_until_{};
   Offset backup_from_;
   Time backup_until_{};

@@ -15,7 +15,7 @@ constexpr Duration kEarlyPatience = 200ms;
 
 struct Replica::Parts {
   Parts(Context& context, ShardId shard, SavedReplica saved)
-      : ledger(context, shard, std::move(saved.ledger), saved.holds),
+      : ledger(context, shard, std::move(saved.ledger), saved.holds, saved.fates),
         reclaimer(context, ledger, std::move(saved.landmarks)),
         puller(context, ledger, reclaimer),
         fetcher(context, ledger),
@@ -76,7 +76,8 @@ std::optional<SavedReplica> Replica::save() const {
   const Ledger& ledger = parts_->ledger;
   return SavedReplica{{shard_, ledger.save(), parts_->reclaimer.landmarks(),
                        context_.log.stamp(shard_, ledger.settled().length - 1)},
-                      ledger.holds().save()};
+                      ledger.holds().save(),
+                      ledger.fates().save()};
 }
 
 wire::ShardReport Replica::report() const {
@@ -86,10 +87,8 @@ wire::ShardReport Replica::report() const {
           .epoch = epoch_,
           .durable = saved ? parts_->ledger.durable() : Extent{},
           .written = parts_->ledger.end().length,
-          .reclaimable_before = parts_->reclaimer.reclaimable_before(),
           .damaged = parts_->ledger.holds().file().damaged() || parts_->puller.damage().has_value() ||
-                     (parts_->primary && parts_->primary->stuck()),
-          .links_closed = parts_->ledger.links().all().empty()};
+                     (parts_->primary && parts_->primary->stuck())};
 }
 
 bool Replica::is_primary() const {
@@ -101,6 +100,8 @@ bool Replica::is_primary() const {
 uint64_t Replica::lag() const {
   return context_.state().shard(shard_).ordered.length - parts_->ledger.settled().length;
 }
+
+size_t Replica::kept_fates() const { return parts_->ledger.fates().size(); }
 
 SeqNum Replica::needed_until(Offset end) const { return parts_->reclaimer.needed_until(end); }
 
@@ -136,12 +137,16 @@ void Replica::receive(Address from, const Message& message) {
     parts.reclaimer.on_copy(*copy);
   } else if (const auto ask = message.as<AskFate>()) {
     parts.peers.add(from, *ask);
+  } else if (const auto ask_closed = message.as<AskClosed>()) {
+    parts.peers.add(from, *ask_closed);
+  } else if (const auto closed = message.as<TellClosed>()) {
+    parts.ledger.fates().on_closed(*closed);
   }
 }
 
 void Replica::on_pulled(Address from, const Pulled& pulled) {
   const std::optional<Landmark> base = parts_->puller.on_pulled(from, pulled);
-  if (!base || base->max_seq >= context_.state().reclaimable().before ||
+  if (!base || base->max_seq >= context_.state().trims().before ||
       base->extent.length > context_.state().shard(shard_).ordered.length ||
       base->extent.records > context_.state().shard(shard_).ordered.records) {
     return;
@@ -217,6 +222,7 @@ bool Replica::copy_markers() {
     context_.log.reset(shard_, base.extent.length);
     SavedReplica copied = replica_at(shard_, base);
     copied.holds = marker_copy_->holds();
+    copied.fates = marker_copy_->fates();
     start(std::move(copied));
     markers_checkpoint_ = context_.request_checkpoint();
   } else {
@@ -311,6 +317,7 @@ void Replica::end_turn(bool thorough, Wait& wait) {
   parts.fetcher.end_turn();
   parts.peers.poll(parts.primary ? &*parts.primary : nullptr);
   parts.puller.poll();
+  if (thorough) parts.ledger.fates().poll();
   if (thorough || parts.reclaimer.needs_landmark() || parts.reclaimer.is_carrying()) parts.reclaimer.poll();
 
   wait.position = parts.ledger.next_sync_position();

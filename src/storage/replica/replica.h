@@ -39,6 +39,7 @@ class Replica {
   bool is_primary() const;
   // How many ordered entries it has yet to settle.
   uint64_t lag() const;
+  size_t kept_fates() const;
   // The lowest trim point that lets its log below `end` go.
   SeqNum needed_until(Offset end) const;
 

@@ -14,12 +14,13 @@ struct SavedLog {
 
 struct SavedReplica : SavedLog {
   SavedHolds holds;
+  SavedFates fates;
 };
 
-// The holds follow all the rest, since versions up to 0.2.0 end there.
+// The holds and fates follow all the rest, since versions up to 0.2.0 end there.
 inline std::string encode_replicas(const std::vector<SavedReplica>& replicas) {
   std::string state = encoded(std::vector<SavedLog>(replicas.begin(), replicas.end()));
-  for (const SavedReplica& replica : replicas) state += encoded(replica.holds);
+  for (const SavedReplica& replica : replicas) state += encoded(replica.holds) + encoded(replica.fates);
   return state;
 }
 
@@ -37,8 +38,11 @@ inline std::vector<SavedReplica> decode_replicas(Bytes state) {
   std::vector<SavedReplica> replicas;
   for (SavedLog& log : logs) {
     SavedReplica& replica = replicas.emplace_back(SavedReplica{std::move(log)});
-    if (has_holds && !take(state, replica.holds)) return {};
-    if (!has_holds && !replica.landmarks.empty()) replica.holds = no_holds_below(replica.landmarks.front());
+    if (has_holds && !(take(state, replica.holds) && take(state, replica.fates))) return {};
+    if (has_holds || replica.landmarks.empty()) continue;
+    const Landmark& base = replica.landmarks.front();
+    replica.holds = no_holds_below(base);
+    replica.fates = {.dropped = {.through = base.max_seq}, .lacking_through = replica.ledger.through};
   }
   return replicas;
 }

@@ -31,38 +31,6 @@ class Links : public Story {
   size_t stall_ = 0;
 };
 
-TEST_F(Links, ADeadShardThatHasNoneOpenKeepsNoOtherFromFreeingItsSpace) {
-  const SeqNum linked = append(tag, "linked", {.also = {other_tag}});
-  cluster.run_for(300ms);
-  for (Host* host : replicas_of(1)) host->power_loss();
-  trim(append_many(tag, 200, 4000).back() + 1);
-  cluster.run_for(2s);
-  for (const Host* host : replicas_of(0)) EXPECT_LT(host->metric("log_stored_bytes"), 200 * kKiB);
-
-  for (Host* host : replicas_of(1)) host->boot();
-  cluster.settle();
-  EXPECT_EQ(engine(1).append(other_tag, "again", {.if_last = SeqNum()}).seq, linked);
-}
-
-TEST_F(Links, ADeadShardsOpenOneStillLearnsItsTrimmedRecordsNumber) {
-  const Pending pending = start_with_open_link("charge");
-  cluster.run_for(50ms);
-  const size_t deaf =
-      cluster.drop({.types = {wire::Update::kType, storage::TellFate::kType}, .to = replicas_of(1)});
-  let_it_go_on();
-  ASSERT_TRUE(engine(0).await(pending).ok());
-  for (Host* host : replicas_of(1)) host->power_loss();
-  network().remove_filter(deaf);
-  trim(append_many(tag, 200, 4000).back() + 1);
-  cluster.run_for(2s);
-
-  for (Host* host : replicas_of(1)) host->boot();
-  cluster.settle();
-  const Answer again = engine(1).append(other_tag, "again", {.if_last = SeqNum()});
-  EXPECT_EQ(again.error, ErrorCode::kConflict);
-  EXPECT_EQ(again.seq, pending->seq);
-}
-
 TEST_F(Links, ToADeadShardKeepNoPlainAppendFromTheirHome) {
   for (Host* host : replicas_of(1)) host->power_loss();
   const AppendOptions linked{.data = std::string(8 * kKiB, 'd'),
@@ -325,7 +293,7 @@ TEST_F(Links, ALinkOutlivesATrimThatSparesItsRecord) {
   expect_on_every_replica(other_tag, {seq});
 }
 
-TEST_F(Links, ARecordIsNotDeletedBeforeItsLinkHasLearnedOfIt) {
+TEST_F(Links, ALinkLearnsOfARecordThatWasTrimmedMeanwhile) {
   lose_hints();
   const size_t no_news = cluster.drop({.types = {storage::TellFate::kType}});
   const SeqNum seq = append(tag, "charge", {.also = {other_tag}});

@@ -1,0 +1,158 @@
+// While a shard is down the others free their space, and its links still learn their records' numbers.
+// `tag` is on shard 0, which lives, and `other_tag` on the last shard, which dies.
+#include "sim/stories/story.h"
+
+namespace metalog::sim {
+namespace {
+
+class DeadShard : public Story {
+ protected:
+  static constexpr ShardId kDead = 2;
+
+  // Each shard has storage nodes of its own.
+  DeadShard() : Story({.storage_nodes = 9, .shards = 3, .id_grace_records = 0}) {}
+
+  std::vector<Host*> replicas_of(ShardId id) {
+    std::vector<Host*> hosts;
+    for (const Address replica : shard(id).replicas) hosts.push_back(&cluster.host_at(replica));
+    return hosts;
+  }
+
+  void kill() {
+    for (Host* host : replicas_of(kDead)) host->power_loss();
+  }
+
+  void revive() {
+    for (Host* host : replicas_of(kDead)) host->boot();
+    cluster.settle();
+  }
+
+  // The shard dies before it hears what became of its links.
+  Answer append_and_kill(const Append& linked) {
+    const size_t deaf =
+        cluster.drop({.types = {wire::HintsDown::kType, storage::TellFate::kType}, .to = replicas_of(kDead)});
+    Answer answer = engine(0).insist(linked);
+    EXPECT_TRUE(answer.ok()) << answer;
+    cluster.run_for(300ms);
+    kill();
+    network().remove_filter(deaf);
+    return answer;
+  }
+  SeqNum link_and_kill() { return append_and_kill(append_of(tag, "linked", {.also = {other_tag}})).seq; }
+
+  void expect_to_free_space(ShardId id, Duration within = 2s) {
+    trim(append_many(cluster.tag_on(id, "filler"), 200, 4000).back() + 1);
+    cluster.run_for(within);
+    for (const Host* host : replicas_of(id)) EXPECT_LT(host->metric("log_stored_bytes"), 200 * kKiB);
+  }
+
+  void expect_last(const std::string& trimmed_tag, SeqNum seq) {
+    const Answer again = engine(1).insist(append_of(trimmed_tag, "again", {.if_last = SeqNum()}));
+    EXPECT_EQ(again.error, ErrorCode::kConflict);
+    EXPECT_EQ(again.seq, seq);
+  }
+
+  double kept_fates() {
+    double kept = 0;
+    for (const Host* host : replicas_of(0)) kept += host->metric("storage_kept_fates");
+    return kept;
+  }
+};
+
+TEST_F(DeadShard, ItsOpenLinkLearnsTheNumberOfADeletedRecord) {
+  const SeqNum linked = link_and_kill();
+  expect_to_free_space(0);
+  EXPECT_EQ(kept_fates(), 3);
+  revive();
+  expect_last(other_tag, linked);
+  cluster.run_for(1s);
+  EXPECT_EQ(kept_fates(), 0);
+}
+
+TEST_F(DeadShard, SoDoesEachLinkOfABatch) {
+  Append batch = append_of(tag, "0", {.also = {cluster.tag_on(kDead, "0/")}});
+  for (const int i : {1, 2, 3, 4}) {
+    batch.records.push_back({text(i)});
+    batch.records.back().also = {cluster.tag_on(i % 2 == 0 ? kDead : 1, text(i, '/'))};
+  }
+  append_and_kill(batch);
+  const SeqNum first = cluster.state().tail() - 4;
+  expect_to_free_space(0);
+  EXPECT_EQ(kept_fates(), 3);
+  revive();
+  for (const int i : {0, 2, 4}) expect_last(batch.records[i].also[0], first + i);
+}
+
+TEST_F(DeadShard, ItsHeldTagKeepsARecordThatTheHomeHasDeleted) {
+  const SeqNum held = append(other_tag, "hold", {.hold = wire::HoldChange::kHold});
+  const SeqNum linked = link_and_kill();
+  expect_to_free_space(0);
+  revive();
+  cluster.run_for(17s);
+  expect_on_every_replica(other_tag, {held, linked});
+}
+
+TEST_F(DeadShard, TheNumberOutlastsPowerCutsAndEveryReplicaOfTheHome) {
+  const SeqNum linked = link_and_kill();
+  expect_to_free_space(0);
+  cluster.power_cycle_all();
+  kill();
+  expect_to_free_space(0);
+  for (Host* host : replicas_of(0)) {
+    cluster.node_at(host->address()).wipe();
+    host->boot();
+    cluster.run_for(3s);
+  }
+  revive();
+  expect_last(other_tag, linked);
+}
+
+TEST_F(DeadShard, ALaggingReplicaTakesTheNumberFromItsLogOnceTheHomeHasDroppedIt) {
+  Host& lagging = cluster.followers(kDead).front()->host();
+  const size_t deaf =
+      cluster.drop({.types = {wire::HintsDown::kType, storage::TellFate::kType}, .to = replicas_of(kDead)});
+  const SeqNum linked = append(tag, "linked", {.also = {other_tag}});
+  cluster.run_for(100ms);
+  const size_t behind = cluster.drop({.types = kEntries, .to = {&lagging}});
+  const size_t uninformed = cluster.drop({.types = {storage::TellFate::kType}, .to = {&lagging}});
+  network().remove_filter(deaf);
+  cluster.run_for(2s);
+  ASSERT_EQ(kept_fates(), 0);
+  network().remove_filter(uninformed);
+  cluster.run_for(1s);
+  EXPECT_THAT(read_from(cluster.node_at(lagging.address()), other_tag).seqs(),
+              testing::AnyOf(IsEmpty(), ElementsAre(linked)));
+  network().remove_filter(behind);
+  expect_on_every_replica(other_tag, {linked});
+}
+
+TEST_F(DeadShard, ItsUnfinishedAppendKeepsNoLinkOpenElsewhere) {
+  const size_t stall = cluster.drop({.types = {storage::LinkAdded::kType}});
+  engine(0).start(append_of(other_tag, "unfinished", {.also = {tag}}), 200ms);
+  cluster.run_until("the link", [&] { return shard(0).ordered.length > Offset(); });
+  kill();
+  network().remove_filter(stall);
+  expect_to_free_space(0, 4s);
+  append(tag, "first", {.if_last = SeqNum()});
+}
+
+TEST_F(DeadShard, NorDoesOneThatItsLastReplicaCannotGetOrdered) {
+  for (const Node* follower : cluster.followers(kDead)) follower->power_loss();
+  cluster.run_for(4s);
+  engine(0).start(append_of(other_tag, "unfinished", {.also = {tag}}), 60s);
+  cluster.run_until("the link", [&] { return shard(0).ordered.length > Offset(); });
+  expect_to_free_space(0, 4s);
+}
+
+TEST_F(DeadShard, NorDoesAnAppendThatWaitsForIt) {
+  kill();
+  const Pending patient =
+      engine(0).start(append_of(tag, "patient", {.also = {cluster.tag_on(1), other_tag}}), 60s);
+  cluster.run_until("the link", [&] { return shard(1).ordered.length > Offset(); });
+  expect_to_free_space(1, 7s);
+  revive();
+  EXPECT_TRUE(engine(0).await(patient).ok());
+}
+
+}  // namespace
+}  // namespace metalog::sim
