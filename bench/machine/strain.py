@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
-"""Strains a fresh local cluster near its peak, and prints a line for each second.
+"""Strains a fresh local cluster near its peak, and prints how each second went.
 
 The peak is the rate of a closed loop. Each scenario then offers a share of it in an open loop, and begins its
-trouble after three seconds. Latencies are in ms, by the second in which the operation began. For example:
+trouble after three seconds. Latencies are in ms, by the second in which the operation began. "Its work" is
+that of the shards whose primaries the trouble hits, and the other figures leave it out. For example:
 
     strain.py --up "--cores 32" killed-storage flood
 """
@@ -12,80 +13,122 @@ import json
 import os
 import signal
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
 from cluster import ROLES, ROOT, Cluster, fresh_cluster
 
-_WARMUP_S = 2
+Json = dict[str, Any]
+
+_WARMUP_S = 3
 _CALM_S = 3
 _DOWN_S = 1.5
+_STUTTER_S = 6
 _FLOOD = 3
 
 
-def _pid(cluster: Cluster, wanted: Callable[[dict[str, Any]], object]) -> int:
-    return next(
-        int(node["pid"]) for node in json.loads(cluster.run("status --json"))["nodes"] if wanted(node)
-    )
+def _signal(nodes: list[Json], number: signal.Signals) -> None:
+    for node in nodes:
+        os.kill(node["pid"], number)
 
 
-def _kill(cluster: Cluster, pid: int) -> None:
-    os.kill(pid, signal.SIGKILL)
+def _kill(cluster: Cluster, nodes: list[Json]) -> None:
+    _signal(nodes, signal.SIGKILL)
     time.sleep(_DOWN_S)
     cluster.run("up")
 
 
-def _pause(_: Cluster, pid: int) -> None:
-    os.kill(pid, signal.SIGSTOP)
-    time.sleep(_DOWN_S)
-    os.kill(pid, signal.SIGCONT)
+def _pause(_: Cluster, nodes: list[Json], seconds: float = _DOWN_S) -> None:
+    _signal(nodes, signal.SIGSTOP)
+    time.sleep(seconds)
+    _signal(nodes, signal.SIGCONT)
 
 
-_VICTIMS: dict[str, Callable[[dict[str, Any]], object]] = {
-    "storage": lambda node: node["role"] == "storage",
-    "relay": lambda node: node["role"] == "relay",
-    "follower": lambda node: node["role"] == "sequencer" and not node["leader"],
-    "leader": lambda node: node["role"] == "sequencer" and node["leader"],
+def _stutter(cluster: Cluster, nodes: list[Json]) -> None:
+    for _ in range(10 * _STUTTER_S):
+        _pause(cluster, nodes, 0.06)
+        time.sleep(0.04)
+
+
+def _victims(status: Json, kind: str) -> list[Json]:
+    if kind == "shard":
+        return [node for node in status["nodes"] if node["name"] in status["shards"][0]["replicas"]]
+    role = "sequencer" if kind in ("leader", "follower") else kind
+    fitting = [node for node in status["nodes"] if node["role"] == role]
+    return [node for node in fitting if bool(node.get("leader")) == (kind == "leader")][:1]
+
+
+_FAULTS: dict[str, Callable[[Cluster, list[Json]], None]] = {
+    "killed": _kill,
+    "paused": _pause,
+    "stuttering": _stutter,
 }
-_FAULTS = {"killed": _kill, "paused": _pause}
-_SCENARIOS = ["calm", "flood", *(f"{fault}-{victim}" for fault in _FAULTS for victim in _VICTIMS)]
+_SCENARIOS = {
+    f"{name}-{victim}": (fault, victim)
+    for name, fault in _FAULTS.items()
+    for victim in ("storage", "shard", "relay", "follower", "leader")
+}
 
 
-def _memory_mb(cluster: Cluster) -> float:
-    return sum(cluster.metrics(role)["process_resident_memory_bytes"] for role in ROLES) / 1e6
+def _memory_mb(cluster: Cluster) -> str:
+    return "+".join(f"{cluster.metrics(role)['process_resident_memory_bytes'] / 1e6:.0f}" for role in ROLES)
+
+
+def _status(cluster: Cluster) -> Json:
+    status: Json = json.loads(cluster.run("status --json"))
+    return status
+
+
+def _epochs(status: Json) -> int:
+    return sum(shard["epoch"] for shard in status["shards"])
 
 
 def _strain(cluster: Cluster, scenario: str, flags: str) -> None:
-    fault, _, victim = scenario.partition("-")
-    pid = _pid(cluster, _VICTIMS[victim]) if victim else None
+    before = _status(cluster)
+    fault, kind = _SCENARIOS.get(scenario, (None, ""))
+    victims = _victims(before, kind)
+    names = [node["name"] for node in victims]
+    flags += "".join(
+        f" --focus-shard {shard['id']}" for shard in before["shards"] if shard["primary"] in names
+    )
     with ThreadPoolExecutor() as pool:
         load = pool.submit(cluster.bench, f"{flags} --warmup {_WARMUP_S} --window 1")
         time.sleep(_WARMUP_S + _CALM_S - 0.1)
-        before = _memory_mb(cluster)
-        if pid is not None:
-            _FAULTS[fault](cluster, pid)
+        memory = _memory_mb(cluster)
+        if fault is not None:
+            fault(cluster, victims)
         result = load.result()
+    after = _status(cluster)
     print(
-        f"{scenario}: {result['wrong_answers']} wrong, {result['errors']} errors, {result['shed']} shed, ",
-        end="",
+        f"{scenario}: {result['wrong_answers']} wrong, {result['errors']} errors, {result['shed']} shed, "
+        f"{result['retries']} retries, {_epochs(after) - _epochs(before)} epochs, "
+        f"{after['term'] - before['term']} terms; MB by role from {memory} to {_memory_mb(cluster)}"
     )
-    print(f"{result['retries']} retries; servers' memory from {before:.0f} to {_memory_mb(cluster):.0f} MB")
-    print("   s  steps/s  append p99/max  read p99/max")
+    _print_seconds(result)
+
+
+def _print_seconds(result: Json) -> None:
+    def row(name: str, figures: Iterable[float]) -> None:
+        print(f"  {name}:", *(f"{figure:.0f}" for figure in figures), flush=True)
+
+    def longest(windows: Iterable[Json]) -> Iterable[float]:
+        return (max(window["append_ms"]["max"], window["read_ms"]["max"]) for window in windows)
+
     rates, ticks = result["timeline"]["steps_per_s"], 1000 // result["timeline"]["tick_ms"]
-    for second, window in enumerate(result["windows"]):
-        steps = sum(rates[second * ticks : (second + 1) * ticks]) // ticks
-        print(f"{second:4} {steps:8}", _tail(window["append_ms"]), _tail(window["read_ms"]))
-
-
-def _tail(latency: dict[str, Any]) -> str:
-    return f"{latency['p99']:9.1f}/{latency['max']:<5.0f}"
+    windows = [window.get("rest", window) for window in result["windows"]]
+    row("1,000 steps", (sum(rates[i * ticks : (i + 1) * ticks]) / ticks / 1000 for i in range(len(windows))))
+    row("append p99", (window["append_ms"]["p99"] for window in windows))
+    row("read p99", (window["read_ms"]["p99"] for window in windows))
+    row("longest", longest(windows))
+    if "focus" in result:
+        row("its work's longest", longest(window["focus"] for window in result["windows"]))
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("scenarios", nargs="+", choices=_SCENARIOS)
+    parser.add_argument("scenarios", nargs="+", choices=["calm", "flood", *_SCENARIOS])
     parser.add_argument("--up", default="", help="flags of `metalog up`")
     parser.add_argument("--bench", default="--trim 8 --threads 8", help="more flags of `metalog bench`")
     parser.add_argument("--functions", type=int, default=20_000, help="of the closed loop")

@@ -313,6 +313,16 @@ def waiters(_: argparse.Namespace) -> None:
         show("waiters", wake_ms=p50_p99(report["read_ms"]), append_ms=p50_p99(report["append_ms"]))
 
 
+def leaving(_: argparse.Namespace) -> None:
+    """What 20,000 steps/s see of 19,000 connections with blocking reads that come, and close together."""
+    with Rig("--engines=1") as rig:
+        bench = rig.start_bench(rate=20_000, seconds=6, window=1)
+        time.sleep(2)
+        rude_clients.wait_and_leave(rig.nodes("engine")[0]["address"], 19_000)
+        windows = report_of(bench)["windows"]
+        show("leaving", longest_read_ms=",".join(f"{window['read_ms']['max']:.0f}" for window in windows))
+
+
 def retention(_: argparse.Namespace) -> None:
     """Eight times as much is written as retention.size keeps."""
     with Rig(settings={"retention.size": "256MiB"}) as rig:
@@ -357,7 +367,7 @@ def quiet(_: argparse.Namespace) -> None:
 
 
 SHORT = [growth, resume, reads, tags, overload, rude]
-JOBS = {job.__name__: job for job in [*SHORT, flood, catch_up, waiters, huge_tag, retention, quiet]}
+JOBS = {job.__name__: job for job in [*SHORT, flood, catch_up, waiters, leaving, huge_tag, retention, quiet]}
 
 
 def main() -> None:

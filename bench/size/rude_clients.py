@@ -12,8 +12,11 @@ def message(kind: int, body: bytes) -> bytes:
     return struct.pack("<IB", 1 + len(body), kind) + body
 
 
-def read_request(tag: bytes, limit: int) -> bytes:
-    return message(5, struct.pack("<QIQ?I?IB", 1, 0, 0, False, limit, False, 0, len(tag)) + tag + b"\0")
+HELLO = message(1, b"MLOG" + struct.pack("<HI", 1, 0))
+
+
+def read_request(tag: bytes, limit: int, wait_ms: int = 0) -> bytes:
+    return message(5, struct.pack("<QIQ?I?IB", 1, 0, 0, False, limit, False, wait_ms, len(tag)) + tag + b"\0")
 
 
 def append_request(number: int) -> bytes:
@@ -29,13 +32,23 @@ def pester(address: str, requests: Callable[[int], bytes], reads_answers: bool, 
     with socket.create_connection((host, int(port)), timeout=seconds) as connection:
         if reads_answers:
             threading.Thread(target=discard_answers, args=[connection], daemon=True).start()
-        connection.sendall(message(1, b"MLOG" + struct.pack("<HI", 1, 0)))
+        connection.sendall(HELLO)
         calls = 0
         with contextlib.suppress(OSError):
             while time.monotonic() < end:
                 connection.settimeout(max(0.01, end - time.monotonic()))
                 connection.sendall(requests(calls))
                 calls += 1
+
+
+def wait_and_leave(address: str, readers: int) -> None:
+    """Each has a connection and a blocking read of its own, and all close at once."""
+    host, port = address.rsplit(":", 1)
+    with contextlib.ExitStack() as connections:
+        for number in range(readers):
+            connection = connections.enter_context(socket.create_connection((host, int(port))))
+            connection.sendall(HELLO + read_request(b"idle/%d" % number, 1, 30_000))
+        time.sleep(1)
 
 
 def discard_answers(connection: socket.socket) -> None:
