@@ -100,7 +100,8 @@ def _load_lines(name: str, load: Json) -> list[str]:
     lines = [f"{name}: {load['steps_per_s']:.0f}/s, {counts}, within limits: {load['within_limits']}"]
     lines += [*load["wrong_examples"], _latency_line("all", load)]
     for window in load["windows"] if len(load["windows"]) > 1 else []:
-        lines.append(_latency_line(f"{window['start_s']:.0f} s", window.get("rest", window)))
+        line = _latency_line(f"{window['start_s']:.0f} s", window.get("rest", window))
+        lines.append(f"{line}, {window['step_ms']['count']} steps")
         if "focus" in window:
             lines.append(_latency_line("focus", window["focus"]))
     return lines

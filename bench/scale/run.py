@@ -46,6 +46,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--set", action="append", default=[], metavar="[ROLE:]KEY=VALUE", help="a setting of the nodes")
     add("--rate", type=float, default=2e6, help="steps a second in all; 0 for a closed loop")
     add("--hot-rate", type=float, default=2e5, help="reads a second of the hot tag, in its scenario")
+    add("--flood-rate", type=float, default=6e6, help="steps a second during the flood, in its scenario")
     add("--functions", type=int, default=40_000, help="in all")
     add("--seconds", type=float, default=20, help="to measure; scenarios with faults need 20")
     add("--warmup", type=float, default=12, help="longer than --trim, so that segments are being reused")

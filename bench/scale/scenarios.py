@@ -14,6 +14,7 @@ from meeting import Meeting
 _GENERATOR_PORT = 7300
 _LOOKS = 3
 _OUTAGE_S = 2
+_STRAIN_S = 6
 _HOT_TAG_RECORDS = 100_000
 _READERS = 8
 
@@ -168,6 +169,28 @@ def lost_leader(run: Run) -> None:
     run.split([run.choose("sequencer", "sequencer_leader", 16).host], 16, "leader cut off")
 
 
+def slow_leader(run: Run) -> None:
+    """The leading sequencer stops for 60 ms in every 100."""
+    run.start_steps("--window", str(_OUTAGE_S))
+    leader = run.choose("sequencer", "sequencer_leader", 4)
+
+    def stutter() -> None:
+        for tenth in range(10 * _STRAIN_S):
+            for offset_s, number in ((0, signal.SIGSTOP), (0.06, signal.SIGCONT)):
+                run.at(4 + tenth / 10 + offset_s)
+                leader.signal(number)
+
+    run.during(4, _STRAIN_S, "leader stutters", stutter)
+
+
+def flood(run: Run) -> None:
+    """For a while, far more is offered than the cluster can carry."""
+    rate = run.machine.arguments.flood_rate / len(run.machine.hosts_with("engine"))
+    burst = ["--burst-rate", str(rate), "--burst-at", "4", "--burst-seconds", str(_STRAIN_S)]
+    run.start_steps("--window", str(_OUTAGE_S), *burst)
+    run.events.append((4, 4 + _STRAIN_S, "flood"))
+
+
 def lost_storage(run: Run) -> None:
     """A storage machine is destroyed, and an empty one takes its place."""
     run.start_steps("--window", str(_OUTAGE_S))
@@ -263,6 +286,8 @@ SCENARIOS: dict[str, Callable[[Run], None]] = {
         paused_shard,
         hot_tag,
         lost_leader,
+        slow_leader,
+        flood,
         lost_storage,
         partition,
         lost_relay,
