@@ -20,12 +20,6 @@ bool serves(Role server, Role asker) {
   return std::ranges::find(kOrder, asker) < std::ranges::find(kOrder, server);
 }
 
-uint32_t count_messages(Bytes stream) {
-  uint32_t count = 0;
-  for (Message message; take_message(stream, message) == Framing::kWhole;) ++count;
-  return count;
-}
-
 }  // namespace
 
 Frames::Lane& Frames::lane_to(Address peer) {
@@ -87,7 +81,6 @@ bool Frames::is_due(const Lane& lane, size_t size_bytes, Time now) const {
 
 void Frames::send(Lane& lane, Buffer& frame, Time now, const Write& write) {
   Totals& totals = totals_of(lane.peer);
-  lane.messages += count_messages(frame.view());
   wire::Stamp stamp{.sent = wire::Timestamp::of(now), .crowd = crowd(lane)};
   if (lane.heard) stamp.echo = *lane.heard + (now - lane.heard_at);
   append_message(frame, stamp);
@@ -101,9 +94,10 @@ void Frames::send(Lane& lane, Buffer& frame, Time now, const Write& write) {
 }
 
 Time Frames::flush(Outbox& outbox, Time now, const Write& write, bool all) {
-  outbox.drain([&](Address to, Buffer& messages) {
+  outbox.drain([&](Address to, Buffer& messages, uint32_t count) {
     if (role_of(to) == Role::kClient || to == self_) return write(to, messages.view());
     Lane& lane = lane_to(to);
+    lane.messages += count;
     if (!lane.listed && is_due(lane, messages.size(), now)) return send(lane, messages, now, write);
     lane.gathered.append(messages.view());
     list(lane);

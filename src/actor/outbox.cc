@@ -2,15 +2,15 @@
 
 namespace metalog {
 
-Buffer& Outbox::find(Address to) {
+void Outbox::find(Address to) {
   const auto [found, fresh] = used_.try_emplace(to);
   if (fresh) {
     if (lanes_.size() < used_.size()) lanes_.emplace_back();
     found->second = &lanes_[used_.size() - 1];
     found->second->to = to;
+    found->second->uses = 0;
   }
   last_ = found->second;
-  return last_->stream;
 }
 
 void Outbox::recycle(Lane& lane) {

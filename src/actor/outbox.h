@@ -18,15 +18,19 @@ class Outbox {
   }
 
   // For building messages in place. The reference holds until the turn ends.
-  Buffer& stream_to(Address to) { return last_ != nullptr && last_->to == to ? last_->stream : find(to); }
+  Buffer& stream_to(Address to) {
+    if (last_ == nullptr || last_->to != to) find(to);
+    ++last_->uses;
+    return last_->stream;
+  }
 
-  // For drivers: calls `deliver(Address, Buffer&)` for each destination, in the order of first use.
-  // It may swap the buffer for another.
+  // For drivers: calls `deliver(Address, Buffer&, uint32_t)` for each destination, in the order of first use,
+  // with about the number of its messages. It may swap the buffer for another.
   template <class Deliver>
   void drain(Deliver deliver) {
     for (size_t i = 0; i < used_.size(); ++i) {
       Lane& lane = lanes_[i];
-      if (!lane.stream.empty()) deliver(lane.to, lane.stream);
+      if (!lane.stream.empty()) deliver(lane.to, lane.stream, lane.uses);
       recycle(lane);
     }
     used_.clear();
@@ -38,9 +42,10 @@ class Outbox {
     Address to{};
     Buffer stream;
     size_t kept_bytes = 0;
+    uint32_t uses = 0;
   };
 
-  Buffer& find(Address to);
+  void find(Address to);
   void recycle(Lane& lane);
 
   std::deque<Lane> lanes_;

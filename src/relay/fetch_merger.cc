@@ -33,10 +33,8 @@ bool FetchMerger::join(const wire::Route& route, Bytes question) {
 void FetchMerger::on_reply(const wire::Route& route, Bytes answer) {
   const auto found = joined_.find({route.engine, route.token});
   if (found == joined_.end()) return;
-  for (wire::Route& other : found->second.routes) {
-    other.congested = route.congested;
+  for (const wire::Route& other : found->second.routes)
     send_routed(env_, other.engine, wire::FetchReply::kType, other, answer);
-  }
   joined_.erase(found);
 }
 

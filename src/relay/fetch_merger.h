@@ -17,7 +17,8 @@ class FetchMerger {
 
   // True if the fetch has joined one that was passed on in this turn. `question` is what follows its route.
   bool join(const wire::Route& route, Bytes question);
-  // Copies the answer to those who joined the fetch. `answer` is what follows its route.
+  // Copies the answer to those who joined the fetch. `answer` is what follows its route. They cost the
+  // replica nothing, so they don't get its mark of congestion.
   void on_reply(const wire::Route& route, Bytes answer);
   void end_turn();
 

@@ -107,13 +107,13 @@ class Relay final : public Actor, Feed::Listener {
     Bytes rest = message.body;
     wire::Route route;
     if (!take(rest, route) || route.engine != from || role_of(route.replica) != Role::kStorage) return;
+    route.congested = env_.is_congested();
     if (message.type == wire::Fetch::kType && merger_.join(route, rest)) {
       ++merged_;
       return;
     }
     ++passed_;
     env_.trace.request("relay out", route.engine, route.token, env_.now);
-    route.congested = env_.is_congested();
     send_routed(env_, route.replica, message.type, route, rest);
   }
 

@@ -242,7 +242,7 @@ void Host::turn() {
     const Duration period = env.frames.period(env.now);
     if (next > env.now && inbox_.empty()) busy_until_ = std::max(busy_until_, world_.now() + period);
   } else {
-    env.outbox.drain([&](Address to, Buffer& stream) { send(to, stream.view()); });
+    env.outbox.drain([&](Address to, Buffer& stream, uint32_t /*count*/) { send(to, stream.view()); });
   }
   if (stopped) return stop_cleanly();
   if (stop_by_) schedule_turn(*stop_by_);

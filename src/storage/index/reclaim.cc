@@ -49,9 +49,9 @@ bool MarkerJudge::may_drop(const TagKey& tag, SeqNum marker, SeqNum next) const 
   if (tag == kWholeShard) return true;
   if (!trims_->forgotten(marker, next)) return false;
   return std::ranges::none_of(others_, [&](Part* part) {
+    if (trims_->forgotten(marker, lowest_kept(*part, *trims_))) return false;
     const Section* section = part->section_with(tag);
-    return section != nullptr && section->summary.tags.may_hold(tag_hash(tag)) &&
-           !trims_->forgotten(marker, lowest_kept(*part, *trims_));
+    return section != nullptr && section->summary.tags.may_hold(tag_hash(tag));
   });
 }
 

@@ -40,6 +40,17 @@ TEST_F(LargeCluster, ReadsAndAppendsOfAHotTagKeepUpWhileTheNetworkQueues) {
   EXPECT_LT(engine(2).host().metric("engine_backlog"), 20);
 }
 
+TEST_F(LargeCluster, ReadsThatARelayMergesKeepUpWhileTheirReplicaHasAQueue) {
+  append(tag, "only");
+  for (Host* loop : cluster.hosts(Role::kStorage))
+    loop->options.min_turn_delay = loop->options.max_turn_delay = 15ms;
+  for (int i = 0; i < 1000; ++i) {
+    for (int j = 0; j < 5; ++j) engine(0).start(latest);
+    cluster.run_for(1ms);
+  }
+  EXPECT_LT(metric("engine_backlog"), 20);
+}
+
 TEST_F(LargeCluster, WithoutHintsAReadOnABusyShardTakesOneFetch) {
   const SeqNum seq = append(tag, "only");
   ASSERT_EQ(metric("engine_takes_hints"), 0);
