@@ -185,11 +185,12 @@ Status spell_out(std::vector<std::string>& prefixes) {
 
 Status print_token(const TokenFlags& flags) {
   Rights rights = flags.rights;
-  for (auto* prefixes : {&rights.read, &rights.append}) {
+  for (auto* prefixes : {&rights.read, &rights.append, &rights.signal}) {
     if (Status spelled = spell_out(*prefixes); !spelled) return spelled;
   }
   if (flags.all) rights = Rights::all();
-  if (rights == Rights()) return Failure{"name a right: --read PREFIX, --append PREFIX, --admin or --all"};
+  if (rights == Rights())
+    return Failure{"name a right: --read PREFIX, --append PREFIX, --signal PREFIX, --admin or --all"};
   if (flags.lifetime) {
     const Result<uint64_t> lifetime_ns = parse_quantity(*flags.lifetime, Unit::kNanoseconds);
     if (!lifetime_ns) return Failure{"--expires: " + lifetime_ns.failure().message};
@@ -211,9 +212,11 @@ void add_token_command(CLI::App& app) {
       command.add_option("--read", flags->rights.read, "Read tags with this prefix. '*': the whole log");
   auto* append =
       command.add_option("--append", flags->rights.append, "Append to tags with this prefix. '*': to any");
-  for (auto* option : {read, append}) option->type_name("PREFIX")->allow_extra_args(false);
+  auto* signal =
+      command.add_option("--signal", flags->rights.signal, "Only send signals to workflows with this prefix");
+  for (auto* option : {read, append, signal}) option->type_name("PREFIX")->allow_extra_args(false);
   command.add_flag("--admin", flags->rights.admin, "Trim, status and membership");
-  command.add_flag("--all", flags->all, "Every right")->excludes(read, append);
+  command.add_flag("--all", flags->all, "Every right")->excludes(read, append, signal);
   command.add_option("--expires", flags->lifetime, "After this long, such as 12h or 30d. Default: never");
   on_run(command, [flags] { return print_token(*flags); });
 }

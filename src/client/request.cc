@@ -9,6 +9,7 @@
 #include "base/text.h"
 #include "wire/hold.h"
 #include "wire/scan.h"
+#include "wire/workflow.h"
 
 namespace metalog::client {
 namespace {
@@ -191,6 +192,12 @@ std::optional<Error> prepare(const ListHeld& list, Request& request) {
     return too_large(text("the prefix has more bytes than a tag's limit of ", kMaxTagBytes));
   if (list.cursor.size() > UINT8_MAX) return invalid("the cursor isn't one that a page gave");
   fill(request, wire::ListHeld{0, 0, list.prefix, list.cursor}, list.timeout);
+  return std::nullopt;
+}
+
+std::optional<Error> prepare(const ListPartitions& /*list*/, Request& request) {
+  fill(request, wire::ListPartitions{}, std::nullopt);
+  request.changes_log = request.needs_quorum = false;
   return std::nullopt;
 }
 

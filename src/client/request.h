@@ -25,6 +25,8 @@ struct Command {
   Bytes encoded;
 };
 
+struct ListPartitions {};
+
 // Each overwrites `request`, or says why no engine would take the operation.
 [[nodiscard]] std::optional<Error> prepare(const Append& append, Request& request);
 [[nodiscard]] std::optional<Error> prepare(const Batch& batch, Request& request);
@@ -32,6 +34,7 @@ struct Command {
 [[nodiscard]] std::optional<Error> prepare(const Trim& trim, Request& request);
 [[nodiscard]] std::optional<Error> prepare(const Release& release, Request& request);
 [[nodiscard]] std::optional<Error> prepare(const ListHeld& list, Request& request);
+[[nodiscard]] std::optional<Error> prepare(const ListPartitions& list, Request& request);
 [[nodiscard]] std::optional<Error> prepare(const Command& command, Request& request);
 
 }  // namespace metalog::client

@@ -65,6 +65,10 @@ void Session::held(const ListHeld& list, Callback<HeldPage> done) {
   dispatcher_->start(list, std::move(done));
 }
 
+void Session::partitions(Callback<std::string> done) {
+  dispatcher_->start(ListPartitions{}, std::move(done));
+}
+
 void Session::admin(std::string_view command, Callback<std::string> done) {
   dispatcher_->start(Command{command}, std::move(done));
 }

@@ -9,6 +9,8 @@
 #include "engine/scans.h"
 #include "engine/trim_points.h"
 #include "engine/validate.h"
+#include "ordering/note_tags.h"
+#include "wire/workflow.h"
 
 namespace metalog::engine {
 namespace {
@@ -231,7 +233,8 @@ class Engine final : public Actor, Feed::Listener {
         serve<wire::Append>(client, message, arrived_after_ns) ||
         serve<wire::PassedAppend>(client, message) || serve<wire::Trim>(client, message) ||
         serve<wire::Admin>(client, message) || serve<wire::Scan>(client, message) ||
-        serve<wire::Release>(client, message) || serve<wire::ListHeld>(client, message)) {
+        serve<wire::Release>(client, message) || serve<wire::ListHeld>(client, message) ||
+        serve<wire::ListPartitions>(client, message)) {
       return;
     }
     if (const auto resume = message.as<wire::Resume>()) return marks_.on_resume(client, *resume);
@@ -313,6 +316,17 @@ class Engine final : public Actor, Feed::Listener {
     if (admit(caller, request.prefix.size())) held_lists_.start(caller, request);
   }
 
+  void start(Caller caller, const wire::ListPartitions& /*request*/) {
+    if (!context_.founded())
+      return clients_.refuse(caller,
+                             {wire::ErrorCode::kUnavailable, "the engine is still fetching the metalog"});
+    const State& state = feed_.state();
+    if (partitions_.empty())
+      partitions_ =
+          encoded(wire::Partitions{env_.cluster, state.slot_pattern(), note_tags(env_.cluster, state)});
+    env_.send(caller.client, wire::Done{caller.request, partitions_});
+  }
+
   void start(Caller caller, const wire::Scan& request) {
     if (const auto fault = fault_in(request)) return clients_.refuse(caller, *fault);
     if (admit_read(caller, request.read, request.prefix.size())) scans_.start(caller, request);
@@ -350,6 +364,7 @@ class Engine final : public Actor, Feed::Listener {
   HintDemand hint_demand_;
   Marks marks_{env_, feed_, [this](Address client, const Refusal& why) { abandon_requests(client, why); }};
   TrimPoints trim_points_;
+  std::string partitions_;  // Encoded, once someone has asked.
   const std::function<void()> on_trim_;
   bool wants_turn_ = false;
   Buffer staged_;

@@ -108,6 +108,7 @@ class State {
   size_t f() const { return f_; }
   ShardId shard_count() const { return static_cast<ShardId>(shards_.size()); }
   const ShardState& shard(ShardId id) const { return shards_[id]; }
+  const std::vector<ShardId>& slot_pattern() const { return slot_pattern_; }
   ShardId home_of(const TagKey& tag) const {
     return slot_pattern_[static_cast<uint32_t>(tag.slot()) % static_cast<uint32_t>(slot_pattern_.size())];
   }

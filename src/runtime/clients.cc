@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "runtime/socket.h"
+#include "security/function_keys.h"
+#include "wire/workflow.h"
 
 namespace metalog {
 namespace {
@@ -71,7 +73,8 @@ void Clients::receive(Address from, Client& client, Actor& actor) {
       client.next_progress = env_.now + kProgressPeriod;
       env_.send(from, wire::Done{.request = ask->request});
     } else if (permits(from, *client.tenant, request)) {
-      actor.receive(from, request);
+      request.type == wire::FunctionKeys::kType ? give_keys(from, request, actor)
+                                                : actor.receive(from, request);
     }
     return true;
   });
@@ -84,6 +87,16 @@ void Clients::receive(Address from, Client& client, Actor& actor) {
   // A few requests say little about the next ones.
   client.usual_request_bytes = count < kReadRequests / 4 ? kReadBytes : request_bytes / count;
   settle(from, client, sound ? status : Failure{"a message isn't a request", EBADMSG});
+}
+
+// An actor knows no secret, but it does refuse what is malformed.
+void Clients::give_keys(Address from, const Message& message, Actor& actor) {
+  const auto request = message.as<wire::FunctionKeys>();
+  if (!request) return actor.receive(from, message);
+  std::string keys;
+  for (const Key& key : function_keys(security_, env_.cluster, request->prefix))
+    keys.append(key.begin(), key.end());
+  env_.send(from, wire::Done{request->request, keys});
 }
 
 bool Clients::permits(Address from, const Tenant& tenant, const Message& request) {

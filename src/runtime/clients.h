@@ -57,6 +57,7 @@ class Clients {
   };
 
   void receive(Address from, Client& client, Actor& actor);
+  void give_keys(Address from, const Message& message, Actor& actor);
   // Otherwise it has answered the request with an error.
   bool permits(Address from, const Tenant& tenant, const Message& request);
   void check(Tenant& tenant, Actor& actor);

@@ -10,12 +10,26 @@
 #include "wire/hold.h"
 #include "wire/mark.h"
 #include "wire/scan.h"
+#include "wire/workflow.h"
 
 namespace metalog {
 namespace {
 
 Key signature_of(const Secret& secret, Bytes rights) {
   return sign(secret.key_for("tokens, version 1"), rights);
+}
+
+// The right to signal came later. Tokens without it keep their bytes, so those that were handed out still
+// hold.
+std::string encoded_rights(const Rights& rights) {
+  std::string bytes = encoded(rights);
+  if (rights.signal.empty()) bytes.resize(bytes.size() - encoded_size(rights.signal));
+  return bytes;
+}
+
+std::optional<Rights> decode_rights(Bytes bytes) {
+  std::optional<Rights> rights = decode<Rights>(bytes);
+  return rights ? rights : decode<Rights>(std::string(bytes) + encoded(Rights().signal));
 }
 
 bool covers(const std::vector<std::string>& prefixes, Bytes tag) {
@@ -30,7 +44,7 @@ std::optional<std::string> unhex(Bytes hex) {
   }
 }
 
-std::optional<std::string> append_refusal(const Rights& rights, Bytes records) {
+std::optional<std::string> append_refusal(const Rights& rights, Bytes records, wire::HoldChange hold) {
   if (rights.may_append("")) return std::nullopt;
   std::optional<Bytes> denied;
   const auto check = [&](Bytes tag) {
@@ -38,6 +52,12 @@ std::optional<std::string> append_refusal(const Rights& rights, Bytes records) {
   };
   for (RecordView record; !records.empty() && !denied;) {
     if (!take_record(records, record)) return "the records are malformed";
+    if (!rights.may_append(record.tag) && rights.may_signal(record.tag)) {
+      const bool plain = hold == wire::HoldChange::kNone || hold == wire::HoldChange::kHoldIfNew;
+      if (plain && record.id.starts_with(wire::kSignalPrefix) && record.also.empty()) continue;
+      return "the token may only signal this tag: a request ID that begins with 'signal/', and no further "
+             "tag, hold or release";
+    }
     check(record.tag);
     record.for_each_also(check);
   }
@@ -60,9 +80,10 @@ std::optional<std::string> read_refusal(const Rights& rights, const wire::Read& 
 
 bool Rights::may_read(Bytes tag) const { return covers(read, tag); }
 bool Rights::may_append(Bytes tag) const { return covers(append, tag); }
+bool Rights::may_signal(Bytes tag) const { return covers(signal, tag); }
 
 Result<std::string> mint_token(const Secret& secret, const Rights& rights) {
-  std::string content = encoded(rights);
+  std::string content = encoded_rights(rights);
   const Key signature = signature_of(secret, content);
   content.append(signature.begin(), signature.end());
   std::string token = std::string(kTokenPrefix) + boost::algorithm::hex_lower(content);
@@ -87,7 +108,7 @@ Result<Rights> check_token(const Secrets& secrets, Bytes token, uint64_t now_ms)
     const Key expected = signature_of(secret, claimed);
     return CRYPTO_memcmp(expected.data(), claimed.end(), expected.size()) == 0;
   };
-  std::optional<Rights> rights = decode<Rights>(claimed);
+  std::optional<Rights> rights = decode_rights(claimed);
   if (!rights) return damaged;
   if (std::ranges::none_of(secrets.all(), has_signed)) {
     return Failure{"the token is damaged, isn't this cluster's, or was revoked by a change of the secret"};
@@ -111,15 +132,22 @@ std::optional<std::string> refusal(const Rights& rights, const Message& request)
     return scan->prefix.empty() ? "the token may not read the whole log"
                                 : "the token may not read all tags with this prefix";
   }
-  if (const auto append = request.as<wire::Append>()) return append_refusal(rights, append->records);
-  if (const auto append = request.as<wire::DatedAppend>()) return append_refusal(rights, append->records);
-  if (const auto append = request.as<wire::PassedAppend>()) return append_refusal(rights, append->records);
+  if (const auto append = request.as<wire::Append>()) return append_refusal(rights, append->records, {});
+  if (const auto append = request.as<wire::DatedAppend>())
+    return append_refusal(rights, append->records, append->hold);
+  if (const auto append = request.as<wire::PassedAppend>())
+    return append_refusal(rights, append->records, append->hold);
   if (const auto release = request.as<wire::Release>()) {
     return unless(rights.may_append(release->tag),
                   "the token may not append to this tag, and so not release it");
   }
   if (const auto list = request.as<wire::ListHeld>())
     return unless(rights.may_read(list->prefix), "the token may not read all tags with this prefix");
+  if (const auto keys = request.as<wire::FunctionKeys>()) {
+    return unless(rights.may_read(keys->prefix) && rights.may_append(keys->prefix),
+                  "a function's key needs the rights to read and to append to all tags with its prefix");
+  }
+  if (request.as<wire::ListPartitions>()) return std::nullopt;  // It shows nothing that is in the log.
   if (request.as<wire::Resume>()) return std::nullopt;  // It shows only the tail, which every token may read.
   if (!request.as<wire::Trim>() && !request.as<wire::Admin>()) return "the request is malformed";
   if (!rights.admin) return "the token has no admin right";

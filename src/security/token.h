@@ -18,6 +18,7 @@ struct Rights {
   // An empty tag stands for the whole log, which only the empty prefix covers.
   bool may_read(Bytes tag) const;
   bool may_append(Bytes tag) const;
+  bool may_signal(Bytes tag) const;
   bool expired(uint64_t now_ms) const { return expires_ms != 0 && now_ms >= expires_ms; }
 
   // Tag prefixes. The empty one covers every tag.
@@ -25,6 +26,8 @@ struct Rights {
   std::vector<std::string> append;
   bool admin = false;       // Trim, status and membership.
   uint64_t expires_ms = 0;  // Unix milliseconds. Zero: never.
+  // Prefixes of the workflows that it may signal, which is less than appending.
+  std::vector<std::string> signal;
 };
 
 // A token is this, and then in hexadecimal the encoded rights and their signature.

@@ -3,7 +3,9 @@
 #include <gmock/gmock.h>
 
 #include "wire/client.h"
+#include "wire/hold.h"
 #include "wire/scan.h"
+#include "wire/workflow.h"
 
 namespace metalog {
 namespace {
@@ -32,6 +34,43 @@ TEST(Rights, AScanNeedsAPrefixThatTheTokenCovers) {
   EXPECT_FALSE(allows(rights, wire::Scan{.share = {1, 2}}));
   EXPECT_FALSE(allows(rights, wire::Scan{.read = {.tag = Bytes("ship/4")}}));
   EXPECT_TRUE(allows({.read = {""}}, wire::Scan{.share = {1, 2}}));
+}
+
+TEST(Rights, ASignalTokenAppendsNothingButPlainSignals) {
+  using enum wire::HoldChange;
+  const auto allows_ids = [](Bytes tag, const std::vector<Bytes>& ids, wire::HoldChange hold = kNone,
+                             const std::vector<Bytes>& also = {}) {
+    Buffer records;
+    for (const Bytes id : ids) append_record(records, tag, id, also, "{}");
+    return allows({.signal = {"ship/"}}, wire::DatedAppend{.records = records.view(), .hold = hold});
+  };
+  EXPECT_TRUE(allows_ids("ship/1", {"signal/a", "signal/b"}));
+  EXPECT_TRUE(allows_ids("ship/1", {"signal/a"}, kHoldIfNew));
+  EXPECT_FALSE(allows_ids("depot/1", {"signal/a"}));
+  for (const Bytes id : {"step/charge", "result", "workflow/cancel", "signal"})
+    EXPECT_FALSE(allows_ids("ship/1", {"signal/a", id})) << id;
+  EXPECT_FALSE(allows_ids("ship/1", {"signal/a"}, kHold));
+  EXPECT_FALSE(allows_ids("ship/1", {"signal/a"}, kRelease));
+  EXPECT_FALSE(allows_ids("ship/1", {"signal/a"}, kNone, {"ship/2"}));
+  EXPECT_FALSE(allows({.signal = {""}}, wire::Release{.tag = Bytes("ship/1")}));
+  EXPECT_FALSE(allows({.signal = {""}}, wire::Read{.tag = Bytes("ship/1")}));
+}
+
+TEST(Rights, AFunctionsKeyIsForThoseWhoCouldRunItsWorkflows) {
+  const wire::FunctionKeys request{.prefix = Bytes("ship/")};
+  EXPECT_TRUE(allows({.read = {"ship"}, .append = {"ship/"}}, request));
+  EXPECT_FALSE(allows({.read = {"ship/"}, .append = {"ship/4"}}, request));
+  EXPECT_FALSE(allows({.read = {""}, .signal = {""}}, request));
+  EXPECT_FALSE(allows({.append = {""}}, request));
+}
+
+TEST(Token, CarriesTheRightToSignalOnlyIfItHasIt) {
+  const Rights rights{.read = {"a/"}, .signal = {"b/"}};
+  EXPECT_EQ(*check_token(secret_of('a'), *mint_token(secret_of('a'), rights), 0), rights);
+  // Release 0.2.0 made this one.
+  EXPECT_EQ(*mint_token(secret_of('a'), {.read = {"a/"}}),
+            "mlt1.0100000002000000612f00000000000000000000000000362d0cd09"
+            "55130ebdd7da0f6666150009a9fc2da54a26abd9ad2ce621a7a6e48");
 }
 
 TEST(Secret, AShortOneIsRefusedAndALineEndDoesntCount) {

@@ -1,5 +1,8 @@
 #include "storage/replica/ledger.h"
 
+#include "ordering/note_tags.h"
+#include "wire/workflow.h"
+
 namespace metalog::storage {
 namespace {
 
@@ -126,7 +129,18 @@ void Ledger::note_record(const Entry& entry, Location at, Stretch* hints) {
     if (home != shard_ && entry.kind == EntryKind::kLinkedRecord)
       fates_.add(end_.records, entry.link.attempt, home);
   });
+  if (wire::is_note(record.id) && !carries_note_tag(record)) mention(note_key_, 0);
   ++end_.records;
+}
+
+bool Ledger::carries_note_tag(const RecordView& record) {
+  if (note_tag_.empty()) {
+    note_tag_ = note_tags(context_.env.cluster, context_.state()).at(shard_);
+    note_key_ = context_.key_of(note_tag_);
+  }
+  bool found = record.tag == note_tag_;
+  record.for_each_also([&](Bytes also) { found |= also == note_tag_; });
+  return found;
 }
 
 bool Ledger::note_link(const Entry& entry, Location at, Stretch* hints) {

@@ -92,6 +92,7 @@ class Ledger {
   uint64_t closed_mentions() const { return held_.empty() ? mentions_.begin() : held_.back().mentions_end; }
   bool note(const Entry& entry, Location at, Stretch* hints);
   void note_record(const Entry& entry, Location at, Stretch* hints);
+  bool carries_note_tag(const RecordView& record);
   bool note_link(const Entry& entry, Location at, Stretch* hints);
   void hold(const Batch& batch, uint64_t position);
   void drop_staged();
@@ -117,6 +118,9 @@ class Ledger {
   KeptFates fates_;
   Holds holds_;
   HoldChanges hold_changes_{context_, shard_, holds_};
+  // A workflow's notes are indexed under this tag too, for its dispatcher. Empty until the first.
+  std::string note_tag_;
+  TagKey note_key_;
 };
 
 }  // namespace metalog::storage

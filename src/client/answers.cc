@@ -1,0 +1,43 @@
+#include "client/answers.h"
+
+#include "wire/hold.h"
+
+namespace metalog::client {
+
+std::optional<Page> page_of(const Message& answer) {
+  const auto message = answer.as<wire::Page>();
+  if (!message) return std::nullopt;
+  size_t count = 0;
+  Item item;
+  for (Bytes rest = message->items; !rest.empty(); ++count) {
+    if (!take_item(rest, item)) return std::nullopt;
+  }
+  Page page(message->items, count);
+  page.upto = message->upto.value;
+  page.next = message->next.value;
+  page.more = message->more;
+  return page;
+}
+
+std::optional<Appended> appended_of(const Message& answer) {
+  const auto message = answer.as<wire::Appended>();
+  return message ? std::optional(Appended{message->seq.value, message->duplicate}) : std::nullopt;
+}
+
+std::optional<std::string> result_of(const Message& answer) {
+  const auto message = answer.as<wire::Done>();
+  return message ? std::optional(std::string(message->result)) : std::nullopt;
+}
+
+std::optional<HeldPage> held_page_of(const Message& answer) {
+  const auto message = answer.as<wire::Done>();
+  auto listed = message ? decode<wire::HeldPage>(message->result) : std::nullopt;
+  if (!listed) return std::nullopt;
+  HeldPage page{.cursor = std::move(listed->cursor)};
+  for (wire::HeldTag& held : listed->tags) {
+    page.tags.push_back({std::move(held.tag), held.first.value, held.time_ms, held.records, held.bytes});
+  }
+  return page;
+}
+
+}  // namespace metalog::client

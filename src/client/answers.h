@@ -1,0 +1,15 @@
+// From an engine's answers to the client's types. Each gives nothing if the message is another, or malformed.
+#pragma once
+
+#include "metalog/types.h"
+#include "wire/message.h"
+
+namespace metalog::client {
+
+// It points into the message.
+std::optional<Page> page_of(const Message& answer);
+std::optional<Appended> appended_of(const Message& answer);
+std::optional<std::string> result_of(const Message& answer);
+std::optional<HeldPage> held_page_of(const Message& answer);
+
+}  // namespace metalog::client
