@@ -4,6 +4,7 @@
 #include <CLI/CLI.hpp>
 #include <iostream>
 
+#include "http/function_url.h"
 #include "node/bring_up.h"
 #include "node/local_endpoints.h"
 
@@ -13,6 +14,7 @@ namespace {
 struct UpFlags {
   std::string dir = kDefaultClusterDir;
   ShapeFlags shape;
+  std::vector<std::string> functions;
   int timeout_seconds = 60;
 };
 
@@ -74,9 +76,40 @@ void print_summary(const UpFlags& flags, const Config& config, const Started& st
     std::cout << "  " << node.name << "  " << node.address.text() << "  " << config.http_url(node) << '\n';
   }
   if (shown > kShownEngines) std::cout << "  and " << shown - kShownEngines << " more engines\n";
+  for (const dispatcher::Function& function : config.functions)
+    std::cout << "It calls " << function.url << " for the workflows " << function.prefix << "*\n";
+}
+
+// From PREFIX=URL. Either part may have a further "=".
+Result<std::map<std::string, std::string>> urls_by_prefix(const std::vector<std::string>& flags) {
+  std::map<std::string, std::string> urls;
+  for (const std::string& flag : flags) {
+    const size_t equals = flag.rfind('=', flag.find("://"));
+    if (equals == std::string::npos)
+      return Failure{
+          text("--function: '", flag, "' isn't PREFIX=URL, such as shipment/=http://127.0.0.1:8000")};
+    const std::string url = flag.substr(equals + 1);
+    if (const auto parsed = http::FunctionUrl::parse(url); !parsed)
+      return Failure{"--function: " + parsed.failure().message};
+    if (!urls.emplace(flag.substr(0, equals), url).second)
+      return Failure{"--function: two have the same prefix"};
+  }
+  return urls;
+}
+
+// Engines read their functions when they start.
+Status set_functions(LocalCluster& cluster, const std::map<std::string, std::string>& urls) {
+  const Result<bool> changed = cluster.set_function_urls(urls);
+  if (!changed) return changed.failure();
+  std::vector<NodeConfig> engines = cluster.config().nodes;
+  std::erase_if(engines, [&](const NodeConfig& node) { return !*changed || node.role != Role::kEngine; });
+  const Result<size_t> stopped = cluster.stop(engines);
+  return stopped ? Status() : stopped.failure();
 }
 
 Status up(const UpFlags& flags) {
+  const auto urls = urls_by_prefix(flags.functions);
+  if (!urls) return urls.failure();
   const Duration timeout = std::chrono::seconds(flags.timeout_seconds);
   if (Status made = make_folders(flags.dir); !made) return made;
   // Keeps two of these commands from starting the same nodes.
@@ -84,6 +117,7 @@ Status up(const UpFlags& flags) {
   if (!lock) return lock.failure();
   Result<LocalCluster> cluster = open_or_create(flags.dir, flags.shape);
   if (!cluster) return cluster.failure();
+  if (Status set = set_functions(*cluster, *urls); !set) return set;
   const Result<Started> started = bring_up(*cluster, timeout);
   if (!started) return started.failure();
   print_summary(flags, cluster->config(), *started);
@@ -118,6 +152,11 @@ void add_local_commands(CLI::App& app) {
     command->add_option("--dir", flags->dir, "The cluster's folder")->capture_default_str();
   }
   flags->shape.add_to(up_command);
+  up_command
+      .add_option("--function", flags->functions,
+                  "Call this URL for workflows whose ID has the prefix; may be repeated")
+      ->type_name("PREFIX=URL")
+      ->allow_extra_args(false);
   up_command.add_option("--timeout", flags->timeout_seconds, "Seconds to wait until it serves")
       ->check(CLI::Range(1, 86'400))
       ->capture_default_str();

@@ -1,8 +1,8 @@
 // append, read, latest, tail, trim, release and held.
 #include <CLI/CLI.hpp>
-#include <cstdio>
 #include <iostream>
 
+#include "cli/streams.h"
 #include "cli/target.h"
 #include "cli/validators.h"
 #include "json/answers.h"
@@ -37,22 +37,6 @@ struct Arguments {
   bool json = false;
 };
 
-Status print(const std::string& output) {
-  if (std::fwrite(output.data(), 1, output.size(), stdout) == output.size() && std::fflush(stdout) == 0)
-    return {};
-  return Failure{"cannot write to standard output: " + std::generic_category().message(errno), errno};
-}
-
-// A record can't break its line or send codes to the terminal.
-void append_escaped(std::string& out, std::string_view bytes) {
-  std::string quoted;
-  json::append_string(quoted, bytes);
-  for (size_t i = 1; i + 1 < quoted.size(); ++i) {
-    if (quoted[i] == '\\' && quoted[++i] != '"') out += '\\';
-    out += quoted[i];
-  }
-}
-
 std::string lines_of(const client::Page& page, bool as_json) {
   std::string out;
   for (const client::Record& record : page) {
@@ -66,17 +50,6 @@ std::string lines_of(const client::Page& page, bool as_json) {
     out += '\n';
   }
   return out;
-}
-
-Result<std::string> data_from_standard_input() {
-  std::string data(kMaxDataBytes + 1, '\0');
-  data.resize(std::fread(data.data(), 1, data.size(), stdin));
-  if (std::ferror(stdin) != 0)
-    return Failure{"cannot read standard input: " + std::generic_category().message(errno)};
-  if (data.size() > kMaxDataBytes) {
-    return Failure{text("too_large: the data has more bytes than the limit of ", kMaxDataBytes)};
-  }
-  return data;
 }
 
 Status append(const Arguments& arguments, Client& client) {

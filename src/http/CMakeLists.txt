@@ -1,1 +1,1 @@
-metalog_library(http metalog_json metalog_runtime)
+metalog_library(http metalog_dispatcher metalog_json metalog_runtime)

@@ -8,6 +8,7 @@
 #include <sstream>
 
 #include "base/text.h"
+#include "dispatcher/requests.h"
 #include "json/answers.h"
 #include "runtime/system.h"
 #include "wire/client.h"
@@ -123,6 +124,42 @@ client::Hold take_hold(QueryString& query) {
                    : client::Hold::kUnchanged;
 }
 
+struct IdempotencyKey {
+  std::string id;  // Empty if there is none.
+  bool was_quoted = false;
+};
+
+IdempotencyKey take_key(const Request& request, QueryString& query) {
+  if (request.idempotency_keys.empty()) return {};
+  const std::optional<std::string> content = unquoted(request.idempotency_keys.front());
+  IdempotencyKey key{content.value_or(request.idempotency_keys.front()), content.has_value()};
+  if (key.id.empty() || request.idempotency_keys.size() > 1)
+    query.fail("Idempotency-Key must be given once, and not be empty");
+  return key;
+}
+
+dispatcher::Addressee take_addressee(QueryString& query) {
+  dispatcher::Addressee to{query.take("id").value_or(""), query.take_seconds("timeout")};
+  if (to.id.empty()) query.fail("the parameter id is missing");
+  return to;
+}
+
+// The request may take several calls of the log, so its callback keeps that.
+Callback<bool> when_decided(std::shared_ptr<dispatcher::Log> log, Respond respond, const char* field,
+                            unsigned status) {
+  return
+      [log = std::move(log), respond = std::move(respond), field, status](const client::Reply<bool>& reply) {
+        if (!reply) return respond(failure(reply.error()));
+        respond({*reply ? status : 200, text("{\"", field, "\":", std::boolalpha, *reply, '}')});
+      };
+}
+
+Callback<client::Appended> when_appended(Respond respond) {
+  return [respond = std::move(respond)](const client::Reply<client::Appended>& reply) {
+    respond(reply ? Response{reply->duplicate ? 200U : 201U, json::of(*reply)} : failure(reply.error()));
+  };
+}
+
 Callback<std::string> when_done(Respond respond) {
   return [respond = std::move(respond)](const client::Reply<std::string>& reply) {
     respond(reply ? Response{200, "{}"} : failure(reply.error()));
@@ -163,7 +200,10 @@ std::variant<Response, Api::Handler> Api::route(const Request& request, const Qu
                                       {"/v1/tail", &Api::tail, nullptr, "GET, HEAD"},
                                       {"/v1/trim", nullptr, &Api::trim, "POST"},
                                       {"/v1/release", nullptr, &Api::release, "POST"},
-                                      {"/v1/held", &Api::held, nullptr, "GET, HEAD"}};
+                                      {"/v1/held", &Api::held, nullptr, "GET, HEAD"},
+                                      {"/v1/workflows/start", nullptr, &Api::start_workflow, "POST"},
+                                      {"/v1/workflows/signal", nullptr, &Api::signal_workflow, "POST"},
+                                      {"/v1/workflows/cancel", nullptr, &Api::cancel_workflow, "POST"}};
   const Route* route = std::ranges::find(kRoutes, query.path(), &Route::path);
   if (route == std::end(kRoutes)) return refusal(404, "not_found", "there is no such path");
   const Handler handler = request.method == "GET" || request.method == "HEAD" ? route->get
@@ -212,24 +252,15 @@ Api::Started Api::append(const Request& request, QueryString& query, const Respo
                         .if_last = query.take_number("if_last"),
                         .timeout = query.take_seconds("timeout"),
                         .hold = take_hold(query)};
+  const IdempotencyKey key = take_key(request, query);
   const std::optional<client::Mark> mark = query.take_mark("mark");
   if (std::optional<Response> refused = mistake_in(query)) return *refused;
   if (!tag) return failure(ErrorCode::kInvalid, "the parameter tag is missing");
   append.tag = *tag;
-  std::optional<std::string> unquoted_key;
-  if (!request.idempotency_keys.empty()) {
-    unquoted_key = unquoted(request.idempotency_keys.front());
-    append.id = unquoted_key ? *unquoted_key : request.idempotency_keys.front();
-    if (append.id.empty() || request.idempotency_keys.size() > 1) {
-      return failure(ErrorCode::kInvalid, "Idempotency-Key must be given once, and not be empty");
-    }
-  }
-  append.passed = {request.arrived_after, unquoted_key.has_value()};
+  append.id = key.id;
+  append.passed = {request.arrived_after, key.was_quoted};
   const Sessions::Held session = session_for(request, mark, false);
-  session->append(
-      append, [respond = with_mark(*session, respond)](const client::Reply<client::Appended>& reply) {
-        respond(reply ? Response{reply->duplicate ? 200U : 201U, json::of(*reply)} : failure(reply.error()));
-      });
+  session->append(append, when_appended(with_mark(*session, respond)));
   return Call{session};
 }
 
@@ -310,6 +341,38 @@ Api::Started Api::held(const Request& request, QueryString& query, const Respond
   session->held(list, [respond = with_mark(*session, respond)](const client::Reply<client::HeldPage>& reply) {
     respond(reply ? Response{200, render_held(*reply)} : failure(reply.error()));
   });
+  return Call{session};
+}
+
+Api::Started Api::start_workflow(const Request& request, QueryString& query, const Respond& respond) {
+  const dispatcher::Addressee to = take_addressee(query);
+  const std::string name = query.take("name").value_or("");
+  if (std::optional<Response> refused = mistake_in(query)) return *refused;
+  const Sessions::Held session = session_for(request, {}, false);
+  const auto log = std::make_shared<dispatcher::SessionLog>(*session);
+  dispatcher::start_workflow(*log, to, request.body, name, when_decided(log, respond, "started", 201));
+  return Call{session};
+}
+
+Api::Started Api::signal_workflow(const Request& request, QueryString& query, const Respond& respond) {
+  const dispatcher::Addressee to = take_addressee(query);
+  const std::string event = query.take("event").value_or("");
+  const IdempotencyKey key = take_key(request, query);
+  if (std::optional<Response> refused = mistake_in(query)) return *refused;
+  const Sessions::Held session = session_for(request, {}, false);
+  dispatcher::SessionLog log(*session);
+  dispatcher::signal_workflow(log, to, event, request.body, key.id, when_appended(respond));
+  return Call{session};
+}
+
+Api::Started Api::cancel_workflow(const Request& request, QueryString& query, const Respond& respond) {
+  const dispatcher::Addressee to = take_addressee(query);
+  const std::string reason = query.take("reason").value_or("");
+  const bool force = query.take_flag("force");
+  if (std::optional<Response> refused = mistake_in(query)) return *refused;
+  const Sessions::Held session = session_for(request, {}, false);
+  const auto log = std::make_shared<dispatcher::SessionLog>(*session);
+  dispatcher::cancel_workflow(*log, to, reason, force, when_decided(log, respond, "cancelled", 200));
   return Call{session};
 }
 

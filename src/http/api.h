@@ -35,6 +35,9 @@ class Api final : public Service {
   Started trim(const Request& request, QueryString& query, const Respond& respond);
   Started release(const Request& request, QueryString& query, const Respond& respond);
   Started held(const Request& request, QueryString& query, const Respond& respond);
+  Started start_workflow(const Request& request, QueryString& query, const Respond& respond);
+  Started signal_workflow(const Request& request, QueryString& query, const Respond& respond);
+  Started cancel_workflow(const Request& request, QueryString& query, const Respond& respond);
   Started start_read(const Request& request, QueryString& query, client::Read read, const Respond& respond,
                      std::string (*render)(const client::Page&));
 

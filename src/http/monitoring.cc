@@ -46,6 +46,8 @@ Response render_metrics(const NodeHealth& health) {
   add_sample(families, "metalog_healthy", "",
              {"", "1 if the node can do its job.", Metric::Kind::kGauge, healthy});
   for (const Metric& metric : health.process) add_sample(families, metric.name, "", metric);
+  for (const Metric& metric : health.dispatcher)
+    add_sample(families, std::string("metalog_") + metric.name, "", metric);
   for (size_t loop = 0; loop < health.loops.size(); ++loop) {
     const std::string labels = "loop=\"" + std::to_string(loop) + "\"";
     for (const Metric& metric : health.loops[loop]) {

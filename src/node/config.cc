@@ -5,8 +5,10 @@
 #include <filesystem>
 #include <map>
 
+#include "http/function_url.h"
 #include "node/spelling.h"
 #include "sequencer/placement.h"
+#include "wire/record.h"
 
 namespace metalog {
 namespace {
@@ -66,6 +68,9 @@ const std::array kSettings{
     setting("storage.index_cache", kBytes, kMiB, 1024 * kGiB, FIELD(storage.index.cache_bytes)),
     setting("engine.memory", kBytes, 16 * kMiB, 1024 * kGiB, FIELD(engine.memory_bytes)),
     setting("engine.http_threads", kCount, 1, kMaxLoops, FIELD(http_threads)),
+    setting("dispatcher.concurrency", kCount, 1, 100'000, FIELD(function_defaults.concurrency)),
+    setting("dispatcher.timeout", kNanoseconds, number_of(100ms), number_of(24h),
+            FIELD(function_defaults.timeout)),
 };
 #undef FIELD
 
@@ -150,6 +155,23 @@ std::optional<Mistake> find_node_mistake(const Config& config, size_t index) {
   return std::nullopt;
 }
 
+std::optional<Mistake> find_function_mistake(const Config& config) {
+  for (const dispatcher::Function& function : config.functions) {
+    const auto mistake = [&](Bytes message) {
+      return Mistake{{}, text("function[", &function - config.functions.data(), ']'), std::string(message)};
+    };
+    if (const auto url = http::FunctionUrl::parse(function.url); !url) return mistake(url.failure().message);
+    if (const auto broken = function.prefix.empty() ? std::nullopt : broken_tag_limit(function.prefix))
+      return mistake("its prefix must be the start of a tag, but " + broken->message);
+    if (function.prefix.ends_with('*')) return mistake("a prefix is plain text, so leave the * out");
+    if (std::ranges::count(config.functions, function.prefix, &dispatcher::Function::prefix) > 1)
+      return mistake(text("two functions have the prefix '", function.prefix, "'"));
+    if (config.count(Role::kEngine) == 0)
+      return mistake("engines make the calls, and the file has no engine");
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 Endpoint listening_for(const Endpoint& endpoint) {
@@ -185,6 +207,16 @@ SequencerOptions Config::sequencer_options() const {
   for (auto& [shard, names] : holders) {
     std::ranges::sort(names);
     options.policy.pins.push_back({shard, std::move(names)});
+  }
+  return options;
+}
+
+dispatcher::Options Config::dispatcher_options(const NodeConfig& node) const {
+  dispatcher::Options options{.name = node.name, .functions = functions};
+  for (dispatcher::Function& function : options.functions) {
+    function.ca_file = path_to(function.ca_file);
+    if (function.concurrency == 0) function.concurrency = function_defaults.concurrency;
+    if (function.timeout == 0s) function.timeout = function_defaults.timeout;
   }
   return options;
 }
@@ -251,6 +283,7 @@ std::optional<Mistake> find_mistake(const Config& config) {
     if (auto mistake = find_node_mistake(config, i)) return mistake;
   }
   if (auto mistake = find_double_claim(config)) return mistake;
+  if (auto mistake = find_function_mistake(config)) return mistake;
   if (config.count(Role::kSequencer) == 0) return Mistake{{}, "node", "no node has the role \"sequencer\""};
   if (const Status founding = check_founding(config.sequencer_options()); !founding) {
     return Mistake{{}, "cluster.f", founding.failure().message};

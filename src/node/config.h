@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "dispatcher/context.h"
 #include "engine/engine.h"
 #include "node/quantity.h"
 #include "runtime/dialer.h"
@@ -48,6 +49,8 @@ struct Config {
   std::vector<Member> members() const;
   // With the members and their pins filled in.
   SequencerOptions sequencer_options() const;
+  // With the functions' defaults and paths filled in.
+  dispatcher::Options dispatcher_options(const NodeConfig& node) const;
   // Earlier releases wrote every setting into their files, so those that are gone are passed over.
   bool note_if_retired(Bytes key);
   // Empty if it has none.
@@ -64,6 +67,8 @@ struct Config {
   StorageOptions storage;
   EngineOptions engine;  // Its memory is for all of a node's loops.
   size_t http_threads = 1;
+  dispatcher::Function function_defaults{.concurrency = 64, .timeout = 60s};
+  std::vector<dispatcher::Function> functions;  // Zero stands for the default.
   std::vector<NodeConfig> nodes;
   std::vector<std::string> retired_keys;
 };

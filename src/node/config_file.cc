@@ -104,6 +104,20 @@ Status read_setting(Config& config, Bytes table, const std::string& key, const t
                                     : "must be in quotes, with its unit if it has one"};
 }
 
+Status read_function_key(dispatcher::Function& function, Bytes key, const toml::node& value) {
+  if (key == "prefix")
+    return value.value_exact<std::string>() == "" ? Status() : read_text(value, function.prefix);
+  if (key == "url") return read_text(value, function.url);
+  if (key == "ca_file") return read_text(value, function.ca_file);
+  if (key != "concurrency" && key != "timeout")
+    return Failure{"unknown key (a function has prefix, url, concurrency, timeout, ca_file)"};
+  // These two are read as the settings that they override.
+  Config scratch{.function_defaults = function};
+  Status status = read_setting(scratch, "dispatcher", text("dispatcher.", key), value);
+  function = scratch.function_defaults;
+  return status;
+}
+
 class Reader {
  public:
   Reader(const toml::table& root, const std::string& file) : root_(root), file_(file) {}
@@ -111,7 +125,9 @@ class Reader {
   Result<Config> read() {
     config_.file = std::filesystem::absolute(file_);
     for (const auto& [key, value] : root_) {
-      const Status status = key.str() == "node" ? read_nodes(value) : read_table(key.str(), value);
+      const Status status = key.str() == "node"       ? read_nodes(value)
+                            : key.str() == "function" ? read_functions(value)
+                                                      : read_table(key.str(), value);
       if (!status) return status.failure();
     }
     if (config_.cluster == ClusterId{}) return blame(root_, "cluster.id", "is missing");
@@ -126,8 +142,8 @@ class Reader {
   Status read_table(Bytes name, const toml::node& table) {
     if (keys_of(name).empty() && name != "relay") {
       return at(table, name,
-                "unknown key (the file has [cluster], [retention], [sequencer], [storage], [engine] "
-                "and [[node]])");
+                "unknown key (the file has [cluster], [retention], [sequencer], [storage], [engine], "
+                "[dispatcher], [[function]] and [[node]])");
     }
     if (!table.is_table()) return at(table, name, text("must be a table: [", name, "]"));
     for (const auto& [key, value] : *table.as_table()) {
@@ -152,6 +168,22 @@ class Reader {
       if (node.domain.empty()) node.domain = node.address.host;
     }
     unify_domains(config_.nodes);
+    return {};
+  }
+
+  Status read_functions(const toml::node& functions) {
+    if (!functions.is_array_of_tables())
+      return at(functions, "function", "each function must begin with [[function]]");
+    for (const toml::node& entry : *functions.as_array()) {
+      dispatcher::Function& function = config_.functions.emplace_back();
+      for (const auto& [key, value] : *entry.as_table()) {
+        const Status status = read_function_key(function, key.str(), value);
+        if (!status) return at(value, text("function.", key.str()), status.failure().message);
+      }
+      for (const char* key : {"prefix", "url"}) {
+        if (!entry.as_table()->contains(key)) return at(entry, text("function.", key), "is missing");
+      }
+    }
     return {};
   }
 
@@ -196,6 +228,16 @@ void write_text(std::ostream& out, Bytes key, const std::string& value) {
   if (value.empty()) return;
   const toml::value<std::string> content(value);
   out << key << " = " << toml::toml_formatter(content, toml::format_flags::allow_unicode_strings) << '\n';
+}
+
+void write_function(std::ostream& out, const dispatcher::Function& function) {
+  out << "\n[[function]]\n" << (function.prefix.empty() ? "prefix = \"\"\n" : "");
+  write_text(out, "prefix", function.prefix);
+  write_text(out, "url", function.url);
+  write_text(out, "ca_file", function.ca_file);
+  if (function.concurrency > 0) out << "concurrency = " << function.concurrency << '\n';
+  if (function.timeout > 0s)
+    write_text(out, "timeout", format_quantity(function.timeout.count(), Unit::kNanoseconds));
 }
 
 void write_node(std::ostream& out, const NodeConfig& node) {
@@ -253,6 +295,7 @@ std::string format_config(const Config& config) {
     out << (!founding && setting.get(config) == setting.get(defaults) ? "# " : "")
         << setting.key.substr(dot + 1) << " = " << quote << setting.format(config) << quote << '\n';
   }
+  for (const dispatcher::Function& function : config.functions) write_function(out, function);
   for (const NodeConfig& node : config.nodes) write_node(out, node);
   return out.str();
 }

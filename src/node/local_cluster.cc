@@ -110,6 +110,19 @@ Status LocalCluster::save() const {
   return replace_file(config_.file, format_config(config_));
 }
 
+Result<bool> LocalCluster::set_function_urls(const std::map<std::string, std::string>& by_prefix) {
+  std::vector<dispatcher::Function>& functions = config_.functions;
+  const std::vector<dispatcher::Function> before = functions;
+  for (const auto& [prefix, url] : by_prefix) {
+    auto found = std::ranges::find(functions, prefix, &dispatcher::Function::prefix);
+    if (found == functions.end()) found = functions.insert(found, {.prefix = prefix});
+    found->url = url;
+  }
+  if (functions == before) return false;
+  const Status saved = save();
+  return saved ? Result(true) : saved.failure();
+}
+
 Status LocalCluster::add_node(const std::string& name, Role role) {
   if (Status checked = check_node_name(name); !checked) return checked;
   if (name == "logs" || name == "run" || name == "cluster.toml")

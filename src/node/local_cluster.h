@@ -38,7 +38,9 @@ class LocalCluster {
   // Returns how many were running. It signals only processes that hold these nodes' pid files.
   Result<size_t> stop(std::span<const NodeConfig> nodes) const;
 
-  // These two save the configuration.
+  // These save the configuration.
+  // A function that has the prefix already keeps its other keys. Returns whether anything changed.
+  Result<bool> set_function_urls(const std::map<std::string, std::string>& by_prefix);
   Status add_node(const std::string& name, Role role);
   Status remove_node(const std::string& name);
 

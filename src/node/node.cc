@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "http/server.h"
+#include "node/dispatcher_thread.h"
 #include "node/process.h"
 #include "node/restore_folders.h"
 #include "node/secret_file.h"
@@ -52,7 +53,8 @@ class Node {
 
   Status run() {
     using Step = Status (Node::*)();
-    for (const Step step : {&Node::secure, &Node::claim, &Node::join, &Node::serve, &Node::serve_http}) {
+    for (const Step step :
+         {&Node::secure, &Node::claim, &Node::join, &Node::serve, &Node::dispatch, &Node::serve_http}) {
       if (Status status = (this->*step)(); !status) return status;
     }
     log(text("running as ", name_of(node_.role), " on ", node_.listening().text(), ", with ",
@@ -141,7 +143,7 @@ class Node {
     std::vector<Result<Fd>> sockets;
     sockets.push_back(listen_on(node_.listening(), kPatience));
     if (!node_.socket.empty()) sockets.push_back(listen_on_path(config_.path_to(node_.socket), kPatience));
-    if (serves_api()) sockets.push_back(listen_on_path(gateway_socket_, 0s));
+    if (serves_api() || dispatches()) sockets.push_back(listen_on_path(gateway_socket_, 0s));
     // What stands between `address` and `listen`, such as a proxy, must not be passed by.
     if (config_.local_transport == LocalTransport::kUnix && !node_.listen) {
       sockets.push_back(listen_on_path(unix_twin_of(node_.address), kPatience));
@@ -176,6 +178,19 @@ class Node {
 
   bool serves_api() const { return node_.role == Role::kEngine && node_.http; }
 
+  bool dispatches() const { return node_.role == Role::kEngine && !config_.functions.empty(); }
+
+  Status dispatch() {
+    if (!dispatches()) return {};
+    auto thread = DispatcherThread::start({.dispatcher = config_.dispatcher_options(node_),
+                                           .cluster = config_.cluster,
+                                           .engine = "unix:" + gateway_socket_,
+                                           .security = security_ ? &*security_ : nullptr});
+    if (!thread) return thread.failure();
+    dispatcher_ = std::move(*thread);
+    return {};
+  }
+
   Status serve_http() {
     if (!node_.http) return {};
     const Endpoint endpoint = listening_for(*node_.http);
@@ -195,6 +210,7 @@ class Node {
 
   NodeHealth health() const {
     NodeHealth health = server_->health();
+    if (dispatcher_) health.dispatcher = dispatcher_->metrics();
     if (security_) {
       health.process.push_back({"metalog_secrets_fingerprint",
                                 "Names the secrets that the node has taken up.", Metric::Kind::kGauge,
@@ -218,6 +234,7 @@ class Node {
       if (const int signal = signals_.take(); signal != 0) {
         const bool gently = signal == SIGTERM;
         log(gently ? "handing over" : "stopping");
+        if (gently && dispatcher_) dispatcher_->hand_over();
         server_->stop(gently ? kHandOverTime : 0s);
       }
       for (const Status& end : ended_loops_.take()) {
@@ -235,7 +252,7 @@ class Node {
   Config& config_ = options_.config;
   const NodeConfig& node_ = options_.node;
   const std::string dir_ = config_.path_to(node_.dir);
-  // How the HTTP side reaches this engine. It is abstract, so it needs no folder.
+  // How the HTTP side and the dispatcher reach this engine. It is abstract, so it needs no folder.
   const std::string gateway_socket_ = text('\0', "metalog-", random_id());
   std::vector<Member> members_ = config_.members();
   Signals signals_{SIGTERM, SIGINT};
@@ -246,6 +263,7 @@ class Node {
   Mailbox<Status> ended_loops_;
   Mailbox<bool> trims_;
   std::unique_ptr<Server> server_;
+  std::unique_ptr<DispatcherThread> dispatcher_;
   std::unique_ptr<http::Server> http_;
 };
 

@@ -14,6 +14,7 @@ struct NodeHealth {
   std::vector<Metric> process;
   // For each loop: its actor's metrics and its driver's. Kept apart, since gauges don't add up.
   std::vector<std::vector<Metric>> loops;
+  std::vector<Metric> dispatcher;
   std::vector<TraceEvent> trace;  // Of all loops.
 };
 

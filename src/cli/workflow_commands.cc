@@ -1,0 +1,164 @@
+// `metalog workflows`: start, signal, cancel, list and show.
+#include <CLI/CLI.hpp>
+#include <iostream>
+
+#include "cli/streams.h"
+#include "cli/target.h"
+#include "cli/validators.h"
+#include "cli/workflow_report.h"
+#include "dispatcher/note_reader.h"
+#include "dispatcher/requests.h"
+#include "json/answers.h"
+#include "wire/workflow.h"
+
+namespace metalog::cli {
+namespace {
+
+using client::Reply;
+
+// What any of these commands may be given.
+struct Arguments {
+  Target target;
+  std::string id;
+  std::string value;
+  std::string name;
+  std::string event;
+  std::string signal_id;
+  std::string reason;
+  bool force = false;
+  bool json = false;
+};
+
+class Connection {
+ public:
+  explicit Connection(client::Options options) : session_(loop_, std::move(options)) {}
+
+  // `begin` gets the log, and the callback for its request.
+  template <class T>
+  Reply<T> await(const auto& begin) {
+    std::optional<Reply<T>> reply;
+    begin(log_, [&](const Reply<T>& given) { reply = given; });
+    while (!reply) loop_.poll(1s);
+    return *reply;
+  }
+
+ private:
+  client::Loop loop_;
+  client::Session session_;
+  dispatcher::SessionLog log_{session_};
+};
+
+Result<std::string> value_of(const Arguments& arguments) {
+  return arguments.value == "-" ? data_from_standard_input() : Result(arguments.value);
+}
+
+Status print_verdict(const Arguments& arguments, const Reply<bool>& reply, const char* verb,
+                     const char* otherwise) {
+  if (!reply) return failure_of(reply.error());
+  if (arguments.json) return print(text("{\"", verb, "\":", std::boolalpha, *reply, "}\n"));
+  return print(text(*reply ? verb : otherwise, '\n'));
+}
+
+Status start(const Arguments& arguments, Connection& connection) {
+  const Result<std::string> input = value_of(arguments);
+  if (!input) return input.failure();
+  const auto started = connection.await<bool>(
+      [&](auto& log, auto done) { start_workflow(log, {arguments.id}, *input, arguments.name, done); });
+  return print_verdict(arguments, started, "started", "it was started before");
+}
+
+Status signal(const Arguments& arguments, Connection& connection) {
+  const Result<std::string> value = value_of(arguments);
+  if (!value) return value.failure();
+  const auto sent = connection.await<client::Appended>([&](auto& log, auto done) {
+    signal_workflow(log, {arguments.id}, arguments.event, *value, arguments.signal_id, done);
+  });
+  if (!sent) return failure_of(sent.error());
+  return print((arguments.json ? json::of(*sent) : std::to_string(sent->seq)) + '\n');
+}
+
+Status cancel(const Arguments& arguments, Connection& connection) {
+  const auto cancelled = connection.await<bool>([&](auto& log, auto done) {
+    cancel_workflow(log, {arguments.id}, arguments.reason, arguments.force, done);
+  });
+  return print_verdict(arguments, cancelled, "cancelled", "it had ended before");
+}
+
+Status list(const Arguments& arguments, Connection& connection) {
+  const auto reply = connection.await<std::string>([](auto& log, auto done) { log.partitions(done); });
+  if (!reply) return failure_of(reply.error());
+  bool lacks_some = false;
+  for (const std::string& note_tag :
+       decode<wire::Partitions>(*reply).value_or(wire::Partitions()).note_tags) {
+    std::optional<dispatcher::NoteReader> reader;
+    const auto loaded =
+        connection.await<bool>([&](auto& log, auto done) { reader.emplace(log, note_tag).load(done); });
+    if (!loaded && loaded.error().code == client::ErrorCode::kForbidden)
+      return Failure{"forbidden: listing workflows needs the right to read the prefix $workflows/"};
+    if (!loaded) return failure_of(loaded.error());
+    lacks_some |= reader->has_met_gap();
+    std::string out;
+    reader->table().for_each([&](dispatcher::Table::Handle handle) {
+      const dispatcher::Workflow& workflow = reader->table().at(handle);
+      if (workflow.id().starts_with(arguments.id)) out += line_for(workflow, arguments.json);
+    });
+    if (Status printed = print(out); !printed) return printed;
+  }
+  if (!lacks_some) return {};
+  return Failure{
+      "the list may lack workflows from before the last trim, until a dispatcher has run: configure a "
+      "function"};
+}
+
+Status show(const Arguments& arguments, client::Client& client) {
+  const Result<std::string> report = report_on_workflow(client, arguments.id, arguments.json);
+  return report ? print(*report) : report.failure();
+}
+
+}  // namespace
+
+void add_workflow_commands(CLI::App& app) {
+  const auto arguments = std::make_shared<Arguments>();
+  CLI::App& group = *app.add_subcommand("workflows", "Start, signal, list, show and cancel workflows");
+  group.require_subcommand(1);
+  const auto add = [&](const char* name, const char* description,
+                       Status (*action)(const Arguments&, Connection&)) {
+    CLI::App* command = group.add_subcommand(name, description);
+    arguments->target.add_options(*command);
+    command->add_flag("--json", arguments->json, "Print JSON");
+    if (action != list)
+      command->add_option("ID", arguments->id, "The workflow's")->required()->check(not_empty());
+    on_run(*command, [arguments, action]() -> Status {
+      if (action == nullptr)
+        return arguments->target.with_client(
+            [&](client::Client& client) { return show(*arguments, client); });
+      const Result<client::Options> options = arguments->target.options();
+      if (!options) return options.failure();
+      Connection connection(*options);
+      return action(*arguments, connection);
+    });
+    return command;
+  };
+  constexpr const char* kValueHelp = "JSON, or - for standard input. Default: null";
+
+  CLI::App* command = add("start", "Start a workflow, once, and have the cluster call its function", start);
+  command->add_option("INPUT", arguments->value, kValueHelp);
+  command->add_option("--name", arguments->name, "The name that its function must have");
+
+  command = add("signal", "Send a workflow an event", signal);
+  command->add_option("EVENT", arguments->event, "The event's name")->required();
+  command->add_option("VALUE", arguments->value, kValueHelp);
+  command->add_option("--id", arguments->signal_id, "A signal ID, which makes it safe to repeat")
+      ->check(not_empty());
+
+  command = add("list", "List the started workflows that haven't ended", list);
+  command->add_option("PREFIX", arguments->id, "Only those whose ID begins with this");
+
+  add("show", "Print a workflow's state, what it waits for, its last error and its history", nullptr);
+
+  command = add("cancel", "Have a workflow start no further step, compensate, and end", cancel);
+  command->add_option("--reason", arguments->reason, "For its error");
+  command->add_flag("--force", arguments->force, "End it at once, without calling its function");
+}
+
+}  // namespace metalog::cli

@@ -1,0 +1,14 @@
+// Workflows as `metalog workflows list` and `show` print them.
+#pragma once
+
+#include "base/result.h"
+#include "dispatcher/table.h"
+#include "metalog/client.h"
+
+namespace metalog::cli {
+
+std::string line_for(const dispatcher::Workflow& workflow, bool as_json);
+// It needs only the workflow's own records.
+Result<std::string> report_on_workflow(client::Client& client, const std::string& id, bool as_json);
+
+}  // namespace metalog::cli

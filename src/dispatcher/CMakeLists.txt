@@ -1,0 +1,1 @@
+metalog_library(dispatcher metalog_actor metalog_json)

@@ -1,0 +1,68 @@
+// The log, as the dispatcher uses it: as any client does. The server puts a Session behind it, and the
+// simulator a connection of its own.
+#pragma once
+
+#include <memory>
+
+#include "metalog/session.h"
+
+namespace metalog::dispatcher {
+
+using client::Callback;
+using client::ErrorCode;
+using client::Reply;
+
+// As in client::Session: a request is copied at once, and its callback runs later, once.
+class Log {
+ public:
+  virtual ~Log() = default;
+
+  virtual void append(const client::Batch& batch, Callback<client::Appended> done) = 0;
+  virtual void read(const client::Read& read, Callback<client::Page> done) = 0;
+  virtual void release(const client::Release& release, Callback<std::string> done) = 0;
+  virtual void held(const client::ListHeld& list, Callback<client::HeldPage> done) = 0;
+  virtual void partitions(Callback<std::string> done) = 0;
+
+  void append_one(const client::Append& append, Callback<client::Appended> done) {
+    const client::Batch::Entry entry{append.data, append.id};
+    this->append({append.tag, {&entry, 1}, append.if_last, append.timeout, append.hold}, std::move(done));
+  }
+};
+
+class SessionLog final : public Log {
+ public:
+  explicit SessionLog(client::Session& session) : session_(session) {}
+
+  void append(const client::Batch& batch, Callback<client::Appended> done) override {
+    session_.append(batch, std::move(done));
+  }
+  void read(const client::Read& read, Callback<client::Page> done) override {
+    session_.read(read, std::move(done));
+  }
+  void release(const client::Release& release, Callback<std::string> done) override {
+    session_.release(release, std::move(done));
+  }
+  void held(const client::ListHeld& list, Callback<client::HeldPage> done) override {
+    session_.held(list, std::move(done));
+  }
+  void partitions(Callback<std::string> done) override { session_.partitions(std::move(done)); }
+
+ private:
+  client::Session& session_;
+};
+
+// An answer may come after whoever asked is gone. A guarded callback then does nothing.
+class Lifetime {
+ public:
+  template <class Function>
+  auto guard(Function function) const {
+    return [alive = std::weak_ptr(alive_), function = std::move(function)](const auto&... arguments) {
+      if (!alive.expired()) function(arguments...);
+    };
+  }
+
+ private:
+  std::shared_ptr<bool> alive_ = std::make_shared<bool>();
+};
+
+}  // namespace metalog::dispatcher

@@ -1,0 +1,15 @@
+#pragma once
+
+#include "client/endpoint.h"
+
+namespace metalog::http {
+
+struct FunctionUrl {
+  // Fails, saying why, unless it is http:// or https:// with a host.
+  static Result<FunctionUrl> parse(Bytes url);
+
+  client::Endpoint endpoint;  // Its spelling is for the header Host.
+  std::string target;
+};
+
+}  // namespace metalog::http

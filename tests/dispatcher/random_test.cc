@@ -1,0 +1,131 @@
+// No wake-up is lost: workflows under the simulator's random faults, with dispatchers and functions that fail
+// too. Nothing prods a workflow after its last signal, so one that a dispatcher missed never ends.
+// METALOG_SEEDS=FIRST,COUNT runs other seeds.
+#include "dispatcher/rig.h"
+#include "sim/random_run/faults.h"
+#include "support/seeds.h"
+
+namespace metalog::sim {
+namespace {
+
+class RandomRun {
+ public:
+  explicit RandomRun(uint64_t seed)
+      : random_(seed),
+        rig_({.seed = seed, .shards = one_of<ShardId>(random_, {1, 2, 5}), .rebuild_after = 1s},
+             1 + random_.below(3)),
+        faults_(rig_.cluster, random_.next(), false) {
+    rig_.options.functions = {{.prefix = "a/", .concurrency = any_scale(random_, 1, 16), .timeout = 500ms},
+                              {.prefix = "b/", .concurrency = any_scale(random_, 2, 16), .timeout = 100ms}};
+    rig_.options.least_unsaved_bytes = any_scale(random_, 100, 10'000);
+    rig_.options.piece_bytes = any_scale(random_, 30, 1000);
+    rig_.options.save_within = any_scale(random_, 100ms, 10s);
+    rig_.fate = [this, ill = one_of(random_, {0.0, 0.1, 0.4})](const std::string& /*id*/) {
+      if (healed_ || !random_.chance(ill)) return Fate::kRuns;
+      return one_of(random_,
+                    {Fate::kFails, Fate::kHangs, Fate::kRunsUnanswered, Fate::kAnswersWithoutRunning});
+    };
+  }
+
+  void run() {
+    if (random_.chance(0.8)) rig_.boot_all();
+    const bool forgets = random_.chance(0.3);
+    for (size_t rounds = any_scale(random_, 10, 40); rounds > 0; --rounds) {
+      const Duration period = any_scale(random_, 5ms, 1s);
+      for (size_t left = any_scale(random_, 1, 8); left > 0; --left) begin_workflow(period);
+      if (random_.chance(0.4)) within(period, [this] { faults_.inject(); });
+      if (random_.chance(0.4)) within(period, [this] { disturb(pick(random_, rig_.dispatchers)); });
+      if (random_.chance(0.3)) within(period, [this, forgets] { trim(forgets); });
+      rig_.cluster.run_for(period);
+    }
+    heal();
+    expect_all_to_end(forgets);
+  }
+
+ private:
+  void within(Duration period, std::function<void()> action) {
+    rig_.cluster.world().scheduler().after(random_.between(0s, period), std::move(action));
+  }
+
+  // Signals come before the start, during runs, and long after them.
+  void begin_workflow(Duration period) {
+    const std::string& id = ids_.emplace_back(text(one_of(random_, {"a/", "b/"}), ids_.size()));
+    const Plan plan{random_.below(4), random_.chance(0.4) ? any_scale(random_, 1ms, 3s) : 0s};
+    const Duration start = random_.between(0s, period);
+    rig_.cluster.world().scheduler().after(start, [this, id, plan] { rig_.start(id, plan); });
+    for (size_t i = 0; i < plan.signals; ++i)
+      within(start + any_scale(random_, 1ms, 4s), [this, id] { rig_.signal(id); });
+  }
+
+  void trim(bool forget) {
+    rig_.log().trim({rig_.cluster.state().tail().value + 1, forget},
+                    [](const client::Reply<std::string>& /*reply*/) {});
+  }
+
+  // One that is paused for long wakes with partitions that others have taken.
+  void disturb(DispatcherProcess& process) {
+    Host& host = process.host();
+    switch (random_.below(4)) {
+      case 0:
+        process.crash();
+        break;
+      case 1:
+        if (host.up()) process.stop();
+        break;
+      case 2:
+        if (host.up()) host.pause();
+        break;
+      default:
+        host.jump_clock(any_scale(random_, 1ms, 100s));
+        host.jump_wall_clock(one_of(random_, {-1h, 1h}));
+    }
+    within(any_scale(random_, 10ms, 8s), [&process] { revive(process); });
+  }
+
+  static void revive(DispatcherProcess& process) {
+    process.boot();
+    process.host().resume();
+  }
+
+  void heal() {
+    healed_ = true;
+    faults_.heal();
+    rig_.cluster.run_for(3s);
+    // One is enough.
+    revive(rig_.dispatchers.back());
+  }
+
+  void expect_all_to_end(bool forgets) {
+    const auto is_over = [&] {
+      return rig_.ended.size() == ids_.size() && rig_.unacknowledged() == 0 &&
+             rig_.total("dispatcher_running_workflows") + rig_.total("dispatcher_retrying_workflows") == 0;
+    };
+    for (int seconds = 0; seconds < 120 && !is_over(); ++seconds) rig_.cluster.run_for(1s);
+    for (const std::string& id : ids_) EXPECT_TRUE(rig_.ended.contains(id)) << id << " never ended";
+    EXPECT_TRUE(is_over());
+    // After a forgetting, a late start is a new workflow.
+    if (!forgets) {
+      rig_.cluster.settle();
+      for (int seconds = 0; seconds < 120 && !rig_.list().empty(); ++seconds) rig_.cluster.run_for(1s);
+      EXPECT_THAT(rig_.list(), testing::IsEmpty());
+    }
+    EXPECT_EQ(rig_.cluster.verdict(), "");
+  }
+
+  Random random_;
+  Rig rig_;
+  Faults faults_;
+  std::vector<std::string> ids_;
+  bool healed_ = false;
+};
+
+TEST(RandomWorkflows, AllEnd) {
+  const Seeds seeds = chosen_seeds({1, 40});
+  for (uint64_t seed = seeds.first; seed < seeds.end() && !HasFailure(); ++seed) {
+    SCOPED_TRACE(text("seed ", seed));
+    RandomRun(seed).run();
+  }
+}
+
+}  // namespace
+}  // namespace metalog::sim

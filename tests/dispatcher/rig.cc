@@ -1,0 +1,249 @@
+#include "dispatcher/rig.h"
+
+#include "dispatcher/notes.h"
+#include "dispatcher/requests.h"
+
+namespace metalog::sim {
+namespace {
+
+using client::Reply;
+using Kind = dispatcher::Answer::Kind;
+
+Host& add_client_host(SimCluster& cluster, std::string name) {
+  return cluster.world().add_host(std::move(name), make_address(Role::kClient, 0), nullptr,
+                                  {.fresh_address = true});
+}
+
+struct Step {
+  std::string id;
+  std::string data = "{}";
+};
+
+// What a run appends next. `time_ms` is what its call said of the log's time.
+Step next_step(const client::Page& history, const Plan& plan, uint64_t time_ms) {
+  size_t signals = 0;
+  std::optional<uint64_t> due_ms;
+  client::Record last;
+  for (const client::Record& record : history) {
+    signals += record.id.starts_with(wire::kSignalPrefix) ? 1 : 0;
+    if (record.id == "sleep") due_ms = record.time_ms + plan.sleep / 1ms;
+    last = record;
+  }
+  const std::string suspend = text(dispatcher::kSuspendPrefix, last.seq);
+  if (signals < plan.signals) return {suspend, R"({"events":["go"]})"};
+  if (plan.sleep == 0s || last.time_ms > due_ms.value_or(UINT64_MAX)) return {"result"};
+  if (!due_ms) return {"sleep"};
+  if (time_ms > *due_ms && !last.id.starts_with("clock/")) return {text("clock/", last.seq)};
+  return {suspend, text(R"({"until":)", *due_ms, '}')};
+}
+
+}  // namespace
+
+DispatcherProcess::DispatcherProcess(Rig& rig, size_t index)
+    : rig_(rig), index_(index), host_(add_client_host(rig.cluster, text("dispatcher", index))) {
+  host_.crash();
+}
+
+void DispatcherProcess::boot() {
+  if (host_.up()) return;
+  host_.boot();
+  log_.emplace(rig_.cluster, host_, rig_.cluster.engine(index_ % rig_.cluster.options().engines).host());
+  dispatcher::Options options = rig_.options;
+  options.name = host_.name();
+  dispatcher_.emplace(
+      dispatcher::World{
+          *log_, *this, [this] { return host_.env().now; }, [this] { return host_.env().wall_clock_ms(); },
+          [this](Severity severity, const std::string& line) { host_.env().log(severity, line); },
+          host_.env().random.next()},
+      options);
+  host_.on_poll = [this] { return poll(); };
+}
+
+void DispatcherProcess::crash() {
+  host_.crash();
+  dispatcher_.reset();
+  log_.reset();
+  open_.clear();
+  answers_.clear();
+  stopping_ = false;
+}
+
+Time DispatcherProcess::poll() {
+  for (const auto& [number, answer] : std::exchange(answers_, {})) {
+    if (const auto open = open_.extract(number)) open.mapped().done(answer);
+  }
+  if (stopping_ && dispatcher_->hand_over()) {
+    stopping_ = false;
+    rig_.cluster.world().scheduler().after(0s, [this] { crash(); });
+  }
+  const Time next = log_->poll();
+  return std::min(next, dispatcher_->poll());
+}
+
+void DispatcherProcess::call(const dispatcher::Call& call,
+                             std::function<void(const dispatcher::Answer&)> done) {
+  const dispatcher::Function& function = rig_.options.functions.at(call.function);
+  EXPECT_TRUE(call.id.starts_with(function.prefix));
+  open_[call.number] = {call.function, std::move(done)};
+  EXPECT_LE(open_calls(call.function), function.concurrency);
+  rig_.cluster.world().trace(host_.name(), "calls ", call.id, ", attempt ", call.attempt);
+  rig_.serve(std::string(call.id), call.time_ms,
+             [this, boot = host_.boots(), number = call.number](dispatcher::Answer answer) {
+               if (!host_.up() || host_.boots() != boot) return;
+               answers_.emplace_back(number, std::move(answer));
+               host_.wake();
+             });
+}
+
+double DispatcherProcess::metric(Bytes name) const {
+  Health health;
+  if (dispatcher_) dispatcher_->describe(health);
+  const auto found = std::ranges::find(health.metrics, name, &Metric::name);
+  return found == health.metrics.end() ? 0 : found->value;
+}
+
+size_t DispatcherProcess::open_calls(size_t function) const {
+  return std::ranges::count_if(open_, [&](const auto& open) { return open.second.function == function; });
+}
+
+Rig::Rig(const ClusterOptions& shape, size_t dispatcher_count) : cluster(shape) {
+  for (size_t i = 0; i < shape.engines; ++i) {
+    Host& host = add_client_host(cluster, text("function", i));
+    host.on_poll = [&log = logs_.emplace_back(cluster, host, cluster.engine(i).host())] {
+      return log.poll();
+    };
+  }
+  for (size_t i = 0; i < dispatcher_count; ++i) dispatchers.emplace_back(*this, i);
+  cluster.settle();
+}
+
+void Rig::boot_all() {
+  for (DispatcherProcess& process : dispatchers) process.boot();
+}
+
+double Rig::total(Bytes metric) const {
+  double sum = 0;
+  for (const DispatcherProcess& process : dispatchers) sum += process.metric(metric);
+  return sum;
+}
+
+void Rig::await_seats() {
+  const auto is_seated = [](DispatcherProcess& process) {
+    return !process.host().up() || process.metric("dispatcher_partitions") > 0;
+  };
+  cluster.run_until("the dispatchers share the partitions", [&] {
+    return total("dispatcher_partitions") == cluster.options().shards &&
+           total("dispatcher_loading_partitions") == 0 && std::ranges::all_of(dispatchers, is_seated);
+  });
+}
+
+void Rig::insist(const std::function<void(std::function<void(bool)>)>& attempt) {
+  ++unacknowledged_;
+  attempt([this, attempt](bool acknowledged) {
+    if (acknowledged) return void(--unacknowledged_);
+    cluster.world().scheduler().after(50ms, [this, attempt] {
+      --unacknowledged_;
+      insist(attempt);
+    });
+  });
+}
+
+void Rig::start(const std::string& id, Plan plan) {
+  plans_[id] = plan;
+  insist([this, id](const auto& done) {
+    if (ended.contains(id)) return done(true);
+    dispatcher::start_workflow(log(), {id}, "", "", [done](const Reply<bool>& reply) { done(reply.ok()); });
+  });
+}
+
+void Rig::signal(const std::string& id) {
+  insist([this, id, signal_id = text(++signals_)](const auto& done) {
+    dispatcher::signal_workflow(log(), {id}, "go", "", signal_id,
+                                [done](const Reply<client::Appended>& reply) { done(reply.ok()); });
+  });
+}
+
+void Rig::serve(const std::string& id, uint64_t time_ms,
+                const std::function<void(dispatcher::Answer)>& answer) {
+  calls[id].push_back(cluster.world().now());
+  cluster.world().scheduler().after(100us, [=, this, drawn = fate(id)] {
+    if (drawn == Fate::kRuns) run(id, time_ms, answer);
+    if (drawn == Fate::kRunsUnanswered) run(id, time_ms, [](const dispatcher::Answer& /*lost*/) {});
+    if (drawn == Fate::kFails) answer({.error = "out of paper"});
+    if (drawn == Fate::kAnswersWithoutRunning) answer({Kind::kDone});
+  });
+}
+
+void Rig::run(const std::string& id, uint64_t time_ms,
+              const std::function<void(dispatcher::Answer)>& answer) {
+  log().read({.tag = id, .limit = 100'000}, [=, this](const Reply<client::Page>& page) {
+    if (page ? page->empty() : page.error().code == client::ErrorCode::kTrimmed) return answer({Kind::kGone});
+    if (!page) return answer({.error = page.error().message});
+    uint64_t last = 0;
+    for (const client::Record& record : *page) {
+      if (record.id == "result") return answer({Kind::kDone});
+      last = record.seq;
+    }
+    const Step step = next_step(*page, plans_[id], time_ms);
+    const bool ends = step.id == "result";
+    // The answer to a result may be lost, and its record trimmed before anyone has read it.
+    if (ends) ended.emplace(id, cluster.world().now());
+    log().append_one({.tag = id,
+                      .data = step.data,
+                      .id = step.id,
+                      .if_last = last,
+                      .hold = ends ? client::Hold::kRelease : client::Hold::kUnchanged},
+                     [=, this](const Reply<client::Appended>& reply) {
+                       if (reply && wire::is_note(step.id)) return answer({Kind::kDone});
+                       if (reply || reply.error().code == client::ErrorCode::kConflict)
+                         return run(id, time_ms, answer);
+                       answer({.error = reply.error().message});
+                     });
+  });
+}
+
+void Rig::trim_all(bool forget) {
+  const client::Trim trim{cluster.state().tail().value + 1, forget};
+  EXPECT_TRUE(await<std::string>([&](WireLog& log, auto done) { log.trim(trim, done); }));
+}
+
+std::vector<std::string> Rig::note_tags() {
+  return decode<wire::Partitions>(*await<std::string>([](WireLog& log, auto done) { log.partitions(done); }))
+      .value()
+      .note_tags;
+}
+
+std::map<std::string, std::string> Rig::list() {
+  std::map<std::string, std::string> states;
+  for (const std::string& tag : note_tags()) {
+    std::optional<dispatcher::NoteReader> reader;
+    EXPECT_TRUE(await<bool>([&](WireLog& log, auto done) { reader.emplace(log, tag).load(done); }));
+    const dispatcher::Table& table = reader->table();
+    table.for_each(
+        [&](auto handle) { states.emplace(table.at(handle).id(), name_of(table.at(handle).phase)); });
+  }
+  return states;
+}
+
+std::vector<client::Record> Rig::history(const std::string& id) {
+  const auto page = await<client::Page>([&](WireLog& log, auto done) { log.read({.tag = id}, done); });
+  std::vector<client::Record> records;
+  for (const client::Record& record : *page) records.push_back(record);
+  return records;
+}
+
+bool Rig::await_end(const std::string& id, Duration limit) {
+  return cluster.world().run_until([&] { return ended.contains(id); }, limit);
+}
+
+bool Rig::await_waiting(size_t count) {
+  for (int i = 0; i < 1000; ++i) {
+    cluster.run_for(10ms);
+    if (unacknowledged_ == 0 && total("dispatcher_waiting_workflows") == static_cast<double>(count) &&
+        total("dispatcher_running_workflows") + total("dispatcher_retrying_workflows") == 0)
+      return true;
+  }
+  return false;
+}
+
+}  // namespace metalog::sim

@@ -1,0 +1,115 @@
+// A simulated cluster with dispatchers, and a function that behaves as the SDKs' handlers do.
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "dispatcher/dispatcher.h"
+#include "dispatcher/wire_log.h"
+
+namespace metalog::sim {
+
+// Every workflow waits for some signals, then sleeps, and then ends.
+struct Plan {
+  size_t signals = 0;
+  Duration sleep{};
+};
+
+// What becomes of a call.
+enum class Fate { kRuns, kFails, kHangs, kRunsUnanswered, kAnswersWithoutRunning };
+
+class Rig;
+
+class DispatcherProcess final : dispatcher::Caller {
+ public:
+  DispatcherProcess(Rig& rig, size_t index);
+
+  // Does nothing if it is up.
+  void boot();
+  void crash();
+  // As on SIGTERM.
+  void stop() { stopping_ = true; }
+  Host& host() { return host_; }
+  double metric(Bytes name) const;
+  size_t open_calls(size_t function) const;
+
+ private:
+  struct Open {
+    size_t function = 0;
+    std::function<void(const dispatcher::Answer&)> done;
+  };
+
+  void call(const dispatcher::Call& call, std::function<void(const dispatcher::Answer&)> done) override;
+  void cancel(uint64_t number) override { CHECK(open_.erase(number) == 1); }
+  Time poll();
+
+  Rig& rig_;
+  const size_t index_;
+  Host& host_;
+  std::optional<WireLog> log_;
+  std::optional<dispatcher::Dispatcher> dispatcher_;
+  std::map<uint64_t, Open> open_;
+  std::vector<std::pair<uint64_t, dispatcher::Answer>> answers_;
+  bool stopping_ = false;
+};
+
+class Rig {
+ public:
+  // The dispatchers are down.
+  explicit Rig(const ClusterOptions& shape = {}, size_t dispatchers = 2);
+
+  void boot_all();
+  // Runs until the dispatchers that are up have all partitions between them, and each has some.
+  void await_seats();
+  double total(Bytes metric) const;
+
+  // These return at once, and are repeated until they are acknowledged.
+  void start(const std::string& id, Plan plan = {});
+  void signal(const std::string& id);
+  size_t unacknowledged() const { return unacknowledged_; }
+
+  // These run the world until they are done.
+  template <class T>
+  client::Reply<T> await(const auto& begin) {
+    std::optional<client::Reply<T>> reply;
+    begin(log(), [&](const client::Reply<T>& given) {
+      if constexpr (std::is_same_v<T, client::Page>) {
+        reply = given ? client::Reply<T>(given->owned()) : given;
+      } else {
+        reply = given;
+      }
+    });
+    CHECK(cluster.world().run_until([&] { return reply.has_value(); }, 60s));
+    return *reply;
+  }
+  void trim_all(bool forget = false);
+  std::vector<std::string> note_tags();
+  // As `metalog workflows list` has them: each ID's state.
+  std::map<std::string, std::string> list();
+  std::vector<client::Record> history(const std::string& id);
+  bool await_end(const std::string& id, Duration limit = 10s);
+  bool await_waiting(size_t count);
+
+  WireLog& log() { return logs_[next_log_++ % logs_.size()]; }
+  void serve(const std::string& id, uint64_t time_ms, const std::function<void(dispatcher::Answer)>& answer);
+
+  SimCluster cluster;
+  dispatcher::Options options{.functions = {{.prefix = "ship/", .concurrency = 8, .timeout = 2s}}};
+  std::deque<DispatcherProcess> dispatchers;
+  std::function<Fate(const std::string& id)> fate = [](const std::string& /*id*/) { return Fate::kRuns; };
+  std::map<std::string, std::vector<Time>> calls;
+  std::map<std::string, Time> ended;
+
+ private:
+  void insist(const std::function<void(std::function<void(bool)>)>& attempt);
+  void run(const std::string& id, uint64_t time_ms, const std::function<void(dispatcher::Answer)>& answer);
+
+  std::deque<WireLog> logs_;  // The users' and the function's: one for each engine.
+  size_t next_log_ = 0;
+  std::map<std::string, Plan> plans_;
+  size_t signals_ = 0;
+  size_t unacknowledged_ = 0;
+};
+
+}  // namespace metalog::sim

@@ -1,0 +1,348 @@
+#include "dispatcher/notes.h"
+#include "dispatcher/requests.h"
+#include "dispatcher/rig.h"
+
+namespace metalog::sim {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Pair;
+using testing::SizeIs;
+
+// The dispatchers are down at first.
+class Undispatched : public testing::Test, protected Rig {
+ protected:
+  explicit Undispatched(size_t count = 2) : Rig({.shards = 4}, count) {}
+  void TearDown() override { EXPECT_EQ(cluster.verdict(), ""); }
+
+  void start_many(const std::string& stem, size_t count, Plan plan = {}) {
+    for (size_t i = 0; i < count; ++i) start(text(stem, i), plan);
+  }
+  void signal_many(const std::string& stem, size_t count) {
+    for (size_t i = 0; i < count; ++i) signal(text(stem, i));
+  }
+  bool await_ends(size_t count, Duration limit = 10s) {
+    return cluster.world().run_until([&] { return ended.size() == count; }, limit);
+  }
+  void await_acknowledgements() {
+    cluster.run_until("all is acknowledged", [&] { return unacknowledged() == 0; });
+  }
+  void append(const client::Append& append) {
+    EXPECT_TRUE(await<client::Appended>([&](WireLog& log, auto done) { log.append_one(append, done); }));
+  }
+  void release(const std::string& tag) {
+    EXPECT_TRUE(await<std::string>([&](WireLog& log, auto done) { log.release({.tag = tag}, done); }));
+  }
+  std::vector<std::string> failures_of(const std::string& id) {
+    std::vector<std::string> failures;
+    for (const client::Record& record : history(id)) {
+      if (record.id.starts_with(dispatcher::kFailurePrefix)) failures.emplace_back(record.data);
+    }
+    return failures;
+  }
+  void restart_all() {
+    for (DispatcherProcess& process : dispatchers) process.crash();
+    boot_all();
+    await_seats();
+  }
+  Time now() { return cluster.world().now(); }
+};
+
+class Dispatched : public Undispatched {
+ protected:
+  void SetUp() override {
+    boot_all();
+    await_seats();
+  }
+};
+
+TEST_F(Undispatched, AShardIndexesNotesUnderItsOwnTagAndLeavesTheirBytesAlone) {
+  const std::string notes = note_tags().at(cluster.home_of("ship/1"));
+  ASSERT_EQ(cluster.home_of(notes), cluster.home_of("ship/1"));
+  for (const char* id : {"input", "signal/a", "step/signal/a", "results", "workflow/start", "result"})
+    append({.tag = "ship/1", .id = id});
+  // These two have the tag already, and mustn't show twice.
+  append({.tag = notes, .id = "signal/b"});
+  const Bytes also = notes;
+  const client::Batch::Entry entry{"", "signal/c", {&also, 1}};
+  EXPECT_TRUE(await<client::Appended>([&](WireLog& log, auto done) {
+    log.append({"ship/1", {&entry, 1}}, done);
+  }));
+
+  std::vector<std::string> seen;
+  for (const client::Record& record : history(notes))
+    seen.push_back(text(record.id, '+', record.also().size()));
+  EXPECT_THAT(seen, ElementsAre("signal/a+0", "workflow/start+0", "result+0", "signal/b+0", "signal/c+1"));
+}
+
+TEST_F(Dispatched, AWaitingWorkflowIsCalledOnlyWhenItIsSignalled) {
+  start("ship/1", {.signals = 1});
+  ASSERT_TRUE(await_waiting(1));
+  cluster.run_for(10s);
+  EXPECT_THAT(list(), ElementsAre(Pair("ship/1", "waiting")));
+  EXPECT_THAT(calls["ship/1"], SizeIs(1));
+
+  signal("ship/1");
+  EXPECT_TRUE(await_end("ship/1", 20ms));
+  signal("ship/1");
+  cluster.run_for(5s);
+  EXPECT_THAT(calls["ship/1"], SizeIs(2));
+  EXPECT_THAT(list(), IsEmpty());
+}
+
+TEST_F(Dispatched, AWorkflowThatWasNotStartedIsNeverCalled) {
+  append({.tag = "ship/1", .data = "{}", .id = "input"});
+  signal("ship/1");
+  signal("ship/2");
+  start("unknown/1");
+  cluster.run_for(3s);
+  EXPECT_THAT(calls, IsEmpty());
+  EXPECT_THAT(list(), ElementsAre(Pair("unknown/1", "running")));
+  EXPECT_EQ(total("dispatcher_unrouted_total"), 1);
+}
+
+TEST_F(Dispatched, AWorkflowStartsOnceThoughItsHistoryIsTrimmed) {
+  const auto start_now = [&] {
+    return *await<bool>(
+        [](WireLog& log, auto done) { dispatcher::start_workflow(log, {"ship/1"}, "7", "", done); });
+  };
+  signal("ship/1");
+  await_acknowledgements();
+  EXPECT_TRUE(start_now());
+  EXPECT_FALSE(start_now());
+  ASSERT_TRUE(await_waiting(0));
+  trim_all();
+  EXPECT_FALSE(start_now());
+  cluster.run_for(1s);
+  EXPECT_THAT(calls["ship/1"], SizeIs(1));
+}
+
+TEST_F(Dispatched, ATimerOutlivesEveryDispatcherAndEndsOnTime) {
+  const Time began = now();
+  start("ship/1", {.sleep = 8s});
+  ASSERT_TRUE(await_waiting(1));
+  restart_all();
+  for (DispatcherProcess& process : dispatchers) process.host().jump_wall_clock(1h);
+  ASSERT_TRUE(await_end("ship/1"));
+  EXPECT_GT(ended["ship/1"] - began, 8s);
+  EXPECT_LT(ended["ship/1"] - began, 8s + 50ms);
+  EXPECT_THAT(calls["ship/1"], SizeIs(2));
+}
+
+TEST_F(Dispatched, WhileTheLogsClockIsAheadATimerAlsoEndsByTheWallClock) {
+  start("ship/1", {.signals = 1});
+  ASSERT_TRUE(await_waiting(1));
+  const uint64_t time_ms = history("ship/1").back().time_ms;
+  append(
+      {.tag = "ship/1",
+       .data = text(R"({"until":)", time_ms + 60'000, R"(,"until_wall":)", time_ms - 3'600'000 + 5000, '}'),
+       .id = "workflow/suspend/by-hand"});
+  cluster.run_for(2s);
+  for (DispatcherProcess& process : dispatchers) process.host().jump_wall_clock(-1h);
+  cluster.run_for(2s);
+  EXPECT_THAT(calls["ship/1"], SizeIs(1));
+  cluster.run_for(3s);
+  EXPECT_THAT(calls["ship/1"], SizeIs(2));
+}
+
+TEST_F(Dispatched, AFailingRunIsRetriedWithBackoffAndItsErrorIsRecorded) {
+  fate = [](const std::string& /*id*/) { return Fate::kFails; };
+  start("ship/1");
+  cluster.run_for(15s);
+  const std::vector<Time>& times = calls["ship/1"];
+  ASSERT_THAT(times, SizeIs(8));
+  for (size_t i = 2; i < times.size(); ++i) EXPECT_GT(times[i] - times[i - 1], times[i - 1] - times[i - 2]);
+  const auto failure = [](int attempt) {
+    return text(R"({"attempt":)", attempt, R"(,"error":"out of paper"})");
+  };
+  EXPECT_THAT(failures_of("ship/1"), ElementsAre(failure(1), failure(2), failure(4), failure(8)));
+  EXPECT_THAT(list(), ElementsAre(Pair("ship/1", "retrying")));
+
+  restart_all();
+  EXPECT_THAT(times, SizeIs(8));
+  fate = [](const std::string& /*id*/) { return Fate::kRuns; };
+  EXPECT_TRUE(await_end("ship/1", 15s));
+}
+
+TEST_F(Dispatched, ARunThatHangsOrRecordsNothingIsTriedAgain) {
+  fate = [&](const std::string& id) {
+    return calls[id].size() > 1 ? Fate::kRuns : id == "ship/1" ? Fate::kHangs : Fate::kAnswersWithoutRunning;
+  };
+  start("ship/1");
+  start("ship/2");
+  cluster.run_for(500ms);
+  signal("ship/1");
+  cluster.run_for(500ms);
+  EXPECT_THAT(calls["ship/1"], SizeIs(1));
+  ASSERT_TRUE(await_ends(2));
+  EXPECT_THAT(failures_of("ship/1"), ElementsAre(HasSubstr("no answer within 2 s")));
+  EXPECT_THAT(failures_of("ship/2"), ElementsAre(HasSubstr("neither suspended nor ended")));
+}
+
+TEST_F(Undispatched, AFunctionThatHangsGetsItsBoundOfCallsAndHoldsUpNoOther) {
+  options.functions.push_back({.prefix = "ship/slow/", .concurrency = 5, .timeout = 60s});
+  fate = [](const std::string& id) { return id.starts_with("ship/slow/") ? Fate::kHangs : Fate::kRuns; };
+  boot_all();
+  await_seats();
+  start_many("ship/slow/", 100);
+  await_acknowledgements();
+  start_many("ship/", 100);
+  EXPECT_TRUE(await_ends(100, 500ms));
+  EXPECT_EQ(dispatchers[0].open_calls(1) + dispatchers[1].open_calls(1), 5);
+}
+
+TEST_F(Dispatched, AFunctionThatIsDownGetsCallsOnlySoFast) {
+  fate = [](const std::string& /*id*/) { return Fate::kFails; };
+  start_many("ship/", 500);
+  cluster.run_for(1s);
+  EXPECT_LE(total("dispatcher_calls_total"), 8 * 11);
+}
+
+TEST_F(Dispatched, AnotherDispatcherTakesOverFromOneThatDied) {
+  start_many("ship/", 40, {.signals = 1});
+  ASSERT_TRUE(await_waiting(40));
+  dispatchers[0].crash();
+  signal_many("ship/", 40);
+  EXPECT_TRUE(await_ends(40, 3s));
+  EXPECT_EQ(std::ranges::count_if(calls, [](const auto& of) { return of.second.size() == 2; }), 40);
+}
+
+TEST_F(Dispatched, ADispatcherThatStopsHandsOverAtOnce) {
+  start_many("ship/", 40, {.signals = 1});
+  ASSERT_TRUE(await_waiting(40));
+  dispatchers[0].stop();
+  signal_many("ship/", 40);
+  EXPECT_TRUE(await_ends(40, 300ms));
+}
+
+TEST_F(Dispatched, AnOutageOfTheLogMovesNoPartition) {
+  const double before = dispatchers[0].metric("dispatcher_partitions");
+  for (Node* sequencer : cluster.nodes(Role::kSequencer)) sequencer->pause();
+  cluster.run_for(10s);
+  for (Node* sequencer : cluster.nodes(Role::kSequencer)) sequencer->resume();
+  EXPECT_FALSE(cluster.world().run_until(
+      [&] { return dispatchers[0].metric("dispatcher_partitions") != before; }, 5s));
+}
+
+TEST_F(Undispatched, DispatchersBeyondTheSeatsStandByAndTakeOver) {
+  options.functions[0].concurrency = 1;
+  boot_all();
+  cluster.run_for(3s);
+  EXPECT_EQ(dispatchers[0].metric("dispatcher_partitions"), 4);
+  EXPECT_EQ(dispatchers[1].metric("dispatcher_partitions"), 0);
+  dispatchers[0].crash();
+  start("ship/1");
+  EXPECT_TRUE(await_end("ship/1", 6s));
+}
+
+TEST_F(Undispatched, SavedTablesLetOldNotesGoAndLoseNothing) {
+  options.least_unsaved_bytes = 200;
+  options.piece_bytes = 100;
+  boot_all();
+  await_seats();
+  start_many("ship/", 40, {.signals = 4});
+  start("ship/asleep", {.sleep = 15s});
+  for (int round = 0; round < 3; ++round) {
+    signal_many("ship/", 40);
+    ASSERT_TRUE(await_waiting(41));
+    cluster.run_for(2s);
+    trim_all(true);
+  }
+  uint64_t held_notes = 0;
+  for (const wire::HeldTag& held : cluster.engine(0).held("$workflows/")) held_notes += held.records;
+  EXPECT_LT(held_notes, 60);
+
+  const size_t calls_before = calls["ship/0"].size();
+  restart_all();
+  ASSERT_TRUE(await_waiting(41));
+  EXPECT_THAT(calls["ship/0"], SizeIs(calls_before));
+  signal_many("ship/", 40);
+  EXPECT_TRUE(await_ends(41, 15s));
+}
+
+TEST_F(Dispatched, NotesAreHeldWhileNoDispatcherRuns) {
+  start("ship/1", {.signals = 1});
+  ASSERT_TRUE(await_waiting(1));
+  for (DispatcherProcess& process : dispatchers) process.crash();
+  signal("ship/1");
+  await_acknowledgements();
+  trim_all(true);
+  boot_all();
+  EXPECT_TRUE(await_end("ship/1"));
+}
+
+TEST_F(Undispatched, AStartThatWasTrimmedBeforeAnyDispatcherRanIsFound) {
+  for (const bool forget : {true, false}) {
+    start_many(text("ship/", forget, '/'), 10);
+    append({.tag = text("ship/held-only/", forget), .hold = client::Hold::kHold});
+    await_acknowledgements();
+    trim_all(forget);
+  }
+  boot_all();
+  EXPECT_TRUE(await_ends(20));
+  cluster.run_for(1s);
+  EXPECT_THAT(calls, SizeIs(20));
+}
+
+TEST_F(Dispatched, TheirOwnTagsReleasedAndTrimmedDispatchersFindTheWorkflowsAgain) {
+  start("ship/1", {.signals = 1});
+  start("ship/2", {.signals = 2});
+  ASSERT_TRUE(await_waiting(2));
+  cluster.run_for(3s);
+  for (DispatcherProcess& process : dispatchers) process.crash();
+  signal("ship/1");
+  await_acknowledgements();
+  for (const wire::HeldTag& held : cluster.engine(0).held("$workflows/")) release(held.tag);
+  trim_all();
+  boot_all();
+  EXPECT_TRUE(await_end("ship/1"));
+  cluster.run_for(5s);
+  EXPECT_THAT(cluster.engine(0).held("$workflows/"), SizeIs(8));
+  EXPECT_THAT(list(), ElementsAre(Pair("ship/2", "waiting")));
+}
+
+TEST_F(Dispatched, AWorkflowWhoseHistoryIsGoneIsForgotten) {
+  start("ship/1", {.signals = 2});
+  ASSERT_TRUE(await_waiting(1));
+  release("ship/1");
+  trim_all();
+  signal("ship/1");
+  ASSERT_TRUE(await_waiting(0));
+  EXPECT_THAT(list(), IsEmpty());
+  EXPECT_THAT(calls["ship/1"], SizeIs(2));
+}
+
+TEST_F(Dispatched, ACancellationWakesAndAForcedOneEnds) {
+  const auto cancel = [&](const char* id, bool force) {
+    return await<bool>(
+        [&](WireLog& log, auto done) { dispatcher::cancel_workflow(log, {id}, "", force, done); });
+  };
+  start("ship/1", {.signals = 1});
+  ASSERT_TRUE(await_waiting(1));
+  EXPECT_TRUE(*cancel("ship/1", false));
+  ASSERT_TRUE(await_waiting(1));
+  EXPECT_THAT(calls["ship/1"], SizeIs(2));
+  EXPECT_TRUE(*cancel("ship/1", true));
+  EXPECT_THAT(list(), IsEmpty());
+  EXPECT_FALSE(*cancel("ship/1", false));
+  EXPECT_THAT(calls["ship/1"], SizeIs(2));
+  EXPECT_THAT(cancel("ship/2", false).error().message, HasSubstr("no workflow"));
+}
+
+TEST_F(Undispatched, AForcedCancellationTellsTheParentFirst) {
+  append({.tag = "ship/child",
+          .data = R"({"parent":{"id":"ship/1","note":"workflow/child/k"}})",
+          .id = "input"});
+  EXPECT_TRUE(*await<bool>(
+      [](WireLog& log, auto done) { dispatcher::cancel_workflow(log, {"ship/child"}, "lost", true, done); }));
+  const std::vector<client::Record> records = history("ship/child");
+  ASSERT_THAT(records, SizeIs(3));
+  EXPECT_EQ(text(records[1].tag, ' ', records[1].id), "ship/1 workflow/child/k");
+  EXPECT_EQ(records[2].id, "result");
+  for (const size_t i : {1, 2}) EXPECT_EQ(records[i].data, R"({"classes":["Cancelled"],"error":"lost"})");
+}
+
+}  // namespace
+}  // namespace metalog::sim
