@@ -176,9 +176,14 @@ void Rig::serve(const std::string& id, uint64_t time_ms,
 
 void Rig::run(const std::string& id, uint64_t time_ms,
               const std::function<void(dispatcher::Answer)>& answer) {
+  // The simulator's shards are so small that a burst overloads them, and a client then backs off by itself.
+  const auto fail = [=, this](const client::Error& error) {
+    if (error.code != client::ErrorCode::kOverloaded) return answer({.error = error.message});
+    cluster.world().scheduler().after(10ms, [=, this] { run(id, time_ms, answer); });
+  };
   log().read({.tag = id, .limit = 100'000}, [=, this](const Reply<client::Page>& page) {
     if (page ? page->empty() : page.error().code == client::ErrorCode::kTrimmed) return answer({Kind::kGone});
-    if (!page) return answer({.error = page.error().message});
+    if (!page) return fail(page.error());
     uint64_t last = 0;
     for (const client::Record& record : *page) {
       if (record.id == "result") return answer({Kind::kDone});
@@ -197,7 +202,7 @@ void Rig::run(const std::string& id, uint64_t time_ms,
                        if (reply && wire::is_note(step.id)) return answer({Kind::kDone});
                        if (reply || reply.error().code == client::ErrorCode::kConflict)
                          return run(id, time_ms, answer);
-                       answer({.error = reply.error().message});
+                       fail(reply.error());
                      });
   });
 }
