@@ -4,6 +4,7 @@
 #include <future>
 #include <set>
 
+#include "base/awake_clock.h"
 #include "runtime/socket.h"
 
 namespace metalog {
@@ -23,10 +24,13 @@ using Outcome = std::optional<Result<Dialed>>;
 }  // namespace
 
 // One dial: finding the address, connecting, TLS and the hello. Its sockets' events carry their descriptors.
+// Its times are by an AwakeClock.
 class Dialer::Attempt {
  public:
   Attempt(Dialer& dialer, Dial dial, Time now)
-      : dialer_(dialer), dial_(std::move(dial)), next_socket_at_(std::max(now, dial_.not_before)) {}
+      : dialer_(dialer),
+        dial_(std::move(dial)),
+        next_socket_at_(now + std::max(dial_.not_before - monotonic_now(), Duration::zero())) {}
 
   // Returns false once it has given its answer.
   bool advance(const std::set<int>& ready, Time now) {
@@ -61,7 +65,7 @@ class Dialer::Attempt {
   // The time to connect counts from when the addresses are known: a slow name server isn't a dead node.
   Outcome find_targets(Time now) {
     if (name_ == nullptr && now < next_socket_at_) return std::nullopt;
-    if (name_ == nullptr) name_ = &dialer_.name_of(dial_.endpoint, now);
+    if (name_ == nullptr) name_ = &dialer_.name_of(dial_.endpoint);
     next_socket_at_ = kNever;  // The end of the look-up wakes the dialer.
     if (!name_->addresses) return std::nullopt;
     const Addresses& addresses = *name_->addresses;
@@ -187,10 +191,13 @@ void Dialer::run() {
   name_this_thread("dialer");
   CHECK(space_.poller.watch(mailbox_->fd(), mailbox_->fd()));
   std::vector<std::unique_ptr<Attempt>> attempts;
+  // A dial that this process has slept through has had no chance.
+  AwakeClock clock(monotonic_now());
   for (Time due = kNever;;) {
     std::set<int> ready;
     for (const epoll_event& event : space_.poller.wait(due)) ready.insert(static_cast<int>(event.data.u64));
-    const Time now = monotonic_now();
+    clock.advance(monotonic_now());
+    const Time now = clock.now();
     for (auto& letter : mailbox_->take()) {
       if (auto* dial = std::get_if<Dial>(&letter)) {
         attempts.push_back(std::make_unique<Attempt>(*this, std::move(*dial), now));
@@ -203,12 +210,13 @@ void Dialer::run() {
     std::erase_if(attempts, [&](const auto& attempt) { return !attempt->advance(ready, now); });
     due = kNever;
     for (const auto& attempt : attempts) due = std::min(due, attempt->due());
+    if (due != kNever) due = clock.wake_for(due);
   }
 }
 
-Dialer::Name& Dialer::name_of(const std::string& endpoint, Time now) {
+Dialer::Name& Dialer::name_of(const std::string& endpoint) {
   Name& name = names_[endpoint];
-  if (now < name.fresh_until) return name;
+  if (monotonic_now() < name.fresh_until) return name;
   name.fresh_until = kNever;
   const Result<Endpoint> parsed = Endpoint::parse(endpoint);
   if (!parsed) {

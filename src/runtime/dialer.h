@@ -64,7 +64,7 @@ class Dialer {
 
   void run();
   // Begins a look-up if one is due. It has no addresses until the first has ended.
-  Name& name_of(const std::string& endpoint, Time now);
+  Name& name_of(const std::string& endpoint);
   std::optional<SocketAddress> twin_of(const std::string& endpoint) const;
   void remember(Resolved resolved);
 

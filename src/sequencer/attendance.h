@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "sequencer/awake_clock.h"
+#include "base/awake_clock.h"
 #include "wire/reach.h"
 
 namespace metalog {

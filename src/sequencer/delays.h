@@ -9,7 +9,7 @@
 #include <span>
 
 #include "actor/tuning.h"
-#include "sequencer/awake_clock.h"
+#include "base/awake_clock.h"
 #include "wire/address.h"
 
 namespace metalog {

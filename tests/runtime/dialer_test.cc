@@ -53,6 +53,21 @@ TEST(Dialer, OneAddressThatRefusesDoesNotEndTheWaitForAnotherAndNoSocketIsLeft) 
   EXPECT_TRUE(eventually([&] { return count_open_sockets() == before; }));
 }
 
+TEST(Dialer, TheTimeThatItWasStalledDoesNotCount) {
+  const TestNode node({.name = "a"});
+  const SilentPort silent;
+  // An address that needs no look-up is resolved on the dialer's own thread.
+  Dialer dialer(nullptr, std::nullopt, [&](const Endpoint& name) {
+    if (name.port == 2) std::this_thread::sleep_for(1500ms);
+    return Addresses{silent.address(), silent.address(), silent.address(), socket_address(node)};
+  });
+  std::promise<bool> reached;
+  dialer.dial({.endpoint = "127.0.0.1:1",
+               .done = [&](const Result<Dialed>& dialed) { reached.set_value(dialed.ok()); }});
+  dialer.dial({.endpoint = "127.0.0.1:2", .done = [](const Result<Dialed>&) {}});
+  EXPECT_TRUE(reached.get_future().get());
+}
+
 TEST(Dialer, AnAddressAtWhichAnotherNodeAnswersIsTriedLastNextTime) {
   const TestNode other({.name = "other"});
   const TestNode node({.name = "a"});

@@ -1,7 +1,7 @@
 // A leader's view of the other sequencers: what to send each, and what a majority of voters holds.
 #pragma once
 
-#include "sequencer/awake_clock.h"
+#include "base/awake_clock.h"
 #include "sequencer/raft/log.h"
 #include "sequencer/raft/messages.h"
 

@@ -1,5 +1,5 @@
 // A clock that nearly stands still while this process isn't running. Silence is measured by it, so a
-// sequencer that was paused or starved of CPU doesn't wake up and blame everyone else.
+// node that was paused or starved of CPU doesn't wake up and blame everyone else.
 #pragma once
 
 #include <algorithm>
