@@ -19,7 +19,8 @@ using Socket = asio::ip::tcp::socket;
 
 constexpr Duration kPatience = 120s;
 constexpr Duration kPatienceWhenFull = 2s;
-constexpr Duration kLingerTime = 2s;
+// Most callers read the answer only when they have sent their whole body, which is slow on some links.
+constexpr Duration kLingerTime = 30s;
 constexpr size_t kSmallReadBytes = 2 * kKiB;
 constexpr size_t kLargeReadBytes = 64 * kKiB;
 // The limit on connections bounds this much of each, so a small request is never refused for memory.

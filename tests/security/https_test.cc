@@ -5,6 +5,7 @@
 #include <boost/asio/ssl.hpp>
 #include <boost/beast/core.hpp>
 #include <boost/beast/http.hpp>
+#include <thread>
 
 #include "http/monitoring.h"
 #include "http/server.h"
@@ -79,6 +80,15 @@ TEST_F(Https, AnswersAroundTheSizeOfARecordShareAConnection) {
 
 TEST_F(Https, ABodyThatIsTooLargeIsRefusedWithTheReason) {
   beast::http::write(stream, request_with(std::string(8 * kMiB, 'd')));
+  std::string answer(12, ' ');
+  asio::read(stream, asio::buffer(answer));
+  EXPECT_EQ(answer, "HTTP/1.1 413");
+}
+
+TEST_F(Https, SoIsOneThatIsSlowToCome) {
+  asio::write(stream, asio::buffer(Bytes("POST /healthz HTTP/1.1\r\nContent-Length: 8388608\r\n\r\n")));
+  std::this_thread::sleep_for(2500ms);
+  asio::write(stream, asio::buffer(std::string(8 * kMiB, 'd')));
   std::string answer(12, ' ');
   asio::read(stream, asio::buffer(answer));
   EXPECT_EQ(answer, "HTTP/1.1 413");
