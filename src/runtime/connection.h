@@ -30,6 +30,7 @@ class Connection {
 
   void secure(std::unique_ptr<TlsChannel> tls) { tls_ = std::move(tls); }
   const TlsChannel* tls() const { return tls_.get(); }
+  TlsChannel* tls() { return tls_.get(); }
   const Fd& socket() const { return socket_; }
 
   // Reads once, and calls `deliver(const Message&)` for each whole message, until that returns false. The

@@ -55,4 +55,10 @@ struct Pong {
   BootId newcomer{};
 };
 
+// The sender holds a newer secret than the one that this connection was made with.
+struct KeyProof {
+  static constexpr uint8_t kType = 247;
+  Bytes proof;
+};
+
 }  // namespace metalog::wire

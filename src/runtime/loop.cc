@@ -39,7 +39,7 @@ class Loop::Boot final : public Env {
         loop_(loop),
         space_(loop.space_),
         peers_(
-            *this, space_, [this](Dial dial) { start_dial(std::move(dial)); }, lost_),
+            *this, space_, [this](Dial dial) { start_dial(std::move(dial)); }, lost_, loop.options_.security),
         clients_(*this, space_, lost_) {}
 
   Ending run() {
@@ -104,6 +104,7 @@ class Loop::Boot final : public Env {
     // First, so that an actor hears of a broken connection before anything that its successor brings.
     report_lost();
     clients_.review_tokens(*actor_);
+    peers_.review_secret();
     for (const epoll_event& event : events) {
       if (event.data.u64 == kWakeKey) continue;
       if (role_of(Address{event.data.u64}) == Role::kClient) {

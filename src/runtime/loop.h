@@ -24,6 +24,7 @@ struct LoopOptions {
   ActorFactory make_actor;
   // Runs on the loop's thread, as its last act. A failure means that the actor halted.
   std::function<void(Status)> on_end;
+  const Security* security = nullptr;
 };
 
 // Any thread may call it.

@@ -153,12 +153,37 @@ void Peers::adopt(Address address, Address opener, Line line, Actor& actor) {
   peer.name_check = {};
   peer.lines[index] = std::move(line);
   const Buffer waiting = std::exchange(peer.waiting, {});
-  if (!waiting.empty()) {
-    const Status sent = peer.lines[index].connection->send(space_, waiting.view());
-    if (!sent) return settle(address, peer, index, sent);
-  }
+  Status sent = prove_secret(*peer.lines[index].connection);
+  if (sent && !waiting.empty()) sent = peer.lines[index].connection->send(space_, waiting.view());
+  if (!sent) return settle(address, peer, index, sent);
   // Messages may have come in with the handshake.
   receive(address, peer, index, actor);
+}
+
+void Peers::review_secret() {
+  if (security_ == nullptr || security_->changes() == security_changes_) return;
+  security_changes_ = security_->changes();
+  // Settling a line may erase its peer.
+  std::vector<Address> addresses;
+  for (const auto& [address, peer] : peers_) addresses.push_back(address);
+  for (const Address address : addresses) {
+    for (size_t line = 0; line < 2 && peers_.contains(address); ++line) {
+      Peer& peer = *peers_.at(address);
+      if (peer.lines[line].connection)
+        settle(address, peer, line, prove_secret(*peer.lines[line].connection));
+    }
+  }
+}
+
+Status Peers::prove_secret(Connection& connection) {
+  const std::optional<std::string> proof =
+      security_ ? security_->tls.owed_proof(*connection.tls()) : std::nullopt;
+  if (!proof) return {};
+  return connection.send_one(space_, wire::KeyProof{*proof});
+}
+
+void Peers::on_key_proof(Connection& connection, const wire::KeyProof& message) {
+  if (security_ != nullptr) security_->tls.take_proof(*connection.tls(), message.proof);
 }
 
 void Peers::on_event(const epoll_event& event, Actor& actor) {
@@ -184,6 +209,8 @@ void Peers::receive(Address from, Peer& peer, size_t line, Actor& actor) {
       actor.receive(from, message);
     } else if (message.type == wire::Receiving::kType) {
       env_.peers.on_receiving(from);
+    } else if (const auto proof = message.as<wire::KeyProof>()) {
+      on_key_proof(*peer.lines[line].connection, *proof);
     } else {
       on_name_check(from, peer, message, actor);
     }

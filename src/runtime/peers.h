@@ -17,8 +17,9 @@ class Peers {
  public:
   // `dial` must bring its outcome to `on_dialed`, in a later turn. Peers whose connection broke or was
   // refused are added to `lost`.
-  Peers(Env& env, Workspace& space, std::function<void(Dial)> dial, std::vector<Address>& lost)
-      : env_(env), space_(space), dial_(std::move(dial)), lost_(lost) {}
+  Peers(Env& env, Workspace& space, std::function<void(Dial)> dial, std::vector<Address>& lost,
+        const Security* security)
+      : env_(env), space_(space), dial_(std::move(dial)), lost_(lost), security_(security) {}
 
   void introduce(const Member& member);
   void on_arrival(PeerArrival arrival, Actor& actor);
@@ -28,6 +29,8 @@ class Peers {
   void send(Address to, Bytes messages);
   // Not while the actor is receiving.
   void hang_up(Address peer);
+  // Lets the connections outlive a secret that has been replaced. Call it in each turn.
+  void review_secret();
 
   size_t backlog_bytes(Address peer) const;
   void describe(Health& health) const;
@@ -69,6 +72,8 @@ class Peers {
   Failure on_name_taken(const wire::NameTaken& taken, const Actor& actor);
   void on_name_check(Address from, Peer& peer, const Message& message, Actor& actor);
   void adopt(Address address, Address opener, Line line, Actor& actor);
+  Status prove_secret(Connection& connection);
+  void on_key_proof(Connection& connection, const wire::KeyProof& message);
   void receive(Address from, Peer& peer, size_t line, Actor& actor);
   // Watches the line, or if anything failed, closes it. That may erase `peer`.
   void settle(Address address, Peer& peer, size_t line, Status status);
@@ -78,6 +83,8 @@ class Peers {
   Workspace& space_;
   const std::function<void(Dial)> dial_;
   std::vector<Address>& lost_;
+  const Security* const security_;  // May be null.
+  uint64_t security_changes_ = 0;
   boost::unordered_flat_map<Address, std::unique_ptr<Peer>> peers_;
   std::map<Address, Whereabouts> nodes_;
   uint64_t messages_ = 0;

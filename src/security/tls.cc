@@ -115,6 +115,16 @@ Status TlsChannel::check_key() const {
   return {};
 }
 
+std::string TlsChannel::proof_of(const NodeKey& key, bool by_this_side) const {
+  const bool by_server = (SSL_is_server(session_) == 1) == by_this_side;
+  const Bytes label = by_server ? "EXPORTER-metalog-proof-by-server" : "EXPORTER-metalog-proof-by-client";
+  Key binding{};
+  CHECK(SSL_export_keying_material(session_, binding.data(), binding.size(), label.data(), label.size(),
+                                   nullptr, 0, 0) == 1);
+  const Key proof = sign(key.key, {reinterpret_cast<const char*>(binding.data()), binding.size()});
+  return {proof.begin(), proof.end()};
+}
+
 Status TlsChannel::open(Bytes sealed, Buffer& plain, Buffer& reply) {
   if (Status valid = check_key(); !valid) return valid;
   pipes_ = {sealed, &reply};
@@ -171,6 +181,7 @@ void TlsContext::change(const Secrets& secrets) {
   // Each session holds a reference to its context.
   SSL_CTX_free(std::exchange(context_, context));
   std::vector<std::shared_ptr<NodeKey>> old_keys = std::exchange(node_keys_, {});
+  previous_key_ = nullptr;
   for (const Secret& secret : secrets.all()) {
     auto node_key = std::make_shared<NodeKey>(secret);
     const auto kept = std::ranges::find(old_keys, node_key->key, &NodeKey::key);
@@ -178,6 +189,7 @@ void TlsContext::change(const Secrets& secrets) {
       node_key = *kept;
       old_keys.erase(kept);
     }
+    if (secret == secrets.previous) previous_key_ = node_key;
     node_keys_.push_back(std::move(node_key));
   }
   for (const auto& node_key : old_keys) node_key->retired = true;
@@ -190,7 +202,8 @@ int TlsContext::find_node_key(SSL* ssl, const unsigned char* name, size_t size, 
       std::ranges::find(self.node_keys_, Bytes(reinterpret_cast<const char*>(name), size), &NodeKey::name);
   *session = nullptr;
   if (found == self.node_keys_.end()) return 1;
-  static_cast<TlsChannel*>(SSL_get_app_data(ssl))->node_key_ = *found;
+  auto& channel = *static_cast<TlsChannel*>(SSL_get_app_data(ssl));
+  channel.node_key_ = channel.own_key_ = *found;
   *session = shared_key_session(ssl, (*found)->key);
   return 1;
 }
@@ -209,13 +222,31 @@ std::unique_ptr<TlsChannel> TlsContext::dial_node() const {
   const std::lock_guard lock(mutex_);
   SSL* session = SSL_new(context_);
   auto channel = std::make_unique<TlsChannel>(session);
-  channel->node_key_ = node_keys_.front();
+  channel->node_key_ = channel->own_key_ = node_keys_.front();
   SSL_set_app_data(session, node_keys_.front().get());
   SSL_set_psk_use_session_callback(session, offer_shared_key);
   // No authority is trusted, so a server that shows a certificate in place of the key is refused.
   SSL_set_verify(session, SSL_VERIFY_PEER, nullptr);
   SSL_set_connect_state(session);
   return channel;
+}
+
+std::optional<std::string> TlsContext::owed_proof(TlsChannel& channel) const {
+  CHECK(channel.with_node());
+  const std::lock_guard lock(mutex_);
+  if (channel.own_key_ != previous_key_) return std::nullopt;
+  channel.own_key_ = node_keys_.front();
+  return channel.proof_of(*channel.own_key_, true);
+}
+
+void TlsContext::take_proof(TlsChannel& channel, Bytes proof) const {
+  CHECK(channel.with_node());
+  const std::lock_guard lock(mutex_);
+  for (const auto& key : node_keys_) {
+    const std::string expected = channel.proof_of(*key, false);
+    if (proof.size() == expected.size() && CRYPTO_memcmp(expected.data(), proof.data(), proof.size()) == 0)
+      channel.node_key_ = key;
+  }
 }
 
 }  // namespace metalog

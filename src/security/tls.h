@@ -5,6 +5,7 @@
 #include <atomic>
 #include <memory>
 #include <mutex>
+#include <optional>
 
 #include "security/certificates.h"
 
@@ -23,7 +24,8 @@ struct NodeKey {
   std::atomic<bool> retired = false;
 };
 
-// One between nodes fails once its key is retired: whoever stole a secret must not keep a connection.
+// One between nodes fails once the key that the other side has proved is retired: whoever stole a secret must
+// not keep a connection.
 class TlsChannel {
  public:
   // RFC 8446 allows AES-GCM about 24 million full records under one key, and OpenSSL doesn't count them.
@@ -56,9 +58,12 @@ class TlsChannel {
  private:
   friend class TlsContext;
   Status check_key() const;
+  // It holds only for this connection and direction, so it can be neither passed on nor sent back.
+  std::string proof_of(const NodeKey& key, bool by_this_side) const;
 
   ssl_st* session_;
-  std::shared_ptr<const NodeKey> node_key_;
+  std::shared_ptr<const NodeKey> node_key_;  // The one that the other side has proved,
+  std::shared_ptr<const NodeKey> own_key_;   // and the one that this side has.
   Pipes pipes_;
   uint64_t records_with_key_ = 0;
 };
@@ -76,12 +81,20 @@ class TlsContext {
   std::unique_ptr<TlsChannel> accept() const;
   std::unique_ptr<TlsChannel> dial_node() const;
 
+  // If all connections broke when their secret is retired, nodes would take each other for dead. So once a
+  // secret has been replaced, each side of its connections proves that it holds the new one. This gives the
+  // proof, once.
+  std::optional<std::string> owed_proof(TlsChannel& channel) const;
+  // One that fits no secret changes nothing.
+  void take_proof(TlsChannel& channel, Bytes proof) const;
+
  private:
   static int find_node_key(ssl_st* ssl, const unsigned char* name, size_t size, ssl_session_st** session);
 
   const std::vector<std::string> hosts_;
   mutable std::mutex mutex_;
   std::vector<std::shared_ptr<NodeKey>> node_keys_;  // The current secret's comes first.
+  std::shared_ptr<NodeKey> previous_key_;            // One of those, or null.
   ssl_ctx_st* context_ = nullptr;
 };
 

@@ -46,10 +46,20 @@ TEST_P(Peers, ALargeMessageArrivesWhole) {
   std::string words(kMaxMessageBytes - 5, ' ');
   Random random(1);
   for (char& letter : words) letter = static_cast<char>(random.next());
-  engine_.send(relay_.member(), words);
-  engine_.send(relay_.member(), "after");
-  ASSERT_TRUE(relay_.sees("0: after"));
-  EXPECT_EQ(relay_.count("0: " + words), 1);
+  // A receiver that is stalled for a second loses its connection, and the sender must be told.
+  size_t sent = 0;
+  while (relay_.count("0: after") == 0) {
+    const size_t losses = engine_.count("0: lost");
+    ASSERT_LT(sent++, 10);
+    engine_.run([&](Env& env) {
+      env.introduce(relay_.member());
+      env.send(relay_.member().address(), Note{words});
+      env.send(relay_.member().address(), Note{"after"});
+    });
+    ASSERT_TRUE(
+        eventually([&] { return relay_.count("0: after") > 0 || engine_.count("0: lost") > losses; }));
+  }
+  EXPECT_THAT(relay_.count("0: " + words), testing::AllOf(testing::Ge(1), testing::Le(sent)));
 }
 
 TEST_P(Peers, AHostNameIsLookedUp) {
@@ -157,6 +167,40 @@ TEST(Secrets, OnlyNodesWithTheSameSecretConnect) {
   EXPECT_THAT(refusal_of(secure, {}), HasSubstr("the cluster's secret"));
   EXPECT_THAT(refusal_of(secure, hello_to(secure), &theirs), HasSubstr("same secret"));
   EXPECT_NE(refusal_of(plain, hello_to(plain), &ours), "");
+}
+
+TEST(Secrets, AChangeBreaksOnlyTheConnectionsOfThoseWhoLackTheNewOne) {
+  Security first = fresh_security();
+  Secrets secrets = first.secrets();
+  Security second(secrets, {});
+  Security third(secrets, {});
+  const Security stolen(secrets, {});
+  TestNode node({.name = "node", .security = &first});
+  TestNode early({.name = "early", .security = &second});
+  TestNode late({.name = "late", .security = &third});
+  TestNode thief({.name = "thief", .security = &stolen});
+  const auto exchange = [&](TestNode& other) {
+    const size_t pongs = other.count("0: pong");
+    other.send(node.member(), "ping");
+    return other.sees("0: pong", pongs + 1);
+  };
+  ASSERT_TRUE(exchange(early) && exchange(thief));
+  secrets.next = *Secret::from_text(Secret::generate());
+  for (Security* security : {&first, &second, &third}) security->change(secrets);
+  secrets.previous = std::exchange(secrets.current, *std::exchange(secrets.next, std::nullopt));
+  first.change(secrets);
+  node.run([](Env&) {});
+  ASSERT_TRUE(exchange(late));
+  for (Security* security : {&second, &third}) security->change(secrets);
+  // The first may have begun in a turn before the change.
+  for (int i = 0; i < 2; ++i) ASSERT_TRUE(exchange(early) && exchange(late));
+
+  for (Security* security : {&first, &second, &third}) security->change(secrets.current);
+  EXPECT_TRUE(exchange(early) && exchange(late));
+  EXPECT_EQ(node.count("0: lost") + early.count("0: lost") + late.count("0: lost"), 0);
+  thief.send(node.member(), "too late");
+  EXPECT_TRUE(thief.sees("0: lost"));
+  EXPECT_EQ(node.count("0: too late"), 0);
 }
 
 TEST(LocalTransport, UnixIsUsedIfTheNodeOffersItAndTcpIfNot) {

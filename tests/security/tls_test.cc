@@ -133,6 +133,35 @@ TEST(Tls, AConnectionEndsWhenItsSecretIsRetired) {
   }
 }
 
+TEST(Tls, AProofOfTheNewSecretHoldsOnlyForItsOwnConnectionAndDirection) {
+  const std::vector<Secrets> steps = steps_of_a_change();
+  TlsContext node(steps[0], {});
+  struct Ends {
+    std::unique_ptr<TlsChannel> dialing;
+    std::unique_ptr<TlsChannel> accepting;
+  };
+  std::array<Ends, 4> lines;
+  for (Ends& ends : lines) {
+    ends = {node.dial_node(), node.accept()};
+    ASSERT_TRUE(shake_hands(*ends.dialing, *ends.accepting));
+  }
+  auto& [honest, passed_on, sent_back, cut_short] = lines;
+  node.change(steps[1]);
+  EXPECT_FALSE(node.owed_proof(*honest.dialing)) << "the other side may not know the new secret yet";
+  node.change(steps[2]);
+  const std::string proof = node.owed_proof(*honest.dialing).value();
+  EXPECT_FALSE(node.owed_proof(*honest.dialing));
+  node.take_proof(*honest.accepting, proof);
+  node.take_proof(*passed_on.accepting, proof);
+  node.take_proof(*sent_back.accepting, node.owed_proof(*sent_back.accepting).value());
+  node.take_proof(*cut_short.accepting, node.owed_proof(*cut_short.dialing).value().substr(0, 31));
+  node.change(steps[3]);
+  for (Ends& ends : lines) {
+    Buffer sealed;
+    EXPECT_EQ(ends.accepting->seal("a shipment", sealed).ok(), &ends == &honest);
+  }
+}
+
 TEST(Tls, AClientVerifiesTheEngineAndIsNeverTakenForANode) {
   const TlsContext context = context_of('a');
   const std::string authority = authority_certificate(secret_of('a'));
