@@ -20,6 +20,18 @@ HTTP's TLS now uses the nodes' own channel. Asio's stream keeps buffers for ever
 connections took 33 MiB (measured once). The driver used to close the connection with the largest buffers, so a tenant with many small
 hoards had others' large requests closed. It now begins with the largest tenant.
 
+## Several tokens
+With one fixed fraction, each token took most of what the last had left. Now, within the part that one token can't reach, a tenant must leave
+more the less there is (`base/fair_share.h`). One token alone gets what it got before, and the rule still needs no search.
+
+| tokens that fill the budget, each taking all it can in turn (computed) | fixed fraction | now |
+| --- | --- | --- |
+| 11,000 HTTP calls | 5 | 46 |
+| 19,488 connections | 5 | 67 |
+| 64 MiB of blocking reads | 8 | 607 |
+
+A fixed allotment for each later token would be too small for the usual case, a second tenant with one large append. A share by rank needs a search.
+
 ## What was measured
 Once each, on 4 cores of a busy VM, with a cluster of one engine and tokens.
 
@@ -43,6 +55,6 @@ One engine then met each of these in turn. After each, `/healthz` and another te
 | 11,000 blocking reads whose callers die, twice; 15,000 unfinished headers of 30 KB; 19,900 silent connections | 746 |
 
 ## What is left
-- Several tokens together can fill a budget: each may take four fifths of what the others left.
+- Dozens of tokens together can still fill a budget. Only taking back from the largest would stop any number.
 - Held-back requests take turns by connection, so a tenant with many connections gets more turns.
 - A TLS handshake counts as some 64 KiB. By OpenSSL's limit on a first message it can be about three times that (not measured).

@@ -1,5 +1,7 @@
 #include "engine/clients.h"
 
+#include "base/fair_share.h"
+
 namespace metalog::engine {
 namespace {
 
@@ -7,6 +9,8 @@ using wire::ErrorCode;
 
 // A slot, with its small buffers.
 constexpr size_t kRequestOverheadBytes = 768;
+// A tenant may hold this many bytes for each that is still free.
+constexpr size_t kBytesForAFreeOne = 4;
 constexpr size_t kMaxLargePages = 8;
 constexpr size_t kMaxLargePagesEach = 4;
 constexpr size_t kMaxLargePagesOfATenant = 6;  // Unless it is the only one.
@@ -52,8 +56,11 @@ bool Clients::reserve(Caller& caller, size_t size_bytes) {
   size_t& all_bytes = total_.held_by(caller);
   // An engine with nothing else in flight takes any request, however little memory it was given.
   const bool alone = all_bytes == caller.held_bytes;
-  const size_t left_free_bytes = own_bytes + (tenant_bytes - own_bytes) / 4;
-  if (!alone && all_bytes + size_bytes + left_free_bytes > budget_bytes_) return false;
+  const size_t left_free_bytes = own_bytes + (tenant_bytes - own_bytes) / kBytesForAFreeOne;
+  if (!alone && (all_bytes + size_bytes + left_free_bytes > budget_bytes_ ||
+                 !leaves_enough(tenant_bytes, budget_bytes_ - all_bytes - size_bytes, budget_bytes_,
+                                kBytesForAFreeOne)))
+    return false;
   caller.held_bytes += static_cast<uint32_t>(size_bytes);
   for (size_t* bytes : {&own_bytes, &tenant_bytes, &all_bytes}) *bytes += size_bytes;
   return true;

@@ -1,5 +1,7 @@
 #include "http/budget.h"
 
+#include "base/fair_share.h"
+
 namespace metalog::http {
 
 bool Budget::Claim::take(Budget& budget, TenantId tenant, size_t size, Time now) {
@@ -37,8 +39,10 @@ void Budget::Claim::renew(Time now) {
 
 bool Budget::has_room(TenantId tenant, size_t size) const {
   const auto found = accounts_.find(tenant);
-  const size_t own = size + (found == accounts_.end() ? 0 : found->second.held);
-  return held_ + size + own / options_.held_for_each_free <= options_.limit;
+  const size_t own = found == accounts_.end() ? 0 : found->second.held;
+  const size_t all = held_ + size;
+  return all <= options_.limit &&
+         leaves_enough(own, options_.limit - all, options_.limit, options_.held_for_each_free);
 }
 
 bool Budget::evict_oldest(TenantId tenant, Time now, const Claim* spared) {

@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <boost/intrusive/list.hpp>
+#include <cmath>
 #include <functional>
 #include <map>
 
@@ -18,7 +19,7 @@ class Budget {
  public:
   struct Options {
     size_t limit = 0;
-    size_t held_for_each_free = SIZE_MAX;  // How much a tenant may hold for each unit that it leaves.
+    double held_for_each_free = INFINITY;  // As in `leaves_enough`.
     Duration patience{};                   // How long a claim is safe from eviction.
   };
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 
+#include "base/fair_share.h"
 #include "runtime/socket.h"
 
 namespace metalog {
@@ -213,7 +214,7 @@ bool Acceptor::admit_client(Visitor& visitor, const Message& message) {
                          text("the engine has as many clients as its limit of open files (",
                               raise_file_limit(), ") or engine.memory allows"));
   }
-  if (static_cast<uint64_t>(grant.use_count()) > kConnectionsForAFreePlace * places) {
+  if (grant && !leaves_enough(grant.use_count() - 1, places - 1, all_places(), kConnectionsForAFreePlace)) {
     return refuse_client(visitor, kOverloaded, "this token has its share of the engine's connections");
   }
   tune_for_client(socket);
@@ -241,8 +242,7 @@ std::shared_ptr<const Grant> Acceptor::share_grant(Bytes token, Rights rights) {
 uint64_t Acceptor::free_places(const Fd& newest) const {
   const auto in_use = static_cast<uint64_t>(newest.get());
   const uint64_t taken = in_use - std::min<uint64_t>(in_use, visitors_.size() - 1);
-  const uint64_t places = std::min(client_files_, options_.max_clients);
-  return places - std::min(places, taken);
+  return all_places() - std::min(all_places(), taken);
 }
 
 bool Acceptor::refuse_peer(Visitor& visitor, const std::string& reason) {

@@ -84,6 +84,7 @@ class Acceptor {
   template <class T>
   bool dismiss(Visitor& visitor, const T& answer);
   std::shared_ptr<const Grant> share_grant(Bytes token, Rights rights);
+  uint64_t all_places() const { return std::min(client_files_, options_.max_clients); }
   uint64_t free_places(const Fd& newest) const;
   void forget(uint64_t key);
   void warn(const std::string& line);

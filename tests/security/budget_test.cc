@@ -42,5 +42,19 @@ TEST_F(HttpBudget, ATenantTakesOnlyFromItsOwnOldClaimsThatAreNotPinned) {
   EXPECT_EQ(budget.held(), 80);
 }
 
+TEST(HttpBudgets, ThirtyTenantsThatTakeAllTheyCanLeaveRoomForAnother) {
+  Budget calls({.limit = 11'000, .held_for_each_free = 16, .patience = 2s});
+  std::deque<Budget::Claim> claims;
+  const auto take = [&](uint64_t tenant) {
+    return claims.emplace_back([] {}).take(calls, TenantId{tenant}, 1, {});
+  };
+  while (take(0)) continue;
+  EXPECT_GT(calls.held(), 10'300);
+  for (uint64_t tenant = 1; tenant < 30; ++tenant) {
+    while (take(tenant)) continue;
+  }
+  EXPECT_TRUE(take(30));
+}
+
 }  // namespace
 }  // namespace metalog::http

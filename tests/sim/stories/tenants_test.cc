@@ -47,6 +47,13 @@ TEST_F(Tenants, OneThatParksReadsOnManyConnectionsLeavesRoomForOthersReads) {
   for (const Pending& read : reads) EXPECT_THAT(engine(0).await(read).seqs(), ElementsAre(seq));
 }
 
+TEST_F(Tenants, ManyThatParkReadsLeaveRoomForAnothersRead) {
+  flood(10, [](size_t i) { return TenantId{100 + i}; }, {.tag = tag, .wait = 60s});
+  const Pending read = park(engine(0), other_tag);
+  const SeqNum seq = engine(0).append(other_tag, "unharmed").seq;
+  EXPECT_THAT(engine(0).await(read).seqs(), ElementsAre(seq));
+}
+
 TEST_F(Tenants, NoNumberOfParkedReadsHasOtherCallsRefused) {
   flood(20, [](size_t i) { return TenantId{i}; }, {.tag = tag, .wait = 60s});
   EXPECT_TRUE(engine(0).append(other_tag, "unharmed", {.data = std::string(64 * kKiB, 'd')}).ok());
