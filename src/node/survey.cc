@@ -114,6 +114,8 @@ std::vector<std::string> Survey::problems() const {
       nodes, [](const auto& node) { return node.status.up && node.status.learner; }, "nodes still learning");
   count(
       nodes, [](const auto& node) { return node.status.disk_full; }, "nodes with a full disk");
+  for (const wire::Twin& twin : cluster.additions.twins)
+    found.push_back(text("a second process has lately run as ", twin.node, ", on ", twin.host));
   found.insert(found.end(), file_disputes.begin(), file_disputes.end());
   // The sequencers' files are usually alike, and one of them says enough.
   if (file_disputes.empty() && !cluster.additions.mistakes.empty())

@@ -83,10 +83,6 @@ std::string format_text(const Survey& survey, bool all_shards) {
                   " KiB of held records, ", cluster.additions.marker_bytes / kKiB, " KiB of markers.\n");
     }
   }
-  for (const wire::Twin& twin : cluster.additions.twins) {
-    out +=
-        text("Warning: a second process has run as ", twin.node, ", on ", twin.host, ", and was refused.\n");
-  }
   std::vector<Row> nodes{
       {"NODE", "STATE", "PID", "ADDRESS", "HTTP", "SAFE TO STOP", "LAG", "PRIMARY", "STORED"}};
   for (const NodeSurvey& node : survey.nodes) nodes.push_back(row_of(node, heard));

@@ -1,5 +1,6 @@
 import re
 import subprocess
+from typing import Any
 
 from local_cluster import METALOG
 from operator_case import OperatorCase
@@ -20,22 +21,27 @@ class Identity(OperatorCase):
     def config(self) -> str:
         return (self.cluster.dir / "cluster.toml").read_text()
 
+    def assert_twin_is_refused(self, node: dict[str, Any], address_lines: str) -> None:
+        config = self.config().replace(f'address = "{node["address"]}"', address_lines)
+        config = config.replace(node["http"].removeprefix("http://"), free_address())
+        config = re.sub(rf'^((dir|pid_file) = ".*{node["name"]})', r"\1-twin", config, flags=re.MULTILINE)
+        twin = self.run_node(node["name"], config)
+        self.assertEqual(twin.returncode, HALTED, twin)
+        self.assertIn("another process runs under this node's name", twin.stderr)
+
     def test_a_second_process_under_a_name_is_refused_and_status_shows_it(self) -> None:
         self.start_cluster("--relays", "1")
         nodes = self.healthy_nodes()
         names = ["sequencer0", "sequencer1", "sequencer2", "storage0", "relay0"]
         with self.load():
             for name in names:
-                config = self.config().replace(nodes[name]["address"], free_address())
-                config = config.replace(nodes[name]["http"].removeprefix("http://"), free_address())
-                config = re.sub(rf'^((dir|pid_file) = ".*{name})', r"\1-twin", config, flags=re.MULTILINE)
-                twin = self.run_node(name, config)
-                self.assertEqual(twin.returncode, HALTED, twin)
-                self.assertIn("another process runs under this node's name", twin.stderr)
-        after = self.healthy_nodes()
+                self.assert_twin_is_refused(nodes[name], f'address = "{free_address()}"')
+        after = self.await_status("only the twins are amiss", lambda it: len(it["problems"]) == len(names))[
+            "nodes"
+        ]
         self.assertEqual([after[name]["pid"] for name in names], [nodes[name]["pid"] for name in names])
         self.assertCountEqual([twin["node"] for twin in self.status()["twins"]], names)
-        self.assertIn("a second process has run as storage0", self.do("status"))
+        self.assertIn("a second process has lately run as storage0", self.refusal("status", "--check"))
 
     def test_a_node_leaves_a_folder_alone_that_is_not_as_it_left_it(self) -> None:
         self.start_cluster("--storage-loops", "2")
