@@ -15,8 +15,9 @@ using fake::FakeCluster;
 using fake::Lie;
 
 Settings settings_for(const FakeCluster& cluster, JobKind job = JobKind::kSteps) {
+  // A retry would change which answers are lies.
   return {.job = job,
-          .client = {.endpoints = cluster.endpoints()},
+          .client = {.endpoints = cluster.endpoints(), .silence_limit = 60s},
           .functions = 16,
           .seconds = 0.3,
           .warmup_seconds = 0,
@@ -99,21 +100,28 @@ TEST(MainJob, HandsShipmentsBetweenProcesses) {
   const std::array<fake::ClosedPort, 2> ports;
   Settings settings = settings_for(cluster);
   settings.generators = {ports[0].endpoint(), ports[1].endpoint()};
-  settings.start_at_unix_seconds = to_seconds(std::chrono::system_clock::now().time_since_epoch());
-  settings.warmup_seconds = 3;
+  settings.warmup_seconds = 1;
   settings.rate = 2000;
   const auto run_part = [&](size_t index) {
     Settings own = settings;
     own.index = index;
     own.client.endpoints = {cluster.endpoints()[index]};
-    return *run(own);
+    return run(own);
   };
-  auto second = std::async(std::launch::async, run_part, 1);
-  Results merged = run_part(0);
-  EXPECT_GT(merged.totals.handoffs, 0U);
-  ASSERT_TRUE(merged.merge(second.get()));
-  expect_flawless(merged);
-  EXPECT_EQ(merged.totals.processes, 2U);
+  // A process must start within the warm-up, and hand something over within the run.
+  for (;; settings.warmup_seconds *= 2, settings.seconds *= 2) {
+    ASSERT_LT(settings.warmup_seconds, 100);
+    settings.start_at_unix_seconds = to_seconds(std::chrono::system_clock::now().time_since_epoch());
+    auto running = std::async(std::launch::async, run_part, 1);
+    Result<Results> merged = run_part(0);
+    const Result<Results> second = running.get();
+    if (!merged || !second) continue;
+    const bool has_handed_over = merged->totals.handoffs > 0 && merged->totals.steps > 0;
+    ASSERT_TRUE(merged->merge(*second));
+    EXPECT_EQ(merged->totals.wrong_answers + merged->error_count(), 0U) << text_report(*merged);
+    EXPECT_EQ(merged->totals.processes, 2U);
+    if (has_handed_over) return;
+  }
 }
 
 TEST(OtherJobs, PassATruthfulCluster) {

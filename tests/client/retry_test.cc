@@ -18,6 +18,11 @@ constexpr Append kAppend{.tag = "shipment/42", .data = "charged"};
 // For operations that are meant to time out.
 constexpr Append kHastyAppend{.tag = "shipment/42", .data = "charged", .timeout = 1s};
 
+// An engine that is only slow would be left too, so the silence limit is short only where it has to run out.
+Options options_for(const FakeCluster& cluster, bool one_freezes = false) {
+  return {.endpoints = cluster.endpoints(), .timeout = 60s, .silence_limit = one_freezes ? 6s : 60s};
+}
+
 TEST(Retry, PassesOverADeadEngine) {
   const ClosedPort dead;
   const FakeCluster cluster(1);
@@ -26,9 +31,9 @@ TEST(Retry, PassesOverADeadEngine) {
 }
 
 TEST(Retry, LeavesAnEngineThatIsFrozenRefusingOrBabbling) {
-  for (const Mood mood : {Mood::kFrozen, Mood::kRefuses, Mood::kBabbles}) {
+  for (const Mood mood : {Mood::kFreezesAtAnAppend, Mood::kRefuses, Mood::kBabbles}) {
     FakeCluster cluster(2);
-    Client client({.endpoints = cluster.endpoints(), .silence_limit = 500ms});
+    Client client(options_for(cluster, mood == Mood::kFreezesAtAnAppend));
     EXPECT_EQ(client.append(kAppend)->seq, 1U);
     cluster.set_mood(0, mood);
     EXPECT_EQ(client.append(kAppend)->seq, 2U);
@@ -41,7 +46,7 @@ TEST(Retry, LeavesSuchAnEngineInItsVeryFirstCall) {
   for (const Mood mood : {Mood::kFrozen, Mood::kRefuses, Mood::kBabbles}) {
     FakeCluster cluster(2);
     cluster.set_mood(0, mood);
-    Client client({.endpoints = cluster.endpoints(), .silence_limit = 500ms});
+    Client client(options_for(cluster, mood == Mood::kFrozen));
     EXPECT_EQ(client.append(kAppend)->seq, 1U);
     EXPECT_EQ(client.append(kAppend)->seq, 2U);
     EXPECT_EQ(cluster.appends_at(0), mood == Mood::kFrozen ? 0U : 1U) << "a frozen one gives no date";
@@ -51,7 +56,7 @@ TEST(Retry, LeavesSuchAnEngineInItsVeryFirstCall) {
 TEST(Retry, ReturnsToTheFirstEngineOnceItServes) {
   FakeCluster cluster(2);
   cluster.set_mood(0, Mood::kRefuses);
-  Client client({.endpoints = cluster.endpoints()});
+  Client client(options_for(cluster));
   ASSERT_TRUE(client.append(kAppend));
   cluster.set_mood(0, Mood::kServes);
   while (cluster.appends_at(0) == 1) ASSERT_TRUE(client.append(kAppend));
@@ -60,7 +65,7 @@ TEST(Retry, ReturnsToTheFirstEngineOnceItServes) {
 TEST(Retry, KeepsADrawnIdWhenTheAnswerIsLost) {
   FakeCluster cluster(2);
   cluster.set_mood(0, Mood::kAppliesAndHangsUp);
-  Client client({.endpoints = cluster.endpoints()});
+  Client client(options_for(cluster));
   const auto appended = client.append(kAppend);
   EXPECT_EQ(appended->seq, 1U);
   EXPECT_TRUE(appended->duplicate);
@@ -100,12 +105,17 @@ TEST(Outcome, IsNotAppliedIfNoEngineWasReached) {
 }
 
 TEST(Outcome, IsUnknownIfAnAttemptWentUnanswered) {
-  for (const Mood mood : {Mood::kFrozen, Mood::kAppliesAndHangsUp, Mood::kAppliesAndDoubts, Mood::kBabbles}) {
+  for (const Mood mood :
+       {Mood::kFreezesAtAnAppend, Mood::kAppliesAndHangsUp, Mood::kAppliesAndDoubts, Mood::kBabbles}) {
     FakeCluster cluster(1);
-    Client client({.endpoints = cluster.endpoints()});
+    Client client(options_for(cluster));
     ASSERT_TRUE(client.append(kAppend));
     cluster.set_mood(0, mood);
-    EXPECT_EQ(client.append(kHastyAppend).error().outcome, Outcome::kUnknown);
+    // One that timed out while it waited for its date was never sent.
+    Outcome outcome = Outcome::kNotApplied;
+    while (outcome == Outcome::kNotApplied && cluster.appends_at(0) == 1)
+      outcome = client.append(kHastyAppend).error().outcome;
+    EXPECT_EQ(outcome, Outcome::kUnknown);
   }
 }
 
@@ -121,7 +131,7 @@ TEST(Outcome, Rule18ALaterRefusalSaysNothingOfAnEarlierAttempt) {
   FakeCluster cluster(2);
   cluster.set_mood(0, Mood::kAppliesAndHangsUp);
   cluster.set_mood(1, Mood::kRejectsToken);
-  const Error error = Client({.endpoints = cluster.endpoints()}).append(kAppend).error();
+  const Error error = Client(options_for(cluster)).append(kAppend).error();
   EXPECT_EQ(error.code, ErrorCode::kUnauthenticated);
   EXPECT_EQ(error.outcome, Outcome::kUnknown);
   EXPECT_EQ(cluster.tail(), 1U);
@@ -130,7 +140,7 @@ TEST(Outcome, Rule18ALaterRefusalSaysNothingOfAnEarlierAttempt) {
 TEST(Outcome, IsNotAppliedIfTheGreetingWasRefused) {
   FakeCluster cluster(1);
   cluster.set_mood(0, Mood::kRejectsToken);
-  const Error error = Client({.endpoints = cluster.endpoints()}).append(kAppend).error();
+  const Error error = Client(options_for(cluster)).append(kAppend).error();
   EXPECT_EQ(error.code, ErrorCode::kUnauthenticated);
   EXPECT_EQ(error.outcome, Outcome::kNotApplied);
   EXPECT_FALSE(error.retry);

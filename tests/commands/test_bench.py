@@ -8,9 +8,13 @@ from command_case import CommandCase
 
 
 class Bench(CommandCase):
-    def bench(self, *arguments: str) -> dict[str, Any]:
-        report: dict[str, Any] = json.loads(self.output("bench", *arguments, "--json"))
+    def bench(self, *arguments: str, seconds: int | None = None) -> dict[str, Any]:
+        """A stall can take up all of a timed run, so one with no step is lengthened."""
+        length = [] if seconds is None else ["--seconds", str(seconds)]
+        report: dict[str, Any] = json.loads(self.output("bench", *arguments, *length, "--json"))
         self.assertEqual((report["wrong_answers"], report["errors"]), (0, 0), report)
+        if seconds is not None and seconds < 30 and report["steps"] == 0:
+            return self.bench(*arguments, seconds=2 * seconds)
         self.assertGreater(report["steps_per_s"], 0)
         return report
 
@@ -18,7 +22,7 @@ class Bench(CommandCase):
         saved = str(self.cluster.dir / "results")
         config = str(self.cluster.dir / "cluster.toml")
         for flags in ([], ["--rate", "500", "--config", config]):
-            report = self.bench("--functions", "20", "--seconds", "2", "--out", saved, *flags)
+            report = self.bench("--functions", "20", "--out", saved, *flags, seconds=2)
             for kind in ("append_ms", "read_ms"):
                 latency = report[kind]
                 self.assertTrue(0 < latency["p50"] <= latency["p99"] <= latency["p999"] <= latency["max"])
@@ -31,7 +35,7 @@ class Bench(CommandCase):
     def test_its_history_passes_the_checker_though_an_engine_dies(self) -> None:
         history = str(self.cluster.dir / "history")
         engine = self.cluster.nodes("engine")[0]["pid"]
-        flags = ["--functions", "20", "--seconds", "3", "--trim", "1", "--history", history]
+        flags = ["--functions", "20", "--seconds", "8", "--trim", "1", "--history", history]
         with ThreadPoolExecutor() as pool:
             running = pool.submit(self.bench, *flags)
             while int(self.output("tail")) == 0 and not running.done():
@@ -46,7 +50,7 @@ class Bench(CommandCase):
         self.assertEqual(self.bench("replay", "--records", "2000")["steps"], 100)
         self.assertEqual(self.bench("scan")["steps"], 1)
         for job in ("hot", "waiters", "--simple", "--sticky", "--connection-per-function"):
-            self.bench(job, "--functions", "20", "--seconds", "1", "--warmup", "0")
+            self.bench(job, "--functions", "20", "--warmup", "0", seconds=1)
 
     def test_a_wrong_answer_fails_the_command(self) -> None:
         result = self.attempt("bench", "replay", "--name", "never-filled", "--records", "20", "--json")

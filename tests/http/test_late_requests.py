@@ -13,6 +13,7 @@ from collections.abc import Iterator
 
 from api import Api
 from local_cluster import LocalCluster
+from watching import eventually, pause
 
 APPENDED, ERROR, TRIMMED = 4, 10, 5
 
@@ -78,7 +79,7 @@ class LateRequests(unittest.TestCase):
 
     @contextlib.contextmanager
     def paused_engine(self) -> Iterator[None]:
-        os.kill(self.engine["pid"], signal.SIGSTOP)
+        pause(self.engine["pid"])
         try:
             yield
         finally:
@@ -105,7 +106,11 @@ class LateRequests(unittest.TestCase):
         for index in range(4):
             self.other.append(b"", f"id{index}", tag="t")
         self.trim_all()
-        time.sleep(1)
+        eventually("the engine knows", lambda: Api(self.engine["http"]).get("/v1/records")[0] == 410)
+        # It then looks at its sockets, which nothing shows. A stall spoils one of these pauses, not all.
+        for _ in range(10):
+            time.sleep(0.1)
+            Api(self.engine["http"]).get("/healthz")
         for index, caller in enumerate(idle + self.connect()):
             caller.send(f"id{index}")
             self.assertEqual(caller.answer(), "appended")

@@ -182,7 +182,14 @@ class Tenants : public testing::Test {
 
 TEST_F(Tenants, AnExpiredTokensRequestsAreEndedThoughItSendsNothing) {
   const auto lasting = welcomed(engine_, token_for("a"));
-  const auto brief = welcomed(engine_, token_for("a", unix_time_ms() + 1500));
+  // The token must outlive its greeting.
+  std::optional<RawClient> brief;
+  uint64_t life_ms = 250;
+  ASSERT_TRUE(eventually([&] {
+    const std::string token = token_for("a", unix_time_ms() + (life_ms *= 2));
+    brief.emplace(engine_.member()).send(wire::Hello{.token = token});
+    return brief->next<wire::Welcome>().has_value();
+  }));
   ASSERT_TRUE(engine_.sees("0: revoked"));
   EXPECT_TRUE(is_refused(*brief));
   EXPECT_TRUE(answers(*lasting));

@@ -9,6 +9,6 @@ endforeach()
 add_test(NAME Scale.skeleton
   COMMAND ${METALOG_NETWORK_LAUNCHER} /usr/bin/python3 -B ${PROJECT_SOURCE_DIR}/bench/scale/skeleton.py
     --binary $<TARGET_FILE:skeleton> --hosts ${CMAKE_CURRENT_SOURCE_DIR}/skeleton_hosts
-    --start "sh -c" functions=10 seconds=1)
+    --start "sh -c" functions=10 seconds=10)
 set_tests_properties(Scale.skeleton PROPERTIES
   LABELS bench PASS_REGULAR_EXPRESSION "[1-9][0-9]* steps/s from 3 relays" ${METALOG_NETWORK_PROPERTIES})

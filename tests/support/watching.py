@@ -1,10 +1,13 @@
 """Waiting for a local cluster's nodes, and asking them over HTTP."""
 
+import os
+import signal
 import time
 import urllib.error
 import urllib.request
 from collections import defaultdict
 from collections.abc import Callable
+from pathlib import Path
 
 # It only keeps a broken test from hanging.
 PATIENCE_S = 120
@@ -16,6 +19,13 @@ def eventually(what: str, condition: Callable[[], object]) -> None:
         if time.monotonic() > deadline:
             raise AssertionError(f"waited in vain until {what}")
         time.sleep(0.05)
+
+
+def pause(pid: int) -> None:
+    """Returns once all its threads have stopped, which is later than when the signal is sent."""
+    os.kill(pid, signal.SIGSTOP)
+    threads = Path(f"/proc/{pid}/task")
+    eventually("it has stopped", lambda: all(") T " in it.read_text() for it in threads.glob("*/stat")))
 
 
 def fetch(url: str) -> tuple[int, str]:

@@ -69,10 +69,13 @@ class FakeCluster::Server final : public client::Connection::Listener,
   void on_message(size_t label, const Message& message) override {
     const std::scoped_lock lock(mutex);
     const Peer& peer = peers_.at(label);
-    const Mood mood = peer.engine->mood;
     const auto append = message.as<wire::DatedAppend>();
     const bool asks_for_date = append && append->since == SeqNum();
-    if (append && !asks_for_date) ++peer.engine->appends;
+    Mood& mood = peer.engine->mood;
+    if (append && !asks_for_date) {
+      ++peer.engine->appends;
+      if (mood == Mood::kFreezesAtAnAppend) mood = Mood::kFrozen;
+    }
     if (mood == Mood::kFrozen || message.type == wire::Resume::kType) return;
     Buffer& out = peer.connection->output();
     if (message.type == wire::Hello::kType) {
@@ -88,7 +91,7 @@ class FakeCluster::Server final : public client::Connection::Listener,
                                              .retry = true,
                                              .seq = SeqNum(log.trimmed_before())});
     }
-    if (mood == Mood::kServes) return serve(label, message, out);
+    if (mood == Mood::kServes || mood == Mood::kFreezesAtAnAppend) return serve(label, message, out);
     const bool applies = mood == Mood::kAppliesAndDoubts || mood == Mood::kAppliesAndHangsUp;
     if (Buffer unsent; applies) serve(label, message, unsent);
     if (mood == Mood::kAppliesAndHangsUp) {

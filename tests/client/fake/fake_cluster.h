@@ -11,8 +11,9 @@ namespace metalog::fake {
 
 enum class Mood : uint8_t {
   kServes,
-  kFrozen,   // Accepts connections and does nothing.
-  kRefuses,  // Retryable, and not applied.
+  kFrozen,             // Accepts connections and does nothing.
+  kFreezesAtAnAppend,  // So a client has its date, however old its last one is.
+  kRefuses,            // Retryable, and not applied.
   kAppliesAndHangsUp,
   kAppliesAndDoubts,  // Answers that the outcome is unknown.
   kRejectsToken,
