@@ -24,3 +24,6 @@ nodes and 2 engines, which all read one file. No run of the benchmark failed.
 
 That was before the proofs, when retiring broke every connection between nodes within a second. The first time five shards failed over, and the second time
 the leader changed. Clients of 0.2.0 in C++, Python and TypeScript, and curl, took the file with both authorities before and after `--promote`.
+
+With the proofs, three retirements under a light load broke no connection. Without them each broke 54 to 66, one changed the leader, and one
+raised the shards' epochs by ten in all (measured, in the sanitized build).

@@ -32,6 +32,10 @@ A pong that echoes the newcomer's boot proves that both ran at once, so a refusa
 Holding every registration back while the old boot had lately reported made a restarted primary's failover wait up to 100 ms, and
 four stories of the sequencers failed. That rule now applies only if the old boot reports through a relay, where the leader may have no connection to ask on.
 
+A cluster's only sequencer dials nobody, so nobody refused its twin. Having it dial the storage nodes would use the same check, but a
+second's pause of the first process would then hand them to a twin with another metalog. So before it listens, it asks a storage node for its own
+address, and halts if its name answers there.
+
 Consensus must be safe even if no one notices the twin. `models/twins.pml` has four processes under three names (4.2 million states, measured).
 
 | rule | without it |

@@ -7,6 +7,7 @@
 #include "node/process.h"
 #include "node/restore_folders.h"
 #include "node/secret_file.h"
+#include "node/sole_sequencer.h"
 #include "relay/relay.h"
 #include "runtime/server.h"
 #include "runtime/socket.h"
@@ -53,8 +54,8 @@ class Node {
 
   Status run() {
     using Step = Status (Node::*)();
-    for (const Step step :
-         {&Node::secure, &Node::claim, &Node::join, &Node::serve, &Node::dispatch, &Node::serve_http}) {
+    for (const Step step : {&Node::secure, &Node::claim, &Node::look_for_twin, &Node::join, &Node::serve,
+                            &Node::dispatch, &Node::serve_http}) {
       if (Status status = (this->*step)(); !status) return status;
     }
     log(text("running as ", name_of(node_.role), " on ", node_.listening().text(), ", with ",
@@ -115,6 +116,14 @@ class Node {
                           " loops: a storage node's loops are fixed")};
     }
     return {};
+  }
+
+  Status look_for_twin() {
+    const auto twin = find_sole_sequencers_twin(config_, node_, security_ ? &security_->tls : nullptr);
+    if (!twin) return {};
+    return Failure{text(node_.name, " halted: another process runs under this node's name, on ", *twin,
+                        ": run each node only once"),
+                   kHalted};
   }
 
   // Asks the seeds in turn which cluster this is.

@@ -43,6 +43,16 @@ class Identity(OperatorCase):
         self.assertCountEqual([twin["node"] for twin in self.status()["twins"]], names)
         self.assertIn("a second process has lately run as storage0", self.refusal("status", "--check"))
 
+    def test_so_is_a_second_process_of_the_only_sequencer(self) -> None:
+        self.start_cluster("--sequencers", "1")
+        node = self.leader()
+        with self.load():
+            self.assert_twin_is_refused(node, f'address = "{free_address()}"')
+            self.assert_twin_is_refused(node, f'address = "{node["address"]}"\nlisten = "{free_address()}"')
+            self.assertEqual(self.leader()["pid"], node["pid"])
+            self.stop(node)
+            self.do("up")
+
     def test_a_node_leaves_a_folder_alone_that_is_not_as_it_left_it(self) -> None:
         self.start_cluster("--storage-loops", "2")
         self.do("append", "parcel", "sent")
