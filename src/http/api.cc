@@ -166,6 +166,18 @@ Callback<std::string> when_done(Respond respond) {
   };
 }
 
+// Going on without a condition, or without a release's `before`, would do what the caller meant to prevent.
+std::optional<Response> refuse_unheeded(const Request& request, bool takes_body) {
+  if (!request.precondition.empty()) {
+    return failure(ErrorCode::kInvalid,
+                   text("the header ", request.precondition,
+                        " isn't supported. An append's condition is the parameter if_last"));
+  }
+  // Some libraries send an empty object with every POST.
+  if (takes_body || request.body.empty() || request.body == "{}") return std::nullopt;
+  return failure(ErrorCode::kInvalid, "this request takes no body: its parameters go in the URL");
+}
+
 }  // namespace
 
 Service::Admission Api::admit(const Request& request) {
@@ -177,12 +189,10 @@ Service::Admission Api::admit(const Request& request) {
 Call Api::serve(const Request& request, const Respond& respond) {
   QueryString query(request.target);
   const Handler handler = std::get<Handler>(route(request, query));
-  // Going on without the condition would do what the caller meant to prevent.
-  Started started = request.precondition.empty()
-                        ? (this->*handler)(request, query, respond)
-                        : failure(ErrorCode::kInvalid,
-                                  text("the header ", request.precondition,
-                                       " isn't supported. An append's condition is the parameter if_last"));
+  const bool takes_body =
+      handler == &Api::append || handler == &Api::start_workflow || handler == &Api::signal_workflow;
+  const std::optional<Response> refused = refuse_unheeded(request, takes_body);
+  Started started = refused ? *refused : (this->*handler)(request, query, respond);
   if (auto* call = std::get_if<Call>(&started)) return std::move(*call);
   respond(std::get<Response>(std::move(started)));
   return {};

@@ -36,20 +36,32 @@ class Records(unittest.TestCase):
         for wrong in ({"share": "2/2"}, {"share": "half"}, {"tag": "scanned", "prefix": "s"}):
             self.assert_refused(self.api.get("/v1/records", **wrong), 400, "invalid")
 
-    def test_holding_listing_and_releasing(self):
-        def held():
-            tags, query = [], {}
-            while query.get("cursor", "") is not None:
-                page = self.other.get("/v1/held", prefix="kept/", **query)[1]
-                tags, query = tags + [it["tag"] for it in page["tags"]], {"cursor": page["cursor"]}
-            return sorted(tags)
+    def held(self, prefix: str) -> list[str]:
+        tags: list[str] = []
+        query: dict[str, str | None] = {}
+        while query.get("cursor", "") is not None:
+            page = self.other.get("/v1/held", prefix=prefix, **query)[1]
+            tags, query = tags + [it["tag"] for it in page["tags"]], {"cursor": page["cursor"]}
+        return sorted(tags)
 
+    def test_parameters_in_a_body_are_refused_and_release_nothing(self):
+        self.api.append(b"", tag="snapshotted", hold="true")
+        for body in (b"before=1", b'{"before": 1}'):
+            answer = self.api.call("POST", "/v1/release", body, None, {"tag": "snapshotted"})
+            self.assert_refused(answer, 400, "invalid")
+            self.assert_refused(self.api.call("POST", "/v1/trim", body, None, {"before": 1}), 400, "invalid")
+            self.assert_refused(self.api.call("GET", "/v1/records", body, None, {}), 400, "invalid")
+        self.assertEqual(self.held("snapshotted"), ["snapshotted"])
+        self.assertEqual(self.api.call("POST", "/v1/release", b"{}", None, {"tag": "snapshotted"}), (200, {}))
+        self.assertEqual(self.held("snapshotted"), [])
+
+    def test_holding_listing_and_releasing(self):
         self.api.append(b"", tag="kept/a", hold="true")
         self.api.append(b"", tag="kept/b", hold_if_new="true")
-        self.assertEqual(held(), ["kept/a", "kept/b"])
+        self.assertEqual(self.held("kept/"), ["kept/a", "kept/b"])
         self.api.append(b"", tag="kept/a", release="true")
         self.assertEqual(self.api.call("POST", "/v1/release", None, None, {"tag": "kept/b"}), (200, {}))
-        self.assertEqual(held(), [])
+        self.assertEqual(self.held("kept/"), [])
         self.assert_refused(self.api.append(b"", tag="kept/a", hold="true", release="true"), 400, "invalid")
         self.assert_refused(self.api.get("/v1/held", cursor="zz"), 400, "invalid")
 
