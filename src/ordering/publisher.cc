@@ -51,14 +51,20 @@ void Publisher::subscribe(Address from, const wire::Subscribe& request) {
   } else {
     subscribers_.erase(from);
   }
+  if (!vouches()) return env_.send(from, wire::Update{});
   env_.send(
       from,
       wire::Update{
           .term = term_, .newest = state_.index(), .life = state_.lives().current(), .leader = leader_});
 }
 
+// A learner may be the only sequencer that was restored, and its history would halt whoever has the real one.
+bool Publisher::vouches() const {
+  return serving() || role_of(env_.self) != Role::kSequencer || state_.boot_of(env_.self) == env_.boot;
+}
+
 void Publisher::catch_up(Address from, const wire::CatchUp& request) {
-  if (env_.backlog_bytes(from) > kMaxBacklogBytes) return;
+  if (!vouches() || env_.backlog_bytes(from) > kMaxBacklogBytes) return;
   forget_entries_before_a_jump(state_.index());
   const uint64_t missing = newest_ - std::min(request.have, newest_);
   const bool newcomer = request.have == MetaIndex() && missing > 1;

@@ -54,6 +54,7 @@ class Publisher {
 
   bool serving() const { return term_ != Term(); }
   void subscribe(Address from, const wire::Subscribe& request);
+  bool vouches() const;
   void catch_up(Address from, const wire::CatchUp& request);
   void send_snapshot(Address to, const wire::CatchUp& request);
   void forget_entries_before_a_jump(MetaIndex expected_newest);

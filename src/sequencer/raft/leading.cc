@@ -63,7 +63,10 @@ void Raft::on_append_reply(Address from, const AppendEntriesReply& reply) {
   if (!leading() || reply.term != log_.term() || followers().find(from) == nullptr) return;
   if (reply.commit > log_.last() ||
       (reply.commit >= log_.base() && log_.hash_at(reply.commit) != reply.commit_hash)) {
-    return halt_on_other_history(from);
+    if (reply.voter || awaits_all()) return halt_on_other_history(from);
+    // The voters do without this disk, which may be the only one that was restored. It halts by itself once
+    // it is sent the entry that differs.
+    return office_->followers.on_reply(from, reply, false);
   }
   // A late reply from a boot that has ended can't name the boot that came after it.
   const BootId named = tip().boot_of(from);

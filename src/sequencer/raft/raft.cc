@@ -137,7 +137,8 @@ void Raft::follow_admission() {
 void Raft::halt_on_other_history(Address peer) {
   const Member* member = log_.committed().member_at(peer);
   env_.halt(text("sequencer ", member != nullptr ? member->name : text(peer),
-                 " has committed a different metalog: most sequencers' disks must have been lost"));
+                 " has committed a different metalog: only some sequencers were restored from a backup, "
+                 "or most of their disks were lost"));
 }
 
 }  // namespace metalog::raft
