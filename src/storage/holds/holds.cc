@@ -112,7 +112,11 @@ Lookup Holds::add_events(const TagKey& tag, SeqNum trimmed_before, Hold& hold, C
   return beginning != nullptr ? find_crossing(tag, *beginning, crossing) : Lookup::kReady;
 }
 
-Lookup Holds::tags(SeqNum before, std::optional<TagKey>& cursor, std::vector<TagKey>& found) const {
+void Holds::prefetch_events(const TagKey& tag) const {
+  index_.prefetch(space_of(shard_, HoldSpace::kEvents), tag, {.after = carried() - 1, .limit = UINT32_MAX});
+}
+
+Lookup Holds::tags(SeqNum before, std::optional<TagKey>& cursor, std::vector<ListedTag>& found) const {
   found.clear();
   std::vector<Marker> stored;
   std::vector<Marker> events;
@@ -126,11 +130,12 @@ Lookup Holds::tags(SeqNum before, std::optional<TagKey>& cursor, std::vector<Tag
   std::erase_if(events, [&](const Marker& event) { return event.seq < carried(); });
   for (const auto* page : {&stored, &events}) {
     for (const Marker& marker : *page) {
-      if (!cursor || marker.tag < *cursor) found.push_back(marker.tag);
+      if (!cursor || marker.tag < *cursor) found.push_back({marker.tag, page == &stored});
     }
   }
-  std::ranges::sort(found);
-  found.erase(std::unique(found.begin(), found.end()), found.end());
+  std::ranges::stable_sort(found, {}, &ListedTag::tag);
+  const auto same_tag = [](const ListedTag& a, const ListedTag& b) { return a.tag == b.tag; };
+  found.erase(std::unique(found.begin(), found.end(), same_tag), found.end());
   return lookup;
 }
 

@@ -32,6 +32,11 @@ struct Crossing {
   std::vector<Forgetting> forgettings;
 };
 
+struct ListedTag {
+  TagKey tag;
+  bool is_stored = false;  // The file has a hold for it, in use or not.
+};
+
 class Holds {
  public:
   Holds(Env& env, Index& index, HeldDisk& disk, ShardId shard, const SavedHolds& saved);
@@ -54,9 +59,11 @@ class Holds {
 
   // Brings `hold`, which is what the file has, up to date, except for what `crossing` then says.
   Lookup add_events(const TagKey& tag, SeqNum trimmed_before, Hold& hold, Crossing& crossing) const;
+  // Announces that `add_events` will follow shortly.
+  void prefetch_events(const TagKey& tag) const;
   // A page of the tags that the file has, or that have an event below `before`. Advances `cursor`, or resets
   // it after the last page.
-  Lookup tags(SeqNum before, std::optional<TagKey>& cursor, std::vector<TagKey>& found) const;
+  Lookup tags(SeqNum before, std::optional<TagKey>& cursor, std::vector<ListedTag>& found) const;
 
   // A pass over the tags begins. Appends dated below `ids_from` need no IDs from now on.
   void begin_carrying(SeqNum before, SeqNum decided, SeqNum ids_from);

@@ -8,9 +8,12 @@ namespace {
 constexpr size_t kMaxListedTags = 1 << 18;
 constexpr size_t kListedPagesPerTurn = 16;
 // The tags whose reads are in flight together.
-constexpr size_t kWindowTags = 16;
-constexpr size_t kPagePostings = 64;
+constexpr size_t kWindowTags = 32;
+constexpr size_t kPagePostings = 256;
 constexpr size_t kPageBytes = 256 * kKiB;
+// The more tags are sorted by their place in the log, the more of their records share a read.
+constexpr size_t kMaxParkedBytes = 4 * kMiB;
+constexpr size_t kLoopGatheredBytes = 32 * kMiB;
 // Appends and fetches wait while a turn copies.
 constexpr size_t kTurnBytes = 256 * kKiB;
 constexpr size_t kCostOfATagBytes = 512;
@@ -49,7 +52,7 @@ bool Carrier::carry_to(SeqNum before, const std::vector<Landmark>& landmarks) {
 }
 
 void Carrier::begin_pass(SeqNum before) {
-  CHECK(listed_.empty() && window_.empty());
+  CHECK(listed_.empty() && window_.empty() && parked_.empty() && !records_);
   stage_ = Stage::kListing;
   before_ = before;
   began_at_ = context_.env.now;
@@ -86,7 +89,7 @@ void Carrier::on_copy(const PulledCopy& copy) {
 }
 
 void Carrier::list() {
-  std::vector<TagKey> page;
+  std::vector<ListedTag> page;
   for (size_t pages = 0; cursor_ && listed_.size() < kMaxListedTags; ++pages) {
     if (pages == kListedPagesPerTurn) return context_.wake_at(context_.env.now);
     if (holds_.tags(before_, cursor_, page) != Lookup::kReady) return;
@@ -97,19 +100,78 @@ void Carrier::list() {
 
 void Carrier::copy() {
   // A damaged batch is repaired without a load, so that is waited for by the clock.
-  if (output().congested() || (awaited_loads_ == context_.loads_finished() && !context_.due(rest_until_)))
+  if (is_gathering() || output().congested() ||
+      (awaited_loads_ == context_.loads_finished() && !context_.due(rest_until_))) {
     return;
-  for (; window_.size() < kWindowTags && !listed_.empty(); listed_.pop_front()) {
-    window_.push_back({listed_.front()});
   }
   turn_bytes_ = 0;
-  const size_t done = std::erase_if(window_, [&](Work& work) { return advance(work) == Lookup::kReady; });
+  bool goes_on = true;
+  while (goes_on && turn_bytes_ < kTurnBytes && fill_window()) goes_on = advance_window();
   // The next pass may go by a later trim, which the peers have followed already.
   if (borrower_.has_timed_out()) stage_ = Stage::kAbandoning;
-  if (window_.empty() && listed_.empty()) stage_ = cursor_ ? Stage::kListing : Stage::kFlushing;
-  const bool goes_on = done > 0 || turn_bytes_ >= kTurnBytes;
+  if (window_.empty() && gathered_.empty()) {
+    const bool was_gathering = std::exchange(records_, nullptr) != nullptr;
+    if (!parked_.empty() && (was_gathering || listed_.empty() || parked_bytes_ >= kMaxParkedBytes))
+      begin_gathering();
+    if (!records_ && listed_.empty()) stage_ = cursor_ ? Stage::kListing : Stage::kFlushing;
+  }
+  goes_on |= turn_bytes_ >= kTurnBytes;
   awaited_loads_ = goes_on ? std::nullopt : std::optional(context_.loads_finished());
   context_.wake_at(rest_until_ = context_.env.now + (goes_on ? 0ms : kRetryDelay));
+}
+
+bool Carrier::is_gathering() {
+  if (!records_ || records_->done()) return false;
+  if (context_.bulk_reader.poll()) context_.wake_at(context_.env.now);
+  return !records_->done();
+}
+
+// False if it stays empty.
+bool Carrier::fill_window() {
+  for (; window_.size() < kWindowTags && !gathered_.empty(); gathered_.pop_front()) {
+    window_.push_back(std::move(gathered_.front()));
+  }
+  if (records_ || parked_bytes_ >= kMaxParkedBytes) return !window_.empty();
+  for (; window_.size() < kWindowTags && !listed_.empty(); listed_.pop_front()) {
+    window_.push_back({listed_.front()});
+    holds_.prefetch_events(listed_.front().tag);
+    if (listed_.front().is_stored) holds_.file().prefetch_hold(listed_.front().tag);
+  }
+  return !window_.empty();
+}
+
+// False if no tag has left it.
+bool Carrier::advance_window() {
+  std::vector<Work> waiting;
+  for (Work& work : window_) {
+    if (advance(work) == Lookup::kReady) continue;
+    if (!work.needs_gathering()) {
+      waiting.push_back(std::move(work));
+      continue;
+    }
+    parked_bytes_ += work.memory_bytes();
+    parked_.emplace(std::exchange(work.gather_at, UINT64_MAX), std::move(work));
+  }
+  const bool progressed = waiting.size() < window_.size();
+  window_.clear();
+  std::ranges::move(waiting, std::back_inserter(window_));
+  return progressed;
+}
+
+// Tags that began at about one time have their records in one stretch of the log.
+void Carrier::begin_gathering() {
+  const size_t most_bytes = kLoopGatheredBytes / std::max<size_t>(context_.log.shards().size(), 1);
+  std::vector<Location> locations;
+  for (size_t size_bytes = 0; !parked_.empty() && size_bytes < most_bytes; parked_.erase(parked_.begin())) {
+    const Work& work = gathered_.emplace_back(std::move(parked_.begin()->second));
+    parked_bytes_ -= work.memory_bytes();
+    for (const Posting& posting : work.page) {
+      if (!work.must_read(posting.seq) || is_copy(posting.location)) continue;
+      locations.push_back(posting.location);
+      size_bytes += posting.location.size_bytes;
+    }
+  }
+  records_ = context_.bulk_reader.start(std::move(locations));
 }
 
 Lookup Carrier::advance(Work& work) {
@@ -124,8 +186,8 @@ Lookup Carrier::advance(Work& work) {
     if (const Lookup lookup = copy_page(work); lookup != Lookup::kReady) return lookup;
   }
   if (work.changed) {
-    Bytes name;
-    if (next.floor != SeqNum()) {
+    Bytes name = next.floor != SeqNum() ? work.name : Bytes();
+    if (next.floor != SeqNum() && name.empty()) {
       Lookup lookup = history_.name_of(work.tag, next, name);
       if (lookup == Lookup::kDamaged) lookup = borrower_.get(work.tag, SeqNum(), name);
       if (lookup != Lookup::kReady) return lookup;
@@ -144,7 +206,7 @@ Lookup Carrier::plan(Work& work) {
   Hold hold;
   Location frame;
   const SeqNum decided = holds_.points().decided;
-  Lookup lookup = holds_.file().find_hold(work.tag, hold, frame);
+  Lookup lookup = work.is_stored ? holds_.file().find_hold(work.tag, hold, frame) : Lookup::kReady;
   const StoredHold stored = hold;
   if (lookup == Lookup::kReady) lookup = history_.add_events(work.tag, decided, hold);
   if (lookup != Lookup::kReady) return lookup;
@@ -175,7 +237,7 @@ Lookup Carrier::plan(Work& work) {
   return lookup;
 }
 
-// Starts the page's loads, so that they overlap.
+// Starts the loads of the page's copies, so that they overlap.
 Lookup Carrier::find_page(Work& work) {
   std::vector<Posting>& page = work.page;
   const Lookup lookup = history_.find_held(work.tag, {work.cursor - 1, before_ - 1, kPagePostings}, page);
@@ -189,19 +251,21 @@ Lookup Carrier::find_page(Work& work) {
     size_bytes += location.size_bytes;
     if (Bytes bytes; is_copy(location)) {
       history_.read(location, bytes);
-    } else if (context_.log.in_memory(location)) {
-      context_.log.prefetch(location);
     } else {
-      context_.log.start_loading(location);
+      work.gather_at = std::min(work.gather_at, location.position);
     }
   }
   work.is_last_page &= count == page.size();
   page.resize(count);
-  return lookup;
+  return work.needs_gathering() ? Lookup::kWait : lookup;
 }
 
 Lookup Carrier::read(const Work& work, const Posting& posting, Bytes& entry) {
   if (!work.must_read(posting.seq)) return Lookup::kReady;
+  if (const auto gathered = records_ ? records_->find(posting.location) : std::nullopt) {
+    entry = *gathered;
+    return Lookup::kReady;
+  }
   const Lookup lookup = history_.read(posting.location, entry);
   return lookup == Lookup::kDamaged ? borrower_.get(work.tag, posting.seq, entry) : lookup;
 }
@@ -227,6 +291,8 @@ Lookup Carrier::copy_page(Work& work) {
       entry_.clear();
       if (Entry entry; keeps_data) {
         if (!take_entry(entries_[i], entry)) return Lookup::kDamaged;
+        // Only a record's home tag has its ID's hash.
+        if (page[i].id_hash != 0 && work.name.empty()) work.name = entry.record.tag;
         append_entry(entry_, {.kind = EntryKind::kRecord, .record = entry.record});
       }
       size_bytes = output().add_copy(work.tag, page[i], entry_.view());
@@ -298,6 +364,10 @@ void Carrier::stop_pass(Duration rest) {
   stage_ = Stage::kResting;
   listed_.clear();
   window_.clear();
+  parked_.clear();
+  parked_bytes_ = 0;
+  gathered_.clear();
+  records_.reset();
   borrower_.clear();
   context_.wake_at(rest_until_);
 }

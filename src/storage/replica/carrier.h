@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "storage/replica/borrower.h"
 #include "storage/replica/tag_history.h"
@@ -30,12 +31,15 @@ class Carrier {
     kAbandoning,  // It lacks a record, and only finishes its writes.
   };
 
-  struct Work {
+  struct Work : ListedTag {
     // A record below the floor stays only for its ID's hash, which its posting has.
     bool keeps_data(SeqNum seq) const { return next->floor != SeqNum() && seq >= next->floor; }
     bool must_read(SeqNum seq) const { return seq >= copy_from && keeps_data(seq); }
 
-    TagKey tag;
+    // The page has records that the log must give, and that haven't been asked for.
+    bool needs_gathering() const { return gather_at != UINT64_MAX; }
+    size_t memory_bytes() const { return sizeof(Work) + page.size() * sizeof(Posting); }
+
     std::optional<StoredHold> next;  // What the file will say, once the tag has been looked at.
     bool changed = false;
     SeqNum cursor;              // Records from here on have yet to be counted,
@@ -43,12 +47,18 @@ class Carrier {
     std::vector<Posting> page;  // The next ones.
     size_t loaded = 0;          // So many of them have been in memory.
     bool is_last_page = false;
+    uint64_t gather_at = UINT64_MAX;  // The first one's position.
+    std::string name;                 // Once a record has shown it.
   };
 
   HeldFile& output() { return next_file_ ? *next_file_ : holds_.file(); }
   void begin_pass(SeqNum before);
   void list();
   void copy();
+  bool is_gathering();
+  bool fill_window();
+  void begin_gathering();
+  bool advance_window();
   void end_pass();
   bool has_room_to_rewrite() const;
   void begin_rewrite();
@@ -77,8 +87,14 @@ class Carrier {
   Offset length_;
   std::unique_ptr<HeldFile> next_file_;  // If it rewrites.
   std::optional<TagKey> cursor_;
-  std::deque<TagKey> listed_;
+  // A tag goes from `listed_` to `window_`. For each page of the log's records it then goes through
+  // `parked_`, which is in the log's order, and `gathered_` back to `window_`.
+  std::deque<ListedTag> listed_;
   std::vector<Work> window_;
+  std::multimap<uint64_t, Work> parked_;
+  size_t parked_bytes_ = 0;
+  std::deque<Work> gathered_;
+  std::shared_ptr<const BulkReader::Request> records_;  // Theirs. No listed tag begins while there are any.
   std::optional<uint64_t> awaited_loads_;
   uint64_t live_bytes_ = 0;
   uint64_t unchanged_tags_ = 0;

@@ -8,6 +8,7 @@
 #include "storage/holds/held_disk.h"
 #include "storage/index/index.h"
 #include "storage/log/log.h"
+#include "storage/replica/bulk_reader.h"
 #include "storage/replica/disk_line.h"
 #include "storage/replica/fate_line.h"
 #include "storage/replica/link_line.h"
@@ -58,6 +59,7 @@ struct Context {
   HeldDisk& held_disk;
   uint64_t id_grace_records = 0;  // As in StorageOptions.
   DiskLine disk_line{log};
+  BulkReader bulk_reader{log};
   LinkLine link_line;
   FateLine fate_line;
   Counters counters;

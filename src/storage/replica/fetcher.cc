@@ -71,6 +71,9 @@ size_t Fetcher::announce(size_t limit) {
     context_.index.prefetch(ledger_.shard(), fetch.tag,
                             {fetch.after, fetch.upto, fetch.limit, fetch.backward});
     ledger_.mentions().prefetch_chain(fetch.tag);
+    // A read that begins below the trim point looks for a hold.
+    if (!fetch.backward && fetch.after < context_.state().trims().before)
+      ledger_.holds().file().prefetch_hold(fetch.tag);
   }
   return announced_ - first;
 }

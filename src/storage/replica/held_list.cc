@@ -37,12 +37,12 @@ Lookup add_if_held(TagHistory& history, const TagKey& tag, Bytes prefix, wire::H
 
 Lookup list_held(const Context& context, TagHistory& history, const wire::Fetch& fetch, Buffer& page) {
   std::optional<TagKey> cursor = fetch.tag;
-  std::vector<TagKey> tags;
+  std::vector<ListedTag> tags;
   Lookup lookup = history.holds().tags(context.state().tail() + 1, cursor, tags);
   wire::HeldPage listed;
   size_t held = 0;
   // It goes on after a lookup that must wait, so that the loads overlap.
-  for (const TagKey& tag : tags) {
+  for (const auto& [tag, is_stored] : tags) {
     if (held == kMaxHeldTags) {
       cursor = tag;
       break;

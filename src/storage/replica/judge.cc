@@ -30,7 +30,8 @@ Ruling Judge::rule(const Proposal& proposal) {
   if (ledger_.through() < trims.at || ledger_.hold_changes().first_command(proposal.tag) != Offset::max())
     return {Ruling::Kind::kWait};
   hold_ = {};
-  met_trimmed_ = since < trims.before || change != wire::HoldChange::kNone;
+  met_trimmed_ =
+      since < trims.before || (change != wire::HoldChange::kNone && change != wire::HoldChange::kRelease);
   if (!ledger_.holds().any()) return rule_on_records(proposal);
   if (!met_trimmed_) {
     if (const Ruling ruling = rule_on_records(proposal); !met_trimmed_) return ruling;
