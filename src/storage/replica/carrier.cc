@@ -6,7 +6,7 @@ namespace metalog::storage {
 namespace {
 
 constexpr size_t kMaxListedTags = 1 << 18;
-constexpr size_t kListedPagesPerTurn = 16;
+constexpr size_t kListedPagesPerTurn = 2;
 // The tags whose reads are in flight together.
 constexpr size_t kWindowTags = 32;
 constexpr size_t kPagePostings = 256;
@@ -15,9 +15,9 @@ constexpr size_t kPageBytes = 256 * kKiB;
 constexpr size_t kMaxParkedBytes = 4 * kMiB;
 constexpr size_t kLoopGatheredBytes = 32 * kMiB;
 // Appends and fetches wait while a turn copies.
-constexpr size_t kTurnBytes = 256 * kKiB;
+constexpr size_t kLoopTurnBytes = 128 * kKiB;
 constexpr size_t kCostOfATagBytes = 512;
-// Every pass looks at every held tag. This keeps that to about a hundredth of a core.
+// Every pass looks at every held tag. This keeps that to a few hundredths of the loop's time.
 constexpr Duration kRestPerUnchangedTag = 100us;
 constexpr Duration kRetryDelay = 200ms;
 // Each write is synced, which costs as much as the bytes of a large one.
@@ -57,6 +57,7 @@ void Carrier::begin_pass(SeqNum before) {
   before_ = before;
   began_at_ = context_.env.now;
   cursor_ = TagKey{};
+  loop_shards_ = std::max<size_t>(context_.log.shards().size(), 1);
   live_bytes_ = unchanged_tags_ = 0;
   awaited_loads_.reset();
   context_.wake_at(context_.env.now);
@@ -106,7 +107,7 @@ void Carrier::copy() {
   }
   turn_bytes_ = 0;
   bool goes_on = true;
-  while (goes_on && turn_bytes_ < kTurnBytes && fill_window()) goes_on = advance_window();
+  while (goes_on && !turn_is_over() && fill_window()) goes_on = advance_window();
   // The next pass may go by a later trim, which the peers have followed already.
   if (borrower_.has_timed_out()) stage_ = Stage::kAbandoning;
   if (window_.empty() && gathered_.empty()) {
@@ -115,10 +116,12 @@ void Carrier::copy() {
       begin_gathering();
     if (!records_ && listed_.empty()) stage_ = cursor_ ? Stage::kListing : Stage::kFlushing;
   }
-  goes_on |= turn_bytes_ >= kTurnBytes;
+  goes_on |= turn_is_over();
   awaited_loads_ = goes_on ? std::nullopt : std::optional(context_.loads_finished());
   context_.wake_at(rest_until_ = context_.env.now + (goes_on ? 0ms : kRetryDelay));
 }
+
+bool Carrier::turn_is_over() const { return turn_bytes_ * loop_shards_ >= kLoopTurnBytes; }
 
 bool Carrier::is_gathering() {
   if (!records_ || records_->done()) return false;
@@ -160,7 +163,7 @@ bool Carrier::advance_window() {
 
 // Tags that began at about one time have their records in one stretch of the log.
 void Carrier::begin_gathering() {
-  const size_t most_bytes = kLoopGatheredBytes / std::max<size_t>(context_.log.shards().size(), 1);
+  const size_t most_bytes = kLoopGatheredBytes / loop_shards_;
   std::vector<Location> locations;
   for (size_t size_bytes = 0; !parked_.empty() && size_bytes < most_bytes; parked_.erase(parked_.begin())) {
     const Work& work = gathered_.emplace_back(std::move(parked_.begin()->second));
@@ -175,14 +178,14 @@ void Carrier::begin_gathering() {
 }
 
 Lookup Carrier::advance(Work& work) {
-  if (turn_bytes_ >= kTurnBytes) return Lookup::kWait;
+  if (turn_is_over()) return Lookup::kWait;
   if (!work.next) {
     if (const Lookup lookup = plan(work); lookup != Lookup::kReady) return lookup;
     turn_bytes_ += kCostOfATagBytes;
   }
   StoredHold& next = *work.next;
   while (next.in_use() && work.cursor < before_) {
-    if (turn_bytes_ >= kTurnBytes) return Lookup::kWait;
+    if (turn_is_over()) return Lookup::kWait;
     if (const Lookup lookup = copy_page(work); lookup != Lookup::kReady) return lookup;
   }
   if (work.changed) {
@@ -320,7 +323,8 @@ void Carrier::end_pass() {
     return;
   }
   starved_ = false;
-  rest_until_ = context_.env.now + static_cast<int64_t>(unchanged_tags_) * kRestPerUnchangedTag;
+  rest_until_ =
+      context_.env.now + static_cast<int64_t>(unchanged_tags_ * loop_shards_) * kRestPerUnchangedTag;
   holds_.end_carrying(before_, length_);
 
   // A rewrite copies no more than has been released since the last one.

@@ -55,6 +55,7 @@ class Carrier {
   void begin_pass(SeqNum before);
   void list();
   void copy();
+  bool turn_is_over() const;
   bool is_gathering();
   bool fill_window();
   void begin_gathering();
@@ -85,6 +86,7 @@ class Carrier {
   SeqNum before_;
   SeqNum ids_from_;
   Offset length_;
+  size_t loop_shards_ = 1;  // A trim starts all their passes, so each gets a share of the loop's limits.
   std::unique_ptr<HeldFile> next_file_;  // If it rewrites.
   std::optional<TagKey> cursor_;
   // A tag goes from `listed_` to `window_`. For each page of the log's records it then goes through
