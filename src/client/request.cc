@@ -62,10 +62,6 @@ std::optional<SeqNum> as_seq(std::optional<uint64_t> number) {
   return number ? std::optional(SeqNum(*number)) : std::nullopt;
 }
 
-wire::DatedAppend append_in(const Buffer& message) {
-  return decode<wire::DatedAppend>(message.view().substr(kMessageHeaderBytes)).value_or(wire::DatedAppend{});
-}
-
 template <class WireMessage>
 void fill(Request& request, const WireMessage& message, std::optional<Milliseconds> timeout) {
   request.message.clear();
@@ -114,10 +110,8 @@ std::optional<Error> prepare_batch(const Batch& batch, const std::optional<Passe
 void Request::write_attempt(Buffer& out, uint64_t number, Milliseconds attempt_timeout,
                             Milliseconds wait_left, SeqNum since) const {
   const size_t start = out.size();
-  if (needs_date) {
-    wire::DatedAppend append = since == SeqNum() ? wire::DatedAppend{} : append_in(message);
-    append.since = since;
-    append_message(out, append);
+  if (needs_date && since == SeqNum()) {
+    append_message(out, wire::DatedAppend{});
   } else if (wait_left == wait) {
     out.append(message.view());
   } else {
@@ -129,10 +123,10 @@ void Request::write_attempt(Buffer& out, uint64_t number, Milliseconds attempt_t
     out.append(message.view());
     encode_at(out.data() + start + kMessageHeaderBytes, read);
   }
-  // Every request begins with these two fields.
-  char* body = out.data() + start + kMessageHeaderBytes;
-  store(body, number);
-  store(body + sizeof number, static_cast<uint32_t>(clamped(attempt_timeout).count()));
+  // Every request begins with two fields, and a date comes third.
+  char* field = encode_at(out.data() + start + kMessageHeaderBytes, number);
+  field = encode_at(field, static_cast<uint32_t>(clamped(attempt_timeout).count()));
+  if (needs_date) encode_at(field, since);
 }
 
 std::optional<Error> prepare(const Append& append, Request& request) {

@@ -7,6 +7,7 @@
 #include "engine/marks.h"
 #include "engine/reads.h"
 #include "engine/scans.h"
+#include "engine/staging.h"
 #include "engine/trim_points.h"
 #include "engine/validate.h"
 #include "ordering/note_tags.h"
@@ -18,8 +19,6 @@ namespace {
 using std::chrono::milliseconds;
 
 constexpr Duration kDefaultTimeout = 5s;
-constexpr size_t kMaxStaged = 16;
-constexpr size_t kMaxStagedMessageBytes = 2 * kKiB;
 constexpr size_t kMaxCommandBytes = 64 * kKiB;
 
 // What has the request's number and its timeout.
@@ -52,15 +51,15 @@ class Engine final : public Actor, Feed::Listener {
         hint_demand_(env.tuning.hinted_records_per_read),
         on_trim_(options.on_trim) {}
 
-  // Small messages wait for a few more, while what they will touch is fetched into the cache.
   void receive(Address from, const Message& message) override {
-    if (message.body.size() > kMaxStagedMessageBytes) {
+    const Arrival arrival{from, env_.arrived_after, message};
+    if (!Staging::takes(message)) {
       handle_staged();
-      return handle({from, env_.arrived_after.time_since_epoch().count(), message});
+      return handle(arrival);
     }
     prefetch_for(message);
-    encode(staged_, Staged{from, env_.arrived_after.time_since_epoch().count(), message});
-    if (++staged_count_ == kMaxStaged) handle_staged();
+    staging_.add(arrival);
+    if (staging_.full()) handle_staged();
   }
 
   Time poll() override {
@@ -128,12 +127,6 @@ class Engine final : public Actor, Feed::Listener {
   }
 
  private:
-  struct Staged {
-    Address from{};
-    Duration::rep arrived_after_ns = 0;
-    Message message;
-  };
-
   void abandon_requests(Address client, const std::optional<Refusal>& refusal) {
     while (const Token token = clients_.any_request_of(client)) {
       switch (pool_of(token)) {
@@ -164,21 +157,26 @@ class Engine final : public Actor, Feed::Listener {
       reads_.prefetch_slot(route.token);
     } else if (message.type == wire::ShardAppendReply::kType && take(body, route)) {
       appends_.prefetch_slot(route.token);
-    } else if (const auto read = message.as<wire::Read>()) {
+    } else if (const auto read = context_.hinted() ? message.as<wire::Read>() : std::nullopt) {
       reads_.prefetch_tag(read->tag);
     }
   }
 
   void handle_staged() {
-    Bytes rest = staged_.view();
-    for (Staged staged; take(rest, staged);) handle(staged);
-    staged_.clear();
-    staged_count_ = 0;
+    // The slots have come by now, and name the tags.
+    for (const Arrival& arrival : staging_.arrivals()) {
+      Bytes body = arrival.message.body;
+      if (wire::Route route; arrival.message.type == wire::FetchReply::kType && take(body, route))
+        reads_.prefetch_tag_of(route.token);
+    }
+    for (const Arrival& arrival : staging_.arrivals()) handle(arrival);
+    staging_.clear();
   }
 
-  void handle(const Staged& staged) {
-    const auto& [from, arrived_after_ns, message] = staged;
-    if (role_of(from) == Role::kClient) return on_request(from, arrived_after_ns, message);
+  void handle(const Arrival& arrival) {
+    const auto& [from, arrived_after, message] = arrival;
+    if (role_of(from) == Role::kClient)
+      return on_request(from, arrived_after.time_since_epoch().count(), message);
     switch (message.type) {
       case wire::FetchReply::kType:
         if (const auto reply = message.as<wire::FetchReply>(); reply && reply->route.engine == env_.self) {
@@ -367,8 +365,7 @@ class Engine final : public Actor, Feed::Listener {
   std::string partitions_;  // Encoded, once someone has asked.
   const std::function<void()> on_trim_;
   bool wants_turn_ = false;
-  Buffer staged_;
-  size_t staged_count_ = 0;
+  Staging staging_;
   bool stopping_ = false;
 };
 

@@ -1,5 +1,7 @@
 #include "bench/jobs/pool.h"
 
+#include "base/memory.h"
+
 namespace metalog::bench {
 
 Pool::Pool(const ShipmentRules& rules, size_t live, bool hands_off, uint64_t seed)
@@ -11,6 +13,9 @@ void Pool::take(std::vector<Shipment>& into, size_t count) {
   const std::scoped_lock lock(mutex_);
   // Shipments go missing when functions are stuck or a process is lost. New ones make up for them.
   while (idle_.size() < count + live_ / 4) idle_.push_back(rules_.give_birth(random_));
+  Random preview = random_;
+  for (size_t i = 0; i < count; ++i)
+    prefetch_memory(&idle_[preview.below(idle_.size() - i)], sizeof(Shipment));
   for (size_t i = 0; i < count; ++i) {
     Shipment& drawn = idle_[random_.below(idle_.size())];
     into.push_back(std::exchange(drawn, idle_.back()));
