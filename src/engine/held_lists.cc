@@ -1,22 +1,12 @@
 #include "engine/held_lists.h"
 
-#include <boost/algorithm/hex.hpp>
-
+#include "base/hex.h"
 #include "engine/fetch_reply.h"
 
 namespace metalog::engine {
 namespace {
 
 Refusal bad_cursor() { return {wire::ErrorCode::kInvalid, "the cursor isn't one that a page gave"}; }
-
-// A cursor is in hexadecimal, so that JSON and URLs can carry it.
-std::string unhex(Bytes hex) {
-  try {
-    return boost::algorithm::unhex(std::string(hex));
-  } catch (const boost::algorithm::hex_decode_error&) {
-    return {};
-  }
-}
 
 }  // namespace
 
@@ -26,7 +16,8 @@ HeldLists::HeldLists(const Context& context)
       fencing_(context.feed) {}
 
 void HeldLists::start(const Caller& caller, const wire::ListHeld& request) {
-  const std::optional<Place> place = request.cursor.empty() ? Place() : decode<Place>(unhex(request.cursor));
+  const std::optional<Place> place =
+      request.cursor.empty() ? Place() : decode<Place>(from_hex(request.cursor).value_or(""));
   if (!place) return context_.clients.refuse(caller, bad_cursor());
   List& list = slots_.acquire();
   list = {list.token, caller, std::string(request.prefix), *place};
@@ -64,7 +55,8 @@ void HeldLists::on_reply(const wire::FetchReply& reply) {
   const std::optional<TagKey> tag = decode<TagKey>(page->cursor);
   const Place next =
       tag ? Place{list->place.shard, *tag} : Place{static_cast<ShardId>(list->place.shard + 1)};
-  page->cursor = next.shard < state.shard_count() ? boost::algorithm::hex_lower(encoded(next)) : "";
+  // A cursor is in hexadecimal, so that JSON and URLs can carry it.
+  page->cursor = next.shard < state.shard_count() ? to_hex(encoded(next)) : "";
   context_.clients.answer(list->caller, wire::Done{list->caller.request, encoded(*page)});
   slots_.release(*list);
 }

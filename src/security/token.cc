@@ -3,8 +3,8 @@
 #include <openssl/crypto.h>
 
 #include <algorithm>
-#include <boost/algorithm/hex.hpp>
 
+#include "base/hex.h"
 #include "base/text.h"
 #include "wire/client.h"
 #include "wire/hold.h"
@@ -34,14 +34,6 @@ std::optional<Rights> decode_rights(Bytes bytes) {
 
 bool covers(const std::vector<std::string>& prefixes, Bytes tag) {
   return std::ranges::any_of(prefixes, [&](const std::string& prefix) { return tag.starts_with(prefix); });
-}
-
-std::optional<std::string> unhex(Bytes hex) {
-  try {
-    return boost::algorithm::unhex(std::string(hex));
-  } catch (const boost::algorithm::hex_decode_error&) {
-    return std::nullopt;
-  }
 }
 
 std::optional<std::string> append_refusal(const Rights& rights, Bytes records, wire::HoldChange hold) {
@@ -86,7 +78,7 @@ Result<std::string> mint_token(const Secret& secret, const Rights& rights) {
   std::string content = encoded_rights(rights);
   const Key signature = signature_of(secret, content);
   content.append(signature.begin(), signature.end());
-  std::string token = std::string(kTokenPrefix) + boost::algorithm::hex_lower(content);
+  std::string token = std::string(kTokenPrefix) + to_hex(content);
   if (token.size() > kMaxTokenBytes) {
     return Failure{text("too many prefixes: the token would be longer than ", kMaxTokenBytes, " bytes")};
   }
@@ -101,7 +93,7 @@ Result<Rights> check_token(const Secrets& secrets, Bytes token, uint64_t now_ms)
   }
   const Failure damaged{"the token is damaged: it is cut short, or has a line break or other text in it"};
   if (token.size() > kMaxTokenBytes) return damaged;
-  const std::optional<std::string> content = unhex(token.substr(kTokenPrefix.size()));
+  const std::optional<std::string> content = from_hex(token.substr(kTokenPrefix.size()));
   if (!content || content->size() < sizeof(Key)) return damaged;
   const Bytes claimed(content->data(), content->size() - sizeof(Key));
   const auto has_signed = [&](const Secret& secret) {
