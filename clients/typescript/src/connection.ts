@@ -89,7 +89,8 @@ export class Connection {
       this.#flush();
     } else if (!this.#flushIsDue) {
       this.#flushIsDue = true;
-      process.nextTick(this.#flushAtTurnEnd);
+      // A server's requests each come in a callback of their own, and a tick would write once for each.
+      setImmediate(this.#flushAtTurnEnd);
     }
   }
 

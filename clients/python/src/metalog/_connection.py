@@ -14,7 +14,7 @@ PING, TRIAL = 1, 2
 # Less than this crosses any usable link well within the silence limit.
 _QUICK_BYTES = 4 << 10
 _ASK_PROGRESS = _wire.REQUEST_HEAD.pack(_wire.REQUEST_HEAD_BYTES, _wire.ASK_PROGRESS, PING, 0)
-_READS = (_wire.READ, _wire.SCAN, _wire.LIST_HELD)
+_READS = (_wire.READ, _wire.SCAN, _wire.LIST_HELD, _wire.FUNCTION_KEYS)
 
 
 class Waiter(Protocol):

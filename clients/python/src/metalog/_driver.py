@@ -35,7 +35,7 @@ class Driver:
         A child that used its parent's connection would get others' answers. A fork by C code, as in uWSGI,
         runs none of Python's hooks, so only the process ID tells.
         """
-        if self._is_inherited():
+        if self._pid != os.getpid():
             self._session.close(
                 MetalogError("unavailable", "the call began before a fork", "unknown", retry=True)
             )

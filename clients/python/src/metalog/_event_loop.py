@@ -6,6 +6,7 @@ It uses no asyncio transport: in a forked child that runs the same loop, one wou
 import asyncio
 import contextlib
 import math
+import os
 import select
 import socket
 import time
@@ -28,7 +29,9 @@ class LoopDriver(Driver):
 
     def submit(self, request: Request[Any]) -> "asyncio.Future[Any]":
         future: asyncio.Future[Any] = asyncio.Future(loop=self._loop)
-        self._wake_for_call()
+        # Timeouts survive a stall, so a turn's calls can all go by the time of its first.
+        if not self._unflushed or request.wait or self._pid != os.getpid():
+            self._wake_for_call()
         self._session.submit(request, future)
         self._unflushed += 1
         if self._unflushed == 1:
@@ -60,8 +63,9 @@ class LoopDriver(Driver):
         self._settle()
 
     def _on_idle(self) -> None:
-        self._wake()
-        self._watch(self._events())
+        if not self._unflushed:
+            self._wake()
+            self._watch(self._events())
 
     def _settle(self) -> None:
         """Does what the session asks for after an event."""

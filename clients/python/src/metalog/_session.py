@@ -27,7 +27,7 @@ _DIAL_STAGGER = 0.25
 # record, and would fail. So an append first asks for the date if the last one is this many seconds old. That
 # is rare: the answer to an append brings a date, and a read asks for one in passing.
 _DATE_LIFETIME = 1.0
-_DATE_REQUEST = Request(_wire.DATED_APPEND, _wire.dated(b"", 0), _wire.appended_of)
+_DATE_REQUEST = Request(_wire.DATED_APPEND, _wire.ASK_DATE, _wire.appended_of)
 _PING_REQUEST = request.read(upto=0, limit=0)  # Needs no other node.
 _TRIAL_REQUEST = request.tail()  # Needs the quorum.
 
@@ -47,7 +47,7 @@ class Session:
         self._in_window = 0
         self._first_deadline = math.inf
         self._trimmed_before = 0  # As an engine last said. It dates appends until the time below.
-        self._date_is_fresh_until = self._ask_date_at = -math.inf
+        self._dated_at = self._date_is_fresh_until = self._ask_date_at = -math.inf
         self._pending = 0
         self._pending_bytes = 0
         self._last_failure = MetalogError("unavailable", "no engine could be reached", retry=True)
@@ -74,7 +74,9 @@ class Session:
         elif self._queued or self._in_window >= _WINDOW:
             self._queued.append(operation)
         else:
-            self._admit(operation)
+            operation.in_window = True
+            self._in_window += 1
+            self._attempt(operation, 0)
 
     def flush(self) -> None:
         while self._queued and self._in_window < _WINDOW:
@@ -164,7 +166,9 @@ class Session:
         if engine is None:
             self._rest(operation, self._last_failure, first)
             return
-        connection = self._connection_for_request(engine)
+        connection = engine.connection
+        if connection is None or not connection.answers_owed:
+            connection = self._connection_for_request(engine)
         self._last_number += 1
         connection.operations[self._last_number] = operation
         if connection.established:
@@ -192,7 +196,7 @@ class Session:
         elif request.kind == _wire.DATED_APPEND:
             if not operation.since and self.clock.real < self._date_is_fresh_until:
                 operation.since, operation.maybe_applied = self._trimmed_before, False
-            body = _wire.dated(body, operation.since)
+            body = _wire.SINCE.pack(operation.since) + body if operation.since else _DATE_REQUEST.body
         # A little short of the deadline, so that the engine's own account of a failure arrives in time. If
         # there are other engines it is shorter still, in case this one is cut off from the cluster.
         left = left - 0.05 if left > 0.5 else max(left * 0.9, 0)
@@ -219,12 +223,13 @@ class Session:
             self._drop(connection, MetalogError("invalid", problem), maybe_applied=True)
 
     def _on_answer(self, connection: Connection, message: bytes) -> None:
-        if message[0] == _wire.PROGRESS:
+        kind = message[0]
+        if kind == _wire.PROGRESS:
             return
-        if message[0] == _wire.LIFE:
+        if kind == _wire.LIFE:
             connection.life = self._settings.mark.on_life(connection.life, message)
             return
-        kind, number = _wire.ANSWER_HEAD.unpack_from(message)
+        _, number = _wire.ANSWER_HEAD.unpack_from(message)
         if not connection.answers_owed:
             raise ValueError("an answer to nothing")
         connection.answers_owed -= 1
@@ -233,9 +238,9 @@ class Session:
         elif operation := connection.operations.get(number):
             result = operation.request.decode(message)
             if kind != _wire.DONE:
-                self._settings.mark.note(connection.life, _wire.reach_of(message))
+                self._settings.mark.note(connection.life, _wire.REACH.unpack_from(message)[0])
             del connection.operations[number]
-            if kind == _wire.DATED_APPENDED:
+            if kind == _wire.DATED_APPENDED and self._dated_at != self.clock.real:
                 self._note_trim_point(_wire.trimmed_before_of(message))
             if operation.request.needs_quorum:
                 self._engines[connection.index].note_served(self.clock.now)
@@ -246,6 +251,7 @@ class Session:
 
     def _note_trim_point(self, trimmed_before: int) -> None:
         self._trimmed_before = trimmed_before
+        self._dated_at = self.clock.real
         self._date_is_fresh_until = self.clock.real + _DATE_LIFETIME
         self._ask_date_at = self.clock.real + _DATE_LIFETIME / 2
 

@@ -14,6 +14,7 @@ RELEASE, LIST_HELD = 19, 20
 # What an append does to its tag's hold.
 UNCHANGED, HOLDS, RELEASES, HOLDS_IF_NEW = b"\0", b"\1", b"\2", b"\3"
 SCAN = 24
+FUNCTION_KEYS = 28
 _BATCH_CONTINUES = 1 << 63  # In an item's time.
 MAX_MESSAGE_BYTES = 16 << 20
 MALFORMED = (struct.error, ValueError, IndexError)
@@ -22,17 +23,18 @@ U32 = Struct("<I")
 ANSWER_HEAD = Struct("<BQ")  # Type, request number.
 REQUEST_HEAD = Struct("<IBQI")  # Size, type, request number, timeout.
 REQUEST_HEAD_BYTES = REQUEST_HEAD.size - U32.size  # What its size field counts.
+SINCE = Struct("<Q")  # An append's date, which precedes its body.
+ASK_DATE = bytes(14)  # No date, no condition, no records and no hold.
+REACH = Struct("<9xQ")  # An append's number, or a page's snapshot.
 
 _HELLO = Struct("<IB4sHI")
 _WELCOME = Struct("<BHQ")
 _APPENDED = Struct("<9xQ?8x")
 _TRIMMED_BEFORE = Struct("<18xQ")
-_SINCE = Struct("<Q")
-_ASK_DATE = bytes(14)  # No date, no condition, no records and no hold.
-_REACH = Struct("<9xQ")
 _PAGE = Struct("<9xQQ?I")
 _ITEM = Struct("<QQBBBI")
 _RESULT_AT = 13
+_KEY_BYTES = 32
 _HELD = Struct("<QQQQ")
 _ERROR = Struct("<9xB??QI")
 _ERROR_CODES = {
@@ -78,18 +80,8 @@ def appended_of(message: bytes) -> Appended:
     return _new(Appended, _APPENDED.unpack(message))
 
 
-def dated(append: bytes, since: int) -> bytes:
-    """An append's body with its date. Without one, a body that only asks for a date."""
-    return _SINCE.pack(since) + append if since else _ASK_DATE
-
-
 def trimmed_before_of(appended: bytes) -> int:
     return int(_TRIMMED_BEFORE.unpack(appended)[0])
-
-
-def reach_of(answer: bytes) -> int:
-    """An append's number, or a page's snapshot."""
-    return int(_REACH.unpack_from(answer)[0])
 
 
 def done_of(message: bytes) -> None:
@@ -108,6 +100,13 @@ def held_page_of(message: bytes) -> HeldPage:
         tags.append(HeldTag(tag, *_HELD.unpack_from(message, at)))
         at += _HELD.size
     return HeldPage(tags, cursor or None)
+
+
+def keys_of(message: bytes) -> list[bytes]:
+    done_of(message)
+    if (len(message) - _RESULT_AT) % _KEY_BYTES:
+        raise ValueError("not whole keys")
+    return [message[at : at + _KEY_BYTES] for at in range(_RESULT_AT, len(message), _KEY_BYTES)]
 
 
 def page_of(message: bytes) -> Page:

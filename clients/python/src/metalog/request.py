@@ -69,7 +69,8 @@ def append(
     release: bool = False,
     timeout: float | None = None,
 ) -> Request[Appended]:
-    return _append(_record(_tag(tag), data, id, also), if_last, _change(hold, release), timeout)
+    change = _change(hold, release) if hold or release else _wire.UNCHANGED
+    return _append(_record(_name("a tag", tag, MAX_TAG_BYTES), data, id, also), if_last, change, timeout)
 
 
 def append_batch(
@@ -129,10 +130,15 @@ def latest(
     return _read(_wire.first_record_of, _names(tag), 0, upto, 1, True, timeout)
 
 
-def by_id(tag: str, id: str, *, timeout: float | None = None) -> Request[Record | None]:
+def by_id(
+    tag: str, id: str, *, after: int = 0, wait: float = 0, timeout: float | None = None
+) -> Request[Record | None]:
     home, name = _tag(tag), _name("the request ID", id, MAX_ID_BYTES)
     names = _SIZES[len(home)] + home + _SIZES[len(name)] + name
-    return _read(_wire.first_record_of, names, 0, None, 1, False, timeout)
+    request = _read(_wire.first_record_of, names, checked_number("after", after), None, 1, False, timeout)
+    if wait:
+        request.wait = checked_seconds("wait", wait)
+    return request
 
 
 def by_seq(seq: int, *, timeout: float | None = None) -> Request[Record | None]:
@@ -160,6 +166,18 @@ def held(prefix: str = "", *, cursor: str | None = None, timeout: float | None =
     names = (("the prefix", prefix), ("the cursor", cursor))
     body = b"".join(_sized(_name(what, text, MAX_TAG_BYTES) if text else b"") for what, text in names)
     return Request(_wire.LIST_HELD, body, _wire.held_page_of, timeout)
+
+
+def function_keys(prefix: str) -> Request[list[bytes]]:
+    """The keys with which the cluster may sign its calls of that prefix's function."""
+    body = _sized(_name("the prefix", prefix, MAX_TAG_BYTES) if prefix else b"")
+    request = Request(_wire.FUNCTION_KEYS, body, _wire.keys_of)
+    request.needs_quorum = False
+    return request
+
+
+def check_id(id: str) -> None:
+    _name("the request ID", id, MAX_ID_BYTES)
 
 
 def checked_number(what: str, value: int) -> int:
@@ -260,7 +278,7 @@ def _further_tags(also: Sequence[str]) -> list[bytes]:
 def _names(tag: str | None) -> bytes:
     if tag is None:
         return b"\0\0"
-    name = _tag(tag)
+    name = _name("a tag", tag, MAX_TAG_BYTES)
     return _SIZES[len(name)] + name + b"\0"
 
 
