@@ -6,6 +6,7 @@ A program is a list of lines, and each line takes the last value and gives the n
 | --- | --- |
 | `step` | Takes up to `ms`. Each call makes a new value, and throws it with the chance `fails`. |
 | `wait`, `sleep`, `signal` | That operation. A signal goes to the tag `ID/out`, with the last value. |
+| `child` | Starts the workflow `ID/NAME` with the last value, and awaits its result. |
 | `try` | Runs `catch` if `body` throws a TerminalError. |
 | `choose` | Runs one of two `ways`, by the last value. |
 | `gather` | Runs the `ways` at once. After a failure the others go on. |
@@ -16,11 +17,14 @@ import random
 from collections.abc import Iterator
 
 OPERATIONS = ["step"] * 4 + ["wait"] * 3 + ["signal"] * 2 + ["sleep"]
+WITH_CHILDREN = [*OPERATIONS, "sleep", "child"]
 SEQUENTIAL = ["try", "try", "choose"]
 CONCURRENT = [*SEQUENTIAL, "gather", "group", "race", "race"]
 
 
-def draw_program(seed: int, shapes: list[str], failing_branches: bool = True) -> list[dict]:
+def draw_program(
+    seed: int, shapes: list[str], failing_branches: bool = True, operations: list[str] = OPERATIONS
+) -> list[dict]:
     draw, names = random.Random(seed), iter(range(1 << 30))
 
     # Each branch has events of its own, since only one wait for an event may be open.
@@ -29,7 +33,7 @@ def draw_program(seed: int, shapes: list[str], failing_branches: bool = True) ->
 
     def line(depth, branch, may_fail):
         name = f"n{next(names)}"
-        do = draw.choice(shapes if draw.random() < 0.6 - 0.2 * depth else OPERATIONS)
+        do = draw.choice(shapes if draw.random() < 0.6 - 0.2 * depth else operations)
         drawn = {"do": do, "name": name}
         if do == "step":
             fails = draw.choice([0, 0, 0.5, 1] if may_fail else [0])
@@ -40,6 +44,8 @@ def draw_program(seed: int, shapes: list[str], failing_branches: bool = True) ->
             return drawn | {"event": branch + draw.choice("aab")}
         if do == "sleep":
             return drawn | {"ms": draw.choice([0, 10, 10, 40])}
+        if do == "child":
+            return drawn
         if do == "try":
             body = block(depth + 1, branch, draw.randint(1, 3), True)
             return drawn | {"body": body, "catch": block(depth + 1, branch, 1, may_fail)}

@@ -4,17 +4,12 @@ The seed fixes the workflow, its crashes and its runs' languages. Steps' values 
 call on purpose. WORKFLOW_SEEDS=FIRST:END runs other seeds.
 """
 
-import json
-import os
 import random
 import time
 
-import metalog
-from drawn_workflows import CONCURRENT, SEQUENTIAL, draw_program, lines_of, signals_for
+from drawn_workflows import CONCURRENT, SEQUENTIAL, draw_program, signals_for
 from metalog import workflow
-from workflow_checks import WithDrivers
-
-SEEDS = range(*map(int, os.environ.get("WORKFLOW_SEEDS", "0:24").split(":")))
+from workflow_checks import WithDrivers, seeds
 
 
 class Property(WithDrivers):
@@ -58,45 +53,6 @@ class Property(WithDrivers):
         for id in trials:
             self.check(id, program, reports[id])
 
-    def send(self, signals):
-        requests = [
-            metalog.request.append(id, json.dumps({"event": event, "value": value}), id=f"signal/{value}")
-            for id, event, value in signals
-        ]
-        self.assertFalse([it for it in self.client.gather(requests) if isinstance(it, Exception)])
 
-    def check(self, id, program, reports):
-        outcomes = [report["outcome"] for report in reports if report["outcome"]]
-        self.assertTrue(outcomes and all(it == outcomes[0] for it in outcomes), f"{id}: {outcomes}")
-        # What any run saw, and in which order, is the beginning of what the furthest one saw.
-        seen = max((report["seen"] for report in reports), key=len)
-        for report in reports:
-            self.assertEqual(report["seen"], seen[: len(report["seen"])], id)
-        self.check_effects(id, program, reports, seen)
-        self.check_events(id, program, seen)
-        self.check_deadlines(id, program, seen)
-
-    def check_deadlines(self, id, program, seen):
-        """A wait took its event if and only if the log had that before the deadline."""
-        lines = {line["name"]: line for line in lines_of(program)}
-        records = {record.id: record for record in self.client.records(id) if record.tag == id}
-        for event in {line["event"] for line in lines.values() if line["do"] == "wait"}:
-            signals = [it for it in records.values() if json.loads(it.data).get("event") == event]
-            waits = [(lines[name], value) for name, value in seen if lines[name].get("event") == event]
-            waits = [(line, value) for line, value in waits if line["do"] == "wait"]
-            # A cancelled wait has a number too. Those that ended with a timeout set have a verdict each.
-            numbers = [
-                it.split("/")[1] for it in records if it.startswith("wait/") and it.endswith(f"/{event}")
-            ]
-            self.assertEqual(len(numbers), sum("ms" in line for line, _ in waits), id)
-            for line, value in waits:
-                start = records.get(f"deadline/{numbers.pop(0)}/{event}") if "ms" in line else None
-                if start:
-                    in_time = signals[0].time <= start.time + line["ms"]
-                    self.assertEqual(value != "timeout", in_time, f"{id}: {line}")
-                if value != "timeout":
-                    signals.pop(0)
-
-
-for each in SEEDS:
+for each in seeds("0:24"):
     setattr(Property, f"test_seed_{each}", lambda self, seed=each: self.run_seed(seed))

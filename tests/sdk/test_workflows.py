@@ -158,7 +158,7 @@ class Workflows(unittest.IsolatedAsyncioTestCase):
                 return "swallowed"
 
         before = asyncio.all_tasks()
-        await self.client.append(self.tag, "{}", id="input")
+        await self.client.append(self.tag, '{"workflow_format": 2}', id="input")
         with self.assertRaises(TimeoutError):
             await asyncio.wait_for(self.complete(body), 0.2)
         self.assertEqual((asyncio.all_tasks(), self.ids()), (before, ["input"]))

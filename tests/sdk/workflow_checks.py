@@ -2,6 +2,7 @@
 
 import hashlib
 import json
+import os
 import unittest
 from collections import defaultdict
 
@@ -13,6 +14,10 @@ from test_conformance import COMMANDS, Driver
 
 def key_of(tag, id):
     return hashlib.sha256(bytes([len(tag)]) + tag.encode() + id.encode()).hexdigest()[:32]
+
+
+def seeds(default):
+    return range(*map(int, os.environ.get("WORKFLOW_SEEDS", default).split(":")))
 
 
 class WithDrivers(unittest.TestCase):
@@ -30,8 +35,10 @@ class WithDrivers(unittest.TestCase):
 
     def start(self, kind, id, program, crash_at=0):
         """Gives a function that waits for the run's report."""
-        call = {"do": "program", "client": self.options, "id": id, "program": program, "crash_at": crash_at}
-        number = self.drivers[kind].start(call)
+        return self.begin(kind, id, {"do": "program", "id": id, "program": program, "crash_at": crash_at})
+
+    def begin(self, kind, id, call):
+        number = self.drivers[kind].start(call | {"client": self.options})
 
         def report():
             result = self.drivers[kind].result(number)
@@ -39,6 +46,50 @@ class WithDrivers(unittest.TestCase):
             return result
 
         return report
+
+    def send(self, signals):
+        requests = [
+            metalog.request.append(id, json.dumps({"event": event, "value": value}), id=f"signal/{value}")
+            for id, event, value in signals
+        ]
+        self.assertFalse([it for it in self.client.gather(requests) if isinstance(it, Exception)])
+
+    def check(self, id, program, reports):
+        outcomes = [report["outcome"] for report in reports if report["outcome"]]
+        self.assertTrue(outcomes and all(it == outcomes[0] for it in outcomes), f"{id}: {outcomes}")
+        self.check_runs(id, program, reports)
+
+    def check_runs(self, id, program, reports):
+        # What any run saw, and in which order, is the beginning of what the furthest one saw.
+        seen = max((report["seen"] for report in reports), key=len)
+        for report in reports:
+            self.assertEqual(report["seen"], seen[: len(report["seen"])], id)
+        ended = [it for it in seen if it[1] != "cancelled"]
+        self.check_effects(id, program, reports, ended)
+        self.check_events(id, program, ended)
+        self.check_deadlines(id, program, ended)
+        return seen
+
+    def check_deadlines(self, id, program, seen):
+        """A wait took its event if and only if the log had that before the deadline."""
+        lines = {line["name"]: line for line in lines_of(program)}
+        records = {record.id: record for record in self.client.records(id) if record.tag == id}
+        for event in {line["event"] for line in lines.values() if line["do"] == "wait"}:
+            signals = [it for it in records.values() if json.loads(it.data).get("event") == event]
+            waits = [(lines[name], value) for name, value in seen if lines[name].get("event") == event]
+            waits = [(line, value) for line, value in waits if line["do"] == "wait"]
+            # A cancelled wait has a number too. Those that ended with a timeout set have a verdict each.
+            numbers = [
+                it.split("/")[1] for it in records if it.startswith("wait/") and it.endswith(f"/{event}")
+            ]
+            self.assertEqual(len(numbers), sum("ms" in line for line, _ in waits), id)
+            for line, value in waits:
+                start = records.get(f"deadline/{numbers.pop(0)}/{event}") if "ms" in line else None
+                if start:
+                    in_time = bool(signals) and signals[0].time <= start.time + line["ms"]
+                    self.assertEqual(value != "timeout", in_time, f"{id}: {line}")
+                if value != "timeout":
+                    signals.pop(0)
 
     def check_effects(self, id, program, reports, seen):
         """Each step has one key, and gave what one of its calls made. Each signal was sent once."""

@@ -54,9 +54,14 @@ export class Client {
     return this.#call(() => request.read(firstRecordOf, tag, range), options);
   }
 
-  /** The record with this home tag and request ID. */
-  byId(tag: string, id: string, options: CallOptions = {}): Promise<LogRecord | undefined> {
-    return this.#call(() => request.read(firstRecordOf, tag, { limit: 1 }, id), options);
+  /** The record with this home tag and request ID. If there is none past `after`, it waits up to `waitMs`. */
+  byId(
+    tag: string,
+    id: string,
+    options: CallOptions & Pick<ReadOptions, "after" | "waitMs"> = {},
+  ): Promise<LogRecord | undefined> {
+    const range = { after: options.after, limit: 1, waitMs: options.waitMs };
+    return this.#call(() => request.read(firstRecordOf, tag, range, id), options);
   }
 
   bySeq(seq: Seq, options: CallOptions = {}): Promise<LogRecord | undefined> {
@@ -90,6 +95,11 @@ export class Client {
       yield* page.tags;
       cursor = page.cursor;
     } while (cursor !== "");
+  }
+
+  /** The keys with which the cluster may sign its calls of that prefix's function. */
+  functionKeys(prefix: string, options: CallOptions = {}): Promise<Buffer[]> {
+    return this.#call(() => request.functionKeys(prefix), options);
   }
 
   /** The pages of (after, upto], all from the snapshot of the first. */

@@ -118,8 +118,7 @@ function selection(prefix: string, share: unknown, batches: boolean): void {
   if (![index, count].every(Number.isInteger) || index < 0 || index >= count || count > MAX_SHARES) {
     throw invalid(`\`share\` must be [index, count], with 0 <= index < count <= ${MAX_SHARES}`);
   }
-  if (prefix === "") out.u8(0);
-  else sizedName("the prefix", prefix, MAX_TAG_BYTES);
+  sizedPrefix(prefix);
   out.u32(index);
   out.u32(count);
   out.u8(batches ? 1 : 0);
@@ -143,11 +142,22 @@ export function release(tag: string, upto?: Seq, before?: Seq): Request<void> {
 
 export function held(prefix: string, cursor: string): Request<wire.HeldPage> {
   out.discard();
-  for (const text of [prefix, cursor]) {
-    if (text === "") out.u8(0);
-    else sizedName("the prefix", text, MAX_TAG_BYTES);
-  }
+  sizedPrefix(prefix);
+  sizedPrefix(cursor);
   return { type: wire.LIST_HELD, body: out.take(), decode: wire.heldPageOf, waitMs: 0, needsQuorum: true };
+}
+
+export function functionKeys(prefix: string): Request<Buffer[]> {
+  out.discard();
+  sizedPrefix(prefix);
+  return { type: wire.FUNCTION_KEYS, body: out.take(), decode: wire.keysOf, waitMs: 0, needsQuorum: false };
+}
+
+/** Throws unless a record could have this tag and request ID. */
+export function checkNames(tag: string, id?: string): void {
+  out.discard();
+  name("a tag", tag, MAX_TAG_BYTES);
+  if (id !== undefined) name("the request ID", id, MAX_ID_BYTES);
 }
 
 export function checkedWhole<T extends Seq>(what: string, value: T): T {
@@ -211,6 +221,11 @@ function record(tag: string, data: Data, { id = drawId(), also = [] }: RecordOpt
   out.setU8(start + 1, name("the request ID", id, MAX_ID_BYTES));
   for (const other of also) sizedName("a tag", other, MAX_TAG_BYTES);
   out.bytes(payload);
+}
+
+function sizedPrefix(prefix: string): void {
+  if (prefix === "") out.u8(0);
+  else sizedName("the prefix", prefix, MAX_TAG_BYTES);
 }
 
 function sizedName(what: string, text: string, limit: number): void {

@@ -6,7 +6,7 @@ import { Mark } from "./mark.js";
 import { checkedMs, type Request } from "./request.js";
 import type { Settings } from "./settings.js";
 import type { CallOptions } from "./values.js";
-import { DATED_APPEND, LIST_HELD, READ, SCAN } from "./wire.js";
+import { DATED_APPEND, FUNCTION_KEYS, LIST_HELD, READ, SCAN } from "./wire.js";
 
 const CLOSED: Failure = { code: "unavailable", message: "the client was closed" };
 const FULL: Failure = { code: "overloaded", message: "the client has too much pending", retry: true };
@@ -19,7 +19,7 @@ const FULL: Failure = { code: "overloaded", message: "the client has too much pe
 const DATE_LIFETIME_MS = 1000;
 
 function inDoubt({ maybeApplied, request, since }: Operation): boolean {
-  const reads = request.type === READ || request.type === SCAN || request.type === LIST_HELD;
+  const reads = [READ, SCAN, LIST_HELD, FUNCTION_KEYS].includes(request.type);
   return maybeApplied && !reads && (request.type !== DATED_APPEND || since > 0n);
 }
 

@@ -18,6 +18,7 @@ export const DATED_APPENDED = 17;
 export const RELEASE = 19;
 export const LIST_HELD = 20;
 export const SCAN = 24;
+export const FUNCTION_KEYS = 28;
 export const MAX_MESSAGE_BYTES = 16 << 20;
 
 /** In the high half of an item's time. */
@@ -167,6 +168,14 @@ export function heldPageOf(answer: Reader): HeldPage {
     });
   }
   return page;
+}
+
+export function keysOf(answer: Reader): Buffer[] {
+  answer.expect(DONE);
+  answer.skip(4);
+  const keys: Buffer[] = [];
+  while (!answer.ended) keys.push(Buffer.from(answer.bytes(32)));
+  return keys;
 }
 
 export function pageOf(answer: Reader): Page {

@@ -110,6 +110,7 @@ const operations = {
   },
   workflow: runScript,
   program: runProgram,
+  call: runProgram,
   signal: (client, it) => workflow.signal(client, it.workflow, it.event, it.value, it),
   result: (client, it) => workflow.result(client, it.workflow, it),
 };

@@ -142,6 +142,8 @@ async def perform(do, client, **arguments):
         return await Script(client, arguments.pop("script")).run(**arguments)
     if do == "program":
         return await Run(client, BLOCKING, arguments.pop("crash_at")).report(**arguments)
+    if do == "call":
+        return await Run(client, BLOCKING, arguments.pop("crash_at")).answer(**arguments)
     if do in ("signal", "result"):
         return await resolved(entry_point(do)(client, **arguments))
     return await resolved(getattr(client, do)(**native(arguments)))

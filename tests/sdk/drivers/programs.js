@@ -5,16 +5,19 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import { workflow } from "metalog";
 
+console.error = () => undefined; // The crashes would fill the log.
+
 class Declined extends workflow.TerminalError {}
 
 function kindOf(error) {
   if (!(error instanceof workflow.TerminalError)) throw error;
   if (error instanceof workflow.WaitTimeout) return "timeout";
+  if (error instanceof workflow.Cancelled) return "cancelled";
   return `${error instanceof Declined ? "declined" : "terminal"} ${error.message}`;
 }
 
 /** A crash is a point after which nothing that the run does reaches the log, the outside or the report. */
-export async function runProgram(client, { id, program, crashAt }) {
+export async function runProgram(client, { id, program, crashAt, call, signature }) {
   const report = { outcome: null, points: 0, seen: [], calls: [] };
   const isAlive = () => !crashAt || report.points < crashAt;
 
@@ -24,11 +27,11 @@ export async function runProgram(client, { id, program, crashAt }) {
   }
 
   const mortal = { pages: (...words) => client.pages(...words) };
-  for (const method of ["append", "appendBatch", "read"]) {
+  for (const method of ["append", "appendBatch", "read", "byId", "functionKeys"]) {
     mortal[method] = async (...words) => {
-      point(method !== "read");
+      point(method.startsWith("append"));
       const answer = await client[method](...words);
-      point(method !== "read");
+      point(method.startsWith("append"));
       return answer;
     };
   }
@@ -47,6 +50,7 @@ export async function runProgram(client, { id, program, crashAt }) {
     if (line.do === "step") return context.step(line.name, (key) => work(line, key), { retries: 0, signal });
     if (line.do === "wait") return context.waitFor(line.event, { timeoutMs: line.ms, signal });
     if (line.do === "sleep") return context.sleep(line.name, line.ms, { signal });
+    if (line.do === "child") return context.child(`${context.id}/${line.name}`, last, { signal });
     return context.signal(`${context.id}/out`, line.event, [line.name, last]);
   }
 
@@ -90,6 +94,25 @@ export async function runProgram(client, { id, program, crashAt }) {
     return last;
   }
 
+  /** Passes a dispatcher's call to a handler. The outcome is what the workflow itself ended with. */
+  async function answer() {
+    async function body(context) {
+      try {
+        return (report.outcome = { value: await block(context, program, undefined, null) }).value;
+      } catch (error) {
+        report.outcome = { terminal: kindOf(error) };
+        throw error;
+      }
+    }
+    const options = { method: "POST", headers: { "metalog-signature": signature }, body: call };
+    const response = await workflow.fetchHandler(mortal, { "": body })(
+      new Request("http://function/", options),
+    );
+    if (!response.ok && isAlive()) throw new Error(await response.text());
+    return { ...report, status: response.status, outcome: isAlive() ? report.outcome : null };
+  }
+
+  if (call) return answer();
   try {
     report.outcome = {
       value: await workflow.run(mortal, id, (context) => block(context, program, undefined, null)),

@@ -2,12 +2,17 @@
 
 import asyncio
 import inspect
+import io
+import logging
 import os
 import random
 import time
 
 from metalog import workflow
 from metalog.workflow._io import complete
+
+# The crashes would fill the log.
+logging.getLogger("metalog.workflow").addFilter(lambda record: not record.exc_info)
 
 
 class Declined(workflow.TerminalError):
@@ -38,6 +43,46 @@ class Run:
             outcome = None
         return {"outcome": outcome, "points": self.points, "seen": self.seen, "calls": self.calls}
 
+    async def answer(self, program, call, signature):
+        """Passes a dispatcher's call to a handler. The outcome is what the workflow itself ended with."""
+        outcomes = []
+
+        async def body(context, _):
+            try:
+                outcomes.append({"value": await self.block(context, program, [], None)})
+            except workflow.TerminalError as error:
+                outcomes.append({"terminal": self.kind_of(error)})
+                raise
+            return outcomes[0]["value"]
+
+        handle = self.through_wsgi if self.blocking else self.through_asgi
+        status, text = await handle({"": self.adapted(body)}, call.encode(), signature)
+        if status != 200 and self.is_alive():
+            raise RuntimeError(text)
+        outcome = outcomes[0] if outcomes and self.is_alive() else None
+        return {
+            "status": status,
+            "outcome": outcome,
+            "points": self.points,
+            "seen": self.seen,
+            "calls": self.calls,
+        }
+
+    async def through_wsgi(self, workflows, body, signature):
+        statuses = []
+        request = {"REQUEST_METHOD": "POST", "CONTENT_LENGTH": str(len(body)), "wsgi.input": io.BytesIO(body)}
+        app = workflow.wsgi_app(self.mortal_client(), workflows)
+        text = app(request | {"HTTP_METALOG_SIGNATURE": signature}, lambda status, _: statuses.append(status))
+        return int(statuses[0][:3]), text
+
+    async def through_asgi(self, workflows, body, signature):
+        received, sent = asyncio.Queue(), asyncio.Queue()
+        received.put_nowait({"body": body[:9], "more_body": True})
+        received.put_nowait({"body": body[9:]})
+        scope = {"type": "http", "method": "POST", "headers": [(b"metalog-signature", signature.encode())]}
+        await workflow.asgi_app(self.mortal_client(), workflows)(scope, received.get, sent.put)
+        return sent.get_nowait()["status"], sent.get_nowait()["body"]
+
     def is_alive(self):
         return not self.crash_at or self.points < self.crash_at
 
@@ -65,6 +110,8 @@ class Run:
     def kind_of(error):
         if isinstance(error, workflow.WaitTimeout):
             return "timeout"
+        if isinstance(error, workflow.Cancelled):
+            return "cancelled"
         return ("declined " if isinstance(error, Declined) else "terminal ") + str(error)
 
     async def block(self, context, lines, scopes, last):
@@ -101,6 +148,8 @@ class Run:
                 return context.step(line["name"], self.adapted(lambda key: self.work(line, key)), retries=0)
             case "wait":
                 return context.wait_for(line["event"], timeout=line["ms"] / 1000 if "ms" in line else None)
+            case "child":
+                return context.child(f"{context.id}/{line['name']}", last)
             case "signal":
                 return context.signal(f"{context.id}/out", line["event"], [line["name"], last])
         return context.sleep(line["name"], line["ms"] / 1000)

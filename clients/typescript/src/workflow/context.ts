@@ -8,7 +8,7 @@ export interface CancelOptions {
 /** A workflow's first argument. Operations may overlap and race. */
 export interface Context {
   readonly id: string;
-  /** Aborted when this run ends. Pass it to `fetch` and the like, to stop a step that is no longer needed. */
+  /** Aborted when this run ends, also by suspending. Pass it to `fetch` and the like, to stop a step that is no longer needed. */
   readonly ended: AbortSignal;
   /**
    * Gives the recorded result of `name`. If there is none, it calls `fn(key)` and records that.
@@ -27,4 +27,8 @@ export interface Context {
   signal(workflow: string, event: string, value?: unknown): Promise<void>;
   /** Resolves `ms` after the first run got here. */
   sleep(name: string, ms: number, options?: CancelOptions): Promise<void>;
+  /** Has the cluster run another workflow, on its own. False if that ID had been started already. */
+  start(workflow: string, input?: unknown): Promise<boolean>;
+  /** Has the cluster run another workflow, and gives its result or rejects with its TerminalError. */
+  child<T = unknown>(workflow: string, input?: unknown, options?: CancelOptions): Promise<T>;
 }

@@ -25,7 +25,7 @@ export class TerminalError extends Error {
         const recorded = error[CLASSES];
         if (!recorded?.includes(this.name)) return false;
         const [known] = classesOf(error);
-        if (!known || recorded.indexOf(this.name) < recorded.indexOf(known)) {
+        if (!known || recorded.indexOf(this.name) <= recorded.indexOf(known)) {
           Object.setPrototypeOf(error, this.prototype);
         }
         return true;
@@ -40,6 +40,15 @@ export class WaitTimeout extends TerminalError {
 
   static {
     Object.defineProperty(this, "name", { value: "WaitTimeout" }); // A minifier would rename it.
+  }
+}
+
+/** The workflow was cancelled. Operations that begin after it was thrown work as usual, to compensate. */
+export class Cancelled extends TerminalError {
+  override readonly name = "Cancelled";
+
+  static {
+    Object.defineProperty(this, "name", { value: "Cancelled" });
   }
 }
 
@@ -70,7 +79,7 @@ export function recordedForm(error: unknown): Content | undefined {
 export function valueOf(content: Content): unknown {
   if (content.error === undefined) return content.value;
   const { error: message, classes = [], fields = {} } = content as Recorded;
-  const error = new (classes.includes(WaitTimeout.name) ? WaitTimeout : TerminalError)(message);
+  const error = new (ownClassAmong(classes) ?? TerminalError)(message);
   for (const [key, value] of Object.entries({ name: defaultName(classes), ...fields })) {
     Object.defineProperty(error, key, { value, enumerable: true, writable: true, configurable: true });
   }
@@ -80,7 +89,11 @@ export function valueOf(content: Content): unknown {
 type Recorded = { error: string; classes?: string[]; fields?: Content };
 
 function defaultName(classes: string[]): string {
-  return classes.includes(WaitTimeout.name) ? WaitTimeout.name : "TerminalError";
+  return ownClassAmong(classes)?.name ?? "TerminalError";
+}
+
+function ownClassAmong(classes: string[]): typeof TerminalError | undefined {
+  return [WaitTimeout, Cancelled].find(({ name }) => classes.includes(name));
 }
 
 function isTerminal(error: unknown): error is Error & { [CLASSES]?: string[] } {

@@ -2,12 +2,17 @@
 import { createHash } from "node:crypto";
 
 import { MetalogError } from "../errors.js";
-import { HistoryMismatch } from "./errors.js";
-import { type Content, decode, withoutBigints } from "./values.js";
+import { Cancelled, HistoryMismatch } from "./errors.js";
+import { type Content, decode, encode, withoutBigints } from "./values.js";
 
 export const FORMAT = 2;
 export const SIGNAL_PREFIX = "signal/";
+export const START = "workflow/start";
+export const CANCEL = "workflow/cancel";
+export const SUSPEND_PREFIX = "workflow/suspend/";
+export const FAILURE_PREFIX = "workflow/failure/";
 const REMEMBERED_SIGNALS = 10_000;
+const FORMAT_FIELD = Buffer.from('"workflow_format"');
 
 export interface Entry {
   seq: bigint;
@@ -19,13 +24,19 @@ export interface Entry {
 
 /** The same in every run, in both SDKs, and different for each (tag, id). */
 export function keyOf(tag: string, id: string): string {
-  const size = Uint8Array.of(Buffer.byteLength(tag));
-  return createHash("sha256").update(size).update(tag).update(id).digest("hex").slice(0, 32);
+  const names = Buffer.from(` ${tag}${id}`);
+  names[0] = Buffer.byteLength(tag);
+  return createHash("sha256").update(names).digest("hex").slice(0, 32);
 }
 
 /** A pair of names as the key of a Map. */
 export function pairOf(tag: string, id: string): string {
   return `${tag.length} ${tag}${id}`;
+}
+
+/** The dispatcher reads these records, and the result. */
+export function isNote(id: string): boolean {
+  return id.startsWith(SIGNAL_PREFIX) || id.startsWith("workflow/");
 }
 
 export function isTimer(id: string): boolean {
@@ -36,7 +47,19 @@ export function forgotten(tag: string): MetalogError {
   return new MetalogError({ code: "trimmed", message: `the history of ${tag} was trimmed while it ran` });
 }
 
+/** A record's number, as a value that comes back from JSON as it was. */
+function numberOf({ seq }: Entry): number | bigint {
+  return seq <= Number.MAX_SAFE_INTEGER ? Number(seq) : seq;
+}
+
+/** The workflow that awaits this one's result, and the ID under which it wants it. */
+export interface Parent {
+  id: string;
+  note: string;
+}
+
 interface Carried {
+  cancel?: { seq: number | bigint; reason: string };
   round?: number;
   untaken?: (number | bigint)[];
   signals?: string[];
@@ -52,40 +75,54 @@ export class History {
   last = 0n;
   /** The log has reached this time. */
   time = 0;
+  /** The input's content. */
+  start: { value?: unknown; name?: string; parent?: Parent } = {};
+  cancel: Entry | undefined;
+  wasSuspended = false;
+  hasEnded = false;
   readonly #byId = new Map<string, Entry>();
+  // Many runs need none of the next three, and each costs the garbage collector as much as a record.
   /** Records of other home tags that carry this one. They may have the same IDs. */
-  readonly #foreign = new Map<string, Entry>();
-  readonly #events = new Map<string, Entry[]>();
-  readonly #openTimers = new Map<string, number>();
+  #foreign: Map<string, Entry> | undefined;
+  #events: Map<string, Entry[]> | undefined;
+  #openTimers: Map<string, number> | undefined;
   #format = FORMAT;
   readonly #prefix: string;
   readonly #began: bigint;
   /** Their digests, oldest first. */
-  readonly #signals: Set<string>;
-  readonly #untaken: Set<bigint>;
+  #signals: Set<string> | undefined;
+  readonly #untaken: Set<bigint> | undefined;
 
   constructor(
     readonly tag: string,
     checkpoint?: Entry,
   ) {
-    const { round = 0, untaken = [], signals } = (checkpoint ? this.content(checkpoint) : {}) as Carried;
+    const {
+      round = 0,
+      untaken = [],
+      signals,
+      cancel,
+    } = (checkpoint ? this.content(checkpoint) : {}) as Carried;
     this.round = round;
     this.#prefix = round > 0 ? `${round}/` : "";
-    this.#signals = new Set(signals);
-    this.#untaken = new Set(untaken.map(BigInt));
+    this.#signals = signals && new Set(signals);
+    this.#untaken = checkpoint && new Set(untaken.map(BigInt));
     this.last = this.#began = checkpoint?.seq ?? 0n;
     this.first = BigInt(untaken[0] ?? this.#began);
     this.time = checkpoint?.time ?? 0;
     if (checkpoint) this.#addOwn({ ...checkpoint, id: "input" });
+    if (checkpoint && cancel)
+      this.cancel = { ...checkpoint, seq: BigInt(cancel.seq), data: Buffer.from(encode(cancel)) };
   }
 
-  hasEnded(): boolean {
-    return this.#byId.has("result") || this.#byId.has("checkpoint");
+  /** A record's names as the key of a Map. Joining them costs more than the lookup, and is rarely needed. */
+  slotOf(tag: string, id: string): string {
+    return tag === this.tag ? id : pairOf(tag, id);
   }
 
   /** Rounds may use the same names, so the log has most IDs with their round. */
   storedId(id: string): string {
-    return id === "result" || id.startsWith(SIGNAL_PREFIX) ? id : this.#prefix + id;
+    return this.round === 0 || id === "result" || isNote(id) ? id : this.#prefix + id;
   }
 
   /** Another round's record gets an ID that nothing asks for. */
@@ -99,27 +136,38 @@ export class History {
   }
 
   /** What begins the next round, if it follows the last record. `taken` counts each event's waits. */
-  checkpoint(state: unknown, taken: ReadonlyMap<string, number>): Content {
-    const start = this.get("input");
-    const untaken = [...this.#events].flatMap(([event, events]) => events.slice(taken.get(event) ?? 0));
+  checkpoint(state: unknown, taken: ReadonlyMap<string, number>, knowsOfCancel: boolean): Content {
+    const untaken = [...(this.#events ?? [])].flatMap(([event, events]) =>
+      events.slice(taken.get(event) ?? 0),
+    );
     return {
       value: state,
       workflow_format: FORMAT,
       round: this.round + 1,
-      untaken: untaken
-        .sort((one, other) => Number(one.seq - other.seq))
-        .map(({ seq }) => (seq <= Number.MAX_SAFE_INTEGER ? Number(seq) : seq)),
-      signals: [...this.#signals].slice(-REMEMBERED_SIGNALS),
-      name: start && this.content(start).name,
+      untaken: untaken.sort((one, other) => Number(one.seq - other.seq)).map(numberOf),
+      signals: [...(this.#signals ?? [])].slice(-REMEMBERED_SIGNALS),
+      cancel:
+        this.cancel && !knowsOfCancel
+          ? { seq: numberOf(this.cancel), reason: this.#reasonToCancel() }
+          : undefined,
+      name: this.start.name,
+      parent: this.start.parent,
     };
   }
 
+  /** The outcome of an operation that the cancel ends. */
+  cancellation(): Content {
+    const reason = this.#reasonToCancel();
+    const error = `${this.tag} was cancelled${reason && `: ${reason}`}`;
+    return { error, classes: [Cancelled.name], cancelled: true };
+  }
+
   get(id: string, tag = this.tag): Entry | undefined {
-    return tag === this.tag ? this.#byId.get(id) : this.#foreign.get(pairOf(tag, id));
+    return tag === this.tag ? this.#byId.get(id) : this.#foreign?.get(pairOf(tag, id));
   }
 
   event(name: string, index: number): Entry | undefined {
-    return this.#events.get(name)?.[index];
+    return this.#events?.get(name)?.[index];
   }
 
   content({ tag, id, data }: Pick<Entry, "tag" | "id" | "data">): Content {
@@ -150,6 +198,7 @@ export class History {
 
   /** Whether the time of the next record could decide if a timer has ended. */
   needsTimes(): boolean {
+    if (!this.#openTimers) return false;
     for (const [id, due] of this.#openTimers) {
       if (due >= this.time) return true;
       this.#openTimers.delete(id);
@@ -160,18 +209,18 @@ export class History {
   add(entry: Entry): void {
     const { tag, id } = entry;
     if (entry.seq <= this.#began) {
-      if (this.#untaken.has(entry.seq)) this.#addEvent(entry);
+      if (this.#untaken?.has(entry.seq)) this.#addEvent(entry);
       return;
     }
     if (tag !== this.tag) {
-      if (!this.get(id, tag)) this.#foreign.set(pairOf(tag, id), entry);
+      if (!this.get(id, tag)) (this.#foreign ??= new Map()).set(pairOf(tag, id), entry);
     } else if (!id.startsWith(SIGNAL_PREFIX)) {
       this.#addOwn(entry);
     } else if (!this.get(id)) {
       // A trim ends the protection of an ID, so the log may have a signal twice. It counts once.
       this.#byId.set(id, entry);
       const digest = keyOf(tag, id).slice(0, 16);
-      if (!this.#signals.has(digest)) this.#addEvent(entry);
+      if (!(this.#signals ??= new Set()).has(digest)) this.#addEvent(entry);
       this.#signals.add(digest);
     }
     this.entries.push(entry);
@@ -184,7 +233,7 @@ export class History {
     try {
       const { event } = decode(entry.data);
       if (typeof event !== "string") throw new TypeError('it has no "event"');
-      const events = this.#events.get(event) ?? [];
+      const events = (this.#events ??= new Map<string, Entry[]>()).get(event) ?? [];
       events.push(entry);
       this.#events.set(event, events);
     } catch (problem) {
@@ -195,15 +244,37 @@ export class History {
     }
   }
 
+  #reasonToCancel(): string {
+    try {
+      const { reason } = decode((this.cancel as Entry).data);
+      return typeof reason === "string" ? reason : "";
+    } catch {
+      return "";
+    }
+  }
+
   #addOwn(entry: Entry): void {
     const { id, data } = entry;
-    if (this.get(id)) throw forgotten(this.tag);
-    const format = data.includes('"workflow_format"') ? Number(this.content(entry).workflow_format ?? 1) : 1;
-    if (format > FORMAT)
-      throw new HistoryMismatch(`the history of ${this.tag} needs a newer release of the SDK`);
-    if (id === "input") this.#format = format;
+    if (this.#byId.has(id)) {
+      if (id === CANCEL) return;
+      throw forgotten(this.tag);
+    }
+    if (id === "input" || data.includes(FORMAT_FIELD)) {
+      const content = this.content(entry);
+      const format = Number(content.workflow_format ?? 1);
+      if (format > FORMAT)
+        throw new HistoryMismatch(`the history of ${this.tag} needs a newer release of the SDK`);
+      if (id === "input") {
+        this.#format = format;
+        this.start = format > 1 ? content : this.content(entry);
+      }
+    }
     this.#byId.set(id, entry);
-    if (isTimer(id)) this.#openTimers.set(id, this.due(entry));
-    else if (id.startsWith("wait/")) this.#openTimers.delete(id.replace("wait/", "deadline/"));
+    if (id.startsWith("step/")) return;
+    if (isTimer(id)) (this.#openTimers ??= new Map()).set(id, this.due(entry));
+    else if (id.startsWith("wait/")) this.#openTimers?.delete(id.replace("wait/", "deadline/"));
+    else if (id.startsWith(SUSPEND_PREFIX)) this.wasSuspended = true;
+    else if (id === "result" || id === "checkpoint") this.hasEnded = true;
+    else if (id === CANCEL) this.cancel ??= entry;
   }
 }

@@ -2,20 +2,24 @@
 // A workflow's ID is a tag, and that tag's records are its history. Values are recorded as JSON.
 import type { Client } from "../client.js";
 import { hasCode } from "../errors.js";
+import { unlessOutage } from "../paging.js";
 import { drawId } from "../request.js";
 import type { Checkpoint } from "./checkpoints.js";
 import type { Context } from "./context.js";
-import { HistoryMismatch, valueOf } from "./errors.js";
-import { type Entry, FORMAT, SIGNAL_PREFIX } from "./history.js";
+import { valueOf } from "./errors.js";
+import { CANCEL, type Entry, FORMAT, SIGNAL_PREFIX } from "./history.js";
 import { Recorder } from "./recorder.js";
 import { checkEvent } from "./replay.js";
-import { Run } from "./run.js";
+import { openOrBegin, runRounds } from "./rounds.js";
 import { outside } from "./scope.js";
+import { appendStart, startRecords } from "./starting.js";
 import { decode, encode, same } from "./values.js";
 
 export { Checkpoint } from "./checkpoints.js";
 export type { CancelOptions, Context } from "./context.js";
-export { HistoryMismatch, TerminalError, WaitTimeout } from "./errors.js";
+export { Cancelled, HistoryMismatch, TerminalError, WaitTimeout } from "./errors.js";
+export { fetchHandler, nodeHandler } from "./handlers.js";
+export { show, type Status, unfinished } from "./status.js";
 
 /**
  * Starts or resumes the workflow `id`, and gives its result. Every run gets the first run's input.
@@ -30,16 +34,14 @@ export async function run<Result, Input = undefined>(
   { name, hold = true }: { name?: string; hold?: boolean } = {},
 ): Promise<Result> {
   const recorder = new Recorder(client, id, hold);
-  do {
-    const firstInput = (await openHistory(recorder, name, input)) as Input;
-    if (recorder.history.hasEnded()) continue;
-    const context = new Run(recorder);
-    // A twin may have gone on, and released this round.
-    await outside(() => context.complete(() => workflow(context, firstInput))).catch((error: unknown) =>
-      recorder.skipPast(error),
-    );
-  } while (!recorder.history.get("result"));
+  await openOrBegin(recorder, name, input);
+  await outside(() => runRounds(recorder, workflow));
   return recordedResult(recorder) as Result;
+}
+
+/** Has the cluster run the workflow `id`, by calling its prefix's function. False if it had begun. */
+export async function start(client: Client, id: string, input?: unknown): Promise<boolean> {
+  return await appendStart(client, id, startRecords(input, drawId()));
 }
 
 /** Sends an event to a workflow, once for each `id`. That workflow needn't have started. */
@@ -71,34 +73,31 @@ export async function result<T = unknown>(
   { timeoutMs = Infinity } = {},
 ): Promise<T> {
   const [recorder, deadline] = [new Recorder(client, workflow), performance.now() + timeoutMs];
-  const finished = (): boolean => recorder.history.get("result") !== undefined;
-  while (!finished() && performance.now() < deadline) {
-    await recorder.follow(deadline - performance.now()).catch((error: unknown) => recorder.skipPast(error));
-    if (recorder.history.get("checkpoint")) await recorder.open();
+  for (let lastTry = false; !lastTry;) {
+    lastTry = performance.now() >= deadline;
+    const waiting = recorder.awaitResult(deadline - performance.now());
+    const entry = await (lastTry ? waiting : unlessOutage(waiting));
+    if (entry) return valueOf(recorder.history.content(entry)) as T;
   }
-  if (!finished()) await recorder.open();
-  if (finished()) return recordedResult(recorder) as T;
   throw Object.assign(new Error(`${workflow} didn't finish within ${timeoutMs} ms`), {
     name: "TimeoutError",
   });
 }
 
-/** Reads the history, or starts it, and gives the first run's input. */
-async function openHistory(recorder: Recorder, name: string | undefined, input: unknown): Promise<unknown> {
-  if (name !== undefined && typeof name !== "string")
-    throw new TypeError("a workflow's name must be a string");
+/** Has the workflow's operations throw Cancelled, once. False if it hasn't begun, or has ended. */
+export async function cancel(client: Client, workflow: string, reason = ""): Promise<boolean> {
+  if (typeof reason !== "string") throw new TypeError("the reason must be a string");
+  const recorder = new Recorder(client, workflow);
   await recorder.open();
-  const { history } = recorder;
-  recorder.put("input", { value: input, workflow_format: FORMAT, name: name || undefined });
-  await recorder.flush();
-  const entry = history.get("input");
-  const first = (entry ? history.content(entry) : {}) as { name?: string; value?: unknown };
-  if ((first.name ?? name) === name) {
-    await recorder.releaseEarlierRounds();
-    return first.value;
+  if (!recorder.history.get("input") || recorder.history.get("result")) return false;
+  try {
+    await client.append(workflow, encode({ workflow_format: FORMAT, reason: reason || undefined }), {
+      id: CANCEL,
+    });
+  } catch (error) {
+    if (!hasCode(error, "id_reused")) throw error;
   }
-  const mine = name === undefined ? "one without a name" : `'${name}'`;
-  throw new HistoryMismatch(`${history.tag} belongs to the workflow '${first.name}', not to ${mine}`);
+  return true;
 }
 
 function recordedResult({ history }: Recorder): unknown {

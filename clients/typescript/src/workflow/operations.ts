@@ -13,7 +13,10 @@ const LONGEST_RETRY_MS = 30_000;
 
 export abstract class Operation {
   readonly timer?: Timer;
-  cancelled = false;
+  dropped = false;
+  /** Whether the workflow's cancel ends it. */
+  cancellable = false;
+  inStep = false;
   protected readonly history: History;
 
   constructor(
@@ -70,8 +73,11 @@ export class Step extends Recorded {
   }
 
   /** Calls the function until it gives an outcome, and queues that. A twin's outcome will do too. */
-  async perform(ended: AbortSignal): Promise<void> {
+  async perform(run: { ended: AbortSignal }): Promise<void> {
     for (let failures = 0; this.#isNeeded(); failures++) {
+      // A twin may have called the function already, so only a record can say that it was cancelled.
+      if (this.cancellable && this.history.cancel)
+        return this.recorder.put(this.id, this.history.cancellation());
       let content: Content | undefined;
       try {
         content = { value: await this.fn(this.history.keyOf(this.id)) };
@@ -81,12 +87,14 @@ export class Step extends Recorded {
       }
       if (!this.#isNeeded()) return;
       if (content) return this.recorder.put(this.id, { ...content, waits: this.waits });
-      await sleep(Math.min(FIRST_RETRY_MS * 2 ** failures, LONGEST_RETRY_MS), undefined, { signal: ended });
+      await sleep(Math.min(FIRST_RETRY_MS * 2 ** failures, LONGEST_RETRY_MS), undefined, {
+        signal: run.ended,
+      });
     }
   }
 
   #isNeeded(): boolean {
-    return !this.cancelled && !this.position();
+    return !this.dropped && !this.position();
   }
 }
 
@@ -132,7 +140,7 @@ export class Wait extends Operation {
 
   constructor(
     recorder: Recorder,
-    private readonly event: string,
+    readonly event: string,
     number: number,
     private readonly timeoutMs: number | undefined,
     private readonly taken: Map<string, number>,

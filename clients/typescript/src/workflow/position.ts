@@ -16,6 +16,10 @@ export function precedes(first: Position, second: Position): boolean {
   return first[part] < second[part];
 }
 
+export function isSame(first: Position, second: Position | undefined): boolean {
+  return first[0] === second?.[0] && first[1] === second[1] && first[2] === second[2];
+}
+
 export function earlier(first: Position | undefined, second: Position | undefined): Position | undefined {
   return !first || (second && precedes(second, first)) ? second : first;
 }

@@ -4,8 +4,9 @@ import { hasCode } from "../errors.js";
 import { FOLLOW_WAIT_MS, unlessOutage } from "../paging.js";
 import type { Appended, Page } from "../values.js";
 import { Checkpoint, findCheckpoint } from "./checkpoints.js";
-import { type Entry, forgotten, History, isTimer, pairOf } from "./history.js";
-import { type Content, encode } from "./values.js";
+import type { Dispatch } from "./dispatch.js";
+import { type Entry, forgotten, History, isTimer, SIGNAL_PREFIX, SUSPEND_PREFIX } from "./history.js";
+import { type Content, encode, mayHaveLargeNumber } from "./values.js";
 
 /** With the largest record on top, a batch stays within the log's limits. */
 const BATCH_BYTES = 512 << 10;
@@ -18,16 +19,19 @@ type Queued = Pick<Entry, "tag" | "id" | "data">;
 /** `put` queues a record, and `flush` appends what is queued. Call `flush` from one place at a time. */
 export class Recorder {
   history: History;
-  readonly #client: Client;
   readonly #hold: boolean;
   readonly #queued = new Map<string, Queued>();
   #readUpto = 0n;
   #lastRead = 0n;
 
-  constructor(client: Client, tag: string, hold = true) {
+  constructor(
+    readonly client: Client,
+    tag: string,
+    hold = true,
+    readonly dispatch?: Dispatch,
+  ) {
     this.history = new History(tag);
     this.#hold = hold;
-    this.#client = client;
   }
 
   hasQueued(): boolean {
@@ -36,8 +40,9 @@ export class Recorder {
 
   /** After `flush` the history has this ID, with this content or with that of a twin that came first. */
   put(id: string, content: Content, tag = this.history.tag): void {
-    if (this.history.get(id, tag) || this.#queued.has(pairOf(tag, id))) return;
-    this.#queued.set(pairOf(tag, id), { tag, id, data: Buffer.from(encode(content)) });
+    const slot = this.history.slotOf(tag, id);
+    if (this.history.get(id, tag) || this.#queued.has(slot)) return;
+    this.#queued.set(slot, { tag, id, data: Buffer.from(encode(content)) });
   }
 
   /** Reads the newest round. */
@@ -57,7 +62,7 @@ export class Recorder {
   /** Throws the error, unless it is `trimmed` and there is a later round to go on with. */
   async skipPast(error: unknown): Promise<void> {
     if (!hasCode(error, "trimmed")) throw error;
-    const history = new History(this.history.tag, await findCheckpoint(this.#client, this.history.tag));
+    const history = new History(this.history.tag, await findCheckpoint(this.client, this.history.tag));
     if (history.round <= this.history.round) throw error;
     this.history = history;
     this.#readUpto = history.first - 1n;
@@ -65,24 +70,50 @@ export class Recorder {
     this.#queued.clear();
   }
 
-  async releaseEarlierRounds(): Promise<void> {
+  /** Its input didn't hold the tag. The condition keeps this from following a twin's result. */
+  async holdFormat1(): Promise<void> {
     const { history } = this;
-    if (history.round > 0 && !history.hasEnded())
-      await this.#client.release(history.tag, { before: history.first });
+    while (this.#hold && !("workflow_format" in history.start) && !history.get("hold") && !history.hasEnded) {
+      await this.#extend([{ tag: history.tag, id: "hold", data: Buffer.from("{}") }]);
+    }
   }
 
-  /** Records the result or a checkpoint, unless a twin does. */
-  async endRound(result: Content, taken: ReadonlyMap<string, number>): Promise<void> {
+  async releaseEarlierRounds(): Promise<void> {
     const { history } = this;
-    if (!(result.value instanceof Checkpoint)) {
-      this.put("result", result);
-      return this.flush();
+    if (!history.hasEnded && !history.wasSuspended)
+      await this.client.release(history.tag, { before: history.first });
+  }
+
+  /** Records the result or a checkpoint, unless a twin does. Nothing may be queued. */
+  async endRound(result: Content, taken: ReadonlyMap<string, number>, knowsOfCancel: boolean): Promise<void> {
+    const { history } = this;
+    if (result.value instanceof Checkpoint) {
+      // A checkpoint sums up all that precedes it, so it has a condition.
+      while (!history.hasEnded) {
+        const data = Buffer.from(encode(history.checkpoint(result.value.state, taken, knowsOfCancel)));
+        await this.#extend([{ tag: history.tag, id: "checkpoint", data }]);
+      }
+      return;
     }
-    // A checkpoint sums up all that precedes it, so it has a condition.
-    while (!history.hasEnded()) {
-      const data = Buffer.from(encode(history.checkpoint(result.value.state, taken)));
-      await this.#extend([{ tag: history.tag, id: "checkpoint", data }]);
+    const { parent } = history.start;
+    if (parent) {
+      // Nothing runs a workflow after its result, so the parent is told first. Twins agree by that note.
+      this.put(parent.note, result, parent.id);
+      await this.flush();
+      const note = history.get(parent.note, parent.id);
+      if (note) result = history.content(note);
     }
+    this.put("result", result);
+    await this.flush();
+  }
+
+  /** Leaves the workflow to the dispatcher, unless its history has a record that this run hasn't read. */
+  async suspend(content: Content): Promise<boolean> {
+    const { tag, last } = this.history;
+    const record = { tag, id: `${SUSPEND_PREFIX}${last}`, data: Buffer.from(encode(content)) };
+    if (await this.#append(tag, [record], last)) return true;
+    await this.catchUp();
+    return false;
   }
 
   /**
@@ -92,7 +123,7 @@ export class Recorder {
   async catchUp(signal?: AbortSignal): Promise<void> {
     let known = this.#lastRead;
     const after = known ? known - 1n : this.#readUpto;
-    for await (const page of this.#client.pages(this.history.tag, { after, signal })) {
+    for await (const page of this.client.pages(this.history.tag, { after, signal })) {
       if (known && page.records[0]?.seq !== known) throw forgotten(this.history.tag);
       known = 0n;
       this.#addPage(page);
@@ -104,8 +135,22 @@ export class Recorder {
   async follow(ms: number, signal?: AbortSignal): Promise<void> {
     const waitMs = Math.min(Math.max(ms, 0), FOLLOW_WAIT_MS);
     // On a slow link a large page would outlast a plain read's timeout, again and again.
-    const first = this.#client.read(this.history.tag, { after: this.#readUpto, limit: 1, waitMs, signal });
+    const first = this.client.read(this.history.tag, { after: this.#readUpto, limit: 1, waitMs, signal });
     await unlessOutage(first.then(() => this.catchUp(signal)));
+  }
+
+  /** Waits up to `ms`. It reads the history only to learn of checkpoints, or that it is gone. */
+  async awaitResult(ms: number): Promise<Entry | undefined> {
+    const options = { after: this.history.last, waitMs: Math.min(Math.max(ms, 0), FOLLOW_WAIT_MS) };
+    try {
+      const record = await this.client.byId(this.history.tag, "result", options);
+      // What a large number means depends on the input's format.
+      if (record && !mayHaveLargeNumber(record.data.toString())) return record;
+    } catch (error) {
+      if (!hasCode(error, "trimmed")) throw error;
+    }
+    await this.open();
+    return this.history.get("result");
   }
 
   async flush(): Promise<void> {
@@ -131,7 +176,7 @@ export class Recorder {
   }
 
   #batches(): Map<string, Queued[]> {
-    if (this.history.hasEnded()) this.#queued.clear();
+    if (this.history.hasEnded) this.#queued.clear();
     const batches = new Map<string, Queued[]>();
     let size = 0;
     for (const record of this.#queued.values()) {
@@ -158,10 +203,10 @@ export class Recorder {
     const appended = await this.#append(history.tag, batch, history.last);
     if (appended && !appended.duplicate && !needsTimes) {
       let { seq } = appended;
-      for (const record of batch) this.#add({ ...record, seq: seq++, time: history.time });
-    } else {
-      await this.catchUp();
+      for (const { tag, id, data } of batch) this.#add({ seq: seq++, tag, id, time: history.time, data });
+      return true;
     }
+    await this.catchUp();
     return this.#hasAnyOf(batch);
   }
 
@@ -169,11 +214,12 @@ export class Recorder {
     const own = tag === this.history.tag;
     const also = own ? [] : [this.history.tag];
     // A signal may be its workflow's first record, but must not hold one that has ended.
-    const hold = own ? this.#hold && batch.some(({ id }) => id === "input") : "ifNew";
+    const signals = !own && batch.some(({ id }) => id.startsWith(SIGNAL_PREFIX));
+    const hold = signals ? "ifNew" : this.#hold && batch.some(({ id }) => id === "input" || id === "hold");
     const release = own && batch.some(({ id }) => id === "result");
     const entries = batch.map(({ id, data }) => ({ id: this.history.storedId(id), data, also }));
     try {
-      return await this.#client.appendBatch(tag, entries, { ifLast, hold, release });
+      return await this.client.appendBatch(tag, entries, { ifLast, hold, release });
     } catch (error) {
       if (hasCode(error, "conflict") && error.seq < (ifLast ?? 0n)) throw forgotten(tag);
       if (hasCode(error, "conflict") || hasCode(error, "id_reused")) return undefined;
@@ -182,7 +228,10 @@ export class Recorder {
   }
 
   #addPage(page: Page): void {
-    for (const record of page.records) this.#add({ ...record, id: this.history.localId(record) });
+    for (const record of page.records) {
+      const { seq, tag, time, data } = record;
+      this.#add({ seq, tag, id: this.history.localId(record), time, data });
+    }
     if (page.next > this.#readUpto) this.#readUpto = page.next;
   }
 
@@ -190,6 +239,6 @@ export class Recorder {
     if (entry.seq <= this.#readUpto) return;
     this.history.add(entry);
     this.#readUpto = this.#lastRead = entry.seq;
-    this.#queued.delete(pairOf(entry.tag, entry.id));
+    this.#queued.delete(this.history.slotOf(entry.tag, entry.id));
   }
 }

@@ -3,16 +3,19 @@
 // A run gives the workflow one outcome at a time, and lets it go as far as it can before the next. The next
 // is always that of the pending operation which ended first in the log. So the history alone decides what the
 // workflow sees, races included.
-import { read } from "../request.js";
-import { pageOf } from "../wire.js";
+import { checkNames } from "../request.js";
+import { ChildResult, startOf } from "./children.js";
 import { Heap } from "./heap.js";
-import { type History, pairOf } from "./history.js";
+import { type Entry, type History, pairOf } from "./history.js";
 import { count, type Operation, Recorded, Send, Sleep, Step, Wait } from "./operations.js";
-import { type Position, precedes } from "./position.js";
+import { isSame, type Position, positionOf, precedes } from "./position.js";
 import type { Recorder } from "./recorder.js";
 import { checkMs } from "./timer.js";
 import type { Content } from "./values.js";
 import { WaitCounts } from "./wait-counts.js";
+
+/** Waiting this long costs less than being called again. */
+const SHORT_WAIT_MS = 50;
 
 interface Ended {
   position: Position;
@@ -37,18 +40,24 @@ export class Replay {
   #seen: number;
   #uncalled: Step[] = [];
   readonly #names = new Set<string>();
-  readonly #sent = new Map<string, number>();
+  #sent: Map<string, number> | undefined;
   readonly taken = new Map<string, number>();
-  readonly #lastWait = new Map<string, Wait>();
-  readonly #counts: WaitCounts;
+  #lastWait: Map<string, Wait> | undefined;
+  #counts: WaitCounts | undefined;
   /** It began with nothing pending, and nothing has since. */
   #alone: Operation | undefined;
+  /** Whether a step's function begins the next operation. */
+  inStep = false;
+  /** Whether the workflow has been given it. */
+  knowsOfCancel = false;
+  /** Pending, but only the cancel can end them. */
+  #stopped: Set<Operation> | undefined;
+  #toCancel: Operation[] = [];
 
   constructor(recorder: Recorder) {
     this.#recorder = recorder;
     this.#history = recorder.history;
     this.#seen = this.#history.entries.length;
-    this.#counts = new WaitCounts(recorder);
   }
 
   step(name: string, fn: (key: string) => unknown, retries: number): Step {
@@ -58,22 +67,24 @@ export class Replay {
   }
 
   wait(event: string, timeoutMs: number | undefined): Wait {
+    this.#refuseInsideStep("wait");
     const { tag } = this.#history;
     if (timeoutMs === Infinity) timeoutMs = undefined;
     if (timeoutMs !== undefined) checkMs(timeoutMs);
-    const last = this.#lastWait.get(checkEvent(event));
+    const last = (this.#lastWait ??= new Map<string, Wait>()).get(checkEvent(event));
     if (last && this.#pending.has(last)) {
       throw new Error(`${tag} is already waiting for '${event}': await or abort that wait first`);
     }
-    const number = this.#counts.count(event);
+    const number = this.#waitCounts().count(event);
     const wait = new Wait(this.#recorder, event, number, timeoutMs, this.taken);
     this.#lastWait.set(event, wait);
     return this.#begin(wait);
   }
 
   signal(workflow: string, event: string, value: unknown): Send {
-    read(pageOf, workflow ?? "", {}); // This refuses what is no tag.
-    const number = count(this.#sent, pairOf(workflow, checkEvent(event)));
+    this.#refuseInsideStep("signal");
+    checkNames(workflow);
+    const number = count((this.#sent ??= new Map<string, number>()), pairOf(workflow, checkEvent(event)));
     return this.#begin(new Send(this.#recorder, workflow, event, value, number));
   }
 
@@ -82,36 +93,65 @@ export class Replay {
     return this.#begin(new Sleep(this.#recorder, this.#claim(`sleep/${name}`), ms));
   }
 
-  /** A cancelled wait takes no event. A signal is still sent, since another run may have sent it. */
-  cancel(operation: Operation): void {
-    operation.cancelled = true;
+  start(child: string, input: unknown, awaited: boolean): Step {
+    checkNames(child);
+    const start = startOf(this.#recorder, child, input, awaited);
+    if (this.#names.has(start.id)) throw new Error(`${this.#history.tag} starts ${child} twice`);
+    this.#names.add(start.id);
+    this.#uncalled.push(this.#begin(start));
+    return start;
+  }
+
+  childResult(child: string): ChildResult {
+    return this.#begin(new ChildResult(this.#recorder, child));
+  }
+
+  /** A dropped wait takes no event. A signal is still sent, since another run may have sent it. */
+  drop(operation: Operation): void {
+    operation.dropped = true;
     this.#pending.delete(operation);
     this.#watched.delete(operation);
   }
 
   /** The next outcome, if the history has it. Call it only when the workflow can go no further. */
   next(): [Operation, Content] | undefined {
+    const cancelled = this.#toCancel.length > 0 && this.#nextToCancel();
+    if (cancelled) return cancelled;
     this.#readOn();
     for (let first; (first = this.#ended.first());) {
       const { operation, position } = first;
-      if (this.#pending.has(operation) && !operation.isCertain()) return undefined;
+      const stopped = this.#isAfterCancel(operation, position);
+      if (this.#pending.has(operation) && !stopped && !operation.isCertain()) return undefined;
       this.#ended.pop();
       if (!this.#pending.has(operation)) continue;
-      if (operation.position()?.join() !== position.join()) {
+      if (!isSame(position, operation.position())) {
         this.#locate(operation);
         continue;
       }
+      const content = stopped ? {} : operation.finish();
+      if (stopped || (operation.cancellable && content.cancelled)) {
+        (this.#stopped ??= new Set()).add(operation);
+        continue;
+      }
       this.#pending.delete(operation);
-      const content = operation.finish();
-      if (operation === this.#alone) this.#counts.check(operation, content);
+      if (operation === this.#alone && (content.waits || !(operation instanceof Step)))
+        this.#waitCounts().check(operation, content);
       return [operation, content];
     }
-    return undefined;
+    return this.#history.cancel && this.#nextToCancel();
   }
 
   /** Call it when `next` gives nothing. Until then, a recorded outcome may yet make a step needless. */
   stepsToCall(): Step[] {
-    return this.#ended.first() ? [] : this.stepsBegunAfter(0);
+    if (this.#ended.first() || this.#uncalled.length === 0) return [];
+    const [steps, { dispatch }] = [this.stepsBegunAfter(0), this.#recorder];
+    // A late run leaves new steps to the next. Each run calls some, however long its replay took.
+    if (dispatch?.hasCalledSteps && dispatch.isLate() && !this.#history.cancel) {
+      this.#uncalled = steps.filter((step) => !step.inStep);
+      return steps.filter((step) => step.inStep);
+    }
+    if (dispatch) dispatch.hasCalledSteps ||= steps.length > 0;
+    return steps;
   }
 
   /** How many operations have begun. */
@@ -138,9 +178,67 @@ export class Replay {
     return first;
   }
 
+  /**
+   * What to tell the dispatcher, if the run should end here. Call it after `stepsToCall`, with what
+   * `pollTimers` gave. It holds for the history's last record.
+   */
+  suspension(alarm: number): Content | undefined {
+    const { dispatch } = this.#recorder;
+    const idle = this.#pending.size > 0 && this.#pending.size === this.#watched.size + this.#uncalled.length;
+    if (!dispatch || !idle || this.#recorder.hasQueued() || this.#seen < this.#history.entries.length)
+      return undefined;
+    if (this.#uncalled.length > 0) return { until: 0 };
+    if (alarm < performance.now() + SHORT_WAIT_MS && !dispatch.isLate()) return undefined;
+    const events = [...this.#watched].flatMap((it) => (it instanceof Wait ? [it.event] : [])).sort();
+    const first: Record<string, number> = {};
+    for (const { timer } of this.#watched) {
+      for (const [field, at] of Object.entries(timer?.wakeTimes() ?? {}))
+        first[field] = Math.min(at, first[field] ?? at);
+    }
+    return { events: events.length > 0 ? events : undefined, ...first };
+  }
+
+  /**
+   * The steps that were under way end first. Then all that is pending gets the cancel together, so that no
+   * branch takes its next step for a compensation.
+   */
+  #nextToCancel(): [Operation, Content] | undefined {
+    if (!this.knowsOfCancel) {
+      const pending = [...this.#pending.keys()].filter((it) => it.cancellable);
+      if (pending.length === 0 || !pending.every((it) => this.#stopped?.has(it) || this.#watched.has(it)))
+        return undefined;
+      // The order in which branches begin differs between languages, and that of keys doesn't.
+      const keyed = pending.map((it) => [this.#history.keyOf(it.id), it] as const);
+      this.#toCancel = keyed.sort(([one], [other]) => (one < other ? 1 : -1)).map(([, it]) => it);
+      this.knowsOfCancel = true;
+    }
+    for (let operation; (operation = this.#toCancel.pop());) {
+      if (!this.#pending.has(operation)) continue;
+      this.drop(operation);
+      return [operation, this.#history.cancellation()];
+    }
+    return undefined;
+  }
+
+  #isAfterCancel(operation: Operation, position: Position): boolean {
+    const cancel = positionOf(this.#history.cancel);
+    return (
+      !!cancel && operation.cancellable && !(operation instanceof Recorded) && precedes(cancel, position)
+    );
+  }
+
+  #waitCounts(): WaitCounts {
+    return (this.#counts ??= new WaitCounts(this.#recorder));
+  }
+
+  #refuseInsideStep(what: string): void {
+    if (!this.inStep) return;
+    throw new Error(`a step's function can't ${what}, since a replay skips it: do that outside the step`);
+  }
+
   #claim(id: string): string {
     const { tag } = this.#history;
-    read(pageOf, tag, {}, id); // A name that can't be recorded is refused before anything is done.
+    checkNames(tag, this.#history.storedId(id)); // A name that can't be recorded is refused before anything is done.
     if (this.#names.has(id)) {
       throw new Error(`${tag} uses the name '${id}' twice: in a loop, put the index in the name`);
     }
@@ -149,8 +247,10 @@ export class Replay {
   }
 
   #begin<Begun extends Operation>(operation: Begun): Begun {
+    operation.inStep = this.inStep;
+    operation.cancellable = !this.inStep && !this.knowsOfCancel;
     this.#alone = this.#pending.size === 0 ? operation : undefined;
-    if (this.#alone) this.#counts.record(operation);
+    if (this.#alone) this.#counts?.record(operation);
     this.#pending.set(operation, ++this.#begun);
     this.#locate(operation);
     return operation;
@@ -163,19 +263,20 @@ export class Replay {
       this.#watched.delete(operation);
       this.#ended.push({ position, operation });
     } else if (operation instanceof Recorded) {
-      this.#byRecord.set(pairOf(operation.tag, operation.id), operation);
+      this.#byRecord.set(this.#history.slotOf(operation.tag, operation.id), operation);
     } else {
       this.#watched.add(operation);
     }
   }
 
   #readOn(): void {
-    const entries = this.#history.entries.slice(this.#seen);
-    if (entries.length === 0) return;
-    this.#seen += entries.length;
-    for (const { tag, id } of entries) {
-      const operation = this.#byRecord.get(pairOf(tag, id));
-      if (operation && this.#byRecord.delete(pairOf(tag, id))) this.#locate(operation);
+    const { entries } = this.#history;
+    if (this.#seen === entries.length) return;
+    while (this.#seen < entries.length) {
+      const { tag, id } = entries[this.#seen++] as Entry;
+      const slot = this.#history.slotOf(tag, id);
+      const operation = this.#byRecord.get(slot);
+      if (operation && this.#byRecord.delete(slot)) this.#locate(operation);
     }
     for (const operation of this.#watched) this.#locate(operation);
   }

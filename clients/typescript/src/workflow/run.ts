@@ -9,7 +9,8 @@ import { HistoryMismatch, recordedForm, valueOf } from "./errors.js";
 import { type Operation, Sleep, type Step } from "./operations.js";
 import type { Recorder } from "./recorder.js";
 import { Replay } from "./replay.js";
-import { asStepOf, asWorkflow, isInStepOf } from "./scope.js";
+import { asStepOf, asWorkflow, isInStepOf, markAsHandledInAnyScope } from "./scope.js";
+import { whenAtRest } from "./turns.js";
 import type { Content } from "./values.js";
 
 const DEFAULT_RETRIES = 3;
@@ -18,61 +19,65 @@ const MAX_REFUSALS = 100;
 const ENDED = new Error("this run of the workflow has ended");
 
 interface Waiter {
-  resolve(content: Content): void;
+  resolve(value: unknown): void;
   reject(reason: unknown): void;
+  unhook?: () => void;
 }
 
-/** Resolves once all promises are as far as they can get: a tick waits for the last microtask. */
-function atRest(): Promise<void> {
-  return new Promise((resolve) => queueMicrotask(() => process.nextTick(resolve)));
-}
+type End = { result?: Content; suspended?: boolean } | { failure: unknown };
 
 export class Run implements Context {
   readonly id: string;
   readonly #recorder: Recorder;
   readonly #replay: Replay;
   readonly #waiters = new Map<Operation, Waiter>();
-  readonly #life = new AbortController();
+  #life: AbortController | undefined;
   #writer: Promise<void> | undefined;
   #reading = false;
   #alarm: NodeJS.Timeout | undefined;
-  #wake = (): void => undefined;
+  #awake = false;
   /** Whether the history, and not a timer or I/O, caused the code that is running. */
   #turnIsRecorded = true;
   #begunBeforeTurn = 0;
   #refusals = 0;
-  #end: { result?: Content } | { failure: unknown } | undefined;
+  #end: End | undefined;
+  #onEnd: ((end: End) => void) | undefined;
+  #stopped = false;
 
   constructor(recorder: Recorder) {
     this.id = recorder.history.tag;
     this.#recorder = recorder;
     this.#replay = new Replay(recorder);
-    setMaxListeners(0, this.ended);
   }
 
+  /** Making and aborting a signal costs as much as a step, and most runs need none. */
   get ended(): AbortSignal {
+    if (!this.#life) {
+      this.#life = new AbortController();
+      setMaxListeners(0, this.#life.signal);
+      if (this.#stopped) this.#life.abort(this.#reasonOfEnd());
+    }
     return this.#life.signal;
   }
 
-  /** Afterwards the history has ended. Whatever it throws, the run starts and records nothing more. */
+  /**
+   * Afterwards the history has ended, or the workflow is suspended. Whatever it throws, the run starts and
+   * records nothing more.
+   */
   async complete(body: () => unknown): Promise<void> {
+    const ending = new Promise<End>((resolve) => (this.#onEnd = resolve));
     void asWorkflow(() => this.#runBody(body));
-    while (!this.#end) await this.#advance().catch((failure: unknown) => this.#fail(failure));
-    const end = this.#end;
-    // A step's function is called once the step has begun, even if the workflow returns without awaiting it.
-    if ("result" in end && end.result && !("error" in end.result)) {
-      this.#call(this.#replay.stepsBegunAfter(this.#begunBeforeTurn));
-    }
-    this.#stop();
-    await this.#writer;
+    this.#wake();
+    const end = await ending;
+    if (this.#writer) await this.#writer;
     if ("failure" in end) {
       // Steps that had finished are recorded, so that the next run needn't call them again.
       const sound = !(end.failure instanceof MetalogError || end.failure instanceof HistoryMismatch);
       if (sound) await this.#recorder.flush().catch(() => undefined);
       throw end.failure;
     }
-    await this.#recorder.flush();
-    if (end.result) await this.#recorder.endRound(end.result, this.#replay.taken);
+    if (this.#recorder.hasQueued()) await this.#recorder.flush();
+    if (end.result) await this.#recorder.endRound(end.result, this.#replay.taken, this.#replay.knowsOfCancel);
   }
 
   step<T>(
@@ -86,48 +91,51 @@ export class Run implements Context {
   }
 
   waitFor<T>(event: string, { timeoutMs, signal }: CancelOptions & { timeoutMs?: number } = {}): Promise<T> {
-    return this.#perform(() => this.#outsideSteps("wait").wait(event, timeoutMs), signal);
+    return this.#perform(() => this.#replay.wait(event, timeoutMs), signal);
   }
 
   signal(workflow: string, event: string, value?: unknown): Promise<void> {
-    return this.#perform(() => this.#outsideSteps("signal").signal(workflow, event, value));
+    return this.#perform(() => this.#replay.signal(workflow, event, value));
   }
 
   sleep(name: string, ms: number, { signal }: CancelOptions = {}): Promise<void> {
     return this.#perform(() => this.#replay.sleep(name, ms), signal);
   }
 
-  #outsideSteps(what: string): Replay {
-    if (!isInStepOf(this)) return this.#replay;
-    throw new Error(`a step's function can't ${what}, since a replay skips it: do that outside the step`);
+  start(workflow: string, input?: unknown): Promise<boolean> {
+    return this.#perform(() => this.#replay.start(workflow, input, false));
+  }
+
+  child<T>(workflow: string, input?: unknown, { signal }: CancelOptions = {}): Promise<T> {
+    const started = this.#perform(() => this.#replay.start(workflow, input, true), signal);
+    return markAsHandledInAnyScope(
+      started.then(() => this.#perform<T>(() => this.#replay.childResult(workflow), signal)),
+    );
   }
 
   #perform<T>(begin: () => Operation, signal?: AbortSignal): Promise<T> {
-    const outcome = this.#outcomeOf(begin, signal).then(valueOf);
-    outcome.catch(() => undefined); // It may be awaited late, or never.
-    return outcome as Promise<T>;
-  }
-
-  async #outcomeOf(begin: () => Operation, signal?: AbortSignal): Promise<Content> {
-    if (!this.#end) signal?.throwIfAborted();
-    const operation = this.#begin(begin);
-    if (!operation) {
-      if (this.#refusals++ < MAX_REFUSALS) throw this.#reasonOfEnd();
-      return new Promise(() => undefined);
-    }
-    const inStep = isInStepOf(this);
-    const abort = (): void => this.#abort(operation, signal?.reason, inStep);
-    signal?.addEventListener("abort", abort);
-    this.#wake();
-    try {
-      return await new Promise((resolve, reject) => this.#waiters.set(operation, { resolve, reject }));
-    } finally {
-      signal?.removeEventListener("abort", abort);
-    }
+    const outcome = new Promise<T>((resolve, reject) => {
+      if (!this.#end) signal?.throwIfAborted();
+      const operation = this.#begin(begin);
+      if (!operation) {
+        if (!this.#isSuspended() && this.#refusals++ < MAX_REFUSALS) throw this.#reasonOfEnd();
+        return;
+      }
+      const waiter: Waiter = { resolve, reject };
+      if (signal) {
+        const abort = (): void => this.#abort(operation, signal.reason);
+        signal.addEventListener("abort", abort);
+        waiter.unhook = () => signal.removeEventListener("abort", abort);
+      }
+      this.#waiters.set(operation, waiter);
+      this.#wake();
+    });
+    return markAsHandledInAnyScope(outcome); // It may be awaited late, or never.
   }
 
   #begin(begin: () => Operation): Operation | undefined {
     try {
+      this.#replay.inStep = isInStepOf(this);
       return this.#end ? undefined : begin();
     } catch (failure) {
       this.#fail(failure);
@@ -135,19 +143,25 @@ export class Run implements Context {
     }
   }
 
-  #abort(operation: Operation, reason: unknown, inStep: boolean): void {
-    if (!this.#waiters.has(operation)) return;
-    this.#cancel(operation, reason);
-    if (this.#turnIsRecorded || inStep || operation instanceof Sleep) return;
+  #abort(operation: Operation, reason: unknown): void {
+    this.#replay.drop(operation);
+    this.#takeWaiter(operation)?.reject(reason);
+    this.#wake();
+    if (this.#turnIsRecorded || operation.inStep || operation instanceof Sleep) return;
     const problem = "was aborted by something that the history doesn't record, such as AbortSignal.timeout";
     const advice = "race it against context.sleep, or give the wait a timeout";
     this.#fail(new Error(`an operation of ${this.id} ${problem}: ${advice}`));
   }
 
-  #cancel(operation: Operation, reason: unknown): void {
-    this.#replay.cancel(operation);
-    this.#waiters.get(operation)?.reject(reason);
+  #takeWaiter(operation: Operation): Waiter | undefined {
+    const waiter = this.#waiters.get(operation);
     this.#waiters.delete(operation);
+    waiter?.unhook?.();
+    return waiter;
+  }
+
+  #isSuspended(): boolean {
+    return this.#end !== undefined && "suspended" in this.#end;
   }
 
   #reasonOfEnd(): unknown {
@@ -170,61 +184,94 @@ export class Run implements Context {
     this.#wake();
   }
 
-  /** Gives the workflow one outcome, or else starts what it needs and waits for news. */
-  async #advance(): Promise<void> {
-    await atRest();
-    this.#turnIsRecorded = false;
-    if (this.#end) return;
-    this.#begunBeforeTurn = this.#replay.begun;
-    const next = this.#replay.next();
-    if (next) {
-      const [operation, content] = next;
-      this.#turnIsRecorded = true;
-      this.#waiters.get(operation)?.resolve(content);
-      this.#waiters.delete(operation);
-    } else if (this.#recorder.history.hasEnded()) {
-      this.#end = {};
-    } else {
-      await new Promise<void>((resolve) => {
-        this.#wake = resolve;
-        this.#startWork();
-      });
+  readonly #wake = (): void => {
+    if (this.#awake || this.#stopped) return;
+    this.#awake = true;
+    whenAtRest(this.#advance);
+  };
+
+  /** Gives the workflow one outcome, or else starts what it needs. */
+  readonly #advance = (): void => {
+    this.#awake = this.#turnIsRecorded = false;
+    if (this.#end) return this.#stop(this.#end);
+    try {
+      this.#begunBeforeTurn = this.#replay.begun;
+      const next = this.#replay.next();
+      if (next) this.#deliver(...next);
+      else if (this.#recorder.history.hasEnded) this.#stop((this.#end = {}));
+      else this.#startWork();
+    } catch (failure) {
+      this.#fail(failure);
     }
+  };
+
+  #deliver(operation: Operation, content: Content): void {
+    const waiter = this.#takeWaiter(operation);
+    this.#turnIsRecorded = true;
+    try {
+      waiter?.resolve(valueOf(content));
+    } catch (error) {
+      waiter?.reject(error);
+    }
+    this.#wake();
   }
 
   #startWork(): void {
     this.#call(this.#replay.stepsToCall());
     clearTimeout(this.#alarm);
-    const delayMs = Math.ceil(this.#replay.pollTimers() - performance.now());
-    if (delayMs < Infinity)
-      this.#alarm = setTimeout(() => this.#wake(), Math.min(Math.max(delayMs, 0), LONGEST_MS));
-    if (this.#recorder.hasQueued()) {
-      this.#writer ??= this.#attend(this.#recorder.flushSome(), () => (this.#writer = undefined));
+    const alarm = this.#replay.pollTimers();
+    if (alarm < Infinity) {
+      const delayMs = Math.min(Math.max(Math.ceil(alarm - performance.now()), 0), LONGEST_MS);
+      this.#alarm = setTimeout(this.#wake, delayMs);
     }
-    if (this.#replay.isWaiting() && !this.#reading) {
+    // An append brings any news, so the run follows its tag only while it has nothing to write.
+    if (this.#writer) return;
+    const work = this.#recorder.hasQueued() ? this.#recorder.flushSome() : this.#suspendIfIdle(alarm);
+    if (work) {
+      this.#writer = this.#attend(work, () => (this.#writer = undefined));
+    } else if (this.#replay.isWaiting() && !this.#reading) {
       this.#reading = true;
       void this.#attend(this.#recorder.follow(Infinity, this.ended), () => (this.#reading = false));
     }
   }
 
+  #suspendIfIdle(alarm: number): Promise<void> | undefined {
+    const [suspension, begun] = [this.#replay.suspension(alarm), this.#replay.begun];
+    if (!suspension) return undefined;
+    return this.#recorder.suspend(suspension).then((suspended) => {
+      if (suspended && this.#replay.begun === begun) this.#end ??= { suspended };
+    });
+  }
+
   #call(steps: Step[]): void {
-    for (const step of steps) void this.#attend(step.perform(this.ended));
+    for (const step of steps) void this.#attend(step.perform(this));
   }
 
-  async #attend(work: Promise<void>, done?: () => void): Promise<void> {
-    try {
-      await work;
-    } catch (failure) {
+  #attend(work: Promise<void>, done?: () => void): Promise<void> {
+    const finish = (): void => {
+      done?.();
+      this.#wake();
+    };
+    return work.then(finish, (failure: unknown) => {
       this.#fail(failure);
-    }
-    done?.();
-    this.#wake();
+      finish();
+    });
   }
 
-  #stop(): void {
-    const reason = this.#reasonOfEnd();
+  #stop(end: End): void {
+    // A step's function is called once the step has begun, even if the workflow returns without awaiting it.
+    if ("result" in end && end.result && !("error" in end.result)) {
+      this.#call(this.#replay.stepsBegunAfter(this.#begunBeforeTurn));
+    }
+    this.#stopped = true;
     clearTimeout(this.#alarm);
-    for (const operation of this.#waiters.keys()) this.#cancel(operation, reason);
-    this.#life.abort(reason);
+    for (const operation of this.#waiters.keys()) {
+      this.#replay.drop(operation);
+      const waiter = this.#takeWaiter(operation);
+      // A `catch` would take a suspension for a failure, so a suspended workflow's promises never settle.
+      if (!this.#isSuspended()) waiter?.reject(this.#reasonOfEnd());
+    }
+    this.#life?.abort(this.#reasonOfEnd());
+    this.#onEnd?.(end);
   }
 }

@@ -26,6 +26,11 @@ export function outside<T>(code: () => T): T {
   return scope.run(undefined, code);
 }
 
+export function markAsHandledInAnyScope<T>(promise: Promise<T>): Promise<T> {
+  if (scope.getStore() !== WORKFLOW) promise.catch(() => undefined);
+  return promise;
+}
+
 /**
  * Node ends the process if a promise is rejected before anything awaits it. A recorded failure would do so in
  * every replay, through any async function of the workflow that is awaited late. So all the promises that a

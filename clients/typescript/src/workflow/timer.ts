@@ -44,7 +44,10 @@ export class Timer {
       this.#ringAt = this.#latestEnd(this.#due);
       // Another run's record may be of any age. The log's clock may be far ahead of that run's.
       const end = (this.#end = Number(history.content(start).value));
-      if (end !== this.#ownEnd) this.#askAt = performance.now() + Math.min(this.#due, end) - Date.now();
+      if (end !== this.#ownEnd) {
+        const byWallClock = performance.now() + Math.min(this.#due, end) - Date.now();
+        this.#askAt = Math.min(byWallClock, this.#recorder.dispatch?.estimate(this.#due) ?? Infinity);
+      }
     }
     const past = positionOf(history.firstPast(start, this.#due), this.#due, start.seq);
     return earlier(past, positionOf(history.get(`alarm/${start.seq}`), this.#due, start.seq));
@@ -69,6 +72,13 @@ export class Timer {
       this.#recorder.put(this.#asked, {});
     }
     return Math.min(this.#ringAt, this.#askAt);
+  }
+
+  /** When the dispatcher must call, by the log's clock and perhaps by its own. */
+  wakeTimes(): { until?: number; until_wall?: number } {
+    if (this.#due === undefined) return {};
+    const until = Math.ceil(this.#due);
+    return this.#due - this.#end > CLOCK_SLACK_MS ? { until, until_wall: Math.ceil(this.#end) } : { until };
   }
 
   /** A log whose clock is ahead leaves outages out, so then the runs' wall clocks end a timer. */

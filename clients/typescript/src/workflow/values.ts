@@ -3,18 +3,18 @@
 export type Content = Record<string, unknown>;
 
 const MAX_DEPTH = 500;
-/** Only a text with one of these can have a number that a double doesn't hold. */
-const LARGE_NUMBER = /\d{16}|\d[eE]/;
+const UTF8 = new TextDecoder("utf-8", { fatal: true });
 const NUMBER = /-?\d+(\.\d+)?([eE][+-]?\d+)?/y;
 
 /** Throws a TypeError for a value that wouldn't come back as it was, or as its `toJSON` says. */
 export function encode(content: Content): string {
-  return write(content, 1) ?? "";
+  return isPlain(content, 1) ? JSON.stringify(content) : (write(content, 1) ?? "");
 }
 
 /** Throws, with the cause, unless the data is a JSON object. Whole numbers past 2^53 become bigints. */
 export function decode(data: Uint8Array): Content {
-  const text = new TextDecoder(encodingOf(data), { fatal: true }).decode(data);
+  const encoding = encodingOf(data);
+  const text = (encoding === "utf-8" ? UTF8 : new TextDecoder(encoding, { fatal: true })).decode(data);
   let content: unknown = JSON.parse(text);
   const quoted = withLargeNumbersQuoted(text);
   if (quoted !== text) content = withBigints(content, JSON.parse(quoted));
@@ -31,6 +31,11 @@ export function same(first: unknown, second: unknown): boolean {
   const [one, other] = [new Map(Object.entries(first)), new Map(Object.entries(second))];
   if (lengthOf(first) !== lengthOf(second)) return false;
   return [...new Set([...one.keys(), ...other.keys()])].every((key) => same(one.get(key), other.get(key)));
+}
+
+/** One that a double doesn't hold. */
+export function mayHaveLargeNumber(text: string): boolean {
+  return /(?<![.\d])\d{16}|\d[eE]\+?\d{3}/.test(text);
 }
 
 /** What format 1 made of a value, which had no bigints. */
@@ -50,6 +55,17 @@ function isObject(value: unknown): value is Content {
 
 function refuse(what: string): never {
   throw new TypeError(`a workflow's values must be JSON, which has no ${what}`);
+}
+
+/** True only if `write` would give what JSON.stringify does, which is several times as fast. */
+function isPlain(value: unknown, depth: number): boolean {
+  if (typeof value === "number") return Math.abs(value) <= Number.MAX_SAFE_INTEGER && !Object.is(value, -0);
+  if (!isObject(value)) return typeof value === "string" || typeof value === "boolean" || value == null;
+  if (depth > MAX_DEPTH || value.toJSON !== undefined) return false;
+  if (Array.isArray(value)) return value.every((item) => isPlain(item, depth + 1));
+  if (Object.getPrototypeOf(value) !== Object.prototype) return false;
+  for (const key in value) if (!isPlain(value[key], depth + 1)) return false;
+  return true;
 }
 
 function write(value: unknown, depth: number): string | undefined {
@@ -95,17 +111,18 @@ function encodingOf([first, second]: Uint8Array): string {
 
 /** Takes valid JSON, and checks its depth and its numbers too. */
 function withLargeNumbersQuoted(text: string): string {
-  if (text.length <= 2 * MAX_DEPTH && !LARGE_NUMBER.test(text)) return text;
+  const checksNumbers = mayHaveLargeNumber(text);
+  if (text.length <= 2 * MAX_DEPTH && !checksNumbers) return text;
   let [quoted, copied, depth] = ["", 0, 0];
   for (let at = 0; at < text.length; at++) {
     const character = text.charAt(at);
     if (character === '"') {
-      while (text[++at] !== '"') if (text[at] === "\\") at++;
+      at = endOfString(text, at);
     } else if (character === "[" || character === "{") {
       if (++depth > MAX_DEPTH) throw new RangeError(`it is nested over ${MAX_DEPTH} deep`);
     } else if (character === "]" || character === "}") {
       depth--;
-    } else if ("-0123456789".includes(character)) {
+    } else if (checksNumbers && "-0123456789".includes(character)) {
       NUMBER.lastIndex = at;
       const [number = "", fraction, exponent] = NUMBER.exec(text) ?? [];
       if (!Number.isFinite(Number(number)))
@@ -118,6 +135,15 @@ function withLargeNumbersQuoted(text: string): string {
     }
   }
   return quoted + text.slice(copied);
+}
+
+function endOfString(text: string, start: number): number {
+  for (let end = start; ;) {
+    end = text.indexOf('"', end + 1);
+    let backslashes = 0;
+    while (text[end - 1 - backslashes] === "\\") backslashes++;
+    if (backslashes % 2 === 0) return end;
+  }
 }
 
 function withBigints(rounded: unknown, quoted: unknown): unknown {

@@ -3,23 +3,52 @@
 A workflow's ID is a tag, and that tag's records are its history. Values are recorded as JSON.
 """
 
+from ._apps import asgi_app, wsgi_app
 from ._async_run import AsyncContext
 from ._blocking_run import Context
 from ._checkpoints import Checkpoint
-from ._entry_points import result, result_async, run, run_async, signal, signal_async
-from ._errors import HistoryMismatch, TerminalError, WaitTimeout
+from ._entry_points import (
+    cancel,
+    cancel_async,
+    result,
+    result_async,
+    run,
+    run_async,
+    show,
+    show_async,
+    signal,
+    signal_async,
+    start,
+    start_async,
+    unfinished,
+    unfinished_async,
+)
+from ._errors import Cancelled, HistoryMismatch, TerminalError, WaitTimeout
+from ._status import Status
 
 __all__ = [
     "AsyncContext",
+    "Cancelled",
     "Checkpoint",
     "Context",
     "HistoryMismatch",
+    "Status",
     "TerminalError",
     "WaitTimeout",
+    "asgi_app",
+    "cancel",
+    "cancel_async",
     "result",
     "result_async",
     "run",
     "run_async",
+    "show",
+    "show_async",
     "signal",
     "signal_async",
+    "start",
+    "start_async",
+    "unfinished",
+    "unfinished_async",
+    "wsgi_app",
 ]

@@ -5,17 +5,18 @@ import contextlib
 import contextvars
 import math
 import time
-import weakref
 from collections.abc import Awaitable, Callable, Coroutine
-from typing import Any, TypeVar, overload
+from functools import partial
+from typing import Any, TypeVar, cast, overload
 
 from ..errors import MetalogError
 from ._errors import HistoryMismatch, recorded_form, value_of
 from ._io import AsyncIo
 from ._operations import DEFAULT_RETRIES, Operation, Sleep, Step
 from ._recorder import Recorder
-from ._replay import Replay, refuse_inside_step
+from ._replay import Replay
 from ._turns import Turns
+from ._unwinding import Refusals
 from ._values import Content
 
 T = TypeVar("T")
@@ -44,15 +45,26 @@ class AsyncContext:
 
     async def wait_for(self, event: str, *, timeout: float | None = None) -> Any:
         """The value of the next signal named `event`, which may have come already. Or WaitTimeout."""
-        return await self._run.perform(lambda replay: replay.wait(event, timeout), counted="wait")
+        return await self._run.perform(lambda replay: replay.wait(event, timeout))
 
     async def signal(self, workflow: str, event: str, value: Any = None) -> None:
         """Sends an event to a workflow, exactly once. That workflow needn't have started."""
-        await self._run.perform(lambda replay: replay.signal(workflow, event, value), counted="signal")
+        await self._run.perform(lambda replay: replay.signal(workflow, event, value))
 
     async def sleep(self, name: str, seconds: float) -> None:
         """Returns `seconds` after the first run got here."""
         await self._run.perform(lambda replay: replay.sleep(name, seconds))
+
+    async def start(self, workflow: str, input: Any = None) -> bool:
+        """Has the cluster run another workflow, on its own. False if that ID had been started already."""
+        return cast(
+            bool, await self._run.perform(lambda replay: replay.start(workflow, input, awaited=False))
+        )
+
+    async def child(self, workflow: str, input: Any = None) -> Any:
+        """Has the cluster run another workflow, and gives its result or raises its TerminalError."""
+        await self._run.perform(lambda replay: replay.start(workflow, input, awaited=True))
+        return await self._run.perform(lambda replay: replay.child_result(workflow))
 
 
 class _Outcome(asyncio.Future[Content]):
@@ -75,47 +87,49 @@ class AsyncRun:
         self._turns = Turns(self._wake)
         self._variables = Turns.outside(contextvars.copy_context())
         self._outcomes: dict[Operation, _Outcome] = {}
-        self._tasks: weakref.WeakSet[asyncio.Task[Any]] = weakref.WeakSet()  # All that end with the run.
+        self._tasks: set[asyncio.Task[Any]] = set()  # All that end with the run.
         self._steps: dict[Operation, asyncio.Task[None]] = {}
         self._writer: asyncio.Task[None] | None = None
         self._reader: asyncio.Task[None] | None = None
         self._alarm: asyncio.TimerHandle | None = None
         self._awake = False
         self._turn_is_recorded = True  # Whether the history, and not a timer or I/O, caused this turn.
-        self._ended = asyncio.Event()
+        self._ended = False
+        self._ending: asyncio.Future[None] = self._loop.create_future()
         self._result: Content | None = None
         self._failure: BaseException | None = None
+        self._refusals = Refusals()
 
     async def complete(self, body: Callable[[AsyncContext], Any]) -> None:
-        """Afterwards the history has ended. Whatever it raises, none of the run's tasks is left."""
+        """Afterwards the history has ended, or the workflow is suspended. None of the run's tasks is left."""
         main = self._loop.create_task(self._run_body(body), context=self._turns.inside())
         self._tasks.add(main)
         self._wake()
         try:
-            await self._ended.wait()
+            await self._ending
             await self._stop()
             if self._failure:
                 await self._keep_progress()
                 raise self._failure
             await self._flush()
             if self._result:
-                await self._recorder.end_round(self._result, self._replay.taken)
+                await self._recorder.end_round(self._result, self._replay.taken, self._replay.knows_of_cancel)
         finally:
             if self._writer:
                 self._tasks.add(self._writer)
             await self._stop()
 
-    async def perform(self, begin: Callable[[Replay], Operation], counted: str | None = None) -> Any:
+    async def perform(self, begin: Callable[[Replay], Operation]) -> Any:
         in_step = _in_step_of.get() is self
-        if not self._ended.is_set():
+        if not self._ended:
             try:
-                if counted and in_step:
-                    raise refuse_inside_step(counted)
+                self._replay.in_step = in_step
                 operation = begin(self._replay)
             except Exception as failure:
                 self._end(failure)
-        if self._ended.is_set():
-            raise asyncio.CancelledError(f"this run of {self._recorder.history.tag} has ended")
+        if self._ended:
+            ended = asyncio.CancelledError(f"this run of {self._recorder.history.tag} has ended")
+            self._refusals.refuse(ended, outermost=AsyncRun._run_body.__code__)
         outcome = self._outcomes[operation] = _Outcome(loop=self._loop)
         outcome.on_cancel = lambda: self._cancel(operation, in_step)
         if task := asyncio.current_task():
@@ -133,7 +147,7 @@ class AsyncRun:
             self._end(None, {"value": value})
 
     def _end(self, failure: BaseException | None, result: Content | None = None) -> None:
-        if not self._ended.is_set():
+        if not self._ended:
             if isinstance(failure, asyncio.CancelledError):
                 # Raised as it is, it would look as if the run's own caller had been cancelled.
                 cause, failure = (
@@ -142,11 +156,13 @@ class AsyncRun:
                 )
                 failure.__cause__ = cause
             self._failure, self._result = failure, result
-            self._ended.set()
+            self._ended = True
+            if not self._ending.done():
+                self._ending.set_result(None)
 
     def _cancel(self, operation: Operation, in_step: bool) -> None:
         del self._outcomes[operation]
-        self._replay.cancel(operation)
+        self._replay.drop(operation)
         if step := self._steps.pop(operation, None):
             step.cancel()
         if not (self._turn_is_recorded or in_step or isinstance(operation, Sleep)):
@@ -162,11 +178,11 @@ class AsyncRun:
     def _advance(self) -> None:
         try:
             at_rest = self._take_turns()
-            if self._recorder.history.has_ended():
+            if self._recorder.history.has_ended:
                 self._end(None)
-            if self._ended.is_set():
+            if self._ended:
                 return
-            self._start_work()
+            self._start_work(at_rest)
         except Exception as failure:
             return self._end(failure)
         self._awake = False
@@ -176,14 +192,14 @@ class AsyncRun:
     def _take_turns(self) -> bool:
         at_rest = self._turns.take()
         self._turn_is_recorded = True
-        while not self._ended.is_set() and (ended := self._replay.next()):
+        while not self._ended and (ended := self._replay.next()):
             operation, content = ended
             self._outcomes.pop(operation).set_result(content)
             at_rest = self._turns.take()
         self._turn_is_recorded = False
         return at_rest
 
-    def _start_work(self) -> None:
+    def _start_work(self, at_rest: bool) -> None:
         for step in self._replay.steps_to_call():
             step.variables.run(_in_step_of.set, self)
             self._steps[step] = self._loop.create_task(
@@ -192,13 +208,26 @@ class AsyncRun:
             self._tasks.add(self._steps[step])
         if self._alarm:
             self._alarm.cancel()
-        delay = self._replay.poll_timers() - time.monotonic()
-        self._alarm = self._loop.call_later(delay, self._wake) if delay < math.inf else None
-        if self._recorder.has_queued() and (not self._writer or self._writer.done()):
-            self._writer = self._loop.create_task(self._attend(self._recorder.flush_some))
-        if self._replay.is_waiting() and (not self._reader or self._reader.done()):
+        alarm = self._replay.poll_timers()
+        self._alarm = (
+            self._loop.call_later(alarm - time.monotonic(), self._wake) if alarm < math.inf else None
+        )
+        if self._writer:
+            return
+        # An append brings any news, so the run follows its tag only while it has nothing to write.
+        if self._recorder.has_queued():
+            self._writer = self._loop.create_task(self._write(self._recorder.flush_some))
+        elif at_rest and (suspension := self._replay.suspension(alarm)) is not None:
+            suspend = partial(self._suspend, suspension, self._recorder.history.last, self._replay.begun)
+            self._writer = self._loop.create_task(self._write(suspend))
+        elif self._replay.is_waiting() and (not self._reader or self._reader.done()):
+            self._tasks -= {self._reader}
             self._reader = self._loop.create_task(self._attend(self._recorder.follow))
             self._tasks.add(self._reader)
+
+    async def _suspend(self, suspension: Content, last: int, begun: int) -> None:
+        if await self._recorder.suspend(suspension, last) and self._replay.begun == begun:
+            self._end(None)
 
     async def _call(self, step: Step) -> None:
         try:
@@ -206,8 +235,19 @@ class AsyncRun:
         except BaseException as failure:
             if step in self._outcomes:
                 self._end(failure)
-        self._steps.pop(step, None)
+        task = self._steps.pop(step, None)
+        if task and not (self._steps or self._writer or self._ended):
+            # No other step could share its append, so it saves a task and a turn by making that itself.
+            self._tasks.discard(task)
+            self._writer = task
+            return await self._write(self._recorder.flush_some)
         self._wake()
+
+    async def _write(self, work: Callable[[], Coroutine[Any, Any, None]]) -> None:
+        try:
+            await self._attend(work)
+        finally:
+            self._writer = None
 
     async def _attend(self, work: Callable[[], Coroutine[Any, Any, None]]) -> None:
         try:
@@ -225,7 +265,8 @@ class AsyncRun:
         self._tasks.clear()
         for task in tasks:
             task.cancel()
-        await asyncio.gather(*tasks, return_exceptions=True)
+        if tasks:
+            await asyncio.gather(*tasks, return_exceptions=True)
 
     async def _flush(self) -> None:
         if self._writer:

@@ -8,7 +8,8 @@ from ._errors import recorded_form, value_of
 from ._io import BlockingIo, complete
 from ._operations import DEFAULT_RETRIES, Operation, Step
 from ._recorder import Recorder
-from ._replay import Replay, refuse_inside_step
+from ._replay import Replay
+from ._unwinding import Refusals
 from ._values import Content
 
 T = TypeVar("T")
@@ -26,13 +27,20 @@ class Context:
         return cast(T, self._run.perform(lambda replay: replay.step(name, fn, retries)))
 
     def wait_for(self, event: str, *, timeout: float | None = None) -> Any:
-        return self._run.perform(lambda replay: replay.wait(event, timeout), counted="wait")
+        return self._run.perform(lambda replay: replay.wait(event, timeout))
 
     def signal(self, workflow: str, event: str, value: Any = None) -> None:
-        self._run.perform(lambda replay: replay.signal(workflow, event, value), counted="signal")
+        self._run.perform(lambda replay: replay.signal(workflow, event, value))
 
     def sleep(self, name: str, seconds: float) -> None:
         self._run.perform(lambda replay: replay.sleep(name, seconds))
+
+    def start(self, workflow: str, input: Any = None) -> bool:
+        return cast(bool, self._run.perform(lambda replay: replay.start(workflow, input, awaited=False)))
+
+    def child(self, workflow: str, input: Any = None) -> Any:
+        self._run.perform(lambda replay: replay.start(workflow, input, awaited=True))
+        return self._run.perform(lambda replay: replay.child_result(workflow))
 
 
 class _Ended(BaseException):
@@ -47,10 +55,12 @@ class BlockingRun:
         self._outcomes: dict[Operation, Content] = {}
         self._steps_under_way = 0
         self._failure: BaseException | None = None
+        self._suspended = False
         self._ended = False
+        self._refusals = Refusals()
 
     def complete(self, body: Callable[[Context], Any]) -> None:
-        """Afterwards the history has a result or a checkpoint."""
+        """Afterwards the history has a result or a checkpoint, or the workflow is suspended."""
         result: Content | None = None
         try:
             result = {"value": body(Context(self, self._recorder.history.tag))}
@@ -58,24 +68,24 @@ class BlockingRun:
             pass
         except Exception as error:
             result = recorded_form(error)
-            if not result and not self._failure:
+            if not (result or self._failure or self._suspended):
                 raise
         finally:
             self._ended = True
         if self._failure:
             raise self._failure
-        if result:
-            complete(self._recorder.end_round(result, self._replay.taken))
+        if result and not self._suspended:
+            complete(self._recorder.flush())
+            complete(self._recorder.end_round(result, self._replay.taken, self._replay.knows_of_cancel))
 
-    def perform(self, begin: Callable[[Replay], Operation], counted: str | None = None) -> Any:
+    def perform(self, begin: Callable[[Replay], Operation]) -> Any:
         """Other runs don't see an unrecorded failure. So the workflow must not go on after catching one."""
         if self._ended:
             raise RuntimeError(f"this run of {self._recorder.history.tag} has ended")
-        if self._failure:
-            raise _Ended
+        if self._failure or self._suspended or self._recorder.history.has_ended:
+            self._refusals.refuse(_Ended(), outermost=BlockingRun.complete.__code__)
         try:
-            if counted and self._steps_under_way:
-                raise refuse_inside_step(counted)
+            self._replay.in_step = self._steps_under_way > 0
             operation = begin(self._replay)
             while operation not in self._outcomes:
                 self._advance()
@@ -93,13 +103,17 @@ class BlockingRun:
         if ended := self._replay.next():
             self._outcomes[ended[0]] = ended[1]
             return
-        if self._recorder.history.has_ended():
+        if self._recorder.history.has_ended:
             raise _Ended
         for step in self._replay.steps_to_call():
             self._call(step)
         alarm = self._replay.poll_timers()
         if self._recorder.has_queued():
             complete(self._recorder.flush())
+        elif (suspension := self._replay.suspension(alarm)) is not None:
+            self._suspended = complete(self._recorder.suspend(suspension, self._recorder.history.last))
+            if self._suspended:
+                raise _Ended
         elif self._replay.is_waiting():
             complete(self._recorder.follow(alarm - time.monotonic()))
 

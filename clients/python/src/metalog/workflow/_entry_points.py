@@ -4,22 +4,25 @@ import contextlib
 import math
 import os
 import time
-from collections.abc import Awaitable, Callable
-from functools import partial
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from typing import Any, TypeVar, cast
 
 from .. import request
+from .._cursor import OUTAGE_PAUSE_SECONDS
 from ..async_client import AsyncClient
 from ..client import Client
-from ..errors import IdReused, MetalogError, Trimmed
-from ._async_run import AsyncContext, AsyncRun
-from ._blocking_run import BlockingRun, Context
+from ..errors import IdReused, MetalogError
+from ._async_run import AsyncContext
+from ._blocking_run import Context
 from ._checkpoints import Checkpoint
 from ._errors import value_of
-from ._history import SIGNAL_PREFIX
+from ._history import CANCEL, FORMAT, SIGNAL_PREFIX
 from ._io import AsyncIo, BlockingIo, Io, complete
 from ._recorder import Recorder
-from ._replay import check_event, open_history
+from ._replay import check_event
+from ._rounds import Workflow, open_or_begin, run_rounds
+from ._starting import append_start, start_records
+from ._status import Status, status_of, unfinished_page
 from ._values import decode, encode, same
 
 T = TypeVar("T")
@@ -39,19 +42,7 @@ def run(
     Raises HistoryMismatch if the first run had a `name` and this is not it, and Trimmed if any of the
     history is gone. Trims pass over it until the result, unless the first run turns `hold` off.
     """
-    io = BlockingIo(client)
-    recorder = Recorder(io, id, hold)
-    while True:
-        first_input = complete(open_history(recorder, name, input))
-        try:
-            if not recorder.history.has_ended():
-                BlockingRun(io, recorder).complete(partial(_with_input, workflow, first_input))
-        except Trimmed:
-            # A twin may have gone on, and released this round.
-            if not complete(recorder.skip_to_checkpoint()):
-                raise
-        if recorder.history.get("result"):
-            return cast(T, _recorded_result(recorder))
+    return cast(T, complete(_run(BlockingIo(client), id, workflow, input, name, hold)))
 
 
 async def run_async(
@@ -63,18 +54,16 @@ async def run_async(
     name: str | None = None,
     hold: bool = True,
 ) -> T:
-    io = AsyncIo(client)
-    recorder = Recorder(io, id, hold)
-    while True:
-        first_input = await open_history(recorder, name, input)
-        try:
-            if not recorder.history.has_ended():
-                await AsyncRun(io, recorder).complete(partial(_with_input, workflow, first_input))
-        except Trimmed:
-            if not await recorder.skip_to_checkpoint():
-                raise
-        if recorder.history.get("result"):
-            return cast(T, _recorded_result(recorder))
+    return cast(T, await _run(AsyncIo(client), id, workflow, input, name, hold))
+
+
+def start(client: Client, id: str, input: Any = None) -> bool:
+    """Has the cluster run the workflow `id`, by calling its prefix's function. False if it had begun."""
+    return complete(_start(BlockingIo(client), id, input))
+
+
+async def start_async(client: AsyncClient, id: str, input: Any = None) -> bool:
+    return await _start(AsyncIo(client), id, input)
 
 
 def signal(client: Client, workflow: str, event: str, value: Any = None, *, id: str | None = None) -> None:
@@ -97,8 +86,62 @@ async def result_async(client: AsyncClient, workflow: str, *, timeout: float = m
     return await _result(AsyncIo(client), workflow, timeout)
 
 
-def _with_input(workflow: Callable[[Any, Any], Any], input: Any, context: Any) -> Any:
-    return workflow(context, input)
+def cancel(client: Client, workflow: str, reason: str = "") -> bool:
+    """Has the workflow's operations raise Cancelled, once. False if it hasn't begun, or has ended."""
+    return complete(_cancel(BlockingIo(client), workflow, reason))
+
+
+async def cancel_async(client: AsyncClient, workflow: str, reason: str = "") -> bool:
+    return await _cancel(AsyncIo(client), workflow, reason)
+
+
+def show(client: Client, workflow: str) -> Status | None:
+    """None if the workflow hasn't begun."""
+    return complete(status_of(BlockingIo(client), workflow))
+
+
+async def show_async(client: AsyncClient, workflow: str) -> Status | None:
+    return await status_of(AsyncIo(client), workflow)
+
+
+def unfinished(client: Client, prefix: str = "") -> Iterator[Status]:
+    """The workflows with this prefix that haven't ended, in no useful order. It reads each one's history."""
+    cursor: str | None = ""
+    while cursor is not None:
+        found, cursor = complete(unfinished_page(BlockingIo(client), prefix, cursor))
+        yield from found
+
+
+async def unfinished_async(client: AsyncClient, prefix: str = "") -> AsyncIterator[Status]:
+    cursor: str | None = ""
+    while cursor is not None:
+        found, cursor = await unfinished_page(AsyncIo(client), prefix, cursor)
+        for status in found:
+            yield status
+
+
+async def _run(io: Io, id: str, workflow: Workflow, input: Any, name: str | None, hold: bool) -> Any:
+    recorder = Recorder(io, id, hold)
+    await open_or_begin(recorder, name, input)
+    await run_rounds(io, recorder, workflow)
+    return _recorded_result(recorder)
+
+
+async def _start(io: Io, id: str, input: Any) -> bool:
+    return await append_start(io, id, start_records(input, os.urandom(16).hex()))
+
+
+async def _cancel(io: Io, workflow: str, reason: str) -> bool:
+    if not isinstance(reason, str):
+        raise TypeError(f"the reason must be a string, not {reason!r}")
+    recorder = Recorder(io, workflow)
+    await recorder.open()
+    if not recorder.history.get("input") or recorder.history.get("result"):
+        return False
+    data = encode({"workflow_format": FORMAT} | ({"reason": reason} if reason else {}))
+    with contextlib.suppress(IdReused):
+        await io.call(request.append(workflow, data, id=CANCEL))
+    return True
 
 
 async def _signal(io: Io, workflow: str, event: str, value: Any, name: str | None) -> None:
@@ -117,18 +160,17 @@ async def _signal(io: Io, workflow: str, event: str, value: Any, name: str | Non
 
 async def _result(io: Io, workflow: str, timeout: float) -> Any:
     recorder, deadline = Recorder(io, workflow), time.monotonic() + timeout
-    while not recorder.history.get("result") and time.monotonic() < deadline:
+    while True:
+        last_try = time.monotonic() >= deadline
         try:
-            await recorder.follow(deadline - time.monotonic())
-        except Trimmed:
-            await recorder.open()
-        if recorder.history.get("checkpoint"):
-            await recorder.open()
-    if not recorder.history.get("result"):
-        await recorder.open()
-    if not recorder.history.get("result"):
-        raise TimeoutError(f"{workflow} didn't finish within {timeout} s")
-    return _recorded_result(recorder)
+            if result := await recorder.await_result(deadline - time.monotonic()):
+                return value_of(result.content())
+        except MetalogError as error:
+            if last_try or not error.retry:
+                raise
+            await io.sleep(OUTAGE_PAUSE_SECONDS)
+        if last_try:
+            raise TimeoutError(f"{workflow} didn't finish within {timeout} s")
 
 
 def _recorded_result(recorder: Recorder) -> Any:

@@ -21,6 +21,10 @@ class WaitTimeout(TerminalError):
     """The event didn't come in time. Every run sees the same."""
 
 
+class Cancelled(TerminalError):
+    """The workflow was cancelled. Operations that begin after it was raised work as usual, to compensate."""
+
+
 class HistoryMismatch(Exception):
     """This code can't continue the history: it is another workflow, or has changed too much."""
 

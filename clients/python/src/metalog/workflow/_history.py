@@ -1,17 +1,24 @@
 """A workflow's records, as far as this run has read them. docs/formats/workflows.md describes them."""
 
 import bisect
+import contextlib
 import hashlib
 import logging
 from collections import Counter, defaultdict
 from typing import Any, NamedTuple
 
 from ..errors import Trimmed
-from ._errors import HistoryMismatch
-from ._values import Content, decode
+from ._errors import Cancelled, HistoryMismatch
+from ._values import Content, decode, encode
 
 FORMAT = 2
 SIGNAL_PREFIX = "signal/"
+# The dispatcher reads the records that have these IDs, and the result.
+NOTE_PREFIXES = (SIGNAL_PREFIX, "workflow/")
+START = "workflow/start"
+CANCEL = "workflow/cancel"
+SUSPEND_PREFIX = "workflow/suspend/"
+FAILURE_PREFIX = "workflow/failure/"
 _REMEMBERED_SIGNALS = 10_000
 
 _log = logging.getLogger("metalog.workflow")
@@ -58,6 +65,10 @@ class History:
         self.entries: list[Entry] = []
         self.last = 0  # The last record that carries the tag.
         self.time = 0  # The log has reached this time.
+        self.start: Content = {}  # The input's.
+        self.cancel: Entry | None = None
+        self.was_suspended = False
+        self.has_ended = False
         # Records of other home tags are here too, if they carry this one, and may have the same IDs.
         self._by_id: dict[tuple[str, str], Entry] = {}
         self._events: defaultdict[str, list[Entry]] = defaultdict(list)
@@ -72,13 +83,12 @@ class History:
         if checkpoint:
             self._add_own(checkpoint._replace(id="input"))
             self.last, self.time = checkpoint.seq, checkpoint.time
-
-    def has_ended(self) -> bool:
-        return bool(self.get("result") or self.get("checkpoint"))
+            if cancel := carried.get("cancel"):
+                self.cancel = checkpoint._replace(seq=cancel["seq"], data=encode(cancel))
 
     def stored_id(self, id: str) -> str:
         """Rounds may use the same names, so the log has most IDs with their round."""
-        return id if id == "result" or id.startswith(SIGNAL_PREFIX) else self._prefix + id
+        return id if not self.round or id == "result" or id.startswith(NOTE_PREFIXES) else self._prefix + id
 
     def local_id(self, stored: str, seq: int) -> str:
         """Another round's record gets an ID that nothing asks for."""
@@ -88,18 +98,25 @@ class History:
     def key_of(self, id: str) -> str:
         return key_of(self.tag, self._prefix + id)
 
-    def checkpoint(self, state: Any, taken: Counter[str]) -> Content:
+    def checkpoint(self, state: Any, taken: Counter[str], knows_of_cancel: bool) -> Content:
         """What begins the next round, if it follows the last record. `taken` counts each event's waits."""
-        start = self.get("input")
-        name = start and start.content().get("name")
         untaken = sorted(it.seq for event, events in self._events.items() for it in events[taken[event] :])
-        return {
+        content = {
             "value": state,
             "workflow_format": FORMAT,
             "round": self.round + 1,
             "untaken": untaken,
             "signals": list(self._signals)[-_REMEMBERED_SIGNALS:],
-        } | ({"name": name} if name else {})
+        }
+        if self.cancel and not knows_of_cancel:
+            content["cancel"] = {"seq": self.cancel.seq, "reason": self._reason_to_cancel()}
+        return content | {field: self.start[field] for field in ("name", "parent") if field in self.start}
+
+    def cancellation(self) -> Content:
+        """The outcome of an operation that the cancel ends."""
+        reason = self._reason_to_cancel()
+        message = f"{self.tag} was cancelled" + (f": {reason}" if reason else "")
+        return {"error": message, "classes": [Cancelled.__name__], "cancelled": True}
 
     def get(self, id: str, tag: str | None = None) -> Entry | None:
         return self._by_id.get((tag or self.tag, id))
@@ -115,6 +132,8 @@ class History:
 
     def needs_times(self) -> bool:
         """Whether the time of the next record could decide if a timer has ended."""
+        if not self._open_timers:
+            return False
         self._open_timers = {id: due for id, due in self._open_timers.items() if due >= self.time}
         return bool(self._open_timers)
 
@@ -145,13 +164,35 @@ class History:
         else:
             self._events[name].append(entry)
 
+    def _reason_to_cancel(self) -> str:
+        assert self.cancel
+        with contextlib.suppress(ValueError):
+            if isinstance(reason := decode(self.cancel.data).get("reason"), str):
+                return reason
+        return ""
+
     def _add_own(self, entry: Entry) -> None:
-        if self.get(entry.id):
+        id = entry.id
+        if (self.tag, id) in self._by_id:
+            if id == CANCEL:
+                return
             raise forgotten(self.tag)
-        if b'"workflow_format"' in entry.data and entry.content().get("workflow_format", 0) > FORMAT:
-            raise HistoryMismatch(f"the history of {self.tag} needs a newer release of the SDK")
-        self._by_id[self.tag, entry.id] = entry
-        if is_timer(entry.id):
-            self._open_timers[entry.id] = entry.due()
-        elif entry.id.startswith("wait/"):
-            self._open_timers.pop("deadline/" + entry.id.removeprefix("wait/"), None)
+        if id == "input" or entry.data.find(b'"workflow_format"') >= 0:
+            content = entry.content()
+            if content.get("workflow_format", 0) > FORMAT:
+                raise HistoryMismatch(f"the history of {self.tag} needs a newer release of the SDK")
+            if id == "input":
+                self.start = content
+        self._by_id[self.tag, id] = entry
+        if id.startswith("step/"):
+            return
+        if is_timer(id):
+            self._open_timers[id] = entry.due()
+        elif id.startswith("wait/"):
+            self._open_timers.pop("deadline/" + id.removeprefix("wait/"), None)
+        elif id.startswith(SUSPEND_PREFIX):
+            self.was_suspended = True
+        elif id in ("result", "checkpoint"):
+            self.has_ended = True
+        elif id == CANCEL:
+            self.cancel = self.cancel or entry

@@ -39,8 +39,8 @@ class AsyncIo:
             raise TypeError("this needs an AsyncClient")
         self._client = client
 
-    async def call(self, request: Request[T]) -> T:
-        return await self._client.call(request)
+    def call(self, request: Request[T]) -> Coroutine[Any, Any, T]:
+        return self._client.call(request)
 
     async def sleep(self, seconds: float) -> None:
         await asyncio.sleep(seconds)

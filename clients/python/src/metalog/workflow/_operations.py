@@ -19,7 +19,9 @@ _LONGEST_RETRY_SECONDS = 30
 
 class Operation:
     timer: Timer | None = None
-    cancelled = False
+    dropped = False
+    cancellable = False  # Whether the workflow's cancel ends it.
+    in_step = False
 
     def __init__(self, recorder: Recorder, id: str) -> None:
         self.id = id
@@ -65,14 +67,17 @@ class Step(Recorded):
         self._retries = retries
 
     def is_needed(self) -> bool:
-        return not self.cancelled and not self.position()
+        return not self.dropped and not self.position()
 
     async def perform(self, io: Io) -> None:
         """Calls the function until it gives an outcome, and queues that. A twin's outcome will do too."""
         pause, retries = _FIRST_RETRY_SECONDS, self._retries
         while self.is_needed():
+            # A twin may have called the function already, so only a record can say that it was cancelled.
+            if self.cancellable and self._history.cancel:
+                return self._recorder.put(self.id, self._history.cancellation())
             try:
-                content: Content | None = {"value": await io.resolve(self._fn(self._history.key_of(self.id)))}
+                content: Content | None = {"value": await self._call(io)}
             except Exception as error:
                 content = recorded_form(error)
                 if not content and self.is_needed() and retries <= 0:
@@ -82,6 +87,9 @@ class Step(Recorded):
             if self.is_needed():
                 await io.sleep(pause)
             retries, pause = retries - 1, min(2 * pause, _LONGEST_RETRY_SECONDS)
+
+    async def _call(self, io: Io) -> Any:
+        return await io.resolve(self._fn(self._history.key_of(self.id)))
 
 
 class Send(Recorded):

@@ -1,26 +1,30 @@
 """Moves a workflow's records between the log and its History."""
 
-from collections import Counter, defaultdict
+import contextlib
+from collections import Counter
 
 from .. import request, values
 from .._cursor import FOLLOW_WAIT_SECONDS, OUTAGE_PAUSE_SECONDS, Cursor
 from ..errors import Conflict, IdReused, MetalogError, Trimmed
 from ..values import Appended, Hold, Page
 from ._checkpoints import Checkpoint, find_checkpoint
-from ._history import Entry, History, forgotten, is_timer
+from ._dispatch import Dispatch
+from ._history import SIGNAL_PREFIX, SUSPEND_PREFIX, Entry, History, forgotten, is_timer
 from ._io import Io
 from ._values import Content, encode
 
 # With the largest record on top, and their names, a batch stays within the log's limit.
 _BATCH_BYTES = 512 << 10
+_NAME_BYTES = request.MAX_ID_BYTES + 2 * request.MAX_TAG_BYTES
 _TAGS_AT_ONCE = 256
 
 
 class Recorder:
     """`put` queues a record, and `flush` appends what is queued. Call `flush` from one place at a time."""
 
-    def __init__(self, io: Io, tag: str, hold: bool = True) -> None:
+    def __init__(self, io: Io, tag: str, hold: bool = True, dispatch: Dispatch | None = None) -> None:
         self.history = History(tag)
+        self.dispatch = dispatch
         self._hold = hold
         self._io = io
         self._queued: dict[tuple[str, str], bytes] = {}
@@ -58,20 +62,42 @@ class Recorder:
         self._queued.clear()
         return True
 
+    async def hold_format_1(self) -> None:
+        """Its input didn't hold the tag. The condition keeps this from following a twin's result."""
+        history = self.history
+        while self._hold and "workflow_format" not in history.start:
+            if history.get("hold") or history.has_ended:
+                return
+            await self._extend({"hold": b"{}"})
+
     async def release_earlier_rounds(self) -> None:
-        if self.history.round and not self.history.has_ended():
+        if self.history.round and not self.history.has_ended and not self.history.was_suspended:
             await self._io.call(request.release(self.history.tag, before=self.history.first))
 
-    async def end_round(self, result: Content, taken: Counter[str]) -> None:
-        """Records the result or a checkpoint, unless a twin does."""
-        value = result.get("value")
-        if not isinstance(value, Checkpoint):
-            self.put("result", result)
-            return await self.flush()
+    async def end_round(self, result: Content, taken: Counter[str], knows_of_cancel: bool) -> None:
+        """Records the result or a checkpoint, unless a twin does. Nothing may be queued."""
+        history, value = self.history, result.get("value")
+        if isinstance(value, Checkpoint):
+            # A checkpoint sums up all that precedes it, so it has a condition.
+            while not history.has_ended:
+                checkpoint = history.checkpoint(value.state, taken, knows_of_cancel)
+                await self._extend({"checkpoint": encode(checkpoint)})
+            return
+        if parent := history.start.get("parent"):
+            # Nothing runs a workflow after its result, so the parent is told first. Twins agree by that note.
+            self.put(parent["note"], result, parent["id"])
+            await self.flush()
+            note = history.get(parent["note"], parent["id"])
+            result = note.content() if note else result
+        self.put("result", result)
         await self.flush()
-        # A checkpoint sums up all that precedes it, so it has a condition.
-        while not self.history.has_ended():
-            await self._extend({"checkpoint": encode(self.history.checkpoint(value.state, taken))})
+
+    async def suspend(self, content: Content, last: int) -> bool:
+        """Leaves the workflow to the dispatcher, unless a record has come after `last`."""
+        if await self._append(self.history.tag, {f"{SUSPEND_PREFIX}{last}": encode(content)}, last):
+            return True
+        await self.catch_up()
+        return False
 
     async def catch_up(self) -> None:
         """A tag that was trimmed and forgotten would seem to have nothing new, or only what came later. So
@@ -99,6 +125,17 @@ class Recorder:
                 raise
             await self._io.sleep(OUTAGE_PAUSE_SECONDS)
 
+    async def await_result(self, seconds: float) -> Entry | None:
+        """Waits up to `seconds`. It reads the history only to learn of checkpoints, or that it is gone."""
+        tag, wait = self.history.tag, min(max(seconds, 0), FOLLOW_WAIT_SECONDS)
+        read = request.by_id(tag, "result", after=self.history.last, wait=wait)
+        read.paged = True
+        with contextlib.suppress(Trimmed):
+            if record := await self._io.call(read):
+                return Entry(record.seq, tag, record.id, record.time, record.data)
+        await self.open()
+        return self.history.get("result")
+
     async def flush(self) -> None:
         while self._queued:
             await self.flush_some()
@@ -106,7 +143,7 @@ class Recorder:
     async def flush_some(self) -> None:
         """Appends a batch for each home tag, so that a wide fan-out costs few appends and few reads."""
         batches = self._batches()
-        if list(batches) == [self.history.tag]:
+        if len(batches) == 1 and self.history.tag in batches:
             if await self._extend(batches[self.history.tag]):
                 return
             batches = self._batches()
@@ -121,13 +158,13 @@ class Recorder:
                 raise forgotten(self.history.tag)
 
     def _batches(self) -> dict[str, dict[str, bytes]]:
-        if self.history.has_ended():
+        if self.history.has_ended:
             self._queued.clear()
-        batches: defaultdict[str, dict[str, bytes]] = defaultdict(dict)
+        batches: dict[str, dict[str, bytes]] = {}
         size = 0
         for (tag, id), data in self._queued.items():
-            batches[tag][id] = data
-            size += len(data) + request.MAX_ID_BYTES + 2 * request.MAX_TAG_BYTES
+            batches.setdefault(tag, {})[id] = data
+            size += len(data) + _NAME_BYTES
             if size >= _BATCH_BYTES or len(batches) == _TAGS_AT_ONCE:
                 break
         return batches
@@ -141,15 +178,17 @@ class Recorder:
         if appended and not appended.duplicate and not needs_times:
             for seq, (id, data) in enumerate(batch.items(), appended.seq):
                 self._add(Entry(seq, history.tag, id, history.time, data))
-        else:
-            await self.catch_up()
+            return True
+        await self.catch_up()
         return not all((history.tag, id) in self._queued for id in batch)
 
     async def _append(self, tag: str, batch: dict[str, bytes], if_last: int | None = None) -> Appended | None:
         own = tag == self.history.tag
         also = () if own else (self.history.tag,)
         # A signal may be its workflow's first record, but must not hold one that has ended.
-        hold: Hold = self._hold and "input" in batch if own else "if_new"
+        hold: Hold = self._hold and ("input" in batch or "hold" in batch)
+        if not own and next(iter(batch)).startswith(SIGNAL_PREFIX):
+            hold = "if_new"
         release = own and "result" in batch
         entries = [values.Entry(data, self.history.stored_id(id), also) for id, data in batch.items()]
         try:

@@ -7,36 +7,23 @@ workflow sees, races included.
 
 import heapq
 import math
+import time
 from collections import Counter
 from collections.abc import Callable
 from typing import Any, TypeVar
 
 from .. import request
-from ._errors import HistoryMismatch
-from ._history import FORMAT
+from ._children import ChildResult, Start
 from ._operations import Operation, Recorded, Send, Sleep, Step, Wait
 from ._recorder import Recorder
-from ._timer import Position, check_seconds
+from ._timer import Position, check_seconds, position_of
 from ._values import Content
 from ._wait_counts import WaitCounts
 
 Begun = TypeVar("Begun", bound=Operation)
 
-
-async def open_history(recorder: Recorder, name: str | None, input: Any) -> Any:
-    """Reads the history, or starts it, and gives the first run's input."""
-    if name is not None and not isinstance(name, str):
-        raise TypeError(f"a workflow's name must be a string, not {name!r}")
-    await recorder.open()
-    history = recorder.history
-    recorder.put("input", {"value": input, "workflow_format": FORMAT} | ({"name": name} if name else {}))
-    await recorder.flush()
-    entry = history.get("input")
-    content = entry.content() if entry else {}
-    if content.get("name", name) != name:
-        raise HistoryMismatch(f"{history.tag} belongs to the workflow {content['name']!r}, not to {name!r}")
-    await recorder.release_earlier_rounds()
-    return content.get("value")
+# Waiting this long costs less than being called again.
+_SHORT_WAIT_SECONDS = 0.05
 
 
 class Replay:
@@ -57,6 +44,14 @@ class Replay:
         self._last_wait: dict[str, Wait] = {}
         self._counts = WaitCounts(recorder)
         self._alone: Operation | None = None  # It began with nothing pending, and nothing has since.
+        self.in_step = False  # Whether a step's function begins the next operation.
+        self.knows_of_cancel = False  # Whether the workflow has been given it.
+        self._stopped: set[Operation] = set()  # Pending, but only the cancel can end them.
+        self._to_cancel: list[Operation] = []
+
+    @property
+    def begun(self) -> int:
+        return self._begun
 
     def step(self, name: str, fn: Callable[[str], Any], retries: int) -> Step:
         step = Step(self._recorder, self._claim(f"step/{name}"), fn, retries)
@@ -64,6 +59,7 @@ class Replay:
         return step
 
     def wait(self, event: str, timeout: float | None) -> Wait:
+        self._refuse_inside_step("wait")
         tag = self._history.tag
         if timeout == math.inf:
             timeout = None
@@ -76,6 +72,7 @@ class Replay:
         return self._begin(self._last_wait[event])
 
     def signal(self, workflow: str, event: str, value: Any) -> Send:
+        self._refuse_inside_step("signal")
         request.by_id(workflow, "signal")  # This refuses what is no tag.
         self._sent[workflow, check_event(event)] += 1
         return self._begin(Send(self._recorder, workflow, event, value, self._sent[workflow, event]))
@@ -84,18 +81,34 @@ class Replay:
         check_seconds(seconds)
         return self._begin(Sleep(self._recorder, self._claim(f"sleep/{name}"), seconds))
 
-    def cancel(self, operation: Operation) -> None:
-        """A cancelled wait takes no event. A signal is still sent, since another run may have sent it."""
-        operation.cancelled = True
+    def start(self, child: str, input: Any, awaited: bool) -> Start:
+        request.by_id(child, "input")
+        start = Start(self._recorder, child, input, awaited)
+        if start.id in self._names:
+            raise ValueError(f"{self._history.tag} starts {child} twice")
+        self._names.add(start.id)
+        self._uncalled.append(self._begin(start))
+        return start
+
+    def child_result(self, child: str) -> ChildResult:
+        return self._begin(ChildResult(self._recorder, child))
+
+    def drop(self, operation: Operation) -> None:
+        """A dropped wait takes no event. A signal is still sent, since another run may have sent it."""
+        operation.dropped = True
         self._pending.pop(operation, None)
         self._watched.pop(operation, None)
 
     def next(self) -> tuple[Operation, Content] | None:
         """The next outcome, if the history has it. Call it only when the workflow can go no further."""
-        self._read_on()
+        if self._to_cancel and (cancelled := self._next_to_cancel()):
+            return cancelled
+        if self._seen < len(self._history.entries):
+            self._read_on()
         while self._ended:
             position, _, operation = self._ended[0]
-            if operation in self._pending and not operation.is_certain():
+            stopped = self._history.cancel and self._is_after_cancel(operation, position)
+            if operation in self._pending and not stopped and not operation.is_certain():
                 return None
             heapq.heappop(self._ended)
             if operation not in self._pending:
@@ -103,19 +116,28 @@ class Replay:
             if operation.position() != position:
                 self._locate(operation)
                 continue
+            content = {} if stopped else operation.finish()
+            if stopped or (operation.cancellable and "cancelled" in content):
+                self._stopped.add(operation)
+                continue
             del self._pending[operation]
-            content = operation.finish()
             if operation is self._alone:
                 self._counts.check(operation, content)
             return operation, content
-        return None
+        return self._next_to_cancel() if self._history.cancel else None
 
     def steps_to_call(self) -> list[Step]:
-        """Call it when `next` gives nothing. Until then, a recorded outcome may yet cancel a step."""
-        if self._ended:
+        """Call it when `next` gives nothing. Until then, a recorded outcome may yet drop a step."""
+        if self._ended or not self._uncalled:
             return []
-        steps, self._uncalled = self._uncalled, []
-        return [step for step in steps if step in self._pending]
+        steps, self._uncalled = [step for step in self._uncalled if step in self._pending], []
+        if dispatch := self._recorder.dispatch:
+            # A late run leaves new steps to the next. Each run calls some, however long its replay took.
+            if dispatch.has_called_steps and dispatch.is_late() and not self._history.cancel:
+                self._uncalled = [step for step in steps if not step.in_step]
+                return [step for step in steps if step.in_step]
+            dispatch.has_called_steps |= bool(steps)
+        return steps
 
     def is_waiting(self) -> bool:
         """Whether a record from elsewhere could end an operation."""
@@ -123,13 +145,58 @@ class Replay:
 
     def poll_timers(self) -> float:
         """Queues the records that are due. Gives the monotonic time at which to call it again."""
+        if not self._watched:
+            return math.inf
         return min((it.timer.poll() for it in self._watched if it.timer), default=math.inf)
+
+    def suspension(self, alarm: float) -> Content | None:
+        """What to tell the dispatcher, if the run should end here. Call it after `steps_to_call`, with what
+        `poll_timers` gave. It holds for the history's last record."""
+        dispatch = self._recorder.dispatch
+        idle = 0 < len(self._pending) == len(self._watched) + len(self._uncalled)
+        if not (dispatch and idle) or self._recorder.has_queued() or self._seen < len(self._history.entries):
+            return None
+        if self._uncalled:
+            return {"until": 0}
+        if alarm < time.monotonic() + _SHORT_WAIT_SECONDS and not dispatch.is_late():
+            return None
+        events = sorted(it.event for it in self._watched if isinstance(it, Wait))
+        content: Content = {"events": events} if events else {}
+        for times in (it.timer.wake_times() for it in self._watched if it.timer):
+            content |= {field: min(at, content.get(field, at)) for field, at in times.items()}
+        return content
+
+    def _next_to_cancel(self) -> tuple[Operation, Content] | None:
+        """The steps that were under way end first. Then all that is pending gets the cancel together, so
+        that no branch takes its next step for a compensation."""
+        if not self.knows_of_cancel:
+            pending = [it for it in self._pending if it.cancellable]
+            if not pending or not all(it in self._stopped or it in self._watched for it in pending):
+                return None
+            # The order in which branches begin differs between languages, and that of keys doesn't.
+            self._to_cancel = sorted(pending, key=lambda it: self._history.key_of(it.id), reverse=True)
+            self.knows_of_cancel = True
+        while self._to_cancel:
+            if (operation := self._to_cancel.pop()) in self._pending:
+                self.drop(operation)
+                return operation, self._history.cancellation()
+        return None
+
+    def _is_after_cancel(self, operation: Operation, position: Position) -> bool:
+        cancel = self._history.cancel
+        if not cancel or not operation.cancellable or isinstance(operation, Recorded):
+            return False
+        return position > position_of(cancel)
+
+    def _refuse_inside_step(self, what: str) -> None:
+        if self.in_step:
+            raise RuntimeError(
+                f"a step's function can't {what}, since a replay skips it: do that outside the step"
+            )
 
     def _claim(self, id: str) -> str:
         tag = self._history.tag
-        request.by_id(
-            tag, self._history.stored_id(id)
-        )  # A name that can't be recorded is refused before anything is done.
+        request.check_id(self._history.stored_id(id))  # What can't be recorded is refused before it is done.
         if id in self._names:
             raise ValueError(f"{tag} uses the name {id!r} twice: in a loop, put the index in the name")
         self._names.add(id)
@@ -137,6 +204,8 @@ class Replay:
 
     def _begin(self, operation: Begun) -> Begun:
         self._begun += 1
+        operation.in_step = self.in_step
+        operation.cancellable = not (self.in_step or self.knows_of_cancel)
         self._alone = None if self._pending else operation
         if self._alone:
             self._counts.record(operation)
@@ -154,21 +223,16 @@ class Replay:
             self._watched[operation] = None
 
     def _read_on(self) -> None:
-        entries = self._history.entries[self._seen :]
-        if not entries:
-            return
-        self._seen += len(entries)
-        recorded = [self._by_record.pop((entry.tag, entry.id), None) for entry in entries]
-        for operation in (*recorded, *self._watched):
-            if operation and operation in self._pending:
+        entries = self._history.entries
+        for entry in entries[self._seen :]:
+            if (operation := self._by_record.pop((entry.tag, entry.id), None)) in self._pending:
                 self._locate(operation)
+        self._seen = len(entries)
+        for watched in list(self._watched):
+            self._locate(watched)
 
 
 def check_event(event: str) -> str:
     if not isinstance(event, str):
         raise TypeError(f"an event's name must be a string, not {event!r}")
     return event
-
-
-def refuse_inside_step(what: str) -> RuntimeError:
-    return RuntimeError(f"a step's function can't {what}, since a replay skips it: do that outside the step")

@@ -52,6 +52,8 @@ class Timer:
             self._end = start.content()["value"]
             if self._end != self._own_end:
                 self._ask_at = time.monotonic() + min(self._due, self._end) / 1000 - time.time()
+                if dispatch := self._recorder.dispatch:
+                    self._ask_at = min(self._ask_at, dispatch.estimate(self._due))
         ends = (self._history.first_past(start, self._due), self._history.get(f"alarm/{start.seq}"))
         return min(((end.seq, self._due, start.seq) for end in ends if end), default=None)
 
@@ -70,6 +72,13 @@ class Timer:
             self._asked, self._ask_at = f"clock/{self._history.last}", math.inf
             self._recorder.put(self._asked, {})
         return min(self._ring_at, self._ask_at)
+
+    def wake_times(self) -> dict[str, int]:
+        """When the dispatcher must call, by the log's clock and perhaps by its own."""
+        if self._due is None:
+            return {}
+        ahead = self._due - self._end > _CLOCK_SLACK_MS
+        return {"until": math.ceil(self._due)} | ({"until_wall": math.ceil(self._end)} if ahead else {})
 
     def _log_is_ahead_at_end(self) -> bool:
         """A log whose clock is ahead leaves outages out, so then the runs' wall clocks end a timer."""

@@ -14,6 +14,8 @@ from typing import Any
 _MAX_ROUNDS = 1000
 
 _turns: contextvars.ContextVar["Turns | None"] = contextvars.ContextVar("metalog.turns", default=None)
+# On a loop whose `call_soon` is wrapped. Each copy of the SDK wraps it for itself.
+_MARK = f"_metalog_turns_{id(_turns)}"
 _Callback = tuple[asyncio.Handle, contextvars.Context, Callable[..., object], tuple[Any, ...]]
 
 
@@ -23,8 +25,9 @@ class Turns:
         self._loop = asyncio.get_running_loop()
         self._wake: Callable[[], None] | None = wake
         self._queue: list[_Callback] = []
-        if not isinstance(self._loop.call_soon, _Router):
-            self._loop.call_soon = _Router(self._loop.call_soon)  # type: ignore[assignment]
+        if not hasattr(self._loop, _MARK):
+            self._loop.call_soon = _routed(self._loop)  # type: ignore[assignment]
+            setattr(self._loop, _MARK, True)
 
     def inside(self) -> contextvars.Context:
         """The context for a task that takes turns, as do the tasks that it starts."""
@@ -39,9 +42,9 @@ class Turns:
 
     def take(self) -> bool:
         """Runs the tasks until all of them wait, and says if they do. No task may be running."""
-        for _ in range(_MAX_ROUNDS):
-            if not self._queue:
-                break
+        rounds = 0
+        while self._queue and rounds < _MAX_ROUNDS:
+            rounds += 1
             queue, self._queue = self._queue, []
             for callback in queue:
                 self._call(*callback)
@@ -68,18 +71,20 @@ class Turns:
             self._loop.call_exception_handler({"message": f"Exception in {handle}", "exception": error})
 
 
-class _Router:
-    def __init__(self, call_soon: Callable[..., asyncio.Handle]) -> None:
-        self._call_soon = call_soon
+def _routed(loop: asyncio.AbstractEventLoop) -> Callable[..., asyncio.Handle]:
+    """Every callback of the loop passes through this, and a closure is the cheapest thing to call."""
+    loops_own = loop.call_soon
 
-    def __call__(
-        self, callback: Callable[..., object], *arguments: Any, context: contextvars.Context | None = None
+    def call_soon(
+        callback: Callable[..., object], *arguments: Any, context: contextvars.Context | None = None
     ) -> asyncio.Handle:
         turns = _turns.get() if context is None else context.get(_turns)
         if turns is None or turns._wake is None:
-            return self._call_soon(callback, *arguments, context=context)
+            return loops_own(callback, *arguments, context=context)
         variables = contextvars.copy_context() if context is None else context
-        handle = asyncio.Handle(callback, arguments, turns._loop, variables)
+        handle = asyncio.Handle(callback, arguments, loop, variables)
         turns._queue.append((handle, variables, callback, arguments))
         turns._wake()
         return handle
+
+    return call_soon

@@ -3,30 +3,43 @@
 import codecs
 import json
 import math
-import re
-import sys
+from itertools import accumulate
 from typing import Any, NoReturn
 
 Content = dict[str, Any]
 
 # Python's parser recurses, so without a limit what it can read would depend on the caller's stack.
 MAX_DEPTH = 500
-_STRING_OR_BRACKET = re.compile(r'"[^"\\]*+(?:\\.[^"\\]*+)*+"?|[\[\]{}]', re.DOTALL)
+
+# Checks that call Python code for each item would take longer than the parser. These let them use bytes'
+# methods: the first turns brackets into 1 and -1, and the second makes all numbers look alike.
+_NESTING = bytes.maketrans(b"[{]}", b"\x01\x01\xff\xff"), bytes(set(range(256)) - set(b'[{]}"'))
+_NUMBERS = bytes.maketrans(b"123456789E", b"000000000e"), b"+"
+_MANY_DIGITS = b"0" * 200
+_SCALARS = frozenset((str, int, float, bool, type(None)))
 
 
 def encode(content: Content) -> bytes:
     """Raises TypeError or ValueError for a value that wouldn't come back equal. A tuple becomes a list."""
     _check(content, 1)
-    text = json.dumps(content, separators=(",", ":"), allow_nan=False, ensure_ascii=False)
-    return text.encode(errors="backslashreplace")  # A lone surrogate gets the escape that JSON has for it.
+    # A lone surrogate gets the escape that JSON has for it.
+    data = _ENCODER.encode(content).encode(errors="backslashreplace")
+    if len(data) > len(_MANY_DIGITS) and _MANY_DIGITS in data.translate(*_NUMBERS):
+        _WARY_DECODER.decode(data.decode())
+    return data
 
 
 def decode(data: bytes) -> Content:
     """Raises ValueError, with the cause, unless the data is a JSON object."""
-    text = data.decode(_encoding_of(data)).removeprefix("\ufeff")
-    if text.count("[") + text.count("{") > MAX_DEPTH:
-        _check_depth(text)
-    content = _DECODER.decode(text)
+    encoding = "utf-8" if data.startswith(b'{"') else _encoding_of(data)
+    text = data.decode(encoding).removeprefix("\ufeff")
+    if encoding != "utf-8":
+        data = text.encode()
+    if len(data) > MAX_DEPTH and _depth_of(data) > MAX_DEPTH:
+        raise ValueError(f"it is nested over {MAX_DEPTH} deep")
+    numbers = data.translate(*_NUMBERS)
+    may_overflow = numbers.find(b"0e000") >= 0 or numbers.find(_MANY_DIGITS) >= 0
+    content = (_WARY_DECODER if may_overflow else _DECODER).decode(text)
     if not isinstance(content, dict):
         raise ValueError("it is not a JSON object")
     return content
@@ -52,14 +65,13 @@ def _check(value: Any, depth: int) -> None:
             if not isinstance(key, str):
                 raise TypeError(f"a workflow's values must be JSON, whose keys are strings, not {key!r}")
         value = value.values()
-    elif not isinstance(value, list | tuple):
-        if isinstance(value, int) and abs(value) > sys.float_info.max:
-            raise ValueError("a workflow's numbers must be below 1.8e308")
+    elif not isinstance(value, (list, tuple)):
         return
     if depth > MAX_DEPTH:
         raise ValueError(f"a workflow's value contains itself, or is nested over {MAX_DEPTH} deep")
     for item in value:
-        _check(item, depth + 1)
+        if type(item) not in _SCALARS:
+            _check(item, depth + 1)
 
 
 def _encoding_of(data: bytes) -> str:
@@ -71,12 +83,12 @@ def _encoding_of(data: bytes) -> str:
     return "utf-8"
 
 
-def _check_depth(text: str) -> None:
-    depth = 0
-    for token in _STRING_OR_BRACKET.finditer(text):
-        depth += (token[0] in "[{") - (token[0] in "]}")
-        if depth > MAX_DEPTH:
-            raise ValueError(f"it is nested over {MAX_DEPTH} deep")
+def _depth_of(data: bytes) -> int:
+    if b"\\" in data:
+        data = data.replace(b"\\\\", b"").replace(b'\\"', b"")
+    # Two quotes in a row change nothing about what lies inside a string.
+    parts = data.translate(*_NESTING).replace(b'""', b"").split(b'"')
+    return max(accumulate(memoryview(b"".join(parts[::2])).cast("b")), default=0)
 
 
 def _refuse_number(text: str) -> NoReturn:
@@ -93,4 +105,6 @@ def _int(text: str) -> int:
     return int(text)
 
 
-_DECODER = json.JSONDecoder(parse_float=_float, parse_int=_int, parse_constant=_refuse_number)
+_ENCODER = json.JSONEncoder(separators=(",", ":"), allow_nan=False, ensure_ascii=False, check_circular=False)
+_DECODER = json.JSONDecoder(parse_constant=_refuse_number)
+_WARY_DECODER = json.JSONDecoder(parse_float=_float, parse_int=_int, parse_constant=_refuse_number)

@@ -1,0 +1,134 @@
+"""Answers the cluster's calls, whatever serves the HTTP. docs/protocol/dispatcher.md describes them."""
+
+import hmac
+import logging
+import time
+import traceback
+from collections.abc import Mapping
+from typing import NamedTuple
+
+from .. import request
+from ..errors import Trimmed
+from ._dispatch import Dispatch
+from ._io import Io
+from ._recorder import Recorder
+from ._rounds import Workflow, run_rounds
+from ._values import decode
+
+MAX_BODY_BYTES = 16 << 10
+_MAX_CACHED_PREFIXES = 1024
+_KEY_REFRESH_SECONDS = 1
+
+_log = logging.getLogger("metalog.workflow")
+
+
+class Answer(NamedTuple):
+    status: int
+    text: str = ""
+
+    def headers_and_body(self) -> tuple[list[tuple[str, str]], bytes]:
+        body = self.text.encode(errors="backslashreplace")
+        headers = [("content-type", "text/plain; charset=utf-8"), ("content-length", str(len(body)))]
+        return [*headers, ("metalog-workflow", "gone")] if self.status == 410 else headers, body
+
+
+class Functions:
+    def __init__(self, io: Io, workflows: Mapping[str, Workflow]) -> None:
+        for prefix, workflow in workflows.items():
+            if not isinstance(prefix, str) or not callable(workflow):
+                raise TypeError(f"each prefix needs a function, and {prefix!r} has {workflow!r}")
+        self._io = io
+        self._workflows = sorted(workflows.items(), key=lambda it: -len(it[0]))
+        self._keys: dict[str, tuple[float, list[bytes]]] = {}  # With when they were fetched.
+
+    async def answer(self, method: str, signature: bytes, body: bytes) -> Answer:
+        if method != "POST":
+            return Answer(405, "this URL is for a Metalog cluster's calls, which are POST")
+        if len(body) > MAX_BODY_BYTES:
+            return Answer(413, f"a call has at most {MAX_BODY_BYTES} bytes")
+        match _content_of(body):
+            case {
+                "id": str(id),
+                "prefix": str(prefix),
+                "time": int(log_time),
+                "timeout_ms": int(timeout_ms),
+            } if id.startswith(prefix) and _is_tag(id):
+                workflow = next((fn for start, fn in self._workflows if id.startswith(start)), None)
+            case _:
+                return Answer(400, "the body is not a Metalog cluster's call")
+        if not workflow:
+            return Answer(404, f"no function here has a prefix of {id}")
+        try:
+            if not await self._is_signed(prefix, signature, body):
+                return Answer(
+                    401, "the signature is not that of the cluster which this function's client uses"
+                )
+            return await self._run(id, workflow, Dispatch(log_time, timeout_ms))
+        except Exception as error:
+            _log.exception("a run of %r failed", id)
+            return Answer(500, _describe(error))
+
+    async def _is_signed(self, prefix: str, signature: bytes, body: bytes) -> bool:
+        """The cluster's secret may have changed. Wrong signatures must not make a flood of requests."""
+        cached = self._keys.get(prefix)
+        if cached and _is_signed_by(cached[1], signature, body):
+            return True
+        if cached and time.monotonic() < cached[0] + _KEY_REFRESH_SECONDS:
+            return False
+        keys = await self._io.call(request.function_keys(prefix))
+        if len(self._keys) >= _MAX_CACHED_PREFIXES:
+            self._keys.clear()
+        self._keys[prefix] = time.monotonic(), keys
+        return _is_signed_by(keys, signature, body)
+
+    async def _run(self, id: str, workflow: Workflow, dispatch: Dispatch) -> Answer:
+        recorder = Recorder(self._io, id, dispatch=dispatch)
+        if not await self._open(recorder):
+            return Answer(410, f"the history of {id} is gone")
+        await run_rounds(self._io, recorder, workflow)
+        return Answer(200)
+
+    async def _open(self, recorder: Recorder) -> bool:
+        """A twin's checkpoints can outrun a search. So a history is gone only if it stood still meanwhile."""
+        last = None
+        while True:
+            try:
+                await recorder.open()
+                return bool(recorder.history.get("input") or recorder.history.get("result"))
+            except Trimmed:
+                before, last = last, await self._last_record(recorder.history.tag)
+                if last == before:
+                    return False
+
+    async def _last_record(self, tag: str) -> int:
+        try:
+            record = await self._io.call(request.latest(tag))
+        except Trimmed:
+            return 0
+        return record.seq if record else 0
+
+
+def _content_of(body: bytes) -> object:
+    try:
+        return decode(body)
+    except ValueError:
+        return None
+
+
+def _is_tag(text: str) -> bool:
+    data = text.encode(errors="replace")
+    return 0 < len(data) <= request.MAX_TAG_BYTES and data.decode() == text
+
+
+def _is_signed_by(keys: list[bytes], signature: bytes, body: bytes) -> bool:
+    expected = (b"v1=" + hmac.digest(key, body, "sha256").hex().encode() for key in keys)
+    return any(hmac.compare_digest(signature, it) for it in expected)
+
+
+def _describe(error: BaseException) -> str:
+    """The cluster records the beginning, so the cause comes first, and then the nearest frames."""
+    while isinstance(error, BaseExceptionGroup):
+        error = error.exceptions[0]
+    frames = reversed(traceback.extract_tb(error.__traceback__, limit=-3))
+    places = (f"\n    at {frame.name} ({frame.filename}:{frame.lineno})" for frame in frames)
+    return "".join(traceback.format_exception_only(type(error), error)).rstrip() + "".join(places)

@@ -1,0 +1,76 @@
+"""What has become of a workflow, by its records."""
+
+import contextlib
+from typing import Any, Literal, NamedTuple
+
+from .. import request
+from ..errors import Trimmed
+from ._errors import Cancelled, HistoryMismatch
+from ._history import FAILURE_PREFIX, NOTE_PREFIXES, SUSPEND_PREFIX, History
+from ._io import Io
+from ._recorder import Recorder
+
+_READS_AT_ONCE = 64
+
+
+class Status(NamedTuple):
+    id: str
+    state: Literal["running", "waiting", "retrying", "completed", "failed", "cancelled"]
+    input: Any
+    """After a checkpoint, its state."""
+    steps: list[str]
+    """The names of the recorded ones."""
+    events: list[str]
+    """Those that it is waiting for."""
+    until: int | None = None
+    """When its first timer ends, in Unix milliseconds by the log's clock."""
+    error: str | None = None
+    """Why it failed, or else why its last failed run did."""
+    result: Any = None
+
+
+async def status_of(io: Io, workflow: str) -> Status | None:
+    recorder = Recorder(io, workflow)
+    await recorder.open()
+    return _fold(recorder.history) if recorder.history.get("input") else None
+
+
+async def unfinished_page(io: Io, prefix: str, cursor: str) -> tuple[list[Status], str | None]:
+    """A workflow holds its tag until it ends, so the held tags are the candidates."""
+    page = await io.call(request.held(prefix, cursor=cursor))
+    found: list[Status] = []
+
+    async def look_at(tag: str) -> None:
+        with contextlib.suppress(Trimmed):  # After a checkpoint the input may be gone.
+            if not await io.call(request.by_id(tag, "input")):
+                return
+        with contextlib.suppress(Trimmed, HistoryMismatch):
+            status = await status_of(io, tag)
+            if status and status.state in ("running", "waiting", "retrying"):
+                found.append(status)
+
+    for first in range(0, len(page.tags), _READS_AT_ONCE):
+        await io.all(look_at(held.tag) for held in page.tags[first : first + _READS_AT_ONCE])
+    return found, page.cursor
+
+
+def _fold(history: History) -> Status:
+    own = [entry for entry in history.entries if entry.tag == history.tag]
+    steps = [entry.id.removeprefix("step/") for entry in own if entry.id.startswith("step/")]
+    status = Status(history.tag, "running", history.start.get("value"), steps, [])
+    if result := history.get("result"):
+        content = result.content()
+        if "error" not in content:
+            return status._replace(state="completed", result=content.get("value"))
+        cancelled = Cancelled.__name__ in content.get("classes", ())
+        return status._replace(state="cancelled" if cancelled else "failed", error=content["error"])
+    notes = [entry for entry in own if entry.id.startswith(NOTE_PREFIXES)]
+    if failures := [note for note in notes if note.id.startswith(FAILURE_PREFIX)]:
+        state: Any = "retrying" if failures[-1] is notes[-1] else "running"
+        status = status._replace(state=state, error=failures[-1].content().get("error"))
+    if notes and notes[-1].id.startswith(SUSPEND_PREFIX):
+        content = notes[-1].content()
+        status = status._replace(
+            state="waiting", events=content.get("events", []), until=content.get("until")
+        )
+    return status

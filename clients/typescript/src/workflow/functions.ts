@@ -1,0 +1,131 @@
+// Answers the cluster's calls, whatever serves the HTTP. docs/protocol/dispatcher.md describes them.
+import { createHmac, timingSafeEqual } from "node:crypto";
+import { inspect } from "node:util";
+
+import type { Client } from "../client.js";
+import { hasCode } from "../errors.js";
+import { checkNames } from "../request.js";
+import { Dispatch } from "./dispatch.js";
+import { Recorder } from "./recorder.js";
+import { runRounds, type Workflow } from "./rounds.js";
+import { decode } from "./values.js";
+
+export const MAX_BODY_BYTES = 16 << 10;
+const MAX_CACHED_PREFIXES = 1024;
+const KEY_REFRESH_MS = 1000;
+const TEXT = { "content-type": "text/plain; charset=utf-8" };
+
+export interface Answer {
+  status: number;
+  text: string;
+  headers: Record<string, string>;
+}
+
+interface Call {
+  id: string;
+  prefix: string;
+  time: number;
+  timeout_ms: number;
+}
+
+export function answerOf(status: number, text: string): Answer {
+  return { status, text, headers: status === 410 ? { ...TEXT, "metalog-workflow": "gone" } : TEXT };
+}
+
+const DONE: Answer = { status: 200, text: "", headers: {} };
+
+export class Functions {
+  readonly #client: Client;
+  readonly #workflows: [string, Workflow][];
+  readonly #keys = new Map<string, { fetchedAt: number; keys: Buffer[] }>();
+
+  constructor(client: Client, workflows: Record<string, Workflow>) {
+    this.#client = client;
+    this.#workflows = Object.entries(workflows).sort(([one], [other]) => other.length - one.length);
+    for (const [prefix, workflow] of this.#workflows) {
+      if (typeof workflow !== "function") throw new TypeError(`the prefix '${prefix}' needs a function`);
+    }
+  }
+
+  /** It never rejects. */
+  async answer(method: string | undefined, signature: string, body: Uint8Array): Promise<Answer> {
+    if (method !== "POST") return answerOf(405, "this URL is for a Metalog cluster's calls, which are POST");
+    if (body.length > MAX_BODY_BYTES) return answerOf(413, `a call has at most ${MAX_BODY_BYTES} bytes`);
+    const call = callOf(body);
+    if (!call) return answerOf(400, "the body is not a Metalog cluster's call");
+    const { id, prefix } = call;
+    const workflow = this.#workflows.find(([start]) => id.startsWith(start))?.[1];
+    if (!workflow) return answerOf(404, `no function here has a prefix of ${id}`);
+    try {
+      const isSigned = (): boolean => isSignedBy(this.#keys.get(prefix)?.keys ?? [], signature, body);
+      if (!isSigned() && !((await this.#refreshKeys(prefix)) && isSigned())) {
+        return answerOf(401, "the signature is not that of the cluster which this function's client uses");
+      }
+      const recorder = new Recorder(this.#client, id, true, new Dispatch(call.time, call.timeout_ms));
+      if (!(await this.#open(recorder))) return answerOf(410, `the history of ${id} is gone`);
+      await runRounds(recorder, workflow);
+      return DONE;
+    } catch (error) {
+      console.error("a run of %j failed:", id, error);
+      return answerOf(500, describe(error));
+    }
+  }
+
+  /** The cluster's secret may have changed. Wrong signatures must not make a flood of requests. */
+  async #refreshKeys(prefix: string): Promise<boolean> {
+    if (performance.now() < (this.#keys.get(prefix)?.fetchedAt ?? -Infinity) + KEY_REFRESH_MS) return false;
+    const keys = await this.#client.functionKeys(prefix);
+    if (this.#keys.size >= MAX_CACHED_PREFIXES) this.#keys.clear();
+    this.#keys.set(prefix, { fetchedAt: performance.now(), keys });
+    return true;
+  }
+
+  /** A twin's checkpoints can outrun a search. So a history is gone only if it stood still meanwhile. */
+  async #open(recorder: Recorder): Promise<boolean> {
+    for (let last: bigint | undefined; ;) {
+      try {
+        await recorder.open();
+        return (recorder.history.get("input") ?? recorder.history.get("result")) !== undefined;
+      } catch (error) {
+        if (!hasCode(error, "trimmed")) throw error;
+        const before = last;
+        last = await this.#lastRecord(recorder.history.tag);
+        if (last === before) return false;
+      }
+    }
+  }
+
+  async #lastRecord(tag: string): Promise<bigint> {
+    try {
+      return (await this.#client.latest(tag))?.seq ?? 0n;
+    } catch (error) {
+      if (hasCode(error, "trimmed")) return 0n;
+      throw error;
+    }
+  }
+}
+
+function callOf(body: Uint8Array): Call | undefined {
+  try {
+    const call = decode(body) as unknown as Call;
+    checkNames(call.id);
+    const sound = typeof call.prefix === "string" && call.id.startsWith(call.prefix);
+    return sound && Number.isInteger(call.time) && Number.isInteger(call.timeout_ms) ? call : undefined;
+  } catch {
+    return undefined;
+  }
+}
+
+function isSignedBy(keys: Buffer[], signature: string, body: Uint8Array): boolean {
+  if (!/^v1=[0-9a-f]{64}$/.test(signature)) return false;
+  const given = Buffer.from(signature.slice("v1=".length), "hex");
+  return keys.some((key) => timingSafeEqual(createHmac("sha256", key).update(body).digest(), given));
+}
+
+/** The cluster records the beginning, so the cause comes first, and then the nearest frames. */
+function describe(error: unknown): string {
+  if (!(error instanceof Error)) return inspect(error);
+  const frames = (error.stack ?? "").split("\n").filter((line) => line.startsWith("    at "));
+  const cause = error.cause instanceof Error ? ` (${String(error.cause)})` : "";
+  return [String(error) + cause, ...frames.slice(0, 3)].join("\n");
+}

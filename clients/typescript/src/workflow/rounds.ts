@@ -1,0 +1,44 @@
+// Takes a workflow from its history to its result, with one run for each round.
+import type { Context } from "./context.js";
+import { HistoryMismatch } from "./errors.js";
+import { FORMAT } from "./history.js";
+import type { Recorder } from "./recorder.js";
+import { Run } from "./run.js";
+
+/** A workflow with an input of any type. */
+export type Workflow = (context: Context, input: never) => Promise<unknown>;
+
+export async function openOrBegin(
+  recorder: Recorder,
+  name: string | undefined,
+  input: unknown,
+): Promise<void> {
+  if (name !== undefined && typeof name !== "string")
+    throw new TypeError("a workflow's name must be a string");
+  await recorder.open();
+  recorder.put("input", { value: input, workflow_format: FORMAT, name: name || undefined });
+  await recorder.flush();
+  const { tag, start } = recorder.history;
+  if ((start.name ?? name) === name) return recorder.holdFormat1();
+  const mine = name === undefined ? "one without a name" : `'${name}'`;
+  throw new HistoryMismatch(`${tag} belongs to the workflow '${start.name}', not to ${mine}`);
+}
+
+/** The recorder is open. Afterwards its history has a result, unless the workflow is suspended. */
+export async function runRounds(recorder: Recorder, workflow: Workflow): Promise<void> {
+  while (!recorder.history.get("result")) {
+    const { history } = recorder;
+    try {
+      if (history.round > 0) await recorder.releaseEarlierRounds();
+      if (!history.hasEnded) {
+        const run = new Run(recorder);
+        await run.complete(() => workflow(run, history.start.value as never));
+      }
+      if (!history.hasEnded) return;
+    } catch (error) {
+      // A twin may have gone on, and released this round.
+      await recorder.skipPast(error);
+    }
+    if (!recorder.history.get("result")) await recorder.open();
+  }
+}

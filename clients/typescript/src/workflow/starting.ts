@@ -1,0 +1,39 @@
+// Starts a workflow for the cluster to call, from outside or from another workflow.
+import type { Client } from "../client.js";
+import { hasCode } from "../errors.js";
+import type { Entry } from "../values.js";
+import { FORMAT, type Parent, START } from "./history.js";
+import { encode } from "./values.js";
+
+/** The nonce tells a repeat of this start from another's. */
+export function startRecords(input: unknown, nonce: string, also?: string[], parent?: Parent): Entry[] {
+  return [
+    { id: "input", data: encode({ value: input, workflow_format: FORMAT, parent }) },
+    { id: START, data: encode({ nonce }), also },
+  ];
+}
+
+/** False if the workflow had begun. Its input may be trimmed, and no longer guard its ID. */
+export async function appendStart(client: Client, workflow: string, records: Entry[]): Promise<boolean> {
+  for (let ifLast = 0n; ;) {
+    try {
+      await client.appendBatch(workflow, records, { ifLast, hold: true });
+      return true;
+    } catch (error) {
+      if (hasCode(error, "id_reused")) return false;
+      if (!hasCode(error, "conflict")) throw error;
+      ifLast = error.seq;
+    }
+    if (await mayHaveInput(client, workflow)) return false;
+  }
+}
+
+/** Whether the tag has an input, or has lost records among which one may have been. */
+export async function mayHaveInput(client: Client, tag: string): Promise<boolean> {
+  try {
+    return (await client.byId(tag, "input")) !== undefined;
+  } catch (error) {
+    if (hasCode(error, "trimmed")) return true;
+    throw error;
+  }
+}

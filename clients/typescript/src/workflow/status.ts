@@ -1,0 +1,73 @@
+// What has become of a workflow, by its records.
+import type { Client } from "../client.js";
+import { hasCode } from "../errors.js";
+import { Cancelled, HistoryMismatch } from "./errors.js";
+import { FAILURE_PREFIX, type History, isNote, SUSPEND_PREFIX } from "./history.js";
+import { Recorder } from "./recorder.js";
+import { mayHaveInput } from "./starting.js";
+
+const READS_AT_ONCE = 64;
+
+export interface Status {
+  id: string;
+  state: "running" | "waiting" | "retrying" | "completed" | "failed" | "cancelled";
+  /** After a checkpoint, its state. */
+  input: unknown;
+  /** The names of the recorded ones. */
+  steps: string[];
+  /** Those that it is waiting for. */
+  events: string[];
+  /** When its first timer ends, in Unix milliseconds by the log's clock. */
+  until?: number;
+  /** Why it failed, or else why its last failed run did. */
+  error?: string;
+  result?: unknown;
+}
+
+/** Undefined if the workflow hasn't begun. */
+export async function show(client: Client, workflow: string): Promise<Status | undefined> {
+  const recorder = new Recorder(client, workflow);
+  await recorder.open();
+  return recorder.history.get("input") && fold(recorder.history);
+}
+
+/** The workflows with this prefix that haven't ended, in no useful order. It reads each one's history. */
+export async function* unfinished(client: Client, prefix = ""): AsyncGenerator<Status> {
+  const tags: string[] = [];
+  const take = async (): Promise<Status[]> =>
+    (await Promise.all(tags.splice(0).map((tag) => ifUnfinished(client, tag)))).flat();
+  // A workflow holds its tag until it ends, so the held tags are the candidates.
+  for await (const { tag } of client.held(prefix)) if (tags.push(tag) === READS_AT_ONCE) yield* await take();
+  yield* await take();
+}
+
+async function ifUnfinished(client: Client, tag: string): Promise<Status[]> {
+  try {
+    const status = (await mayHaveInput(client, tag)) && (await show(client, tag));
+    return status && ["running", "waiting", "retrying"].includes(status.state) ? [status] : [];
+  } catch (error) {
+    if (hasCode(error, "trimmed") || error instanceof HistoryMismatch) return [];
+    throw error;
+  }
+}
+
+function fold(history: History): Status {
+  const own = history.entries.filter(({ tag }) => tag === history.tag);
+  const steps = own.filter(({ id }) => id.startsWith("step/")).map(({ id }) => id.slice("step/".length));
+  const status: Status = { id: history.tag, state: "running", input: history.start.value, steps, events: [] };
+  const result = history.get("result");
+  if (result) {
+    const { error, classes, value } = history.content(result) as Recorded;
+    if (error === undefined) return { ...status, state: "completed", result: value };
+    return { ...status, state: classes?.includes(Cancelled.name) ? "cancelled" : "failed", error };
+  }
+  const notes = own.filter(({ id }) => isNote(id));
+  const [last, failure] = [notes.at(-1), notes.filter(({ id }) => id.startsWith(FAILURE_PREFIX)).at(-1)];
+  if (failure) status.error = (history.content(failure) as Recorded).error;
+  if (!last?.id.startsWith(SUSPEND_PREFIX))
+    return failure && failure === last ? { ...status, state: "retrying" } : status;
+  const { events = [], until } = history.content(last) as Partial<Status>;
+  return { ...status, state: "waiting", events, until };
+}
+
+type Recorded = { value?: unknown; error?: string; classes?: string[] };
