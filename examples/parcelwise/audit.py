@@ -8,14 +8,14 @@ from outside import Ledger
 STAGES = ["reserve", "charge", "label", "clear", "deliver"]
 
 
-def problems(ledger: Ledger, inputs: dict[str, Any], results: dict[str, list[str]]) -> Iterator[str]:
+def problems(ledger: Ledger, inputs: dict[str, Any], results: dict[str, str]) -> Iterator[str]:
     for subject, order in inputs.items():
         deeds = ledger.deeds(subject=subject)
         is_container = subject.startswith("container/")
         if [deed.action for deed in deeds] != (["seal"] if is_container else STAGES):
             yield f"{subject} went through {[deed.action for deed in deeds]}"
-        elif set(results.get(subject, [])) != {deeds[-1].receipt}:
-            yield f"{subject}'s runs returned {results.get(subject)}, not {deeds[-1].receipt}"
+        elif results[subject] != deeds[-1].receipt:
+            yield f"{subject}'s result is {results[subject]}, not {deeds[-1].receipt}"
         elif is_container:
             parcels = [
                 name

@@ -5,59 +5,59 @@ import json
 import os
 import random
 import signal
+import socket
 import subprocess
 import sys
 import threading
-from collections import defaultdict
+import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-FUNCTIONS = Path(__file__).with_name("functions.py")
+SERVER = Path(__file__).with_name("server.py")
+PROCESSES = 6
+CALL_TIMEOUT_SECONDS = 3
 
 
 class Platform:
-    """Runs each workflow's function until one of its processes has finished."""
+    """Keeps a few processes serving one URL. It knows nothing of workflows, and retries nothing."""
 
-    def __init__(self, inputs: dict[str, Any], environment: dict[str, str]) -> None:
-        self.results: defaultdict[str, list[str]] = defaultdict(list)
-        self.started = self.killed = self.twins = 0
-        self._inputs = inputs
-        self._environment = os.environ | environment
-        self._running: dict[subprocess.Popen[str], str] = {}
+    def __init__(self) -> None:
+        self.killed = self.frozen = 0
+        self._listener = socket.create_server(("127.0.0.1", 0), backlog=socket.SOMAXCONN)
+        self.url = f"http://127.0.0.1:{self._listener.getsockname()[1]}/"
+        self._thaw_at: dict[subprocess.Popen[bytes], float] = {}  # For each process.
 
-    def busy(self) -> bool:
-        for process, workflow_id in list(self._running.items()):
-            if process.poll() is not None:
-                del self._running[process]
-                output = process.communicate()[0]
-                if process.returncode == 0:
-                    self.results[workflow_id].append(output.strip())
-        for workflow_id in self._inputs.keys() - self.results.keys() - set(self._running.values()):
-            self._start(workflow_id)
-        return bool(self._running)
+    def tend(self, environment: dict[str, str]) -> None:
+        while len(self._thaw_at) < PROCESSES:
+            command = [sys.executable, str(SERVER)]
+            self._thaw_at[
+                subprocess.Popen(command, stdin=self._listener.fileno(), env=os.environ | environment)
+            ] = 0
+        for process, thaw_at in self._thaw_at.items():
+            if thaw_at < time.monotonic():
+                process.send_signal(signal.SIGCONT)
 
     def misbehave(self) -> None:
-        if not self._running:
-            return
-        process, workflow_id = random.choice(list(self._running.items()))
-        if random.random() < 0.6:
-            process.kill()
+        process = random.choice(list(self._thaw_at))
+        if random.random() < 0.8:
+            self._kill(process)
             self.killed += 1
         else:
-            self._start(workflow_id)
-            self.twins += 1
+            # The cluster gives up on its calls and makes them again. It then wakes up as their twin.
+            process.send_signal(signal.SIGSTOP)
+            self._thaw_at[process] = time.monotonic() + CALL_TIMEOUT_SECONDS + 0.5
+            self.frozen += 1
 
     def close(self) -> None:
-        for process in self._running:
-            process.kill()
-            process.communicate()
+        for process in list(self._thaw_at):
+            self._kill(process)
+        self._listener.close()
 
-    def _start(self, workflow_id: str) -> None:
-        command = [sys.executable, str(FUNCTIONS), workflow_id, json.dumps(self._inputs[workflow_id])]
-        process = subprocess.Popen(command, env=self._environment, stdout=subprocess.PIPE, text=True)
-        self._running[process] = workflow_id
-        self.started += 1
+    def _kill(self, process: "subprocess.Popen[bytes]") -> None:
+        process.kill()
+        process.wait()
+        del self._thaw_at[process]
 
 
 class Cluster:

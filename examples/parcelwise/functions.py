@@ -1,8 +1,5 @@
-"""Parcelwise's workflows. Each invocation is a process: `functions.py WORKFLOW_ID INPUT_JSON`."""
+"""Parcelwise's workflows, as a WSGI application. The cluster calls it whenever one of them can go on."""
 
-import json
-import sys
-from collections.abc import Callable
 from typing import Any
 
 import metalog
@@ -17,6 +14,7 @@ def shipment(context: workflow.Context, order: dict[str, Any]) -> str:
     context.step("charge", lambda key: call("charge", key, context.id, order["price"]))
     label = context.step("label", lambda key: call("label", key, context.id, slot))
     context.signal(order["container"], "arrived", label)
+    # This ends the run. No process waits, and the signal brings the next call.
     clearance = context.wait_for("customs")
     return context.step("deliver", lambda key: call("deliver", key, context.id, clearance))
 
@@ -26,14 +24,4 @@ def container(context: workflow.Context, parcels: int) -> str:
     return context.step("seal", lambda key: call("seal", key, context.id, labels))
 
 
-WORKFLOWS: dict[str, Callable[[workflow.Context, Any], str]] = {"shipment": shipment, "container": container}
-
-
-def main(workflow_id: str, input_json: str) -> None:
-    name = workflow_id.split("/")[0]
-    with metalog.Client() as client:
-        print(workflow.run(client, workflow_id, WORKFLOWS[name], json.loads(input_json), name=name))
-
-
-if __name__ == "__main__":
-    main(*sys.argv[1:])
+app = workflow.wsgi_app(metalog.Client(), {"shipment/": shipment, "container/": container})

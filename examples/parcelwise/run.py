@@ -1,4 +1,4 @@
-"""Ships parcels while functions are killed and duplicated and cluster nodes fail, then audits the ledger."""
+"""Ships parcels while functions are killed and frozen and cluster nodes fail, then audits the ledger."""
 
 import argparse
 import os
@@ -15,7 +15,7 @@ from typing import Any
 
 import audit
 import metalog
-from chaos import Cluster, Platform
+from chaos import CALL_TIMEOUT_SECONDS, Cluster, Platform
 from metalog import workflow
 from outside import Ledger, Service
 
@@ -64,27 +64,31 @@ def clear_customs(client: metalog.Client, ledger: Ledger, opens_at: float) -> No
                 workflow.signal(client, label.subject, "customs", clearance, id="cleared")
 
 
-def ship(cluster: Cluster, ledger: Ledger, inputs: dict[str, Any], wait_seconds: float) -> Platform:
+def ship(
+    cluster: Cluster, platform: Platform, ledger: Ledger, inputs: dict[str, Any], wait_seconds: float
+) -> dict[str, str]:
+    """Gives the workflows' results."""
     endpoints = ",".join(node["address"] for node in cluster.nodes("engine"))
-    platform = Platform(
-        inputs, {"METALOG_ENDPOINT": endpoints, "PARCELWISE_OUTSIDE": Service(ledger).address}
-    )
+    environment = {"METALOG_ENDPOINT": endpoints, "PARCELWISE_OUTSIDE": Service(ledger).address}
     calm = threading.Event()
-    began = time.monotonic()
-    with ThreadPoolExecutor() as threads, closing(platform), metalog.Client(endpoints, timeout=60) as client:
-        failing = threads.submit(cluster.fail_nodes, calm, say)
+    with ThreadPoolExecutor(len(inputs) + 1) as threads, metalog.Client(endpoints, timeout=60) as client:
+        for id, input in inputs.items():
+            workflow.start(client, id, input)
+        results = {id: threads.submit(workflow.result, client, id, timeout=GIVE_UP_SECONDS) for id in inputs}
+        failing, began = threads.submit(cluster.fail_nodes, calm, say), time.monotonic()
         try:
-            while platform.busy() and time.monotonic() < began + GIVE_UP_SECONDS:
+            while not all(result.done() for result in results.values()):
+                platform.tend(environment)
                 if time.monotonic() < began + max(CHAOS_SECONDS, wait_seconds + 1):
                     platform.misbehave()
                 else:
                     calm.set()
                 clear_customs(client, ledger, began + wait_seconds)
-                time.sleep(0.15)
+                time.sleep(0.4)
         finally:
             calm.set()
         failing.result()
-    return platform
+    return {id: str(result.exception() or result.result()) for id, result in results.items()}
 
 
 def main() -> int:
@@ -101,19 +105,26 @@ def main() -> int:
     inputs, ledger = make_inputs(arguments.containers), Ledger()
     shipments = [name for name in inputs if name.startswith("shipment/")]
     print(f"Parcelwise ships {len(shipments)} parcels: reserve, charge, label, wait for customs, deliver.")
-    print("Each function is a process. They are killed and duplicated at random, while cluster nodes fail.\n")
-    with tempfile.TemporaryDirectory(prefix="parcelwise-") as folder:
+    print(
+        "The cluster calls them as HTTP functions, whose processes are killed at random while nodes fail.\n"
+    )
+    with tempfile.TemporaryDirectory(prefix="parcelwise-") as folder, closing(Platform()) as platform:
         cluster = Cluster(arguments.metalog, folder)
         try:
-            cluster.run("up", "--set", f"retention.age={arguments.retention}s")
-            platform = ship(cluster, ledger, inputs, 10 * arguments.retention)
+            functions = [f"--function={prefix}={platform.url}" for prefix in ("shipment/", "container/")]
+            settings = [
+                f"retention.age={arguments.retention}s",
+                f"dispatcher.timeout={CALL_TIMEOUT_SECONDS}s",
+            ]
+            cluster.run("up", *functions, "--set", *settings)
+            results = ship(cluster, platform, ledger, inputs, 10 * arguments.retention)
         finally:
             cluster.run("down")
 
     print("\nThe ledger, which is kept outside the log:\n", *audit.table(ledger, shipments), sep="\n")
-    print(f"\n{platform.started} function processes ran, {platform.twins} of them as twins of another.")
-    print(f"{platform.killed} of them were killed, and so were {cluster.failures} cluster nodes.")
-    problems = list(audit.problems(ledger, inputs, platform.results))
+    print(f"\n{platform.killed} function processes were killed, and {platform.frozen} were frozen.")
+    print(f"{cluster.failures} cluster nodes were killed.")
+    problems = list(audit.problems(ledger, inputs, results))
     for problem in problems:
         print("WRONG:", problem)
     if not problems:

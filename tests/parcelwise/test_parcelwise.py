@@ -12,15 +12,14 @@ INPUTS = {"container/1": 1, "shipment/1": {"container": "container/1", "price": 
 IN_ORDER = ["reserve", "charge", "label", "seal", "clear", "deliver"]
 
 
-def problems_after(actions, twin_result=None):
+def problems_after(actions, result=None):
     ledger, receipts = Ledger(), {}
     for index, action in enumerate(actions):
         subject, detail = (
             ("container/1", [receipts.get("label", "")]) if action == "seal" else ("shipment/1", 9)
         )
         receipts[action] = ledger.enter(f"key{index}", action, subject, detail)
-    delivered = receipts["deliver"]
-    results = {"container/1": [receipts["seal"]], "shipment/1": [delivered, twin_result or delivered]}
+    results = {"container/1": receipts["seal"], "shipment/1": result or receipts["deliver"]}
     return list(audit.problems(ledger, INPUTS, results))
 
 
@@ -44,4 +43,4 @@ class Parcelwise(unittest.TestCase):
         self.assertEqual(problems_after(IN_ORDER), [])
         self.assertEqual(len(problems_after([*IN_ORDER, "charge"])), 1)
         self.assertEqual(len(problems_after(["reserve", "charge", "seal", "label", "clear", "deliver"])), 1)
-        self.assertEqual(len(problems_after(IN_ORDER, twin_result="another")), 1)
+        self.assertEqual(len(problems_after(IN_ORDER, result="another")), 1)
