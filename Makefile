@@ -43,8 +43,8 @@ format: .tools/ruff node_modules/.package-lock.json
 	.tools/ruff/bin/ruff format .
 	git ls-files -z '*.js' '*.ts' | xargs -0 node_modules/.bin/prettier --log-level warn --write
 
-# What bench/peers/compare.py needs.
-peers: build
+# What the scripts in bench/peers need.
+peers: build typescript
 	ninja -C build -j$(JOBS) peer-load
 	bench/peers/install
 
