@@ -20,12 +20,16 @@ namespace {
 
 namespace asio = boost::asio;
 using asio::ip::tcp;
+using Error = boost::system::error_code;
 
 constexpr uint64_t kMaxConnections = 12'000;
 constexpr size_t kLeastConnectionsOfAThread = 24;
 // Room for a few of the largest answers.
 constexpr size_t kLeastBytesOfAThread = 32 * kMiB;
 constexpr Duration kAcceptPause = 20ms;
+// The listener gets one turn in each round of its thread's connections, and a round takes milliseconds under
+// load. Many more at once could evict each other before their requests are read.
+constexpr size_t kAcceptsInARound = 16;
 
 using Render = Response (*)(const NodeHealth&);
 
@@ -126,6 +130,7 @@ class RealServer final : public Server {
     asio::io_context& context = workers_.front().context();
     const bool v6 = host.find(':') != std::string::npos;
     acceptor_.emplace(context, v6 ? tcp::v6() : tcp::v4(), fcntl(listener.get(), F_DUPFD_CLOEXEC, 0));
+    acceptor_->non_blocking(true);
     pause_.emplace(context);
     arrival_.emplace(workers_.front().poll_clock(), monotonic_now());
     accept();
@@ -160,21 +165,25 @@ class RealServer final : public Server {
   }
 
   void accept() {
-    Worker& worker = workers_[accepted_++ % workers_.size()];
     arrival_->look_at(acceptor_->native_handle());
     arrival_->begin_wait();
-    acceptor_->async_accept(worker.context(),
-                            [this, &worker](boost::system::error_code error, tcp::socket socket) {
-                              if (!error) {
-                                arrival_->end_wait();
-                                worker.take(std::move(socket), arrival_->after());
-                                return accept();
-                              }
-                              if (error == asio::error::no_descriptors) worker.free_a_file();
-                              pause_->expires_after(kAcceptPause);
-                              pause_->async_wait([this](boost::system::error_code) { accept(); });
-                            });
+    acceptor_->async_accept(next_worker().context(), [this](Error error, tcp::socket socket) {
+      if (!error) arrival_->end_wait();
+      for (size_t taken = 1; !error; ++taken) {
+        next_worker().take(std::move(socket), arrival_->after());
+        ++accepted_;
+        if (taken == kAcceptsInARound) break;
+        socket = acceptor_->accept(next_worker().context(), error);
+      }
+      if (!error || error == asio::error::would_block) return accept();
+      if (error == asio::error::no_descriptors) next_worker().free_a_file();
+      ++accepted_;  // The next worker may have a file to free.
+      pause_->expires_after(kAcceptPause);
+      pause_->async_wait([this](Error) { accept(); });
+    });
   }
+
+  Worker& next_worker() { return workers_[accepted_ % workers_.size()]; }
 
   ServerOptions options_;
   asio::thread_pool prober_{1};
