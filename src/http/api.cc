@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <boost/algorithm/string/predicate.hpp>
-#include <boost/algorithm/string/trim.hpp>
 #include <boost/url/authority_view.hpp>
 #include <iomanip>
 #include <sstream>
@@ -16,10 +15,9 @@
 namespace metalog::http {
 namespace {
 
-using client::Callback;
 using client::ErrorCode;
 
-constexpr std::string_view kScheme = "Bearer ";
+constexpr size_t kMaxKnownTokens = 1024;
 
 unsigned status_of(ErrorCode code) {
   switch (code) {
@@ -67,12 +65,6 @@ Response failure(ErrorCode code, std::string message) {
   return failure({.code = code, .message = std::move(message)});
 }
 
-std::optional<Response> mistake_in(QueryString& query) {
-  std::optional<std::string> mistake = query.finish();
-  if (!mistake) return std::nullopt;
-  return failure(ErrorCode::kInvalid, std::move(*mistake));
-}
-
 // A web page can point a name of its own at 127.0.0.1, and is then of the same origin as this server.
 bool names_loopback(std::string_view host) {
   if (host.empty()) return true;
@@ -92,24 +84,16 @@ std::string render_latest(const client::Page& page) {
   return body + R"(,"upto":)" + std::to_string(page.upto) + "}";
 }
 
-// The session outlives its callbacks.
-Respond with_mark(const client::Session& session, Respond respond) {
-  return [&session, respond = std::move(respond)](Response response) {
-    if (const client::Mark mark = session.mark(); mark.life != 0) response.mark = text_of(mark);
-    respond(std::move(response));
-  };
-}
-
 std::string render_tail(const client::Page& page) { return R"({"seq":)" + std::to_string(page.upto) + "}"; }
 
-std::string render_held(const client::HeldPage& page) {
+Response answer_with_held(const client::HeldPage& page) {
   const uint64_t now_ms = unix_time_ms();
   std::string body = R"({"tags":[)";
   for (const client::HeldTag& held : page.tags)
     (body += body.ends_with('[') ? "" : ",") += json::of(held, now_ms);
   body += R"(],"cursor":)";
   page.cursor.empty() ? void(body += "null") : json::append_string(body, page.cursor);
-  return body + "}";
+  return {200, body + "}"};
 }
 
 client::Hold take_hold(QueryString& query) {
@@ -138,31 +122,22 @@ IdempotencyKey take_key(const Request& request, QueryString& query) {
   return key;
 }
 
-dispatcher::Addressee take_addressee(QueryString& query) {
-  dispatcher::Addressee to{query.take("id").value_or(""), query.take_seconds("timeout")};
-  if (to.id.empty()) query.fail("the parameter id is missing");
-  return to;
+std::string take_needed(QueryString& query, std::string_view name) {
+  const std::optional<std::string> value = query.take(name);
+  query.require(value.has_value(), name);
+  return value.value_or("");
 }
+
+Response answer_to_append(const client::Appended& appended) {
+  return {appended.duplicate ? 200U : 201U, json::of(appended)};
+}
+
+Response answer_when_done(const std::string& /*result*/) { return {200, "{}"}; }
 
 // The request may take several calls of the log, so its callback keeps that.
-Callback<bool> when_decided(std::shared_ptr<dispatcher::Log> log, Respond respond, const char* field,
-                            unsigned status) {
-  return
-      [log = std::move(log), respond = std::move(respond), field, status](const client::Reply<bool>& reply) {
-        if (!reply) return respond(failure(reply.error()));
-        respond({*reply ? status : 200, text("{\"", field, "\":", std::boolalpha, *reply, '}')});
-      };
-}
-
-Callback<client::Appended> when_appended(Respond respond) {
-  return [respond = std::move(respond)](const client::Reply<client::Appended>& reply) {
-    respond(reply ? Response{reply->duplicate ? 200U : 201U, json::of(*reply)} : failure(reply.error()));
-  };
-}
-
-Callback<std::string> when_done(Respond respond) {
-  return [respond = std::move(respond)](const client::Reply<std::string>& reply) {
-    respond(reply ? Response{200, "{}"} : failure(reply.error()));
+auto answer_when_decided(std::shared_ptr<dispatcher::Log> log, const char* field, unsigned status) {
+  return [log = std::move(log), field, status](bool decided) {
+    return Response{decided ? status : 200, text("{\"", field, "\":", std::boolalpha, decided, '}')};
   };
 }
 
@@ -180,41 +155,82 @@ std::optional<Response> refuse_unheeded(const Request& request, bool takes_body)
 
 }  // namespace
 
+// One request, from when its handler takes its parameters until it is on its way.
+struct Api::Exchange {
+  // The session for the request. Null if anything in its parameters is wrong, which has then been answered.
+  client::Session* begin(bool blocking = false) {
+    if (std::optional<std::string> mistake = query.finish()) {
+      respond(failure(ErrorCode::kInvalid, std::move(*mistake)));
+      return nullptr;
+    }
+    const Sessions::Held held = mark       ? sessions.connect(token, *mark)
+                                : blocking ? sessions.for_blocking_read(token)
+                                           : sessions.for_call(token);
+    call = {held, blocking};
+    return session = held.get();
+  }
+
+  // A callback that responds with the error, or with what `render` makes of the result. The session outlives
+  // it.
+  template <class Render>
+  auto answer(Render render) const {
+    return [marker = has_marks ? session : nullptr, respond = respond, render](const auto& reply) {
+      Response response = reply ? render(*reply) : failure(reply.error());
+      if (marker != nullptr && marker->mark().life != 0) response.mark = text_of(marker->mark());
+      respond(std::move(response));
+    };
+  }
+
+  const Request& request;
+  const Respond& respond;
+  Sessions& sessions;
+  const std::string& token;
+  const bool has_marks;
+  QueryString query{request.query};
+  const std::optional<client::Mark> mark = has_marks ? query.take_mark("mark") : std::nullopt;
+  const std::optional<client::Milliseconds> timeout = query.take_seconds("timeout");
+  client::Session* session = nullptr;
+  Call call;
+};
+
 Service::Admission Api::admit(const Request& request) {
-  auto routed = route(request, QueryString(request.target));
+  auto routed = route(request);
   if (auto* refused = std::get_if<Response>(&routed)) return std::move(*refused);
   return authenticate(request);
 }
 
 Call Api::serve(const Request& request, const Respond& respond) {
-  QueryString query(request.target);
-  const Handler handler = std::get<Handler>(route(request, query));
-  const bool takes_body =
-      handler == &Api::append || handler == &Api::start_workflow || handler == &Api::signal_workflow;
-  const std::optional<Response> refused = refuse_unheeded(request, takes_body);
-  Started started = refused ? *refused : (this->*handler)(request, query, respond);
-  if (auto* call = std::get_if<Call>(&started)) return std::move(*call);
-  respond(std::get<Response>(std::move(started)));
-  return {};
+  const Handler handler = std::get<Handler>(route(request));
+  const bool takes_body = handler == append || handler == start_workflow || handler == signal_workflow;
+  if (std::optional<Response> refused = refuse_unheeded(request, takes_body)) {
+    respond(std::move(*refused));
+    return {};
+  }
+  static const std::string kNoToken;
+  // Answering may end the request's life, so a handler doesn't touch it after that.
+  Exchange exchange{request, respond, sessions_, security_ == nullptr ? kNoToken : request.token.value(),
+                    !request.path.starts_with("/v1/workflows/")};
+  handler(exchange);
+  return std::move(exchange.call);
 }
 
-std::variant<Response, Api::Handler> Api::route(const Request& request, const QueryString& query) {
+std::variant<Response, Api::Handler> Api::route(const Request& request) {
   struct Route {
     std::string_view path;
     Handler get;
     Handler post;
     const char* allow;
   };
-  static constexpr Route kRoutes[] = {{"/v1/records", &Api::read, &Api::append, "GET, HEAD, POST"},
-                                      {"/v1/records/latest", &Api::latest, nullptr, "GET, HEAD"},
-                                      {"/v1/tail", &Api::tail, nullptr, "GET, HEAD"},
-                                      {"/v1/trim", nullptr, &Api::trim, "POST"},
-                                      {"/v1/release", nullptr, &Api::release, "POST"},
-                                      {"/v1/held", &Api::held, nullptr, "GET, HEAD"},
-                                      {"/v1/workflows/start", nullptr, &Api::start_workflow, "POST"},
-                                      {"/v1/workflows/signal", nullptr, &Api::signal_workflow, "POST"},
-                                      {"/v1/workflows/cancel", nullptr, &Api::cancel_workflow, "POST"}};
-  const Route* route = std::ranges::find(kRoutes, query.path(), &Route::path);
+  static constexpr Route kRoutes[] = {{"/v1/records", read, append, "GET, HEAD, POST"},
+                                      {"/v1/records/latest", latest, nullptr, "GET, HEAD"},
+                                      {"/v1/tail", tail, nullptr, "GET, HEAD"},
+                                      {"/v1/trim", nullptr, trim, "POST"},
+                                      {"/v1/release", nullptr, release, "POST"},
+                                      {"/v1/held", held, nullptr, "GET, HEAD"},
+                                      {"/v1/workflows/start", nullptr, start_workflow, "POST"},
+                                      {"/v1/workflows/signal", nullptr, signal_workflow, "POST"},
+                                      {"/v1/workflows/cancel", nullptr, cancel_workflow, "POST"}};
+  const Route* route = std::ranges::find(kRoutes, request.path, &Route::path);
   if (route == std::end(kRoutes)) return refusal(404, "not_found", "there is no such path");
   const Handler handler = request.method == "GET" || request.method == "HEAD" ? route->get
                           : request.method == "POST"                          ? route->post
@@ -227,56 +243,52 @@ std::variant<Response, Api::Handler> Api::route(const Request& request, const Qu
   return handler;
 }
 
-Service::Admission Api::authenticate(const Request& request) const {
+Service::Admission Api::authenticate(const Request& request) {
   if (security_ == nullptr) {
     if (!request.from_web_page && (!loopback_ || names_loopback(request.host))) return TenantId();
     return failure(ErrorCode::kForbidden,
                    "a cluster without tokens refuses web pages, and host names other than localhost");
   }
-  if (!boost::istarts_with(request.authorization, kScheme)) {
+  if (!request.token) {
     return failure(ErrorCode::kUnauthenticated, "send a token, as \"Authorization: Bearer TOKEN\"");
   }
-  const std::string token = token_of(request);
-  const Result<Rights> rights = check_token(security_->secrets(), token, unix_time_ms());
-  if (!rights) return failure(ErrorCode::kUnauthenticated, rights.failure().message);
+  const std::string& token = *request.token;
+  const uint64_t now_ms = unix_time_ms();
+  const uint64_t changes = security_->changes();
+  if (std::exchange(security_changes_, changes) != changes || known_tokens_.size() == kMaxKnownTokens)
+    known_tokens_.clear();
+  if (const auto known = known_tokens_.find(token);
+      known == known_tokens_.end() || known->second.expired(now_ms)) {
+    Result<Rights> rights = check_token(security_->secrets(), token, now_ms);
+    if (!rights) return failure(ErrorCode::kUnauthenticated, rights.failure().message);
+    known_tokens_[token] = {.expires_ms = rights->expires_ms};
+  }
   return TenantId{std::hash<std::string>()(token)};
 }
 
-std::string Api::token_of(const Request& request) const {
-  if (security_ == nullptr) return {};
-  return normal_form(boost::trim_copy(request.authorization.substr(kScheme.size())));
-}
-
-Sessions::Held Api::session_for(const Request& request, std::optional<client::Mark> mark, bool blocking) {
-  const std::string token = token_of(request);
-  if (mark) return sessions_.connect(token, *mark);
-  return blocking ? sessions_.for_blocking_read(token) : sessions_.for_call(token);
-}
-
-Api::Started Api::append(const Request& request, QueryString& query, const Respond& respond) {
-  const std::optional<std::string> tag = query.take("tag");
+void Api::append(Exchange& exchange) {
+  QueryString& query = exchange.query;
+  const std::string tag = take_needed(query, "tag");
   const std::vector<std::string> also = query.take_all("also");
   const std::vector<std::string_view> also_views(also.begin(), also.end());
-  client::Append append{.data = request.body,
+  const IdempotencyKey key = take_key(exchange.request, query);
+  client::Append append{.tag = tag,
+                        .data = exchange.request.body,
+                        .id = key.id,
                         .also = also_views,
                         .if_last = query.take_number("if_last"),
-                        .timeout = query.take_seconds("timeout"),
+                        .timeout = exchange.timeout,
                         .hold = take_hold(query)};
-  const IdempotencyKey key = take_key(request, query);
-  const std::optional<client::Mark> mark = query.take_mark("mark");
-  if (std::optional<Response> refused = mistake_in(query)) return *refused;
-  if (!tag) return failure(ErrorCode::kInvalid, "the parameter tag is missing");
-  append.tag = *tag;
-  append.id = key.id;
-  append.passed = {request.arrived_after, key.was_quoted};
-  const Sessions::Held session = session_for(request, mark, false);
-  session->append(append, when_appended(with_mark(*session, respond)));
-  return Call{session};
+  append.passed = {exchange.request.arrived_after, key.was_quoted};
+  if (client::Session* session = exchange.begin()) session->append(append, exchange.answer(answer_to_append));
 }
 
-Api::Started Api::read(const Request& request, QueryString& query, const Respond& respond) {
+void Api::read(Exchange& exchange) {
+  QueryString& query = exchange.query;
+  const std::string tag = query.take("tag").value_or("");
   const std::string id = query.take("id").value_or("");
-  client::Read read{.after = query.take_number("after").value_or(0),
+  client::Read read{.tag = tag,
+                    .after = query.take_number("after").value_or(0),
                     .upto = query.take_number("upto"),
                     .backward = query.take_flag("backward"),
                     .wait = query.take_seconds("wait").value_or(0ms),
@@ -284,106 +296,83 @@ Api::Started Api::read(const Request& request, QueryString& query, const Respond
   read.limit = std::min<uint64_t>(query.take_number("limit").value_or(read.limit), wire::kMaxPageRecords);
   const std::string prefix = query.take("prefix").value_or("");
   const std::optional<client::Share> share = client::Share::parse(query.take("share").value_or("0/1"));
-  if (!share) return failure(ErrorCode::kInvalid, "the parameter share must be INDEX/COUNT, such as 0/4");
+  if (!share) query.fail("the parameter share must be INDEX/COUNT, such as 0/4");
   read.prefix = prefix;
-  read.share = *share;
+  read.share = share.value_or(read.share);
   read.batches = query.take_flag("batches");
-  return start_read(request, query, read, respond, json::of);
+  start_read(exchange, read, json::of);
 }
 
-Api::Started Api::latest(const Request& request, QueryString& query, const Respond& respond) {
-  client::Read read = client::Read::latest();
-  read.upto = query.take_number("upto");
-  return start_read(request, query, read, respond, render_latest);
+void Api::latest(Exchange& exchange) {
+  const std::string tag = exchange.query.take("tag").value_or("");
+  client::Read read = client::Read::latest(tag);
+  read.upto = exchange.query.take_number("upto");
+  start_read(exchange, read, render_latest);
 }
 
-Api::Started Api::start_read(const Request& request, QueryString& query, client::Read read,
-                             const Respond& respond, std::string (*render)(const client::Page&)) {
-  const bool only_tail = render == render_tail;
-  const std::string tag = only_tail ? "" : query.take("tag").value_or("");
-  read.tag = tag;
-  read.timeout = query.take_seconds("timeout");
-  const std::optional<client::Mark> mark = query.take_mark("mark");
-  if (std::optional<Response> refused = mistake_in(query)) return *refused;
-  const bool blocking = read.wait > 0ms;
-  const Sessions::Held session = session_for(request, mark, blocking);
-  session->read(read,
-                [respond = with_mark(*session, respond), render](const client::Reply<client::Page>& reply) {
-                  respond(reply ? Response{200, render(*reply)} : failure(reply.error()));
-                });
-  return Call{session, blocking};
+void Api::tail(Exchange& exchange) { start_read(exchange, client::Read::tail(), render_tail); }
+
+void Api::start_read(Exchange& exchange, client::Read read, std::string (*render)(const client::Page&)) {
+  read.timeout = exchange.timeout;
+  if (client::Session* session = exchange.begin(read.wait > 0ms))
+    session->read(read, exchange.answer([render](const client::Page& page) {
+      return Response{200, render(page)};
+    }));
 }
 
-Api::Started Api::tail(const Request& request, QueryString& query, const Respond& respond) {
-  return start_read(request, query, client::Read::tail(), respond, render_tail);
+void Api::trim(Exchange& exchange) {
+  const std::optional<uint64_t> before = exchange.query.take_number("before");
+  exchange.query.require(before.has_value(), "before");
+  const client::Trim trim{before.value_or(0), exchange.query.take_flag("forget"), exchange.timeout};
+  if (client::Session* session = exchange.begin()) session->trim(trim, exchange.answer(answer_when_done));
 }
 
-Api::Started Api::trim(const Request& request, QueryString& query, const Respond& respond) {
-  const std::optional<uint64_t> before = query.take_number("before");
-  const client::Trim trim{before.value_or(0), query.take_flag("forget"), query.take_seconds("timeout")};
-  const std::optional<client::Mark> mark = query.take_mark("mark");
-  if (std::optional<Response> refused = mistake_in(query)) return *refused;
-  if (!before) return failure(ErrorCode::kInvalid, "the parameter before is missing");
-  const Sessions::Held session = session_for(request, mark, false);
-  session->trim(trim, when_done(with_mark(*session, respond)));
-  return Call{session};
-}
-
-Api::Started Api::release(const Request& request, QueryString& query, const Respond& respond) {
-  const std::string tag = query.take("tag").value_or("");
+void Api::release(Exchange& exchange) {
+  QueryString& query = exchange.query;
+  const std::string tag = take_needed(query, "tag");
   const client::Release release{tag, query.take_number("before"), query.take_number("upto"),
-                                query.take_seconds("timeout")};
-  const std::optional<client::Mark> mark = query.take_mark("mark");
-  if (std::optional<Response> refused = mistake_in(query)) return *refused;
-  if (tag.empty()) return failure(ErrorCode::kInvalid, "the parameter tag is missing");
-  const Sessions::Held session = session_for(request, mark, false);
-  session->release(release, when_done(with_mark(*session, respond)));
-  return Call{session};
+                                exchange.timeout};
+  if (client::Session* session = exchange.begin())
+    session->release(release, exchange.answer(answer_when_done));
 }
 
-Api::Started Api::held(const Request& request, QueryString& query, const Respond& respond) {
-  const std::string prefix = query.take("prefix").value_or("");
-  const std::string cursor = query.take("cursor").value_or("");
-  const client::ListHeld list{prefix, cursor, query.take_seconds("timeout")};
-  const std::optional<client::Mark> mark = query.take_mark("mark");
-  if (std::optional<Response> refused = mistake_in(query)) return *refused;
-  const Sessions::Held session = session_for(request, mark, false);
-  session->held(list, [respond = with_mark(*session, respond)](const client::Reply<client::HeldPage>& reply) {
-    respond(reply ? Response{200, render_held(*reply)} : failure(reply.error()));
-  });
-  return Call{session};
+void Api::held(Exchange& exchange) {
+  const std::string prefix = exchange.query.take("prefix").value_or("");
+  const std::string cursor = exchange.query.take("cursor").value_or("");
+  if (client::Session* session = exchange.begin())
+    session->held({prefix, cursor, exchange.timeout}, exchange.answer(answer_with_held));
 }
 
-Api::Started Api::start_workflow(const Request& request, QueryString& query, const Respond& respond) {
-  const dispatcher::Addressee to = take_addressee(query);
-  const std::string name = query.take("name").value_or("");
-  if (std::optional<Response> refused = mistake_in(query)) return *refused;
-  const Sessions::Held session = session_for(request, {}, false);
+void Api::start_workflow(Exchange& exchange) {
+  const dispatcher::Addressee to{take_needed(exchange.query, "id"), exchange.timeout};
+  const std::string name = exchange.query.take("name").value_or("");
+  client::Session* session = exchange.begin();
+  if (session == nullptr) return;
   const auto log = std::make_shared<dispatcher::SessionLog>(*session);
-  dispatcher::start_workflow(*log, to, request.body, name, when_decided(log, respond, "started", 201));
-  return Call{session};
+  dispatcher::start_workflow(*log, to, exchange.request.body, name,
+                             exchange.answer(answer_when_decided(log, "started", 201)));
 }
 
-Api::Started Api::signal_workflow(const Request& request, QueryString& query, const Respond& respond) {
-  const dispatcher::Addressee to = take_addressee(query);
-  const std::string event = query.take("event").value_or("");
-  const IdempotencyKey key = take_key(request, query);
-  if (std::optional<Response> refused = mistake_in(query)) return *refused;
-  const Sessions::Held session = session_for(request, {}, false);
+void Api::signal_workflow(Exchange& exchange) {
+  const dispatcher::Addressee to{take_needed(exchange.query, "id"), exchange.timeout};
+  const std::string event = exchange.query.take("event").value_or("");
+  const IdempotencyKey key = take_key(exchange.request, exchange.query);
+  client::Session* session = exchange.begin();
+  if (session == nullptr) return;
   dispatcher::SessionLog log(*session);
-  dispatcher::signal_workflow(log, to, event, request.body, key.id, when_appended(respond));
-  return Call{session};
+  dispatcher::signal_workflow(log, to, event, exchange.request.body, key.id,
+                              exchange.answer(answer_to_append));
 }
 
-Api::Started Api::cancel_workflow(const Request& request, QueryString& query, const Respond& respond) {
-  const dispatcher::Addressee to = take_addressee(query);
-  const std::string reason = query.take("reason").value_or("");
-  const bool force = query.take_flag("force");
-  if (std::optional<Response> refused = mistake_in(query)) return *refused;
-  const Sessions::Held session = session_for(request, {}, false);
+void Api::cancel_workflow(Exchange& exchange) {
+  const dispatcher::Addressee to{take_needed(exchange.query, "id"), exchange.timeout};
+  const std::string reason = exchange.query.take("reason").value_or("");
+  const bool force = exchange.query.take_flag("force");
+  client::Session* session = exchange.begin();
+  if (session == nullptr) return;
   const auto log = std::make_shared<dispatcher::SessionLog>(*session);
-  dispatcher::cancel_workflow(*log, to, reason, force, when_decided(log, respond, "cancelled", 200));
-  return Call{session};
+  dispatcher::cancel_workflow(*log, to, reason, force,
+                              exchange.answer(answer_when_decided(log, "cancelled", 200)));
 }
 
 }  // namespace metalog::http

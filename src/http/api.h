@@ -1,6 +1,8 @@
 // The /v1 routes, for one thread.
 #pragma once
 
+#include <unordered_map>
+
 #include "http/exchange.h"
 #include "http/query.h"
 #include "http/sessions.h"
@@ -19,31 +21,30 @@ class Api final : public Service {
   Call serve(const Request& request, const Respond& respond) override;
 
  private:
-  // A refusal, or the request on its way.
-  using Started = std::variant<Response, Call>;
-  using Handler = Started (Api::*)(const Request&, QueryString&, const Respond&);
+  struct Exchange;
+  using Handler = void (*)(Exchange&);
 
-  static std::variant<Response, Handler> route(const Request& request, const QueryString& query);
-  Admission authenticate(const Request& request) const;
-  std::string token_of(const Request& request) const;
-  Sessions::Held session_for(const Request& request, std::optional<client::Mark> mark, bool blocking);
+  static std::variant<Response, Handler> route(const Request& request);
+  Admission authenticate(const Request& request);
 
-  Started append(const Request& request, QueryString& query, const Respond& respond);
-  Started read(const Request& request, QueryString& query, const Respond& respond);
-  Started latest(const Request& request, QueryString& query, const Respond& respond);
-  Started tail(const Request& request, QueryString& query, const Respond& respond);
-  Started trim(const Request& request, QueryString& query, const Respond& respond);
-  Started release(const Request& request, QueryString& query, const Respond& respond);
-  Started held(const Request& request, QueryString& query, const Respond& respond);
-  Started start_workflow(const Request& request, QueryString& query, const Respond& respond);
-  Started signal_workflow(const Request& request, QueryString& query, const Respond& respond);
-  Started cancel_workflow(const Request& request, QueryString& query, const Respond& respond);
-  Started start_read(const Request& request, QueryString& query, client::Read read, const Respond& respond,
-                     std::string (*render)(const client::Page&));
+  static void append(Exchange& exchange);
+  static void read(Exchange& exchange);
+  static void latest(Exchange& exchange);
+  static void tail(Exchange& exchange);
+  static void trim(Exchange& exchange);
+  static void release(Exchange& exchange);
+  static void held(Exchange& exchange);
+  static void start_workflow(Exchange& exchange);
+  static void signal_workflow(Exchange& exchange);
+  static void cancel_workflow(Exchange& exchange);
+  static void start_read(Exchange& exchange, client::Read read, std::string (*render)(const client::Page&));
 
   Sessions sessions_;
   const Security* const security_;
   const bool loopback_;
+  // Checking a signature costs a tenth of a request, so good tokens are kept, with only their expiry.
+  std::unordered_map<std::string, Rights> known_tokens_;
+  uint64_t security_changes_ = 0;
 };
 
 }  // namespace metalog::http

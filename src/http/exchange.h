@@ -15,9 +15,11 @@ namespace metalog::http {
 
 struct Request {
   std::string method;
-  std::string target;
+  std::string path;   // Decoded.
+  std::string query;  // As it came. Its parameters could take far more memory, so they wait for the body.
   std::string host;
-  std::string authorization;
+  std::optional<std::string>
+      token;  // In its normal form. From the first Authorization header, if it has a bearer's.
   std::vector<std::string> idempotency_keys;
   std::string precondition;  // The name of a header such as If-Match, if it has one.
   bool from_web_page = false;

@@ -1,6 +1,6 @@
 #include "http/query.h"
 
-#include <boost/url/parse.hpp>
+#include <boost/url/parse_query.hpp>
 #include <boost/url/src.hpp>
 #include <charconv>
 #include <cmath>
@@ -26,15 +26,18 @@ std::string decoded(boost::urls::pct_string_view encoded) {
 
 }  // namespace
 
-QueryString::QueryString(std::string_view target) {
-  const auto url = boost::urls::parse_origin_form(target);
-  if (!url) {
-    path_ = target.substr(0, target.find('?'));
+std::string decoded_path(std::string_view path) {
+  const auto encoded = boost::urls::make_pct_string_view(path);
+  return encoded && encoded->decoded_size() < path.size() ? encoded->decode() : std::string(path);
+}
+
+QueryString::QueryString(std::string_view query) {
+  const auto parsed = boost::urls::parse_query(query);
+  if (!parsed) {
     fail("the URL is malformed: percent-encode its parameters");
     return;
   }
-  path_ = url->path();
-  for (const auto parameter : url->encoded_params()) {
+  for (const auto parameter : *parsed) {
     if (!parameter.key.empty() || parameter.has_value) {
       parameters_.emplace_back(decoded(parameter.key), decoded(parameter.value));
     }
@@ -98,12 +101,17 @@ bool QueryString::take_flag(std::string_view name) {
   return word == "true";
 }
 
+void QueryString::require(bool given, std::string_view name) {
+  if (!given) missing_ = name;
+}
+
 void QueryString::fail(std::string message) {
   if (!mistake_) mistake_ = std::move(message);
 }
 
 std::optional<std::string> QueryString::finish() {
   if (!mistake_ && !parameters_.empty()) fail(text("unknown parameter \"", parameters_.front().first, "\""));
+  if (!missing_.empty()) fail(text("the parameter ", missing_, " is missing"));
   return mistake_;
 }
 

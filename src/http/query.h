@@ -1,4 +1,4 @@
-// A request's path and parameters. A handler takes the parameters that it knows, and then asks whether
+// A request's parameters. A handler takes the parameters that it knows, and then asks whether
 // anything was wrong or is left over, so that a typo can't drop a condition.
 #pragma once
 
@@ -12,14 +12,14 @@
 
 namespace metalog::http {
 
+// A malformed one stays as it is.
+std::string decoded_path(std::string_view path);
 // As `take_mark` reads it.
 std::string text_of(client::Mark mark);
 
 class QueryString {
  public:
-  explicit QueryString(std::string_view target);
-
-  const std::string& path() const { return path_; }
+  explicit QueryString(std::string_view query);
 
   // None of these may be empty, and only the first may be repeated.
   std::vector<std::string> take_all(std::string_view name);
@@ -29,14 +29,16 @@ class QueryString {
   std::optional<client::Mark> take_mark(std::string_view name);
   bool take_flag(std::string_view name);
 
+  // A missing parameter is often a misspelt one, so `finish` names that first.
+  void require(bool given, std::string_view name);
   void fail(std::string message);
   // The first mistake, if any.
   std::optional<std::string> finish();
 
  private:
-  std::string path_;
   std::vector<std::pair<std::string, std::string>> parameters_;
   std::optional<std::string> mistake_;
+  std::string_view missing_;
 };
 
 }  // namespace metalog::http

@@ -1,5 +1,7 @@
 #include "http/request_parser.h"
 
+#include "http/query.h"
+#include "security/token.h"
 #include "wire/record.h"
 
 namespace metalog::http {
@@ -11,16 +13,27 @@ using Cause = beast::http::error;
 // Beast has no limit for a chunk's header or a trailer, and would gather either without end.
 constexpr size_t kMaxUnparsedBytes = 4 * size_t{kMaxHeaderBytes};
 
+constexpr Bytes kBearer = "Bearer ";
+
 // A target may be a whole URL, whose host then counts in place of the header's.
-void split_whole_url(Request& request) {
-  const std::string_view target = request.target;
-  for (const std::string_view scheme : {"http://", "https://"}) {
+void split_target(Bytes target, Request& request) {
+  for (const Bytes scheme : {"http://", "https://"}) {
     if (!beast::iequals(target.substr(0, scheme.size()), scheme)) continue;
-    const std::string_view rest = target.substr(scheme.size());
-    request.host = rest.substr(0, rest.find_first_of("/?"));
-    request.target.erase(0, scheme.size() + request.host.size());
-    return;
+    target.remove_prefix(scheme.size());
+    request.host = target.substr(0, target.find_first_of("/?"));
+    target.remove_prefix(request.host.size());
+    break;
   }
+  const size_t question_mark = target.find('?');
+  request.path = decoded_path(target.substr(0, question_mark));
+  if (question_mark != Bytes::npos) request.query = target.substr(question_mark + 1);
+}
+
+std::optional<std::string> token_in(Bytes authorization) {
+  if (!beast::iequals(authorization.substr(0, kBearer.size()), kBearer)) return std::nullopt;
+  authorization.remove_prefix(
+      std::min(authorization.find_first_not_of(" \t", kBearer.size()), authorization.size()));
+  return normal_form(authorization);
 }
 
 }  // namespace
@@ -47,7 +60,7 @@ RequestParser::Error RequestParser::parse(Bytes& input) {
 void RequestParser::on_request_impl(beast::http::verb /*verb*/, Text method, Text target, int version,
                                     Error& /*error*/) {
   request_.method = method;
-  request_.target = target;
+  split_target(target, request_);
   from_old_client_ = version == 10;
 }
 
@@ -59,7 +72,7 @@ void RequestParser::on_field_impl(beast::http::field field, Text name, Text valu
       if (request_.host.empty()) request_.host = value;
       return;
     case authorization:
-      if (request_.authorization.empty()) request_.authorization = value;
+      if (!std::exchange(has_authorization_, true)) request_.token = token_in(value);
       return;
     case origin:
       request_.from_web_page = true;
@@ -83,10 +96,7 @@ void RequestParser::on_field_impl(beast::http::field field, Text name, Text valu
   }
 }
 
-void RequestParser::on_header_impl(Error& /*error*/) {
-  in_trailer_ = true;
-  split_whole_url(request_);
-}
+void RequestParser::on_header_impl(Error& /*error*/) { in_trailer_ = true; }
 
 size_t RequestParser::on_body_impl(Text body, Error& /*error*/) {
   request_.body.append(body);

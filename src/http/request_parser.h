@@ -43,6 +43,7 @@ class RequestParser final : public boost::beast::http::basic_parser<true> {
 
   Request request_;
   size_t header_bytes_ = 0;
+  bool has_authorization_ = false;
   bool in_trailer_ = false;
   bool from_old_client_ = false;
   bool awaits_continue_ = false;

@@ -34,10 +34,8 @@ constexpr size_t kAcceptsInARound = 16;
 using Render = Response (*)(const NodeHealth&);
 
 Render monitor_for(const Request& request) {
-  const std::string_view target = request.target;
-  const QueryString bare(target.substr(0, target.find('?')));
-  if (bare.path() == "/trace") return render_trace;
-  return bare.path() == "/healthz" ? render_health : bare.path() == "/metrics" ? render_metrics : nullptr;
+  if (request.path == "/trace") return render_trace;
+  return request.path == "/healthz" ? render_health : request.path == "/metrics" ? render_metrics : nullptr;
 }
 
 // Clients of the binary protocol need files too.
