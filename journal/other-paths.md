@@ -30,3 +30,27 @@ three replicas each, and it allocates. Allocation is now the largest item in use
 A new TLS connection's first answer takes ten times a plain one's. The guess was Nagle's algorithm, since the acceptor tunes a socket only after
 its hello. It is CPU: the machine's OpenSSL configuration put P-384 first, for which OpenSSL 3.0 has only generic code. Naming X25519 in the
 clients would be faster, but would override a policy that the machine's operator set, so they don't.
+
+## HTTP's reads again
+`latest` from 500 connections to one thread, for 2 s. The cluster and `wrk` shared 4 cores of a busy VM, where a request costs twice what it does
+above. Builds ran alternately, three times or more. All figures are measured.
+
+| change | what it was measured by | before | after |
+| --- | --- | --- | --- |
+| Accept 16 connections in a round, and not one | ms until 200 newcomers have their answers, under that load | 76–124 | 53–62 |
+| | p99 in ms, of 8 and 9 runs | 32–203 | 25–60 |
+| Parse the URL once, and not four times | µs of the thread for a request, with no token | 32.6–36.7 | 30.3–36.7 |
+| That, and remember tokens whose signature was good | the same with a token | 39.5–46.3 | 33.3–35.9 |
+
+In the same rounds 0.2.0 took 31.2–36.1 µs, and 32.0–39.7 with a token. So the gap is closed, as far as this noise shows. A run's first
+requests come from connections that are being accepted while the others already load the thread, which is the likely cause of the p99 of 200 ms.
+It hasn't come back, but it was never caught in the act.
+
+What is left is flat: `send` is 31% of the engine's process, `recv` 8% and allocation 8%. These were not done:
+
+- **The `poll` before each answer** (3.6%). A short read also proves a socket empty, but a request earlier. An append right after a trim on the same
+  connection would then be refused as too old.
+- **A connection for each function.** The engine makes one read and one write for each request (167,061 and 169,089 for 164,916), and the two with
+  `epoll` are 73% of its time. Nothing can be saved while each request crosses a socket of its own.
+- **A TLS connection's first answer.** The client's CPU and the engine's account for the handshake, so nothing waits. From Python it took 14.0–14.6 ms with P-384,
+  and 6.1–7.4 with Debian's own OpenSSL configuration, against 1.6–2.3 over plain TCP. Loading the CA is 1.2 ms of that.
