@@ -35,6 +35,11 @@ groups:
         for: 5m
         labels: { severity: ticket }
         annotations: { summary: "An engine keeps refusing requests." }
+      - alert: MetalogCallsFailing
+        expr: metalog_dispatcher_retrying_workflows > 0 and rate(metalog_dispatcher_failed_calls_total[5m]) > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations: { summary: "Workflows' functions keep failing." }
       - alert: MetalogLoopBusy
         expr: rate(metalog_loop_busy_seconds_total[5m]) > 0.8
         for: 15m

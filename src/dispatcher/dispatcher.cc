@@ -22,12 +22,10 @@ void Dispatcher::ask_for_partitions() {
     // Each seat needs a partition, and a part of each function's bound.
     size_t seats = std::min(kMostSeats, partitions_.size());
     for (const Function& function : context_.options.functions) seats = std::min(seats, function.concurrency);
-    const auto add_counts = [this](Beat& beat) {
-      beat.running = count(Phase::kRunning);
-      beat.waiting = count(Phase::kWaiting);
-      beat.retrying = count(Phase::kRetrying);
+    const auto counts = [this] {
+      return Counts{count(Phase::kRunning), count(Phase::kWaiting), count(Phase::kRetrying)};
     };
-    roster_.emplace(context_, seats, add_counts, [this] { take_seat(); });
+    roster_.emplace(context_, seats, counts, [this] { take_seat(); });
   });
 }
 

@@ -16,7 +16,8 @@ constexpr Duration kOutOfTouch = kMissedBeats * kBeatPeriod;
 
 }  // namespace
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Beat, name, members, running, waiting, retrying)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Counts, running, waiting, retrying)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Beat, name, members, counts)
 
 std::optional<Beat> Beat::parse(Bytes data) {
   try {
@@ -28,9 +29,27 @@ std::optional<Beat> Beat::parse(Bytes data) {
 
 std::string Beat::data() const { return nlohmann::json(*this).dump(); }
 
-Roster::Roster(Context& context, size_t seats, std::function<void(Beat&)> add_counts,
-               std::function<void()> on_change)
-    : context_(context), seats_(seats), add_counts_(std::move(add_counts)), on_change_(std::move(on_change)) {
+std::optional<Overview> Overview::of(const client::Page& newest) {
+  std::optional<Overview> overview;
+  std::vector<std::string> uncounted;
+  for (const client::Record& record : newest) {
+    const std::optional<Beat> beat = Beat::parse(record.data);
+    if (!beat) continue;
+    if (!overview) {
+      uncounted = beat->members;
+      std::ranges::sort(uncounted);
+      overview = {uncounted, record.time_ms};
+    }
+    if (std::erase(uncounted, beat->name) == 0) continue;
+    overview->counts.running += beat->counts.running;
+    overview->counts.waiting += beat->counts.waiting;
+    overview->counts.retrying += beat->counts.retrying;
+  }
+  return overview;
+}
+
+Roster::Roster(Context& context, size_t seats, std::function<Counts()> count, std::function<void()> on_change)
+    : context_(context), seats_(seats), count_(std::move(count)), on_change_(std::move(on_change)) {
   CHECK(seats_ > 0);
   join();
 }
@@ -109,10 +128,9 @@ void Roster::keep_beating() {
 }
 
 void Roster::beat(std::function<void()> done) {
-  Beat beat{.name = context_.options.name, .members = active_};
+  Beat beat{.name = context_.options.name, .members = active_, .counts = count_()};
   std::erase(beat.members, beat.name);
   if (!leaving_) beat.members.push_back(beat.name);
-  add_counts_(beat);
   context_.log.append_one({.tag = kRosterTag, .data = beat.data(), .id = context_.fresh_id("beat/")},
                           [this, done = std::move(done)](const Reply<client::Appended>& appended) {
                             if (!appended) context_.note_error(appended.error());

@@ -10,23 +10,36 @@ namespace metalog::dispatcher {
 
 inline constexpr Bytes kRosterTag = "$workflows/dispatchers";
 
+// Of workflows.
+struct Counts {
+  uint64_t running = 0;
+  uint64_t waiting = 0;
+  uint64_t retrying = 0;
+};
+
 struct Beat {
   static std::optional<Beat> parse(Bytes data);
   std::string data() const;
 
   std::string name;
   std::vector<std::string> members;  // As its writer sees them. It is leaving unless it is among them.
-  // Its writer's workflows, for `metalog status`.
-  uint64_t running = 0;
-  uint64_t waiting = 0;
-  uint64_t retrying = 0;
+  Counts counts;                     // Its writer's, for `metalog status`.
+};
+
+// What the dispatchers at work last said.
+struct Overview {
+  // From the roster's newest records, newest first. Nothing if there is no beat among them.
+  static std::optional<Overview> of(const client::Page& newest);
+
+  std::vector<std::string> dispatchers;
+  uint64_t time_ms = 0;
+  Counts counts;
 };
 
 class Roster {
  public:
   // At most `seats` dispatchers work, and the others stand by in silence.
-  Roster(Context& context, size_t seats, std::function<void(Beat&)> add_counts,
-         std::function<void()> on_change);
+  Roster(Context& context, size_t seats, std::function<Counts()> count, std::function<void()> on_change);
 
   // Sorted by name.
   const std::vector<std::string>& active() const { return active_; }
@@ -46,7 +59,7 @@ class Roster {
 
   Context& context_;
   const size_t seats_;
-  const std::function<void(Beat&)> add_counts_;
+  const std::function<Counts()> count_;
   const std::function<void()> on_change_;
   std::map<std::string, std::deque<uint64_t>> members_;  // The sequence numbers of their last beats.
   std::vector<std::string> active_;

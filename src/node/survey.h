@@ -2,6 +2,7 @@
 // processes.
 #pragma once
 
+#include "dispatcher/roster.h"
 #include "node/local_cluster.h"
 #include "wire/admin.h"
 
@@ -33,6 +34,8 @@ struct Survey {
   std::optional<Policy> configured;        // In a local cluster's file.
   std::vector<std::string> file_disputes;  // Where that file says what the cluster ignores.
   std::vector<NodeSurvey> nodes;
+  std::optional<dispatcher::Overview>
+      workflows;  // If dispatchers have run, and the token may read their beats.
 };
 
 // For a person.

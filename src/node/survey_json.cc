@@ -34,6 +34,14 @@ Json json_of(const NodeSurvey& node) {
           {"primaries", status.primaries}};
 }
 
+Json json_of(const dispatcher::Overview& overview) {
+  return {{"running", overview.counts.running},
+          {"waiting", overview.counts.waiting},
+          {"retrying", overview.counts.retrying},
+          {"dispatchers", overview.dispatchers},
+          {"time", overview.time_ms}};
+}
+
 Json json_of(const wire::ShardStatus& shard) {
   Json names = Json::array();
   Json details = Json::array();
@@ -77,6 +85,7 @@ std::string format_json(const Survey& survey) {
                  {"marker_bytes", known(cluster.additions.marker_bytes)},
                  {"f", known(cluster.f)},
                  {"retention", survey.silence.empty() ? json_of(cluster.additions.policy.retention) : Json()},
+                 {"workflows", survey.workflows ? json_of(*survey.workflows) : Json()},
                  {"twins", list_of(cluster.additions.twins)},
                  {"nodes", list_of(survey.nodes)},
                  {"shards", list_of(cluster.shards)}};

@@ -62,6 +62,16 @@ Row row_of(const wire::ShardStatus& shard) {
           shard.primary,  boost::join(replicas, ", "), note};
 }
 
+std::string line_of(const dispatcher::Overview& overview) {
+  constexpr uint64_t kFreshMs = 5000;
+  if (overview.dispatchers.empty()) return "Workflows: no dispatcher is at work.\n";
+  const uint64_t age_ms = std::max(unix_time_ms(), overview.time_ms) - overview.time_ms;
+  const auto [running, waiting, retrying] = overview.counts;
+  return text("Workflows: ", running, " running, ", waiting, " waiting, ", retrying,
+              " retrying, dispatched by ", boost::join(overview.dispatchers, ", "),
+              age_ms > kFreshMs ? text(", but none has been heard for ", age_ms / 1000, " s") : "", ".\n");
+}
+
 }  // namespace
 
 std::string format_text(const Survey& survey, bool all_shards) {
@@ -83,6 +93,7 @@ std::string format_text(const Survey& survey, bool all_shards) {
                   " KiB of held records, ", cluster.additions.marker_bytes / kKiB, " KiB of markers.\n");
     }
   }
+  if (survey.workflows) out += line_of(*survey.workflows);
   std::vector<Row> nodes{
       {"NODE", "STATE", "PID", "ADDRESS", "HTTP", "SAFE TO STOP", "LAG", "PRIMARY", "STORED"}};
   for (const NodeSurvey& node : survey.nodes) nodes.push_back(row_of(node, heard));
