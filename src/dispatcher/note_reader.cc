@@ -5,7 +5,7 @@
 namespace metalog::dispatcher {
 namespace {
 
-constexpr uint32_t kPageRecords = 4096;
+constexpr uint32_t kPageRecords = 1024;
 constexpr client::Milliseconds kWait = 1s;
 
 }  // namespace
@@ -53,7 +53,7 @@ void NoteReader::read_pieces(const SavedTable& saved, uint64_t after) {
     whole_ = true;
     catch_up();
   };
-  log_.read({.tag = table_tag_, .after = after, .upto = saved.last, .limit = 4}, lifetime_.guard(on_page));
+  log_.read({.tag = table_tag_, .after = after, .upto = saved.last, .limit = 1}, lifetime_.guard(on_page));
 }
 
 void NoteReader::catch_up() {

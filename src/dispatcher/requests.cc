@@ -22,24 +22,32 @@ client::Error invalid(std::string message) {
   return {.code = ErrorCode::kInvalid, .message = std::move(message)};
 }
 
+// For valid JSON. The parser could tell it through a callback, but then takes quadratic time for long lists.
+int levels_of(Bytes json) {
+  int depth = 0;
+  int deepest = 0;
+  bool in_string = false;
+  for (size_t i = 0; i < json.size(); ++i) {
+    const char letter = json[i];
+    i += letter == '\\' ? 1 : 0;
+    in_string ^= letter == '"';
+    if (!in_string) depth += int{letter == '[' || letter == '{'} - int{letter == ']' || letter == '}'};
+    deepest = std::max(deepest, depth);
+  }
+  return deepest;
+}
+
 // A run would pass over what it can't read, so it is refused here. No text at all means null.
 Reply<Bytes> checked_value(Bytes value) {
   if (constexpr Bytes kByteOrderMark = "\xef\xbb\xbf"; value.starts_with(kByteOrderMark))
     value.remove_prefix(kByteOrderMark.size());
   if (value.empty()) return Bytes("null");
-  int levels = 0;
-  const auto measure = [&](int depth, Json::parse_event_t event, const Json& /*parsed*/) {
-    const bool opens =
-        event == Json::parse_event_t::object_start || event == Json::parse_event_t::array_start;
-    levels = std::max(levels, depth + (opens ? 1 : 0));
-    return levels <= kMostLevels;
-  };
   // The parser would take a zero byte for the end, and pass over a second mark.
   const bool plain = value.find('\0') == Bytes::npos && value[0] != '\xef';
   if (!plain || !Json::accept(value))
     return invalid(R"(the value isn't JSON in UTF-8. Text needs its double quotes, as in '"cleared"')");
-  std::ignore = Json::parse(value, measure, false);
-  if (levels > kMostLevels) return invalid(text("the value has more than ", kMostLevels, " levels"));
+  if (levels_of(value) > kMostLevels)
+    return invalid(text("the value has more than ", kMostLevels, " levels"));
   return value;
 }
 

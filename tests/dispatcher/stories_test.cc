@@ -262,6 +262,33 @@ TEST_F(Undispatched, SavedTablesLetOldNotesGoAndLoseNothing) {
   EXPECT_TRUE(await_ends(41, 15s));
 }
 
+TEST_F(Undispatched, TwinsThatSaveATableAtOnceLeaveOneOfThemWhole) {
+  struct NoCalls : dispatcher::Caller {
+    void call(const dispatcher::Call& /*call*/,
+              std::function<void(const dispatcher::Answer&)> /*done*/) override {}
+    void cancel(uint64_t /*number*/) override {}
+  } caller;
+  options.piece_bytes = 60;
+  dispatcher::Context context({log(), caller, [&] { return now(); }}, options);
+  const std::string notes = note_tags().at(0);
+  for (const char* id : {"1", "2"}) append({.tag = "other", .id = id});
+  std::array<dispatcher::Table, 2> tables;
+  for (size_t i = 0; i < 20; ++i) tables.at(i % 2).add(text(i % 2, '/', i));
+  const auto save = [&](const std::vector<uint64_t>& positions) {
+    std::deque<dispatcher::TableSaver> savers;
+    size_t done = 0;
+    for (const uint64_t as_of : positions)
+      savers.emplace_back(context, tables.at(as_of - 1), notes, as_of, [&](bool /*saved*/) { ++done; });
+    cluster.run_until("they are done", [&] { return done == positions.size(); });
+    std::string owners;
+    for (const auto& [id, state] : list()) owners += id[0];
+    return owners;
+  };
+  EXPECT_THAT(save({1, 2}), testing::AnyOf("0000000000", "1111111111"));
+  EXPECT_EQ(save({2}), "1111111111");
+  EXPECT_EQ(save({1}), "1111111111");
+}
+
 TEST_F(Dispatched, NotesAreHeldWhileNoDispatcherRuns) {
   start("ship/1", {.signals = 1});
   ASSERT_TRUE(await_waiting(1));

@@ -1,0 +1,317 @@
+"""Real dispatchers call a scripted function, which uses nothing but the documented protocol."""
+
+import hashlib
+import hmac
+import json
+import os
+import queue
+import signal
+import socket
+import ssl
+import struct
+import subprocess
+import threading
+import unittest
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+from api import Api
+from local_cluster import METALOG, LocalCluster
+from secure_cluster import SecureCluster, metalog
+from watching import PATIENCE_S, eventually, metrics
+
+
+class Handler(BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+
+    def do_POST(self):
+        body = self.rfile.read(int(self.headers["Content-Length"]))
+        answer = self.server.script(json.loads(body))
+        self.server.calls.put((self.path, self.headers, body))
+        self.wfile.write(answer)
+        self.close_connection = b"close" in answer
+
+    def log_message(self, *arguments):
+        pass
+
+
+DONE = b"HTTP/1.1 204 No Content\r\n\r\n"
+
+
+class FunctionCase(unittest.TestCase):
+    def serve(self, script, tls=None):
+        server = ThreadingHTTPServer(("127.0.0.1", 0), Handler)
+        server.script, server.calls, server.port = script, queue.Queue(), server.server_address[1]
+        server.handle_error = lambda *arguments: None
+        if tls:
+            server.socket = tls.wrap_socket(server.socket, server_side=True, do_handshake_on_connect=False)
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        self.addCleanup(server.server_close)
+        self.addCleanup(server.shutdown)
+        return server
+
+    def begin(self, kind, *flags):
+        self.cluster = kind("--engines", "2", "--shards", "4", *flags)
+        self.addCleanup(self.cluster.close)
+        self.flags = ["--token", self.cluster.token("--all")] if kind is SecureCluster else []
+
+    def do(self, *arguments):
+        return self.cluster.run(*arguments, *self.flags)
+
+    def refusal(self, *arguments):
+        command = [METALOG, *arguments, "--dir", str(self.cluster.dir)]
+        result = subprocess.run(command, capture_output=True, text=True, check=False)
+        self.assertGreater(result.returncode, 0, result)
+        return result.stderr
+
+    def show(self, id):
+        return json.loads(self.do("workflows", "show", id, "--json"))
+
+    def listed(self):
+        lines = map(json.loads, self.do("workflows", "list", "--json").splitlines())
+        return {line["id"]: line["state"] for line in lines}
+
+    def wait_once(self, call):
+        """A workflow that ends when it has a signal."""
+        history = self.show(call["id"])["history"]
+        if any(record["id"].startswith("signal/") for record in history):
+            self.do("append", call["id"], "{}", "--id", "result", "--release")
+        else:
+            last = str(history[-1]["seq"])
+            data = '{"events": ["customs"]}'
+            self.do("append", call["id"], data, "--id", f"workflow/suspend/{last}", "--if-last", last)
+        return DONE
+
+    def await_state(self, id, state):
+        eventually(f"{id} is {state}", lambda: self.show(id)["state"] == state)
+
+    def await_error(self, id, part):
+        eventually(f"{id} has failed with {part}", lambda: part in str(self.show(id)["last_error"]))
+
+    def function_keys(self, prefix, token=""):
+        """The result of a FunctionKeys request, or None if it is refused."""
+        host, port = self.cluster.nodes("engine")[0]["address"].split(":")
+        hello = b"\x01MLOG" + struct.pack("<HI", 1, len(token)) + token.encode()
+        request = struct.pack("<BQIB", 28, 1, 0, len(prefix)) + prefix.encode()
+        with socket.create_connection((host, int(port))) as connection, connection.makefile("rb") as answers:
+            connection.sendall(b"".join(struct.pack("<I", len(it)) + it for it in (hello, request)))
+            _, answer = (answers.read(*struct.unpack("<I", answers.read(4))) for _ in range(2))
+        return [answer[at : at + 32] for at in range(13, len(answer), 32)] if answer[0] == 9 else None
+
+    def is_signed(self, call, keys):
+        _, headers, body = call
+        return headers["Metalog-Signature"] in (
+            "v1=" + hmac.new(key, body, hashlib.sha256).hexdigest() for key in keys
+        )
+
+
+class Calls(FunctionCase):
+    def test_a_workflow_is_started_waits_and_is_woken_by_a_plain_append(self):
+        server = self.serve(self.wait_once)
+        self.begin(LocalCluster, "--function", f"ship/=http://localhost:{server.port}/run?a=b")
+        id = 'ship/"ü"\n'
+        self.assertEqual(self.do("workflows", "start", id, '{"price": 10}'), "started\n")
+        self.assertEqual(self.do("workflows", "start", id, "11"), "it was started before\n")
+        call = server.calls.get(timeout=PATIENCE_S)
+        self.assertEqual((call[0], call[1]["Host"]), ("/run?a=b", f"localhost:{server.port}"))
+        body = json.loads(call[2])
+        self.assertEqual((body["id"], body["prefix"], body["timeout_ms"]), (id, "ship/", 60_000))
+        self.assertTrue(self.is_signed(call, self.function_keys("ship/")))
+        self.assertFalse(self.is_signed(call, self.function_keys("ship")))
+        eventually("it waits", lambda: self.listed() == {id: "waiting"})
+        eventually(
+            "it is shown so", lambda: "waits for the event customs" in self.do("workflows", "show", id)
+        )
+
+        self.do("append", id, '{"event": "customs"}', "--id", "signal/1")
+        self.await_state(id, "ended")
+        self.assertEqual(self.listed(), {})
+        self.assertEqual(self.do("workflows", "cancel", id), "it had ended before\n")
+
+    def test_the_other_engine_takes_over_and_up_changes_a_url(self):
+        old, new = self.serve(self.wait_once), self.serve(self.wait_once)
+        self.begin(LocalCluster)
+        ids = [f"ship/{number}" for number in range(8)]
+        for id in ids:
+            self.do("workflows", "start", id)
+        self.do("up", "--function", f"ship/=http://127.0.0.1:{old.port}")
+        eventually("all wait", lambda: self.listed() == dict.fromkeys(ids, "waiting"))
+        self.do("up", "--function", f"ship/=http://127.0.0.1:{new.port}")
+        first, second = self.cluster.nodes("engine")
+        eventually("both work", lambda: metrics([first["http"]])["dispatcher_partitions"] == 2)
+        expected = "Workflows: 0 running, 8 waiting, 0 retrying, dispatched by engine0, engine1.\n"
+        eventually("the status counts them", lambda: expected in self.do("status"))
+        eventually(
+            "so does its JSON", lambda: '"waiting": 8' in json.dumps(json.loads(self.do("status", "--json")))
+        )
+        os.kill(first["pid"], signal.SIGKILL)
+        for id in ids:
+            self.do("workflows", "signal", id, "customs", "--id", "1")
+        eventually("all have ended", lambda: not self.listed())
+        eventually("the new URL has had the calls", lambda: new.calls.qsize() >= len(ids))
+        eventually("it has them all", lambda: metrics([second["http"]])["dispatcher_partitions"] == 4)
+
+    def test_each_way_to_fail_is_recorded_and_no_redirect_is_followed(self):
+        elsewhere = self.serve(self.wait_once)
+        over = threading.Event()
+        self.addCleanup(over.set)
+        answers = {
+            "ship/error": b"HTTP/1.1 500 x\r\nTransfer-Encoding: chunked\r\n\r\n4\r\nno\xff\n\r\n0\r\n\r\n",
+            "ship/long": b"HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 503 x\r\nConnection: close\r\n\r\n"
+            + b"y" * 99_999,
+            "ship/moved": b"HTTP/1.1 307 x\r\nContent-Length: 0\r\nLocation: http://127.0.0.1:%d\r\n\r\n"
+            % elsewhere.port,
+            "ship/page": b"HTTP/1.1 410 Gone\r\nContent-Length: 0\r\n\r\n",
+            "ship/gone": b"HTTP/1.1 410 Gone\r\nContent-Length: 0\r\nMetalog-Workflow: gone\r\n\r\n",
+            "ship/garbage": b"not HTTP, close\r\n\r\n",
+            "ship/idle": DONE,
+        }
+        server = self.serve(lambda call: answers.get(call["id"]) or (over.wait() and b"close"))
+        unused = socket.socket()
+        self.addCleanup(unused.close)
+        unused.bind(("127.0.0.1", 0))
+        self.begin(
+            LocalCluster,
+            *("--function", f"ship/=http://127.0.0.1:{server.port}"),
+            *("--function", f"ship/down=http://127.0.0.1:{unused.getsockname()[1]}"),
+            *("--set", "dispatcher.timeout=2s"),
+        )
+        errors = {
+            "ship/error": "HTTP 500: no\ufffd'",
+            "ship/long": "HTTP 503: " + "y" * 1000 + "'",
+            "ship/moved": "HTTP 307",
+            "ship/page": "HTTP 410",
+            "ship/garbage": "no answer from 127.0.0.1",
+            "ship/idle": "neither suspended nor ended",
+            "ship/hangs": "no answer within 2 s",
+            "ship/down": "Connection refused",
+        }
+        for id in [*errors, "ship/gone"]:
+            self.do("workflows", "start", id)
+        for id, error in errors.items():
+            self.await_error(id, error)
+        eventually("only those are left", lambda: self.listed() == dict.fromkeys(errors, "retrying"))
+        self.assertTrue(elsewhere.calls.empty())
+        self.assertEqual(self.do("workflows", "cancel", "ship/down", "--force"), "cancelled\n")
+        self.assertNotIn("ship/down", self.listed())
+
+    def test_a_restore_brings_a_waiting_workflow_back_also_under_engines_that_were_left_running(self):
+        server = self.serve(self.wait_once)
+        self.begin(LocalCluster, "--function", f"ship/=http://127.0.0.1:{server.port}")
+        self.do("workflows", "start", "ship/1")
+        self.await_state("ship/1", "waiting")
+        self.do("backup", str(self.cluster.dir / "backup"))
+        self.do("workflows", "signal", "ship/1", "customs")
+        self.await_state("ship/1", "ended")
+        eventually("the dispatchers know", lambda: "0 running, 0 waiting" in self.do("status"))
+        # Without their files, these count as engines of another host.
+        pid_files = list(self.cluster.dir.glob("run/engine*.pid"))
+        for file in pid_files:
+            file.rename(file.with_suffix(".hidden"))
+        try:
+            self.do("down")
+            self.do("restore", str(self.cluster.dir / "backup"))
+        finally:
+            for file in pid_files:
+                file.with_suffix(".hidden").rename(file)
+        self.do("up")
+        self.assertEqual(self.listed(), {"ship/1": "waiting"})
+        self.do("workflows", "signal", "ship/1", "customs")
+        self.await_state("ship/1", "ended")
+
+    def test_https_checks_the_authority_and_the_name(self):
+        self.begin(LocalCluster)
+        key, certificate = self.cluster.dir / "key.pem", self.cluster.dir / "function.pem"
+        request = "openssl req -x509 -newkey ed25519 -nodes -subj /CN=f -addext subjectAltName=DNS:localhost"
+        subprocess.run(
+            [*request.split(), "-keyout", key, "-out", certificate], check=True, capture_output=True
+        )
+        tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        tls.load_cert_chain(certificate, key)
+        port = self.serve(self.wait_once, tls).port
+        self.do("down")
+        with (self.cluster.dir / "cluster.toml").open("a") as config:
+            for prefix, host, trusted in (
+                ("good", "localhost", 1),
+                ("name", "127.0.0.1", 1),
+                ("who", "localhost", 0),
+            ):
+                config.write(f'[[function]]\nprefix = "{prefix}"\nurl = "https://{host}:{port}"\n')
+                config.write('ca_file = "function.pem"\n' * trusted)
+        self.do("up")
+        for id in "good", "name", "who":
+            self.do("workflows", "start", id)
+        self.await_state("good", "waiting")
+        self.do("workflows", "signal", "good", "customs")
+        self.await_state("good", "ended")
+        for id in "name", "who":
+            self.await_error(id, "certificate verify failed")
+
+    def test_http_and_the_command_line_refuse_what_a_run_could_not_read(self):
+        self.begin(LocalCluster)
+        api = Api(self.cluster.nodes("engine")[0]["http"])
+
+        def post(verb, body=b"", key=None, **query):
+            return api.call("POST", f"/v1/workflows/{verb}", body, key and {"Idempotency-Key": key}, query)
+
+        for bad in (
+            b"cleared",
+            b"1 2",
+            b"1\0",
+            b"1e999",
+            b"[" * 500 + b"]" * 500,
+            "7".encode("utf-16"),
+            b'"\xff"',
+        ):
+            self.assertEqual(post("start", bad, id="ship/1")[0], 400, bad)
+            self.assertEqual(post("signal", bad, id="ship/1", event="e")[0], 400, bad)
+        self.assertEqual([post(verb)[0] for verb in ("start", "signal", "cancel")], [400] * 3)
+        self.assertEqual((post("signal", id="ship/1")[0], post("cancel", id="ship/1")[0]), (400, 400))
+        self.assertIn("double quotes", self.refusal("workflows", "signal", "ship/1", "customs", "cleared"))
+        self.assertIn("no workflow", self.refusal("workflows", "show", "ship/1"))
+        self.assertEqual(self.do("tail"), "0\n")
+
+        deep = b"[" * 498 + b"{}," * 300_000 + rb'"\"[[[", []' + b"]" * 498
+        self.assertEqual([post("signal", deep, "k", id="ship/1", event="e")[0] for _ in range(2)], [201, 200])
+        self.assertEqual(self.show("ship/1")["state"], "unstarted")
+        big = b"\xef\xbb\xbf123456789012345678901234567890\r\n"
+        self.assertEqual(post("start", big, id="ship/1", name="ship"), (201, {"started": True}))
+        self.assertEqual(post("start", id="ship/1"), (200, {"started": False}))
+        self.assertIn('{"value":123456789012345678901234567890', self.do("read", "ship/1", "--id", "input"))
+        self.assertEqual(post("cancel", id="ship/1", reason="late"), (200, {"cancelled": True}))
+        self.assertTrue(self.show("ship/1")["cancelled"])
+
+        for flag, cause in (
+            ("ship/", "PREFIX=URL"),
+            ("a=ftp://localhost", "isn't a URL"),
+            ("a*=http://localhost", "*"),
+        ):
+            self.assertIn(cause, self.refusal("up", "--function", flag))
+
+    def test_tokens_and_a_change_of_the_secret(self):
+        server = self.serve(self.wait_once)
+        self.begin(SecureCluster, "--function", f"ship/=http://127.0.0.1:{server.port}")
+        broker = self.cluster.token("--signal", "ship/")
+        self.do("workflows", "start", "ship/1")
+        self.await_state("ship/1", "waiting")
+        keys = self.function_keys("ship/", self.cluster.token("--read", "ship/", "--append", "ship/"))
+        self.assertTrue(self.is_signed(server.calls.get(timeout=PATIENCE_S), keys))
+        self.assertIsNone(self.function_keys("ship/", broker))
+        for forged in ("append", "ship/1", "{}", "--id", "step/charge"), ("workflows", "start", "ship/2"):
+            self.assertIn("may only signal", self.refusal(*forged, "--token", broker))
+        self.cluster.run("workflows", "signal", "ship/1", "customs", "--token", broker)
+        self.await_state("ship/1", "ended")
+
+        urls = [node["http"] for node in self.cluster.nodes()]
+        for step in "--add", "--promote", "--retire":
+            advice = metalog("secret", self.cluster.secret, step)
+            for url in urls:
+                eventually(
+                    step,
+                    lambda url=url, advice=advice: f" {metrics([url])['secrets_fingerprint']:.0f}," in advice,
+                )
+            self.flags = ["--token", self.cluster.token("--all")]
+        self.do("workflows", "start", "ship/3")
+        while b"ship/3" not in (call := server.calls.get(timeout=PATIENCE_S))[2]:
+            pass
+        self.assertFalse(self.is_signed(call, keys))
+        self.assertTrue(self.is_signed(call, self.function_keys("ship/", self.flags[1])))
