@@ -30,7 +30,8 @@ default-num-partitions = {partitions}
 admin.bind-port = {ports[1]}
 ingress.bind-port = {ports[2]}
 """
-HEADER = "system   workflows/s  ms p50/p99   CPU us for each: servers  functions  callers"
+ONE_COPY = "--f 0 --sequencers 1 --storage 1 --engines 1 --shards 4"
+HEADER = "system   workflows/s  ms p50/p99  CPU us: servers functions   callers"
 
 
 class Trial(ExitStack):
@@ -105,7 +106,7 @@ class Trial(ExitStack):
         used = [sum(map(cpu_seconds, group)) - start for group, start in zip(groups, before, strict=True)]
         costs = "".join(f"{seconds * 1e6 / report['workflows']:>10.0f}" for seconds in used)
         latency = f"{report['p50']:.0f}/{report['p99']:.0f}"
-        return f"{system:<8} {report['rate']:>11.0f} {latency:>11} {costs:>46}"
+        return f"{system:<8} {report['rate']:>11.0f} {latency:>11} {costs:>36}"
 
 
 def post(port: int, path: str, body: object) -> Any:
@@ -132,8 +133,8 @@ def main() -> None:
     parser.add_argument("--in-flight", type=int, default=512, help="workflows at once")
     parser.add_argument("--warmup", type=float, default=5, help="seconds")
     parser.add_argument("--seconds", type=float, default=15, help="of each run")
-    parser.add_argument("--processes", type=int, default=1, help="that serve the function")
-    parser.add_argument("--shape", default="", help="for `metalog up`")
+    parser.add_argument("--processes", type=int, default=3, help="that serve the function")
+    parser.add_argument("--shape", default=ONE_COPY, help="for `metalog up`")
     parser.add_argument("--partitions", type=int, default=4, help="Restate's")
     parser.add_argument("--data", type=Path, default=Path("/var/tmp"), help="a folder on the disk to use")
     arguments = parser.parse_args()

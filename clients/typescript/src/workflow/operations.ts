@@ -80,7 +80,14 @@ export class Step extends Recorded {
         return this.recorder.put(this.id, this.history.cancellation());
       let content: Content | undefined;
       try {
-        content = { value: await this.fn(this.history.keyOf(this.id)) };
+        const value = this.fn(this.history.keyOf(this.id));
+        // A plain function's result is then appended in the same turn.
+        content = {
+          value:
+            typeof (value as Partial<PromiseLike<unknown>> | undefined)?.then === "function"
+              ? await value
+              : value,
+        };
       } catch (error) {
         content = recordedForm(error);
         if (!content && this.#isNeeded() && failures >= this.retries) throw error;

@@ -111,7 +111,12 @@ export class Recorder {
   async suspend(content: Content): Promise<boolean> {
     const { tag, last } = this.history;
     const record = { tag, id: `${SUSPEND_PREFIX}${last}`, data: Buffer.from(encode(content)) };
-    if (await this.#append(tag, [record], last)) return true;
+    try {
+      await this.#append(tag, [record], last);
+      return true;
+    } catch (error) {
+      this.#expectRefusal(error, last);
+    }
     await this.catchUp();
     return false;
   }
@@ -158,73 +163,80 @@ export class Recorder {
   }
 
   /** Appends a batch for each home tag, so that a wide fan-out costs few appends and few reads. */
-  async flushSome(): Promise<void> {
-    let batches = this.#batches();
-    const own = batches.get(this.history.tag);
-    if (own && batches.size === 1) {
-      if (await this.#extend(own)) return;
-      batches = this.#batches();
-    }
-    if (batches.size === 0) return;
-    // These have no condition, which a tag that gets many signals could keep failing.
-    const outcomes = await Promise.allSettled([...batches].map(([tag, batch]) => this.#append(tag, batch)));
-    for (const outcome of outcomes) if (outcome.status === "rejected") throw outcome.reason;
-    await this.catchUp();
-    // A batch is refused whole if a twin has appended any of it. Then that much is in the history.
-    if (this.history.get("checkpoint")) return;
-    if (![...batches.values()].every((batch) => this.#hasAnyOf(batch))) throw forgotten(this.history.tag);
+  flushSome(): Promise<void> {
+    const records = this.#nextRecords();
+    const own = records.length > 0 && records.every(({ tag }) => tag === this.history.tag);
+    return own ? this.#extend(records, true) : this.#appendWithoutCondition(records);
   }
 
-  #batches(): Map<string, Queued[]> {
+  /** As many of the queued ones as one round trip can take. */
+  #nextRecords(): Queued[] {
     if (this.history.hasEnded) this.#queued.clear();
-    const batches = new Map<string, Queued[]>();
-    let size = 0;
+    const records: Queued[] = [];
+    let [size, others] = [0, 0];
     for (const record of this.#queued.values()) {
-      const batch = batches.get(record.tag) ?? [];
-      batch.push(record);
-      batches.set(record.tag, batch);
+      if (record.tag !== (records.at(-1) ?? this.history).tag) others++;
+      records.push(record);
       size += record.data.length + NAME_BYTES;
-      if (size >= BATCH_BYTES || batches.size === TAGS_AT_ONCE) break;
+      if (size >= BATCH_BYTES || others === TAGS_AT_ONCE) break;
     }
-    return batches;
-  }
-
-  #hasAnyOf(batch: Queued[]): boolean {
-    return batch.some(({ id, tag }) => this.history.get(id, tag));
+    return records;
   }
 
   /**
    * The usual case, in one round trip. The condition shows that nothing was missed: not even a twin's
    * record that has since been trimmed, and no longer guards its ID.
    */
-  async #extend(batch: Queued[]): Promise<boolean> {
+  async #extend(batch: Queued[], insists = false): Promise<void> {
     const { history } = this;
     const needsTimes = history.needsTimes() || batch.some(({ id }) => isTimer(id));
-    const appended = await this.#append(history.tag, batch, history.last);
-    if (appended && !appended.duplicate && !needsTimes) {
-      let { seq } = appended;
-      for (const { tag, id, data } of batch) this.#add({ seq: seq++, tag, id, time: history.time, data });
-      return true;
+    const { tag, last } = history;
+    try {
+      const appended = await this.#append(tag, batch, last);
+      if (!appended.duplicate && !needsTimes) {
+        let { seq } = appended;
+        for (const { id, data } of batch) this.#add({ seq: seq++, tag, id, time: history.time, data });
+        return;
+      }
+    } catch (error) {
+      this.#expectRefusal(error, last);
     }
     await this.catchUp();
-    return this.#hasAnyOf(batch);
+    if (insists && !this.#hasAnyOf(batch)) await this.#appendWithoutCondition(this.#nextRecords());
   }
 
-  async #append(tag: string, batch: Queued[], ifLast?: bigint): Promise<Appended | undefined> {
+  /** A tag that gets many signals could keep failing a condition. */
+  async #appendWithoutCondition(records: Queued[]): Promise<void> {
+    const batches = new Map<string, Queued[]>(records.map(({ tag }) => [tag, []]));
+    for (const record of records) batches.get(record.tag)?.push(record);
+    if (batches.size === 0) return;
+    const outcomes = await Promise.allSettled([...batches].map(([tag, batch]) => this.#append(tag, batch)));
+    for (const outcome of outcomes) if (outcome.status === "rejected") this.#expectRefusal(outcome.reason);
+    await this.catchUp();
+    // A batch is refused whole if a twin has appended any of it. Then that much is in the history.
+    if (this.history.get("checkpoint")) return;
+    if (![...batches.values()].every((batch) => this.#hasAnyOf(batch))) throw forgotten(this.history.tag);
+  }
+
+  #hasAnyOf(batch: Queued[]): boolean {
+    return batch.some(({ id, tag }) => this.history.get(id, tag));
+  }
+
+  #append(tag: string, batch: Queued[], ifLast?: bigint): Promise<Appended> {
     const own = tag === this.history.tag;
-    const also = own ? [] : [this.history.tag];
+    const also = own ? undefined : [this.history.tag];
     // A signal may be its workflow's first record, but must not hold one that has ended.
     const signals = !own && batch.some(({ id }) => id.startsWith(SIGNAL_PREFIX));
     const hold = signals ? "ifNew" : this.#hold && batch.some(({ id }) => id === "input" || id === "hold");
     const release = own && batch.some(({ id }) => id === "result");
     const entries = batch.map(({ id, data }) => ({ id: this.history.storedId(id), data, also }));
-    try {
-      return await this.client.appendBatch(tag, entries, { ifLast, hold, release });
-    } catch (error) {
-      if (hasCode(error, "conflict") && error.seq < (ifLast ?? 0n)) throw forgotten(tag);
-      if (hasCode(error, "conflict") || hasCode(error, "id_reused")) return undefined;
-      throw error;
-    }
+    return this.client.appendBatch(tag, entries, { ifLast, hold, release });
+  }
+
+  /** Throws the error of an append, unless it only means that another's record came first. */
+  #expectRefusal(error: unknown, ifLast = 0n): void {
+    if (hasCode(error, "conflict") && error.seq < ifLast) throw forgotten(this.history.tag);
+    if (!hasCode(error, "conflict") && !hasCode(error, "id_reused")) throw error;
   }
 
   #addPage(page: Page): void {
