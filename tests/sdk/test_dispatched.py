@@ -101,8 +101,8 @@ class Dispatched(unittest.TestCase):
             return response.status, response.headers["Metalog-Workflow"]
 
     @staticmethod
-    def call(kind, id):
-        return json.dumps({"id": id, "prefix": f"{kind}/", "time": 0, "timeout_ms": 60_000}).encode()
+    def call(kind, id, timeout_ms=600_000):
+        return json.dumps({"id": id, "prefix": f"{kind}/", "time": 0, "timeout_ms": timeout_ms}).encode()
 
     @for_each_kind
     def test_a_wait_ends_the_run_and_a_signal_or_a_timer_starts_the_next(self, kind):
@@ -139,11 +139,28 @@ class Dispatched(unittest.TestCase):
 
     @for_each_kind
     def test_a_failed_run_is_recorded_and_tried_again(self, kind):
-        id = self.start(kind, "flaky")
+        id = self.start(kind, "flaky", 0)
         error = self.reaches(id, "retrying").error
         self.assertRegex(error, r"^HTTP 500: (Value|Range)Error: the bank is down: £\n +at .*work")
         self.client.append(f"gate/{id}", "")
         self.assertIsNone(self.result(id))
+
+    @for_each_kind
+    def test_a_late_run_leaves_steps_and_retries_to_the_next(self, kind):
+        self.client.append(id := f"{kind}/flaky/late", '{"value": 1000000}', id="input")
+        self.assertEqual(self.post(kind, self.call(kind, id, timeout_ms=0)), (500, None))
+        self.client.append(id := f"{kind}/saga/late", "{}", id="input")
+        for steps in (["reserve"], ["reserve", "charge"]):
+            self.assertEqual(self.post(kind, self.call(kind, id, timeout_ms=0)), (200, None))
+            self.assertEqual(workflow.show(self.client, id).steps, steps)
+            self.assertEqual(workflow.show(self.client, id).until == 0, steps == ["reserve"])
+
+    @for_each_kind
+    def test_a_timer_that_began_while_the_log_was_ahead_names_its_wall_time(self, kind):
+        self.client.append(id := f"{kind}/swallowing/ahead", "{}", id="input")
+        self.client.append(id, '{"value": 1000, "ms": 1e9}', id="deadline/1/go")
+        self.assertEqual(self.post(kind, self.call(kind, id)), (200, None))
+        self.assertEqual(json.loads(self.client.latest(id).data)["until_wall"], 1000)
 
     @for_each_kind
     def test_a_cancelled_workflow_compensates(self, kind):

@@ -150,6 +150,30 @@ class Workflows(unittest.IsolatedAsyncioTestCase):
         await asyncio.wait(stragglers)
         self.assertEqual((effects, self.ids()[-2:]), (["unwound"], ["result", "signal/1"]))
 
+    async def test_branches_that_catch_the_end_harm_neither_the_run_nor_the_loop(self):
+        async def stubborn(context):
+            while True:
+                try:
+                    await context.wait_for("never")
+                except BaseException:
+                    continue
+
+        async def tidy(context, index):
+            try:
+                await context.sleep(f"s{index}", 600)
+            finally:
+                await context.step(f"tidy{index}", str)
+
+        async def body(context):
+            branches = [stubborn(context), *(tidy(context, index) for index in range(200))]
+            tasks.extend(map(asyncio.create_task, branches))
+            return await context.step("last", lambda _: 1)
+
+        tasks, trace = [], sys.gettrace()
+        self.assertEqual(await self.complete(body), 1)
+        self.assertTrue(all(task.cancelled() for task in tasks))
+        self.assertIs(sys.gettrace(), trace)
+
     async def test_cancelling_a_run_leaves_no_task_and_no_result(self):
         async def body(context):
             try:

@@ -40,11 +40,11 @@ const functions = {
 
   swallowing: (context) => context.waitFor("go").catch(() => "swallowed"),
 
-  flaky(context) {
+  flaky(context, retries) {
     async function work() {
       if (!(await client.latest(`gate/${context.id}`))) throw new RangeError("the bank is down: £");
     }
-    return context.step("charge", work, { retries: 0 });
+    return context.step("charge", work, { retries });
   },
 
   async saga(context, gated) {

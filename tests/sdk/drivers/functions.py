@@ -61,12 +61,12 @@ async def swallowing(context, _):
         return "swallowed"
 
 
-async def flaky(context, _):
+async def flaky(context, retries):
     async def work(_):
         if not await resolved(client.latest(f"gate/{context.id}")):
             raise ValueError("the bank is down: £")
 
-    return await resolved(context.step("charge", adapted(work), retries=0))
+    return await resolved(context.step("charge", adapted(work), retries=retries))
 
 
 async def saga(context, gated):

@@ -90,7 +90,9 @@ export class Step extends Recorded {
         };
       } catch (error) {
         content = recordedForm(error);
-        if (!content && this.#isNeeded() && failures >= this.retries) throw error;
+        // A late run leaves the retrying to the dispatcher, which would add a twin after each timeout.
+        const givesUp = failures >= this.retries || this.recorder.dispatch?.isLate();
+        if (!content && this.#isNeeded() && givesUp) throw error;
       }
       if (!this.#isNeeded()) return;
       if (content) return this.recorder.put(this.id, { ...content, waits: this.waits });

@@ -3,10 +3,12 @@
 import asyncio
 import contextlib
 import contextvars
+import inspect
 import math
 import time
 from collections.abc import Awaitable, Callable, Coroutine
 from functools import partial
+from types import FrameType
 from typing import Any, TypeVar, cast, overload
 
 from ..errors import MetalogError
@@ -118,6 +120,7 @@ class AsyncRun:
             if self._writer:
                 self._tasks.add(self._writer)
             await self._stop()
+            self._refusals.close()
 
     async def perform(self, begin: Callable[[Replay], Operation]) -> Any:
         in_step = _in_step_of.get() is self
@@ -129,7 +132,7 @@ class AsyncRun:
                 self._end(failure)
         if self._ended:
             ended = asyncio.CancelledError(f"this run of {self._recorder.history.tag} has ended")
-            self._refusals.refuse(ended, outermost=AsyncRun._run_body.__code__)
+            self._refusals.refuse(ended, asyncio.current_task(), _is_users_coroutine)
         outcome = self._outcomes[operation] = _Outcome(loop=self._loop)
         outcome.on_cancel = lambda: self._cancel(operation, in_step)
         if task := asyncio.current_task():
@@ -278,3 +281,10 @@ class AsyncRun:
         if not isinstance(self._failure, MetalogError | HistoryMismatch):
             with contextlib.suppress(MetalogError):
                 await self._flush()
+
+
+def _is_users_coroutine(frame: FrameType) -> bool:
+    """Past a task's outermost coroutine come the event loop's own frames."""
+    return (
+        bool(frame.f_code.co_flags & inspect.CO_COROUTINE) and frame.f_code is not AsyncRun._run_body.__code__
+    )

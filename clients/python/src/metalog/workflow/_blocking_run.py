@@ -72,6 +72,7 @@ class BlockingRun:
                 raise
         finally:
             self._ended = True
+            self._refusals.close()
         if self._failure:
             raise self._failure
         if result and not self._suspended:
@@ -83,7 +84,9 @@ class BlockingRun:
         if self._ended:
             raise RuntimeError(f"this run of {self._recorder.history.tag} has ended")
         if self._failure or self._suspended or self._recorder.history.has_ended:
-            self._refusals.refuse(_Ended(), outermost=BlockingRun.complete.__code__)
+            self._refusals.refuse(
+                _Ended(), self, lambda frame: frame.f_code is not BlockingRun.complete.__code__
+            )
         try:
             self._replay.in_step = self._steps_under_way > 0
             operation = begin(self._replay)

@@ -80,13 +80,17 @@ class Step(Recorded):
                 content: Content | None = {"value": await self._call(io)}
             except Exception as error:
                 content = recorded_form(error)
-                if not content and self.is_needed() and retries <= 0:
+                if not content and self.is_needed() and (retries <= 0 or self._run_is_late()):
                     raise
             if content:
                 return self._recorder.put(self.id, content | ({"waits": self.waits} if self.waits else {}))
             if self.is_needed():
                 await io.sleep(pause)
             retries, pause = retries - 1, min(2 * pause, _LONGEST_RETRY_SECONDS)
+
+    def _run_is_late(self) -> bool:
+        """Then the dispatcher does the retrying. It would otherwise add a twin after each timeout."""
+        return self._recorder.dispatch is not None and self._recorder.dispatch.is_late()
 
     async def _call(self, io: Io) -> Any:
         return await io.resolve(self._fn(self._history.key_of(self.id)))
