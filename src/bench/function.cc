@@ -70,6 +70,12 @@ Flaw Function::receive(const Call& call, const PageReply& reply, Time now, bool 
 
 Flaw Function::receive(const Call& call, const AppendReply& reply, Time now) {
   generator_.meter().note_operation(call.work, {call.began, now, call.in_focus});
+  // Trimmed IDs are kept while the log grows by a quarter, and it grows faster in a flood.
+  if (!reply && reply.error().code == client::ErrorCode::kTrimmed &&
+      plan_.has_aged(plan_.unix_ms(call.began), 0.1, now)) {
+    generator_.meter().note_error(reply.error(), now);
+    return nullptr;
+  }
   if (!reply) return receive(reply.error(), now);
   if (reply->seq <= call.known_tail) return "a new record is numbered below an earlier answer";
   // A retry by the client or the engine explains it, so it is only counted.

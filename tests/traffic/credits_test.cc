@@ -33,7 +33,8 @@ class CreditsTest : public testing::Test {
       auto& line = under_way[0];
       for (size_t i = 0; i < capacity && !line.empty() && line.front().first <= env.now; ++i, ++served) {
         Request& request = *slots.find(line.front().second);
-        credits.repay(0, request.loan, marks && env.now - line.front().first > env.tuning.tolerable_queue);
+        const bool queued = marks && env.now - line.front().first > env.tuning.tolerable_queue;
+        credits.repay(0, request.loan, queued || env.random.chance(stray_marks));
         slots.release(request);
         line.pop_front();
       }
@@ -48,6 +49,7 @@ class CreditsTest : public testing::Test {
   Slots<Request> slots{Pool::kReads, 0};
   std::array<std::deque<std::pair<Time, Token>>, 2> under_way;
   Duration distance = 1ms;
+  double stray_marks = 0;
   bool marks = true;  // Whether the queue is in a loop, which says so.
 };
 
@@ -80,6 +82,13 @@ TEST_F(CreditsTest, ANetworkThatTurnsSlowHoldsNoRequestBack) {
   run(1s, 30, 100);
   distance = 60ms;
   run(400ms, 30, 100);
+  EXPECT_EQ(credits.waiting(), 0);
+}
+
+TEST_F(CreditsTest, AQueueThatEmptiesNowAndThenHoldsNoRequestBack) {
+  distance = 40ms;
+  stray_marks = 0.7;
+  run(3s, 1, 100);
   EXPECT_EQ(credits.waiting(), 0);
 }
 
