@@ -11,7 +11,7 @@ from soak import WINDOW_SECONDS
 
 PANELS = {
     "memory, MiB": ["storage_memory_mib", "engine_memory_mib", "sequencer_memory_mib"],
-    "disk, MiB": ["storage_disk_mib", "index_disk_mib", "sequencer_disk_mib"],
+    "disk, MiB": ["storage_disk_mib", "index_disk_mib", "held_disk_mib", "sequencer_disk_mib"],
     "latency, ms": ["append_p99_ms", "append_p50_ms", "read_p99_ms", "read_p50_ms"],
     "machine's load": ["load"],
 }

@@ -193,6 +193,10 @@ class Cluster:
     def named(self, name: str) -> Node:
         return next(node for node in self.nodes if node.name == name)
 
+    def start_as_operator(self, command: list[str], output: Path) -> subprocess.Popen[bytes]:
+        """For commands that need the configuration, and not a token."""
+        return _spawn([self._binary, *command, "--config", self._config], output)
+
     def status(self) -> dict[str, Any]:
         status: dict[str, Any] = json.loads(self.client.run("status", "--json"))
         return status

@@ -1,14 +1,19 @@
 #!/usr/bin/env python3
-"""Runs load on a cluster of real processes under faults drawn from a seed, and checks what clients saw."""
+"""Runs load on a cluster of real processes under faults drawn from a seed, and checks what clients saw.
+
+Backups are taken all the while. Some are restored, and what they hold is checked too.
+"""
 
 import argparse
 import sched
 import sys
 import time
 from collections import Counter
+from collections.abc import Callable
 from random import Random
 
 import faults
+from backups import Backups
 from cluster import Cluster, Failed, Node, add_cluster_options, log, open_cluster
 from faults import Fault, Scene, Steps
 from load import Recorder, check
@@ -38,12 +43,15 @@ class Rounds:
         self._wide_share: float = arguments.wide
         self._scheduler = sched.scheduler()
 
-    def run_one(self) -> None:
+    def run_one(self, meanwhile: Callable[[], None]) -> None:
+        """Calls `meanwhile` often, while faults last."""
         if self._random.random() < self._wide_share:
             self._plan_wide_fault()
         while self._scheduler.empty():
             self._plan_node_faults()
-        self._scheduler.run()
+        while (seconds := self._scheduler.run(blocking=False)) is not None:
+            time.sleep(min(seconds, 0.3))
+            meanwhile()
         log(f"healthy again after {self._cluster.wait_until_healthy():.1f} s")
         time.sleep(self._random.uniform(0, 0.5))
 
@@ -130,6 +138,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "--wide", type=float, default=0.2, help="the share of rounds that hit all nodes, or half"
     )
+    parser.add_argument("--restores", type=int, default=2, help="how many of the run's backups to restore")
     parser.add_argument("--only", nargs="+", choices=names, help="draw only these faults")
     return parser.parse_args()
 
@@ -140,16 +149,20 @@ def run_faults(cluster: Cluster, arguments: argparse.Namespace) -> None:
         Recorder(cluster.client, 2 * arguments.seed + index, arguments.rate // 2, "--keep", str(keep))
         for index, keep in enumerate([arguments.keep, 0])
     ]
+    backups = Backups(cluster, arguments.restores, arguments.seed)
     try:
         end = time.monotonic() + arguments.seconds
         while time.monotonic() < end:
-            rounds.run_one()
+            rounds.run_one(backups.poll)
             for recorder in recorders:
                 recorder.require_running()
+        backups.finish()
         for recorder in recorders:
             recorder.finish()
         cluster.require_no_crash()
+        backups.read_restored()
     finally:
+        backups.abandon()
         log(f"{rounds.counts.total()} faults: {dict(sorted(rounds.counts.items()))}")
         ended_well = all([recorder.abandon() for recorder in recorders])
         check(cluster.client, partial=not ended_well)
