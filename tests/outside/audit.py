@@ -10,7 +10,7 @@ from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 
 from bank import DORMANT, Site
-from calls import LAST_CALL, NEVER_ANSWERED, REFUSALS, Archive, Call, save
+from calls import DEPOSITS, LAST_CALL, NEVER_ANSWERED, REFUSALS, Archive, Call, save
 from clocks import now
 from ways import Engine
 
@@ -92,8 +92,9 @@ class Auditor:
             time.sleep(0.05)
 
     def sweep(self) -> None:
-        """Every engine must serve again, both ways: the dormant and the last accounts, and a long page."""
+        """Every engine must serve again, both ways: dormant and last accounts, deposits, a long page."""
         tags = {record.tag for record in self.first.records[-300:]}.union(DORMANT)
+        tags.update([record.tag for record in self.first.records if record.tag.startswith(DEPOSITS)][-300:])
         reads = [Call("read", after=max(0, len(self.first.digests) - 500))]
         reads += [Call("read", tag) for tag in sorted(tags)]
         visits = itertools.product(reads, ([engine] for engine in self.engines), ([way] for way in WAYS))

@@ -9,8 +9,9 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import metalog
-from calls import OPENING_BALANCE, PREFIX, REFUSALS, Call, Entry, as_row, gain, save
+from calls import DEPOSITS, OPENING_BALANCE, PREFIX, REFUSALS, Call, Entry, as_row, gain, save
 from clocks import now
+from deposits import Deposits
 from ways import Access, Engine
 
 ACCOUNTS = 40
@@ -54,6 +55,7 @@ class Teller:
         self.known = self.trimmed_before = self.ids = 0
 
     def run(self) -> None:
+        deposits = Deposits(self.name, self.site.keep_s, self.random, self.do, self.entry)
         tasks: dict[Callable[[], None], float] = {
             self.transfer: 10,
             self.announce: 1,
@@ -61,7 +63,9 @@ class Teller:
             self.look: 4,
             self.look_back: 2,
             self.scan: 2,
+            self.scan_some: 1,
             self.revisit: 8,
+            deposits.visit: 4,
             self.misbehave: 0.2,
         }
         while not self.site.reached("closed"):
@@ -84,7 +88,7 @@ class Teller:
         records = engine.perform(call, way)
         self.calls.append(call)
         self.known = max(self.known, call.position)
-        if call.error == "trimmed":
+        if call.error == "trimmed" and not (call.tag or "").startswith(DEPOSITS):
             self.trimmed_before = call.seq
         if call.error in REFUSALS and call.timeout > 0.1:
             self.refused_at[engine] = now()
@@ -147,7 +151,8 @@ class Teller:
             if call.error or not call.more:
                 return
             after, upto = (call.after, call.next) if call.backward else (call.next, call.snapshot)
-            call = Call("read", call.tag, after=after, upto=upto, limit=call.limit, backward=call.backward)
+            kept = ("limit", "backward", "prefix", "share", "batches")
+            call = Call("read", call.tag, after=after, upto=upto, **{it: getattr(call, it) for it in kept})
 
     def look(self) -> None:
         """Pages through one snapshot of an account, or follows it."""
@@ -189,6 +194,18 @@ class Teller:
         near = [self.known - 10, self.trimmed_before - 1, self.random.randint(0, self.known)]
         after = max(0, self.random.choice(near))
         self.page_through(Call("read", after=after, limit=8, backward=self.random.random() < 0.3))
+
+    def scan_some(self) -> None:
+        """The newest records that have a prefix, or the first kept ones, in one share or in each."""
+        count, backward = self.random.choice([1, 2, 3]), self.random.random() < 0.3
+        after = max(0, self.random.choice([self.known - 500, self.known - 500, self.trimmed_before - 1]))
+        call = Call(
+            "read", after=after, upto=self.random.choice([None, max(1, min(self.known, after + 500))])
+        )
+        call.prefix = self.random.choice([PREFIX, PREFIX, DEPOSITS, self.account()])
+        call.limit, call.backward, call.batches = self.random.choice([5, 100]), backward, not backward
+        for index in range(count):
+            self.page_through(dataclasses.replace(call, share=(index, count)))
 
     def is_awake(self, number: int) -> bool:
         period_s = self.site.keep_s * (0.4 + 2 * number / len(DORMANT))

@@ -14,6 +14,7 @@ import metalog
 from clocks import Moment
 
 PREFIX = "bank/"
+DEPOSITS = PREFIX + "deposit/"
 OPENING_BALANCE = 100
 REFUSALS = ("unavailable", "overloaded", "disk_full")
 NEVER_ANSWERED = "never answered"  # The auditor's own error, once it has tried for minutes.
@@ -24,7 +25,7 @@ Entry = tuple[str, list[str], str]  # ID, further tags and data.
 
 @dataclasses.dataclass(slots=True)
 class Call:
-    kind: str  # append, read, latest, by_id, by_seq, tail or trim
+    kind: str  # append, read, latest, by_id, by_seq, tail, release or trim
     tag: str | None = None
     entries: list[Entry] = dataclasses.field(default_factory=list)
     if_last: int | None = None
@@ -34,6 +35,11 @@ class Call:
     limit: int = 1000
     backward: bool = False
     wait: float = 0
+    prefix: str = ""
+    share: tuple[int, int] = (0, 1)
+    batches: bool = False
+    hold: bool = False
+    release: bool = False
     before: int = 0
     forget: bool = False
     timeout: float = 120
@@ -50,6 +56,7 @@ class Call:
     seq: int = 0  # Of an append or an error.
     duplicate: bool = False
     seen: list[int] = dataclasses.field(default_factory=list)
+    marked: list[int] = dataclasses.field(default_factory=list)  # Those whose batch continues.
     digest: int = 0  # The sum for the records seen.
     snapshot: int | None = None  # The SDK's calls for one record don't name it.
     next: int = 0

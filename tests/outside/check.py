@@ -8,6 +8,7 @@ import metalog
 from calls import NEVER_ANSWERED, OPENING_BALANCE, REFUSALS, Call, gain
 from clocks import DRIFT
 from facts import Evidence, Facts, has_content
+from scans import ScanChecker
 
 Breaches = Iterator[tuple[str, object]]
 
@@ -19,6 +20,7 @@ class Checker:
         self.met: collections.Counter[str] = collections.Counter()
         # Where a forget raced a tag's next record, whether the first reader afterwards found the tag new.
         self.found_new: dict[tuple[str | None, int], bool] = {}
+        self.scans = ScanChecker(self.facts)
 
     def breaches(self) -> Breaches:
         yield from self.check_log()
@@ -36,7 +38,8 @@ class Checker:
         for key, seqs in self.facts.by_id.items():
             for earlier, later in itertools.pairwise(seqs):
                 self.met["an ID used again after a trim"] += 1
-                if not self.facts.trims.may_come_between(earlier, later):
+                lost = self.facts.may_lose(key[0], earlier, None)
+                if not lost or not self.facts.trims.may_come_between(earlier, later):
                     yield "4: one record", (key, earlier, later)
             if len(seqs) > 1 and len(seqs) > sum(
                 call.outcome != "not_applied" for call, _ in self.facts.attempts[key]
@@ -120,12 +123,14 @@ class Checker:
                 yield "beyond the tail"
         elif call.error:
             yield "no other error"
-        elif call.kind != "trim":
+        elif call.kind not in ("trim", "release"):
             yield from self.check_read(call)
 
     def check_append(self, call: Call) -> Iterator[str]:
-        if (call.duplicate or call.error == "id_reused") and call.seq < self.facts.trims.acknowledged(call):
+        if (call.duplicate or call.error == "id_reused") and self.facts.has_lost(call.tag, call.seq, call):
             yield "a trim holds"
+        elif call.duplicate and call.seq < self.facts.trims.acknowledged(call):
+            self.met["a duplicate of a held record"] += 1
         if not call.error:
             if not self.is_stored(call, call.seq):
                 yield "1: kept"
@@ -146,7 +151,7 @@ class Checker:
         if not asked or not (facts.last(call.tag, call.seq - 1) or facts.forgets.may_reach(0, call)):
             yield "trimmed only by a trim"
         same_id = facts.by_id[call.tag, call.entries[0][0]]
-        if any(seq <= facts.floor(call) and not facts.trims.may_reach(seq, call) for seq in same_id):
+        if any(seq <= facts.floor(call) and not facts.may_lose(call.tag, seq, call) for seq in same_id):
             yield "4: a retry is a duplicate"
 
     def check_conflict(self, call: Call) -> Iterator[str]:
@@ -156,13 +161,17 @@ class Checker:
         forgotten = call.seq == 0 and self.new_after(call, last) is not None
         if call.if_last in (None, call.seq) or (call.seq != last and not forgotten):
             yield "conditions"
-        if 0 < call.seq < facts.forgets.acknowledged(call):
+        if 0 < call.seq < facts.forgets.acknowledged(call) and not self.may_be_held(call):
             yield "forget makes a tag new"
         if 0 < call.seq < facts.trims.acknowledged(call):
             self.met["a conflict with a trimmed record"] += 1
         same_id = facts.by_id[call.tag, call.entries[0][0]]
-        if any(seq <= moment and not facts.trims.may_reach(seq, call) for seq in same_id):
+        if any(seq <= moment and not facts.may_lose(call.tag, seq, call) for seq in same_id):
             yield "4: a retry is a duplicate"
+
+    def may_be_held(self, call: Call) -> bool:
+        hold = self.facts.holds.get(call.tag)
+        return hold is not None and hold.may_keep(hold.last, call)
 
     def new_after(self, call: Call, seq: int) -> int | None:
         """The first of the tag's records, from this one on, after which the call may find the tag new."""
@@ -176,7 +185,7 @@ class Checker:
     def check_agreement(self, call: Call, seq: int, new: bool) -> Iterator[str]:
         """Whichever of a forget and a tag's next record came first, it did so for all strong readers."""
         facts = self.facts
-        if call.upto is None and seq < facts.forgets.acknowledged(call):
+        if call.upto is None and seq < facts.forgets.acknowledged(call) and call.tag not in facts.holds:
             self.met["a forgotten tag read as new" if new else "a tag that outlived a forget"] += 1
             if self.found_new.setdefault((call.tag, seq), new) != new:
                 yield "readers agree on a forget"
@@ -189,11 +198,16 @@ class Checker:
             answerable = any(seq in kept for seq in facts.by_id[call.tag, call.id])
         else:
             answerable = len(kept) >= (1 if call.kind == "latest" else call.limit)
-            answerable &= call.kind == "latest" or call.backward
-        asked = call.seq in facts.trims.befores and facts.trims.may_reach(call.seq - 1, call)
+            answerable &= call.kind == "latest" or (call.backward and not call.prefix)
+        # A held tag names its own trim point.
+        held = call.tag in facts.holds
+        asked = (held or call.seq in facts.trims.befores) and facts.trims.may_reach(call.seq - 1, call)
+        first_kept = facts.following(call.tag, call.seq - 1) if call.tag and held else call.seq
         if not asked or marker <= call.after or answerable:
             yield "trimmed only by a trim"
-        elif strong and call.seq < facts.trims.acknowledged(call):
+        elif not facts.may_lose(call.tag, marker, call):
+            yield "a hold keeps"
+        elif strong and first_kept and facts.has_lost(call.tag, first_kept, call):
             yield "a trim holds"
         elif strong and facts.is_forgotten(call.tag, marker, call):
             yield "forget makes a tag new"
@@ -209,13 +223,17 @@ class Checker:
                 yield "3: fresh"
             if call.snapshot in facts.inside_batches:
                 yield "atomic batches"
-            if call.seen and min(call.seen) < facts.trims.acknowledged(call):
+            if call.seen and facts.has_lost(call.tag, min(call.seen), call):
                 yield "a trim holds"
+            elif call.seen and min(call.seen) < facts.trims.acknowledged(call):
+                self.met["a held record read past a trim"] += 1
         if call.wait and not call.seen:
             self.met["a wait that ran out"] += 1
             if call.end - call.start < (1 - DRIFT) * call.wait:
                 yield "a blocking read waits"
-        if call.kind == "read":
+        if call.prefix:
+            yield from self.scans.check(call, self.met)
+        elif call.kind == "read":
             yield from self.check_page(call)
         elif call.kind != "tail":
             yield from self.check_one(call)

@@ -8,6 +8,7 @@ from collections.abc import Sequence
 import metalog
 from calls import Archive, Call
 from clocks import Beacon, Clocks, Frontier, Moment
+from held import Hold
 
 
 @dataclasses.dataclass
@@ -51,6 +52,28 @@ class Facts:
         trims = [call for call in evidence.calls if call.kind == "trim" and call.outcome != "not_applied"]
         self.trims = Trims(self, trims)
         self.forgets = Trims(self, [trim for trim in trims if trim.forget])
+        self.holds = self.find_holds(evidence.calls)
+
+    def find_holds(self, calls: list[Call]) -> dict[str | None, Hold]:
+        changes: dict[str, list[Call]] = collections.defaultdict(list)
+        for call in calls:
+            if call.tag and (call.hold or call.release or call.kind == "release"):
+                changes[call.tag].append(call)
+        holds: dict[str | None, Hold] = {}
+        for tag, own in changes.items():
+            if seqs := [seq for call in own if call.hold for seq in self.by_id[tag, call.entries[0][0]]]:
+                holds[tag] = Hold(self.clocks, self.trims, min(seqs), self.by_tag[tag][-1], own)
+        return holds
+
+    def may_lose(self, tag: str | None, seq: int, call: Call | None) -> bool:
+        """Whether a trim can have taken the record from this tag before the call ended, or ever."""
+        hold = self.holds.get(tag)
+        return self.trims.may_reach(seq, call) and not (hold and hold.surely_keeps(seq, call))
+
+    def has_lost(self, tag: str | None, seq: int, call: Call) -> bool:
+        """Whether the call must know that one has."""
+        hold = self.holds.get(tag)
+        return seq < self.trims.acknowledged(call) and not (hold and hold.may_keep(seq, call))
 
     def floor(self, call: Call) -> int:
         """How far anyone knew the log to reach when the call began."""
@@ -85,12 +108,17 @@ class Facts:
         """Whether the tag can have become new after this record of it, before the call ended."""
         if tag is None or not self.forgets.may_reach(seq, call):
             return False
+        if (hold := self.holds.get(tag)) and not hold.may_miss(seq) and not hold.may_have_ended(call):
+            return False
         following = self.following(tag, seq)
         return following is None or self.forgets.may_come_between(seq, following)
 
     def is_forgotten(self, tag: str | None, seq: int, call: Call) -> bool:
         """Whether the tag had certainly become new after this record of it, when the call began."""
         if tag is None or seq >= self.forgets.acknowledged(call):
+            return False
+        # A hold may have come before the forget did, and then only its end makes the tag new.
+        if (hold := self.holds.get(tag)) and (seq != hold.last or hold.may_keep(seq, call)):
             return False
         if (following := self.following(tag, seq)) is None:
             return True

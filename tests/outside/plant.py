@@ -11,12 +11,14 @@ from check import Checker
 # The breach that must be reported, and those that were. None if the run had no answer to spoil that way.
 Trial = tuple[str, list[str] | None]
 
-# These need an outage, a trim or a forget. Every run must have answers for the others.
+# These need an outage, a trim, a forget or a lucky scan. Every run must have answers for the others.
 NEED_LUCK = {
     "5: no answer without a quorum",
     "a trim holds",
     "a trimmed history never looks whole",
     "forget makes a tag new",
+    "a hold keeps",
+    "exact scans",
 }
 
 
@@ -35,11 +37,21 @@ def spoil_answers(checker: Checker) -> Iterator[Trial]:
         values = {key: it(call) if callable(it) else it for key, it in changes.items()}
         return promise, list(checker.check_call(dataclasses.replace(call, **values)))
 
+    def is_plain(call: Call) -> bool:
+        return not call.prefix and call.tag not in facts.holds
+
+    def held(call: Call) -> bool:
+        passed = call.kind == "read" and bool(call.seen) and call.seen[0] < facts.trims.acknowledged(call)
+        return passed and not call.backward and not facts.may_lose(call.tag, call.seen[0], call)
+
+    def scanned(call: Call) -> bool:
+        return bool(call.prefix) and call.share == (0, 1) and len(call.seen) > 1
+
     def made(call: Call) -> bool:
         return call.kind == "append" and not call.error and not facts.trims.may_reach(call.seq, call)
 
     def page(call: Call) -> bool:
-        return call.kind == "read" and call.upto is None and len(call.seen) > 2
+        return call.kind == "read" and call.upto is None and len(call.seen) > 2 and is_plain(call)
 
     def since_trimmed(call: Call) -> bool:
         return page(call) and min(call.seen) < facts.trims.acknowledged(checker.evidence.calls[-1])
@@ -48,12 +60,12 @@ def spoil_answers(checker: Checker) -> Iterator[Trial]:
         return call.wait > 0 and not call.error and not call.seen
 
     def trimmed(call: Call) -> bool:
-        if call.kind != "latest" or call.error != "trimmed":
+        if call.kind != "latest" or call.error != "trimmed" or not is_plain(call):
             return False
         return not facts.forgets.may_reach(facts.last(call.tag, facts.floor(call)), call)
 
     def forgotten(call: Call) -> bool:
-        if call.kind != "latest" or call.upto or call.error or call.seen:
+        if call.kind != "latest" or call.upto or call.error or call.seen or not is_plain(call):
             return False
         return 0 < facts.last(call.tag, len(facts.digests)) < facts.forgets.acknowledged(call)
 
@@ -72,6 +84,8 @@ def spoil_answers(checker: Checker) -> Iterator[Trial]:
     yield spoil("a trimmed history never looks whole", trimmed, error="", seq=0)
     yield spoil("forget makes a tag new", forgotten, error="trimmed", seq=facts.trims.acknowledged)
     yield spoil("a trim holds", since_trimmed, **at_the_end(checker))
+    yield spoil("a hold keeps", held, error="trimmed", seq=lambda call: call.seen[0] + 1)
+    yield spoil("exact scans", scanned, seen=lambda call: call.seen[1:])
     yield spoil("a blocking read waits", waited, end=lambda call: call.start + 0.99 * call.wait)
 
 

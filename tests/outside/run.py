@@ -59,6 +59,8 @@ def record(cluster: Cluster, folder: Path, options: argparse.Namespace) -> int:
         finally:
             bench.kill()
     print("benchmark:", {key: value for key, value in report.items() if not isinstance(value, dict | list)})
+    for example in report["wrong_examples"]:
+        print("wrong:", example)
     clients.close()
     cluster.kill_all()
     (folder / "ended").touch()

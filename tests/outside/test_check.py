@@ -6,7 +6,7 @@ import unittest
 from collections.abc import Iterator
 
 import plant
-from calls import NEVER_ANSWERED, Entry
+from calls import NEVER_ANSWERED, PREFIX, Entry
 from check import Checker
 from clocks import DRIFT, Moment
 from facts import Outage
@@ -292,6 +292,95 @@ class Trims(Case):
         self.story.trim(4, forget=True, error="unavailable", outcome="unknown")
         self.story.read(A, [1, 3])
         self.story.read(A, [])
+
+
+class Holds(Case):
+    def setUp(self) -> None:
+        """A is held by record 4, and all four are trimmed and forgotten."""
+        super().setUp()
+        self.story.append(A, hold=True)
+        self.story.trim(5, forget=True)
+
+    def test_a_held_tag_keeps_its_records_ids_and_conditions(self) -> None:
+        self.story.read(A, [1, 3, 4])
+        self.story.attempt(A, "id1", seq=1, duplicate=True)
+        self.story.attempt(A, if_last=0, error="conflict", seq=4)
+        with self.breach("a hold keeps") as story:
+            story.trimmed(A, 5)
+        with self.breach("a trimmed history never looks whole") as story:
+            story.read(A, [])
+        with self.breach("4: one record") as story:
+            story.append(A, id="id1")
+        with self.breach("conditions") as story:
+            story.append(A, if_last=0)
+        with self.breach("a trim holds") as story:
+            story.read(B, [2, 3])
+
+    def test_a_hold_brings_nothing_back(self) -> None:
+        self.story.append(B)
+        self.story.trim(6)
+        self.story.append(B, hold=True)
+        self.story.trimmed(B, 6)
+        with self.breach("a trim holds") as story:
+            story.read(B, [5, 6], after=4)
+
+    def test_the_records_go_with_the_trim_that_passes_the_release(self) -> None:
+        self.story.append(A, release=True)
+        self.story.read(A, [1, 3, 4, 5])
+        with self.breach("a hold keeps") as story:
+            story.trimmed(A, 5)
+        self.story.trim(6)
+        self.story.trimmed(A, 6)
+        with self.breach("a trim holds") as story:
+            story.read(A, [1, 3, 4, 5])
+
+    def test_a_release_without_a_record_shows_at_once(self) -> None:
+        self.story.call("release", A, error="unavailable", outcome="unknown")
+        self.story.read(A, [1, 3, 4])
+        self.story.call("release", A)
+        self.story.read(A, [])
+        with self.breach("a trim holds") as story:
+            story.read(A, [1, 3, 4])
+
+    def test_what_is_given_up_goes_and_no_more(self) -> None:
+        self.story.call("release", A, before=3)
+        self.story.trimmed(A, 3)
+        self.story.read(A, [3, 4], after=2)
+        with self.breach("a hold keeps") as story:
+            story.trimmed(A, 5)
+        with self.breach("a trim holds") as story:
+            story.read(A, [1, 3, 4])
+        with self.breach("a trimmed history never looks whole") as story:
+            story.read(A, [3, 4])
+
+
+class Scans(Case):
+    def test_a_prefix_gives_the_records_that_carry_it(self) -> None:
+        self.story.read(None, [2, 3], prefix=B)
+        self.story.read(None, [], prefix=B, next=1, more=True)
+        for seen in ([2], [1, 2, 3]):
+            with self.breach("exact scans") as story:
+                story.read(None, seen, prefix=B)
+        with self.breach("exact scans") as story:
+            story.read(None, [2], prefix=B, next=2)
+
+    def test_a_home_tag_is_in_exactly_one_share(self) -> None:
+        self.story.read(None, [1, 3], prefix=PREFIX, share=(0, 2))
+        self.story.read(None, [2], prefix=PREFIX, share=(1, 2))
+        for seen in ((), (2, 3)):
+            with self.breach("a tag is in one share") as story:
+                story.read(None, list(seen), prefix=PREFIX, share=(1, 2))
+
+    def test_a_mark_says_that_the_scan_has_more_of_the_batch(self) -> None:
+        entries: list[Entry] = [("x", [B], "0"), ("y", [B], "0"), ("z", [], "0")]
+        for entry in entries:
+            self.story.store(A, entry)
+        self.story.call("append", A, entries=entries, seq=4)
+        self.story.read(None, [4, 5, 6], after=3, prefix=A, batches=True, marked=[4, 5])
+        self.story.read(None, [4, 5], after=3, prefix=B, batches=True, marked=[4])
+        for marked in ([], [4, 5]):
+            with self.breach("a scan marks batches") as story:
+                story.read(None, [4, 5], after=3, prefix=B, batches=True, marked=marked)
 
 
 class Spoiling(Case):

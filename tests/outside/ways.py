@@ -67,7 +67,16 @@ def by_sdk(client: metalog.Client, call: Call) -> list[metalog.Record]:
     record = None
     if call.kind == "append" and len(call.entries) == 1:
         id, also, data = call.entries[0]
-        answer = client.append(tag, data, id=id, also=also, if_last=call.if_last, timeout=timeout)
+        answer = client.append(
+            tag,
+            data,
+            id=id,
+            also=also,
+            if_last=call.if_last,
+            hold=call.hold,
+            release=call.release,
+            timeout=timeout,
+        )
         call.seq, call.duplicate = answer
     elif call.kind == "append":
         entries = [metalog.Entry(data, id, also) for id, also, data in call.entries]
@@ -80,9 +89,13 @@ def by_sdk(client: metalog.Client, call: Call) -> list[metalog.Record]:
             limit=call.limit,
             backward=call.backward,
             wait=call.wait,
+            prefix=call.prefix,
+            share=call.share,
+            batches=call.batches,
             timeout=timeout,
         )
         call.snapshot, call.next, call.more = page.upto, page.next, page.more
+        call.marked = [record.seq for record in page.records if record.batch_continues]
         return list(page.records)
     elif call.kind == "latest":
         record = client.latest(call.tag, upto=call.upto, timeout=timeout)
@@ -92,6 +105,8 @@ def by_sdk(client: metalog.Client, call: Call) -> list[metalog.Record]:
         record = client.by_seq(call.after + 1, timeout=timeout)
     elif call.kind == "tail":
         call.snapshot = client.tail(timeout=timeout)
+    elif call.kind == "release":
+        client.release(tag, before=call.before or None, timeout=timeout)
     else:
         client.trim(call.before, forget=call.forget, timeout=timeout)
     return [record] if record else []
@@ -113,13 +128,19 @@ class Web:
             headers |= {"Authorization": f"Bearer {token}"} if token else {}
             return self.exchange(f"/v1/{path}?{text}", data, headers, call.timeout + call.wait + 0.3)
 
+        def flags(*names: str) -> dict[str, str]:
+            return {name: "true" for name in names if getattr(call, name)}
+
         if call.kind == "append":
             [(id, also, data)] = call.entries
-            answer = ask("records", data, id, also=also, if_last=call.if_last)
+            answer = ask("records", data, id, also=also, if_last=call.if_last, **flags("hold", "release"))
             call.seq, call.duplicate = answer["seq"], answer["duplicate"]
             return []
         if call.kind == "trim":
             ask("trim", "", before=call.before, forget=str(call.forget).lower())
+            return []
+        if call.kind == "release":
+            ask("release", "", before=call.before or None)
             return []
         if call.kind == "tail":
             call.snapshot = ask("tail")["seq"]
@@ -135,9 +156,12 @@ class Web:
                 upto=call.upto,
                 limit=call.limit,
                 wait=call.wait or None,
-                backward=str(call.backward).lower(),
+                prefix=call.prefix or None,
+                share="{}/{}".format(*call.share) if call.prefix else None,
+                **flags("backward", "batches"),
             )
             found, call.next, call.more = answer["records"], answer["next"], answer["more"]
+            call.marked = [fields["seq"] for fields in found if fields.pop("batch_continues", False)]
         call.snapshot = answer["upto"]
         return [metalog.Record(**fields | {"data": base64.b64decode(fields["data"])}) for fields in found]
 
