@@ -53,6 +53,13 @@ std::vector<StoredBatch> BatchTable::touching(uint64_t block) const {
   return found;
 }
 
+std::vector<StoredBatch> BatchTable::by_position() const {
+  std::vector<StoredBatch> all;
+  for (const auto& [shard, end, row] : rows_) all.insert(all.end(), row.begin(), row.end());
+  std::ranges::sort(all, {}, &StoredBatch::position);
+  return all;
+}
+
 size_t BatchTable::memory_bytes() const {
   size_t bytes = 0;
   for (const auto& [shard, end, row] : rows_) bytes += kKiB + row.size() * sizeof(StoredBatch);

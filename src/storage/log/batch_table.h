@@ -24,6 +24,7 @@ class BatchTable {
   Range from(ShardId shard, Offset first) const;
   // The batches that have entries in the block.
   std::vector<StoredBatch> touching(uint64_t block) const;
+  std::vector<StoredBatch> by_position() const;
   size_t memory_bytes() const;
 
   // Never empty.

@@ -20,10 +20,11 @@ bool is_signed(const char* block, uint64_t salt, uint64_t number, BlockKind kind
   return load<uint64_t>(block + kPayloadBytes) == checksum(block, salt, number, kind);
 }
 
-bool is_readable(const char* block, uint64_t salt, uint64_t number) {
-  return is_signed(block, salt, number, BlockKind::kData) ||
-         is_signed(block, salt, number, BlockKind::kPatch) ||
-         is_signed(block, salt, number, BlockKind::kLast);
+std::optional<BlockKind> readable_kind(const char* block, uint64_t salt, uint64_t number) {
+  for (const BlockKind kind : {BlockKind::kData, BlockKind::kPatch, BlockKind::kLast}) {
+    if (is_signed(block, salt, number, kind)) return kind;
+  }
+  return std::nullopt;
 }
 
 void read_or_zero(File& file, uint64_t offset, char* block) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 #include <span>
 
 #include "actor/block_memory.h"
@@ -33,8 +34,11 @@ constexpr Location part_in(uint64_t block, Location location) {
 
 void sign_block(char* block, uint64_t salt, uint64_t number, BlockKind kind);
 bool is_signed(const char* block, uint64_t salt, uint64_t number, BlockKind kind);
-// Whether entries may be read from it.
-bool is_readable(const char* block, uint64_t salt, uint64_t number);
+// Nothing unless entries may be read from it.
+std::optional<BlockKind> readable_kind(const char* block, uint64_t salt, uint64_t number);
+inline bool is_readable(const char* block, uint64_t salt, uint64_t number) {
+  return readable_kind(block, salt, number).has_value();
+}
 // A block that can't be read comes back as zeros, which fail its checksum. It blocks.
 void read_or_zero(File& file, uint64_t offset, char* block);
 

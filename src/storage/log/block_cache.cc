@@ -56,6 +56,19 @@ void BlockCache::forget_damage(uint64_t block) {
   frames_.erase(found);
 }
 
+void BlockCache::clear() {
+  drop(settled_);
+  files_.clear();
+  for (Wave& wave : waves_) wave.is_stale = true;
+  opening_is_stale_ = opening_;
+  ++shared_.rounds.loads_finished;  // Those who wait for more must ask for these blocks again.
+}
+
+void BlockCache::drop(Frames& frames) {
+  for (const Frame& frame : frames) frames_.erase(frame.block);
+  frames.clear();
+}
+
 void BlockCache::poll(bool writing) {
   for (; is_overfull() && !shared_.rounds.is_recent(settled_.front().used_round); settled_.pop_front()) {
     frames_.erase(settled_.front().block);
@@ -123,6 +136,7 @@ void BlockCache::open_files() {
 // loads get there in their turn.
 void BlockCache::on_opened(const std::vector<Opening>& openings) {
   opening_ = false;
+  if (std::exchange(opening_is_stale_, false)) return;
   for (const auto& [segment, file] : openings) {
     const bool is_first = &segment == &openings.front().segment;
     if (file && segment.end != 0 && shared_.catalog.find(segment.id) != nullptr) {
@@ -179,6 +193,7 @@ void BlockCache::finish(const Load& load) {
   CHECK(load.wave->loads_left > 0 && load.count <= unread_blocks_);
   unread_blocks_ -= load.count;
   if (--load.wave->loads_left > 0) return;
+  if (load.wave->is_stale) drop(load.wave->frames);
   for (Frame& frame : load.wave->frames) {
     frame.loading = false;
     frame.used_round = shared_.rounds.current;

@@ -24,6 +24,8 @@ class BlockCache {
   // Lets go of a block that `get` found damaged.
   void forget_damage(uint64_t block);
   void close(SegmentId segment) { files_.erase(segment); }
+  // Files have been replaced, so it forgets all that it has read or is reading. Only between turns.
+  void clear();
 
   // How many blocks this turn has added to the loads.
   size_t misses() const { return missed_.size(); }
@@ -47,6 +49,7 @@ class BlockCache {
   struct Wave {
     Frames frames;
     size_t loads_left = 0;
+    bool is_stale = false;
   };
 
   // Frames that one read fills.
@@ -69,6 +72,7 @@ class BlockCache {
     Result<std::shared_ptr<File>> file;
   };
 
+  void drop(Frames& frames);
   void form_wave();
   void start_loads(size_t most_running);
   void open_files();
@@ -93,6 +97,7 @@ class BlockCache {
   std::map<SegmentId, OpenFile> files_;
   uint64_t file_uses_ = 0;
   bool opening_ = false;
+  bool opening_is_stale_ = false;
 
   uint64_t reads_total_ = 0;
   uint64_t read_bytes_total_ = 0;

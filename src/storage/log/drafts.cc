@@ -43,6 +43,11 @@ Result<DraftFile> DraftFile::reset(Disk& disk) {
   return drafts;
 }
 
+DraftFile::Draft DraftFile::blank() {
+  memory_ = Blocks::zeros(kSlots);
+  return {0, memory_.view(0, kSlots)};
+}
+
 DraftFile::Draft DraftFile::next(Bytes payload, uint64_t salt, uint64_t block) {
   CHECK(file_ && !payload.empty() && payload.size() < kPayloadBytes);
   memory_.put(0, payload);

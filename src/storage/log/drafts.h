@@ -37,6 +37,8 @@ class DraftFile {
   // What to write for the start of a block. It replaces the draft before the last, so the last must be
   // durable, and all that comes before it in the log. The bytes stay until the next call.
   Draft next(Bytes payload, uint64_t salt, uint64_t block);
+  // What to write to erase both, likewise.
+  Draft blank();
 
  private:
   std::shared_ptr<File> file_;

@@ -19,8 +19,9 @@ constexpr Duration kScrubRest = 10s;
 
 }  // namespace
 
-Keeper::Keeper(Shared& shared, DiskSpace& space, const Writer& writer, BlockCache& cache, Repairs& repairs)
-    : shared_(shared), space_(space), writer_(writer), cache_(cache), repairs_(repairs) {}
+Keeper::Keeper(Shared& shared, DiskSpace& space, const Writer& writer, BlockCache& cache, Repairs& repairs,
+               Sweeper& sweeper)
+    : shared_(shared), space_(space), writer_(writer), cache_(cache), repairs_(repairs), sweeper_(sweeper) {}
 
 const BatchTable* Keeper::table(SegmentId segment) {
   if (const auto found = shared_.tables.find(segment); found != shared_.tables.end()) {
@@ -55,7 +56,7 @@ Time Keeper::poll() {
   }
   Time wake = kNever;
   for (const auto task :
-       {&Keeper::seal, &Keeper::save, &Keeper::load_table, &Keeper::reread, &Keeper::scrub}) {
+       {&Keeper::seal, &Keeper::save, &Keeper::load_table, &Keeper::reread, &Keeper::sweep, &Keeper::scrub}) {
     if (!running_) wake = std::min(wake, (this->*task)());
   }
   return wake;
@@ -207,6 +208,19 @@ Time Keeper::reread() {
         cache_.forget_damage(block);
       });
   return kNever;
+}
+
+Time Keeper::sweep() {
+  Time wake = kNever;
+  std::optional<Sweeper::Step> step = sweeper_.next_step(wake);
+  if (step && step->segment) {
+    start_on(
+        *step->segment, [job = std::move(step->job)](SegmentFile& file) { return job(&file); },
+        std::move(step->on_success));
+  } else if (step) {
+    start([job = std::move(step->job)] { return job(nullptr); }, std::move(step->on_success));
+  }
+  return wake;
 }
 
 Time Keeper::scrub() {

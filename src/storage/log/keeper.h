@@ -1,19 +1,18 @@
-// The log's background work: sealing, manifests, recycling, patches, loading tables and the scrub. It runs
-// one job at a time, so no job ever writes to a file that another has recycled.
+// The log's background work: sealing, manifests, recycling, patches, loading tables, sweeps and the scrub. It
+// runs one job at a time, so no job ever writes to a file that another has recycled.
 #pragma once
 
 #include <deque>
 #include <functional>
 
-#include "storage/log/block_cache.h"
-#include "storage/log/repairs.h"
-#include "storage/log/writer.h"
+#include "storage/log/sweeper.h"
 
 namespace metalog::wal {
 
 class Keeper {
  public:
-  Keeper(Shared& shared, DiskSpace& space, const Writer& writer, BlockCache& cache, Repairs& repairs);
+  Keeper(Shared& shared, DiskSpace& space, const Writer& writer, BlockCache& cache, Repairs& repairs,
+         Sweeper& sweeper);
 
   // Null while it is being loaded.
   const BatchTable* table(SegmentId segment);
@@ -29,6 +28,7 @@ class Keeper {
   Time save();
   Time load_table();
   Time reread();
+  Time sweep();
   Time scrub();
 
   void on_saved(const std::vector<Segment>& unused, const std::vector<Patch>& patches);
@@ -41,6 +41,7 @@ class Keeper {
   const Writer& writer_;
   BlockCache& cache_;
   Repairs& repairs_;
+  Sweeper& sweeper_;
   bool running_ = false;
 
   SegmentId sealed_below_ = 0;

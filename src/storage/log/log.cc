@@ -6,7 +6,6 @@
 #include "base/memory.h"
 #include "storage/log/keeper.h"
 #include "storage/log/scratch.h"
-#include "storage/log/warm_tail.h"
 
 namespace metalog::wal {
 namespace {
@@ -24,7 +23,8 @@ class SegmentedLog final : public Log {
         warm_tail_(shared_),
         cache_(shared_, shared_.options.cache_bytes - table_cache_bytes()),
         repairs_(shared_),
-        keeper_(shared_, space_, writer_, cache_, repairs_) {}
+        sweeper_(shared_, space_, writer_, warm_tail_, cache_, repairs_),
+        keeper_(shared_, space_, writer_, cache_, repairs_, sweeper_) {}
 
   std::vector<ShardId> shards() const override {
     std::vector<ShardId> ids;
@@ -145,6 +145,8 @@ class SegmentedLog final : public Log {
   bool is_loading(uint64_t block) const override { return cache_.is_loading(block); }
   const std::vector<Damage>& damage() const override { return repairs_.damage(); }
   void repair(const Batch& batch) override { repairs_.restore(batch); }
+  void start_sweep(Redactor redactor) override { sweeper_.start(std::move(redactor)); }
+  bool is_sweeping() const override { return sweeper_.is_running(); }
 
   uint64_t end_position() const override { return writer_.end_position(); }
   uint64_t durable_position() const override { return shared_.durable_position; }
@@ -192,6 +194,7 @@ class SegmentedLog final : public Log {
     warm_tail_.describe(health);
     cache_.describe(health);
     repairs_.describe(health);
+    sweeper_.describe(health);
   }
 
  private:
@@ -266,6 +269,7 @@ class SegmentedLog final : public Log {
   WarmTail warm_tail_;
   BlockCache cache_;
   Repairs repairs_;
+  Sweeper sweeper_;
   Keeper keeper_;
   Scratch scratch_;
   std::vector<const char*> payloads_;

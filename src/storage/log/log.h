@@ -45,6 +45,9 @@ class Log {
  public:
   // The lowest trim point at which a shard's batches below this offset may go.
   using NeededUntil = std::function<SeqNum(ShardId, Offset)>;
+  // Sets the string to the batch's new entries, of the same size, or clears it if they stay. False if they
+  // are malformed. It runs off the loop.
+  using Redactor = std::function<bool(const Batch&, std::string&)>;
 
   // Blocks, and reads only the recent tail. Each shard keeps the batches that it holds without a gap, and
   // all of those are durable. Fails with EPROTO for another cluster's or version's files.
@@ -95,6 +98,11 @@ class Log {
   virtual const std::vector<Damage>& damage() const = 0;
   // Restores a damaged batch, at its old position, from a peer's copy.
   virtual void repair(const Batch& batch) = 0;
+
+  // Redacts all that has been appended so far. Once it has ended, no file has what the redactor took out, not
+  // even after a power loss, and no read gives it. Until then a read gives either form. One runs at a time.
+  virtual void start_sweep(Redactor redactor) = 0;
+  virtual bool is_sweeping() const = 0;
 
   // Everything below durable_position() is synced.
   virtual uint64_t end_position() const = 0;

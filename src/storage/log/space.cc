@@ -80,6 +80,20 @@ std::optional<Spare> DiskSpace::take() {
   return spare;
 }
 
+void DiskSpace::add_spare(Spare spare) {
+  spare.is_used && !recycling_ ? recycle(spare.id) : spares_.push_back(std::move(spare));
+}
+
+void DiskSpace::set_recycling(bool recycling) {
+  recycling_ = recycling;
+  for (Spare& spare : std::exchange(spares_, {})) add_spare(std::move(spare));
+}
+
+bool DiskSpace::has_used_files() const {
+  CHECK(!recycling_);
+  return !returned_.empty() || errand_running_ || (preparing_ && preparing_->is_used);
+}
+
 size_t DiskSpace::spares_wanted() const { return std::max<size_t>(1, shared_.options.prepared_segments); }
 
 size_t DiskSpace::spares_allowed() const {
@@ -117,7 +131,7 @@ Time DiskSpace::start_errand() {
     spares_.erase(spares_.begin() + static_cast<ptrdiff_t>(i));
   }
   for (size_t i = 0; i < kFilesPerErrand && !returned_.empty(); ++i) {
-    const bool keep = !tight && spares_.size() + errand->to_open.size() < spares_allowed();
+    const bool keep = recycling_ && !tight && spares_.size() + errand->to_open.size() < spares_allowed();
     (keep ? errand->to_open : errand->to_remove).push_back(returned_.front());
     returned_.pop_front();
   }
@@ -154,7 +168,7 @@ Status DiskSpace::run(Disk& disk, Errand& errand) {
       if (Status status = (*file)->resize(*size); !status) return status;
     }
     if (Status status = create ? disk.sync_folder() : Status(); !status) return status;
-    errand.opened.push_back({id, *file, *size / kBlockBytes * kBlockBytes});
+    errand.opened.push_back({id, *file, *size / kBlockBytes * kBlockBytes, !create});
   }
   return {};
 }
@@ -167,8 +181,12 @@ void DiskSpace::finish(Errand& errand, const Status& status, uint64_t appended_b
     on_no_space();
     next_create_ = shared_.env.now + kRetryDelay;
     if (errand.to_create) next_file_ = *errand.to_create;
+    for (const FileId id : errand.to_open) {
+      if (id != errand.to_create && std::ranges::count(errand.opened, id, &Spare::id) == 0) recycle(id);
+    }
+    for (const FileId id : errand.to_remove) recycle(id);
   }
-  for (Spare& spare : errand.opened) spares_.push_back(std::move(spare));
+  for (Spare& spare : errand.opened) add_spare(std::move(spare));
   measured_free_bytes_ = errand.free_bytes;
   appended_when_measured_ = appended_before;
   next_measure_ = shared_.env.now + (is_tight() || !errand.to_remove.empty() ? 2 * kRetryDelay : 1s);
@@ -194,7 +212,7 @@ Time DiskSpace::prepare() {
     if (!status && status.failure().error_number != ENOSPC) return shared_.fail(status.failure());
     if (!status) on_no_space();
     if (status) preparing_->size_bytes += step.size();
-    spares_.push_back(*std::exchange(preparing_, std::nullopt));
+    add_spare(*std::exchange(preparing_, std::nullopt));
     next_prepare_ = shared_.env.now + kPrepareGap;
   });
   return kNever;

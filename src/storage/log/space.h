@@ -13,6 +13,7 @@ struct Spare {
   FileId id = 0;
   std::shared_ptr<File> file;
   uint64_t size_bytes = 0;  // The file is at least this large.
+  bool is_used = false;     // It has an earlier segment's bytes.
 };
 
 class DiskSpace {
@@ -29,6 +30,10 @@ class DiskSpace {
   std::optional<Spare> take();
   // No manifest names the file any more.
   void recycle(FileId file) { returned_.push_back(file); }
+  // Without it, files that have held a segment are removed, and none is given out.
+  void set_recycling(bool recycling);
+  // Whether any of those may still be on the disk.
+  bool has_used_files() const;
 
   void on_append(size_t size_bytes) {
     appended_bytes_ += size_bytes;
@@ -55,6 +60,7 @@ class DiskSpace {
   };
 
   static Status run(Disk& disk, Errand& errand);
+  void add_spare(Spare spare);
   uint64_t free_bytes() const;
   bool is_tight() const;
   size_t spares_wanted() const;
@@ -71,6 +77,7 @@ class DiskSpace {
   size_t ramp_bytes_;
   size_t limit_bytes_ = SIZE_MAX;
   Time last_taken_;
+  bool recycling_ = true;
 
   uint64_t appended_bytes_ = 0;
   uint64_t measured_free_bytes_ = 0;

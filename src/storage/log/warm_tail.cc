@@ -35,6 +35,13 @@ const char* WarmTail::find(uint64_t block) const {
   return index < piece->count && piece->contents->sound[index] ? piece->contents->blocks.at(index) : nullptr;
 }
 
+void WarmTail::clear() {
+  // Giving many pages back is slow.
+  const auto pieces = std::make_shared<std::vector<Piece>>(std::exchange(pieces_, {}));
+  shared_.env.disk().start_job([pieces] { pieces->clear(); }, [] {});
+  size_bytes_ = 0;
+}
+
 void WarmTail::poll(uint64_t written_bytes) {
   if (leaving_) {
     // Giving many pages back is slow.

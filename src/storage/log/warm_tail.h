@@ -15,6 +15,8 @@ class WarmTail {
 
   // Null unless the block is loaded and sound. It stays until two polls have passed.
   const char* find(uint64_t block) const;
+  // Only between turns.
+  void clear();
   // Takes how much has been written since the boot.
   void poll(uint64_t written_bytes);
   void describe(Health& health) const;

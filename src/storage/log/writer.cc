@@ -33,8 +33,10 @@ SegmentId Writer::append(StoredBatch& batch, Bytes entries) {
   std::array<char, kMaxBatchHeaderBytes> buffer;
   const Bytes header(buffer.data(), write_batch_header(buffer.data(), batch));
   const size_t size = header.size() + entries.size();
-  if (images_.empty() || blocks_for(images_.back()->used + size) > images_.back()->capacity_blocks)
+  if (images_.empty() || images_.back()->closed ||
+      blocks_for(images_.back()->used + size) > images_.back()->capacity_blocks) {
     roll(size);
+  }
 
   Image& image = *images_.back();
   if (blocks_for(image.used + size) > blocks_for(image.used)) last_block_began_ = shared_.env.now;
@@ -54,10 +56,7 @@ SegmentId Writer::append(StoredBatch& batch, Bytes entries) {
 }
 
 void Writer::roll(size_t needed_bytes) {
-  if (!images_.empty()) {
-    pad(*images_.back());
-    next_segment_ = blocks_for(end_position_);
-  }
+  close_image();
   CHECK(next_segment_ >= blocks_for(end_position_));  // Positions never repeat.
   Image& image = *images_.emplace_back(std::make_unique<Image>());
   image.segment = {.id = next_segment_, .salt = shared_.env.random.next() | 1};
@@ -68,6 +67,39 @@ void Writer::roll(size_t needed_bytes) {
                        {image.segment.id, image.segment.salt, end_position_});
   image.table = std::make_shared<BatchTable>();
   shared_.tables[image.segment.id] = {image.table};
+}
+
+void Writer::close_image() {
+  if (images_.empty()) return;
+  pad(*images_.back());
+  images_.back()->closed = true;
+  next_segment_ = blocks_for(end_position_);
+}
+
+SegmentId Writer::close_segment() {
+  CHECK(old_drafts_ == OldDrafts::kNone);
+  close_image();
+  if (drafts_.file() != nullptr) old_drafts_ = OldDrafts::kPresent;
+  return closed_below_ = next_segment_;
+}
+
+// No draft has been written since the segment was closed, so none is needed once that is durable.
+void Writer::erase_old_drafts() {
+  old_drafts_ = OldDrafts::kErasing;
+  const auto [offset, bytes] = drafts_.blank();
+  drafts_.file()->start_durable_write(offset, bytes, [this](const Status& status) {
+    if (!status && status.failure().error_number != ENOSPC) return shared_.fail(status.failure());
+    old_drafts_ = status ? OldDrafts::kNone : OldDrafts::kPresent;
+    if (!status) retry_at_ = shared_.env.now + kRetryDelay;
+  });
+}
+
+void Writer::overwrite(uint64_t block, Bytes payload) {
+  CHECK(block < first_open());
+  for (const auto& image : images_) {
+    const uint64_t index = block - image->segment.id;
+    if (index < blocks_for(image->used)) image->blocks.put(index * kPayloadBytes, payload);
+  }
 }
 
 void Writer::pad(Image& image) {
@@ -97,6 +129,8 @@ Time Writer::poll() {
       if (write.state == Write::State::kRefused) start(write);
     }
   }
+  if (old_drafts_ == OldDrafts::kPresent && first_open() >= closed_below_ && retry_at_ == kNever)
+    erase_old_drafts();
   return std::min(start_writes(), retry_at_);
 }
 
@@ -108,7 +142,7 @@ Time Writer::start_writes() {
       const Time due = tail_due(image);
       const bool with_tail = due <= shared_.env.now;
       // A draft replaces the one before the last, which is needed until all earlier writes are durable.
-      const bool may_draft = drafts_.file() != nullptr && writes_.empty();
+      const bool may_draft = drafts_.file() != nullptr && writes_.empty() && !has_old_drafts();
       if (with_tail && (affords_padding(image) || !may_draft)) pad(image);
       const size_t whole_blocks = image.used / kPayloadBytes;
       if (!with_tail && whole_blocks <= std::max<size_t>(1, image.started_blocks)) return due;
@@ -224,12 +258,12 @@ void Writer::drop_old_images() {
   }
   leaving_.clear();
 
-  for (; open_ + 1 < images_.size(); ++open_) {
+  for (; open_ < images_.size() && images_[open_]->closed; ++open_) {
     Image& image = *images_[open_];
     if (image.written_blocks < blocks_for(image.used)) break;
     image.file.reset();
   }
-  while (open_ > 0 &&
+  while (open_ > 0 && images_.size() > 1 &&
          end_position_ - images_[1]->segment.id * kPayloadBytes >= shared_.options.recent_bytes) {
     CHECK(writes_.empty() || writes_.front().image != images_.front().get());
     leaving_.push_back(std::move(images_.front()));

@@ -16,6 +16,12 @@ class Writer {
   SegmentId append(StoredBatch& batch, Bytes entries);
   // The shard's unsynced batches from `end` on no longer count as its own.
   void disown(ShardId shard, Offset end);
+  // Ends the open segment, and erases the drafts once it is durable. Returns the lowest ID that a later one
+  // may have.
+  SegmentId close_segment();
+  bool has_old_drafts() const { return old_drafts_ != OldDrafts::kNone; }
+  // Changes the copy in memory of a sealed segment's block, if there is one.
+  void overwrite(uint64_t block, Bytes payload);
 
   // Null unless the block is in memory. It stays until two polls have passed.
   const char* recent_block(uint64_t block) const {
@@ -43,6 +49,8 @@ class Writer {
   void describe(Health& health) const;
 
  private:
+  enum class OldDrafts : uint8_t { kNone, kPresent, kErasing };
+
   struct Image {
     Segment segment;  // Its `end` is how far it is durable.
     std::shared_ptr<BatchTable> table;
@@ -55,6 +63,7 @@ class Writer {
     size_t written_blocks = 0;
     size_t file_blocks = 0;  // The file has room for at least these.
     bool populated = false;
+    bool closed = false;
   };
 
   struct Write {
@@ -77,6 +86,8 @@ class Writer {
   };
 
   void roll(size_t needed_bytes);
+  void close_image();
+  void erase_old_drafts();
   void pad(Image& image);
   Time start_writes();
   bool may_start(const Image& image) const;
@@ -107,6 +118,8 @@ class Writer {
   uint64_t unsynced_bytes_ = 0;
   std::deque<Write> writes_;
   DraftFile drafts_;
+  OldDrafts old_drafts_ = OldDrafts::kNone;
+  SegmentId closed_below_ = 0;
   const Blocks placeholder_ = Blocks::zeros(1);
   Time retry_at_ = kNever;
   Time last_block_began_{};
