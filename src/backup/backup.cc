@@ -47,6 +47,7 @@ class Backup final : public Actor, private Feed::Listener {
     if (stage_ == Stage::kJoining && feed_.fenced() >= ticket_) open_folder();
     if (stage_ == Stage::kFencing && feed_.fenced() >= ticket_) {
       cut_ = feed_.state();
+      shared_.at_cut = std::make_shared<const Erasures>(cut_.erasures());
       stage_ = Stage::kCopyingToCut;
     }
     Time next = kNever;

@@ -1,6 +1,8 @@
 // What a backup's folder holds. docs/formats/backup.md has the layout.
 #pragma once
 
+#include <utility>
+
 #include "actor/disk.h"
 #include "ordering/state.h"
 #include "storage/replica/messages.h"
@@ -18,7 +20,8 @@ struct Piece {
   uint64_t id = 0;  // Random.
   uint64_t size_bytes = 0;
   uint64_t checksum = 0;  // The last chunk's, which covers all before it.
-  Offset end;             // Of its last batch. Zero unless it has batches.
+  Offset end;             // Of its last batch, or in bytes of its part of the held file. Zero for markers.
+  uint64_t erasures = 0;  // It has no data of so many.
 };
 
 struct ShardManifest {
@@ -27,6 +30,7 @@ struct ShardManifest {
   // These count through all three lists.
   size_t piece_count() const { return markers.size() + held.size() + log.size(); }
   const Piece& piece(size_t number) const;
+  Piece& piece(size_t number) { return const_cast<Piece&>(std::as_const(*this).piece(number)); }
 
   storage::Landmark base;
   // One replica's markers, held file and kept fates stand in for the log below the base.

@@ -84,6 +84,32 @@ Status check_piece_size(Disk& folder, ShardId shard, const Piece& piece) {
   return file ? Status() : file.failure();
 }
 
+Status redact_piece(Disk& folder, ShardId shard, Piece& piece, uint64_t new_id, const ChunkRedactor& redact) {
+  const auto for_each_chunk = [&](const std::function<Status(Bytes, Bytes)>& visit) -> Status {
+    std::string body;
+    uint64_t position = 0;
+    for (Piece read{piece.id}; read.size_bytes < piece.size_bytes; position += body.size()) {
+      if (Status status = read_chunk(folder, shard, piece, read, body); !status) return status;
+      if (Status status = visit(body, redact(body, position)); !status) return status;
+    }
+    return {};
+  };
+  const auto file = open_piece(folder, shard, piece);
+  const Result<uint64_t> size = file ? (*file)->size() : file.failure();
+  if (!size) return size.failure();
+  bool changes = *size > piece.size_bytes;
+  Status status = for_each_chunk([&](Bytes body, Bytes redacted) {
+    changes |= body != redacted;
+    return Status();
+  });
+  if (!status || !changes) return status;
+  Piece copy{.id = new_id, .end = piece.end};
+  status = for_each_chunk(
+      [&](Bytes /*body*/, Bytes redacted) { return append_chunk(folder, shard, copy, redacted); });
+  if (status) piece = copy;
+  return status;
+}
+
 ShardReader::ShardReader(Disk& folder, const Manifest& manifest, ShardId shard)
     : folder_(folder),
       cut_(manifest.state),

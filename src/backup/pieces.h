@@ -13,6 +13,12 @@ Status check_piece(Disk& folder, ShardId shard, const Piece& piece);
 // The same, but it reads nothing, and so misses a changed byte.
 Status check_piece_size(Disk& folder, ShardId shard, const Piece& piece);
 
+// Gives a chunk's body without erased data. `position` is how many bytes of bodies the piece has before it.
+using ChunkRedactor = std::function<std::string(Bytes body, uint64_t position)>;
+// If that changes the piece, or its file has more than it names, writes it anew under `new_id`. Updates
+// `piece`.
+Status redact_piece(Disk& folder, ShardId shard, Piece& piece, uint64_t new_id, const ChunkRedactor& redact);
+
 // Reads one shard of a finished backup: its markers, its held file, and its batches from the base to the cut.
 class ShardReader {
  public:

@@ -5,6 +5,7 @@
 #include "sequencer/placement.h"
 #include "sequencer/raft/log.h"
 #include "storage/anchor.h"
+#include "storage/purger.h"
 #include "storage/replica/replica.h"
 
 namespace metalog {
@@ -76,7 +77,8 @@ class StorageRestore final : public Restore {
     if (!index) return index.failure();
     log_ = std::move(*log);
     index_ = std::move(*index);
-    return {};
+    // The backup has no data of its cut's erasures.
+    return storage::save_purged(env_.disk(), env_.cluster, options_.state.erasures().count());
   }
 
   Time step() override {

@@ -2,6 +2,7 @@
 
 #include "backup/pieces.h"
 #include "base/backoff.h"
+#include "storage/replica/redaction.h"
 
 namespace metalog::backup {
 namespace {
@@ -23,6 +24,12 @@ Address replica_after(const ShardState& shard, Address previous) {
   return shard.replicas[(at + 1) % shard.replicas.size()];
 }
 
+std::string encode_redacted(std::vector<Batch> batches, const storage::Redactor& redactor) {
+  std::vector<std::string> redacted(batches.size());
+  for (size_t i = 0; i < batches.size(); ++i) batches[i] = redactor.clean(batches[i], redacted[i]);
+  return encoded(batches);
+}
+
 }  // namespace
 
 Time ShardCopy::poll(Offset target) {
@@ -32,6 +39,7 @@ Time ShardCopy::poll(Offset target) {
   if (job_.running()) return kNever;
   if (stage_ == Stage::kLog && manifest_.end() >= target_) {
     asked_ = false;
+    if (const auto number = first_unredacted()) redact(*number);
     return kNever;
   }
   if (shared_.env.now >= ask_at_) ask();
@@ -43,6 +51,11 @@ void ShardCopy::check_next_piece() {
   if (checked_ >= manifest_.piece_count()) return enter(Stage::kProbing);
   const Piece piece = manifest_.piece(checked_);
   const size_t base_pieces = manifest_.piece_count() - manifest_.log.size();
+  // What it has of erasures that the metalog has forgotten can't be found any more.
+  if (checked_ >= manifest_.markers.size() && piece.erasures < shared_.state.erasures().forgotten()) {
+    manifest_ = {};
+    return enter(Stage::kProbing);
+  }
   const auto check = shared_.options.reread ? check_piece : check_piece_size;
   job_.start(
       [&folder = shared_.env.disk(), check, shard = shard_, piece] { return check(folder, shard, piece); },
@@ -60,6 +73,39 @@ void ShardCopy::check_next_piece() {
           manifest_.log.resize(checked_ - base_pieces);
         }
       });
+}
+
+std::optional<size_t> ShardCopy::first_unredacted() const {
+  if (!shared_.at_cut || shared_.at_cut->count() == 0) return std::nullopt;
+  for (size_t number = manifest_.markers.size(); number < manifest_.piece_count(); ++number) {
+    if (manifest_.piece(number).erasures < shared_.at_cut->count()) return number;
+  }
+  return std::nullopt;
+}
+
+void ShardCopy::redact(size_t number) {
+  const auto piece = std::make_shared<Piece>(manifest_.piece(number));
+  if (piece->erasures < shared_.at_cut->forgotten())
+    return shared_.fail({"too many tags were erased while the backup was being taken"});
+  const size_t among_held = number - manifest_.markers.size();
+  const bool is_held = among_held < manifest_.held.size();
+  const uint64_t begin = is_held && among_held > 0 ? manifest_.held[among_held - 1].end.value : 0;
+  const auto redact = [erasures = shared_.at_cut, cluster = shared_.env.cluster, is_held, begin](
+                          Bytes body, uint64_t position) {
+    const storage::Redactor redactor(*erasures, cluster);
+    if (std::string frames; is_held)
+      return std::string(redactor.clean_frames(body, begin + position, frames));
+    const auto batches = decode<std::vector<Batch>>(body);
+    return batches ? encode_redacted(*batches, redactor) : std::string(body);
+  };
+  job_.start([&folder = shared_.env.disk(), shard = shard_, piece, id = shared_.env.random.next(),
+              redact] { return redact_piece(folder, shard, *piece, id, redact); },
+             [this, piece, number, erasures = shared_.at_cut->count()](const Status& status) {
+               if (!status) return shared_.fail(status.failure());
+               piece->erasures = erasures;
+               manifest_.piece(number) = *piece;
+               shared_.progressed_at = shared_.env.now;
+             });
 }
 
 void ShardCopy::enter(Stage stage) {
@@ -147,7 +193,7 @@ void ShardCopy::take_batches(const storage::Pulled& pulled) {
   }
   failures_ = 0;
   shared_.progress.copied_entries += end - manifest_.end();
-  write(manifest_.log, encoded(batches), end);
+  write(manifest_.log, encode_redacted(batches, {shared_.state.erasures(), shared_.env.cluster}), end);
 }
 
 void ShardCopy::begin_markers(Address source, const storage::Landmark& base) {
@@ -191,7 +237,10 @@ void ShardCopy::on_held(Address from, const storage::PulledHeld& page, size_t si
   next.fates = page.fates;
   next.holds.file.size_bytes = page.from + page.frames.size();
   markers_.has_held = page.is_last();
-  if (!page.frames.empty()) write(next.held, std::string(page.frames), Offset());
+  std::string redacted;
+  const Bytes frames = storage::Redactor(shared_.state.erasures(), shared_.env.cluster)
+                           .clean_frames(page.frames, page.from, redacted);
+  if (!frames.empty()) write(next.held, std::string(frames), Offset(next.holds.file.size_bytes));
 }
 
 void ShardCopy::end_markers() {
@@ -208,6 +257,7 @@ void ShardCopy::write(std::vector<Piece>& pieces, std::string body, Offset end) 
                      pieces.back().size_bytes >= shared_.options.piece_bytes;
   const auto piece = std::make_shared<Piece>(fresh ? Piece{shared_.env.random.next()} : pieces.back());
   piece->end = end;
+  if (fresh) piece->erasures = shared_.state.erasures().count();
   const uint64_t size_before = piece->size_bytes;
   job_.start([&folder = shared_.env.disk(), shard = shard_, piece,
               body = std::move(body)] { return append_chunk(folder, shard, *piece, body); },

@@ -19,6 +19,7 @@ struct Shared {
   std::map<Address, Time> rested_at;        // When a storage loop has made up for what it has sent.
   std::map<Address, size_t> first_sources;  // For how many shards a loop was asked first.
   bool quiet = false;                       // Few records are being appended.
+  std::shared_ptr<const Erasures> at_cut;   // Null until there is a cut.
   BackupProgress progress;
   Time progressed_at = env.now;
   std::optional<Failure> failure;
@@ -34,7 +35,9 @@ class ShardCopy {
   // Whether it needs nothing but more of the log. A cut counts only if this was so before it was asked for,
   // and has been ever since.
   bool has_markers() const { return stage_ == Stage::kLog; }
-  bool reaches(Offset length) const { return has_markers() && !job_.running() && manifest_.end() == length; }
+  bool reaches(Offset length) const {
+    return has_markers() && !job_.running() && manifest_.end() == length && !first_unredacted();
+  }
 
   void on_pulled(Address from, const storage::Pulled& pulled, size_t size_bytes);
   void on_markers(Address from, const storage::PulledMarkers& page, size_t size_bytes);
@@ -59,6 +62,9 @@ class ShardCopy {
   };
 
   void check_next_piece();
+  // The number of the first piece that may have data which is erased as of the cut.
+  std::optional<size_t> first_unredacted() const;
+  void redact(size_t number);
   void enter(Stage stage);
   void begin_markers(Address source, const storage::Landmark& base);
   void end_markers();

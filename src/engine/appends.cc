@@ -106,6 +106,7 @@ void Appends::check_held(Append& append) {
 
 void Appends::confirm(Append& append, SeqNum trimmed_before) {
   const SeqNum seq = append.answer.seq;
+  if (context_.state().erasures().covers(append.tag, seq)) return refuse_as_erased(append, seq);
   // After a trim of its own record, the ID may belong to someone else's.
   const bool own =
       append.appended && seq > append.tail_at_start && trimmed_before <= append.tail_at_start + 1;
@@ -205,6 +206,7 @@ void Appends::on_reply(const wire::ShardAppendReply& reply) {
 void Appends::on_refusal(Append& append, const wire::ShardAppendReply& reply) {
   const AppendStatus status = reply.status;
   if (status == AppendStatus::kTrimmed) return refuse_as_trimmed(append, reply.seq, reply.trimmed_before);
+  if (status == AppendStatus::kErased) return refuse_as_erased(append, reply.seq);
   const bool maybe_applied = has_other_copies(append);
   if (status == AppendStatus::kOverloaded) {
     credits_for(append).repay(append.shard, append.loan, true);
@@ -231,13 +233,23 @@ void Appends::on_refusal(Append& append, const wire::ShardAppendReply& reply) {
   }
 }
 
+bool Appends::may_have_made(const Append& append, SeqNum record) const {
+  return has_other_copies(append) && record > append.tail_at_start;
+}
+
 // No copy can be admitted from now on, but one may have made that record.
 void Appends::refuse_as_trimmed(Append& append, SeqNum record, SeqNum trimmed_before) {
   ++met_trim_;
   refuse(append, {ErrorCode::kTrimmed,
                   text("this tag and request ID were appended before, and the log is now trimmed before ",
                        trimmed_before),
-                  trimmed_before, has_other_copies(append) && record > append.tail_at_start});
+                  trimmed_before, may_have_made(append, record)});
+}
+
+// Clients date their next appends by the error's point, so that is the log's and not the tag's.
+void Appends::refuse_as_erased(Append& append, SeqNum record) {
+  refuse(append, {ErrorCode::kTrimmed, text("record ", record, " had this tag and request ID, and is erased"),
+                  context_.state().trims().before, may_have_made(append, record)});
 }
 
 // False while the claim is pending.

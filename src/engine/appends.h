@@ -92,6 +92,8 @@ class Appends {
   void send_to_new_primary(Append& append);
   void back_off(Append& append);
   void on_refusal(Append& append, const wire::ShardAppendReply& reply);
+  bool may_have_made(const Append& append, SeqNum record) const;
+  void refuse_as_erased(Append& append, SeqNum record);
   void refuse_as_trimmed(Append& append, SeqNum record, SeqNum trimmed_before);
   // An answer is proof only for the copy that met it. Any other may have been taken, or may still be.
   bool has_other_copies(const Append& append) const { return append.sends > 1 || network_repeats_; }

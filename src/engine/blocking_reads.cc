@@ -31,6 +31,7 @@ void Reads::stop_sleeping(const Read& read) {
 }
 
 void Reads::on_entry(const Change& change) {
+  cache_.follow_erasures(context_.state().erasures().count());
   const size_t before = woken_.size();
   waiters_.on_entry(change, woken_);
   // They have seen that nothing came before this entry. Starting there, they can all share one answer.
@@ -45,6 +46,7 @@ void Reads::on_entry(const Change& change) {
 }
 
 void Reads::on_snapshot() {
+  cache_.follow_erasures(context_.state().erasures().count());
   waiters_.wake_all(woken_);
   woken_.insert(woken_.end(), watching_.begin(), watching_.end());
   watching_.clear();

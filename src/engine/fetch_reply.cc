@@ -29,6 +29,17 @@ std::optional<Excerpt> usable_excerpt(const wire::FetchReply& reply, const Query
   return excerpt;
 }
 
+bool has_erased_data(const wire::FetchReply& reply, const Erasures& erasures, ClusterId cluster) {
+  // A replica that has applied a later cut has applied every erasure too.
+  if (reply.through > erasures.upto()) return false;
+  Item item;
+  for (Bytes rest = reply.items; take_item(rest, item);) {
+    if (!is_tombstone(item.record) && erasures.covers(tag_key(cluster, item.record.tag), item.seq))
+      return true;
+  }
+  return false;
+}
+
 Reach reach_of(const wire::FetchReply& reply, const ShardState& shard) {
   Offset clear = std::min(reply.clear.length, shard.ordered.length);
   if (reply.clear.epoch < shard.epoch) clear = std::min(clear, shard.end_of(reply.clear.epoch));

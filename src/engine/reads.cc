@@ -23,6 +23,10 @@ bool knows_later_trim(const wire::FetchReply& reply, const State& state) {
   return reply.trim_index > state.trims().index;
 }
 
+Refusal erased(SeqNum last) {
+  return {wire::ErrorCode::kTrimmed, text("the tag's records up to ", last, " are erased"), last + 1};
+}
+
 }  // namespace
 
 Reads::Reads(const Context& context, size_t cache_bytes)
@@ -169,6 +173,7 @@ void Reads::keep_for_fence(Read& read, const wire::FetchReply& reply) {
     const State& state = context_.state();
     const std::optional<Excerpt> excerpt = usable_excerpt(reply, read.query, false, state.trims());
     read.fetched = excerpt && !knows_later_trim(reply, state) &&
+                   !has_erased_data(reply, state.erasures(), context_.env.cluster) &&
                    cache_.learn(read.tag, read.query, *excerpt, reach_of(reply, state.shard(read.shard)));
   }
   if (read.fetched) return;
@@ -187,7 +192,7 @@ void Reads::judge(Read& read, const wire::FetchReply& reply) {
   const Query& query = read.query;
   const bool by_id = !read.id.empty() && read.append == 0;
   const std::optional<Excerpt> excerpt = usable_excerpt(reply, query, by_id, state.trims());
-  if (!excerpt) return fetch_again(read);
+  if (!excerpt || has_erased_data(reply, state.erasures(), context_.env.cluster)) return fetch_again(read);
 
   Reach reach = reach_of(reply, state.shard(read.shard));
   // A release without a record has no number, so only the log's length shows that the replica knows of it.
@@ -209,7 +214,9 @@ void Reads::accept(Read& read, const wire::FetchReply& reply, const Excerpt& exc
                        reply.trimmed_before, reply.kept_from});
     return close(read);
   }
-  if (is_trimmed) return refuse(read, trimmed(reply.kept_from));
+  if (is_trimmed)
+    return refuse(
+        read, reply.last_trimmed < reply.kept_from ? trimmed(reply.kept_from) : erased(reply.last_trimmed));
   if (excerpt.more && !read.caller.large_page && read.query.limit > 1 &&
       count_items(excerpt.items) < read.query.limit) {
     return fetch_large_page(read);

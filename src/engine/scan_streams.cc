@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "engine/fetch_reply.h"
+
 namespace metalog::engine {
 namespace {
 
@@ -34,15 +36,18 @@ ScanStreams::Entry& ScanStreams::entry_at(Token stream) {
   return *entry;
 }
 
-// Ordered records never change, so it doesn't matter whose page came before.
+// Only a restore or an erasure changes ordered records, so otherwise it doesn't matter whose page came
+// before.
 Token ScanStreams::acquire(Token scan, const Selection& selection, SeqNum from) {
   const LifeId life = context_.state().lives().current();
+  const uint64_t erasures = context_.state().erasures().count();
   const auto idle = std::ranges::find_if(idle_, [&](Token token) {
-    return at(token).position() == from && at(token).selection() == selection && entry_at(token).life == life;
+    return at(token).position() == from && at(token).selection() == selection &&
+           entry_at(token).life == life && entry_at(token).erasures == erasures;
   });
   if (idle == idle_.end()) {
     Entry& entry = entries_.acquire();
-    entry = {.token = entry.token, .scan = scan, .life = life};
+    entry = {.token = entry.token, .scan = scan, .life = life, .erasures = erasures};
     entry.stream.emplace(selection, from, context_.state().shard_count(), item_bytes_);
     return entry.token;
   }
@@ -130,7 +135,8 @@ void ScanStreams::on_reply(const wire::FetchReply& reply) {
   Entry* entry = entries_.find(part->stream);
   if (entry == nullptr) return way.parts.release(*part);
   if (!way.router.on_reply(reply, part->tries)) return;
-  if (!entry->stream->on_answer(part->shard, reply)) {
+  if (has_erased_data(reply, context_.state().erasures(), context_.env.cluster) ||
+      !entry->stream->on_answer(part->shard, reply)) {
     if (Router::may_hurry(part->tries)) send(way, *part);
     return;
   }

@@ -30,6 +30,7 @@ class ScanStreams {
     Token token = 0;
     Token scan = 0;  // Zero between pages.
     LifeId life{};
+    uint64_t erasures = 0;  // How many there were when it began.
     bool continued = false;
     bool answered = false;  // In this turn.
     std::optional<ScanStream> stream;

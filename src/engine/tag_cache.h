@@ -5,6 +5,7 @@
 #include <cstdlib>
 #include <memory>
 #include <optional>
+#include <utility>
 
 #include "engine/query.h"
 #include "wire/tag.h"
@@ -52,6 +53,10 @@ class TagCache {
   // Takes in a replica's answer to the query, which must not be limited by `upto`.
   // True if it has kept the whole answer.
   bool learn(const TagKey& tag, const Query& query, const Excerpt& answer, const Reach& reach);
+  // An erased record may be under any tag, so a new erasure makes all records count as overwritten.
+  void follow_erasures(uint64_t count) {
+    if (std::exchange(erasures_, count) != count) written_bytes_ += ring_bytes_;
+  }
 
  private:
   struct Free {
@@ -67,6 +72,7 @@ class TagCache {
   Entry* entries_;
   char* ring_;
   uint64_t written_bytes_ = 0;
+  uint64_t erasures_ = 0;
   Buffer selected_;
 };
 

@@ -50,7 +50,7 @@ AppendChecks::Objection AppendChecks::objection(const Operation& op, uint64_t fi
   }
   for (size_t i = 0; i < op.records.size(); ++i) {
     const KnownRecord* record = log_.find(first_seq + i);
-    if (record == nullptr || op.answer == Answer::kOk) continue;
+    if (record == nullptr || record->only_tombstone || op.answer == Answer::kOk) continue;
     if (record->key != op.records[i].key || record->content != op.records[i].content) {
       return {Flaw::kTornBatch, op.place, record->place};
     }
@@ -106,7 +106,7 @@ void AppendChecks::report(uint64_t seq, const Objection& objection) {
 void AppendChecks::check_origins() {
   for (size_t index = 0; index < explained_.size(); ++index) {
     const KnownRecord& record = log_.records()[index];
-    if (record.made) continue;
+    if (record.made || record.only_tombstone) continue;
     if (explained_[index]) {
       take_maker(record);
       continue;
@@ -187,7 +187,7 @@ void AppendChecks::check_conflict_last(const Operation& op) {
 
 void AppendChecks::check_id_reused(const Operation& op) {
   const KnownRecord* record = log_.find(op.seq);
-  if (record == nullptr) return;
+  if (record == nullptr || record->only_tombstone) return;
   const auto same_id = std::ranges::find(op.records, record->key, &Sighting::key);
   if (same_id == op.records.end()) {
     findings_.add(Promise::kExactlyOnce, {record->place, op.place}, "id_reused names record ", op.seq,

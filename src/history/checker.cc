@@ -3,6 +3,7 @@
 #include <map>
 
 #include "history/append_checks.h"
+#include "history/erase_checks.h"
 #include "history/read_checks.h"
 #include "history/scan_checks.h"
 
@@ -47,6 +48,7 @@ class Checker {
       ++verdict_.operations;
       log_.learn(op);
       scans_.learn_scan(op);
+      erasures_.learn(op);
     }
     if (op.verb == Verb::kAppend && op.answer == Answer::kUnknown) {
       ++verdict_.unknown_appends;
@@ -97,6 +99,8 @@ class Checker {
     AppendChecks appends(log_, findings_);
     ReadChecks reads(log_, findings_);
     Status parsed = for_each_operation(sources_, options_, [&](const Operation& op) {
+      erasures_.check(op);
+      if (erasures_.explains_trimmed(op)) return;
       if (op.verb == Verb::kAppend) {
         appends.check(op);
         note_overtaken(op);
@@ -129,6 +133,7 @@ class Checker {
   Findings findings_;
   KnownLog log_;
   ScanChecks scans_{log_, findings_};
+  EraseChecks erasures_{log_, findings_};
   std::map<std::string_view, std::vector<CutOff>> cut_offs_;  // By engine.
   uint64_t unknown_records_ = 0;
 };

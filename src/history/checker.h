@@ -24,6 +24,7 @@ enum class Promise : uint8_t {
   kBatches,
   kExactReads,
   kTrim,
+  kErasing,
 };
 
 std::string_view describe(Promise promise);

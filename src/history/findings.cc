@@ -38,6 +38,8 @@ std::string_view describe(Promise promise) {
       return "exact reads";
     case Promise::kTrim:
       return "trim and forget";
+    case Promise::kErasing:
+      return "erasing";
   }
   return {};
 }

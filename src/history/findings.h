@@ -27,7 +27,7 @@ class Findings {
 
   std::span<const Source> sources_;
   CheckResult& verdict_;
-  std::array<uint64_t, static_cast<size_t>(Promise::kTrim) + 1> counts_{};
+  std::array<uint64_t, static_cast<size_t>(Promise::kErasing) + 1> counts_{};
 };
 
 }  // namespace metalog::history

@@ -62,12 +62,7 @@ KnownRecord* KnownLog::sight(const Operation& op, const Sighting& sighting, uint
   }
   const auto [slot, is_new] = index_of_seq_.try_emplace(seq, records_.size());
   if (is_new) {
-    records_.push_back({.seq = seq,
-                        .tag = sighting.tag,
-                        .key = sighting.key,
-                        .content = sighting.content,
-                        .place = op.place});
-    by_key_.add(sighting.key, seq);
+    records_.push_back({.seq = seq, .tag = sighting.tag, .place = op.place, .only_tombstone = true});
     by_tag_.add(sighting.tag, seq);
     hash_also(sighting.also, also_);
     for (const uint64_t tag : also_) {
@@ -75,6 +70,12 @@ KnownRecord* KnownLog::sight(const Operation& op, const Sighting& sighting, uint
     }
   }
   KnownRecord& record = records_[slot->second];
+  if (record.tag == sighting.tag && sighting.erased) return &record;
+  if (record.tag == sighting.tag && std::exchange(record.only_tombstone, false)) {
+    record.key = sighting.key;
+    record.content = sighting.content;
+    by_key_.add(sighting.key, seq);
+  }
   if (record.key == sighting.key && record.content == sighting.content) return &record;
   if (record.key == sighting.key && op.answer == Answer::kDuplicate) {
     findings_.add(Promise::kExactlyOnce, {record.place, op.place},

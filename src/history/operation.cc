@@ -87,6 +87,7 @@ class Parser {
     if (verb == "append") return Verb::kAppend;
     if (verb == "trim") return Verb::kTrim;
     if (verb == "release") return Verb::kRelease;
+    if (verb == "erase") return Verb::kErase;
     if (verb == "cutoff") return Verb::kCutOff;
     require(verb == "partial", "unknown kind of line");
     return Verb::kPartial;
@@ -115,6 +116,7 @@ class Parser {
     }
     require(op_.verb != Verb::kAppend || !op_.records.empty(), "an append needs a record");
     require(op_.verb != Verb::kRead || has_limit, "a read needs limit=");
+    require(op_.verb != Verb::kErase || (op_.tag && op_.upto), "an erasure needs tag= and upto=");
     if (op_.verb != Verb::kRelease) return;
     require(op_.tag.has_value(), "a release needs tag=");
     op_.hold = has_before ? HoldKind::kGiveUp : HoldKind::kEnd;
@@ -177,7 +179,7 @@ class Parser {
 
   void parse_answer() {
     const auto* known = std::ranges::find(kAnswers, word(), &AnswerName::name);
-    const bool is_command = op_.verb == Verb::kTrim || op_.verb == Verb::kRelease;
+    const bool is_command = op_.verb == Verb::kTrim || op_.verb == Verb::kRelease || op_.verb == Verb::kErase;
     require(known != kAnswers.end() && known->only_for.value_or(op_.verb) == op_.verb &&
                 known->answer != (is_command ? Answer::kTrimmed : Answer::kDone),
             "not an answer to this kind of call");
@@ -201,6 +203,7 @@ class Parser {
       record.time_ms = number(take_until(fields, ','));
       record.tag_name = take_until(fields, ',');
       record.tag = hash64(record.tag_name);
+      record.erased = fields.starts_with(kErasedId) && fields.substr(kErasedId.size()).starts_with(',');
       parse_record(record, fields);
     }
   }

@@ -17,7 +17,7 @@ struct LinePosition {
   uint64_t offset : 48 = 0;
 };
 
-enum class Verb : uint8_t { kAppend, kRead, kTrim, kRelease, kCutOff, kPartial };
+enum class Verb : uint8_t { kAppend, kRead, kTrim, kRelease, kErase, kCutOff, kPartial };
 
 // The last two are what a release without a record does.
 enum class HoldKind : uint8_t { kNone, kHold, kRelease, kHoldIfNew, kEnd, kGiveUp };
@@ -45,6 +45,7 @@ struct Sighting {
   std::string_view also;  // Separated by commas.
   std::string_view tag_name;
   bool batch_continues = false;
+  bool erased = false;  // A tombstone has neither key nor content.
 };
 
 // The further tags, sorted and without repeats.

@@ -85,6 +85,16 @@ void Recorder::add(const Call& call, const wire::Release& request, const wire::E
   put_error(answer.maybe_applied ? kNoAnswer : answer);
 }
 
+void Recorder::add(const Call& call, const wire::EraseCommand& request, const wire::Done& /*answer*/) {
+  put_request(call, request);
+  text_ += " -> done\n";
+}
+
+void Recorder::add(const Call& call, const wire::EraseCommand& request, const wire::Error& answer) {
+  put_request(call, request);
+  put_error(answer.maybe_applied ? kNoAnswer : answer);
+}
+
 void Recorder::cut_off(const Call& period) {
   begin("cutoff", period);
   text_ += '\n';
@@ -158,6 +168,12 @@ void Recorder::put_request(const Call& call, const wire::Release& request) {
   put_name(" tag=", request.tag);
   if (request.upto) put(" upto=", request.upto->value);
   if (request.before) put(" before=", request.before->value);
+}
+
+void Recorder::put_request(const Call& call, const wire::EraseCommand& request) {
+  begin("erase", call);
+  put_name(" tag=", request.tag);
+  put(" upto=", request.upto.value);
 }
 
 void Recorder::put_error(const wire::Error& error) {

@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "base/result.h"
+#include "wire/admin.h"
 #include "wire/hold.h"
 #include "wire/scan.h"
 
@@ -24,8 +25,8 @@ struct Call {
 // An answer for a call that never got one.
 inline constexpr wire::Error kNoAnswer{.code = wire::ErrorCode::kUnavailable, .maybe_applied = true};
 
-// Collects lines in memory, in any order. Every append, release and trim must be added, answered or not.
-// Failed reads may be left out. One call may be one attempt, or a series of retries.
+// Collects lines in memory, in any order. Every append, release, erasure and trim must be added, answered or
+// not. Failed reads may be left out. One call may be one attempt, or a series of retries.
 class Recorder {
  public:
   Recorder();
@@ -39,6 +40,8 @@ class Recorder {
   }
   void add(const Call& call, const wire::Release& request, const wire::Done& answer);
   void add(const Call& call, const wire::Release& request, const wire::Error& answer);
+  void add(const Call& call, const wire::EraseCommand& request, const wire::Done& answer);
+  void add(const Call& call, const wire::EraseCommand& request, const wire::Error& answer);
   void add(const Call& call, const wire::Read& request, const wire::Page& answer);
   void add(const Call& call, const wire::Read& request, const wire::Error& answer);
   void add(const Call& call, const wire::Scan& request, const wire::Page& answer);
@@ -66,6 +69,7 @@ class Recorder {
   void put_request(const Call& call, const wire::Release& request);
   void put_request(const Call& call, const wire::Scan& scan);
   void put_request(const Call& call, const wire::Trim& request);
+  void put_request(const Call& call, const wire::EraseCommand& request);
   void put_error(const wire::Error& error);
   void put_record(const RecordView& record);
   void put(std::string_view prefix, uint64_t number);

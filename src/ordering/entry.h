@@ -105,6 +105,12 @@ struct NewLife {
   LifeId id{};
 };
 
+// Erases the records that have this home tag, and starts their shard's next epoch under the same primary.
+struct Erase {
+  TagKey tag;
+  uint64_t forgotten = 0;  // So many of the oldest erasures are no longer listed.
+};
+
 }  // namespace metalog::entry
 
 namespace metalog {
@@ -112,7 +118,7 @@ namespace metalog {
 // An entry's kind is its place in this list.
 using Entry = std::variant<entry::Cut, entry::Founding, entry::Registration, entry::ShardChanges,
                            entry::Membership, entry::Trim, entry::Reclaim, entry::TermStart,
-                           entry::EpochLimit, entry::Tick, entry::Declaration, entry::NewLife>;
+                           entry::EpochLimit, entry::Tick, entry::Declaration, entry::NewLife, entry::Erase>;
 
 struct EntryHeader {
   uint64_t hash = 0;

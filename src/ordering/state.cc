@@ -189,6 +189,15 @@ bool State::take_in(const entry::NewLife& life) {
   return true;
 }
 
+bool State::take_in(const entry::Erase& erase) {
+  if (erase.forgotten > erasures_.count()) return false;
+  ShardState& shard = shards_[home_of(erase.tag)];
+  if (shard.epoch != Epoch()) shard.add_epoch({shard.epoch + 1, shard.ordered.length});
+  erasures_.forget(erase.forgotten);
+  erasures_.add({erase.tag, tail_, shard.epoch});
+  return true;
+}
+
 bool State::take_in(const entry::Membership& membership) {
   members_ = membership.members;
   members_index_ = index_ + 1;

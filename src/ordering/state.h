@@ -12,6 +12,7 @@
 #include "actor/trace.h"
 #include "base/result.h"
 #include "ordering/entry.h"
+#include "ordering/erasures.h"
 #include "ordering/lives.h"
 #include "ordering/policies.h"
 #include "ordering/streak.h"
@@ -70,7 +71,7 @@ struct ShardState {
 struct Change {
   std::span<const entry::Advance> advances;
   SeqNum tail_before;
-  bool only_cut = false;  // Nothing else changed: no epoch, replica, boot, member or trim.
+  bool only_cut = false;  // Nothing else changed: no epoch, replica, boot, member, trim or erasure.
 };
 
 class State {
@@ -126,6 +127,7 @@ class State {
   Tenure tenure(Address loop) const { return {boot_of(loop), index_}; }
 
   const Trims& trims() const { return trims_; }
+  const Erasures& erasures() const { return erasures_; }
   // For an ordered record whose streak the shard still has.
   TrimPoint trim_point_of(ShardId id, Ordinal record) const;
 
@@ -146,6 +148,7 @@ class State {
   bool take_in(const entry::Tick& tick);
   bool take_in(const entry::Declaration& declaration);
   bool take_in(const entry::NewLife& life);
+  bool take_in(const entry::Erase& erase);
 
   bool trims_are_in_order() const;
   bool fits(const entry::Cut& cut) const;
@@ -170,6 +173,7 @@ class State {
   std::vector<Address> draining_;
   std::vector<entry::Boot> boots_;  // By rising address.
   Trims trims_;
+  Erasures erasures_;
   bool keeps_streaks_ = true;
 
   // Kept between calls, so that applying a cut allocates nothing.

@@ -64,6 +64,7 @@ struct State::Additions {
   Policies policies;
   Lives lives;
   std::vector<std::vector<TrimPoint>> trim_points;  // By shard.
+  Erasures::Image erasures;
 };
 
 std::string State::snapshot() const {
@@ -71,6 +72,7 @@ std::string State::snapshot() const {
   Image image{index_, hash_,         origin_,  term_,          tail_,     time_ms_, timeline_,
               f_,     slot_pattern_, members_, members_index_, draining_, boots_,   trims_};
   Additions additions{served_ms_, policies_, lives_};
+  additions.erasures = erasures_.image();
   for (const ShardState& shard : shards_) {
     additions.trim_points.push_back(shard.trim_points);
     image.shards.push_back({shard.primary, shard.primary_boot, shard.replicas, shard.last_removal,
@@ -105,6 +107,7 @@ Result<State> State::from_snapshot(Bytes snapshot) {
   state.policies_ = std::move(additions->policies);
   state.lives_ = std::move(additions->lives);
   if (state.lives_.kept.empty()) state.lives_.begin({LifeId{state.origin_}, MetaIndex(1), SeqNum()});
+  state.erasures_ = Erasures(additions->erasures);
   state.f_ = image->f;
   state.members_ = std::move(image->members);
   state.members_index_ = image->members_index;

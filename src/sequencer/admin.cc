@@ -11,6 +11,8 @@ namespace {
 constexpr size_t kMaxWaiting = 1024;
 constexpr size_t kMaxMembers = 4096;
 constexpr size_t kMaxSequencers = 7;
+// Every node keeps them in memory, and every snapshot has them.
+constexpr uint64_t kMaxListedErasures = 100'000;
 
 std::optional<std::string> flaw_of(const Member& member) {
   constexpr size_t kMaxTextBytes = 255;
@@ -36,8 +38,9 @@ size_t replicas_on(const State& state, Address node) {
 
 }  // namespace
 
-Admin::Admin(Env& env, const AwakeClock& clock, raft::Raft& raft, const Progress& progress)
-    : env_(env), clock_(clock), raft_(raft), progress_(progress) {}
+Admin::Admin(Env& env, const AwakeClock& clock, raft::Raft& raft, const Progress& progress,
+             uint32_t kept_erasures)
+    : env_(env), clock_(clock), raft_(raft), progress_(progress), kept_erasures_(kept_erasures) {}
 
 void Admin::on_request(Address from, const wire::AdminRequest& request) {
   const std::optional<wire::Command> command = decode<wire::Command>(request.command);
@@ -180,6 +183,47 @@ Admin::Answer Admin::run(const wire::RemoveCommand& command) {
   std::erase(next.members, *member);
   std::erase(next.draining, member->address());
   return change_members(next);
+}
+
+Admin::Answer Admin::run(const wire::EraseCommand& command) {
+  if (const auto broken = broken_tag_limit(command.tag)) return refusal(broken->message);
+  const State& tip = raft_.tip();
+  if (command.upto > tip.tail()) {
+    return {wire::ErrorCode::kBeyondTail, tip.tail(),
+            text("`upto` is ", command.upto, ", but the log ends at ", tip.tail())};
+  }
+  const Erasures& erasures = tip.erasures();
+  const TagKey tag = tag_key(env_.cluster, command.tag);
+  const auto [purged, slowest] = least_purged();
+  if (const uint64_t newest = erasures.newest_of(tag);
+      newest == 0 || erasures.at(newest).upto < command.upto) {
+    // An earlier attempt may have been forgotten, and the records after it must stay.
+    if (erasures.forgotten() > 0 && command.upto <= erasures.forgotten_upto() && command.upto < tip.tail())
+      return {.error = wire::ErrorCode::kUnavailable,
+              .result = "the call is too old to be told from a repeat"};
+    const uint64_t forgotten =
+        std::clamp(erasures.count() - std::min<uint64_t>(erasures.count(), kept_erasures_),
+                   erasures.forgotten(), std::max(purged, erasures.forgotten()));
+    if (erasures.count() - forgotten >= kMaxListedErasures) {
+      return {.error = wire::ErrorCode::kOverloaded,
+              .result = text(kMaxListedErasures, " erasures wait for ", slowest, " to purge their data")};
+    }
+    raft_.propose(entry::Erase{tag, forgotten});
+  }
+  return purged >= erasures.newest_of(tag) ? done() : waiting_for(text(slowest, " to purge the erased data"));
+}
+
+// A node without replicas may have had some, so every member counts.
+std::pair<uint64_t, std::string> Admin::least_purged() const {
+  std::pair<uint64_t, std::string> least{raft_.tip().erasures().count(), "the storage nodes"};
+  for (const Member& member : raft_.tip().members()) {
+    for (uint8_t loop = 0; member.role == Role::kStorage && loop < member.loops; ++loop) {
+      const LoopProgress& heard = progress_.loop(member.address(loop));
+      const uint64_t purged = heard.boot == raft_.tip().boot_of(member.address(loop)) ? heard.purged : 0;
+      if (purged < least.first) least = {purged, member.name};
+    }
+  }
+  return least;
 }
 
 // One change at a time, so that any two majorities that could be in use overlap.

@@ -10,7 +10,8 @@ namespace metalog {
 
 class Admin {
  public:
-  Admin(Env& env, const AwakeClock& clock, raft::Raft& raft, const Progress& progress);
+  Admin(Env& env, const AwakeClock& clock, raft::Raft& raft, const Progress& progress,
+        uint32_t kept_erasures);
 
   void on_request(Address from, const wire::AdminRequest& request);
   // Sends the answers whose entries have been committed.
@@ -40,6 +41,9 @@ class Admin {
   Answer run(const wire::AddCommand& command);
   Answer run(const wire::DrainCommand& command);
   Answer run(const wire::RemoveCommand& command);
+  Answer run(const wire::EraseCommand& command);
+  // The storage node that has purged the fewest erasures, and how many.
+  std::pair<uint64_t, std::string> least_purged() const;
   Answer add_new(const Member& member);
   Answer change_members(const entry::Membership& membership);
 
@@ -52,6 +56,7 @@ class Admin {
   const AwakeClock& clock_;
   raft::Raft& raft_;
   const Progress& progress_;
+  const uint32_t kept_erasures_;
   std::deque<Waiting> waiting_;
   bool resign_ = false;  // After the next answer.
 };

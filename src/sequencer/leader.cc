@@ -32,7 +32,7 @@ Leader::Leader(Env& env, const AwakeClock& clock, raft::Raft& raft, const Sequen
       declarations_(env, raft, options.policy),
       timekeeper_(env, clock, raft),
       trimmer_(raft.tip(), progress_, timekeeper_),
-      admin_(env, clock, raft, progress_),
+      admin_(env, clock, raft, progress_, options.kept_erasures),
       in_touch_at_(clock.now()) {
   // Past this the lead hasn't just gone round: someone kept it, and may have heard those loops.
   const Duration longest_round =
@@ -47,6 +47,7 @@ void Leader::receive(Address from, const Message& message) {
     if (take(body, report_) && body.empty()) on_report(report_, role_of(from) == Role::kRelay);
   } else if (const auto request = message.as<wire::AdminRequest>()) {
     admin_.on_request(from, *request);
+    limit_epochs();
   } else if (const auto twin = message.as<TwinSeen>(); twin && raft_.tip().member_at(twin->loop) != nullptr) {
     progress_.note_twin(twin->loop, twin->host);
   } else if (auto presence = message.as<wire::Presence>()) {
@@ -186,11 +187,14 @@ bool Leader::pass_the_lead(std::optional<Address> heir) {
 void Leader::propose(const entry::ShardChanges& entry) {
   if (entry.changes.empty()) return;
   raft_.propose(entry);
-  const auto has_too_many = [&](const entry::ShardChange& change) {
-    return raft_.tip().shard(change.shard).epochs.size() > 2 * size_t{options_.kept_epochs};
-  };
-  if (std::ranges::any_of(entry.changes, has_too_many))
-    raft_.propose(entry::EpochLimit{options_.kept_epochs});
+  limit_epochs();
+}
+
+void Leader::limit_epochs() {
+  for (ShardId id = 0; id < raft_.tip().shard_count(); ++id) {
+    if (raft_.tip().shard(id).epochs.size() > 2 * size_t{options_.kept_epochs})
+      raft_.propose(entry::EpochLimit{options_.kept_epochs});
+  }
 }
 
 void Leader::describe(Health& health) const {

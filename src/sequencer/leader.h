@@ -42,6 +42,7 @@ class Leader {
   size_t count_unheard(const std::vector<Address>& seekers = {}) const;
   bool hears_enough(size_t unheard) const { return unheard <= raft_.tip().shard_count() / 2U; }
   void propose(const entry::ShardChanges& entry);
+  void limit_epochs();
   uint64_t in_flight() const { return raft_.log().last() - raft_.log().commit(); }
 
   Env& env_;

@@ -21,6 +21,7 @@ struct LoopProgress {
   bool leaving = false;
   bool disk_full = false;
   uint64_t stored_bytes = 0;
+  uint64_t purged = 0;
   wire::Untrimmable untrimmable;
   std::vector<wire::KeptBytes> kept;
 };

@@ -18,6 +18,8 @@ struct SequencerOptions {
 
   Policy policy;               // This sequencer declares it. The metalog says what applies.
   uint32_t kept_epochs = 256;  // Of each shard, and up to twice as many. At least 2.
+  // A copy of a disk that is older than so many erasures is discarded.
+  uint32_t kept_erasures = 16'384;
   uint64_t snapshot_every_entries = 50'000;
   size_t file_bytes = 8 * kMiB;  // Of each of its two files. A full one makes a snapshot too.
 };

@@ -10,6 +10,7 @@
 #include "storage/door.h"
 #include "storage/footprint.h"
 #include "storage/leftovers.h"
+#include "storage/purger.h"
 #include "storage/replica/fetcher.h"
 #include "storage/scheduler.h"
 
@@ -74,6 +75,7 @@ class Storage final : public Actor, private Feed::Listener {
       checkpointer_.note_progress();
       poll_replicas();
       live_.poll();
+      purger_.poll();
       checkpointer_.poll();
       context_.wake_at(anchor_.poll(feed_.state()));
     }
@@ -127,6 +129,7 @@ class Storage final : public Actor, private Feed::Listener {
                  context_.link_line.size());
     live_.describe(health);
     held_disk_.describe(health);
+    purger_.describe(health);
     log_->describe(health);
     index_->describe(health);
     if (log_->full()) health.problem = "the disk is full";
@@ -217,7 +220,22 @@ class Storage final : public Actor, private Feed::Listener {
     leftovers_.reset();
     owner_.claim(state.member_at(env_.self)->name);
     for (const ShardId shard : unplaced_on_disk()) discard_unless_placed(shard);
-    follow_placement(checkpointer_.saved());
+    std::vector<SavedReplica> saved = checkpointer_.saved();
+    for (ShardId shard = 0; shard < state.shard_count(); ++shard) {
+      if (!is_too_old(shard)) continue;
+      if (log_->span(shard).end > Offset())
+        env_.log(Severity::kWarning,
+                 text("shard ", shard, " has missed erasures, so it is copied again from its peers"));
+      discard(shard);
+      std::erase_if(saved, [&](const SavedReplica& replica) { return replica.shard == shard; });
+    }
+    follow_placement(saved);
+  }
+
+  // A shard's only replica may have erased data, but it also has all the rest.
+  bool is_too_old(ShardId shard) const {
+    return purger_.has_missed_erasures() && placed_here(shard) &&
+           feed_.state().shard(shard).replicas.size() > 1;
   }
 
   void follow_placement(const std::vector<SavedReplica>& saved) {
@@ -247,12 +265,15 @@ class Storage final : public Actor, private Feed::Listener {
   }
 
   bool discard_unless_placed(ShardId shard) {
-    if (placed_here(shard)) return false;
+    if (!placed_here(shard)) discard(shard);
+    return !placed_here(shard);
+  }
+
+  void discard(ShardId shard) {
     CHECK(registered_);  // Only then is the State newer than all that the disk has seen.
     drop_from_index(*index_, shard);
     log_->reset(shard, {});
     context_.request_checkpoint();
-    return true;
   }
 
   std::vector<SavedReplica> save() const {
@@ -299,6 +320,7 @@ class Storage final : public Actor, private Feed::Listener {
       Held& held = held_[place];
       wire::ShardReport now = held.replica->report();
       now.damaged |= stuck;
+      if (is_too_old(held.shard)) now.durable = {};  // A restart would discard it again.
       const bool moved = now.epoch != held.reported.epoch || now.durable != held.reported.durable;
       if (moved) busy_until_ = env_.now + kBusyFor;
       if (all || moved) report_.shards.push_back(held.reported = now);
@@ -321,6 +343,7 @@ class Storage final : public Actor, private Feed::Listener {
     report_.untrimmable =
         all ? std::optional(wire::Untrimmable{held_disk_.live_bytes(), index_->marker_bytes()})
             : std::nullopt;
+    report_.purged = all ? std::optional(context_.purged) : std::nullopt;
     feed_.send_report(report_, way, all);
     if (all) context_.wake_at(report_at_ = env_.now + wire::kReportInterval);
   }
@@ -335,6 +358,7 @@ class Storage final : public Actor, private Feed::Listener {
   HeldDisk held_disk_;
   Context context_;
   Checkpointer checkpointer_;
+  Purger purger_{context_};
   Anchor anchor_{env_};
   std::optional<Leftovers> leftovers_;  // While it waits to hear that they are spare.
   Door door_{env_};

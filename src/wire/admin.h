@@ -36,7 +36,17 @@ struct RemoveCommand {
   std::string name;
 };
 
-using Command = std::variant<TrimCommand, StatusCommand, AddCommand, DrainCommand, RemoveCommand>;
+// Erases the data of the records with this home tag. Its result is an encoded Completion too, which is done
+// once no storage node's disk has the bytes.
+struct EraseCommand {
+  std::string tag;
+  // The tail when the call began. It does nothing if an erasure has covered that much, so a late attempt
+  // takes no record that was appended after the call.
+  SeqNum upto;
+};
+
+using Command =
+    std::variant<TrimCommand, StatusCommand, AddCommand, DrainCommand, RemoveCommand, EraseCommand>;
 
 struct Completion {
   bool done = false;

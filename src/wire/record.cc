@@ -88,6 +88,17 @@ void append_record(Buffer& out, Bytes tag, Bytes id, std::span<const Bytes> also
   out.append(data);
 }
 
+void append_without_data(Buffer& out, const RecordView& record, Bytes id) {
+  std::vector<Bytes> also;
+  record.for_each_also([&](Bytes tag) { also.push_back(tag); });
+  append_record(out, record.tag, id, also, {});
+}
+
+void append_tombstone(Buffer& out, SeqNum seq, uint64_t time_ms, const RecordView& erased) {
+  append_item(out, seq, time_ms, "");
+  append_without_data(out, erased, kErasedId);
+}
+
 bool same_content(const RecordView& a, const RecordView& b) {
   return a.data == b.data && (a.also == b.also || also_set(a) == also_set(b));
 }

@@ -75,6 +75,13 @@ std::optional<BrokenLimit> broken_limit(const RecordView& record);
 // The parts must be within the limits.
 void append_record(Buffer& out, Bytes tag, Bytes id, std::span<const Bytes> also, Bytes data);
 
+// The same record with this ID and no data.
+void append_without_data(Buffer& out, const RecordView& record, Bytes id);
+
+// What readers get in place of an erased record has its tags, this ID and no data.
+inline constexpr Bytes kErasedId = "$erased";
+inline bool is_tombstone(const RecordView& record) { return record.data.empty() && record.id == kErasedId; }
+
 // Whether the two have the same data and the same set of further tags.
 bool same_content(const RecordView& a, const RecordView& b);
 
@@ -96,6 +103,8 @@ inline void append_item(Buffer& out, SeqNum seq, uint64_t time_ms, Bytes record)
   store(at + 8, time_ms);
   record.copy(at + kItemHeaderBytes, record.size());
 }
+
+void append_tombstone(Buffer& out, SeqNum seq, uint64_t time_ms, const RecordView& erased);
 
 [[nodiscard]] inline bool take_item(Bytes& in, Item& item) {
   if (in.size() < kItemHeaderBytes) return false;

@@ -56,6 +56,7 @@ struct Report {
   std::optional<std::vector<KeptBytes>> kept;
   std::vector<ShardReport> shards;
   std::optional<Untrimmable> untrimmable;  // Only with all the shards.
+  std::optional<uint64_t> purged;          // Likewise. The disk has no data of so many erasures.
 };
 
 inline constexpr Duration kReportInterval = 40ms;

@@ -68,6 +68,7 @@ enum class AppendStatus : uint8_t {
              // it.
   kTooOld,   // The primary no longer knows all IDs from `since` on.
   kTooMuchHeld,
+  kErased,  // `seq` is the erased record that had one of the IDs.
 };
 
 struct ShardAppendReply {
@@ -128,7 +129,8 @@ struct FetchReply {
   MetaIndex trim_index;     // The newest trim that the answer reflects,
   SeqNum trimmed_before;    // and its point.
   SeqNum kept_from;         // For a tag: the same, or lower if a hold keeps trimmed records.
-  // The tag's newest trimmed record, if a backward fetch got that far, or the status is kTrimmed.
+  // The tag's newest trimmed record, if a backward fetch got that far, or the status is kTrimmed. Then it may
+  // also be the newest erased one that the answer would have had.
   SeqNum last_trimmed;
   SeqNum id_seq;           // The kept record with the request ID, or zero.
   bool more = false;       // Forward: the snapshot has more. Backward: it may have.

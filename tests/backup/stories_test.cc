@@ -99,6 +99,58 @@ TEST_F(Backups, TheFolderDropsWhatIsTrimmedOnceThatIsMostOfIt) {
   expect_exact_restore();
 }
 
+TEST_F(Backups, TheNextOneTakesErasedDataOutOfTheFolderAndCopiesNothingAgain) {
+  Client& client = cluster.engine(0);
+  for (size_t i = 0; i < 30; ++i)
+    client.append(tag, text("held ", i),
+                  {.data = "secret" + std::string(20'000, 's'), .hold = wire::HoldChange::kHold});
+  fill_and_trim();
+  cluster.run_for(17s);
+  client.append(tag, "in the log", {.data = "secret", .also = {other_tag}});
+  back_up();
+  ASSERT_GT(manifest()->shards[0].held.size(), 1);
+  ASSERT_NE(folder().folder().file_with("secret"), "");
+  client.erase({tag, client.tail()});
+  EXPECT_LT(back_up().copied_bytes, 1000);
+  EXPECT_EQ(folder().folder().file_with("secret"), "");
+  expect_exact_restore();
+}
+
+TEST_F(Backups, AnErasureThatComesBeforeTheCutCoversWhatIsCopiedAlready) {
+  cluster.engine(0).append(tag, "first", {.data = "secret"});
+  append(tag, 20);
+  const size_t no_probe = cluster.network().add_filter([](const Host&, const Host&, const Message& message) {
+    const auto pull = message.as<BackupPull>();
+    return pull && pull->shard == 1 ? Treatment::kDrop : Treatment::kDeliver;
+  });
+  start_backup();
+  cluster.run_until("a copy", [&] { return !folder().folder().file_with("secret").empty(); });
+  cluster.engine(0).erase({tag, cluster.engine(0).tail()});
+  cluster.network().remove_filter(no_probe);
+  expect_success();
+  EXPECT_EQ(folder().folder().file_with("secret"), "");
+  expect_exact_restore();
+}
+
+struct BackupsAfterManyErasures : Backups {
+  BackupsAfterManyErasures() : Backups({.kept_erasures = 0}) {}
+};
+
+TEST_F(BackupsAfterManyErasures, AFolderThatHasMissedSomeIsFilledAnew) {
+  Client& client = cluster.engine(0);
+  const SeqNum erased = client.append(tag, "first", {.data = "secret"}).seq;
+  const SeqNum kept = client.append(other_tag, "kept").seq;
+  back_up();
+  for (const std::string& name : {tag, tag + "2", tag + "3"}) client.erase_and_wait({name, kept});
+  back_up();
+  EXPECT_EQ(folder().folder().file_with("secret"), "");
+
+  SimCluster target(same_shape());
+  ASSERT_TRUE(restore(target));
+  EXPECT_EQ(target.engine(0).read(tag).seq, erased + 1);
+  EXPECT_EQ(target.engine(0).read("").seqs(), (std::vector{erased, kept}));
+}
+
 TEST_F(Backups, ATrimPassesTheEndOfTheLastBackup) {
   append("gone", 3);
   back_up();

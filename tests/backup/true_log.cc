@@ -11,6 +11,7 @@ namespace {
 
 using Records = std::map<SeqNum, TrueLog::Record>;
 using wire::ErrorCode;
+using Erased = TrueLog::Record::Erased;
 
 TrueLog::Record copy_of(const RecordView& view) {
   TrueLog::Record record{std::string(view.tag), {std::string(view.id), std::string(view.data)}};
@@ -29,7 +30,10 @@ void expect_records(const Answer& answer, const std::vector<SeqNum>& seqs, const
   ASSERT_EQ(answer.seqs(), seqs);
   for (const ReadRecord& read : answer.records) {
     EXPECT_EQ(read.tag, records.at(read.seq).tag);
-    EXPECT_EQ(read.id, records.at(read.seq).content.id);
+    const TrueLog::Record& record = records.at(read.seq);
+    if (record.erased != Erased::kAfterTheCut || read.id != kErasedId) {
+      EXPECT_EQ(read.id, record.erased == Erased::kByTheCut ? kErasedId : record.content.id);
+    }
   }
 }
 
@@ -43,7 +47,15 @@ SeqNum expect_tag(Client& client, const std::string& tag, const std::vector<SeqN
   if (marker != SeqNum()) {
     EXPECT_EQ(client.read(tag, marker - 1).error, ErrorCode::kTrimmed);
   }
-  expect_records(client.read(tag, marker), kept, records);
+  SeqNum after = marker;
+  for (const SeqNum seq : kept) {
+    const TrueLog::Record& record = records.at(seq);
+    if (record.tag != tag || record.erased == Erased::kNo) continue;
+    after = seq;
+    EXPECT_TRUE(record.erased == Erased::kAfterTheCut ||
+                client.read(tag, seq - 1).error == ErrorCode::kTrimmed);
+  }
+  expect_records(client.read(tag, after), {std::ranges::upper_bound(kept, after), kept.end()}, records);
   return kept.empty() ? marker : kept.back();
 }
 
@@ -86,7 +98,7 @@ std::vector<SeqNum> TrueLog::numbers(ShardId id) const {
   return seqs;
 }
 
-Records TrueLog::records() const {
+Records TrueLog::records(const State& cut) const {
   Records numbered;
   for (ShardId id = 0; id < cluster_.state().shard_count(); ++id) {
     const std::vector<SeqNum> seqs = numbers(id);
@@ -96,6 +108,11 @@ Records TrueLog::records() const {
     }
   }
   CHECK(numbered.size() == cluster_.state().tail().value);
+  for (auto& [seq, record] : numbered) {
+    const TagKey tag = tag_key(cluster_.world().cluster(), record.tag);
+    if (cluster_.state().erasures().covers(tag, seq)) record.erased = Erased::kAfterTheCut;
+    if (cut.erasures().covers(tag, seq)) record.erased = Erased::kByTheCut;
+  }
   return numbered;
 }
 
@@ -103,7 +120,7 @@ std::map<TagKey, storage::Hold> TrueLog::holds(const State& cut) const {
   std::map<TagKey, storage::Hold> holds;
   std::map<TagKey, SeqNum> given_up;
   std::map<TagKey, std::set<SeqNum>> carrying;
-  for (const auto& [seq, record] : records()) {
+  for (const auto& [seq, record] : records(cut)) {
     for (const std::string& tag : tags_of(record))
       carrying[tag_key(cluster_.world().cluster(), tag)].insert(seq);
   }
@@ -134,7 +151,7 @@ std::map<TagKey, storage::Hold> TrueLog::holds(const State& cut) const {
 }
 
 void expect_log_up_to(const State& cut, const TrueLog& truth, SimCluster& cluster) {
-  const Records records = truth.records();
+  const Records records = truth.records(cut);
   std::vector<SeqNum> kept;
   // A tag whose records all lie past the cut is here too, and must be new.
   std::map<std::string, std::vector<SeqNum>> tags;
@@ -161,7 +178,9 @@ void expect_log_up_to(const State& cut, const TrueLog& truth, SimCluster& cluste
   for (const auto& [seq, record] : records) {
     if (seq < hold_of(record.tag).kept_from(cut.trims().before) || seq > cut.tail()) continue;
     const Answer again = client.insist(Append{record.tag, {record.content}});
-    ASSERT_TRUE(again.ok() && again.duplicate && again.seq == seq) << seq << ": " << again;
+    if (record.erased != Erased::kNo && again.error == ErrorCode::kTrimmed) continue;
+    ASSERT_TRUE(record.erased != Erased::kByTheCut && again.ok() && again.duplicate && again.seq == seq)
+        << seq << ": " << again;
   }
   SeqNum next = cut.tail() + 1;
   for (const auto& [tag, last] : lasts) {

@@ -11,14 +11,18 @@ namespace metalog::sim {
 class TrueLog {
  public:
   struct Record {
+    // A backup may or may not have the data of what is erased while it is taken.
+    enum class Erased : uint8_t { kNo, kByTheCut, kAfterTheCut };
+
     std::string tag;
     NewRecord content;
+    Erased erased = Erased::kNo;
   };
 
   // Before the cluster's first append. Its shards need followers, and must forget no epoch.
   explicit TrueLog(SimCluster& cluster);
 
-  std::map<SeqNum, Record> records() const;
+  std::map<SeqNum, Record> records(const State& cut) const;
   // What the changes up to the cut make of each tag's hold.
   std::map<TagKey, storage::Hold> holds(const State& cut) const;
 

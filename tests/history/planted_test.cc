@@ -22,6 +22,7 @@ constexpr std::string_view kStart =
     "append 14 15 e0 if_last=1 tag=t b,y,u -> ok 3\n";
 constexpr std::string_view kTrim = "trim 20 21 e0 before=3 -> done\n";
 constexpr std::string_view kForget = "trim 20 21 e0 before=4 forget -> done\n";
+constexpr std::string_view kErase = "erase 20 21 e0 tag=t upto=3 -> done\n";
 constexpr std::string_view kUnknown = "append 20 21 e0 tag=t c,z -> unknown\n";
 
 struct Story {
@@ -40,6 +41,29 @@ const Story kStories[] = {
      "read 30 31 e0 limit=9 -> page 3 3 end 1,5,t,a,x 2,5,u,a,x 3,5,t,b,y,u"},
     {"DataChanges", Promise::kDurable, "", "read 30 31 e0 limit=1 -> page 3 1 more 1,5,t,a,flipped",
      "read 30 31 e0 limit=1 -> page 3 1 more 1,5,t,a,x"},
+    {"ErasedDataIsRead", Promise::kErasing, kErase, "read 30 31 e0 limit=1 -> page 3 1 more 1,5,t,a,x",
+     "read 30 31 e0 limit=1 -> page 3 1 more 1,5,t,$erased,0"},
+    {"ErasedDataIsReadUnderAFurtherTag", Promise::kErasing, kErase,
+     "read 30 31 e0 tag=u after=2 limit=1 -> page 3 3 end 3,5,t,b,y,u",
+     "read 30 31 e0 tag=u after=2 limit=1 -> page 3 3 end 3,5,t,$erased,0,u"},
+    {"AnErasedTagReadsWithNoError", Promise::kErasing, kErase,
+     "read 30 31 e0 tag=t limit=1 -> page 3 1 more 1,5,t,$erased,0",
+     "read 30 31 e0 tag=t limit=1 -> trimmed 2"},
+    {"AnErasedTagLooksNew", Promise::kFreshReads, kErase, "read 30 31 e0 tag=t limit=9 -> page 3 3 end",
+     "read 30 31 e0 tag=t limit=9 -> trimmed 4"},
+    {"AnErasureTakesAnotherTagsRecord", Promise::kDurable, kErase,
+     "read 30 31 e0 after=1 limit=1 -> page 3 2 more 2,5,u,$erased,0",
+     "read 30 31 e0 after=1 limit=1 -> page 3 2 more 2,5,u,a,x"},
+    {"AnErasureTakesALaterRecord", Promise::kDurable,
+     "erase 20 21 e0 tag=t upto=3 -> done\nappend 22 23 e0 tag=t c,z -> ok 4\n",
+     "read 30 31 e0 tag=t after=3 limit=9 -> trimmed 5",
+     "read 30 31 e0 tag=t after=3 limit=9 -> page 4 4 end 4,5,t,c,z"},
+    {"ARetryBringsAnErasedRecordBack", Promise::kExactlyOnce, kErase, "append 30 31 e0 tag=t a,x -> ok 4",
+     "append 30 31 e0 tag=t a,x -> trimmed 1"},
+    {"AnErasedRecordIsConfirmed", Promise::kErasing, kErase, "append 30 31 e0 tag=t a,x -> duplicate 1",
+     "append 30 31 e0 tag=t a,x -> trimmed 1"},
+    {"ANewIdIsRefusedAfterAnErasure", Promise::kTrim, kErase, "append 30 31 e0 tag=t c,z -> trimmed 1",
+     "append 30 31 e0 tag=t c,z -> ok 4"},
     {"PrefixMissesAFurtherTag", Promise::kExactReads, "",
      "read 30 31 e0 limit=9 prefix=u -> page 3 3 end 2,5,u,a,x",
      "read 30 31 e0 limit=9 prefix=u -> page 3 3 end 2,5,u,a,x 3,5,t,b,y,u"},

@@ -137,7 +137,7 @@ TEST(Timeline, StaysSmallAndNeverCallsARecordOlderThanItIs) {
 State from_old_snapshot(const State& state) {
   const std::string snapshot = state.snapshot();
   const size_t additions_bytes = encoded_size(state.served_ms()) + encoded_size(state.policies()) +
-                                 encoded_size(state.lives()) +
+                                 encoded_size(state.lives()) + encoded_size(state.erasures().image()) +
                                  encoded_size(std::vector<std::vector<TrimPoint>>(state.shard_count()));
   const std::string content = snapshot.substr(0, snapshot.size() - sizeof(uint64_t) - additions_bytes);
   return *State::from_snapshot(content + encoded(hash64(content)));

@@ -38,7 +38,11 @@ void print(std::ostream& out, const Release& release) {
 
 void print(std::ostream& out, const ListHeld& list) { out << "held " << list.prefix; }
 
-void print(std::ostream& out, const wire::Command& command) { out << "command " << command.index(); }
+void print(std::ostream& out, const wire::Command& command) {
+  out << "command " << command.index();
+  if (const auto* erase = std::get_if<wire::EraseCommand>(&command))
+    out << " erase " << erase->tag << " upto=" << erase->upto;
+}
 
 }  // namespace
 
@@ -60,6 +64,8 @@ std::ostream& operator<<(std::ostream& out, const Answer& answer) {
                << (answer.maybe_applied ? "; maybe applied)" : ")");
   }
   if (answer.seq != SeqNum()) return out << (answer.duplicate ? "duplicate " : "appended ") << answer.seq;
+  if (const auto completion = decode<wire::Completion>(answer.text))
+    return out << (completion->done ? "done" : "waits for ") << completion->waiting_for;
   out << "ok upto=" << answer.upto << " next=" << answer.next << (answer.more ? " more" : "") << " [";
   for (const ReadRecord& record : answer.records) out << " " << record.seq;
   return out << " ]";

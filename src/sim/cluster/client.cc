@@ -164,6 +164,20 @@ std::vector<wire::HeldTag> Client::held(const std::string& prefix) {
   return all;
 }
 
+bool Client::erase(const wire::EraseCommand& command) {
+  const Answer answer = insist(command);
+  if (!answer.ok()) evidence_.problem("can't erase ", command.tag, ": ", answer);
+  return answer.ok() && decode<wire::Completion>(answer.text)->done;
+}
+
+void Client::erase_and_wait(const wire::EraseCommand& command) {
+  const Time deadline = world_.now() + 30s;
+  for (Duration pause = 10ms; !erase(command) && evidence_.problems().empty(); pause += pause / 4) {
+    if (world_.now() > deadline) evidence_.problem("the purge never ends: ", insist(command));
+    world_.run_for(pause);
+  }
+}
+
 void Client::disconnect() {
   socket_.crash();
   socket_.boot();
@@ -213,6 +227,10 @@ void Client::finish(const Call& call, const Reply& reply) {
                     record<wire::DatedAppend>(evidence_.history, period, sent, reply) ||
                     record<wire::Release>(evidence_.history, period, sent, reply) ||
                     sent.type == wire::Admin::kType || sent.type == wire::ListHeld::kType;
+  if constexpr (requires { evidence_.history.add(period, wire::EraseCommand(), reply); }) {
+    if (const auto* erase = std::get_if<wire::EraseCommand>(std::get_if<wire::Command>(&call.request)))
+      evidence_.history.add(period, *erase, reply);
+  }
   if (!fits) evidence_.problem(call.request, " got an answer of type ", int{Reply::kType});
   world_.scheduler().after(0s, [done = call.done, answer = std::move(answer)] { done(answer); });
 }

@@ -55,6 +55,9 @@ class Client {
   Answer latest(std::string tag) { return call(Read{.tag = std::move(tag), .limit = 1, .backward = true}); }
   // All pages, by name.
   std::vector<wire::HeldTag> held(const std::string& prefix = "");
+  // Whether no disk has the data any more.
+  bool erase(const wire::EraseCommand& command);
+  void erase_and_wait(const wire::EraseCommand& command);
   SeqNum tail() { return call(Read{.limit = 0}).upto; }
 
   // Closes the connection. What was in flight ends with an unknown outcome.

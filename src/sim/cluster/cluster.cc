@@ -73,6 +73,7 @@ ActorFactory SimCluster::factory(const Member& member) const {
                                     .f = options_.f,
                                     .policy = {options_.retention, options_.rebuild_after},
                                     .kept_epochs = options_.kept_epochs,
+                                    .kept_erasures = options_.kept_erasures,
                                     .snapshot_every_entries = options_.snapshot_every_entries,
                                     .file_bytes = options_.metalog_file_bytes});
       case Role::kStorage:
@@ -166,6 +167,16 @@ std::string SimCluster::unsettled() {
   }
   for (ShardId shard = 0; shard < state().shard_count(); ++shard) {
     if (std::string why = unsettled_shard(shard); !why.empty()) return text("shard ", shard, ": ", why);
+  }
+  return "";
+}
+
+std::string SimCluster::find_on_disks(Bytes bytes) {
+  for (const Member& member : state().members()) {
+    for (Host* loop : node_at(member.address()).loops) {
+      const std::string name = loop->disk().folder().file_with(bytes);
+      if (!name.empty()) return text(loop->name(), "'s ", name);
+    }
   }
   return "";
 }

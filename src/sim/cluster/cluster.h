@@ -28,6 +28,7 @@ struct ClusterOptions {
   Retention retention;
   Duration rebuild_after = 60s;
   uint32_t kept_epochs = SequencerOptions().kept_epochs;
+  uint32_t kept_erasures = SequencerOptions().kept_erasures;
   uint64_t snapshot_every_entries = 100;
   size_t metalog_file_bytes = 64 * kKiB;
   LogOptions log{.segment_bytes = 64 * kKiB, .recent_bytes = 64 * kKiB, .cache_bytes = 4 * kMiB};
@@ -93,6 +94,8 @@ class SimCluster {
   size_t drop(Match match) { return filter(std::move(match), Treatment::kDrop); }
   size_t hold(Match match) { return filter(std::move(match), Treatment::kHold); }
   void power_cycle_all();
+  // A file of some member that has these bytes. Empty if there is none.
+  std::string find_on_disks(Bytes bytes);
 
   // Ends the calls in flight, and returns the breaches in the history and the problems. Empty if none.
   std::string verdict();

@@ -51,10 +51,28 @@ void Watcher::see(const Host& from, const Message& message) {
   }
 }
 
+std::vector<Watcher::EntryHashes> Watcher::hash_entries(Bytes entries) {
+  std::vector<EntryHashes> hashes;
+  for (storage::Entry entry; !entries.empty();) {
+    const Bytes rest = entries;
+    if (!take_entry(entries, entry)) return {{hash64(rest), hash64(rest)}};
+    std::string bytes(rest.substr(0, rest.size() - entries.size()));
+    const std::optional<uint64_t> whole = entry.erased ? std::nullopt : std::optional(hash64(bytes));
+    if (entry.is_record() || entry.kind == storage::EntryKind::kLink) storage::erase_entry(bytes);
+    hashes.push_back({hash64(bytes), whole});
+  }
+  return hashes;
+}
+
 void Watcher::see(const Host& from, const Batch& batch) {
   if (batch.count == 0) return;
-  const uint64_t hash = hash64(batch.entries);
-  if (batch_hashes_.try_emplace({batch.shard, batch.epoch, batch.first}, hash).first->second != hash) {
+  const std::vector<EntryHashes> hashes = hash_entries(batch.entries);
+  std::vector<EntryHashes>& known =
+      batch_hashes_.try_emplace({batch.shard, batch.epoch, batch.first}, hashes).first->second;
+  const auto agree = [](const EntryHashes& one, const EntryHashes& other) {
+    return one.erased == other.erased && (!one.whole || !other.whole || one.whole == other.whole);
+  };
+  if (!std::ranges::equal(known, hashes, agree)) {
     evidence_.problem(from.name(), " sent a second batch for shard ", batch.shard, ", epoch ", batch.epoch,
                       ", offset ", batch.first);
   }

@@ -34,6 +34,12 @@ class Watcher {
   const std::vector<uint8_t>& types_seen() const { return types_seen_; }
 
  private:
+  // Only an erasure may change an entry.
+  struct EntryHashes {
+    uint64_t erased = 0;            // Of its erased form.
+    std::optional<uint64_t> whole;  // Unless it has that form.
+  };
+
   struct Reports {
     BootId boot{};
     std::map<ShardId, wire::ShardReport> shards;
@@ -44,6 +50,7 @@ class Watcher {
   void see(const Host& from, const wire::Update& update);
   void see(const wire::SnapshotPiece& piece);
   void see(const Host& from, const wire::Report& report);
+  static std::vector<EntryHashes> hash_entries(Bytes entries);
   void see(const Host& from, const Batch& batch);
   void note_proposals(const raft::AppendEntries& append);
   void apply_proposals_behind(const State& published);
@@ -65,7 +72,7 @@ class Watcher {
   std::map<std::pair<MetaIndex, uint64_t>, std::pair<uint64_t, std::string>> proposals_;
   std::map<MetaIndex, std::string> snapshots_;  // The parts seen so far.
   std::map<Address, Reports> reports_;
-  std::map<std::tuple<ShardId, Epoch, Offset>, uint64_t> batch_hashes_;
+  std::map<std::tuple<ShardId, Epoch, Offset>, std::vector<EntryHashes>> batch_hashes_;
   // The longest log that each boot of a replica has reported as durable.
   std::map<std::tuple<ShardId, Epoch, BootId>, Offset> durable_;
 };

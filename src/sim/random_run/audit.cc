@@ -17,8 +17,8 @@ class Audit {
     for (const auto step :
          {&Audit::settle, &Audit::finish_calls, &Audit::retry_abandoned, &Audit::append_to_every_shard,
           &Audit::meet_conditions, &Audit::cross_conditions, &Audit::work_around_a_fault,
-          &Audit::trim_beside_a_dead_shard, &Audit::close_links, &Audit::settle, &Audit::lose_nodes,
-          &Audit::read_back, &Audit::read_held}) {
+          &Audit::trim_beside_a_dead_shard, &Audit::close_links, &Audit::settle, &Audit::erase_for_good,
+          &Audit::lose_nodes, &Audit::read_back, &Audit::read_held}) {
       if (!cluster_.evidence().problems().empty()) return;
       (this->*step)();
     }
@@ -143,6 +143,16 @@ class Audit {
     }
   }
 
+  void erase_for_good() {
+    const std::string& tag = workload_.tags()[0];
+    if (workload_.mark_of(tag).empty()) return;
+    // An earlier erasure at this tail would not cover the appends that have failed since.
+    const SeqNum tail = insist(append_of(cluster_.tag_on(0, "audit"), "before the erasure")).seq;
+    any_engine().erase_and_wait({tag, tail});
+    if (const std::string file = cluster_.find_on_disks(workload_.mark_of(tag)); sound() && !file.empty())
+      cluster_.evidence().problem(tag, " is erased, but its data is in ", file);
+  }
+
   // So that the answers come from disks, and from replicas that haven't given any yet.
   void lose_nodes() {
     const std::set<Address> corrupt = damage_.corrupt_loops();
@@ -180,7 +190,9 @@ class Audit {
     for (const wire::HeldTag& held : all) {
       if (held.records == 0 || !sound()) continue;
       const Answer page = insist(Read{.tag = held.tag, .after = held.first - 1, .limit = 1});
-      if (sound() && page.seqs() != std::vector{held.first})
+      const bool erased = page.error == wire::ErrorCode::kTrimmed && page.seq == held.first + 1 &&
+                          !workload_.mark_of(held.tag).empty();
+      if (sound() && !erased && page.seqs() != std::vector{held.first})
         cluster_.evidence().problem(held.tag, " is listed as held from ", held.first, ", but reads: ", page);
     }
   }

@@ -31,6 +31,7 @@ ClusterOptions draw_cluster(Random& random) {
   ClusterOptions options{.seed = random.next()};
   options.network_repeats = options.seed % 2 == 0;
   if (options.seed % 3 != 0) options.kept_epochs = 2;
+  if (options.seed % 5 < 2) options.kept_erasures = options.seed % 5;
   options.f = random.chance(0.2) ? 2 : 1;
   options.sequencers = random.chance(0.25) ? 5 : 3;
   options.storage_nodes = 2 * options.f + 1 + one_of<size_t>(random, {0, 0, 1, 2});

@@ -41,6 +41,8 @@ Workload::Workload(SimCluster& cluster, uint64_t seed)
     mix_.maybe_add(random_, &Workload::release, 4);
     mix_.maybe_add(random_, &Workload::list_held, 1);
   }
+  erases_ = seed % 3 == 0;
+  if (erases_) mix_.add(&Workload::erase, 1 + seed / 3 % 5);
   if (random_.chance(0.05)) mix_.add(&Workload::append_large, 3);
   if (random_.chance(0.03)) mix_.add(&Workload::append_flood, 5);
 }
@@ -260,6 +262,15 @@ void Workload::release() {
 
 void Workload::list_held() { send(ListHeld{}, nullptr); }
 
+// Its second attempt may come long after the first.
+void Workload::erase() {
+  const wire::EraseCommand command{any_tag(), tail_};
+  send(command, nullptr);
+  if (!random_.chance(0.3)) return;
+  cluster_.world().scheduler().after(any_scale(random_, 100us, 1s),
+                                     [this, command] { send(command, nullptr); });
+}
+
 const std::string& Workload::any_tag() {
   if (random_.chance(0.7)) return tags_[random_.below(hot_tags_)];
   return tags_[tags_.size() - any_scale(random_, 1, tags_.size())];
@@ -300,8 +311,12 @@ Client& Workload::any_engine() {
   return first.host().up() ? first : cluster_.engine(random_.below(engines));
 }
 
-void Workload::send(const Request& request, Client::Callback done) {
+void Workload::send(Request request, Client::Callback done) {
   if (stopped_) return;
+  if (auto* append = std::get_if<Append>(&request)) {
+    for (NewRecord& record : append->records)
+      record.data = (mark_of(append->tag) + record.data).substr(0, kMaxDataBytes);
+  }
   ++in_flight_;
   const Duration timeout = random_.chance(0.8) ? 2s : any_scale(random_, 1ms, 500ms);
   any_engine().start(request, timeout, [this, request, done = std::move(done)](const Answer& answer) {

@@ -19,6 +19,8 @@ class Workload {
   const std::vector<std::string>& tags() const { return tags_; }
   // The appends whose clients gave up without a final answer.
   const std::vector<Append>& abandoned() const { return abandoned_; }
+  // What the data of every record with this home tag begins with. Empty if this workload erases nothing.
+  std::string mark_of(const std::string& tag) const { return erases_ ? text("<data of ", tag, ">") : ""; }
   uint64_t answers() const { return answers_; }
 
  private:
@@ -48,6 +50,7 @@ class Workload {
   void trim();
   void release();
   void list_held();
+  void erase();
 
   const std::string& any_tag();
   std::string tag_for_append();
@@ -57,7 +60,7 @@ class Workload {
   Append new_append(std::string tag, size_t also_count = 0);
   Client& any_engine();
 
-  void send(const Request& request, Client::Callback done);
+  void send(Request request, Client::Callback done);
   void submit(const Append& append, size_t retries = 3);
   void read_pages(const Read& read, size_t pages);
   void keep_following(const Read& read, size_t rounds);
@@ -69,6 +72,7 @@ class Workload {
   size_t max_data_bytes_;
   double fresh_tag_chance_;
   double hold_chance_;
+  bool erases_ = false;
   bool stopped_ = false;
 
   std::vector<std::string> tags_;  // The first `hot_tags_` get most of the work.

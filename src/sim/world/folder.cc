@@ -9,6 +9,15 @@ std::shared_ptr<Inode> Folder::find(const std::string& name) const {
   return found == visible_.end() ? nullptr : found->second;
 }
 
+std::string Folder::file_with(Bytes bytes) const {
+  for (const auto& [name, inode] : visible_) {
+    std::string content(inode->size(), '\0');
+    inode->read(0, content);
+    if (content.find(bytes) != std::string::npos) return name;
+  }
+  return "";
+}
+
 uint64_t Folder::used_bytes() const {
   uint64_t total = 0;
   for (const auto& [name, inode] : visible_) total += inode->size();

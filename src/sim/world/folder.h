@@ -26,6 +26,8 @@ class Folder {
   const Files& files() const { return visible_; }
   std::shared_ptr<Inode> find(const std::string& name) const;
   uint64_t used_bytes() const;
+  // The name of a file that has these bytes. Empty if none has.
+  std::string file_with(Bytes bytes) const;
 
   std::shared_ptr<Inode> create(const std::string& name);
   void rename(const std::string& from, const std::string& to);

@@ -48,9 +48,12 @@ Status write_range(Disk& disk, const HeldFileInfo& info, Bytes bytes, uint64_t s
 std::string held_file_name(uint64_t number) { return text(kPrefix, number); }
 
 HeldDisk::HeldDisk(Env& env, uint64_t capacity_bytes) : env_(env), capacity_bytes_(capacity_bytes) {
-  // Without a list, unused files stay until the next boot.
+  // Without a list, a purge would miss the unused files.
   const auto names = env.disk().list();
-  if (!names) return;
+  if (!names) {
+    env.reboot(text("can't list the held files: ", names.failure().message));
+    return;
+  }
   for (const std::string& name : *names) {
     uint64_t number = 0;
     if (!name.starts_with(kPrefix)) continue;
@@ -127,12 +130,29 @@ bool HeldDisk::has_unused() const {
 void HeldDisk::remove_unused(std::span<const uint64_t> checkpointed) {
   std::erase_if(files_, [&](const auto& file) {
     if (!file.second.expired() || std::ranges::count(checkpointed, file.first) > 0) return false;
-    // The next boot finds whatever is left.
-    env_.disk().start_job(
-        [disk = &env_.disk(), name = held_file_name(file.first)] { static_cast<void>(disk->remove(name)); },
-        [this] { measure_at_ = {}; });
+    start_removal(file.first);
     return true;
   });
+}
+
+void HeldDisk::start_removal(uint64_t number) {
+  removing_.insert(number);
+  start_job(
+      env_.disk(), [disk = &env_.disk(), number] { return disk->remove(held_file_name(number)); },
+      [this, number](const Status& status) {
+        measure_at_ = {};
+        removing_.erase(number);
+        if (status || status.failure().error_number == ENOENT) {
+          stale_.erase(number);
+        } else {
+          files_.try_emplace(number);  // It is tried again after the next checkpoint.
+        }
+      });
+}
+
+void HeldDisk::mark_all_stale() {
+  stale_ = removing_;
+  for (const auto& [number, file] : files_) stale_.insert(number);
 }
 
 uint64_t HeldDisk::sum(uint64_t HeldFileInfo::*field) const {

@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <span>
 
 #include "actor/actor.h"
@@ -14,7 +15,7 @@
 namespace metalog::storage {
 
 struct HeldFileInfo {
-  uint64_t number = 0;      // Zero until something is written.
+  uint64_t number = 0;      // Zero until something is added.
   uint64_t size_bytes = 0;  // That are durable and indexed. The file may be longer.
   uint64_t live_bytes = 0;  // That were still needed when that was last counted.
 };
@@ -43,6 +44,10 @@ class HeldDisk {
   bool has_unused() const;
   // Call it while no checkpoint is running, with the files that the last one names.
   void remove_unused(std::span<const uint64_t> checkpointed);
+  // Every file that it has now stays stale until it has been removed.
+  void mark_all_stale();
+  bool is_stale(uint64_t number) const { return stale_.contains(number); }
+  bool has_stale() const { return !stale_.empty(); }
 
   uint64_t live_bytes() const;
   // As of a moment ago. Very large until a file is in use.
@@ -62,6 +67,7 @@ class HeldDisk {
   using Range = std::tuple<uint64_t, uint64_t, uint64_t>;  // A file's number, a position and a size.
 
   uint64_t sum(uint64_t HeldFileInfo::*field) const;
+  void start_removal(uint64_t number);
   void start_load(const Range& range);
   void drop_loads();
   Time measure();
@@ -69,6 +75,8 @@ class HeldDisk {
   Env& env_;
   const uint64_t capacity_bytes_;
   std::map<uint64_t, std::weak_ptr<const HeldFileInfo>> files_;
+  std::set<uint64_t> removing_;
+  std::set<uint64_t> stale_;
   std::map<Range, Load> loads_;
   size_t loaded_bytes_ = 0;
   size_t loading_ = 0;

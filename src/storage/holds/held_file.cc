@@ -53,6 +53,19 @@ bool are_sound_frames(Bytes frames, uint64_t position) {
   return sound_prefix(frames, position) == frames.size();
 }
 
+void edit_copies(std::string& frames, uint64_t position,
+                 const std::function<void(SeqNum, std::span<char>)>& edit) {
+  Frame frame;
+  Bytes rest = frames;
+  for (size_t begin = 0; take_frame(rest, position + begin, frame); begin = frames.size() - rest.size()) {
+    const auto* copy = std::get_if<CopyHeader>(&frame.header);
+    if (copy == nullptr) continue;
+    const size_t checked_end = frames.size() - rest.size() - sizeof(uint64_t);
+    edit(copy->seq, {&frames[checked_end - frame.content.size()], frame.content.size()});
+    store(&frames[checked_end], hash64({&frames[begin], checked_end - begin}, position + begin));
+  }
+}
+
 HeldFile::HeldFile(Env& env, Index& index, HeldDisk& disk, ShardId shard, uint8_t generation,
                    const HeldFileInfo& info)
     : env_(env),
@@ -129,7 +142,16 @@ Lookup HeldFile::read_frames(uint64_t position, Bytes& frames) {
   return note(Lookup::kDamaged);
 }
 
+// A number that is never used again keeps a late write or removal away from a newer file. It is taken with
+// the first bytes, so that a purge knows of those even before they are written.
+void HeldFile::take_number() {
+  if (info_->number != 0) return;
+  info_->number = env_.random.next() | 1;
+  disk_.track(info_);
+}
+
 void HeldFile::add_frame(const TagKey& tag, const auto& header, Bytes content) {
+  take_number();
   const Frame frame{tag, header, content};
   const size_t checked_bytes = kSizeBytes + encoded_size(frame);
   const size_t size_bytes = checked_bytes + sizeof(uint64_t);
@@ -152,6 +174,7 @@ void HeldFile::add_hold(const TagKey& tag, const StoredHold& hold, Bytes name) {
 
 bool HeldFile::add_frames(Bytes frames) {
   if (!are_sound_frames(frames, end())) return false;
+  if (!frames.empty()) take_number();
   unwritten_ += frames;
   return true;
 }
@@ -187,11 +210,6 @@ Status HeldFile::poll(uint64_t spare_bytes, size_t least_bytes) {
     index_frames(*written);
   }
   if (unwritten_.size() < least_bytes) return {};
-  if (info_->number == 0) {
-    // A number that is never used again keeps a late write or removal away from a newer file.
-    info_->number = env_.random.next() | 1;
-    disk_.track(info_);
-  }
   writing_ = std::make_shared<const std::string>(std::exchange(unwritten_, {}));
   outcome_ = disk_.start_write(info_, writing_, spare_bytes);
   return {};

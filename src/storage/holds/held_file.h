@@ -14,6 +14,9 @@ inline bool is_copy(Location location) { return (location.position & kCopyBit) !
 
 // Whether these are whole, sound frames that belong at this position of a held file.
 bool are_sound_frames(Bytes frames, uint64_t position);
+// Lets `edit` change the entry of each copy among such frames, and signs them anew.
+void edit_copies(std::string& frames, uint64_t position,
+                 const std::function<void(SeqNum, std::span<char>)>& edit);
 
 class HeldFile {
  public:
@@ -30,6 +33,8 @@ class HeldFile {
   void set_live_bytes(uint64_t bytes) { info_->live_bytes = bytes; }
   // A read has failed, or met a bad checksum.
   bool damaged() const { return damaged_; }
+  // It may have data that has since been erased.
+  bool is_stale() const { return disk_.is_stale(info_->number); }
   void note_lost() { damaged_ = true; }
   // It is of no use afterwards.
   void drop_postings();
@@ -61,6 +66,7 @@ class HeldFile {
 
  private:
   void add_frame(const TagKey& tag, const auto& header, Bytes content);
+  void take_number();
   void index_frames(Bytes frames);
   Lookup note(Lookup lookup);
 

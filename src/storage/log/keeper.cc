@@ -115,7 +115,7 @@ Time Keeper::seal() {
 }
 
 Time Keeper::save() {
-  const uint64_t changes = changes_ + shared_.layout.shares_dropped();
+  const uint64_t changes = this->changes();
   if (changes == saved_changes_ && repairs_.patches().empty()) return kNever;
   if (shared_.env.now < next_save_) return next_save_;
   const auto segments = static_cast<int64_t>(shared_.catalog.all().size());
@@ -210,7 +210,14 @@ Time Keeper::reread() {
   return kNever;
 }
 
+void Keeper::start_sweep(Log::Redactor redactor) {
+  changes_at_sweep_ = changes();
+  sweeper_.start(std::move(redactor));
+}
+
 Time Keeper::sweep() {
+  // What was dropped before the sweep must not be back after a restart.
+  if (saved_changes_ < changes_at_sweep_) return kNever;
   Time wake = kNever;
   std::optional<Sweeper::Step> step = sweeper_.next_step(wake);
   if (step && step->segment) {

@@ -20,6 +20,7 @@ class Keeper {
   // Keeps the tables of older segments within `capacity_bytes`, as far as the rounds allow.
   void drop_tables(size_t capacity_bytes);
 
+  void start_sweep(Log::Redactor redactor);
   Time poll();
 
  private:
@@ -31,6 +32,7 @@ class Keeper {
   Time sweep();
   Time scrub();
 
+  uint64_t changes() const { return changes_ + shared_.layout.shares_dropped(); }
   void on_saved(const std::vector<Segment>& unused, const std::vector<Patch>& patches);
   void start(std::function<Status()> job, std::function<void()> on_success);
   void start_on(const Segment& segment, std::function<Status(SegmentFile&)> job,
@@ -48,6 +50,7 @@ class Keeper {
   Time next_seal_{};
   uint64_t changes_ = 1;  // A boot is one.
   uint64_t saved_changes_ = 0;
+  uint64_t changes_at_sweep_ = 0;
   Time next_save_{};
   std::deque<SegmentId> wanted_tables_;
   uint64_t reread_block_ = 0;

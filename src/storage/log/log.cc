@@ -145,7 +145,7 @@ class SegmentedLog final : public Log {
   bool is_loading(uint64_t block) const override { return cache_.is_loading(block); }
   const std::vector<Damage>& damage() const override { return repairs_.damage(); }
   void repair(const Batch& batch) override { repairs_.restore(batch); }
-  void start_sweep(Redactor redactor) override { sweeper_.start(std::move(redactor)); }
+  void start_sweep(Redactor redactor) override { keeper_.start_sweep(std::move(redactor)); }
   bool is_sweeping() const override { return sweeper_.is_running(); }
 
   uint64_t end_position() const override { return writer_.end_position(); }

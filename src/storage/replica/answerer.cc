@@ -73,11 +73,23 @@ Lookup Answerer::answer_kept(const wire::Fetch& fetch, SeqNum snapshot, wire::Fe
   Entry entry;
   for (size_t i = 0; i < stored_.size(); ++i) {
     if (Bytes bytes = stored_[i]; !take_entry(bytes, entry)) return Lookup::kDamaged;
-    append_item(items_, postings_[i].seq, postings_[i].time_ms, entry.record.bytes);
+    add_item(fetch, postings_[i], entry, reply);
   }
+  if (reply.status != wire::FetchStatus::kOk) return Lookup::kReady;
   keep_live(fetch);
   reply.more = stored_.size() < found || found == wanted;
   return fetch.backward && !reply.more ? check_trimmed(fetch, reply) : Lookup::kReady;
+}
+
+// An erased history must never look complete, so only the record's further tags show its tombstone.
+void Answerer::add_item(const wire::Fetch& fetch, const Posting& posting, const Entry& entry,
+                        wire::FetchReply& reply) {
+  if (!context_.is_erased(entry, posting.seq))
+    return append_item(items_, posting.seq, posting.time_ms, entry.record.bytes);
+  if (context_.key_of(entry.record.tag) != fetch.tag)
+    return append_tombstone(items_, posting.seq, posting.time_ms, entry.record);
+  reply.status = wire::FetchStatus::kTrimmed;
+  reply.last_trimmed = std::max(reply.last_trimmed, posting.seq);
 }
 
 // The limit may be far more than fits in an answer, so the first postings' sizes say how many to look for.
@@ -105,7 +117,7 @@ Lookup Answerer::answer_id(const wire::Fetch& fetch, SeqNum snapshot, wire::Fetc
   // A trimmed record's ID is gone with it, so any of them might have been this one.
   if (!found || reply.id_seq > snapshot) return check_trimmed(fetch, reply);
   if (reply.id_seq > fetch.after && fits(found->posting, fetch, reply)) {
-    append_item(items_, reply.id_seq, found->posting.time_ms, found->entry.record.bytes);
+    add_item(fetch, found->posting, found->entry, reply);
   }
   return Lookup::kReady;
 }

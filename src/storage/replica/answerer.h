@@ -19,6 +19,8 @@ class Answerer {
   Lookup answer_tag(const wire::Fetch& fetch, SeqNum snapshot, wire::FetchReply& reply);
   // Goes by `hold_`.
   Lookup answer_kept(const wire::Fetch& fetch, SeqNum snapshot, wire::FetchReply& reply);
+  void add_item(const wire::Fetch& fetch, const Posting& posting, const Entry& entry,
+                wire::FetchReply& reply);
   Lookup find_page(const wire::Fetch& fetch, PostingRange range);
   Lookup answer_id(const wire::Fetch& fetch, SeqNum snapshot, wire::FetchReply& reply);
   Lookup check_trimmed(const wire::Fetch& fetch, wire::FetchReply& reply);

@@ -67,7 +67,8 @@ void Carrier::poll() {
   const State& state = context_.state();
   if (ledger_.through() >= state.trims().at) settled_trim_ = state.trims().before;
   if (stage_ == Stage::kResting) {
-    if (holds_.file().damaged() && has_room_to_rewrite() && context_.due(mend_at_)) return begin_rewrite();
+    const bool unfit = holds_.file().damaged() || holds_.file().is_stale();
+    if (unfit && has_room_to_rewrite() && context_.due(mend_at_)) return begin_rewrite();
     if (holds_.any()) return scrub();
     // A hold that has yet to settle may reach below any trim that this replica hasn't caught up with.
     if (ledger_.through() >= state.trims().at) holds_.skip_to(state.trims().before, ledger_.settled().length);
@@ -296,7 +297,7 @@ Lookup Carrier::copy_page(Work& work) {
         if (!take_entry(entries_[i], entry)) return Lookup::kDamaged;
         // Only a record's home tag has its ID's hash.
         if (page[i].id_hash != 0 && work.name.empty()) work.name = entry.record.tag;
-        append_entry(entry_, {.kind = EntryKind::kRecord, .record = entry.record});
+        append_copy(entry_, entry.record, context_.redactor().is_erased(entry, page[i].seq));
       }
       size_bytes = output().add_copy(work.tag, page[i], entry_.view());
       turn_bytes_ += size_bytes;

@@ -1,5 +1,5 @@
 // Copies what is still held out of the log before that is freed, and rewrites the held file once most of it
-// is released, or some of it is damaged. Either is one *pass* over the held tags.
+// is released, or some of it is damaged or erased. Either is one *pass* over the held tags.
 #pragma once
 
 #include <deque>

@@ -13,6 +13,7 @@
 #include "storage/replica/fate_line.h"
 #include "storage/replica/link_line.h"
 #include "storage/replica/live_records.h"
+#include "storage/replica/redaction.h"
 
 namespace metalog::storage {
 
@@ -30,6 +31,11 @@ struct Counters {
 struct Context {
   const State& state() const { return feed.state(); }
   TagKey key_of(Bytes tag) const { return tag_key(env.cluster, tag); }
+  Redactor redactor() const { return {state().erasures(), env.cluster}; }
+  // For a record or a link that was read from this loop's files. After a purge, its mark says it all.
+  bool is_erased(const Entry& entry, SeqNum seq) const {
+    return purged < state().erasures().count() ? redactor().is_erased(entry, seq) : entry.erased;
+  }
   // Changes whenever a lookup that had to wait is worth repeating.
   uint64_t loads_finished() const {
     return log.loads_finished() + index.loads_finished() + held_disk.loads_finished();
@@ -70,6 +76,7 @@ struct Context {
   uint64_t checkpoints_wanted = 0;
   uint64_t checkpoints_begun = 0;
   uint64_t checkpoints_done = 0;
+  uint64_t purged = 0;  // The files and the caches have no data of so many erasures.
 };
 
 }  // namespace metalog::storage

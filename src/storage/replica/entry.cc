@@ -5,15 +5,18 @@
 namespace metalog::storage {
 namespace {
 
-constexpr uint8_t kContinues = 0x80;  // In the kind byte.
+// In the kind byte.
+constexpr uint8_t kContinues = 0x80;
+constexpr uint8_t kErased = 0x40;
 
 }  // namespace
 
 bool take_entry(Bytes& in, Entry& entry) {
   uint8_t kind = 0;
   if (!take(in, kind)) return false;
-  entry.kind = static_cast<EntryKind>(kind & ~kContinues);
+  entry.kind = static_cast<EntryKind>(kind & ~(kContinues | kErased));
   entry.continues = (kind & kContinues) != 0;
+  entry.erased = (kind & kErased) != 0;
   if (entry.continues && !entry.is_record()) return false;
   switch (entry.kind) {
     case EntryKind::kRecord:
@@ -39,7 +42,8 @@ bool take_entry(Bytes& in, Entry& entry) {
 }
 
 void append_entry(Buffer& out, const Entry& entry) {
-  encode(out, static_cast<uint8_t>(static_cast<uint8_t>(entry.kind) | (entry.continues ? kContinues : 0)));
+  encode(out, static_cast<uint8_t>(static_cast<uint8_t>(entry.kind) | (entry.continues ? kContinues : 0) |
+                                   (entry.erased ? kErased : 0)));
   switch (entry.kind) {
     case EntryKind::kRecord:
       break;
@@ -63,6 +67,19 @@ void append_entry(Buffer& out, const Entry& entry) {
       return encode(out, entry.forgetting);
   }
   out.append(entry.record.bytes);
+}
+
+void append_copy(Buffer& out, const RecordView& record, bool erased) {
+  append_entry(out, {.kind = EntryKind::kRecord, .record = erased ? RecordView() : record, .erased = erased});
+  if (erased) append_without_data(out, record, record.id);
+}
+
+void erase_entry(std::span<char> bytes) {
+  Entry entry;
+  Bytes rest(bytes.data(), bytes.size());
+  CHECK(take_entry(rest, entry) && rest.empty() && (entry.is_record() || entry.kind == EntryKind::kLink));
+  store<uint8_t>(bytes.data(), load<uint8_t>(bytes.data()) | kErased);
+  std::ranges::fill(bytes.last(entry.record.data.size()), '\0');
 }
 
 std::optional<Numbering> pack_streaks(const std::deque<Streak>& streaks, Ordinal first, Buffer& packed) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <span>
 
 #include "ordering/hints.h"
 #include "ordering/trims.h"
@@ -77,6 +78,7 @@ struct Entry {
   EntryKind kind{};
   RecordView record;
   bool continues = false;  // The next record is of the same atomic append.
+  bool erased = false;     // The data of its record is zeros, or is left out.
   LinkHeader link;         // A linked record has only the attempt.
   Outcome outcome;
   Numbering numbering;
@@ -86,6 +88,10 @@ struct Entry {
 
 [[nodiscard]] bool take_entry(Bytes& in, Entry& entry);
 void append_entry(Buffer& out, const Entry& entry);
+// The entry that a held file keeps of a record.
+void append_copy(Buffer& out, const RecordView& record, bool erased);
+// Marks a whole record or link as erased, and zeroes its data.
+void erase_entry(std::span<char> bytes);
 
 // Packs the streaks that begin at `first` or later, as many as suit one entry, into `packed`. Nothing
 // if `first` is in the middle of one.

@@ -77,6 +77,7 @@ Ruling Judge::rule_on_ids(const Proposal& proposal) {
     if (lookup == Lookup::kReady && !earlier)
       lookup = find_id(proposal.tag, record.id, record, earlier, trimmed);
     if (lookup != Lookup::kReady) return wait_for(lookup);
+    if (earlier && earlier->status == AppendStatus::kErased) return {Ruling::Kind::kAnswer, *earlier};
     // Neighbours in this log may be ordered by different cuts, so only their numbers can tell.
     if (earlier && earlier->seq == SeqNum() && proposal.records.size() > 1) return {Ruling::Kind::kWait};
     if (!first) {
@@ -143,7 +144,10 @@ Lookup Judge::find_id(const TagKey& tag, Bytes id, const RecordView& record,
   std::optional<Identified> found;
   lookup = history_.identify(
       tag, hash, kept_from(), [&](const Entry& entry) { return entry.record.id == id; }, found);
-  if (found) earlier = {.status = status_of(found->entry), .seq = found->posting.seq};
+  // The engine finds out about a record that is erased and not yet marked, when it confirms the answer.
+  if (found)
+    earlier = {.status = found->entry.erased ? AppendStatus::kErased : status_of(found->entry),
+               .seq = found->posting.seq};
   trimmed = std::max(trimmed, history_.newest_passed_over());
   met_trimmed_ |= trimmed != SeqNum();
   return lookup;

@@ -58,17 +58,24 @@ bool Ledger::add_batch(const Batch& batch, Offset vouched, std::optional<uint64_
   if (!held_.empty()) prefetch_memory(&held_.back());
   Entry entry;
   bool sound = true;
+  bool of_old_epoch = batch.epoch < ordering().epoch;
   for (Bytes rest = batch.entries; sound && !rest.empty();) {
     const size_t before = rest.size();
     sound =
         take_entry(rest, entry) &&
         note(entry, {batch.entries.size() - before, static_cast<uint32_t>(before - rest.size())}, nullptr);
+    if (sound && entry.kind == EntryKind::kLink)
+      of_old_epoch |= entry.link.attempt.epoch < context_.state().shard(entry.link.attempt.home).epoch;
   }
   if (!sound || end_.length != batch.end()) {
     drop_staged();
     return false;
   }
-  hold(batch, position ? *position : context_.log.append(batch));
+  // The batch may come after the purge, and only what is of an ended epoch can have been erased.
+  std::string redacted;
+  if (!position)
+    position = context_.log.append(of_old_epoch ? context_.redactor().clean(batch, redacted) : batch);
+  hold(batch, *position);
   return true;
 }
 

@@ -31,6 +31,8 @@ class LiveRecords {
   void keep(const TagKey& tag, Location location, Bytes entry);
   // Counts the tag as live, and says whether it was already.
   bool touch(const TagKey& tag);
+  // The log's entries have been redacted, so their copies must go.
+  void clear() { ring_.clear(); }
 
   // Call it before the log's own, which lets go of memory.
   void poll();

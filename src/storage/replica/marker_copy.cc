@@ -33,7 +33,10 @@ void MarkerCopy::on_page(Address from, const PulledHeld& page) {
   if (std::max(points.decided, points.carried) > context_.state().trims().before) return;
   // If the peer has rewritten its file meanwhile, this copy runs out of patience.
   HeldFile& file = holds_.file();
-  if (page.from != file.end() || !file.add_frames(page.frames)) return;
+  std::string redacted;
+  if (page.from != file.end() ||
+      !file.add_frames(context_.redactor().clean_frames(page.frames, page.from, redacted)))
+    return;
   source_holds_ = page.holds;
   fates_ = page.fates;
   has_held_ = page.is_last();

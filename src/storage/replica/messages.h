@@ -55,7 +55,8 @@ struct Pulled {
   std::optional<Landmark> base;  // Where the log now begins, if what was asked for is deleted.
   bool more = false;
   std::vector<Batch> batches;
-  SeqNum unheld_before;  // No hold keeps a record below this.
+  SeqNum unheld_before;   // No hold keeps a record below this.
+  uint64_t erasures = 0;  // How many the sender knows of.
 };
 
 // Markers stand in for the deleted part of a log.

@@ -25,6 +25,7 @@ void PeerService::poll(const Primary* primary) {
 bool PeerService::serve(Address from, const Pull& pull) {
   Pulled pulled{pull.shard, pull.from, ledger_.settled().length};
   if (!ledger_.holds().any()) pulled.unheld_before = ledger_.holds().carried();
+  pulled.erasures = context_.state().erasures().count();
   Offset next = pull.from;
   if (next < context_.log.span(pull.shard).begin) {
     // The asker would give up its own held records for a copy that can't be finished.

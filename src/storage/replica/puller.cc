@@ -67,7 +67,9 @@ std::optional<Landmark> Puller::on_pulled(Address from, const Pulled& pulled) {
   for (const Batch& batch : pulled.batches) {
     if (batch.shard != ledger_.shard() || (batch.end() > ledger_.end().length && !has_room(batch))) break;
     context_.counters.pulled_bytes += batch.entries.size();
-    if (batch.first == damage()) repair(batch, pulled.settled);
+    // A repair restores only the bad block, so it could bring an erased record's zeros without their mark.
+    if (batch.first == damage() && pulled.erasures <= context_.state().erasures().count())
+      repair(batch, pulled.settled);
     useful |= ledger_.add_batch(batch, pulled.settled);
   }
   if (!awaited) return std::nullopt;
@@ -84,7 +86,8 @@ std::optional<Landmark> Puller::on_pulled(Address from, const Pulled& pulled) {
 
 void Puller::repair(const Batch& batch, Offset vouched) {
   if (batch.first < ledger_.end().length && ledger_.is_alive(batch, vouched)) {
-    context_.log.repair(batch);
+    std::string redacted;
+    context_.log.repair(context_.redactor().clean(batch, redacted));
     failures_ = 0;
   }
 }

@@ -36,6 +36,12 @@ RecordRing::Cell RecordRing::cell_for(uint64_t offset) {
   return {hash_of(label_at(offset).position), static_cast<uint32_t>(offset % capacity_ / kWordBytes + 1)};
 }
 
+void RecordRing::clear() {
+  if (size_bytes() > 0) table_.zero();
+  begin_ = end_;
+  copies_ = 0;
+}
+
 void RecordRing::prefetch(uint64_t position) const { prefetch_memory(&table_[home_of(hash_of(position))]); }
 
 Bytes RecordRing::find(uint64_t position, uint16_t now) {

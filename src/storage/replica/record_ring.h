@@ -1,5 +1,5 @@
 // Copies of single entries of the log, found by their position, in fixed memory. Positions are never reused,
-// so a copy can't go stale. It loses none but the oldest, and only when told to.
+// so only an erasure makes a copy stale. It loses none but the oldest, and only when told to.
 #pragma once
 
 #include "base/buffer.h"
@@ -34,6 +34,7 @@ class RecordRing {
   const Label& oldest() { return label_at(begin_); }
   void drop_oldest();
   void renew_oldest();
+  void clear();
 
   size_t size_bytes() const { return end_ - begin_; }
 

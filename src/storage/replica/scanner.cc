@@ -34,7 +34,7 @@ Lookup Scanner::answer(const wire::Fetch& fetch, SeqNum snapshot, bool may_load,
   SeqNum reached;
   bool whole = true;
   for (size_t i = 0; i < stored_.size() && whole; ++i) {
-    if (!parse_row(fetch, stored_[i])) return Lookup::kDamaged;
+    if (!parse_row(postings_[i], fetch, stored_[i])) return Lookup::kDamaged;
     whole = add_row(postings_[i], fetch, snapshot, items, reached);
   }
   if (!whole || stored_.size() < postings_.size()) {
@@ -79,13 +79,14 @@ Lookup Scanner::read_rows(const wire::Fetch& fetch, bool may_load) {
   return all;
 }
 
-bool Scanner::parse_row(const wire::Fetch& fetch, Bytes entries) {
+bool Scanner::parse_row(const Posting& posting, const wire::Fetch& fetch, Bytes entries) {
   row_.clear();
   for (Entry entry; !entries.empty();) {
     if (!take_entry(entries, entry)) return false;
     if (!entry.is_record()) continue;
+    const SeqNum seq = posting.seq - posting.id_hash + row_.size() + 1;
     row_.push_back({selects(fetch, entry.record) ? entry.record.bytes : Bytes(),
-                    entry.continues && fetch.scan->batches});
+                    entry.continues && fetch.scan->batches, context_.is_erased(entry, seq)});
   }
   // A row has whole batches. For this reader, one ends with its last selected record.
   bool more_selected = false;
@@ -112,8 +113,13 @@ bool Scanner::add_row(const Posting& posting, const wire::Fetch& fetch, SeqNum s
     const SeqNum seq = posting.seq - from_last;
     if (seq <= fetch.after || seq > snapshot) continue;
     if (items.size() > fetch.limit_bytes) return false;
-    const auto [record, continues] = row_[row_.size() - 1 - from_last];
-    if (!record.empty()) append_item(items, seq, posting.time_ms | (continues ? kBatchContinues : 0), record);
+    auto [record, continues, erased] = row_[row_.size() - 1 - from_last];
+    const uint64_t time_ms = posting.time_ms | (continues ? kBatchContinues : 0);
+    if (RecordView view; erased && take_record(record, view)) {
+      append_tombstone(items, seq, time_ms, view);
+    } else if (!record.empty()) {
+      append_item(items, seq, time_ms, record);
+    }
     reached = fetch.backward ? seq - 1 : seq;
   }
   return true;

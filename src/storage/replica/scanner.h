@@ -18,13 +18,14 @@ class Scanner {
   struct Listed {
     Bytes record;  // Empty if it isn't selected.
     bool continues = false;
+    bool erased = false;
   };
 
   Lookup find_rows(const wire::Fetch& fetch, SeqNum snapshot);
   // Reads the first rows into `stored_`. All the reads start before any is waited for.
   Lookup read_rows(const wire::Fetch& fetch, bool may_load);
   // Fills `row_`. False if the entries are damaged.
-  [[nodiscard]] bool parse_row(const wire::Fetch& fetch, Bytes entries);
+  [[nodiscard]] bool parse_row(const Posting& posting, const wire::Fetch& fetch, Bytes entries);
   bool selects(const wire::Fetch& fetch, const RecordView& record) const;
   // False if the answer is full before the row's end. `reached` is the position behind the last record.
   [[nodiscard]] bool add_row(const Posting& posting, const wire::Fetch& fetch, SeqNum snapshot, Buffer& items,

@@ -1,0 +1,298 @@
+// An erased tag's data leaves every disk and cache, and nothing brings it back.
+#include "sim/stories/story.h"
+#include "wire/feed.h"
+
+namespace metalog::sim {
+namespace {
+
+constexpr const char* kSecret = "a person's address";
+
+class Erasing : public Story {
+ protected:
+  explicit Erasing(const ClusterOptions& options = {.id_grace_records = 10}) : Story(options) {}
+
+  // Returns its number. It has a link on the other shard.
+  SeqNum append_secret(const std::string& id = "secret", wire::HoldChange hold = {}) {
+    return append(tag, id, {.data = kSecret, .also = {other_tag}, .hold = hold});
+  }
+  wire::EraseCommand command() { return {tag, engine(0).tail()}; }
+  bool is_purged(const wire::EraseCommand& call) { return engine(0).erase(call); }
+  void erase() { is_purged(command()); }
+  void erase_and_wait() { engine(0).erase_and_wait(command()); }
+  std::string leak() { return cluster.find_on_disks(kSecret); }
+
+  // Has all that is there deleted from every log.
+  void lap() {
+    append_many(cluster.tag_on(0, "filler"), 60, 4000);
+    trim(cluster.state().tail() + 1);
+    cluster.run_for(17s);
+  }
+
+  static std::vector<std::string> ids_of(const Answer& page) {
+    std::vector<std::string> ids;
+    for (const ReadRecord& record : page.records) ids.push_back(record.id);
+    return ids;
+  }
+
+  void expect_erased_on_every_replica() {
+    for (const Node* node : cluster.nodes(Role::kStorage)) {
+      EXPECT_EQ(read_from(*node, tag).error, ErrorCode::kTrimmed) << node->member.name;
+      EXPECT_THAT(ids_of(read_from(*node, other_tag)), testing::Contains(kErasedId)) << node->member.name;
+    }
+  }
+};
+
+TEST_F(Erasing, TheTagReadsAsTrimmedAndItsNumbersStayAsTombstones) {
+  const SeqNum first = append_secret();
+  append(other_tag, "bystander", {.data = "kept data", .also = {tag}});
+  const SeqNum last = append(tag, "last", {.data = kSecret});
+  erase_and_wait();
+  EXPECT_EQ(leak(), "");
+  EXPECT_NE(cluster.find_on_disks("kept data"), "");
+
+  for (int boots = 0; boots < 2; ++boots, cluster.power_cycle_all(), cluster.settle()) {
+    const Answer read = engine(1).read(tag);
+    EXPECT_TRUE(read.error == ErrorCode::kTrimmed && read.seq == last + 1) << read;
+    EXPECT_EQ(engine(1).latest(tag).error, ErrorCode::kTrimmed);
+    EXPECT_EQ(engine(1).call(Read{.tag = tag, .limit = 1, .id = "secret"}).error, ErrorCode::kTrimmed);
+    EXPECT_THAT(ids_of(engine(1).read(other_tag)), ElementsAre(kErasedId, "bystander"));
+    EXPECT_THAT(ids_of(engine(1).read("", first - 1)), ElementsAre(kErasedId, "bystander", kErasedId));
+    EXPECT_EQ(engine(1).append(tag, "anew", {.if_last = SeqNum()}).seq, last);
+  }
+  const SeqNum later = append(tag, "later", {.if_last = last});
+  EXPECT_THAT(engine(1).read(tag, last).seqs(), ElementsAre(later));
+}
+
+TEST_F(Erasing, ARetryMakesNoRecordBeforeOrAfterThePurge) {
+  append_secret();
+  const Append retry = append_of(tag, "secret", {.data = kSecret, .also = {other_tag}});
+  for (Host* host : cluster.hosts(Role::kStorage))
+    host->disk().options.min_latency = host->disk().options.max_latency = 20ms;
+  erase();
+  for (int round = 0; round < 2; ++round, erase_and_wait()) {
+    const Answer answer = engine(1).call(retry);
+    EXPECT_TRUE(answer.error == ErrorCode::kTrimmed && !answer.retryable()) << answer;
+    EXPECT_THAT(answer.text, testing::HasSubstr("erased"));
+  }
+  EXPECT_EQ(engine(0).tail(), SeqNum(1));
+  EXPECT_EQ(leak(), "");
+}
+
+TEST_F(Erasing, ALateAttemptOfTheCallTakesNoLaterRecord) {
+  append_secret();
+  const wire::EraseCommand call = command();
+  is_purged(call);
+  const SeqNum later = append(tag, "later");
+  engine(1).erase_and_wait(call);
+  EXPECT_THAT(engine(1).read(tag, later - 1).seqs(), ElementsAre(later));
+  EXPECT_EQ(engine(0).call(wire::EraseCommand{tag, later + 1}).error, ErrorCode::kBeyondTail);
+}
+
+TEST_F(Erasing, AnAppendThatCrossesItKeepsItsDataUnderAllItsTags) {
+  append_secret();
+  const size_t slow = cluster.hold({.types = {storage::LinkAdded::kType}});
+  const Pending crossing =
+      engine(1).start(append_of(tag, "crossing", {.data = "new data", .also = {other_tag}}));
+  cluster.run_for(5ms);
+  erase();
+  network().remove_filter(slow);
+  ASSERT_TRUE(engine(1).await(crossing).ok());
+  cluster.run_for(2s);
+  EXPECT_THAT(ids_of(engine(0).read(other_tag)), ElementsAre(kErasedId, "crossing"));
+  EXPECT_EQ(leak(), "");
+}
+
+TEST_F(Erasing, GivenUpLinksAndDeadBatchesGoToo) {
+  append(tag, "first");
+  const size_t unanswered = cluster.drop({.types = {storage::LinkAdded::kType}});
+  const size_t unordered = cluster.drop({.types = kEntries, .from = cluster.primary(0).loops});
+  engine(1).call(append_of(tag, "given up", {.data = kSecret, .also = {other_tag}}), 20ms);
+  engine(1).call(append_of(tag, "dead", {.data = kSecret}), 20ms);
+  ASSERT_NE(leak(), "");
+  erase();
+  network().remove_filter(unanswered);
+  network().remove_filter(unordered);
+  erase_and_wait();
+  EXPECT_EQ(leak(), "");
+}
+
+TEST_F(Erasing, TrimmedRecordsLeaveRecycledFiles) {
+  for (int i = 0; i < 100; ++i) append(tag, text(i), {.data = kSecret + std::string(3000, 'd')});
+  trim(cluster.state().tail() + 1);
+  append_many(other_tag, 12);
+  cluster.run_for(1s);
+  ASSERT_NE(leak(), "");
+  erase_and_wait();
+  EXPECT_EQ(leak(), "");
+}
+
+TEST_F(Erasing, HeldCopiesGoUnderEveryTagAndTheIdsStayInUse) {
+  const SeqNum kept = append(other_tag, "kept", {.hold = wire::HoldChange::kHold});
+  const SeqNum erased = append_secret("secret", wire::HoldChange::kHold);
+  lap();
+  erase_and_wait();
+  EXPECT_EQ(leak(), "");
+  lap();
+  for (const Node* node : cluster.nodes(Role::kStorage)) {
+    node->wipe();
+    node->boot();
+    cluster.settle();
+    cluster.run_for(1s);
+  }
+  expect_erased_on_every_replica();
+  EXPECT_THAT(engine(1).read(other_tag).seqs(), ElementsAre(kept, erased));
+  EXPECT_EQ(engine(1).append(tag, "secret", {.data = kSecret, .also = {other_tag}}).error,
+            ErrorCode::kTrimmed);
+  EXPECT_EQ(leak(), "");
+}
+
+TEST_F(Erasing, TheWaitLastsUntilANodeThatWasDownHasPurged) {
+  append_secret();
+  cluster.settle();
+  const Node& away = *cluster.followers(0)[0];
+  away.crash();
+  const wire::EraseCommand call = command();
+  is_purged(call);
+  cluster.run_for(5s);
+  const auto completion = decode<wire::Completion>(engine(0).insist(call).text);
+  EXPECT_FALSE(completion->done);
+  EXPECT_THAT(completion->waiting_for, testing::HasSubstr(away.member.name));
+  away.boot();
+  engine(0).erase_and_wait(call);
+  EXPECT_EQ(leak(), "");
+  expect_erased_on_every_replica();
+}
+
+TEST_F(Erasing, AReplicaHidesTheDataThatItHasYetToPurge) {
+  append_secret();
+  append_many(cluster.tag_on(0, "filler"), 60, 4000);
+  cluster.settle();
+  const Node& full = *cluster.followers(0)[0];
+  full.disk().options.capacity_bytes = 1;
+  erase();
+  cluster.run_for(1s);
+  ASSERT_NE(leak(), "");
+  expect_erased_on_every_replica();
+  full.disk().options.capacity_bytes = 1024 * kMiB;
+  erase_and_wait();
+  EXPECT_EQ(leak(), "");
+}
+
+TEST_F(Erasing, AReplicaThatHasNotHeardOfItIsNotBelieved) {
+  append_secret();
+  cluster.settle();
+  const Node& deaf = *cluster.followers(0)[0];
+  const size_t no_news = cluster.drop({.types = {wire::Update::kType}, .to = deaf.loops});
+  erase();
+  cluster.drop({.types = {wire::Fetch::kType}, .to = cluster.primary(0).loops});
+  for (int i = 0; i < 5; ++i) {
+    EXPECT_EQ(engine(1).read(tag).error, ErrorCode::kTrimmed);
+    EXPECT_THAT(ids_of(engine(1).read(other_tag)), ElementsAre(kErasedId));
+    EXPECT_THAT(ids_of(engine(1).read("")), ElementsAre(kErasedId));
+  }
+  EXPECT_FALSE(read_from(deaf, tag).ok());
+  network().remove_filter(no_news);
+}
+
+TEST_F(Erasing, AnEnginesCacheAndReadAheadForgetIt) {
+  append_many(cluster.tag_on(0, "filler"), 30);
+  const SeqNum erased = append_secret();
+  append_many(cluster.tag_on(0, "filler"), 30);
+  Read scan{.limit = 10};
+  for (int page = 0; page < 3; ++page) scan.after = engine(1).call(scan).next;
+  ASSERT_EQ(scan.after + 1, erased);
+  for (int i = 0; i < 5; ++i) EXPECT_TRUE(engine(1).latest(tag).ok() && engine(1).latest(other_tag).ok());
+  ASSERT_GT(engine(1).host().metric("engine_local_reads_total"), 0);
+  erase();
+  EXPECT_EQ(engine(1).latest(tag).error, ErrorCode::kTrimmed);
+  EXPECT_THAT(ids_of(engine(1).latest(other_tag)), ElementsAre(kErasedId));
+  EXPECT_EQ(ids_of(engine(1).call(scan)).at(0), kErasedId);
+}
+
+TEST_F(Erasing, ABatchThatComesAfterThePurgeIsRedacted) {
+  const Node& lagging = *cluster.followers(0)[0];
+  if (&cluster.primary(1) == &lagging) fail_over(1);
+  const size_t slow = cluster.hold({.types = kEntries, .to = lagging.loops});
+  append_secret();
+  erase_and_wait();
+  network().remove_filter(slow);
+  cluster.settle();
+  EXPECT_EQ(leak(), "");
+  expect_erased_on_every_replica();
+}
+
+TEST_F(Erasing, ADamagedBlockIsRepairedAndThenPurged) {
+  append_secret();
+  append(tag, "neighbour", {.data = "some other bytes"});
+  append_many(cluster.tag_on(0, "filler"), 60, 4000);
+  cluster.settle();
+  corrupt(*cluster.followers(0)[0], "some other bytes");
+  erase_and_wait();
+  EXPECT_EQ(leak(), "");
+  expect_erased_on_every_replica();
+}
+
+// The record's mark lies in another block than its data.
+TEST_F(Erasing, AReplicaThatHasNotHeardOfItTakesNoRepairFromOneThatHas) {
+  append(tag, "long", {.data = std::string(6000, 'd') + kSecret + std::string(6000, 'd')});
+  append_many(cluster.tag_on(0, "filler"), 60, 4000);
+  cluster.settle();
+  const Node& deaf = *cluster.followers(0)[0];
+  const size_t no_news = cluster.drop({.types = {wire::Update::kType}, .to = deaf.loops});
+  erase();
+  cluster.run_for(200ms);
+  corrupt(deaf, kSecret);
+  cluster.run_for(15s);
+  EXPECT_EQ(deaf.host().metric("log_bad_blocks"), 1);
+  network().remove_filter(no_news);
+  erase_and_wait();
+  EXPECT_EQ(leak(), "");
+}
+
+TEST_F(Erasing, APowerCutAtAnyMomentLosesNoOtherRecord) {
+  std::vector<SeqNum> others;
+  const std::string spared = cluster.tag_on(0, "spared");
+  for (Duration delay = 0ms; delay < 60ms; delay += 2ms) {
+    append_secret(text(delay / 1ms));
+    others.push_back(append(spared, text(delay / 1ms)));
+    erase();
+    cluster.run_for(delay);
+    cluster.power_cycle_all();
+    cluster.settle();
+  }
+  erase_and_wait();
+  cluster.power_cycle_all();
+  EXPECT_EQ(leak(), "");
+  expect_on_every_replica(spared, others);
+}
+
+struct ErasingMany : Erasing, testing::WithParamInterface<bool> {
+  ErasingMany() : Erasing({.kept_erasures = GetParam() ? 1u : 100u}) {}
+};
+
+// Whether or not the metalog still lists the erasure.
+TEST_P(ErasingMany, AnOldCopyOfADiskBringsNothingBack) {
+  append_secret();
+  const SeqNum kept = append(cluster.tag_on(0, "spared"), "kept");
+  cluster.settle();
+  const Node& node = *cluster.followers(0)[0];
+  const Folder old = node.disk().backup();
+  erase_and_wait();
+  for (int i = 0; i < 3; ++i) engine(0).erase_and_wait({cluster.tag_on(0, text("another", i)), kept});
+  ASSERT_EQ(cluster.state().erasures().forgotten() > 0, GetParam());
+
+  node.crash();
+  node.disk().restore(old);
+  node.boot();
+  cluster.settle();
+  expect_erased_on_every_replica();
+  expect_on_every_replica(cluster.tag_on(0, "spared"), {kept});
+  EXPECT_EQ(engine(1).append(tag, "secret").error, ErrorCode::kTrimmed);
+  cluster.run_for(1s);
+  EXPECT_EQ(leak(), "");
+}
+
+INSTANTIATE_TEST_SUITE_P(Forgotten, ErasingMany, testing::Bool());
+
+}  // namespace
+}  // namespace metalog::sim
