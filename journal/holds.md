@@ -82,9 +82,6 @@ wedge a workflow once they passed 1 MiB. So it names them, and they keep the his
 that gets a signal in every round trip can starve.
 
 ## What remains
-- **Erasing.** None of it is built. The formats leave room: a further value of `HoldChange` for the command, a further kind of frame for an ID without data, and a further
-  key among the commands. It needs a numbered or fenced entry that empties engines' caches and scans' read-ahead, the same entry in each shard that has a link,
-  tombstones in scans, and a rewrite of blocks, drafts, spare segments and held files.
 - **The cost.** Read a pass's records in the log's order, prefetch its index lookups, and give a hold one posting instead of eight. Nobody has yet measured
   ten million held tags, a long run's memory, or work without holds against the commit before them.
 - A rewrite of the held file holds up the next pass, and so the freeing of that shard's log.

@@ -193,6 +193,21 @@ struct Release {
   std::optional<Milliseconds> timeout;
 };
 
+// Erases the data of the records whose home tag this is, for good. It needs the admin right.
+struct Erase {
+  std::string_view tag;
+  // The tail when the call began, which is filled in if it is missing. A repeat with the same one takes no
+  // later record, and tells how far the purge has got.
+  std::optional<uint64_t> upto;
+  std::optional<Milliseconds> timeout;
+};
+
+struct Erased {
+  uint64_t upto = 0;
+  bool purged = false;      // No storage node's disk has the data any more.
+  std::string waiting_for;  // Otherwise, for a person.
+};
+
 // One page of the held tags that begin with `prefix`.
 struct ListHeld {
   std::string_view prefix;

@@ -2,8 +2,8 @@
 // so it can be interrupted and run again.
 #include <CLI/CLI.hpp>
 #include <iostream>
-#include <thread>
 
+#include "cli/see_through.h"
 #include "cli/target.h"
 #include "node/admin.h"
 #include "node/config_file.h"
@@ -19,23 +19,6 @@ struct MemberFlags {
   std::string config;
   std::string role;
 };
-
-Status see_through(client::Client& client, const wire::Command& command, const std::string& outcome) {
-  constexpr int kMaxFailuresInARow = 3;
-  std::string shown;
-  for (int failures = 0;; std::this_thread::sleep_for(200ms)) {
-    const Result<wire::Completion> progress = ask_sequencer<wire::Completion>(client, command);
-    failures = progress ? 0 : failures + 1;
-    if (!progress && (progress.failure().error_number != EAGAIN || failures == kMaxFailuresInARow)) {
-      return progress.failure();
-    }
-    if (progress && progress->done) break;
-    const std::string line = progress ? "Waiting for " + progress->waiting_for : progress.failure().message;
-    if (std::exchange(shown, line) != line) std::cout << line << "..." << std::endl;
-  }
-  std::cout << outcome << std::endl;
-  return {};
-}
 
 Result<Member> member_in(const Config& config, const std::string& name) {
   const NodeConfig* node = config.find(name);

@@ -1,7 +1,8 @@
-// append, read, latest, tail, trim, release and held.
+// append, read, latest, tail, trim, release, held and erase.
 #include <CLI/CLI.hpp>
 #include <iostream>
 
+#include "cli/see_through.h"
 #include "cli/streams.h"
 #include "cli/target.h"
 #include "cli/validators.h"
@@ -34,6 +35,7 @@ struct Arguments {
   bool backward = false;
   bool follow = false;
   bool forget = false;
+  bool wait = false;
   bool json = false;
 };
 
@@ -118,6 +120,14 @@ Status release(const Arguments& arguments, Client& client) {
   return done ? Status() : failure_of(done.error());
 }
 
+Status erase(const Arguments& arguments, Client& client) {
+  const auto erased = client.erase({.tag = arguments.tag});
+  if (!erased) return failure_of(erased.error());
+  if (!arguments.wait) return {};
+  return see_through(client, wire::EraseCommand{arguments.tag, SeqNum(erased->upto)},
+                     "No storage node's disk has the data any more.");
+}
+
 std::string line_of(const client::HeldTag& held, bool as_json) {
   const uint64_t now_ms = unix_time_ms();
   if (as_json) return json::of(held, now_ms) + '\n';
@@ -146,7 +156,8 @@ void add_record_commands(CLI::App& app) {
                        Status (*action)(const Arguments&, Client&)) {
     CLI::App* command = app.add_subcommand(name, description);
     arguments->target.add_options(*command);
-    if (action != trim && action != release) command->add_flag("--json", arguments->json, "Print JSON");
+    if (action != trim && action != release && action != erase)
+      command->add_flag("--json", arguments->json, "Print JSON");
     on_run(*command, [arguments, action] {
       return arguments->target.with_client([&](Client& client) { return action(*arguments, client); });
     });
@@ -199,6 +210,10 @@ void add_record_commands(CLI::App& app) {
 
   command = add("held", "List the held tags, with the age of their oldest record and their size", held);
   command->add_option("PREFIX", arguments->tag, "Only the tags that begin with this");
+
+  command = add("erase", "Remove the data of a tag's records, for good", erase);
+  command->add_option("TAG", arguments->tag, "Their home tag")->required();
+  command->add_flag("--wait", arguments->wait, "Return only once no storage node's disk has the data");
 }
 
 }  // namespace metalog::cli

@@ -52,6 +52,7 @@ void add_recording_command(CLI::App& app) {
   command.add_option("--seed", settings.seed, "Draws the calls (default: at random)");
   command.add_option("--keep", settings.keep_records,
                      "Trim and forget all but this many records of the WHOLE log (default: never trim)");
+  command.add_flag("--erase", settings.erases, "Erase one of its tags now and then");
   command.add_flag("--probe", settings.probe, "Only plain appends and reads of 256 tags, to measure stalls");
   on_run(command, [arguments] { return record(*arguments); });
 }

@@ -1,5 +1,6 @@
 #include "client/answers.h"
 
+#include "wire/admin.h"
 #include "wire/hold.h"
 
 namespace metalog::client {
@@ -27,6 +28,14 @@ std::optional<Appended> appended_of(const Message& answer) {
 std::optional<std::string> result_of(const Message& answer) {
   const auto message = answer.as<wire::Done>();
   return message ? std::optional(std::string(message->result)) : std::nullopt;
+}
+
+Reply<Erased> erased_of(const Reply<std::string>& result, uint64_t upto) {
+  if (!result) return result.error();
+  const auto completion = decode<wire::Completion>(*result);
+  if (!completion)
+    return Error{.outcome = Outcome::kUnknown, .message = "the sequencer's answer is malformed"};
+  return Erased{upto, completion->done, completion->waiting_for};
 }
 
 std::optional<HeldPage> held_page_of(const Message& answer) {

@@ -11,5 +11,7 @@ std::optional<Page> page_of(const Message& answer);
 std::optional<Appended> appended_of(const Message& answer);
 std::optional<std::string> result_of(const Message& answer);
 std::optional<HeldPage> held_page_of(const Message& answer);
+// From the result of the command.
+Reply<Erased> erased_of(const Reply<std::string>& result, uint64_t upto);
 
 }  // namespace metalog::client

@@ -5,6 +5,7 @@
 #include <boost/asio/post.hpp>
 #include <thread>
 
+#include "client/answers.h"
 #include "client/dispatcher.h"
 
 namespace metalog::client {
@@ -120,6 +121,24 @@ Reply<std::string> Client::release(Release release) {
 }
 
 Reply<HeldPage> Client::held(const ListHeld& list) { return worker().start<HeldPage>(list).get(); }
+
+Reply<Erased> Client::erase(Erase erase) {
+  if (!erase.upto) {
+    const Reply<Page> page = read({.limit = 0, .timeout = erase.timeout});
+    if (!page) return page.error();
+    erase.upto = page->upto;
+  }
+  return erased_of(worker().start<std::string>(erase).get(), *erase.upto);
+}
+
+Reply<Erased> Client::erase_and_wait(Erase erase) {
+  constexpr Milliseconds kPause{200};
+  for (;; std::this_thread::sleep_for(kPause)) {
+    Reply<Erased> erased = this->erase(erase);
+    if (!erased || erased->purged) return erased;
+    erase.upto = erased->upto;
+  }
+}
 
 Reply<std::string> Client::admin(std::string_view command) {
   return worker().start<std::string>(Command{command}).get();

@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "base/text.h"
+#include "wire/admin.h"
 #include "wire/hold.h"
 #include "wire/scan.h"
 #include "wire/workflow.h"
@@ -178,6 +179,13 @@ std::optional<Error> prepare(const Release& release, Request& request) {
   if (const auto broken = broken_tag_limit(release.tag)) return error_of(*broken);
   fill(request, wire::Release{0, 0, release.tag, as_seq(release.upto), as_seq(release.before)},
        release.timeout);
+  return std::nullopt;
+}
+
+std::optional<Error> prepare(const Erase& erase, Request& request) {
+  if (const auto broken = broken_tag_limit(erase.tag)) return error_of(*broken);
+  const wire::Command command = wire::EraseCommand{std::string(erase.tag), SeqNum(erase.upto.value())};
+  fill(request, wire::Admin{.command = encoded(command)}, erase.timeout);
   return std::nullopt;
 }
 

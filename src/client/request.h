@@ -33,6 +33,8 @@ struct ListPartitions {};
 [[nodiscard]] std::optional<Error> prepare(const Read& read, Request& request);
 [[nodiscard]] std::optional<Error> prepare(const Trim& trim, Request& request);
 [[nodiscard]] std::optional<Error> prepare(const Release& release, Request& request);
+// It must have its `upto`.
+[[nodiscard]] std::optional<Error> prepare(const Erase& erase, Request& request);
 [[nodiscard]] std::optional<Error> prepare(const ListHeld& list, Request& request);
 [[nodiscard]] std::optional<Error> prepare(const ListPartitions& list, Request& request);
 [[nodiscard]] std::optional<Error> prepare(const Command& command, Request& request);

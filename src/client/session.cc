@@ -3,6 +3,7 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/steady_timer.hpp>
 
+#include "client/answers.h"
 #include "client/dispatcher.h"
 
 namespace metalog::client {
@@ -63,6 +64,19 @@ void Session::release(const Release& release, Callback<std::string> done) {
 
 void Session::held(const ListHeld& list, Callback<HeldPage> done) {
   dispatcher_->start(list, std::move(done));
+}
+
+// The session may move, but its dispatcher outlives every callback.
+void Session::erase(const Erase& erase, Callback<Erased> done) {
+  const auto start = [&dispatcher = *dispatcher_, tag = std::string(erase.tag), timeout = erase.timeout,
+                      done](uint64_t upto) {
+    dispatcher.start(Erase{tag, upto, timeout},
+                     Callback<std::string>(
+                         [done, upto](const Reply<std::string>& result) { done(erased_of(result, upto)); }));
+  };
+  if (erase.upto) return start(*erase.upto);
+  read({.limit = 0, .timeout = erase.timeout},
+       [start, done](const Reply<Page>& page) { page ? start(page->upto) : done(page.error()); });
 }
 
 void Session::partitions(Callback<std::string> done) {

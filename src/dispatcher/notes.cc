@@ -4,6 +4,7 @@
 
 #include "base/backoff.h"
 #include "base/random.h"
+#include "wire/record.h"
 #include "wire/workflow.h"
 
 namespace metalog::dispatcher {
@@ -74,7 +75,8 @@ void make_running(Table& table, Table::Handle handle) {
 
 std::optional<Table::Handle> apply_note(Table& table, Bytes note_tag, const client::Record& note) {
   if (note.tag == note_tag && note.id.starts_with(kGonePrefix)) apply_gone(table, note.data);
-  if (!wire::is_note(note.id)) return std::nullopt;
+  // An erased note may have been the result, and a call finds that out.
+  if (!wire::is_note(note.id) && note.id != kErasedId) return std::nullopt;
   const auto handle = note.id == kStartId ? table.add(note.tag) : table.find(note.tag);
   if (!handle) return std::nullopt;
   Workflow& workflow = table.at(*handle);

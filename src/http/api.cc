@@ -86,6 +86,13 @@ std::string render_latest(const client::Page& page) {
 
 std::string render_tail(const client::Page& page) { return R"({"seq":)" + std::to_string(page.upto) + "}"; }
 
+Response answer_when_erased(const client::Erased& erased) {
+  std::string body = text(R"({"upto":)", erased.upto, R"(,"purged":)", erased.purged ? "true" : "false",
+                          R"(,"waiting_for":)");
+  erased.purged ? void(body += "null") : json::append_string(body, erased.waiting_for);
+  return {200, body + "}"};
+}
+
 Response answer_with_held(const client::HeldPage& page) {
   const uint64_t now_ms = unix_time_ms();
   std::string body = R"({"tags":[)";
@@ -226,6 +233,7 @@ std::variant<Response, Api::Handler> Api::route(const Request& request) {
                                       {"/v1/tail", tail, nullptr, "GET, HEAD"},
                                       {"/v1/trim", nullptr, trim, "POST"},
                                       {"/v1/release", nullptr, release, "POST"},
+                                      {"/v1/erase", nullptr, erase, "POST"},
                                       {"/v1/held", held, nullptr, "GET, HEAD"},
                                       {"/v1/workflows/start", nullptr, start_workflow, "POST"},
                                       {"/v1/workflows/signal", nullptr, signal_workflow, "POST"},
@@ -334,6 +342,12 @@ void Api::release(Exchange& exchange) {
                                 exchange.timeout};
   if (client::Session* session = exchange.begin())
     session->release(release, exchange.answer(answer_when_done));
+}
+
+void Api::erase(Exchange& exchange) {
+  const std::string tag = take_needed(exchange.query, "tag");
+  const client::Erase erase{tag, exchange.query.take_number("upto"), exchange.timeout};
+  if (client::Session* session = exchange.begin()) session->erase(erase, exchange.answer(answer_when_erased));
 }
 
 void Api::held(Exchange& exchange) {

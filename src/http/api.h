@@ -33,6 +33,7 @@ class Api final : public Service {
   static void tail(Exchange& exchange);
   static void trim(Exchange& exchange);
   static void release(Exchange& exchange);
+  static void erase(Exchange& exchange);
   static void held(Exchange& exchange);
   static void start_workflow(Exchange& exchange);
   static void signal_workflow(Exchange& exchange);

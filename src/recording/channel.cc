@@ -83,6 +83,16 @@ void Channel::release(const client::Release& release, client::Callback<std::stri
   session_.release(release, std::move(done));
 }
 
+void Channel::erase(const client::Erase& erase) {
+  const wire::EraseCommand command{std::string(erase.tag), SeqNum(erase.upto.value())};
+  session_.erase(erase,
+                 [this, command, start = HistoryFile::now()](const client::Reply<client::Erased>& reply) {
+                   if (!records(command.tag)) return;
+                   reply ? history_->add(start, via_, command, wire::Done())
+                         : history_->add(start, via_, command, wire_form(reply.error()));
+                 });
+}
+
 void Channel::trim(const client::Trim& trim, client::Callback<std::string> done) {
   if (history_ != nullptr) done = recorded<wire::Trim>(*history_, via_, trim, std::move(done));
   session_.trim(trim, std::move(done));

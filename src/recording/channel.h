@@ -52,6 +52,8 @@ class Channel {
   void append(const client::Batch& batch, client::Callback<client::Appended> done);
   void read(const client::Read& read, client::Callback<client::Page> done);
   void release(const client::Release& release, client::Callback<std::string> done);
+  // It must have its `upto`.
+  void erase(const client::Erase& erase);
   void trim(const client::Trim& trim, client::Callback<std::string> done);
 
   client::Session& session() { return session_; }

@@ -45,6 +45,13 @@ void MixedCalls::start_one() {
   read_range();
 }
 
+void MixedCalls::erase_one() {
+  if (recent_appends_.empty()) return;
+  const std::string& tag =
+      held_.empty() || random_.chance(0.7) ? draw_recent().tag : held_[random_.below(held_.size())].tag;
+  channels_.any(random_).erase({tag, tail_});
+}
+
 std::string MixedCalls::draw_tag() {
   const uint64_t draw = random_.below(100);
   if (draw < 25) return text("hot/", random_.below(kHotTags));

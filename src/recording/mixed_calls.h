@@ -13,6 +13,8 @@ class MixedCalls {
 
   // Starts one call, or a few that race.
   void start_one();
+  // Erases the tag of a recent append, which retries and reads will come back to.
+  void erase_one();
   // The newest appends, whatever became of them.
   const std::deque<AppendCall>& recent_appends() const { return recent_appends_; }
   void saw_trim(uint64_t before) { trimmed_before_ = std::max(trimmed_before_, before); }

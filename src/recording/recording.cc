@@ -69,7 +69,7 @@ class Recording {
       if (!settings_.probe && !scanning_ && (scan_behind_ || now >= next_scan)) {
         next_scan = now + 100ms;
         scan();
-        if (random_.chance(0.1)) trim();
+        if (random_.chance(0.1)) trim_and_erase();
       }
       loop_.poll(std::min<Duration>(next_call - now, 10ms));
     }
@@ -105,7 +105,8 @@ class Recording {
   }
 
   // Markers are forgotten at times at once, at times later, and at times not.
-  void trim() {
+  void trim_and_erase() {
+    if (settings_.erases) mixed_.erase_one();
     if (settings_.keep_records == 0 || scanned_ <= settings_.keep_records) return;
     client::Trim trim{.before = scanned_ - settings_.keep_records, .forget = random_.chance(0.3)};
     if (trim.forget && random_.chance(0.5))

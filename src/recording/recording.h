@@ -17,6 +17,7 @@ struct Settings {
   Duration length = 10s;
   // If not zero, records further than this behind the tail are trimmed, once they have been read.
   uint64_t keep_records = 0;
+  bool erases = false;  // Now and then, one of its own tags.
   // In place of the mixed workload: plain appends and reads of many tags, whose waits show a stall.
   bool probe = false;
   // How long the final read-back may go without an answer.

@@ -146,8 +146,8 @@ def parse_arguments() -> argparse.Namespace:
 def run_faults(cluster: Cluster, arguments: argparse.Namespace) -> None:
     rounds = Rounds(cluster, allowed_faults(cluster, arguments.only), arguments)
     recorders = [
-        Recorder(cluster.client, 2 * arguments.seed + index, arguments.rate // 2, "--keep", str(keep))
-        for index, keep in enumerate([arguments.keep, 0])
+        Recorder(cluster.client, 2 * arguments.seed + index, arguments.rate // 2, *flags)
+        for index, flags in enumerate([["--keep", str(arguments.keep)], ["--erase"]])
     ]
     backups = Backups(cluster, arguments.restores, arguments.seed)
     try:

@@ -9,6 +9,7 @@ from email.utils import parsedate_to_datetime
 
 from api import Api
 from local_cluster import LocalCluster
+from watching import eventually
 
 
 class Records(unittest.TestCase):
@@ -54,6 +55,18 @@ class Records(unittest.TestCase):
         self.assertEqual(self.held("snapshotted"), ["snapshotted"])
         self.assertEqual(self.api.call("POST", "/v1/release", b"{}", None, {"tag": "snapshotted"}), (200, {}))
         self.assertEqual(self.held("snapshotted"), [])
+
+    def test_erasing_until_it_is_purged(self):
+        self.api.append(b"address", tag="person")
+        status, first = self.api.call("POST", "/v1/erase", None, None, {"tag": "person"})
+        self.assertEqual(status, 200)
+        self.assert_refused(self.other.get("/v1/records", tag="person"), 410, "trimmed")
+        later = self.api.append(b"new", tag="person")[1]["seq"]
+        repeat = {"tag": "person", "upto": first["upto"]}
+        done = (200, {"upto": first["upto"], "purged": True, "waiting_for": None})
+        eventually("the purge", lambda: self.other.call("POST", "/v1/erase", None, None, repeat) == done)
+        self.assertEqual(self.api.get("/v1/records/latest", tag="person")[1]["record"]["seq"], later)
+        self.assert_refused(self.api.call("POST", "/v1/erase", None, None, {}), 400, "invalid")
 
     def test_holding_listing_and_releasing(self):
         self.api.append(b"", tag="kept/a", hold="true")

@@ -12,6 +12,7 @@ TOKENS = {
     "token": ["--all"],
     "reader_token": ["--read", "a/"],
     "writer_token": ["--append", "a/"],
+    "admin_token": ["--admin"],
     "expired_token": ["--all", "--expires", "1ms"],
 }
 

@@ -1,5 +1,6 @@
 """A cluster made by `metalog up` in a temporary folder, for tests in Python."""
 
+import contextlib
 import json
 import os
 import shutil
@@ -38,3 +39,14 @@ class LocalCluster:
     def close(self) -> None:
         self.run("down")
         shutil.rmtree(self.dir)
+
+
+def files_with(folder: Path, content: bytes) -> list[Path]:
+    """The files under the folder that have these bytes. A running node may delete some meanwhile."""
+    found = []
+    for parent, _, names in os.walk(folder):
+        for path in (Path(parent, name) for name in names):
+            with contextlib.suppress(FileNotFoundError):
+                if path.is_file() and content in path.read_bytes():
+                    found.append(path)
+    return found

@@ -1,3 +1,5 @@
+import { setTimeout as sleep } from "node:timers/promises";
+
 import { followedPages, recordsOf, snapshotPages } from "./paging.js";
 import * as request from "./request.js";
 import { Session } from "./session.js";
@@ -10,6 +12,7 @@ import type {
   ClientOptions,
   Data,
   Entry,
+  EraseOptions,
   FollowOptions,
   HeldTag,
   LatestOptions,
@@ -22,6 +25,8 @@ import type {
   TrimOptions,
 } from "./values.js";
 import { firstRecordOf, pageOf, tailOf } from "./wire.js";
+
+const PURGE_PAUSE_MS = 200;
 
 /**
  * Connects on first use. Calls share one connection, and what one turn of the event loop starts goes out
@@ -85,6 +90,13 @@ export class Client {
   async release(tag: string, options: ReleaseOptions = {}): Promise<void> {
     const upto = options.before === undefined ? await this.tail(options) : undefined;
     return this.#call(() => request.release(tag, upto, options.before), options);
+  }
+
+  /** Removes the data of the records with this home tag, for good. It needs the admin right. */
+  async erase(tag: string, options: EraseOptions = {}): Promise<void> {
+    const upto = await this.tail(options);
+    while (!(await this.#call(() => request.erase(tag, upto), options)) && options.wait === true)
+      await sleep(PURGE_PAUSE_MS);
   }
 
   /** The held tags that begin with `prefix`, in no useful order. The timeout is for each page. */

@@ -147,6 +147,19 @@ export function held(prefix: string, cursor: string): Request<wire.HeldPage> {
   return { type: wire.LIST_HELD, body: out.take(), decode: wire.heldPageOf, waitMs: 0, needsQuorum: true };
 }
 
+/** `upto` is the tail when the call began. The result says whether no disk has the data any more. */
+export function erase(tag: string, upto: bigint): Request<boolean> {
+  out.discard();
+  out.u32(0);
+  out.u8(wire.ERASE_COMMAND);
+  const tagAt = out.size;
+  out.u32(0);
+  out.setU32(tagAt, name("a tag", tag, MAX_TAG_BYTES));
+  out.u64(upto);
+  out.setU32(0, out.size - 4);
+  return { type: wire.ADMIN, body: out.take(), decode: wire.completionOf, waitMs: 0, needsQuorum: true };
+}
+
 export function functionKeys(prefix: string): Request<Buffer[]> {
   out.discard();
   sizedPrefix(prefix);

@@ -109,6 +109,11 @@ export interface ReleaseOptions extends CallOptions {
   before?: Seq;
 }
 
+export interface EraseOptions extends CallOptions {
+  /** Return only once no storage node's disk has the data, however long that takes. */
+  wait?: boolean;
+}
+
 export interface HeldTag {
   tag: string;
   /** The oldest record that it keeps, or 0. */

@@ -7,6 +7,7 @@ export const WELCOME = 2;
 export const READ = 5;
 export const PAGE = 6;
 export const TRIM = 7;
+export const ADMIN = 8;
 export const DONE = 9;
 export const ERROR = 10;
 export const ASK_PROGRESS = 11;
@@ -17,6 +18,7 @@ export const DATED_APPEND = 16;
 export const DATED_APPENDED = 17;
 export const RELEASE = 19;
 export const LIST_HELD = 20;
+export const ERASE_COMMAND = 5;
 export const SCAN = 24;
 export const FUNCTION_KEYS = 28;
 export const MAX_MESSAGE_BYTES = 16 << 20;
@@ -168,6 +170,12 @@ export function heldPageOf(answer: Reader): HeldPage {
     });
   }
   return page;
+}
+
+export function completionOf(answer: Reader): boolean {
+  answer.expect(DONE);
+  answer.skip(4);
+  return answer.u8() !== 0;
 }
 
 export function keysOf(answer: Reader): Buffer[] {

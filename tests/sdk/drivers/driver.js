@@ -99,6 +99,7 @@ const operations = {
   by_seq: (client, it) => client.bySeq(it.seq, it),
   tail: (client, it) => client.tail(it),
   trim: (client, it) => client.trim(it.before, it),
+  erase: (client, it) => client.erase(it.tag, it),
   release: (client, it) => client.release(it.tag, it),
   held: (client, it) => collect(client, client.held(it.prefix), it),
   close: (client) => client.close(),

@@ -6,13 +6,14 @@ from struct import Struct
 from .errors import MetalogError, error_for
 from .values import Appended, ContinuedRecord, HeldPage, HeldTag, Page, Record
 
-HELLO, WELCOME, READ, PAGE, TRIM, DONE, ERROR = 1, 2, 5, 6, 7, 9, 10
+HELLO, WELCOME, READ, PAGE, TRIM, ADMIN, DONE, ERROR = 1, 2, 5, 6, 7, 8, 9, 10
 ASK_PROGRESS, PROGRESS = 11, 12
 RESUME, LIFE = 14, 15
 DATED_APPEND, DATED_APPENDED = 16, 17
 RELEASE, LIST_HELD = 19, 20
 # What an append does to its tag's hold.
 UNCHANGED, HOLDS, RELEASES, HOLDS_IF_NEW = b"\0", b"\1", b"\2", b"\3"
+ERASE_COMMAND = b"\5"
 SCAN = 24
 FUNCTION_KEYS = 28
 _BATCH_CONTINUES = 1 << 63  # In an item's time.
@@ -100,6 +101,11 @@ def held_page_of(message: bytes) -> HeldPage:
         tags.append(HeldTag(tag, *_HELD.unpack_from(message, at)))
         at += _HELD.size
     return HeldPage(tags, cursor or None)
+
+
+def completion_of(message: bytes) -> bool:
+    done_of(message)
+    return message[_RESULT_AT] != 0
 
 
 def keys_of(message: bytes) -> list[bytes]:

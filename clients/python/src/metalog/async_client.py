@@ -139,6 +139,15 @@ class AsyncClient(Configured):
         upto = await self.tail(timeout=timeout) if before is None else None
         await self._submit(request.release(tag, before=before, upto=upto, timeout=timeout))
 
+    async def erase(self, tag: str, *, wait: bool = False, timeout: float | None = None) -> None:
+        """Removes the data of the records with this home tag, for good. It needs the admin right.
+
+        With `wait` it returns only once no storage node's disk has the data, however long that takes.
+        """
+        erasure = request.erase(tag, await self.tail(timeout=timeout), timeout=timeout)
+        while not await self._submit(erasure) and wait:
+            await asyncio.sleep(request.PURGE_PAUSE_SECONDS)
+
     async def held(self, prefix: str = "") -> AsyncIterator[HeldTag]:
         """The held tags that begin with `prefix`, in no useful order."""
         cursor: str | None = ""

@@ -159,6 +159,15 @@ class Client(Configured):
         upto = self.tail(timeout=timeout) if before is None else None
         self.call(request.release(tag, before=before, upto=upto, timeout=timeout))
 
+    def erase(self, tag: str, *, wait: bool = False, timeout: float | None = None) -> None:
+        """Removes the data of the records with this home tag, for good. It needs the admin right.
+
+        With `wait` it returns only once no storage node's disk has the data, however long that takes.
+        """
+        erasure = request.erase(tag, self.tail(timeout=timeout), timeout=timeout)
+        while not self.call(erasure) and wait:
+            time.sleep(request.PURGE_PAUSE_SECONDS)
+
     def held(self, prefix: str = "") -> Iterator[HeldTag]:
         """The held tags that begin with `prefix`, in no useful order."""
         cursor: str | None = ""

@@ -22,6 +22,7 @@ MAX_BATCH_RECORDS = 1000
 MAX_BATCH_BYTES = 2 << 20
 MAX_PAGE_RECORDS = 100_000
 MAX_SHARES = 4096
+PURGE_PAUSE_SECONDS = 0.2
 # Longer times are cut to this, so that two of them add up within the wire's 32 bits of milliseconds.
 _LONGEST_SECONDS = 2_000_000.0
 
@@ -166,6 +167,14 @@ def held(prefix: str = "", *, cursor: str | None = None, timeout: float | None =
     names = (("the prefix", prefix), ("the cursor", cursor))
     body = b"".join(_sized(_name(what, text, MAX_TAG_BYTES) if text else b"") for what, text in names)
     return Request(_wire.LIST_HELD, body, _wire.held_page_of, timeout)
+
+
+def erase(tag: str, upto: int, *, timeout: float | None = None) -> Request[bool]:
+    """`upto` is the tail when the call began. The result says whether no disk has the data any more."""
+    name = _tag(tag)
+    date = _wire.SINCE.pack(checked_number("upto", upto))
+    command = _wire.ERASE_COMMAND + _wire.U32.pack(len(name)) + name + date
+    return Request(_wire.ADMIN, _wire.U32.pack(len(command)) + command, _wire.completion_of, timeout)
 
 
 def function_keys(prefix: str) -> Request[list[bytes]]:

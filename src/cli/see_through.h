@@ -1,0 +1,13 @@
+#pragma once
+
+#include "base/result.h"
+#include "metalog/client.h"
+#include "wire/admin.h"
+
+namespace metalog::cli {
+
+// Repeats the command until the sequencer says that it is done. It prints what that waits for, and then
+// `outcome`.
+Status see_through(client::Client& client, const wire::Command& command, const std::string& outcome);
+
+}  // namespace metalog::cli
