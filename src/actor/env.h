@@ -66,6 +66,9 @@ class Env {
   // For the client's request that is being delivered: a time, by `read_clock`, at which it had not arrived
   // yet. It may have waited in its socket for long, as when the process was paused.
   Time arrived_after{};
+  // The actor sets this while an answer is due from a peer that has no reason to wait. The driver may then
+  // stay awake for it.
+  bool awaits_answer = false;
   Random random;
   Tuning tuning;
   Outbox outbox;

@@ -133,6 +133,7 @@ bool Clients::fits_in_turn(const Caller& caller, size_t page_bytes) {
 void Clients::end_turn() {
   ++turn_;
   page_bytes_ = 0;
+  env_.awaits_answer = total_.other_bytes > 0;
 }
 
 void Clients::answer_page(const Caller& caller, const wire::Page& page) {

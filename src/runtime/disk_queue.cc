@@ -55,6 +55,7 @@ std::vector<int> DiskQueue::fds() const {
 
 void DiskQueue::start_transfer(const Transfer& transfer, std::function<void(Status)> done) {
   ++in_flight_;
+  syncs_in_flight_ += transfer.kind == Transfer::Kind::kDurableWrite ? 1 : 0;
   auto work = std::make_unique<Work>(Work{.transfer = transfer, .done = std::move(done)});
   if (ring_ && on_ring_ < kRingEntries && !transfer.finished()) {
     put_on_ring(std::move(work));
@@ -135,6 +136,7 @@ size_t DiskQueue::deliver() {
 void DiskQueue::count(const Work& work) {
   if (work.job || work.transfer.kind != Transfer::Kind::kDurableWrite) return;
   const Duration took = monotonic_now() - work.began;
+  --syncs_in_flight_;
   ++syncs_;
   slow_syncs_ += took > kSlowSync ? 1 : 0;
   sync_time_ += took;

@@ -26,6 +26,7 @@ class DiskQueue {
   // One of these is readable while there is something to deliver.
   std::vector<int> fds() const;
   size_t in_flight() const { return in_flight_; }
+  bool is_syncing() const { return syncs_in_flight_ > 0; }
   void describe(Health& health) const;
 
   void start_transfer(const Transfer& transfer, std::function<void(Status)> done);
@@ -52,6 +53,7 @@ class DiskQueue {
   std::unique_ptr<io_uring> ring_;
   size_t on_ring_ = 0;
   size_t in_flight_ = 0;
+  size_t syncs_in_flight_ = 0;
   bool abandoning_ = false;
   uint64_t syncs_ = 0;
   uint64_t slow_syncs_ = 0;

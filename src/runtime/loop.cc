@@ -3,6 +3,7 @@
 #include <poll.h>
 #include <sys/prctl.h>
 
+#include "runtime/busy_poll.h"
 #include "runtime/clients.h"
 #include "runtime/peers.h"
 
@@ -94,9 +95,27 @@ class Loop::Boot final : public Env {
   // Sets the turn's time. After a pause the actor's timers have all run out, and it would suspect everyone.
   // So the events are then gathered again, after the clock is read.
   std::span<const epoll_event> wait(Time due) {
-    const auto events = space_.poller.wait(due);
     now = monotonic_now();
+    std::span<const epoll_event> events;
+    if (awaits_answer || (loop_.disk_ && loop_.disk_->queue().is_syncing())) events = poll_briefly(due);
+    if (events.empty()) {
+      events = space_.poller.wait(due);
+      const Time began = std::exchange(now, monotonic_now());
+      busy_poll_.on_slept(began, now, !events.empty());
+    }
     return now - kOverslept > due ? space_.poller.wait(now) : events;
+  }
+
+  std::span<const epoll_event> poll_briefly(Time due) {
+    std::span<const epoll_event> events;
+    while (events.empty() && now < due && busy_poll_.allows(now)) {
+      // The kernel often wakes the awaited thread on this very core.
+      std::this_thread::yield();
+      events = space_.poller.wait(now);
+      const Time began = std::exchange(now, monotonic_now());
+      busy_poll_.on_polled(began, now, !events.empty());
+    }
+    return events;
   }
 
   void receive(std::span<const epoll_event> events) {
@@ -193,6 +212,8 @@ class Loop::Boot final : public Env {
     health.counter("loop_turns_total", "Turns of the event loop.", turns_);
     health.counter("loop_pauses_total", "Turns that waited for messages to gather.", pauses_);
     health.counter("loop_busy_seconds_total", "Time spent in turns.", busy_);
+    health.counter("loop_polling_seconds_total", "Time spent awake between turns, for a lone request's sake.",
+                   busy_poll_.total());
     health.counter("loop_slow_turns_total", "Turns that took over 3 ms.", slow_turns_);
     health.gauge("loop_queue_seconds", "How long it takes to get round to a message, or has been behind.",
                  queue_delay.get());
@@ -213,6 +234,7 @@ class Loop::Boot final : public Env {
   std::vector<Address> lost_;
   Peers peers_;
   Clients clients_;
+  BusyPoll busy_poll_;
   Buffer to_self_;
   std::vector<std::promise<Health>> health_askers_;
   std::unique_ptr<Actor> actor_;

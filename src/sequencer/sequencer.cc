@@ -62,6 +62,7 @@ class Sequencer final : public Actor {
     const Time watch_due = leader_watch_.poll();
     const Time raft_due = raft_.flush();
     follow_role();
+    env_.awaits_answer = raft_.leading() && log_.last() > log_.commit();
     return std::min(publisher_.poll(), clock_.wake_for(std::min({leader_due, watch_due, raft_due})));
   }
 
