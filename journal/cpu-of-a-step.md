@@ -72,6 +72,6 @@ Eight cuts in flight with four writes in flight, tried together on a larger shap
 
 ## What most holds one machine back
 1. **The fixed cost of a turn**, above. Rings in shared memory between nodes of one machine would remove it there. They
-   were not built.
+   were not built, though [a throwaway has measured them](shared-memory.md).
 2. **Two syncs in a row on one disk.** On a RAM disk, append p99 at 600k steps/s was 5 ms, not 10.
 3. **Every replica indexes every record**, at about three cache misses each.

@@ -1,5 +1,7 @@
 #include "client/connection.h"
 
+#include <sys/socket.h>
+
 #include <array>
 #include <boost/asio/generic/stream_protocol.hpp>
 #include <boost/asio/io_context.hpp>
@@ -8,6 +10,7 @@
 #include <boost/asio/ssl.hpp>
 
 #include "base/text.h"
+#include "wire/inbox.h"
 
 namespace metalog::client {
 namespace {
@@ -22,6 +25,27 @@ constexpr const char* kServerName = "metalog";
 // Reads start small, since a process may have tens of thousands of quiet connections.
 constexpr size_t kLeastReadBytes = 2 * kKiB;
 constexpr size_t kMostReadBytes = 512 * kKiB;
+// An inbox costs about as much to set up as it saves on ten requests.
+constexpr uint32_t kReadsBeforeInbox = 32;
+// No caller's request gets this far.
+constexpr uint64_t kInboxRequest = UINT64_MAX;
+
+// Asio can't receive a descriptor, so this is for the few reads that may bring one.
+ssize_t receive_with_inbox(int socket, iovec room, std::shared_ptr<wire::Inbox>& inbox) {
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control{};
+  msghdr message{.msg_iov = &room,
+                 .msg_iovlen = 1,
+                 .msg_control = control.data(),
+                 .msg_controllen = CMSG_LEN(sizeof(int))};
+  const ssize_t count = recvmsg(socket, &message, MSG_DONTWAIT | MSG_CMSG_CLOEXEC);
+  const cmsghdr* header = count > 0 ? CMSG_FIRSTHDR(&message) : nullptr;
+  if (header != nullptr && header->cmsg_level == SOL_SOCKET && header->cmsg_type == SCM_RIGHTS) {
+    const int descriptor = load<int>(reinterpret_cast<const char*>(CMSG_DATA(header)));
+    inbox = wire::Inbox::map(descriptor);
+    ::close(descriptor);
+  }
+  return count;
+}
 
 class SocketConnection final : public Connection, public std::enable_shared_from_this<SocketConnection> {
  public:
@@ -30,6 +54,7 @@ class SocketConnection final : public Connection, public std::enable_shared_from
 
   void connect(const Endpoint& endpoint, asio::ssl::context* trust, Duration stagger) {
     if (endpoint.kind == Endpoint::Kind::kTls) tls_.emplace(socket_, *trust);
+    if (endpoint.kind == Endpoint::Kind::kUnix) reads_before_inbox_ = kReadsBeforeInbox;
     const auto self = shared_from_this();
     dialer_ = Dialer::start(
         socket_.get_executor().context(), endpoint, stagger, [self] { self->report_activity(); },
@@ -82,6 +107,7 @@ class SocketConnection final : public Connection, public std::enable_shared_from
 
   void close() override {
     closed_ = true;
+    inbox_.reset();
     if (const auto dialer = dialer_.lock()) dialer->cancel();
     ErrorCode ignored;
     socket_.close(ignored);
@@ -93,7 +119,7 @@ class SocketConnection final : public Connection, public std::enable_shared_from
   struct Continuation {
     void operator()(const ErrorCode& error, Values... values) const {
       if (self->closed_) return;
-      if (error) return self->fail(error == asio::error::eof ? "the peer closed it" : error.message());
+      if (error) return self->fail(error);
       ((*self).*next)(values...);
     }
 
@@ -111,6 +137,10 @@ class SocketConnection final : public Connection, public std::enable_shared_from
     if (const auto listener = listener_.lock()) listener->on_lost(label_, reason);
   }
 
+  void fail(const ErrorCode& error) {
+    fail(error == asio::error::eof ? "the peer closed it" : error.message());
+  }
+
   void report_activity() {
     if (const auto listener = listener_.lock()) listener->on_activity(label_);
   }
@@ -126,6 +156,7 @@ class SocketConnection final : public Connection, public std::enable_shared_from
   void write() {
     if (closed_) return;
     if (sent_bytes_ == sending_.size()) {
+      if (inbox_ && !output_.empty() && inbox_->put(output_.view(), socket_bytes_)) output_.clear();
       std::swap(sending_, output_);
       output_.clear();
       sent_bytes_ = 0;
@@ -139,14 +170,38 @@ class SocketConnection final : public Connection, public std::enable_shared_from
 
   void on_written(size_t count) {
     sent_bytes_ += count;
+    socket_bytes_ += count;
     if (sent_bytes_ < sending_.size()) report_activity();
     write();
   }
 
   void read() {
+    if (reads_before_inbox_ > 0 && --reads_before_inbox_ == 0) {
+      append_message(output(), wire::AskInbox{kInboxRequest});
+      awaits_inbox_ = true;
+    }
+    if (awaits_inbox_) return socket_.async_wait(Socket::wait_read, then(&SocketConnection::on_readable));
     const auto room = asio::buffer(input_.extend(read_bytes_), read_bytes_);
     if (tls_) return tls_->async_read_some(room, then(&SocketConnection::on_read));
     socket_.async_read_some(room, then(&SocketConnection::on_read));
+  }
+
+  void on_readable() {
+    const ssize_t count =
+        receive_with_inbox(socket_.native_handle(), {input_.extend(read_bytes_), read_bytes_}, inbox_);
+    if (count > 0) return on_read(count);
+    const ErrorCode error =
+        count == 0 ? asio::error::eof : ErrorCode(errno, boost::system::system_category());
+    if (error != asio::error::would_block && error != asio::error::interrupted) return fail(error);
+    input_.shrink_to(input_.size() - read_bytes_);
+    read();
+  }
+
+  // An engine of an earlier release answers with an error.
+  bool answers_ask_for_inbox(const Message& message) {
+    if (!awaits_inbox_ || message.body.size() < sizeof(uint64_t)) return false;
+    awaits_inbox_ = load<uint64_t>(message.body.data()) != kInboxRequest;
+    return !awaits_inbox_;
   }
 
   void on_read(size_t count) {
@@ -174,7 +229,7 @@ class SocketConnection final : public Connection, public std::enable_shared_from
     size_t count = 0;
     Framing framing = Framing::kWhole;
     while (count < messages.size() && (framing = take_message(stream, messages[count])) == Framing::kWhole)
-      ++count;
+      count += answers_ask_for_inbox(messages[count]) ? 0 : 1;
     listener.expect({messages.data(), count});
     for (size_t i = 0; i < count && !closed_; ++i) listener.on_message(label_, messages[i]);
     return framing;
@@ -190,6 +245,10 @@ class SocketConnection final : public Connection, public std::enable_shared_from
   Buffer output_;
   Buffer sending_;
   size_t sent_bytes_ = 0;
+  uint64_t socket_bytes_ = 0;  // All that has been written to it.
+  std::shared_ptr<wire::Inbox> inbox_;
+  uint32_t reads_before_inbox_ = 0;  // Zero if it won't ask.
+  bool awaits_inbox_ = false;
   bool flush_is_posted_ = false;
   bool writing_ = false;
   bool shrinking_ = false;

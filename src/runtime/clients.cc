@@ -21,6 +21,9 @@ constexpr size_t kMaxHeldBytes = 256 * kMiB;
 constexpr std::chrono::milliseconds kKeptAfterLapse = 10s;
 // Well below any silence limit that suits a slow link.
 constexpr Duration kProgressPeriod = 100ms;
+// So many looks at an empty inbox cost less than one request through the socket.
+constexpr uint32_t kMostEmptyLooks = 64;
+constexpr size_t kInboxesAhead = 8;
 
 bool is_request(const Message& message) { return message.type > wire::Welcome::kType && message.type < 32; }
 
@@ -56,13 +59,54 @@ void Clients::on_event(const epoll_event& event, Actor& actor) {
   receive(address, client, actor);
 }
 
-void Clients::receive(Address from, Client& client, Actor& actor) {
+void Clients::look_at_inboxes(Actor& actor) {
+  size_t kept = 0;
+  for (size_t i = 0; i < watched_.size(); ++i) {
+    if (i + kInboxesAhead < watched_.size()) watched_[i + kInboxesAhead].inbox->prefetch();
+    if (look_at(watched_[i], actor)) std::swap(watched_[kept++], watched_[i]);
+  }
+  watched_.resize(kept);
+}
+
+bool Clients::look_at(Watched& watched, Actor& actor) {
+  wire::Inbox& inbox = *watched.inbox;
+  const bool untouched = inbox.is_untouched();
+  if (untouched && busy_ && ++watched.empty_looks < kMostEmptyLooks) return true;
+  watched.empty_looks = 0;
+  auto found = clients_.find(watched.client);
+  if (found == clients_.end()) return false;
+  if (!inbox.close_untouched()) {
+    CHECK(found->second.watched);  // So the list doesn't grow under the caller.
+    receive(watched.client, found->second, actor, Source::kInbox);
+    found = clients_.find(watched.client);
+  }
+  return found != clients_.end() && (found->second.watched = inbox.is_open());
+}
+
+// A client with a backlog must be slowed down, and an inbox's requests are dated as if nothing came before
+// them.
+void Clients::open_inbox(Address address, Client& client) {
+  Connection& connection = *client.connection;
+  if (connection.backlog_bytes() > 0 || client.seen_empty_at) return;
+  connection.open_inbox();
+  if (!std::exchange(client.watched, true)) watched_.push_back({address, connection.inbox()});
+}
+
+void Clients::answer(Address from, Client& client, const wire::AskInbox& ask) {
+  const wire::Done done{.request = ask.request};
+  Buffer message;
+  append_message(message, done);
+  if (!client.connection->grant_inbox(space_, message.view())) env_.send(from, done);
+}
+
+void Clients::receive(Address from, Client& client, Actor& actor, Source source) {
   env_.arrived_after = client.seen_empty_at.value_or(seen_empty_at_);
   bool sound = true;
   const uint64_t requests_before = requests_;
   size_t request_bytes = 0;
-  const size_t limit_bytes =
-      std::clamp(kReadRequests * client.usual_request_bytes, kLeastReadBytes, kReadBytes);
+  const size_t limit_bytes = source == Source::kInbox ? 0
+                                                      : std::clamp(kReadRequests * client.usual_request_bytes,
+                                                                   kLeastReadBytes, kReadBytes);
   const Status status = client.connection->receive(space_, limit_bytes, [&](const Message& request) {
     sound = is_request(request);
     if (!sound) return false;
@@ -72,6 +116,8 @@ void Clients::receive(Address from, Client& client, Actor& actor) {
     if (const auto ask = request.as<wire::AskProgress>()) {
       client.next_progress = env_.now + kProgressPeriod;
       env_.send(from, wire::Done{.request = ask->request});
+    } else if (const auto ask_inbox = request.as<wire::AskInbox>()) {
+      answer(from, client, *ask_inbox);
     } else if (permits(from, *client.tenant, request)) {
       request.type == wire::FunctionKeys::kType ? give_keys(from, request, actor)
                                                 : actor.receive(from, request);
@@ -86,6 +132,8 @@ void Clients::receive(Address from, Client& client, Actor& actor) {
   }
   // A few requests say little about the next ones.
   client.usual_request_bytes = count < kReadRequests / 4 ? kReadBytes : request_bytes / count;
+  inbox_requests_ += source == Source::kInbox ? count : 0;
+  if (busy_ && client.connection->inbox()) open_inbox(from, client);
   settle(from, client, sound ? status : Failure{"a message isn't a request", EBADMSG});
 }
 
@@ -233,6 +281,7 @@ void Clients::describe(Health& health) const {
                "Clients whose token isn't signed with the newest secret.", outdated);
   health.gauge("client_buffered_bytes", "Answers not yet taken, and requests not yet whole.", held_bytes_);
   health.counter("client_messages_total", "Requests received from clients.", requests_);
+  health.counter("client_inbox_messages_total", "Those that came through shared memory.", inbox_requests_);
   health.counter("client_denied_total", "Requests that the client's token didn't allow.", denied_);
   health.counter("client_evictions_total", "Clients closed for holding too much memory.", shed_);
 }

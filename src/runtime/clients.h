@@ -20,7 +20,12 @@ class Clients {
   void on_arrival(ClientArrival arrival, Actor& actor);
   // The poller's key is the client's address.
   void on_event(const epoll_event& event, Actor& actor);
-  // Call it once the events of the poller's last wait are handled.
+  // Takes the requests in open inboxes. Call it in every turn, and don't wait for events while any are open.
+  void look_at_inboxes(Actor& actor);
+  bool has_open_inboxes() const { return !watched_.empty(); }
+  // Inboxes are kept open only while the loop is so busy that it needs no waking.
+  void set_busy(bool busy) { busy_ = busy; }
+  // Call it once the events of the poller's last wait are handled, and the inboxes looked at.
   void note_wait() { seen_empty_at_ = std::max(seen_empty_at_, space_.poller.saw_all_since()); }
   void send(Address to, Bytes messages);
   // If the clients' buffers together are past their bound, closes the clients with the largest, of the tenant
@@ -54,9 +59,22 @@ class Clients {
     size_t usual_request_bytes = 0;
     Time next_progress = kNever;        // Unless the client has asked for it.
     std::optional<Time> seen_empty_at;  // Set while requests may be left in its socket.
+    bool watched = false;
   };
 
-  void receive(Address from, Client& client, Actor& actor);
+  struct Watched {
+    Address client{};
+    std::shared_ptr<wire::Inbox> inbox;
+    uint32_t empty_looks = 0;
+  };
+
+  enum class Source { kInbox, kInboxAndSocket };
+
+  void receive(Address from, Client& client, Actor& actor, Source source = Source::kInboxAndSocket);
+  void answer(Address from, Client& client, const wire::AskInbox& ask);
+  void open_inbox(Address address, Client& client);
+  // Returns whether to look again.
+  bool look_at(Watched& watched, Actor& actor);
   void give_keys(Address from, const Message& message, Actor& actor);
   // Otherwise it has answered the request with an error.
   bool permits(Address from, const Tenant& tenant, const Message& request);
@@ -69,6 +87,8 @@ class Clients {
   Workspace& space_;
   std::vector<Address>& lost_;
   boost::unordered_flat_map<Address, Client> clients_;
+  std::vector<Watched> watched_;  // Every open inbox, and some that have been closed since the last look.
+  bool busy_ = false;
   std::map<TenantId, Tenant> tenants_;  // Each has a client.
   std::set<std::pair<uint64_t, TenantId>> reviews_;
   const Security* security_ = nullptr;
@@ -77,6 +97,7 @@ class Clients {
   uint64_t arrivals_ = 0;
   size_t held_bytes_ = 0;
   uint64_t requests_ = 0;
+  uint64_t inbox_requests_ = 0;
   uint64_t denied_ = 0;
   uint64_t shed_ = 0;
 };

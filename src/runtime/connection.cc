@@ -2,6 +2,8 @@
 
 #include <sys/socket.h>
 
+#include "runtime/socket.h"
+
 namespace metalog {
 namespace {
 
@@ -25,6 +27,8 @@ void Connection::keep(const Buffer& input, Bytes rest) {
 }
 
 Status Connection::read(Workspace& space, Buffer& input, size_t limit_bytes) {
+  if (inbox_) inbox_->close(input);
+  if (limit_bytes == 0) return {};
   if (!tls_) return read_socket(space, input, limit_bytes);
   space.sealed.clear();
   if (Status status = read_socket(space, space.sealed, limit_bytes); !status) return status;
@@ -42,6 +46,7 @@ Status Connection::read_socket(Workspace& space, Buffer& into, size_t limit_byte
   if (count == 0) return Failure{"the connection was closed", ECONNRESET};
   if (count < 0) return is_passing(errno) ? Status() : system_failure("can't receive");
   space.received_bytes += count;
+  socket_bytes_ += count;
   read_to_limit_ = static_cast<size_t>(count) == limit_bytes;
   space.input_left |= read_to_limit_;
   return {};
@@ -52,6 +57,19 @@ Status Connection::send(Workspace& space, Bytes messages) {
   space.sealed.clear();
   if (Status status = tls_->seal(messages, space.sealed); !status) return status;
   return write_or_queue(space, space.sealed.view());
+}
+
+bool Connection::grant_inbox(Workspace& space, Bytes messages) {
+  if (inbox_ || tls_ || !queued_.empty() || !is_unix(socket_)) return false;
+  const Fd file = memory_file(wire::Inbox::kFileBytes);
+  auto inbox = file ? wire::Inbox::map(file.get()) : nullptr;
+  const size_t count = inbox ? send_with_file(socket_, messages, file) : 0;
+  if (count == 0) return false;
+  ++space.writes;
+  space.sent_bytes += count;
+  queued_.append(messages.substr(count));
+  inbox_ = std::move(inbox);
+  return true;
 }
 
 Status Connection::write_or_queue(Workspace& space, Bytes bytes) {

@@ -5,7 +5,7 @@
 
 #include "runtime/poller.h"
 #include "security/tls.h"
-#include "wire/message.h"
+#include "wire/inbox.h"
 
 namespace metalog {
 
@@ -34,7 +34,7 @@ class Connection {
   const Fd& socket() const { return socket_; }
 
   // Reads once, and calls `deliver(const Message&)` for each whole message, until that returns false. The
-  // rest is kept for the next call.
+  // rest is kept for the next call. The inbox is emptied and closed first, and a limit of zero ends there.
   template <class Deliver>
   Status receive(Workspace& space, size_t limit_bytes, Deliver deliver) {
     Buffer& input = gather_in(space);
@@ -61,6 +61,13 @@ class Connection {
   // For when the socket is writable again.
   Status flush(Workspace& space);
 
+  // Sends the messages together with a new inbox. Where that can't be done, it returns false and sends
+  // nothing.
+  [[nodiscard]] bool grant_inbox(Workspace& space, Bytes messages);
+  // Null unless one was granted.
+  const std::shared_ptr<wire::Inbox>& inbox() const { return inbox_; }
+  void open_inbox() { inbox_->open(socket_bytes_); }
+
   // Has the poller report it as writable while bytes are queued, and as readable if `reading`.
   Status watch(Workspace& space, uint64_t key, bool reading = true);
   // Before it moves to another thread.
@@ -81,6 +88,8 @@ class Connection {
 
   Fd socket_;
   std::unique_ptr<TlsChannel> tls_;
+  std::shared_ptr<wire::Inbox> inbox_;
+  uint64_t socket_bytes_ = 0;  // All that has been read from it.
   Buffer unread_;
   Buffer queued_;
   size_t flushed_bytes_ = 0;  // Of `queued_`.

@@ -17,6 +17,8 @@ constexpr uint64_t kWakeKey = 0;
 constexpr Duration kOverslept = 2ms;
 // Less isn't worth a timer.
 constexpr Duration kShortestPause = 20us;
+// A loop whose turns are this far apart looks at inboxes often enough without being woken.
+constexpr Duration kBusyPeriod = 100us;
 constexpr Duration kSlowTurn = 3ms;
 constexpr Duration kHandOverInterval = 2ms;
 constexpr Duration kFirstRebootDelay = 50ms;
@@ -48,7 +50,7 @@ class Loop::Boot final : public Env {
     actor_ = loop_.options_.make_actor(*this);
     loop_.booted_ = true;
     for (Time due = now; ending_ == Ending::kNone;) {
-      receive(wait(due));
+      receive(wait(clients_.has_open_inboxes() ? std::min(due, monotonic_now()) : due));
       clients_.note_wait();
       due = finish_turn();
       if (ending_ == Ending::kNone) pause(due);
@@ -132,6 +134,7 @@ class Loop::Boot final : public Env {
         peers_.on_event(event, *actor_);
       }
     }
+    clients_.look_at_inboxes(*actor_);
     for (Letter& letter : loop_.mailbox_.take()) {
       std::visit([this](auto& content) { read(std::move(content)); }, letter);
     }
@@ -199,6 +202,7 @@ class Loop::Boot final : public Env {
     slow_turns_ += ended - now > kSlowTurn ? 1 : 0;
     queue_delay.end_turn(now, ended, !space_.input_left, due);
     const Time until = now + frames.period(now);
+    clients_.set_busy(std::max(until, ended) - now >= kBusyPeriod);
     if (space_.input_left || space_.output_left || due <= now || until - ended < kShortestPause) return;
     ++pauses_;
     sleep_until(until);

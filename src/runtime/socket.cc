@@ -8,6 +8,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <array>
 #include <filesystem>
 #include <thread>
 
@@ -46,8 +47,7 @@ bool bind_and_listen(const Fd& socket, const SocketAddress& address) {
 
 // Unlike TCP's, a Unix socket's buffer doesn't grow by itself.
 void tune_for_messages(const Fd& socket) {
-  if (get_option(socket, SO_DOMAIN) == AF_UNIX)
-    set_option(socket, SOL_SOCKET, SO_SNDBUF, static_cast<int>(kMiB));
+  if (is_unix(socket)) set_option(socket, SOL_SOCKET, SO_SNDBUF, static_cast<int>(kMiB));
   set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
 }
 
@@ -162,8 +162,21 @@ Endpoint far_end(const Fd& socket) {
   return address.endpoint();
 }
 
+bool is_unix(const Fd& socket) { return get_option(socket, SO_DOMAIN) == AF_UNIX; }
+
+size_t send_with_file(const Fd& socket, Bytes bytes, const Fd& file) {
+  iovec part{const_cast<char*>(bytes.data()), bytes.size()};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control{};
+  const msghdr message{
+      .msg_iov = &part, .msg_iovlen = 1, .msg_control = control.data(), .msg_controllen = control.size()};
+  cmsghdr* header = CMSG_FIRSTHDR(&message);
+  *header = {.cmsg_len = CMSG_LEN(sizeof(int)), .cmsg_level = SOL_SOCKET, .cmsg_type = SCM_RIGHTS};
+  store(reinterpret_cast<char*>(CMSG_DATA(header)), file.get());
+  return std::max<ssize_t>(sendmsg(socket.get(), &message, MSG_NOSIGNAL), 0);
+}
+
 bool stays_on_machine(const Fd& socket) {
-  if (get_option(socket, SO_DOMAIN) == AF_UNIX) return true;
+  if (is_unix(socket)) return true;
   const std::string host = far_end(socket).host;
   return is_loopback(host) || (!host.empty() && host == near_end(socket).host);
 }

@@ -1,6 +1,7 @@
 // Making sockets. All are non-blocking.
 #pragma once
 
+#include "base/buffer.h"
 #include "runtime/endpoint.h"
 #include "runtime/system.h"
 
@@ -23,6 +24,9 @@ void tune_for_client(const Fd& socket);
 // For TCP sockets.
 Endpoint near_end(const Fd& socket);
 Endpoint far_end(const Fd& socket);
+bool is_unix(const Fd& socket);
+// For Unix sockets. Returns how many bytes it took. The file goes with the first.
+size_t send_with_file(const Fd& socket, Bytes bytes, const Fd& file);
 // Whether a connected socket's traffic stays on this machine.
 bool stays_on_machine(const Fd& socket);
 

@@ -4,6 +4,7 @@
 #include <poll.h>
 #include <pthread.h>
 #include <sys/file.h>
+#include <sys/mman.h>
 #include <sys/random.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -66,6 +67,13 @@ void start_background_thread(const std::string& name, std::function<void()> work
     work();
   }).detach();
   pthread_sigmask(SIG_SETMASK, &before, nullptr);
+}
+
+Fd memory_file(size_t size_bytes) {
+  Fd file(memfd_create("metalog", MFD_CLOEXEC | MFD_ALLOW_SEALING));
+  const bool ready = file && ftruncate(file.get(), static_cast<off_t>(size_bytes)) == 0 &&
+                     fcntl(file.get(), F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL) == 0;
+  return ready ? std::move(file) : Fd();
 }
 
 Status sync_folder_at(const std::string& path) {

@@ -44,6 +44,9 @@ void name_this_thread(const std::string& name);
 // For work that may block for good. No one waits for the thread, and it takes no signals.
 void start_background_thread(const std::string& name, std::function<void()> work);
 
+// A file of zeros in memory. Nobody can resize it, so touching a mapping of it never raises a signal.
+Fd memory_file(size_t size_bytes);
+
 // Makes a folder's list of names durable.
 Status sync_folder_at(const std::string& path);
 // Makes the folder and its missing parents, durably.

@@ -1,1 +1,1 @@
-metalog_test(runtime metalog_runtime USES_SOCKETS)
+metalog_test(runtime metalog_runtime metalog_client USES_SOCKETS)

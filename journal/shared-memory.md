@@ -1,0 +1,48 @@
+# Shared memory between a client and its engine
+
+## The problem
+With a connection for each function a step cost several times what it costs on shared connections, and three quarters of an engine's time went on `send`, `recv` and `epoll`.
+Rings in shared memory had been estimated to save 0.8 µs a step on shared connections too.
+
+All figures are measured, on a 32-core VM with nothing else in it: `--cores 32`, three runs of 1.5 s of each variant in turn. CPU is that of servers and generator together.
+
+## What a throwaway showed
+| variant | 20,000 functions on shared connections: 1,000 steps/s; µs a step | 4,000 functions with a connection each |
+| --- | --- | --- |
+| sockets | 827–893, and 762 in a first run; 20.7–21.4 | 103–108; 140–147 |
+| requests through 4 KiB | 918–971; 20.1–21.0 | **142–149; 95–103** |
+| requests through 256 KiB | 896–1,015; 19.1–20.5 | |
+| requests and answers through shared memory | 932–1,034; 18.9–20.0 | 125–142; 104–115 |
+| rings between the servers instead | 949–1,041; 17.4–18.3 | |
+
+- **Shared connections gain about 4%,** which is within the noise. A page of 4 KiB is too small for most of their writes, so that row is their control.
+  Their system calls are already spread over many requests, and the engine must copy each byte anyway: a client could change it after it was checked.
+- **Answers lose.** A function sleeps while it waits, and waking it through the socket costs as much as sending the answer there. An `eventfd` would be cheaper, but a client
+  that shares it can make the engine's write block.
+- **Rings between servers** save 13% of the servers' CPU at the peak, 24% at 60,000 steps/s on 12 engines, and about 0.07 ms of a lone append. They weren't built,
+  since the nodes of a real cluster are on different machines.
+
+## The design
+So there is no ring, only an *inbox* of one page for requests, and the socket stays in use.
+
+| question | answer | instead of |
+| --- | --- | --- |
+| Who wakes the engine? | Nobody. The inbox is open only while the engine is busy and the client has lately sent something. Otherwise requests take the socket, as before. | a bell, which costs as much as a small request; a shared bitmap, in which one client could clear another's bit |
+| What if it is full? | The socket. One word holds both the inbox's size and how much of the socket has been read, so the order is kept. | waiting for room, which needs a bell the other way |
+| Who makes the memory? | The engine, sealed against resizing. | the client, whose descriptor could block the engine in `close` |
+| When? | After a connection's 32nd read, for at most 16,384 connections in a process. | at once: most short connections would never earn it back |
+
+The engine takes the bytes with one exchange and never waits or retries, so a client that dies, pauses or scribbles harms only its own stream.
+It empties every open inbox in each turn, so the date of its last look at the sockets holds for them too.
+
+## The finished inbox
+Eight generator threads, with the engine's use of inboxes off and on.
+
+| load | off | on |
+| --- | --- | --- |
+| 4,000 connections, closed loop: 1,000 steps/s; µs a step | 221–234; 90–94 | 270–320; 63–73 |
+| 4,000 connections, 80,000 steps/s: mean step, ms; µs a step | 6.0–6.9; 207–209 | 5.4–6.0; 197–202 |
+| shared connections, closed loop: 1,000 steps/s | 965–1,045 | 1,042–1,060 |
+| shared connections, 60,000 steps/s on 12 engines: mean step, ms | 4.7 | 4.5–5.0 |
+
+The Python and TypeScript clients don't use it: neither can compare and swap in a mapped file without native code.
