@@ -28,12 +28,12 @@ class Cluster:
     metalog: Path
     folder: Path
 
-    def run(self, command: str) -> str:
+    def run(self, command: str, check: bool = True) -> str:
         arguments = [str(self.metalog), *shlex.split(command), "--dir", str(self.folder)]
-        return subprocess.run(arguments, check=True, stdout=subprocess.PIPE, text=True).stdout
+        return subprocess.run(arguments, check=check, stdout=subprocess.PIPE, text=True).stdout
 
-    def bench(self, flags: str) -> dict[str, Any]:
-        result: dict[str, Any] = json.loads(self.run(f"bench {flags} --json"))
+    def bench(self, flags: str, check: bool = True) -> dict[str, Any]:
+        result: dict[str, Any] = json.loads(self.run(f"bench {flags} --json", check))
         return result
 
     def urls(self, role: str) -> list[str]:

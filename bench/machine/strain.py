@@ -94,7 +94,7 @@ def _strain(cluster: Cluster, scenario: str, flags: str) -> None:
         f" --focus-shard {shard['id']}" for shard in before["shards"] if shard["primary"] in names
     )
     with ThreadPoolExecutor() as pool:
-        load = pool.submit(cluster.bench, f"{flags} --warmup {_WARMUP_S} --window 1")
+        load = pool.submit(cluster.bench, f"{flags} --warmup {_WARMUP_S} --window 1", check=False)
         time.sleep(_WARMUP_S + _CALM_S - 0.1)
         memory = _memory_mb(cluster)
         if fault is not None:
@@ -106,6 +106,8 @@ def _strain(cluster: Cluster, scenario: str, flags: str) -> None:
         f"{result['retries']} retries, {_epochs(after) - _epochs(before)} epochs, "
         f"{after['term'] - before['term']} terms; MB by role from {memory} to {_memory_mb(cluster)}"
     )
+    for trouble in filter(None, [*result["wrong_examples"][:1], result["first_error"]]):
+        print(" ", trouble)
     _print_seconds(result)
 
 
