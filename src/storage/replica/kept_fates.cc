@@ -3,11 +3,10 @@
 namespace metalog::storage {
 namespace {
 
-// A round of questions goes to every shard, so rounds are rarer the more shards there are.
-constexpr Duration kIntervalPerShard = 50ms;
-constexpr size_t kMostRunsPerRound = 4096;
-// Nothing is freed while some fates are lacking.
-constexpr Duration kHurriedInterval = 200ms;
+// If every replica asked every shard at once, the loops would stall. So each asks the next shard in turn,
+// after this time or so many new runs.
+constexpr Duration kAskInterval = 100ms;
+constexpr size_t kRunsPerQuestion = 32;
 
 SeqNum last_of(const FateRun& run) { return run.fate.seq + (std::max(run.count, 1U) - 1); }
 
@@ -79,17 +78,23 @@ std::optional<Fate> KeptFates::find(ShardId shard, const Attempt& attempt) const
 }
 
 void KeptFates::poll() {
-  const Duration interval =
-      lacks_some() ? kHurriedInterval : kIntervalPerShard * context_.state().shard_count();
-  if (added_ < kMostRunsPerRound && context_.env.now < asked_at_ + interval) return;
+  const bool is_time = context_.env.now >= asked_at_ + kAskInterval;
+  if (runs_.empty() || (!is_time && added_ < kRunsPerQuestion)) return;
+  // Nothing is freed while some fates are lacking, so that is hurried.
+  size_t questions = std::max(added_ / kRunsPerQuestion, lacks_some() ? kRunsPerQuestion : 1);
   added_ = 0;
   asked_at_ = context_.env.now;
-  for (auto run = runs_.begin(); run != runs_.end();) {
-    const ShardId shard = run->second.shard;
-    const Address primary = context_.state().shard(shard).primary;
-    if (primary != Address{}) context_.send(primary, AskClosed{shard, home_});
-    run = runs_.lower_bound(first_key(shard + 1));
+  for (const ShardId first = next_after(asked_); questions > 0; --questions) {
+    asked_ = next_after(asked_);
+    const Address primary = context_.state().shard(asked_).primary;
+    if (primary != Address{}) context_.send(primary, AskClosed{asked_, home_});
+    if (next_after(asked_) == first) return;
   }
+}
+
+ShardId KeptFates::next_after(ShardId shard) const {
+  const auto next = runs_.lower_bound(first_key(shard + 1));
+  return (next != runs_.end() ? next : runs_.begin())->second.shard;
 }
 
 void KeptFates::on_closed(const TellClosed& told) {

@@ -31,7 +31,7 @@ class KeptFates {
   bool lacks_some() const { return lacking_ > 0; }
   size_t size() const { return runs_.size(); }
 
-  // Asks the other shards which of their links are closed.
+  // Asks the other shards in turn which of their links are closed.
   void poll();
   void on_closed(const TellClosed& told);
 
@@ -45,6 +45,8 @@ class KeptFates {
   };
 
   static Key first_key(ShardId shard) { return {shard, Attempt{}}; }
+  // Going round among the shards that have runs. There must be one.
+  ShardId next_after(ShardId shard) const;
 
   Context& context_;
   const ShardId home_;
@@ -55,6 +57,7 @@ class KeptFates {
   Dropped dropped_;
   size_t added_ = 0;  // Runs, since it last asked.
   Time asked_at_;
+  ShardId asked_ = home_;
 };
 
 }  // namespace metalog::storage
