@@ -22,6 +22,12 @@ Shorter timeouts are no answer, since healthy machines of a large cluster have r
 
 So a node that adds less than 10 ms to every round trip, or stalls for less than about 35 ms, keeps its duties.
 
+## At start-up
+At full size, idle storage nodes lost their primaries as slow exactly 1 s after the first election. They had connected half a second after their peers, and
+the periods before that counted as silence. A peer is now judged only once it has been known for all six periods.
+
+The lead moved at start-up too, but the logs show ordinary elections, 150 to 340 ms after the first. Their cause wasn't found. No load had begun.
+
 ## Circles
 A hot shard makes any primary slow, and so may the lead. Doubling a probation only slows that circle down. Instead, a successor that is slow from its
 start keeps the duty until it has once kept up. That needs no timer, and a load that goes with the duty costs one move.

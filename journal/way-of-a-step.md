@@ -87,8 +87,8 @@ On three further clusters with 24 racks and 36 to 54 storage nodes, whose idle r
   against 111,000 at 6 s in the next run, but it failed three stories of overload. A hot tag's fetch now costs a sixteenth, since the relay merges it: all 200,000, at 160 ms.
   **Other reads still have a p99.9 of 0.9 to 3 s there.** In the simulator, when every hop goes from 0.5 to 6 ms, one engine's 4,000 appends a second to a shard starve too, as the
   longer way is believed only slowly. The credit should answer to the shard's own queue, or compare shards.
-- At the peak with only 3 s of the log kept, one overloaded group held appends for longer than that, and 38 were told `trimmed`. The benchmark counts those as wrong.
-- Start-up's noise can pass for a slow node, and moved the lead or some primaries in the first two seconds of most runs.
+- At the peak with only 3 s of the log kept, one overloaded group held appends for longer than that, and 38 were told `trimmed`. The benchmark now counts those as errors, and not as wrong.
+- Start-up's noise passed for a slow node, and moved the lead or some primaries in the first two seconds of most runs. [See why](slow-nodes.md#at-start-up).
 - 0.2.0 carried 521,000 of 2M offered in this shape, probably because its engines don't prefer their own rack's relay.
 
 ## Fixed costs of an engine

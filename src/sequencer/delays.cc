@@ -36,6 +36,7 @@ bool Delays::advance() {
   erase_if(peers_, [](auto& item) {
     item.second.shortest.end_period();
     item.second.longest.end_period();
+    ++item.second.periods;
     return std::ranges::min(item.second.shortest.periods) == kSilent;
   });
   return true;
@@ -45,6 +46,11 @@ const Delays::Peer& Delays::find(Address address) const {
   static constexpr Peer kUnheard;
   const auto found = peers_.find(address);
   return found == peers_.end() ? kUnheard : found->second;
+}
+
+// A peer that connects a moment after the others was silent before that, but not slow.
+size_t Delays::count_quicker(Address peer, std::span<const Address> others) const {
+  return find(peer).periods < kPeriods ? 0 : count_ahead(peer, &Series::good, others);
 }
 
 size_t Delays::count_ahead(Address address, Duration Series::*level, std::span<const Address> others) const {

@@ -27,9 +27,7 @@ class Delays {
   bool advance();
 
   // How many of the others were clearly quicker in their bad periods than the peer in its good ones.
-  size_t count_quicker(Address peer, std::span<const Address> others) const {
-    return count_ahead(peer, &Series::good, others);
-  }
+  size_t count_quicker(Address peer, std::span<const Address> others) const;
   // Its bad periods were not clearly worse than any other's.
   bool keeps_up(Address peer, std::span<const Address> others) const {
     return count_ahead(peer, &Series::bad, others) == 0;
@@ -50,6 +48,7 @@ class Delays {
   struct Peer {
     Series shortest;
     Series longest;
+    int64_t periods = 0;  // That have ended since it was first heard.
   };
 
   size_t count_ahead(Address address, Duration Series::*level, std::span<const Address> others) const;

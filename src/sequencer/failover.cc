@@ -180,15 +180,33 @@ bool Failover::excused(ShardId shard) const {
   return count <= tip_.f() || progress_.durable_on_quorum(shard) != state.ordered;
 }
 
+bool Failover::is_only_behind(ShardId shard, Fault fault) const {
+  const bool behind = fault == Fault::kSilent || fault == Fault::kSlow || fault == Fault::kSlowDisk;
+  return behind && progress_.heard(tip_.shard(shard).primary);
+}
+
+// Whether it has its part already of what the shard's other replicas would carry without the primary.
+bool Failover::has_its_share(ShardId shard, Address replica) const {
+  const ShardState& state = tip_.shard(shard);
+  int primaries = 0;
+  int heirs = 0;
+  for (const Address other : state.replicas) {
+    primaries += load_of(other).loop;
+    heirs += other != state.primary && progress_.heard(other) && !unfit(shard, other) ? 1 : 0;
+  }
+  return load_of(replica).loop * heirs >= primaries;
+}
+
 // A loop may be behind only because it has more than its share of primaries. If it lost them all, the next
 // would have more still. So it first sheds its surplus, and gets time to show what that has done.
 std::optional<entry::Boot> Failover::remedy(ShardId shard, Fault fault) {
   const ShardState& state = tip_.shard(shard);
-  const bool behind = fault == Fault::kSilent || fault == Fault::kSlow || fault == Fault::kSlowDisk;
-  if (behind && progress_.heard(state.primary)) {
+  if (is_only_behind(shard, fault)) {
     std::vector<Address> lighter = state.replicas;
     std::erase_if(lighter, [&](Address replica) {
-      return load_of(replica).loop + 1 >= load_of(state.primary).loop || !may_take_over(shard, replica);
+      // One that was behind a moment ago would otherwise get not just the surplus, but all.
+      const bool fit = fault == Fault::kSlow ? may_take_over(shard, replica) : !unfit(shard, replica);
+      return load_of(replica).loop + 1 >= load_of(state.primary).loop || !fit;
     });
     Time& relieved_at = relieved_at_[state.primary];
     if (const auto other = watches_[shard].heavy ? std::nullopt : choose(shard, lighter)) {
@@ -208,6 +226,9 @@ std::optional<entry::Boot> Failover::replace(ShardId shard, Fault fault) {
   std::vector<Address> others = state.replicas;
   std::erase(others, state.primary);
   if (fault == Fault::kUnfit) std::erase_if(others, [&](Address other) { return unfit(shard, other); });
+  // Under overload, whichever loop keeps up for the moment would get all the primaries.
+  if (is_only_behind(shard, fault))
+    std::erase_if(others, [&](Address other) { return has_its_share(shard, other); });
   // An engine that can reach none of them must not chase the primary round.
   if (fault == Fault::kUnreachable) {
     std::erase_if(others, [&](Address other) {

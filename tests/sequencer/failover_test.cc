@@ -141,6 +141,21 @@ TEST(NoNeedlessFailover, OnAnOversubscribedMachine) {
   EXPECT_EQ(rig.leader().metric("sequencer_term"), term);
 }
 
+// An overload moves with the primaries.
+TEST(LoopsThatFallBehindInTurn, NeverLeaveOneWithAllThePrimaries) {
+  Loaded rig({.shards = 6});
+  size_t most = 0;
+  for (Host* store : rig.stores) {
+    store->options.link.delay = 200ms;
+    for (int i = 0; i < 60; ++i) {
+      rig.world.run_for(10ms);
+      for (const Host* any : rig.stores) most = std::max(most, rig.primaries_on(*any));
+    }
+    store->options.link.delay = {};
+  }
+  EXPECT_EQ(most, 3);
+}
+
 TEST(NoNeedlessFailover, WhileAWholeShardIsPaused) {
   Loaded rig({.stores = 6, .shards = 2});
   const uint64_t epochs = rig.epochs();

@@ -137,6 +137,18 @@ TEST_P(SlowNodes, NoiseAndRareStallsMoveNothing) {
   EXPECT_EQ(moves(), before);
 }
 
+TEST_P(SlowNodes, ANodeThatJoinsAMomentLateIsNotSlow) {
+  for (const Duration late : {500ms, 600ms, 700ms, 800ms, 900ms}) {
+    SimCluster starting(large_cluster(2, GetParam()));
+    starting.storage(0).pause();
+    starting.run_until("a leader", [&] { return starting.leader() != nullptr; });
+    starting.run_for(late);
+    starting.storage(0).resume();
+    starting.run_for(4s);
+    EXPECT_EQ(starting.leader()->host().metric("shard_failovers_total"), 0) << late / 1ms;
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Relays, SlowNodes, testing::Values(0, 2));
 
 }  // namespace
