@@ -15,6 +15,27 @@ The random runs check answers, and their turns cost nothing, so they can't find 
 | 5,000 blocking reads of one tag, for seconds | An unused credit was at its largest, so all were fetched at once, and hedged outside the budget once their replica was a suspect. | Requests under way at a shard at most double in each round, from 64. |
 | the same, when they woke | Each waiter gave up on the shared fetch after 20 ms and sent its own: 1,036 fetches for 500 waiters behind a silent shard. | That timer is gone. The shared fetch is hedged like any other, and lets its riders go if it must wait for a permit. |
 
+### Later seeds
+A failure now prints a timeline of p99, requests, epochs and primaries, which showed each of these.
+
+| what stayed overloaded | cause | fix |
+| --- | --- | --- |
+| 9211, for 3 s after the leader lost power | It booted and led again before any loop missed it, so it had no subscribers. Loops still got the cuts, by catching up, but no hints for a second, and every link asked for its fate. | Nodes subscribe again in each new term. The worst p99 fell from 2,341 to 220 ms. |
+| 9002 with the burst, whose primaries went 3-3-0, 6-0-0, 3-0-3 | A loop that had been behind a moment ago didn't qualify for another's surplus, so that one lost all its primaries, to whichever loop kept up just then. | It qualifies, and a loop that is only behind hands no replica more than its share. The last second's p99 fell from 2,000 to under 700 ms. |
+
+I first blamed 9211 on hints that trail their cuts, and taught links to follow those. It gained nothing, and went. Three other guesses didn't cure it either,
+but they pay when all hints are lost. These are the questions and the worst p99 in ms, on seeds 9211 and 9002 with that fault forced:
+
+| | 9211 | 9002 |
+| --- | --- | --- |
+| none of them | 5,714; 308 | 8,741; 495 |
+| all | 1,828; 136 | 3,833; 175 |
+| all but that a follower waits for its primary's outcome | 4,337; 244 | 7,754; 497 |
+| all but that a link asks again only after its answer | 2,651; 208 | 5,707; 317 |
+| all but that an answer lets the link follow the hints again | 2,124; 158 | 4,036; 193 |
+
+Seeds 9228 and 9002, as they are drawn, pass since credits go by the loops' own queues. 9228's calm p99 fell from 550 to 41 ms.
+
 ### The burst of readers
 The p99 in ms of the last second, on three seeds whose fault was forced to be that burst. Calm is 5, 6 and 13.
 
@@ -35,7 +56,6 @@ A burst now needs a few more round trips: seven for 5,000 requests to one shard.
 ## Seen, and not fixed
 - With fewer engines than relays, two of the relays in use may share a door, which then has twice the load. Engines aren't members, so no node can count them. The search draws that
   shape again, and 18 of 18 seeds with six relays forced pass. But one with 3 engines had a p99 of 278 ms before any fault, which the search takes for calm.
-- Seed 9002 with the burst still misses its deadline. Its readers are gone after 1.2 s, but by 1.8 s failovers have given one of six loops half of the primaries, and they go on moving.
+- Seed 9002 with the burst still misses its deadline. The readers' first fetches aren't shared, and cost their shard's loop 0.8 s, which takes 3 s to make up.
 - A leader with a lossy network once moved 100 primaries, and they came back at ten a second.
 - When a batch's links keep a loop busy for over 100 ms while its peers are idle, it loses its primaries as silent, and gets them back later. That costs a p99 of 200 ms.
-- With all the fixes above, 99 of the new seeds 9200 to 9299 pass. Seed 9228 has batches of 600 links, and a p99 of 550 ms before its fault. Its cause wasn't looked into.

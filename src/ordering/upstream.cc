@@ -111,6 +111,8 @@ void Upstream::on_update(Address from, const wire::Update& update) {
     term_ = update.term;
     leader_ = update.leader;
     changed_ = true;
+    // The leader may have booted since it was last told. Its answers would then hide that it streams nothing.
+    probe_now_ = probe_now_ || subscribed_to_sequencers_;
   }
   if (from != current_) return;
   serving_ = serves;

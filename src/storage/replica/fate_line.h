@@ -15,7 +15,7 @@ struct Context;
 
 class FateLine {
  public:
-  // It expires when the question has been sent or dropped. Emptying it takes the question back.
+  // It expires when the question has been answered or dropped. Emptying it takes the question back.
   using Ticket = std::weak_ptr<std::optional<AskFate>>;
 
   Ticket add(Address peer, const AskFate& question);
@@ -26,7 +26,7 @@ class FateLine {
  private:
   struct Peer {
     std::deque<std::shared_ptr<std::optional<AskFate>>> waiting;
-    size_t unanswered = 0;
+    std::deque<std::shared_ptr<std::optional<AskFate>>> unanswered;  // Peers answer in order.
     Time silent_since;
   };
 

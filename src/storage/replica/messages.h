@@ -147,6 +147,7 @@ struct TellFate {
   Attempt attempt;
   std::optional<Fate> fate;
   SeqNum not_through;  // Without a fate: the record has no number up to this one.
+  Offset searched;     // Nor does it lie below this in its home shard.
   Dropped dropped;     // The sender could not have found these.
 };
 

@@ -180,16 +180,18 @@ void OpenLinks::learn(OpenLink& link, bool primary) {
   const bool known = read_hints(link);
   if (link.fate) return unlogged_.push_back(link.offset);
   const Time now = context_.env.now;
-  link.ordered_since = std::min(link.ordered_since, now);
+  link.quiet_since = std::min(link.quiet_since, now);
   // A batch waits for its slowest link, and a question for each of the others would be most of the load. They
   // are given up together, so one asks for all until that has happened.
   const Age& age = link.header.age;
   if (known && age != given_up_ && !asking_.insert(age.first_attempt).second) return;
   const Duration patience = primary ? kPrimaryPatience : kFollowerPatience;
   link.unknown_since = known ? kNever : std::min(link.unknown_since, now);
-  const Time earliest = known ? link.ordered_since + patience : link.unknown_since + kLateHints;
-  if (std::max(earliest, link.asking.next()) <= now) ask(link);
-  next_ask_ = std::min(next_ask_, std::max(earliest, link.asking.next()));
+  // Every link lacks hints at once, and a follower soon has the outcome from its primary.
+  const Time earliest = known || !primary ? link.quiet_since + patience : link.unknown_since + kLateHints;
+  const Time due = std::max(earliest, link.asking.next());
+  if (due <= now) ask(link);
+  next_ask_ = std::min(next_ask_, due <= now ? link.asking.next() : due);
 }
 
 bool OpenLinks::read_hints(OpenLink& link) {
@@ -209,7 +211,7 @@ bool OpenLinks::read_hints(OpenLink& link) {
 
 void OpenLinks::ask(OpenLink& link) {
   const Attempt& attempt = link.header.attempt;
-  link.asking.tried(context_.env.now);
+  link.asking.tried(link.quiet_since = context_.env.now);
   const ShardState& home = context_.state().shard(attempt.home);
   if (!link.question.expired() || home.replicas.empty()) return;
   // The primary knows most, so it is asked first.
@@ -236,6 +238,8 @@ void OpenLinks::on_fate(const TellFate& told, bool complete) {
     next_ask_ = {};
   }
   link.not_through = std::max(link.not_through, told.not_through);
+  // Past the gap, the hints can take over again.
+  link.home_searched = std::max(link.home_searched, told.searched);
   ++news_;
 }
 

@@ -29,8 +29,8 @@ struct OpenLink : StoredLink {
   Offset outcome_at = Offset::max();  // Where the log has its outcome.
   Offset home_searched;               // The record is not in its home shard below this.
   size_t place = SIZE_MAX;            // In OpenLinks::undecided_.
-  Time ordered_since = kNever;
-  Time unknown_since = kNever;  // While hints of its home shard are missing.
+  Time quiet_since = kNever;          // When it was ordered, or last asked.
+  Time unknown_since = kNever;        // While hints of its home shard are missing.
   Backoff asking{5ms, 200ms};
   uint32_t questions = 0;
   FateLine::Ticket question;

@@ -106,6 +106,7 @@ bool PeerService::serve(Address from, const AskFate& ask) {
                 .attempt = ask.attempt,
                 .fate = fates.find(ask.shard, ask.attempt),
                 .not_through = ledger_.through(),
+                .searched = ledger_.settled().length,
                 .dropped = fates.dropped()};
   if (!told.fate && fates.lacks_some()) {
     if (const Lookup lookup = find_in_log(ask, told.fate); lookup != Lookup::kReady)

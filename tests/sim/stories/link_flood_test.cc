@@ -71,6 +71,23 @@ TEST_F(LinkFlood, LostHintsBringNoLastingStormOfQuestions) {
   steps.finish();
 }
 
+TEST_F(LinkFlood, ALeaderThatRebootsAndLeadsAgainSendsHintsAtOnce) {
+  size_t questions = 0;
+  network().add_filter([&](const Host&, const Host&, const Message& message) {
+    questions += message.type == storage::AskFate::kType ? 1 : 0;
+    return Treatment::kDeliver;
+  });
+  for (int i = 0; i < 20; ++i) {
+    for (const Node* node : cluster.nodes(Role::kSequencer)) node->power_loss();
+    for (const Node* node : cluster.nodes(Role::kSequencer)) node->boot();
+    append(tag, text("plain", i));
+    cluster.run_for(20ms);
+    append(tag, text("linked", i), {.also = {other_tag}});
+    cluster.run_for(100ms);
+  }
+  EXPECT_EQ(questions, 0);
+}
+
 TEST_F(LinkFlood, ALinkThatIsEarlyForANewPrimaryIsSoonSentAgain) {
   std::vector<Host*> replicas;
   for (const Address replica : shard(1).replicas) replicas.push_back(&cluster.host_at(replica));

@@ -8,6 +8,10 @@
 namespace metalog::sim {
 namespace {
 
+constexpr std::array kRequests{wire::ShardAppend::kType, wire::Fetch::kType, storage::AddLink::kType,
+                               storage::AskFate::kType};
+constexpr Duration kRow = 200ms;
+
 ClusterOptions draw_cluster(uint64_t seed) {
   Random random(seed);
   const auto engines = one_of<size_t>(random, {3, 6, 30});
@@ -29,6 +33,10 @@ class Strain : public Story, public testing::WithParamInterface<uint64_t> {
          " storage nodes, ", options.shards, " shards");
     draw_costs();
     draw_work();
+    network().add_filter([this](const Host&, const Host&, const Message& message) {
+      ++sent_[message.type];
+      return Treatment::kDeliver;
+    });
   }
 
   template <class... Parts>
@@ -49,9 +57,7 @@ class Strain : public Story, public testing::WithParamInterface<uint64_t> {
     const Duration request = random.between(60us, 200us);
     note(request / 1us, " us for a request");
     for (Host* host : cluster.hosts(Role::kStorage)) {
-      for (const uint8_t type :
-           {wire::ShardAppend::kType, wire::Fetch::kType, storage::AddLink::kType, storage::AskFate::kType})
-        host->options.cost_by_type[type] = request;
+      for (const uint8_t type : kRequests) host->options.cost_by_type[type] = request;
     }
     for (const Role role : {Role::kStorage, Role::kSequencer, Role::kRelay, Role::kEngine})
       set(role, random.between(2us, 20us), random.between(5us, 40us));
@@ -139,15 +145,46 @@ class Strain : public Story, public testing::WithParamInterface<uint64_t> {
     }
   }
 
+  // Keeps a row of figures for each period from now on.
+  void watch() {
+    std::string row;
+    for (const uint8_t type : kRequests) row += text(' ', std::exchange(sent_[type], 0));
+    uint64_t epochs = 0;
+    std::map<Address, int> primaries;
+    for (ShardId id = 0; id < cluster.options().shards; ++id) {
+      epochs += shard(id).epoch.value;
+      ++primaries[shard(id).primary];
+    }
+    row += text("; ", cluster.state().term(), ' ', epochs, ';');
+    for (const Host* host : cluster.hosts(Role::kStorage)) row += text(' ', primaries[host->address()]);
+    rows_.emplace_back(cluster.world().now(), row);
+    cluster.world().scheduler().after(kRow, [this] { watch(); });
+  }
+
+  std::string timeline(Time to) const {
+    std::string lines =
+        "\nms, p99; appends, fetches, links and questions sent; term, epochs; each node's primaries\n";
+    for (const auto& [end, row] : std::span(rows_).subspan(1)) {
+      if (end <= to)
+        lines += text(end.time_since_epoch() / 1ms, ' ', load.p99(end - kRow, end) / 1ms, ';', row, '\n');
+    }
+    return lines;
+  }
+
   Random random{~GetParam()};
   const Duration lasting = one_of<Duration>(random, {100ms, 300ms, 1500ms});
   Load load{cluster};
   std::string drawn;
+
+ private:
+  std::array<size_t, 256> sent_{};
+  std::vector<std::pair<Time, std::string>> rows_;
 };
 
 TEST_P(Strain, CalmReturnsWhileTheLoadGoesOn) {
   const auto now = [&] { return cluster.world().now(); };
   const double rate = 0.7 * load.measure_peak(1s, 300);
+  watch();
   load.run_for(500ms, rate);
   const Time calm_from = now();
   load.run_for(1s, rate);
@@ -161,7 +198,8 @@ TEST_P(Strain, CalmReturnsWhileTheLoadGoesOn) {
   ASSERT_EQ(load.unfinished(), 0) << drawn;
 
   const Duration calm = load.p99(calm_from, calm_to);
-  EXPECT_LE(load.p99(late) / 1ms, 2 * calm / 1ms + 5) << drawn << rate << " steps a ms";
+  EXPECT_LE(load.p99(late) / 1ms, 2 * calm / 1ms + 5)
+      << drawn << rate << " steps a ms" << timeline(late + 1s);
 }
 
 const Seeds kSeeds = chosen_seeds({1, 4});
