@@ -19,6 +19,7 @@ Shorter timeouts are no answer, since healthy machines of a large cluster have r
 | longest delay over twice any other's and 10 ms more, in five periods of six | 3 to 5 needless moves in 20 to 60 s. Some other peer is always lucky. |
 | its second best against the second worst of a whole quorum | Still 2 to 4. A busier node has more packets, so it meets an ordinary stall in every period, and its peers only in some. |
 | the same with a margin of 25 ms, and the shortest delay with one of 10 ms | None. The shortest delay is free of noise, and shows a slow network. |
+| the same, against their third worst (chosen) | None in 48 runs. A stutter shows as 52 ms, and two noisy periods of one peer had hidden it in 2 runs of 32. Now none of 48 does. |
 
 So a node that adds less than 10 ms to every round trip, or stalls for less than about 35 ms, keeps its duties.
 

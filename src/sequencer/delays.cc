@@ -28,6 +28,7 @@ void Delays::Series::end_period() {
   std::ranges::sort(sorted);
   good = sorted[1];
   bad = sorted[kPeriods - 2];
+  usual = sorted[kPeriods - 3];
 }
 
 bool Delays::advance() {
@@ -50,15 +51,16 @@ const Delays::Peer& Delays::find(Address address) const {
 
 // A peer that connects a moment after the others was silent before that, but not slow.
 size_t Delays::count_quicker(Address peer, std::span<const Address> others) const {
-  return find(peer).periods < kPeriods ? 0 : count_ahead(peer, &Series::good, others);
+  return find(peer).periods < kPeriods ? 0 : count_ahead(peer, &Series::good, others, &Series::usual);
 }
 
-size_t Delays::count_ahead(Address address, Duration Series::*level, std::span<const Address> others) const {
+size_t Delays::count_ahead(Address address, Duration Series::*level, std::span<const Address> others,
+                           Duration Series::*their_level) const {
   const Peer& peer = find(address);
   return std::ranges::count_if(others, [&](Address other_address) {
     const Peer& other = find(other_address);
-    return clearly_longer(peer.shortest.*level, other.shortest.bad, tuning_.tolerable_queue) ||
-           clearly_longer(peer.longest.*level, other.longest.bad, kOrdinaryStall);
+    return clearly_longer(peer.shortest.*level, other.shortest.*their_level, tuning_.tolerable_queue) ||
+           clearly_longer(peer.longest.*level, other.longest.*their_level, kOrdinaryStall);
   });
 }
 

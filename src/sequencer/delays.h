@@ -26,11 +26,11 @@ class Delays {
   // Call it in each turn. True if a period has ended, which alone changes the answers below.
   bool advance();
 
-  // How many of the others were clearly quicker in their bad periods than the peer in its good ones.
+  // How many of the others were clearly quicker in their usual periods than the peer in its good ones.
   size_t count_quicker(Address peer, std::span<const Address> others) const;
   // Its bad periods were not clearly worse than any other's.
   bool keeps_up(Address peer, std::span<const Address> others) const {
-    return count_ahead(peer, &Series::bad, others) == 0;
+    return count_ahead(peer, &Series::bad, others, &Series::bad) == 0;
   }
 
  private:
@@ -44,6 +44,7 @@ class Delays {
     // The second best and the second worst of those, so that one hiccup changes neither.
     Duration good = kSilent;
     Duration bad = kSilent;
+    Duration usual = kSilent;  // The third worst.
   };
   struct Peer {
     Series shortest;
@@ -51,7 +52,8 @@ class Delays {
     int64_t periods = 0;  // That have ended since it was first heard.
   };
 
-  size_t count_ahead(Address address, Duration Series::*level, std::span<const Address> others) const;
+  size_t count_ahead(Address address, Duration Series::*level, std::span<const Address> others,
+                     Duration Series::*their_level) const;
   const Peer& find(Address address) const;
 
   const AwakeClock& clock_;

@@ -146,8 +146,8 @@ TEST(LoopsThatFallBehindInTurn, NeverLeaveOneWithAllThePrimaries) {
   Loaded rig({.shards = 6});
   size_t most = 0;
   for (Host* store : rig.stores) {
-    store->options.link.delay = 200ms;
     for (int i = 0; i < 60; ++i) {
+      store->options.link.delay = i * 5ms;  // Its queue grows, but it is never silent.
       rig.world.run_for(10ms);
       for (const Host* any : rig.stores) most = std::max(most, rig.primaries_on(*any));
     }
