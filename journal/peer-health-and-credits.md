@@ -55,7 +55,7 @@ A loop's queue is the length of its last two turns, with the time by which they 
 gets a turn every 30 ms found that. A primary also marks from an eighth of its limit on unordered entries, which covers slow followers and disks.
 At full size, with the storage loops 90% busy, the hottest tag's reads still waited for seconds: the relay copied the replica's mark to the fetches that it had merged. Those cost the
 replica nothing, and now get no mark. A few engines' reads still waited for 5 s, behind relays that their hosts starved now and then. A credit shrank when most
-answers of a round were marked, so one that is marked half of the time ended at its floor. Now all must be, as CoDel goes by the least delay. A link that lacks bandwidth queues where no loop sees it, so delay still counts, from 100 ms. The estimate of the way's length lost its period and its slow growth:
+answers of a round were marked, so one that is marked half of the time ended at its floor. Now four fifths must be. Asking for all, as CoDel goes by the least delay, let an overloaded loop's queue grow until it lost its primaries, in one simulated run of eight. A link that lacks bandwidth queues where no loop sees it, so delay still counts, from 100 ms. The estimate of the way's length lost its period and its slow growth:
 a request that is sent at the least credit measures it anew.
 
 ## Slow links

@@ -6,6 +6,7 @@ namespace metalog::engine {
 namespace {
 
 constexpr size_t kLeastCredit = 4 * Credits::kRequestCost;
+constexpr int kWeightOfQuick = 4;
 
 }  // namespace
 
@@ -35,7 +36,7 @@ void Credits::lend(Account& account, Loan& loan) const {
 void Credits::repay(ShardId shard, Loan& loan, bool congested) {
   if (loan.state == Loan::State::kHeld) {
     Account& account = accounts_[shard];
-    account.queue_stands &= congested || has_queued(account, loan);
+    account.slow_less_quick += congested || has_queued(account, loan) ? 1 : -kWeightOfQuick;
     if (loan.since >= account.round_began) end_round(account);
   }
   cancel(shard, loan);
@@ -53,7 +54,7 @@ void Credits::cancel(ShardId shard, Loan& loan) {
 }
 
 void Credits::end_round(Account& account) const {
-  if (account.queue_stands) {
+  if (account.slow_less_quick > 0) {
     account.credit = std::max(std::min(account.credit, account.most_lent) * 3 / 4, kLeastCredit);
   } else {
     account.credit = std::min(account.credit + account.credit / 4, env_.tuning.most_credit_bytes);
@@ -61,7 +62,7 @@ void Credits::end_round(Account& account) const {
   account.window = std::max(2 * std::exchange(account.most_loans, account.loans), kInitialWindow);
   account.round_began = env_.now;
   account.most_lent = account.lent;
-  account.queue_stands = true;
+  account.slow_less_quick = 0;
 }
 
 // A link that is short of bandwidth has its queue where no loop sees it. If sending the least hasn't

@@ -1,10 +1,10 @@
 // How much work of one kind an engine may have under way at each shard. Without a bound, an overload would
 // queue in sockets, relays and logs, where it times out, is sent again and looks like a failure.
 //
-// A shard's credit shrinks while all of its answers say that a loop on their way is congested, and grows
-// otherwise: a queue that empties now and then is no overload. Delay alone counts only when it is gross:
-// sending less cures no network that is merely slow. What has no credit waits here, where clients take turns,
-// and other shards' work passes it.
+// A shard's credit shrinks while nearly all of its answers say that a loop on their way is congested, and
+// grows otherwise: a queue that empties now and then is no overload. Delay alone counts only when it is
+// gross: sending less cures no network that is merely slow. What has no credit waits here, where clients take
+// turns, and other shards' work passes it.
 //
 // Quick answers to a few requests say nothing about thousands. So, as in TCP's slow start, the number under
 // way at most doubles in each round.
@@ -79,7 +79,7 @@ class Credits {
     Time round_began;
     size_t most_lent = 0;
     uint32_t most_loans = 0;
-    bool queue_stands = true;                    // Every answer of this round has met one.
+    int slow_less_quick = 0;
     Duration distance = Duration::max();         // The time that a request takes without any queue.
     std::map<Address, std::deque<Token>> lines;  // None is empty.
     Address served{};
