@@ -2,14 +2,18 @@
 
 #include <boost/algorithm/hex.hpp>
 #include <boost/algorithm/string/trim.hpp>
+#include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/post.hpp>
 #include <boost/asio/ssl.hpp>
 #include <boost/asio/write.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http/buffer_body.hpp>
 #include <boost/beast/http/read.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
+#include <thread>
 
 #include "client/dialer.h"
 #include "http/function_url.h"
@@ -161,7 +165,6 @@ struct Destination {
   std::unique_ptr<asio::ssl::context> trust;
   std::string head;      // Of each request, up to the signature.
   std::string body_end;  // The fields that are the same in all of them.
-  std::deque<std::shared_ptr<Connection>> idle;
 };
 
 Result<Destination> destination_of(const dispatcher::Function& function) {
@@ -188,68 +191,142 @@ Result<Destination> destination_of(const dispatcher::Function& function) {
   return to;
 }
 
+// A call as it goes to another thread.
+struct SignedCall {
+  dispatcher::Call call;  // Without its ID.
+  std::string id;
+  Key key{};
+};
+
+// One thread, and its connections.
+class CallingThread {
+ public:
+  // `on_answer` runs on this thread.
+  CallingThread(const std::deque<Destination>& destinations,
+                std::function<void(uint64_t, const Answer&)> on_answer)
+      : destinations_(destinations), idle_(destinations.size()), on_answer_(std::move(on_answer)) {}
+  CallingThread(const CallingThread&) = delete;
+
+  ~CallingThread() {
+    context_.stop();
+    thread_.join();
+    for (const auto& [number, connection] : open_) connection->close();
+  }
+
+  // Another thread calls these two.
+  void call(SignedCall signed_call) {
+    asio::post(context_, [this, signed_call = std::move(signed_call)] { begin(signed_call); });
+  }
+  void cancel(uint64_t number) {
+    asio::post(context_, [this, number] {
+      if (const auto found = open_.find(number); found != open_.end()) found->second->close();
+      open_.erase(number);
+    });
+  }
+
+ private:
+  void begin(const SignedCall& signed_call) {
+    const dispatcher::Call& call = signed_call.call;
+    Connection& connection = *(open_[call.number] = connection_to(call.function));
+    write_request(connection.request(), signed_call);
+    connection.exchange([this, number = call.number, function = call.function](const Answer& answer) {
+      std::shared_ptr<Connection> used = std::move(open_.at(number));
+      open_.erase(number);
+      used->idle_since = monotonic_now();
+      if (used->is_open()) idle_[function].push_back(std::move(used));
+      on_answer_(number, answer);
+    });
+  }
+
+  std::shared_ptr<Connection> connection_to(size_t function) {
+    const Destination& to = destinations_.at(function);
+    auto& idle = idle_[function];
+    const Time now = monotonic_now();
+    while (!idle.empty() && idle.front()->idle_since + kLongestIdle < now) idle.pop_front();
+    if (idle.empty()) return std::make_shared<Connection>(context_, to.endpoint, to.trust.get());
+    std::shared_ptr<Connection> newest = std::move(idle.back());
+    idle.pop_back();
+    return newest;
+  }
+
+  void write_request(std::string& out, const SignedCall& signed_call) {
+    const auto& [call, id, key] = signed_call;
+    const Destination& to = destinations_[call.function];
+    body_ = R"({"id":)";
+    json::append_string(body_, id);
+    body_.append(R"(,"attempt":)").append(std::to_string(call.attempt));
+    body_.append(R"(,"time":)").append(std::to_string(call.time_ms)).append(to.body_end);
+    out = to.head;
+    boost::algorithm::hex_lower(sign(key, body_), std::back_inserter(out));
+    out.append("\r\nContent-Length: ").append(std::to_string(body_.size())).append("\r\n\r\n").append(body_);
+  }
+
+  const std::deque<Destination>& destinations_;
+  asio::io_context context_{1};
+  std::vector<std::deque<std::shared_ptr<Connection>>> idle_;  // By function.
+  const std::function<void(uint64_t, const Answer&)> on_answer_;
+  boost::unordered_flat_map<uint64_t, std::shared_ptr<Connection>> open_;
+  std::string body_;
+  std::thread thread_{[this] {
+    name_this_thread("caller");
+    const auto work = asio::make_work_guard(context_);
+    context_.run();
+  }};
+};
+
+// The kernel's work for a call is twice the dispatcher's own, so other threads do it.
 class HttpCaller final : public dispatcher::Caller {
  public:
   HttpCaller(asio::io_context& context, std::deque<Destination> destinations,
              std::function<const Key&(size_t)> key_of)
-      : context_(context), destinations_(std::move(destinations)), key_of_(std::move(key_of)) {}
-
-  ~HttpCaller() override {
-    for (const auto& [number, open] : open_) open.connection->close();
+      : destinations_(std::move(destinations)), key_of_(std::move(key_of)) {
+    const auto finish =
+        lifetime_.guard([this](uint64_t number, const Answer& answer) { on_answer(number, answer); });
+    const auto hand_back = [&context, finish](uint64_t number, const Answer& answer) {
+      asio::post(context, [finish, number, answer] { finish(number, answer); });
+    };
+    while (threads_.size() < kThreads) threads_.emplace_back(destinations_, hand_back);
   }
 
   void call(const dispatcher::Call& call, std::function<void(const Answer&)> done) override {
-    Destination& to = destinations_.at(call.function);
-    const std::shared_ptr<Connection> connection = connection_to(to);
-    write_request(connection->request(), to, call);
-    open_[call.number] = {connection, &to, std::move(done)};
-    connection->exchange([this, number = call.number](const Answer& answer) { on_answer(number, answer); });
+    // Few calls stay on one thread, so that a function with one worker sees one connection.
+    const size_t thread = loads_[0] < kFewCalls ? 0 : std::ranges::min_element(loads_) - loads_.begin();
+    ++loads_.at(thread);
+    open_[call.number] = {thread, std::move(done)};
+    SignedCall signed_call{call, std::string(call.id), key_of_(call.function)};
+    signed_call.call.id = {};
+    threads_[thread].call(std::move(signed_call));
   }
 
-  void cancel(uint64_t number) override {
-    open_.at(number).connection->close();
-    open_.erase(number);
-  }
+  void cancel(uint64_t number) override { threads_[take(number).thread].cancel(number); }
 
  private:
+  static constexpr size_t kThreads = 2;
+  static constexpr size_t kFewCalls = 32;
+
   struct Open {
-    std::shared_ptr<Connection> connection;
-    Destination* to = nullptr;
+    size_t thread = 0;
     std::function<void(const Answer&)> done;
   };
 
-  std::shared_ptr<Connection> connection_to(Destination& to) {
-    const Time now = monotonic_now();
-    while (!to.idle.empty() && to.idle.front()->idle_since + kLongestIdle < now) to.idle.pop_front();
-    if (to.idle.empty()) return std::make_shared<Connection>(context_, to.endpoint, to.trust.get());
-    std::shared_ptr<Connection> newest = std::move(to.idle.back());
-    to.idle.pop_back();
-    return newest;
-  }
-
-  void write_request(std::string& out, const Destination& to, const dispatcher::Call& call) {
-    body_ = R"({"id":)";
-    json::append_string(body_, call.id);
-    body_.append(R"(,"attempt":)").append(std::to_string(call.attempt));
-    body_.append(R"(,"time":)").append(std::to_string(call.time_ms)).append(to.body_end);
-    out = to.head;
-    boost::algorithm::hex_lower(sign(key_of_(call.function), body_), std::back_inserter(out));
-    out.append("\r\nContent-Length: ").append(std::to_string(body_.size())).append("\r\n\r\n").append(body_);
-  }
-
-  void on_answer(uint64_t number, const Answer& answer) {
+  Open take(uint64_t number) {
     Open open = std::move(open_.at(number));
     open_.erase(number);
-    open.connection->idle_since = monotonic_now();
-    if (open.connection->is_open()) open.to->idle.push_back(std::move(open.connection));
-    open.done(answer);
+    --loads_.at(open.thread);
+    return open;
   }
 
-  asio::io_context& context_;
-  std::deque<Destination> destinations_;
+  // An answer may cross its call's cancellation.
+  void on_answer(uint64_t number, const Answer& answer) {
+    if (open_.contains(number)) take(number).done(answer);
+  }
+
+  const std::deque<Destination> destinations_;
   const std::function<const Key&(size_t)> key_of_;
   boost::unordered_flat_map<uint64_t, Open> open_;
-  std::string body_;
+  std::array<size_t, kThreads> loads_{};
+  dispatcher::Lifetime lifetime_;
+  std::deque<CallingThread> threads_;
 };
 
 }  // namespace

@@ -7,8 +7,8 @@
 
 namespace metalog::http {
 
-// `key_of` gives the key that signs a call. Everything runs on the context's one thread. Destroying the
-// caller cancels its calls.
+// `key_of` gives the key that signs a call. Use the caller from the context's one thread, where its answers
+// come too. Destroying the caller cancels its calls.
 Result<std::unique_ptr<dispatcher::Caller>> make_caller(boost::asio::io_context& context,
                                                         const std::vector<dispatcher::Function>& functions,
                                                         std::function<const Key&(size_t function)> key_of);
