@@ -35,7 +35,7 @@ class Calls {
   struct Target {
     ShardId shard = 0;
     uint16_t call = 0;
-    uint64_t started = 0;
+    uint32_t started = 0;
     std::string id;
   };
 

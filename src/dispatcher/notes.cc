@@ -31,8 +31,7 @@ std::string text_in(const Json& value) { return value.is_string() ? value.get<st
 void apply_gone(Table& table, Bytes data) {
   Json gone = object_in(data);
   const auto handle = table.find(text_in(gone["id"]));
-  if (handle && table.at(*handle).started <= number_in(gone["started"], Workflow::kNoTime))
-    table.erase(*handle);
+  if (handle && table.at(*handle).started == number_in(gone["started"], UINT32_MAX)) table.erase(*handle);
 }
 
 }  // namespace
@@ -59,7 +58,7 @@ std::string FailedCall::data() const {
   return Json{{"error", error}, {"attempt", attempt}}.dump(-1, ' ', false, Json::error_handler_t::replace);
 }
 
-std::string gone_data(Bytes id, uint64_t started) {
+std::string gone_data(Bytes id, uint32_t started) {
   return Json{{"id", id}, {"started", started}}.dump(-1, ' ', false, Json::error_handler_t::replace);
 }
 
@@ -91,11 +90,11 @@ std::optional<Table::Handle> apply_note(Table& table, Bytes note_tag, const clie
     table.set_wall_timer(*handle, suspension.until_wall_ms);
     workflow.failures = 0;
   } else if (note.id.starts_with(kFailurePrefix)) {
-    workflow.failures = std::max(workflow.failures, FailedCall::parse(note.data).attempt);
+    workflow.failures = std::max(uint16_t{workflow.failures}, FailedCall::parse(note.data).attempt);
     table.set_phase(*handle, Phase::kRetrying);
     table.set_timer(*handle, retry_at_ms(note.time_ms, workflow.failures, note.seq));
   } else {
-    if (note.id == kStartId) workflow.started = note.seq;
+    if (note.id == kStartId) workflow.started = static_cast<uint32_t>(note.seq);
     make_running(table, *handle);
   }
   return handle;

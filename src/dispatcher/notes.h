@@ -30,7 +30,7 @@ struct FailedCall {
   uint16_t attempt = 1;
 };
 
-std::string gone_data(Bytes id, uint64_t started);
+std::string gone_data(Bytes id, uint32_t started);
 
 // When to call again. `salt` spreads the retries of workflows that failed together.
 uint64_t retry_at_ms(uint64_t failed_at_ms, unsigned failures, uint64_t salt);

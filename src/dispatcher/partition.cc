@@ -32,7 +32,9 @@ void Partition::load() {
 }
 
 void Partition::take_census() {
-  const auto adopt = [this](Bytes id, uint64_t started) { table().at(table().add(id)).started = started; };
+  const auto adopt = [this](Bytes id, uint64_t started) {
+    table().at(table().add(id)).started = static_cast<uint32_t>(started);
+  };
   save_at_ = context_.now();
   census_.ask(shard_, {lifetime_.guard(adopt), lifetime_.guard([this] { begin(); })});
 }

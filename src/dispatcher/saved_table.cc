@@ -19,7 +19,7 @@ struct Row {
   ShortBytes id;
   Phase phase{};
   uint64_t due_ms = 0;
-  uint64_t started = 0;
+  uint32_t started = 0;
   uint16_t failures = 0;
   std::optional<uint64_t> wall_due_ms;
 };

@@ -4,7 +4,7 @@
 
 namespace metalog::dispatcher {
 
-static_assert(sizeof(Workflow) == 24);
+static_assert(sizeof(Workflow) == 22);
 
 Bytes name_of(Phase phase) {
   constexpr std::array<Bytes, 4> kNames{"running", "waiting", "retrying", "ended"};
@@ -19,7 +19,7 @@ std::optional<Table::Handle> Table::find(Bytes id) const {
 Table::Handle Table::add(Bytes id) {
   CHECK(id.size() <= kMaxTagBytes);
   if (const auto found = find(id)) return *found;
-  const Handle handle = allocate(words_for(id.size()));
+  const Handle handle = allocate(size_for(id.size()));
   auto* workflow = new (&at(handle)) Workflow{.id_bytes = id.size()};
   id.copy(reinterpret_cast<char*>(workflow + 1), id.size());
   by_id_.insert(handle);
@@ -27,16 +27,17 @@ Table::Handle Table::add(Bytes id) {
   return handle;
 }
 
-Table::Handle Table::allocate(Handle words) {
-  used_words_ += words;
-  if (words >= free_.size()) free_.resize(words + 1, kNoHandle);
-  if (free_[words] != kNoHandle) return std::exchange(free_[words], at(free_[words]).place);
-  if (chunks_.empty() || chunk_ends_.back() + words > chunks_.size() * kChunkWords) {
-    CHECK(chunks_.size() < kNoHandle / kChunkWords);
-    chunk_ends_.push_back(chunks_.size() * kChunkWords);
-    chunks_.push_back(std::make_unique_for_overwrite<Word[]>(kChunkWords));
+Table::Handle Table::allocate(Handle size_bytes) {
+  used_bytes_ += size_bytes;
+  if (size_bytes >= free_.size()) free_.resize(size_bytes + 1, kNoHandle);
+  if (free_[size_bytes] != kNoHandle)
+    return std::exchange(free_[size_bytes], Handle{at(free_[size_bytes]).place});
+  if (chunks_.empty() || chunk_ends_.back() + size_bytes > chunks_.size() * kChunkBytes) {
+    CHECK(chunks_.size() < kNoHandle / kChunkBytes);
+    chunk_ends_.push_back(chunks_.size() * kChunkBytes);
+    chunks_.push_back(std::make_unique_for_overwrite<char[]>(kChunkBytes));
   }
-  return std::exchange(chunk_ends_.back(), chunk_ends_.back() + words);
+  return std::exchange(chunk_ends_.back(), chunk_ends_.back() + size_bytes);
 }
 
 void Table::erase(Handle handle) {
@@ -46,8 +47,8 @@ void Table::erase(Handle handle) {
   --counts_.at(static_cast<size_t>(workflow.phase));
   workflow.phase = Phase::kEnded;
   workflow.activity = Activity::kIdle;
-  used_words_ -= words_for(workflow.id_bytes);
-  workflow.place = std::exchange(free_[words_for(workflow.id_bytes)], handle);
+  used_bytes_ -= size_for(workflow.id_bytes);
+  workflow.place = std::exchange(free_[size_for(workflow.id_bytes)], handle);
 }
 
 void Table::set_phase(Handle handle, Phase phase) {
@@ -82,8 +83,9 @@ std::optional<uint64_t> Table::wall_timer(Handle handle) const {
 }
 
 void Table::remove_timer(Workflow& workflow) {
-  const uint32_t place = std::exchange(workflow.place, Workflow::kNoPlace);
+  const uint32_t place = workflow.place;
   if (place == Workflow::kNoPlace) return;
+  workflow.place = Workflow::kNoPlace;
   const Handle last = timers_.back();
   timers_.pop_back();
   if (place < timers_.size()) sift(place, last);
@@ -108,9 +110,9 @@ void Table::sift(size_t place, Handle handle) {
 }
 
 std::optional<Table::Handle> Table::first_from(Handle from) const {
-  while (from / kChunkWords < chunks_.size()) {
-    if (from >= chunk_ends_[from / kChunkWords]) {
-      from += kChunkWords - from % kChunkWords;
+  while (from / kChunkBytes < chunks_.size()) {
+    if (from >= chunk_ends_[from / kChunkBytes]) {
+      from += kChunkBytes - from % kChunkBytes;
     } else if (at(from).phase == Phase::kEnded) {
       from = after(from);
     } else {
@@ -121,7 +123,7 @@ std::optional<Table::Handle> Table::first_from(Handle from) const {
 }
 
 size_t Table::memory_bytes() const {
-  return chunks_.size() * kChunkWords * sizeof(Word) + by_id_.bucket_count() * (sizeof(Handle) + 1) +
+  return chunks_.size() * kChunkBytes + by_id_.bucket_count() * (sizeof(Handle) + 1) +
          timers_.capacity() * sizeof(Handle);
 }
 

@@ -21,8 +21,8 @@ enum class Activity : uint8_t { kIdle, kQueued, kCalled };
 
 Bytes name_of(Phase phase);
 
-// Its ID follows it in memory.
-struct Workflow {
+// Its ID follows it in memory, and the next workflow follows that without padding.
+struct [[gnu::packed]] Workflow {
   static constexpr uint64_t kNoTime = (uint64_t{1} << 48) - 1;
   static constexpr uint32_t kNoPlace = UINT32_MAX;
 
@@ -32,11 +32,11 @@ struct Workflow {
   uint64_t id_bytes : 8 = 0;
   Phase phase : 4 = Phase::kRunning;
   Activity activity : 4 = Activity::kIdle;
-  uint64_t started : 48 = 0;     // Tells it from an earlier workflow of the same ID: a sequence number.
-  uint64_t error_hash : 16 = 0;  // Of the last error that was recorded.
-  uint32_t place = kNoPlace;     // Among the timers.
-  uint16_t failures = 0;         // In a row.
-  uint16_t call = 0;             // The end of its current call's number.
+  uint32_t place = kNoPlace;  // Among the timers.
+  uint32_t started = 0;   // Tells it from an earlier workflow of the same ID: the end of its start's number.
+  uint16_t failures = 0;  // In a row.
+  uint16_t error_hash = 0;  // Of the last error that was recorded.
+  uint16_t call = 0;        // The end of its current call's number.
 };
 
 class Table {
@@ -48,7 +48,7 @@ class Table {
   Table(const Table&) = delete;
 
   Workflow& at(Handle handle) const {
-    return *reinterpret_cast<Workflow*>(&chunks_[handle / kChunkWords][handle % kChunkWords]);
+    return *reinterpret_cast<Workflow*>(&chunks_[handle / kChunkBytes][handle % kChunkBytes]);
   }
   std::optional<Handle> find(Bytes id) const;
   // The one that is there, or a new one that is running.
@@ -69,7 +69,7 @@ class Table {
   // The first workflow at `from` or later. Whatever changes meanwhile, a walk meets all that were there
   // throughout.
   std::optional<Handle> first_from(Handle from) const;
-  Handle after(Handle handle) const { return handle + words_for(at(handle).id_bytes); }
+  Handle after(Handle handle) const { return handle + size_for(at(handle).id_bytes); }
   template <class Visit>
   void for_each(Visit visit) const {
     for (auto handle = first_from(0); handle; handle = first_from(after(*handle))) visit(*handle);
@@ -77,12 +77,11 @@ class Table {
 
   size_t size() const { return by_id_.size(); }
   size_t count(Phase phase) const { return counts_.at(static_cast<size_t>(phase)); }
-  size_t used_bytes() const { return used_words_ * sizeof(Word); }
+  size_t used_bytes() const { return used_bytes_; }
   size_t memory_bytes() const;
 
  private:
-  using Word = uint64_t;
-  static constexpr Handle kChunkWords = 2048;
+  static constexpr Handle kChunkBytes = 16 * kKiB;
   static constexpr Handle kNoHandle = UINT32_MAX;
 
   // Hashes and compares handles by their IDs.
@@ -97,22 +96,20 @@ class Table {
     const Table* table = nullptr;
   };
 
-  static constexpr Handle words_for(size_t id_bytes) {
-    return (sizeof(Workflow) + id_bytes + sizeof(Word) - 1) / sizeof(Word);
-  }
-  Handle allocate(Handle words);
+  static constexpr Handle size_for(size_t id_bytes) { return sizeof(Workflow) + id_bytes; }
+  Handle allocate(Handle size_bytes);
   void remove_timer(Workflow& workflow);
   // Puts a timer into the hole at `place`, or wherever it belongs from there.
   void sift(size_t place, Handle handle);
 
-  std::vector<std::unique_ptr<Word[]>> chunks_;
+  std::vector<std::unique_ptr<char[]>> chunks_;
   std::vector<Handle> chunk_ends_;
   std::vector<Handle> free_;  // By size: the first of a list that goes on through `place`.
   boost::unordered_flat_set<Handle, ById, ById> by_id_{0, ById{this}, ById{this}};
   std::vector<Handle> timers_;  // A binary heap.
   boost::unordered_flat_map<Handle, uint64_t> wall_timers_;
   std::array<size_t, 3> counts_{};
-  size_t used_words_ = 0;
+  size_t used_bytes_ = 0;
 };
 
 }  // namespace metalog::dispatcher
