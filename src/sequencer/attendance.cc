@@ -37,6 +37,11 @@ void Attendance::expire() {
   }
 }
 
+bool Attendance::has_engine() const {
+  const auto first = heard_.lower_bound(make_address(Role::kEngine, 0));
+  return first != heard_.end() && role_of(first->first) == Role::kEngine;
+}
+
 size_t Attendance::complaints(Address loop) const {
   const auto found = complaints_.find(loop);
   return found == complaints_.end() ? 0 : found->second;

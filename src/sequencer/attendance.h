@@ -18,6 +18,7 @@ class Attendance {
   void expire();
 
   bool present(Address loop) const { return heard_.contains(loop); }
+  bool has_engine() const;
   // How many loops fail to connect to this one.
   size_t complaints(Address loop) const;
   // In the order of their addresses.

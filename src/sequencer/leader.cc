@@ -133,7 +133,8 @@ void Leader::do_chores() {
 // Records must not age while most of them can't be read. A full disk or a few dead shards must not stop the
 // retention, though, or the other disks would fill.
 void Leader::keep_time() {
-  if (const auto tick = timekeeper_.advance(hears_enough(count_unheard()))) raft_.propose(*tick);
+  const bool serving = progress_.attendance().has_engine() && hears_enough(count_unheard());
+  if (const auto tick = timekeeper_.advance(serving)) raft_.propose(*tick);
 }
 
 void Leader::move_replicas() {

@@ -39,6 +39,9 @@ Time Subscriber::poll() {
   for (const Member& member : state.members().empty() ? seeds_ : state.members()) {
     if (member.role == Role::kSequencer) env_.send(member.address(), wire::Subscribe{});
   }
+  if (role_of(env_.self) == Role::kEngine && leader != Address()) {
+    env_.send(leader, wire::Presence{env_.self, {.name = "probe", .role = Role::kEngine}});
+  }
   return renew_at_ = env_.now + 100ms;
 }
 

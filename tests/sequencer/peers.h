@@ -7,6 +7,7 @@
 #include "actor/env.h"
 #include "ordering/state.h"
 #include "wire/feed.h"
+#include "wire/reach.h"
 
 namespace metalog::test {
 

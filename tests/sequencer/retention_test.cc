@@ -152,6 +152,18 @@ TEST(Retention, CountsNoTimeDuringWhichTheClusterDoesNotServe) {
   }
 }
 
+TEST(Retention, CountsNoTimeDuringWhichNoEngineRuns) {
+  Rig rig({.retention = {.age = 10s}});
+  const SeqNum tail = append_some(rig);
+  rig.probe->pause();
+  rig.world.run_for(30s);
+  rig.probe->resume();
+  rig.world.run_for(3s);
+  EXPECT_EQ(rig.state().trims(), Trims());
+  rig.world.run_for(8s);
+  EXPECT_GT(rig.state().trims().before, tail);
+}
+
 TEST(Retention, GoesOnWhileDisksAreFull) {
   Rig rig({.retention = {.age = 2s}});
   const SeqNum tail = append_some(rig);
