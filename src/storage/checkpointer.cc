@@ -1,12 +1,13 @@
 #include "storage/checkpointer.h"
 
+#include "storage/replica/spare_room.h"
+
 namespace metalog::storage {
 namespace {
 
 constexpr uint64_t kBusyBytesPerSecond = 16 * kMiB;
 constexpr Duration kLongestDelay = 1s;
-// The ballast also covers the manifests, and what the log had yet to write when the disk filled.
-constexpr uint64_t kManifestBytes = 64 * kKiB;
+// The ballast also covers what the log had yet to write when the disk filled, and copies of held records.
 constexpr uint64_t kMostUnwrittenLogBytes = 32 * kMiB;
 
 }  // namespace
@@ -64,13 +65,11 @@ void Checkpointer::poll() {
 // A program that is still writing would take the ballast's room too, so it is given up only for a trim.
 void Checkpointer::keep_room() {
   const bool trim_waits =
-      !context_.trims_awaiting_links.empty() || context_.checkpoints_done < context_.checkpoints_wanted;
+      !context_.trims_awaiting_writes.empty() || context_.checkpoints_done < context_.checkpoints_wanted;
   ballast_released_ = trim_waits && (ballast_released_ || context_.log.full());
   if (ballast_released_) return context_.wake_at(ballast_.release());
-  const uint64_t index_bytes =
-      context_.index.unwritten_bytes() + 2 * context_.index.checkpoint_state().size();
   const uint64_t log_bytes = std::min(context_.log.stored_bytes() / 16, kMostUnwrittenLogBytes);
-  context_.wake_at(ballast_.grow_to(index_bytes + log_bytes + kManifestBytes));
+  context_.wake_at(ballast_.grow_to(checkpoint_bytes(context_.index) + log_bytes));
 }
 
 }  // namespace metalog::storage

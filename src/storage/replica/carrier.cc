@@ -2,6 +2,8 @@
 
 #include <cerrno>
 
+#include "storage/replica/spare_room.h"
+
 namespace metalog::storage {
 namespace {
 
@@ -69,7 +71,7 @@ void Carrier::poll() {
   if (stage_ == Stage::kResting) {
     const bool unfit = holds_.file().damaged() || holds_.file().is_stale();
     if (unfit && has_room_to_rewrite() && context_.due(mend_at_)) return begin_rewrite();
-    if (holds_.any()) return scrub();
+    if (holds_.any()) return only_a_rewrite_helps() && context_.due(mend_at_) ? begin_rewrite() : scrub();
     // A hold that has yet to settle may reach below any trim that this replica hasn't caught up with.
     if (ledger_.through() >= state.trims().at) holds_.skip_to(state.trims().before, ledger_.settled().length);
     return;
@@ -78,7 +80,8 @@ void Carrier::poll() {
   if (stage_ == Stage::kCopying) copy();
   const bool was_congested = output().congested();
   const size_t least_bytes = stage_ >= Stage::kFlushing ? 1 : kLeastWriteBytes;
-  if (const Status status = output().poll(context_.log.reserve_bytes() / 2, least_bytes); !status)
+  if (const Status status = output().poll(room_spared_by_copies(context_, has_commands()), least_bytes);
+      !status)
     return give_up(status.failure());
   if (was_congested && !output().congested()) context_.wake_at(context_.env.now);
   if (stage_ == Stage::kFlushing && output().flushed()) end_pass();
@@ -320,6 +323,7 @@ void Carrier::end_pass() {
   if (next_file_) {
     holds_.replace_file(std::move(next_file_));
     scrubbed_bytes_ = 0;
+    rewritten_at_ = length_;
     context_.request_checkpoint();  // The old file goes after it.
     return;
   }
@@ -334,6 +338,12 @@ void Carrier::end_pass() {
   if (worthwhile && has_room_to_rewrite()) begin_rewrite();
 }
 
+// A full disk takes no record, so no later trim may ever come for the copies that commands have released.
+bool Carrier::only_a_rewrite_helps() const {
+  return context_.log.full() && (starved_ || holds_.carried() >= context_.state().trims().before) &&
+         !holds_.file().empty() && has_commands() && rewritten_at_ < ledger_.settled().length;
+}
+
 bool Carrier::has_room_to_rewrite() const {
   const uint64_t live_bytes = holds_.file().info().live_bytes;
   return live_bytes == 0 || live_bytes + context_.log.reserve_bytes() / 2 < context_.held_disk.free_bytes();
@@ -342,6 +352,7 @@ bool Carrier::has_room_to_rewrite() const {
 // The old file stays in use until the new one is whole, so it can lend what it still has.
 void Carrier::begin_rewrite() {
   next_file_ = holds_.next_file();
+  length_ = ledger_.settled().length;
   begin_pass(holds_.carried());
 }
 
@@ -355,7 +366,7 @@ void Carrier::give_up(const Failure& failure) {
                      text("shard ", ledger_.shard(), " has no room to copy held records to, ",
                           "so its log can't be freed: release tags, or add disk space"));
   }
-  stop_pass(kRetryDelay);
+  stop_pass(kRetryDelay + kRestsPerAbandonedPass * (context_.env.now - began_at_));
 }
 
 // What has reached the present file stays valid, and the next pass goes on from there.

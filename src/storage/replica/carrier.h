@@ -61,6 +61,8 @@ class Carrier {
   void begin_gathering();
   bool advance_window();
   void end_pass();
+  bool has_commands() const { return holds_.points().newest_command >= holds_.carried(); }
+  bool only_a_rewrite_helps() const;
   bool has_room_to_rewrite() const;
   void begin_rewrite();
   void give_up(const Failure& failure);
@@ -79,6 +81,7 @@ class Carrier {
   Borrower borrower_{context_, ledger_.shard()};
   Stage stage_ = Stage::kResting;
   Time rest_until_{};
+  Offset rewritten_at_;   // The log's settled length when the last whole rewrite began.
   bool starved_ = false;  // The last pass found no room.
   SeqNum settled_trim_;   // The newest trim point that no unsettled hold reaches below.
 

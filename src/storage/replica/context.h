@@ -72,7 +72,8 @@ struct Context {
   bool followers_are_read = false;  // As much as primaries, since relays use this loop as a door.
   Buffer to_self;                   // Messages between shards of this loop.
   Time next_turn = kNever;
-  std::set<ShardId> trims_awaiting_links;  // These shards can free space once they have logged some outcomes.
+  // These shards can free space once they have logged some outcomes, or copied their held records.
+  std::set<ShardId> trims_awaiting_writes;
   uint64_t checkpoints_wanted = 0;
   uint64_t checkpoints_begun = 0;
   uint64_t checkpoints_done = 0;

@@ -67,12 +67,14 @@ void Reclaimer::reclaim(const Landmark& closed) {
   // It is kept until it counts, so that frequent trims can't put it off for ever.
   if (!awaited_)
     awaited_ = {state.trims(), ledger_.ordering().ordered.length, context_.env.now, state.tail()};
-  if (closed.extent.length < awaited_->ordered) {
-    context_.trims_awaiting_links.insert(ledger_.shard());
+  const bool is_due = grace_is_over(*awaited_);
+  if (closed.extent.length < awaited_->ordered ||
+      (is_due && !carrier_.carry_to(awaited_->trims.before, landmarks_))) {
+    context_.trims_awaiting_writes.insert(ledger_.shard());
     return;
   }
-  context_.trims_awaiting_links.erase(ledger_.shard());
-  if (!grace_is_over(*awaited_) || !carrier_.carry_to(awaited_->trims.before, landmarks_)) return;
+  context_.trims_awaiting_writes.erase(ledger_.shard());
+  if (!is_due) return;
   context_.index.reclaim(ledger_.shard(), awaited_->trims);
   context_.request_checkpoint();  // Merges go by the durable one.
   reclaimed_ = std::exchange(awaited_, std::nullopt)->trims.index;

@@ -11,7 +11,7 @@ class Reclaimer {
   // The first landmark is the base. There is always one.
   Reclaimer(Context& context, Ledger& ledger, std::vector<Landmark> landmarks);
   Reclaimer(const Reclaimer&) = delete;
-  ~Reclaimer() { context_.trims_awaiting_links.erase(ledger_.shard()); }
+  ~Reclaimer() { context_.trims_awaiting_writes.erase(ledger_.shard()); }
 
   const std::vector<Landmark>& landmarks() const { return landmarks_; }
   const Landmark& base() const { return landmarks_.front(); }

@@ -65,6 +65,44 @@ TEST_F(FullDisks, ThatAnotherFileFilledAreFreedByATrimAgainAndAgain) {
   }
 }
 
+TEST_F(FullDisks, ThatAnotherFileFilledAreFreedByATrimThoughTagsAreHeld) {
+  const std::string held = cluster.tag_on(0, "held");
+  std::vector<SeqNum> kept;
+  for (int i = 1; i <= 40; ++i) {
+    kept.push_back(
+        append(held, text(i), {.data = std::string(20'000, 'd'), .hold = wire::HoldChange::kHold}));
+    append_many(tag, 10, 50'000);
+    if (i % 20 != 0) continue;
+    cluster.run_for(1s);
+    take_the_last_bytes();
+    append_until_refused([this] { return large_append(); });
+    take_the_last_bytes();
+    expect_a_trim_to_help();
+    for (Host* host : cluster.hosts(Role::kStorage)) host->disk().options = {};
+  }
+  expect_on_every_replica(held, kept);
+}
+
+TEST_F(FullDisks, ThatHeldRecordsFillAreFreedByAReleaseThoughNothingIsLeftToTrim) {
+  const std::string stays = cluster.tag_on(0, "stays");
+  const SeqNum kept = append(stays, "hold", {.hold = wire::HoldChange::kHold});
+  append(tag, "hold", {.hold = wire::HoldChange::kHold});
+  append_many(tag, 200, 50'000);
+  trim(cluster.state().tail() + 1);
+  cluster.run_for(40s);
+  for (Host* host : cluster.hosts(Role::kStorage))
+    host->disk().options.capacity_bytes = host->disk().folder().used_bytes() + 500'000;
+  cluster.run_for(5s);
+  while (engine(0).call(large_append(), 2s).ok()) {
+    trim(cluster.state().tail() + 1);
+    cluster.run_for(20s);
+  }
+  cluster.run_for(5s);
+  EXPECT_TRUE(engine(0).insist(Release{tag}).ok());
+  expect_a_trim_to_help();
+  expect_on_every_replica(stays, {kept});
+}
+
 TEST_F(FullDisks, AreFreedByATrimAfterARestart) {
   append_many(tag, 200, 50'000);
   cluster.run_for(1s);
