@@ -274,3 +274,34 @@ Seen and left:
 - Appends with further tags can still hold up each other at one home. Conditions that wait for a dead shard's open link keep their loans too.
 - Connections take turns for credit, and tenants don't. So a tenant with many connections gets more of a flooded shard.
 - Hints name no life. A relay that slept through a restore could pass on some that it had buffered. No story provoked that.
+
+## A search with holds and backups
+This too is model-made, by a model that had written none of the product. The scripts came from the manual alone, and ran on local clusters of 2b08b5e.
+
+One script kept an exact model of 24 tags, and compared every tag and the list of holds with it on each engine. It drew appends, holds, releases, trims and
+forgettings, and between them an operator's action: kills, empty and old folders, new members, backups, and restores to other shapes. 280 actions showed no difference.
+It first misjudged two cases that the manual had left open, a second release and a release after a forgetting, which the manual now states. Other scripts each aimed at one promise.
+
+| kind | also tried | found |
+| --- | --- | --- |
+| An operator loses records | Five kinds of outage longer than the retention, 16 spellings of one, backups into wrong, linked and busy folders, killed restores. | Records aged while no engine ran. An HTTP release whose `before` was in its body ended the whole hold. |
+| A wrong answer | Four kinds of old client and a mark across repeated restores, seven partial restores, and late attempts across holds, releases and restarts. | Nothing. |
+| Someone gets in, or keeps others out | 21 calls with each of four tokens, flags against variables, scans past expiry, and 13,000 to 15,000 idle, unfinished or blocked connections. | Nothing. |
+| Appends stop | Small file systems filled by held tags and by another file, a size retention beside six kinds of trouble, and restores of one host. | Three faults, below. |
+
+| fault | fix | test |
+| --- | --- | --- |
+| One sequencer, restored while the others ran, halted the leader and every engine and storage node. | A learner publishes nothing, and a leader with a majority lets it halt. Doubting every follower instead would strand a node whose only seed doesn't lead. | `OneRestoredSequencer` |
+| With any held tag, a trim freed nothing on a disk that another file had filled. | Copies get the ballast, and half of what is free. | `…AreFreedByATrimThoughTagsAreHeld` |
+| Once copies had filled the disk, no trim could follow a release, since no record could. | A full disk rewrites the file without one. | `…ThoughNothingIsLeftToTrim` |
+
+Two first versions were wrong. Letting copies always dig into the reserve moved the whole log into one held file, which then had no room for its rewrite: releasing three tags of four
+no longer helped. So they dig only up to half of the disk, or after a release. And keeping the ballast given up during a trim's grace left none for the next filling, in 1 of 12 rounds.
+
+The pass after the fixes tried five sequencers with two restored, hosts restored from different backups, backups under retention and failovers, a token for signals, a retired
+secret, and 16 rounds of filling with 2% held. Its only new fault was that last one, and the 16 rounds passed after it.
+
+Seen and left:
+- If the oldest part of the log is mostly held and another file has the reserve, a trim alone doesn't help. A release then does.
+- A replica that lacks room for a peer's held file begins the copy again every few milliseconds, and logs each time.
+- A storage node that was left out of a restore doesn't halt if it had seen under a second more, since its anchor is that old. The log is then exactly the backup's.
