@@ -91,10 +91,10 @@ class Cancellation : public std::enable_shared_from_this<Cancellation> {
   void look_back(std::optional<uint64_t> upto, uint32_t limit) {
     log_.read({.tag = to_.id, .upto = upto, .limit = limit, .backward = true, .timeout = to_.timeout},
               [self = shared_from_this(), upto, limit](const Reply<client::Page>& page) {
+                if (page) return self->on_page(*page, limit);
+                if (page.error().code != ErrorCode::kTrimmed) return self->done_(page.error());
                 // A page that reaches what a checkpoint has released fails whole.
-                if (!page && page.error().code == ErrorCode::kTrimmed && limit > 1)
-                  return self->look_back(upto, limit / 2);
-                page ? self->on_page(*page, limit) : self->done_(page.error());
+                limit > 1 ? self->look_back(upto, limit / 2) : self->on_gone(page.error());
               });
   }
 
@@ -106,6 +106,14 @@ class Cancellation : public std::enable_shared_from_this<Cancellation> {
       if (begins_round(record.id)) return force_ ? end(record.data) : ask();
     }
     page.more ? look_back(page.next, limit) : done_(invalid("no workflow with this ID has been started"));
+  }
+
+  // It may have been erased while it waited, and would then be listed for good.
+  void on_gone(client::Error error) {
+    if (force_) return end("{}");
+    error.message =
+        "the workflow's history is trimmed or erased. If it is still listed, cancel it with force";
+    done_(error);
   }
 
   static bool begins_round(Bytes id) {

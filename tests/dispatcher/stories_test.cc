@@ -42,6 +42,10 @@ class Undispatched : public testing::Test, protected Rig {
     }
     return failures;
   }
+  client::Reply<bool> cancel(const char* id, bool force) {
+    return await<bool>(
+        [&](WireLog& log, auto done) { dispatcher::cancel_workflow(log, {id}, "", force, done); });
+  }
   void restart_all() {
     for (DispatcherProcess& process : dispatchers) process.crash();
     boot_all();
@@ -341,11 +345,28 @@ TEST_F(Dispatched, AWorkflowWhoseHistoryIsGoneIsForgotten) {
   EXPECT_THAT(calls["ship/1"], SizeIs(2));
 }
 
+TEST_F(Undispatched, AnErasedWorkflowHoldsUpNoOtherAndCanBeEnded) {
+  options.save_within = 1s;
+  boot_all();
+  start_many("ship/", 20, {.signals = 1});
+  ASSERT_TRUE(await_waiting(20));
+  cluster.run_for(5s);
+  for (DispatcherProcess& process : dispatchers) process.crash();
+  signal("ship/0");
+  await_acknowledgements();
+  for (const char* id : {"ship/0", "ship/1"})
+    EXPECT_TRUE(cluster.engine(0).insist(wire::EraseCommand{id, cluster.state().tail()}).ok());
+  boot_all();
+  await_seats();
+  ASSERT_TRUE(await_waiting(19));
+  EXPECT_THAT(cancel("ship/1", false).error().message, HasSubstr("with force"));
+  EXPECT_TRUE(*cancel("ship/1", true));
+  ASSERT_TRUE(await_waiting(18));
+  signal_many("ship/", 20);
+  EXPECT_TRUE(await_ends(18));
+}
+
 TEST_F(Dispatched, ACancellationWakesAndAForcedOneEnds) {
-  const auto cancel = [&](const char* id, bool force) {
-    return await<bool>(
-        [&](WireLog& log, auto done) { dispatcher::cancel_workflow(log, {id}, "", force, done); });
-  };
   start("ship/1", {.signals = 1});
   ASSERT_TRUE(await_waiting(1));
   EXPECT_TRUE(*cancel("ship/1", false));
