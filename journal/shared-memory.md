@@ -15,11 +15,12 @@ All figures are measured, on a 32-core VM with nothing else in it: `--cores 32`,
 | requests and answers through shared memory | 932–1,034; 18.9–20.0 | 125–142; 104–115 |
 | rings between the servers instead | 949–1,041; 17.4–18.3 | |
 
-- **Shared connections gain about 4%,** which is within the noise. A page of 4 KiB is too small for most of their writes, so that row is their control.
-  Their system calls are already spread over many requests, and the engine must copy each byte anyway: a client could change it after it was checked.
-- **Answers lose.** A function sleeps while it waits, and waking it through the socket costs as much as sending the answer there. An `eventfd` would be cheaper, but a client
+- **Shared connections gain about 5%,** which is near the noise, and only with large buffers both ways. The row of 4 KiB is their control, since most of their writes don't fit,
+  and sockets always ran first. In a profile on a busy machine the generator's `send` and `recv` took 0.6 µs a step. If the engine's side costs the same, 6% is the most
+  that can be gained, and the bytes must still be copied, since a client could change them after they were checked. That wasn't built.
+- **Answers lose with a connection each.** A function sleeps while it waits, and waking it through the socket costs as much as sending the answer there. An `eventfd` would be cheaper, but a client
   that shares it can make the engine's write block.
-- **Rings between servers** save 13% of the servers' CPU at the peak, 24% at 60,000 steps/s on 12 engines, and about 0.07 ms of a lone append. They weren't built,
+- **Rings between servers** save 14 to 17% of the servers' CPU at the peak, 24% at 60,000 steps/s on 12 engines, and about 0.07 ms of a lone append. They weren't built,
   since the nodes of a real cluster are on different machines.
 
 ## The design
