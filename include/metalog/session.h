@@ -61,7 +61,7 @@ class Session {
   // The value is empty.
   void release(const Release& release, Callback<std::string> done);
   void held(const ListHeld& list, Callback<HeldPage> done);
-  void erase(const Erase& erase, Callback<Erased> done);
+  void erase(const Erase& erase, const Callback<Erased>& done);
   // For dispatchers: the encoded list of the workflows' partitions.
   void partitions(Callback<std::string> done);
   // Passes an encoded command to the leading sequencer, and gives its encoded result.

@@ -67,7 +67,7 @@ void Session::held(const ListHeld& list, Callback<HeldPage> done) {
 }
 
 // The session may move, but its dispatcher outlives every callback.
-void Session::erase(const Erase& erase, Callback<Erased> done) {
+void Session::erase(const Erase& erase, const Callback<Erased>& done) {
   const auto start = [&dispatcher = *dispatcher_, tag = std::string(erase.tag), timeout = erase.timeout,
                       done](uint64_t upto) {
     dispatcher.start(Erase{tag, upto, timeout},

@@ -98,9 +98,9 @@ Sweeper::Step Sweeper::write() {
   const auto job = [&disk = shared_.env.disk(), copy = copy_, spare_bytes = space_.reserve_bytes() / 4,
                     no_room](SegmentFile* file) {
     const auto free = disk.free_bytes();
-    const Status status = free && *free < copy->unwritten_bytes() + spare_bytes
-                              ? Failure{"the disk has no room", ENOSPC}
-                              : copy->write_more(disk, *file);
+    Status status = free && *free < copy->unwritten_bytes() + spare_bytes
+                        ? Failure{"the disk has no room", ENOSPC}
+                        : copy->write_more(disk, *file);
     *no_room = !status && status.failure().error_number == ENOSPC;
     if (!*no_room) return status;
     copy->rewind();
