@@ -96,6 +96,7 @@ TEST_F(Erasing, AnAppendThatCrossesItKeepsItsDataUnderAllItsTags) {
   cluster.run_for(5ms);
   erase();
   network().remove_filter(slow);
+  network().release_held();
   ASSERT_TRUE(engine(1).await(crossing).ok());
   cluster.run_for(2s);
   EXPECT_THAT(ids_of(engine(0).read(other_tag)), ElementsAre(kErasedId, "crossing"));
@@ -216,6 +217,7 @@ TEST_F(Erasing, ABatchThatComesAfterThePurgeIsRedacted) {
   append_secret();
   erase_and_wait();
   network().remove_filter(slow);
+  network().release_held();
   cluster.settle();
   EXPECT_EQ(leak(), "");
   expect_erased_on_every_replica();
