@@ -24,6 +24,14 @@ would cost every linked append, and earlier releases wrote none. So a purge read
 Writing a block in place would be 4 KiB instead of a segment. But all replicas purge at the same moment, so one power cut could tear the same neighbours on all of them.
 A new file and a rename can't tear, and need no change to the manifest.
 
+## The cost
+Measured once, on three cores of a VM whose load average was near 100: with 135 MiB on each of three storage nodes and no other work, `erase --wait` took 1.5 to 2.2 s.
+Beside `metalog bench --threads 1 --functions 200`, 51 erasures and their purges took 3.6 s, and that run made 12,000 steps a second where the one before made 20,000.
+The sweep then had half of the disk's time. It now has an eighth beside a busy log, and that gain wasn't measured.
+
+## What the tests found
+Each rule was taken out in turn, and one story passed without its rule: it held a batch back, and never delivered it.
+
 ## What remains
 - A purge's time grows with the whole log, and a restart loses its progress.
 - Every purge rewrites every held file, whether or not it has the data, and waits while there is no room for that.

@@ -7,6 +7,11 @@ namespace {
 
 // While a segment waits for a repair, or for room.
 constexpr Duration kRetryPause = 500ms;
+// A sweep may take hours, so it leaves a busy log most of the disk's time.
+constexpr uint64_t kBusyBytesPerSecond = kMiB;
+constexpr int kRestsBesideBusyLog = 7;
+// A step that took longer has met a stall, which says nothing of its cost.
+constexpr Duration kLongestRest = 500ms;
 
 }  // namespace
 
@@ -50,8 +55,10 @@ void Sweeper::choose_segment() {
   }
 }
 
-// The disk is left to the log's own work for half of the time.
-void Sweeper::rest() { step_at_ = shared_.env.now + (shared_.env.now - step_began_); }
+void Sweeper::rest() {
+  const int rests = space_.bytes_per_second() < kBusyBytesPerSecond ? 1 : kRestsBesideBusyLog;
+  step_at_ = shared_.env.now + std::min(rests * (shared_.env.now - step_began_), kLongestRest);
+}
 
 void Sweeper::drop_copy() {
   // Giving many pages back is slow.
