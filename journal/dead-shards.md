@@ -19,7 +19,8 @@ All but the last were rejected on paper.
 | homes keep the numbers, and ask each shard about their own links | chosen |
 
 With that, nothing waits for another shard, so the second entry and the reports' two fields went. A question about a fate no longer reads the disk.
-The cost is about 100 bytes of memory for each linked append and shard, until that shard's turn to be asked: one in each 100 ms, or for each 32 appends.
+The cost is 48 bytes of memory for each linked append and shard, until that shard's turn to be asked: one in each 100 ms, or for each 32 appends.
+With 200 shards a round takes over 10 s, and each checkpoint would write 2 MB of them (computed). So an answer also has a point for all homes, which the loop's replicas share.
 At first every replica asked every shard at once. With 60 shards that raised p99 from 25 to 90 ms every 3 s, which two seeds of `Strain` found (simulated).
 
 A checkpoint of 0.2.0 has no such list. Its replica looks in the log as before, and frees nothing until every shard has said that those links are closed.

@@ -28,6 +28,12 @@ struct Counters {
   uint64_t attempts_given_up = 0;
 };
 
+// By this entry of the metalog, a shard's links to the records up to this number had ordered outcomes.
+struct Closed {
+  SeqNum through;
+  MetaIndex index;
+};
+
 struct Context {
   const State& state() const { return feed.state(); }
   TagKey key_of(Bytes tag) const { return tag_key(env.cluster, tag); }
@@ -68,6 +74,7 @@ struct Context {
   BulkReader bulk_reader{log};
   LinkLine link_line;
   FateLine fate_line;
+  boost::unordered_flat_map<ShardId, Closed> closed_links;
   Counters counters;
   bool followers_are_read = false;  // As much as primaries, since relays use this loop as a door.
   Buffer to_self;                   // Messages between shards of this loop.

@@ -15,21 +15,22 @@ SeqNum last_of(const FateRun& run) { return run.fate.seq + (std::max(run.count, 
 KeptFates::KeptFates(Context& context, ShardId home, const SavedFates& saved)
     : context_(context), home_(home), dropped_(saved.dropped), asked_at_(context.env.now) {
   const ShardId shards = context.state().shard_count();
-  for (const FateRun& run : saved.runs) {
-    if (run.shard < shards && run.count > 0) runs_[{run.shard, run.attempt}] = run;
-  }
   for (ShardId shard = 0; saved.lacking_through != SeqNum() && shard < shards; ++shard) {
     if (shard == home) continue;
-    runs_[first_key(shard)] = {.shard = shard, .fate = {saved.lacking_through}};
+    runs_[shard].push_back({.shard = shard, .fate = {saved.lacking_through}});
     ++lacking_;
+  }
+  for (const FateRun& run : saved.runs) {
+    if (run.shard < shards && run.count > 0) runs_[run.shard].push_back(run);
   }
 }
 
 SavedFates KeptFates::save() const {
   SavedFates saved{dropped_};
-  for (const auto& [key, run] : runs_) {
-    if (run.count == 0) saved.lacking_through = run.fate.seq;
-    if (run.count > 0) saved.runs.push_back(run);
+  for (const auto& [shard, runs] : runs_) {
+    const bool lacks = !runs.empty() && runs.front().count == 0;
+    if (lacks) saved.lacking_through = runs.front().fate.seq;
+    saved.runs.insert(saved.runs.end(), runs.begin() + (lacks ? 1 : 0), runs.end());
   }
   return saved;
 }
@@ -60,55 +61,73 @@ void KeptFates::settle(Ordinal end, const Streak& streak) {
                            next.attempt.counter - first->attempt.counter == next.record - first->record;
     if (!continues) first = next;
     last = next.record;
-    const auto [run, is_new] = runs_.insert_or_assign(
-        {next.shard, first->attempt},
-        FateRun{next.shard, first->attempt, static_cast<uint32_t>(last - first->record + 1),
-                Fate{streak.seq_of(first->record), streak.time_ms}});
-    added_ += is_new ? 1 : 0;
+    const FateRun run{next.shard, first->attempt, static_cast<uint32_t>(last - first->record + 1),
+                      Fate{streak.seq_of(first->record), streak.time_ms}};
+    std::vector<FateRun>& runs = runs_[next.shard];
+    // What was copied from a peer may reach past this record.
+    if (runs.empty() || runs.back().fate.seq < run.fate.seq) {
+      runs.push_back(run);
+      ++added_;
+    } else if (runs.back().attempt == run.attempt) {
+      runs.back().count = std::max(runs.back().count, run.count);
+    }
   }
 }
 
 std::optional<Fate> KeptFates::find(ShardId shard, const Attempt& attempt) const {
-  const auto later = runs_.upper_bound({shard, attempt});
-  if (later == runs_.begin()) return std::nullopt;
-  const FateRun& run = std::prev(later)->second;
-  const uint64_t place = attempt.counter - run.attempt.counter;
-  if (run.shard != shard || run.attempt.epoch != attempt.epoch || place >= run.count) return std::nullopt;
-  return Fate{run.fate.seq + place, run.fate.time_ms};
+  const auto found = runs_.find(shard);
+  if (found == runs_.end()) return std::nullopt;
+  for (const FateRun& run : found->second) {
+    const uint64_t place = attempt.counter - run.attempt.counter;
+    if (place < run.count && run.attempt.epoch == attempt.epoch)
+      return Fate{run.fate.seq + place, run.fate.time_ms};
+  }
+  return std::nullopt;
+}
+
+size_t KeptFates::size() const {
+  size_t count = 0;
+  for (const auto& [shard, runs] : runs_) count += runs.size();
+  return count;
 }
 
 void KeptFates::poll() {
   const bool is_time = context_.env.now >= asked_at_ + kAskInterval;
   if (runs_.empty() || (!is_time && added_ < kRunsPerQuestion)) return;
+  auto all = runs_.extract_sequence();
+  for (auto& [shard, runs] : all) drop(runs, context_.closed_links[shard]);
+  all.erase(std::remove_if(all.begin(), all.end(), [](const auto& item) { return item.second.empty(); }),
+            all.end());
+  runs_.adopt_sequence(boost::container::ordered_unique_range, std::move(all));
   // Nothing is freed while some fates are lacking, so that is hurried.
-  size_t questions = std::max(added_ / kRunsPerQuestion, lacks_some() ? kRunsPerQuestion : 1);
-  added_ = 0;
-  asked_at_ = context_.env.now;
-  for (const ShardId first = next_after(asked_); questions > 0; --questions) {
-    asked_ = next_after(asked_);
-    const Address primary = context_.state().shard(asked_).primary;
-    if (primary != Address{}) context_.send(primary, AskClosed{asked_, home_});
-    if (next_after(asked_) == first) return;
-  }
+  ask(std::max(std::exchange(added_, 0) / kRunsPerQuestion, lacks_some() ? kRunsPerQuestion : 1));
 }
 
-ShardId KeptFates::next_after(ShardId shard) const {
-  const auto next = runs_.lower_bound(first_key(shard + 1));
-  return (next != runs_.end() ? next : runs_.begin())->second.shard;
+void KeptFates::ask(size_t questions) {
+  asked_at_ = context_.env.now;
+  for (size_t left = std::min(questions, runs_.size()); left > 0; --left) {
+    const auto next = runs_.upper_bound(asked_);
+    asked_ = (next != runs_.end() ? next : runs_.begin())->first;
+    const Address primary = context_.state().shard(asked_).primary;
+    if (primary != Address{}) context_.send(primary, AskClosed{asked_, home_});
+  }
 }
 
 void KeptFates::on_closed(const TellClosed& told) {
-  auto run = runs_.lower_bound(first_key(told.shard));
-  while (run != runs_.end() && run->second.shard == told.shard) {
-    const SeqNum last = last_of(run->second);
-    if (last > told.through) {
-      ++run;
-      continue;
-    }
-    dropped_ = {std::max(dropped_.through, last), std::max(dropped_.closed_by, told.index)};
-    lacking_ -= run->second.count == 0 ? 1 : 0;
-    run = runs_.erase(run);
+  const auto found = runs_.find(told.shard);
+  if (found == runs_.end()) return;
+  drop(found->second, {told.through, told.index});
+  Closed& known = context_.closed_links[told.shard];
+  if (told.through_of_all > known.through) known = {told.through_of_all, told.index};
+}
+
+void KeptFates::drop(std::vector<FateRun>& runs, const Closed& closed) {
+  auto run = runs.begin();
+  for (; run != runs.end() && last_of(*run) <= closed.through; ++run) {
+    dropped_ = {std::max(dropped_.through, last_of(*run)), std::max(dropped_.closed_by, closed.index)};
+    lacking_ -= run->count == 0 ? 1 : 0;
   }
+  runs.erase(runs.begin(), run);
 }
 
 }  // namespace metalog::storage

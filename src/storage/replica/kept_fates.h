@@ -3,8 +3,8 @@
 // shard says that its link is closed.
 #pragma once
 
+#include <boost/container/flat_map.hpp>
 #include <deque>
-#include <map>
 
 #include "storage/replica/context.h"
 #include "storage/replica/messages.h"
@@ -29,30 +29,27 @@ class KeptFates {
   const Dropped& dropped() const { return dropped_; }
   // Whether a link may need a record that an older version settled. Only the log has that one's number.
   bool lacks_some() const { return lacking_ > 0; }
-  size_t size() const { return runs_.size(); }
+  size_t size() const;
 
   // Asks the other shards in turn which of their links are closed.
   void poll();
   void on_closed(const TellClosed& told);
 
  private:
-  using Key = std::pair<ShardId, Attempt>;
-
   struct Unsettled {
     Ordinal record;
     Attempt attempt;
     ShardId shard = 0;
   };
 
-  static Key first_key(ShardId shard) { return {shard, Attempt{}}; }
-  // Going round among the shards that have runs. There must be one.
-  ShardId next_after(ShardId shard) const;
+  void ask(size_t questions);
+  void drop(std::vector<FateRun>& runs, const Closed& closed);
 
   Context& context_;
   const ShardId home_;
   std::deque<Unsettled> unsettled_;
-  // Each shard that may need what is lacking has a run with a count of zero, under its first key.
-  std::map<Key, FateRun> runs_;
+  // Oldest first. Each shard that may need what is lacking begins with a run whose count is zero.
+  boost::container::flat_map<ShardId, std::vector<FateRun>> runs_;
   size_t lacking_ = 0;  // So many of those there are.
   Dropped dropped_;
   size_t added_ = 0;  // Runs, since it last asked.

@@ -163,6 +163,7 @@ struct TellClosed {
   ShardId home = 0;
   ShardId shard = 0;
   SeqNum through;
+  SeqNum through_of_all;  // The same for every home, which spares the loop's other replicas their questions.
   MetaIndex index;
 };
 

@@ -73,10 +73,10 @@ const OpenLink* OpenLinks::find(const Attempt& attempt) const {
   return found == by_attempt_.end() ? nullptr : found->second;
 }
 
-SeqNum OpenLinks::closed_through(ShardId home) const {
+SeqNum OpenLinks::closed_through(std::optional<ShardId> home) const {
   SeqNum through = SeqNum::max();
   for (const auto& [offset, link] : links_) {
-    if (link.header.attempt.home != home || (link.fate && link.fate->given_up())) continue;
+    if ((home && link.header.attempt.home != *home) || (link.fate && link.fate->given_up())) continue;
     through = std::min(through, link.fate ? link.fate->seq - 1 : link.not_through);
   }
   return through;

@@ -70,8 +70,8 @@ class OpenLinks {
 
   // The attempt's link, or null.
   const OpenLink* find(const Attempt& attempt) const;
-  // None of these links belongs to a record of this shard up to the result.
-  SeqNum closed_through(ShardId home) const;
+  // None of these links belongs to a record up to the result, of this shard or else of any.
+  SeqNum closed_through(std::optional<ShardId> home = std::nullopt) const;
   // Oldest first.
   std::map<Offset, OpenLink>& all() { return links_; }
   const std::map<Offset, OpenLink>& all() const { return links_; }

@@ -131,7 +131,8 @@ Lookup PeerService::find_in_log(const AskFate& ask, std::optional<Fate>& fate) {
 // A record is ordered after its links, so this replica has had the links of all records up to `through`.
 bool PeerService::serve(Address from, const AskClosed& ask) {
   const SeqNum through = std::min(ledger_.through(), ledger_.links().closed_through(ask.home));
-  context_.send(from, TellClosed{ask.home, ask.shard, through, context_.state().index()});
+  const SeqNum of_all = std::min(through, ledger_.links().closed_through());
+  context_.send(from, TellClosed{ask.home, ask.shard, through, of_all, context_.state().index()});
   return true;
 }
 
