@@ -205,7 +205,9 @@ std::optional<entry::Boot> Failover::remedy(ShardId shard, Fault fault) {
     std::vector<Address> lighter = state.replicas;
     std::erase_if(lighter, [&](Address replica) {
       // One that was behind a moment ago would otherwise get not just the surplus, but all.
-      const bool fit = fault == Fault::kSlow ? may_take_over(shard, replica) : !unfit(shard, replica);
+      const bool fit =
+          !unfit(shard, replica) && complaints(replica) <= complaints(state.primary) &&
+          (fault != Fault::kSlow || progress_.delays().count_quicker(state.primary, {&replica, 1}) > 0);
       return load_of(replica).loop + 1 >= load_of(state.primary).loop || !fit;
     });
     Time& relieved_at = relieved_at_[state.primary];
