@@ -11,6 +11,7 @@ export const START = "workflow/start";
 export const CANCEL = "workflow/cancel";
 export const SUSPEND_PREFIX = "workflow/suspend/";
 export const FAILURE_PREFIX = "workflow/failure/";
+const TOMBSTONE_ID = "$erased";
 const REMEMBERED_SIGNALS = 10_000;
 const FORMAT_FIELD = Buffer.from('"workflow_format"');
 
@@ -47,6 +48,10 @@ export function forgotten(tag: string): MetalogError {
   return new MetalogError({ code: "trimmed", message: `the history of ${tag} was trimmed while it ran` });
 }
 
+function addUnder(lists: Map<string, Entry[]>, name: string, entry: Entry): void {
+  if (!lists.get(name)?.push(entry)) lists.set(name, [entry]);
+}
+
 /** A record's number, as a value that comes back from JSON as it was. */
 function numberOf({ seq }: Entry): number | bigint {
   return seq <= Number.MAX_SAFE_INTEGER ? Number(seq) : seq;
@@ -81,9 +86,10 @@ export class History {
   wasSuspended = false;
   hasEnded = false;
   readonly #byId = new Map<string, Entry>();
-  // Many runs need none of the next three, and each costs the garbage collector as much as a record.
+  // Many runs need none of the next four, and each costs the garbage collector as much as a record.
   /** Records of other home tags that carry this one. They may have the same IDs. */
   #foreign: Map<string, Entry> | undefined;
+  #tombstones: Map<string, Entry[]> | undefined;
   #events: Map<string, Entry[]> | undefined;
   #openTimers: Map<string, number> | undefined;
   #format = FORMAT;
@@ -166,6 +172,15 @@ export class History {
     return tag === this.tag ? this.#byId.get(id) : this.#foreign?.get(pairOf(tag, id));
   }
 
+  /** Erasing another workflow takes the IDs of what this one has sent it, and leaves their order. */
+  takeTombstone(tag: string): Entry | undefined {
+    return this.#tombstones?.get(tag)?.shift();
+  }
+
+  knowsErased(tag: string): boolean {
+    return this.#tombstones?.has(tag) ?? false;
+  }
+
   event(name: string, index: number): Entry | undefined {
     return this.#events?.get(name)?.[index];
   }
@@ -212,7 +227,9 @@ export class History {
       if (this.#untaken?.has(entry.seq)) this.#addEvent(entry);
       return;
     }
-    if (tag !== this.tag) {
+    if (tag !== this.tag && id === TOMBSTONE_ID) {
+      addUnder((this.#tombstones ??= new Map<string, Entry[]>()), tag, entry);
+    } else if (tag !== this.tag) {
       if (!this.get(id, tag)) (this.#foreign ??= new Map()).set(pairOf(tag, id), entry);
     } else if (!id.startsWith(SIGNAL_PREFIX)) {
       this.#addOwn(entry);
@@ -233,9 +250,7 @@ export class History {
     try {
       const { event } = decode(entry.data);
       if (typeof event !== "string") throw new TypeError('it has no "event"');
-      const events = (this.#events ??= new Map<string, Entry[]>()).get(event) ?? [];
-      events.push(entry);
-      this.#events.set(event, events);
+      addUnder((this.#events ??= new Map<string, Entry[]>()), event, entry);
     } catch (problem) {
       const [tag, id, cause] = [this.tag, entry.id, (problem as Error).message].map((it) =>
         JSON.stringify(it),

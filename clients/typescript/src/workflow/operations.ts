@@ -110,6 +110,7 @@ export class Step extends Recorded {
 export class Send extends Recorded {
   readonly #name: string;
   readonly #content: Content;
+  readonly #tombstone: Entry | undefined;
 
   constructor(recorder: Recorder, workflow: string, event: string, value: unknown, number: number) {
     super(recorder, workflow, SIGNAL_PREFIX + recorder.history.keyOf(`signal/${number}/${event}`));
@@ -119,12 +120,17 @@ export class Send extends Recorded {
       id: this.id,
       data: Buffer.from(encode({ event, value })),
     });
-    recorder.put(this.id, { event, value }, workflow);
+    if (!this.history.get(this.id, workflow)) this.#tombstone = this.history.takeTombstone(workflow);
+    if (!this.#tombstone) recorder.put(this.id, { event, value }, workflow);
+  }
+
+  override position(): Position | undefined {
+    return positionOf(this.#tombstone) ?? super.position();
   }
 
   override finish(): Content {
     // Signals are told apart by counting, so changed code could take another one's record for its own.
-    if (same(super.finish(), this.#content)) return {};
+    if (this.#tombstone || same(super.finish(), this.#content)) return {};
     throw new HistoryMismatch(`${this.history.tag} has already sent ${this.#name}, with another value`);
   }
 }

@@ -96,7 +96,7 @@ export class Recorder {
       return;
     }
     const { parent } = history.start;
-    if (parent) {
+    if (parent && !history.knowsErased(parent.id)) {
       // Nothing runs a workflow after its result, so the parent is told first. Twins agree by that note.
       this.put(parent.note, result, parent.id);
       await this.flush();

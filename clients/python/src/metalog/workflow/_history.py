@@ -4,7 +4,7 @@ import bisect
 import contextlib
 import hashlib
 import logging
-from collections import Counter, defaultdict
+from collections import Counter, defaultdict, deque
 from typing import Any, NamedTuple
 
 from ..errors import Trimmed
@@ -19,6 +19,7 @@ START = "workflow/start"
 CANCEL = "workflow/cancel"
 SUSPEND_PREFIX = "workflow/suspend/"
 FAILURE_PREFIX = "workflow/failure/"
+_TOMBSTONE_ID = "$erased"
 _REMEMBERED_SIGNALS = 10_000
 
 _log = logging.getLogger("metalog.workflow")
@@ -73,6 +74,7 @@ class History:
         self._by_id: dict[tuple[str, str], Entry] = {}
         self._events: defaultdict[str, list[Entry]] = defaultdict(list)
         self._open_timers: dict[str, float] = {}
+        self._tombstones: dict[str, deque[Entry]] = {}  # By their home tag.
         carried = checkpoint.content() if checkpoint else {}
         self.round: int = carried.get("round", 0)
         self._prefix = f"{self.round}/" if self.round else ""
@@ -121,6 +123,14 @@ class History:
     def get(self, id: str, tag: str | None = None) -> Entry | None:
         return self._by_id.get((tag or self.tag, id))
 
+    def take_tombstone(self, tag: str) -> Entry | None:
+        """Erasing another workflow takes the IDs of what this one has sent it, and leaves their order."""
+        tombstones = self._tombstones.get(tag)
+        return tombstones.popleft() if tombstones else None
+
+    def knows_erased(self, tag: str) -> bool:
+        return tag in self._tombstones
+
     def event(self, name: str, index: int) -> Entry | None:
         events = self._events[name]
         return events[index] if index < len(events) else None
@@ -145,7 +155,9 @@ class History:
         if entry.id.startswith(SIGNAL_PREFIX) or entry.tag != self.tag:
             # A trim ends the protection of an ID, so the log may have a signal twice. It counts once.
             self._by_id.setdefault((entry.tag, entry.id), entry)
-            if entry.tag == self.tag and (digest := key_of(self.tag, entry.id)[:16]) not in self._signals:
+            if entry.id == _TOMBSTONE_ID:
+                self._tombstones.setdefault(entry.tag, deque()).append(entry)
+            elif entry.tag == self.tag and (digest := key_of(self.tag, entry.id)[:16]) not in self._signals:
                 self._signals[digest] = None
                 self._add_event(entry)
         else:

@@ -102,11 +102,16 @@ class Send(Recorded):
         super().__init__(recorder, workflow, id)
         self._name = f"signal {number} of {event!r} to {workflow}"
         self._content = decode(encode({"event": event, "value": value}))
-        recorder.put(id, self._content, workflow)
+        self._tombstone = None if self._history.get(id, workflow) else self._history.take_tombstone(workflow)
+        if not self._tombstone:
+            recorder.put(id, self._content, workflow)
+
+    def position(self) -> Position | None:
+        return position_of(self._tombstone) if self._tombstone else super().position()
 
     def finish(self) -> Content:
         # Signals are told apart by counting, so changed code could take another one's record for its own.
-        if not same(super().finish(), self._content):
+        if not self._tombstone and not same(super().finish(), self._content):
             raise HistoryMismatch(f"{self._history.tag} has already sent {self._name}, with another value")
         return {}
 

@@ -83,7 +83,7 @@ class Recorder:
                 checkpoint = history.checkpoint(value.state, taken, knows_of_cancel)
                 await self._extend({"checkpoint": encode(checkpoint)})
             return
-        if parent := history.start.get("parent"):
+        if (parent := history.start.get("parent")) and not history.knows_erased(parent["id"]):
             # Nothing runs a workflow after its result, so the parent is told first. Twins agree by that note.
             self.put(parent["note"], result, parent["id"])
             await self.flush()
