@@ -49,7 +49,8 @@ class Dispatched(unittest.TestCase):
             f"--function={kind}/=http://127.0.0.1:{it.getsockname()[1]}/"
             for kind, it in cls.listeners.items()
         ]
-        cls.cluster = ConformanceCluster(True, *flags, "--set", f"dispatcher.timeout={PATIENCE}s")
+        # With two dispatchers, a stall could make one take over, and start twins.
+        cls.cluster = ConformanceCluster(True, *flags, "--set", f"dispatcher.timeout={PATIENCE}s", engines=1)
         cls.addClassCleanup(cls.cluster.close)
         names = cls.cluster.names
         options = {"token": names["token"], "ca_file": names["ca"], "timeout": 60, "silence_limit": 30}
@@ -63,7 +64,7 @@ class Dispatched(unittest.TestCase):
         rights = [f"--{right}={prefix}" for prefix in prefixes for right in ("read", "append")]
         token = command("token", "--secret-file", cls.cluster.dir / "ca.secret", *rights)
         names = cls.cluster.names
-        variables = {"METALOG_ENDPOINT": names["tls1"], "METALOG_CA": names["ca"], "METALOG_TOKEN": token}
+        variables = {"METALOG_ENDPOINT": names["tls0"], "METALOG_CA": names["ca"], "METALOG_TOKEN": token}
         program = [sys.executable, "functions.py"] if kind.endswith("gi") else ["node", "functions.js"]
         process = subprocess.Popen(
             [*program, kind], stdin=cls.listeners[kind], cwd=HERE / "drivers", env=os.environ | variables
@@ -140,7 +141,8 @@ class Dispatched(unittest.TestCase):
     @for_each_kind
     def test_a_failed_run_is_recorded_and_tried_again(self, kind):
         id = self.start(kind, "flaky", 0)
-        error = self.reaches(id, "retrying").error
+        eventually(lambda: "bank" in self.reaches(id, "retrying").error)
+        error = workflow.show(self.client, id).error
         self.assertRegex(error, r"^HTTP 500: (Value|Range)Error: the bank is down: £\n +at .*work")
         self.client.append(f"gate/{id}", "")
         self.assertIsNone(self.result(id))
