@@ -101,7 +101,7 @@ steps in a row, and 256 run at once. Profiles show no one place that most of the
 | an unrelated `await`, Node 20 | 54–84 ns | 257–517 ns |
 | an unrelated `await`, Node 24 | 90–145 ns | 115–135 ns |
 
-Under asyncio a step now has a task for its function and one for its append. Before Node 24, `AsyncLocalStorage`, which tells
+[Later work](workflow-handlers.md#what-the-sdks-cost) took some of that back. Under asyncio a step now has a task for its function and one for its append. Before Node 24, `AsyncLocalStorage`, which tells
 whether a call comes from inside a step, hooks every promise of the process.
 
 ## The property test
