@@ -32,6 +32,8 @@ The sweep then had half of the disk's time. It now has an eighth beside a busy l
 ## What the tests found
 Each rule was taken out in turn, and one story passed without its rule: it held a batch back, and never delivered it.
 
+A loop that had lost its count of purged erasures first discarded its replicas at once, before it knew that any peer was sound. The count now has two copies, and the loop waits for its peers.
+
 ## What remains
 - A purge's time grows with the whole log, and a restart loses its progress.
 - Every purge rewrites every held file, whether or not it has the data, and waits while there is no room for that.

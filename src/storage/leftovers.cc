@@ -7,17 +7,16 @@ namespace {
 
 constexpr Duration kAskInterval = 200ms;
 
-bool is_whole(const wire::ShardStatus& shard, size_t f) {
-  const size_t full_copies = std::ranges::count_if(
+size_t full_copies(const wire::ShardStatus& shard) {
+  return std::ranges::count_if(
       shard.replicas, [](const wire::ReplicaStatus& replica) { return replica.healthy && replica.lag == 0; });
-  return !shard.under_replicated && full_copies > f;
 }
 
 }  // namespace
 
-Leftovers::Leftovers(Env& env, const Feed& feed, std::vector<ShardId> shards)
-    : env_(env), feed_(feed), shards_(std::move(shards)) {
-  CHECK(!shards_.empty());
+Leftovers::Leftovers(Env& env, const Feed& feed, std::vector<ShardId> unplaced, std::vector<ShardId> outdated)
+    : env_(env), feed_(feed), unplaced_(std::move(unplaced)), outdated_(std::move(outdated)) {
+  CHECK(!unplaced_.empty() || !outdated_.empty());
   env_.log(Severity::kWarning, problem());
 }
 
@@ -25,9 +24,17 @@ bool Leftovers::are_spare(const wire::AdminReply& reply) const {
   // An answer to an earlier boot may be from before the folders were mixed up.
   if (reply.token != static_cast<uint64_t>(env_.boot) || reply.error) return false;
   const auto status = decode<wire::ClusterStatus>(reply.result);
-  return status && std::ranges::all_of(shards_, [&](ShardId id) {
-           return id < status->shards.size() && is_whole(status->shards[id], status->f);
-         });
+  if (!status) return false;
+  const std::vector<wire::ShardStatus>& shards = status->shards;
+  const auto is_whole = [&](ShardId id) {
+    return id < shards.size() && !shards[id].under_replicated && full_copies(shards[id]) > status->f;
+  };
+  // This loop is silent, so it isn't among the full copies.
+  const auto is_safe_elsewhere = [&](ShardId id) {
+    return id < shards.size() &&
+           full_copies(shards[id]) >= std::clamp<size_t>(shards[id].replicas.size() - 1, 1, status->f + 1);
+  };
+  return std::ranges::all_of(unplaced_, is_whole) && std::ranges::all_of(outdated_, is_safe_elsewhere);
 }
 
 Time Leftovers::poll() {
@@ -40,8 +47,13 @@ Time Leftovers::poll() {
 }
 
 std::string Leftovers::problem() const {
+  if (unplaced_.empty()) {
+    return text(
+        "its copy of shard ", outdated_.front(),
+        " has missed erasures: it waits until the other replicas are healthy, and then copies theirs");
+  }
   return text(
-      "its folder has shard ", shards_.front(),
+      "its folder has shard ", unplaced_.front(),
       ", which isn't placed here, and may be another node's folder: it waits until that shard has all "
       "its replicas elsewhere");
 }

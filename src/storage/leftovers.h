@@ -1,7 +1,7 @@
 // Shards that a loop finds on its disk at boot, though the metalog places them elsewhere. Usually they were
 // moved while it was down. But if the folder can't show that it is this loop's, they may be another node's
 // only copies. Then the loop touches nothing until the leader says that they have all their replicas without
-// it.
+// it. It waits likewise before it discards *outdated* shards, which have missed erasures.
 #pragma once
 
 #include "ordering/feed.h"
@@ -11,7 +11,7 @@ namespace metalog::storage {
 
 class Leftovers {
  public:
-  Leftovers(Env& env, const Feed& feed, std::vector<ShardId> shards);
+  Leftovers(Env& env, const Feed& feed, std::vector<ShardId> unplaced, std::vector<ShardId> outdated);
 
   // Whether the answer shows that none of them is needed.
   bool are_spare(const wire::AdminReply& reply) const;
@@ -22,7 +22,8 @@ class Leftovers {
  private:
   Env& env_;
   const Feed& feed_;
-  const std::vector<ShardId> shards_;
+  const std::vector<ShardId> unplaced_;
+  const std::vector<ShardId> outdated_;
   Time ask_at_{};
 };
 

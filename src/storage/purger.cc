@@ -1,12 +1,15 @@
 #include "storage/purger.h"
 
+#include <array>
+
 #include "actor/small_file.h"
 #include "storage/index/job.h"
 
 namespace metalog::storage {
 namespace {
 
-constexpr const char* kName = "purged";
+// A loop that has lost the count may have to discard its replicas, so there are two copies.
+constexpr std::array kNames = {"purged-a", "purged-b"};
 constexpr Duration kRetryDelay = 200ms;
 
 FileFormat format_of(ClusterId cluster) {
@@ -16,12 +19,18 @@ FileFormat format_of(ClusterId cluster) {
 }  // namespace
 
 Status save_purged(Disk& disk, ClusterId cluster, uint64_t erasures) {
-  return replace_small_file(disk, kName, format_of(cluster), encoded(erasures));
+  for (const char* name : kNames) {
+    if (Status status = replace_small_file(disk, name, format_of(cluster), encoded(erasures)); !status)
+      return status;
+  }
+  return {};
 }
 
 Purger::Purger(Context& context) : context_(context) {
-  const auto content = read_small_file(context.env.disk(), kName, format_of(context.env.cluster));
-  context.purged = content ? decode<uint64_t>(*content).value_or(0) : 0;
+  for (const char* name : kNames) {
+    const auto content = read_small_file(context.env.disk(), name, format_of(context.env.cluster));
+    if (content) context.purged = std::max(context.purged, decode<uint64_t>(*content).value_or(0));
+  }
 }
 
 void Purger::poll() {

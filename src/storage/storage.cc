@@ -192,8 +192,10 @@ class Storage final : public Actor, private Feed::Listener {
     if (registered_) return follow_placement({});
     if (const auto mismatch = mismatch_of_loops()) return env_.halt(*mismatch);
     std::vector<ShardId> unplaced = unplaced_on_disk();
-    if (unplaced.empty() || (owner_.labelled() && anchor_.known())) return take_over_disk();
-    if (!leftovers_) leftovers_.emplace(env_, feed_, std::move(unplaced));
+    if (owner_.labelled() && anchor_.known()) unplaced.clear();
+    std::vector<ShardId> outdated = outdated_on_disk();
+    if (unplaced.empty() && outdated.empty()) return take_over_disk();
+    if (!leftovers_) leftovers_.emplace(env_, feed_, std::move(unplaced), std::move(outdated));
   }
 
   std::optional<std::string> mismatch_of_loops() const {
@@ -204,9 +206,20 @@ class Storage final : public Actor, private Feed::Listener {
                 int{member.loops}, ": a storage node's loops are fixed");
   }
 
-  std::vector<ShardId> unplaced_on_disk() const {
+  std::vector<ShardId> shards_on_disk() const {
     std::vector<ShardId> shards = log_->shards();
     for (const SavedReplica& replica : checkpointer_.saved()) shards.push_back(replica.shard);
+    return shards;
+  }
+
+  std::vector<ShardId> outdated_on_disk() const {
+    std::vector<ShardId> shards = shards_on_disk();
+    std::erase_if(shards, [this](ShardId shard) { return !is_outdated(shard); });
+    return shards;
+  }
+
+  std::vector<ShardId> unplaced_on_disk() const {
+    std::vector<ShardId> shards = shards_on_disk();
     std::erase_if(shards, [this](ShardId shard) { return placed_here(shard); });
     return shards;
   }
@@ -221,11 +234,7 @@ class Storage final : public Actor, private Feed::Listener {
     owner_.claim(state.member_at(env_.self)->name);
     for (const ShardId shard : unplaced_on_disk()) discard_unless_placed(shard);
     std::vector<SavedReplica> saved = checkpointer_.saved();
-    for (ShardId shard = 0; shard < state.shard_count(); ++shard) {
-      if (!is_too_old(shard)) continue;
-      if (log_->span(shard).end > Offset())
-        env_.log(Severity::kWarning,
-                 text("shard ", shard, " has missed erasures, so it is copied again from its peers"));
+    for (const ShardId shard : outdated_on_disk()) {
       discard(shard);
       std::erase_if(saved, [&](const SavedReplica& replica) { return replica.shard == shard; });
     }
@@ -233,7 +242,7 @@ class Storage final : public Actor, private Feed::Listener {
   }
 
   // A shard's only replica may have erased data, but it also has all the rest.
-  bool is_too_old(ShardId shard) const {
+  bool is_outdated(ShardId shard) const {
     return purger_.has_missed_erasures() && placed_here(shard) &&
            feed_.state().shard(shard).replicas.size() > 1;
   }
@@ -320,7 +329,7 @@ class Storage final : public Actor, private Feed::Listener {
       Held& held = held_[place];
       wire::ShardReport now = held.replica->report();
       now.damaged |= stuck;
-      if (is_too_old(held.shard)) now.durable = {};  // A restart would discard it again.
+      if (is_outdated(held.shard)) now.durable = {};  // A restart would discard it again.
       const bool moved = now.epoch != held.reported.epoch || now.durable != held.reported.durable;
       if (moved) busy_until_ = env_.now + kBusyFor;
       if (all || moved) report_.shards.push_back(held.reported = now);

@@ -294,6 +294,28 @@ TEST_P(ErasingMany, AnOldCopyOfADiskBringsNothingBack) {
   EXPECT_EQ(leak(), "");
 }
 
+TEST_P(ErasingMany, ALoopThatHasLostItsCountKeepsItsRecordsUntilItsPeersAreSound) {
+  const SeqNum kept = append(other_tag, "kept", {.data = "kept data"});
+  for (int i = 0; i < 4; ++i) engine(0).erase_and_wait({text("erased", i), kept});
+  const Node& forgetful = cluster.storage(0);
+  const auto lose = [&](const char* name) {
+    forgetful.crash();
+    forgetful.disk().flip_bit(name, 0);
+    forgetful.boot();
+    cluster.run_for(2s);
+  };
+  cluster.storage(1).crash();
+  lose("purged-a");
+  EXPECT_EQ(forgetful.host().health().problem, "");
+
+  cluster.storage(2).crash();
+  lose("purged-b");
+  EXPECT_NE(forgetful.disk().folder().file_with("kept data"), "");
+  EXPECT_EQ(forgetful.host().health().problem.find("missed erasures") != std::string::npos, GetParam());
+  for (const Node* node : cluster.nodes(Role::kStorage)) node->boot();
+  expect_on_every_replica(other_tag, {kept});
+}
+
 INSTANTIATE_TEST_SUITE_P(Forgotten, ErasingMany, testing::Bool());
 
 }  // namespace
