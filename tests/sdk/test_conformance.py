@@ -14,6 +14,8 @@ import unittest
 from pathlib import Path
 
 from conformance_cluster import ConformanceCluster, signal_and_wait
+from trap import Trap
+from watching import PATIENCE_S, eventually
 
 HERE = Path(__file__).parent
 COMMANDS = {
@@ -95,15 +97,26 @@ class Conformance(unittest.TestCase):
         self.kind = kind
         self.cluster = ConformanceCluster(case.get("secure", False))
         self.addCleanup(self.cluster.close)
+        if "$trap" in json.dumps(case):
+            pid = self.cluster.pid("engine0")
+            self.trap = self.enterContext(contextlib.closing(Trap(self.cluster.names["engine0"], pid)))
+            self.addCleanup(thaw, pid)
+            self.cluster.names["trap"] = self.trap.endpoint
         self.drivers, self.started = {}, {}
         options = DEFAULT_OPTIONS | case.get("client", {})
         for index, written in enumerate(case["steps"]):
             step = expand({**written, "client": options | written.get("client", {})}, self.cluster.names)
+            if "eventually" in step:
+                self.repeat(step, step.pop("eventually"))
+                continue
             expected = step.pop("expect", ...)
             actual = self.perform(step)
             failed = isinstance(actual, dict) and "error" in actual
             good = matches(actual, expected) if expected is not ... else not failed
             self.assertTrue(good, f"step {index}: {written}\ngave {actual!r:.2000}")
+
+    def repeat(self, step, expected):
+        eventually(f"{step} gives {expected}", lambda: matches(self.perform(dict(step)), expected))
 
     def driver(self, kind):
         if kind not in self.drivers:
@@ -117,6 +130,10 @@ class Conformance(unittest.TestCase):
                 self.send_signal(step["node"], SIGNALS[step["do"]])
             case "restart":
                 self.cluster.run("up")
+            case "await_abandoned":
+                self.assertTrue(self.trap.abandoned.wait(PATIENCE_S))
+            case "await_frozen":
+                self.assertTrue(self.trap.frozen.wait(PATIENCE_S))
             case "pause":
                 time.sleep(step["seconds"])
             case "join":
