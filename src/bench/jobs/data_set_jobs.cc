@@ -40,7 +40,8 @@ class FillFunction final : public Function {
     tag_ = tasks_.data.tag_name(place.tag);
     const Name id = DataSet::id_of(place.index);
     const Bytes also = tasks_.data.common_tag();
-    const client::Append append{.tag = tag_.view(), .id = id.view(), .also = {&also, also.empty() ? 0U : 1U}};
+    client::Append append{.tag = tag_.view(), .id = id.view(), .also = {&also, also.empty() ? 0U : 1U}};
+    if (plan_.settings.hold && place.index == 0) append.hold = client::Hold::kHold;
     call_ = send(*outlet_.channel, append, due, [this](const AppendReply& reply) { on_appended(reply); });
     return true;
   }
