@@ -29,6 +29,7 @@ struct Arguments {
   uint64_t limit = client::Cursor::kAll;
   std::optional<uint64_t> before;
   bool hold = false;
+  bool hold_if_new = false;
   bool release = false;
   client::Share share;
   bool batches = false;
@@ -58,9 +59,10 @@ Status append(const Arguments& arguments, Client& client) {
   const auto data = arguments.data ? Result(*arguments.data) : data_from_standard_input();
   if (!data) return data.failure();
   const std::vector<std::string_view> also(arguments.also.begin(), arguments.also.end());
-  const client::Hold hold = arguments.hold      ? client::Hold::kHold
-                            : arguments.release ? client::Hold::kRelease
-                                                : client::Hold::kUnchanged;
+  const client::Hold hold = arguments.hold          ? client::Hold::kHold
+                            : arguments.hold_if_new ? client::Hold::kHoldIfNew
+                            : arguments.release     ? client::Hold::kRelease
+                                                    : client::Hold::kUnchanged;
   const auto appended = client.append(client::Append{.tag = arguments.tag,
                                                      .data = *data,
                                                      .id = arguments.id,
@@ -176,7 +178,12 @@ void add_record_commands(CLI::App& app) {
   command->add_option("--also", arguments->also, "A further tag; may be repeated")->allow_extra_args(false);
   number(command, "--if-last", arguments->if_last, "Only if this is the tag's last record; 0 means none");
   auto* hold = command->add_flag("--hold", arguments->hold, "From now on, trims pass over the tag's records");
-  command->add_flag("--release", arguments->release, "End the tag's hold with this record")->excludes(hold);
+  auto* if_new =
+      command->add_flag("--hold-if-new", arguments->hold_if_new, "The same, if this is its first record")
+          ->excludes(hold);
+  command->add_flag("--release", arguments->release, "End the tag's hold with this record")
+      ->excludes(hold)
+      ->excludes(if_new);
 
   command = add("read", "Print a tag's records, or the whole log's", read);
   auto* tag = command->add_option("TAG", arguments->tag, "Default: the whole log")->check(not_empty());

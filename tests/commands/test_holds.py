@@ -25,3 +25,12 @@ class Holds(CommandCase):
         self.assertEqual(self.output("append", "other", "y", "--release"), "4\n")
         self.assertEqual(self.output("held"), "")
         self.assertIn("excludes", self.refusal("append", "other", "z", "--hold", "--release"))
+
+
+class HoldIfNew(CommandCase):
+    def test_only_a_tags_first_record_holds_it(self) -> None:
+        self.output("append", "ended", "result")
+        for tag in ("ended", "unstarted"):
+            self.output("append", tag, "signal", "--hold-if-new")
+        self.assertEqual([line.split("\t")[0] for line in self.output("held").splitlines()], ["unstarted"])
+        self.assertIn("excludes", self.refusal("append", "other", "z", "--hold-if-new", "--release"))
