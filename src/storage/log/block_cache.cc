@@ -15,6 +15,8 @@ constexpr size_t kMaxRunningBesideWrites = 12;
 constexpr Duration kWriteMemory = 50ms;
 constexpr size_t kMaxLoadingBlocks = 16384;
 constexpr uint64_t kMaxLoadBlocks = 32;
+// A full cache drops a block for each that it loads, and the allocator is slow for this size.
+constexpr size_t kMaxFreePayloads = 256;
 constexpr size_t kMaxOpenFiles = 256;
 constexpr size_t kMaxOpensAtOnce = kMaxOpenFiles / 4;
 
@@ -71,7 +73,10 @@ void BlockCache::drop(Frames& frames) {
 
 void BlockCache::poll(bool writing) {
   for (; is_overfull() && !shared_.rounds.is_recent(settled_.front().used_round); settled_.pop_front()) {
-    frames_.erase(settled_.front().block);
+    Frame& frame = settled_.front();
+    frames_.erase(frame.block);
+    if (frame.payload && free_payloads_.size() < kMaxFreePayloads)
+      free_payloads_.push_back(std::move(frame.payload));
   }
   if (!missed_.empty()) form_wave();
   if (writing) wrote_at_ = shared_.env.now;
@@ -183,7 +188,10 @@ void BlockCache::fill(const Load& load, const Blocks& buffer) {
   for (auto frame = load.first; frame != std::next(load.last); ++frame) {
     const char* block = buffer.at(frame->block - load.first->block);
     if (!is_readable(block, load.segment.salt, frame->block)) continue;
-    frame->payload = std::make_unique_for_overwrite<char[]>(kPayloadBytes);
+    if (free_payloads_.empty())
+      free_payloads_.push_back(std::make_unique_for_overwrite<char[]>(kPayloadBytes));
+    frame->payload = std::move(free_payloads_.back());
+    free_payloads_.pop_back();
     std::memcpy(frame->payload.get(), block, kPayloadBytes);
   }
 }

@@ -79,7 +79,7 @@ class BlockCache {
   void on_opened(const std::vector<Opening>& openings);
   void keep_open(SegmentId segment, std::shared_ptr<File> file);
   void start(const Load& load, const std::shared_ptr<File>& file);
-  static void fill(const Load& load, const Blocks& buffer);
+  void fill(const Load& load, const Blocks& buffer);
   void finish(const Load& load);
 
   Shared& shared_;
@@ -94,6 +94,7 @@ class BlockCache {
   size_t running_ = 0;
   Time wrote_at_ = Time::min();
   std::vector<std::shared_ptr<Blocks>> free_buffers_;
+  std::vector<std::unique_ptr<char[]>> free_payloads_;
   std::map<SegmentId, OpenFile> files_;
   uint64_t file_uses_ = 0;
   bool opening_ = false;
