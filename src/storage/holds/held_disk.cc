@@ -64,6 +64,19 @@ HeldDisk::HeldDisk(Env& env, uint64_t capacity_bytes) : env_(env), capacity_byte
 
 void HeldDisk::track(const std::shared_ptr<const HeldFileInfo>& file) { files_[file->number] = file; }
 
+void HeldDisk::track_uncopied(const std::shared_ptr<const uint64_t>& bytes) {
+  std::erase_if(uncopied_, [](const auto& tracked) { return tracked.expired(); });
+  uncopied_.push_back(bytes);
+}
+
+uint64_t HeldDisk::uncopied_bytes() const {
+  uint64_t total = 0;
+  for (const auto& tracked : uncopied_) {
+    if (const auto bytes = tracked.lock()) total += *bytes;
+  }
+  return total;
+}
+
 Lookup HeldDisk::read(const HeldFileInfo& file, Location location, Bytes& bytes) {
   const uint64_t end = location.position + location.size_bytes;
   CHECK(end <= file.size_bytes);
@@ -167,7 +180,8 @@ uint64_t HeldDisk::live_bytes() const { return sum(&HeldFileInfo::live_bytes); }
 
 bool HeldDisk::is_crowded(uint64_t log_bytes) const {
   const uint64_t room = free_bytes_ + log_bytes + sum(&HeldFileInfo::size_bytes);
-  return live_bytes() > (capacity_bytes_ == 0 ? room : std::min(room, capacity_bytes_)) / 2;
+  return live_bytes() + uncopied_bytes() >
+         (capacity_bytes_ == 0 ? room : std::min(room, capacity_bytes_)) / 2;
 }
 
 void HeldDisk::drop_loads() {
@@ -193,7 +207,8 @@ Time HeldDisk::measure() {
 
 Time HeldDisk::poll() {
   if (!loads_.empty() && env_.now >= drop_at_) drop_loads();
-  return std::min(loads_.empty() ? kNever : drop_at_, files_.empty() ? kNever : measure());
+  return std::min(loads_.empty() ? kNever : drop_at_,
+                  files_.empty() && uncopied_bytes() == 0 ? kNever : measure());
 }
 
 void HeldDisk::describe(Health& health) const {

@@ -34,6 +34,8 @@ class HeldDisk {
 
   // A file isn't removed while its info is alive.
   void track(const std::shared_ptr<const HeldFileInfo>& file);
+  // A replica's estimate of the held bytes that are still in its log. It counts while it is alive.
+  void track_uncopied(const std::shared_ptr<const uint64_t>& bytes);
   // The bytes aren't checked, and stay until the next `poll`.
   Lookup read(const HeldFileInfo& file, Location location, Bytes& bytes);
   uint64_t loads_finished() const { return loads_finished_; }
@@ -50,9 +52,9 @@ class HeldDisk {
   bool has_stale() const { return !stale_.empty(); }
 
   uint64_t live_bytes() const;
-  // As of a moment ago. Very large until a file is in use.
+  // As of a moment ago. Very large until something is held.
   uint64_t free_bytes() const { return free_bytes_; }
-  // Whether held records take half of the room that they share with the log.
+  // Whether held records, copied or not, take half of the room that they share with the log.
   bool is_crowded(uint64_t log_bytes) const;
 
   Time poll();
@@ -70,6 +72,7 @@ class HeldDisk {
   void start_removal(uint64_t number);
   void start_load(const Range& range);
   void drop_loads();
+  uint64_t uncopied_bytes() const;
   Time measure();
 
   Env& env_;
@@ -77,6 +80,7 @@ class HeldDisk {
   std::map<uint64_t, std::weak_ptr<const HeldFileInfo>> files_;
   std::set<uint64_t> removing_;
   std::set<uint64_t> stale_;
+  std::vector<std::weak_ptr<const uint64_t>> uncopied_;
   std::map<Range, Load> loads_;
   size_t loaded_bytes_ = 0;
   size_t loading_ = 0;

@@ -20,6 +20,9 @@ TagKey give_up_key(TagKey tag) { return {~tag.high, tag.low}; }
 // The forgettings that a hold crossed stand under a key of its own, from its number on.
 TagKey crossing_key(TagKey tag, SeqNum hold) { return {tag.high, tag.low ^ hold.value}; }
 
+// A sample has its tag as the time and the position, and its KiB as the size.
+constexpr TagKey kSamplesKey{0, 1};
+
 }  // namespace
 
 Holds::Holds(Env& env, Index& index, HeldDisk& disk, ShardId shard, const SavedHolds& saved)
@@ -66,6 +69,21 @@ void Holds::add_command(const TagKey& key, SeqNum value, SeqNum trimmed_before) 
   index_.add(space_of(shard_, HoldSpace::kCommands), key, {point, 0, {value.value, 1}});
   points_.newest_event = std::max(points_.newest_event, point);
   points_.newest_command = std::max(points_.newest_command, point);
+}
+
+void Holds::add_sample(SeqNum seq, const Sample& sample) {
+  const Location location{sample.tag.low, static_cast<uint32_t>(sample.size_bytes / kKiB)};
+  index_.add(space_of(shard_, HoldSpace::kCommands), kSamplesKey, {seq, sample.tag.high, location});
+}
+
+Lookup Holds::samples(std::vector<Sample>& found) const {
+  std::vector<Posting> postings;
+  const Lookup lookup = index_.find(space_of(shard_, HoldSpace::kCommands), kSamplesKey,
+                                    {.after = carried() - 1, .limit = UINT32_MAX}, postings);
+  found.clear();
+  for (const Posting& posting : postings)
+    found.push_back({{posting.time_ms, posting.location.position}, posting.location.size_bytes * kKiB});
+  return lookup;
 }
 
 Lookup Holds::find_events(HoldSpace space, const TagKey& key, std::vector<Posting>& found) const {

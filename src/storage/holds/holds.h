@@ -37,6 +37,12 @@ struct ListedTag {
   bool is_stored = false;  // The file has a hold for it, in use or not.
 };
 
+// A tag of one record, which stands for so many bytes of the log.
+struct Sample {
+  TagKey tag;
+  uint64_t size_bytes = 0;
+};
+
 class Holds {
  public:
   Holds(Env& env, Index& index, HeldDisk& disk, ShardId shard, const SavedHolds& saved);
@@ -56,6 +62,10 @@ class Holds {
   // Those without a record. `trimmed_before` is what the primary knew.
   void add_end(const TagKey& tag, SeqNum last, SeqNum trimmed_before);
   void add_give_up(const TagKey& tag, SeqNum before, SeqNum trimmed_before);
+
+  void add_sample(SeqNum seq, const Sample& sample);
+  // Those from the carried point on.
+  Lookup samples(std::vector<Sample>& found) const;
 
   // Brings `hold`, which is what the file has, up to date, except for what `crossing` then says.
   Lookup add_events(const TagKey& tag, SeqNum trimmed_before, Hold& hold, Crossing& crossing) const;

@@ -1,6 +1,7 @@
 #include "storage/replica/ledger.h"
 
 #include "ordering/note_tags.h"
+#include "storage/replica/held_estimate.h"
 #include "wire/workflow.h"
 
 namespace metalog::storage {
@@ -283,6 +284,9 @@ bool Ledger::settle(const HeldBatch& batch) {
       if (mention.id_hash != 0) context_.live.on_settled(mention.tag, mention.location, read_here);
       index.add(shard_, mention.tag,
                 {streak->seq_of(mention.ordinal), streak->time_ms, mention.location, mention.id_hash});
+      if (holds_.any())
+        sample_for_holds(context_.log, holds_, mention.tag, streak->seq_of(mention.ordinal),
+                         mention.location);
     }
     index.add(shard_, kWholeShard, {last, streak->time_ms, batch.location, static_cast<uint32_t>(count)});
     fates_.settle(batch.end.records, *streak);

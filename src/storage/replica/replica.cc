@@ -1,6 +1,7 @@
 #include "storage/replica/replica.h"
 
 #include "storage/replica/fetcher.h"
+#include "storage/replica/held_estimate.h"
 #include "storage/replica/peer_service.h"
 #include "storage/replica/puller.h"
 
@@ -19,13 +20,15 @@ struct Replica::Parts {
         reclaimer(context, ledger, std::move(saved.landmarks)),
         puller(context, ledger, reclaimer),
         fetcher(context, ledger),
-        peers(context, ledger, reclaimer) {}
+        peers(context, ledger, reclaimer),
+        held_estimate(context, ledger) {}
 
   Ledger ledger;
   Reclaimer reclaimer;
   Puller puller;
   Fetcher fetcher;
   PeerService peers;
+  HeldEstimate held_estimate;
   std::optional<Primary> primary;
 };
 
@@ -318,6 +321,7 @@ void Replica::end_turn(bool thorough, Wait& wait) {
   parts.peers.poll(parts.primary ? &*parts.primary : nullptr);
   parts.puller.poll();
   if (thorough) parts.ledger.fates().poll();
+  if (thorough || parts.reclaimer.needs_landmark()) parts.held_estimate.poll();
   if (thorough || parts.reclaimer.needs_landmark() || parts.reclaimer.is_carrying()) parts.reclaimer.poll();
 
   wait.position = parts.ledger.next_sync_position();

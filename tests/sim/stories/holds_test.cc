@@ -492,6 +492,31 @@ struct HoldingOnSmallDisks : Holding {
   }
 };
 
+TEST_F(HoldingOnSmallDisks, WhatIsHeldCountsBeforeATrimHasReachedIt) {
+  const auto start = [&](const std::string& name, wire::HoldChange change) {
+    tag = cluster.tag_on(0, name);
+    const Answer answer = engine(0).append(tag, "start", {.data = std::string(200'000, 'd'), .hold = change});
+    cluster.run_for(20ms);
+    return answer;
+  };
+  std::vector<std::string> held;
+  Answer answer;
+  while ((answer = start(text("held", held.size(), "/"), kHold)).ok()) held.push_back(tag);
+  EXPECT_THAT(answer.text, testing::HasSubstr("release tags"));
+  EXPECT_GT(held.size(), 30);
+  EXPECT_TRUE(start("plain", kNone).ok());
+
+  cluster.power_cycle_all();
+  ASSERT_TRUE(cluster.settle());
+  cluster.run_for(3s);
+  EXPECT_EQ(start("after a restart", kHold).error, ErrorCode::kDiskFull);
+
+  // The log is as large as before, but most of it is no longer held.
+  for (size_t i = 10; i < held.size(); ++i) append(held[i], "result", {.hold = kRelease});
+  cluster.run_for(3s);
+  EXPECT_TRUE(start("after the releases", kHold).ok());
+}
+
 TEST_F(HoldingOnSmallDisks, NewHoldsAreRefusedAndNothingHeldIsDropped) {
   const auto large = [](const std::string& to) {
     return append_of(to, "start", {.data = std::string(500'000, 'd'), .hold = kHold});
