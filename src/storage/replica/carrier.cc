@@ -29,6 +29,10 @@ constexpr uint64_t kLeastRewriteBytes = 64 * kKiB;
 constexpr int kRestsPerAbandonedPass = 2;
 constexpr Duration kScrubInterval = 250ms;
 
+bool is_short_of_room(const Context& context) {
+  return context.held_disk.free_bytes() < context.log.stored_bytes() || context.log.full();
+}
+
 }  // namespace
 
 bool Carrier::carry_to(SeqNum before, const std::vector<Landmark>& landmarks) {
@@ -40,7 +44,7 @@ bool Carrier::carry_to(SeqNum before, const std::vector<Landmark>& landmarks) {
 
   settled_trim_ = std::max(settled_trim_, before);
   // Copies take room before the log gives any back, so a disk that is short of it goes in small steps.
-  if (context_.held_disk.free_bytes() < context_.log.stored_bytes() || context_.log.full()) {
+  if (is_short_of_room(context_)) {
     const auto step = std::ranges::lower_bound(landmarks, holds_.carried(), {}, &Landmark::max_seq);
     if (step != landmarks.end()) before = std::min(before, step->max_seq + 1);
   }
@@ -280,9 +284,9 @@ Lookup Carrier::read(const Work& work, const Posting& posting, Bytes& entry) {
 Lookup Carrier::copy_page(Work& work) {
   const std::vector<Posting>& page = work.page;
   Lookup lookup = page.empty() ? find_page(work) : Lookup::kReady;
-  // This is called after every load of the loop, so it asks only for the first record that was missing.
+  // This is called after every load of the loop, so it asks only for the first copy that was missing.
   for (Bytes bytes; lookup == Lookup::kReady && work.loaded < page.size();) {
-    lookup = read(work, page[work.loaded], bytes);
+    if (is_copy(page[work.loaded].location)) lookup = read(work, page[work.loaded], bytes);
     work.loaded += lookup == Lookup::kReady ? 1 : 0;
   }
   if (lookup != Lookup::kReady) return lookup;
@@ -328,8 +332,9 @@ void Carrier::end_pass() {
     return;
   }
   starved_ = false;
-  rest_until_ =
-      context_.env.now + static_cast<int64_t>(unchanged_tags_ * loop_shards_) * kRestPerUnchangedTag;
+  // A disk that goes in small steps needs many passes to keep up with the log.
+  const size_t sharers = is_short_of_room(context_) ? 1 : loop_shards_;
+  rest_until_ = context_.env.now + static_cast<int64_t>(unchanged_tags_ * sharers) * kRestPerUnchangedTag;
   holds_.end_carrying(before_, length_);
 
   // A rewrite copies no more than has been released since the last one.
