@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Holds millions of tags on one replica, and shows what they cost in memory, on disk and at each later trim."""
+"""Holds millions of tags on one replica, and shows their cost in memory, on disk and at each later trim."""
 
 import argparse
 import time
