@@ -32,6 +32,8 @@ The sweep then had half of the disk's time. It now has an eighth beside a busy l
 ## What the tests found
 Each rule was taken out in turn, and one story passed without its rule: it held a batch back, and never delivered it.
 
+The simulator found a replica that sent a batch from one cached block of the old segment and one block of the new: zeros without their mark. A replica now redacts what it sends while it purges.
+
 A loop that had lost its count of purged erasures first discarded its replicas at once, before it knew that any peer was sound. The count now has two copies, and the loop waits for its peers.
 
 ## What remains

@@ -334,6 +334,20 @@ TEST_F(Dispatched, TheirOwnTagsReleasedAndTrimmedDispatchersFindTheWorkflowsAgai
   EXPECT_THAT(list(), ElementsAre(Pair("ship/2", "waiting")));
 }
 
+TEST_F(Dispatched, AWorkflowWhoseNotesWereErasedUnreadIsForgotten) {
+  start("ship/1", {.signals = 2});
+  start("ship/2", {.signals = 2});
+  ASSERT_TRUE(await_waiting(2));
+  cluster.run_for(3s);
+  for (DispatcherProcess& process : dispatchers) process.crash();
+  signal("ship/1");
+  await_acknowledgements();
+  cluster.engine(0).erase_and_wait({"ship/1", cluster.state().tail()});
+  boot_all();
+  cluster.run_for(10s);
+  EXPECT_THAT(list(), ElementsAre(Pair("ship/2", "waiting")));
+}
+
 TEST_F(Dispatched, AWorkflowWhoseHistoryIsGoneIsForgotten) {
   start("ship/1", {.signals = 2});
   ASSERT_TRUE(await_waiting(1));

@@ -38,9 +38,10 @@ struct Context {
   const State& state() const { return feed.state(); }
   TagKey key_of(Bytes tag) const { return tag_key(env.cluster, tag); }
   Redactor redactor() const { return {state().erasures(), env.cluster}; }
+  bool is_purging() const { return purged < state().erasures().count(); }
   // For a record or a link that was read from this loop's files. After a purge, its mark says it all.
   bool is_erased(const Entry& entry, SeqNum seq) const {
-    return purged < state().erasures().count() ? redactor().is_erased(entry, seq) : entry.erased;
+    return is_purging() ? redactor().is_erased(entry, seq) : entry.erased;
   }
   // Changes whenever a lookup that had to wait is worth repeating.
   uint64_t loads_finished() const {

@@ -35,13 +35,17 @@ bool PeerService::serve(Address from, const Pull& pull) {
     return true;
   }
   const size_t limit_bytes = std::min<size_t>(pull.limit_bytes, kMaxPullBytes);
+  std::deque<std::string> redacted;
   for (size_t size_bytes = 0; next < ledger_.end().length && size_bytes <= limit_bytes;) {
     Batch batch;
     uint64_t position = 0;
     const Lookup lookup = context_.log.read_batch(pull.shard, next, batch, position);
     if (lookup == Lookup::kWait && pulled.batches.empty()) return false;
     if (lookup != Lookup::kReady) break;
-    pulled.batches.push_back(batch);
+    // During a purge its blocks may come from both the old file and the new, and so have zeros without their
+    // mark.
+    pulled.batches.push_back(context_.is_purging() ? context_.redactor().clean(batch, redacted.emplace_back())
+                                                   : batch);
     size_bytes += batch.entries.size();
     next = batch.end();
   }
@@ -94,6 +98,13 @@ bool PeerService::serve(Address from, const PullCopy& pull) {
     std::vector<Posting> found;
     lookup = history_.find_held(pull.tag, {pull.seq - 1, pull.seq, 1}, found);
     if (lookup == Lookup::kReady && !found.empty()) lookup = history_.read(found[0].location, copy.content);
+  }
+  Buffer tombstone;
+  Entry entry;
+  if (Bytes rest = copy.content; pull.seq != SeqNum() && lookup == Lookup::kReady &&
+                                 take_entry(rest, entry) && context_.is_erased(entry, pull.seq)) {
+    append_copy(tombstone, entry.record, true);
+    copy.content = tombstone.view();
   }
   if (lookup == Lookup::kReady && !copy.content.empty()) context_.send(from, copy);
   return lookup != Lookup::kWait;

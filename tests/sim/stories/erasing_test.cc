@@ -179,6 +179,28 @@ TEST_F(Erasing, AReplicaHidesTheDataThatItHasYetToPurge) {
   EXPECT_EQ(leak(), "");
 }
 
+// Its blocks may be of two versions of a segment, so only the redacted form is sure to be whole.
+TEST_F(Erasing, AReplicaSendsNoDataThatItHasYetToPurge) {
+  const Node& lagging = *cluster.followers(0)[0];
+  lagging.crash();
+  append_secret();
+  for (Host* host : cluster.hosts(Role::kStorage))
+    host->disk().options.min_latency = host->disk().options.max_latency = 20ms;
+  lagging.disk().options = {};
+  erase();
+  cluster.run_for(5ms);
+  size_t batches = 0;
+  const size_t watch = network().add_filter([&](const Host&, const Host&, const Message& message) {
+    if (const auto pulled = message.as<storage::Pulled>()) batches += pulled->batches.size();
+    EXPECT_EQ(message.body.find(kSecret), Bytes::npos);
+    return Treatment::kDeliver;
+  });
+  lagging.boot();
+  cluster.run_for(2s);
+  network().remove_filter(watch);
+  EXPECT_GT(batches, 0);
+}
+
 TEST_F(Erasing, AReplicaThatHasNotHeardOfItIsNotBelieved) {
   append_secret();
   cluster.settle();
