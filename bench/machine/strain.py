@@ -106,8 +106,9 @@ def _strain(cluster: Cluster, scenario: str, flags: str) -> None:
         f"{result['retries']} retries, {_epochs(after) - _epochs(before)} epochs, "
         f"{after['term'] - before['term']} terms; MB by role from {memory} to {_memory_mb(cluster)}"
     )
-    for trouble in filter(None, [*result["wrong_examples"][:1], result["first_error"]]):
-        print(" ", trouble)
+    for trouble in [*result["wrong_examples"][:1], result["first_error"]]:
+        if trouble:
+            print(" ", trouble)
     _print_seconds(result)
 
 
