@@ -59,3 +59,6 @@ A burst now needs a few more round trips: seven for 5,000 requests to one shard.
 - Seed 9002 with the burst still misses its deadline. The readers' first fetches aren't shared, and cost their shard's loop 0.8 s, which takes 3 s to make up.
 - A leader with a lossy network once moved 100 primaries, and they came back at ten a second.
 - When a batch's links keep a loop busy for over 100 ms while its peers are idle, it loses its primaries as silent, and gets them back later. That costs a p99 of 200 ms.
+- With all the fixes above, 163 of the 167 new seeds from 30000 on pass. In 30003, 30007, 30013 and 30059 an overloaded loop loses all its primaries, which leaves the other two
+  with 105% of what they can carry. They get rid of none for seconds, since a loop is *slow* only if both its peers are quicker, and probation keeps the idle one from getting any back.
+  30013, with hot tags, gets there before its fault, and stays. Letting a loop shed its surplus as soon as the lighter replica alone is quicker should cure that, and wasn't tried.
