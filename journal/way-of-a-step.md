@@ -91,6 +91,43 @@ On three further clusters with 24 racks and 36 to 54 storage nodes, whose idle r
 - Start-up's noise passed for a slow node, and moved the lead or some primaries in the first two seconds of most runs. [See why](slow-nodes.md#at-start-up).
 - 0.2.0 carried 521,000 of 2M offered in this shape, probably because its engines don't prefer their own rack's relay.
 
+## The final series, and what the skeleton says is left
+Cluster F had the noisiest hosts so far: an idle round trip of 1.7 to 4.3 ms, and a tenth of each machine's busy time stolen. Three runs of 60 s at bfa166e gave 653k, 637k and 591k at 18 × 24.
+The first one's trace accounts for its step of 60.9 ms:
+
+| | ms |
+| --- | --- |
+| a read: 1.05 to the relay, 4.52 to the replica, 3.88 back, 1.36 to the engine, 1.00 for the fence or a second fetch | 11.8, and 29.5 for 2.5 |
+| an append: 8.06 until written, 3.71 copied, 1.47 synced, 4.65 cut, 2.81 committed, 3.93 at the relay, 1.35 done | 26.0 |
+| 2% of appends span shards, and take 25 ms more | 0.5 |
+| the remainder: 3.5 trips between function and engine, at 1.4 ms | 4.9 |
+
+The skeleton ran just before each. In thousands of steps a second:
+
+| skeleton | before run 1 | 2 | 3 |
+| --- | --- | --- | --- |
+| 18 × 24, counting f+1 reports as the product does | 607 | 622 | |
+| the same, and sequencers tell relays what they have accepted | 567 | 713 | |
+| the same, with 3.4 ms for the way between function and engine | 587 | | |
+| 18 × 24, one report for each shard | 910 | 743 | 851 |
+| the same, without doors | 874 | | |
+| 18 × 12, one report | 917 | 815 | 968 |
+| 12 × 12, one report | 757 | 1,010 | 1,070 |
+
+So the product is at 55 to 71% of the best. The best rows differ from it in three ways. They have no engines, whose legs are 13 ms of the step. Twelve storage nodes can't carry real work: 24 are 75% busy.
+And one follower reports for its group, straight to the leader. That spares the leader's tunnel, which the first row fills. The product's riding reports spare it too, but take 4.65 ms where a hop takes about 3.
+Sequencers that tell relays directly lost once and won once, which is noise, so that stays unbuilt. Half the storage nodes gave the skeleton 1 to 14%, which bounds what one connection for two processes could gain.
+
+Also tried on real machines, with no gain beyond noise, at 3 × 6: pinning the relay, raising its priority, running engines at idle priority, and three threads in the generator.
+The guests' kernels pack waking tasks onto few cores, so a rack's engines wait for each other while a core is free.
+
+**The peak and the scans are bound by the network here.** One plain TCP stream into a rack carried 192 MB/s. A rack already receives about 100 MB/s at 2M (estimated from what storage sends). 30 racks and 66 storage nodes did 3.8M in a flood.
+At 2M a storage loop's profile is 13% sockets, 11% page faults, 9% AES and 7% links. The faults are first touches of the ring of recent records, and were not removed.
+
+**The hot tag is worse than with the special case.** With its fetches at a sixteenth of the cost, all 200,000 reads a second were served at a p99 of 160 ms. With marks in its place, 191,000 were, at a p99 of 3 s, on
+noisier hosts. The 4% that are missing are about one rack's share, and the four racks of the other group had a p99 of 89 ms between their pauses. So I suspect one starved relay that marks all the time, but didn't see it.
+An engine that merged its own fetches of one tag would need no credit for them.
+
 ## Fixed costs of an engine
 Its HTTP thread and its acceptor woke 300 times a second to date requests, which was 10,000 wakings a second in a rack. They now look only after a trim, or while HTTP is in use.
 Its tag cache is now 8 MiB, touched at boot, and not 64. In three alternating pairs on each of four 8-core machines, that changed neither the rate nor the CPU beyond noise.
