@@ -25,6 +25,7 @@ struct Arguments {
   bench::Settings settings;
   bool simple = false;
   bool json = false;
+  uint32_t silence_limit_ms = client::Options().silence_limit.count();
   std::string config;
   std::string out;
   std::vector<std::string> files;
@@ -47,6 +48,7 @@ class BenchCommand {
     auto options = arguments_.target.options();
     if (!options) return options.failure();
     settings.client = *options;
+    settings.client.silence_limit = client::Milliseconds(arguments_.silence_limit_ms);
     if (arguments_.simple) {
       if (settings.job != JobKind::kSteps) return Failure{"--simple is a job of its own"};
       settings.job = JobKind::kSimple;
@@ -95,6 +97,9 @@ class BenchCommand {
     auto* burst = real("--burst-rate", s.burst_rate, 0.01, kMostRate, "Another rate, for a while");
     real("--burst-at", s.burst_at_seconds, 0, kMostSeconds, "Seconds until the burst")->needs(burst);
     burst->needs(real("--burst-seconds", s.burst_seconds, 0, kMostSeconds, "How long it lasts"));
+    whole("--silence-limit-ms", arguments_.silence_limit_ms, 1, 3'600'000,
+          "How long an attempt waits, before the next goes to another engine")
+        ->capture_default_str();
   }
 
   void add_workload_options() {

@@ -131,9 +131,13 @@ bool Reads::answer_from_cache(Read& read) {
 }
 
 void Reads::fetch(Read& read) {
+  // A relay merges the fetches of a hot tag, so each costs the shard little.
+  constexpr size_t kUsuallyMerged = 16;
+  const bool merged = read.hot && context_.router.relay() != Address();
+  const size_t cost = Credits::kRequestCost / (merged ? kUsuallyMerged : 1);
   // Work that is under way comes first, so only a first fetch waits for credit.
   if (read.tries.count == 0 &&
-      !credits_.borrow(read.shard, read.loan, Credits::kRequestCost, read.caller.client, read.token)) {
+      !credits_.borrow(read.shard, read.loan, cost, read.caller.client, read.token)) {
     return set_timer(read, kNever);
   }
   const Query& query = read.query;

@@ -51,6 +51,17 @@ TEST_F(LargeCluster, ReadsThatARelayMergesKeepUpWhileTheirReplicaHasAQueue) {
   EXPECT_LT(metric("engine_backlog"), 20);
 }
 
+TEST_F(LargeCluster, ReadsOfAHotTagKeepUpWhileTheirRelayHasAQueue) {
+  for (Host* loop : cluster.hosts(Role::kRelay))
+    loop->options.min_turn_delay = loop->options.max_turn_delay = 15ms;
+  for (int i = 0; i < 3000; ++i) {
+    if (i % 3 == 0) engine(0).start(latest);
+    keep_appending(i % 10 == 0 ? 1 : 0, tag);
+    cluster.run_for(1ms);
+  }
+  EXPECT_LT(metric("engine_backlog"), 20);
+}
+
 TEST_F(LargeCluster, WithoutHintsAReadOnABusyShardTakesOneFetch) {
   const SeqNum seq = append(tag, "only");
   ASSERT_EQ(metric("engine_takes_hints"), 0);
