@@ -46,7 +46,7 @@ Where a bare datagram's p99 was 45 ms, every shard's credit fell to its floor of
 | option | verdict |
 | --- | --- |
 | a floor of 64 requests | Measured: it cured that, and failed three stories of overload. |
-| a hot tag's fetch costs a sixteenth | Measured: it cured hot tags alone. Removed again. |
+| a hot tag's fetch costs a sixteenth | Measured: it cured hot tags alone. Removed, and then [put back](way-of-a-step.md#the-final-series-and-what-the-skeleton-says-is-left) beside the marks. |
 | take a fence's round trip as the way's length | Not built. On one flooded machine fences are slow too, so the more queue, the more would be tolerated. |
 | compare shards | Not built. It misses a flood of all shards, and starves one behind a noisy host. |
 | **loops mark the requests that pass while they have a queue** | Chosen. It is one byte in the route, and no message. |

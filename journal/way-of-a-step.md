@@ -124,9 +124,12 @@ The guests' kernels pack waking tasks onto few cores, so a rack's engines wait f
 **The peak and the scans are bound by the network here.** One plain TCP stream into a rack carried 192 MB/s. A rack already receives about 100 MB/s at 2M (estimated from what storage sends). 30 racks and 66 storage nodes did 3.8M in a flood.
 At 2M a storage loop's profile is 13% sockets, 11% page faults, 9% AES and 7% links. The faults are first touches of the ring of recent records, and were not removed.
 
-**The hot tag is worse than with the special case.** With its fetches at a sixteenth of the cost, all 200,000 reads a second were served at a p99 of 160 ms. With marks in its place, 191,000 were, at a p99 of 3 s, on
-noisier hosts. The 4% that are missing are about one rack's share, and the four racks of the other group had a p99 of 89 ms between their pauses. So I suspect one starved relay that marks all the time, but didn't see it.
-An engine that merged its own fetches of one tag would need no credit for them.
+**Marks alone don't serve a hot tag.** I had removed its fetches' lower cost as a special case. Then 191,000 of 200,000 reads a second were served, at a p99 of 3 s. The missing 4% were one rack's share.
+A story showed how that can be: behind a relay that always has a queue, every credit falls to four requests, and only the hot tag needs more. With the lower cost back, two runs on the next cluster served all, at a p99 of 203 and 273 ms.
+The run of the older build between them broke off, so the comparison is across clusters. In the noisier run the main load's appends waited for up to 8 s, and 5,300 were told `trimmed`; I didn't find which shard's they were.
+
+**Retries after a lost leader.** With the clients' default of a second, hardly any function retries during an election. With 200 ms at 2M there were 2.5M retries in 20 s, and with 100 ms in a closed loop of 40,000 there were 185,000.
+Both times the rate was back within 300 ms, and the history had no breach.
 
 ## Fixed costs of an engine
 Its HTTP thread and its acceptor woke 300 times a second to date requests, which was 10,000 wakings a second in a rack. They now look only after a trim, or while HTTP is in use.
