@@ -71,10 +71,68 @@ bench/machine/measure.py --up "--cores 3" --bench "--warmup 12 --seconds 10 --tr
 | held, second series | 93, 70, 93 | 25, 33, 29 | 17, 21, 19 |
 
 In the first, a pass looked all its waiting tags up again whenever any block arrived (52% of storage's samples, then 6%), and synced each few
-records (15%). The second series has both cured. Its rates differ by less than the noise, but storage works half as much again, so the aim
-of at most 10% is **not shown**. Looking for a hold only where an answer meets the trim point came before both series, and its own gain drowned in the noise.
+records (15%). The second series has both cured, but its rates drown in the noise. I had expected the lookups on the hot path to matter most. It is the carrying.
 
-I had expected the lookups on the hot path to matter most. It is the carrying: each copied record is a disk read of 4 KiB on every replica.
+### On a quiet host
+Measured on 32 cores, with one storage loop for each node, which is then the bottleneck. In the third row the passes copied about a tenth of the log.
+
+```sh
+bench/machine/measure.py --up "--engines 4 --shards 9" --bench "--warmup 22 --seconds 14 --trim 12 --threads 4 --functions 2000" "/" "/ --hold"
+```
+
+| change | steps/s without and with holds, thousands | append p99 with holds, ms | storage's µs for a step |
+| --- | --- | --- | --- |
+| none | 281, 263, 267 and 186, 181, a run in which 16 calls failed for a cause that wasn't recorded | 16, 13 | 17.3, 17.9 |
+| records are read in the log's order, and lookups are prefetched | 273, 251, 272 and 181, 170, 198 | 37, 50, 28 | 15.6, 16.7, 14.2 |
+| a loop's shards share one budget for a turn, and one for rests (one pair) | 261 and 215 | 13 | 13.7 |
+| the cache reuses its buffers, a record is looked up once, and the log is sampled, with other work's changes | 274, 271, 277 and 228, 225, 223 | 11, 12, 12 | 12.5, 12.7, 13.4 |
+| the same with `--storage-loops 2 --shards 6` | 301, 308, 300 and 262, 247, 261 | 12, 14, 12 | 17.1, 18.1, 17.1 |
+
+The first two rows measured for 16 s. Without holds, storage takes 9 to 10 µs, or 13 with two loops.
+
+Reading in order cut a smaller run's reads of the disk from 203,000 to 8,700. I expected that to settle it, and alone it gained nothing. Nine shards' passes now ran at full
+speed at once, and made turns of many milliseconds. Each also rested only for its own unchanged tags, so together they looked at all of them every second.
+
+The aim of at most 10% is **missed**: it was 31 to 34%, and is 17 to 20%, or 13 to 20% with two loops. In the third row's profile the pass is 11% of the storage node's samples, checking and caching its blocks 3%, and looking for holds on the hot path 2%.
+At one record in ten, two blocks of three have something to copy, so a pass reads nearly the whole log. What is left to try is to check the blocks and build the frames off the loop.
+One posting for a hold in place of eight wasn't built: indexing all frames is 0.6% of the samples.
+
+### Ten million tags
+`bench/size/held.py --laps 1`, once, on two busy cores: one replica of four shards, and one record of 16 bytes for each tag.
+
+| | memory, MiB | index on disk, MiB | copied so far, MiB | seconds | CPU seconds |
+| --- | --- | --- | --- | --- | --- |
+| without holds, filled and trimmed | 624 | 344 | 0 | 41 | 33 |
+| held, filled | 652 | 580 | 0 | 68 | 52 |
+| after the trim that passes them all | 777 | 1,620 | 2,210 | 275 | 221 |
+| after the next lap | 778 | 1,279 | 2,210 | 37, of which 15 are the IDs' grace | 20 |
+
+So a held tag takes 16 bytes of memory, with the pass's buffers counted in, and a later pass copies nothing and takes 2 µs for it. The first pass is slow: it sorts about 13,000 tags at a time,
+and in so large a backlog those lie too far apart to share reads.
+
+## What counts toward refusing holds
+Only copies counted at first, so holds could fill a log that then had no room to be copied.
+
+| option | verdict |
+| --- | --- |
+| look each record's tag up | It is the probe on the hot path that the design avoids. |
+| walk over all held tags | Exact, but it lags far behind a large log, or else is a steady load whenever the disk is half full. |
+| sample tags, or sequence numbers | One huge tag, or a burst of large records, is missed. |
+| sample the log by bytes, and look those tags up | Chosen. About a hundred samples lie in the index, so a restart has them. Links aren't sampled. |
+
+## Under faults, and for long
+All measured, on busy cores.
+
+| run | result |
+| --- | --- |
+| `bench/size/soak.py --hold --rate 8000 --age 15` | [Flat for 30 minutes](../docs/capacity.md#holds). A first run was stopped after 7: the script that ends waiting shipments fell behind, and held up the sampling. |
+| `examples/parcelwise/run.py --retention 2` | Three runs of three billed each shipment once. Each killed 9 or 10 nodes and about 40 functions. |
+| `tests/faults/random_faults.py --seed 7101 --seconds 150 --rate 2500 --keep 6000 --longest 3 --restores 8` | 76 faults of 17 kinds, and 117 backups. Eight were restored, with up to 2,137 held tags. No breach in 637,622 calls. Two earlier runs ended when a backup began while all nodes were down: it says so and exits, and the script now starts another. |
+| the same, with a backup dated 0.1 s late and a record taken from another | Both were reported. |
+| `tests/outside/run.py --seed 7201 --seconds 70 --keep 6 --rate 500 --processes 1`, twice | No breach. The first judged 441 reads of held records past a trim, 80 duplicates of them, and 1,292 scans with a prefix or a share. Its rules for holds and scans are by a model that had read the source. |
+
+Both of those last runs failed all the same, on 9 and 1 answers to the benchmark beside them, which held nothing. The one that was printed is an append that was told `trimmed`, with an unknown outcome, well within
+the 15 s of grace. A rebuilt replica has no trimmed IDs, which would explain it, but that wasn't verified.
 
 ## Checkpoints
 A workflow *returns* its checkpoint, so the end of a round is the end of a run, with nothing pending. Copying the untaken signals into it would
@@ -82,11 +140,9 @@ wedge a workflow once they passed 1 MiB. So it names them, and they keep the his
 that gets a signal in every round trip can starve.
 
 ## What remains
-- **The cost.** Read a pass's records in the log's order, prefetch its index lookups, and give a hold one posting instead of eight. Nobody has yet measured
-  ten million held tags, a long run's memory, or work without holds against the commit before them.
+- **The cost**, as above. Nobody has measured work without holds against the commit before them.
+- Every pass looks at every held tag, so with many of them passes are rare, and trimmed segments stay longer.
 - A rewrite of the held file holds up the next pass, and so the freeing of that shard's log.
-- Only carried bytes count toward the refusal of new holds. If a full log is nearly all held and the reserve is smaller than a landmark's worth, only releases or more disk help.
 - A replica that lags on a full disk, in a shard with holds, frees nothing until its peers' base passes it.
 - Damage to a held file costs a rewrite of it, which needs room, and can't end while a record is lost on every replica.
-- Workflows that an SDK up to 0.2.0 began, and signals from the command line to one that hasn't started, hold nothing.
-- The second checker (`tests/outside`) knows nothing of holds.
+- An SDK up to 0.2.0 neither holds nor releases. A workflow that a newer one has held, and that it finishes, stays held until `metalog release`.

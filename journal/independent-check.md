@@ -48,6 +48,8 @@ other, the judge refuses the run.
 | truthful outcomes | Each record has a call that wasn't answered `not_applied`, whatever was trimmed. Timeouts of 2 ms leave appends in doubt. |
 | atomic batches | They are numbered in a row, and no strong snapshot ends inside one. |
 | several tags, exact reads | Each page, forward, backward, blocking, with `upto` or of the whole log, has exactly its range's records, with the right `next` and `more`. A record has up to 32 tags and 300 kB. |
+| holds | Deposits are held, given up in part and released. None loses a record that it covers, or shows one that it doesn't, and `trimmed` leads to the first that it keeps. |
+| scans | A prefix gives exactly its records, a home tag is in one share of each count, and batches are marked. This row and the last are by [a model that had read the source](holds.md#under-faults-and-for-long). |
 | `beyond_tail` | Only for a position past the tail, and it names a fresh tail. |
 | blocking reads | None that finds nothing ends before its time. The SDK's `follow` outlasts every fault. |
 | trim | `trimmed` needs a trim and a lost record that the read needs. No strong read gives a trimmed record, no read gives a shortened history, and `if_last=0` still conflicts. |
