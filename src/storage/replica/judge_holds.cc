@@ -35,7 +35,12 @@ Ruling Judge::rule_on_hold(const TagKey& tag, HoldChange change) {
   Lookup lookup = history_.last(tag, hold_, last);
   if (lookup == Lookup::kReady && last != SeqNum()) lookup = history_.marker(tag, hold_, {}, marker);
   if (lookup != Lookup::kReady) return wait_for(lookup);
-  if (change == HoldChange::kHoldIfNew && (last != SeqNum() || ledger_.mentions().has(tag))) return {};
+  if (change == HoldChange::kHoldIfNew) {
+    if (last != SeqNum() || ledger_.mentions().has(tag)) return {};
+    // An open link's record may have been acknowledged already, so this waits as a condition does.
+    const LinkSummary* links = ledger_.links().summary(tag);
+    if (links != nullptr && links->undecided) return {Ruling::Kind::kWait, {}, links->oldest_condition};
+  }
 
   if (context_.held_disk.is_crowded(context_.log.stored_bytes())) {
     Hold hold;

@@ -173,7 +173,9 @@ void Primary::start_attempt(Aside& aside) {
   CHECK(!aside.linking);
   const Attempt first{ledger_.shard(), epoch(), next_attempt_};
   next_attempt_ += aside.proposal.records.size();
-  const LinkHeader header{first, {}, aside.age, aside.proposal.conditions.if_last.has_value()};
+  const auto& conditions = aside.proposal.conditions;
+  const bool waits_for_links = conditions.if_last || conditions.hold == wire::HoldChange::kHoldIfNew;
+  const LinkHeader header{first, {}, aside.age, waits_for_links};
   attempts_[first] = &aside;
   aside.linking.emplace(context_, ledger_, aside.proposal, header);
   aside.linking->poll();

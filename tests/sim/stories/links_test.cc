@@ -218,6 +218,30 @@ TEST_F(Links, OfTwoConditionsThatWaitForEachOtherOneWins) {
   EXPECT_EQ((first.ok() ? second : first).error, ErrorCode::kConflict);
 }
 
+TEST_F(Links, AHoldIfNewWaitsForAnOpenLink) {
+  const Pending linked = start_with_open_link("arrives");
+  const Pending signal =
+      engine(1).start(append_of(other_tag, "signal", {.hold = wire::HoldChange::kHoldIfNew}));
+  cluster.run_for(10ms);
+  EXPECT_FALSE(signal->arrived);
+  let_it_go_on();
+  EXPECT_LT(engine(0).await(linked).seq, engine(1).await(signal).seq);
+  EXPECT_TRUE(engine(1).held().empty());
+}
+
+TEST_F(Links, OfTwoHoldsIfNewThatWaitForEachOtherOneHolds) {
+  constexpr auto kIfNew = wire::HoldChange::kHoldIfNew;
+  const size_t filter = cluster.hold({.types = {storage::AddLink::kType}});
+  const Pending one = engine(0).start(append_of(tag, "one", {.also = {other_tag}, .hold = kIfNew}), 1s);
+  const Pending other = engine(1).start(append_of(other_tag, "other", {.also = {tag}, .hold = kIfNew}), 1s);
+  cluster.run_for(2ms);
+  network().remove_filter(filter);
+  network().release_held();
+  EXPECT_TRUE(engine(0).await(one).ok());
+  EXPECT_TRUE(engine(1).await(other).ok());
+  EXPECT_EQ(engine(1).held().size(), 1);
+}
+
 TEST_F(Links, ALinkWhoseHomeForgotItStopsBlockingConditions) {
   start_with_open_link("abandoned");
   restart_engine(0);
