@@ -15,3 +15,8 @@ spelling of its first node, and not a canonical one, so that a file with one spe
 ## The package
 It was installed in a minimal Debian 12 (debootstrap) that booted systemd under QEMU with `ipv6.disable=1`. `systemd-analyze verify` passed
 both units. The host's address came 5 s after the unit started. It then served over TLS, and outlived SIGHUP and a restart.
+
+## A bare root
+At commit 3a44ab2, in a minimal Debian 12 (debootstrap) with only `make` added, `make demo` passed, and `make test` passed 988 of 989 tests. The other was a
+simulator seed, which fails on any machine: a hold of only a new tag didn't wait for the tag's open links. That was mended afterwards, and the bare
+root wasn't run again. Its package, installed in a second such root, passed `systemd-analyze verify`, and the unit's command served over TLS as the user `metalog`.
