@@ -36,7 +36,12 @@ The simulator found a replica that sent a batch from one cached block of the old
 
 A loop that had lost its count of purged erasures first discarded its replicas at once, before it knew that any peer was sound. The count now has two copies, and the loop waits for its peers.
 
+A second reader found that a replica which hadn't heard of an erasure could pull its zeros, and pass them on in a repair. It now pulls nothing from a peer that knows more.
+
 ## What remains
+- Erasures aren't paced, and each ends its shard's epoch. By reading, many a second on one shard make its appends start again and again, and keep resetting the watch for a stalled primary or a slow disk.
+  The leader should gather them into one epoch for each interval.
+- The checker excuses any `trimmed` append to an erased tag once the history has a hole, so it seldom checks that new appends work.
 - A purge's time grows with the whole log, and a restart loses its progress.
 - Every purge rewrites every held file, whether or not it has the data, and waits while there is no room for that.
 - Tags and request IDs stay. Replicas index their logs again by them.

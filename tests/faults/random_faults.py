@@ -145,9 +145,11 @@ def parse_arguments() -> argparse.Namespace:
 
 def run_faults(cluster: Cluster, arguments: argparse.Namespace) -> None:
     rounds = Rounds(cluster, allowed_faults(cluster, arguments.only), arguments)
+    # Each erasure starts an epoch, which could cure a stall that the run should show.
+    erasing = ["--erase"] if arguments.seed % 2 else []
     recorders = [
         Recorder(cluster.client, 2 * arguments.seed + index, arguments.rate // 2, *flags)
-        for index, flags in enumerate([["--keep", str(arguments.keep)], ["--erase"]])
+        for index, flags in enumerate([["--keep", str(arguments.keep)], erasing])
     ]
     backups = Backups(cluster, arguments.restores, arguments.seed)
     try:

@@ -71,9 +71,9 @@ void Holds::add_command(const TagKey& key, SeqNum value, SeqNum trimmed_before) 
   points_.newest_command = std::max(points_.newest_command, point);
 }
 
-void Holds::add_sample(SeqNum seq, const Sample& sample) {
+void Holds::add_sample(const Sample& sample) {
   const Location location{sample.tag.low, static_cast<uint32_t>(sample.size_bytes / kKiB)};
-  index_.add(space_of(shard_, HoldSpace::kCommands), kSamplesKey, {seq, sample.tag.high, location});
+  index_.add(space_of(shard_, HoldSpace::kCommands), kSamplesKey, {sample.seq, sample.tag.high, location});
 }
 
 Lookup Holds::samples(std::vector<Sample>& found) const {
@@ -81,8 +81,10 @@ Lookup Holds::samples(std::vector<Sample>& found) const {
   const Lookup lookup = index_.find(space_of(shard_, HoldSpace::kCommands), kSamplesKey,
                                     {.after = carried() - 1, .limit = UINT32_MAX}, postings);
   found.clear();
-  for (const Posting& posting : postings)
-    found.push_back({{posting.time_ms, posting.location.position}, posting.location.size_bytes * kKiB});
+  for (const Posting& posting : postings) {
+    found.push_back(
+        {{posting.time_ms, posting.location.position}, posting.seq, posting.location.size_bytes * kKiB});
+  }
   return lookup;
 }
 

@@ -40,6 +40,7 @@ struct ListedTag {
 // A tag of one record, which stands for so many bytes of the log.
 struct Sample {
   TagKey tag;
+  SeqNum seq;
   uint64_t size_bytes = 0;
 };
 
@@ -63,7 +64,7 @@ class Holds {
   void add_end(const TagKey& tag, SeqNum last, SeqNum trimmed_before);
   void add_give_up(const TagKey& tag, SeqNum before, SeqNum trimmed_before);
 
-  void add_sample(SeqNum seq, const Sample& sample);
+  void add_sample(const Sample& sample);
   // Those from the carried point on.
   Lookup samples(std::vector<Sample>& found) const;
 

@@ -23,7 +23,7 @@ void sample_for_holds(const Log& log, Holds& holds, const TagKey& tag, SeqNum se
   if (location.position / kLeastSpacingBytes == end / kLeastSpacingBytes) return;
   const int bits = spacing_bits(log);
   const uint64_t covered = (end >> bits) - (location.position >> bits);
-  if (covered > 0) holds.add_sample(seq, {tag, covered << bits});
+  if (covered > 0) holds.add_sample({tag, seq, covered << bits});
 }
 
 void HeldEstimate::poll() {
@@ -38,10 +38,10 @@ void HeldEstimate::poll() {
   Lookup lookup = holds.samples(samples);
   uint64_t bytes = 0;
   // It goes on after a lookup that must wait, so that the next poll finds all of them loaded.
-  for (const auto& [tag, size_bytes] : samples) {
+  for (const auto& [tag, seq, size_bytes] : samples) {
     Hold hold;
     lookup = std::max(lookup, history_.hold(tag, hold));
-    bytes += hold.is_held() ? size_bytes : 0;
+    bytes += hold.is_held() && seq >= hold.floor ? size_bytes : 0;
   }
   if (lookup != Lookup::kReady) return;
   *bytes_ = bytes;

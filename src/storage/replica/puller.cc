@@ -64,12 +64,14 @@ std::optional<Landmark> Puller::on_pulled(Address from, const Pulled& pulled) {
     ledger_.holds().skip_to(pulled.unheld_before, ledger_.settled().length);
 
   bool useful = false;
+  // A repair restores only the bad block, so it could bring an erased record's zeros without their mark. So
+  // zeros go only to a replica that knows why, since it may pass them on.
+  const bool knows_erasures = pulled.erasures <= context_.state().erasures().count();
   for (const Batch& batch : pulled.batches) {
-    if (batch.shard != ledger_.shard() || (batch.end() > ledger_.end().length && !has_room(batch))) break;
+    if (!knows_erasures || batch.shard != ledger_.shard()) break;
+    if (batch.end() > ledger_.end().length && !has_room(batch)) break;
     context_.counters.pulled_bytes += batch.entries.size();
-    // A repair restores only the bad block, so it could bring an erased record's zeros without their mark.
-    if (batch.first == damage() && pulled.erasures <= context_.state().erasures().count())
-      repair(batch, pulled.settled);
+    if (batch.first == damage()) repair(batch, pulled.settled);
     useful |= ledger_.add_batch(batch, pulled.settled);
   }
   if (!awaited) return std::nullopt;

@@ -273,6 +273,27 @@ TEST_F(Erasing, AReplicaThatHasNotHeardOfItTakesNoRepairFromOneThatHas) {
   EXPECT_EQ(leak(), "");
 }
 
+// It would pass the zeros on in a repair, with a count of erasures that doesn't explain them.
+TEST_F(Erasing, AReplicaThatHasNotHeardOfItPullsNothingFromOneThatHas) {
+  cluster.settle();
+  const Node& deaf = *cluster.followers(0)[0];
+  cluster.drop({.types = {storage::Replicate::kType}, .to = deaf.loops});
+  const size_t no_entries = cluster.drop({.types = kEntries, .to = deaf.loops});
+  append(tag, "secret", {.data = kSecret});
+  cluster.run_for(100ms);
+  const size_t no_news = cluster.drop({.types = {wire::Update::kType}, .to = deaf.loops});
+  erase();
+  cluster.run_for(200ms);
+  network().remove_filter(no_entries);
+  cluster.run_for(3s);
+  EXPECT_EQ(deaf.host().metric("storage_pulled_bytes_total"), 0);
+  network().remove_filter(no_news);
+  erase_and_wait();
+  cluster.run_for(3s);
+  EXPECT_GT(deaf.host().metric("storage_pulled_bytes_total"), 0);
+  EXPECT_EQ(leak(), "");
+}
+
 TEST_F(Erasing, APowerCutAtAnyMomentLosesNoOtherRecord) {
   std::vector<SeqNum> others;
   const std::string spared = cluster.tag_on(0, "spared");

@@ -495,7 +495,7 @@ struct HoldingOnSmallDisks : Holding {
 TEST_F(HoldingOnSmallDisks, WhatIsHeldCountsBeforeATrimHasReachedIt) {
   const auto start = [&](const std::string& name, wire::HoldChange change) {
     tag = cluster.tag_on(0, name);
-    const Answer answer = engine(0).append(tag, "start", {.data = std::string(200'000, 'd'), .hold = change});
+    Answer answer = engine(0).append(tag, "start", {.data = std::string(200'000, 'd'), .hold = change});
     cluster.run_for(20ms);
     return answer;
   };
@@ -515,6 +515,20 @@ TEST_F(HoldingOnSmallDisks, WhatIsHeldCountsBeforeATrimHasReachedIt) {
   for (size_t i = 10; i < held.size(); ++i) append(held[i], "result", {.hold = kRelease});
   cluster.run_for(3s);
   EXPECT_TRUE(start("after the releases", kHold).ok());
+}
+
+TEST_F(HoldingOnSmallDisks, WhatACheckpointHasReleasedDoesNotCount) {
+  std::map<std::string, SeqNum> held;
+  for (;;) {
+    tag = cluster.tag_on(0, text("held", held.size(), "/"));
+    const Answer answer = engine(0).append(tag, "start", {.data = std::string(200'000, 'd'), .hold = kHold});
+    if (!answer.ok()) break;
+    held[tag] = answer.seq;
+    cluster.run_for(20ms);
+  }
+  for (const auto& [name, seq] : held) EXPECT_TRUE(engine(0).insist(Release{name, seq + 1}).ok());
+  cluster.run_for(3s);
+  EXPECT_TRUE(engine(0).append(tag, "again", {.hold = kHold}).ok());
 }
 
 TEST_F(HoldingOnSmallDisks, NewHoldsAreRefusedAndNothingHeldIsDropped) {
