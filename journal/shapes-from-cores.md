@@ -29,6 +29,21 @@ cores and a storage loop for five, which gives the bold rows, and 4 + 3 on 16 co
 and lets clients fail over. With the sequencers, about half of the cores have a loop. A list of hosts uses that same half, which was not
 measured on separate machines.
 
+### Again, with cheaper engines
+At a05d20b on 32 cores, in open loops of 5 s, three runs each:
+
+| shape | at 550,000: append p99, ms | read p99 | µs a step | at 750,000: append p99 | read p99 | µs a step |
+| --- | --- | --- | --- | --- | --- | --- |
+| 4 + 6 | 9.2–10.5 | 3.2–3.6 | 16.4–17.5 | 11.3–14.4 | 4.9–5.8 | 14.1–14.2 |
+| 6 + 6 | 8.8–12.5 | 2.8–3.0 | 17.9–18.2 | 10.2–13.2 | 3.7–4.3 | 14.8–15.2 |
+| **8 + 6** | 7.3–14.4 | 2.3–2.6 | 20.2–20.9 | 12.3–14.3 | 3.6–7.0 | 16.8–16.9 |
+| 6 + 9 | 10.2–12.7 | 3.2–4.0 | 21.3–22.6 | 27–33 | 3.9–5.5 | 17.1–17.9 |
+
+Appends' tail sets the limit in every shape, and more storage loops make it worse, which points at the one disk that they share. Engines trade CPU for reads' latency, so the rule stays.
+The highest peak, 1.18M, came from 6 + 9 with one shard for each loop, against 1.0M to 1.06M for the rule's shape. Pinning every loop to a core saved 7% of the CPU and 0.7 ms of read p99. It wasn't kept.
+
+On a quiet host 0.2.0 also holds 500,000 for 60 s, at 19 µs against 21. So its published 350,000 was partly its host's doing, and this round's gain within the limits is in latency alone. At the peak it is a fifth.
+
 ## Shards
 A cluster can't add shards, so `config` should found it with ten times what it needs, once 200 cost at most 15% more than the best number.
 They don't yet. These are µs a step, with 400,000 steps/s offered to 6 storage loops, three runs each.
