@@ -22,7 +22,6 @@ void Sweeper::start(Log::Redactor redactor) {
   space_.set_recycling(false);
   end_ = writer_.close_segment();
   next_block_ = 0;
-  replaced_any_ = false;
   stage_ = Stage::kChoosing;
 }
 
@@ -123,7 +122,6 @@ Sweeper::Step Sweeper::write() {
 void Sweeper::on_replaced() {
   for (const uint64_t block : copy_->changed_blocks()) writer_.overwrite(block, copy_->payload(block));
   cache_.close(copy_->segment().id);
-  replaced_any_ = true;
   ++replaced_total_;
   next_block_ = copy_->segment().end_block();
   drop_copy();
@@ -135,10 +133,9 @@ Sweeper::Step Sweeper::finish() {
     return status ? disk.sync_folder() : status;
   };
   return {std::nullopt, job, [this] {
-            if (replaced_any_) {
-              cache_.clear();
-              warm_tail_.clear();
-            }
+            // Even if no segment has changed: a repair may have redacted the disk, and not these.
+            cache_.clear();
+            warm_tail_.clear();
             space_.set_recycling(true);
             redactor_ = nullptr;
             stage_ = Stage::kIdle;

@@ -58,7 +58,6 @@ class Sweeper {
   uint64_t next_block_ = 0;
   SegmentId end_ = 0;  // Segments from here on began after the sweep.
   std::shared_ptr<SegmentCopy> copy_;
-  bool replaced_any_ = false;
   Time step_began_{};
   Time step_at_{};
   uint64_t read_bytes_total_ = 0;

@@ -256,6 +256,19 @@ TEST_F(Erasing, ADamagedBlockIsRepairedAndThenPurged) {
   expect_erased_on_every_replica();
 }
 
+// The sweep then finds nothing to change.
+TEST_F(Erasing, MemoryForgetsWhatARepairHasRedactedOnDisk) {
+  append_secret();
+  append_many(cluster.tag_on(0, "filler"), 60, 4000);
+  cluster.settle();
+  const Node& node = *cluster.followers(0)[0];
+  ASSERT_TRUE(read_from(node, tag).ok());
+  ASSERT_TRUE(read_from(node, other_tag).ok());
+  corrupt(node, kSecret);
+  erase_and_wait();
+  expect_erased_on_every_replica();
+}
+
 // The record's mark lies in another block than its data.
 TEST_F(Erasing, AReplicaThatHasNotHeardOfItTakesNoRepairFromOneThatHas) {
   append(tag, "long", {.data = std::string(6000, 'd') + kSecret + std::string(6000, 'd')});
