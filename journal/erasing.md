@@ -36,7 +36,7 @@ The simulator found a replica that sent a batch from one cached block of the old
 
 A loop that had lost its count of purged erasures first discarded its replicas at once, before it knew that any peer was sound. The count now has two copies, and the loop waits for its peers.
 
-One random seed found a loop that served erased data from memory after its purge. A repair had already redacted the block on disk, so the sweep changed nothing, and kept its caches. It now always empties them.
+One random seed found a loop that served erased data from memory after its purge. A repair had already redacted the block on disk, so the sweep changed nothing, and kept its caches. It now always empties them. Its story showed the same of the writer's newest blocks, which a repair now changes too.
 
 A second reader found that a replica which hadn't heard of an erasure could pull its zeros, and pass them on in a repair. It now pulls nothing from a peer that knows more.
 

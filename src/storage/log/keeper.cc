@@ -19,7 +19,7 @@ constexpr Duration kScrubRest = 10s;
 
 }  // namespace
 
-Keeper::Keeper(Shared& shared, DiskSpace& space, const Writer& writer, BlockCache& cache, Repairs& repairs,
+Keeper::Keeper(Shared& shared, DiskSpace& space, Writer& writer, BlockCache& cache, Repairs& repairs,
                Sweeper& sweeper)
     : shared_(shared), space_(space), writer_(writer), cache_(cache), repairs_(repairs), sweeper_(sweeper) {}
 
@@ -153,6 +153,8 @@ void Keeper::on_saved(const std::vector<Segment>& unused, const std::vector<Patc
   for (const Patch& patch : patches) {
     repairs_.on_patched(patch.block);
     cache_.forget_damage(patch.block);
+    // The patch may be redacted, and a sweep changes in memory only what it changes on disk.
+    writer_.overwrite(patch.block, patch.payload);
   }
   shared_.catalog.remove(unused);
   for (const Segment& segment : unused) {

@@ -11,7 +11,7 @@ namespace metalog::wal {
 
 class Keeper {
  public:
-  Keeper(Shared& shared, DiskSpace& space, const Writer& writer, BlockCache& cache, Repairs& repairs,
+  Keeper(Shared& shared, DiskSpace& space, Writer& writer, BlockCache& cache, Repairs& repairs,
          Sweeper& sweeper);
 
   // Null while it is being loaded.
@@ -40,7 +40,7 @@ class Keeper {
 
   Shared& shared_;
   DiskSpace& space_;
-  const Writer& writer_;
+  Writer& writer_;
   BlockCache& cache_;
   Repairs& repairs_;
   Sweeper& sweeper_;

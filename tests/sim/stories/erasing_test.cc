@@ -269,6 +269,15 @@ TEST_F(Erasing, MemoryForgetsWhatARepairHasRedactedOnDisk) {
   expect_erased_on_every_replica();
 }
 
+TEST_F(Erasing, TheNewestBlocksInMemoryForgetItToo) {
+  append_secret();
+  append_many(cluster.tag_on(0, "filler"), 3, 4000);
+  cluster.settle();
+  for (int copies = 0; copies < 2; ++copies) corrupt(*cluster.followers(0)[0], kSecret);
+  erase_and_wait();
+  expect_erased_on_every_replica();
+}
+
 // The record's mark lies in another block than its data.
 TEST_F(Erasing, AReplicaThatHasNotHeardOfItTakesNoRepairFromOneThatHas) {
   append(tag, "long", {.data = std::string(6000, 'd') + kSecret + std::string(6000, 'd')});
