@@ -95,7 +95,8 @@ class Packages(unittest.TestCase):
     def test_the_alerts_are_sound_and_name_real_metrics(self) -> None:
         alerts = self.root / "usr/share/metalog/alerts.yml"
         output(ROOT / ".tools/prometheus/usr/bin/promtool", "check", "rules", alerts)
-        cluster = LocalCluster()
+        # Only a cluster with a function has dispatchers. No workflow starts, so nothing is called.
+        cluster = LocalCluster("--function", "unused/=http://127.0.0.1:9/")
         self.addCleanup(cluster.close)
         served = "".join(
             output("curl", "-s", "--noproxy", "*", node["http"] + "/metrics") for node in cluster.nodes()
