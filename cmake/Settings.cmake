@@ -27,13 +27,16 @@ find_package(Threads REQUIRED)
 
 include(${CMAKE_CURRENT_LIST_DIR}/Precompiled.cmake)
 
-# Builds the calling folder's sources as the library metalog_NAME. Further arguments are what it links.
+# Builds the sources of the calling folder, and of its FOLDERS, as the library metalog_NAME. Further arguments are what
+# it links.
 function(metalog_library name)
-  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
+  cmake_parse_arguments(PARSE_ARGV 1 library "" "" FOLDERS)
+  list(TRANSFORM library_FOLDERS APPEND /*.cc)
+  file(GLOB sources CONFIGURE_DEPENDS *.cc ${library_FOLDERS})
   add_library(metalog_${name} STATIC ${sources})
   target_include_directories(metalog_${name} PUBLIC
-    $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src> $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
-  target_link_libraries(metalog_${name} PUBLIC ${ARGN})
+    "$<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src;${PROJECT_SOURCE_DIR}/include;${PROJECT_SOURCE_DIR}>")
+  target_link_libraries(metalog_${name} PUBLIC ${library_UNPARSED_ARGUMENTS})
   metalog_use_precompiled(metalog_${name} standard)
 endfunction()
 

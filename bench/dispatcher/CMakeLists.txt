@@ -1,2 +1,2 @@
 add_executable(function_bench function_bench.cc)
-target_link_libraries(function_bench PRIVATE metalog_dispatcher)
+target_link_libraries(function_bench PRIVATE metalog_workflows)

@@ -17,11 +17,11 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
-#include "base/check.h"
-#include "base/text.h"
-#include "dispatcher/notes.h"
-#include "dispatcher/requests.h"
-#include "wire/workflow.h"
+#include "common/base/check.h"
+#include "common/base/text.h"
+#include "common/wire/workflow.h"
+#include "server/workflows/notes.h"
+#include "server/workflows/requests.h"
 
 namespace metalog {
 namespace {

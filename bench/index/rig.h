@@ -1,8 +1,8 @@
 // An index on a real disk, and the loop that drives it.
 #pragma once
 
-#include "runtime/real_disk.h"
-#include "storage/index/index.h"
+#include "server/runtime/real_disk.h"
+#include "server/storage/index/index.h"
 
 namespace metalog::bench {
 

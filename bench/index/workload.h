@@ -3,8 +3,8 @@
 
 #include <string>
 
-#include "base/random.h"
-#include "storage/index/index.h"
+#include "common/base/random.h"
+#include "server/storage/index/index.h"
 
 namespace metalog::bench {
 

@@ -7,8 +7,8 @@
 #include <ctime>
 #include <filesystem>
 
-#include "runtime/real_disk.h"
-#include "storage/log/log.h"
+#include "server/runtime/real_disk.h"
+#include "server/storage/log/log.h"
 
 namespace metalog {
 namespace {

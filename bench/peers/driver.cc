@@ -10,8 +10,8 @@
 #include <stdexcept>
 #include <vector>
 
-#include "base/random.h"
-#include "base/text.h"
+#include "common/base/random.h"
+#include "common/base/text.h"
 
 namespace metalog::peers {
 namespace {

@@ -6,8 +6,8 @@
 #include <memory>
 #include <string>
 
-#include "base/buffer.h"
-#include "base/types.h"
+#include "common/base/buffer.h"
+#include "common/base/types.h"
 
 namespace metalog::peers {
 

@@ -4,7 +4,7 @@
 #include <atomic>
 #include <stdexcept>
 
-#include "base/text.h"
+#include "common/base/text.h"
 
 namespace metalog::peers {
 

@@ -1,8 +1,8 @@
 // The step of `metalog bench --simple`, in a closed loop, on another system.
 #pragma once
 
-#include "bench/contents.h"
-#include "bench/histogram.h"
+#include "bench/load/contents.h"
+#include "bench/load/histogram.h"
 #include "driver.h"
 
 namespace metalog::peers {

@@ -6,7 +6,7 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
-#include "bench/server_cpu.h"
+#include "bench/load/server_cpu.h"
 #include "load.h"
 
 namespace metalog::peers {

@@ -3,7 +3,7 @@
 #include <CLI/CLI.hpp>
 #include <cstdio>
 
-#include "bench/contents.h"
+#include "bench/load/contents.h"
 #include "sim/cluster/cluster.h"
 
 namespace metalog::sim {

@@ -2,13 +2,13 @@
 #include <CLI/CLI.hpp>
 #include <cstdlib>
 
+#include "cli/cluster/local_cluster.h"
 #include "cli/commands.h"
 #include "cli/progress_line.h"
 #include "cli/validators.h"
-#include "node/back_up.h"
-#include "node/config_file.h"
-#include "node/local_cluster.h"
-#include "node/local_endpoints.h"
+#include "server/node/back_up.h"
+#include "server/node/config_file.h"
+#include "server/node/local_endpoints.h"
 
 namespace metalog::cli {
 namespace {

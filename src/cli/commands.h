@@ -3,7 +3,7 @@
 
 #include <functional>
 
-#include "base/result.h"
+#include "common/base/result.h"
 
 namespace CLI {  // NOLINT(readability-identifier-naming)
 class App;

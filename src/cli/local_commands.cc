@@ -4,9 +4,9 @@
 #include <CLI/CLI.hpp>
 #include <iostream>
 
-#include "http/function_url.h"
-#include "node/bring_up.h"
-#include "node/local_endpoints.h"
+#include "cli/cluster/bring_up.h"
+#include "server/http/function_url.h"
+#include "server/node/local_endpoints.h"
 
 namespace metalog::cli {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "cli/cluster/local_cluster.h"
 #include "cli/shape_flags.h"
-#include "node/local_cluster.h"
 
 namespace metalog::cli {
 

@@ -3,11 +3,11 @@
 #include <CLI/CLI.hpp>
 #include <iostream>
 
+#include "cli/cluster/local_cluster.h"
 #include "cli/see_through.h"
 #include "cli/target.h"
-#include "node/admin.h"
-#include "node/config_file.h"
-#include "node/local_cluster.h"
+#include "server/node/admin.h"
+#include "server/node/config_file.h"
 
 namespace metalog::cli {
 namespace {

@@ -7,11 +7,11 @@
 #include <filesystem>
 
 #include "cli/commands.h"
-#include "node/config_file.h"
-#include "node/host.h"
-#include "node/node.h"
-#include "runtime/logging.h"
-#include "runtime/socket.h"
+#include "server/node/config_file.h"
+#include "server/node/host.h"
+#include "server/node/node.h"
+#include "server/runtime/logging.h"
+#include "server/runtime/socket.h"
 
 namespace metalog::cli {
 namespace {

@@ -7,8 +7,8 @@
 #include <iomanip>
 #include <iostream>
 
-#include "base/text.h"
-#include "runtime/system.h"
+#include "common/base/text.h"
+#include "server/runtime/system.h"
 
 namespace metalog::cli {
 

@@ -6,9 +6,9 @@
 #include "cli/streams.h"
 #include "cli/target.h"
 #include "cli/validators.h"
-#include "json/answers.h"
-#include "runtime/system.h"
-#include "wire/client.h"
+#include "client/json/answers.h"
+#include "common/wire/client.h"
+#include "server/runtime/system.h"
 
 namespace metalog::cli {
 namespace {

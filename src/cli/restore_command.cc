@@ -2,16 +2,16 @@
 #include <CLI/CLI.hpp>
 #include <filesystem>
 
-#include "backup/pieces.h"
 #include "cli/local_commands.h"
 #include "cli/progress_line.h"
 #include "cli/validators.h"
-#include "node/config_file.h"
-#include "node/files.h"
-#include "node/local_endpoints.h"
-#include "node/machine.h"
-#include "node/restore_folders.h"
-#include "runtime/real_disk.h"
+#include "server/backup/pieces.h"
+#include "server/node/config_file.h"
+#include "server/node/files.h"
+#include "server/node/local_endpoints.h"
+#include "server/node/machine.h"
+#include "server/node/restore_folders.h"
+#include "server/runtime/real_disk.h"
 
 namespace metalog::cli {
 namespace {

@@ -3,7 +3,7 @@
 #include <iostream>
 #include <thread>
 
-#include "node/admin.h"
+#include "server/node/admin.h"
 
 namespace metalog::cli {
 

@@ -1,8 +1,8 @@
 #pragma once
 
-#include "base/result.h"
+#include "common/base/result.h"
+#include "common/wire/admin.h"
 #include "metalog/client.h"
-#include "wire/admin.h"
 
 namespace metalog::cli {
 

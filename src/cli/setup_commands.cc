@@ -4,14 +4,14 @@
 #include <iostream>
 #include <set>
 
+#include "cli/cluster/host_list.h"
 #include "cli/shape_flags.h"
-#include "node/config_file.h"
-#include "node/files.h"
-#include "node/host_list.h"
-#include "node/secret_file.h"
-#include "runtime/system.h"
-#include "security/certificates.h"
-#include "security/token.h"
+#include "common/security/certificates.h"
+#include "common/security/token.h"
+#include "server/node/config_file.h"
+#include "server/node/files.h"
+#include "server/node/secret_file.h"
+#include "server/runtime/system.h"
 
 namespace metalog::cli {
 namespace {

@@ -3,7 +3,7 @@
 #include <CLI/CLI.hpp>
 
 #include "cli/validators.h"
-#include "node/sizing.h"
+#include "server/node/sizing.h"
 
 namespace metalog::cli {
 

@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "cli/commands.h"
-#include "node/config.h"
+#include "server/node/config.h"
 
 namespace metalog::cli {
 

@@ -3,9 +3,9 @@
 #include <boost/algorithm/string/join.hpp>
 #include <iostream>
 
+#include "cli/cluster/survey.h"
 #include "cli/target.h"
-#include "node/admin.h"
-#include "node/survey.h"
+#include "server/node/admin.h"
 
 namespace metalog::cli {
 namespace {

@@ -3,9 +3,9 @@
 #include <cstdio>
 #include <system_error>
 
-#include "base/text.h"
-#include "json/answers.h"
-#include "wire/record.h"
+#include "client/json/answers.h"
+#include "common/base/text.h"
+#include "common/wire/record.h"
 
 namespace metalog::cli {
 

@@ -3,9 +3,9 @@
 #include <CLI/CLI.hpp>
 #include <cstdlib>
 
-#include "base/text.h"
 #include "cli/validators.h"
-#include "node/local_endpoints.h"
+#include "common/base/text.h"
+#include "server/node/local_endpoints.h"
 
 namespace metalog::cli {
 namespace {

@@ -4,7 +4,7 @@
 #include <CLI/CLI.hpp>
 #include <charconv>
 
-#include "base/text.h"
+#include "common/base/text.h"
 #include "metalog/types.h"
 
 namespace metalog::cli {

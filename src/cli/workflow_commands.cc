@@ -6,10 +6,10 @@
 #include "cli/target.h"
 #include "cli/validators.h"
 #include "cli/workflow_report.h"
-#include "dispatcher/note_reader.h"
-#include "dispatcher/requests.h"
-#include "json/answers.h"
-#include "wire/workflow.h"
+#include "client/json/answers.h"
+#include "common/wire/workflow.h"
+#include "server/workflows/note_reader.h"
+#include "server/workflows/requests.h"
 
 namespace metalog::cli {
 namespace {

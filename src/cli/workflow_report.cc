@@ -3,12 +3,12 @@
 #include <iomanip>
 #include <nlohmann/json.hpp>
 
-#include "base/text.h"
 #include "cli/streams.h"
 #include "cli/target.h"
-#include "dispatcher/notes.h"
-#include "json/answers.h"
-#include "wire/workflow.h"
+#include "client/json/answers.h"
+#include "common/base/text.h"
+#include "common/wire/workflow.h"
+#include "server/workflows/notes.h"
 
 namespace metalog::cli {
 namespace {

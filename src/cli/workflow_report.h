@@ -1,9 +1,9 @@
 // Workflows as `metalog workflows list` and `show` print them.
 #pragma once
 
-#include "base/result.h"
-#include "dispatcher/table.h"
+#include "common/base/result.h"
 #include "metalog/client.h"
+#include "server/workflows/table.h"
 
 namespace metalog::cli {
 

@@ -4,7 +4,7 @@
 #include <functional>
 #include <memory>
 
-#include "base/types.h"
+#include "common/base/types.h"
 
 namespace boost::asio {
 class io_context;

@@ -1,7 +1,7 @@
 #include "client/answers.h"
 
-#include "wire/admin.h"
-#include "wire/hold.h"
+#include "common/wire/admin.h"
+#include "common/wire/hold.h"
 
 namespace metalog::client {
 

@@ -1,8 +1,8 @@
 // From an engine's answers to the client's types. Each gives nothing if the message is another, or malformed.
 #pragma once
 
+#include "common/wire/message.h"
 #include "metalog/types.h"
-#include "wire/message.h"
 
 namespace metalog::client {
 

@@ -9,8 +9,8 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/ssl.hpp>
 
-#include "base/text.h"
-#include "wire/inbox.h"
+#include "common/base/text.h"
+#include "common/wire/inbox.h"
 
 namespace metalog::client {
 namespace {

@@ -6,7 +6,7 @@
 
 #include "client/dialer.h"
 #include "client/endpoint.h"
-#include "wire/message.h"
+#include "common/wire/message.h"
 
 namespace boost::asio {
 class io_context;

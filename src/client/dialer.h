@@ -4,8 +4,8 @@
 #include <functional>
 #include <memory>
 
-#include "base/types.h"
 #include "client/endpoint.h"
+#include "common/base/types.h"
 
 namespace boost::asio {
 class io_context;

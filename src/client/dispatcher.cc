@@ -5,12 +5,12 @@
 #include <boost/asio/post.hpp>
 #include <random>
 
-#include "base/backoff.h"
-#include "base/check.h"
-#include "base/memory.h"
-#include "base/text.h"
 #include "client/answers.h"
-#include "wire/client.h"
+#include "common/base/backoff.h"
+#include "common/base/check.h"
+#include "common/base/memory.h"
+#include "common/base/text.h"
+#include "common/wire/client.h"
 
 namespace metalog::client {
 namespace {

@@ -7,7 +7,7 @@
 #include <cctype>
 #include <charconv>
 
-#include "base/text.h"
+#include "common/base/text.h"
 
 namespace metalog::client {
 namespace {

@@ -3,8 +3,8 @@
 #include <string>
 #include <vector>
 
-#include "base/buffer.h"
-#include "base/result.h"
+#include "common/base/buffer.h"
+#include "common/base/result.h"
 
 namespace metalog::client {
 

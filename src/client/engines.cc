@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "base/text.h"
-#include "wire/client.h"
-#include "wire/mark.h"
+#include "common/base/text.h"
+#include "common/wire/client.h"
+#include "common/wire/mark.h"
 
 namespace metalog::client {
 namespace {

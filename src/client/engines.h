@@ -3,9 +3,9 @@
 
 #include <vector>
 
-#include "base/random.h"
 #include "client/awake_clock.h"
 #include "client/connection.h"
+#include "common/base/random.h"
 #include "metalog/types.h"
 
 namespace metalog::wire {

@@ -6,7 +6,7 @@
 #include <boost/asio/steady_timer.hpp>
 #include <set>
 
-#include "base/check.h"
+#include "common/base/check.h"
 
 namespace metalog::client {
 

@@ -5,12 +5,12 @@
 #include <algorithm>
 #include <array>
 
-#include "base/check.h"
-#include "base/text.h"
-#include "wire/admin.h"
-#include "wire/hold.h"
-#include "wire/scan.h"
-#include "wire/workflow.h"
+#include "common/base/check.h"
+#include "common/base/text.h"
+#include "common/wire/admin.h"
+#include "common/wire/hold.h"
+#include "common/wire/scan.h"
+#include "common/wire/workflow.h"
 
 namespace metalog::client {
 namespace {

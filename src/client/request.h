@@ -1,8 +1,8 @@
 // An operation that has been checked and encoded once, and can be sent any number of times.
 #pragma once
 
-#include "base/buffer.h"
-#include "base/types.h"
+#include "common/base/buffer.h"
+#include "common/base/types.h"
 #include "metalog/types.h"
 
 namespace metalog::client {

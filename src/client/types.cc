@@ -3,8 +3,8 @@
 #include <array>
 #include <charconv>
 
-#include "base/text.h"
-#include "wire/client.h"
+#include "common/base/text.h"
+#include "common/wire/client.h"
 
 namespace metalog::client {
 

@@ -1,6 +1,6 @@
 #include "backup/rig.h"
 
-#include "backup/restore.h"
+#include "server/backup/restore.h"
 
 namespace metalog::sim {
 namespace {

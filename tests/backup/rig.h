@@ -3,9 +3,9 @@
 
 #include <gmock/gmock.h>
 
-#include "backup/backup.h"
-#include "backup/manifest.h"
 #include "backup/true_log.h"
+#include "server/backup/backup.h"
+#include "server/backup/manifest.h"
 
 namespace metalog::sim {
 

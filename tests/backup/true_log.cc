@@ -4,7 +4,7 @@
 
 #include <set>
 
-#include "storage/replica/messages.h"
+#include "server/storage/replica/messages.h"
 
 namespace metalog::sim {
 namespace {

@@ -2,9 +2,9 @@
 // send each other, so it owes nothing to a backup or to a reader.
 #pragma once
 
+#include "server/storage/holds/hold.h"
+#include "server/storage/replica/entry.h"
 #include "sim/cluster/cluster.h"
-#include "storage/holds/hold.h"
-#include "storage/replica/entry.h"
 
 namespace metalog::sim {
 

@@ -1,4 +1,4 @@
-#include "bench/results.h"
+#include "bench/load/results.h"
 
 #include <gtest/gtest.h>
 
@@ -7,9 +7,9 @@
 #include <filesystem>
 #include <nlohmann/json.hpp>
 
-#include "base/random.h"
-#include "base/text.h"
-#include "bench/report.h"
+#include "bench/load/report.h"
+#include "common/base/random.h"
+#include "common/base/text.h"
 
 namespace metalog::bench {
 namespace {

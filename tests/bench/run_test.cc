@@ -1,11 +1,11 @@
 // The benchmark against a fake cluster: it passes a truthful one, and catches each kind of lie.
-#include "bench/run.h"
+#include "bench/load/run.h"
 
 #include <gmock/gmock.h>
 
 #include <future>
 
-#include "bench/report.h"
+#include "bench/load/report.h"
 #include "client/fake/fake_cluster.h"
 
 namespace metalog::bench {

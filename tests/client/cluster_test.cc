@@ -7,11 +7,11 @@
 #include <set>
 #include <thread>
 
-#include "base/text.h"
+#include "cli/cluster/local_cluster.h"
+#include "common/base/text.h"
+#include "common/wire/record.h"
 #include "metalog/client.h"
-#include "node/local_cluster.h"
 #include "support/aged_disk.h"
-#include "wire/record.h"
 
 namespace metalog::client {
 namespace {

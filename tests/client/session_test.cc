@@ -7,7 +7,7 @@
 #include <numeric>
 
 #include "client/fake/fake_cluster.h"
-#include "json/answers.h"
+#include "client/json/answers.h"
 #include "metalog/client.h"
 
 namespace metalog::client {

@@ -5,10 +5,10 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/read.hpp>
 
-#include "base/text.h"
+#include "common/base/text.h"
+#include "common/wire/client.h"
+#include "common/wire/mark.h"
 #include "metalog/client.h"
-#include "wire/client.h"
-#include "wire/mark.h"
 
 namespace metalog::client {
 namespace {

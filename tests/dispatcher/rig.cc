@@ -1,7 +1,7 @@
 #include "dispatcher/rig.h"
 
-#include "dispatcher/notes.h"
-#include "dispatcher/requests.h"
+#include "server/workflows/notes.h"
+#include "server/workflows/requests.h"
 
 namespace metalog::sim {
 namespace {

@@ -5,8 +5,8 @@
 
 #include <set>
 
-#include "dispatcher/dispatcher.h"
 #include "dispatcher/wire_log.h"
+#include "server/workflows/dispatcher.h"
 
 namespace metalog::sim {
 

@@ -1,6 +1,6 @@
-#include "dispatcher/notes.h"
-#include "dispatcher/requests.h"
 #include "dispatcher/rig.h"
+#include "server/workflows/notes.h"
+#include "server/workflows/requests.h"
 
 namespace metalog::sim {
 namespace {

@@ -1,12 +1,12 @@
-#include "dispatcher/table.h"
+#include "server/workflows/table.h"
 
 #include <gmock/gmock.h>
 
 #include <map>
 #include <set>
 
-#include "dispatcher/notes.h"
-#include "dispatcher/roster.h"
+#include "server/workflows/notes.h"
+#include "server/workflows/roster.h"
 
 namespace metalog::dispatcher {
 namespace {

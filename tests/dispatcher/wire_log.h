@@ -2,7 +2,7 @@
 #pragma once
 
 #include "client/request.h"
-#include "dispatcher/log.h"
+#include "server/workflows/log.h"
 #include "sim/cluster/cluster.h"
 
 namespace metalog::sim {

@@ -1,4 +1,4 @@
-#include "engine/hint_demand.h"
+#include "server/engine/hint_demand.h"
 
 #include <gtest/gtest.h>
 

@@ -1,8 +1,8 @@
-#include "engine/recent_streaks.h"
+#include "server/engine/recent_streaks.h"
 
 #include <gtest/gtest.h>
 
-#include "base/random.h"
+#include "common/base/random.h"
 
 namespace metalog::engine {
 namespace {

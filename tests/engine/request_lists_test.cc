@@ -1,8 +1,8 @@
-#include "engine/request_lists.h"
+#include "server/engine/request_lists.h"
 
 #include <gtest/gtest.h>
 
-#include "base/random.h"
+#include "common/base/random.h"
 
 namespace metalog::engine {
 namespace {

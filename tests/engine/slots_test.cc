@@ -1,11 +1,11 @@
-#include "engine/slots.h"
+#include "server/engine/slots.h"
 
 #include <gtest/gtest.h>
 
 #include <deque>
 #include <set>
 
-#include "base/random.h"
+#include "common/base/random.h"
 
 namespace metalog::engine {
 namespace {

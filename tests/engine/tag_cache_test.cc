@@ -1,10 +1,10 @@
-#include "engine/tag_cache.h"
+#include "server/engine/tag_cache.h"
 
 #include <gtest/gtest.h>
 
 #include <map>
 
-#include "base/random.h"
+#include "common/base/random.h"
 
 namespace metalog::engine {
 namespace {

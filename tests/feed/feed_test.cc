@@ -1,9 +1,9 @@
 // A Feed against scripted sequencers.
-#include "ordering/feed.h"
+#include "server/ordering/feed.h"
 
 #include <gtest/gtest.h>
 
-#include "ordering/publisher.h"
+#include "server/ordering/publisher.h"
 #include "sim/world/world.h"
 
 namespace metalog {

@@ -1,8 +1,8 @@
-#include "ordering/hints.h"
+#include "server/ordering/hints.h"
 
 #include <gtest/gtest.h>
 
-#include "base/random.h"
+#include "common/base/random.h"
 
 namespace metalog {
 namespace {

@@ -1,6 +1,6 @@
 // The entries of a shard's log, and the records in them.
 #include "fuzz.h"
-#include "storage/replica/entry.h"
+#include "server/storage/replica/entry.h"
 
 namespace metalog::fuzz {
 namespace {

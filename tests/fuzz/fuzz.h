@@ -4,8 +4,8 @@
 #include <string>
 #include <vector>
 
-#include "base/check.h"
-#include "wire/message.h"
+#include "common/base/check.h"
+#include "common/wire/message.h"
 
 namespace metalog::fuzz {
 

@@ -3,8 +3,8 @@
 #include <unistd.h>
 
 #include "fuzz.h"
-#include "runtime/acceptor.h"
-#include "runtime/socket.h"
+#include "server/runtime/acceptor.h"
+#include "server/runtime/socket.h"
 
 namespace metalog::fuzz {
 namespace {

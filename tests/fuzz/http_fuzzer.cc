@@ -7,8 +7,8 @@
 
 #include "client/fake/fake_cluster.h"
 #include "fuzz.h"
-#include "http/api.h"
-#include "http/connection.h"
+#include "server/http/api.h"
+#include "server/http/connection.h"
 
 namespace metalog::fuzz {
 namespace {

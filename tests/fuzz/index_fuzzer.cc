@@ -1,10 +1,10 @@
 // The index's files. The input is a run's blocks, summary and directory, and a manifest. The checksums are
 // added here, since a fuzzer would never find them.
-#include "actor/small_file.h"
+#include "common/actor/small_file.h"
 #include "fuzz.h"
+#include "server/storage/index/block.h"
+#include "server/storage/index/checkpoint.h"
 #include "sim/world/world.h"
-#include "storage/index/block.h"
-#include "storage/index/checkpoint.h"
 
 namespace metalog::tag_index {
 namespace {

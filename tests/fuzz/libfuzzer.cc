@@ -1,7 +1,7 @@
 #include <cstdlib>
 #include <fstream>
 
-#include "base/text.h"
+#include "common/base/text.h"
 #include "fuzz.h"
 
 extern "C" int LLVMFuzzerInitialize(int* /*argc*/, char*** /*argv*/) {

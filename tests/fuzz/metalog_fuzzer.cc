@@ -1,7 +1,7 @@
 // The metalog's snapshots, entries and hints. The input is a snapshot and then pieces that are each tried as
 // an entry and as hints. The checksums are added here, since a fuzzer would never find them.
 #include "fuzz.h"
-#include "ordering/hints.h"
+#include "server/ordering/hints.h"
 
 namespace metalog::fuzz {
 namespace {

@@ -1,10 +1,10 @@
 // A client's requests, sent to a simulated cluster of the real roles. Clients aren't trusted at all: whatever
 // they send, no node may stop, and the next client is served.
+#include "common/security/token.h"
+#include "common/wire/mark.h"
+#include "common/wire/scan.h"
 #include "fuzz.h"
-#include "security/token.h"
 #include "sim/cluster/cluster.h"
-#include "wire/mark.h"
-#include "wire/scan.h"
 
 namespace metalog::fuzz {
 namespace {

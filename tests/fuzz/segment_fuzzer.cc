@@ -1,7 +1,7 @@
 // The log's decoders, fed directly, since a fuzzer would never get past the checksums.
 #include "fuzz.h"
-#include "storage/log/batch_table.h"
-#include "storage/log/manifest.h"
+#include "server/storage/log/batch_table.h"
+#include "server/storage/log/manifest.h"
 
 namespace metalog::wal {
 namespace {

@@ -5,10 +5,10 @@
 #include <algorithm>
 #include <map>
 
-#include "base/random.h"
-#include "base/text.h"
-#include "history/checker.h"
-#include "history/recorder.h"
+#include "checker/history/checker.h"
+#include "checker/history/recorder.h"
+#include "common/base/random.h"
+#include "common/base/text.h"
 
 namespace metalog::history {
 namespace {

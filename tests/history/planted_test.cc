@@ -2,9 +2,9 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "base/text.h"
-#include "history/checker.h"
-#include "history/recorder.h"
+#include "checker/history/checker.h"
+#include "checker/history/recorder.h"
+#include "common/base/text.h"
 
 namespace metalog::history {
 namespace {

@@ -3,8 +3,8 @@
 
 #include <gmock/gmock.h>
 
+#include "server/storage/index/index.h"
 #include "sim/world/world.h"
-#include "storage/index/index.h"
 #include "support/metric.h"
 
 namespace metalog {

@@ -1,8 +1,8 @@
 #include <cerrno>
 
-#include "actor/small_file.h"
+#include "common/actor/small_file.h"
 #include "index/rig.h"
-#include "storage/index/block.h"
+#include "server/storage/index/block.h"
 
 namespace metalog {
 namespace {

@@ -6,8 +6,8 @@
 #include <map>
 #include <vector>
 
+#include "server/storage/log/log.h"
 #include "sim/world/world.h"
-#include "storage/log/log.h"
 
 namespace metalog {
 

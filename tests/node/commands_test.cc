@@ -4,11 +4,11 @@
 
 #include <nlohmann/json.hpp>
 
-#include "base/text.h"
-#include "node/config_file.h"
-#include "node/files.h"
-#include "node/process.h"
+#include "common/base/text.h"
 #include "runtime/scratch_folder.h"
+#include "server/node/config_file.h"
+#include "server/node/files.h"
+#include "server/node/process.h"
 
 namespace metalog {
 namespace {

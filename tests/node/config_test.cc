@@ -2,7 +2,7 @@
 
 #include <boost/algorithm/string/replace.hpp>
 
-#include "node/config_file.h"
+#include "server/node/config_file.h"
 
 namespace metalog {
 namespace {

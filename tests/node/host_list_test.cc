@@ -1,11 +1,11 @@
-#include "node/host_list.h"
+#include "cli/cluster/host_list.h"
 
 #include <gmock/gmock.h>
 
 #include <set>
 
-#include "node/files.h"
 #include "runtime/scratch_folder.h"
+#include "server/node/files.h"
 
 namespace metalog {
 namespace {

@@ -1,4 +1,4 @@
-#include "node/process.h"
+#include "server/node/process.h"
 
 #include <gtest/gtest.h>
 #include <sys/wait.h>

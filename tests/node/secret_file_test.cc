@@ -1,9 +1,9 @@
-#include "node/secret_file.h"
+#include "server/node/secret_file.h"
 
 #include <gmock/gmock.h>
 
-#include "node/files.h"
 #include "runtime/scratch_folder.h"
+#include "server/node/files.h"
 
 namespace metalog {
 namespace {

@@ -1,1 +1,1 @@
-metalog_test(replica metalog_replica)
+metalog_test(replica metalog_storage)

@@ -1,10 +1,10 @@
-#include "storage/replica/mentions.h"
+#include "server/storage/replica/mentions.h"
 
 #include <gtest/gtest.h>
 
 #include <deque>
 
-#include "base/random.h"
+#include "common/base/random.h"
 
 namespace metalog::storage {
 namespace {

@@ -1,10 +1,10 @@
-#include "storage/replica/record_ring.h"
+#include "server/storage/reads/record_ring.h"
 
 #include <gtest/gtest.h>
 
 #include <deque>
 
-#include "base/random.h"
+#include "common/base/random.h"
 
 namespace metalog::storage {
 namespace {

@@ -1,4 +1,4 @@
-#include "storage/replica/saved_replica.h"
+#include "server/storage/replica/saved_replica.h"
 
 #include <gtest/gtest.h>
 

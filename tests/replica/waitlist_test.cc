@@ -1,4 +1,4 @@
-#include "storage/replica/waitlist.h"
+#include "server/storage/links/waitlist.h"
 
 #include <gtest/gtest.h>
 

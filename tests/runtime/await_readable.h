@@ -2,7 +2,7 @@
 
 #include <poll.h>
 
-#include "runtime/system.h"
+#include "server/runtime/system.h"
 
 namespace metalog {
 

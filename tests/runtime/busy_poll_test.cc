@@ -1,10 +1,10 @@
-#include "runtime/busy_poll.h"
+#include "server/runtime/busy_poll.h"
 
 #include <gtest/gtest.h>
 
 #include <cmath>
 
-#include "base/random.h"
+#include "common/base/random.h"
 
 namespace metalog {
 namespace {

@@ -1,5 +1,5 @@
 // Requests that reach an engine's driver through shared memory, from the real client and from bad ones.
-#include "wire/inbox.h"
+#include "common/wire/inbox.h"
 
 #include <gmock/gmock.h>
 #include <sys/mman.h>

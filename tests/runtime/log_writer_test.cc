@@ -1,4 +1,4 @@
-#include "runtime/log_writer.h"
+#include "server/runtime/log_writer.h"
 
 #include <fcntl.h>
 #include <gmock/gmock.h>
@@ -6,10 +6,10 @@
 
 #include <array>
 
-#include "base/buffer.h"
-#include "base/text.h"
+#include "common/base/buffer.h"
+#include "common/base/text.h"
 #include "runtime/await_readable.h"
-#include "runtime/system.h"
+#include "server/runtime/system.h"
 
 namespace metalog {
 namespace {

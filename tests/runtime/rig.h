@@ -3,8 +3,8 @@
 
 #include <deque>
 
-#include "runtime/server.h"
-#include "runtime/socket.h"
+#include "server/runtime/server.h"
+#include "server/runtime/socket.h"
 
 namespace metalog {
 

@@ -4,9 +4,9 @@
 #include <boost/asio/io_context.hpp>
 #include <thread>
 
-#include "http/api.h"
-#include "http/request_parser.h"
-#include "runtime/system.h"
+#include "server/http/api.h"
+#include "server/http/request_parser.h"
+#include "server/runtime/system.h"
 
 namespace metalog::http {
 namespace {

@@ -1,4 +1,4 @@
-#include "http/budget.h"
+#include "server/http/budget.h"
 
 #include <gtest/gtest.h>
 

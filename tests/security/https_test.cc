@@ -7,9 +7,9 @@
 #include <boost/beast/http.hpp>
 #include <thread>
 
-#include "http/monitoring.h"
-#include "http/server.h"
-#include "runtime/socket.h"
+#include "server/http/monitoring.h"
+#include "server/http/server.h"
+#include "server/runtime/socket.h"
 
 namespace metalog::http {
 namespace {

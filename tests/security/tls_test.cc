@@ -1,11 +1,11 @@
-#include "security/tls.h"
+#include "common/security/tls.h"
 
 #include <gtest/gtest.h>
 #include <openssl/err.h>
 #include <openssl/pem.h>
 #include <openssl/ssl.h>
 
-#include "security/openssl.h"
+#include "common/security/openssl.h"
 
 namespace metalog {
 namespace {

@@ -1,11 +1,11 @@
-#include "security/token.h"
+#include "common/security/token.h"
 
 #include <gmock/gmock.h>
 
-#include "wire/client.h"
-#include "wire/hold.h"
-#include "wire/scan.h"
-#include "wire/workflow.h"
+#include "common/wire/client.h"
+#include "common/wire/hold.h"
+#include "common/wire/scan.h"
+#include "common/wire/workflow.h"
 
 namespace metalog {
 namespace {

@@ -1,8 +1,8 @@
 // Status, trims and changes of members.
 #include <gmock/gmock.h>
 
-#include "sequencer/raft/messages.h"
 #include "sequencer/rig.h"
+#include "server/sequencer/raft/messages.h"
 
 namespace metalog::test {
 namespace {

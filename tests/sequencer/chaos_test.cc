@@ -1,6 +1,6 @@
 // Random faults on the sequencers. The Rig checks commits and fences throughout.
-#include "sequencer/raft/messages.h"
 #include "sequencer/rig.h"
+#include "server/sequencer/raft/messages.h"
 #include "support/seeds.h"
 
 namespace metalog::test {

@@ -1,9 +1,9 @@
 // Elections, learners, fences and the sequencers' disks.
 #include <gmock/gmock.h>
 
-#include "sequencer/raft/campaign.h"
-#include "sequencer/raft/messages.h"
 #include "sequencer/rig.h"
+#include "server/sequencer/raft/campaign.h"
+#include "server/sequencer/raft/messages.h"
 
 namespace metalog::test {
 namespace {

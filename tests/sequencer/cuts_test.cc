@@ -1,6 +1,6 @@
 // Cuts, epochs and removals, from reports that each test makes up.
-#include "sequencer/raft/messages.h"
 #include "sequencer/rig.h"
+#include "server/sequencer/raft/messages.h"
 
 namespace metalog::test {
 namespace {

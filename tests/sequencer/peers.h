@@ -3,11 +3,11 @@
 
 #include <map>
 
-#include "actor/actor.h"
-#include "actor/env.h"
-#include "ordering/state.h"
-#include "wire/feed.h"
-#include "wire/reach.h"
+#include "common/actor/actor.h"
+#include "common/actor/env.h"
+#include "common/wire/feed.h"
+#include "common/wire/reach.h"
+#include "server/ordering/state.h"
 
 namespace metalog::test {
 

@@ -1,4 +1,4 @@
-#include "sequencer/placement.h"
+#include "server/sequencer/placement.h"
 
 #include <gtest/gtest.h>
 

@@ -1,9 +1,9 @@
 // Retention, the clocks that it goes by, and sequencers whose files differ.
 #include <gmock/gmock.h>
 
-#include "sequencer/declarations.h"
-#include "sequencer/raft/messages.h"
 #include "sequencer/rig.h"
+#include "server/sequencer/declarations.h"
+#include "server/sequencer/raft/messages.h"
 
 namespace metalog::test {
 namespace {

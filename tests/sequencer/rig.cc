@@ -1,6 +1,6 @@
 #include "sequencer/rig.h"
 
-#include "sequencer/raft/messages.h"
+#include "server/sequencer/raft/messages.h"
 
 namespace metalog::test {
 namespace {

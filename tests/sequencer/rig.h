@@ -6,10 +6,10 @@
 
 #include <set>
 
+#include "common/wire/admin.h"
 #include "sequencer/peers.h"
-#include "sequencer/sequencer.h"
+#include "server/sequencer/sequencer.h"
 #include "sim/world/world.h"
-#include "wire/admin.h"
 
 namespace metalog::test {
 

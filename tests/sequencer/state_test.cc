@@ -1,8 +1,8 @@
-#include "ordering/state.h"
+#include "server/ordering/state.h"
 
 #include <gtest/gtest.h>
 
-#include "base/random.h"
+#include "common/base/random.h"
 
 namespace metalog {
 namespace {

@@ -1,8 +1,8 @@
 // Two processes under one sequencer's name. The rig checks all along that no entry is committed twice.
 #include <gmock/gmock.h>
 
-#include "sequencer/raft/messages.h"
 #include "sequencer/rig.h"
+#include "server/sequencer/raft/messages.h"
 
 namespace metalog::test {
 namespace {

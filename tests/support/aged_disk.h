@@ -4,9 +4,9 @@
 
 #include <map>
 
+#include "server/storage/index/index.h"
+#include "server/storage/replica/replica.h"
 #include "sim/world/world.h"
-#include "storage/index/index.h"
-#include "storage/replica/replica.h"
 
 namespace metalog::sim {
 

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "actor/actor.h"
-#include "base/check.h"
+#include "common/actor/actor.h"
+#include "common/base/check.h"
 
 namespace metalog {
 

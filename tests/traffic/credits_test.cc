@@ -1,5 +1,5 @@
 // An engine's credit with shards that serve their requests in order, at a fixed rate.
-#include "engine/credits.h"
+#include "server/engine/credits.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "actor/peer_health.h"
+#include "common/actor/peer_health.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "actor/queue_delay.h"
+#include "common/actor/queue_delay.h"
 
 #include <gtest/gtest.h>
 

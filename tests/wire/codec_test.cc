@@ -1,11 +1,11 @@
-#include "wire/codec.h"
+#include "common/wire/codec.h"
 
 #include <gtest/gtest.h>
 
-#include "wire/admin.h"
-#include "wire/client.h"
-#include "wire/report.h"
-#include "wire/shard.h"
+#include "common/wire/admin.h"
+#include "common/wire/client.h"
+#include "common/wire/report.h"
+#include "common/wire/shard.h"
 
 namespace metalog {
 namespace {

@@ -1,4 +1,4 @@
-#include "wire/record.h"
+#include "common/wire/record.h"
 
 #include <gmock/gmock.h>
 

@@ -6,9 +6,9 @@
 #include <mutex>
 #include <thread>
 
-#include "base/text.h"
 #include "client/connection.h"
-#include "wire/mark.h"
+#include "common/base/text.h"
+#include "common/wire/mark.h"
 
 namespace metalog::fake {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
-#include "base/check.h"
+#include "common/base/check.h"
 
 namespace metalog::fake {
 namespace {

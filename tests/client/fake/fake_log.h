@@ -4,7 +4,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 
-#include "wire/client.h"
+#include "common/wire/client.h"
 
 namespace metalog::fake {
 

@@ -1,6 +1,6 @@
 #include <set>
 
-#include "sequencer/raft/messages.h"
+#include "server/sequencer/raft/messages.h"
 #include "sim/stories/story.h"
 
 namespace metalog::sim {

@@ -1,6 +1,6 @@
 // An erased tag's data leaves every disk and cache, and nothing brings it back.
+#include "common/wire/feed.h"
 #include "sim/stories/story.h"
-#include "wire/feed.h"
 
 namespace metalog::sim {
 namespace {

@@ -1,7 +1,7 @@
 // A peer's messages are well formed and untrue. A node drops them, or halts and says why if it is too late.
+#include "server/storage/replica/entry.h"
+#include "server/storage/replica/messages.h"
 #include "sim/stories/story.h"
-#include "storage/replica/entry.h"
-#include "storage/replica/messages.h"
 
 namespace metalog::sim {
 namespace {

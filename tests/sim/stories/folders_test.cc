@@ -1,5 +1,5 @@
 // Folders that are mixed up, renamed, or restored from a backup.
-#include "actor/small_file.h"
+#include "common/actor/small_file.h"
 #include "sim/stories/story.h"
 
 namespace metalog::sim {

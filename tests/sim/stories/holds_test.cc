@@ -1,6 +1,6 @@
 // A held tag keeps its records, numbers, request IDs and conditions, whatever is trimmed.
+#include "common/wire/feed.h"
 #include "sim/stories/story.h"
-#include "wire/feed.h"
 
 namespace metalog::sim {
 namespace {

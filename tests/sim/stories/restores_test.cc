@@ -1,7 +1,7 @@
 // Folders are copied back from a backup, and the log gives its numbers out again. That breaks the promises on
 // purpose, so these stories do without the history's checker.
+#include "common/wire/mark.h"
 #include "sim/stories/story.h"
-#include "wire/mark.h"
 
 namespace metalog::sim {
 namespace {

@@ -3,8 +3,8 @@
 
 #include <gmock/gmock.h>
 
+#include "server/storage/replica/messages.h"
 #include "sim/cluster/cluster.h"
-#include "storage/replica/messages.h"
 
 namespace metalog::sim {
 

@@ -1,4 +1,4 @@
-// What actor/disk.h promises, asked of the real disk and of the simulated one.
+// What common/actor/disk.h promises, asked of the real disk and of the simulated one.
 #include <gmock/gmock.h>
 #include <sched.h>
 #include <sys/mount.h>
@@ -6,7 +6,7 @@
 #include <filesystem>
 #include <thread>
 
-#include "runtime/real_disk.h"
+#include "server/runtime/real_disk.h"
 #include "sim/world/world.h"
 
 namespace metalog {

@@ -3,7 +3,7 @@
 
 #include <set>
 
-#include "actor/small_file.h"
+#include "common/actor/small_file.h"
 #include "sim/world/world.h"
 
 namespace metalog::sim {

@@ -1,0 +1,1 @@
+metalog_library(bench metalog_client metalog_recording FOLDERS jobs)

@@ -1,0 +1,46 @@
+#include "bench/load/contents.h"
+
+#include <algorithm>
+#include <charconv>
+#include <cmath>
+
+#include "common/base/check.h"
+#include "common/base/hash.h"
+
+namespace metalog::bench {
+
+Name::Name(Bytes prefix, uint64_t number) {
+  CHECK(prefix.size() <= kMaxPrefixBytes);
+  char* digits = bytes_.data() + prefix.copy(bytes_.data(), prefix.size());
+  size_ = static_cast<uint8_t>(std::to_chars(digits, digits + 16, number, 16).ptr - bytes_.data());
+}
+
+uint64_t seed_of(Bytes tag, Bytes id) { return hash64(id, hash64(tag)); }
+
+Bytes make_data(Buffer& out, uint64_t seed, size_t size) {
+  Random random(seed + size);
+  out.clear();
+  char* at = out.extend(size + sizeof(uint64_t));
+  for (size_t done = 0; done < size; done += sizeof(uint64_t)) store(at + done, random.next());
+  out.shrink_to(size);
+  return out.view();
+}
+
+bool has_right_data(const client::Record& record) {
+  thread_local Buffer expected;
+  const size_t size = std::max(record.data.size(), kLeastDataBytes);
+  return record.data == make_data(expected, seed_of(record.tag, record.id), size);
+}
+
+Zipf::Zipf(size_t count) {
+  cumulative_.reserve(count);
+  double sum = 0;
+  for (size_t rank = 1; rank <= count; ++rank) cumulative_.push_back(sum += std::pow(rank, -0.99));
+}
+
+size_t Zipf::draw(Random& random) const {
+  const double point = random.fraction() * cumulative_.back();
+  return std::lower_bound(cumulative_.begin(), cumulative_.end() - 1, point) - cumulative_.begin();
+}
+
+}  // namespace metalog::bench

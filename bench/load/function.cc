@@ -1,0 +1,118 @@
+#include "bench/load/function.h"
+
+namespace metalog::bench {
+namespace {
+
+Flaw flaw_in_records(const client::Page& page) {
+  uint64_t previous = 0;
+  for (const client::Record& record : page) {
+    if (record.seq <= previous) return "records are out of order";
+    if (record.seq > page.upto) return "a record lies beyond the snapshot";
+    if (record.tag.starts_with(kTagPrefix) && !has_right_data(record)) {
+      return "a record has the wrong data";
+    }
+    previous = record.seq;
+  }
+  return nullptr;
+}
+
+}  // namespace
+
+void Function::enlist(size_t number) {
+  number_ = number;
+  outlet_ = generator_.outlet_for(number_);
+  on_enlisted();
+}
+
+bool Function::start(Time due) {
+  outlet_ = generator_.outlet_for(number_);
+  step_ = {.began = due};
+  return begin_step(due);
+}
+
+void Function::complete_step(Time now) {
+  step_.ended = now;
+  generator_.meter().note_step(step_);
+}
+
+Function::Call Function::send(Channel& channel, client::Read read, Time began,
+                              client::Callback<client::Page> done) {
+  const Call call{began, plan_.in_focus(read.tag), Work::kRead, generator_.known_tail()};
+  step_.in_focus |= call.in_focus;
+  read.timeout = generator_.patience(began);
+  channel.read(read, std::move(done));
+  return call;
+}
+
+Function::Call Function::send(Channel& channel, client::Append append, Time began,
+                              client::Callback<client::Appended> done) {
+  Call call{began, plan_.in_focus(append.tag), Work::kAppend, generator_.known_tail()};
+  for (const Bytes tag : append.also) {
+    call.in_focus |= plan_.in_focus(tag);
+    if (plan_.shard_of(tag) != plan_.shard_of(append.tag)) call.work = Work::kSpanningAppend;
+  }
+  step_.in_focus |= call.in_focus;
+  append.data = make_data(generator_.scratch(), seed_of(append.tag, append.id), plan_.settings.record_bytes);
+  append.timeout = generator_.patience(began);
+  channel.append(append, std::move(done));
+  return call;
+}
+
+Flaw Function::receive(const Call& call, const PageReply& reply, Time now, bool strong) {
+  generator_.meter().note_operation(call.work, {call.began, now, call.in_focus});
+  if (!reply) return receive(reply.error(), now);
+  generator_.meter().note_records(reply->size(), now);
+  if (strong && reply->upto < call.known_tail) return "the snapshot is older than an earlier answer";
+  if (const Flaw flaw = flaw_in_records(*reply)) return flaw;
+  generator_.note_ordered(reply->upto);
+  return nullptr;
+}
+
+Flaw Function::receive(const Call& call, const AppendReply& reply, Time now) {
+  generator_.meter().note_operation(call.work, {call.began, now, call.in_focus});
+  if (!reply) return receive_of_append(reply.error(), call.began, now);
+  if (reply->seq <= call.known_tail) return "a new record is numbered below an earlier answer";
+  // A retry by the client or the engine explains it, so it is only counted.
+  if (reply->duplicate) ++totals().duplicates_on_first_send;
+  generator_.note_ordered(reply->seq);
+  return nullptr;
+}
+
+// Shards keep trimmed IDs only while the log grows by a quarter, which a flood does sooner than a calm load.
+// An append that takes longer may be told `trimmed`.
+Flaw Function::receive_of_append(const client::Error& error, Time began, Time now) {
+  if (error.code != client::ErrorCode::kTrimmed || !plan_.has_aged(plan_.unix_ms(began), 0.1, now))
+    return receive(error, now);
+  generator_.meter().note_error(error, now);
+  return nullptr;
+}
+
+Flaw Function::receive(const client::Error& error, Time now) {
+  using enum client::ErrorCode;
+  if (error.code == kConflict || error.code == kIdReused || error.code == kTrimmed ||
+      error.code == kBeyondTail) {
+    return "this error can't be right";
+  }
+  generator_.meter().note_error(error, now);
+  return nullptr;
+}
+
+template <class T>
+void Function::note_wrong(Flaw flaw, Bytes tag, const client::Reply<T>& reply, const std::string& answer) {
+  generator_.meter().results().note_wrong_answer(
+      text(tag.empty() ? "the log" : tag, " at Unix ms ", plan_.unix_ms(clock_now()), ": ", flaw, " (",
+           reply ? answer : text(describe(reply.error()), ", seq ", reply.error().seq), ")"));
+}
+
+void Function::note_wrong(Flaw flaw, Bytes tag, const PageReply& reply) {
+  std::string answer;
+  if (reply) answer = text(reply->size(), " records, upto ", reply->upto, ", next ", reply->next);
+  if (reply && !reply->empty()) answer += text(", the first has seq ", reply->begin()->seq);
+  note_wrong(flaw, tag, reply, answer);
+}
+
+void Function::note_wrong(Flaw flaw, Bytes tag, const AppendReply& reply) {
+  note_wrong(flaw, tag, reply, reply ? text("seq ", reply->seq, reply->duplicate ? ", duplicate" : "") : "");
+}
+
+}  // namespace metalog::bench

@@ -1,0 +1,54 @@
+// A shipment's expected history, in few enough bytes to travel with it, and the checks against it.
+#pragma once
+
+#include "bench/load/shared_tags.h"
+
+namespace metalog::bench {
+
+// Some first records of a shipment.
+struct Prefix {
+  bool operator==(const Prefix&) const = default;
+  Prefix with(uint64_t seq) const { return {count + 1, Random(digest ^ seq).next()}; }
+
+  uint32_t count = 0;
+  uint64_t digest = 0;  // Of their sequence numbers.
+};
+
+struct Shipment {
+  uint64_t id = 0;
+  uint32_t length = 0;  // How many records it will have.
+  uint64_t born_unix_ms = 0;
+  Prefix written;
+  uint64_t last_seq = 0;
+  uint64_t last_sent_unix_ms = 0;
+  Prefix seen;  // The records up to `cursor`, where its functions last looked.
+  uint64_t cursor = 0;
+};
+
+class ShipmentRules {
+ public:
+  explicit ShipmentRules(const Plan& plan);
+
+  Shipment give_birth(Random& random) const;
+  Name tag_of(const Shipment& shipment) const { return {prefix_, shipment.id}; }
+  static Name id_of(uint32_t record) { return {"step-", record}; }
+  // The depot whose tag a record carries too, if any.
+  std::optional<size_t> depot_of(Bytes tag, Bytes id) const;
+  SharedTags& depots() { return depots_; }
+
+  Flaw check_latest(const Shipment& shipment, Bytes tag, const client::Page& page) const;
+  // Checks that the page goes on from `read`, and adds it to that.
+  Flaw check_range(const Shipment& shipment, Bytes tag, const client::Page& page, Prefix& read) const;
+  // Tells `depots` of the shipment's last record.
+  void note_last_record(const Shipment& shipment);
+
+ private:
+  Flaw check_record(Bytes tag, uint32_t index, const client::Record& record) const;
+
+  const Plan& plan_;
+  std::string prefix_;
+  uint64_t salt_;
+  SharedTags depots_;
+};
+
+}  // namespace metalog::bench

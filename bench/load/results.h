@@ -1,0 +1,105 @@
+// What a thread, a process or a whole run measured. Results merge without loss.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "bench/load/histogram.h"
+#include "common/base/result.h"
+
+namespace metalog::bench {
+
+inline constexpr Duration kTick = 100ms;
+
+struct Latencies {
+  void merge(const Latencies& other);
+
+  Histogram append;
+  Histogram spanning_append;  // Its tags live on more than one shard.
+  Histogram read;
+  Histogram step;
+};
+
+// The work that began in one stretch of the run.
+struct Window {
+  void merge(const Window& other);
+  Latencies all() const;
+
+  Latencies focus;  // It touched one of the shards in focus.
+  Latencies rest;
+};
+
+// The work that ended in one tick.
+struct TickCounts {
+  void merge(const TickCounts& other);
+
+  uint64_t steps = 0;
+  uint64_t errors = 0;
+  uint64_t worst_append_us = 0;
+  uint64_t worst_read_us = 0;
+  uint64_t worst_focus_us = 0;
+  uint64_t worst_rest_us = 0;
+};
+
+struct NamedCount {
+  std::string name;
+  uint64_t value = 0;
+};
+
+void add_to(std::vector<NamedCount>& counts, std::string_view name, uint64_t value);
+
+// Each merges by addition.
+struct Totals {
+  uint64_t steps = 0;    // That ended in the measured time.
+  uint64_t records = 0;  // Read in the measured time.
+  uint64_t wrong_answers = 0;
+  uint64_t shed = 0;  // Arrivals that found no function.
+  uint64_t retries = 0;
+  uint64_t resends = 0;
+  uint64_t stale_conditions = 0;
+  uint64_t duplicates_on_first_send = 0;
+  uint64_t shipments_retired = 0;  // Early, because trimming was about to reach them.
+  uint64_t unchecked_steps = 0;    // Stuck for so long that trimming may have overtaken them.
+  uint64_t handoffs = 0;           // Shipments that came from another process.
+  uint64_t functions = 0;
+  uint64_t threads = 0;
+  uint64_t processes = 0;
+  uint64_t offered_per_s = 0;
+  uint64_t generator_cpu_us = 0;
+  uint64_t nodes_measured = 0;
+  uint64_t nodes_unmeasured = 0;
+};
+
+// Results merge only if these are equal.
+struct RunIdentity {
+  bool operator==(const RunIdentity&) const = default;
+
+  std::string job;
+  uint64_t start_unix_ms = 0;  // Of the measured time.
+  uint64_t window_ns = 0;
+  uint64_t round_trip_us = 0;
+  uint64_t processes = 1;
+  bool has_focus = false;
+};
+
+struct Results {
+  Status merge(const Results& other);
+  void note_wrong_answer(std::string description);
+  uint64_t error_count() const;
+
+  Status save(const std::string& path) const;
+  static Result<Results> load(const std::string& path);
+
+  RunIdentity identity;
+  std::vector<uint64_t> process_indexes;
+  uint64_t duration_ns = 0;
+  Totals totals;
+  std::vector<Window> windows;
+  std::vector<TickCounts> timeline;
+  std::vector<NamedCount> errors;         // By error name.
+  std::vector<NamedCount> server_cpu_us;  // By role.
+  std::vector<std::string> wrong_examples;
+  std::string first_error;
+};
+
+}  // namespace metalog::bench

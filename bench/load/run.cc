@@ -1,0 +1,148 @@
+#include "bench/load/run.h"
+
+#include <sys/resource.h>
+
+#include <boost/asio/executor_work_guard.hpp>
+#include <boost/asio/io_context.hpp>
+#include <future>
+#include <thread>
+
+#include "bench/load/function.h"
+#include "bench/load/jobs/jobs.h"
+#include "bench/load/trimmer.h"
+
+namespace metalog::bench {
+namespace {
+
+struct JobType {
+  const char* name;
+  std::unique_ptr<Job> (*make)(const Plan&);
+};
+
+// In the order of JobKind.
+constexpr std::array<JobType, 7> kJobTypes = {{{"steps", make_steps_job},
+                                               {"simple", make_simple_job},
+                                               {"fill", make_fill_job},
+                                               {"replay", make_replay_job},
+                                               {"scan", make_scan_job},
+                                               {"waiters", make_waiters_job},
+                                               {"hot", make_hot_tag_job}}};
+
+Duration own_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
+Status allow_connections(const Settings& settings) {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return {};
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+  if (!settings.connection_per_function || settings.functions + 1000 <= limit.rlim_max) return {};
+  return Failure{
+      text("a connection for each function needs more than the ", limit.rlim_max, " open files allowed")};
+}
+
+// One process's part: generator threads, a loop beside them, and the caller's thread, which reads the CPU.
+class Benchmark {
+ public:
+  Benchmark(const Plan& plan, const JobType& type) : plan_(plan), job_(type.make(plan)) {
+    results_.identity = {
+        .job = type.name,
+        .start_unix_ms = plan.unix_ms(plan.begin),
+        .window_ns = static_cast<uint64_t>(from_seconds(plan.settings.window_seconds).count()),
+        .round_trip_us = static_cast<uint64_t>(plan.settings.round_trip_ms * 1000),
+        .processes = plan.processes(),
+        .has_focus = !plan.settings.focus_shards.empty()};
+  }
+
+  Result<Results> perform(const std::vector<ServerNode>& servers) {
+    if (const Status started = start(); !started) return started.failure();
+    std::thread side_thread([this] {
+      const auto guard = boost::asio::make_work_guard(side_loop_);
+      side_loop_.run();
+    });
+    std::this_thread::sleep_until(plan_.begin);
+    const Duration own_cpu_before = own_cpu_time();
+    const CpuSample cpu_before = sample_cpu(servers, plan_.settings.client.ca_file);
+    wait_for_end();
+    results_.totals.generator_cpu_us = (own_cpu_time() - own_cpu_before) / 1us;
+    const CpuSample cpu_after = sample_cpu(servers, plan_.settings.client.ca_file);
+    for (auto& part : parts_) add(part.get());
+    side_loop_.stop();
+    side_thread.join();
+    if (const Status finished = finish(); !finished) return finished.failure();
+    add_cpu_use(results_, servers, cpu_before, cpu_after);
+    return std::move(results_);
+  }
+
+ private:
+  Status start() {
+    const Settings& settings = plan_.settings;
+    // One more than the generators, for the trimmer.
+    for (size_t i = 0; !settings.history_path.empty() && i <= plan_.threads; ++i) {
+      histories_.emplace_back(text(settings.history_path, '.', settings.index, '.', i),
+                              plan_.tail_at_start > 0, settings.history_sample);
+      if (Status writable = histories_.back().finish(); !writable) return writable;
+    }
+    if (Status attending = job_->attend(side_loop_); !attending) return attending;
+    if (settings.trim_keep_seconds > 0 && !settings.cluster_trims && settings.index == 0)
+      trimmer_.emplace(side_loop_, plan_, history(plan_.threads));
+    for (size_t i = 0; i < plan_.threads; ++i) {
+      parts_.push_back(
+          std::async(std::launch::async, [this, i] { return Generator(plan_, *job_, i, history(i)).run(); }));
+    }
+    return {};
+  }
+
+  HistoryFile* history(size_t index) { return histories_.empty() ? nullptr : &histories_[index]; }
+
+  void wait_for_end() {
+    if (plan_.end != kNever) return std::this_thread::sleep_until(plan_.end);
+    for (const auto& part : parts_) part.wait();
+  }
+
+  void add(Results part) {
+    part.identity = results_.identity;
+    CHECK(results_.merge(part));
+  }
+
+  Status finish() {
+    if (trimmer_) {
+      // A history must hold every trim.
+      side_loop_.restart();
+      while (!trimmer_->is_idle()) side_loop_.run_one();
+      add(trimmer_->results());
+    }
+    job_->finish(results_);
+    if (plan_.end != kNever) results_.duration_ns = (plan_.end - plan_.begin).count();
+    results_.process_indexes = {plan_.settings.index};
+    results_.totals.processes = 1;
+    results_.totals.threads = plan_.threads;
+    results_.totals.offered_per_s = static_cast<uint64_t>(plan_.settings.rate);
+    for (HistoryFile& file : histories_) {
+      if (Status written = file.finish(); !written) return written;
+    }
+    return {};
+  }
+
+  const Plan& plan_;
+  std::deque<HistoryFile> histories_;
+  boost::asio::io_context side_loop_{1};
+  std::unique_ptr<Job> job_;
+  std::optional<Trimmer> trimmer_;
+  std::vector<std::future<Results>> parts_;
+  Results results_;
+};
+
+}  // namespace
+
+Result<Results> run(const Settings& settings, const std::vector<ServerNode>& servers) {
+  if (const Status allowed = allow_connections(settings); !allowed) return allowed.failure();
+  const Result<Plan> plan = Plan::make(settings);
+  if (!plan) return plan.failure();
+  return Benchmark(*plan, kJobTypes.at(static_cast<size_t>(settings.job))).perform(servers);
+}
+
+}  // namespace metalog::bench

@@ -1,0 +1,43 @@
+#include "bench/load/shared_tags.h"
+
+namespace metalog::bench {
+
+SharedTags::SharedTags(const Plan& plan, std::string prefix, size_t count)
+    : plan_(plan), prefix_(std::move(prefix)), zipf_(count), newest_(count) {}
+
+SharedTags::Newest SharedTags::newest(size_t tag) {
+  const std::scoped_lock lock(mutex_of(tag));
+  return newest_[tag];
+}
+
+void SharedTags::note(size_t tag, Newest record) {
+  const std::scoped_lock lock(mutex_of(tag));
+  if (record.seq > newest_[tag].seq) newest_[tag] = record;
+}
+
+Flaw SharedTags::check_latest(size_t tag, Newest known, const client::Page& page, Time now) {
+  if (page.empty()) {
+    return known.seq == 0 || plan_.may_be_trimmed(known.unix_ms, now) ? nullptr : "latest found no record";
+  }
+  if (page.size() > 1) return "latest gave several records";
+  const client::Record record = *page.begin();
+  const Name expected = name(tag);
+  if (record.tag != expected.view() && !has_only_further_tag(record, expected.view())) {
+    return "the record doesn't carry the tag";
+  }
+  if (record.seq < known.seq) return "latest is older than a record that was acknowledged or read before";
+  if (record.seq > known.seq) note(tag, {record.seq, record.time_ms});
+  return nullptr;
+}
+
+bool SharedTags::explains(Newest known, const PageReply& reply) const {
+  return !reply && reply.error().code == client::ErrorCode::kTrimmed &&
+         plan_.settings.trim_keep_seconds > 0 && known.seq < reply.error().seq;
+}
+
+bool has_only_further_tag(const client::Record& record, Bytes tag) {
+  if (tag.empty()) return record.packed_also.empty();
+  return record.packed_also.size() == tag.size() + 1 && record.packed_also.ends_with(tag);
+}
+
+}  // namespace metalog::bench

@@ -1,0 +1,152 @@
+#include "checker/history/checker.h"
+
+#include <map>
+
+#include "checker/history/append_checks.h"
+#include "checker/history/erase_checks.h"
+#include "checker/history/read_checks.h"
+#include "checker/history/scan_checks.h"
+
+namespace metalog::history {
+namespace {
+
+class Checker {
+ public:
+  Checker(std::span<const Source> sources, const CheckOptions& options)
+      : sources_(sources), options_(options), findings_(sources, verdict_), log_(findings_) {}
+
+  Result<CheckResult> run() {
+    const Status parsed = for_each_operation(sources_, options_, [&](const Operation& op) { learn(op); });
+    if (!parsed) return parsed.failure();
+    log_.finish();
+    if (scans_.has_prefixes()) {
+      const Status again =
+          for_each_operation(sources_, options_, [&](const Operation& op) { scans_.learn_tags(op); });
+      if (!again) return again.failure();
+    }
+    verdict_.records = log_.records().size();
+    verdict_.tail = log_.tail_before(kNoBound).value;
+    check_records();
+    if (const Status checked = check_answers(); !checked) return checked.failure();
+    if (!options_.partial) check_density();
+    return std::move(verdict_);
+  }
+
+ private:
+  struct CutOff {
+    uint64_t start = 0;
+    uint64_t end = 0;
+    LinePosition place;
+  };
+
+  void learn(const Operation& op) {
+    if (op.verb == Verb::kPartial) {
+      options_.partial = true;
+    } else if (op.verb == Verb::kCutOff) {
+      cut_offs_[op.via].push_back({op.start, op.end, op.place});
+    } else {
+      ++verdict_.operations;
+      log_.learn(op);
+      scans_.learn_scan(op);
+      erasures_.learn(op);
+    }
+    if (op.verb == Verb::kAppend && op.answer == Answer::kUnknown) {
+      ++verdict_.unknown_appends;
+      unknown_records_ += op.records.size();
+    }
+  }
+
+  void check_records() {
+    const KnownRecord* last_read = nullptr;
+    for (const KnownRecord& record : log_.records()) {
+      const uint64_t earlier = log_.with_key(record.key).last_upto(record.seq - 1);
+      if (earlier != 0 && !(log_.trims().may_be_trimmed(earlier, kNoBound, record.seq) &&
+                            log_.may_be_gone(record.tag, earlier, record.not_after))) {
+        findings_.add(Promise::kExactlyOnce, {log_.place_of(earlier), record.place}, "records ", earlier,
+                      " and ", record.seq, " have the same home tag and request ID");
+      }
+      if (record.read_at == LinePosition{}) continue;
+      if (last_read != nullptr && record.time_ms < last_read->time_ms) {
+        findings_.add(Promise::kExactReads, {last_read->read_at, record.read_at}, "record ", record.seq,
+                      " has an earlier time than record ", last_read->seq);
+      }
+      last_read = &record;
+    }
+  }
+
+  // A call that was told of another's record may have made one first, which a trim removed before anyone saw
+  // it.
+  void note_overtaken(const Operation& append) {
+    if (append.answer != Answer::kDuplicate) return;
+    const uint64_t lowest = log_.tail_before(append.start).value + 1;
+    if (lowest < append.seq && log_.trims().may_be_trimmed(lowest, append.end, append.seq)) {
+      unknown_records_ += append.records.size();
+    }
+  }
+
+  void check_density() {
+    const uint64_t upto = verdict_.tail;
+    const uint64_t holes = log_.holes(0, upto);
+    if (holes <= unknown_records_) return;
+    uint64_t first = 1;
+    while (log_.find(first) != nullptr) ++first;
+    findings_.add(Promise::kDense, {log_.tail_before(kNoBound).place}, holes, " numbers up to ", upto,
+                  " have no record, the first being ", first,
+                  ", and appends of unknown outcome can fill only ", unknown_records_);
+  }
+
+  Status check_answers() {
+    AppendChecks appends(log_, findings_);
+    ReadChecks reads(log_, findings_);
+    Status parsed = for_each_operation(sources_, options_, [&](const Operation& op) {
+      erasures_.check(op);
+      if (erasures_.explains_trimmed(op)) return;
+      if (op.verb == Verb::kAppend) {
+        appends.check(op);
+        note_overtaken(op);
+      } else {
+        reads.check(op);
+        scans_.check(op);
+      }
+      check_not_cut_off(op);
+    });
+    if (!options_.partial) appends.check_origins();
+    return parsed;
+  }
+
+  void check_not_cut_off(const Operation& op) {
+    const bool needs_quorum = op.answer == Answer::kOk || op.answer == Answer::kConflict ||
+                              op.answer == Answer::kDone || (op.answer == Answer::kPage && op.strong());
+    const auto periods = cut_offs_.find(op.via);
+    if (!needs_quorum || periods == cut_offs_.end()) return;
+    for (const CutOff& period : periods->second) {
+      if (period.start < op.start && op.end < period.end) {
+        findings_.add(Promise::kCutOff, {period.place, op.place},
+                      "an engine that was cut off gave an answer that needs the sequencers");
+      }
+    }
+  }
+
+  std::span<const Source> sources_;
+  CheckOptions options_;
+  CheckResult verdict_;
+  Findings findings_;
+  KnownLog log_;
+  ScanChecks scans_{log_, findings_};
+  EraseChecks erasures_{log_, findings_};
+  std::map<std::string_view, std::vector<CutOff>> cut_offs_;  // By engine.
+  uint64_t unknown_records_ = 0;
+};
+
+}  // namespace
+
+Result<CheckResult> check(std::span<const Source> sources, const CheckOptions& options) {
+  return Checker(sources, options).run();
+}
+
+Result<CheckResult> check(std::string_view text) {
+  const Source source{"history", text};
+  return check({&source, 1});
+}
+
+}  // namespace metalog::history

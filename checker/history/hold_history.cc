@@ -1,0 +1,122 @@
+#include "checker/history/hold_history.h"
+
+#include "checker/history/known_log.h"
+
+namespace metalog::history {
+
+void HoldHistory::add(const Operation& op) {
+  const bool sure = op.answer == Answer::kOk || op.answer == Answer::kDone;
+  if (op.hold == HoldKind::kNone ||
+      !(sure || op.answer == Answer::kDuplicate || op.answer == Answer::kUnknown))
+    return;
+  Change change{op.hold, sure, op.start, op.answer == Answer::kUnknown ? kNoBound : op.end};
+  if (op.acknowledged()) change.high = op.seq + (op.hold == HoldKind::kRelease ? op.records.size() - 1 : 0);
+  if (op.answer == Answer::kOk) change.low = change.high;
+  if (op.hold == HoldKind::kGiveUp) change.low = op.before;
+  // It ends no hold that is younger than `upto`.
+  if (op.hold == HoldKind::kEnd) change.high = op.upto.value_or(kNoBound);
+  by_tag_[*op.tag].push_back(change);
+}
+
+void HoldHistory::finish() {
+  for (auto& [tag, changes] : by_tag_) {
+    for (Change& change : changes) narrow(tag, change);
+    // A duplicate of a record that is older than the call changes nothing.
+    std::erase_if(changes, [](const Change& change) { return change.low > change.high; });
+  }
+}
+
+void HoldHistory::narrow(uint64_t tag, Change& change) const {
+  const uint64_t tail = log_.tail_before(change.start).value;
+  if (change.kind == HoldKind::kEnd) {
+    change.low = std::min(log_.with_tag(tag).last_upto(tail), change.high);
+  } else if (change.kind != HoldKind::kGiveUp) {
+    change.low = std::max(change.low, tail + 1);
+  }
+  if (change.kind != HoldKind::kHoldIfNew) return;
+  change.kind = HoldKind::kHold;
+  const uint64_t previous = log_.with_tag(tag).last_upto(change.low - 1);
+  change.sure &= previous == 0 && log_.holes(0, change.low - 1) == 0;
+  // The tag had a record, unless a link brought that while the call was under way.
+  if (previous != 0 && previous <= tail && !log_.trims().may_be_forgotten(previous, change.end, change.high))
+    change.high = 0;
+}
+
+const HoldHistory::Changes& HoldHistory::of(uint64_t tag) const {
+  static const Changes none;
+  const auto found = by_tag_.find(tag);
+  return found == by_tag_.end() ? none : found->second;
+}
+
+// A hold begins at the trim point of the cut that orders its record.
+uint64_t HoldHistory::highest_floor(const Change& hold) const {
+  uint64_t low = 1;
+  for (uint64_t high = hold.low; low < high;) {
+    const uint64_t middle = low + (high - low) / 2;
+    if (log_.trims().may_be_trimmed(middle, hold.end, hold.low)) {
+      low = middle + 1;
+    } else {
+      high = middle;
+    }
+  }
+  return low;
+}
+
+bool HoldHistory::may_cover(const Change& hold, uint64_t seq) const {
+  return hold.kind == HoldKind::kHold && seq >= log_.trims().surely_trimmed(hold.start).value;
+}
+
+bool HoldHistory::may_end(const Change& release, const Change& hold, uint64_t time) const {
+  return (release.kind == HoldKind::kRelease || release.kind == HoldKind::kEnd) && release.start <= time &&
+         release.end >= hold.start && release.high >= hold.low &&
+         log_.trims().may_be_trimmed(std::max(release.low, hold.low), time);
+}
+
+uint64_t HoldHistory::surely_kept_from(uint64_t tag, uint64_t time) const {
+  const Changes& all = of(tag);
+  uint64_t lowest = kNoBound;
+  uint64_t given_up = 0;
+  for (const Change& change : all) {
+    if (change.kind == HoldKind::kGiveUp && change.start <= time) given_up = std::max(given_up, change.low);
+    if (change.kind != HoldKind::kHold || !change.sure) continue;
+    if (std::ranges::none_of(all, [&](const Change& other) { return may_end(other, change, time); }))
+      lowest = std::min(lowest, highest_floor(change));
+  }
+  return std::max(lowest, given_up);
+}
+
+bool HoldHistory::surely_ends(const Change& release, const Change& hold, const Changes& all, uint64_t seq,
+                              const Operation& call) const {
+  if (!release.sure) return false;
+  const bool in_between = hold.end < release.start && release.end < call.start;
+  if (release.kind == HoldKind::kGiveUp) return in_between && seq < release.low;
+  uint64_t last = release.low;
+  if (release.kind == HoldKind::kEnd) {
+    if (!in_between || hold.high > release.high) return false;
+    last = log_.last_begun_by(log_.with_tag(*call.tag), release.end);
+  } else if (release.kind != HoldKind::kRelease || hold.high > release.low) {
+    return false;
+  }
+  // Another hold may have come before the trim did, or before the command.
+  const auto prolongs = [&](const Change& other) {
+    return &other != &hold && other.start <= call.end && may_cover(other, last) &&
+           other.high > (release.kind == HoldKind::kEnd ? release.low : last);
+  };
+  return last < log_.trims().surely_trimmed(call.start).value && std::ranges::none_of(all, prolongs);
+}
+
+bool HoldHistory::may_keep(uint64_t seq, const Operation& call) const {
+  if (!call.tag) return false;
+  const Changes& all = of(*call.tag);
+  return std::ranges::any_of(all, [&](const Change& hold) {
+    return may_cover(hold, seq) && hold.start <= call.end &&
+           std::ranges::none_of(
+               all, [&](const Change& other) { return surely_ends(other, hold, all, seq, call); });
+  });
+}
+
+bool HoldHistory::may_ever_keep(uint64_t tag, uint64_t seq) const {
+  return std::ranges::any_of(of(tag), [&](const Change& hold) { return may_cover(hold, seq); });
+}
+
+}  // namespace metalog::history

@@ -1,0 +1,53 @@
+// What a history proves about each tag's hold. Add everything, then `finish`, then ask.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "checker/history/timeline.h"
+
+namespace metalog::history {
+
+class KnownLog;
+
+class HoldHistory {
+ public:
+  explicit HoldHistory(const KnownLog& log) : log_(log) {}
+
+  // Takes any operation.
+  void add(const Operation& op);
+  // The log must be finished.
+  void finish();
+
+  // No trim has taken a record of the tag from this number on, up to `time`. kNoBound if no hold ensures
+  // that.
+  uint64_t surely_kept_from(uint64_t tag, uint64_t time) const;
+  // Whether a hold may have kept this record of the call's tag at some moment of the call.
+  bool may_keep(uint64_t seq, const Operation& call) const;
+  // The same for any moment at all.
+  bool may_ever_keep(uint64_t tag, uint64_t seq) const;
+
+ private:
+  struct Change {
+    HoldKind kind{};
+    bool sure = false;
+    uint64_t start = 0;
+    uint64_t end = kNoBound;  // It took effect by then, if it ever did.
+    // Bounds on the number of its record, or for kEnd of the tag's last one. kGiveUp has its point as `low`.
+    uint64_t low = 0;
+    uint64_t high = kNoBound;
+  };
+  using Changes = std::vector<Change>;
+
+  void narrow(uint64_t tag, Change& change) const;
+  const Changes& of(uint64_t tag) const;
+  uint64_t highest_floor(const Change& hold) const;
+  bool may_cover(const Change& hold, uint64_t seq) const;
+  bool may_end(const Change& release, const Change& hold, uint64_t time) const;
+  bool surely_ends(const Change& release, const Change& hold, const Changes& all, uint64_t seq,
+                   const Operation& call) const;
+
+  const KnownLog& log_;
+  boost::unordered_flat_map<uint64_t, Changes> by_tag_;
+};
+
+}  // namespace metalog::history

@@ -1,1 +1,0 @@
-metalog_library(bench metalog_client metalog_recording)

@@ -1,0 +1,1 @@
+metalog_library(clusters metalog_node)

@@ -1,0 +1,107 @@
+#include <boost/algorithm/string/join.hpp>
+#include <boost/algorithm/string/trim.hpp>
+
+#include "cli/cluster/survey.h"
+#include "cli/cluster/survey_policy.h"
+
+namespace metalog {
+namespace {
+
+using Row = std::vector<std::string>;
+
+// Empty unless there is a row besides the heading.
+std::string format_table(const std::vector<Row>& rows) {
+  if (rows.size() < 2) return {};
+  std::vector<size_t> widths(rows[0].size());
+  for (const Row& row : rows) {
+    for (size_t i = 0; i < row.size(); ++i) widths[i] = std::max(widths[i], row[i].size());
+  }
+  std::string table = "\n";
+  for (const Row& row : rows) {
+    std::string line;
+    for (size_t i = 0; i < row.size(); ++i) line += row[i] + std::string(widths[i] + 2 - row[i].size(), ' ');
+    table += boost::trim_right_copy(line) + '\n';
+  }
+  return table;
+}
+
+std::string state_of(const NodeSurvey& node, bool heard) {
+  const wire::NodeStatus& status = node.status;
+  if (heard && !node.member && status.member.role != Role::kEngine) return "not a member";
+  if (!status.up && node.pid) return "unhealthy";
+  if (!status.up) return "down";
+  Row states;
+  if (node.unreachable) states.emplace_back("unreachable");
+  if (status.leader) states.emplace_back("leader");
+  if (status.learner) states.emplace_back("learner");
+  if (status.draining) states.emplace_back("draining");
+  if (status.disk_full) states.emplace_back("disk full");
+  return states.empty() ? "up" : boost::join(states, ", ");
+}
+
+Row row_of(const NodeSurvey& node, bool heard) {
+  const wire::NodeStatus& status = node.status;
+  Row row{status.member.name, state_of(node, heard), node.pid ? text(*node.pid) : "", status.member.endpoint,
+          node.http};
+  if (!node.member || status.member.role == Role::kRelay) return row;
+  row.insert(row.end(), {status.safe_to_stop ? "yes" : "NO", text(status.lag)});
+  if (status.member.role != Role::kStorage) return row;
+  row.insert(row.end(),
+             {text(status.primaries, '/', status.replicas), text(status.stored_bytes / kMiB, " MiB")});
+  return row;
+}
+
+Row row_of(const wire::ShardStatus& shard) {
+  Row replicas;
+  for (const wire::ReplicaStatus& replica : shard.replicas) {
+    replicas.push_back(replica.node + (replica.healthy ? "" : text(" (unhealthy, lag ", replica.lag, ')')));
+  }
+  const std::string note =
+      shard.problem.empty() && shard.under_replicated ? "under-replicated" : shard.problem;
+  return {text(shard.id), text(shard.epoch),           text(shard.records),
+          shard.primary,  boost::join(replicas, ", "), note};
+}
+
+std::string line_of(const dispatcher::Overview& overview) {
+  constexpr uint64_t kFreshMs = 5000;
+  if (overview.dispatchers.empty()) return "Workflows: no dispatcher is at work.\n";
+  const uint64_t age_ms = std::max(unix_time_ms(), overview.time_ms) - overview.time_ms;
+  const auto [running, waiting, retrying] = overview.counts;
+  return text("Workflows: ", running, " running, ", waiting, " waiting, ", retrying,
+              " retrying, dispatched by ", boost::join(overview.dispatchers, ", "),
+              age_ms > kFreshMs ? text(", but none has been heard for ", age_ms / 1000, " s") : "", ".\n");
+}
+
+}  // namespace
+
+std::string format_text(const Survey& survey, bool all_shards) {
+  const wire::ClusterStatus& cluster = survey.cluster;
+  const bool heard = survey.silence.empty();
+  const Row problems = survey.problems();
+  std::string out =
+      problems.empty()
+          ? "Healthy.\n"
+          : text(survey.serving() ? "Serving, but: " : "NOT SERVING: ", boost::join(problems, "; "), ".\n");
+  if (heard) {
+    out += text("Tail ", cluster.tail,
+                cluster.trimmed_before > SeqNum(1) ? text(", trimmed before ", cluster.trimmed_before) : "",
+                ", ", cluster.shards.size(), " shards, f = ", int{cluster.f}, ", term ", cluster.term, ".\n");
+    const std::string retention = format_retention(cluster.additions.policy.retention);
+    out += text("Retention: ", retention.empty() ? "none" : retention, ".\n");
+    if (cluster.trimmed_before > SeqNum(1)) {
+      out += text("Left by trims, on all replicas: ", cluster.additions.held_bytes / kKiB,
+                  " KiB of held records, ", cluster.additions.marker_bytes / kKiB, " KiB of markers.\n");
+    }
+  }
+  if (survey.workflows) out += line_of(*survey.workflows);
+  std::vector<Row> nodes{
+      {"NODE", "STATE", "PID", "ADDRESS", "HTTP", "SAFE TO STOP", "LAG", "PRIMARY", "STORED"}};
+  for (const NodeSurvey& node : survey.nodes) nodes.push_back(row_of(node, heard));
+  std::vector<Row> shards{{"SHARD", "EPOCH", "RECORDS", "PRIMARY", "REPLICAS", "PROBLEM"}};
+  for (const wire::ShardStatus& shard : cluster.shards) {
+    if (all_shards || shard.under_replicated || !shard.problem.empty()) shards.push_back(row_of(shard));
+  }
+  return out + format_table(nodes) + format_table(shards);
+}
+
+}  // namespace metalog

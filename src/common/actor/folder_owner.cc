@@ -1,0 +1,68 @@
+#include "common/actor/folder_owner.h"
+
+#include <algorithm>
+#include <cerrno>
+
+#include "common/actor/small_file.h"
+
+namespace metalog {
+namespace {
+
+constexpr const char* kName = "owner";
+
+struct Label {
+  Address loop{};
+  std::string node_name;
+};
+
+FileFormat format_of(const Env& env) {
+  return {.magic = 0x4e574f4d /* "MOWN" */, .version = 1, .cluster = env.cluster};
+}
+
+Failure not_ours(const std::string& whose) {
+  return {text("its folder holds the data of ", whose,
+               ", and is left alone: give each node the folder and the name that it had, or an empty folder"),
+          EPROTO};
+}
+
+// Each role makes one of these files at its first boot.
+Status check_role_of_files(Env& env) {
+  const auto names = env.disk().list();
+  if (!names) return names.failure();
+  const bool sequencers = std::ranges::count(*names, "metalog-0") > 0;
+  const bool storage = std::ranges::count(*names, "anchor") > 0;
+  if (sequencers == storage || sequencers == (role_of(env.self) == Role::kSequencer)) return {};
+  return not_ours(sequencers ? "a sequencer" : "a storage node");
+}
+
+}  // namespace
+
+Result<FolderOwner> FolderOwner::read(Env& env) {
+  const Result<std::string> content = read_small_file(env.disk(), kName, format_of(env));
+  if (!content && content.failure().error_number != ENOENT && content.failure().error_number != EBADMSG) {
+    return content.failure();
+  }
+  const std::optional<Label> label = content ? decode<Label>(*content) : std::nullopt;
+  if (!label) {
+    if (Status status = check_role_of_files(env); !status) return status.failure();
+  } else if (label->loop != env.self) {
+    const char* role = role_of(label->loop) == Role::kSequencer ? "the sequencer " : "the storage node ";
+    return not_ours(text(role, label->node_name, " (loop ", int{loop_of(label->loop)}, ")"));
+  }
+  return FolderOwner(env, label.has_value());
+}
+
+void FolderOwner::claim(const std::string& node_name) {
+  if (std::exchange(labelled_, true)) return;
+  auto status = std::make_shared<Status>();
+  Env& env = *env_;
+  env.disk().start_job(
+      [&disk = env.disk(), format = format_of(env), label = encoded(Label{env.self, node_name}), status] {
+        *status = replace_small_file(disk, kName, format, label);
+      },
+      [&env, status] {
+        if (!*status) env.log(Severity::kWarning, "can't label its folder: " + status->failure().message);
+      });
+}
+
+}  // namespace metalog

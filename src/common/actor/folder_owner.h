@@ -1,0 +1,27 @@
+// Says whose data a loop's folder holds. A node that started on another's folder would take the shards that
+// it finds there for leftovers, and delete them.
+#pragma once
+
+#include "common/actor/env.h"
+
+namespace metalog {
+
+class FolderOwner {
+ public:
+  // Blocking, and called before anything else touches the folder. Fails with EPROTO if the folder belongs to
+  // another loop, node, role or cluster.
+  static Result<FolderOwner> read(Env& env);
+
+  // False if the folder is new, its label is damaged, or a release without labels wrote it.
+  bool labelled() const { return labelled_; }
+  // Labels an unlabelled folder in the background. If that fails, the next boot tries again.
+  void claim(const std::string& node_name);
+
+ private:
+  FolderOwner(Env& env, bool labelled) : env_(&env), labelled_(labelled) {}
+
+  Env* env_;
+  bool labelled_;
+};
+
+}  // namespace metalog

@@ -1,0 +1,112 @@
+// Decides when a loop's messages leave, and when it takes its next turn.
+//
+// A write costs its sender, its receiver and the network about the same whatever it carries. So a connection
+// has only a few frames in flight, and what is sent meanwhile gathers. A loop's connections to one role also
+// share a bound, at either end, and the busier ones get more of it. Frames carry stamps that measure the
+// round trip, queues included, so frames grow by themselves with distance, with the size of the cluster, and
+// when a machine runs short of packets.
+//
+// A node answers a frame of a role that it serves at once. What it sends there unasked rides with the next
+// answer, or leaves by itself if that is overdue.
+#pragma once
+
+#include <array>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <functional>
+#include <memory>
+
+#include "common/actor/actor.h"
+#include "common/actor/outbox.h"
+#include "common/actor/tuning.h"
+#include "common/wire/timestamp.h"
+
+namespace metalog {
+
+namespace wire {
+
+// Ends every frame between nodes.
+struct Stamp {
+  static constexpr uint8_t kType = 245;
+  Timestamp sent;
+  std::optional<Timestamp> echo;  // That of the receiver's newest frame, plus how long ago it came.
+  // The sender's connections to the receiver's role are worth so many like this one.
+  uint16_t crowd = 0;
+};
+
+}  // namespace wire
+
+class Frames {
+ public:
+  using Write = std::function<void(Address to, Bytes frame)>;
+
+  Frames(Address self, const Tuning& tuning) : self_(self), tuning_(tuning) {}
+
+  // The earliest time at which a message to this peer would leave. Work that only makes sense once for each
+  // frame can wait for it.
+  Time ready_at(Address peer) const;
+  // With the queues on the way. Zero if it isn't known.
+  Duration round_trip(Address peer) const;
+
+  // The rest is for drivers. They show it every message from a node, and don't pass on one for which it
+  // returns true.
+  [[nodiscard]] bool take(Address from, const Message& message, Time now) {
+    if (message.type == wire::Stamp::kType) return on_stamp(from, message, now), true;
+    count_message();
+    ++unstamped_messages_;
+    return false;
+  }
+  void count_message() { ++recent_messages_; }
+  // Empties the outbox, and writes the frames that are due, or all. Returns when the next one is.
+  Time flush(Outbox& outbox, Time now, const Write& write, bool all = false);
+  // The least time from the start of this turn to that of the next. Call it once in each turn. Waking costs
+  // as much as tens of messages, so a loop that gets many lets them gather.
+  Duration period(Time now);
+
+  void describe(Health& health) const;
+
+ private:
+  static constexpr size_t kRoles = static_cast<size_t>(Role::kClient);
+
+  struct Lane {
+    Address peer{};
+    Buffer gathered;
+    Time ready_at;
+    Duration round_trip{};
+    Time heard_at;
+    std::optional<wire::Timestamp> heard;  // Of the peer's newest frame.
+    uint32_t unanswered = 0;               // The peer's frames since this side's last.
+    uint32_t messages = 0;                 // In this period, both ways.
+    double weight = 0;                     // From the last period.
+    uint16_t crowd = 0;                    // The peer's.
+    bool listed = false;                   // In `waiting_`.
+  };
+
+  struct Totals {
+    double weight = 0;
+    Duration round_trip{};  // The mean, by weight.
+    uint64_t frames = 0;
+  };
+
+  Lane& lane_to(Address peer);
+  void on_stamp(Address from, const Message& message, Time now);
+  void list(Lane& lane);
+  bool is_due(const Lane& lane, size_t size_bytes, Time now) const;
+  uint16_t crowd(const Lane& lane) const;
+  Duration gap(const Lane& lane, uint16_t crowd) const;
+  void send(Lane& lane, Buffer& frame, Time now, const Write& write);
+  void weigh_lanes(Time now);
+  Totals& totals_of(Address peer) { return totals_[static_cast<size_t>(role_of(peer)) % kRoles]; }
+  const Totals& totals_of(Address peer) const { return totals_[static_cast<size_t>(role_of(peer)) % kRoles]; }
+
+  const Address self_;
+  const Tuning& tuning_;
+  boost::unordered_flat_map<Address, std::unique_ptr<Lane>> lanes_;
+  std::vector<Lane*> waiting_;
+  std::array<Totals, kRoles> totals_{};
+  Time count_at_;
+  uint32_t unstamped_messages_ = 0;  // Of the frame that is being read.
+  double recent_messages_ = 0;
+  Time faded_at_;
+};
+
+}  // namespace metalog

@@ -1,0 +1,30 @@
+#include "common/actor/outbox.h"
+
+namespace metalog {
+
+void Outbox::find(Address to) {
+  const auto [found, fresh] = used_.try_emplace(to);
+  if (fresh) {
+    if (lanes_.size() < used_.size()) lanes_.emplace_back();
+    found->second = &lanes_[used_.size() - 1];
+    found->second->to = to;
+    found->second->uses = 0;
+  }
+  last_ = found->second;
+}
+
+void Outbox::recycle(Lane& lane) {
+  constexpr size_t kKeptBytes = kMiB;
+  // An engine has a lane for each client of its busiest turn, and each may once have carried a large page.
+  constexpr size_t kKeptBytesInAll = 64 * kMiB;
+  Buffer& stream = lane.stream;
+  kept_bytes_ -= lane.kept_bytes;
+  // A buffer that one burst made large is freed at its first small use.
+  const bool too_roomy = stream.capacity() > kKeptBytes && stream.size() < stream.capacity() / 64;
+  if (too_roomy || kept_bytes_ + stream.capacity() > kKeptBytesInAll) stream = Buffer();
+  stream.clear();
+  lane.kept_bytes = stream.capacity();
+  kept_bytes_ += lane.kept_bytes;
+}
+
+}  // namespace metalog

@@ -1,0 +1,130 @@
+#include "common/actor/peer_health.h"
+
+#include <algorithm>
+
+#include "common/base/backoff.h"
+
+namespace metalog {
+namespace {
+
+// What a quiet loop may repeat at once, and how long it takes to earn that again without new requests.
+constexpr double kSavedRepeats = 32;
+constexpr Duration kRefill = 2s;
+
+}  // namespace
+
+void PeerHealth::asked(Address address) {
+  Peer& peer = peers_[address];
+  peer.oldest_open = std::min(peer.oldest_open, now_);
+  peer.newest_asked = now_;
+}
+
+Duration PeerHealth::tolerable_lag(Duration round_trip) const {
+  return std::max(tuning_.least_timeout, tuning_.round_trips_behind * round_trip);
+}
+
+void PeerHealth::answered(Address address, wire::Timestamp asked_at) {
+  const Duration took = asked_at.age(now_);
+  const Time sent = now_ - took;
+  Answers& answers = answers_of(role_of(address));
+  if (answers.turn != now_) note_turn(role_of(address));
+  answers.slowest = std::max(answers.slowest, took);
+  const bool overtaken = sent <= answers.newest_asked + wire::Timestamp::kGrain;
+  const Duration lag = overtaken ? took - answers.newest_took - tolerable_lag(answers.newest_took) : 0s;
+  if (!overtaken) {
+    answers.newest_asked = sent;
+    answers.newest_took = took;
+    answers.overtaken_before = std::max(answers.overtaken_before, sent - tolerable_lag(took));
+  }
+
+  const auto found = peers_.find(address);
+  if (found == peers_.end()) return;
+  Peer& peer = found->second;
+  peer.newest_answered = std::max(peer.newest_answered, sent);
+  const bool all = sent + wire::Timestamp::kGrain >= peer.newest_asked;
+  peer.oldest_open = all ? kNever : std::max(peer.oldest_open, sent);
+  // Turning away from a peer costs packets, so a hiccup does that only briefly.
+  if (lag > 0s)
+    peer.shunned_until = std::max(peer.shunned_until, now_ + std::min(2 * lag, tuning_.probation));
+}
+
+// Answers come in batches, which would make a hiccup look lasting and any delay look steady. So only the
+// slowest of each turn counts.
+void PeerHealth::note_turn(Role role) {
+  Answers& answers = answers_of(role);
+  const Duration error = std::min(std::exchange(answers.slowest, 0s), 2 * timeout(role)) - answers.mean;
+  answers.mean += error / 16;
+  answers.deviation += (std::chrono::abs(error) - answers.deviation) / 16;
+  answers.turn = now_;
+}
+
+// It stays behind until it answers.
+void PeerHealth::failed(Address address) {
+  peers_[address] = {
+      .oldest_open = Time::min(), .newest_asked = now_, .shunned_until = now_ + tuning_.probation};
+}
+
+void PeerHealth::excuse(Role role) {
+  for (auto& [address, peer] : peers_) {
+    if (role_of(address) == role) peer.oldest_open = kNever;
+  }
+}
+
+bool PeerHealth::on_part(Address address, Time began) {
+  if (now_ - began < tuning_.tolerable_queue) return false;
+  Time& moved_at = peers_[address].moved_at;
+  if (now_ - moved_at < tuning_.tolerable_queue) return false;
+  moved_at = now_;
+  return true;
+}
+
+// A connection keeps its order, so it is ruled out by the answer to a question that came after the slow
+// message, or long after the request.
+bool PeerHealth::is_in_transit(Address neighbour, Time sent_at) const {
+  const auto found = peers_.find(neighbour);
+  if (found == peers_.end()) return false;
+  const Peer& peer = found->second;
+  return now_ - peer.moved_at < tuning_.surely_lost &&
+         peer.newest_answered < std::min(peer.moved_at, sent_at + tuning_.longest_timeout);
+}
+
+bool PeerHealth::suspects(Address address, const Peer& peer) const {
+  return now_ < peer.shunned_until || peer.oldest_open < answers_of(role_of(address)).overtaken_before;
+}
+
+bool PeerHealth::suspects(Address address) const {
+  const auto found = peers_.find(address);
+  return found != peers_.end() && suspects(address, found->second);
+}
+
+// The question that it has left open may have been lost.
+bool PeerHealth::admits(Address address) const {
+  const auto found = peers_.find(address);
+  if (found == peers_.end() || !suspects(address, found->second)) return true;
+  return now_ >= std::max(found->second.shunned_until, found->second.newest_asked + tuning_.probation);
+}
+
+size_t PeerHealth::suspects() const {
+  return std::ranges::count_if(peers_, [&](const auto& item) { return suspects(item.first, item.second); });
+}
+
+Duration PeerHealth::timeout(Role role, unsigned failures) const {
+  const Answers& answers = answers_of(role);
+  const Duration first = std::max(2 * answers.mean + 4 * answers.deviation, tuning_.least_timeout);
+  return std::min(doubled(first, failures, 10), tuning_.longest_timeout);
+}
+
+bool PeerHealth::may_repeat(Time sent_at) {
+  if (now_ - sent_at >= tuning_.surely_lost) return true;
+  const double refill = kSavedRepeats * (now_ - std::exchange(repeats_counted_at_, now_)) / kRefill;
+  repeats_ = std::min(repeats_ + refill, kSavedRepeats);
+  if (repeats_ < 1) return false;
+  --repeats_;
+  return true;
+}
+
+Time PeerHealth::next_try(Time sent_at) const {
+  return now_ + std::max(tuning_.least_timeout, (now_ - sent_at) / 4);
+}
+
+}  // namespace metalog

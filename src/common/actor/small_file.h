@@ -1,0 +1,19 @@
+// Small files that are replaced whole, each one envelope. All calls block.
+#pragma once
+
+#include <string>
+
+#include "common/actor/disk.h"
+#include "common/actor/file_format.h"
+
+namespace metalog {
+
+Result<std::string> read_whole_file(Disk& disk, const std::string& name);
+
+// Durable on success. A crash leaves the old content or the new.
+Status replace_small_file(Disk& disk, const std::string& name, const FileFormat& format, Bytes content);
+
+// Fails with ENOENT if it is missing, EBADMSG if it is damaged, and otherwise as `check_format` does.
+Result<std::string> read_small_file(Disk& disk, const std::string& name, const FileFormat& format);
+
+}  // namespace metalog

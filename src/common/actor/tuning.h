@@ -1,0 +1,46 @@
+// The constants of traffic control. Each trades time against CPU or packets, and none bears on safety, so the
+// simulator draws them at random. journal/frames.md says how they were chosen.
+#pragma once
+
+#include "common/base/types.h"
+
+namespace metalog {
+
+struct Tuning {
+  // Frames in flight on one connection, and on all of a loop's connections to one role.
+  uint32_t frames_per_peer = 4;
+  uint32_t frames_per_role = 36;
+  // The same for reports. The leader's frames are the scarcest, and fences need them more.
+  uint32_t frames_of_reports = 12;
+  // However slow the peer, a message waits no longer than this for its frame.
+  Duration longest_gap = 8ms;
+  // The time from one turn to the next grows with the messages of the last 2 ms, up to a limit.
+  Duration period_for_each_message = 1us;
+  Duration longest_period = 400us;
+
+  // A peer is suspected when it is so many of another's round trips behind that one, and the least timeout.
+  uint32_t round_trips_behind = 4;
+  Duration probation = 100ms;  // After a failure, and between a suspect's chances.
+  // Timeouts follow the measured round trips, within these bounds.
+  Duration least_timeout = 3ms;
+  Duration longest_timeout = 200ms;
+  // Requests that are merely late are repeated from a budget, until they are this old.
+  double repeats_per_request = 0.1;
+  Duration surely_lost = 2s;
+
+  // An engine's credit with a shard shrinks while requests queue for longer than this at a loop,
+  Duration tolerable_queue = 10ms;
+  // or than this on their whole way. A network delays by tens of milliseconds for reasons of its own.
+  Duration tolerable_delay = 100ms;
+  size_t most_credit_bytes = 4 * kMiB;
+
+  // Fewer relay loops would load the members of a group unevenly, so they write to the primaries.
+  uint32_t doors_from_relays = 6;
+  // An engine takes hints while the log gains fewer records than this for each of its own reads.
+  uint32_t hinted_records_per_read = 16;
+  uint32_t cuts_in_flight = 6;
+  // An append whose claim comes more streaks late than this is sent again, to learn its number.
+  uint32_t recent_streaks = 8192;
+};
+
+}  // namespace metalog

@@ -1,0 +1,149 @@
+#include "common/security/token.h"
+
+#include <openssl/crypto.h>
+
+#include <algorithm>
+
+#include "common/base/hex.h"
+#include "common/base/text.h"
+#include "common/wire/client.h"
+#include "common/wire/hold.h"
+#include "common/wire/mark.h"
+#include "common/wire/scan.h"
+#include "common/wire/workflow.h"
+
+namespace metalog {
+namespace {
+
+Key signature_of(const Secret& secret, Bytes rights) {
+  return sign(secret.key_for("tokens, version 1"), rights);
+}
+
+// The right to signal came later. Tokens without it keep their bytes, so those that were handed out still
+// hold.
+std::string encoded_rights(const Rights& rights) {
+  std::string bytes = encoded(rights);
+  if (rights.signal.empty()) bytes.resize(bytes.size() - encoded_size(rights.signal));
+  return bytes;
+}
+
+std::optional<Rights> decode_rights(Bytes bytes) {
+  std::optional<Rights> rights = decode<Rights>(bytes);
+  return rights ? rights : decode<Rights>(std::string(bytes) + encoded(Rights().signal));
+}
+
+bool covers(const std::vector<std::string>& prefixes, Bytes tag) {
+  return std::ranges::any_of(prefixes, [&](const std::string& prefix) { return tag.starts_with(prefix); });
+}
+
+std::optional<std::string> append_refusal(const Rights& rights, Bytes records, wire::HoldChange hold) {
+  if (rights.may_append("")) return std::nullopt;
+  std::optional<Bytes> denied;
+  const auto check = [&](Bytes tag) {
+    if (!denied && !rights.may_append(tag)) denied = tag;
+  };
+  for (RecordView record; !records.empty() && !denied;) {
+    if (!take_record(records, record)) return "the records are malformed";
+    if (!rights.may_append(record.tag) && rights.may_signal(record.tag)) {
+      const bool plain = hold == wire::HoldChange::kNone || hold == wire::HoldChange::kHoldIfNew;
+      if (plain && record.id.starts_with(wire::kSignalPrefix) && record.also.empty()) continue;
+      return "the token may only signal this tag: a request ID that begins with 'signal/', and no further "
+             "tag, hold or release";
+    }
+    check(record.tag);
+    record.for_each_also(check);
+  }
+  if (!denied) return std::nullopt;
+  // A tag that isn't text can't be shown.
+  return "the token may not append to the tag" + (broken_tag_limit(*denied) ? "" : text(" '", *denied, "'"));
+}
+
+std::optional<std::string> unless(bool allowed, const char* reason) {
+  return allowed ? std::nullopt : std::optional<std::string>(reason);
+}
+
+std::optional<std::string> read_refusal(const Rights& rights, const wire::Read& read) {
+  const bool only_tail = read.tag.empty() && read.limit == 0 && read.id.empty();
+  if (only_tail || rights.may_read(read.tag)) return std::nullopt;
+  return read.tag.empty() ? "the token may not read the whole log" : "the token may not read this tag";
+}
+
+}  // namespace
+
+bool Rights::may_read(Bytes tag) const { return covers(read, tag); }
+bool Rights::may_append(Bytes tag) const { return covers(append, tag); }
+bool Rights::may_signal(Bytes tag) const { return covers(signal, tag); }
+
+Result<std::string> mint_token(const Secret& secret, const Rights& rights) {
+  std::string content = encoded_rights(rights);
+  const Key signature = signature_of(secret, content);
+  content.append(signature.begin(), signature.end());
+  std::string token = std::string(kTokenPrefix) + to_hex(content);
+  if (token.size() > kMaxTokenBytes) {
+    return Failure{text("too many prefixes: the token would be longer than ", kMaxTokenBytes, " bytes")};
+  }
+  return token;
+}
+
+Result<Rights> check_token(const Secrets& secrets, Bytes token, uint64_t now_ms) {
+  if (token.empty()) return Failure{"this cluster needs a token (`metalog token` makes one)"};
+  if (!token.starts_with(kTokenPrefix)) {
+    return Failure{text("this isn't a token, which begins with ", kTokenPrefix,
+                        " and has no quotes or other text around it (`metalog token` makes one)")};
+  }
+  const Failure damaged{"the token is damaged: it is cut short, or has a line break or other text in it"};
+  if (token.size() > kMaxTokenBytes) return damaged;
+  const std::optional<std::string> content = from_hex(token.substr(kTokenPrefix.size()));
+  if (!content || content->size() < sizeof(Key)) return damaged;
+  const Bytes claimed(content->data(), content->size() - sizeof(Key));
+  const auto has_signed = [&](const Secret& secret) {
+    const Key expected = signature_of(secret, claimed);
+    return CRYPTO_memcmp(expected.data(), claimed.end(), expected.size()) == 0;
+  };
+  std::optional<Rights> rights = decode_rights(claimed);
+  if (!rights) return damaged;
+  if (std::ranges::none_of(secrets.all(), has_signed)) {
+    return Failure{"the token is damaged, isn't this cluster's, or was revoked by a change of the secret"};
+  }
+  if (rights->expired(now_ms)) return Failure{"the token has expired"};
+  return *std::move(rights);
+}
+
+std::string normal_form(Bytes token) {
+  std::string lower(token);
+  for (char& letter : lower) {
+    if (letter >= 'A' && letter <= 'F') letter += 'a' - 'A';
+  }
+  return lower;
+}
+
+std::optional<std::string> refusal(const Rights& rights, const Message& request) {
+  if (const auto read = request.as<wire::Read>()) return read_refusal(rights, *read);
+  if (const auto scan = request.as<wire::Scan>()) {
+    if (rights.may_read(scan->prefix)) return std::nullopt;
+    return scan->prefix.empty() ? "the token may not read the whole log"
+                                : "the token may not read all tags with this prefix";
+  }
+  if (const auto append = request.as<wire::Append>()) return append_refusal(rights, append->records, {});
+  if (const auto append = request.as<wire::DatedAppend>())
+    return append_refusal(rights, append->records, append->hold);
+  if (const auto append = request.as<wire::PassedAppend>())
+    return append_refusal(rights, append->records, append->hold);
+  if (const auto release = request.as<wire::Release>()) {
+    return unless(rights.may_append(release->tag),
+                  "the token may not append to this tag, and so not release it");
+  }
+  if (const auto list = request.as<wire::ListHeld>())
+    return unless(rights.may_read(list->prefix), "the token may not read all tags with this prefix");
+  if (const auto keys = request.as<wire::FunctionKeys>()) {
+    return unless(rights.may_read(keys->prefix) && rights.may_append(keys->prefix),
+                  "a function's key needs the rights to read and to append to all tags with its prefix");
+  }
+  if (request.as<wire::ListPartitions>()) return std::nullopt;  // It shows nothing that is in the log.
+  if (request.as<wire::Resume>()) return std::nullopt;  // It shows only the tail, which every token may read.
+  if (!request.as<wire::Trim>() && !request.as<wire::Admin>()) return "the request is malformed";
+  if (!rights.admin) return "the token has no admin right";
+  return std::nullopt;
+}
+
+}  // namespace metalog

@@ -1,0 +1,144 @@
+// Commands to the leading sequencer, which an engine passes on for a client. Each is idempotent.
+#pragma once
+
+#include "common/wire/client.h"
+#include "common/wire/member.h"
+#include "common/wire/policy.h"
+
+namespace metalog::wire {
+
+// Its result is empty.
+struct TrimCommand {
+  SeqNum before;
+  bool forget = false;
+};
+
+// Its result is an encoded ClusterStatus.
+struct StatusCommand {
+  uint8_t version = 2;
+};
+
+// The next three change the members, and their result is an encoded Completion. Repeat one until it is done.
+
+// A storage node takes its share of the replicas. A draining one stops draining. For a member with this
+// name, the endpoint and the domain are updated.
+struct AddCommand {
+  Member member;
+};
+
+// Moves a storage node's replicas to other nodes. It stays a member.
+struct DrainCommand {
+  std::string name;
+};
+
+// A storage node is drained first.
+struct RemoveCommand {
+  std::string name;
+};
+
+// Erases the data of the records with this home tag. Its result is an encoded Completion too, which is done
+// once no storage node's disk has the bytes.
+struct EraseCommand {
+  std::string tag;
+  // The tail when the call began. It does nothing if an erasure has covered that much, so a late attempt
+  // takes no record that was appended after the call.
+  SeqNum upto;
+};
+
+using Command =
+    std::variant<TrimCommand, StatusCommand, AddCommand, DrainCommand, RemoveCommand, EraseCommand>;
+
+struct Completion {
+  bool done = false;
+  std::string waiting_for;  // For a person. Empty if done.
+};
+
+struct NodeStatus {
+  Member member;
+  bool up = false;  // The leader has lately heard from all its loops.
+  bool leader = false;
+  bool learner = false;
+  bool draining = false;
+  bool disk_full = false;
+  bool safe_to_stop = false;  // Ordering and all its shards would go on without it.
+  uint64_t lag = 0;           // Entries that it lacks: the metalog's, or its shards' ordered ones.
+  uint64_t stored_bytes = 0;
+  uint32_t replicas = 0;
+  uint32_t primaries = 0;
+};
+
+struct ReplicaStatus {
+  std::string node;
+  uint8_t loop = 0;
+  bool healthy = false;  // Up, undamaged and not far behind.
+  uint64_t lag = 0;      // Ordered entries that it hasn't reported.
+};
+
+struct ShardStatus {
+  ShardId id = 0;
+  Epoch epoch;
+  std::string primary;  // A node's name. Empty before the first epoch.
+  std::vector<ReplicaStatus> replicas;
+  uint64_t records = 0;
+  bool under_replicated = false;  // It has fewer healthy replicas than it should.
+  std::string problem;            // Why it can't take appends. Empty if it can.
+};
+
+struct DeclaredPolicy {
+  std::string source;            // A sequencer's name.
+  std::optional<Policy> policy;  // Empty until a leader has heard from it.
+};
+
+// A second process has lately run under this node's name, and was turned away.
+struct Twin {
+  std::string node;
+  std::string host;
+};
+
+// A member that is up, and that other nodes fail to connect to.
+struct Unreachable {
+  std::string node;
+  std::vector<std::string> named_witnesses;  // A few of those nodes.
+  uint32_t witnesses = 0;
+};
+
+// An answer of version 1 ends before this.
+struct StatusAdditions {
+  Policy policy;  // In effect.
+  std::vector<DeclaredPolicy> declared;
+  std::vector<Twin> twins;
+  std::vector<Member> engines;  // That the leader has lately heard of.
+  std::vector<Unreachable> unreachable;
+  std::vector<std::string> mistakes;  // In the nodes' configurations.
+  // What trims leave, on all replicas together.
+  uint64_t held_bytes = 0;
+  uint64_t marker_bytes = 0;
+};
+
+struct ClusterStatus {
+  Term term;
+  MetaIndex index;
+  SeqNum tail;
+  SeqNum trimmed_before;
+  uint8_t f = 0;
+  std::vector<NodeStatus> nodes;  // The members, so no engines.
+  std::vector<ShardStatus> shards;
+  StatusAdditions additions;
+};
+
+struct AdminRequest {
+  static constexpr uint8_t kType = 97;
+  uint64_t token = 0;
+  Bytes command;  // An encoded Command.
+};
+
+// Sent once the command's entry is committed. A sequencer that doesn't lead stays silent.
+struct AdminReply {
+  static constexpr uint8_t kType = 98;
+  uint64_t token = 0;
+  std::optional<ErrorCode> error;
+  SeqNum seq;    // The error's.
+  Bytes result;  // Or the error's message.
+};
+
+}  // namespace metalog::wire

@@ -1,0 +1,102 @@
+// How committed metalog entries, hints and fences reach engines, storage loops and relays.
+#pragma once
+
+#include "common/wire/address.h"
+#include "common/wire/message.h"
+#include "common/wire/timestamp.h"
+
+namespace metalog {
+
+// Which hints a subscriber is sent.
+enum class HintLevel : uint8_t { kNone, kAttempts, kAll };
+
+}  // namespace metalog
+
+namespace metalog::wire {
+
+inline constexpr Duration kKeepaliveInterval = 1s;
+// The longest that a serving publisher stays silent.
+inline constexpr Duration kHeartbeatInterval = 100ms;
+
+// Starts or renews a subscription, and is answered by an Update with no entries.
+struct Subscribe {
+  static constexpr uint8_t kType = 64;
+  HintLevel hints{};
+  bool stream = true;  // False ends the subscription. It is still answered.
+};
+
+// Asks for the entries after `have`. The answer is an Update or, if they are gone, a SnapshotPiece.
+struct CatchUp {
+  static constexpr uint8_t kType = 65;
+  MetaIndex have;
+  MetaIndex snapshot;           // The snapshot that is partly here, or zero,
+  uint64_t snapshot_bytes = 0;  // and how much of it.
+};
+
+// Only ever holds committed entries, so it is true whoever sends it, and however late.
+struct Update {
+  static constexpr uint8_t kType = 66;
+  Term term;         // The leader's, if the sender leads or relays for it. Otherwise zero.
+  MetaIndex newest;  // The sender's.
+  LifeId life{};     // Of that entry, or zero if it has none.
+  MetaIndex first;
+  Bytes entries;     // (u32 size, entry)...
+  Address leader{};  // Of `term`.
+};
+
+// From a relay that serves to an engine, just before its answer to a Subscribe.
+struct RelayLoad {
+  static constexpr uint8_t kType = 72;
+  uint32_t engines = 0;  // That subscribe there.
+};
+
+struct SnapshotPiece {
+  static constexpr uint8_t kType = 67;
+  MetaIndex index;
+  uint64_t total_bytes = 0;
+  uint64_t offset_bytes = 0;
+  Bytes piece;
+};
+
+// From a primary toward the leading sequencer. See server/ordering/stretch.h for the bytes.
+struct HintsUp {
+  static constexpr uint8_t kType = 68;
+  Bytes stretches;
+};
+
+// From a publisher, just before the Update that orders them.
+struct HintsDown {
+  static constexpr uint8_t kType = 69;
+  Bytes stretches;
+};
+
+// Every sequencer answers at once, whatever its role. A relay answers after a round of its own.
+struct FenceRequest {
+  static constexpr uint8_t kType = 70;
+  BootId boot{};
+  uint64_t round = 0;
+  Timestamp sent;
+};
+
+enum class Standing : uint8_t {
+  kLearner,  // Counts toward no majority.
+  kVoter,    // A leader too, until it has committed an entry of its own term.
+  kLeader,
+  kRelay,  // `commit` is a whole fence.
+};
+
+struct FenceReply {
+  static constexpr uint8_t kType = 71;
+  BootId boot{};  // The request's two fields.
+  uint64_t round = 0;
+  Standing standing{};
+  Term term;
+  BootId voter{};  // A sequencer's own boot. Two may run under one name, and the leader says which counts.
+  // Only from a leader: its commit index, and the boots of which it needs a majority, its own included.
+  MetaIndex commit;
+  std::vector<BootId> sequencers;
+  LifeId life{};    // Of the entry at `commit`.
+  Timestamp asked;  // The request's.
+};
+
+}  // namespace metalog::wire

@@ -1,0 +1,26 @@
+// How a client finds out that the log was restored from a backup, and has given its numbers to other records.
+#pragma once
+
+#include "common/wire/message.h"
+
+namespace metalog::wire {
+
+// Follows the Hello, and says how far the client has seen the log go, in which life: zeros if not at all. It
+// has no answer. If the log doesn't reach that far, every request of the connection fails with kRestored.
+struct Resume {
+  static constexpr uint8_t kType = 14;
+  uint64_t request = 0;  // This and the timeout are zero. They give it the shape of a request.
+  uint32_t timeout_ms = 0;
+  LifeId life{};
+  SeqNum seq;
+};
+
+// The answers that follow are of this life. It comes unasked, after a Resume and whenever a life begins.
+struct Life {
+  static constexpr uint8_t kType = 15;
+  uint64_t request = 0;  // Zero.
+  LifeId life{};
+  SeqNum tail;
+};
+
+}  // namespace metalog::wire

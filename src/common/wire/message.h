@@ -1,0 +1,55 @@
+// Every connection is a stream of messages: u32 size (of what follows), u8 type, body.
+// A message struct names its type in `kType`. Each family has a range of its own:
+//   1-31 clients, 32-47 engines and shards, 48-63 between replicas, 64-95 following the metalog,
+//   96-111 reports and administration, 112-143 between sequencers, 240-255 connection set-up.
+#pragma once
+
+#include "common/wire/codec.h"
+
+namespace metalog {
+
+inline constexpr size_t kMaxMessageBytes = 16 * kMiB;
+inline constexpr size_t kMessageHeaderBytes = 5;
+
+// A view, valid only during the call that it is passed to.
+struct Message {
+  template <class T>
+  std::optional<T> as() const {
+    return type == T::kType ? decode<T>(body) : std::nullopt;
+  }
+
+  uint8_t type = 0;
+  Bytes body;
+};
+
+// Adds a message's header and room for its body, and returns that room.
+inline char* extend_with_message(Buffer& out, uint8_t type, size_t body_bytes) {
+  char* at = out.extend(kMessageHeaderBytes + body_bytes);
+  store(at, static_cast<uint32_t>(body_bytes + 1));
+  store(at + 4, type);
+  return at + kMessageHeaderBytes;
+}
+
+template <class T>
+void append_message(Buffer& out, const T& message) {
+  encode_at(extend_with_message(out, T::kType, encoded_size(message)), message);
+}
+
+inline void append_message(Buffer& out, const Message& message) {
+  message.body.copy(extend_with_message(out, message.type, message.body.size()), message.body.size());
+}
+
+enum class Framing { kWhole, kPartial, kMalformed };
+
+// Takes the first message off the front of `stream`, if all of it is there.
+[[nodiscard]] inline Framing take_message(Bytes& stream, Message& message) {
+  if (stream.size() < 4) return Framing::kPartial;
+  const size_t size = load<uint32_t>(stream.data());
+  if (size == 0 || size > kMaxMessageBytes) return Framing::kMalformed;
+  if (stream.size() - 4 < size) return Framing::kPartial;
+  message = {load<uint8_t>(stream.data() + 4), Bytes(stream.data() + kMessageHeaderBytes, size - 1)};
+  stream.remove_prefix(4 + size);
+  return Framing::kWhole;
+}
+
+}  // namespace metalog

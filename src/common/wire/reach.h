@@ -1,0 +1,39 @@
+// How loops find out whom they can reach, and tell the leading sequencer.
+#pragma once
+
+#include "common/wire/member.h"
+#include "common/wire/message.h"
+
+namespace metalog::wire {
+
+// Every member answers it.
+struct Probe {
+  static constexpr uint8_t kType = 80;
+  MetaIndex members_index;  // The entry from which the sender has its members.
+};
+
+struct ProbeReply {
+  static constexpr uint8_t kType = 81;
+  std::vector<Member> sequencers;  // Empty, unless the members have changed since the prober's entry.
+};
+
+// From a sequencer that doesn't lead, before its answer to a Subscribe. It only serves to explain an outage.
+struct NotLeading {
+  static constexpr uint8_t kType = 83;
+  bool learner = false;
+  bool hears_leader = false;
+};
+
+// Toward the leading sequencer, whenever it changes and every kPresenceInterval. A storage loop has its
+// reports, so it sends this only to complain and to take that back.
+struct Presence {
+  static constexpr uint8_t kType = 82;
+  Address loop{};
+  Member engine;                     // What an engine's operator calls it. Others leave it empty.
+  std::vector<Address> unreachable;  // Members' loops that it fails to connect to, in rising order.
+  std::string mistake;  // In its configuration, for a person. A sequencer sends this only while it has one.
+};
+
+inline constexpr Duration kPresenceInterval = 1s;
+
+}  // namespace metalog::wire

@@ -1,0 +1,65 @@
+// What storage loops tell the leading sequencer. A report is absolute, so it may be lost, repeated or late.
+#pragma once
+
+#include "common/wire/address.h"
+#include "common/wire/message.h"
+
+namespace metalog {
+
+// A point in a shard's log, between two batches.
+struct Extent {
+  bool operator==(const Extent&) const = default;
+
+  Offset length;
+  Ordinal records;   // How many of those entries are records.
+  Ordinal numbered;  // How many of the records have their sequence numbers stored in those entries.
+};
+
+}  // namespace metalog
+
+namespace metalog::wire {
+
+struct ShardReport {
+  bool operator==(const ShardReport&) const = default;
+
+  ShardId shard = 0;
+  Epoch epoch;     // The newest that the replica has applied. Its log holds no entry that was dead by then.
+  Extent durable;  // Below the ordered length while it catches up.
+  Offset written;  // The log's length, synced or not. Beyond the ordered length, something waits.
+  bool damaged = false;  // Its log awaits repair, or its disk hangs: a poor primary, and no full copy.
+};
+
+// Were the log trimmed before this record, the loop would still need this many bytes of segments.
+struct KeptBytes {
+  SeqNum before;
+  uint64_t bytes = 0;
+};
+
+// What trims leave on a disk.
+struct Untrimmable {
+  uint64_t held_bytes = 0;
+  uint64_t marker_bytes = 0;
+};
+
+// Sent on progress, with the shards that changed, and with all of them every kReportInterval.
+struct Report {
+  static constexpr uint8_t kType = 96;
+  Address replica{};
+  BootId boot{};
+  BootId replaces{};     // The one that the metalog names now, or zero.
+  MetaIndex applied;     // Its State's index. A loop that trails the metalog is a poor primary.
+  bool leaving = false;  // It is about to stop, so its shards should get other primaries now.
+  bool disk_full = false;
+  bool busy = false;  // It has lately made progress, so its next report follows within kBusyReportInterval.
+  uint64_t stored_bytes = 0;
+  // Only with all the shards, and empty unless the retention has a size. `before` rises and `bytes` falls.
+  std::optional<std::vector<KeptBytes>> kept;
+  std::vector<ShardReport> shards;
+  std::optional<Untrimmable> untrimmable;  // Only with all the shards.
+  std::optional<uint64_t> purged;          // Likewise. The disk has no data of so many erasures.
+};
+
+inline constexpr Duration kReportInterval = 40ms;
+inline constexpr Duration kBusyReportInterval = 10ms;
+
+}  // namespace metalog::wire

@@ -1,0 +1,143 @@
+// What engines ask of a shard's replicas, directly or through a relay. Every request is idempotent.
+#pragma once
+
+#include "common/wire/address.h"
+#include "common/wire/hold_change.h"
+#include "common/wire/message.h"
+#include "common/wire/share.h"
+#include "common/wire/tag.h"
+#include "common/wire/timestamp.h"
+
+namespace metalog {
+
+// "This epoch's log is at least this long." The metalog confirms it or kills it.
+struct Claim {
+  Epoch epoch;
+  Offset length;
+};
+
+}  // namespace metalog
+
+namespace metalog::wire {
+
+// Opens each of these messages, so a relay can pass it on unread. A replica echoes it to the sender.
+struct Route {
+  Address engine{};
+  Address replica{};
+  uint64_t token = 0;
+  Timestamp sent;
+  bool congested = false;  // Set by a loop on the way that has too long a queue.
+};
+
+struct ShardAppend {
+  static constexpr uint8_t kType = 32;
+  Route route;
+  Address primary{};  // If the route ends at another replica, that one passes this on, and the answer back.
+  ShardId shard = 0;
+  Epoch epoch;  // As the engine knows it. A primary that hasn't seen this epoch yet keeps the request.
+  // The trim point at some moment before the call began. A trim can remove the record that another attempt
+  // made or was refused for, so the primary admits this only if no record from here on has had its ID.
+  SeqNum since;
+  // How far the engine knew tags to be forgotten. A later forgetting can remove the reason why another copy
+  // was refused, so `if_last=0` must hold without it too. The primary waits until it knows of both points.
+  SeqNum forgotten_before;
+  // The ID came as a quoted Idempotency-Key. Versions up to 0.2.0 stored those with their quotes, so a
+  // record with that spelling has the same ID.
+  bool id_was_quoted = false;
+  // The primary judges this once it has applied that sequence number, which must be ordered already.
+  // SeqNum::max() is a condition that can't hold, so only the request ID is looked up.
+  std::optional<SeqNum> if_last;
+  Bytes records;      // Within the limits.
+  uint32_t life = 0;  // The engine's, in short. A replica in another life of the log refuses the request.
+  // A command has one record that is never appended, whose data is a kGiveUp's point. Its `if_last` is the
+  // tail when the call began, and it is answered with kAppended and a claim.
+  HoldChange hold{};
+};
+
+enum class AppendStatus : uint8_t {
+  kAppended,
+  kDuplicate,
+  kIdReused,
+  // Only a hint. Once the claim is settled, a strong read decides. `seq` is the tag's last record as the
+  // primary saw it, or SeqNum::max() if that has no number yet.
+  kConflict,
+  kNotPrimary,
+  kOverloaded,
+  kDiskFull,
+  kTrimmed,  // A trim has taken the ID's record, or the start of the batch. `seq` is a record with an ID of
+             // it.
+  kTooOld,   // The primary no longer knows all IDs from `since` on.
+  kTooMuchHeld,
+  kErased,  // `seq` is the erased record that had one of the IDs.
+};
+
+struct ShardAppendReply {
+  static constexpr uint8_t kType = 33;
+  Route route;
+  AppendStatus status{};
+  SeqNum seq;             // The record's, if it is ordered already. That is a fact, and needs no claim.
+  Claim claim;            // Otherwise the status holds if this gets ordered,
+  Ordinal ordinal;        // and this is the record.
+  SeqNum trimmed_before;  // With kTrimmed and kTooOld.
+};
+
+// As a fetch's `min_through`, only toward a relay: it takes a fence, and puts that here.
+inline constexpr SeqNum kThroughNextFence = SeqNum::max();
+
+struct ShardScan {
+  Share share;
+  bool batches = false;  // As in wire::Scan.
+};
+
+struct Fetch {
+  static constexpr uint8_t kType = 34;
+  Route route;
+  ShardId shard = 0;
+  TagKey tag;  // Or kWholeShard.
+  SeqNum after;
+  SeqNum upto = SeqNum::max();
+  SeqNum min_through;  // The replica waits, for a while, until it can answer at least this far.
+  uint32_t limit = 0;
+  uint32_t limit_bytes = 0;  // The answer ends at the first record that takes it past this.
+  bool backward = false;
+  ShortBytes id;      // If not empty, `id_seq` is wanted. With a limit of 0, `items` is then that record.
+  uint32_t life = 0;  // As an append's.
+  bool lists_held = false;  // Then `tag` is a cursor, `id` a prefix, and `items` will be a HeldPage.
+  // Only with kWholeShard. Then `limit` is unused, and `id` is a prefix that one of a record's tags must
+  // have.
+  std::optional<ShardScan> scan;
+};
+
+enum class FetchStatus : uint8_t {
+  kOk,
+  kTrimmed,      // The answer would have included a trimmed record.
+  kUnavailable,  // Catching up, damaged or overloaded: ask another replica.
+  kTooLarge,     // The tag's first record alone exceeds `limit_bytes`.
+  kQueued,       // It waits for the disk, and another reply will follow.
+};
+
+// The exact answer at the snapshot min(upto, through). It holds only ordered records.
+struct FetchReply {
+  static constexpr uint8_t kType = 35;
+  Route route;
+  FetchStatus status{};
+  SeqNum through;
+  // Unless `open_links`, the tag gains no record past `through` from the entries below this length. So
+  // the answer also holds at any later cut that the part of this claim that isn't dead reaches.
+  Claim clear;
+  bool open_links = false;  // The tag may gain a record by another shard's cut, with no fingerprint here.
+  MetaIndex trim_index;     // The newest trim that the answer reflects,
+  SeqNum trimmed_before;    // and its point.
+  SeqNum kept_from;         // For a tag: the same, or lower if a hold keeps trimmed records.
+  // The tag's newest trimmed record, if a backward fetch got that far, or the status is kTrimmed. Then it may
+  // also be the newest erased one that the answer would have had.
+  SeqNum last_trimmed;
+  SeqNum id_seq;           // The kept record with the request ID, or zero.
+  bool more = false;       // Forward: the snapshot has more. Backward: it may have.
+  bool from_disk = false;  // It waited for the disk, so its delay says nothing of the load.
+  // For kWholeShard, in place of `more`: the next fetch's `after`, or going backward its `upto`.
+  std::optional<SeqNum> cut_at;
+  Bytes items;
+};
+
+}  // namespace metalog::wire

@@ -1,1 +1,0 @@
-metalog_library(dispatcher metalog_actor metalog_json)

@@ -1,1 +1,0 @@
-metalog_library(http metalog_dispatcher metalog_json metalog_runtime)

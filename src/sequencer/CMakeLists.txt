@@ -1,1 +1,0 @@
-metalog_library(sequencer metalog_ordering)

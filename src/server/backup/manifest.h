@@ -1,0 +1,63 @@
+// What a backup's folder holds. docs/formats/backup.md has the layout.
+#pragma once
+
+#include <utility>
+
+#include "common/actor/disk.h"
+#include "server/ordering/state.h"
+#include "server/storage/replica/messages.h"
+
+namespace metalog::backup {
+
+// Of the newest finished backup, and of what an unfinished one has copied so far.
+inline constexpr const char* kManifestName = "manifest";
+inline constexpr const char* kDraftName = "draft";
+
+// A file of chunks. It may be longer than this says, if a backup was interrupted while it wrote there.
+struct Piece {
+  std::string name(ShardId shard) const;
+
+  uint64_t id = 0;  // Random.
+  uint64_t size_bytes = 0;
+  uint64_t checksum = 0;  // The last chunk's, which covers all before it.
+  Offset end;             // Of its last batch, or in bytes of its part of the held file. Zero for markers.
+  uint64_t erasures = 0;  // It has no data of so many.
+};
+
+struct ShardManifest {
+  Offset end() const { return log.empty() ? base.extent.length : log.back().end; }
+  uint64_t size_bytes() const;
+  // These count through all three lists.
+  size_t piece_count() const { return markers.size() + held.size() + log.size(); }
+  const Piece& piece(size_t number) const;
+  Piece& piece(size_t number) { return const_cast<Piece&>(std::as_const(*this).piece(number)); }
+
+  storage::Landmark base;
+  // One replica's markers, held file and kept fates stand in for the log below the base.
+  storage::SavedHolds holds;
+  storage::SavedFates fates;
+  std::vector<Piece> markers;
+  std::vector<Piece> held;
+  std::vector<Piece> log;  // With no gap. The first may begin below the base.
+};
+
+struct Manifest {
+  uint64_t size_bytes() const;
+
+  ClusterId cluster{};
+  // It is at least as new as the state of any replica that gave a part of the pieces. In a finished backup it
+  // is the cut: every shard's log ends at its ordered length.
+  State state;
+  std::vector<ShardManifest> shards;
+};
+
+// These block. Reading fails with ENOENT if the file is missing, EBADMSG if it is damaged, and EPROTO if it
+// is of another version.
+Result<Manifest> read_manifest(Disk& folder, const std::string& name);
+Status write_manifest(Disk& folder, const std::string& name, const Manifest& manifest);
+// The finished backup, or why the folder has none.
+Result<Manifest> read_finished(Disk& folder);
+// Makes this the folder's finished backup, and deletes the pieces that it doesn't need.
+Status finish(Disk& folder, const Manifest& manifest);
+
+}  // namespace metalog::backup

@@ -1,0 +1,34 @@
+// Makes one loop's folder from a finished backup. The cluster may have other members than the one that was
+// copied. docs/protocol/backup.md has the rules.
+#pragma once
+
+#include <functional>
+
+#include "server/backup/manifest.h"
+#include "server/sequencer/sequencer.h"
+#include "server/storage/storage.h"
+
+namespace metalog {
+
+// The cut, and after it a new life of the log with these members. Every host that restores the same backup
+// with the same configuration gets the same State.
+Result<State> restored_state(const State& cut, const SequencerOptions& options);
+
+struct RestoreOptions {
+  // These must outlive the actor. Only blocking reads touch the backup's folder.
+  Disk& folder;
+  const backup::Manifest& manifest;
+  const State& state;  // From `restored_state`.
+
+  SequencerOptions sequencer;
+  StorageOptions storage;
+  // These run on the loop. After a success all is durable. After a failure the loop's folder must not be
+  // used.
+  std::function<void(uint64_t read_bytes)> on_progress;
+  std::function<void(Status)> on_end;
+};
+
+// The Env has the address of the sequencer or the storage loop, and an empty folder.
+std::unique_ptr<Actor> make_restore(Env& env, const RestoreOptions& options);
+
+}  // namespace metalog

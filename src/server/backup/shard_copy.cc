@@ -1,0 +1,273 @@
+#include "server/backup/shard_copy.h"
+
+#include "common/base/backoff.h"
+#include "server/backup/pieces.h"
+#include "server/storage/erase/redaction.h"
+
+namespace metalog::backup {
+namespace {
+
+constexpr Duration kFirstTimeout = 200ms;
+constexpr unsigned kMaxDoublings = 4;
+// After an answer that brought nothing.
+constexpr Duration kFirstPause = 10ms;
+// Markers come from one replica, which says nothing once it has deleted the log that follows them.
+constexpr unsigned kMarkerTries = 4;
+constexpr unsigned kQuietDoublings = 3;
+constexpr unsigned kMaxOvertaken = 16;
+// A short answer may have cost as much as a long one: a page of the index, or a read of the disk.
+constexpr uint32_t kLeastShareOfChunk = 8;
+
+Address replica_after(const ShardState& shard, Address previous) {
+  CHECK(!shard.replicas.empty());
+  const size_t at = std::ranges::find(shard.replicas, previous) - shard.replicas.begin();
+  return shard.replicas[(at + 1) % shard.replicas.size()];
+}
+
+std::string encode_redacted(std::vector<Batch> batches, const storage::Redactor& redactor) {
+  std::vector<std::string> redacted(batches.size());
+  for (size_t i = 0; i < batches.size(); ++i) batches[i] = redactor.clean(batches[i], redacted[i]);
+  return encoded(batches);
+}
+
+}  // namespace
+
+Time ShardCopy::poll(Offset target) {
+  target_ = target;
+  if (!job_.running() && stage_ == Stage::kChecking) check_next_piece();
+  if (!job_.running() && stage_ == Stage::kMarkers && markers_.has_held) end_markers();
+  if (job_.running()) return kNever;
+  if (stage_ == Stage::kLog && manifest_.end() >= target_) {
+    asked_ = false;
+    if (const auto number = first_unredacted()) redact(*number);
+    return kNever;
+  }
+  if (shared_.env.now >= ask_at_) ask();
+  return ask_at_;
+}
+
+// What is damaged is copied again. The log after a damaged piece is of no use, nor is any without its base.
+void ShardCopy::check_next_piece() {
+  if (checked_ >= manifest_.piece_count()) return enter(Stage::kProbing);
+  const Piece piece = manifest_.piece(checked_);
+  const size_t base_pieces = manifest_.piece_count() - manifest_.log.size();
+  // What it has of erasures that the metalog has forgotten can't be found any more.
+  if (checked_ >= manifest_.markers.size() && piece.erasures < shared_.state.erasures().forgotten()) {
+    manifest_ = {};
+    return enter(Stage::kProbing);
+  }
+  const auto check = shared_.options.reread ? check_piece : check_piece_size;
+  job_.start(
+      [&folder = shared_.env.disk(), check, shard = shard_, piece] { return check(folder, shard, piece); },
+      [this, base_pieces, piece](const Status& status) {
+        shared_.progressed_at = shared_.env.now;
+        if (status) {
+          shared_.progress.checked_bytes += piece.size_bytes;
+          ++checked_;
+          return;
+        }
+        shared_.env.log(Severity::kWarning, status.failure().message + ", so it is copied again");
+        if (checked_ < base_pieces) {
+          manifest_ = {};
+        } else {
+          manifest_.log.resize(checked_ - base_pieces);
+        }
+      });
+}
+
+std::optional<size_t> ShardCopy::first_unredacted() const {
+  if (!shared_.at_cut || shared_.at_cut->count() == 0) return std::nullopt;
+  for (size_t number = manifest_.markers.size(); number < manifest_.piece_count(); ++number) {
+    if (manifest_.piece(number).erasures < shared_.at_cut->count()) return number;
+  }
+  return std::nullopt;
+}
+
+void ShardCopy::redact(size_t number) {
+  const auto piece = std::make_shared<Piece>(manifest_.piece(number));
+  if (piece->erasures < shared_.at_cut->forgotten())
+    return shared_.fail({"too many tags were erased while the backup was being taken"});
+  const size_t among_held = number - manifest_.markers.size();
+  const bool is_held = among_held < manifest_.held.size();
+  const uint64_t begin = is_held && among_held > 0 ? manifest_.held[among_held - 1].end.value : 0;
+  const auto redact = [erasures = shared_.at_cut, cluster = shared_.env.cluster, is_held, begin](
+                          Bytes body, uint64_t position) {
+    const storage::Redactor redactor(*erasures, cluster);
+    if (std::string frames; is_held)
+      return std::string(redactor.clean_frames(body, begin + position, frames));
+    const auto batches = decode<std::vector<Batch>>(body);
+    return batches ? encode_redacted(*batches, redactor) : std::string(body);
+  };
+  job_.start([&folder = shared_.env.disk(), shard = shard_, piece, id = shared_.env.random.next(),
+              redact] { return redact_piece(folder, shard, *piece, id, redact); },
+             [this, piece, number, erasures = shared_.at_cut->count()](const Status& status) {
+               if (!status) return shared_.fail(status.failure());
+               piece->erasures = erasures;
+               manifest_.piece(number) = *piece;
+               shared_.progressed_at = shared_.env.now;
+             });
+}
+
+void ShardCopy::enter(Stage stage) {
+  stage_ = stage;
+  asked_ = false;
+  failures_ = 0;
+}
+
+// A follower spares the primary, and the rate is for each loop, so the shards spread out.
+void ShardCopy::choose_first_source() {
+  const ShardState& shard = shared_.state.shard(shard_);
+  source_ = std::ranges::min(shard.replicas, {}, [&](Address replica) {
+    return std::pair(replica == shard.primary, shared_.first_sources[replica]);
+  });
+  ++shared_.first_sources[source_];
+}
+
+void ShardCopy::ask() {
+  if (source_ == Address{}) choose_first_source();
+  if (asked_) try_elsewhere();
+  storage::BackupPull pull{shard_, shared_.state.lives().current_in_short()};
+  const ShardManifest& next = markers_.next;
+  if (stage_ == Stage::kMarkers && markers_.cursor) {
+    pull.request = storage::PullMarkers{shard_, next.base.extent.length, *markers_.cursor};
+  } else if (stage_ == Stage::kMarkers) {
+    pull.request = storage::PullHeld{shard_, next.base.extent.length, next.holds.file.number,
+                                     next.holds.file.size_bytes};
+  } else if (stage_ == Stage::kProbing) {
+    pull.request = storage::Pull{shard_, manifest_.base.extent.length, 0};
+  } else {
+    pull.request = storage::Pull{shard_, manifest_.end(), shared_.options.chunk_bytes};
+  }
+  shared_.env.send(source_, pull);
+  asked_ = true;
+  ask_at_ = shared_.env.now + doubled(kFirstTimeout, failures_ / 2, kMaxDoublings);
+}
+
+void ShardCopy::try_elsewhere() {
+  ++failures_;
+  if (stage_ == Stage::kMarkers && failures_ < kMarkerTries) return;
+  if (stage_ == Stage::kMarkers) stage_ = Stage::kProbing;
+  source_ = replica_after(shared_.state.shard(shard_), source_);
+}
+
+// The shards that a loop serves line up behind each other, so together they keep to the rate.
+void ShardCopy::answered(Address from, size_t size_bytes) {
+  const BackupOptions& options = shared_.options;
+  const uint64_t cost = std::max<uint64_t>(size_bytes, options.chunk_bytes / kLeastShareOfChunk);
+  const unsigned doublings = options.speeds_up ? overtaken_ + (shared_.quiet ? kQuietDoublings : 0) : 0;
+  Time& rested_at = shared_.rested_at[from];
+  rested_at = std::max(rested_at, shared_.env.now) +
+              Duration(1s) * cost / options.bytes_per_second / (1 << doublings);
+  ask_at_ = rested_at;
+  asked_ = false;
+}
+
+void ShardCopy::on_pulled(Address from, const storage::Pulled& pulled, size_t size_bytes) {
+  const bool probed = stage_ == Stage::kProbing && pulled.from == manifest_.base.extent.length;
+  const bool continues = stage_ == Stage::kLog && pulled.from == manifest_.end();
+  if (job_.running() || (!probed && !continues)) return;
+  answered(from, size_bytes);
+  if (pulled.base && pulled.base->extent.length > pulled.from) {
+    // New markers also let the folder drop what is trimmed, which pays once that is most of it.
+    const Offset base = pulled.base->extent.length;
+    const bool gap = base > manifest_.end();
+    if (gap || base - pulled.from > manifest_.end() - base) return begin_markers(from, *pulled.base);
+  }
+  if (probed) return enter(Stage::kLog);
+  take_batches(pulled);
+}
+
+// A replica's newest batches may yet die with their epoch, and those past the target may lie past the cut.
+void ShardCopy::take_batches(const storage::Pulled& pulled) {
+  std::vector<Batch> batches;
+  Offset end = manifest_.end();
+  for (const Batch& batch : pulled.batches) {
+    if (batch.first != end || batch.end() > std::min(pulled.settled, target_)) break;
+    batches.push_back(batch);
+    end = batch.end();
+  }
+  if (batches.empty()) {
+    try_elsewhere();
+    ask_at_ = std::max(ask_at_, shared_.env.now + doubled(kFirstPause, failures_, kMaxDoublings));
+    return;
+  }
+  failures_ = 0;
+  shared_.progress.copied_entries += end - manifest_.end();
+  write(manifest_.log, encode_redacted(batches, {shared_.state.erasures(), shared_.env.cluster}), end);
+}
+
+void ShardCopy::begin_markers(Address source, const storage::Landmark& base) {
+  if (stage_ == Stage::kLog && ++overtaken_ > kMaxOvertaken) {
+    shared_.fail({text("shard ", shard_, " is trimmed faster than it is copied")});
+  }
+  // A held file only grows, so the folder's copy serves again if it is of this replica's present file.
+  markers_ = {.next = {.base = base, .holds = manifest_.holds, .held = manifest_.held}};
+  source_ = source;
+  enter(Stage::kMarkers);
+}
+
+void ShardCopy::on_markers(Address from, const storage::PulledMarkers& page, size_t size_bytes) {
+  if (stage_ != Stage::kMarkers || job_.running() || from != source_) return;
+  if (page.base != markers_.next.base.extent.length || page.cursor != markers_.cursor) return;
+  answered(from, size_bytes);
+  failures_ = 0;
+  shared_.progressed_at = shared_.env.now;
+  markers_.cursor = page.next;
+  markers_.before = std::max(markers_.before, page.before);
+  std::vector<Marker>& unwritten = markers_.unwritten;
+  unwritten.insert(unwritten.end(), page.markers.begin(), page.markers.end());
+  if (!unwritten.empty() &&
+      (!page.next || unwritten.size() * sizeof(Marker) >= shared_.options.chunk_bytes)) {
+    write(markers_.next.markers, encoded(std::exchange(unwritten, {})), Offset());
+  }
+}
+
+void ShardCopy::on_held(Address from, const storage::PulledHeld& page, size_t size_bytes) {
+  ShardManifest& next = markers_.next;
+  if (stage_ != Stage::kMarkers || job_.running() || from != source_ || markers_.cursor || markers_.has_held)
+    return;
+  // A late page may be of a time when the replica had carried less than the markers leave out.
+  if (page.base != next.base.extent.length || page.holds.points.carried < markers_.before) return;
+  const bool same_file = page.holds.file.number == next.holds.file.number;
+  if (page.from != (same_file ? next.holds.file.size_bytes : 0)) return;
+  answered(from, size_bytes);
+  failures_ = 0;
+  if (!same_file) next.held.clear();
+  next.holds = page.holds;
+  next.fates = page.fates;
+  next.holds.file.size_bytes = page.from + page.frames.size();
+  markers_.has_held = page.is_last();
+  std::string redacted;
+  const Bytes frames = storage::Redactor(shared_.state.erasures(), shared_.env.cluster)
+                           .clean_frames(page.frames, page.from, redacted);
+  if (!frames.empty()) write(next.held, std::string(frames), Offset(next.holds.file.size_bytes));
+}
+
+void ShardCopy::end_markers() {
+  CHECK(markers_.unwritten.empty() && markers_.next.base.extent.length > manifest_.base.extent.length);
+  markers_.next.log = std::move(manifest_.log);
+  manifest_ = std::move(markers_.next);
+  std::erase_if(manifest_.log,
+                [this](const Piece& piece) { return piece.end <= manifest_.base.extent.length; });
+  enter(Stage::kLog);
+}
+
+void ShardCopy::write(std::vector<Piece>& pieces, std::string body, Offset end) {
+  const bool fresh = pieces.empty() || pieces.back().id != open_piece_ ||
+                     pieces.back().size_bytes >= shared_.options.piece_bytes;
+  const auto piece = std::make_shared<Piece>(fresh ? Piece{shared_.env.random.next()} : pieces.back());
+  piece->end = end;
+  if (fresh) piece->erasures = shared_.state.erasures().count();
+  const uint64_t size_before = piece->size_bytes;
+  job_.start([&folder = shared_.env.disk(), shard = shard_, piece,
+              body = std::move(body)] { return append_chunk(folder, shard, *piece, body); },
+             [this, &pieces, piece, fresh, size_before](const Status& status) {
+               if (!status) return shared_.fail(status.failure());
+               (fresh ? pieces.emplace_back() : pieces.back()) = *piece;
+               open_piece_ = piece->id;
+               shared_.progress.copied_bytes += piece->size_bytes - size_before;
+               shared_.progressed_at = shared_.env.now;
+             });
+}
+
+}  // namespace metalog::backup

@@ -1,0 +1,94 @@
+// Brings a backup's copy of one shard up to date, from any of its replicas.
+#pragma once
+
+#include <map>
+
+#include "server/backup/backup.h"
+#include "server/backup/job.h"
+#include "server/backup/manifest.h"
+
+namespace metalog::backup {
+
+// What the copies of all shards share.
+struct Shared {
+  void fail(const Failure& why) { failure = failure.value_or(why); }
+
+  Env& env;
+  const BackupOptions& options;
+  const State& state;
+  std::map<Address, Time> rested_at;        // When a storage loop has made up for what it has sent.
+  std::map<Address, size_t> first_sources;  // For how many shards a loop was asked first.
+  bool quiet = false;                       // Few records are being appended.
+  std::shared_ptr<const Erasures> at_cut;   // Null until there is a cut.
+  BackupProgress progress;
+  Time progressed_at = env.now;
+  std::optional<Failure> failure;
+};
+
+class ShardCopy {
+ public:
+  ShardCopy(Shared& shared, ShardId shard, ShardManifest manifest)
+      : shared_(shared), shard_(shard), manifest_(std::move(manifest)), job_(shared.env) {}
+
+  // All that this names is durable, and the markers are whole.
+  const ShardManifest& manifest() const { return manifest_; }
+  // Whether it needs nothing but more of the log. A cut counts only if this was so before it was asked for,
+  // and has been ever since.
+  bool has_markers() const { return stage_ == Stage::kLog; }
+  bool reaches(Offset length) const {
+    return has_markers() && !job_.running() && manifest_.end() == length && !first_unredacted();
+  }
+
+  void on_pulled(Address from, const storage::Pulled& pulled, size_t size_bytes);
+  void on_markers(Address from, const storage::PulledMarkers& page, size_t size_bytes);
+  void on_held(Address from, const storage::PulledHeld& page, size_t size_bytes);
+  // It copies the log up to `target`, which is an ordered length. Returns when to call it again.
+  Time poll(Offset target);
+
+ private:
+  enum class Stage {
+    kChecking,  // The pieces that the folder had.
+    kProbing,   // Asks a replica whether the log still begins at the copy's base.
+    kMarkers,   // Copies the markers for a newer base, and then the held file.
+    kLog,
+  };
+
+  struct MarkerCopy {
+    ShardManifest next;  // With no log. Its held file has the size that is copied.
+    std::optional<TagKey> cursor = TagKey{};
+    std::vector<Marker> unwritten;
+    SeqNum before;  // Every marker is below this.
+    bool has_held = false;
+  };
+
+  void check_next_piece();
+  // The number of the first piece that may have data which is erased as of the cut.
+  std::optional<size_t> first_unredacted() const;
+  void redact(size_t number);
+  void enter(Stage stage);
+  void begin_markers(Address source, const storage::Landmark& base);
+  void end_markers();
+  void take_batches(const storage::Pulled& pulled);
+  void write(std::vector<Piece>& pieces, std::string body, Offset end);
+  void choose_first_source();
+  void ask();
+  void answered(Address from, size_t size_bytes);
+  void try_elsewhere();
+
+  Shared& shared_;
+  const ShardId shard_;
+  ShardManifest manifest_;
+  Job job_;
+  Stage stage_ = Stage::kChecking;
+  size_t checked_ = 0;  // Pieces.
+  MarkerCopy markers_;
+  uint64_t open_piece_ = 0;  // A piece of an earlier backup never changes.
+  Offset target_;
+  Address source_{};
+  bool asked_ = false;
+  Time ask_at_{};
+  unsigned failures_ = 0;  // In a row.
+  unsigned overtaken_ = 0;
+};
+
+}  // namespace metalog::backup

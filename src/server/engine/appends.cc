@@ -1,0 +1,453 @@
+#include "server/engine/appends.h"
+
+#include <algorithm>
+
+namespace metalog::engine {
+namespace {
+
+using wire::AppendStatus;
+using wire::ErrorCode;
+
+// More would only queue behind what the path hasn't taken yet.
+constexpr size_t kMaxBacklogBytes = 8 * kMiB;
+constexpr Duration kTimeForEachKiB = 20us;
+// A record with links gets its claim only after a cut has ordered those.
+constexpr Duration kLinkingTime = 16ms;
+
+RecordView first_of(Bytes valid_records) {
+  RecordView first;
+  CHECK(take_record(valid_records, first));
+  return first;
+}
+
+}  // namespace
+
+Appends::Appends(const Context& context, Reads& reads, bool network_repeats)
+    : context_(context),
+      reads_(reads),
+      network_repeats_(network_repeats),
+      slots_(Pool::kAppends, static_cast<uint32_t>(context.env.random.next())),
+      fencing_(context.feed),
+      plain_credits_(context.env),
+      linked_credits_(context.env),
+      batch_credits_(context.env) {}
+
+void Appends::start(const Caller& caller, const wire::Append& request) {
+  ++started_;
+  context_.env.peers.earn();
+  Append& append = slots_.acquire();
+  static_cast<AppendState&>(append) = {.caller = caller,
+                                       .tag = tag_key(context_.env.cluster, first_of(request.records).tag),
+                                       .if_last = request.if_last,
+                                       .tail_at_start = context_.state().tail()};
+  context_.clients.track(append.caller, append.token);
+  append.records.append(request.records);
+  const Buffer& upcoming = slots_.upcoming().records;
+  prefetch_memory(upcoming.view().data(), std::min(upcoming.capacity(), request.records.size()));
+  RecordView record;
+  for (Bytes rest = request.records; take_record(rest, record);) {
+    size_t copies = 1;
+    record.for_each_also([&](Bytes /*tag*/) { ++copies; });
+    append.cost += copies * (Credits::kRequestCost + record.bytes.size());
+    append.further_tags += copies - 1;
+  }
+  CHECK(caller.since != SeqNum());
+  const State& state = context_.state();
+  if (context_.founded() && !is_command(caller.hold) && append.if_last <= state.tail() &&
+      caller.since <= state.trims().before)
+    return send(append);
+  fencing_.add(append.token);
+  set_timer(append, kNever);
+}
+
+void Appends::start(Caller caller, const wire::Release& request) {
+  caller.hold = request.before ? wire::HoldChange::kGiveUp : wire::HoldChange::kEnd;
+  caller.since = SeqNum(1);
+  Buffer stand_in;
+  append_record(stand_in, request.tag, "-", {}, encoded(request.before.value_or(SeqNum())));
+  start(caller, wire::Append{.if_last = request.upto, .records = stand_in.view()});
+}
+
+// A point past the tail would reach records that are younger than the call.
+void Appends::send_command(Append& append) {
+  const SeqNum tail = context_.state().tail();
+  const SeqNum before = decode<SeqNum>(first_of(append.records.view()).data).value_or(SeqNum());
+  if (before > tail + 1 || append.if_last > tail) {
+    const std::string what =
+        before > tail + 1 ? text("`before` is ", before) : text("`upto` is ", *append.if_last);
+    return refuse(append, {ErrorCode::kBeyondTail, text(what, ", but the log ends at ", tail), tail});
+  }
+  append.if_last = append.if_last.value_or(tail);
+  send(append);
+}
+
+void Appends::on_fence(Append& append) {
+  if (is_command(append.caller.hold)) return send_command(append);
+  const SeqNum trimmed_before = context_.state().trims().before;
+  if (append.stage == Stage::kFencing) {
+    if (append.caller.since > trimmed_before) {
+      return refuse(append,
+                    {ErrorCode::kInvalid, text("`since` is ", append.caller.since,
+                                               ", but the log is trimmed only before ", trimmed_before)});
+    }
+    // No record had that number when the request began. A retry of one that won is still a duplicate.
+    append.impossible = append.if_last > context_.state().tail();
+    return send(append);
+  }
+  if (append.stage != Stage::kConfirming) return;
+  if (append.answer.seq >= trimmed_before) return confirm(append, trimmed_before);
+  check_held(append);
+}
+
+void Appends::check_held(Append& append) {
+  append.stage = Stage::kConfirmingHeld;
+  reads_.check(append.token, append.tag, first_of(append.records.view()).id, append.caller.deadline);
+}
+
+void Appends::confirm(Append& append, SeqNum trimmed_before) {
+  const SeqNum seq = append.answer.seq;
+  if (context_.state().erasures().covers(append.tag, seq)) return refuse_as_erased(append, seq);
+  // After a trim of its own record, the ID may belong to someone else's.
+  const bool own =
+      append.appended && seq > append.tail_at_start && trimmed_before <= append.tail_at_start + 1;
+  if (append.answer.status == AppendStatus::kDuplicate) return acknowledge(append, !own);
+  refuse(append,
+         {ErrorCode::kIdReused, text("record ", seq, " has this tag and request ID, but other content"), seq,
+          may_have_lost_record(append, trimmed_before) && seq > append.tail_at_start});
+}
+
+void Appends::await_answer(Append& append) {
+  append.stage = Stage::kSent;
+  append.resting = false;
+  const auto transfer = kTimeForEachKiB * static_cast<int64_t>(append.records.size() / kKiB);
+  const Duration timeout = context_.env.peers.timeout(Role::kStorage, append.timeouts) + kLinkingTime;
+  set_timer(append, append.sent_at + timeout + transfer);
+}
+
+void Appends::send(Append& append) {
+  Env& env = context_.env;
+  append.sent_at = env.now;
+  append.shard = context_.state().home_of(append.tag);
+  if (!credits_for(append).borrow(append.shard, append.loan, append.cost, append.caller.client,
+                                  append.token)) {
+    append.stage = Stage::kWantsCredit;
+    return set_timer(append, kNever);
+  }
+  await_answer(append);
+
+  const ShardState& shard = context_.state().shard(append.shard);
+  append.epoch = shard.epoch;
+  if (shard.epoch == Epoch()) return;
+  const Address entrance =
+      append.timeouts == 0
+          ? context_.router.entrance(append.shard, append.sends == 0 && append.further_tags == 0)
+          : shard.primary;
+  if (append.timeouts == 0) append.door = entrance == shard.primary ? Address() : entrance;
+  const Address path = context_.router.path_to(entrance, append.timeouts);
+  if (append.sends > 0 && env.backlog_bytes(path) > kMaxBacklogBytes) return;
+  env.send(path, wire::ShardAppend{.route = context_.router.route(entrance, append.token),
+                                   .primary = shard.primary,
+                                   .shard = append.shard,
+                                   .epoch = shard.epoch,
+                                   .since = append.caller.since,
+                                   .forgotten_before = context_.state().trims().forgotten_before(),
+                                   .id_was_quoted = append.caller.id_was_quoted,
+                                   .if_last = append.impossible ? SeqNum::max() : append.if_last,
+                                   .records = append.records.view(),
+                                   .life = context_.state().lives().current_in_short(),
+                                   .hold = append.caller.hold});
+  resent_ += append.sends > 0 ? 1 : 0;
+  if (append.further_tags == 0) env.peers.asked(entrance);
+  env.trace.request("append sent", env.self, append.token, env.now);
+  append.sends += append.sends < UINT16_MAX ? 1 : 0;
+}
+
+// Sends it again, and at once unless that has happened several times.
+void Appends::back_off(Append& append) {
+  if (append.sends < 4) return send(append);
+  append.stage = Stage::kSent;
+  append.resting = true;
+  set_timer(append,
+            context_.env.now + context_.env.random.between(1ms, 1ms * std::min<int>(append.sends, 20)));
+}
+
+// Overload can make primaries look dead. If each failover brought all appends again, the next would follow.
+void Appends::send_to_new_primary(Append& append) {
+  append.timeouts = 0;
+  const bool first = append.sends == 0 || !std::exchange(append.met_failover, true);
+  if (first || context_.env.peers.may_repeat(append.sent_at)) return send(append);
+  append.stage = Stage::kSent;
+  set_timer(append, context_.env.peers.next_try(append.sent_at));
+}
+
+void Appends::on_reply(const wire::ShardAppendReply& reply) {
+  Append* append = slots_.find(reply.route.token);
+  // While it holds a claim, another answer could only say the same, or call its own record a duplicate.
+  if (append == nullptr || append->stage != Stage::kSent || append->sends == 0) return;
+  context_.env.trace.request("claimed", context_.env.self, append->token, context_.env.now);
+  if (append->door != Address() && reply.route.replica != append->door)
+    context_.env.peers.failed(append->door);
+  if (reply.status > AppendStatus::kConflict) return on_refusal(*append, reply);
+
+  append->answer = reply;
+  if (reply.seq != SeqNum() && reply.status != AppendStatus::kConflict) return on_numbered(*append);
+  append->stage = Stage::kClaimed;
+  set_timer(*append, kNever);
+  if (settle(*append)) return;
+  std::vector<Claimed>& claims = claims_[append->shard];
+  if (claims.size() > 2 * slots_.size()) {  // A stalled shard keeps the claims of requests that timed out.
+    claim_count_ -=
+        std::erase_if(claims, [&](const Claimed& claimed) { return !slots_.find(claimed.token); });
+  }
+  claims.push_back({append->token, reply.claim});
+  ++claim_count_;
+}
+
+void Appends::on_refusal(Append& append, const wire::ShardAppendReply& reply) {
+  const AppendStatus status = reply.status;
+  if (status == AppendStatus::kTrimmed) return refuse_as_trimmed(append, reply.seq, reply.trimmed_before);
+  if (status == AppendStatus::kErased) return refuse_as_erased(append, reply.seq);
+  const bool maybe_applied = has_other_copies(append);
+  if (status == AppendStatus::kOverloaded) {
+    credits_for(append).repay(append.shard, append.loan, true);
+    refuse(append,
+           {ErrorCode::kOverloaded, text("shard ", append.shard, " is overloaded"), {}, maybe_applied});
+  } else if (status == AppendStatus::kDiskFull) {
+    refuse(append, {ErrorCode::kDiskFull,
+                    text("shard ", append.shard, " has no disk space left; trim the log or add storage"),
+                    {},
+                    maybe_applied});
+  } else if (status == AppendStatus::kTooMuchHeld) {
+    refuse(append,
+           {ErrorCode::kDiskFull,
+            text("held records take half of shard ", append.shard,
+                 "'s disk, so it holds no further tag; release tags and trim the log, or add storage"),
+            {},
+            maybe_applied});
+  } else if (status == AppendStatus::kTooOld) {
+    ++met_trim_;
+    // Sent again it has a new date, which is safe unless a copy may have made a record.
+    refuse(append, {ErrorCode::kTrimmed,
+                    "so much was trimmed while the append was on its way that it can't be told from a repeat",
+                    reply.trimmed_before, maybe_applied, !maybe_applied});
+  }
+}
+
+bool Appends::may_have_made(const Append& append, SeqNum record) const {
+  return has_other_copies(append) && record > append.tail_at_start;
+}
+
+// No copy can be admitted from now on, but one may have made that record.
+void Appends::refuse_as_trimmed(Append& append, SeqNum record, SeqNum trimmed_before) {
+  ++met_trim_;
+  refuse(append, {ErrorCode::kTrimmed,
+                  text("this tag and request ID were appended before, and the log is now trimmed before ",
+                       trimmed_before),
+                  trimmed_before, may_have_made(append, record)});
+}
+
+// Clients date their next appends by the error's point, so that is the log's and not the tag's.
+void Appends::refuse_as_erased(Append& append, SeqNum record) {
+  refuse(append, {ErrorCode::kTrimmed, text("record ", record, " had this tag and request ID, and is erased"),
+                  context_.state().trims().before, may_have_made(append, record)});
+}
+
+// False while the claim is pending.
+bool Appends::settle(Append& append) {
+  const ShardState& shard = context_.state().shard(append.shard);
+  wire::ShardAppendReply& answer = append.answer;
+  const Verdict verdict = shard.judge(answer.claim);
+  if (verdict == Verdict::kPending) return false;
+
+  if (answer.status == AppendStatus::kConflict) {
+    append.stage = Stage::kChecking;
+    reads_.check(append.token, append.tag, first_of(append.records.view()).id, append.caller.deadline);
+    return true;
+  }
+  if (verdict != Verdict::kOrdered) {
+    // An earlier copy's claim may come after the new primary has been sent its own.
+    append.epoch == shard.epoch ? await_answer(append) : send_to_new_primary(append);
+    return true;
+  }
+  if (is_command(append.caller.hold)) {
+    credits_for(append).repay(append.shard, append.loan, append.answer.route.congested);
+    context_.clients.answer(append.caller, wire::Done{append.caller.request});
+    close(append);
+    return true;
+  }
+  append.appended = append.appended || answer.status == AppendStatus::kAppended;
+  const Streak* streak = context_.streaks.find(append.shard, answer.ordinal);
+  if (streak == nullptr) {  // Ordered so long ago that only the shard has its number.
+    back_off(append);
+    return true;
+  }
+  answer.seq = streak->seq_of(answer.ordinal);
+  if (answer.status == AppendStatus::kAppended) {
+    Env& env = context_.env;
+    env.trace.entries("sent", append.shard, answer.claim.length - 1, answer.claim.length, append.sent_at);
+    env.trace.entries("done", append.shard, answer.claim.length - 1, answer.claim.length, env.now);
+  }
+  on_numbered(append);
+  return true;
+}
+
+void Appends::on_numbered(Append& append) {
+  if (append.answer.status == AppendStatus::kAppended) return acknowledge(append, false);
+  append.stage = Stage::kConfirming;
+  set_timer(append, kNever);
+  fencing_.add(append.token);
+}
+
+void Appends::on_check(const Check& check) {
+  Append* append = slots_.find(check.append);
+  if (append != nullptr && append->stage == Stage::kConfirmingHeld) {
+    if (check.trimmed_before <= append->answer.seq) return check_held(*append);  // That replica lags.
+    if (check.kept_from <= append->answer.seq) return confirm(*append, check.trimmed_before);
+    // Another attempt may have begun after that trim, and would then be taken as new.
+    return refuse_as_trimmed(*append, append->answer.seq, check.trimmed_before);
+  }
+  if (append == nullptr || append->stage != Stage::kChecking) return;
+  if (check.has_id) return back_off(*append);
+  if (!append->if_last || check.last == append->if_last) {
+    append->impossible = false;
+    return back_off(*append);
+  }
+  // A forgetting lowers a tag's last record. A primary that hadn't seen it may have admitted another copy of
+  // this request, which the read can't see yet. So the primary must have found the same, in an ordered log.
+  const bool agreed = append->answer.seq < append->if_last &&
+                      context_.state().shard(append->shard).judge(append->answer.claim) == Verdict::kOrdered;
+  if (check.last < append->if_last && !append->impossible && !agreed) return back_off(*append);
+  ++conflicts_;
+  // The read would have missed a record that another copy made, if that is trimmed already.
+  refuse(*append,
+         {ErrorCode::kConflict, text("the tag's last record is ", check.last, ", not ", *append->if_last),
+          check.last, may_have_lost_record(*append, check.trimmed_before)});
+}
+
+void Appends::settle_claims(ShardId shard) {
+  const ShardState& ordered = context_.state().shard(shard);
+  for (const Claimed& claimed : claims_[shard]) {
+    if (claimed.claim.length <= ordered.ordered.length) slots_.prefetch_slot(claimed.token);
+  }
+  claim_count_ -= std::erase_if(claims_[shard], [&](const Claimed& claimed) {
+    if (ordered.judge(claimed.claim) == Verdict::kPending) return false;
+    if (Append* append = slots_.find(claimed.token)) settle(*append);
+    return true;
+  });
+}
+
+void Appends::on_entry(const Change& change) {
+  if (!change.only_cut) notice_epochs();
+  for (const entry::Advance& advance : change.advances) {
+    if (!claims_[advance.shard].empty()) settle_claims(advance.shard);
+  }
+}
+
+void Appends::on_snapshot() {
+  notice_epochs();
+  for (size_t shard = 0; shard < claims_.size(); ++shard) settle_claims(static_cast<ShardId>(shard));
+}
+
+void Appends::notice_epochs() {
+  const State& state = context_.state();
+  claims_.resize(state.shard_count());
+  epochs_.resize(state.shard_count());
+  const auto has_changed = [&](ShardId shard) { return epochs_[shard] != state.shard(shard).epoch; };
+  slots_.for_each([&](Append& append) {
+    if (append.stage == Stage::kSent && has_changed(append.shard)) send_to_new_primary(append);
+  });
+  for (size_t shard = 0; shard < state.shard_count(); ++shard) {
+    if (has_changed(shard)) settle_claims(shard);
+    epochs_[shard] = state.shard(shard).epoch;
+  }
+}
+
+void Appends::resend_unanswered() {
+  slots_.for_each([&](Append& append) {
+    if (append.stage != Stage::kSent) return;
+    append.timeouts = 0;
+    send(append);
+  });
+}
+
+void Appends::set_timer(const Append& append, Time due) {
+  slots_.set_timer(append, std::min(due, append.caller.deadline));
+}
+
+// Its door has fallen behind, and the primary hasn't.
+bool Appends::is_stranded(const Append& append) const {
+  PeerHealth& peers = context_.env.peers;
+  return append.timeouts == 0 && append.door != Address() && peers.suspects(append.door) &&
+         !peers.suspects(context_.state().shard(append.shard).primary);
+}
+
+void Appends::on_timer(Append& append) {
+  if (context_.env.now >= append.caller.deadline) {
+    const bool fencing = append.stage == Stage::kFencing || append.stage == Stage::kConfirming;
+    Refusal refusal = context_.timed_out(fencing ? "the sequencers" : text("shard ", append.shard));
+    refusal.maybe_applied = append.sends > 0;
+    return refuse(append, refusal);
+  }
+  context_.feed.expect_entry();  // It may have missed a new epoch.
+  PeerHealth& peers = context_.env.peers;
+  const Address primary = context_.state().shard(append.shard).primary;
+  const bool moving = peers.is_in_transit(context_.router.path_to(primary, append.timeouts), append.sent_at);
+  if (!append.resting && (moving || (!is_stranded(append) && !peers.may_repeat(append.sent_at)))) {
+    return set_timer(append, peers.next_try(append.sent_at));
+  }
+  ++append.timeouts;
+  send(append);
+}
+
+void Appends::acknowledge(Append& append, bool duplicate) {
+  duplicates_ += duplicate ? 1 : 0;
+  credits_for(append).repay(append.shard, append.loan, append.answer.route.congested);
+  const Caller& caller = append.caller;
+  latencies_.add(context_.env.now - caller.began);
+  const SeqNum seq = append.answer.seq;
+  CHECK(seq != SeqNum());
+  if (caller.dated) {
+    context_.clients.answer(
+        caller, wire::DatedAppended{caller.request, seq, duplicate, context_.state().trims().before});
+  } else {
+    context_.clients.answer(caller, wire::Appended{caller.request, seq, duplicate});
+  }
+  close(append);
+}
+
+void Appends::refuse(Append& append, const Refusal& refusal) {
+  context_.clients.refuse(append.caller, refusal);
+  close(append);
+}
+
+void Appends::close(Append& append) {
+  credits_for(append).cancel(append.shard, append.loan);
+  recycle(append.records);
+  slots_.release(append);
+}
+
+void Appends::abandon(Token first_token, const std::optional<Refusal>& refusal) {
+  Append& append = slots_.renamed_from(first_token);
+  context_.clients.abandon(append.caller, refusal, append.sends > 0);
+  close(append);
+}
+
+void Appends::poll() {
+  fencing_.drain(slots_, [&](Append& append) { on_fence(append); });
+  slots_.fire_timers(context_.env.now, [&](Append& append) { on_timer(append); });
+  for (Credits* credits : {&plain_credits_, &linked_credits_, &batch_credits_})
+    credits->grant(slots_, [&](Append& append) { send(append); });
+  if (claim_count_ > 0 && slots_.size() > 0) context_.feed.expect_entry();
+}
+
+void Appends::describe(Health& health) const {
+  latencies_.describe(health, "engine_append_seconds", "From taking an append to acknowledging it.");
+  health.counter("engine_appends_total", "Appends admitted.", started_);
+  health.counter("engine_duplicates_total", "Appends answered as duplicates.", duplicates_);
+  health.counter("engine_conflicts_total", "Appends whose condition didn't hold.", conflicts_);
+  health.counter("engine_resent_appends_total", "Times that an append was sent again.", resent_);
+  health.counter("engine_outdated_appends_total", "Appends refused because they met a trim.", met_trim_);
+  health.gauge("engine_appends_in_flight", "Appends that await their answer.", slots_.size());
+}
+
+}  // namespace metalog::engine

@@ -1,0 +1,135 @@
+// Appends. A primary's answer is only a claim, which is released once the metalog has ordered it. Whatever
+// dies or goes unanswered is sent again: the request ID makes that safe.
+#pragma once
+
+#include <vector>
+
+#include "common/wire/hold.h"
+#include "server/engine/context.h"
+#include "server/engine/fence_queue.h"
+#include "server/engine/reads.h"
+
+namespace metalog::engine {
+
+class Appends {
+ public:
+  Appends(const Context& context, Reads& reads, bool network_repeats);
+
+  void start(const Caller& caller, const wire::Append& request);
+  // It goes the way of an append, and has an entry in the log but no record.
+  void start(Caller caller, const wire::Release& request);
+  void prefetch_slot(Token token) const { slots_.prefetch_slot(token); }
+  void on_reply(const wire::ShardAppendReply& reply);
+  void on_check(const Check& check);
+  void on_entry(const Change& change);
+  void on_snapshot();
+  // Whatever was on its way may be lost.
+  void resend_unanswered();
+  void abandon(Token first_token, const std::optional<Refusal>& refusal);
+  void poll();
+  Time next_timer() const { return slots_.next_timer(); }
+  size_t active() const { return slots_.size(); }
+  size_t backlog() const {
+    return plain_credits_.waiting() + linked_credits_.waiting() + batch_credits_.waiting();
+  }
+  void describe(Health& health) const;
+
+ private:
+  enum class Stage : uint8_t {
+    kFencing,  // The engine has yet to learn of the shards, of `if_last`, or of the caller's trim point.
+    kWantsCredit,
+    kSent,            // Or waiting for a primary to send it to.
+    kClaimed,         // Waiting for the claim's verdict.
+    kChecking,        // A strong read decides whether it conflicts.
+    kConfirming,      // The ID is taken. A fence shows that this engine isn't cut off, and so may say so.
+    kConfirmingHeld,  // Its record lies below the trim point. A strong read shows whether it is still held.
+  };
+
+  struct AppendState {
+    Caller caller;
+    TagKey tag;
+    ShardId shard = 0;
+    std::optional<SeqNum> if_last;
+    SeqNum tail_at_start;
+    uint32_t further_tags = 0;  // With any it may have links, and then its claim waits for a cut.
+    size_t cost = 0;
+    Loan loan;
+    bool impossible = false;  // `if_last` was beyond the tail.
+    Stage stage{};
+    wire::ShardAppendReply answer;
+    bool appended = false;  // One of its own kAppended claims was ordered.
+    Time sent_at;           // The latest copy,
+    Epoch epoch;            // and to whose primary.
+    Address door{};         // The one that the copy before the timeouts went through.
+    bool met_failover = false;
+    uint16_t sends = 0;
+    uint16_t timeouts = 0;
+    bool resting = false;  // Its timer is a pause after an answer, and no timeout.
+  };
+
+  struct Append : AppendState {
+    Token token = 0;
+    Buffer records;
+  };
+
+  struct Claimed {
+    Token token = 0;
+    Claim claim;
+  };
+
+  // An append with links keeps its loan while it waits for other shards, which may be down. It must not use
+  // up the credit of those that need only their home.
+  Credits& credits_for(const Append& append) {
+    if (append.further_tags == 0) return plain_credits_;
+    return append.further_tags <= kMaxAlsoTags ? linked_credits_ : batch_credits_;
+  }
+  void on_fence(Append& append);
+  void send_command(Append& append);
+  void check_held(Append& append);
+  void confirm(Append& append, SeqNum trimmed_before);
+  void await_answer(Append& append);
+  void send(Append& append);
+  void send_to_new_primary(Append& append);
+  void back_off(Append& append);
+  void on_refusal(Append& append, const wire::ShardAppendReply& reply);
+  bool may_have_made(const Append& append, SeqNum record) const;
+  void refuse_as_erased(Append& append, SeqNum record);
+  void refuse_as_trimmed(Append& append, SeqNum record, SeqNum trimmed_before);
+  // An answer is proof only for the copy that met it. Any other may have been taken, or may still be.
+  bool has_other_copies(const Append& append) const { return append.sends > 1 || network_repeats_; }
+  // Whether another copy may have made a record that is trimmed already.
+  bool may_have_lost_record(const Append& append, SeqNum trimmed_before) const {
+    return has_other_copies(append) && trimmed_before > append.tail_at_start + 1;
+  }
+  bool settle(Append& append);
+  void settle_claims(ShardId shard);
+  void notice_epochs();
+  void on_numbered(Append& append);
+  bool is_stranded(const Append& append) const;
+  void on_timer(Append& append);
+  void set_timer(const Append& append, Time due);
+  void acknowledge(Append& append, bool duplicate);
+  void refuse(Append& append, const Refusal& refusal);
+  void close(Append& append);
+
+  Context context_;
+  Reads& reads_;
+  const bool network_repeats_;
+  Slots<Append> slots_;
+  FenceQueue fencing_;
+  Credits plain_credits_;
+  Credits linked_credits_;
+  Credits batch_credits_;  // For those with so many links that they wait in line at their primaries.
+  std::vector<std::vector<Claimed>> claims_;  // By shard.
+  std::vector<Epoch> epochs_;
+  size_t claim_count_ = 0;
+
+  Latencies latencies_;
+  uint64_t started_ = 0;
+  uint64_t duplicates_ = 0;
+  uint64_t conflicts_ = 0;
+  uint64_t resent_ = 0;
+  uint64_t met_trim_ = 0;
+};
+
+}  // namespace metalog::engine

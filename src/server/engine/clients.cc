@@ -1,0 +1,198 @@
+#include "server/engine/clients.h"
+
+#include "common/base/fair_share.h"
+
+namespace metalog::engine {
+namespace {
+
+using wire::ErrorCode;
+
+// A slot, with its small buffers.
+constexpr size_t kRequestOverheadBytes = 768;
+// A tenant may hold this many bytes for each that is still free.
+constexpr size_t kBytesForAFreeOne = 4;
+constexpr size_t kMaxLargePages = 8;
+constexpr size_t kMaxLargePagesEach = 4;
+constexpr size_t kMaxLargePagesOfATenant = 6;  // Unless it is the only one.
+// A client has neighbours for this long after another's request.
+constexpr Duration kCompany = 100ms;
+// For a client that has neighbours, and has lately asked for more large pages than it may have.
+constexpr size_t kMaxLargePagesIfGreedy = 2;
+constexpr size_t kScanPageBytesIfGreedy = 512 * kKiB;
+constexpr Duration kGreedyFor = 100ms;
+constexpr uint8_t kMaxPermitBackoff = 16;
+constexpr size_t kMaxUnreadBytes = 24 * kMiB;
+// One record can wake thousands of reads, and the driver sees their pages only when the turn ends.
+constexpr size_t kMaxPageBytesInATurn = 128 * kMiB;
+// A page this small is cheaper to send than to think about.
+constexpr size_t kTinyPageBytes = 2 * kKiB;
+
+}  // namespace
+
+bool Clients::admit(Caller& caller, size_t request_bytes) {
+  if (std::exchange(latest_client_, caller.client) != caller.client)
+    earlier_company_until_ = latest_company_until_;
+  latest_company_until_ = env_.now + kCompany;
+  if (reserve(caller, request_bytes + kRequestOverheadBytes)) return true;
+  refuse(caller, too_busy());
+  return false;
+}
+
+Clients::Account& Clients::account_of(Address client) {
+  Account& account = accounts_[client];
+  if (account.tenant == nullptr) {
+    const TenantId id = env_.tenant_of(client);
+    account.tenant = &tenants_[id];
+    account.tenant->id = id;
+    ++account.tenant->clients;
+  }
+  return account;
+}
+
+bool Clients::reserve(Caller& caller, size_t size_bytes) {
+  Account& account = account_of(caller.client);
+  size_t& own_bytes = account.held_by(caller);
+  size_t& tenant_bytes = account.tenant->held_by(caller);
+  size_t& all_bytes = total_.held_by(caller);
+  // An engine with nothing else in flight takes any request, however little memory it was given.
+  const bool alone = all_bytes == caller.held_bytes;
+  const size_t left_free_bytes = own_bytes + (tenant_bytes - own_bytes) / kBytesForAFreeOne;
+  if (!alone && (all_bytes + size_bytes + left_free_bytes > budget_bytes_ ||
+                 !leaves_enough(tenant_bytes, budget_bytes_ - all_bytes - size_bytes, budget_bytes_,
+                                kBytesForAFreeOne)))
+    return false;
+  caller.held_bytes += static_cast<uint32_t>(size_bytes);
+  for (size_t* bytes : {&own_bytes, &tenant_bytes, &all_bytes}) *bytes += size_bytes;
+  return true;
+}
+
+void Clients::track(Caller& caller, Token token) {
+  CHECK(caller.link == 0 && caller.held_bytes > 0);
+  caller.link = requests_.add(account_of(caller.client).requests, token);
+}
+
+bool Clients::has_neighbours(Address client) const {
+  return env_.now < (client == latest_client_ ? earlier_company_until_ : latest_company_until_);
+}
+
+bool Clients::is_greedy(Address client) const {
+  const auto found = accounts_.find(client);
+  return found != accounts_.end() && env_.now < found->second.greedy_until && has_neighbours(client);
+}
+
+size_t Clients::scan_page_bytes(Address client, size_t record_bytes) const {
+  if (!is_greedy(client)) return wire::kPageBytes;
+  // A page of a single record would be fetched without a permit.
+  return std::clamp<size_t>(2 * record_bytes, kScanPageBytesIfGreedy, wire::kPageBytes);
+}
+
+size_t Clients::unread_bytes(Address client) const {
+  return env_.backlog_bytes(client) + env_.outbox.stream_to(client).size();
+}
+
+bool Clients::permit_large_page(Caller& caller) {
+  if (caller.large_page) return true;
+  Account& account = account_of(caller.client);
+  if (account.large_pages >= (is_greedy(caller.client) ? kMaxLargePagesIfGreedy : kMaxLargePagesEach)) {
+    account.greedy_until = env_.now + kGreedyFor;
+    return false;
+  }
+  if (total_.large_pages == kMaxLargePages ||
+      (tenants_.size() > 1 && account.tenant->large_pages >= kMaxLargePagesOfATenant) ||
+      unread_bytes(caller.client) + (account.large_pages + 1) * wire::kPageBytes > kMaxUnreadBytes) {
+    return false;
+  }
+  ++account.large_pages;
+  ++account.tenant->large_pages;
+  ++total_.large_pages;
+  return caller.large_page = true;
+}
+
+void Clients::return_permit(Caller& caller) {
+  if (!std::exchange(caller.large_page, false)) return;
+  Account& own = account_of(caller.client);
+  for (Usage* usage : std::initializer_list<Usage*>{&own, own.tenant, &total_}) --usage->large_pages;
+}
+
+Time Clients::next_permit_try(Caller& caller) {
+  caller.permit_tries = std::min<uint8_t>(caller.permit_tries + 1, kMaxPermitBackoff);
+  return std::min(env_.now + env_.random.between(0ms, 1ms * caller.permit_tries * caller.permit_tries),
+                  caller.deadline);
+}
+
+// As with memory for requests, a tenant must leave a quarter as much as it takes.
+bool Clients::fits_in_turn(const Caller& caller, size_t page_bytes) {
+  Tenant& tenant = *account_of(caller.client).tenant;
+  if (std::exchange(tenant.turn, turn_) != turn_) tenant.page_bytes = 0;
+  if (page_bytes_ + page_bytes + tenant.page_bytes / 4 > kMaxPageBytesInATurn) return false;
+  tenant.page_bytes += page_bytes;
+  page_bytes_ += page_bytes;
+  return true;
+}
+
+void Clients::end_turn() {
+  ++turn_;
+  page_bytes_ = 0;
+  env_.awaits_answer = total_.other_bytes > 0;
+}
+
+void Clients::answer_page(const Caller& caller, const wire::Page& page) {
+  if (page.items.size() > kTinyPageBytes && !caller.large_page) {
+    if (unread_bytes(caller.client) > kMaxUnreadBytes) {
+      return refuse(caller, {ErrorCode::kOverloaded, "this connection has too many unread answers"});
+    }
+    if (!fits_in_turn(caller, page.items.size())) {
+      return refuse(caller, {ErrorCode::kOverloaded, "the engine has too many answers to send"});
+    }
+  }
+  answer(caller, page);
+}
+
+void Clients::refuse(const Caller& caller, const Refusal& refusal) {
+  overloaded_ += refusal.code == ErrorCode::kOverloaded ? 1 : 0;
+  unavailable_ += refusal.code == ErrorCode::kUnavailable ? 1 : 0;
+  const bool retry = refusal.retry || refusal.code == ErrorCode::kOverloaded ||
+                     refusal.code == ErrorCode::kUnavailable || refusal.code == ErrorCode::kDiskFull;
+  answer(caller, wire::Error{caller.request, refusal.code, refusal.maybe_applied, retry, refusal.seq,
+                             refusal.message});
+}
+
+void Clients::release(const Caller& caller) {
+  if (caller.held_bytes == 0) return;
+  Account& own = account_of(caller.client);
+  CHECK(own.held_by(caller) >= caller.held_bytes);
+  if (caller.link != 0) requests_.remove(own.requests, caller.link);
+  for (Usage* usage : std::initializer_list<Usage*>{&own, own.tenant, &total_}) {
+    usage->held_by(caller) -= caller.held_bytes;
+    usage->large_pages -= caller.large_page ? 1 : 0;
+  }
+}
+
+void Clients::abandon(const Caller& caller, const std::optional<Refusal>& refusal, bool maybe_applied) {
+  if (!refusal) return release(caller);
+  refuse(caller, {refusal->code, refusal->message, refusal->seq, maybe_applied});
+}
+
+Token Clients::any_request_of(Address client) const {
+  const auto found = accounts_.find(client);
+  return found == accounts_.end() ? 0 : requests_.first(found->second.requests);
+}
+
+void Clients::forget(Address client) {
+  const auto found = accounts_.find(client);
+  if (found == accounts_.end()) return;
+  const Account& account = found->second;
+  CHECK(account.blocking_bytes == 0 && account.other_bytes == 0 && account.requests == 0);
+  if (--account.tenant->clients == 0) tenants_.erase(TenantId{account.tenant->id});
+  accounts_.erase(found);
+}
+
+void Clients::describe(Health& health) const {
+  health.gauge("engine_clients", "Connections that have sent a request.", accounts_.size());
+  health.gauge("engine_request_bytes", "Memory held by requests in flight.",
+               total_.blocking_bytes + total_.other_bytes);
+  health.counter("engine_overloaded_total", "Requests refused because of overload.", overloaded_);
+  health.counter("engine_unavailable_total", "Requests that reached their deadline.", unavailable_);
+}
+
+}  // namespace metalog::engine

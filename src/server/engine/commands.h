@@ -1,0 +1,42 @@
+// Passes trims and admin commands to the sequencers, until the leader answers.
+#pragma once
+
+#include <string>
+
+#include "common/wire/admin.h"
+#include "server/engine/context.h"
+#include "server/engine/fence_queue.h"
+
+namespace metalog::engine {
+
+class Commands {
+ public:
+  explicit Commands(const Context& context);
+
+  void start(const Caller& caller, const wire::Command& command);
+  void on_reply(const wire::AdminReply& reply);
+  // There may be a new leader.
+  void resend();
+  void abandon(Token first_token, const std::optional<Refusal>& refusal);
+  void poll();
+  Time next_timer() const { return slots_.next_timer(); }
+
+ private:
+  struct Command {
+    Token token = 0;
+    Caller caller;
+    std::string bytes;
+    SeqNum trim_before;
+    bool sent = false;
+  };
+
+  void on_fence(Command& command);
+  void send(Command& command);
+  void refuse(Command& command, const Refusal& refusal);
+
+  Context context_;
+  Slots<Command> slots_;
+  FenceQueue fencing_;
+};
+
+}  // namespace metalog::engine

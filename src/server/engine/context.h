@@ -1,0 +1,30 @@
+// What every kind of request works with.
+#pragma once
+
+#include "common/actor/env.h"
+#include "server/engine/clients.h"
+#include "server/engine/recent_streaks.h"
+#include "server/engine/router.h"
+#include "server/ordering/feed.h"
+
+namespace metalog::engine {
+
+struct Context {
+  const State& state() const { return feed.state(); }
+  bool founded() const { return state().index() != MetaIndex(); }
+  // Without hints, what the cache holds is out of date by the next cut.
+  bool hinted() const { return feed.upstream().hints() == HintLevel::kAll; }
+  // Names the likeliest reason why a request reached its deadline.
+  Refusal timed_out(const std::string& waiting_for) const {
+    return {wire::ErrorCode::kUnavailable, feed.connected() ? text("timed out waiting for ", waiting_for)
+                                                            : "timed out at the engine: " + feed.outage()};
+  }
+
+  Env& env;
+  Feed& feed;
+  Clients& clients;
+  Router& router;
+  const RecentStreaks& streaks;
+};
+
+}  // namespace metalog::engine

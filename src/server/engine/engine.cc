@@ -1,0 +1,381 @@
+#include "server/engine/engine.h"
+
+#include "common/wire/workflow.h"
+#include "server/engine/appends.h"
+#include "server/engine/commands.h"
+#include "server/engine/held_lists.h"
+#include "server/engine/hint_demand.h"
+#include "server/engine/marks.h"
+#include "server/engine/reads.h"
+#include "server/engine/scans.h"
+#include "server/engine/staging.h"
+#include "server/engine/trim_points.h"
+#include "server/engine/validate.h"
+#include "server/ordering/note_tags.h"
+
+namespace metalog::engine {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr Duration kDefaultTimeout = 5s;
+constexpr size_t kMaxCommandBytes = 64 * kKiB;
+
+// What has the request's number and its timeout.
+const wire::Read& head_of(const wire::Scan& scan) { return scan.read; }
+const auto& head_of(const auto& request) { return request; }
+
+Upstream::IsNear in_domain_of(const Member& engine) {
+  return [domain = engine.domain](const Member& relay, Address /*loop*/) { return relay.domain == domain; };
+}
+
+// Up to a quarter of the memory goes to the cache, a quarter to blocking reads and a quarter to other
+// requests. The rest is for hints, large pages and what scans read ahead.
+class Engine final : public Actor, Feed::Listener {
+ public:
+  Engine(Env& env, const EngineOptions& options)
+      : env_(env),
+        feed_(env,
+              {.seeds = options.seeds,
+               .is_near = in_domain_of(options.self),
+               .engine = options.self,
+               .keeps_streaks = false},
+              *this),
+        clients_(env, options.memory_bytes / 4),
+        router_(env, feed_, env.peers),
+        context_{env, feed_, clients_, router_, streaks_},
+        reads_(context_, options.memory_bytes / 4),
+        appends_(context_, reads_, options.network_repeats),
+        scans_(context_, options.memory_bytes / 8),
+        commands_(context_),
+        hint_demand_(env.tuning.hinted_records_per_read),
+        on_trim_(options.on_trim) {}
+
+  void receive(Address from, const Message& message) override {
+    const Arrival arrival{from, env_.arrived_after, message};
+    if (!Staging::takes(message)) {
+      handle_staged();
+      return handle(arrival);
+    }
+    prefetch_for(message);
+    staging_.add(arrival);
+    if (staging_.full()) handle_staged();
+  }
+
+  Time poll() override {
+    handle_staged();
+    marks_.poll();
+    if (router_.poll()) appends_.resend_unanswered();
+    reads_.poll();
+    for (const Check& check : reads_.checks()) appends_.on_check(check);
+    reads_.checks().clear();
+    appends_.poll();
+    scans_.poll();
+    commands_.poll();
+    held_lists_.poll();
+    if (hint_demand_.is_due(env_.now))
+      hint_demand_.review(env_.now, feed_.state().tail(), reads_.has_waiters());
+    feed_.want_hints(hint_demand_.gains() ? HintLevel::kAll : HintLevel::kNone);
+    const Time next = feed_.poll();
+    clients_.end_turn();
+    if (std::exchange(wants_turn_, false)) return env_.now;
+    return std::min({next, reads_.next_timer(), appends_.next_timer(), scans_.next_timer(),
+                     commands_.next_timer(), held_lists_.next_timer()});
+  }
+
+  void lost(Address peer) override {
+    handle_staged();
+    if (role_of(peer) != Role::kClient) return feed_.lost(peer);
+    abandon_requests(peer, std::nullopt);
+    clients_.forget(peer);
+    marks_.forget(peer);
+  }
+
+  void revoke(Address client, const std::string& reason) override {
+    handle_staged();
+    abandon_requests(client, Refusal{wire::ErrorCode::kUnauthenticated, reason});
+  }
+
+  // Appends finish, so that their clients learn the outcome. A read is simply asked again elsewhere.
+  bool hand_over() override {
+    handle_staged();
+    stopping_ = true;
+    return appends_.active() == 0;
+  }
+
+  void describe(Health& health) const override {
+    if (stopping_) {
+      health.problem = "the engine is stopping";
+    } else if (!feed_.connected()) {
+      health.problem = feed_.outage();
+    } else if (!context_.founded()) {
+      health.problem = "the engine is still fetching the metalog";
+    }
+    const State& state = feed_.state();
+    health.gauge("engine_tail", "The last sequence number that this engine has applied.", state.tail().value);
+    health.gauge("engine_metalog_index", "The last metalog entry that it has applied.", state.index().value);
+    health.counter("engine_fence_rounds_total", "Fence rounds begun.", feed_.fence_rounds());
+    health.gauge("engine_backlog", "Requests that wait for credit, because their shards are slow or flooded.",
+                 reads_.backlog() + appends_.backlog());
+    health.gauge("engine_takes_hints", "1 while hints save more than they cost.",
+                 hint_demand_.gains() ? 1 : 0);
+    clients_.describe(health);
+    router_.describe(health);
+    appends_.describe(health);
+    reads_.describe(health);
+    scans_.describe(health);
+  }
+
+ private:
+  void abandon_requests(Address client, const std::optional<Refusal>& refusal) {
+    while (const Token token = clients_.any_request_of(client)) {
+      switch (pool_of(token)) {
+        case Pool::kAppends:
+          appends_.abandon(token, refusal);
+          break;
+        case Pool::kReads:
+          reads_.abandon(token, refusal);
+          break;
+        case Pool::kScans:
+        case Pool::kBulkScans:
+          scans_.abandon(token, refusal);
+          break;
+        case Pool::kCommands:
+          commands_.abandon(token, refusal);
+          break;
+        case Pool::kHeldLists:
+          held_lists_.abandon(token, refusal);
+          break;
+      }
+    }
+  }
+
+  void prefetch_for(const Message& message) {
+    Bytes body = message.body;
+    wire::Route route;
+    if (message.type == wire::FetchReply::kType && take(body, route)) {
+      reads_.prefetch_slot(route.token);
+    } else if (message.type == wire::ShardAppendReply::kType && take(body, route)) {
+      appends_.prefetch_slot(route.token);
+    } else if (const auto read = context_.hinted() ? message.as<wire::Read>() : std::nullopt) {
+      reads_.prefetch_tag(read->tag);
+    }
+  }
+
+  void handle_staged() {
+    // The slots have come by now, and name the tags.
+    for (const Arrival& arrival : staging_.arrivals()) {
+      Bytes body = arrival.message.body;
+      if (wire::Route route; arrival.message.type == wire::FetchReply::kType && take(body, route))
+        reads_.prefetch_tag_of(route.token);
+    }
+    for (const Arrival& arrival : staging_.arrivals()) handle(arrival);
+    staging_.clear();
+  }
+
+  void handle(const Arrival& arrival) {
+    const auto& [from, arrived_after, message] = arrival;
+    if (role_of(from) == Role::kClient)
+      return on_request(from, arrived_after.time_since_epoch().count(), message);
+    switch (message.type) {
+      case wire::FetchReply::kType:
+        if (const auto reply = message.as<wire::FetchReply>(); reply && reply->route.engine == env_.self) {
+          if (pool_of(reply->route.token) == Pool::kHeldLists) return held_lists_.on_reply(*reply);
+          if (pool_of(reply->route.token) != Pool::kReads) return scans_.on_reply(*reply);
+          if (!reply->from_disk) env_.peers.answered(reply->route.replica, reply->route.sent);
+          reads_.on_reply(*reply);
+        }
+        return;
+      case wire::ShardAppendReply::kType:
+        if (const auto reply = message.as<wire::ShardAppendReply>();
+            reply && reply->route.engine == env_.self) {
+          env_.peers.answered(reply->route.replica, reply->route.sent);
+          appends_.on_reply(*reply);
+        }
+        return;
+      case wire::AdminReply::kType:
+        if (const auto reply = message.as<wire::AdminReply>()) commands_.on_reply(*reply);
+        return;
+      default:
+        feed_.receive(from, message);
+    }
+  }
+
+  void on_entry(const Change& change) override {
+    marks_.follow_life();
+    if (!change.only_cut) note_trim_point();
+    streaks_.on_entry(feed_.state(), change);
+    appends_.on_entry(change);
+    reads_.on_entry(change);
+  }
+
+  void on_snapshot() override {
+    marks_.follow_life();
+    note_trim_point();
+    streaks_.on_snapshot(feed_.state());
+    appends_.on_snapshot();
+    reads_.on_snapshot();
+  }
+
+  void on_new_upstream() override { commands_.resend(); }
+
+  // A turn at once has the driver look at the sockets, so that the next requests are dated after this trim.
+  void note_trim_point() {
+    if (!trim_points_.note(env_.read_clock(), feed_.state().trims().before)) return;
+    wants_turn_ = true;
+    on_trim_();
+  }
+
+  void on_request(Address client, Duration::rep arrived_after_ns, const Message& message) {
+    if (serve<wire::Read>(client, message) || serve<wire::DatedAppend>(client, message) ||
+        serve<wire::Append>(client, message, arrived_after_ns) ||
+        serve<wire::PassedAppend>(client, message) || serve<wire::Trim>(client, message) ||
+        serve<wire::Admin>(client, message) || serve<wire::Scan>(client, message) ||
+        serve<wire::Release>(client, message) || serve<wire::ListHeld>(client, message) ||
+        serve<wire::ListPartitions>(client, message)) {
+      return;
+    }
+    if (const auto resume = message.as<wire::Resume>()) return marks_.on_resume(client, *resume);
+    const uint64_t request = message.body.size() < sizeof(uint64_t) ? 0 : load<uint64_t>(message.body.data());
+    clients_.refuse({client, request}, {wire::ErrorCode::kInvalid, text("a message of type ", +message.type,
+                                                                        " is malformed or is no request")});
+  }
+
+  template <class Request>
+  bool serve(Address client, const Message& message, auto... more) {
+    const std::optional<Request> request = message.as<Request>();
+    if (!request) return false;
+    const auto& head = head_of(*request);
+    if (const Refusal* refusal = marks_.refusal_for(client)) {
+      clients_.refuse({client, head.request}, *refusal);
+      return true;
+    }
+    const Duration timeout = head.timeout_ms == 0 ? kDefaultTimeout : milliseconds(head.timeout_ms);
+    start({client, head.request, env_.now + timeout, env_.now}, *request, more...);
+    return true;
+  }
+
+  bool admit(Caller& caller, size_t request_bytes) {
+    if (!stopping_) return clients_.admit(caller, request_bytes);
+    clients_.refuse(caller, {wire::ErrorCode::kUnavailable, "the engine is stopping"});
+    return false;
+  }
+
+  void start(Caller caller, const wire::DatedAppend& request) {
+    if (request.since == SeqNum()) {
+      return clients_.refuse(caller, {wire::ErrorCode::kTrimmed, "the append has no date yet",
+                                      feed_.state().trims().before, false, true});
+    }
+    caller.since = request.since;
+    caller.dated = true;
+    caller.hold = request.hold;
+    admit_append(caller, {.if_last = request.if_last, .records = request.records});
+  }
+
+  void start(Caller caller, const wire::PassedAppend& request) {
+    caller.id_was_quoted = request.id_was_quoted;
+    caller.hold = request.hold;
+    start(caller, wire::Append{.if_last = request.if_last, .records = request.records},
+          request.arrived_after_ns);
+  }
+
+  void start(Caller caller, const wire::Append& request, Duration::rep arrived_after_ns) {
+    caller.since = trim_points_.at(Time(Duration(arrived_after_ns)));
+    admit_append(caller, request);
+  }
+
+  void admit_append(Caller caller, const wire::Append& request) {
+    if (const auto fault = fault_in(request)) return clients_.refuse(caller, *fault);
+    if (caller.hold > wire::HoldChange::kHoldIfNew)
+      return clients_.refuse(caller,
+                             {wire::ErrorCode::kInvalid, "the append's change of its hold is unknown"});
+    if (!admit(caller, request.records.size())) return;
+    appends_.start(caller, request);
+  }
+
+  void start(Caller caller, const wire::Read& request) {
+    if (const auto fault = fault_in(request)) return clients_.refuse(caller, *fault);
+    // The empty prefix needs nothing, so clients use it to see whether the engine is alive.
+    if (request.upto == SeqNum() && request.after == SeqNum())
+      return env_.send(caller.client, wire::Page{caller.request});
+    if (!admit_read(caller, request, 0)) return;
+    if (request.tag.empty() || (request.limit == 0 && request.id.empty()))
+      return scans_.start(caller, {request});
+    hint_demand_.note_read(request.wait_ms > 0);
+    reads_.start(caller, request);
+  }
+
+  void start(Caller caller, const wire::Release& request) {
+    if (const auto fault = fault_in(request)) return clients_.refuse(caller, *fault);
+    if (admit(caller, request.tag.size())) appends_.start(caller, request);
+  }
+
+  void start(Caller caller, const wire::ListHeld& request) {
+    if (admit(caller, request.prefix.size())) held_lists_.start(caller, request);
+  }
+
+  void start(Caller caller, const wire::ListPartitions& /*request*/) {
+    if (!context_.founded())
+      return clients_.refuse(caller,
+                             {wire::ErrorCode::kUnavailable, "the engine is still fetching the metalog"});
+    const State& state = feed_.state();
+    if (partitions_.empty())
+      partitions_ =
+          encoded(wire::Partitions{env_.cluster, state.slot_pattern(), note_tags(env_.cluster, state)});
+    env_.send(caller.client, wire::Done{caller.request, partitions_});
+  }
+
+  void start(Caller caller, const wire::Scan& request) {
+    if (const auto fault = fault_in(request)) return clients_.refuse(caller, *fault);
+    if (admit_read(caller, request.read, request.prefix.size())) scans_.start(caller, request);
+  }
+
+  bool admit_read(Caller& caller, const wire::Read& request, size_t request_bytes) {
+    caller.deadline += end_of_wait(request, env_) - env_.now;
+    caller.blocking = request.wait_ms > 0;
+    return admit(caller, request_bytes);
+  }
+
+  void start(Caller caller, const wire::Trim& request) {
+    if (admit(caller, 0)) commands_.start(caller, wire::TrimCommand{request.before, request.forget});
+  }
+
+  void start(Caller caller, const wire::Admin& request) {
+    const auto command = decode<wire::Command>(request.command);
+    if (request.command.size() > kMaxCommandBytes || !command) {
+      return clients_.refuse(caller, {wire::ErrorCode::kInvalid, "the admin command is malformed"});
+    }
+    if (admit(caller, request.command.size())) commands_.start(caller, *command);
+  }
+
+  Env& env_;
+  Feed feed_;
+  Clients clients_;
+  Router router_;
+  RecentStreaks streaks_{env_.tuning.recent_streaks};
+  Context context_;
+  Reads reads_;
+  Appends appends_;
+  Scans scans_;
+  Commands commands_;
+  HeldLists held_lists_{context_};
+  HintDemand hint_demand_;
+  Marks marks_{env_, feed_, [this](Address client, const Refusal& why) { abandon_requests(client, why); }};
+  TrimPoints trim_points_;
+  std::string partitions_;  // Encoded, once someone has asked.
+  const std::function<void()> on_trim_;
+  bool wants_turn_ = false;
+  Staging staging_;
+  bool stopping_ = false;
+};
+
+}  // namespace
+}  // namespace metalog::engine
+
+namespace metalog {
+
+std::unique_ptr<Actor> make_engine(Env& env, const EngineOptions& options) {
+  return std::make_unique<engine::Engine>(env, options);
+}
+
+}  // namespace metalog

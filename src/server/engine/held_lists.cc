@@ -1,0 +1,87 @@
+#include "server/engine/held_lists.h"
+
+#include "common/base/hex.h"
+#include "server/engine/fetch_reply.h"
+
+namespace metalog::engine {
+namespace {
+
+Refusal bad_cursor() { return {wire::ErrorCode::kInvalid, "the cursor isn't one that a page gave"}; }
+
+}  // namespace
+
+HeldLists::HeldLists(const Context& context)
+    : context_(context),
+      slots_(Pool::kHeldLists, static_cast<uint32_t>(context.env.boot)),
+      fencing_(context.feed) {}
+
+void HeldLists::start(const Caller& caller, const wire::ListHeld& request) {
+  const std::optional<Place> place =
+      request.cursor.empty() ? Place() : decode<Place>(from_hex(request.cursor).value_or(""));
+  if (!place) return context_.clients.refuse(caller, bad_cursor());
+  List& list = slots_.acquire();
+  list = {list.token, caller, std::string(request.prefix), *place};
+  context_.clients.track(list.caller, list.token);
+  fencing_.add(list.token);
+  slots_.set_timer(list, caller.deadline);
+}
+
+void HeldLists::on_fence(List& list) {
+  const State& state = context_.state();
+  if (list.place.shard >= state.shard_count()) return refuse(list, bad_cursor());
+  list.fenced_tail = state.tail();
+  list.fenced_length = state.shard(list.place.shard).ordered.length;
+  fetch(list);
+}
+
+void HeldLists::fetch(List& list) {
+  wire::Fetch request{.shard = list.place.shard,
+                      .tag = list.place.tag,
+                      .min_through = list.fenced_tail,
+                      .id = Bytes(list.prefix),
+                      .lists_held = true};
+  slots_.set_timer(list,
+                   std::min(context_.router.fetch(request, list.token, list.tries), list.caller.deadline));
+}
+
+void HeldLists::on_reply(const wire::FetchReply& reply) {
+  List* list = slots_.find(reply.route.token);
+  if (list == nullptr || list->tries.count == 0 || !context_.router.on_reply(reply, list->tries)) return;
+  const State& state = context_.state();
+  std::optional<wire::HeldPage> page = decode<wire::HeldPage>(reply.items);
+  if (!page || reach_of(reply, state.shard(list->place.shard)).clear < list->fenced_length) {
+    return slots_.set_timer(*list, std::min(context_.router.retry_time(list->tries), list->caller.deadline));
+  }
+  const std::optional<TagKey> tag = decode<TagKey>(page->cursor);
+  const Place next =
+      tag ? Place{list->place.shard, *tag} : Place{static_cast<ShardId>(list->place.shard + 1)};
+  // A cursor is in hexadecimal, so that JSON and URLs can carry it.
+  page->cursor = next.shard < state.shard_count() ? to_hex(encoded(next)) : "";
+  context_.clients.answer(list->caller, wire::Done{list->caller.request, encoded(*page)});
+  slots_.release(*list);
+}
+
+void HeldLists::refuse(List& list, const Refusal& refusal) {
+  context_.clients.refuse(list.caller, refusal);
+  slots_.release(list);
+}
+
+void HeldLists::abandon(Token first_token, const std::optional<Refusal>& refusal) {
+  List& list = slots_.renamed_from(first_token);
+  context_.clients.abandon(list.caller, refusal);
+  slots_.release(list);
+}
+
+void HeldLists::poll() {
+  fencing_.drain(slots_, [&](List& list) { on_fence(list); });
+  slots_.fire_timers(context_.env.now, [&](List& list) {
+    if (context_.env.now >= list.caller.deadline) {
+      const bool fenced = list.tries.count > 0;
+      return refuse(list, context_.timed_out(fenced ? text("shard ", list.place.shard) : "the sequencers"));
+    }
+    if (context_.router.may_hedge(list.tries)) return fetch(list);
+    slots_.set_timer(list, std::min(context_.env.peers.next_try(list.tries.sent_at), list.caller.deadline));
+  });
+}
+
+}  // namespace metalog::engine

@@ -1,0 +1,161 @@
+#include "server/engine/router.h"
+
+#include <algorithm>
+
+namespace metalog::engine {
+namespace {
+
+// Back with a relay, an engine keeps its connections to replicas this long, for the answers on their way.
+constexpr Duration kLinger = 2s;
+constexpr Duration kLargeAnswerTime = 40ms;
+constexpr size_t kLargeAnswerBytes = 256 * kKiB;
+
+size_t place_of(const ShardState& shard, Address replica) {
+  return std::ranges::find(shard.replicas, replica) - shard.replicas.begin();
+}
+
+}  // namespace
+
+bool Router::poll() {
+  const State& state = feed_.state();
+  const Address before = std::exchange(relay_, relay());
+  if (std::exchange(members_index_, state.members_index()) != members_index_ || before != relay_) {
+    doors_ = Doors(state, relay_, env_.tuning.doors_from_relays);
+  }
+  if (relay_ == Address()) {
+    hang_up_at_ = kNever;
+  } else if (before == Address()) {
+    hang_up_at_ = env_.now + kLinger;
+  } else if (env_.now >= hang_up_at_) {
+    hang_up_on_replicas();
+  }
+  if (before == Address() || before == relay_) return false;
+  left_relay_at_ = env_.now;
+  peers_.excuse(Role::kStorage);
+  return true;
+}
+
+void Router::keep_direct_connections() {
+  if (relay_ != Address()) hang_up_at_ = env_.now + kLinger;
+}
+
+void Router::hang_up_on_replicas() {
+  hang_up_at_ = kNever;
+  for (const Member& member : feed_.state().members()) {
+    if (member.role != Role::kStorage) continue;
+    for (uint8_t loop = 0; loop < member.loops; ++loop) env_.hang_up(member.address(loop));
+  }
+}
+
+// A relay that serves well otherwise may be unable to reach this one replica.
+Address Router::path_to(Address replica, unsigned timeouts) const {
+  const Address usual = relay();
+  if (usual == Address() || path_ == Path::kDirect) return replica;
+  const Address spare = feed_.upstream().spare();
+  return timeouts > 0 && timeouts % 2 == 0 && spare != Address() ? spare : usual;
+}
+
+Address Router::entrance(ShardId id, bool may_probe) {
+  const ShardState& shard = feed_.state().shard(id);
+  const Address door = doors_.to(shard);
+  if (door == Address()) return shard.primary;
+  return (may_probe ? peers_.admits(door) : !peers_.suspects(door)) ? door : shard.primary;
+}
+
+// Without a door the primary comes first: it never lags its shard, its caches have just seen the tag, and
+// primaries are spread over the nodes already. For a hot tag the engines of one relay agree on a replica, so
+// that it can merge their fetches.
+Address Router::first_choice(const ShardState& shard, bool hot) {
+  Address usual = doors_.to(shard);
+  if (usual == Address() && hot) {
+    const uint64_t choice = relay_ == Address() ? env_.random.next() : hash64(encoded(relay_));
+    usual = shard.replicas[choice % shard.replicas.size()];
+  }
+  if (usual != Address() && peers_.admits(usual)) return usual;
+  const size_t primary = place_of(shard, shard.primary);
+  for (size_t i = 0; i < shard.replicas.size(); ++i) {
+    const Address replica = shard.replicas[(primary + i) % shard.replicas.size()];
+    if (peers_.admits(replica)) return replica;
+  }
+  return usual != Address() ? usual : shard.replicas[primary % shard.replicas.size()];
+}
+
+// A replica that was merely asked too early is asked again, and one that has the fetch in line keeps it. Once
+// each has had its turn, a suspect may be the only one that can answer.
+Address Router::next_choice(const ShardState& shard, const Tries& tries) {
+  const size_t count = shard.replicas.size();
+  const size_t last = place_of(shard, tries.replica);
+  if (tries.answer != Tries::Answer::kNone && last < count && !peers_.suspects(tries.replica))
+    return tries.replica;
+  if (tries.count == 1 && tries.replica != shard.primary && shard.primary != Address() &&
+      !peers_.suspects(shard.primary))
+    return shard.primary;
+  for (size_t i = 1; i < count && tries.count < count; ++i) {
+    const Address replica = shard.replicas[(last + i) % count];
+    if (!peers_.suspects(replica)) return replica;
+  }
+  return shard.replicas[(last + 1) % count];
+}
+
+Time Router::fetch(wire::Fetch& request, Token token, Tries& tries, bool hot) {
+  const ShardState& shard = feed_.state().shard(request.shard);
+  if (shard.replicas.empty()) return env_.now + env_.tuning.longest_timeout;
+  if (tries.count == 0) peers_.earn();
+  tries.shard = request.shard;
+  tries.replica = tries.count == 0 ? first_choice(shard, hot) : next_choice(shard, tries);
+  tries.sent_at = env_.now;
+  tries.answer = Tries::Answer::kNone;
+  ++tries.count;
+  // A hot tag gains a record between its fetch and its fence. The relay can put them in turn, a hop sooner.
+  const bool before_fence = request.min_through == SeqNum() && request.upto == SeqNum::max();
+  const bool fenced = hot && before_fence && tries.count == 1 && relay() != Address();
+  if (fenced) request.min_through = wire::kThroughNextFence;
+  peers_.asked(tries.replica);
+  request.route = route(tries.replica, token);
+  request.life = feed_.state().lives().current_in_short();
+  env_.trace.request("fetch sent", env_.self, token, env_.now);
+  env_.send(path_to(tries.replica, tries.timeouts), request);
+  ++fetches_;
+  const Duration transfer = request.limit_bytes > kLargeAnswerBytes ? kLargeAnswerTime : 0s;
+  return retry_time(tries) + transfer + (fenced ? peers_.timeout(Role::kRelay) / 2 : 0s);
+}
+
+bool Router::on_reply(const wire::FetchReply& reply, Tries& tries) {
+  const bool queued = reply.status == wire::FetchStatus::kQueued;
+  if (reply.status == wire::FetchStatus::kUnavailable) {
+    // A primary that refuses is still the best bet, since only it keeps a line for its disk.
+    if (reply.route.replica != feed_.state().shard(tries.shard).primary) peers_.failed(reply.route.replica);
+    tries.answer = Tries::Answer::kNone;
+  } else if (queued) {
+    tries.replica = reply.route.replica;
+    tries.answer = Tries::Answer::kQueued;
+  } else if (reply.route.replica == tries.replica) {
+    tries.answer = tries.count == 1 ? Tries::Answer::kTooOld : Tries::Answer::kNone;
+  }
+  return !queued;
+}
+
+bool Router::may_hedge(Tries& tries) {
+  if (env_.peers.is_in_transit(path_to(tries.replica, tries.timeouts), tries.sent_at)) return false;
+  const std::vector<Address>& replicas = feed_.state().shard(tries.shard).replicas;
+  const auto is_trusted = [&](Address replica) { return !peers_.suspects(replica); };
+  const bool stranded = !is_trusted(tries.replica) && tries.timeouts < replicas.size() &&
+                        std::ranges::any_of(replicas, is_trusted);
+  if (!stranded && !sent_by_old_relay(tries.sent_at)) {
+    const bool in_line =
+        tries.answer == Tries::Answer::kQueued && env_.now - tries.sent_at < env_.tuning.longest_timeout;
+    if (in_line || !peers_.may_repeat(tries.sent_at)) return false;
+  }
+  ++hedges_;
+  ++tries.timeouts;
+  if (tries.answer == Tries::Answer::kTooOld) tries.answer = Tries::Answer::kNone;
+  return true;
+}
+
+void Router::describe(Health& health) const {
+  health.counter("engine_fetches_total", "Fetches sent to replicas.", fetches_);
+  health.counter("engine_hedges_total", "Fetches sent again because a replica was slow.", hedges_);
+  health.gauge("engine_slow_replicas", "Storage loops and relays that requests avoid.", peers_.suspects());
+}
+
+}  // namespace metalog::engine

@@ -1,0 +1,193 @@
+#include "server/engine/scan_streams.h"
+
+#include <algorithm>
+
+#include "server/engine/fetch_reply.h"
+
+namespace metalog::engine {
+namespace {
+
+// The slowest of hundreds of shards takes tens of milliseconds. This much covers that at 2M records a second.
+constexpr size_t kMaxAheadBytes = 32 * kMiB;
+// Fewer shards need less, and then more of it is still in the processor's cache when it is read.
+constexpr size_t kLeastAheadBytes = 8 * kMiB;
+constexpr size_t kAheadBytesForAShard = 256 * kKiB;
+// The horizon moves in steps, since each one costs a fetch from every shard.
+constexpr uint64_t kStepsAhead = 4;
+constexpr size_t kMaxIdle = 64;
+constexpr Duration kIdleLife = 1s;
+
+}  // namespace
+
+ScanStreams::ScanStreams(const Context& context, size_t ahead_bytes)
+    : context_(context),
+      ahead_bytes_(ahead_bytes),
+      entries_(Pool::kScans, 0),
+      bulk_peers_(context.env.now, context.env.tuning),
+      bulk_router_(context.env, context.feed, bulk_peers_, Router::Path::kDirect),
+      bulk_{bulk_router_, bulk_peers_, {Pool::kBulkScans, static_cast<uint32_t>(context.env.random.next())}},
+      usual_{context.router,
+             context.env.peers,
+             {Pool::kScans, static_cast<uint32_t>(context.env.random.next())}} {}
+
+ScanStreams::Entry& ScanStreams::entry_at(Token stream) {
+  Entry* entry = entries_.find(stream);
+  CHECK(entry != nullptr);
+  return *entry;
+}
+
+// Only a restore or an erasure changes ordered records, so otherwise it doesn't matter whose page came
+// before.
+Token ScanStreams::acquire(Token scan, const Selection& selection, SeqNum from) {
+  const LifeId life = context_.state().lives().current();
+  const uint64_t erasures = context_.state().erasures().count();
+  const auto idle = std::ranges::find_if(idle_, [&](Token token) {
+    return at(token).position() == from && at(token).selection() == selection &&
+           entry_at(token).life == life && entry_at(token).erasures == erasures;
+  });
+  if (idle == idle_.end()) {
+    Entry& entry = entries_.acquire();
+    entry = {.token = entry.token, .scan = scan, .life = life, .erasures = erasures};
+    entry.stream.emplace(selection, from, context_.state().shard_count(), item_bytes_);
+    return entry.token;
+  }
+  Entry& entry = entry_at(*idle);
+  idle_.erase(idle);
+  entries_.set_timer(entry, kNever);
+  entry.scan = scan;
+  continued_ += std::exchange(entry.continued, true) ? 0 : 1;
+  return entry.token;
+}
+
+void ScanStreams::release(Token stream, bool may_continue) {
+  Entry& entry = entry_at(stream);
+  if (entry.stream->taken_bytes() > 0) item_bytes_ = entry.stream->item_bytes();
+  if (!may_continue) return close(entry);
+  entry.scan = 0;
+  idle_.push_back(stream);
+  entries_.set_timer(entry, context_.env.now + kIdleLife);
+  shed();
+}
+
+// Many reads never ask for a second page, so the stream that has served least goes first.
+void ScanStreams::shed() {
+  size_t held_bytes = 0;
+  for (const Token token : idle_) held_bytes += at(token).held_bytes();
+  while (idle_.size() > kMaxIdle || (idle_.size() > 1 && held_bytes > 2 * ahead_bytes_)) {
+    const Token least = std::ranges::min(idle_, {}, [&](Token token) { return at(token).taken_bytes(); });
+    held_bytes -= at(least).held_bytes();
+    close(entry_at(least));
+  }
+}
+
+void ScanStreams::close(Entry& entry) {
+  if (entry.scan == 0) std::erase(idle_, entry.token);
+  continued_ -= entry.continued ? 1 : 0;
+  entry.stream.reset();
+  entries_.release(entry);
+}
+
+// It grows with what has been read, so a reader that stops has wasted little.
+void ScanStreams::read_ahead(ScanStream& stream, uint64_t most_span) const {
+  const size_t most_bytes =
+      std::clamp(context_.state().shard_count() * kAheadBytesForAShard, kLeastAheadBytes, kMaxAheadBytes);
+  const size_t size_bytes = std::min({2 * stream.taken_bytes(), most_bytes, ahead_bytes_ / continued_});
+  const size_t records = size_bytes / stream.item_bytes();
+  if (records == 0) return;
+  const uint64_t full_span = stream.span_of(records);
+  const uint64_t span = std::min(full_span, most_span);
+  if (span > stream.open_span() + span / kStepsAhead) stream.open(span, size_bytes * span / full_span);
+}
+
+bool ScanStreams::fetch(Token stream, uint64_t most_span) {
+  Entry& entry = entry_at(stream);
+  entry.stream->note_trim(context_.state().trims().before);
+  if (entry.continued) read_ahead(*entry.stream, most_span);
+  chosen_.clear();
+  const bool passed = entry.stream->choose_fetches(context_.streaks, chosen_);
+  Way& way = entry.stream->is_bulk() ? bulk_ : usual_;
+  for (const ShardId shard : chosen_) begin_fetch(way, stream, shard);
+  return passed;
+}
+
+void ScanStreams::begin_fetch(Way& way, Token stream, ShardId shard) {
+  Part& part = way.parts.acquire();
+  part = {part.token, stream, shard};
+  send(way, part);
+}
+
+void ScanStreams::send(Way& way, Part& part) {
+  ++fetches_;
+  if (&way == &bulk_) {
+    context_.router.keep_direct_connections();
+    bulk_silent_since_ = std::min(bulk_silent_since_, context_.env.now);
+  }
+  wire::Fetch request = at(part.stream).fetch_for(part.shard);
+  way.parts.set_timer(part, way.router.fetch(request, part.token, part.tries));
+}
+
+void ScanStreams::on_reply(const wire::FetchReply& reply) {
+  Way& way = pool_of(reply.route.token) == Pool::kBulkScans ? bulk_ : usual_;
+  if (&way == &bulk_) bulk_silent_since_ = kNever;
+  if (!reply.from_disk) way.peers.answered(reply.route.replica, reply.route.sent);
+  Part* part = way.parts.find(reply.route.token);
+  if (part == nullptr) return;
+  Entry* entry = entries_.find(part->stream);
+  if (entry == nullptr) return way.parts.release(*part);
+  if (!way.router.on_reply(reply, part->tries)) return;
+  if (has_erased_data(reply, context_.state().erasures(), context_.env.cluster) ||
+      !entry->stream->on_answer(part->shard, reply)) {
+    if (Router::may_hurry(part->tries)) send(way, *part);
+    return;
+  }
+  cut_short_ += reply.cut_at ? 1 : 0;
+  way.parts.release(*part);
+  if (!std::exchange(entry->answered, true)) answered_.push_back(entry->token);
+}
+
+void ScanStreams::on_timer(Way& way, Part& part) {
+  if (entries_.find(part.stream) == nullptr) return way.parts.release(part);
+  // A firewall may let only the relays reach the replicas.
+  const bool silent = context_.env.now - context_.env.tuning.longest_timeout > bulk_silent_since_;
+  if (&way == &bulk_ && silent && context_.router.relay() != Address() &&
+      part.tries.answer != Tries::Answer::kQueued) {
+    begin_fetch(usual_, part.stream, part.shard);
+    return way.parts.release(part);
+  }
+  if (!way.router.may_hedge(part.tries))
+    return way.parts.set_timer(part, way.peers.next_try(part.tries.sent_at));
+  ++hedges_;
+  send(way, part);
+}
+
+void ScanStreams::poll(std::vector<Token>& scans) {
+  for (const Token token : answered_) {
+    Entry* entry = entries_.find(token);
+    if (entry == nullptr) continue;
+    entry->answered = false;
+    if (entry->scan != 0) {
+      scans.push_back(entry->scan);
+    } else if (entry->continued) {
+      fetch(token, 0);
+    }
+  }
+  answered_.clear();
+  const Time now = context_.env.now;
+  entries_.fire_timers(now, [&](Entry& entry) { close(entry); });
+  for (Way* way : {&bulk_, &usual_}) way->parts.fire_timers(now, [&](Part& part) { on_timer(*way, part); });
+}
+
+Time ScanStreams::next_timer() const {
+  return std::min({entries_.next_timer(), bulk_.parts.next_timer(), usual_.parts.next_timer()});
+}
+
+void ScanStreams::describe(Health& health) const {
+  health.gauge("engine_scan_streams", "Scans that are under way, or are kept for their next page.",
+               entries_.size());
+  health.counter("engine_scan_fetches_total", "Fetches sent for scans.", fetches_);
+  health.counter("engine_scan_hedges_total", "Those that were sent because a replica was slow.", hedges_);
+  health.counter("engine_scan_cut_short_total", "Their answers that left a part of the range for another.",
+                 cut_short_);
+}
+
+}  // namespace metalog::engine

@@ -1,0 +1,83 @@
+// Fetches for the streams of all scans, and keeps a stream between its reader's pages, reading ahead.
+#pragma once
+
+#include "server/engine/context.h"
+#include "server/engine/scan_stream.h"
+
+namespace metalog::engine {
+
+class ScanStreams {
+ public:
+  ScanStreams(const Context& context, size_t ahead_bytes);
+
+  // The stream that an earlier page left at this position, or else a new one. It is the scan's until
+  // `release`.
+  Token acquire(Token scan, const Selection& selection, SeqNum from);
+  ScanStream& at(Token stream) { return *entry_at(stream).stream; }
+  void release(Token stream, bool may_continue);
+  // Asks for what the stream lacks. One that is being paged through reads ahead, by at most `most_span`. True
+  // if it can move on without any answer.
+  bool fetch(Token stream, uint64_t most_span);
+
+  void on_reply(const wire::FetchReply& reply);
+  // Adds the scans whose streams have had answers.
+  void poll(std::vector<Token>& scans);
+  Time next_timer() const;
+  void describe(Health& health) const;
+
+ private:
+  struct Entry {
+    Token token = 0;
+    Token scan = 0;  // Zero between pages.
+    LifeId life{};
+    uint64_t erasures = 0;  // How many there were when it began.
+    bool continued = false;
+    bool answered = false;  // In this turn.
+    std::optional<ScanStream> stream;
+  };
+
+  // One fetch. It outlives its stream until its answer or its timer.
+  struct Part {
+    Token token = 0;
+    Token stream = 0;
+    ShardId shard = 0;
+    Tries tries;
+  };
+
+  struct Way {
+    Router& router;
+    PeerHealth& peers;
+    Slots<Part> parts;
+  };
+
+  Entry& entry_at(Token stream);
+  void read_ahead(ScanStream& stream, uint64_t most_span) const;
+  void begin_fetch(Way& way, Token stream, ShardId shard);
+  void send(Way& way, Part& part);
+  void on_timer(Way& way, Part& part);
+  void close(Entry& entry);
+  void shed();
+
+  Context context_;
+  const size_t ahead_bytes_;  // For all streams together.
+  Slots<Entry> entries_;
+  std::vector<Token> idle_;
+  size_t continued_ = 0;
+  std::vector<Token> answered_;
+  std::vector<ShardId> chosen_;
+  size_t item_bytes_ = kKiB;  // As last seen.
+
+  // Megabytes of answers would hold up every engine behind the relay, and their delay would make sound
+  // replicas suspects. So bulk fetches go straight to the replicas, and are judged only against each other.
+  PeerHealth bulk_peers_;
+  Router bulk_router_;
+  Way bulk_;
+  Way usual_;
+  Time bulk_silent_since_ = kNever;  // The first bulk fetch after the last answer to any.
+
+  uint64_t fetches_ = 0;
+  uint64_t hedges_ = 0;
+  uint64_t cut_short_ = 0;
+};
+
+}  // namespace metalog::engine

@@ -1,0 +1,196 @@
+#include "server/engine/scans.h"
+
+#include <algorithm>
+
+namespace metalog::engine {
+namespace {
+
+constexpr size_t kSparePages = 4;
+constexpr Duration kLongestSearch = 200ms;
+
+}  // namespace
+
+Scans::Scans(const Context& context, size_t ahead_bytes)
+    : context_(context), slots_(Pool::kScans, 0), streams_(context, ahead_bytes), fencing_(context.feed) {}
+
+void Scans::start(const Caller& caller, const wire::Scan& request) {
+  ++started_;
+  Scan& scan = slots_.acquire();
+  scan = {.token = scan.token,
+          .caller = caller,
+          .query = Query::from(request.read, context_.env),
+          .selection = {request.read.backward, std::string(request.prefix), request.share, request.batches}};
+  context_.clients.track(scan.caller, scan.token);
+  slots_.set_timer(scan, caller.deadline);
+  if (!scan.query.needs_fence(context_)) return pin(scan, false);
+  fencing_.add(scan.token);
+}
+
+void Scans::pin(Scan& scan, bool fenced) {
+  if (const auto refusal = scan.query.pin(context_, fenced)) return refuse(scan, *refusal);
+  begin_or_wait(scan);
+}
+
+void Scans::begin_or_wait(Scan& scan) {
+  if (scan.query.after < context_.state().tail() || !scan.query.waits(context_.env.now)) return begin(scan);
+  scan.stage = Stage::kWaiting;
+  slots_.set_timer(scan, scan.query.wait_until);
+  if (waiting_.size() > 2 * slots_.size()) {
+    std::erase_if(waiting_, [&](Token token) { return slots_.find(token) == nullptr; });
+  }
+  waiting_.push_back(scan.token);
+  woken_at_ = context_.state().tail();
+}
+
+void Scans::begin(Scan& scan) {
+  scan.snapshot = scan.query.upto.value_or(context_.state().tail());
+  CHECK(scan.snapshot >= scan.query.least && scan.snapshot <= context_.state().tail());
+  const SeqNum low = std::min(scan.query.after, scan.snapshot);
+  const SeqNum from = scan.query.backward ? scan.snapshot : low;
+  scan.end = scan.query.backward ? low : scan.snapshot;
+  if (scan.query.limit == 0 || from == scan.end) {
+    const SeqNum last = scan.query.backward ? from + 1 : from;
+    context_.clients.answer_page(scan.caller,
+                                 scan.query.page(scan.caller, scan.snapshot, {}, last, from != scan.end));
+    return close(scan);
+  }
+  scan.stream = streams_.acquire(scan.token, scan.selection, from);
+  const Time now = context_.env.now;
+  scan.answer_by = scan.selection.takes_all()
+                       ? kNever
+                       : now + std::min<Duration>(kLongestSearch, (scan.caller.deadline - now) / 2);
+  if (!spare_pages_.empty()) {
+    scan.page = std::move(spare_pages_.back());
+    spare_pages_.pop_back();
+  }
+  advance(scan);
+}
+
+void Scans::advance(Scan& scan) {
+  ScanStream& stream = streams_.at(scan.stream);
+  stream.note_trim(context_.state().trims().before);
+  if (scan.count == 0 && !scan.caller.large_page)
+    scan.page_bytes = context_.clients.scan_page_bytes(scan.caller.client, stream.item_bytes());
+  for (;;) {
+    const uint64_t left = stream.span_to(scan.end);
+    // The last bit of room on a page isn't worth a round trip.
+    const size_t enough_bytes = stream.open_span() == 0 ? scan.page_bytes * 3 / 4 : scan.page_bytes;
+    if (left == 0 || scan.count == scan.query.limit || scan.page.size() >= enough_bytes) return finish(scan);
+    if (stream.kept_span() == 0) return refuse(scan, trimmed(stream.trimmed_before()));
+
+    const size_t room_bytes = (scan.page_bytes - scan.page.size()) * 7 / 8;
+    const size_t records =
+        std::min<size_t>({left, scan.query.limit - scan.count, room_bytes / stream.item_bytes() + 1});
+    const size_t size_bytes = records * stream.item_bytes();
+    if (!make_room(scan, records, size_bytes)) return;
+    const size_t full_bytes = scan.caller.large_page ? scan.page_bytes : kSmallPageBytes;
+    scan.count += stream.take(scan.page, left, scan.query.limit - scan.count, full_bytes);
+    if (stream.span_to(scan.end) < left) {
+      if (context_.env.now >= scan.answer_by) return finish(scan);
+      continue;
+    }
+
+    if (stream.open_span() == 0) stream.open(std::min(left, stream.span_of(records)), size_bytes);
+    if (streams_.fetch(scan.stream, left)) continue;
+    if (stream.awaited()) return;
+    return refuse(scan, {wire::ErrorCode::kUnavailable, "the shards' answers lack a record of this range"});
+  }
+}
+
+bool Scans::make_room(Scan& scan, size_t records, size_t size_bytes) {
+  const size_t expected_bytes = scan.page.size() + size_bytes;
+  const bool large = expected_bytes > kSmallPageBytes && scan.count + records > 1;
+  if (large && !context_.clients.permit_large_page(scan.caller)) {
+    scan.stage = Stage::kWantsPermit;
+    slots_.set_timer(scan, context_.clients.next_permit_try(scan.caller));
+    return false;
+  }
+  if (!scan.caller.large_page && expected_bytes > scan.reserved_bytes &&
+      !context_.clients.reserve(scan.caller,
+                                expected_bytes - std::exchange(scan.reserved_bytes, expected_bytes))) {
+    refuse(scan, too_busy());
+    return false;
+  }
+  scan.stage = Stage::kFetching;
+  slots_.set_timer(scan, scan.caller.deadline);
+  return true;
+}
+
+void Scans::finish(Scan& scan) {
+  const ScanStream& stream = streams_.at(scan.stream);
+  const uint64_t left = stream.span_to(scan.end);
+  if (scan.count == 0 && left == 0 && scan.query.waits(context_.env.now)) return wait_again(scan);
+  const SeqNum last = scan.query.backward ? stream.position() + 1 : stream.position();
+  records_ += scan.count;
+  context_.clients.answer_page(scan.caller,
+                               scan.query.page(scan.caller, scan.snapshot, scan.page.view(), last, left > 0));
+  // The shards can work on the next pages while this one is on its way.
+  if (left > 0) streams_.fetch(scan.stream, left);
+  streams_.release(std::exchange(scan.stream, 0), left > 0);
+  close(scan);
+}
+
+// The new records were all for other readers. This one may wait for hours, so it holds nothing meanwhile.
+void Scans::wait_again(Scan& scan) {
+  streams_.release(std::exchange(scan.stream, 0), false);
+  give_back(scan.page);
+  context_.clients.return_permit(scan.caller);
+  scan.query.after = scan.snapshot;
+  begin_or_wait(scan);
+}
+
+void Scans::give_back(Buffer& page) {
+  page.clear();
+  if (page.capacity() > 0 && spare_pages_.size() < kSparePages) spare_pages_.push_back(std::move(page));
+  page = Buffer();
+}
+
+void Scans::refuse(Scan& scan, const Refusal& refusal) {
+  context_.clients.refuse(scan.caller, refusal);
+  close(scan);
+}
+
+void Scans::close(Scan& scan) {
+  if (scan.stream != 0) streams_.release(scan.stream, false);
+  give_back(scan.page);
+  slots_.release(scan);
+}
+
+void Scans::on_timer(Scan& scan) {
+  if (scan.stage == Stage::kWaiting) return begin(scan);
+  if (context_.env.now < scan.caller.deadline) return advance(scan);
+  std::string awaited = scan.stage == Stage::kFencing ? "the sequencers" : "other large reads";
+  if (scan.stage == Stage::kFetching) {
+    if (const auto shard = streams_.at(scan.stream).awaited()) awaited = text("shard ", *shard);
+  }
+  refuse(scan, context_.timed_out(awaited));
+}
+
+void Scans::abandon(Token first_token, const std::optional<Refusal>& refusal) {
+  Scan& scan = slots_.renamed_from(first_token);
+  context_.clients.abandon(scan.caller, refusal);
+  close(scan);
+}
+
+void Scans::poll() {
+  if (!waiting_.empty() && context_.state().tail() > woken_at_) {
+    for (const Token token : std::exchange(waiting_, {})) {
+      if (Scan* scan = slots_.find(token); scan != nullptr && scan->stage == Stage::kWaiting) begin(*scan);
+    }
+  }
+  fencing_.drain(slots_, [&](Scan& scan) { pin(scan, true); });
+  streams_.poll(answered_);
+  for (const Token token : answered_) {
+    if (Scan* scan = slots_.find(token); scan != nullptr && scan->stage == Stage::kFetching) advance(*scan);
+  }
+  answered_.clear();
+  slots_.fire_timers(context_.env.now, [&](Scan& scan) { on_timer(scan); });
+}
+
+void Scans::describe(Health& health) const {
+  health.counter("engine_scans_total", "Reads of the whole log or of its tail.", started_);
+  health.counter("engine_scanned_records_total", "Records that those reads returned.", records_);
+  streams_.describe(health);
+}
+
+}  // namespace metalog::engine

@@ -1,0 +1,69 @@
+// Reads of the whole log, and of its tail. Each request fills one page from a stream of the shards' records.
+#pragma once
+
+#include <vector>
+
+#include "common/wire/scan.h"
+#include "server/engine/fence_queue.h"
+#include "server/engine/query.h"
+#include "server/engine/scan_streams.h"
+
+namespace metalog::engine {
+
+class Scans {
+ public:
+  Scans(const Context& context, size_t ahead_bytes);
+
+  void start(const Caller& caller, const wire::Scan& request);
+  void on_reply(const wire::FetchReply& reply) { streams_.on_reply(reply); }
+  void abandon(Token first_token, const std::optional<Refusal>& refusal);
+  void poll();
+  Time next_timer() const { return std::min(slots_.next_timer(), streams_.next_timer()); }
+  void describe(Health& health) const;
+
+ private:
+  enum class Stage : uint8_t { kFencing, kWaiting, kWantsPermit, kFetching };
+
+  struct Scan {
+    Token token = 0;
+    Caller caller;
+    Query query;
+    Selection selection;
+    Stage stage{};
+    SeqNum snapshot;
+    SeqNum end;  // The position at which the range ends.
+    Token stream = 0;
+    Time answer_by;         // A filter may leave too little to ever fill the page.
+    size_t page_bytes = 0;  // How full to make the page.
+    size_t reserved_bytes = 0;
+    uint32_t count = 0;  // On the page.
+    Buffer page;
+  };
+
+  void pin(Scan& scan, bool fenced);
+  void begin_or_wait(Scan& scan);
+  void begin(Scan& scan);
+  void advance(Scan& scan);
+  // False if the scan has ended, or must wait for a permit.
+  [[nodiscard]] bool make_room(Scan& scan, size_t records, size_t size_bytes);
+  void on_timer(Scan& scan);
+  void finish(Scan& scan);
+  void wait_again(Scan& scan);
+  void give_back(Buffer& page);
+  void refuse(Scan& scan, const Refusal& refusal);
+  void close(Scan& scan);
+
+  Context context_;
+  Slots<Scan> slots_;
+  ScanStreams streams_;
+  FenceQueue fencing_;
+  std::vector<Token> waiting_;
+  SeqNum woken_at_;
+  std::vector<Token> answered_;
+  std::vector<Buffer> spare_pages_;
+
+  uint64_t started_ = 0;
+  uint64_t records_ = 0;
+};
+
+}  // namespace metalog::engine

@@ -1,0 +1,78 @@
+#include "server/engine/validate.h"
+
+#include <algorithm>
+#include <vector>
+
+namespace metalog::engine {
+namespace {
+
+using wire::ErrorCode;
+
+Refusal invalid(std::string message) { return {ErrorCode::kInvalid, std::move(message)}; }
+
+Refusal refusal_for(const BrokenLimit& broken) {
+  return {broken.too_large ? ErrorCode::kTooLarge : ErrorCode::kInvalid, broken.message};
+}
+
+std::optional<Refusal> take_valid_record(Bytes& records, RecordView& record) {
+  if (!take_record(records, record)) return invalid("a record is cut short");
+  if (const auto broken = broken_limit(record)) return refusal_for(*broken);
+  return std::nullopt;
+}
+
+std::optional<Refusal> fault_in_batch(const RecordView& first, Bytes rest) {
+  std::vector<Bytes> ids{first.id};
+  for (RecordView record; !rest.empty(); ids.push_back(record.id)) {
+    if (auto fault = take_valid_record(rest, record)) return fault;
+    if (record.tag != first.tag) return invalid("the records of one append must have the same home tag");
+    if (ids.size() == kMaxAppendRecords) {
+      return Refusal{ErrorCode::kTooLarge,
+                     text("an append may have at most ", kMaxAppendRecords, " records")};
+    }
+  }
+  std::ranges::sort(ids);
+  if (std::ranges::adjacent_find(ids) != ids.end()) {
+    return invalid("the records of one append must have different request IDs");
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::optional<Refusal> fault_in(const wire::Append& request) {
+  Bytes records = request.records;
+  RecordView first;
+  if (records.empty()) return invalid("an append needs at least one record");
+  if (auto fault = take_valid_record(records, first)) return fault;
+  if (records.empty()) return std::nullopt;
+  if (request.records.size() > kMaxAppendBytes) {
+    return Refusal{ErrorCode::kTooLarge,
+                   text("the append has ", request.records.size(), " bytes; the limit is ", kMaxAppendBytes)};
+  }
+  return fault_in_batch(first, records);
+}
+
+std::optional<Refusal> fault_in(const wire::Scan& request) {
+  if (const auto broken = broken_limit(request.read, request.prefix, request.share))
+    return refusal_for(*broken);
+  return fault_in(request.read);
+}
+
+std::optional<Refusal> fault_in(const wire::Read& request) {
+  if (request.upto && request.wait_ms > 0) return invalid("a read with `upto` can't wait");
+  if (request.tag.empty()) {
+    if (!request.id.empty()) return invalid("a read by request ID needs the record's home tag");
+    return std::nullopt;
+  }
+  if (const auto broken = broken_tag_limit(request.tag)) return refusal_for(*broken);
+  if (request.id.empty()) return std::nullopt;
+  if (const auto broken = broken_id_limit(request.id)) return refusal_for(*broken);
+  return std::nullopt;
+}
+
+std::optional<Refusal> fault_in(const wire::Release& request) {
+  const auto broken = broken_tag_limit(request.tag);
+  return broken ? std::optional(refusal_for(*broken)) : std::nullopt;
+}
+
+}  // namespace metalog::engine

@@ -1,0 +1,17 @@
+// Checks a client's requests. Nothing unchecked reaches a shard.
+#pragma once
+
+#include <optional>
+
+#include "common/wire/hold.h"
+#include "common/wire/scan.h"
+#include "server/engine/clients.h"
+
+namespace metalog::engine {
+
+std::optional<Refusal> fault_in(const wire::Append& request);
+std::optional<Refusal> fault_in(const wire::Read& request);
+std::optional<Refusal> fault_in(const wire::Scan& request);
+std::optional<Refusal> fault_in(const wire::Release& request);
+
+}  // namespace metalog::engine

@@ -1,0 +1,1 @@
+metalog_library(http metalog_workflows metalog_json metalog_runtime)

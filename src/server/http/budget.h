@@ -1,0 +1,73 @@
+// Shares something that is scarce, such as connections or memory, among one thread's callers.
+#pragma once
+
+#include <atomic>
+#include <boost/intrusive/list.hpp>
+#include <cmath>
+#include <functional>
+#include <map>
+
+#include "common/actor/env.h"
+
+namespace metalog::http {
+
+// Nobody loses anything to another tenant. A tenant must leave some of the budget free, and past that can
+// only take from its own callers that have held theirs for long.
+class Budget {
+  using Hook = boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
+
+ public:
+  struct Options {
+    size_t limit = 0;
+    double held_for_each_free = INFINITY;  // As in `leaves_enough`.
+    Duration patience{};                   // How long a claim is safe from eviction.
+  };
+
+  // One caller's part of a budget, which must outlive it.
+  class Claim : public Hook {
+   public:
+    // `evict` is called once the claim has been taken away.
+    explicit Claim(std::function<void()> evict) : evict_(std::move(evict)) {}
+    Claim(const Claim&) = delete;
+    Claim& operator=(const Claim&) = delete;
+    ~Claim() { release(); }
+
+    // Sets its size. Only growing can fail, and leaves it as it was, unless the budget or tenant is another.
+    [[nodiscard]] bool take(Budget& budget, TenantId tenant, size_t size, Time now);
+    void release();
+    // It can't be evicted until it is renewed.
+    void pin() { unlink(); }
+    // Its age counts from now.
+    void renew(Time now);
+
+   private:
+    friend class Budget;
+
+    const std::function<void()> evict_;
+    Budget* budget_ = nullptr;
+    TenantId tenant_{};
+    size_t size_ = 0;
+    Time since_;
+  };
+
+  explicit Budget(const Options& options) : options_(options) {}
+
+  // False if the tenant has no claim but `spared` that may be evicted.
+  bool evict_oldest(TenantId tenant, Time now, const Claim* spared = nullptr);
+  // Any thread may call it.
+  size_t held() const { return held_; }
+
+ private:
+  struct Account {
+    size_t held = 0;
+    boost::intrusive::list<Claim, boost::intrusive::constant_time_size<false>> evictable;  // Oldest first.
+  };
+
+  bool has_room(TenantId tenant, size_t size) const;
+
+  const Options options_;
+  std::map<TenantId, Account> accounts_;  // Each holds something.
+  std::atomic<size_t> held_ = 0;
+};
+
+}  // namespace metalog::http

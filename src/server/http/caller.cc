@@ -1,0 +1,347 @@
+#include "server/http/caller.h"
+
+#include <boost/algorithm/hex.hpp>
+#include <boost/algorithm/string/trim.hpp>
+#include <boost/asio/executor_work_guard.hpp>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/ssl.hpp>
+#include <boost/asio/write.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/http/buffer_body.hpp>
+#include <boost/beast/http/read.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
+#include <thread>
+
+#include "client/dialer.h"
+#include "client/json/answers.h"
+#include "server/http/function_url.h"
+#include "server/runtime/endpoint.h"
+#include "server/runtime/system.h"
+
+namespace metalog::http {
+namespace {
+
+namespace asio = boost::asio;
+namespace beast = boost::beast;
+using dispatcher::Answer;
+using ErrorCode = boost::system::error_code;
+using Socket = asio::basic_stream_socket<asio::ip::tcp, asio::io_context::executor_type>;
+
+// Only this much of an answer's body is read, for the error that is recorded.
+constexpr size_t kBodyBytes = 1000;
+constexpr uint32_t kHeaderBytes = 64 * kKiB;
+// A firewall may have forgotten a connection that was idle for longer, and a call on it would hang.
+constexpr Duration kLongestIdle = 30s;
+
+// One call at a time. Its pending operations keep it alive.
+class Connection : public std::enable_shared_from_this<Connection> {
+ public:
+  using Done = std::function<void(const Answer&)>;
+
+  Connection(asio::io_context& context, const client::Endpoint& endpoint, asio::ssl::context* trust)
+      : socket_(context), endpoint_(endpoint), trust_(trust) {}
+
+  std::string& request() { return request_; }
+  bool is_open() const { return socket_.is_open(); }
+
+  void exchange(Done done) {
+    done_ = std::move(done);
+    reused_ = is_open();
+    reused_ ? write() : connect();
+  }
+
+  void close() {
+    done_ = nullptr;
+    if (const auto dialer = dialer_.lock()) dialer->cancel();
+    disconnect();
+  }
+
+  Time idle_since{};
+
+ private:
+  void disconnect() {
+    ErrorCode ignored;
+    socket_.close(ignored);
+  }
+
+  // A handler that runs `next`, unless the call has been cancelled.
+  auto then(void (Connection::*next)(const ErrorCode&)) {
+    return [self = shared_from_this(), next](const ErrorCode& error, auto... /*size*/) {
+      if (self->done_) (*self.*next)(error);
+    };
+  }
+
+  void connect() {
+    input_.clear();
+    dialer_ = client::Dialer::start(
+        socket_.get_executor().context(), endpoint_, client::Dialer::kUsualStagger, [] {},
+        [self = shared_from_this()](const Result<int>& descriptor) {
+          descriptor ? self->adopt(*descriptor)
+                     : self->fail("can't connect to", descriptor.failure().message);
+        });
+  }
+
+  void adopt(int descriptor) {
+    ErrorCode error;
+    socket_.assign(asio::ip::tcp::v4(), descriptor, error);
+    if (error) {
+      ::close(descriptor);
+      return fail("can't connect to", error.message());
+    }
+    socket_.set_option(asio::ip::tcp::no_delay(true), error);  // The first write reports a failure.
+    if (trust_ == nullptr) return write();
+    tls_.emplace(socket_, *trust_);
+    tls_->set_verify_callback(asio::ssl::host_name_verification(endpoint_.host));
+    if (!is_ip_address(endpoint_.host))
+      SSL_set_tlsext_host_name(tls_->native_handle(), endpoint_.host.c_str());
+    tls_->async_handshake(asio::ssl::stream_base::client, then(&Connection::on_handshake));
+  }
+
+  void on_handshake(const ErrorCode& error) { error ? fail("TLS failed with", error.message()) : write(); }
+
+  void write() {
+    parser_.reset();
+    if (tls_) return asio::async_write(*tls_, asio::buffer(request_), then(&Connection::on_written));
+    asio::async_write(socket_, asio::buffer(request_), then(&Connection::on_written));
+  }
+
+  void on_written(const ErrorCode& error) { error ? on_broken(error) : read(); }
+
+  void read() {
+    parser_.emplace();
+    parser_->header_limit(kHeaderBytes);
+    parser_->body_limit(UINT64_MAX);
+    parser_->get().body() = {body_.data(), body_.size()};
+    if (tls_) return void(beast::http::async_read(*tls_, input_, *parser_, then(&Connection::on_read)));
+    beast::http::async_read(socket_, input_, *parser_, then(&Connection::on_read));
+  }
+
+  // The function may have closed an idle connection just as the call went out.
+  void on_broken(const ErrorCode& error) {
+    disconnect();
+    if (std::exchange(reused_, false) && !(parser_ && parser_->got_some())) return connect();
+    fail("no answer from", error.message());
+  }
+
+  void on_read(const ErrorCode& error) {
+    if (!parser_->is_header_done()) return on_broken(error);
+    const auto& response = parser_->get();
+    const unsigned status = response.result_int();
+    if (!error && status < 200) return read();
+    if (error || !parser_->keep_alive() || input_.size() > 0) disconnect();
+    if (status / 100 == 2) return finish({Answer::Kind::kDone});
+    // Any web server may say 410 of a page, and that mustn't end a workflow.
+    if (status == 410 && response["Metalog-Workflow"] == "gone") return finish({Answer::Kind::kGone});
+    const std::string body = boost::trim_copy(std::string(body_.data(), body_.size() - response.body().size));
+    finish({.error = text("HTTP ", status, status / 100 == 3 ? " (redirects aren't followed)" : "",
+                          body.empty() ? "" : ": ", body)});
+  }
+
+  void fail(Bytes what, const std::string& why) {
+    disconnect();
+    finish({.error = text(what, ' ', endpoint_.spelling, ": ", why)});
+  }
+
+  void finish(const Answer& answer) { std::exchange(done_, nullptr)(answer); }
+
+  Socket socket_;
+  std::optional<asio::ssl::stream<Socket&>> tls_;
+  const client::Endpoint& endpoint_;
+  asio::ssl::context* const trust_;
+  std::weak_ptr<client::Dialer> dialer_;
+  bool reused_ = false;
+  std::string request_;
+  beast::flat_buffer input_;
+  std::optional<beast::http::response_parser<beast::http::buffer_body>> parser_;
+  std::array<char, kBodyBytes> body_{};
+  Done done_;
+};
+
+struct Destination {
+  client::Endpoint endpoint;
+  std::unique_ptr<asio::ssl::context> trust;
+  std::string head;      // Of each request, up to the signature.
+  std::string body_end;  // The fields that are the same in all of them.
+};
+
+Result<Destination> destination_of(const dispatcher::Function& function) {
+  const Result<FunctionUrl> url = FunctionUrl::parse(function.url);
+  if (!url) return url.failure();
+  Destination to{
+      .endpoint = url->endpoint,
+      .head = text("POST ", url->target, " HTTP/1.1\r\nHost: ", url->endpoint.spelling,
+                   "\r\nUser-Agent: metalog\r\nContent-Type: application/json\r\nMetalog-Signature: v1="),
+      .body_end = text(R"(,"timeout_ms":)", function.timeout / 1ms, R"(,"prefix":)")};
+  json::append_string(to.body_end, function.prefix);
+  to.body_end += '}';
+  if (to.endpoint.kind != client::Endpoint::Kind::kTls) return to;
+  to.trust = std::make_unique<asio::ssl::context>(asio::ssl::context::tls_client);
+  SSL_CTX_set_min_proto_version(to.trust->native_handle(), TLS1_2_VERSION);
+  to.trust->set_verify_mode(asio::ssl::verify_peer);
+  ErrorCode error;
+  if (function.ca_file.empty()) {
+    to.trust->set_default_verify_paths(error);
+  } else {
+    to.trust->load_verify_file(function.ca_file, error);
+  }
+  if (error) return Failure{text("can't read the certificates in ", function.ca_file, ": ", error.message())};
+  return to;
+}
+
+// A call as it goes to another thread.
+struct SignedCall {
+  dispatcher::Call call;  // Without its ID.
+  std::string id;
+  Key key{};
+};
+
+// One thread, and its connections.
+class CallingThread {
+ public:
+  // `on_answer` runs on this thread.
+  CallingThread(const std::deque<Destination>& destinations,
+                std::function<void(uint64_t, const Answer&)> on_answer)
+      : destinations_(destinations), idle_(destinations.size()), on_answer_(std::move(on_answer)) {}
+  CallingThread(const CallingThread&) = delete;
+
+  ~CallingThread() {
+    context_.stop();
+    thread_.join();
+    for (const auto& [number, connection] : open_) connection->close();
+  }
+
+  // Another thread calls these two.
+  void call(SignedCall signed_call) {
+    asio::post(context_, [this, signed_call = std::move(signed_call)] { begin(signed_call); });
+  }
+  void cancel(uint64_t number) {
+    asio::post(context_, [this, number] {
+      if (const auto found = open_.find(number); found != open_.end()) found->second->close();
+      open_.erase(number);
+    });
+  }
+
+ private:
+  void begin(const SignedCall& signed_call) {
+    const dispatcher::Call& call = signed_call.call;
+    Connection& connection = *(open_[call.number] = connection_to(call.function));
+    write_request(connection.request(), signed_call);
+    connection.exchange([this, number = call.number, function = call.function](const Answer& answer) {
+      std::shared_ptr<Connection> used = std::move(open_.at(number));
+      open_.erase(number);
+      used->idle_since = monotonic_now();
+      if (used->is_open()) idle_[function].push_back(std::move(used));
+      on_answer_(number, answer);
+    });
+  }
+
+  std::shared_ptr<Connection> connection_to(size_t function) {
+    const Destination& to = destinations_.at(function);
+    auto& idle = idle_[function];
+    const Time now = monotonic_now();
+    while (!idle.empty() && idle.front()->idle_since + kLongestIdle < now) idle.pop_front();
+    if (idle.empty()) return std::make_shared<Connection>(context_, to.endpoint, to.trust.get());
+    std::shared_ptr<Connection> newest = std::move(idle.back());
+    idle.pop_back();
+    return newest;
+  }
+
+  void write_request(std::string& out, const SignedCall& signed_call) {
+    const auto& [call, id, key] = signed_call;
+    const Destination& to = destinations_[call.function];
+    body_ = R"({"id":)";
+    json::append_string(body_, id);
+    body_.append(R"(,"attempt":)").append(std::to_string(call.attempt));
+    body_.append(R"(,"time":)").append(std::to_string(call.time_ms)).append(to.body_end);
+    out = to.head;
+    boost::algorithm::hex_lower(sign(key, body_), std::back_inserter(out));
+    out.append("\r\nContent-Length: ").append(std::to_string(body_.size())).append("\r\n\r\n").append(body_);
+  }
+
+  const std::deque<Destination>& destinations_;
+  asio::io_context context_{1};
+  std::vector<std::deque<std::shared_ptr<Connection>>> idle_;  // By function.
+  const std::function<void(uint64_t, const Answer&)> on_answer_;
+  boost::unordered_flat_map<uint64_t, std::shared_ptr<Connection>> open_;
+  std::string body_;
+  std::thread thread_{[this] {
+    name_this_thread("caller");
+    const auto work = asio::make_work_guard(context_);
+    context_.run();
+  }};
+};
+
+// The kernel's work for a call is twice the dispatcher's own, so other threads do it.
+class HttpCaller final : public dispatcher::Caller {
+ public:
+  HttpCaller(asio::io_context& context, std::deque<Destination> destinations,
+             std::function<const Key&(size_t)> key_of)
+      : destinations_(std::move(destinations)), key_of_(std::move(key_of)) {
+    const auto finish =
+        lifetime_.guard([this](uint64_t number, const Answer& answer) { on_answer(number, answer); });
+    const auto hand_back = [&context, finish](uint64_t number, const Answer& answer) {
+      asio::post(context, [finish, number, answer] { finish(number, answer); });
+    };
+    while (threads_.size() < kThreads) threads_.emplace_back(destinations_, hand_back);
+  }
+
+  void call(const dispatcher::Call& call, std::function<void(const Answer&)> done) override {
+    // Few calls stay on one thread, so that a function with one worker sees one connection.
+    const size_t thread = loads_[0] < kFewCalls ? 0 : std::ranges::min_element(loads_) - loads_.begin();
+    ++loads_.at(thread);
+    open_[call.number] = {thread, std::move(done)};
+    SignedCall signed_call{call, std::string(call.id), key_of_(call.function)};
+    signed_call.call.id = {};
+    threads_[thread].call(std::move(signed_call));
+  }
+
+  void cancel(uint64_t number) override { threads_[take(number).thread].cancel(number); }
+
+ private:
+  static constexpr size_t kThreads = 2;
+  static constexpr size_t kFewCalls = 32;
+
+  struct Open {
+    size_t thread = 0;
+    std::function<void(const Answer&)> done;
+  };
+
+  Open take(uint64_t number) {
+    Open open = std::move(open_.at(number));
+    open_.erase(number);
+    --loads_.at(open.thread);
+    return open;
+  }
+
+  // An answer may cross its call's cancellation.
+  void on_answer(uint64_t number, const Answer& answer) {
+    if (open_.contains(number)) take(number).done(answer);
+  }
+
+  const std::deque<Destination> destinations_;
+  const std::function<const Key&(size_t)> key_of_;
+  boost::unordered_flat_map<uint64_t, Open> open_;
+  std::array<size_t, kThreads> loads_{};
+  dispatcher::Lifetime lifetime_;
+  std::deque<CallingThread> threads_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<dispatcher::Caller>> make_caller(asio::io_context& context,
+                                                        const std::vector<dispatcher::Function>& functions,
+                                                        std::function<const Key&(size_t)> key_of) {
+  std::deque<Destination> destinations;
+  for (const dispatcher::Function& function : functions) {
+    Result<Destination> destination = destination_of(function);
+    if (!destination) return destination.failure();
+    destinations.push_back(std::move(*destination));
+  }
+  return std::unique_ptr<dispatcher::Caller>(
+      std::make_unique<HttpCaller>(context, std::move(destinations), std::move(key_of)));
+}
+
+}  // namespace metalog::http

@@ -1,0 +1,31 @@
+// Speaks HTTP/1.1 on one accepted socket, one request at a time, until either side closes it.
+#pragma once
+
+#include <boost/asio/ip/tcp.hpp>
+
+#include "common/security/tls.h"
+#include "server/http/arrival.h"
+#include "server/http/budget.h"
+#include "server/http/exchange.h"
+
+namespace metalog::http {
+
+// What one thread's connections share. It must outlive them.
+struct Budgets {
+  Budgets(size_t max_connections, size_t memory_bytes);
+
+  // A newcomer takes the place of the oldest connection that has no call, and calls can't take all places. So
+  // /healthz always gets in.
+  Budget connections;
+  Budget calls;
+  Budget call_bytes;
+  Budget stranger_bytes;  // Held before a token is shown, or for what needs none.
+  // A connection whose descriptor is this high uses one of those that the node needs for itself.
+  const uint64_t first_reserved_file;
+};
+
+// Returns at once. `tls` may be null.
+void serve_connection(boost::asio::ip::tcp::socket socket, const TlsContext* tls, Service& service,
+                      Budgets& budgets, const Arrival& arrival);
+
+}  // namespace metalog::http

@@ -1,0 +1,63 @@
+// A request and its answer, apart from how they travel.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <variant>
+#include <vector>
+
+#include "common/actor/env.h"
+
+namespace metalog::http {
+
+struct Request {
+  std::string method;
+  std::string path;   // Decoded.
+  std::string query;  // As it came. Its parameters could take far more memory, so they wait for the body.
+  std::string host;
+  std::optional<std::string>
+      token;  // In its normal form. From the first Authorization header, if it has a bearer's.
+  std::vector<std::string> idempotency_keys;
+  std::string precondition;  // The name of a header such as If-Match, if it has one.
+  bool from_web_page = false;
+  std::string body;
+  Time arrived_after{};
+};
+
+struct Response {
+  unsigned status = 200;
+  std::string body;
+  const char* content_type = "application/json";
+  const char* allow = nullptr;  // For 405.
+  std::string mark;             // For the header Metalog-Mark.
+};
+
+using Respond = std::function<void(Response)>;
+
+// A request that is on its way.
+struct Call {
+  std::shared_ptr<void> carrier;  // Keep it until the answer comes. Letting go of it gives the request up.
+  bool blocking = false;          // It may wait for long, and is given up if its caller hangs up.
+};
+
+// What answers one thread's requests.
+class Service {
+ public:
+  struct Anyone {};
+  // A refusal, whom the request counts against, or that it needs no token.
+  using Admission = std::variant<Response, TenantId, Anyone>;
+
+  virtual ~Service() = default;
+  // Judges a request by its headers, so that nobody without a token gets to send a body.
+  virtual Admission admit(const Request& request) = 0;
+  // For one that was admitted. Calls `respond` once, on this thread, perhaps before it returns.
+  virtual Call serve(const Request& request, const Respond& respond) = 0;
+};
+
+// For a request that never reached the log.
+Response refusal(unsigned status, std::string_view error, std::string_view message);
+
+}  // namespace metalog::http

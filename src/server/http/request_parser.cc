@@ -1,0 +1,106 @@
+#include "server/http/request_parser.h"
+
+#include "common/security/token.h"
+#include "common/wire/record.h"
+#include "server/http/query.h"
+
+namespace metalog::http {
+namespace {
+
+namespace beast = boost::beast;
+using Cause = beast::http::error;
+
+// Beast has no limit for a chunk's header or a trailer, and would gather either without end.
+constexpr size_t kMaxUnparsedBytes = 4 * size_t{kMaxHeaderBytes};
+
+constexpr Bytes kBearer = "Bearer ";
+
+// A target may be a whole URL, whose host then counts in place of the header's.
+void split_target(Bytes target, Request& request) {
+  for (const Bytes scheme : {"http://", "https://"}) {
+    if (!beast::iequals(target.substr(0, scheme.size()), scheme)) continue;
+    target.remove_prefix(scheme.size());
+    request.host = target.substr(0, target.find_first_of("/?"));
+    target.remove_prefix(request.host.size());
+    break;
+  }
+  const size_t question_mark = target.find('?');
+  request.path = decoded_path(target.substr(0, question_mark));
+  if (question_mark != Bytes::npos) request.query = target.substr(question_mark + 1);
+}
+
+std::optional<std::string> token_in(Bytes authorization) {
+  if (!beast::iequals(authorization.substr(0, kBearer.size()), kBearer)) return std::nullopt;
+  authorization.remove_prefix(
+      std::min(authorization.find_first_not_of(" \t", kBearer.size()), authorization.size()));
+  return normal_form(authorization);
+}
+
+}  // namespace
+
+RequestParser::RequestParser() {
+  header_limit(kMaxHeaderBytes);
+  body_limit(kMaxDataBytes);
+}
+
+RequestParser::Error RequestParser::parse(Bytes& input) {
+  const bool in_header = !is_header_done();
+  Error error;
+  while (!error && !input.empty() && !is_done() && in_header != is_header_done()) {
+    const size_t taken_bytes = put(boost::asio::buffer(input), error);
+    input.remove_prefix(taken_bytes);
+    header_bytes_ += in_header ? taken_bytes : 0;
+  }
+  // Beast's own limit starts afresh with each piece that arrives.
+  if (header_bytes_ > kMaxHeaderBytes) return Cause::header_limit;
+  if (error != Cause::need_more) return error;
+  return input.size() > kMaxUnparsedBytes ? Cause::buffer_overflow : Error();
+}
+
+void RequestParser::on_request_impl(beast::http::verb /*verb*/, Text method, Text target, int version,
+                                    Error& /*error*/) {
+  request_.method = method;
+  split_target(target, request_);
+  from_old_client_ = version == 10;
+}
+
+void RequestParser::on_field_impl(beast::http::field field, Text name, Text value, Error& error) {
+  if (in_trailer_) return;
+  using enum beast::http::field;
+  switch (field) {
+    case host:
+      if (request_.host.empty()) request_.host = value;
+      return;
+    case authorization:
+      if (!std::exchange(has_authorization_, true)) request_.token = token_in(value);
+      return;
+    case origin:
+      request_.from_web_page = true;
+      return;
+    case expect:
+      awaits_continue_ |= beast::iequals(value, "100-continue");
+      return;
+    case transfer_encoding:
+      // Beast would take such a body for empty, or leave it encoded.
+      if (!beast::iequals(value, "chunked")) error = Cause::bad_transfer_encoding;
+      return;
+    default:
+      break;
+  }
+  if (beast::iequals(name, "Idempotency-Key")) {
+    request_.idempotency_keys.emplace_back(value);
+  } else if (beast::iequals(name, "Sec-Fetch-Site")) {
+    request_.from_web_page |= !value.empty() && value != "none";
+  } else if (field == if_ || beast::iequals(name.substr(0, 3), "If-")) {
+    request_.precondition = name;
+  }
+}
+
+void RequestParser::on_header_impl(Error& /*error*/) { in_trailer_ = true; }
+
+size_t RequestParser::on_body_impl(Text body, Error& /*error*/) {
+  request_.body.append(body);
+  return body.size();
+}
+
+}  // namespace metalog::http

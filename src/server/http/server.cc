@@ -1,0 +1,206 @@
+#include "server/http/server.h"
+
+#include <fcntl.h>
+
+#include <boost/asio/dispatch.hpp>
+#include <boost/asio/executor_work_guard.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <boost/asio/thread_pool.hpp>
+#include <deque>
+#include <thread>
+
+#include "server/http/api.h"
+#include "server/http/connection.h"
+#include "server/http/monitoring.h"
+#include "server/runtime/socket.h"
+
+namespace metalog::http {
+namespace {
+
+namespace asio = boost::asio;
+using asio::ip::tcp;
+using Error = boost::system::error_code;
+
+constexpr uint64_t kMaxConnections = 12'000;
+constexpr size_t kLeastConnectionsOfAThread = 24;
+// Room for a few of the largest answers.
+constexpr size_t kLeastBytesOfAThread = 32 * kMiB;
+constexpr Duration kAcceptPause = 20ms;
+// The listener gets one turn in each round of its thread's connections, and a round takes milliseconds under
+// load. Many more at once could evict each other before their requests are read.
+constexpr size_t kAcceptsInARound = 16;
+
+using Render = Response (*)(const NodeHealth&);
+
+Render monitor_for(const Request& request) {
+  if (request.path == "/trace") return render_trace;
+  return request.path == "/healthz" ? render_health : request.path == "/metrics" ? render_metrics : nullptr;
+}
+
+// Clients of the binary protocol need files too.
+size_t connections_for_each(size_t threads) {
+  return std::max(std::min(kMaxConnections, raise_file_limit() / 8 * 5) / threads,
+                  kLeastConnectionsOfAThread);
+}
+
+// One thread, with its connections.
+class Worker final : public Service {
+ public:
+  Worker(const ServerOptions& options, asio::thread_pool& prober, bool loopback)
+      : options_(options),
+        prober_(prober),
+        budgets_(connections_for_each(options.threads),
+                 std::max(options.memory_bytes / options.threads, kLeastBytesOfAThread)) {
+    if (!options.engine.empty())
+      api_.emplace(Sessions(context_, {options.engine}), options.security, loopback);
+  }
+
+  asio::io_context& context() { return context_; }
+  const Budgets& budgets() const { return budgets_; }
+
+  PollClock& poll_clock() { return poll_clock_; }
+
+  void run() {
+    const auto stay = asio::make_work_guard(context_);
+    context_.run();
+  }
+
+  // Any thread may call these two.
+  void take(tcp::socket socket, Time arrived_after) {
+    asio::dispatch(context_, [this, socket = std::move(socket), arrived_after]() mutable {
+      serve_connection(std::move(socket), options_.https ? &options_.security->tls : nullptr, *this, budgets_,
+                       {poll_clock_, arrived_after});
+    });
+  }
+  void free_a_file() {
+    asio::post(context_, [this] { budgets_.connections.evict_oldest({}, monotonic_now()); });
+  }
+
+ private:
+  Admission admit(const Request& request) override {
+    if (monitor_for(request) != nullptr) return Anyone();
+    if (api_) return api_->admit(request);
+    return refusal(404, "not_found", "this node serves only /healthz, /metrics and /trace: ask an engine");
+  }
+
+  Call serve(const Request& request, const Respond& respond) override {
+    const Render render = monitor_for(request);
+    if (render == nullptr) return api_->serve(request, respond);
+    askers_.emplace_back(render, respond);
+    if (!probing_) probe();
+    return {};
+  }
+
+  // Asking a stuck loop takes a second, which this thread can't spare. One probe answers all who asked before
+  // it began, so a crowd doesn't make a queue.
+  void probe() {
+    probing_ = !askers_.empty();
+    if (!probing_) return;
+    asio::post(prober_, [this, askers = std::exchange(askers_, {})]() mutable {
+      asio::post(context_, [this, askers = std::move(askers), health = options_.health()] {
+        for (const auto& [render, respond] : askers) respond(render(health));
+        probe();
+      });
+    });
+  }
+
+  const ServerOptions& options_;
+  asio::thread_pool& prober_;
+  Budgets budgets_;  // The context's handlers own the connections, so this comes before it.
+  asio::io_context context_{1};
+  PollClock poll_clock_{context_};
+  std::optional<Api> api_;
+  std::vector<std::pair<Render, Respond>> askers_;
+  bool probing_ = false;
+};
+
+class RealServer final : public Server {
+ public:
+  // Throws what Asio throws.
+  RealServer(ServerOptions options, const Fd& listener) : options_(std::move(options)) {
+    CHECK(options_.threads > 0 && (!options_.https || options_.security != nullptr));
+    options_.health = [this, of_node = std::move(options_.health)] { return with_own_metrics(of_node()); };
+    const std::string host = near_end(listener).host;
+    while (workers_.size() < options_.threads) workers_.emplace_back(options_, prober_, is_loopback(host));
+    // Accepted sockets inherit this, so a caller whose machine is gone is noticed.
+    tune_for_client(listener);
+    asio::io_context& context = workers_.front().context();
+    const bool v6 = host.find(':') != std::string::npos;
+    acceptor_.emplace(context, v6 ? tcp::v6() : tcp::v4(), fcntl(listener.get(), F_DUPFD_CLOEXEC, 0));
+    acceptor_->non_blocking(true);
+    pause_.emplace(context);
+    arrival_.emplace(workers_.front().poll_clock(), monotonic_now());
+    accept();
+    for (Worker& worker : workers_) threads_.emplace_back([&worker] { worker.run(); });
+  }
+
+  ~RealServer() override {
+    for (Worker& worker : workers_) worker.context().stop();
+    for (std::thread& thread : threads_) thread.join();
+    prober_.stop();
+    prober_.join();
+  }
+
+  void look_at_sockets() override {
+    for (Worker& worker : workers_) asio::post(worker.context(), [&worker] { worker.poll_clock().wind(); });
+  }
+
+ private:
+  NodeHealth with_own_metrics(NodeHealth health) const {
+    const auto add = [&](const char* name, const char* help, std::initializer_list<Budget Budgets::*> parts) {
+      size_t sum = 0;
+      for (const Worker& worker : workers_) {
+        for (const auto part : parts) sum += (worker.budgets().*part).held();
+      }
+      health.process.push_back({name, help, Metric::Kind::kGauge, static_cast<double>(sum)});
+    };
+    add("metalog_http_connections", "Open HTTP connections.", {&Budgets::connections});
+    add("metalog_http_calls", "HTTP calls in progress, blocking reads included.", {&Budgets::calls});
+    add("metalog_http_buffered_bytes", "Large bodies and answers that are on their way.",
+        {&Budgets::call_bytes, &Budgets::stranger_bytes});
+    return health;
+  }
+
+  void accept() {
+    arrival_->look_at(acceptor_->native_handle());
+    arrival_->begin_wait();
+    acceptor_->async_accept(next_worker().context(), [this](Error error, tcp::socket socket) {
+      if (!error) arrival_->end_wait();
+      for (size_t taken = 1; !error; ++taken) {
+        next_worker().take(std::move(socket), arrival_->after());
+        ++accepted_;
+        if (taken == kAcceptsInARound) break;
+        socket = acceptor_->accept(next_worker().context(), error);
+      }
+      if (!error || error == asio::error::would_block) return accept();
+      if (error == asio::error::no_descriptors) next_worker().free_a_file();
+      ++accepted_;  // The next worker may have a file to free.
+      pause_->expires_after(kAcceptPause);
+      pause_->async_wait([this](Error) { accept(); });
+    });
+  }
+
+  Worker& next_worker() { return workers_[accepted_ % workers_.size()]; }
+
+  ServerOptions options_;
+  asio::thread_pool prober_{1};
+  std::deque<Worker> workers_;
+  std::vector<std::thread> threads_;
+  std::optional<tcp::acceptor> acceptor_;
+  std::optional<asio::steady_timer> pause_;
+  std::optional<Arrival> arrival_;  // The listener's.
+  size_t accepted_ = 0;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Server>> Server::start(ServerOptions options, const Fd& listener) {
+  try {
+    return std::unique_ptr<Server>(std::make_unique<RealServer>(std::move(options), listener));
+  } catch (const boost::system::system_error& error) {
+    return Failure{text("can't serve HTTP: ", error.code().message()), error.code().value()};
+  }
+}
+
+}  // namespace metalog::http

@@ -1,0 +1,34 @@
+// A node's HTTP side: /healthz and /metrics on every node, and the API on engines. It has its own threads,
+// and reaches the log as any client does.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "common/base/result.h"
+#include "common/security/security.h"
+#include "server/runtime/health.h"
+#include "server/runtime/system.h"
+
+namespace metalog::http {
+
+struct ServerOptions {
+  HealthSource health;
+  const Security* security = nullptr;  // With it, the API needs tokens. It must outlive the server.
+  bool https = false;                  // Only with `security`.
+  std::string engine;                  // An endpoint. With it, the API is served.
+  size_t threads = 1;
+  size_t memory_bytes = 256 * kMiB;  // For bodies and answers that are on their way.
+};
+
+class Server {
+ public:
+  // It serves until it is destroyed.
+  static Result<std::unique_ptr<Server>> start(ServerOptions options, const Fd& listener);
+  virtual ~Server() = default;
+
+  // Has requests that come from now on dated after this moment. Any thread may call it.
+  virtual void look_at_sockets() = 0;
+};
+
+}  // namespace metalog::http

@@ -1,0 +1,42 @@
+#include "server/http/sessions.h"
+
+namespace metalog::http {
+namespace {
+
+constexpr size_t kBlockingReadsInASession = 32;
+
+}  // namespace
+
+Sessions::Held Sessions::for_call(const std::string& token) {
+  Open& open = open_for(token);
+  if (Held session = open.for_calls.lock()) return session;
+  Held session = connect(token);
+  open.for_calls = recent_.at(opened_for_calls_++ % recent_.size()) = session;
+  return session;
+}
+
+Sessions::Held Sessions::for_blocking_read(const std::string& token) {
+  Open& open = open_for(token);
+  Held session = open.for_blocking_reads.lock();
+  if (!session || session->pending() >= kBlockingReadsInASession) {
+    open.for_blocking_reads = session = connect(token);
+  }
+  return session;
+}
+
+Sessions::Open& Sessions::open_for(const std::string& token) {
+  if (open_.size() >= prune_at_) {
+    std::erase_if(open_, [](const auto& entry) {
+      return entry.second.for_calls.expired() && entry.second.for_blocking_reads.expired();
+    });
+    prune_at_ = 2 * open_.size() + 64;
+  }
+  return open_[token];
+}
+
+Sessions::Held Sessions::connect(const std::string& token, client::Mark mark) {
+  return std::make_shared<client::Session>(
+      context_, client::Options{.endpoints = endpoints_, .token = token, .mark = mark});
+}
+
+}  // namespace metalog::http

@@ -1,0 +1,20 @@
+// The commands of common/wire/admin.h, through a client.
+#pragma once
+
+#include "common/base/result.h"
+#include "common/wire/admin.h"
+#include "metalog/client.h"
+
+namespace metalog {
+
+// A failure that may pass has the number EAGAIN.
+template <class Answer>
+Result<Answer> ask_sequencer(client::Client& client, const wire::Command& command) {
+  const client::Reply<std::string> reply = client.admin(encoded(command));
+  if (!reply) return Failure{reply.error().message, reply.error().retry ? EAGAIN : EINVAL};
+  std::optional<Answer> answer = decode<Answer>(*reply);
+  if (!answer) return Failure{"the cluster's answer is malformed: is it of another version?"};
+  return *std::move(answer);
+}
+
+}  // namespace metalog

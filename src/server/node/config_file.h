@@ -1,0 +1,15 @@
+// The configuration as TOML.
+#pragma once
+
+#include "server/node/config.h"
+
+namespace metalog {
+
+// A failure reads "FILE:LINE: KEY: what is wrong". An unknown key is one.
+Result<Config> parse_config(Bytes content, const std::string& file);
+Result<Config> load_config(const std::string& file);
+
+// Settings that have their default values are written as comments.
+std::string format_config(const Config& config);
+
+}  // namespace metalog

@@ -1,0 +1,185 @@
+#include "server/node/dispatcher_thread.h"
+
+#include <boost/asio/executor_work_guard.hpp>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <future>
+#include <list>
+#include <thread>
+
+#include "common/security/function_keys.h"
+#include "server/http/caller.h"
+#include "server/runtime/logging.h"
+#include "server/runtime/system.h"
+#include "server/workflows/dispatcher.h"
+
+namespace metalog {
+namespace {
+
+namespace asio = boost::asio;
+
+constexpr Duration kPatience = 1s;
+constexpr size_t kHandlersInATurn = 64;
+
+// The node's own engine, under a token that follows changes of the secret.
+class OwnEngine final : public dispatcher::Log {
+ public:
+  OwnEngine(asio::io_context& context, const DispatcherThread::Options& options)
+      : context_(context), options_(options) {}
+
+  void append(const client::Batch& batch, client::Callback<client::Appended> done) override {
+    session().append(batch, std::move(done));
+  }
+  void read(const client::Read& read, client::Callback<client::Page> done) override {
+    session().read(read, [this, done = std::move(done)](const client::Reply<client::Page>& page) {
+      restored_ |= !page && page.error().code == client::ErrorCode::kRestored;
+      done(page);
+    });
+  }
+  void release(const client::Release& release, client::Callback<std::string> done) override {
+    session().release(release, std::move(done));
+  }
+  void held(const client::ListHeld& list, client::Callback<client::HeldPage> done) override {
+    session().held(list, std::move(done));
+  }
+  void partitions(client::Callback<std::string> done) override { session().partitions(std::move(done)); }
+
+  // What has been learned through it is then void.
+  bool was_restored() const { return restored_; }
+  const Key& key_for(size_t function) {
+    session();
+    return keys_.at(function);
+  }
+
+ private:
+  client::Session& session() {
+    const Security* security = options_.security;
+    const uint64_t changes = security == nullptr ? 0 : security->changes();
+    if (!sessions_.empty() && changes == changes_) return sessions_.back();
+    changes_ = changes;
+    keys_.clear();
+    for (const dispatcher::Function& function : options_.dispatcher.functions)
+      keys_.push_back(function_keys(security, options_.cluster, function.prefix).front());
+    // Each request must get its answer, so a session stays until it has none pending.
+    sessions_.remove_if([](const client::Session& old) { return old.pending() == 0; });
+    const Rights rights{.read = {""}, .append = {""}};
+    return sessions_.emplace_back(
+        context_, client::Options{
+                      .endpoints = {options_.engine},
+                      .token = security == nullptr ? "" : *mint_token(security->secrets().current, rights)});
+  }
+
+  asio::io_context& context_;
+  const DispatcherThread::Options& options_;
+  std::list<client::Session> sessions_;
+  std::vector<Key> keys_;
+  uint64_t changes_ = 0;
+  bool restored_ = false;
+};
+
+class Driver final : public DispatcherThread {
+ public:
+  explicit Driver(Options options) : options_(std::move(options)) {}
+
+  Status begin() {
+    if (Status booted = boot(); !booted) return booted;
+    thread_ = std::thread([this] { run(); });
+    return {};
+  }
+
+  ~Driver() override {
+    asio::post(context_, [this] { stopping_ = true; });
+    if (thread_.joinable()) thread_.join();
+  }
+
+  void hand_over() override {
+    const auto told = std::make_shared<std::promise<void>>();
+    const std::future<void> future = told->get_future();
+    asio::post(context_, [this, told] { leaving_ = told; });
+    future.wait_for(kPatience);
+  }
+
+  std::vector<Metric> metrics() override {
+    const auto answer = std::make_shared<std::promise<std::vector<Metric>>>();
+    auto future = answer->get_future();
+    asio::post(context_, [this, answer] {
+      Health health;
+      dispatcher_->describe(health);
+      answer->set_value(std::move(health.metrics));
+    });
+    return future.wait_for(kPatience) == std::future_status::ready ? future.get() : std::vector<Metric>();
+  }
+
+ private:
+  Status boot() {
+    auto caller =
+        http::make_caller(context_, options_.dispatcher.functions,
+                          [this](size_t function) -> const Key& { return log_->key_for(function); });
+    if (!caller) return caller.failure();
+    dispatcher_.reset();
+    caller_ = std::move(*caller);
+    log_.emplace(context_, options_);
+    dispatcher_.emplace(
+        dispatcher::World{*log_, *caller_, monotonic_now, unix_time_ms,
+                          [this](Severity severity, const std::string& line) { report(severity, line); },
+                          random_id()},
+        options_.dispatcher);
+    return {};
+  }
+
+  void run() {
+    name_this_thread("dispatcher");
+    while (!stopping_) {
+      if (log_->was_restored()) begin_again();
+      if (leaving_ && dispatcher_->hand_over()) std::exchange(leaving_, nullptr)->set_value();
+      set_alarm(dispatcher_->poll());
+      context_.run_one();
+      for (size_t handlers = 1; handlers < kHandlersInATurn && context_.poll_one() > 0;) ++handlers;
+    }
+  }
+
+  void begin_again() {
+    const Status booted = boot();
+    if (booted) return report(Severity::kInfo, "the log was restored, so the dispatcher begins again");
+    report(Severity::kError,
+           "the log was restored, and the dispatcher can't begin again: " + booted.failure().message);
+    std::this_thread::sleep_for(kPatience);
+  }
+
+  // Setting a timer is a system call, so one that is too early is left to ring.
+  void set_alarm(Time at) {
+    if (at >= alarm_at_) return;
+    alarm_at_ = at;
+    alarm_.expires_at(at);
+    alarm_.async_wait([this](const boost::system::error_code& cancelled) {
+      if (!cancelled) alarm_at_ = kNever;
+    });
+  }
+
+  void report(Severity severity, const std::string& line) const {
+    log_line(severity, options_.dispatcher.name, line);
+  }
+
+  const Options options_;
+  asio::io_context context_{1};
+  asio::executor_work_guard<asio::io_context::executor_type> work_ = asio::make_work_guard(context_);
+  asio::steady_timer alarm_{context_};
+  Time alarm_at_ = kNever;
+  std::optional<OwnEngine> log_;
+  std::unique_ptr<dispatcher::Caller> caller_;
+  std::optional<dispatcher::Dispatcher> dispatcher_;
+  std::shared_ptr<std::promise<void>> leaving_;
+  bool stopping_ = false;
+  std::thread thread_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<DispatcherThread>> DispatcherThread::start(Options options) {
+  auto driver = std::make_unique<Driver>(std::move(options));
+  if (const Status begun = driver->begin(); !begun) return begun.failure();
+  return std::unique_ptr<DispatcherThread>(std::move(driver));
+}
+
+}  // namespace metalog

@@ -1,0 +1,27 @@
+// Runs an engine node's dispatcher, as a client of that engine.
+#pragma once
+
+#include "common/actor/actor.h"
+#include "common/security/security.h"
+#include "server/workflows/context.h"
+
+namespace metalog {
+
+class DispatcherThread {
+ public:
+  struct Options {
+    dispatcher::Options dispatcher;
+    ClusterId cluster{};
+    std::string engine;                  // Its endpoint.
+    const Security* security = nullptr;  // Must outlive it.
+  };
+
+  static Result<std::unique_ptr<DispatcherThread>> start(Options options);
+  virtual ~DispatcherThread() = default;
+
+  // Any thread may call these. They block for a second at most.
+  virtual void hand_over() = 0;
+  virtual std::vector<Metric> metrics() = 0;
+};
+
+}  // namespace metalog

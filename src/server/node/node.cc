@@ -1,0 +1,289 @@
+#include "server/node/node.h"
+
+#include <filesystem>
+
+#include "server/http/server.h"
+#include "server/node/dispatcher_thread.h"
+#include "server/node/process.h"
+#include "server/node/restore_folders.h"
+#include "server/node/secret_file.h"
+#include "server/node/sole_sequencer.h"
+#include "server/relay/relay.h"
+#include "server/runtime/server.h"
+#include "server/runtime/socket.h"
+
+namespace metalog {
+namespace {
+
+// For a predecessor that was killed to let go of its port and its folder.
+constexpr Duration kPatience = 3s;
+constexpr Duration kHandOverTime = 2s;
+constexpr Duration kJoinTimeout = 30s;
+constexpr Duration kSecretInterval = 1s;
+// An engine takes one client for each of these in engine.memory.
+constexpr size_t kBytesForAClient = 4 * kKiB;
+constexpr size_t kLeastClients = 16'384;
+
+ActorFactory factory_for(const Config& config, const NodeConfig& node, const std::vector<Member>& members,
+                         Mailbox<bool>& trims) {
+  switch (node.role) {
+    case Role::kSequencer:
+      return [options = config.sequencer_options()](Env& env) { return make_sequencer(env, options); };
+    case Role::kStorage: {
+      StorageOptions options = config.storage;
+      options.seeds = members;
+      return [options](Env& env) { return make_storage(env, options); };
+    }
+    case Role::kEngine: {
+      EngineOptions options = config.engine;
+      options.seeds = members;
+      options.self = node.member();
+      options.memory_bytes /= node.loops;
+      options.network_repeats = false;
+      options.on_trim = [&trims] { trims.post(true); };
+      return [options](Env& env) { return make_engine(env, options); };
+    }
+    default:
+      return [options = RelayOptions{.seeds = members}](Env& env) { return make_relay(env, options); };
+  }
+}
+
+class Node {
+ public:
+  explicit Node(NodeOptions options) : options_(std::move(options)) {}
+
+  Status run() {
+    using Step = Status (Node::*)();
+    for (const Step step : {&Node::secure, &Node::claim, &Node::look_for_twin, &Node::join, &Node::serve,
+                            &Node::dispatch, &Node::serve_http}) {
+      if (Status status = (this->*step)(); !status) return status;
+    }
+    log(text("running as ", name_of(node_.role), " on ", node_.listening().text(), ", with ",
+             int{node_.loops}, " loops, ", security_ ? "with" : "without", " TLS and tokens"));
+    for (const std::string& key : config_.retired_keys)
+      log(key + " has no effect any more, and can be deleted");
+    return wait();
+  }
+
+ private:
+  Status secure() {
+    if (options_.insecure) return {};
+    if (config_.secret_file.empty()) return check_stays_on_loopback();
+    const std::string path = config_.path_to(config_.secret_file);
+    const Result<Secrets> secrets = read_secrets(path);
+    if (!secrets) return secrets.failure();
+    std::vector<std::string> hosts{node_.address.host, "localhost", "127.0.0.1", "::1"};
+    if (node_.http) hosts.push_back(node_.http->host);
+    security_.emplace(*secrets, hosts);
+    // A pipe gives its content only once.
+    std::error_code ignored;
+    if (std::filesystem::is_regular_file(path, ignored)) secret_watch_.emplace(path, node_.name, *security_);
+    return {};
+  }
+
+  Status check_stays_on_loopback() const {
+    std::vector<std::string> used = options_.seeds;
+    used.push_back(node_.listening().text());
+    if (node_.http) used.push_back(node_.http->text());
+    for (const Member& member : members_) used.push_back(member.endpoint);
+    for (const std::string& endpoint : used) {
+      const Result<Endpoint> parsed = Endpoint::parse(endpoint);
+      if (parsed && is_loopback(parsed->host)) continue;
+      return Failure{text(node_.name, " would use ", endpoint, ", which is beyond loopback, so it needs the ",
+                          "cluster's secret (cluster.secret_file, or --secret-file). --insecure runs it ",
+                          "with no TLS and no tokens")};
+    }
+    return {};
+  }
+
+  Status claim() {
+    if (!node_.pid_file.empty()) {
+      Result<Fd> claimed = claim_pid_file(config_.path_to(node_.pid_file), kPatience);
+      if (!claimed) return claimed.failure();
+      pid_file_ = std::move(*claimed);
+    }
+    if (dir_.empty()) return {};
+    if (Status made = make_folders(dir_); !made) return made;
+    Result<Fd> locked = lock_folder(dir_, kPatience);
+    if (!locked) return locked.failure();
+    dir_lock_ = std::move(*locked);
+    std::error_code ignored;
+    if (std::filesystem::exists(restoring_folder(dir_), ignored))
+      return Failure{"a restore into " + dir_ + " is unfinished: run `metalog restore` again"};
+    // A start with too many loops leaves folders that have never held anything. A loop in use has an anchor.
+    if (std::filesystem::exists(loop_folder(dir_, node_.loops) + "/anchor", ignored)) {
+      return Failure{text(dir_, " holds data of more than ", int{node_.loops},
+                          " loops: a storage node's loops are fixed")};
+    }
+    return {};
+  }
+
+  Status look_for_twin() {
+    const auto twin = find_sole_sequencers_twin(config_, node_, security_ ? &security_->tls : nullptr);
+    if (!twin) return {};
+    return Failure{text(node_.name, " halted: another process runs under this node's name, on ", *twin,
+                        ": run each node only once"),
+                   kHalted};
+  }
+
+  // Asks the seeds in turn which cluster this is.
+  Status join() {
+    if (options_.seeds.empty()) return {};
+    Dialer dialer(security_ ? &security_->tls : nullptr);
+    const Time deadline = monotonic_now() + kJoinTimeout;
+    for (size_t tries = 0;; ++tries) {
+      const std::string& seed = options_.seeds[tries % options_.seeds.size()];
+      const Result<Dialed> answer =
+          dialer.dial_and_wait({.endpoint = seed, .not_before = monotonic_now() + (tries > 0 ? 100ms : 0ms)});
+      if (answer) {
+        config_.cluster = answer->welcome.cluster;
+        members_ = answer->welcome.seeds;
+        return {};
+      }
+      const std::string problem = text("can't join through ", seed, ": ", answer.failure().message);
+      const bool all_asked = tries + 1 >= options_.seeds.size();
+      const bool refused = all_asked && answer.failure().error_number == EPROTO;
+      if (refused || monotonic_now() >= deadline || signals_.take() != 0) return Failure{problem};
+      if (tries < options_.seeds.size()) log(problem);
+    }
+  }
+
+  Result<std::vector<Fd>> listen() const {
+    std::vector<Result<Fd>> sockets;
+    sockets.push_back(listen_on(node_.listening(), kPatience));
+    if (!node_.socket.empty()) sockets.push_back(listen_on_path(config_.path_to(node_.socket), kPatience));
+    if (serves_api() || dispatches()) sockets.push_back(listen_on_path(gateway_socket_, 0s));
+    // What stands between `address` and `listen`, such as a proxy, must not be passed by.
+    if (config_.local_transport == LocalTransport::kUnix && !node_.listen) {
+      sockets.push_back(listen_on_path(unix_twin_of(node_.address), kPatience));
+    }
+    std::vector<Fd> listeners;
+    for (Result<Fd>& socket : sockets) {
+      if (!socket) return socket.failure();
+      listeners.push_back(std::move(*socket));
+    }
+    return listeners;
+  }
+
+  Status serve() {
+    Result<std::vector<Fd>> listeners = listen();
+    if (!listeners) return listeners.failure();
+    auto server = Server::start(
+        {.cluster = config_.cluster,
+         .self = node_.member(),
+         .seeds = members_,
+         .dir = node_.keeps_data() ? dir_ : "",
+         .own_host = config_.local_transport == LocalTransport::kUnix ? std::optional(node_.address.host)
+                                                                      : std::nullopt,
+         .security = security_ ? &*security_ : nullptr,
+         .make_actor = factory_for(config_, node_, members_, trims_),
+         .on_loop_end = [this](Status end) { ended_loops_.post(std::move(end)); },
+         .max_clients = std::max(config_.engine.memory_bytes / kBytesForAClient, kLeastClients)},
+        std::move(*listeners));
+    if (!server) return server.failure();
+    server_ = std::move(*server);
+    return {};
+  }
+
+  bool serves_api() const { return node_.role == Role::kEngine && node_.http; }
+
+  bool dispatches() const { return node_.role == Role::kEngine && !config_.functions.empty(); }
+
+  Status dispatch() {
+    if (!dispatches()) return {};
+    auto thread = DispatcherThread::start({.dispatcher = config_.dispatcher_options(node_),
+                                           .cluster = config_.cluster,
+                                           .engine = "unix:" + gateway_socket_,
+                                           .security = security_ ? &*security_ : nullptr});
+    if (!thread) return thread.failure();
+    dispatcher_ = std::move(*thread);
+    return {};
+  }
+
+  Status serve_http() {
+    if (!node_.http) return {};
+    const Endpoint endpoint = listening_for(*node_.http);
+    const Result<Fd> listener = listen_on(endpoint, kPatience);
+    if (!listener) return listener.failure();
+    auto server = http::Server::start({.health = [this] { return health(); },
+                                       .security = security_ ? &*security_ : nullptr,
+                                       .https = security_ && !is_loopback(endpoint.host),
+                                       .engine = serves_api() ? "unix:" + gateway_socket_ : "",
+                                       .threads = serves_api() ? config_.http_threads : 1,
+                                       .memory_bytes = config_.engine.memory_bytes},
+                                      *listener);
+    if (!server) return server.failure();
+    http_ = std::move(*server);
+    return {};
+  }
+
+  NodeHealth health() const {
+    NodeHealth health = server_->health();
+    if (dispatcher_) health.dispatcher = dispatcher_->metrics();
+    if (security_) {
+      health.process.push_back({"metalog_secrets_fingerprint",
+                                "Names the secrets that the node has taken up.", Metric::Kind::kGauge,
+                                static_cast<double>(security_->secrets().fingerprint())});
+    }
+    return health;
+  }
+
+  Status wait() {
+    Poller poller;
+    CHECK(poller.watch(signals_.fd(), 0) && poller.watch(ended_loops_.fd(), 0) &&
+          poller.watch(trims_.fd(), 0));
+
+    for (size_t running = node_.loops; running > 0;) {
+      poller.wait(secret_watch_ ? monotonic_now() + kSecretInterval : kNever);
+      if (secret_watch_) secret_watch_->look();
+      if (!trims_.take().empty()) {
+        server_->look_at_sockets();
+        if (http_) http_->look_at_sockets();
+      }
+      if (const int signal = signals_.take(); signal != 0) {
+        const bool gently = signal == SIGTERM;
+        log(gently ? "handing over" : "stopping");
+        if (gently && dispatcher_) dispatcher_->hand_over();
+        server_->stop(gently ? kHandOverTime : 0s);
+      }
+      for (const Status& end : ended_loops_.take()) {
+        if (!end) return Failure{end.failure().message, kHalted};
+        --running;
+      }
+    }
+    log("stopped");
+    return {};
+  }
+
+  void log(const std::string& line) const { log_line(Severity::kInfo, node_.name, line); }
+
+  NodeOptions options_;
+  Config& config_ = options_.config;
+  const NodeConfig& node_ = options_.node;
+  const std::string dir_ = config_.path_to(node_.dir);
+  // How the HTTP side and the dispatcher reach this engine. It is abstract, so it needs no folder.
+  const std::string gateway_socket_ = text('\0', "metalog-", random_id());
+  std::vector<Member> members_ = config_.members();
+  Signals signals_{SIGTERM, SIGINT};
+  Fd pid_file_;
+  Fd dir_lock_;
+  std::optional<Security> security_;
+  std::optional<SecretWatch> secret_watch_;
+  Mailbox<Status> ended_loops_;
+  Mailbox<bool> trims_;
+  std::unique_ptr<Server> server_;
+  std::unique_ptr<DispatcherThread> dispatcher_;
+  std::unique_ptr<http::Server> http_;
+};
+
+}  // namespace
+
+Status run_node(NodeOptions options) {
+  raise_file_limit();
+  // A closed log pipe or a limit on file sizes then gives an error, and doesn't end the process.
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);
+  return Node(std::move(options)).run();
+}
+
+}  // namespace metalog

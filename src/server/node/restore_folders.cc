@@ -1,0 +1,147 @@
+#include "server/node/restore_folders.h"
+
+#include <filesystem>
+
+#include "server/backup/restore.h"
+#include "server/node/await_items.h"
+#include "server/runtime/server.h"
+
+namespace metalog {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Each takes as much memory as a running loop.
+constexpr size_t kLoopsAtOnce = 4;
+
+Status remove_folder(const std::string& path) {
+  std::error_code error;
+  fs::remove_all(path, error);
+  return error ? Status(system_failure("can't delete " + path, error.value())) : Status();
+}
+
+Status move_folder(const fs::path& from, const fs::path& to) {
+  if (rename(from.c_str(), to.c_str()) != 0) return system_failure("can't move " + from.string());
+  if (Status synced = sync_folder_at(to.parent_path()); !synced) return synced;
+  return sync_folder_at(from.parent_path());
+}
+
+// Moves all of the node's loops into a new folder, and returns that. Empty if it has none.
+Result<std::string> set_aside(const std::string& dir) {
+  std::string aside;
+  for (int number = 1; aside.empty() || fs::exists(aside); ++number) aside = text(dir, "/replaced-", number);
+  for (size_t loop = 0; loop < kMaxLoops; ++loop) {
+    if (!fs::exists(loop_folder(dir, loop))) continue;
+    if (Status made = make_folders(aside); !made) return made.failure();
+    if (Status moved = move_folder(loop_folder(dir, loop), loop_folder(aside, loop)); !moved)
+      return moved.failure();
+  }
+  return fs::exists(aside) ? aside : "";
+}
+
+uint64_t share_of(Address loop, const backup::Manifest& manifest, const State& state) {
+  uint64_t bytes = 0;
+  for (ShardId shard = 0; shard < state.shard_count(); ++shard) {
+    if (state.shard(shard).has_replica(loop)) bytes += manifest.shards[shard].size_bytes();
+  }
+  return bytes;
+}
+
+}  // namespace
+
+Status FolderRestore::build(Disk& folder, const backup::Manifest& manifest, const Progress& progress) {
+  CHECK(config_.cluster == manifest.cluster);
+  Status status;
+  for (auto node = nodes_.begin(); status && node != nodes_.end(); ++node) status = claim(*node);
+  if (status) status = fill(folder, manifest, progress);
+  // The mark of an earlier restore stays, since that may have swapped some of the data in.
+  for (size_t i = 0; !status && i < marked_.size(); ++i) std::ignore = remove_folder(marked_[i]);
+  return status;
+}
+
+Status FolderRestore::claim(const NodeConfig& node) {
+  const std::string dir = dir_of(node);
+  if (Status made = make_folders(dir); !made) return made;
+  Result<Fd> lock = lock_folder(dir, 0s);
+  if (!lock && lock.failure().error_number == EWOULDBLOCK)
+    return Failure{node.name + " is running: stop the cluster before a restore"};
+  if (!lock) return lock.failure();
+  locks_.push_back(std::move(*lock));
+  const std::string restoring = restoring_folder(dir);
+  if (!fs::exists(restoring)) marked_.push_back(restoring);
+  for (size_t loop = 0; loop < node.loops; ++loop) {
+    if (Status removed = remove_folder(loop_folder(restoring, loop)); !removed) return removed;
+  }
+  return make_folders(restoring);
+}
+
+Status FolderRestore::fill(Disk& folder, const backup::Manifest& manifest, const Progress& progress) const {
+  const Result<State> state = restored_state(manifest.state, config_.sequencer_options());
+  if (!state) return state.failure();
+  std::vector<std::pair<const NodeConfig*, uint8_t>> waiting;
+  uint64_t total = 0;
+  for (const NodeConfig& node : nodes_) {
+    for (uint8_t loop = 0; loop < node.loops; ++loop) {
+      waiting.emplace_back(&node, loop);
+      total += share_of(node.member().address(loop), manifest, *state);
+    }
+  }
+  std::mutex mutex;
+  uint64_t done = 0;
+  const auto on_progress = [&](uint64_t bytes) {
+    const std::lock_guard lock(mutex);
+    progress(done += bytes, total);
+  };
+
+  Mailbox<std::pair<size_t, Status>> endings;
+  Dialer dialer(nullptr);
+  std::map<size_t, Loop> running;
+  while (!waiting.empty() || !running.empty()) {
+    for (; !waiting.empty() && running.size() < kLoopsAtOnce; waiting.pop_back()) {
+      const auto [node, loop] = waiting.back();
+      auto disk = RealDisk::in_folder(loop_folder(restoring_folder(dir_of(*node)), loop));
+      if (!disk) return disk.failure();
+      const auto end = [&endings, key = waiting.size()](const Status& status) {
+        endings.post({key, status});
+      };
+      const RestoreOptions options{folder,          manifest,    *state, config_.sequencer,
+                                   config_.storage, on_progress, end};
+      running.try_emplace(waiting.size(),
+                          LoopOptions{config_.cluster, node->member(), loop,
+                                      [options](Env& env) { return make_restore(env, options); }, end},
+                          std::move(*disk), dialer);
+    }
+    for (const auto& [key, status] : await_items(endings)) {
+      if (!status) return status;
+      running.erase(key);
+    }
+  }
+  return {};
+}
+
+Result<std::vector<std::string>> FolderRestore::install() {
+  CHECK(locks_.size() == nodes_.size());
+  std::vector<std::string> old;
+  for (const NodeConfig& node : nodes_) {
+    const std::string dir = dir_of(node);
+    const Result<std::string> aside = set_aside(dir);
+    if (!aside) return aside.failure();
+    if (!aside->empty()) old.push_back(*aside);
+    for (size_t loop = 0; loop < node.loops; ++loop) {
+      if (Status moved = move_folder(loop_folder(restoring_folder(dir), loop), loop_folder(dir, loop));
+          !moved)
+        return moved.failure();
+    }
+  }
+  return old;
+}
+
+Status FolderRestore::finish() {
+  for (const NodeConfig& node : nodes_) {
+    if (Status removed = remove_folder(restoring_folder(dir_of(node))); !removed) return removed;
+    if (Status synced = sync_folder_at(dir_of(node)); !synced) return synced;
+  }
+  return {};
+}
+
+}  // namespace metalog

@@ -1,0 +1,43 @@
+// Makes stopped nodes' folders from a backup. The new data is built beside the old, and takes its place only
+// once all of it is sound and durable. The old data is kept.
+#pragma once
+
+#include <functional>
+
+#include "server/backup/manifest.h"
+#include "server/node/config.h"
+#include "server/runtime/system.h"
+
+namespace metalog {
+
+// While a node's folder has this, a restore is under way or was interrupted, and the node must not start.
+inline std::string restoring_folder(const std::string& dir) { return dir + "/restoring"; }
+
+class FolderRestore {
+ public:
+  // Bytes read from the backup so far, and in all. It runs on other threads, one at a time.
+  using Progress = std::function<void(uint64_t done, uint64_t total)>;
+
+  // The configuration has the backup's ID, shards and f. The nodes are among those of it that keep data.
+  FolderRestore(Config config, std::vector<NodeConfig> nodes)
+      : config_(std::move(config)), nodes_(std::move(nodes)) {}
+
+  // After a failure, the nodes' folders are as they were.
+  Status build(Disk& folder, const backup::Manifest& manifest, const Progress& progress);
+  // Swaps the new data in, and returns the folders that now have the old.
+  Result<std::vector<std::string>> install();
+  // Lets the nodes start.
+  Status finish();
+
+ private:
+  std::string dir_of(const NodeConfig& node) const { return config_.path_to(node.dir); }
+  Status claim(const NodeConfig& node);
+  Status fill(Disk& folder, const backup::Manifest& manifest, const Progress& progress) const;
+
+  const Config config_;
+  const std::vector<NodeConfig> nodes_;
+  std::vector<Fd> locks_;
+  std::vector<std::string> marked_;  // The restoring folders that this restore has made.
+};
+
+}  // namespace metalog

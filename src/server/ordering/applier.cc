@@ -1,0 +1,138 @@
+#include "server/ordering/applier.h"
+
+#include "common/base/backoff.h"
+
+namespace metalog {
+namespace {
+
+// An entry that another node has is most likely on its way here.
+constexpr Duration kGrace = 3ms;
+constexpr Duration kFirstRetry = 10ms;
+constexpr unsigned kTriesForEachSource = 5;
+constexpr size_t kMaxEarlyBytes = kMiB;
+constexpr size_t kMaxSnapshotBytes = 1024 * kMiB;
+
+}  // namespace
+
+void Applier::on_update(Address from, const wire::Update& update, bool streaming) {
+  if (!check_life(update.newest, update.life)) return;
+  // A relay that has no leader may have outlived a restore, and know entries that are no longer true.
+  if (role_of(from) == Role::kRelay && update.term == Term() && update.entries.empty()) return;
+  const MetaIndex before = state_.index();
+  Bytes entries = update.entries;
+  MetaIndex index = update.first;
+  for (Bytes entry; take(entries, entry); ++index) take_entry(index, entry);
+
+  if (update.newest <= state_.index()) return;
+  want(update.newest, from);
+  const bool answered = state_.index() > before && from == source_;
+  // A stream keeps its order, so what it has passed over is lost.
+  if (answered || (streaming && unanswered_ == 0)) ask_now(from);
+}
+
+bool Applier::check_life(MetaIndex index, LifeId life) {
+  if (life != LifeId{} && index <= state_.index() && state_.lives().at(index).value_or(life) != life) {
+    halt_on_other_history(text("they have another entry ", index));
+  }
+  return !halted_;
+}
+
+void Applier::take_entry(MetaIndex index, Bytes entry) {
+  if (index == state_.index() + 1) {
+    apply(entry);
+    apply_early_entries();
+  } else if (index > state_.index() && early_bytes_ + entry.size() < kMaxEarlyBytes && !entry.empty()) {
+    if (early_.emplace(index, entry).second) early_bytes_ += entry.size();
+  }
+}
+
+void Applier::apply(Bytes entry) {
+  if (halted_) return;
+  const Result<Change> change = state_.apply(entry);
+  if (!change) return halt_on_other_history(change.failure().message);
+  CHECK(state_.tail() >= change->tail_before);
+  tails_[state_.index().value % tails_.size()] = state_.tail();
+  listener_.applied(entry, *change);
+}
+
+void Applier::apply_early_entries() {
+  while (!early_.empty() && early_.begin()->first <= state_.index() + 1) {
+    const auto entry = early_.extract(early_.begin());
+    early_bytes_ -= entry.mapped().size();
+    if (entry.key() > state_.index()) apply(entry.mapped());
+  }
+}
+
+void Applier::on_piece(Address from, const wire::SnapshotPiece& piece) {
+  if (piece.index <= state_.index() || from != source_ || piece.total_bytes > kMaxSnapshotBytes) return;
+  const bool same = from == download_.from && piece.index == download_.index;
+  if (!same && piece.offset_bytes == 0) {
+    download_ = {from, piece.index};
+  } else if (!same || piece.offset_bytes != download_.bytes.size()) {
+    return;
+  }
+  download_.bytes += piece.piece;
+  if (download_.bytes.size() >= piece.total_bytes) install(std::exchange(download_, {}).bytes);
+  ask_now(from);
+}
+
+void Applier::install(Bytes snapshot) {
+  Result<State> next = State::from_snapshot(snapshot);
+  if (!next) return env_.log(Severity::kWarning, text("ignoring a snapshot: ", next.failure().message));
+  if (next->index() <= state_.index() || halted_) return;
+  if (state_.origin() != 0 &&
+      (!next->lives().reaches(state_.lives().current(), state_.index()) || next->tail() < state_.tail())) {
+    return halt_on_other_history("a snapshot doesn't continue what this node has applied");
+  }
+  state_ = std::move(*next);
+  if (!keeps_streaks_) state_.stop_keeping_streaks();
+  tails_.fill(state_.tail());
+  listener_.jumped();
+  apply_early_entries();
+}
+
+void Applier::want(MetaIndex index, Address source) {
+  if (index <= state_.index()) return;
+  if (wanted_ <= state_.index()) {
+    source_ = source;
+    ask_at_ = env_.now + kGrace;
+    unanswered_ = 0;
+    wanted_ = index;
+  } else if (source == source_ || (unanswered_ > 1 && download_.bytes.empty())) {
+    source_ = source;
+    wanted_ = std::max(wanted_, index);
+  }
+}
+
+void Applier::ask_now(Address source) {
+  source_ = source;
+  ask_at_ = env_.now;
+  unanswered_ = 0;
+}
+
+void Applier::halt_on_other_history(const std::string& evidence) {
+  if (std::exchange(halted_, true)) return;
+  env_.halt(text("the sequencers' metalog differs from the one that this node has applied up to entry ",
+                 state_.index(), ": ", evidence,
+                 ". If they were restored from a backup, start this node again"));
+}
+
+SeqNum Applier::tail_at(MetaIndex index) const {
+  CHECK(index <= state_.index());
+  return state_.index() - index < tails_.size() ? tails_[index.value % tails_.size()] : state_.tail();
+}
+
+Time Applier::poll() {
+  if (wanted_ <= state_.index()) return kNever;
+  if (env_.now < ask_at_) return ask_at_;
+  if (unanswered_ == kTriesForEachSource) {  // The next update from anyone starts over.
+    wanted_ = MetaIndex();
+    download_ = {};
+    return kNever;
+  }
+  if (download_.from != source_) download_ = {};
+  env_.send(source_, wire::CatchUp{state_.index(), download_.index, download_.bytes.size()});
+  return ask_at_ = env_.now + doubled(kFirstRetry, unanswered_++, kTriesForEachSource);
+}
+
+}  // namespace metalog

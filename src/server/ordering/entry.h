@@ -1,0 +1,145 @@
+// The metalog's entries: u64 hash, u64 term, u8 kind, body. The hash covers the rest of the entry and is
+// seeded with the hash of the entry before, so two logs that share a hash share everything up to it.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "common/wire/codec.h"
+#include "common/wire/member.h"
+#include "common/wire/policy.h"
+#include "common/wire/tag.h"
+#include "server/ordering/trims.h"
+
+namespace metalog::entry {
+
+// The first entry, and no other.
+struct Founding {
+  uint64_t nonce = 0;  // Random, so that a second founding starts another hash chain.
+  uint8_t tag_hash_version = kTagHashVersion;
+  uint8_t f = 1;
+  std::vector<Member> members;
+  std::vector<std::vector<Address>> replicas;  // Of each shard.
+  std::vector<ShardId> slots;                  // A pattern that repeats. Empty means 0, 1, ... shards - 1.
+};
+
+// How much each field of a shard's ordered Extent grows.
+struct Advance {
+  ShardId shard = 0;
+  uint64_t length = 0;  // At least 1.
+  uint64_t records = 0;
+  uint64_t numbered = 0;
+};
+
+// Its body is varints: the time, and then for each Advance the shards skipped and the three amounts.
+struct Cut {
+  uint64_t time_ms = 0;           // An earlier time than the last cut's counts as that cut's.
+  std::vector<Advance> advances;  // By rising shard.
+};
+
+// One boot of a storage loop or a sequencer.
+struct Boot {
+  bool operator==(const Boot&) const = default;
+
+  Address address{};
+  BootId id{};
+};
+
+// Registers a storage loop's boot, or admits a sequencer's.
+struct Registration {
+  Boot boot;
+};
+
+struct ShardChange {
+  ShardId shard = 0;
+  std::optional<Boot> primary;    // Starts the next epoch, at the ordered length.
+  std::vector<Address> replicas;  // Empty to keep them.
+};
+
+struct ShardChanges {
+  std::vector<ShardChange> changes;  // By rising shard.
+};
+
+// Replaces both lists.
+struct Membership {
+  std::vector<Member> members;
+  std::vector<Address> draining;  // Storage nodes whose replicas are being moved away.
+};
+
+struct Trim {
+  SeqNum before;
+  SeqNum forget_before;  // Zero, or at most the trim point.
+};
+
+// Only versions up to 0.2.0 wrote it. It changes nothing.
+struct Reclaim {
+  Trims trims;
+};
+
+// A leader's first entry.
+struct TermStart {
+  std::vector<Boot> admitted;  // All the sequencers, if all of them elected it. Otherwise empty.
+};
+
+// Every shard's table keeps only its newest epochs.
+struct EpochLimit {
+  uint32_t count = 0;  // At least 2, so that the oldest has ended and has ordered entries.
+};
+
+// Time has passed. All records up to the tail are at least as old as this entry.
+struct Tick {
+  uint64_t served_ms = 0;  // No less than the last tick's.
+  uint64_t time_ms = 0;    // As a cut's.
+};
+
+// What a sequencer's file said at this boot. It replaces that sequencer's last.
+struct Declaration {
+  Boot boot;
+  Policy policy;
+};
+
+// Begins a life of the log. A leader that all the sequencers elected writes it before its TermStart.
+struct NewLife {
+  LifeId id{};
+};
+
+// Erases the records that have this home tag, and starts their shard's next epoch under the same primary.
+struct Erase {
+  TagKey tag;
+  uint64_t forgotten = 0;  // So many of the oldest erasures are no longer listed.
+};
+
+}  // namespace metalog::entry
+
+namespace metalog {
+
+// An entry's kind is its place in this list.
+using Entry = std::variant<entry::Cut, entry::Founding, entry::Registration, entry::ShardChanges,
+                           entry::Membership, entry::Trim, entry::Reclaim, entry::TermStart,
+                           entry::EpochLimit, entry::Tick, entry::Declaration, entry::NewLife, entry::Erase>;
+
+struct EntryHeader {
+  uint64_t hash = 0;
+  Term term;
+};
+
+inline constexpr size_t kEntryHeaderBytes = 16;
+
+// Empty unless `encoded` follows the entry with this hash. The first entry follows a hash of zero.
+std::optional<EntryHeader> verify_entry(Bytes encoded, uint64_t previous_hash);
+
+// These take only entries that `verify_entry` has accepted.
+inline EntryHeader header_of(Bytes encoded) {
+  return {load<uint64_t>(encoded.data()), load<Term>(encoded.data() + 8)};
+}
+inline bool is_cut(Bytes encoded) { return encoded[kEntryHeaderBytes] == 0; }
+// Reuses the memory of `cut`.
+[[nodiscard]] bool decode_cut(Bytes encoded, entry::Cut& cut);
+std::optional<Entry> decode_entry(Bytes encoded);
+
+// For example: state.apply(encode_entry(state.hash(), entry::Trim{.before = SeqNum(5)})).
+std::string encode_entry(uint64_t previous_hash, const Entry& entry, Term term = Term(1));
+
+}  // namespace metalog

@@ -1,0 +1,152 @@
+#include "server/ordering/feed.h"
+
+#include <algorithm>
+
+namespace metalog {
+namespace {
+
+constexpr size_t kMaxUnappliedFences = 1024;
+
+}  // namespace
+
+Feed::Feed(Env& env, const FeedOptions& options, Listener& listener)
+    : env_(env),
+      listener_(listener),
+      applier_(env, *this, options.keeps_streaks),
+      hints_(applier_.state()),
+      upstream_(env, options.seeds, options.hints, options.is_near),
+      fences_(env, applier_.state(), upstream_),
+      reach_(env, applier_.state(), upstream_, options.seeds, options.engine) {}
+
+bool Feed::receive(Address from, const Message& message) {
+  if (reach_.receive(from, message)) return true;
+  if (role_of(from) != Role::kSequencer && role_of(from) != Role::kRelay) return false;
+  switch (message.type) {
+    case wire::Update::kType:
+      if (const auto update = message.as<wire::Update>()) on_update(from, *update);
+      return true;
+    case wire::SnapshotPiece::kType:
+      if (const auto piece = message.as<wire::SnapshotPiece>()) applier_.on_piece(from, *piece);
+      return true;
+    case wire::HintsDown::kType:
+      if (const auto hints = message.as<wire::HintsDown>()) hints_.add(hints->stretches);
+      return true;
+    case wire::RelayLoad::kType:
+      if (const auto load = message.as<wire::RelayLoad>()) upstream_.on_load(from, load->engines);
+      return true;
+    case wire::FenceReply::kType:
+      if (auto reply = message.as<wire::FenceReply>()) on_fence_reply(from, std::move(*reply));
+      return true;
+    default:
+      return false;
+  }
+}
+
+void Feed::lost(Address peer) {
+  if (role_of(peer) == Role::kRelay || role_of(peer) == Role::kStorage) env_.peers.failed(peer);
+  upstream_.lost(peer);
+  reach_.lost(peer);
+}
+
+// A relay in another life of the log may be ahead, or may have slept through a restore. Its entries would
+// then halt this node, and its term would hide the real leader. Only one that has the real log can give a
+// fence.
+bool Feed::believes(Address publisher, LifeId life) const {
+  return role_of(publisher) != Role::kRelay || life == LifeId{} || life == state().lives().current() ||
+         std::ranges::find(unapplied_, publisher, &Fence::source) != unapplied_.end();
+}
+
+void Feed::on_update(Address from, const wire::Update& update) {
+  if (!believes(from, update.life)) return upstream_.to_test().push_back(from);
+  upstream_.on_update(from, update);
+  if (from != upstream_.current() && update.newest > state().index()) upstream_.expect_entry();
+  applier_.on_update(from, update, from == upstream_.current());
+  notice_upstream();
+}
+
+void Feed::on_fence_reply(Address from, wire::FenceReply reply) {
+  // A reply to an earlier boot may carry a round number that this one has used too.
+  if (reply.boot != env_.boot) return;
+  if (role_of(from) == Role::kRelay) {
+    env_.peers.answered(from, reply.asked);
+    upstream_.on_fence_from(from);
+    notice_upstream();
+  }
+  const std::optional<Fence> fence = fences_.on_reply(from, std::move(reply));
+  if (!fence) return;
+  if (fence->index < fence->applied_at_start) {
+    return applier_.halt_on_other_history(text("its leader has committed only ", fence->index, " entries"));
+  }
+  if (unapplied_.size() == kMaxUnappliedFences) unapplied_.pop_back();
+  unapplied_.push_back(*fence);
+  applier_.want(fence->index, fence->source);
+  pass_fences();
+}
+
+void Feed::pass_fences() {
+  while (!unapplied_.empty() && unapplied_.front().index <= state().index()) {
+    if (!applier_.check_life(unapplied_.front().index, unapplied_.front().life)) return;
+    CHECK(unapplied_.front().ticket > fenced_);
+    fenced_ = unapplied_.front().ticket;
+    fenced_tail_ = std::max(fenced_tail_, applier_.tail_at(unapplied_.front().index));
+    CHECK(fenced_tail_ <= state().tail());
+    unapplied_.pop_front();
+  }
+}
+
+void Feed::applied(Bytes entry, const Change& change) {
+  notice_members();
+  pass_fences();
+  listener_.on_entry_bytes(entry);
+  listener_.on_entry(change);
+}
+
+void Feed::jumped() {
+  notice_members();
+  pass_fences();
+  listener_.on_snapshot();
+}
+
+void Feed::notice_members() {
+  if (members_index_ == state().members_index()) return;
+  members_index_ = state().members_index();
+  upstream_.set_members(state().members());
+  reach_.on_new_members();
+  fences_.hurry();
+}
+
+bool Feed::notice_upstream() {
+  if (!upstream_.take_change()) return false;
+  fences_.hurry();
+  reach_.on_new_upstream();
+  listener_.on_new_upstream();
+  return true;
+}
+
+void Feed::send_report(const wire::Report& report, Address way, bool heartbeat) {
+  env_.send(way, report);
+  if (!upstream_.through_relay()) return;
+  if (heartbeat) env_.send(upstream_.current(), report);
+  const auto awaits_cut = [&](const wire::ShardReport& shard) {
+    return shard.shard < state().shard_count() &&
+           shard.durable.length > state().shard(shard.shard).ordered.length;
+  };
+  if (std::ranges::any_of(report.shards, awaits_cut)) upstream_.expect_entry();
+}
+
+void Feed::pass_up(const Message& message) {
+  if (upstream_.current() != Address()) env_.send(upstream_.current(), message);
+}
+
+Time Feed::poll() {
+  if (!unsent_hints_.empty() && upstream_.current() != Address()) {
+    env_.send(upstream_.current(), wire::HintsUp{unsent_hints_.view()});
+  }
+  unsent_hints_.clear();
+  const Time next = upstream_.poll();
+  // The listener may leave work for its own poll, which has run already, so it gets another turn.
+  const Time again = notice_upstream() ? env_.now : kNever;
+  return std::min({next, again, applier_.poll(), fences_.poll(), reach_.poll()});
+}
+
+}  // namespace metalog

@@ -1,0 +1,103 @@
+// Follows the metalog for an engine, a storage loop or a relay. It finds the leading sequencer or a relay,
+// applies committed entries in order, gathers hints and gets fences. It halts the node if the hash chain
+// breaks, and introduces every member to the Env.
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "common/actor/env.h"
+#include "common/wire/feed.h"
+#include "server/ordering/applier.h"
+#include "server/ordering/fences.h"
+#include "server/ordering/hints.h"
+#include "server/ordering/reach.h"
+#include "server/ordering/state.h"
+#include "server/ordering/upstream.h"
+
+namespace metalog {
+
+struct FeedOptions {
+  std::vector<Member> seeds;  // Sequencers to ask first. One that is up is enough.
+  HintLevel hints = HintLevel::kAll;
+  Upstream::IsNear is_near;   // Without it, the feed uses no relay.
+  Member engine;              // What status shows of this node, if it is an engine.
+  bool keeps_streaks = true;  // See State::stop_keeping_streaks.
+};
+
+class Feed : Applier::Listener {
+ public:
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    // After each entry. The hints that travelled beside it are already in.
+    virtual void on_entry(const Change& change) = 0;
+    // The state has jumped ahead to a snapshot: anything may have changed.
+    virtual void on_snapshot() = 0;
+    // Reports now go elsewhere, so they should be sent again.
+    virtual void on_new_upstream() {}
+    // Just before on_entry, for passing the entry on.
+    virtual void on_entry_bytes(Bytes /*entry*/) {}
+  };
+
+  Feed(Env& env, const FeedOptions& options, Listener& listener);
+
+  // False if the message isn't one of the feed's.
+  bool receive(Address from, const Message& message);
+  void lost(Address peer);
+  // Call it last in a turn.
+  Time poll();
+
+  // These references hold for the feed's life. References into the State don't outlive a snapshot.
+  const State& state() const { return applier_.state(); }
+  const Hints& hints() const { return hints_; }
+  const Upstream& upstream() const { return upstream_; }
+  // Whether it has lately heard from a working sequencer, directly or through a relay.
+  bool connected() const { return upstream_.connected(); }
+  // If not, why not.
+  std::string outage() const { return reach_.outage(); }
+  // Says that the caller waits for an entry, so that a silent publisher is found out sooner.
+  void expect_entry() { upstream_.expect_entry(); }
+  void want_hints(HintLevel level) { upstream_.set_hints(level); }
+
+  // Once fenced() reaches the ticket, the State has every entry that anyone had applied at this call.
+  FenceTicket request_fence() { return fences_.request(); }
+  FenceTicket fenced() const { return fenced_; }
+  // No one had seen a later sequence number when fenced() was requested. At most the State's tail.
+  SeqNum fenced_tail() const { return fenced_tail_; }
+  uint64_t fence_rounds() const { return fences_.rounds_begun(); }
+
+  // Toward the leading sequencer. Any of these may be lost.
+  // The `way` is the leader or a relay. A `heartbeat` also goes through the relay, in case only that can
+  // reach the leader.
+  void send_report(const wire::Report& report, Address way, bool heartbeat);
+  void send_hints(const Stretch& stretch) { stretch.append_to(unsent_hints_); }
+  void pass_up(const Message& message);
+
+ private:
+  void applied(Bytes entry, const Change& change) override;
+  void jumped() override;
+  bool believes(Address publisher, LifeId life) const;
+  void on_update(Address from, const wire::Update& update);
+  void on_fence_reply(Address from, wire::FenceReply reply);
+  void pass_fences();
+  void notice_members();
+  bool notice_upstream();
+
+  Env& env_;
+  Listener& listener_;
+  Applier applier_;
+  Hints hints_;
+  Upstream upstream_;
+  Fences fences_;
+  Reach reach_;
+  MetaIndex members_index_;
+
+  std::deque<Fence> unapplied_;  // By ticket. They wait for their entries.
+  FenceTicket fenced_;
+  SeqNum fenced_tail_;
+
+  Buffer unsent_hints_;
+};
+
+}  // namespace metalog

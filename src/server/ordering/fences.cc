@@ -1,0 +1,123 @@
+#include "server/ordering/fences.h"
+
+#include <algorithm>
+
+namespace metalog {
+namespace {
+
+using wire::Standing;
+
+// A sequencer that has become slow would stay in the quickest majority if no other were ever asked.
+constexpr uint64_t kRoundsForEachWideOne = 64;
+constexpr Duration kLongestTimeout = 50ms;
+constexpr size_t kMaxOpenRounds = 64;
+
+}  // namespace
+
+void Fences::count(Round& round, Address from, wire::FenceReply reply) {
+  if (reply.standing != Standing::kVoter && reply.standing != Standing::kLeader) return;
+  // Each reply was made after the round began, so a voter's lowest term is the one that says most.
+  const auto known = std::ranges::find(round.votes, reply.voter, &Vote::boot);
+  if (known == round.votes.end()) {
+    round.votes.push_back({from, reply.voter, reply.term});
+  } else {
+    known->term = std::min(known->term, reply.term);
+  }
+  if (reply.standing == Standing::kLeader && (!round.leader || reply.term > round.leader->term)) {
+    round.leader = std::move(reply);
+    round.leader_address = from;
+  }
+}
+
+std::vector<Address> Fences::supporters(const Round& round) {
+  const std::vector<BootId>& electorate = round.leader->sequencers;
+  std::vector<Address> found;
+  for (const Vote& vote : round.votes) {
+    if (vote.term <= round.leader->term && std::ranges::find(electorate, vote.boot) != electorate.end()) {
+      found.push_back(vote.from);
+    }
+  }
+  return found;
+}
+
+std::optional<Fence> Fences::on_reply(Address from, wire::FenceReply reply) {
+  if (open_.empty() || reply.round - open_.front().ticket.value >= open_.size()) return std::nullopt;
+  const auto round = open_.begin() + static_cast<ptrdiff_t>(reply.round - open_.front().ticket.value);
+  CHECK(round->ticket.value == reply.round);
+  Fence fence{round->ticket, reply.commit, round->applied, from, reply.life};
+  if (role_of(from) == Role::kSequencer) {
+    const wire::Timestamp asked = reply.asked;
+    count(*round, from, std::move(reply));
+    if (!round->leader) return std::nullopt;
+    std::vector<Address> majority = supporters(*round);
+    if (majority.size() * 2 <= round->leader->sequencers.size()) return std::nullopt;
+    env_.peers.answered(from, asked);
+    quickest_ = std::move(majority);
+    fence.index = round->leader->commit;
+    fence.life = round->leader->life;
+    fence.source = round->leader_address;
+  } else if (role_of(from) != Role::kRelay || reply.standing != Standing::kRelay) {
+    return std::nullopt;
+  }
+  open_.erase(open_.begin(), round + 1);
+  failures_ = 0;
+  // While answers keep coming, the later rounds are only queueing behind this one.
+  retry_at_ = open_.empty() ? kNever : env_.now + timeout(0);
+  return fence;
+}
+
+Duration Fences::timeout(unsigned failures) const {
+  return std::min(env_.peers.timeout(role_of(upstream_.current()), failures), kLongestTimeout);
+}
+
+void Fences::ask(const Round& round) {
+  const wire::FenceRequest request{env_.boot, round.ticket.value, wire::Timestamp::of(env_.now)};
+  std::vector<Address>& relays = upstream_.to_test();
+  if (upstream_.through_relay()) {
+    relays.push_back(upstream_.current());
+    if (failures_ > 0 && upstream_.spare() != Address()) relays.push_back(upstream_.spare());
+  } else {
+    const bool widely = failures_ > 0 || round.ticket.value % kRoundsForEachWideOne == 0 ||
+                        std::ranges::find(quickest_, upstream_.current()) == quickest_.end();
+    for (const Address sequencer : widely ? upstream_.sequencers() : quickest_) env_.send(sequencer, request);
+  }
+  std::ranges::sort(relays);
+  relays.erase(std::unique(relays.begin(), relays.end()), relays.end());
+  for (const Address relay : relays) {
+    env_.peers.asked(relay);
+    env_.send(relay, request);
+  }
+  relays.clear();
+}
+
+// A round begins when its request can leave, so it serves all who came while the frame gathered.
+Time Fences::next_start() const {
+  if ((!wanted_ && upstream_.to_test().empty()) || open_.size() == kMaxOpenRounds) return kNever;
+  if (failures_ > 0) return began_at_ + timeout(failures_ - 1) / 2;
+  return env_.frames.ready_at(upstream_.current());
+}
+
+void Fences::begin_round() {
+  CHECK(open_.empty() || open_.back().ticket + 1 == next_);
+  if (open_.empty()) retry_at_ = env_.now + timeout(0);
+  open_.push_back({next_, state_.index()});
+  ++next_;
+  wanted_ = false;
+  began_at_ = env_.now;
+  ask(open_.back());
+}
+
+Time Fences::poll() {
+  if (open_.empty()) retry_at_ = kNever;
+  const bool overdue = env_.now >= retry_at_;
+  if (overdue) retry_at_ = env_.now + timeout(++failures_);
+  const Time start = next_start();
+  if (env_.now >= start || (overdue && start != kNever)) {
+    begin_round();
+    return retry_at_;
+  }
+  if (overdue) ask(open_.back());
+  return std::min(retry_at_, start);
+}
+
+}  // namespace metalog

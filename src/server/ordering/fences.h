@@ -1,0 +1,74 @@
+// Gets fences. A fence is a metalog index at least as new as any that anyone could have applied when its
+// round began. It takes a leader that has committed in its own term, and a majority with no higher term.
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "server/ordering/state.h"
+#include "server/ordering/upstream.h"
+
+namespace metalog {
+
+// Names a round. They rise, and a later round serves whoever waited for an earlier one.
+using FenceTicket = Counter<struct FenceTicketName>;
+
+struct Fence {
+  FenceTicket ticket;
+  MetaIndex index;
+  MetaIndex applied_at_start;  // A fence below this proves that the metalog has been rolled back.
+  Address source{};            // It has the entry.
+  LifeId life{};  // The entry's. After a restore, another entry may have been applied at that index.
+};
+
+class Fences {
+ public:
+  Fences(Env& env, const State& state, Upstream& upstream) : env_(env), state_(state), upstream_(upstream) {}
+
+  // The ticket is always that of a round that hasn't begun: one in flight may predate the caller.
+  FenceTicket request() {
+    wanted_ = true;
+    return next_;
+  }
+  // The fence, if this reply completes a round.
+  std::optional<Fence> on_reply(Address from, wire::FenceReply reply);
+  // Asks everyone again at the next poll.
+  void hurry() { retry_at_ = env_.now; }
+  Time poll();
+
+  uint64_t rounds_begun() const { return next_.value - 1; }
+
+ private:
+  struct Vote {
+    Address from{};
+    BootId boot{};
+    Term term;
+  };
+  struct Round {
+    FenceTicket ticket;
+    MetaIndex applied;
+    std::vector<Vote> votes;
+    std::optional<wire::FenceReply> leader;
+    Address leader_address{};
+  };
+
+  static void count(Round& round, Address from, wire::FenceReply reply);
+  static std::vector<Address> supporters(const Round& round);
+  Time next_start() const;
+  void begin_round();
+  void ask(const Round& round);
+  Duration timeout(unsigned failures) const;
+
+  Env& env_;
+  const State& state_;
+  Upstream& upstream_;
+  FenceTicket next_{1};
+  bool wanted_ = false;  // Someone waits for the next round.
+  Time began_at_;
+  std::deque<Round> open_;         // By ticket, with no gaps.
+  std::vector<Address> quickest_;  // The last majority. Most rounds ask only them.
+  Time retry_at_ = kNever;
+  unsigned failures_ = 0;
+};
+
+}  // namespace metalog

@@ -1,0 +1,194 @@
+#include "server/ordering/hints.h"
+
+#include <algorithm>
+
+#include "common/base/memory.h"
+
+namespace metalog {
+namespace {
+
+constexpr size_t kHeadBytesPerHintByte = 32;
+
+// Works in blocks with no early exit, which compilers turn into vector code. The newest come first, since
+// a tag that is in use has most likely been written lately.
+bool contains(const Fingerprint* begin, const Fingerprint* end, Fingerprint wanted) {
+  constexpr ptrdiff_t kBlock = 128;
+  for (; end - begin >= kBlock; end -= kBlock) {
+    uint16_t found = 0;
+#pragma GCC unroll 16
+    for (ptrdiff_t i = -kBlock; i < 0; ++i) found |= end[i] == wanted ? 0xffff : 0;
+    if (found != 0) return true;
+  }
+  return std::find(begin, end, wanted) != end;
+}
+
+template <class Items>
+auto first_at_or_after(const Items& items, Offset from) {
+  if (items.empty() || items.back().offset < from) return items.end();
+  // Most questions are about the last few entries.
+  constexpr ptrdiff_t kFew = 8;
+  const bool recent = std::ssize(items) > kFew && items.end()[-kFew].offset < from;
+  return std::partition_point(recent ? items.end() - kFew : items.begin(), items.end(),
+                              [&](const auto& item) { return item.offset < from; });
+}
+
+// Returns the offset from which nothing is missing.
+template <class Items>
+Offset keep_newest(Items& items, size_t limit, Offset whole_from) {
+  for (; items.size() > limit; items.pop_front()) whole_from = std::max(whole_from, items.front().offset + 1);
+  return whole_from;
+}
+
+Offset start_of(const ShardState& shard, Epoch epoch) {
+  const auto found = std::partition_point(shard.epochs.begin(), shard.epochs.end(),
+                                          [&](const EpochStart& start) { return start.epoch < epoch; });
+  return found != shard.epochs.end() ? found->start : Offset();
+}
+
+}  // namespace
+
+void Hints::add(Bytes stretches) {
+  heads_.resize(state_.shard_count());
+  rings_.resize(state_.shard_count());
+  // A small message touches few heads, and a large one nearly all.
+  const size_t heads_bytes = heads_.size() * sizeof(Head);
+  if (stretches.size() >= heads_bytes / kHeadBytesPerHintByte) prefetch_memory(heads_.data(), heads_bytes);
+  for (StretchView stretch; take_stretch(stretches, stretch);) {
+    if (stretch.shard < rings_.size()) add(stretch);
+  }
+}
+
+void Hints::add(const StretchView& stretch) {
+  Span& newest = heads_[stretch.shard].newest;
+  if (std::tie(stretch.epoch, stretch.first) < std::tie(newest.epoch, newest.end)) return;
+  if (stretch.epoch != newest.epoch || stretch.first != newest.end) begin_span(stretch);
+  newest.end += stretch.count;
+  if (stretch.has_tags()) {
+    add_tags(stretch);
+  } else {
+    heads_[stretch.shard].tags_from = newest.end;
+  }
+  if (!stretch.attempts.empty()) add_completions(rings_[stretch.shard], stretch);
+}
+
+void Hints::begin_span(const StretchView& stretch) {
+  Head& head = heads_[stretch.shard];
+  Ring& ring = rings_[stretch.shard];
+  const Offset first = stretch.first;
+  ring.spans.push_back(std::exchange(head.newest, {stretch.epoch, first, first}));
+  // If a later epoch has an entry at this offset, the earlier ones ended at or below it.
+  while (!ring.spans.empty() && ring.spans.back().begin >= first) ring.spans.pop_back();
+  if (!ring.spans.empty()) ring.spans.back().end = std::min(ring.spans.back().end, first);
+  ring.extras.erase(first_at_or_after(ring.extras, first), ring.extras.end());
+  ring.completions.erase(first_at_or_after(ring.completions, first), ring.completions.end());
+  head.tags_from = std::min(head.tags_from, first);
+  ring.completions_from = std::min(ring.completions_from, first);
+  if (ring.spans.size() == limits_.spans) ring.spans.erase(ring.spans.begin());
+}
+
+void Hints::add_tags(const StretchView& stretch) {
+  Ring& ring = rings_[stretch.shard];
+  Offset& tags_from = heads_[stretch.shard].tags_from;
+  const Offset end = stretch.first + stretch.count;
+  const size_t size = limits_.fingerprints;
+  ring.fingerprints.resize(size);
+  Offset at = stretch.first;
+  for (Bytes rest = stretch.fingerprints; !rest.empty();) {
+    const size_t slot = at.value & (size - 1);
+    const size_t count = std::min<size_t>(end - at, size - slot);
+    std::memcpy(&ring.fingerprints[slot], rest.data(), count * sizeof(Fingerprint));
+    rest.remove_prefix(count * sizeof(Fingerprint));
+    at += count;
+  }
+  if (end.value > size) tags_from = std::max(tags_from, end - size);
+  if (stretch.extras.empty()) return;
+
+  Bytes extras = stretch.extras;
+  for (ExtraTag extra; take(extras, extra);)
+    ring.extras.push_back({stretch.first + extra.entry, extra.fingerprint});
+  tags_from = keep_newest(ring.extras, limits_.extras, tags_from);
+}
+
+void Hints::add_completions(Ring& ring, const StretchView& stretch) const {
+  Bytes attempts = stretch.attempts;
+  for (AttemptRecord attempt; take(attempts, attempt);) {
+    ring.completions.push_back(
+        {stretch.first + attempt.entry, stretch.epoch, attempt.counter, attempt.record});
+  }
+  ring.completions_from = keep_newest(ring.completions, limits_.attempts, ring.completions_from);
+}
+
+// Whether hints arrived for every entry of the ordered range, from the epoch that really wrote it.
+bool Hints::covers(ShardId shard, Offset from, Offset to) const {
+  const std::vector<Span>& spans = rings_[shard].spans;
+  const ShardState& ordered = state_.shard(shard);
+  for (size_t back = 0; back <= spans.size(); ++back) {
+    const Span& span = back == 0 ? heads_[shard].newest : spans[spans.size() - back];
+    if (span.begin >= to) continue;
+    const Offset live_end =
+        span.epoch == ordered.epoch ? span.end : std::min(span.end, ordered.end_of(span.epoch));
+    if (live_end < to) return false;
+    if (span.begin <= from) return true;
+    to = span.begin;
+  }
+  return false;
+}
+
+bool Hints::has_tags(ShardId shard, Offset from, Offset to) const {
+  CHECK(to <= state_.shard(shard).ordered.length);  // Hints for later offsets may be of entries that die.
+  return shard < rings_.size() && from >= heads_[shard].tags_from && covers(shard, from, to);
+}
+
+bool Hints::list_tags(ShardId shard, Offset from, Offset to, std::vector<Fingerprint>& out) const {
+  out.clear();
+  if (from >= to) return true;
+  if (!has_tags(shard, from, to)) return false;
+  const Ring& ring = rings_[shard];
+  for (Offset at = from; at < to; ++at)
+    out.push_back(ring.fingerprints[at.value & (limits_.fingerprints - 1)]);
+  std::for_each(first_at_or_after(ring.extras, from), first_at_or_after(ring.extras, to),
+                [&](const Extra& extra) { out.push_back(extra.fingerprint); });
+  return true;
+}
+
+bool Hints::may_have_tag(ShardId shard, Offset from, Offset to, Fingerprint fingerprint) const {
+  if (from >= to) return false;
+  if (!has_tags(shard, from, to)) return true;
+  const Ring& ring = rings_[shard];
+  const size_t size = limits_.fingerprints;
+  for (Offset end = to; end > from;) {
+    const size_t end_slot = ((end.value - 1) & (size - 1)) + 1;
+    const size_t count = std::min<size_t>(end - from, end_slot);
+    const Fingerprint* last = ring.fingerprints.data() + end_slot;
+    if (contains(last - count, last, fingerprint)) return true;
+    end = end - count;
+  }
+  for (auto extra = first_at_or_after(ring.extras, from); extra != ring.extras.end() && extra->offset < to;
+       ++extra) {
+    if (extra->fingerprint == fingerprint) return true;
+  }
+  return false;
+}
+
+AttemptHint Hints::find(const Attempt& attempt, Offset from) const {
+  using Kind = AttemptHint::Kind;
+  if (attempt.home >= state_.shard_count()) return {};
+  const ShardState& home = state_.shard(attempt.home);
+  if (attempt.epoch > home.epoch) return {Kind::kNotOrdered};
+  if (home.has_forgotten(attempt.epoch)) return {};
+  // Only the attempt's own epoch can hold its record.
+  from = std::max(from, start_of(home, attempt.epoch));
+  const Offset to = std::min(home.ordered.length, home.end_of(attempt.epoch));
+  if (from >= to) return {Kind::kNotOrdered};
+  if (attempt.home >= rings_.size()) return {};
+
+  const Ring& ring = rings_[attempt.home];
+  for (auto at = first_at_or_after(ring.completions, from); at != ring.completions.end(); ++at) {
+    if (at->counter != attempt.counter || at->epoch != attempt.epoch) continue;
+    return at->offset < to ? AttemptHint{Kind::kOrdered, at->record} : AttemptHint{Kind::kNotOrdered};
+  }
+  const bool whole = from >= ring.completions_from && covers(attempt.home, from, to);
+  return {whole ? Kind::kNotOrdered : Kind::kUnknown};
+}
+
+}  // namespace metalog

@@ -1,0 +1,96 @@
+// Hints tell every node a little about each new entry of each shard: its tags' fingerprints, and which
+// attempt it completes. A primary sends them once. They are neither durable nor agreed, but they are keyed
+// by (epoch, offset), so those that arrive are true, and a missing stretch is known to be missing.
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "server/ordering/state.h"
+#include "server/ordering/stretch.h"
+
+namespace metalog {
+
+// One try at appending a record that has links. Its home shard's primary counts them within its epoch.
+struct Attempt {
+  auto operator<=>(const Attempt&) const = default;
+
+  ShardId home = 0;
+  Epoch epoch;
+  uint64_t counter = 0;
+};
+
+struct AttemptHint {
+  enum class Kind { kUnknown, kOrdered, kNotOrdered };
+  Kind kind = Kind::kUnknown;
+  Ordinal record;  // If kOrdered.
+};
+
+// For each shard. Hints go by size and never by age, so those of a paused shard stay.
+struct HintLimits {
+  size_t fingerprints = 1 << 15;  // A power of two. Further back, a false match is as likely as not.
+  size_t extras = 2048;
+  size_t attempts = 4096;
+  size_t spans = 64;
+};
+
+// The recent hints of every shard, in bounded memory, read against the State of the Feed that owns them.
+class Hints {
+ public:
+  explicit Hints(const State& state, HintLimits limits = {}) : state_(state), limits_(limits) {}
+
+  // Takes encoded stretches. One that is malformed or comes after a later one stays missing.
+  void add(Bytes stretches);
+
+  // False only if no entry in [from, to), which is ordered, has a tag with this fingerprint.
+  bool may_have_tag(ShardId shard, Offset from, Offset to, Fingerprint fingerprint) const;
+  // Lists the fingerprints in [from, to), which is ordered. False if some are missing.
+  [[nodiscard]] bool list_tags(ShardId shard, Offset from, Offset to, std::vector<Fingerprint>& out) const;
+  // Whether the attempt's record, which can't lie below `from`, is ordered as of the State.
+  AttemptHint find(const Attempt& attempt, Offset from) const;
+
+ private:
+  // Entries of one epoch whose hints all arrived.
+  struct Span {
+    Epoch epoch;
+    Offset begin;
+    Offset end;
+  };
+  struct Extra {
+    Offset offset;
+    Fingerprint fingerprint = 0;
+  };
+  struct Completion {
+    Offset offset;
+    Epoch epoch;
+    uint64_t counter = 0;
+    Ordinal record;
+  };
+  // All that the usual stretch without tags changes. It is apart from the rest, to stay in the cache.
+  struct Head {
+    Span newest;       // Empty at first.
+    Offset tags_from;  // Below this, some were dropped.
+  };
+  // Each sequence rises by offset.
+  struct Ring {
+    std::vector<Span> spans;                // Those before the newest.
+    std::vector<Fingerprint> fingerprints;  // By offset, modulo its size.
+    std::deque<Extra> extras;
+    std::deque<Completion> completions;
+    Offset completions_from;  // Below this, some were dropped.
+  };
+
+  void add(const StretchView& stretch);
+  void begin_span(const StretchView& stretch);
+  void add_tags(const StretchView& stretch);
+  void add_completions(Ring& ring, const StretchView& stretch) const;
+  bool has_tags(ShardId shard, Offset from, Offset to) const;
+  bool covers(ShardId shard, Offset from, Offset to) const;
+
+  const State& state_;
+  const HintLimits limits_;
+  std::vector<Head> heads_;
+  std::vector<Ring> rings_;
+};
+
+}  // namespace metalog

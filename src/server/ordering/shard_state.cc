@@ -1,0 +1,41 @@
+#include <algorithm>
+
+#include "server/ordering/state.h"
+
+namespace metalog {
+
+Offset ShardState::end_of(Epoch ended) const {
+  if (ended >= epoch) return Offset::max();
+  const auto next = std::ranges::upper_bound(epochs, ended, {}, &EpochStart::epoch);
+  if (next == epochs.begin()) return {};
+  return next == epochs.end() ? Offset::max() : next->start;
+}
+
+Epoch ShardState::epoch_at(Offset offset) const {
+  const auto next = std::ranges::upper_bound(epochs, offset, {}, &EpochStart::start);
+  return next == epochs.begin() ? epoch : std::prev(next)->epoch;
+}
+
+Verdict ShardState::judge(const Claim& claim) const {
+  if (claim.epoch < epoch) return claim.length <= end_of(claim.epoch) ? Verdict::kOrdered : Verdict::kDead;
+  return claim.epoch == epoch && claim.length <= ordered.length ? Verdict::kOrdered : Verdict::kPending;
+}
+
+const Streak* ShardState::streak_of(Ordinal record) const {
+  if (record >= ordered.records || streaks.empty()) return nullptr;
+  if (record >= streaks.back().first) return &streaks.back();
+  const auto next = std::ranges::upper_bound(streaks, record, {}, &Streak::first);
+  return next == streaks.begin() ? nullptr : &*std::prev(next);
+}
+
+void ShardState::add_epoch(EpochStart next) {
+  if (!epochs.empty() && epochs.back().start == next.start) epochs.pop_back();
+  epochs.push_back(next);
+  epoch = next.epoch;
+}
+
+bool ShardState::has_replica(Address replica) const {
+  return std::ranges::find(replicas, replica) != replicas.end();
+}
+
+}  // namespace metalog

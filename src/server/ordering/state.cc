@@ -1,0 +1,272 @@
+#include "server/ordering/state.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "common/base/check.h"
+#include "common/base/memory.h"
+#include "common/base/text.h"
+
+namespace metalog {
+namespace {
+
+// Far beyond any real log, and low enough that no sum over all shards overflows.
+constexpr uint64_t kMaxLength = uint64_t{1} << 47;
+constexpr uint64_t kDatingGrainMs = 100;
+
+// Streaks outlive their numbering by one step of `numbered`, for answers that are still on their way.
+void drop_numbered_streaks(ShardState& shard) {
+  auto& streaks = shard.streaks;
+  while (!streaks.empty() && streaks.front().first + streaks.front().count <= shard.ordered.numbered)
+    streaks.pop_front();
+  std::erase_if(shard.trim_points,
+                [&](const TrimPoint& point) { return point.end <= shard.ordered.numbered; });
+}
+
+// A cut touches a few lines of each of hundreds of shards, and most have left the cache since the last one.
+void prefetch_shards(const std::vector<ShardState>& shards, const entry::Cut& cut) {
+  for (const entry::Advance& advance : cut.advances) {
+    if (advance.shard >= shards.size()) return;
+    prefetch_memory(&shards[advance.shard].ordered);
+    prefetch_memory(&shards[advance.shard].streaks, 2 * kCacheLineBytes);
+  }
+  for (const entry::Advance& advance : cut.advances) {
+    const std::deque<Streak>& streaks = shards[advance.shard].streaks;
+    if (streaks.empty()) continue;
+    prefetch_memory(&streaks.back() + 1);
+    if (advance.numbered > 0) prefetch_memory(&streaks.front(), 4 * kCacheLineBytes);
+  }
+}
+
+void change_shard(ShardState& shard, const entry::ShardChange& change) {
+  if (change.primary) {
+    shard.add_epoch({shard.epoch + 1, shard.ordered.length});
+    shard.primary = change.primary->address;
+    shard.primary_boot = change.primary->id;
+  }
+  if (change.replicas.empty()) return;
+  const std::vector<Address> before = std::exchange(shard.replicas, change.replicas);
+  if (!std::ranges::all_of(before, [&](Address replica) { return shard.has_replica(replica); })) {
+    shard.last_removal = shard.epoch;
+  }
+}
+
+}  // namespace
+
+Result<Change> State::apply(Bytes entry) {
+  const std::optional<EntryHeader> header = verify_entry(entry, hash_);
+  if (!header) return Failure{text("metalog entry ", index_ + 1, " doesn't continue the hash chain")};
+
+  const SeqNum tail_before = tail_;
+  const bool only_cut = is_cut(entry);
+  const bool first = index_ == MetaIndex(0);
+  cut_.advances.clear();
+  bool taken = false;
+  if (only_cut) {
+    taken = !first && decode_cut(entry, cut_) && take_in(cut_);
+  } else if (const std::optional<Entry> decoded = decode_entry(entry)) {
+    taken = first == std::holds_alternative<entry::Founding>(*decoded) &&
+            std::visit([this](const auto& body) { return this->take_in(body); }, *decoded);
+  }
+  if (!taken) return Failure{text("metalog entry ", index_ + 1, " is malformed")};
+
+  CHECK(trims_are_in_order());
+  ++index_;
+  hash_ = header->hash;
+  if (first) {
+    origin_ = hash_;
+    lives_.begin({LifeId{origin_}, index_, tail_});
+  }
+  term_ = header->term;
+  return Change{cut_.advances, tail_before, only_cut};
+}
+
+void State::stop_keeping_streaks() {
+  keeps_streaks_ = false;
+  for (ShardState& shard : shards_) shard.streaks.clear();
+}
+
+// Nothing is trimmed before it is ordered.
+bool State::trims_are_in_order() const { return trims_.before <= tail_ + 1; }
+
+bool State::fits(const entry::Cut& cut) const {
+  return std::ranges::all_of(cut.advances, [this](const entry::Advance& advance) {
+    if (advance.shard >= shards_.size()) return false;
+    const Extent& ordered = shards_[advance.shard].ordered;
+    return advance.length > 0 && advance.length <= kMaxLength - ordered.length.value &&
+           advance.records <= advance.length &&
+           advance.numbered <= ordered.records + advance.records - ordered.numbered;
+  });
+}
+
+bool State::take_in(const entry::Cut& cut) {
+  if (keeps_streaks_) prefetch_shards(shards_, cut);
+  if (!fits(cut)) return false;
+  // Metalogs of the formats 1 and 2 have no ticks. Until the first, the cuts date the records.
+  if (!served_ms_ && cut.time_ms / kDatingGrainMs > time_ms_ / kDatingGrainMs)
+    timeline_.add({time_ms_, tail_});
+  time_ms_ = std::max(time_ms_, cut.time_ms);
+  for (const entry::Advance& advance : cut.advances) {
+    ShardState& shard = shards_[advance.shard];
+    if (keeps_streaks_ && advance.numbered > 0) drop_numbered_streaks(shard);
+    if (keeps_streaks_ && advance.records > 0)
+      shard.streaks.push_back({shard.ordered.records, advance.records, tail_ + 1, time_ms_});
+    tail_ += advance.records;
+    shard.ordered.length += advance.length;
+    shard.ordered.records += advance.records;
+    shard.ordered.numbered += advance.numbered;
+    CHECK(shard.ordered.numbered <= shard.ordered.records);
+  }
+  return true;
+}
+
+bool State::take_in(const entry::Founding& founding) {
+  const size_t count = founding.replicas.size();
+  if (founding.tag_hash_version != kTagHashVersion || count > kSlots) return false;
+  std::vector<ShardId> pattern = founding.slots;
+  if (pattern.empty()) {
+    pattern.resize(count);
+    std::iota(pattern.begin(), pattern.end(), ShardId{0});
+  }
+  if (!set_slots(pattern, count)) return false;
+  f_ = founding.f;
+  for (const std::vector<Address>& replicas : founding.replicas) shards_.push_back({.replicas = replicas});
+  return take_in(entry::Membership{.members = founding.members});
+}
+
+bool State::set_slots(const std::vector<ShardId>& pattern, size_t shard_count) {
+  if (shard_count > kSlots || pattern.empty() || std::ranges::max(pattern) >= shard_count) return false;
+  slot_pattern_ = pattern;
+  return true;
+}
+
+bool State::take_in(const entry::Registration& registration) {
+  set_boot(registration.boot);
+  return true;
+}
+
+bool State::take_in(const entry::TermStart& start) {
+  for (const entry::Boot& boot : start.admitted) set_boot(boot);
+  return true;
+}
+
+bool State::take_in(const entry::ShardChanges& entry) {
+  const auto known = [this](const entry::ShardChange& change) { return change.shard < shards_.size(); };
+  if (!std::ranges::all_of(entry.changes, known)) return false;
+  for (const entry::ShardChange& change : entry.changes) change_shard(shards_[change.shard], change);
+  return true;
+}
+
+bool State::take_in(const entry::EpochLimit& limit) {
+  if (limit.count < 2) return false;
+  for (ShardState& shard : shards_) {
+    auto& epochs = shard.epochs;
+    if (epochs.size() > limit.count) epochs.erase(epochs.begin(), epochs.end() - limit.count);
+  }
+  return true;
+}
+
+bool State::take_in(const entry::Tick& tick) {
+  if (tick.served_ms < served_ms_.value_or(0)) return false;
+  if (!served_ms_) timeline_.clamp(tick.served_ms);
+  served_ms_ = tick.served_ms;
+  timeline_.add({tick.served_ms, tail_});
+  time_ms_ = std::max(time_ms_, tick.time_ms);
+  return true;
+}
+
+bool State::take_in(const entry::Declaration& declaration) {
+  std::erase_if(policies_.declarations,
+                [&](const entry::Declaration& old) { return old.boot.address == declaration.boot.address; });
+  policies_.declarations.push_back(declaration);
+  policies_.decide(members_);
+  return true;
+}
+
+bool State::take_in(const entry::NewLife& life) {
+  if (life.id == LifeId{} || lives_.knows(life.id)) return false;
+  lives_.begin({life.id, index_ + 1, tail_});
+  return true;
+}
+
+bool State::take_in(const entry::Erase& erase) {
+  if (erase.forgotten > erasures_.count()) return false;
+  ShardState& shard = shards_[home_of(erase.tag)];
+  if (shard.epoch != Epoch()) shard.add_epoch({shard.epoch + 1, shard.ordered.length});
+  erasures_.forget(erase.forgotten);
+  erasures_.add({erase.tag, tail_, shard.epoch});
+  return true;
+}
+
+bool State::take_in(const entry::Membership& membership) {
+  members_ = membership.members;
+  members_index_ = index_ + 1;
+  draining_ = membership.draining;
+  std::erase_if(boots_, [this](const entry::Boot& boot) { return member_at(boot.address) == nullptr; });
+  policies_.decide(members_);
+  return true;
+}
+
+TrimPoint State::trim_point_of(ShardId id, Ordinal record) const {
+  const ShardState& shard = shards_[id];
+  const auto point = std::ranges::upper_bound(shard.trim_points, record, {}, &TrimPoint::end);
+  if (point != shard.trim_points.end()) return *point;
+  return {shard.ordered.records, trims_.before};
+}
+
+bool State::take_in(const entry::Trim& trim) {
+  const SeqNum before = std::max(trims_.before, trim.before);
+  if (before > tail_ + 1 || trim.forget_before > before) return false;
+  // A hold needs the forgettings of its cut, so they stay until its shard's log has them.
+  SeqNum needed_from = before;
+  for (ShardState& shard : shards_) {
+    const Ordinal end = shard.ordered.records;
+    if (!shard.streaks.empty() && (shard.trim_points.empty() || shard.trim_points.back().end < end))
+      shard.trim_points.push_back({end, trims_.before});
+    if (!shard.trim_points.empty()) needed_from = std::min(needed_from, shard.trim_points.front().before);
+  }
+  trims_.before = before;
+  trims_.index = index_ + 1;
+  trims_.at = tail_;
+
+  std::vector<Forgetting>& events = trims_.forgettings;
+  if (trim.forget_before > (events.empty() ? SeqNum(1) : events.back().before)) {
+    if (!events.empty() && events.back().at == tail_) events.pop_back();
+    events.push_back({tail_, trim.forget_before});
+  }
+  const auto recent = std::ranges::lower_bound(events, needed_from, {}, &Forgetting::at);
+  if (recent != events.begin()) events.erase(events.begin(), std::prev(recent));
+  return true;
+}
+
+void State::set_boot(const entry::Boot& boot) {
+  const auto place = std::ranges::lower_bound(boots_, boot.address, {}, &entry::Boot::address);
+  if (place != boots_.end() && place->address == boot.address) {
+    *place = boot;
+  } else {
+    boots_.insert(place, boot);
+  }
+}
+
+BootId State::boot_of(Address replica) const {
+  const auto place = std::ranges::lower_bound(boots_, replica, {}, &entry::Boot::address);
+  return place != boots_.end() && place->address == replica ? place->id : BootId{};
+}
+
+void trace_cut(Trace& trace, const char* point, const State& state, std::span<const entry::Advance> advances,
+               Time now) {
+  for (const entry::Advance& advance : advances) {
+    const Offset length = state.shard(advance.shard).ordered.length;
+    trace.entries(point, advance.shard, length - advance.length, length, now);
+  }
+}
+
+const Member* State::member_at(Address loop) const {
+  const auto found = std::ranges::find_if(members_, [&](const Member& member) {
+    return member.role == role_of(loop) && loop_of(loop) < member.loops &&
+           member.address(loop_of(loop)) == loop;
+  });
+  return found == members_.end() ? nullptr : &*found;
+}
+
+}  // namespace metalog

@@ -1,0 +1,187 @@
+// What the metalog says, up to some entry. Every node that has applied the same entries has the same State.
+#pragma once
+
+#include <algorithm>
+#include <deque>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "common/actor/actor.h"
+#include "common/actor/trace.h"
+#include "common/base/result.h"
+#include "common/wire/member.h"
+#include "common/wire/report.h"
+#include "common/wire/shard.h"
+#include "server/ordering/entry.h"
+#include "server/ordering/erasures.h"
+#include "server/ordering/lives.h"
+#include "server/ordering/policies.h"
+#include "server/ordering/streak.h"
+#include "server/ordering/timeline.h"
+#include "server/ordering/trims.h"
+
+namespace metalog {
+
+struct EpochStart {
+  Epoch epoch;
+  Offset start;
+};
+
+// How the log was trimmed when a shard's records below `end` were ordered, back to the point before this one.
+struct TrimPoint {
+  Ordinal end;
+  SeqNum before;
+};
+
+enum class Verdict { kPending, kOrdered, kDead };
+
+struct ShardState {
+  // Below this offset the epochs are forgotten. An ordered batch begins here, unless it is zero.
+  Offset known_from() const { return epochs.empty() ? Offset() : epochs.front().start; }
+  bool has_forgotten(Epoch old) const { return known_from() > Offset() && old < epochs.front().epoch; }
+  // The length at which an epoch ended: Offset::max() for the current and later ones, zero for a forgotten
+  // one.
+  Offset end_of(Epoch ended) const;
+  // The epoch of the entry at this offset, from `known_from` on. Past the ordered length, the current one.
+  Epoch epoch_at(Offset offset) const;
+  // A claim of an epoch that hasn't begun yet is pending. One of a forgotten epoch counts as dead.
+  Verdict judge(const Claim& claim) const;
+  // The streak with this record. Null if it isn't ordered, or was ordered too long ago.
+  const Streak* streak_of(Ordinal record) const;
+  bool has_replica(Address replica) const;
+  // It takes the place of the last one, if that ordered nothing.
+  void add_epoch(EpochStart next);
+
+  Epoch epoch;
+  Address primary{};
+  BootId primary_boot{};
+  std::vector<Address> replicas;
+  Epoch last_removal;  // The epoch that began when a replica was last removed, or zero.
+  Extent ordered;
+  std::vector<EpochStart> epochs;  // Rising in both fields.
+  // Every streak from `ordered.numbered` on, and some before, for answers that are still on their way.
+  std::deque<Streak> streaks;
+  // For those of the streaks that a later trim has followed. A hold begins at the trim point of its cut.
+  std::vector<TrimPoint> trim_points;
+};
+
+// What one entry did, for those who react to it.
+struct Change {
+  std::span<const entry::Advance> advances;
+  SeqNum tail_before;
+  bool only_cut = false;  // Nothing else changed: no epoch, replica, boot, member, trim or erasure.
+};
+
+class State {
+ public:
+  // Applies the encoded entry at index() + 1. Fails, changing nothing, if it is malformed or doesn't
+  // continue the hash chain. The Change is valid until the next call.
+  Result<Change> apply(Bytes entry);
+  // Makes cuts much cheaper, for a node that takes what it needs from each Change. It can make no snapshot
+  // then.
+  void stop_keeping_streaks();
+  std::string snapshot() const;
+  static Result<State> from_snapshot(Bytes snapshot);
+
+  // Zero until the first entry, which founds the cluster. Until then there are no shards and no members.
+  MetaIndex index() const { return index_; }
+  uint64_t hash() const { return hash_; }
+  // The first entry's hash. It differs between two foundings.
+  uint64_t origin() const { return origin_; }
+  // The founding begins the first, whose ID is the origin.
+  const Lives& lives() const { return lives_; }
+  Term term() const { return term_; }
+  SeqNum tail() const { return tail_; }
+  // No later record has an earlier time.
+  uint64_t time_ms() const { return time_ms_; }
+  // A clock that runs only while the cluster serves, as of the newest tick. Empty before the first.
+  std::optional<uint64_t> served_ms() const { return served_ms_; }
+  // A record that was there when that clock read `served_ms`, and nearly the newest such. Zero if none is
+  // known.
+  SeqNum last_by(uint64_t served_ms) const { return timeline_.last_by(served_ms); }
+
+  const Policy& policy() const { return policies_.in_effect; }
+  const Policies& policies() const { return policies_; }
+
+  // How many replicas of a shard may fail.
+  size_t f() const { return f_; }
+  ShardId shard_count() const { return static_cast<ShardId>(shards_.size()); }
+  const ShardState& shard(ShardId id) const { return shards_[id]; }
+  const std::vector<ShardId>& slot_pattern() const { return slot_pattern_; }
+  ShardId home_of(const TagKey& tag) const {
+    return slot_pattern_[static_cast<uint32_t>(tag.slot()) % static_cast<uint32_t>(slot_pattern_.size())];
+  }
+
+  const std::vector<Member>& members() const { return members_; }
+  // The entry that last changed them.
+  MetaIndex members_index() const { return members_index_; }
+  // The node that has this loop, or null.
+  const Member* member_at(Address loop) const;
+  // Storage nodes whose replicas are being moved away.
+  const std::vector<Address>& draining() const { return draining_; }
+  bool is_draining(Address loop) const { return std::ranges::count(draining_, with_loop(loop, 0)) > 0; }
+  // A storage loop's registered boot or a sequencer's admitted one, or zero.
+  BootId boot_of(Address replica) const;
+  Tenure tenure(Address loop) const { return {boot_of(loop), index_}; }
+
+  const Trims& trims() const { return trims_; }
+  const Erasures& erasures() const { return erasures_; }
+  // For an ordered record whose streak the shard still has.
+  TrimPoint trim_point_of(ShardId id, Ordinal record) const;
+
+ private:
+  struct Image;
+  struct Additions;
+
+  // Each is false, and changes nothing, if the entry doesn't fit this state.
+  bool take_in(const entry::Cut& cut);
+  bool take_in(const entry::Founding& founding);
+  bool take_in(const entry::Registration& registration);
+  bool take_in(const entry::ShardChanges& entry);
+  bool take_in(const entry::Membership& membership);
+  bool take_in(const entry::Trim& trim);
+  static bool take_in(const entry::Reclaim& /*reclaim*/) { return true; }
+  bool take_in(const entry::TermStart& start);
+  bool take_in(const entry::EpochLimit& limit);
+  bool take_in(const entry::Tick& tick);
+  bool take_in(const entry::Declaration& declaration);
+  bool take_in(const entry::NewLife& life);
+  bool take_in(const entry::Erase& erase);
+
+  bool trims_are_in_order() const;
+  bool fits(const entry::Cut& cut) const;
+  bool set_slots(const std::vector<ShardId>& pattern, size_t shard_count);
+  void set_boot(const entry::Boot& boot);
+
+  MetaIndex index_;
+  uint64_t hash_ = 0;
+  uint64_t origin_ = 0;
+  Lives lives_;
+  Term term_;
+  SeqNum tail_;
+  uint64_t time_ms_ = 0;
+  std::optional<uint64_t> served_ms_;
+  Timeline timeline_;
+  Policies policies_;
+  uint8_t f_ = 0;
+  std::vector<ShardState> shards_;
+  std::vector<ShardId> slot_pattern_;  // It repeats. A table of all slots would miss the cache.
+  std::vector<Member> members_;
+  MetaIndex members_index_;
+  std::vector<Address> draining_;
+  std::vector<entry::Boot> boots_;  // By rising address.
+  Trims trims_;
+  Erasures erasures_;
+  bool keeps_streaks_ = true;
+
+  // Kept between calls, so that applying a cut allocates nothing.
+  entry::Cut cut_;
+};
+
+// For a cut that `state` has just applied.
+void trace_cut(Trace& trace, const char* point, const State& state, std::span<const entry::Advance> advances,
+               Time now);
+
+}  // namespace metalog

@@ -1,0 +1,253 @@
+#include "server/ordering/upstream.h"
+
+#include <algorithm>
+
+#include "common/base/backoff.h"
+
+namespace metalog {
+namespace {
+
+constexpr Duration kSilence = 5 * wire::kHeartbeatInterval / 2;
+constexpr Duration kSearchInterval = 40ms;
+constexpr Duration kEntryTimeout = 15ms;
+// Relays that answer but have no leader are most likely waiting for an election, which is better left alone.
+constexpr Duration kElectionTime = 1s;
+constexpr uint32_t kCrowd = 8;  // Fewer engines at a relay aren't worth a move.
+
+}  // namespace
+
+Upstream::Upstream(Env& env, const std::vector<Member>& seeds, HintLevel hints, IsNear is_near)
+    : env_(env),
+      hints_(hints),
+      is_near_(std::move(is_near)),
+      restraint_for_each_engine_(role_of(env.self) == Role::kEngine ? env.random.between(2ms, 6ms) : 0s),
+      served_at_(env.now) {
+  for (const Member& seed : seeds) {
+    env_.introduce(seed);
+    if (seed.role == Role::kSequencer) seeds_.push_back(seed.address());
+  }
+  sequencers_ = seeds_;
+  configured_seeds_ = seeds_.size();
+}
+
+void Upstream::set_rumoured(const std::vector<Member>& sequencers) {
+  seeds_.resize(configured_seeds_);
+  for (const Member& sequencer : sequencers) {
+    env_.introduce(sequencer);
+    if (std::ranges::find(seeds_, sequencer.address()) == seeds_.end()) seeds_.push_back(sequencer.address());
+  }
+}
+
+void Upstream::set_members(const std::vector<Member>& members) {
+  const auto hash_of = [&](Address relay) {
+    return hash64(encoded(relay), static_cast<uint64_t>(env_.self));
+  };
+  sequencers_.clear();
+  relays_.clear();
+  near_relays_ = 0;
+  for (const Member& member : members) {
+    env_.introduce(member);
+    if (member.role == Role::kSequencer) sequencers_.push_back(member.address());
+    if (member.role != Role::kRelay || !is_near_) continue;
+    // One loop of each, so that the spare is always another node.
+    const Address loop = member.address(hash_of(member.address()) % std::max<uint8_t>(member.loops, 1));
+    relays_.push_back(loop);
+    if (is_near_(member, loop)) std::swap(relays_[near_relays_++], relays_.back());
+  }
+  std::ranges::sort(std::span(relays_).first(near_relays_), {}, hash_of);
+  std::ranges::sort(std::span(relays_).subspan(near_relays_), {}, hash_of);
+  relays_asked_at_ = kNever;
+  last_relay_ = relays_.empty() ? Address() : relays_.front();
+  if (through_relay() && rank_of(current_) == relays_.size()) serving_ = false;
+  take_spare_from(0);
+  probe_now_ = true;
+}
+
+void Upstream::set_hints(HintLevel hints) {
+  if (std::exchange(hints_, hints) != hints) probe_now_ = true;
+}
+
+// The sequencers come after all relays.
+size_t Upstream::rank_of(Address publisher) const {
+  return std::ranges::find(relays_, publisher) - relays_.begin();
+}
+
+// What is harmless for ten engines swamps the sequencers and replicas when hundreds do it at once. So an
+// engine holds back before it goes past its relays, for a time that grows with their number and is its own.
+Duration Upstream::restraint() const {
+  constexpr size_t kFew = 16;
+  constexpr size_t kMost = 1000;
+  return restraint_for_each_engine_ *
+         (std::clamp(relays_.size() * std::max(engines_at_relay_, kCrowd), kFew, kMost) - kFew);
+}
+
+// Requests need a connection to every storage loop, so they leave the relays only after a second wait.
+Address Upstream::gateway() const {
+  if (through_relay()) return current_;
+  return env_.now - last_relay_at_ < restraint() ? last_relay_ : Address();
+}
+
+bool Upstream::connected() const { return serving_ && env_.now - served_at_ < kSilence; }
+
+void Upstream::on_update(Address from, const wire::Update& update) {
+  const bool serves = update.term != Term();
+  if (role_of(from) == Role::kRelay) {
+    if (rank_of(from) == relays_.size()) return;
+    relays_asked_at_ = kNever;
+    // A spare that has no leader is of no use, unless the present relay has none either.
+    if (from == spare_ && (serves || !connected())) {
+      spare_asked_at_ = kNever;
+      silent_spares_ = 0;
+    }
+    if (serves) {
+      last_relay_ = from;
+      last_relay_at_ = env_.now;
+    }
+    if (serves && from != current_ && !connected()) switch_to(from);
+  } else if (serves && from != current_ && wants_sequencers()) {
+    if (!connected() || (!through_relay() && update.term > term_)) switch_to(from);
+  }
+  if (update.term > term_) {
+    term_ = update.term;
+    leader_ = update.leader;
+    changed_ = true;
+    // The leader may have booted since it was last told. Its answers would then hide that it streams nothing.
+    probe_now_ = probe_now_ || subscribed_to_sequencers_;
+  }
+  if (from != current_) return;
+  serving_ = serves;
+  if (!serves) return;
+  served_at_ = env_.now;
+  if (update.newest <= newest_) return;
+  newest_ = update.newest;
+  expecting_since_ = kNever;
+  overdue_probes_ = 0;
+}
+
+void Upstream::on_fence_from(Address relay) {
+  if (relay == current_ || rank_of(relay) == relays_.size()) return;
+  const bool better = rank_of(relay) < rank_of(current_) && !env_.peers.suspects(relay);
+  if (better || !connected() || !through_relay() || env_.peers.suspects(current_)) switch_to(relay);
+}
+
+// Hashing alone gives the busiest of 30 relays half as many engines again as the mean, and it sets the p99.
+void Upstream::on_load(Address relay, uint32_t engines) {
+  if (relay == current_) engines_at_relay_ = engines;
+  if (near_relays_ == 1 || rank_of(current_) != 0 || rank_of(relay) != 1 || relays_.size() < 2) return;
+  // All of a crowded relay's engines hear the same, and only a few of them should go.
+  if (engines_at_relay_ < std::max(engines + 2, kCrowd) ||
+      !env_.random.chance(0.25 * (engines_at_relay_ - engines) / engines_at_relay_))
+    return;
+  // Just after a move, as when a cluster starts, the counts are still settling.
+  if (env_.now - moved_at_ < 2 * wire::kKeepaliveInterval || env_.peers.suspects(relay)) return;
+  std::swap(relays_[0], relays_[1]);
+  engines_at_relay_ = engines;
+  switch_to(relay);
+}
+
+void Upstream::switch_to(Address publisher) {
+  const bool to_relay = role_of(publisher) == Role::kRelay;
+  if (through_relay()) subscribe(current_, false);
+  if (to_relay || through_relay()) subscribe(publisher, true);
+  if (through_relay() && !connected()) env_.peers.failed(current_);
+  if (through_relay() || current_ == Address()) last_relay_at_ = env_.now;
+  const Address left = std::exchange(current_, publisher);
+  changed_ = serving_ = true;
+  moved_at_ = env_.now;
+  probe_now_ = probe_now_ || !relays_.empty();  // The new spare needs its connection before it is needed.
+  served_at_ = env_.now;
+  if (to_relay || spare_ == Address()) take_spare_from(rank_of(left));
+}
+
+// Each new spare costs a handshake, so one is kept until it is of no use.
+void Upstream::take_spare_from(size_t rank) {
+  spare_ = {};
+  spare_asked_at_ = kNever;
+  for (size_t i = 0; i < relays_.size() && spare_ == Address(); ++i) {
+    if (const Address relay = relays_[(rank + i) % relays_.size()]; relay != current_) spare_ = relay;
+  }
+}
+
+void Upstream::drop_spare() {
+  env_.peers.failed(spare_);
+  take_spare_from(rank_of(spare_) + 1);
+}
+
+void Upstream::lost(Address peer) {
+  if (peer != current_ || !serving_) return;
+  serving_ = false;
+  probe_now_ = true;
+}
+
+bool Upstream::wants_sequencers() const {
+  if (relays_.empty() || !through_relay()) return true;
+  if (connected()) return false;
+  const Time then = env_.now - restraint();
+  return served_at_ <= then - kElectionTime || relays_asked_at_ <= then - 2 * kSearchInterval;
+}
+
+// Every sequencer is told, not only the leader, so that the next leader can announce itself at once.
+void Upstream::tell_sequencers(bool stream) {
+  subscribed_to_sequencers_ = stream;
+  for (const Address sequencer : sequencers_) subscribe(sequencer, stream);
+  if (connected()) return;
+  // The members may have come from a sequencer that is far behind.
+  for (const Address seed : seeds_) {
+    if (std::ranges::find(sequencers_, seed) == sequencers_.end()) subscribe(seed, stream);
+  }
+}
+
+void Upstream::probe_relays() {
+  relays_asked_at_ = std::min(relays_asked_at_, env_.now);
+  if (through_relay()) subscribe(current_, true);
+  // If handshakes are what is slow, hurrying on would have every node dial every relay.
+  if (spare_asked_at_ <= env_.now - doubled(kSearchInterval + restraint() / 32, silent_spares_, 6)) {
+    drop_spare();
+    ++silent_spares_;
+  }
+  if (spare_ == Address()) return;
+  spare_asked_at_ = std::min(spare_asked_at_, env_.now);
+  subscribe(spare_, false);
+}
+
+void Upstream::compare_relays() {
+  if (spare_ != Address()) to_test_.push_back(spare_);
+  if (!through_relay()) return;
+  for (const Address relay : std::span(relays_).first(rank_of(current_))) {
+    if (env_.peers.admits(relay)) to_test_.push_back(relay);
+  }
+}
+
+void Upstream::probe() {
+  const bool overdue = expecting_since_ <= env_.now - kEntryTimeout;
+  const bool moved = std::exchange(newest_at_probe_, newest_) != newest_;
+  if (wants_sequencers()) tell_sequencers(true);
+  if (overdue && through_relay() && connected() && env_.now < renew_at_ && !probe_now_) {
+    to_test_.push_back(current_);  // If that fence is late too, the spare is asked.
+  } else {
+    // Most moves are for a hiccup, and the way through another rack's relay is longer.
+    const Duration displaced_for =
+        through_relay() && rank_of(current_) > 0 ? env_.now - moved_at_ : wire::kKeepaliveInterval;
+    renew_at_ = env_.now + std::clamp(displaced_for, env_.tuning.probation, wire::kKeepaliveInterval);
+    if (!relays_.empty()) probe_relays();
+    if (connected() && (moved || rank_of(current_) > 0)) compare_relays();
+  }
+  overdue_probes_ += overdue ? 1 : 0;
+  probed_at_ = env_.now;
+  probe_now_ = false;
+}
+
+Time Upstream::next_probe() const {
+  if (!connected()) return probed_at_ + kSearchInterval + (subscribed_to_sequencers_ ? restraint() / 16 : 0s);
+  if (expecting_since_ == kNever) return renew_at_;
+  return std::min(renew_at_,
+                  std::max(expecting_since_, probed_at_) + doubled(kEntryTimeout, overdue_probes_, 7));
+}
+
+Time Upstream::poll() {
+  if (subscribed_to_sequencers_ && !wants_sequencers()) tell_sequencers(false);
+  if (probe_now_ || env_.now >= next_probe()) probe();
+  return std::min(next_probe(), connected() ? served_at_ + kSilence : kNever);
+}
+
+}  // namespace metalog

@@ -1,0 +1,100 @@
+// A connected socket that carries messages, with or without TLS. One thread uses it at a time.
+#pragma once
+
+#include <memory>
+
+#include "common/security/tls.h"
+#include "common/wire/inbox.h"
+#include "server/runtime/poller.h"
+
+namespace metalog {
+
+// What a thread's connections share, so that an idle connection holds no buffer.
+struct Workspace {
+  Poller poller;
+  Buffer plain;
+  Buffer sealed;
+  // A socket had more to read than this turn took, or is being written a backlog.
+  bool input_left = false;
+  bool output_left = false;
+  uint64_t reads = 0;
+  uint64_t writes = 0;
+  uint64_t received_bytes = 0;
+  uint64_t sent_bytes = 0;
+};
+
+// After any failure, destroy it.
+class Connection {
+ public:
+  explicit Connection(Fd socket) : socket_(std::move(socket)) {}
+
+  void secure(std::unique_ptr<TlsChannel> tls) { tls_ = std::move(tls); }
+  const TlsChannel* tls() const { return tls_.get(); }
+  TlsChannel* tls() { return tls_.get(); }
+  const Fd& socket() const { return socket_; }
+
+  // Reads once, and calls `deliver(const Message&)` for each whole message, until that returns false. The
+  // rest is kept for the next call. The inbox is emptied and closed first, and a limit of zero ends there.
+  template <class Deliver>
+  Status receive(Workspace& space, size_t limit_bytes, Deliver deliver) {
+    Buffer& input = gather_in(space);
+    Status status = read(space, input, limit_bytes);
+    Bytes rest = input.view();
+    Message message;
+    Framing framing = Framing::kWhole;
+    do {
+      framing = take_message(rest, message);
+    } while (framing == Framing::kWhole && deliver(message));
+    keep(input, rest);
+    if (framing == Framing::kMalformed) return Failure{"a message's size is out of range", EBADMSG};
+    return status;
+  }
+
+  // Writes once, and queues what the socket doesn't take.
+  Status send(Workspace& space, Bytes messages);
+  template <class T>
+  Status send_one(Workspace& space, const T& message) {
+    Buffer stream;
+    append_message(stream, message);
+    return send(space, stream.view());
+  }
+  // For when the socket is writable again.
+  Status flush(Workspace& space);
+
+  // Sends the messages together with a new inbox. Where that can't be done, it returns false and sends
+  // nothing.
+  [[nodiscard]] bool grant_inbox(Workspace& space, Bytes messages);
+  // Null unless one was granted.
+  const std::shared_ptr<wire::Inbox>& inbox() const { return inbox_; }
+  void open_inbox() { inbox_->open(socket_bytes_); }
+
+  // Has the poller report it as writable while bytes are queued, and as readable if `reading`.
+  Status watch(Workspace& space, uint64_t key, bool reading = true);
+  // Before it moves to another thread.
+  void unwatch(Workspace& space);
+
+  // Whether the last read stopped at its limit, or within a message.
+  bool left_some_unread() const { return read_to_limit_ || !unread_.empty(); }
+  size_t backlog_bytes() const { return queued_.size() - flushed_bytes_; }
+  size_t unread_bytes() const { return unread_.size(); }
+
+ private:
+  Buffer& gather_in(Workspace& space);
+  Status read(Workspace& space, Buffer& input, size_t limit_bytes);
+  Status read_socket(Workspace& space, Buffer& into, size_t limit_bytes);
+  void keep(const Buffer& input, Bytes rest);
+  Status write_or_queue(Workspace& space, Bytes bytes);
+  Result<size_t> write_socket(Workspace& space, Bytes bytes);
+
+  Fd socket_;
+  std::unique_ptr<TlsChannel> tls_;
+  std::shared_ptr<wire::Inbox> inbox_;
+  uint64_t socket_bytes_ = 0;  // All that has been read from it.
+  Buffer unread_;
+  Buffer queued_;
+  size_t flushed_bytes_ = 0;  // Of `queued_`.
+  uint32_t watched_events_ = 0;
+  bool read_to_limit_ = false;
+};
+
+}  // namespace metalog

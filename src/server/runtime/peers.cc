@@ -1,0 +1,269 @@
+#include "server/runtime/peers.h"
+
+#include "common/base/backoff.h"
+#include "server/runtime/socket.h"
+
+namespace metalog {
+namespace {
+
+constexpr size_t kReadBytes = kMiB;
+constexpr size_t kMaxBacklogBytes = 32 * kMiB;
+constexpr Duration kFirstBackoff = 5ms;
+constexpr unsigned kMaxBackoffDoublings = 4;
+// Two dials that cross finish within this of each other.
+constexpr Duration kCrossingTime = 500ms;
+constexpr int kLineBit = 63;
+
+uint64_t key_of(Address peer, size_t line) { return static_cast<uint64_t>(peer) | line << kLineBit; }
+
+std::string host_of(const Connection& connection) {
+  const std::string host = far_end(connection.socket()).host;
+  return is_ip_address(host) ? host : "localhost";  // A Unix socket has no address.
+}
+
+}  // namespace
+
+size_t Peers::Peer::backlog_bytes() const {
+  return connected() ? lines[sending_line()].connection->backlog_bytes() : waiting.size();
+}
+
+void Peers::introduce(const Member& member) {
+  const auto [found, fresh] = nodes_.try_emplace(member.address());
+  if (fresh) found->second = {member.name, {member.endpoint, member.endpoint}};
+  if (member.endpoint != found->second.endpoints[1]) found->second.endpoints[0] = member.endpoint;
+}
+
+void Peers::send(Address to, Bytes messages) {
+  auto found = peers_.find(to);
+  if (found == peers_.end() && nodes_.contains(with_loop(to, 0))) {
+    found = peers_.emplace(to, std::make_unique<Peer>()).first;
+  }
+  if (found == peers_.end() || found->second->backlog_bytes() > kMaxBacklogBytes) {
+    dropped_bytes_ += messages.size();
+    return;
+  }
+  Peer& peer = *found->second;
+  if (peer.connected()) {
+    const size_t line = peer.sending_line();
+    return settle(to, peer, line, peer.lines[line].connection->send(space_, messages));
+  }
+  peer.waiting.append(messages);
+  if (!peer.dialing) start_dial(to, peer, nodes_.at(with_loop(to, 0)));
+}
+
+void Peers::hang_up(Address peer) {
+  if (const auto found = peers_.find(peer); found != peers_.end()) found->second->lines = {};
+}
+
+void Peers::start_dial(Address to, Peer& peer, const Whereabouts& node) {
+  peer.dialing = true;
+  dial_({.endpoint = node.endpoints[peer.failed_dials % 2],
+         .hello = {.cluster = env_.cluster, .from = env_.self, .boot = env_.boot, .to = to},
+         .not_before = peer.next_dial_at,
+         .repeated = peer.failed_dials > 0});
+}
+
+void Peers::on_dialed(Address address, Result<Dialed> outcome, Actor& actor) {
+  Peer& peer = *peers_.at(address);
+  peer.dialing = false;
+  peer.next_dial_at = env_.now + doubled(kFirstBackoff, peer.failed_dials, kMaxBackoffDoublings);
+  if (outcome && outcome->welcome.taken) outcome = on_name_taken(*outcome->welcome.taken, actor);
+  if (outcome) {
+    return adopt(address, env_.self, {std::move(outcome->connection), outcome->welcome.boot, env_.now},
+                 actor);
+  }
+  if (peer.connected()) return;
+  ++peer.failed_dials;
+  dropped_bytes_ += std::exchange(peer.waiting, {}).size();
+  lost_.push_back(address);
+  const Failure& failure = outcome.failure();
+  // A refusal needs a person, so it is worth a line even after other failures.
+  const bool refused = failure.error_number == EPROTO;
+  if (peer.last_complaint.empty() || (refused && peer.last_complaint != failure.message)) {
+    peer.last_complaint = failure.message;
+    env_.log(refused ? Severity::kWarning : Severity::kInfo,
+             text("can't reach ", name_of(address), ": ", failure.message));
+  }
+}
+
+Failure Peers::on_name_taken(const wire::NameTaken& taken, const Actor& actor) {
+  const std::string why = text("another process runs under this node's name, on ", taken.host);
+  const Tenure own = actor.tenure(env_.self);
+  if ((taken.as_of > own.as_of ? taken.named : own.boot) != env_.boot) {
+    env_.halt(why + ": run each node only once");
+  }
+  return {why, EPROTO};
+}
+
+bool Peers::turn_twin_away(PeerArrival& arrival, const Actor& actor) {
+  const wire::PeerHello& hello = arrival.hello;
+  const auto found = peers_.find(hello.from);
+  if (found == peers_.end() || !found->second->connected()) return false;
+  Peer& peer = *found->second;
+  const Line& incumbent = peer.lines[peer.sending_line()];
+  const Tenure tenure = actor.tenure(hello.from);
+  if (incumbent.boot == hello.boot || tenure.boot == hello.boot) return false;
+
+  using enum NameCheck::Verdict;
+  const auto verdict = peer.name_check.on_arrival(hello.boot, host_of(*arrival.connection), env_.now);
+  if (verdict == kAdmit) return false;
+  if (verdict == kAsk) env_.send(hello.from, wire::Ping{hello.boot});
+  // An answer that is lost is given again, at the next dial.
+  if (verdict == kRefuse) {
+    const wire::NameTaken taken{host_of(*incumbent.connection), tenure.boot, tenure.as_of};
+    std::ignore = arrival.connection->send_one(space_, wire::PeerWelcome{.taken = taken});
+  } else {
+    std::ignore = arrival.connection->send_one(
+        space_, wire::PeerRefusal{"it first asks whether an earlier process of this name still runs"});
+  }
+  return true;
+}
+
+void Peers::on_name_check(Address from, Peer& peer, const Message& message, Actor& actor) {
+  if (const auto ping = message.as<wire::Ping>()) env_.send(from, wire::Pong{ping->newcomer});
+  const auto pong = message.as<wire::Pong>();
+  if (!pong || !peer.name_check.on_pong(pong->newcomer)) return;
+  const std::string& host = peer.name_check.newcomers_host();
+  env_.log(Severity::kWarning, text("a second process runs as ", name_of(from), ", on ", host));
+  actor.on_twin(from, host);
+}
+
+void Peers::on_arrival(PeerArrival arrival, Actor& actor) {
+  if (turn_twin_away(arrival, actor)) return;
+  const wire::PeerWelcome welcome{.cluster = env_.cluster, .boot = env_.boot};
+  if (!arrival.connection->send_one(space_, welcome)) return;
+  const Address from = arrival.hello.from;
+  adopt(from, from, {std::move(arrival.connection), arrival.hello.boot, env_.now}, actor);
+}
+
+void Peers::adopt(Address address, Address opener, Line line, Actor& actor) {
+  std::unique_ptr<Peer>& entry = peers_[address];
+  if (!entry) entry = std::make_unique<Peer>();
+  Peer& peer = *entry;
+  const size_t index = opener == std::min(address, env_.self) ? 0 : 1;
+  // A loop dials only when it has no line. So unless two dials crossed, the other line is dead at its end.
+  Line& other = peer.lines[1 - index];
+  const bool other_dead = other.connection && (other.boot != line.boot ||
+                                               (opener == address && env_.now - other.since > kCrossingTime));
+  if (other_dead) other = {};
+  if (other_dead || peer.lines[index].connection) lost_.push_back(address);
+  if (!peer.last_complaint.empty()) env_.log(Severity::kInfo, "reached " + name_of(address));
+  peer.last_complaint.clear();
+  peer.failed_dials = 0;
+  peer.name_check = {};
+  peer.lines[index] = std::move(line);
+  const Buffer waiting = std::exchange(peer.waiting, {});
+  Status sent = prove_secret(*peer.lines[index].connection);
+  if (sent && !waiting.empty()) sent = peer.lines[index].connection->send(space_, waiting.view());
+  if (!sent) return settle(address, peer, index, sent);
+  // Messages may have come in with the handshake.
+  receive(address, peer, index, actor);
+}
+
+void Peers::review_secret() {
+  if (security_ == nullptr || security_->changes() == security_changes_) return;
+  security_changes_ = security_->changes();
+  // Settling a line may erase its peer.
+  std::vector<Address> addresses;
+  for (const auto& [address, peer] : peers_) addresses.push_back(address);
+  for (const Address address : addresses) {
+    for (size_t line = 0; line < 2 && peers_.contains(address); ++line) {
+      Peer& peer = *peers_.at(address);
+      if (peer.lines[line].connection)
+        settle(address, peer, line, prove_secret(*peer.lines[line].connection));
+    }
+  }
+}
+
+Status Peers::prove_secret(Connection& connection) {
+  const std::optional<std::string> proof =
+      security_ ? security_->tls.owed_proof(*connection.tls()) : std::nullopt;
+  if (!proof) return {};
+  return connection.send_one(space_, wire::KeyProof{*proof});
+}
+
+void Peers::on_key_proof(Connection& connection, const wire::KeyProof& message) {
+  if (security_ != nullptr) security_->tls.take_proof(*connection.tls(), message.proof);
+}
+
+void Peers::on_event(const epoll_event& event, Actor& actor) {
+  const size_t line = event.data.u64 >> kLineBit;
+  const Address address{event.data.u64 ^ (line << kLineBit)};
+  const auto found = peers_.find(address);
+  if (found == peers_.end() || !found->second->lines[line].connection) return;
+  Peer& peer = *found->second;
+  const Status flushed =
+      (event.events & EPOLLOUT) != 0 ? peer.lines[line].connection->flush(space_) : Status();
+  if (!flushed || event.events == EPOLLOUT) return settle(address, peer, line, flushed);
+  receive(address, peer, line, actor);
+}
+
+void Peers::receive(Address from, Peer& peer, size_t line, Actor& actor) {
+  const uint64_t bytes_before = space_.received_bytes;
+  bool whole = false;
+  const Status status = peer.lines[line].connection->receive(space_, kReadBytes, [&](const Message& message) {
+    whole = true;
+    if (env_.frames.take(from, message, env_.now)) return true;
+    ++messages_;
+    if (message.type < wire::Ping::kType) {
+      actor.receive(from, message);
+    } else if (message.type == wire::Receiving::kType) {
+      env_.peers.on_receiving(from);
+    } else if (const auto proof = message.as<wire::KeyProof>()) {
+      on_key_proof(*peer.lines[line].connection, *proof);
+    } else {
+      on_name_check(from, peer, message, actor);
+    }
+    return true;
+  });
+  Time& part_since = peer.lines[line].part_since;
+  if (whole) {
+    part_since = kNever;
+  } else if (space_.received_bytes > bytes_before) {
+    part_since = std::min(part_since, env_.now);
+    if (env_.peers.on_part(from, part_since)) env_.send(from, wire::Receiving{});
+  }
+  settle(from, peer, line, status);
+}
+
+void Peers::settle(Address address, Peer& peer, size_t line, Status status) {
+  if (status) status = peer.lines[line].connection->watch(space_, key_of(address, line));
+  if (status) return;
+  const int error_number = status.failure().error_number;
+  env_.log(error_number == ECONNRESET || error_number == EPIPE ? Severity::kDebug : Severity::kInfo,
+           text("lost ", name_of(address), ": ", status.failure().message));
+  ++broken_lines_;
+  const bool was_in_use = line == peer.sending_line();
+  peer.lines[line] = {};
+  // What silenced one line has silenced the other.
+  if (error_number == ETIMEDOUT) peer.lines[1 - line] = {};
+  if (was_in_use || !peer.connected()) lost_.push_back(address);
+  if (!peer.connected() && !nodes_.contains(with_loop(address, 0))) peers_.erase(address);
+}
+
+size_t Peers::backlog_bytes(Address peer) const {
+  const auto found = peers_.find(peer);
+  return found == peers_.end() ? 0 : found->second->backlog_bytes();
+}
+
+std::string Peers::name_of(Address peer) const {
+  const auto found = nodes_.find(with_loop(peer, 0));
+  return found == nodes_.end() ? text(peer) : text(found->second.name, '/', int{loop_of(peer)});
+}
+
+void Peers::describe(Health& health) const {
+  uint64_t connected = 0;
+  uint64_t backlog = 0;
+  for (const auto& [address, peer] : peers_) {
+    connected += peer->connected() ? 1 : 0;
+    backlog += peer->backlog_bytes();
+  }
+  health.gauge("peer_connections", "Other loops that this one is connected to.", connected);
+  health.gauge("peer_backlog_bytes", "Bytes that other loops have yet to take.", backlog);
+  health.counter("peer_messages_total", "Messages received from other loops.", messages_);
+  health.counter("peer_dropped_bytes_total", "Bytes dropped since a loop was away or far behind.",
+                 dropped_bytes_);
+  health.counter("peer_disconnects_total", "Connections to other loops that broke.", broken_lines_);
+}
+
+}  // namespace metalog

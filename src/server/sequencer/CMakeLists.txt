@@ -1,0 +1,1 @@
+metalog_library(sequencer metalog_ordering FOLDERS raft)

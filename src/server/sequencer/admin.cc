@@ -1,0 +1,235 @@
+#include "server/sequencer/admin.h"
+
+#include <algorithm>
+
+#include "server/sequencer/status.h"
+#include "server/sequencer/trimmer.h"
+
+namespace metalog {
+namespace {
+
+constexpr size_t kMaxWaiting = 1024;
+constexpr size_t kMaxMembers = 4096;
+constexpr size_t kMaxSequencers = 7;
+// Every node keeps them in memory, and every snapshot has them.
+constexpr uint64_t kMaxListedErasures = 100'000;
+
+std::optional<std::string> flaw_of(const Member& member) {
+  constexpr size_t kMaxTextBytes = 255;
+  if (member.role != Role::kSequencer && member.role != Role::kStorage && member.role != Role::kRelay) {
+    return "only sequencers, storage nodes and relays are members";
+  }
+  if (member.name.empty() || member.endpoint.empty()) return "a member needs a name and an endpoint";
+  if (std::max({member.name.size(), member.endpoint.size(), member.domain.size()}) > kMaxTextBytes) {
+    return text("a member's name, endpoint and domain have at most ", kMaxTextBytes, " bytes each");
+  }
+  if (member.loops == 0) return "a member needs at least one loop";
+  return std::nullopt;
+}
+
+size_t replicas_on(const State& state, Address node) {
+  size_t count = 0;
+  for (ShardId shard = 0; shard < state.shard_count(); ++shard) {
+    count += std::ranges::count(state.shard(shard).replicas, node,
+                                [](Address replica) { return with_loop(replica, 0); });
+  }
+  return count;
+}
+
+}  // namespace
+
+Admin::Admin(Env& env, const AwakeClock& clock, raft::Raft& raft, const Progress& progress,
+             uint32_t kept_erasures)
+    : env_(env), clock_(clock), raft_(raft), progress_(progress), kept_erasures_(kept_erasures) {}
+
+void Admin::on_request(Address from, const wire::AdminRequest& request) {
+  const std::optional<wire::Command> command = decode<wire::Command>(request.command);
+  if (!command) return send(from, request.token, refusal("the command is malformed or unknown"));
+  if (waiting_.size() >= kMaxWaiting) {
+    return send(from, request.token,
+                {.error = wire::ErrorCode::kOverloaded, .result = "too many commands are waiting"});
+  }
+  const MetaIndex before = raft_.tip().index();
+  Answer answer = std::visit([this](const auto& body) { return run(body); }, *command);
+  if (std::holds_alternative<wire::StatusCommand>(*command)) return send(from, request.token, answer);
+  // Only a commit shows that the answer doesn't come from a leader that has been deposed.
+  if (raft_.tip().index() == before) raft_.propose(entry::TermStart{});
+  waiting_.push_back({from, request.token, raft_.tip().index(), std::move(answer)});
+}
+
+void Admin::poll() {
+  for (; !waiting_.empty() && waiting_.front().index <= raft_.log().commit(); waiting_.pop_front()) {
+    send(waiting_.front().to, waiting_.front().token, waiting_.front().answer);
+    if (std::exchange(resign_, false)) raft_.resign();
+  }
+}
+
+void Admin::send(Address to, uint64_t token, const Answer& answer) {
+  env_.send(to, wire::AdminReply{token, answer.error, answer.seq, answer.result});
+}
+
+Admin::Answer Admin::waiting_for(std::string what) {
+  const bool done = what.empty();
+  return {.result = encoded(wire::Completion{.done = done, .waiting_for = std::move(what)})};
+}
+
+const Member* Admin::named(const std::string& name) const {
+  const auto found = std::ranges::find(raft_.tip().members(), name, &Member::name);
+  return found == raft_.tip().members().end() ? nullptr : &*found;
+}
+
+Admin::Answer Admin::run(const wire::TrimCommand& command) {
+  const SeqNum tail = raft_.tip().tail();
+  if (command.before > tail + 1) {
+    return {wire::ErrorCode::kBeyondTail, tail,
+            text("can't trim before ", command.before, ": the tail is ", tail)};
+  }
+  const entry::Trim trim{command.before, command.forget ? command.before : SeqNum()};
+  if (changes_anything(trim, raft_.tip().trims())) raft_.propose(trim);
+  return {};
+}
+
+Admin::Answer Admin::run(const wire::StatusCommand& command) {
+  if (command.version < 1 || command.version > wire::StatusCommand().version)
+    return refusal("this version of status is unknown");
+  wire::ClusterStatus status = cluster_status(raft_, progress_, survey());
+  add_attendance(raft_.tip(), progress_.attendance(), status);
+  std::string result = encoded(status);
+  if (command.version == 1) result.resize(result.size() - encoded_size(status.additions));
+  return {.result = std::move(result)};
+}
+
+Admin::Answer Admin::run(const wire::AddCommand& command) {
+  const Member& member = command.member;
+  if (const auto flaw = flaw_of(member)) return refusal(*flaw);
+  const Member* known = named(member.name);
+  if (known == nullptr) return add_new(member);
+  if (known->role != member.role || known->loops != member.loops) {
+    return refusal(text(member.name, " is a member already, with another role or number of loops"));
+  }
+  entry::Membership next = membership();
+  if (std::erase(next.draining, member.address()) > 0 || *known != member) {
+    *std::ranges::find(next.members, member.name, &Member::name) = member;
+    return change_members(next);
+  }
+  if (member.role == Role::kSequencer && !working_voter(raft_, member.address())) {
+    return waiting_for(text(member.name, " to start and catch up"));
+  }
+  if (member.role != Role::kStorage) return done();
+  for (uint8_t loop = 0; loop < member.loops; ++loop) {
+    if (!progress_.live(member.address(loop))) return waiting_for(text(member.name, " to start"));
+  }
+  if (survey().settled()) return done();
+  return waiting_for(text("replicas to be copied: ", member.name, " has ",
+                          replicas_on(raft_.tip(), member.address()), " so far"));
+}
+
+Admin::Answer Admin::add_new(const Member& member) {
+  if (raft_.tip().member_at(member.address()) != nullptr)
+    return refusal("the name's hash is taken: choose another");
+  if (raft_.tip().members().size() >= kMaxMembers)
+    return refusal(text("a cluster has at most ", kMaxMembers, " members"));
+  if (member.role == Role::kSequencer) {
+    if (raft_.sequencers().size() >= kMaxSequencers) {
+      return refusal(text("a cluster has at most ", kMaxSequencers, " sequencers"));
+    }
+    // It raises the majority, so it must be able to vote first.
+    raft_.invite(member);
+    if (!working_voter(raft_, member.address()))
+      return waiting_for(text(member.name, " to start and catch up"));
+  }
+  entry::Membership next = membership();
+  next.members.push_back(member);
+  return change_members(next);
+}
+
+Admin::Answer Admin::run(const wire::DrainCommand& command) {
+  const Member* member = named(command.name);
+  if (member == nullptr || member->role != Role::kStorage) {
+    return refusal(text("no storage node is named ", command.name));
+  }
+  const State& tip = raft_.tip();
+  if (tip.is_draining(member->address())) {
+    const size_t left = replicas_on(tip, member->address());
+    return left == 0 ? done() : waiting_for(text(left, " replicas to move off ", command.name));
+  }
+  const Mover mover = survey();
+  for (ShardId shard = 0; shard < tip.shard_count(); ++shard) {
+    const std::vector<const Member*> nodes = mover.nodes_for(shard);
+    if (std::ranges::count(nodes, member) > 0 && nodes.size() <= mover.wanted_count(shard)) {
+      return refusal(text("shard ", shard, " would be left with too few nodes: add a storage node first"));
+    }
+  }
+  entry::Membership next = membership();
+  next.draining.push_back(member->address());
+  return change_members(next);
+}
+
+Admin::Answer Admin::run(const wire::RemoveCommand& command) {
+  const Member* member = named(command.name);
+  if (member == nullptr) return done();
+  if (member->role == Role::kSequencer) {
+    if (raft_.sequencers().size() == 1) return refusal("the only sequencer can't be removed");
+    if (count_working_voters(raft_, member->address()) < raft::majority_of(raft_.sequencers().size() - 1)) {
+      return waiting_for("a majority of the other sequencers to be voters");
+    }
+    if (member->address() == env_.self) {
+      resign_ = true;
+      return waiting_for(text(command.name, " to pass the lead on"));
+    }
+  }
+  if (replicas_on(raft_.tip(), member->address()) > 0) return run(wire::DrainCommand{command.name});
+  entry::Membership next = membership();
+  std::erase(next.members, *member);
+  std::erase(next.draining, member->address());
+  return change_members(next);
+}
+
+Admin::Answer Admin::run(const wire::EraseCommand& command) {
+  if (const auto broken = broken_tag_limit(command.tag)) return refusal(broken->message);
+  const State& tip = raft_.tip();
+  if (command.upto > tip.tail()) {
+    return {wire::ErrorCode::kBeyondTail, tip.tail(),
+            text("`upto` is ", command.upto, ", but the log ends at ", tip.tail())};
+  }
+  const Erasures& erasures = tip.erasures();
+  const TagKey tag = tag_key(env_.cluster, command.tag);
+  const auto [purged, slowest] = least_purged();
+  if (const uint64_t newest = erasures.newest_of(tag);
+      newest == 0 || erasures.at(newest).upto < command.upto) {
+    // An earlier attempt may have been forgotten, and the records after it must stay.
+    if (erasures.forgotten() > 0 && command.upto <= erasures.forgotten_upto() && command.upto < tip.tail())
+      return {.error = wire::ErrorCode::kUnavailable,
+              .result = "the call is too old to be told from a repeat"};
+    const uint64_t forgotten =
+        std::clamp(erasures.count() - std::min<uint64_t>(erasures.count(), kept_erasures_),
+                   erasures.forgotten(), std::max(purged, erasures.forgotten()));
+    if (erasures.count() - forgotten >= kMaxListedErasures) {
+      return {.error = wire::ErrorCode::kOverloaded,
+              .result = text(kMaxListedErasures, " erasures wait for ", slowest, " to purge their data")};
+    }
+    raft_.propose(entry::Erase{tag, forgotten});
+  }
+  return purged >= erasures.newest_of(tag) ? done() : waiting_for(text(slowest, " to purge the erased data"));
+}
+
+// A node without replicas may have had some, so every member counts.
+std::pair<uint64_t, std::string> Admin::least_purged() const {
+  std::pair<uint64_t, std::string> least{raft_.tip().erasures().count(), "the storage nodes"};
+  for (const Member& member : raft_.tip().members()) {
+    for (uint8_t loop = 0; member.role == Role::kStorage && loop < member.loops; ++loop) {
+      const LoopProgress& heard = progress_.loop(member.address(loop));
+      const uint64_t purged = heard.boot == raft_.tip().boot_of(member.address(loop)) ? heard.purged : 0;
+      if (purged < least.first) least = {purged, member.name};
+    }
+  }
+  return least;
+}
+
+// One change at a time, so that any two majorities that could be in use overlap.
+Admin::Answer Admin::change_members(const entry::Membership& membership) {
+  if (raft_.tip().members_index() <= raft_.log().commit()) raft_.propose(membership);
+  return waiting_for("the change of members to take effect");
+}
+
+}  // namespace metalog

@@ -1,0 +1,64 @@
+// Carries out the commands of common/wire/admin.h. Each call takes the next step that is possible, and says
+// what it is waiting for.
+#pragma once
+
+#include "common/wire/admin.h"
+#include "server/sequencer/mover.h"
+#include "server/sequencer/raft/raft.h"
+
+namespace metalog {
+
+class Admin {
+ public:
+  Admin(Env& env, const AwakeClock& clock, raft::Raft& raft, const Progress& progress,
+        uint32_t kept_erasures);
+
+  void on_request(Address from, const wire::AdminRequest& request);
+  // Sends the answers whose entries have been committed.
+  void poll();
+
+ private:
+  struct Answer {
+    std::optional<wire::ErrorCode> error;
+    SeqNum seq;
+    std::string result;
+  };
+  struct Waiting {
+    Address to{};
+    uint64_t token = 0;
+    MetaIndex index;
+    Answer answer;
+  };
+
+  static Answer refusal(std::string why) {
+    return {.error = wire::ErrorCode::kInvalid, .result = std::move(why)};
+  }
+  static Answer waiting_for(std::string what);
+  static Answer done() { return waiting_for(""); }
+
+  Answer run(const wire::TrimCommand& command);
+  Answer run(const wire::StatusCommand& command);
+  Answer run(const wire::AddCommand& command);
+  Answer run(const wire::DrainCommand& command);
+  Answer run(const wire::RemoveCommand& command);
+  Answer run(const wire::EraseCommand& command);
+  // The storage node that has purged the fewest erasures, and how many.
+  std::pair<uint64_t, std::string> least_purged() const;
+  Answer add_new(const Member& member);
+  Answer change_members(const entry::Membership& membership);
+
+  entry::Membership membership() const { return {raft_.tip().members(), raft_.tip().draining()}; }
+  const Member* named(const std::string& name) const;
+  Mover survey() const { return {clock_, raft_.tip(), progress_}; }
+  void send(Address to, uint64_t token, const Answer& answer);
+
+  Env& env_;
+  const AwakeClock& clock_;
+  raft::Raft& raft_;
+  const Progress& progress_;
+  const uint32_t kept_erasures_;
+  std::deque<Waiting> waiting_;
+  bool resign_ = false;  // After the next answer.
+};
+
+}  // namespace metalog

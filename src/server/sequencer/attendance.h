@@ -1,0 +1,38 @@
+// Which engines and relays the leader has lately heard of, and which members' loops they fail to connect to.
+#pragma once
+
+#include <map>
+
+#include "common/base/awake_clock.h"
+#include "common/wire/reach.h"
+
+namespace metalog {
+
+class Attendance {
+ public:
+  explicit Attendance(const AwakeClock& clock) : clock_(clock) {}
+
+  void on_presence(wire::Presence presence);
+  void forget(Address loop);
+  // Forgets the loops that have stopped repeating their presence.
+  void expire();
+
+  bool present(Address loop) const { return heard_.contains(loop); }
+  bool has_engine() const;
+  // How many loops fail to connect to this one.
+  size_t complaints(Address loop) const;
+  // In the order of their addresses.
+  std::vector<const wire::Presence*> all() const;
+
+ private:
+  struct Heard {
+    wire::Presence presence;
+    Time at;
+  };
+
+  const AwakeClock& clock_;
+  std::map<Address, Heard> heard_;
+  std::map<Address, size_t> complaints_;  // None is zero.
+};
+
+}  // namespace metalog

@@ -1,0 +1,211 @@
+#include "server/sequencer/leader.h"
+
+#include <algorithm>
+
+#include "common/base/backoff.h"
+#include "server/sequencer/status.h"
+
+namespace metalog {
+namespace {
+
+constexpr Duration kReviewInterval = 10ms;
+constexpr Duration kChoreInterval = 100ms;
+// Looking for a better placement tries every shard on every node.
+constexpr Duration kSurveyInterval = 1s;
+// With this many entries uncommitted, the sequencers' disks are stuck, and more decisions would pile up.
+constexpr uint64_t kMaxInFlight = 4096;
+constexpr Duration kCutOffTimeout = 1s;
+constexpr int kMaxDoublings = 3;
+constexpr Duration kTrailing = 20ms;
+
+}  // namespace
+
+Leader::Leader(Env& env, const AwakeClock& clock, raft::Raft& raft, const SequencerOptions& options,
+               Outage& outage)
+    : env_(env),
+      clock_(clock),
+      raft_(raft),
+      options_(options),
+      outage_(outage),
+      progress_(clock, raft.tip(), env.tuning),
+      failover_(env, clock, raft.tip(), progress_),
+      declarations_(env, raft, options.policy),
+      timekeeper_(env, clock, raft),
+      trimmer_(raft.tip(), progress_, timekeeper_),
+      admin_(env, clock, raft, progress_, options.kept_erasures),
+      in_touch_at_(clock.now()) {
+  // Past this the lead hasn't just gone round: someone kept it, and may have heard those loops.
+  const Duration longest_round =
+      doubled(kCutOffTimeout, kMaxDoublings, kMaxDoublings) * std::ssize(raft.sequencers());
+  if (clock.now() - outage.resigned_at > longest_round) outage = {};
+  progress_.inherit_absences(outage.away_since);
+}
+
+void Leader::receive(Address from, const Message& message) {
+  if (message.type == wire::Report::kType) {
+    Bytes body = message.body;
+    if (take(body, report_) && body.empty()) on_report(report_, role_of(from) == Role::kRelay);
+  } else if (const auto request = message.as<wire::AdminRequest>()) {
+    admin_.on_request(from, *request);
+    limit_epochs();
+  } else if (const auto twin = message.as<TwinSeen>(); twin && raft_.tip().member_at(twin->loop) != nullptr) {
+    progress_.note_twin(twin->loop, twin->host);
+  } else if (auto presence = message.as<wire::Presence>()) {
+    progress_.attendance().on_presence(std::move(*presence));
+  } else if (const auto reply = message.as<PolicyReply>()) {
+    declarations_.on_reply(from, *reply);
+  } else if (auto seekers = message.as<Seekers>(); seekers && raft_.followers().find(from) != nullptr) {
+    std::ranges::sort(seekers->loops);
+    sought_[from] = {clock_.now(), std::move(seekers->loops)};
+  }
+}
+
+void Leader::on_report(const wire::Report& report, bool relayed) {
+  if (role_of(report.replica) != Role::kStorage || report.boot == BootId{}) return;
+  const BootId registered = raft_.tip().boot_of(report.replica);
+  if (report.boot != registered) {
+    // A late report from a boot that has ended can't name the boot that came after it.
+    if (report.replaces != registered || raft_.tip().member_at(report.replica) == nullptr) return;
+    // A second process is refused when it connects, but only by nodes that the first is connected to.
+    if (progress_.live(report.replica) && progress_.loop(report.replica).relayed) return;
+    raft_.propose(entry::Registration{{report.replica, report.boot}});
+  }
+  progress_.on_report(report, relayed);
+  // A loop whose relay has stalled can't tell that from a quiet log, and would soon lose its primaries.
+  if (progress_.absence(report.replica) > kTrailing) {
+    const State& committed = raft_.log().committed();
+    env_.send(report.replica, wire::Update{.term = raft_.log().term(),
+                                           .newest = committed.index(),
+                                           .life = committed.lives().current(),
+                                           .leader = env_.self});
+  }
+}
+
+Time Leader::poll() {
+  progress_.observe(raft_.log().commit());
+  timekeeper_.begin_turn();
+  admin_.poll();
+  const Time next_cut = cut();
+  if (clock_.now() >= review_at_ && in_flight() < kMaxInFlight) review();
+  // Heartbeats and reports bring enough turns for the reviews, except when nothing is heard at all.
+  return std::min(next_cut, clock_.now() + 2 * kReviewInterval);
+}
+
+Time Leader::cut() {
+  if (!progress_.may_cut() || in_flight() >= env_.tuning.cuts_in_flight) return kNever;
+  // Every node applies every cut, so a frame to the followers carries one large cut, and not several small
+  // ones.
+  Time frame_at = raft_.followers().all().empty() ? env_.now : kNever;
+  for (const raft::Follower& follower : raft_.followers().all()) {
+    if (raft_.followers().responsive(follower))
+      frame_at = std::min(frame_at, env_.frames.ready_at(follower.address));
+  }
+  if (env_.now < frame_at && frame_at != kNever) return clock_.now() + (frame_at - env_.now);
+  auto& cut = std::get<entry::Cut>(cut_);
+  progress_.fill_cut(cut);
+  if (cut.advances.empty()) return kNever;
+  cut.time_ms = timekeeper_.time_ms();
+  raft_.propose(cut_);
+  trace_cut(env_.trace, "cut", raft_.tip(), cut.advances, env_.now);
+  return kNever;
+}
+
+void Leader::review() {
+  review_at_ = clock_.now() + kReviewInterval;
+  propose(failover_.review(raft_.log().commit()));
+  // Storage nodes refuse a metalog that was founded by mistake, and then it should stay as it is.
+  if (raft_.tip().served_ms() || progress_.news() > 0) {
+    declarations_.poll();
+    keep_time();
+  }
+  if (clock_.now() >= chores_at_) do_chores();
+}
+
+void Leader::do_chores() {
+  chores_at_ = clock_.now() + kChoreInterval;
+  if (declarations_.up_to_date()) {
+    if (const auto trim = trimmer_.trim()) raft_.propose(*trim);
+  }
+  if (clock_.now() >= moves_at_) move_replicas();
+  if (clock_.now() - in_touch_at_ >= kCutOffTimeout / 4) resign_if_cut_off();
+}
+
+// Records must not age while most of them can't be read. A full disk or a few dead shards must not stop the
+// retention, though, or the other disks would fill.
+void Leader::keep_time() {
+  const bool serving = progress_.attendance().has_engine() && hears_enough(count_unheard());
+  if (const auto tick = timekeeper_.advance(serving)) raft_.propose(*tick);
+}
+
+void Leader::move_replicas() {
+  Mover mover(clock_, raft_.tip(), progress_);
+  const entry::ShardChanges changes = mover.plan(failover_);
+  if (changes.changes.empty() && !mover.moving()) moves_at_ = clock_.now() + kSurveyInterval;
+  propose(changes);
+}
+
+size_t Leader::count_unheard(const std::vector<Address>& seekers) const {
+  const State& tip = raft_.tip();
+  size_t unheard = 0;
+  for (ShardId id = 0; id < tip.shard_count(); ++id) {
+    const ShardState& shard = tip.shard(id);
+    const size_t heard = std::ranges::count_if(shard.replicas, [&](Address loop) {
+      return progress_.heard(loop) || std::ranges::binary_search(seekers, loop);
+    });
+    if (shard.epoch != Epoch() && heard <= tip.f()) ++unheard;
+  }
+  return unheard;
+}
+
+// It may be the leader that storage nodes can't reach, though the other sequencers can.
+void Leader::resign_if_cut_off() {
+  size_t unheard = count_unheard();
+  std::optional<Address> heir;
+  std::erase_if(sought_,
+                [&](const auto& item) { return clock_.now() - item.second.at > 2 * kSeekersInterval; });
+  for (const auto& [sequencer, sought] : sought_) {
+    const size_t left = count_unheard(sought.loops);
+    if (left >= unheard) continue;
+    unheard = left;
+    heir = sequencer;
+  }
+  if (!heir && hears_enough(unheard)) {
+    in_touch_at_ = clock_.now();
+    outage_ = {};
+  }
+  const Duration patience = doubled(kCutOffTimeout, heir ? 0 : outage_.resignations, kMaxDoublings);
+  if (clock_.now() - in_touch_at_ < patience || !pass_the_lead(heir)) return;
+  env_.log(Severity::kWarning, "passes the lead on: it hears from too few replicas of some shards");
+  outage_ = {clock_.now(), std::min(outage_.resignations + 1, kMaxDoublings), progress_.absences()};
+}
+
+bool Leader::pass_the_lead(std::optional<Address> heir) {
+  const std::vector<Address>& all = raft_.sequencers();
+  const Address next = all[(std::ranges::find(all, env_.self) - all.begin() + 1) % all.size()];
+  return raft_.resign(heir.value_or(next)) || raft_.resign();
+}
+
+void Leader::propose(const entry::ShardChanges& entry) {
+  if (entry.changes.empty()) return;
+  raft_.propose(entry);
+  limit_epochs();
+}
+
+void Leader::limit_epochs() {
+  for (ShardId id = 0; id < raft_.tip().shard_count(); ++id) {
+    if (raft_.tip().shard(id).epochs.size() > 2 * size_t{options_.kept_epochs})
+      raft_.propose(entry::EpochLimit{options_.kept_epochs});
+  }
+}
+
+void Leader::describe(Health& health) const {
+  const Mover mover(clock_, raft_.tip(), progress_);
+  const std::vector<wire::ShardStatus> shards = cluster_status(raft_, progress_, mover).shards;
+  health.gauge("shards_under_replicated", "Shards with too few healthy replicas.",
+               std::ranges::count(shards, true, &wire::ShardStatus::under_replicated));
+  health.gauge("shards_stalled", "Shards that can't take appends.",
+               std::ranges::count_if(shards, [](const auto& shard) { return !shard.problem.empty(); }));
+  health.counter("shard_failovers_total", "Failed primaries replaced in this term.", failover_.count());
+}
+
+}  // namespace metalog

@@ -1,0 +1,69 @@
+// What a sequencer does for one term while it leads, beyond consensus. It decides everything from the end of
+// its log, uncommitted entries included, and from reports that it has received itself.
+#pragma once
+
+#include "server/sequencer/admin.h"
+#include "server/sequencer/declarations.h"
+#include "server/sequencer/outage.h"
+#include "server/sequencer/seekers.h"
+#include "server/sequencer/trimmer.h"
+
+namespace metalog {
+
+class Leader {
+ public:
+  // `raft` is serving. This must be destroyed as soon as it no longer is.
+  // `outage` lasts from term to term.
+  Leader(Env& env, const AwakeClock& clock, raft::Raft& raft, const SequencerOptions& options,
+         Outage& outage);
+
+  void receive(Address from, const Message& message);
+  void lost(Address peer) { progress_.lost(peer); }
+  // Proposes what is due. Returns the next deadline, by `clock`.
+  Time poll();
+  void describe(Health& health) const;
+
+ private:
+  struct Sought {
+    Time at;
+    std::vector<Address> loops;
+  };
+
+  void on_report(const wire::Report& report, bool relayed);
+  Time cut();
+  void review();
+  void do_chores();
+  void keep_time();
+  void move_replicas();
+  void resign_if_cut_off();
+  // To the heir, or else to the next sequencer in turn, or else to any. False if none is fit.
+  bool pass_the_lead(std::optional<Address> heir);
+  // How many shards have too few replicas that are heard or among `seekers`.
+  size_t count_unheard(const std::vector<Address>& seekers = {}) const;
+  bool hears_enough(size_t unheard) const { return unheard <= raft_.tip().shard_count() / 2U; }
+  void propose(const entry::ShardChanges& entry);
+  void limit_epochs();
+  uint64_t in_flight() const { return raft_.log().last() - raft_.log().commit(); }
+
+  Env& env_;
+  const AwakeClock& clock_;
+  raft::Raft& raft_;
+  const SequencerOptions& options_;
+  Outage& outage_;
+  Progress progress_;
+  Failover failover_;
+  Declarations declarations_;
+  Timekeeper timekeeper_;
+  Trimmer trimmer_;
+  Admin admin_;
+
+  wire::Report report_;  // These two are kept for their memory.
+  Entry cut_ = entry::Cut{};
+  Time review_at_{};
+  Time chores_at_{};
+  Time moves_at_{};
+  Time in_touch_at_;
+  std::map<Address, Sought> sought_;  // By the sequencer that was asked.
+};
+
+}  // namespace metalog

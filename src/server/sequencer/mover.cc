@@ -1,0 +1,162 @@
+#include "server/sequencer/mover.h"
+
+#include <algorithm>
+
+namespace metalog {
+namespace {
+
+// Copying competes with a node's other work.
+constexpr int kMaxCopiesPerLoop = 2;
+constexpr Duration kSteady = 500ms;
+
+}  // namespace
+
+Mover::Mover(const AwakeClock& clock, const State& tip, const Progress& progress)
+    : clock_(clock), tip_(tip), progress_(progress), placement_(tip.members(), tip.policy().pins) {
+  for (ShardId shard = 0; shard < tip.shard_count(); ++shard) {
+    for (const Address replica : tip.shard(shard).replicas) {
+      placement_.add(replica);
+      if (!progress.healthy(shard, replica)) ++copying_[with_loop(replica, 0)];
+    }
+  }
+}
+
+entry::ShardChanges Mover::plan(const Failover& failover) {
+  entry::ShardChanges entry;
+  bool calm = true;
+  for (ShardId shard = 0; shard < tip_.shard_count(); ++shard) {
+    if (whole(shard)) continue;
+    calm = false;
+    if (auto change = removal(shard, failover)) {
+      // Alone, since the choice of the next depends on the loads that this one leaves.
+      return entry.changes.empty() ? entry::ShardChanges{{std::move(*change)}} : entry;
+    }
+    if (staying(shard).size() >= wanted_count(shard)) continue;
+    const Address replica = newcomer(shard, open_nodes(kSteady));
+    if (replica == Address{}) continue;
+    placement_.add(replica);
+    ++copying_[with_loop(replica, 0)];
+    entry.changes.push_back(addition(shard, replica));
+  }
+  if (!calm) return entry;
+  if (auto change = move_for_balance(open_nodes(kSteady))) entry.changes.push_back(std::move(*change));
+  return entry;
+}
+
+bool Mover::moving() const {
+  for (ShardId shard = 0; shard < tip_.shard_count(); ++shard) {
+    if (!whole(shard)) return true;
+  }
+  return false;
+}
+
+bool Mover::settled() const {
+  const std::vector<const Member*> open = open_nodes(0ms);
+  for (ShardId shard = 0; shard < tip_.shard_count(); ++shard) {
+    if (!settled(shard, open)) return false;
+  }
+  return !move_for_balance(open);
+}
+
+bool Mover::settled(ShardId shard, const std::vector<const Member*>& open) const {
+  const std::vector<Address>& replicas = tip_.shard(shard).replicas;
+  const size_t live =
+      std::ranges::count_if(replicas, [&](Address replica) { return progress_.live(replica); });
+  if (progress_.count_healthy(shard) < live) return false;
+  if (live == replicas.size()) return whole(shard);
+  // A node that is down may never return: the one that is being added may be there to replace it.
+  return staying(shard).size() >= wanted_count(shard) || newcomer(shard, open) == Address{};
+}
+
+std::vector<const Member*> Mover::nodes_for(ShardId shard) const {
+  std::vector<const Member*> nodes = placement_.nodes_for(shard);
+  if (!tip_.draining().empty())
+    std::erase_if(nodes, [&](const Member* node) { return tip_.is_draining(node->address()); });
+  return nodes;
+}
+
+size_t Mover::wanted_count(ShardId shard) const {
+  return std::clamp(nodes_for(shard).size(), tip_.f() + 1, full_replica_count(tip_.f()));
+}
+
+std::vector<Address> Mover::staying(ShardId shard) const {
+  std::vector<Address> replicas = tip_.shard(shard).replicas;
+  std::erase_if(replicas, [&](Address replica) {
+    return tip_.is_draining(replica) ||
+           clock_.now() - progress_.away_since(replica) >= tip_.policy().rebuild_after;
+  });
+  return replicas;
+}
+
+bool Mover::whole(ShardId shard) const {
+  const size_t count = tip_.shard(shard).replicas.size();
+  return count == wanted_count(shard) && staying(shard).size() == count;
+}
+
+// Nodes that can take a replica now.
+std::vector<const Member*> Mover::open_nodes(Duration steady_for) const {
+  std::vector<const Member*> nodes;
+  for (const Member& member : tip_.members()) {
+    const auto copying = copying_.find(member.address());
+    bool open = member.role == Role::kStorage &&
+                (copying == copying_.end() || copying->second < kMaxCopiesPerLoop * member.loops);
+    for (uint8_t i = 0; open && i < member.loops; ++i) {
+      const LoopProgress& loop = progress_.loop(member.address(i));
+      open = progress_.live(member.address(i)) && !loop.leaving && !loop.disk_full &&
+             clock_.now() - loop.steady_since >= steady_for;
+    }
+    if (open) nodes.push_back(&member);
+  }
+  return nodes;
+}
+
+Address Mover::newcomer(ShardId shard, const std::vector<const Member*>& open) const {
+  const std::vector<Address>& replicas = tip_.shard(shard).replicas;
+  std::vector<const Member*> nodes = nodes_for(shard);
+  std::erase_if(nodes, [&](const Member* node) {
+    const auto on_it = [address = node->address()](Address held) { return with_loop(held, 0) == address; };
+    return !std::ranges::binary_search(open, node) || std::ranges::any_of(replicas, on_it);
+  });
+  return placement_.best_addition(staying(shard), nodes);
+}
+
+std::optional<entry::ShardChange> Mover::move_for_balance(const std::vector<const Member*>& open) const {
+  if (!placement_.uneven()) return std::nullopt;
+  for (ShardId shard = 0; shard < tip_.shard_count(); ++shard) {
+    const std::vector<Address>& replicas = tip_.shard(shard).replicas;
+    if (progress_.count_healthy(shard) < replicas.size()) continue;
+    const Address replica = newcomer(shard, open);
+    if (replica != Address{} && placement_.improves(replicas, replica)) return addition(shard, replica);
+  }
+  return std::nullopt;
+}
+
+entry::ShardChange Mover::addition(ShardId shard, Address replica) const {
+  entry::ShardChange change{.shard = shard, .replicas = tip_.shard(shard).replicas};
+  change.replicas.push_back(replica);
+  return change;
+}
+
+std::optional<entry::ShardChange> Mover::removal(ShardId shard, const Failover& failover) const {
+  const ShardState& state = tip_.shard(shard);
+  const std::vector<Address> kept = staying(shard);
+  const auto going = std::ranges::find_if(
+      state.replicas, [&](Address replica) { return std::ranges::count(kept, replica) == 0; });
+  const Address victim = going != state.replicas.end() ? *going : placement_.best_removal(state.replicas);
+  if (progress_.count_healthy(shard, victim) < wanted_count(shard)) return std::nullopt;
+
+  entry::ShardChange change{.shard = shard, .replicas = state.replicas};
+  std::erase(change.replicas, victim);
+  // Otherwise the newest ordered entries would be left with fewer than f+1 copies.
+  const size_t full_copies = std::ranges::count_if(change.replicas, [&](Address replica) {
+    return progress_.holds_ordered(shard, replica) && !progress_.report(shard, replica)->damaged;
+  });
+  if (full_copies <= tip_.f()) return std::nullopt;
+
+  // The new epoch makes the removed replica's reports useless, should it ever be added again.
+  const bool keeps_primary = state.primary != victim && state.primary != Address{};
+  change.primary = failover.choose(shard, keeps_primary ? std::span(&state.primary, 1) : change.replicas);
+  return change.primary ? std::optional(change) : std::nullopt;
+}
+
+}  // namespace metalog

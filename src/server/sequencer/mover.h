@@ -1,0 +1,43 @@
+// Moves replicas: off nodes that are draining or stay away, and onto nodes that have too few. A move adds
+// a replica, waits for it to catch up, and then removes one. It keeps no plan, so a new leader carries on.
+#pragma once
+
+#include "server/sequencer/failover.h"
+#include "server/sequencer/placement.h"
+
+namespace metalog {
+
+// A survey of one moment. It must not outlive a change to `tip`.
+class Mover {
+ public:
+  Mover(const AwakeClock& clock, const State& tip, const Progress& progress);
+
+  // The changes to make now, in the entry that follows `tip`.
+  entry::ShardChanges plan(const Failover& failover);
+  // The nodes that may hold the shard and aren't draining.
+  std::vector<const Member*> nodes_for(ShardId shard) const;
+  // How many replicas the shard should have.
+  size_t wanted_count(ShardId shard) const;
+  // Whether some shard has too many replicas or too few, or one that is to go.
+  bool moving() const;
+  // Whether no replica is being moved, or is still to be.
+  bool settled() const;
+
+ private:
+  std::vector<Address> staying(ShardId shard) const;
+  bool settled(ShardId shard, const std::vector<const Member*>& open) const;
+  bool whole(ShardId shard) const;
+  Address newcomer(ShardId shard, const std::vector<const Member*>& open) const;
+  std::optional<entry::ShardChange> move_for_balance(const std::vector<const Member*>& open) const;
+  std::optional<entry::ShardChange> removal(ShardId shard, const Failover& failover) const;
+  entry::ShardChange addition(ShardId shard, Address replica) const;
+  std::vector<const Member*> open_nodes(Duration steady_for) const;
+
+  const AwakeClock& clock_;
+  const State& tip_;
+  const Progress& progress_;
+  Placement placement_;
+  std::map<Address, int> copying_;  // Replicas that each node is still filling.
+};
+
+}  // namespace metalog

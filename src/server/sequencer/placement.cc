@@ -1,0 +1,124 @@
+#include "server/sequencer/placement.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace metalog {
+
+Placement::Placement(const std::vector<Member>& members, const std::vector<Pin>& pins) : pins_(pins) {
+  for (const Member& member : members) {
+    if (member.role != Role::kStorage || member.loops == 0) continue;
+    nodes_[member.address()] = {&member, std::vector<int>(member.loops)};
+    order_.push_back(&member);
+  }
+}
+
+void Placement::add(Address replica) {
+  const auto found = nodes_.find(with_loop(replica, 0));
+  if (found == nodes_.end() || loop_of(replica) >= found->second.on_loop.size()) return;
+  ++found->second.on_loop[loop_of(replica)];
+  ++found->second.total;
+}
+
+bool Placement::uneven() const {
+  double heaviest = 0;
+  double lightest = std::numeric_limits<double>::max();
+  for (const auto& [address, node] : nodes_) {
+    heaviest = std::max(heaviest, load(address, 0));
+    lightest = std::min(lightest, load(address, 1));
+  }
+  return heaviest > lightest;
+}
+
+std::vector<const Member*> Placement::nodes_for(ShardId shard) const {
+  const auto own = std::ranges::find(pins_, shard, &Pin::shard);
+  std::vector<const Member*> nodes = order_;
+  std::erase_if(nodes, [&](const Member* node) {
+    const auto names = [&](const Pin& pin) { return std::ranges::count(pin.nodes, node->name) > 0; };
+    return own == pins_.end() ? std::ranges::any_of(pins_, names) : !names(*own);
+  });
+  return nodes;
+}
+
+double Placement::load(Address node, int extra) const {
+  const Node& found = nodes_.at(with_loop(node, 0));
+  return static_cast<double>(found.total + extra) / static_cast<double>(found.on_loop.size());
+}
+
+size_t Placement::neighbours(Address node, std::span<const Address> replicas) const {
+  const Member* member = nodes_.at(with_loop(node, 0)).member;
+  if (member->domain.empty()) return 0;
+  return std::ranges::count_if(replicas, [&](Address replica) {
+    const Member* other = nodes_.at(with_loop(replica, 0)).member;
+    return other != member && other->domain == member->domain;
+  });
+}
+
+// Ties go to the first node and the first loop. So like nodes fall into fixed groups, and so do their loops.
+Address Placement::best_addition(std::span<const Address> replicas,
+                                 std::span<const Member* const> nodes) const {
+  std::optional<std::tuple<size_t, double>> best_cost;
+  Address best{};
+  for (const Member* node : nodes) {
+    const Address address = node->address();
+    if (std::ranges::any_of(replicas, [&](Address held) { return with_loop(held, 0) == address; })) continue;
+    const std::tuple cost(neighbours(address, replicas), load(address, 1));
+    if (best_cost && *best_cost <= cost) continue;
+    best_cost = cost;
+    const std::vector<int>& on_loop = nodes_.at(address).on_loop;
+    best = with_loop(address, static_cast<uint8_t>(std::ranges::min_element(on_loop) - on_loop.begin()));
+  }
+  return best;
+}
+
+Address Placement::best_removal(std::span<const Address> replicas) const {
+  return std::ranges::max(replicas, {}, [&](Address replica) {
+    return std::tuple(neighbours(replica, replicas), load(replica, 0));
+  });
+}
+
+bool Placement::improves(std::span<const Address> replicas, Address newcomer) const {
+  std::vector<Address> all(replicas.begin(), replicas.end());
+  all.push_back(newcomer);
+  const std::tuple cost(neighbours(newcomer, all), load(newcomer, 1));
+  return std::ranges::any_of(replicas, [&](Address replica) {
+    return std::tuple(neighbours(replica, all), load(replica, 0)) > cost;
+  });
+}
+
+Status check_founding(const SequencerOptions& options) {
+  if (options.shards == 0 || options.shards > kSlots) {
+    return Failure{text("a cluster has 1 to ", kSlots, " shards, not ", options.shards)};
+  }
+  const Placement placement(options.members, options.policy.pins);
+  for (ShardId shard = 0; shard < options.shards; ++shard) {
+    const size_t nodes = placement.nodes_for(shard).size();
+    if (nodes > options.f) continue;
+    return Failure{text("with f = ", +options.f, ", shard ", shard, " needs at least ", options.f + 1,
+                        " storage nodes, and has ", nodes)};
+  }
+  return {};
+}
+
+entry::Founding plan_founding(const SequencerOptions& options, uint64_t nonce) {
+  entry::Founding founding{.nonce = nonce, .f = options.f, .members = options.members};
+  Placement placement(options.members, options.policy.pins);
+  std::map<Address, int> loop_primaries;
+  std::map<Address, int> node_primaries;
+  for (ShardId shard = 0; shard < options.shards; ++shard) {
+    const std::vector<const Member*> nodes = placement.nodes_for(shard);
+    std::vector<Address>& replicas = founding.replicas.emplace_back();
+    while (replicas.size() < std::min(nodes.size(), full_replica_count(options.f))) {
+      replicas.push_back(placement.best_addition(replicas, nodes));
+      placement.add(replicas.back());
+    }
+    std::iter_swap(replicas.begin(), std::ranges::min_element(replicas, {}, [&](Address replica) {
+                     return std::tuple(loop_primaries[replica], node_primaries[with_loop(replica, 0)]);
+                   }));
+    ++loop_primaries[replicas[0]];
+    ++node_primaries[with_loop(replicas[0], 0)];
+  }
+  return founding;
+}
+
+}  // namespace metalog

@@ -1,0 +1,56 @@
+// Which storage loops hold which shards. A shard's replicas are on different nodes, in as many failure
+// domains as there are, and every loop gets about as many as any other.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <span>
+
+#include "server/ordering/entry.h"
+#include "server/sequencer/sequencer.h"
+
+namespace metalog {
+
+// With f+2, one slow replica delays no one. With 2f+1, f+1 are left after f failures, and can order.
+inline size_t full_replica_count(size_t f) { return std::max(f + 2, 2 * f + 1); }
+
+class Placement {
+ public:
+  // Both must outlive this.
+  Placement(const std::vector<Member>& members, const std::vector<Pin>& pins);
+
+  void add(Address replica);
+  // Whether some node has a whole replica's share more than another.
+  bool uneven() const;
+  // The storage nodes that may hold this shard.
+  std::vector<const Member*> nodes_for(ShardId shard) const;
+  // The best loop, on one of `nodes`, to join these replicas. Zero if there is none.
+  Address best_addition(std::span<const Address> replicas, std::span<const Member* const> nodes) const;
+  // The replica that is best dropped from a shard that has too many.
+  Address best_removal(std::span<const Address> replicas) const;
+  // Whether adding `newcomer` and then dropping another would give more domains or a more even load.
+  bool improves(std::span<const Address> replicas, Address newcomer) const;
+
+ private:
+  struct Node {
+    const Member* member = nullptr;
+    std::vector<int> on_loop;
+    int total = 0;
+  };
+
+  // Replicas for each loop, with `extra` more on the node.
+  double load(Address node, int extra) const;
+  // How many of the replicas on other nodes share this one's domain.
+  size_t neighbours(Address node, std::span<const Address> replicas) const;
+
+  const std::vector<Pin>& pins_;
+  std::map<Address, Node> nodes_;
+  std::vector<const Member*> order_;
+};
+
+// Why these options can't found a cluster, if they can't.
+Status check_founding(const SequencerOptions& options);
+// Each shard's first replica is meant to be its first primary.
+entry::Founding plan_founding(const SequencerOptions& options, uint64_t nonce);
+
+}  // namespace metalog

@@ -1,0 +1,225 @@
+#include "server/sequencer/progress.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace metalog {
+namespace {
+
+// Storage loops need a moment to find a new leader.
+constexpr Duration kNewLeaderGrace = 50ms;
+// After a broken connection, a live loop is heard again within this.
+constexpr Duration kReconnectGrace = 40ms;
+// Shorter than kSilence, so that replicas that fall silent together don't replace each other.
+constexpr Duration kLiveWithin = 100ms;
+constexpr Duration kSampleInterval = 250ms;
+constexpr Duration kCommitGrain = 5ms;
+constexpr Duration kTwinShownFor = 10min;
+constexpr size_t kMaxCommits = 2000;
+
+// Whether a log could have both points, in this order.
+bool leads_to(const Extent& from, const Extent& to) {
+  constexpr uint64_t kMaxStep = uint64_t{1} << 40;
+  return to.length > from.length && to.length - from.length < kMaxStep && to.records >= from.records &&
+         to.records - from.records <= to.length - from.length && to.numbered >= from.numbered &&
+         to.numbered <= to.records;
+}
+
+}  // namespace
+
+Progress::Progress(const AwakeClock& clock, const State& tip, const Tuning& tuning)
+    : clock_(clock),
+      tip_(tip),
+      unheard_{.heard = clock.now() + kNewLeaderGrace},
+      delays_(clock, tuning),
+      shards_(tip.shard_count()) {
+  for (ShardId id = 0; id < tip_.shard_count(); ++id) {
+    std::ranges::fill(shards_[id].lately_ordered, tip.shard(id).ordered.length);
+  }
+}
+
+void Progress::on_report(const wire::Report& report, bool relayed) {
+  CHECK(report.boot != BootId{} && report.boot == tip_.boot_of(report.replica));
+  const bool was_live = live(report.replica);
+  LoopProgress& loop = loops_[report.replica];
+  if (loop.boot != report.boot) loop = {.boot = report.boot};
+  if (!was_live) loop.steady_since = clock_.now();
+  if (!was_live || report.leaving || report.disk_full != loop.disk_full) ++news_;
+  loop.heard = clock_.now();
+  loop.applied = std::max(loop.applied, report.applied);
+  const Time due = std::exchange(
+      loop.next_report, loop.heard + (report.busy ? wire::kBusyReportInterval : wire::kReportInterval));
+  delays_.note(report.replica, std::max(loop.heard - std::min(due, loop.heard), absence(report.replica)));
+  loop.relayed = relayed;
+  loop.leaving |= report.leaving;
+  loop.disk_full = report.disk_full;
+  loop.stored_bytes = report.stored_bytes;
+  loop.untrimmable = report.untrimmable.value_or(loop.untrimmable);
+  loop.purged = std::max(loop.purged, report.purged.value_or(0));
+  if (report.kept) loop.kept = *report.kept;
+  for (const wire::ShardReport& shard : report.shards) on_shard_report(report, shard);
+}
+
+void Progress::on_shard_report(const wire::Report& sender, const wire::ShardReport& report) {
+  if (report.shard >= shards_.size()) return;
+  Shard& shard = shards_[report.shard];
+  auto replica = std::ranges::find(shard.replicas, sender.replica, &Replica::address);
+  if (replica != shard.replicas.end() && replica->boot == sender.boot && replica->report == report) return;
+
+  const ShardState& state = tip_.shard(report.shard);
+  // A report from before a removal may describe a copy that has been deleted since.
+  if (report.epoch > state.epoch || report.epoch < state.last_removal) return;
+  if (!state.has_replica(sender.replica)) return;
+  ++news_;
+  if (replica == shard.replicas.end()) {
+    std::erase_if(shard.replicas, [&](const Replica& old) { return !state.has_replica(old.address); });
+    replica = shard.replicas.insert(shard.replicas.end(), {sender.replica, sender.boot, report});
+  } else if (replica->boot == sender.boot) {
+    const wire::ShardReport& known = replica->report;
+    if (std::tie(report.epoch, report.durable.length) < std::tie(known.epoch, known.durable.length)) {
+      // Late, or else the replica has found damage, which mustn't be missed.
+      replica->report.damaged |= report.damaged;
+      return;
+    }
+  }
+  *replica = {sender.replica, sender.boot, report};
+  if (!shard.advanced && durable_on_quorum(report.shard) != state.ordered) {
+    shard.advanced = true;
+    advanced_.push_back(report.shard);
+  }
+}
+
+void Progress::lost(Address loop) {
+  attendance_.forget(loop);
+  const auto found = loops_.find(loop);
+  if (found == loops_.end()) return;
+  found->second.heard = std::min(found->second.heard, clock_.now() - kSilence + kReconnectGrace);
+}
+
+const std::string* Progress::twin_of(Address node) const {
+  const auto found = twins_.find(node);
+  return found != twins_.end() && clock_.now() - found->second.seen < kTwinShownFor ? &found->second.host
+                                                                                    : nullptr;
+}
+
+void Progress::observe(MetaIndex commit) {
+  CHECK(commit <= tip_.index() && (commits_.empty() || commit >= commits_.back().index));
+  const Time now = clock_.now();
+  if (commits_.empty() || (commit > commits_.back().index && now - commits_.back().at >= kCommitGrain)) {
+    commits_.push_back({commit, now});
+    if (commits_.size() > kMaxCommits) commits_.pop_front();
+  }
+  delays_.advance();
+  if (now < sample_at_) return;
+  sample_at_ = now + kSampleInterval;
+  attendance_.expire();
+  for (ShardId id = 0; id < tip_.shard_count(); ++id) {
+    auto& samples = shards_[id].lately_ordered;
+    samples[0] = std::exchange(samples[1], tip_.shard(id).ordered.length);
+  }
+}
+
+Extent Progress::durable_on_quorum(ShardId shard) const {
+  const ShardState& state = tip_.shard(shard);
+  Extent best = state.ordered;
+  if (state.epoch == Epoch()) return best;
+  const std::vector<Replica>& replicas = shards_[shard].replicas;
+  for (const Replica& candidate : replicas) {
+    const Extent& durable = candidate.report.durable;
+    if (candidate.report.epoch != state.epoch || !leads_to(best, durable)) continue;
+    const size_t copies = std::ranges::count_if(replicas, [&](const Replica& replica) {
+      return replica.report.epoch == state.epoch && replica.report.durable.length >= durable.length &&
+             replica.boot == tip_.boot_of(replica.address) && state.has_replica(replica.address);
+    });
+    if (copies > tip_.f()) best = durable;
+  }
+  return best;
+}
+
+void Progress::fill_cut(entry::Cut& cut) {
+  cut.advances.clear();
+  std::ranges::sort(advanced_);
+  for (const ShardId id : advanced_) {
+    CHECK(shards_[id].advanced);  // So no shard is in the cut twice.
+    shards_[id].advanced = false;
+    const Extent& from = tip_.shard(id).ordered;
+    const Extent to = durable_on_quorum(id);
+    if (to == from) continue;
+    CHECK(tip_.shard(id).epoch != Epoch() && to.length > from.length && to.numbered <= to.records);
+    cut.advances.push_back(
+        {id, to.length - from.length, to.records - from.records, to.numbered - from.numbered});
+  }
+  advanced_.clear();
+}
+
+const LoopProgress& Progress::loop(Address address) const {
+  const auto found = loops_.find(address);
+  return found == loops_.end() ? unheard_ : found->second;
+}
+
+Duration Progress::absence(Address address) const {
+  const LoopProgress& progress = loop(address);
+  Time since = progress.heard;
+  if (progress.applied != MetaIndex()) {
+    const auto missed = std::ranges::upper_bound(commits_, progress.applied, {}, &Commit::index);
+    if (missed != commits_.end()) since = std::min(since, missed->at);
+  }
+  return clock_.now() - since;
+}
+
+std::optional<Duration> Progress::lag(Address address) const {
+  const Duration silence = clock_.now() - loop(address).heard;
+  if (silence >= kSilence) return std::nullopt;
+  return absence(address) - silence;
+}
+
+bool Progress::live(Address address) const {
+  const BootId boot = loop(address).boot;
+  return boot != BootId{} && boot == tip_.boot_of(address) && absence(address) < kLiveWithin;
+}
+
+Time Progress::away_since(Address address) const {
+  const LoopProgress& progress = loop(address);
+  const auto found = progress.boot == BootId{} ? inherited_.find(address) : inherited_.end();
+  return found == inherited_.end() ? progress.heard : found->second;
+}
+
+std::map<Address, Time> Progress::absences() const {
+  std::map<Address, Time> away;
+  for (ShardId id = 0; id < tip_.shard_count(); ++id) {
+    for (const Address replica : tip_.shard(id).replicas) {
+      if (!live(replica)) away[replica] = away_since(replica);
+    }
+  }
+  return away;
+}
+
+const wire::ShardReport* Progress::report(ShardId shard, Address replica) const {
+  const std::vector<Replica>& replicas = shards_[shard].replicas;
+  const auto found = std::ranges::find(replicas, replica, &Replica::address);
+  if (found == replicas.end() || found->boot != tip_.boot_of(replica)) return nullptr;
+  return found->report.epoch < tip_.shard(shard).last_removal ? nullptr : &found->report;
+}
+
+Offset Progress::held(ShardId shard, Address replica) const {
+  const wire::ShardReport* known = report(shard, replica);
+  return known == nullptr ? Offset()
+                          : std::min(known->durable.length, tip_.shard(shard).end_of(known->epoch));
+}
+
+bool Progress::holds_ordered(ShardId shard, Address replica) const {
+  return report(shard, replica) != nullptr && held(shard, replica) >= tip_.shard(shard).ordered.length;
+}
+
+bool Progress::healthy(ShardId shard, Address replica) const {
+  const wire::ShardReport* known = report(shard, replica);
+  return known != nullptr && !known->damaged && live(replica) &&
+         held(shard, replica) >= shards_[shard].lately_ordered[0];
+}
+
+size_t Progress::count_healthy(ShardId shard, Address except) const {
+  return std::ranges::count_if(tip_.shard(shard).replicas,
+                               [&](Address replica) { return replica != except && healthy(shard, replica); });
+}
+
+}  // namespace metalog

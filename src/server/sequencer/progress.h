@@ -1,0 +1,117 @@
+// What the leader has heard from storage loops, read against the State at the end of its log.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
+#include <map>
+
+#include "server/ordering/state.h"
+#include "server/sequencer/attendance.h"
+#include "server/sequencer/delays.h"
+
+namespace metalog {
+
+struct LoopProgress {
+  BootId boot{};  // Zero until it has reported to this leader.
+  Time heard{};
+  Time steady_since{};        // It has been live without a break since then.
+  Time next_report = kNever;  // When that is due.
+  MetaIndex applied;
+  bool relayed = false;  // Its last report came through a relay.
+  bool leaving = false;
+  bool disk_full = false;
+  uint64_t stored_bytes = 0;
+  uint64_t purged = 0;
+  wire::Untrimmable untrimmable;
+  std::vector<wire::KeptBytes> kept;
+};
+
+class Progress {
+ public:
+  // A loop that is silent for this long is suspected.
+  static constexpr Duration kSilence = 150ms;
+
+  Progress(const AwakeClock& clock, const State& tip, const Tuning& tuning);
+
+  // The report is from the boot that `tip` names.
+  void on_report(const wire::Report& report, bool relayed);
+  void lost(Address loop);
+  void note_twin(Address loop, const std::string& host) { twins_[with_loop(loop, 0)] = {host, clock_.now()}; }
+  // The host on which a second process has lately run under this node's name, or null.
+  const std::string* twin_of(Address node) const;
+  // Call it every turn, with the newest entry that storage loops have been sent.
+  void observe(MetaIndex commit);
+
+  // Rises with every report that says something new.
+  uint64_t news() const { return news_; }
+
+  // Moves each shard that f+1 replicas have got further with into the cut.
+  void fill_cut(entry::Cut& cut);
+  bool may_cut() const { return !advanced_.empty(); }
+  // The longest that f+1 replicas hold of the current epoch, or the ordered extent.
+  Extent durable_on_quorum(ShardId shard) const;
+
+  Attendance& attendance() { return attendance_; }
+  const Attendance& attendance() const { return attendance_; }
+  // How late each loop's reports come, and how far they trail the metalog.
+  const Delays& delays() const { return delays_; }
+  const LoopProgress& loop(Address address) const;
+  // For how long it has been silent, or has trailed the metalog.
+  Duration absence(Address loop) const;
+  // How far it trailed the metalog when it last reported. Nothing if it has been silent for kSilence.
+  std::optional<Duration> lag(Address loop) const;
+  bool live(Address loop) const;
+  // It is live, or only trails the metalog, which an overloaded loop does under any leader.
+  bool heard(Address loop) const { return this->loop(loop).boot != BootId{} && lag(loop); }
+  // When it was last heard. That may have been in an earlier term, if absences were inherited.
+  Time away_since(Address loop) const;
+  // The same for every replica that isn't live.
+  std::map<Address, Time> absences() const;
+  void inherit_absences(std::map<Address, Time> absences) { inherited_ = std::move(absences); }
+  // The newest report of its present boot. Null if there is none.
+  const wire::ShardReport* report(ShardId shard, Address replica) const;
+  // How much of the shard's log, dead entries aside, it has reported as durable.
+  Offset held(ShardId shard, Address replica) const;
+  bool holds_ordered(ShardId shard, Address replica) const;
+  // Live, undamaged, and holding what was ordered a moment ago.
+  bool healthy(ShardId shard, Address replica) const;
+  size_t count_healthy(ShardId shard, Address except = {}) const;
+
+ private:
+  struct Replica {
+    Address address{};
+    BootId boot{};
+    wire::ShardReport report;
+  };
+  struct Shard {
+    std::vector<Replica> replicas;
+    bool advanced = false;
+    Offset lately_ordered[2];  // At the last two samples, the older first.
+  };
+  struct Twin {
+    std::string host;
+    Time seen;
+  };
+  struct Commit {
+    MetaIndex index;
+    Time at;
+  };
+
+  void on_shard_report(const wire::Report& sender, const wire::ShardReport& report);
+
+  const AwakeClock& clock_;
+  const State& tip_;
+  const LoopProgress unheard_;
+  Attendance attendance_{clock_};
+  Delays delays_;
+  boost::unordered_flat_map<Address, LoopProgress> loops_;
+  std::map<Address, Time> inherited_;
+  std::map<Address, Twin> twins_;
+  std::vector<Shard> shards_;
+  std::vector<ShardId> advanced_;
+  std::deque<Commit> commits_;
+  Time sample_at_{};
+  uint64_t news_ = 0;
+};
+
+}  // namespace metalog

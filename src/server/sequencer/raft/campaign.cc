@@ -1,0 +1,49 @@
+#include "server/sequencer/raft/campaign.h"
+
+namespace metalog::raft {
+
+Campaign::Campaign(const VoteRequest& request, const std::vector<Address>& sequencers) : request_(request) {
+  for (const Address sequencer : sequencers) ballots_.push_back({.from = sequencer});
+}
+
+void Campaign::begin_voting(uint64_t round) {
+  CHECK(request_.pre && round > request_.round);
+  request_.pre = false;
+  request_.round = round;
+  for (Ballot& ballot : ballots_) ballot = {.from = ballot.from, .pre_vote_boot = ballot.boot};
+}
+
+void Campaign::ask(Env& env) const {
+  for (const Ballot& ballot : ballots_) {
+    if (ballot.from != env.self && !ballot.granted) env.send(ballot.from, request_);
+  }
+}
+
+void Campaign::count(Address from, const VoteReply& reply) {
+  if (!reply.granted || reply.asker != request_.boot || reply.round != request_.round) return;
+  for (Ballot& ballot : ballots_) {
+    if (ballot.from == from)
+      ballot = {from, ballot.pre_vote_boot, reply.boot, true, reply.voter, reply.commit};
+  }
+}
+
+bool Campaign::won_by_voters(Address self, const Log& log) const {
+  size_t voters = 0;
+  for (const Ballot& ballot : ballots_) {
+    const bool counts = ballot.voter && log.admits({ballot.from, ballot.boot}, ballot.commit);
+    if (counts) ++voters;
+    if (ballot.from == self && !counts) return false;
+  }
+  return voters >= majority_of(ballots_.size());
+}
+
+std::vector<entry::Boot> Campaign::won_by_all() const {
+  std::vector<entry::Boot> boots;
+  for (const Ballot& ballot : ballots_) {
+    if (!ballot.granted || (!request_.pre && ballot.boot != ballot.pre_vote_boot)) return {};
+    boots.push_back({ballot.from, ballot.boot});
+  }
+  return boots;
+}
+
+}  // namespace metalog::raft

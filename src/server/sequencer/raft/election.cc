@@ -1,0 +1,122 @@
+// When to campaign, and whom to vote for.
+#include <algorithm>
+#include <tuple>
+
+#include "common/base/backoff.h"
+#include "server/sequencer/raft/raft.h"
+
+namespace metalog::raft {
+namespace {
+
+constexpr Duration kElectionTimeout = 120ms;
+// No pre-vote is granted this soon after word from a leader.
+constexpr Duration kLoyalty = 90ms;
+constexpr Duration kStagger = 15ms;
+constexpr Duration kAskInterval = 15ms;
+// Pre-votes change nothing, so one round of them can stay open for a slow network.
+constexpr Duration kPreVoteLife = 1s;
+constexpr int kMaxDoublings = 5;
+
+}  // namespace
+
+bool Raft::has_leader() const { return leading() || clock_.now() - leader_heard_ < kLoyalty; }
+
+// An election takes a sync and two round trips, however slow those are.
+Duration Raft::patience(Duration base) const {
+  return doubled(base, std::max(fruitless_terms_ - 1, 0), kMaxDoublings);
+}
+
+// Sequencers take turns, beginning after the last leader, so votes seldom split.
+Duration Raft::stagger() const {
+  const auto place = [&](Address address) {
+    return static_cast<size_t>(std::ranges::find(sequencers_, address) - sequencers_.begin());
+  };
+  const size_t count = sequencers_.size() + 1;
+  const size_t turn = (place(env_.self) + count - place(leader_) - 1) % count;
+  return kStagger * static_cast<int>(turn) + env_.random.between(0ms, kStagger / 3);
+}
+
+void Raft::wait_for_leader() { campaign_at_ = clock_.now() + patience(kElectionTimeout + stagger()); }
+
+// A wrong guess does no harm: those who still hear the leader refuse the pre-vote.
+void Raft::miss_leader() {
+  leader_heard_ = Time{};
+  campaign_at_ = clock_.now() + stagger();
+}
+
+void Raft::step_election() {
+  const bool term_durable = log_.durable_term() == log_.term();
+  if (unsent_vote_ && term_durable) {
+    CHECK(voted_for_ && unsent_vote_->term == log_.term());
+    env_.send(voted_for_->address, vote_reply(*unsent_vote_, true));
+    unsent_vote_.reset();
+  }
+  if (clock_.now() >= campaign_at_) begin_pre_vote();
+  if (!campaign_) return;
+
+  const VoteRequest& request = campaign_->request();
+  if (request.pre || term_durable) campaign_->count(env_.self, vote_reply(request, true));
+  const bool by_voters = campaign_->won_by_voters(env_.self, log_);
+  const std::vector<entry::Boot> all = by_voters ? std::vector<entry::Boot>() : campaign_->won_by_all();
+  if (by_voters || !all.empty()) {
+    if (!request.pre) return take_office(all);
+    begin_vote();
+  }
+  if (clock_.now() >= ask_at_) {
+    campaign_->ask(env_);
+    ask_at_ = clock_.now() + kAskInterval;
+  }
+}
+
+void Raft::begin_pre_vote() {
+  campaign_.reset();
+  campaign_at_ = clock_.now() + kPreVoteLife;
+  // Only a damaged message can have brought the last term.
+  if (retired_ || log_.term() == Term::max() || std::ranges::count(sequencers_, env_.self) == 0) return;
+  campaign_.emplace(VoteRequest{log_.term() + 1, true, env_.boot, ++rounds_, log_.last_term(), log_.last()},
+                    sequencers_);
+  ask_at_ = clock_.now();
+}
+
+void Raft::begin_vote() {
+  CHECK(campaign_ && campaign_->request().term > log_.term());  // A newer term would have ended it.
+  Campaign campaign = std::move(*campaign_);
+  campaign.begin_voting(++rounds_);
+  enter_term(campaign.request().term);
+  voted_for_ = {env_.self, env_.boot};
+  campaign_ = std::move(campaign);
+  ask_at_ = clock_.now();
+}
+
+void Raft::on_vote_request(Address from, const VoteRequest& request) {
+  const bool up_to_date =
+      std::tuple(request.last_term, request.last) >= std::tuple(log_.last_term(), log_.last());
+  if (request.pre) {
+    env_.send(from, vote_reply(request, up_to_date && request.term > log_.term() && !has_leader()));
+    // The asker can't win, and this one may.
+    const bool undecided = !has_leader() && !campaign_ && following_;
+    if (!up_to_date && undecided) campaign_at_ = std::min(campaign_at_, clock_.now() + stagger());
+    return;
+  }
+  enter_term(request.term);
+  const entry::Boot asker{from, request.boot};
+  if (!up_to_date || request.term < log_.term() || voted_for_.value_or(asker) != asker) {
+    return env_.send(from, vote_reply(request, false));
+  }
+  unsent_vote_ = request;
+  if (std::exchange(voted_for_, asker) == asker) return;
+  campaign_.reset();
+  wait_for_leader();
+}
+
+void Raft::on_vote_reply(Address from, const VoteReply& reply) {
+  if (reply.asker != env_.boot) return;
+  enter_term(reply.term);
+  if (campaign_) campaign_->count(from, reply);
+}
+
+VoteReply Raft::vote_reply(const VoteRequest& request, bool granted) const {
+  return {log_.term(), request.boot, request.round, granted, voter_, env_.boot, log_.commit()};
+}
+
+}  // namespace metalog::raft

@@ -1,0 +1,103 @@
+// A sequencer that has been elected.
+#include <algorithm>
+
+#include "server/sequencer/raft/raft.h"
+
+namespace metalog::raft {
+namespace {
+
+constexpr Duration kMajorityTimeout = 150ms;
+
+}  // namespace
+
+void Raft::take_office(const std::vector<entry::Boot>& elected_by_all) {
+  CHECK(!leading() && log_.durable_term() == log_.term());
+  CHECK((voted_for_ == entry::Boot{env_.self, env_.boot}));
+  CHECK(elected_by_all.empty() ? voter_ : elected_by_all.size() == sequencers_.size());
+  campaign_.reset();
+  State tip = log_.committed();
+  while (tip.index() < log_.last()) {
+    const Result<Change> change = tip.apply(log_.at(tip.index() + 1));
+    if (!change) return env_.halt(change.failure().message);
+  }
+  leader_ = env_.self;
+  office_.emplace(Office{std::move(tip), Followers(env_, clock_, log_, elected_by_all), MetaIndex::max(),
+                         clock_.now(), !elected_by_all.empty()});
+  office_->followers.set_members(sequencers_);
+  if (log_.last() == MetaIndex()) {
+    propose(setup_.founding());
+  } else if (!elected_by_all.empty()) {
+    // Every restore ends in an election by all. This goes first, so that no voter's log lacks it.
+    propose(entry::NewLife{LifeId{env_.random.next() | 1}});
+  }
+  office_->first = propose(entry::TermStart{elected_by_all});
+  env_.log(Severity::kInfo,
+           text("leads term ", log_.term(), elected_by_all.empty() ? "" : ", elected by all"));
+}
+
+MetaIndex Raft::propose(const Entry& entry) {
+  CHECK(leading() && tip().index() == log_.last());
+  const std::string bytes = encode_entry(tip().hash(), entry, log_.term());
+  CHECK(office_->tip.apply(bytes).ok());
+  CHECK(log_.put(log_.last() + 1, bytes));
+  on_new_entry(bytes);
+  return log_.last();
+}
+
+void Raft::step_office() {
+  // An earlier term's entry on a majority can still be overwritten, until one of this term follows it.
+  // After an election by all, a sequencer that lacked the first entry could still side with a displaced twin.
+  const MetaIndex durable = awaits_all() ? followers().durable_on_all() : followers().durable_on_majority();
+  if (durable >= office_->first) commit_to(durable);
+
+  const Time since = clock_.now() - patience(kMajorityTimeout);
+  const size_t needed = awaits_all() ? sequencers_.size() : majority_of(sequencers_.size());
+  if (office_->since < since && followers().count_heard_since(since) < needed) {
+    env_.log(Severity::kWarning, text("steps down in term ", log_.term(), ": too few sequencers answer"));
+    step_down(Address{});
+  }
+}
+
+void Raft::on_append_reply(Address from, const AppendEntriesReply& reply) {
+  enter_term(reply.term);
+  if (!leading() || reply.term != log_.term() || followers().find(from) == nullptr) return;
+  if (reply.commit > log_.last() ||
+      (reply.commit >= log_.base() && log_.hash_at(reply.commit) != reply.commit_hash)) {
+    if (reply.voter || awaits_all()) return halt_on_other_history(from);
+    // The voters do without this disk, which may be the only one that was restored. It halts by itself once
+    // it is sent the entry that differs.
+    return office_->followers.on_reply(from, reply, false);
+  }
+  // A late reply from a boot that has ended can't name the boot that came after it.
+  const BootId named = tip().boot_of(from);
+  if (reply.boot != named && reply.replaces == named) propose(entry::Registration{{from, reply.boot}});
+  office_->followers.on_reply(from, reply, reply.boot == tip().boot_of(from));
+}
+
+void Raft::invite(const Member& joiner) {
+  env_.introduce(joiner);
+  office_->followers.invite(joiner.address());
+}
+
+bool Raft::resign(std::optional<Address> heir) {
+  const Follower* best = nullptr;
+  for (const Follower& follower : followers().all()) {
+    const bool fit = follower.member && follower.voter && followers().responsive(follower) &&
+                     follower.durable >= log_.commit() && heir.value_or(follower.address) == follower.address;
+    if (fit && (best == nullptr || follower.matched > best->matched)) best = &follower;
+  }
+  if (best != nullptr) office_->successor = best->address;
+  return best != nullptr;
+}
+
+// Followers that still hear this one would stay loyal for a while, so they are told.
+void Raft::step_down(Address successor) {
+  if (const Member* heir = tip().member_at(successor))
+    env_.log(Severity::kInfo, "hands the lead to " + heir->name);
+  for (const Follower& follower : followers().all())
+    env_.send(follower.address, Resign{log_.term(), successor});
+  office_.reset();
+  wait_for_leader();
+}
+
+}  // namespace metalog::raft

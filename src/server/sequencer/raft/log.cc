@@ -1,0 +1,153 @@
+#include "server/sequencer/raft/log.h"
+
+#include <algorithm>
+
+namespace metalog::raft {
+namespace {
+
+// A follower that lags by more committed entries than this gets a snapshot.
+constexpr size_t kMaxKeptBytes = 8 * kMiB;
+
+// What one write says.
+struct Body {
+  Term term;
+  Bytes snapshot;  // Only in a checkpoint.
+  MetaIndex commit;
+  MetaIndex first;
+  std::vector<Bytes> entries;  // These replace the log from `first` on.
+};
+
+}  // namespace
+
+Log::Log(Env& env, LogOptions options)
+    : options_(options), file_(env, options.file_bytes, [this] {
+        CHECK(!in_flight_.empty() && in_flight_.front().term >= durable_.term);
+        durable_ = in_flight_.front();
+        in_flight_.pop_front();
+      }) {}
+
+Status Log::recover() {
+  const Result<std::vector<std::string>> bodies = file_.recover();
+  if (!bodies) return bodies.failure();
+  for (const std::string& body : *bodies) {
+    if (!replay(body)) break;
+  }
+  durable_ = written_ = {term_, last()};
+  return {};
+}
+
+bool Log::replay(Bytes bytes) {
+  const std::optional<Body> body = decode<Body>(bytes);
+  if (!body) return false;
+  term_ = body->term;
+  if (!body->snapshot.empty()) {
+    Result<State> state = State::from_snapshot(body->snapshot);
+    if (!state) return false;
+    install(std::move(*state));
+  }
+  if (body->first <= commit() || body->first > last() + 1) return false;
+  MetaIndex index = body->first;
+  for (const Bytes entry : body->entries) {
+    if (!put(index, entry)) return false;
+    ++index;
+  }
+  while (commit() < std::min(body->commit, last())) {
+    if (!commit_next()) return false;
+  }
+  return true;
+}
+
+std::optional<Entry> Log::change_at(MetaIndex index) const {
+  return is_cut(at(index)) ? std::nullopt : decode_entry(at(index));
+}
+
+std::vector<Member> Log::members() const {
+  for (MetaIndex index = last(); index > commit(); index = index - 1) {
+    const std::optional<Entry> entry = change_at(index);
+    if (!entry) continue;
+    if (const auto* membership = std::get_if<entry::Membership>(&*entry)) return membership->members;
+    if (const auto* founding = std::get_if<entry::Founding>(&*entry)) return founding->members;
+  }
+  return committed_.members();
+}
+
+bool Log::admits(const entry::Boot& voter, MetaIndex its_commit) const {
+  BootId named = committed_.boot_of(voter.address);
+  for (MetaIndex index = commit() + 1; index <= last(); ++index) {
+    const std::optional<Entry> entry = change_at(index);
+    if (!entry) continue;
+    std::span<const entry::Boot> boots;
+    if (const auto* start = std::get_if<entry::TermStart>(&*entry)) boots = start->admitted;
+    if (const auto* registration = std::get_if<entry::Registration>(&*entry))
+      boots = {&registration->boot, 1};
+    const auto found = std::ranges::find(boots, voter.address, &entry::Boot::address);
+    if (found == boots.end() || found->id == named) continue;
+    if (index > its_commit) return false;
+    named = found->id;
+  }
+  return named == voter.id;
+}
+
+bool Log::put(MetaIndex index, Bytes entry) {
+  CHECK(index > commit() && index <= last() + 1);
+  if (!verify_entry(entry, hash_at(index - 1))) return false;
+  if (index <= last()) {
+    if (at(index) == entry) return true;
+    for (; last() >= index; entries_.pop_back()) entry_bytes_ -= entries_.back().size();
+    forget_writes_after(last());
+  }
+  entries_.emplace_back(entry);
+  entry_bytes_ += entry.size();
+  return true;
+}
+
+Status Log::commit_next() {
+  const Result<Change> change = committed_.apply(at(commit() + 1));
+  if (!change) return change.failure();
+  return {};
+}
+
+void Log::install(State state) {
+  forget_writes_after(commit());
+  committed_ = std::move(state);
+  base_ = committed_.index();
+  base_hash_ = committed_.hash();
+  entries_.clear();
+  entry_bytes_ = 0;
+}
+
+void Log::forget_writes_after(MetaIndex index) {
+  written_.last = std::min(written_.last, index);
+  durable_.last = std::min(durable_.last, index);
+  for (Mark& mark : in_flight_) mark.last = std::min(mark.last, index);
+}
+
+void Log::drop_old_entries() {
+  while (base_ < commit() &&
+         (entry_bytes_ > kMaxKeptBytes || commit() - base_ > options_.snapshot_every_entries)) {
+    base_hash_ = hash_at(base_ + 1);
+    entry_bytes_ -= entries_.front().size();
+    entries_.pop_front();
+    ++base_;
+  }
+}
+
+void Log::flush() {
+  drop_old_entries();
+  CHECK(base_ <= commit() && commit() <= last());
+  CHECK(durable_.last <= written_.last && written_.last <= last());
+  if (written_.term == term_ && written_.last == last()) return;
+  const bool checkpoint = file_.needs_checkpoint() || written_.last < base_ ||
+                          commit() - checkpoint_ >= options_.snapshot_every_entries;
+  if (!file_.can_write(checkpoint)) return;
+
+  const std::string snapshot = checkpoint ? committed_.snapshot() : "";
+  if (checkpoint) checkpoint_ = commit();
+  Body body{term_, snapshot, commit(), (checkpoint ? commit() : written_.last) + 1};
+  for (MetaIndex index = body.first; index <= last(); ++index) body.entries.push_back(at(index));
+  written_ = {term_, last()};
+  in_flight_.push_back(written_);
+  file_.write(encoded(body), checkpoint);
+}
+
+}  // namespace metalog::raft

@@ -1,0 +1,85 @@
+// One sequencer's copy of the metalog and its term: the committed State, the recent entries in memory, and
+// how much of that is durable. Changes reach the disk in `flush`, one write for all of a turn's.
+#pragma once
+
+#include <deque>
+
+#include "server/ordering/state.h"
+#include "server/sequencer/raft/log_file.h"
+
+namespace metalog::raft {
+
+struct LogOptions {
+  size_t file_bytes = 0;
+  uint64_t snapshot_every_entries = 0;
+};
+
+class Log {
+ public:
+  Log(Env& env, LogOptions options);
+  // Blocking, and called first. Damage only shortens the log. See LogFile::recover.
+  Status recover();
+
+  Term term() const { return term_; }
+  Term durable_term() const { return durable_.term; }
+  void set_term(Term term) {
+    CHECK(term > term_);
+    term_ = term;
+  }
+
+  // It holds the entries in (base, last], and the hashes of [base, last].
+  MetaIndex base() const { return base_; }
+  MetaIndex last() const { return base_ + entries_.size(); }
+  MetaIndex commit() const { return committed_.index(); }
+  MetaIndex durable() const { return durable_.last; }
+  Bytes at(MetaIndex index) const {
+    CHECK(index > base_ && index <= last());
+    return entries_[index - base_ - 1];
+  }
+  uint64_t hash_at(MetaIndex index) const { return index == base_ ? base_hash_ : header_of(at(index)).hash; }
+  Term last_term() const { return entries_.empty() ? committed_.term() : header_of(entries_.back()).term; }
+  const State& committed() const { return committed_; }
+  // As of the last entry, committed or not. Empty before the founding.
+  std::vector<Member> members() const;
+  // Whether a committed entry names this boot, and no later entry names another in its place. The voter may
+  // know of more commits than this log does.
+  bool admits(const entry::Boot& voter, MetaIndex its_commit) const;
+
+  // Makes `entry` the one at `index`, in (commit, last + 1]. Unless it is there already, what followed is
+  // dropped. False if it doesn't continue the hash chain.
+  [[nodiscard]] bool put(MetaIndex index, Bytes entry);
+  // Applies the entry after `commit`.
+  Status commit_next();
+  // Replaces everything by a State that is further on.
+  void install(State state);
+
+  void flush();
+
+ private:
+  struct Mark {
+    Term term;
+    MetaIndex last;
+  };
+
+  bool replay(Bytes body);
+  // Empty for a cut.
+  std::optional<Entry> change_at(MetaIndex index) const;
+  void forget_writes_after(MetaIndex index);
+  void drop_old_entries();
+
+  const LogOptions options_;
+  LogFile file_;
+  Term term_;
+  State committed_;
+  MetaIndex base_;
+  uint64_t base_hash_ = 0;
+  std::deque<std::string> entries_;
+  size_t entry_bytes_ = 0;
+
+  Mark written_;
+  std::deque<Mark> in_flight_;
+  Mark durable_;
+  MetaIndex checkpoint_;
+};
+
+}  // namespace metalog::raft

@@ -1,0 +1,145 @@
+#include "server/sequencer/raft/log_file.h"
+
+#include <algorithm>
+#include <cerrno>
+
+#include "common/actor/file_format.h"
+
+namespace metalog::raft {
+namespace {
+
+constexpr uint32_t kMagic = 0x5145534d;  // "MSEQ"
+constexpr uint32_t kVersion = 3;
+constexpr uint32_t kOldestVersion = 1;  // Older ones only lack some kinds of entries, and State::Additions.
+constexpr size_t kMaxWritesInFlight = 4;
+
+// On disk a u64 checksum of it comes first, and zeros follow up to the next block.
+struct Frame {
+  uint32_t magic = kMagic;
+  uint32_t version = kVersion;
+  ClusterId cluster{};
+  uint64_t generation = 0;  // Counts checkpoints.
+  uint64_t nonce = 0;       // Drawn at each checkpoint, since a crash can make a generation repeat.
+  Bytes body;
+};
+
+size_t whole_blocks(size_t bytes) { return (bytes + kBlockBytes - 1) / kBlockBytes * kBlockBytes; }
+size_t stored_size(const Frame& frame) { return whole_blocks(sizeof(uint64_t) + encoded_size(frame)); }
+
+std::span<char> allocate_zeros(BlockMemory& memory, size_t size_bytes) {
+  memory = allocate_block_memory(whole_blocks(size_bytes));
+  std::memset(memory.get(), 0, size_bytes);
+  return {memory.get(), size_bytes};
+}
+
+std::optional<Frame> take_frame(Bytes& in) {
+  Bytes rest = in;
+  uint64_t checksum = 0;
+  Frame frame;
+  if (!take(rest, checksum) || !take(rest, frame)) return std::nullopt;
+  if (checksum != hash64(in.substr(sizeof checksum, encoded_size(frame)))) return std::nullopt;
+  in.remove_prefix(std::min(in.size(), stored_size(frame)));
+  return frame;
+}
+
+struct Content {
+  uint64_t generation = 0;
+  std::vector<std::string> bodies;
+};
+
+// What can't be read counts as lost: the other sequencers have it.
+Result<Content> read_content(File& file, uint64_t size_bytes, ClusterId cluster) {
+  BlockMemory memory;
+  const std::span<char> blocks = allocate_zeros(memory, size_bytes);
+  if (blocks.empty() || !file.read(0, blocks)) return Content{};
+  Bytes rest(blocks.data(), blocks.size());
+  const std::optional<Frame> first = take_frame(rest);
+  if (!first) return Content{};
+  const uint32_t readable = std::clamp(first->version, kOldestVersion, kVersion);
+  const Status own = check_format({first->magic, first->version, first->cluster}, {kMagic, readable, cluster},
+                                  "the metalog on this disk");
+  if (!own) return own.failure();
+  Content content{.generation = first->generation};
+  for (auto frame = first; frame && frame->nonce == first->nonce; frame = take_frame(rest)) {
+    content.bodies.emplace_back(frame->body);
+  }
+  return content;
+}
+
+// A sync into blocks that exist needs no change to the file system's own records, and no free space.
+Status fill_and_sync(File& file, uint64_t from, uint64_t to) {
+  BlockMemory memory;
+  const std::span<char> zeros = allocate_zeros(memory, std::min(kMiB, to - std::min(from, to)));
+  for (; from < to; from += zeros.size()) {
+    if (Status status = file.write(from, {zeros.data(), std::min(zeros.size(), to - from)}); !status) {
+      return status;
+    }
+  }
+  return file.sync();
+}
+
+}  // namespace
+
+LogFile::LogFile(Env& env, size_t file_bytes, std::function<void()> on_durable)
+    : env_(env), file_bytes_(whole_blocks(file_bytes)), on_durable_(std::move(on_durable)) {}
+
+Result<std::vector<std::string>> LogFile::recover() {
+  std::vector<std::string> newest;
+  for (size_t i = 0; i < files_.size(); ++i) {
+    auto file = env_.disk().open(text("metalog-", i), {.create = true, .direct = true});
+    if (!file) return file.failure();
+    files_[i] = *file;
+    const Result<uint64_t> size = files_[i]->size();
+    if (!size) return size.failure();
+    const uint64_t usable_bytes = *size / kBlockBytes * kBlockBytes;
+    Result<Content> content = read_content(*files_[i], usable_bytes, env_.cluster);
+    if (!content) return content.failure();
+    // What the last boot wrote may read back and not be durable yet.
+    if (Status status = fill_and_sync(*files_[i], usable_bytes, file_bytes_); !status)
+      return status.failure();
+    if (content->generation <= generation_) continue;
+    generation_ = content->generation;
+    current_ = i;
+    newest = std::move(content->bodies);
+  }
+  if (Status status = env_.disk().sync_folder(); !status) return status.failure();
+  return newest;
+}
+
+bool LogFile::can_write(bool checkpoint) const {
+  // A checkpoint overwrites the one before the last, which is needed until the last is durable.
+  if (checkpoint && std::ranges::any_of(writes_, &Write::checkpoint)) return false;
+  return writes_.size() < kMaxWritesInFlight;
+}
+
+void LogFile::write(Bytes body, bool checkpoint) {
+  CHECK(can_write(checkpoint) && (checkpoint || !needs_checkpoint()));
+  if (checkpoint) {
+    current_ = 1 - current_;
+    ++generation_;
+    nonce_ = env_.random.next();
+    offset_ = 0;
+    limit_ = std::max(file_bytes_, 4 * body.size());
+  }
+  const Frame frame{.cluster = env_.cluster, .generation = generation_, .nonce = nonce_, .body = body};
+  Write& write = writes_.emplace_back(Write{.checkpoint = checkpoint});
+  const std::span<char> blocks = allocate_zeros(write.memory, stored_size(frame));
+  char* const content = blocks.data() + sizeof(uint64_t);
+  const char* const end = encode_at(content, frame);
+  store(blocks.data(), hash64(Bytes(content, end - content)));
+  files_[current_]->start_durable_write(offset_, {blocks.data(), blocks.size()},
+                                        [this, &write](const Status& status) { finish(write, status); });
+  offset_ += blocks.size();
+}
+
+void LogFile::finish(Write& write, const Status& status) {
+  if (!status) return env_.reboot(text("can't write the metalog: ", status.failure().message));
+  CHECK(!write.finished);
+  write.finished = true;
+  while (!writes_.empty() && writes_.front().finished) {
+    writes_.pop_front();
+    on_durable_();
+  }
+}
+
+}  // namespace metalog::raft

@@ -1,0 +1,48 @@
+// A sequencer's disk: two files, written beforehand and used in turn. Each begins with a checkpoint, which
+// replaces all that came before it, and goes on with frames. docs/protocol/sequencers.md has the layout.
+#pragma once
+
+#include <array>
+#include <deque>
+
+#include "common/actor/block_memory.h"
+#include "common/actor/env.h"
+
+namespace metalog::raft {
+
+class LogFile {
+ public:
+  // `on_durable` runs once for each write, in their order. A write that fails reboots the node.
+  LogFile(Env& env, size_t file_bytes, std::function<void()> on_durable);
+
+  // Blocking, and called first. Returns the newest sound checkpoint and the sound frames that follow it,
+  // all durable. Fails with EPROTO if the files are of another cluster or version.
+  Result<std::vector<std::string>> recover();
+
+  // The next write has to be a checkpoint.
+  bool needs_checkpoint() const { return offset_ >= limit_; }
+  bool can_write(bool checkpoint) const;
+  void write(Bytes body, bool checkpoint);
+
+ private:
+  struct Write {
+    BlockMemory memory;
+    bool checkpoint = false;
+    bool finished = false;
+  };
+
+  void finish(Write& write, const Status& status);
+
+  Env& env_;
+  const size_t file_bytes_;
+  const std::function<void()> on_durable_;
+  std::array<std::shared_ptr<File>, 2> files_;
+  size_t current_ = 1;
+  uint64_t generation_ = 0;
+  uint64_t nonce_ = 0;
+  uint64_t offset_ = 0;
+  uint64_t limit_ = 0;
+  std::deque<Write> writes_;
+};
+
+}  // namespace metalog::raft

@@ -1,0 +1,144 @@
+#include "server/sequencer/raft/raft.h"
+
+#include <algorithm>
+
+namespace metalog::raft {
+
+Raft::Raft(Env& env, const AwakeClock& clock, Log& log, Setup setup)
+    : env_(env), clock_(clock), log_(log), setup_(std::move(setup)) {
+  // If most sequencers have moved, only the configuration knows where to, and the metalog can't be told.
+  for (const Member& member : setup_.members) {
+    if (member.role == Role::kSequencer && member.address() != env_.self) env_.introduce(member);
+  }
+  read_members();
+  miss_leader();
+}
+
+bool Raft::receive(Address from, const Message& message) {
+  if (role_of(from) != Role::kSequencer || from == env_.self) return false;
+  if (const auto append = message.as<AppendEntries>()) {
+    on_append(from, *append);
+  } else if (const auto reply = message.as<AppendEntriesReply>()) {
+    on_append_reply(from, *reply);
+  } else if (const auto request = message.as<VoteRequest>()) {
+    on_vote_request(from, *request);
+  } else if (const auto vote = message.as<VoteReply>()) {
+    on_vote_reply(from, *vote);
+  } else if (const auto snapshot = message.as<Snapshot>()) {
+    on_snapshot(from, *snapshot);
+  } else if (const auto resign = message.as<Resign>()) {
+    on_resign(from, *resign);
+  } else {
+    return false;
+  }
+  return true;
+}
+
+void Raft::lost(Address peer) {
+  if (following_ && peer == leader_ && has_leader()) miss_leader();
+}
+
+void Raft::step() {
+  if (!leading()) step_election();
+  if (leading()) step_office();
+}
+
+Time Raft::flush() {
+  log_.flush();
+  if (leading()) {
+    const Time next = office_->followers.send();
+    if (office_->successor == Address{}) return next;
+    step_down(office_->successor);
+  }
+  acknowledge();
+  return campaign_ ? std::min(ask_at_, campaign_at_) : campaign_at_;
+}
+
+wire::FenceReply Raft::fence(const wire::FenceRequest& request, bool may_lead) const {
+  wire::FenceReply reply{.boot = request.boot,
+                         .round = request.round,
+                         .term = log_.term(),
+                         .voter = env_.boot,
+                         .asked = request.sent};
+  if (!serving() || !may_lead) {
+    reply.standing = voter_ ? wire::Standing::kVoter : wire::Standing::kLearner;
+    return reply;
+  }
+  CHECK(voter_ && log_.committed().term() == log_.term());
+  reply.standing = wire::Standing::kLeader;
+  reply.commit = log_.commit();
+  reply.life = log_.committed().lives().current();
+  reply.sequencers.reserve(sequencers_.size());
+  for (const Address sequencer : sequencers_) {
+    const BootId admitted = log_.committed().boot_of(sequencer);
+    reply.sequencers.push_back(admitted == tip().boot_of(sequencer) ? admitted : BootId{});
+  }
+  return reply;
+}
+
+void Raft::enter_term(Term term) {
+  if (term <= log_.term()) return;
+  log_.set_term(term);
+  ++fruitless_terms_;
+  voted_for_.reset();
+  unsent_vote_.reset();
+  following_ = false;
+  leader_heard_ = Time{};
+  matched_ = acknowledged_ = MetaIndex();
+  resend_after_.reset();
+  if (leading() || campaign_) wait_for_leader();
+  office_.reset();
+  campaign_.reset();
+}
+
+// Members count from the moment that their entry is in the log.
+void Raft::on_new_entry(Bytes entry) {
+  const std::optional<Entry> decoded = is_cut(entry) ? std::nullopt : decode_entry(entry);
+  if (!decoded) return;
+  if (std::holds_alternative<entry::Membership>(*decoded) ||
+      std::holds_alternative<entry::Founding>(*decoded)) {
+    read_members();
+  }
+}
+
+void Raft::read_members() {
+  std::vector<Member> members = log_.members();
+  if (members.empty()) members = setup_.members;
+  sequencers_.clear();
+  for (const Member& member : members) {
+    if (member.role != Role::kSequencer) continue;
+    sequencers_.push_back(member.address());
+    if (member.address() != env_.self) env_.introduce(member);
+  }
+  if (leading()) office_->followers.set_members(sequencers_);
+}
+
+void Raft::commit_to(MetaIndex index) {
+  CHECK(index <= log_.last());
+  while (log_.commit() < index) {
+    if (const Status status = log_.commit_next(); !status) return env_.halt(status.failure().message);
+    setup_.on_commit(log_.at(log_.commit()));
+    follow_admission();
+  }
+  if (log_.committed().term() == log_.term()) fruitless_terms_ = 0;
+}
+
+void Raft::follow_admission() {
+  const BootId named = log_.committed().boot_of(env_.self);
+  if (!voter_ && named == env_.boot) {
+    voter_ = owes_reply_ = true;
+    env_.log(Severity::kInfo, text("admitted as a voter in term ", log_.term()));
+  } else if (voter_ && named != env_.boot && named != BootId{}) {
+    // An election by all may have named this boot again since.
+    if (!log_.admits({env_.self, env_.boot}, log_.last())) env_.halt(kDisplaced);
+  }
+}
+
+void Raft::halt_on_other_history(Address peer) {
+  const Member* member = log_.committed().member_at(peer);
+  env_.halt(text("sequencer ", member != nullptr ? member->name : text(peer),
+                 " has committed a different metalog: only some sequencers were restored from a backup, "
+                 "or most of their disks were lost"));
+}
+
+}  // namespace metalog::raft

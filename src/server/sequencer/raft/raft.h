@@ -1,0 +1,141 @@
+// Consensus on the metalog: Raft with pre-vote, a leader that steps down without a majority, and learners.
+//
+// A node can't tell that its disk is old or empty. So after every boot it is a learner, and counts toward no
+// majority. It becomes a voter by holding a committed entry that names its boot. That entry was committed
+// without it, or else all the sequencers elected its leader and then synced it.
+//
+// Two processes may run under one name, and both think that they are voters. So a vote, an acknowledgement or
+// a fence reply counts only if it is from the boot that the counting sequencer's log admits.
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "common/wire/feed.h"
+#include "server/sequencer/raft/campaign.h"
+#include "server/sequencer/raft/followers.h"
+
+namespace metalog::raft {
+
+class Raft {
+ public:
+  struct Setup {
+    std::vector<Member> members;                 // Until the log has some.
+    std::function<Entry()> founding;             // For a leader that finds the log empty.
+    std::function<void(Bytes entry)> on_commit;  // After the committed State has applied it.
+  };
+
+  // `log` has been recovered. Times, here and in what is returned, are `clock`'s.
+  Raft(Env& env, const AwakeClock& clock, Log& log, Setup setup);
+
+  // False if the message isn't one of Raft's.
+  bool receive(Address from, const Message& message);
+  void lost(Address peer);
+  // A turn ends with `step`, then any proposals, then `flush`, which returns the next deadline.
+  void step();
+  Time flush();
+
+  bool voter() const { return voter_; }
+  bool leading() const { return office_.has_value(); }
+  // It leads, and has committed in its own term.
+  bool serving() const { return leading() && log_.commit() >= office_->first; }
+  // Whether it leads or has lately heard from a leader.
+  bool has_leader() const;
+  // The newest known, perhaps of an earlier term.
+  Address leader() const { return leader_; }
+  const Log& log() const { return log_; }
+  const std::vector<Address>& sequencers() const { return sequencers_; }
+  // Unless `may_lead`, even a leader answers as a mere voter.
+  wire::FenceReply fence(const wire::FenceRequest& request, bool may_lead) const;
+  // Never campaigns again.
+  void retire() { retired_ = true; }
+
+  // The rest is for a leader only.
+
+  // The State at the end of its log.
+  const State& tip() const { return office_->tip; }
+  // The entry must fit `tip`, which applies it at once.
+  MetaIndex propose(const Entry& entry);
+  const Followers& followers() const { return office_->followers; }
+  void invite(const Member& joiner);
+  // Passes the lead to a voter that is up to date, in `flush`. False if there is none.
+  // With `heir`, no other will do.
+  bool resign(std::optional<Address> heir = std::nullopt);
+
+ private:
+  struct Office {
+    State tip;
+    Followers followers;
+    MetaIndex first;  // Its TermStart.
+    Time since;
+    bool elected_by_all = false;
+    Address successor{};
+  };
+
+  // raft.cc: what every role does.
+  void enter_term(Term term);
+  void on_new_entry(Bytes entry);
+  void read_members();
+  void commit_to(MetaIndex index);
+  void follow_admission();
+  void halt_on_other_history(Address peer);
+
+  // following.cc
+  bool heed(Address from, Term term);
+  void on_append(Address from, const AppendEntries& append);
+  void on_snapshot(Address from, const Snapshot& snapshot);
+  void on_resign(Address from, const Resign& resign);
+  void acknowledge();
+  AppendEntriesReply append_reply() const;
+
+  // election.cc
+  Duration patience(Duration base) const;
+  Duration stagger() const;
+  void wait_for_leader();
+  void miss_leader();
+  void step_election();
+  void begin_pre_vote();
+  void begin_vote();
+  void on_vote_request(Address from, const VoteRequest& request);
+  void on_vote_reply(Address from, const VoteReply& reply);
+  VoteReply vote_reply(const VoteRequest& request, bool granted) const;
+
+  // leading.cc
+  void take_office(const std::vector<entry::Boot>& elected_by_all);
+  void step_office();
+  // It was elected by all, and they don't all hold its first entry yet.
+  bool awaits_all() const { return office_->elected_by_all && !serving(); }
+  void on_append_reply(Address from, const AppendEntriesReply& reply);
+  void step_down(Address successor);
+
+  Env& env_;
+  const AwakeClock& clock_;
+  Log& log_;
+  const Setup setup_;
+  std::vector<Address> sequencers_;
+  bool voter_ = false;
+  bool retired_ = false;
+
+  // Only the term is stored, so a boot counts as having voted in the term that it finds.
+  std::optional<entry::Boot> voted_for_ = entry::Boot{};
+  std::optional<VoteRequest> unsent_vote_;  // Granted, and waiting for the term to be durable.
+  std::optional<Campaign> campaign_;
+  uint64_t rounds_ = 0;
+  Time campaign_at_{};
+  Time ask_at_{};
+  int fruitless_terms_ = 0;  // Since it last heard from a leader, or committed as one.
+
+  Address leader_{};
+  Time leader_heard_{};
+  MetaIndex matched_;  // With this term's leader.
+  std::optional<MetaIndex> resend_after_;
+  std::string snapshot_;    // The pieces so far.
+  bool following_ = false;  // `leader_` is this term's.
+  bool owes_reply_ = false;
+  MetaIndex acknowledged_;
+  Time acknowledged_at_{};
+
+  std::optional<Office> office_;
+};
+
+}  // namespace metalog::raft

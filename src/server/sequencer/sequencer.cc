@@ -1,0 +1,196 @@
+#include "server/sequencer/sequencer.h"
+
+#include <cerrno>
+
+#include "common/actor/folder_owner.h"
+#include "server/ordering/publisher.h"
+#include "server/ordering/reach.h"
+#include "server/sequencer/founding_check.h"
+#include "server/sequencer/leader.h"
+#include "server/sequencer/leader_watch.h"
+#include "server/sequencer/status.h"
+
+namespace metalog {
+namespace {
+
+constexpr Duration kHandOverTimeout = 500ms;
+
+class Sequencer final : public Actor {
+ public:
+  Sequencer(Env& env, const SequencerOptions& options)
+      : env_(env),
+        options_(options),
+        clock_(env.now),
+        log_(env, {options.file_bytes, std::max<uint64_t>(options.snapshot_every_entries, 1)}),
+        owner_(FolderOwner::read(env)),
+        started_(start()),
+        publisher_(env, log_.committed()),
+        raft_(env, clock_, log_,
+              {.members = options.members,
+               .founding = [this] { return plan_founding(options_, env_.random.next()); },
+               .on_commit = [this](Bytes entry) { on_commit(entry); }}) {}
+
+  void receive(Address from, const Message& message) override {
+    if (!started_) return;
+    clock_.advance(env_.now);
+    if (message.type == wire::Subscribe::kType && role_of(from) == Role::kStorage)
+      seekers_.on_subscribe(from);
+    if (message.type == wire::Subscribe::kType && !raft_.serving())
+      env_.send(from, wire::NotLeading{!raft_.voter(), raft_.has_leader()});
+    if (answer_probe(env_, log_.committed(), from, message)) return;
+    if (const auto request = message.as<wire::FenceRequest>()) {
+      ++fences_;
+      env_.send(from, raft_.fence(*request, in_use()));
+    } else if (message.type == PolicyRequest::kType && role_of(from) == Role::kSequencer) {
+      env_.send(from, PolicyReply{env_.boot, options_.policy});
+    } else if (raft_.receive(from, message)) {
+      follow_role();
+    } else if (!publisher_.receive(from, message) && !leader_watch_.receive(from, message) && leader_) {
+      leader_->receive(from, message);
+    }
+  }
+
+  Time poll() override {
+    if (!started_) return give_up();
+    clock_.advance(env_.now);
+    raft_.step();
+    follow_role();
+    claim_folder();
+    seekers_.poll(raft_.sequencers());
+    founding_check_.poll(log_.committed());
+    const Time leader_due = leader_ ? leader_->poll() : kNever;
+    const Time watch_due = leader_watch_.poll();
+    const Time raft_due = raft_.flush();
+    follow_role();
+    env_.awaits_answer = raft_.leading() && log_.last() > log_.commit();
+    return std::min(publisher_.poll(), clock_.wake_for(std::min({leader_due, watch_due, raft_due})));
+  }
+
+  void lost(Address peer) override {
+    clock_.advance(env_.now);
+    publisher_.lost(peer);
+    raft_.lost(peer);
+    if (leader_) leader_->lost(peer);
+  }
+
+  bool hand_over() override {
+    raft_.retire();
+    if (hand_over_by_ == kNever) {
+      if (!raft_.leading() || raft_.sequencers().size() == 1) return true;
+      hand_over_by_ = env_.now + kHandOverTimeout;
+    }
+    if (raft_.leading()) raft_.resign();
+    // Its vote may be needed, so it stays until it hears from its successor.
+    return (!raft_.leading() && raft_.has_leader()) || env_.now >= hand_over_by_;
+  }
+
+  Tenure tenure(Address loop) const override { return log_.committed().tenure(loop); }
+
+  void on_twin(Address loop, const std::string& host) override {
+    for (const Address sequencer : raft_.sequencers()) env_.send(sequencer, TwinSeen{loop, host});
+  }
+
+  void describe(Health& health) const override {
+    if (!started_) {
+      health.problem = started_.failure().message;
+    } else if (!raft_.has_leader()) {
+      health.problem = "no sequencer leads: that takes a majority of voters, or else all the sequencers";
+    } else if (!raft_.voter()) {
+      health.problem = "it is a learner, and is catching up";
+    } else if (!in_use()) {
+      health.problem = "no shard has begun: storage nodes are down, or have refused this metalog";
+    }
+    health.gauge("sequencer_leader", "1 while this sequencer leads.", raft_.serving() ? 1 : 0);
+    health.gauge("sequencer_voter", "0 while this sequencer is a learner.", raft_.voter() ? 1 : 0);
+    health.gauge("sequencer_term", "The newest term that it knows.", log_.term().value);
+    health.gauge("sequencer_commit_index", "The newest committed metalog entry.", log_.commit().value);
+    health.gauge("sequencer_tail", "The newest committed sequence number.", log_.committed().tail().value);
+    health.gauge("sequencer_subscribers", "Loops that follow the metalog from here.",
+                 publisher_.subscribers());
+    health.counter("sequencer_cuts_total", "Cuts committed.", cuts_);
+    health.counter("sequencer_fences_total", "Fence requests answered.", fences_);
+    if (leader_) leader_->describe(health);
+  }
+
+ private:
+  Status start() {
+    if (!owner_) return owner_.failure();
+    if (Status status = log_.recover(); !status || log_.commit() > MetaIndex()) return status;
+    if (Status status = check_founding(options_); !status) return Failure{status.failure().message, EPROTO};
+    return {};
+  }
+
+  // Another sequencer's files are no worse than an old disk. But a node that isn't a member may be misnamed.
+  void claim_folder() {
+    if (owner_->labelled() || !raft_.voter()) return;
+    if (const Member* self = log_.committed().member_at(env_.self)) owner_->claim(self->name);
+  }
+
+  Time give_up() {
+    const Failure& failure = started_.failure();
+    if (failure.error_number == EPROTO) {
+      env_.halt(failure.message);
+    } else {
+      env_.reboot(text("can't open the metalog: ", failure.message));
+    }
+    return kNever;
+  }
+
+  // Sequencers that have all lost their disks found a second metalog. Until storage nodes have accepted it, a
+  // fence could pass a log that has records off as empty.
+  bool in_use() const {
+    const State& state = log_.committed();
+    for (ShardId shard = 0; shard < state.shard_count(); ++shard) {
+      if (state.shard(shard).epoch != Epoch()) return true;
+    }
+    return false;
+  }
+
+  void on_commit(Bytes entry) {
+    if (is_cut(entry)) {
+      ++cuts_;
+      leader_watch_.on_cut();
+    }
+    if (leader_ && is_cut(entry) && decode_cut(entry, cut_)) {
+      trace_cut(env_.trace, "committed", log_.committed(), cut_.advances, env_.now);
+    }
+    publisher_.publish(entry);
+  }
+
+  void follow_role() {
+    if (raft_.serving() == leader_.has_value()) return;
+    if (leader_) {
+      leader_.reset();
+      publisher_.pause();
+    } else {
+      leader_.emplace(env_, clock_, raft_, options_, outage_);
+      publisher_.serve(log_.term(), env_.self);
+    }
+  }
+
+  Env& env_;
+  const SequencerOptions options_;
+  AwakeClock clock_;
+  raft::Log log_;
+  Result<FolderOwner> owner_;
+  const Status started_;
+  Publisher publisher_;
+  raft::Raft raft_;
+  LeaderWatch leader_watch_{env_, clock_, raft_};
+  SeekerCount seekers_{env_};
+  FoundingCheck founding_check_{env_, options_};
+  Outage outage_;
+  std::optional<Leader> leader_;
+  Time hand_over_by_ = kNever;
+  entry::Cut cut_;
+  uint64_t cuts_ = 0;
+  uint64_t fences_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<Actor> make_sequencer(Env& env, const SequencerOptions& options) {
+  return std::make_unique<Sequencer>(env, options);
+}
+
+}  // namespace metalog

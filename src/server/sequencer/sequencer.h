@@ -1,0 +1,30 @@
+// The sequencer role: replicates the metalog, makes cuts, starts epochs and answers fences.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "common/actor/actor.h"
+#include "common/actor/env.h"
+#include "common/wire/policy.h"
+
+namespace metalog {
+
+struct SequencerOptions {
+  // These three found the cluster. From then on the metalog has them.
+  std::vector<Member> members;
+  ShardId shards = 16;
+  uint8_t f = 1;
+
+  Policy policy;               // This sequencer declares it. The metalog says what applies.
+  uint32_t kept_epochs = 256;  // Of each shard, and up to twice as many. At least 2.
+  // A copy of a disk that is older than so many erasures is discarded.
+  uint32_t kept_erasures = 16'384;
+  uint64_t snapshot_every_entries = 50'000;
+  size_t file_bytes = 8 * kMiB;  // Of each of its two files. A full one makes a snapshot too.
+};
+
+// Its metric "sequencer_leader" is 1 while it leads.
+std::unique_ptr<Actor> make_sequencer(Env& env, const SequencerOptions& options);
+
+}  // namespace metalog

@@ -1,0 +1,127 @@
+#include "server/sequencer/status.h"
+
+#include <algorithm>
+
+namespace metalog {
+namespace {
+
+std::string name_at(const State& state, Address loop) {
+  const Member* member = state.member_at(loop);
+  return member != nullptr ? member->name : "";
+}
+
+uint64_t lag_of(const State& state, const Progress& progress, ShardId shard, Address replica) {
+  const Offset ordered = state.shard(shard).ordered.length;
+  return ordered - std::min(ordered, progress.held(shard, replica));
+}
+
+std::string problem_of(const State& state, const Progress& progress, ShardId id) {
+  const ShardState& shard = state.shard(id);
+  const size_t able = std::ranges::count_if(shard.replicas, [&](Address replica) {
+    return progress.live(replica) && progress.report(id, replica) != nullptr &&
+           !progress.loop(replica).disk_full;
+  });
+  if (able <= state.f()) {
+    return text("it needs ", state.f() + 1, " replicas that are up and have space, and has ", able);
+  }
+  if (progress.live(shard.primary) && shard.primary_boot == state.boot_of(shard.primary)) return "";
+  const bool held = std::ranges::any_of(shard.replicas, [&](Address replica) {
+    return progress.live(replica) && progress.holds_ordered(id, replica);
+  });
+  return held ? "it is getting a new primary" : "no replica that is up holds all its ordered entries";
+}
+
+wire::ShardStatus shard_status(const State& state, const Progress& progress, const Mover& mover, ShardId id) {
+  const ShardState& shard = state.shard(id);
+  wire::ShardStatus status{.id = id,
+                           .epoch = shard.epoch,
+                           .primary = name_at(state, shard.primary),
+                           .records = shard.ordered.records.value,
+                           .under_replicated = progress.count_healthy(id) < mover.wanted_count(id),
+                           .problem = problem_of(state, progress, id)};
+  for (const Address replica : shard.replicas) {
+    status.replicas.push_back({name_at(state, replica), loop_of(replica), progress.healthy(id, replica),
+                               lag_of(state, progress, id, replica)});
+  }
+  return status;
+}
+
+wire::NodeStatus storage_status(const State& state, const Progress& progress, const Member& member) {
+  const Address node = member.address();
+  wire::NodeStatus status{
+      .member = member, .up = true, .draining = state.is_draining(node), .safe_to_stop = true};
+  for (uint8_t i = 0; i < member.loops; ++i) {
+    const Address loop = with_loop(node, i);
+    status.up &= progress.live(loop);
+    status.disk_full |= progress.loop(loop).disk_full;
+    status.stored_bytes += progress.loop(loop).stored_bytes;
+  }
+  for (ShardId id = 0; id < state.shard_count(); ++id) {
+    for (const Address replica : state.shard(id).replicas) {
+      if (with_loop(replica, 0) != node) continue;
+      ++status.replicas;
+      if (replica == state.shard(id).primary) ++status.primaries;
+      status.lag += lag_of(state, progress, id, replica);
+      status.safe_to_stop &= progress.count_healthy(id, replica) > state.f();
+    }
+  }
+  return status;
+}
+
+wire::NodeStatus sequencer_status(const raft::Raft& raft, const Member& member) {
+  const bool safe =
+      count_working_voters(raft, member.address()) >= raft::majority_of(raft.sequencers().size());
+  const raft::Follower* follower = raft.followers().find(member.address());
+  if (follower == nullptr) return {.member = member, .up = true, .leader = true, .safe_to_stop = safe};
+  const MetaIndex commit = raft.log().commit();
+  const bool up = raft.followers().responsive(*follower);
+  return {.member = member,
+          .up = up,
+          .learner = up && !follower->voter,
+          .safe_to_stop = safe,
+          .lag = commit - std::min(commit, follower->durable)};
+}
+
+}  // namespace
+
+bool working_voter(const raft::Raft& raft, Address sequencer) {
+  const raft::Follower* follower = raft.followers().find(sequencer);
+  return follower == nullptr || (follower->voter && raft.followers().responsive(*follower));
+}
+
+size_t count_working_voters(const raft::Raft& raft, Address except) {
+  return std::ranges::count_if(raft.sequencers(),
+                               [&](Address other) { return other != except && working_voter(raft, other); });
+}
+
+wire::ClusterStatus cluster_status(const raft::Raft& raft, const Progress& progress, const Mover& mover) {
+  const State& tip = raft.tip();
+  const State& committed = raft.log().committed();
+  wire::ClusterStatus status{raft.log().term(), committed.index(), committed.tail(), committed.trims().before,
+                             static_cast<uint8_t>(tip.f())};
+  status.additions.policy = tip.policy();
+  for (const Member& member : tip.members()) {
+    if (const std::string* host = progress.twin_of(member.address()))
+      status.additions.twins.push_back({member.name, *host});
+    if (member.role == Role::kSequencer) {
+      status.nodes.push_back(sequencer_status(raft, member));
+      const entry::Declaration* declared = tip.policies().declared_by(member.address());
+      status.additions.declared.push_back(
+          {member.name, declared != nullptr ? std::optional(declared->policy) : std::nullopt});
+    } else if (member.role == Role::kStorage) {
+      status.nodes.push_back(storage_status(tip, progress, member));
+      for (uint8_t i = 0; i < member.loops; ++i) {
+        const wire::Untrimmable& left = progress.loop(with_loop(member.address(), i)).untrimmable;
+        status.additions.held_bytes += left.held_bytes;
+        status.additions.marker_bytes += left.marker_bytes;
+      }
+    } else {
+      status.nodes.push_back({.member = member, .safe_to_stop = true});
+    }
+  }
+  for (ShardId id = 0; id < tip.shard_count(); ++id)
+    status.shards.push_back(shard_status(tip, progress, mover, id));
+  return status;
+}
+
+}  // namespace metalog

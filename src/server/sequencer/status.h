@@ -1,0 +1,27 @@
+// The cluster's health, as its leading sequencer sees it.
+#pragma once
+
+#include "common/wire/admin.h"
+#include "server/sequencer/mover.h"
+#include "server/sequencer/raft/raft.h"
+
+namespace metalog {
+
+// Tells the other sequencers of a second process under a name. A twin of the leader dials only its followers.
+struct TwinSeen {
+  static constexpr uint8_t kType = 110;
+  Address loop{};
+  std::string host;
+};
+
+wire::ClusterStatus cluster_status(const raft::Raft& raft, const Progress& progress, const Mover& mover);
+
+// Adds the engines, whether relays are up, and what the nodes complain of.
+void add_attendance(const State& state, const Attendance& attendance, wire::ClusterStatus& status);
+
+// Whether the sequencer is the leader or a voter that answers it.
+bool working_voter(const raft::Raft& raft, Address sequencer);
+// How many of the sequencers, but for one, are working voters.
+size_t count_working_voters(const raft::Raft& raft, Address except = {});
+
+}  // namespace metalog

@@ -1,0 +1,32 @@
+// Trims by the retention.
+#pragma once
+
+#include "server/sequencer/progress.h"
+#include "server/sequencer/timekeeper.h"
+
+namespace metalog {
+
+// Whether the entry would trim or forget anything more.
+bool changes_anything(const entry::Trim& trim, const Trims& trims);
+
+class Trimmer {
+ public:
+  Trimmer(const State& tip, const Progress& progress, const Timekeeper& timekeeper)
+      : tip_(tip), progress_(progress), timekeeper_(timekeeper) {}
+
+  // The entry that is due, if any.
+  std::optional<entry::Trim> trim();
+
+ private:
+  // Nothing is old, except once in a while. `last_ms` is when that last was.
+  SeqNum before_by_age(Duration age, uint64_t& last_ms) const;
+  SeqNum before_by_size(uint64_t size_bytes) const;
+
+  const State& tip_;
+  const Progress& progress_;
+  const Timekeeper& timekeeper_;
+  uint64_t trimmed_ms_ = 0;
+  uint64_t forgot_ms_ = 0;
+};
+
+}  // namespace metalog

@@ -1,0 +1,66 @@
+#include "server/storage/anchor.h"
+
+#include <cerrno>
+
+#include "common/actor/small_file.h"
+
+namespace metalog::storage {
+namespace {
+
+constexpr const char* kName = "anchor";
+constexpr Duration kSaveInterval = 1s;
+
+FileFormat format_of(const Env& env, uint32_t version = 2) {
+  return {.magic = 0x434e414d /* "MANC" */, .version = version, .cluster = env.cluster};
+}
+
+}  // namespace
+
+Anchor::Anchor(Env& env) : env_(env) {
+  const auto content = read_small_file(env.disk(), kName, format_of(env));
+  if (content) {
+    saved_ = decode<Point>(*content).value_or(Point{});
+  } else if (const auto old = read_small_file(env.disk(), kName, format_of(env, 1))) {
+    saved_ = decode<Point>(*old + encoded(LifeId{}) + encoded(MetaIndex())).value_or(Point{});
+  } else if (content.failure().error_number == EPROTO) {
+    foreign_ = content.failure().message;
+  }
+}
+
+std::optional<std::string> Anchor::objection(const State& state, bool current) const {
+  if (foreign_) return foreign_;
+  if (saved_.origin == 0 || state.origin() == 0) return std::nullopt;
+  if (state.origin() != saved_.origin) {
+    return "the sequencers have founded a new metalog, and this disk belongs to the one before: restore "
+           "their disks";
+  }
+  if (!current) return std::nullopt;
+  if (state.tail() < saved_.tail) {
+    return text("the sequencers' metalog ends at record ", state.tail(), ", but this disk has seen record ",
+                saved_.tail, ": most of their disks must be old copies");
+  }
+  // A restored metalog may have grown past that tail, with other records under the same epochs and offsets.
+  if (saved_.life == LifeId{} || state.lives().reaches(saved_.life, saved_.index)) return std::nullopt;
+  return "the sequencers' metalog was restored from a copy that is older than this disk: restore this folder "
+         "from the same backup, or empty it if its shards are healthy elsewhere";
+}
+
+Time Anchor::poll(const State& state) {
+  const Point point{state.origin(), state.tail(), state.lives().current(), state.index()};
+  if (saving_ || point == saved_) return kNever;
+  // Epochs of the new life may be given out again after a restore, so the disk must say that it has seen it.
+  if (std::exchange(life_, point.life) != point.life) hurry();
+  if (env_.now < save_at_) return save_at_;
+  saving_ = true;
+  save_at_ = env_.now + kSaveInterval;
+  auto status = std::make_shared<Status>();
+  env_.disk().start_job([&disk = env_.disk(), format = format_of(env_), point,
+                         status] { *status = replace_small_file(disk, kName, format, encoded(point)); },
+                        [this, point, status] {
+                          saving_ = false;
+                          if (*status) saved_ = point;
+                        });
+  return kNever;
+}
+
+}  // namespace metalog::storage

@@ -1,0 +1,43 @@
+// Remembers, across boots, which metalog this loop followed and about how far. Sequencers that have lost most
+// of their disks offer another or a shorter one. Obeying that would delete records and reuse their numbers.
+#pragma once
+
+#include "common/actor/env.h"
+#include "server/ordering/state.h"
+
+namespace metalog::storage {
+
+class Anchor {
+ public:
+  // Blocking. A missing or damaged file vouches for nothing.
+  explicit Anchor(Env& env);
+
+  // Why this loop must not follow the metalog, if it mustn't. `current` says that the State is newer than
+  // anything that an earlier boot saw.
+  std::optional<std::string> objection(const State& state, bool current) const;
+  // Whether the disk has said which metalog it followed.
+  bool known() const { return saved_.origin != 0; }
+  // Saves at the next poll. Call it when a replica comes, since an older placement would delete it.
+  void hurry() { save_at_ = {}; }
+  // Call it every turn once the State has been accepted. Returns when to call it again.
+  Time poll(const State& state);
+
+ private:
+  struct Point {
+    bool operator==(const Point&) const = default;
+
+    uint64_t origin = 0;
+    SeqNum tail;
+    LifeId life{};  // Version 1 ends before this.
+    MetaIndex index;
+  };
+
+  Env& env_;
+  Point saved_;
+  std::optional<std::string> foreign_;  // The file is of another cluster or version.
+  LifeId life_{};                       // As of the last poll.
+  bool saving_ = false;
+  Time save_at_{};
+};
+
+}  // namespace metalog::storage

@@ -1,0 +1,76 @@
+#include "server/storage/catch_up/marker_copy.h"
+
+namespace metalog::storage {
+namespace {
+
+constexpr Duration kResendTime = 50ms;
+constexpr Duration kPatience = 1s;
+
+}  // namespace
+
+// The index must remember that it lacks the peer's trimmed IDs and forgotten markers. It may drop no marker
+// until it has the log too, so the forgetting is one that never happens.
+void finish_copied_markers(Index& index, ShardId shard, SeqNum carried, const Trims& lacking) {
+  index.reclaim(shard, {.before = carried, .forgettings = {{SeqNum::max(), lacking.forgotten_before()}}});
+}
+
+void MarkerCopy::on_page(Address from, const PulledMarkers& page) {
+  if (from != source_ || page.base != base_.extent.length || page.cursor != cursor_) return;
+  // Until this loop has heard of the peer's trim, it would take a marker for a record.
+  if (page.before > context_.state().trims().before) return;
+  for (const Marker& marker : page.markers) {
+    if (marker.tag != kWholeShard && marker.seq < page.before)
+      context_.index.add(shard_, marker.tag, {marker.seq});
+  }
+  cursor_ = page.next;
+  heard_at_ = ask_at_ = context_.env.now;
+}
+
+void MarkerCopy::on_page(Address from, const PulledHeld& page) {
+  if (from != source_ || page.base != base_.extent.length || cursor_ || has_held_) return;
+  // The file and the log lack what the peer's trims have taken.
+  const HoldPoints& points = page.holds.points;
+  if (std::max(points.decided, points.carried) > context_.state().trims().before) return;
+  // If the peer has rewritten its file meanwhile, this copy runs out of patience.
+  HeldFile& file = holds_.file();
+  std::string redacted;
+  if (page.from != file.end() ||
+      !file.add_frames(context_.redactor().clean_frames(page.frames, page.from, redacted)))
+    return;
+  source_holds_ = page.holds;
+  fates_ = page.fates;
+  has_held_ = page.is_last();
+  heard_at_ = ask_at_ = context_.env.now;
+}
+
+SavedHolds MarkerCopy::holds() const {
+  SavedHolds saved = holds_.save();
+  saved.points = source_holds_.points;
+  saved.file.live_bytes = source_holds_.file.live_bytes;
+  return saved;
+}
+
+MarkerCopy::Stage MarkerCopy::poll() {
+  HeldFile& file = holds_.file();
+  if (!file.poll(context_.log.reserve_bytes() / 2)) return Stage::kFailed;
+  if (has_held_) {
+    if (!file.flushed()) return Stage::kRunning;
+    finish_copied_markers(context_.index, shard_, source_holds_.points.carried, context_.state().trims());
+    return Stage::kDone;
+  }
+  if (file.congested()) heard_at_ = context_.env.now;
+  if (context_.due(heard_at_ + kPatience)) return Stage::kFailed;
+  if (context_.due(ask_at_) && !file.congested()) {
+    if (cursor_) {
+      context_.env.send(source_, PullMarkers{shard_, base_.extent.length, *cursor_});
+    } else {
+      context_.env.send(source_,
+                        PullHeld{shard_, base_.extent.length, source_holds_.file.number, file.end()});
+    }
+    ask_at_ = context_.env.now + kResendTime;
+    context_.wake_at(ask_at_);
+  }
+  return Stage::kRunning;
+}
+
+}  // namespace metalog::storage

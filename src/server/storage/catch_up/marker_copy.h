@@ -1,0 +1,48 @@
+// Starts a replica whose peers have deleted what it lacks: it copies one peer's markers and held file, which
+// stand in for the log below that peer's base.
+#pragma once
+
+#include "server/storage/replica/context.h"
+#include "server/storage/replica/messages.h"
+
+namespace metalog::storage {
+
+// Call it once the index has a shard's copied markers. `lacking` is at least what their source had reclaimed,
+// and the markers lie below `carried`.
+void finish_copied_markers(Index& index, ShardId shard, SeqNum carried, const Trims& lacking);
+
+class MarkerCopy {
+ public:
+  enum class Stage { kRunning, kDone, kFailed };
+
+  MarkerCopy(Context& context, ShardId shard, Address source, const Landmark& base, Holds& holds)
+      : context_(context),
+        shard_(shard),
+        source_(source),
+        base_(base),
+        holds_(holds),
+        heard_at_(context.env.now) {}
+
+  const Landmark& base() const { return base_; }
+  void on_page(Address from, const PulledMarkers& page);
+  void on_page(Address from, const PulledHeld& page);
+  Stage poll();
+  // Once it is done.
+  SavedHolds holds() const;
+  const SavedFates& fates() const { return fates_; }
+
+ private:
+  Context& context_;
+  const ShardId shard_;
+  const Address source_;
+  const Landmark base_;
+  Holds& holds_;  // They begin empty.
+  SavedHolds source_holds_;
+  SavedFates fates_;
+  bool has_held_ = false;
+  std::optional<TagKey> cursor_ = TagKey{};
+  Time heard_at_;
+  Time ask_at_{};
+};
+
+}  // namespace metalog::storage

@@ -1,0 +1,161 @@
+#include "server/storage/catch_up/peer_service.h"
+
+namespace metalog::storage {
+namespace {
+
+// Peers repeat their requests, so these bounds only cost time.
+constexpr size_t kMaxWaiting = 4096;
+constexpr Duration kPatience = 1s;
+constexpr size_t kMaxPullBytes = 4 * kMiB;
+
+}  // namespace
+
+void PeerService::add(Address from, const Request& request) {
+  if (waiting_.size() < kMaxWaiting) waiting_.push_back({from, request, context_.env.now + kPatience});
+}
+
+void PeerService::poll(const Primary* primary) {
+  primary_ = primary;
+  std::erase_if(waiting_, [&](const Waiting& waiting) {
+    return std::visit([&](const auto& request) { return serve(waiting.from, request); }, waiting.request) ||
+           context_.due(waiting.expires);
+  });
+}
+
+bool PeerService::serve(Address from, const Pull& pull) {
+  Pulled pulled{pull.shard, pull.from, ledger_.settled().length};
+  if (!ledger_.holds().any()) pulled.unheld_before = ledger_.holds().carried();
+  pulled.erasures = context_.state().erasures().count();
+  Offset next = pull.from;
+  if (next < context_.log.span(pull.shard).begin) {
+    // The asker would give up its own held records for a copy that can't be finished.
+    if (next < reclaimer_.base().extent.length && !ledger_.holds().file().damaged())
+      pulled.base = reclaimer_.base();
+    context_.send(from, pulled);
+    return true;
+  }
+  const size_t limit_bytes = std::min<size_t>(pull.limit_bytes, kMaxPullBytes);
+  std::deque<std::string> redacted;
+  for (size_t size_bytes = 0; next < ledger_.end().length && size_bytes <= limit_bytes;) {
+    Batch batch;
+    uint64_t position = 0;
+    const Lookup lookup = context_.log.read_batch(pull.shard, next, batch, position);
+    if (lookup == Lookup::kWait && pulled.batches.empty()) return false;
+    if (lookup != Lookup::kReady) break;
+    // During a purge its blocks may come from both the old file and the new, and so have zeros without their
+    // mark.
+    pulled.batches.push_back(context_.is_purging() ? context_.redactor().clean(batch, redacted.emplace_back())
+                                                   : batch);
+    size_bytes += batch.entries.size();
+    next = batch.end();
+  }
+  pulled.more = next < ledger_.end().length;
+  context_.send(from, pulled);
+  return true;
+}
+
+// The markers must cover all that lies below the asker's base, and the log all that lies above it.
+bool PeerService::keep_base(Offset base) {
+  if (base > reclaimer_.base().extent.length || base < context_.log.span(ledger_.shard()).begin) return false;
+  reclaimer_.hold();
+  return true;
+}
+
+bool PeerService::serve(Address from, const PullHeld& pull) {
+  if (!keep_base(pull.base)) return true;
+  HeldFile& file = ledger_.holds().file();
+  // A restart cuts the file back to its checkpoint, and other frames follow. So it has another name in each
+  // boot.
+  SavedHolds holds = ledger_.holds().save();
+  holds.file.number ^= static_cast<uint64_t>(context_.env.boot);
+  const bool same_file = pull.file == holds.file.number && pull.from <= file.info().size_bytes;
+  PulledHeld page{pull.shard, pull.base, holds, same_file ? pull.from : 0};
+  const Lookup lookup = file.read_frames(page.from, page.frames);
+  if (lookup == Lookup::kReady) {
+    if (page.is_last()) page.fates = ledger_.fates().below(reclaimer_.base());
+    context_.send(from, page);
+  }
+  return lookup != Lookup::kWait;
+}
+
+bool PeerService::serve(Address from, const PullMarkers& pull) {
+  if (!keep_base(pull.base)) return true;
+  PulledMarkers page{pull.shard, pull.base, pull.cursor, ledger_.holds().carried(), pull.cursor};
+  const Lookup lookup = context_.index.markers(pull.shard, page.before, page.next, page.markers);
+  if (lookup == Lookup::kReady) context_.send(from, page);
+  return lookup != Lookup::kWait;
+}
+
+bool PeerService::serve(Address from, const PullCopy& pull) {
+  PulledCopy copy{pull.shard, pull.tag, pull.seq};
+  Lookup lookup = Lookup::kReady;
+  if (pull.seq == SeqNum()) {
+    Hold hold;
+    lookup = history_.hold(pull.tag, hold);
+    if (lookup == Lookup::kReady && hold.keeps(context_.state().trims().before))
+      lookup = history_.name_of(pull.tag, hold, copy.content);
+  } else {
+    std::vector<Posting> found;
+    lookup = history_.find_held(pull.tag, {pull.seq - 1, pull.seq, 1}, found);
+    if (lookup == Lookup::kReady && !found.empty()) lookup = history_.read(found[0].location, copy.content);
+  }
+  Buffer tombstone;
+  Entry entry;
+  if (Bytes rest = copy.content; pull.seq != SeqNum() && lookup == Lookup::kReady &&
+                                 take_entry(rest, entry) && context_.is_erased(entry, pull.seq)) {
+    append_copy(tombstone, entry.record, true);
+    copy.content = tombstone.view();
+  }
+  if (lookup == Lookup::kReady && !copy.content.empty()) context_.send(from, copy);
+  return lookup != Lookup::kWait;
+}
+
+bool PeerService::serve(Address from, const AskFate& ask) {
+  const KeptFates& fates = ledger_.fates();
+  TellFate told{.shard = ask.shard,
+                .link = ask.link,
+                .attempt = ask.attempt,
+                .fate = fates.find(ask.shard, ask.attempt),
+                .not_through = ledger_.through(),
+                .searched = ledger_.settled().length,
+                .dropped = fates.dropped()};
+  if (!told.fate && fates.lacks_some()) {
+    if (const Lookup lookup = find_in_log(ask, told.fate); lookup != Lookup::kReady)
+      return lookup == Lookup::kDamaged;
+  }
+  if (!told.fate && has_given_up(ask)) told.fate = Fate{};
+  context_.send(from, told);
+  return true;
+}
+
+Lookup PeerService::find_in_log(const AskFate& ask, std::optional<Fate>& fate) {
+  std::optional<Identified> found;
+  const auto is_attempt = [&](const Entry& entry) {
+    return entry.kind == EntryKind::kLinkedRecord && entry.link.attempt == ask.attempt;
+  };
+  const Lookup lookup =
+      history_.identify(ask.home_tag, ask.id_hash, ledger_.holds().carried(), is_attempt, found);
+  if (found) fate = {found->posting.seq, found->posting.time_ms};
+  return lookup;
+}
+
+// A record is ordered after its links, so this replica has had the links of all records up to `through`.
+bool PeerService::serve(Address from, const AskClosed& ask) {
+  const SeqNum through = std::min(ledger_.through(), ledger_.links().closed_through(ask.home));
+  const SeqNum of_all = std::min(through, ledger_.links().closed_through());
+  context_.send(from, TellClosed{ask.home, ask.shard, through, of_all, context_.state().index()});
+  return true;
+}
+
+// Given that no settled record is the attempt's. Only its own primary knows, until its epoch has ended.
+bool PeerService::has_given_up(const AskFate& ask) const {
+  const ShardState& shard = ledger_.ordering();
+  if (ledger_.settled().length >= std::max(shard.end_of(ask.attempt.epoch), shard.known_from())) return true;
+  if (primary_ == nullptr || primary_->epoch() != ask.attempt.epoch || primary_->is_trying(ask.attempt))
+    return false;
+  bool maybe_held = false;
+  ledger_.mentions().for_each_with_id(ask.home_tag, ask.id_hash, [&](const Mention&) { maybe_held = true; });
+  return !maybe_held;
+}
+
+}  // namespace metalog::storage

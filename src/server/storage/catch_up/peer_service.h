@@ -1,0 +1,51 @@
+// Answers what other storage loops ask of a replica: batches, markers, held records, and the fate of a link's
+// record.
+#pragma once
+
+#include <variant>
+
+#include "server/storage/replica/primary.h"
+#include "server/storage/trim/reclaimer.h"
+
+namespace metalog::storage {
+
+class PeerService {
+ public:
+  using Request = std::variant<Pull, PullMarkers, PullHeld, PullCopy, AskFate, AskClosed>;
+
+  PeerService(Context& context, const Ledger& ledger, Reclaimer& reclaimer)
+      : context_(context), ledger_(ledger), reclaimer_(reclaimer), history_(context, ledger) {}
+
+  void add(Address from, const Request& request);
+  // Call it when the primary, if this replica is one, has no staged entries.
+  void poll(const Primary* primary);
+  bool is_idle() const { return waiting_.empty(); }
+
+ private:
+  struct Waiting {
+    Address from{};
+    Request request;
+    Time expires;
+  };
+
+  // These return false if they wait for the disk.
+  bool serve(Address from, const Pull& pull);
+  bool serve(Address from, const PullMarkers& pull);
+  bool serve(Address from, const PullHeld& pull);
+  bool serve(Address from, const PullCopy& pull);
+  bool serve(Address from, const AskFate& ask);
+  bool serve(Address from, const AskClosed& ask);
+  Lookup find_in_log(const AskFate& ask, std::optional<Fate>& fate);
+  bool has_given_up(const AskFate& ask) const;
+  // Whether this replica can serve a copy that begins at `base`. If so, it stays able to for a while.
+  bool keep_base(Offset base);
+
+  Context& context_;
+  const Ledger& ledger_;
+  Reclaimer& reclaimer_;
+  TagHistory history_;
+  const Primary* primary_ = nullptr;
+  std::vector<Waiting> waiting_;
+};
+
+}  // namespace metalog::storage

@@ -1,0 +1,157 @@
+#include "server/storage/catch_up/puller.h"
+
+#include "common/base/backoff.h"
+
+namespace metalog::storage {
+namespace {
+
+constexpr uint32_t kPullBytes = 512 * kKiB;
+// A cut often overtakes the batch that it orders.
+constexpr Duration kOvertakeTime = 5ms;
+constexpr Duration kFirstTimeout = 40ms;
+constexpr uint32_t kMaxDoublings = 5;
+constexpr Duration kNoRoomPause = 20ms;
+// Twice what a primary holds. A follower that hears no cuts would otherwise hold entries without end.
+constexpr uint64_t kMaxUnorderedEntries = 100'000;
+// A long catch-up reads from a follower, to spare the primary.
+constexpr uint64_t kLongWayEntries = 10'000;
+
+bool has_payload(Bytes entries) {
+  for (Entry entry; take_entry(entries, entry);) {
+    if (entry.is_record() || entry.kind == EntryKind::kLink) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+Address next_peer(const Context& context, ShardId shard, Address previous) {
+  const std::vector<Address>& replicas = context.state().shard(shard).replicas;
+  CHECK(!replicas.empty());
+  const size_t at = std::ranges::find(replicas, previous) - replicas.begin();
+  const Address next = replicas[(at + 1) % replicas.size()];
+  return next != context.env.self ? next : replicas[(at + 2) % replicas.size()];
+}
+
+bool Puller::must_pause() const {
+  return context_.log.congested() || context_.index.congested() ||
+         ledger_.end().length > ledger_.ordering().ordered.length + kMaxUnorderedEntries;
+}
+
+// A full disk still takes outcomes and numbers: a trim needs them.
+bool Puller::has_room(const Batch& batch) const {
+  if (must_pause()) return false;
+  return !context_.log.full() || !has_payload(batch.entries);
+}
+
+void Puller::on_replicate(const Batch& batch) {
+  if (std::pair(batch.epoch, batch.end()) > std::pair(announced_.epoch, announced_.length)) {
+    announced_ = {batch.epoch, batch.end()};
+  }
+  // The stream is whole, however late it is. What was pulled now would only come twice.
+  if (has_room(batch) && ledger_.add_batch(batch, Offset()) && !damage()) rest();
+}
+
+std::optional<Landmark> Puller::on_pulled(Address from, const Pulled& pulled) {
+  // A late answer is as good as any, but only the awaited one decides whom to ask next.
+  const bool awaited = from == source_ && asked_ == pulled.from;
+  if (awaited) asked_.reset();
+  if (pulled.base && pulled.base->extent.length > ledger_.end().length) return pulled.base;
+  if (pulled.base) reclaimer_.adopt(*pulled.base);
+  // A replica that lags can't tell what is held, and on a full disk it can't catch up before it frees space.
+  if (!ledger_.holds().any() && !ledger_.fates().lacks_some() &&
+      pulled.unheld_before <= context_.state().trims().before)
+    ledger_.holds().skip_to(pulled.unheld_before, ledger_.settled().length);
+
+  bool useful = false;
+  // A repair restores only the bad block, so it could bring an erased record's zeros without their mark. So
+  // zeros go only to a replica that knows why, since it may pass them on.
+  const bool knows_erasures = pulled.erasures <= context_.state().erasures().count();
+  for (const Batch& batch : pulled.batches) {
+    if (!knows_erasures || batch.shard != ledger_.shard()) break;
+    if (batch.end() > ledger_.end().length && !has_room(batch)) break;
+    context_.counters.pulled_bytes += batch.entries.size();
+    if (batch.first == damage()) repair(batch, pulled.settled);
+    useful |= ledger_.add_batch(batch, pulled.settled);
+  }
+  if (!awaited) return std::nullopt;
+  failures_ = useful ? 0 : failures_ + 1;
+  ask_at_ = context_.env.now + (useful ? 0ms : doubled(1ms, failures_, kMaxDoublings + 2));
+  if (!useful) {
+    source_ = next_peer(context_, ledger_.shard(), source_);
+  } else if (!pulled.more) {
+    // The last stretch must come from the primary, so that its stream goes on where the answer ends.
+    source_ = ledger_.ordering().primary;
+  }
+  return std::nullopt;
+}
+
+void Puller::repair(const Batch& batch, Offset vouched) {
+  if (batch.first < ledger_.end().length && ledger_.is_alive(batch, vouched)) {
+    std::string redacted;
+    context_.log.repair(context_.redactor().clean(batch, redacted));
+    failures_ = 0;
+  }
+}
+
+std::optional<Offset> Puller::damage() const {
+  for (const Damage& damage : context_.log.damage()) {
+    if (damage.shard == ledger_.shard() && damage.first >= reclaimer_.base().extent.length)
+      return damage.first;
+  }
+  return std::nullopt;
+}
+
+bool Puller::behind() {
+  const ShardState& shard = ledger_.ordering();
+  const Offset end = ledger_.end().length;
+  if (std::exchange(seen_end_, end) != end) stalled_at_ = kNever;
+  if (announced_.epoch == shard.epoch && announced_.length > end) return true;
+  if (end >= shard.ordered.length) return false;
+  if (source_ != Address{}) return true;
+  stalled_at_ = std::min(stalled_at_, context_.env.now);
+  return context_.due(stalled_at_ + kOvertakeTime + allowance_for(shard.primary));
+}
+
+// What this peer has sent may be in a queue, and a copy would wait behind it.
+Duration Puller::allowance_for(Address peer) const { return 2 * context_.env.frames.round_trip(peer); }
+
+void Puller::rest() {
+  source_ = {};
+  asked_.reset();
+  ask_at_ = {};
+  failures_ = 0;
+}
+
+void Puller::poll() {
+  const bool lacks_end = behind();
+  const std::optional<Offset> damaged = damage();
+  if (!lacks_end && !damaged) return rest();
+  if (!context_.due(ask_at_)) return;
+  if (asked_) {
+    ++failures_;
+    source_ = next_peer(context_, ledger_.shard(), source_);
+    asked_.reset();
+  }
+  // Damage that no peer can cure must not stop the log from growing, so the two take turns.
+  if (damaged && (!lacks_end || context_.env.random.chance(0.5))) return pull(*damaged, 0);
+  if (must_pause()) return context_.wake_at(context_.env.now + kNoRoomPause);
+  pull(ledger_.end().length, context_.log.full() ? 0 : kPullBytes);
+}
+
+void Puller::pull(Offset from, uint32_t limit_bytes) {
+  CHECK(!asked_);  // One request is awaited at a time.
+  const ShardState& shard = ledger_.ordering();
+  if (source_ == Address{}) {
+    const bool long_way = from + kLongWayEntries < shard.ordered.length;
+    source_ = long_way ? next_peer(context_, ledger_.shard(), shard.primary) : shard.primary;
+  }
+  if (source_ == context_.env.self || source_ == Address{})
+    source_ = next_peer(context_, ledger_.shard(), source_);
+  context_.send(source_, Pull{ledger_.shard(), from, limit_bytes});
+  asked_ = from;
+  ask_at_ = context_.env.now + doubled(kFirstTimeout, failures_ / 2, kMaxDoublings) + allowance_for(source_);
+  context_.wake_at(ask_at_);
+}
+
+}  // namespace metalog::storage

@@ -1,0 +1,46 @@
+// Gets what a replica lacks from its peers: the end of the log, and batches that are damaged. One request
+// is in flight at a time, which paces the work to what both ends can spare.
+#pragma once
+
+#include "server/storage/trim/reclaimer.h"
+
+namespace metalog::storage {
+
+// The peers of a replica, to be asked in turn.
+Address next_peer(const Context& context, ShardId shard, Address previous);
+
+class Puller {
+ public:
+  Puller(Context& context, Ledger& ledger, Reclaimer& reclaimer)
+      : context_(context), ledger_(ledger), reclaimer_(reclaimer) {}
+
+  void on_replicate(const Batch& batch);
+  // Returns the peer's base if this log ends below it, and so must start again from there.
+  std::optional<Landmark> on_pulled(Address from, const Pulled& pulled);
+  void poll();
+
+  // The first batch that awaits repair.
+  std::optional<Offset> damage() const;
+
+ private:
+  bool must_pause() const;
+  bool has_room(const Batch& batch) const;
+  bool behind();
+  Duration allowance_for(Address peer) const;
+  void rest();
+  void repair(const Batch& batch, Offset vouched);
+  void pull(Offset from, uint32_t limit_bytes);
+
+  Context& context_;
+  Ledger& ledger_;
+  Reclaimer& reclaimer_;
+  Claim announced_;  // The longest log that a primary has shown.
+  Offset seen_end_;
+  Time stalled_at_ = kNever;
+  Address source_{};
+  std::optional<Offset> asked_;
+  Time ask_at_{};
+  uint32_t failures_ = 0;
+};
+
+}  // namespace metalog::storage

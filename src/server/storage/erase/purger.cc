@@ -1,0 +1,94 @@
+#include "server/storage/erase/purger.h"
+
+#include <array>
+
+#include "common/actor/small_file.h"
+#include "server/storage/index/job.h"
+
+namespace metalog::storage {
+namespace {
+
+// A loop that has lost the count may have to discard its replicas, so there are two copies.
+constexpr std::array kNames = {"purged-a", "purged-b"};
+constexpr Duration kRetryDelay = 200ms;
+
+FileFormat format_of(ClusterId cluster) {
+  return {.magic = 0x4752504d /* "MPRG" */, .version = 1, .cluster = cluster};
+}
+
+}  // namespace
+
+Status save_purged(Disk& disk, ClusterId cluster, uint64_t erasures) {
+  for (const char* name : kNames) {
+    if (Status status = replace_small_file(disk, name, format_of(cluster), encoded(erasures)); !status)
+      return status;
+  }
+  return {};
+}
+
+Purger::Purger(Context& context) : context_(context) {
+  for (const char* name : kNames) {
+    const auto content = read_small_file(context.env.disk(), name, format_of(context.env.cluster));
+    if (content) context.purged = std::max(context.purged, decode<uint64_t>(*content).value_or(0));
+  }
+}
+
+void Purger::poll() {
+  const uint64_t ordered = context_.state().erasures().count();
+  // The sequencers were restored to an earlier point, and will give those numbers out again.
+  if (stage_ == Stage::kIdle && context_.purged > ordered) context_.purged = 0;
+  if (stage_ == Stage::kIdle && context_.purged < ordered) begin();
+  if (stage_ != Stage::kPurging) return;
+  if (!held_files_are_purged() || context_.log.is_sweeping() || context_.checkpoints_done < checkpoint_)
+    return;
+  if (context_.due(save_at_)) save();
+}
+
+// Erasures that come meanwhile wait for the next purge, which serves them all.
+void Purger::begin() {
+  const auto erasures = std::make_shared<const Erasures>(context_.state().erasures());
+  goal_ = erasures->count();
+  context_.log.start_sweep(
+      [erasures, cluster = context_.env.cluster](const Batch& batch, std::string& redacted) {
+        return Redactor(*erasures, cluster)(batch, redacted);
+      });
+  context_.held_disk.mark_all_stale();
+  // A replica that was discarded for missing erasures must not be back after a restart.
+  checkpoint_ = context_.checkpoints_wanted;
+  stage_ = Stage::kPurging;
+}
+
+// The replicas rewrite their stale files, and a file is removed after a checkpoint that doesn't name it.
+bool Purger::held_files_are_purged() {
+  if (!context_.held_disk.has_stale()) return true;
+  if (context_.held_disk.has_unused() && context_.checkpoints_done >= context_.checkpoints_wanted)
+    context_.request_checkpoint();
+  return false;
+}
+
+// The removals must be durable before the count is.
+void Purger::save() {
+  stage_ = Stage::kSaving;
+  Disk& disk = context_.env.disk();
+  tag_index::start_job(
+      disk,
+      [&disk, cluster = context_.env.cluster, goal = goal_] {
+        const Status synced = disk.sync_folder();
+        return synced ? save_purged(disk, cluster, goal) : synced;
+      },
+      [this](const Status& status) {
+        stage_ = status ? Stage::kIdle : Stage::kPurging;
+        save_at_ = status ? Time() : context_.env.now + kRetryDelay;
+        if (!status) return;
+        context_.live.clear();
+        context_.purged = goal_;
+      });
+}
+
+void Purger::describe(Health& health) const {
+  const uint64_t ordered = context_.state().erasures().count();
+  health.gauge("storage_unpurged_erasures", "Erasures whose data may still be on this disk.",
+               ordered - std::min(ordered, context_.purged));
+}
+
+}  // namespace metalog::storage

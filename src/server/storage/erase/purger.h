@@ -1,0 +1,37 @@
+// Takes erased data off this loop's disk, and remembers across boots how many erasures that has been done
+// for. Whatever is written after the loop has learned of an erasure is redacted already.
+#pragma once
+
+#include "server/storage/replica/context.h"
+
+namespace metalog::storage {
+
+// It blocks, and is durable on success.
+Status save_purged(Disk& disk, ClusterId cluster, uint64_t erasures);
+
+class Purger {
+ public:
+  // It blocks, and sets `context.purged`. A missing or damaged file vouches for nothing.
+  explicit Purger(Context& context);
+
+  // Whether the disk may have data of erasures that the metalog no longer lists, and so can't be purged.
+  bool has_missed_erasures() const { return context_.purged < context_.state().erasures().forgotten(); }
+  // Call it after the replicas' turn, when none has staged entries.
+  void poll();
+  void describe(Health& health) const;
+
+ private:
+  enum class Stage : uint8_t { kIdle, kPurging, kSaving };
+
+  void begin();
+  bool held_files_are_purged();
+  void save();
+
+  Context& context_;
+  Stage stage_ = Stage::kIdle;
+  uint64_t goal_ = 0;
+  uint64_t checkpoint_ = 0;
+  Time save_at_{};
+};
+
+}  // namespace metalog::storage

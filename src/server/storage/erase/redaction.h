@@ -1,0 +1,36 @@
+// Takes erased records' data out of entries. An entry keeps its size, its tags and its ID, so that every
+// position stays valid, and says itself that it is erased. See docs/protocol/erasing.md.
+#pragma once
+
+#include <string>
+
+#include "common/wire/batch.h"
+#include "server/ordering/erasures.h"
+#include "server/storage/replica/entry.h"
+
+namespace metalog::storage {
+
+// A view of the erasures, which must outlive it.
+class Redactor {
+ public:
+  Redactor(const Erasures& erasures, ClusterId cluster) : erasures_(erasures), cluster_(cluster) {}
+
+  // For a record or a link whose number is known.
+  bool is_erased(const Entry& entry, SeqNum seq) const {
+    return entry.erased ||
+           (seq <= erasures_.upto() && erasures_.covers(tag_key(cluster_, entry.record.tag), seq));
+  }
+
+  // As Log::Redactor.
+  bool operator()(const Batch& batch, std::string& redacted) const;
+  // The batch, or else its redacted form, whose entries are in `storage`.
+  Batch clean(Batch batch, std::string& storage) const;
+  // The same for whole frames that belong at this position of a held file.
+  Bytes clean_frames(Bytes frames, uint64_t position, std::string& storage) const;
+
+ private:
+  const Erasures& erasures_;
+  const ClusterId cluster_;
+};
+
+}  // namespace metalog::storage

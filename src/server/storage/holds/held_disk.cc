@@ -1,0 +1,221 @@
+#include "server/storage/holds/held_disk.h"
+
+#include <algorithm>
+#include <cerrno>
+#include <charconv>
+
+#include "server/storage/index/job.h"
+
+namespace metalog::storage {
+namespace {
+
+using tag_index::start_job;
+
+constexpr Bytes kPrefix = "held-";
+// A tag's copies lie in a row, so one read mostly brings them all.
+constexpr uint64_t kLeastLoadBytes = 16 * kKiB;
+constexpr size_t kMaxLoading = 64;
+constexpr size_t kCacheBytes = 16 * kMiB;
+constexpr Duration kCrowdedLoadLifetime = 100ms;
+constexpr Duration kMeasureInterval = 1s;
+
+// Nothing if the bytes are lost. A file that is there and can't be opened may well be sound, so that fails.
+using Loaded = Result<std::optional<std::string>>;
+
+Loaded read_range(Disk& disk, uint64_t number, uint64_t position, uint64_t size_bytes) {
+  const auto file = disk.open(held_file_name(number), {});
+  if (!file && file.failure().error_number != ENOENT) return file.failure();
+  std::string bytes(size_bytes, '\0');
+  for (int attempt = 0; file && attempt < kReadAttempts; ++attempt) {
+    if ((*file)->read(position, bytes)) return std::optional(std::move(bytes));
+  }
+  return std::optional<std::string>();
+}
+
+Status write_range(Disk& disk, const HeldFileInfo& info, Bytes bytes, uint64_t spare_bytes) {
+  if (const auto free = disk.free_bytes(); free && *free < bytes.size() + spare_bytes)
+    return Failure{"the disk has no room", ENOSPC};
+  const bool first = info.size_bytes == 0;
+  const auto file = disk.open(held_file_name(info.number), {.create = first});
+  if (!file) return file.failure();
+  if (Status status = (*file)->write(info.size_bytes, bytes); !status) return status;
+  if (Status status = (*file)->sync(); !status) return status;
+  return first ? disk.sync_folder() : Status();
+}
+
+}  // namespace
+
+std::string held_file_name(uint64_t number) { return text(kPrefix, number); }
+
+HeldDisk::HeldDisk(Env& env, uint64_t capacity_bytes) : env_(env), capacity_bytes_(capacity_bytes) {
+  // Without a list, a purge would miss the unused files.
+  const auto names = env.disk().list();
+  if (!names) {
+    env.reboot(text("can't list the held files: ", names.failure().message));
+    return;
+  }
+  for (const std::string& name : *names) {
+    uint64_t number = 0;
+    if (!name.starts_with(kPrefix)) continue;
+    std::from_chars(name.data() + kPrefix.size(), name.data() + name.size(), number);
+    if (name == held_file_name(number)) files_[number];
+  }
+}
+
+void HeldDisk::track(const std::shared_ptr<const HeldFileInfo>& file) { files_[file->number] = file; }
+
+void HeldDisk::track_uncopied(const std::shared_ptr<const uint64_t>& bytes) {
+  std::erase_if(uncopied_, [](const auto& tracked) { return tracked.expired(); });
+  uncopied_.push_back(bytes);
+}
+
+uint64_t HeldDisk::uncopied_bytes() const {
+  uint64_t total = 0;
+  for (const auto& tracked : uncopied_) {
+    if (const auto bytes = tracked.lock()) total += *bytes;
+  }
+  return total;
+}
+
+Lookup HeldDisk::read(const HeldFileInfo& file, Location location, Bytes& bytes) {
+  const uint64_t end = location.position + location.size_bytes;
+  CHECK(end <= file.size_bytes);
+  if (const auto later = loads_.upper_bound({file.number, location.position, UINT64_MAX});
+      later != loads_.begin()) {
+    auto& [range, load] = *std::prev(later);
+    const auto [number, position, size_bytes] = range;
+    if (number == file.number && end <= position + size_bytes) {
+      if (load.state != Lookup::kDamaged) load.used_at = env_.now;
+      if (load.state == Lookup::kReady)
+        bytes = Bytes(load.bytes).substr(location.position - position, location.size_bytes);
+      return load.state;
+    }
+  }
+  const uint64_t load_end = std::clamp(location.position + kLeastLoadBytes, end, file.size_bytes);
+  if (loading_ < kMaxLoading) start_load({file.number, location.position, load_end - location.position});
+  return Lookup::kWait;
+}
+
+void HeldDisk::start_load(const Range& range) {
+  CHECK(loads_.try_emplace(range).second);
+  ++loading_;
+  start_job(
+      env_.disk(),
+      [disk = &env_.disk(), range] {
+        return std::optional(std::apply(std::bind_front(read_range, std::ref(*disk)), range));
+      },
+      [this, range](std::optional<Loaded> loaded) {
+        // All replicas may run out of descriptors at once, and would take their files for damaged.
+        if (!*loaded) return env_.reboot(text("can't open held records: ", loaded->failure().message));
+        std::optional<std::string>& bytes = **loaded;
+        Load& load = loads_.at(range);
+        load.state = bytes ? Lookup::kReady : Lookup::kDamaged;
+        load.used_at = env_.now;
+        if (bytes) load.bytes = std::move(*bytes);
+        loaded_bytes_ += load.bytes.size();
+        --loading_;
+        ++loads_finished_;
+      });
+}
+
+HeldDisk::Outcome HeldDisk::start_write(const std::shared_ptr<const HeldFileInfo>& file,
+                                        std::shared_ptr<const std::string> bytes, uint64_t spare_bytes) {
+  auto outcome = std::make_shared<std::optional<Status>>();
+  const size_t size_bytes = bytes->size();
+  start_job(
+      env_.disk(),
+      [disk = &env_.disk(), info = *file, bytes = std::move(bytes), spare_bytes] {
+        return write_range(*disk, info, *bytes, spare_bytes);
+      },
+      // Holding `file` keeps it from being removed, and then made again by this write.
+      [this, outcome, file, size_bytes](const Status& status) {
+        *outcome = status;
+        written_bytes_ += status ? size_bytes : 0;
+        measure_at_ = {};
+      });
+  return outcome;
+}
+
+bool HeldDisk::has_unused() const {
+  return std::ranges::any_of(files_, [](const auto& file) { return file.second.expired(); });
+}
+
+void HeldDisk::remove_unused(std::span<const uint64_t> checkpointed) {
+  std::erase_if(files_, [&](const auto& file) {
+    if (!file.second.expired() || std::ranges::count(checkpointed, file.first) > 0) return false;
+    start_removal(file.first);
+    return true;
+  });
+}
+
+void HeldDisk::start_removal(uint64_t number) {
+  removing_.insert(number);
+  start_job(
+      env_.disk(), [disk = &env_.disk(), number] { return disk->remove(held_file_name(number)); },
+      [this, number](const Status& status) {
+        measure_at_ = {};
+        removing_.erase(number);
+        if (status || status.failure().error_number == ENOENT) {
+          stale_.erase(number);
+        } else {
+          files_.try_emplace(number);  // It is tried again after the next checkpoint.
+        }
+      });
+}
+
+void HeldDisk::mark_all_stale() {
+  stale_ = removing_;
+  for (const auto& [number, file] : files_) stale_.insert(number);
+}
+
+uint64_t HeldDisk::sum(uint64_t HeldFileInfo::*field) const {
+  uint64_t total = 0;
+  for (const auto& [number, tracked] : files_) {
+    if (const auto file = tracked.lock()) total += (*file).*field;
+  }
+  return total;
+}
+
+uint64_t HeldDisk::live_bytes() const { return sum(&HeldFileInfo::live_bytes); }
+
+bool HeldDisk::is_crowded(uint64_t log_bytes) const {
+  const uint64_t room = free_bytes_ + log_bytes + sum(&HeldFileInfo::size_bytes);
+  return live_bytes() + uncopied_bytes() >
+         (capacity_bytes_ == 0 ? room : std::min(room, capacity_bytes_)) / 2;
+}
+
+void HeldDisk::drop_loads() {
+  const Duration lifetime = loaded_bytes_ > kCacheBytes ? kCrowdedLoadLifetime : kLoadLifetime;
+  std::erase_if(loads_, [&](const auto& item) {
+    const Load& load = item.second;
+    if (load.state == Lookup::kWait || env_.now < load.used_at + lifetime) return false;
+    loaded_bytes_ -= load.bytes.size();
+    return true;
+  });
+  drop_at_ = env_.now + kCrowdedLoadLifetime;
+}
+
+Time HeldDisk::measure() {
+  if (env_.now < measure_at_) return measure_at_;
+  start_job(
+      env_.disk(), [disk = &env_.disk()] { return std::optional(disk->free_bytes()); },
+      [this](const std::optional<Result<uint64_t>>& free) {
+        if (*free) free_bytes_ = std::min(**free, UINT64_MAX / 2);
+      });
+  return measure_at_ = env_.now + kMeasureInterval;
+}
+
+Time HeldDisk::poll() {
+  if (!loads_.empty() && env_.now >= drop_at_) drop_loads();
+  return std::min(loads_.empty() ? kNever : drop_at_,
+                  files_.empty() && uncopied_bytes() == 0 ? kNever : measure());
+}
+
+void HeldDisk::describe(Health& health) const {
+  health.gauge("storage_held_bytes", "Held records that trims have passed.", live_bytes());
+  health.gauge("storage_held_file_bytes", "Size of the files with those, and with released ones.",
+               sum(&HeldFileInfo::size_bytes));
+  health.counter("storage_held_written_bytes_total", "Bytes written to those files.", written_bytes_);
+}
+
+}  // namespace metalog::storage

@@ -1,0 +1,94 @@
+// The held files of one loop, as bytes: it reads and writes them off the loop, and removes those that are no
+// longer needed.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <span>
+
+#include "common/actor/actor.h"
+#include "common/actor/env.h"
+#include "server/storage/lookup.h"
+
+namespace metalog::storage {
+
+struct HeldFileInfo {
+  uint64_t number = 0;      // Zero until something is added.
+  uint64_t size_bytes = 0;  // That are durable and indexed. The file may be longer.
+  uint64_t live_bytes = 0;  // That were still needed when that was last counted.
+};
+
+std::string held_file_name(uint64_t number);
+
+class HeldDisk {
+ public:
+  using Outcome = std::shared_ptr<const std::optional<Status>>;
+  // A lookup that waits comes back for its loads whenever another has finished, so one that nobody has used
+  // for this long is not awaited.
+  static constexpr Duration kLoadLifetime = 2s;
+
+  // Blocks. `capacity_bytes` is as in LogOptions.
+  HeldDisk(Env& env, uint64_t capacity_bytes);
+
+  // A file isn't removed while its info is alive.
+  void track(const std::shared_ptr<const HeldFileInfo>& file);
+  // A replica's estimate of the held bytes that are still in its log. It counts while it is alive.
+  void track_uncopied(const std::shared_ptr<const uint64_t>& bytes);
+  // The bytes aren't checked, and stay until the next `poll`.
+  Lookup read(const HeldFileInfo& file, Location location, Bytes& bytes);
+  uint64_t loads_finished() const { return loads_finished_; }
+  // They are durable once the outcome is a success. It is ENOSPC if less than `spare_bytes` would stay free.
+  Outcome start_write(const std::shared_ptr<const HeldFileInfo>& file,
+                      std::shared_ptr<const std::string> bytes, uint64_t spare_bytes);
+
+  bool has_unused() const;
+  // Call it while no checkpoint is running, with the files that the last one names.
+  void remove_unused(std::span<const uint64_t> checkpointed);
+  // Every file that it has now stays stale until it has been removed.
+  void mark_all_stale();
+  bool is_stale(uint64_t number) const { return stale_.contains(number); }
+  bool has_stale() const { return !stale_.empty(); }
+
+  uint64_t live_bytes() const;
+  // As of a moment ago. Very large until something is held.
+  uint64_t free_bytes() const { return free_bytes_; }
+  // Whether held records, copied or not, take half of the room that they share with the log.
+  bool is_crowded(uint64_t log_bytes) const;
+
+  Time poll();
+  void describe(Health& health) const;
+
+ private:
+  struct Load {
+    Lookup state = Lookup::kWait;
+    std::string bytes;
+    Time used_at;
+  };
+  using Range = std::tuple<uint64_t, uint64_t, uint64_t>;  // A file's number, a position and a size.
+
+  uint64_t sum(uint64_t HeldFileInfo::*field) const;
+  void start_removal(uint64_t number);
+  void start_load(const Range& range);
+  void drop_loads();
+  uint64_t uncopied_bytes() const;
+  Time measure();
+
+  Env& env_;
+  const uint64_t capacity_bytes_;
+  std::map<uint64_t, std::weak_ptr<const HeldFileInfo>> files_;
+  std::set<uint64_t> removing_;
+  std::set<uint64_t> stale_;
+  std::vector<std::weak_ptr<const uint64_t>> uncopied_;
+  std::map<Range, Load> loads_;
+  size_t loaded_bytes_ = 0;
+  size_t loading_ = 0;
+  uint64_t loads_finished_ = 0;
+  Time drop_at_{};
+  uint64_t free_bytes_ = UINT64_MAX / 2;
+  Time measure_at_{};
+  uint64_t written_bytes_ = 0;
+};
+
+}  // namespace metalog::storage

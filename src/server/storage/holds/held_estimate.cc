@@ -1,0 +1,53 @@
+#include "server/storage/holds/held_estimate.h"
+
+#include <bit>
+
+namespace metalog::storage {
+namespace {
+
+// A loop's log has at least so many, which leaves an error of about 5% of it.
+constexpr uint64_t kSamples = 64;
+constexpr uint64_t kLeastSpacingBytes = 64 * kKiB;
+// Releases show in the estimate after this long.
+constexpr Duration kInterval = 2s;
+
+int spacing_bits(const Log& log) {
+  return std::countr_zero(std::bit_floor(std::max(log.stored_bytes() / kSamples, kLeastSpacingBytes)));
+}
+
+}  // namespace
+
+// A record is a sample if it covers a multiple of the spacing, and then stands for that much of the log.
+void sample_for_holds(const Log& log, Holds& holds, const TagKey& tag, SeqNum seq, Location location) {
+  const uint64_t end = location.position + location.size_bytes;
+  if (location.position / kLeastSpacingBytes == end / kLeastSpacingBytes) return;
+  const int bits = spacing_bits(log);
+  const uint64_t covered = (end >> bits) - (location.position >> bits);
+  if (covered > 0) holds.add_sample({tag, seq, covered << bits});
+}
+
+void HeldEstimate::poll() {
+  const Holds& holds = history_.holds();
+  if (!holds.any()) {
+    *bytes_ = 0;
+    return;
+  }
+  const uint64_t position = context_.log.end_position();
+  if (position < due_position_ && holds.carried() < due_carried_ && context_.env.now < due_time_) return;
+  std::vector<Sample> samples;
+  Lookup lookup = holds.samples(samples);
+  uint64_t bytes = 0;
+  // It goes on after a lookup that must wait, so that the next poll finds all of them loaded.
+  for (const auto& [tag, seq, size_bytes] : samples) {
+    Hold hold;
+    lookup = std::max(lookup, history_.hold(tag, hold));
+    bytes += hold.is_held() && seq >= hold.floor ? size_bytes : 0;
+  }
+  if (lookup != Lookup::kReady) return;
+  *bytes_ = bytes;
+  due_time_ = context_.env.now + kInterval;
+  due_position_ = position + (uint64_t{1} << spacing_bits(context_.log));
+  due_carried_ = holds.carried() + 1;
+}
+
+}  // namespace metalog::storage

@@ -1,0 +1,30 @@
+// Tells the loop about how much of one replica's log is held, and so will need room when a trim reaches it.
+// Looking every record's tag up would slow the hot path, so it goes by samples that are even in bytes.
+#pragma once
+
+#include "server/storage/reads/tag_history.h"
+
+namespace metalog::storage {
+
+// Call it for each tag of a record that settles.
+void sample_for_holds(const Log& log, Holds& holds, const TagKey& tag, SeqNum seq, Location location);
+
+class HeldEstimate {
+ public:
+  HeldEstimate(Context& context, const Ledger& ledger) : context_(context), history_(context, ledger) {
+    context.held_disk.track_uncopied(bytes_);
+  }
+
+  void poll();
+
+ private:
+  Context& context_;
+  TagHistory history_;
+  const std::shared_ptr<uint64_t> bytes_ = std::make_shared<uint64_t>();
+  // It counts again once any of these is reached.
+  Time due_time_{};
+  uint64_t due_position_ = 0;
+  SeqNum due_carried_;
+};
+
+}  // namespace metalog::storage

@@ -1,0 +1,218 @@
+#include "server/storage/holds/held_file.h"
+
+#include <bit>
+
+#include "common/wire/codec.h"
+
+namespace metalog::storage {
+namespace {
+
+constexpr size_t kMaxUnwrittenBytes = 2 * kMiB;
+constexpr uint64_t kPageBytes = 256 * kKiB;
+constexpr uint64_t kMaxFrameBytes = 2 * kMiB;
+constexpr size_t kSizeBytes = sizeof(uint32_t);
+
+struct CopyHeader {
+  SeqNum seq;
+  uint64_t time_ms = 0;
+  uint32_t id_hash = 0;
+};
+
+// On disk a u32 size of the whole frame comes first, and a u64 checksum last.
+struct Frame {
+  TagKey tag;
+  std::variant<CopyHeader, StoredHold> header;
+  Bytes content;
+};
+
+// A posting has room for one number, so a hold's fields stand under the sequence numbers 1, 2, 3...
+using Fields = std::array<uint64_t, sizeof(StoredHold) / sizeof(uint64_t)>;
+
+bool take_frame(Bytes& in, uint64_t position, Frame& frame) {
+  if (in.size() < kSizeBytes) return false;
+  const size_t size_bytes = load<uint32_t>(in.data());
+  if (size_bytes > in.size() || size_bytes < kSizeBytes + sizeof(uint64_t)) return false;
+  const Bytes checked = in.substr(0, size_bytes - sizeof(uint64_t));
+  if (load<uint64_t>(checked.end()) != hash64(checked, position)) return false;
+  in.remove_prefix(size_bytes);
+  Bytes body = checked.substr(kSizeBytes);
+  return take(body, frame) && body.empty();
+}
+
+// The size of the sound frames that `bytes` begins with.
+size_t sound_prefix(Bytes bytes, uint64_t position) {
+  size_t sound = 0;
+  Frame frame;
+  for (Bytes rest = bytes; take_frame(rest, position + sound, frame);) sound = bytes.size() - rest.size();
+  return sound;
+}
+
+}  // namespace
+
+bool are_sound_frames(Bytes frames, uint64_t position) {
+  return sound_prefix(frames, position) == frames.size();
+}
+
+void edit_copies(std::string& frames, uint64_t position,
+                 const std::function<void(SeqNum, std::span<char>)>& edit) {
+  Frame frame;
+  Bytes rest = frames;
+  for (size_t begin = 0; take_frame(rest, position + begin, frame); begin = frames.size() - rest.size()) {
+    const auto* copy = std::get_if<CopyHeader>(&frame.header);
+    if (copy == nullptr) continue;
+    const size_t checked_end = frames.size() - rest.size() - sizeof(uint64_t);
+    edit(copy->seq, {&frames[checked_end - frame.content.size()], frame.content.size()});
+    store(&frames[checked_end], hash64({&frames[begin], checked_end - begin}, position + begin));
+  }
+}
+
+HeldFile::HeldFile(Env& env, Index& index, HeldDisk& disk, ShardId shard, uint8_t generation,
+                   const HeldFileInfo& info)
+    : env_(env),
+      index_(index),
+      disk_(disk),
+      generation_(generation),
+      roster_(space_of(shard, generation == 0 ? HoldSpace::kRoster0 : HoldSpace::kRoster1)),
+      copies_(space_of(shard, generation == 0 ? HoldSpace::kCopies0 : HoldSpace::kCopies1)),
+      info_(std::make_shared<HeldFileInfo>(info)) {
+  if (info.number != 0) disk.track(info_);
+  if (empty()) drop_postings();
+}
+
+void HeldFile::drop_postings() {
+  index_.drop(roster_);
+  index_.drop(copies_);
+}
+
+Lookup HeldFile::find_hold(const TagKey& tag, StoredHold& hold, Location& frame) {
+  hold = {};
+  frame = {};
+  if (empty()) return Lookup::kReady;
+  Fields fields{};
+  const Lookup lookup = index_.find(roster_, tag, {.limit = fields.size()}, scratch_);
+  if (lookup != Lookup::kReady || scratch_.empty()) return lookup;
+  CHECK(scratch_.size() == fields.size());  // One turn adds them all, so a checkpoint has all or none.
+  std::ranges::transform(scratch_, fields.begin(), &Posting::time_ms);
+  hold = std::bit_cast<StoredHold>(fields);
+  frame = scratch_.front().location;
+  return lookup;
+}
+
+Lookup HeldFile::find_copies(const TagKey& tag, const PostingRange& range, std::vector<Posting>& found) {
+  return index_.find(copies_, tag, range, found);
+}
+
+Lookup HeldFile::find_id(const TagKey& tag, uint32_t id_hash, std::vector<Posting>& found) {
+  return index_.find_id(copies_, tag, id_hash, found);
+}
+
+Lookup HeldFile::tags(std::optional<TagKey>& cursor, std::vector<Marker>& found) {
+  return index_.markers(roster_, SeqNum(2), cursor, found);
+}
+
+Lookup HeldFile::note(Lookup lookup) {
+  damaged_ |= lookup == Lookup::kDamaged;
+  return lookup;
+}
+
+Lookup HeldFile::read(Location frame, Bytes& content) {
+  CHECK(is_copy(frame));
+  frame.position -= kCopyBit;
+  Bytes bytes;
+  if (const Lookup lookup = disk_.read(*info_, frame, bytes); lookup != Lookup::kReady) return note(lookup);
+  Frame taken;
+  if (!take_frame(bytes, frame.position, taken)) return note(Lookup::kDamaged);
+  content = taken.content;
+  return Lookup::kReady;
+}
+
+Lookup HeldFile::read_frames(uint64_t position, Bytes& frames) {
+  frames = {};
+  CHECK(position <= info_->size_bytes);
+  const uint64_t left = info_->size_bytes - position;
+  if (left == 0) return Lookup::kReady;
+  // The second size is for a frame that is larger than a page.
+  for (const uint64_t size_bytes : {kPageBytes, kMaxFrameBytes}) {
+    const Lookup lookup =
+        disk_.read(*info_, {position, static_cast<uint32_t>(std::min(left, size_bytes))}, frames);
+    if (lookup != Lookup::kReady) return note(lookup);
+    frames = frames.substr(0, sound_prefix(frames, position));
+    if (!frames.empty()) return lookup;
+  }
+  return note(Lookup::kDamaged);
+}
+
+// A number that is never used again keeps a late write or removal away from a newer file. It is taken with
+// the first bytes, so that a purge knows of those even before they are written.
+void HeldFile::take_number() {
+  if (info_->number != 0) return;
+  info_->number = env_.random.next() | 1;
+  disk_.track(info_);
+}
+
+void HeldFile::add_frame(const TagKey& tag, const auto& header, Bytes content) {
+  take_number();
+  const Frame frame{tag, header, content};
+  const size_t checked_bytes = kSizeBytes + encoded_size(frame);
+  const size_t size_bytes = checked_bytes + sizeof(uint64_t);
+  CHECK(size_bytes <= kMaxFrameBytes);
+  const uint64_t position = end();
+  unwritten_.resize(unwritten_.size() + size_bytes);
+  char* at = unwritten_.data() + unwritten_.size() - size_bytes;
+  store(at, static_cast<uint32_t>(size_bytes));
+  char* checksum = encode_at(at + kSizeBytes, frame);
+  store(checksum, hash64({at, checked_bytes}, position));
+}
+
+uint64_t HeldFile::add_copy(const TagKey& tag, const Posting& posting, Bytes entry) {
+  const uint64_t position = end();
+  add_frame(tag, CopyHeader{posting.seq, posting.time_ms, posting.id_hash}, entry);
+  return end() - position;
+}
+
+void HeldFile::add_hold(const TagKey& tag, const StoredHold& hold, Bytes name) { add_frame(tag, hold, name); }
+
+bool HeldFile::add_frames(Bytes frames) {
+  if (!are_sound_frames(frames, end())) return false;
+  if (!frames.empty()) take_number();
+  unwritten_ += frames;
+  return true;
+}
+
+bool HeldFile::congested() const { return unwritten_.size() > kMaxUnwrittenBytes || index_.congested(); }
+
+// A checkpoint may come at any time, so a posting is added only when what it points to is durable.
+void HeldFile::index_frames(Bytes frames) {
+  for (Frame frame; !frames.empty();) {
+    const size_t before = frames.size();
+    CHECK(take_frame(frames, info_->size_bytes, frame));
+    const Location location{kCopyBit + info_->size_bytes, static_cast<uint32_t>(before - frames.size())};
+    info_->size_bytes += location.size_bytes;
+    if (const auto* copy = std::get_if<CopyHeader>(&frame.header)) {
+      index_.add(copies_, frame.tag, {copy->seq, copy->time_ms, location, copy->id_hash});
+      continue;
+    }
+    SeqNum field;
+    for (const uint64_t value : std::bit_cast<Fields>(std::get<StoredHold>(frame.header))) {
+      index_.add(roster_, frame.tag, {++field, value, location});
+    }
+  }
+}
+
+Status HeldFile::poll(uint64_t spare_bytes, size_t least_bytes) {
+  if (writing_) {
+    if (!*outcome_) return {};
+    const auto written = std::exchange(writing_, nullptr);
+    if (!**outcome_) {
+      unwritten_.clear();
+      return **outcome_;
+    }
+    index_frames(*written);
+  }
+  if (unwritten_.size() < least_bytes) return {};
+  writing_ = std::make_shared<const std::string>(std::exchange(unwritten_, {}));
+  outcome_ = disk_.start_write(info_, writing_, spare_bytes);
+  return {};
+}
+
+}  // namespace metalog::storage

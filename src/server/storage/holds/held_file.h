@@ -1,0 +1,87 @@
+// One replica's copies of the held records that trims have passed, and those tags' holds: a file that only
+// grows, and its postings. See docs/formats/holds.md.
+#pragma once
+
+#include "server/storage/holds/held_disk.h"
+#include "server/storage/holds/hold.h"
+#include "server/storage/holds/spaces.h"
+
+namespace metalog::storage {
+
+// Tells a copy's location from one in the log.
+inline constexpr uint64_t kCopyBit = uint64_t{1} << 62;
+inline bool is_copy(Location location) { return (location.position & kCopyBit) != 0; }
+
+// Whether these are whole, sound frames that belong at this position of a held file.
+bool are_sound_frames(Bytes frames, uint64_t position);
+// Lets `edit` change the entry of each copy among such frames, and signs them anew.
+void edit_copies(std::string& frames, uint64_t position,
+                 const std::function<void(SeqNum, std::span<char>)>& edit);
+
+class HeldFile {
+ public:
+  static constexpr uint64_t kHoldFrameBytes = 128;  // With a name of usual length.
+  static constexpr uint64_t kIdFrameBytes = 53;     // A copy without its entry.
+
+  // `generation` is 0 or 1, and chooses the spaces. They must have exactly the postings of `info`.
+  HeldFile(Env& env, Index& index, HeldDisk& disk, ShardId shard, uint8_t generation,
+           const HeldFileInfo& info);
+
+  const HeldFileInfo& info() const { return *info_; }
+  bool empty() const { return info_->size_bytes == 0; }
+  uint8_t generation() const { return generation_; }
+  void set_live_bytes(uint64_t bytes) { info_->live_bytes = bytes; }
+  // A read has failed, or met a bad checksum.
+  bool damaged() const { return damaged_; }
+  // It may have data that has since been erased.
+  bool is_stale() const { return disk_.is_stale(info_->number); }
+  void note_lost() { damaged_ = true; }
+  // It is of no use afterwards.
+  void drop_postings();
+
+  // `frame` is where the tag's name is. Both are zero if the file doesn't have the tag.
+  Lookup find_hold(const TagKey& tag, StoredHold& hold, Location& frame);
+  // Announces that `find_hold` will follow shortly.
+  void prefetch_hold(const TagKey& tag) const { index_.prefetch(roster_, tag, {.limit = UINT32_MAX}); }
+  Lookup find_copies(const TagKey& tag, const PostingRange& range, std::vector<Posting>& found);
+  Lookup find_id(const TagKey& tag, uint32_t id_hash, std::vector<Posting>& found);
+  // As Index::markers.
+  Lookup tags(std::optional<TagKey>& cursor, std::vector<Marker>& found);
+  // A copy's entry, or a hold's name. The bytes stay until the turn ends.
+  Lookup read(Location frame, Bytes& content);
+  // Some whole frames from `position` on, which must be where one begins.
+  Lookup read_frames(uint64_t position, Bytes& frames);
+
+  // What is added can be found once it is durable. The first returns the size of its frame.
+  uint64_t add_copy(const TagKey& tag, const Posting& posting, Bytes entry);
+  void add_hold(const TagKey& tag, const StoredHold& hold, Bytes name);
+  // Another replica's, which belong at `end`. False if they aren't sound.
+  [[nodiscard]] bool add_frames(Bytes frames);
+  uint64_t end() const { return info_->size_bytes + (writing_ ? writing_->size() : 0) + unwritten_.size(); }
+  bool congested() const;
+  bool flushed() const { return end() == info_->size_bytes; }
+  // Writes what was added, once that is at least `least_bytes`. If it fails, all that isn't durable is
+  // dropped.
+  Status poll(uint64_t spare_bytes, size_t least_bytes = 1);
+
+ private:
+  void add_frame(const TagKey& tag, const auto& header, Bytes content);
+  void take_number();
+  void index_frames(Bytes frames);
+  Lookup note(Lookup lookup);
+
+  Env& env_;
+  Index& index_;
+  HeldDisk& disk_;
+  const uint8_t generation_;
+  const ShardId roster_;
+  const ShardId copies_;
+  const std::shared_ptr<HeldFileInfo> info_;
+  std::string unwritten_;
+  std::shared_ptr<const std::string> writing_;
+  HeldDisk::Outcome outcome_;
+  bool damaged_ = false;
+  std::vector<Posting> scratch_;
+};
+
+}  // namespace metalog::storage

@@ -1,0 +1,13 @@
+// Answers a fetch for the list of a shard's held tags.
+#pragma once
+
+#include "common/wire/shard.h"
+#include "server/storage/reads/tag_history.h"
+
+namespace metalog::storage {
+
+// `fetch.tag` is the cursor, and `fetch.id` the prefix. Puts a wire::HeldPage in `page`, whose cursor is a
+// TagKey.
+Lookup list_held(const Context& context, TagHistory& history, const wire::Fetch& fetch, Buffer& page);
+
+}  // namespace metalog::storage

@@ -1,0 +1,84 @@
+#include "server/storage/holds/hold_changes.h"
+
+namespace metalog::storage {
+
+using wire::HoldChange;
+
+bool HoldChanges::add(const HoldEntry& entry, const Extent& at) {
+  const bool has_record = entry.change == HoldChange::kHold || entry.change == HoldChange::kRelease;
+  if (!has_record && !is_command(entry.change)) return false;
+  if (has_record) context_.index.prefetch(space_of(shard_, HoldSpace::kEvents), entry.tag, 0);
+  (has_record ? with_records_ : commands_).push_back({entry, at.length, at.records});
+  return true;
+}
+
+bool HoldChanges::add_trim_points(Bytes packed, Ordinal settled) {
+  while (!logged_points_.empty() && logged_points_.front().end <= settled) logged_points_.pop_front();
+  for (TrimPoint point; !packed.empty();) {
+    if (!take(packed, point)) return false;
+    if (logged_points_.empty() || logged_points_.back().end < point.end) logged_points_.push_back(point);
+  }
+  return true;
+}
+
+void HoldChanges::add_forgetting(const Forgetting& forgetting) {
+  logged_forgetting_ = forgetting.before;
+  for (Change& change : with_records_) {
+    if (change.entry.change == HoldChange::kHold && change.entry.known_forgetting < forgetting.before)
+      change.forgettings.push_back(forgetting);
+  }
+}
+
+std::span<const Forgetting> HoldChanges::forgettings_after(SeqNum forgotten_before) const {
+  const std::vector<Forgetting>& all = context_.state().trims().forgettings;
+  return {std::ranges::upper_bound(all, forgotten_before, {}, &Forgetting::before), all.end()};
+}
+
+void HoldChanges::truncate(Offset end) {
+  logged_forgetting_ = {};
+  for (auto* changes : {&with_records_, &commands_}) {
+    while (!changes->empty() && changes->back().offset >= end) changes->pop_back();
+  }
+}
+
+void HoldChanges::settle_some(const Extent& end, const Streak* streak) {
+  for (; !with_records_.empty() && with_records_.front().offset < end.length; with_records_.pop_front()) {
+    Change& change = with_records_.front();
+    if (change.record >= end.records) continue;  // No primary writes one without its record.
+    const SeqNum seq = streak->seq_of(change.record);
+    change.entry.change == HoldChange::kHold ? settle_hold(change, seq)
+                                             : holds_.add_release(change.entry.tag, seq);
+  }
+  for (; !commands_.empty() && commands_.front().offset < end.length; commands_.pop_front()) {
+    const HoldEntry& command = commands_.front().entry;
+    command.change == HoldChange::kEnd ? holds_.add_end(command.tag, command.seq, command.point)
+                                       : holds_.add_give_up(command.tag, command.seq, command.point);
+  }
+}
+
+// A trim may come between the primary's ruling and the cut, and a reader may have seen it. So what counts is
+// how things stood at the cut.
+void HoldChanges::settle_hold(Change& change, SeqNum seq) {
+  const auto logged = std::ranges::upper_bound(logged_points_, change.record, {}, &TrimPoint::end);
+  const TrimPoint cut =
+      logged != logged_points_.end() ? *logged : context_.state().trim_point_of(shard_, change.record);
+  const auto& [kind, tag, last, forgotten_before, known_forgetting] = change.entry;
+  std::vector<Forgetting>& crossed = change.forgettings;
+  std::ranges::copy(forgettings_after(known_forgetting), std::back_inserter(crossed));
+  std::erase_if(crossed, [&](const Forgetting& forgetting) { return forgetting.at >= seq; });
+  holds_.add_hold(tag, seq, cut.before, forgotten_before, last >= cut.before, crossed);
+}
+
+Offset HoldChanges::first_command(const TagKey& tag, Offset end) const {
+  for (const Change& command : commands_) {
+    if (command.entry.tag == tag) return std::min(command.offset, end);
+  }
+  return end;
+}
+
+bool HoldChanges::has_change(const TagKey& tag) const {
+  return first_command(tag) != Offset::max() ||
+         std::ranges::any_of(with_records_, [&](const Change& change) { return change.entry.tag == tag; });
+}
+
+}  // namespace metalog::storage

@@ -1,0 +1,57 @@
+// The entries of a replica's log that change holds, from when they arrive until they settle.
+#pragma once
+
+#include <deque>
+#include <span>
+
+#include "server/storage/holds/holds.h"
+#include "server/storage/replica/context.h"
+#include "server/storage/replica/entry.h"
+
+namespace metalog::storage {
+
+class HoldChanges {
+ public:
+  HoldChanges(const Context& context, ShardId shard, Holds& holds)
+      : context_(context), shard_(shard), holds_(holds) {}
+
+  // `at` is the log's extent before the entry. False if it is malformed.
+  [[nodiscard]] bool add(const HoldEntry& entry, const Extent& at);
+  [[nodiscard]] bool add_trim_points(Bytes packed, Ordinal settled);
+  void add_forgetting(const Forgetting& forgetting);
+  // The metalog's forgettings that the log may lack.
+  std::span<const Forgetting> unlogged_forgettings() const { return forgettings_after(logged_forgetting_); }
+  // The entries from `end` on are dead.
+  void truncate(Offset end);
+  // A batch that ends here settles. `streak` numbers its records, if it has any.
+  void settle(const Extent& end, const Streak* streak) {
+    if (!with_records_.empty() || !commands_.empty()) settle_some(end, streak);
+  }
+
+  // The offset of the tag's first change that has no record, or `end`.
+  Offset first_command(const TagKey& tag, Offset end = Offset::max()) const;
+  bool has_change(const TagKey& tag) const;
+
+ private:
+  struct Change {
+    HoldEntry entry;
+    Offset offset;
+    Ordinal record;                       // The next one in the log.
+    std::vector<Forgetting> forgettings;  // Those in the log that a hold's ruling didn't know.
+  };
+
+  std::span<const Forgetting> forgettings_after(SeqNum forgotten_before) const;
+  void settle_some(const Extent& end, const Streak* streak);
+  void settle_hold(Change& change, SeqNum seq);
+
+  const Context& context_;
+  const ShardId shard_;
+  Holds& holds_;
+  std::deque<Change> with_records_;
+  std::deque<Change> commands_;
+  std::deque<TrimPoint>
+      logged_points_;         // For records that were ordered too long ago for the metalog to tell.
+  SeqNum logged_forgetting_;  // The log has all that reach no further.
+};
+
+}  // namespace metalog::storage

@@ -1,0 +1,106 @@
+// What one replica knows of its tags' holds. The held file has all that is held below the *carried* point,
+// and the index has the events from there on.
+#pragma once
+
+#include <span>
+
+#include "server/storage/holds/held_file.h"
+
+namespace metalog::storage {
+
+// What goes with a held file, into a checkpoint and to a peer.
+struct HoldPoints {
+  SeqNum carried{1};
+  Offset carried_length;  // The file reflects the log's entries below this.
+  SeqNum decided{1};      // It leaves out what this trim point has taken.
+  SeqNum newest_event;
+  SeqNum newest_command;
+  // An append dated below this may be an attempt of a call that found a held record whose ID is gone.
+  SeqNum ids_lost_before;
+};
+
+struct SavedHolds {
+  HoldPoints points;
+  uint8_t generation = 0;
+  HeldFileInfo file;
+};
+
+// The forgettings that were ordered while the hold that began at `floor` was on its way. Each has made the
+// tag new, unless that had a record from `floor` on by then.
+struct Crossing {
+  SeqNum floor;
+  std::vector<Forgetting> forgettings;
+};
+
+struct ListedTag {
+  TagKey tag;
+  bool is_stored = false;  // The file has a hold for it, in use or not.
+};
+
+// A tag of one record, which stands for so many bytes of the log.
+struct Sample {
+  TagKey tag;
+  SeqNum seq;
+  uint64_t size_bytes = 0;
+};
+
+class Holds {
+ public:
+  Holds(Env& env, Index& index, HeldDisk& disk, ShardId shard, const SavedHolds& saved);
+  SavedHolds save() const { return {points_, file_->generation(), file_->info()}; }
+
+  // If not, no tag has a hold that keeps anything.
+  bool any() const { return points_.newest_event >= points_.carried || !file_->empty(); }
+  const HoldPoints& points() const { return points_; }
+  SeqNum carried() const { return points_.carried; }
+  HeldFile& file() const { return *file_; }
+
+  // These take settled entries, in the log's order. `has_older`: the tag may have records from
+  // `trimmed_before` on that are older than `seq`. `crossed` were ordered between the ruling and the cut.
+  void add_hold(const TagKey& tag, SeqNum seq, SeqNum trimmed_before, SeqNum forgotten_before, bool has_older,
+                std::span<const Forgetting> crossed);
+  void add_release(const TagKey& tag, SeqNum seq);
+  // Those without a record. `trimmed_before` is what the primary knew.
+  void add_end(const TagKey& tag, SeqNum last, SeqNum trimmed_before);
+  void add_give_up(const TagKey& tag, SeqNum before, SeqNum trimmed_before);
+
+  void add_sample(const Sample& sample);
+  // Those from the carried point on.
+  Lookup samples(std::vector<Sample>& found) const;
+
+  // Brings `hold`, which is what the file has, up to date, except for what `crossing` then says.
+  Lookup add_events(const TagKey& tag, SeqNum trimmed_before, Hold& hold, Crossing& crossing) const;
+  // Announces that `add_events` will follow shortly.
+  void prefetch_events(const TagKey& tag) const;
+  // A page of the tags that the file has, or that have an event below `before`. Advances `cursor`, or resets
+  // it after the last page.
+  Lookup tags(SeqNum before, std::optional<TagKey>& cursor, std::vector<ListedTag>& found) const;
+
+  // A pass over the tags begins. Appends dated below `ids_from` need no IDs from now on.
+  void begin_carrying(SeqNum before, SeqNum decided, SeqNum ids_from);
+  // The file has all that is held below `before`, as of the log's entries below `length`.
+  void end_carrying(SeqNum before, Offset length);
+  // Only while there is no hold, and none that has yet to settle can reach below `before`.
+  void skip_to(SeqNum before, Offset length);
+  // An empty one, to take the place of the present one.
+  std::unique_ptr<HeldFile> next_file() const;
+  void replace_file(std::unique_ptr<HeldFile> next);
+
+ private:
+  void add_command(const TagKey& key, SeqNum value, SeqNum trimmed_before);
+  Lookup find_crossing(const TagKey& tag, const Posting& hold, Crossing& crossing) const;
+  Lookup find_events(HoldSpace space, const TagKey& key, std::vector<Posting>& found) const;
+
+  Env& env_;
+  Index& index_;
+  HeldDisk& disk_;
+  const ShardId shard_;
+  HoldPoints points_;
+  SeqNum carrying_;  // Where a pass under way will put the carried point.
+  std::unique_ptr<HeldFile> file_;
+  mutable std::vector<Posting> events_;
+  mutable std::vector<Posting> ends_;
+  mutable std::vector<Posting> give_ups_;
+};
+
+}  // namespace metalog::storage

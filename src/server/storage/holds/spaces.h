@@ -1,0 +1,29 @@
+// Holds are indexed like records. Each shard has further spaces in the index for them, which the index takes
+// for shards of their own, so they are trimmed and dropped apart from the records' postings.
+#pragma once
+
+#include "server/storage/index/index.h"
+
+namespace metalog::storage {
+
+// The last four are those of the held file, and of the next one while that is written.
+enum class HoldSpace : uint8_t { kEvents, kCommands, kRoster0, kCopies0, kRoster1, kCopies1, kCount };
+
+// Stored in the index. It lies above every shard.
+inline constexpr size_t kFirstHoldSpace = 4096;
+
+inline ShardId space_of(ShardId shard, HoldSpace space) {
+  CHECK(shard < kFirstHoldSpace);
+  return static_cast<ShardId>(kFirstHoldSpace + shard * static_cast<size_t>(HoldSpace::kCount) +
+                              static_cast<size_t>(space));
+}
+
+// Drops the shard's postings, and all that is indexed of its holds.
+inline void drop_from_index(Index& index, ShardId shard) {
+  index.drop(shard);
+  for (uint8_t space = 0; space < static_cast<uint8_t>(HoldSpace::kCount); ++space) {
+    index.drop(space_of(shard, HoldSpace{space}));
+  }
+}
+
+}  // namespace metalog::storage

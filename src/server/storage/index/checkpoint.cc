@@ -1,0 +1,105 @@
+#include "server/storage/index/checkpoint.h"
+
+#include <cerrno>
+#include <charconv>
+
+#include "common/actor/small_file.h"
+#include "common/wire/codec.h"
+
+namespace metalog::tag_index {
+namespace {
+
+constexpr const char* kManifestName = "index.manifest";
+constexpr uint32_t kManifestMagic = 0x4d494c4d;  // "MLIM"
+
+struct Manifest {
+  Checkpoint checkpoint;
+  std::vector<RunInfo> runs;
+};
+
+FileFormat manifest_format(ClusterId cluster) { return {kManifestMagic, kFormatVersion, cluster}; }
+
+bool consistent(const Checkpoint& checkpoint) {
+  return std::ranges::is_sorted(checkpoint.shards, {}, &Checkpoint::Shard::space) &&
+         std::ranges::all_of(checkpoint.shards, [&](const Checkpoint::Shard& shard) {
+           return shard.trims < checkpoint.trims.size() && shard.space != 0 &&
+                  shard.space <= checkpoint.last_space;
+         });
+}
+
+Result<Recovered> open_files(Env& env) {
+  const auto content = read_small_file(env.disk(), kManifestName, manifest_format(env.cluster));
+  if (!content && content.failure().error_number == ENOENT) return Recovered{};
+  if (!content) return content.failure();
+  auto manifest = decode<Manifest>(*content);
+  if (!manifest || !consistent(manifest->checkpoint))
+    return Failure{text(kManifestName, " is damaged"), EBADMSG};
+
+  Recovered recovered{std::move(manifest->checkpoint)};
+  for (const RunInfo& info : manifest->runs) {
+    auto run = Run::open(env.disk(), env.cluster, info);
+    if (!run) return run.failure();
+    recovered.runs.push_back(*run);
+  }
+  return recovered;
+}
+
+// Anything else, such as too many open files, says nothing against the files.
+bool is_damage(const Failure& failure) {
+  const int error = failure.error_number;
+  return error == EBADMSG || error == ENOENT || error == EIO || error == ENODATA;
+}
+
+Status remove_strays(Disk& disk, Recovered& recovered) {
+  const auto names = disk.list();
+  if (!names) return names.failure();
+  for (const std::string& name : *names) {
+    uint64_t number = 0;
+    if (!name.starts_with(kRunPrefix)) continue;
+    std::from_chars(name.data() + kRunPrefix.size(), name.data() + name.size(), number);
+    if (name != run_name(number)) continue;
+    recovered.last_number = std::max(recovered.last_number, number);
+    if (std::ranges::any_of(recovered.runs, [&](const auto& run) { return run->info.number == number; }))
+      continue;
+    if (Status status = disk.remove(name); !status) return status;
+  }
+  return {};
+}
+
+}  // namespace
+
+const Trims* Checkpoint::trims_of(Space space) const {
+  const auto shard = std::ranges::lower_bound(shards, space, {}, &Shard::space);
+  return shard == shards.end() || shard->space != space ? nullptr : &trims[shard->trims];
+}
+
+Result<Recovered> recover(Env& env) {
+  // The last boot may have renamed a manifest into place and died. It must not be undone once it is used.
+  if (Status status = env.disk().sync_folder(); !status) return status.failure();
+  Result<Recovered> recovered = open_files(env);
+  if (!recovered) {
+    if (!is_damage(recovered.failure())) return recovered;
+    env.log(Severity::kWarning, text("the index starts empty: ", recovered.failure().message));
+    if (Status status = remove_manifest(env.disk()); !status) return status.failure();
+    recovered = Recovered{};
+  }
+  if (Status status = remove_strays(env.disk(), *recovered); !status) return status.failure();
+  return recovered;
+}
+
+Status write_manifest(Disk& disk, ClusterId cluster, const Checkpoint& checkpoint,
+                      const std::vector<RunInfo>& runs) {
+  // Otherwise a power loss could keep the manifest and lose the name of a new run.
+  if (Status status = disk.sync_folder(); !status) return status;
+  return replace_small_file(disk, kManifestName, manifest_format(cluster),
+                            encoded(checkpoint) + encoded(runs));
+}
+
+Status remove_manifest(Disk& disk) {
+  if (Status status = disk.remove(kManifestName); !status && status.failure().error_number != ENOENT) {
+    return status;
+  }
+  return disk.sync_folder();
+}
+
+}  // namespace metalog::tag_index

@@ -1,0 +1,43 @@
+// The manifest: the one file that says which runs make up the index, and for which checkpoint.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "server/ordering/trims.h"
+#include "server/storage/index/run.h"
+
+namespace metalog::tag_index {
+
+struct Checkpoint {
+  struct Shard {
+    ShardId id = 0;
+    Space space = 0;
+    uint32_t trims = 0;  // An index into the list: most shards share theirs, and they can be long.
+  };
+
+  // What may be reclaimed of the space. Null if it has been dropped.
+  const Trims* trims_of(Space space) const;
+
+  std::string state;
+  Space last_space = 0;
+  std::vector<Shard> shards;  // By space.
+  std::vector<Trims> trims;
+};
+
+// What a start finds.
+struct Recovered {
+  Checkpoint checkpoint;
+  Runs runs;
+  uint64_t last_number = 0;  // Of any run's name.
+};
+
+// These block.
+// Removes the files that the manifest doesn't name, and all of them if they are damaged.
+Result<Recovered> recover(Env& env);
+// The runs are synced. After a failure, a restart may find this manifest or the one before.
+Status write_manifest(Disk& disk, ClusterId cluster, const Checkpoint& checkpoint,
+                      const std::vector<RunInfo>& runs);
+Status remove_manifest(Disk& disk);
+
+}  // namespace metalog::tag_index

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "server/storage/index/checkpoint.h"
+#include "server/storage/index/recent.h"
+#include "server/storage/index/run_writer.h"
+
+namespace metalog::tag_index {
+
+// Sorts a slice of a table into a run, without the dropped shards. It blocks. Null if nothing is left.
+Result<std::shared_ptr<Run>> flush(const Slice& slice, const Checkpoint& checkpoint, const RunTarget& target);
+
+}  // namespace metalog::tag_index

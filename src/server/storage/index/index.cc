@@ -1,0 +1,253 @@
+#include "server/storage/index/index.h"
+
+#include "server/storage/index/prefetcher.h"
+#include "server/storage/index/run_set.h"
+#include "server/storage/index/search.h"
+
+namespace metalog {
+namespace tag_index {
+namespace {
+
+struct Shard : ShardView {
+  std::shared_ptr<const Trims> trims;
+};
+
+struct Frozen {
+  Checkpoint checkpoint;
+  std::vector<Slice> slices;
+};
+
+class FileIndex final : public Index {
+ public:
+  FileIndex(Env& env, const IndexOptions& options, Recovered recovered)
+      : recent_(env.disk(), options.table_postings),
+        files_(env, options.table_postings, std::move(recovered)),
+        cache_(options.cache_bytes, [this](const Failure& damage) { files_.fail(damage); }),
+        search_(recent_, cache_) {
+    restore_shards(files_.durable());
+    rebuild_views();
+  }
+
+  void add(ShardId id, const TagKey& tag, const Posting& posting) override {
+    Shard& shard = enter(id);
+    shard.min_unfrozen = std::min(shard.min_unfrozen, posting.seq);
+    prefetcher_.before_add();
+    recent_.add(shard.space, tag, posting);
+  }
+
+  void drop(ShardId id) override {
+    if (known(id)) shards_[id] = {};
+  }
+
+  void reclaim(ShardId id, const Trims& trims) override {
+    Shard& shard = enter(id);
+    // What an earlier call allowed may be gone already.
+    if (trims.before < shard.trims->before) return;
+    if (trims != *last_trims_) last_trims_ = std::make_shared<Trims>(trims);
+    shard.trims = last_trims_;
+  }
+
+  const Trims& reclaimed(ShardId id) const override { return known(id) ? *shards_[id].trims : *no_trims_; }
+
+  Lookup find(ShardId id, const TagKey& tag, const PostingRange& range,
+              std::vector<Posting>& found) override {
+    prefetcher_.before_find();
+    return look_up(id, found, [&](const Shard& shard) { return search_.find(shard, tag, range, found); });
+  }
+
+  Lookup find_id(ShardId id, const TagKey& tag, uint32_t id_hash, std::vector<Posting>& found) override {
+    prefetcher_.before_find_id();
+    return look_up(id, found,
+                   [&](const Shard& shard) { return search_.find_id(shard, tag, id_hash, found); });
+  }
+
+  Lookup markers(ShardId id, SeqNum before, std::optional<TagKey>& cursor,
+                 std::vector<Marker>& found) override {
+    if (!known(id)) cursor.reset();
+    return look_up(id, found, [&](const Shard& shard) {
+      // Until these postings are in a run, every page has to go through the tables.
+      if (cursor && shard.min_unfrozen < before) markers_unsorted_ = true;
+      return search_.markers(shard, before, cursor, found);
+    });
+  }
+
+  void prefetch(ShardId id, const TagKey& tag, uint32_t id_hash) const override {
+    if (known(id)) prefetcher_.wish_tag(shards_[id].space, tag, id_hash);
+  }
+
+  void prefetch(ShardId id, const TagKey& tag, const PostingRange& range) const override {
+    if (known(id)) prefetcher_.wish_range(shards_[id].space, tag, range);
+  }
+
+  void on_upcoming(std::function<void(Location)> upcoming) override {
+    prefetcher_.on_upcoming(std::move(upcoming));
+  }
+
+  uint64_t loads_finished() const override { return cache_.loads_finished(); }
+
+  bool wants_checkpoint() const override {
+    return !checkpoint_running() && (markers_unsorted_ || recent_.wants_checkpoint());
+  }
+
+  bool checkpoint_running() const override { return frozen_.has_value() || files_.writing(); }
+
+  uint64_t unwritten_bytes() const override {
+    constexpr uint64_t kPostingBytes = 48;  // With a tag of its own.
+    return recent_.unwritten_postings() * kPostingBytes;
+  }
+
+  uint64_t marker_bytes() const override {
+    constexpr uint64_t kMarkerBytes = 26;
+    uint64_t markers = 0;
+    for (const auto& run : viewed_) {
+      for (const Part& part : run->parts) markers += part.stats.markers;
+    }
+    return markers * kMarkerBytes;
+  }
+
+  void freeze(std::string state) override {
+    CHECK(!checkpoint_running());
+    follow_files();  // The last checkpoint must be accounted for before the next is marked.
+    frozen_ = {snapshot(std::move(state)), recent_.freeze()};
+    for (Shard& shard : shards_) shard.min_unwritten = std::exchange(shard.min_unfrozen, SeqNum::max());
+    markers_unsorted_ = false;
+  }
+
+  // Later calls for the same checkpoint do nothing.
+  void persist() override {
+    if (!frozen_) return;
+    files_.write(std::move(frozen_->checkpoint), std::move(frozen_->slices));
+    frozen_.reset();
+  }
+
+  const std::string& checkpoint_state() const override { return files_.durable().state; }
+
+  bool congested() const override { return recent_.congested(); }
+
+  Time poll() override {
+    cache_.poll();
+    // Once the views have moved on, more runs can be removed or merged.
+    for (;;) {
+      const Time next = files_.poll(oldest_table());
+      if (!follow_files()) return next;
+    }
+  }
+
+  void describe(Health& health) const override {
+    files_.describe(health);
+    cache_.describe(health);
+    health.gauge("index_tables", "Tables of recent postings in memory.", recent_.tables().size());
+  }
+
+ private:
+  bool known(ShardId id) const { return id < shards_.size() && shards_[id].space != 0; }
+  uint64_t oldest_table() const { return recent_.tables().back().generation; }
+
+  Shard& enter(ShardId id) {
+    if (!known(id)) [[unlikely]] {
+      if (id >= shards_.size()) shards_.resize(id + 1);
+      shards_[id].space = ++last_space_;
+      shards_[id].trims = no_trims_;
+    }
+    return shards_[id];
+  }
+
+  template <class Found, class Ask>
+  Lookup look_up(ShardId id, std::vector<Found>& found, Ask ask) {
+    found.clear();
+    if (files_.failed()) return Lookup::kDamaged;
+    if (!known(id)) return Lookup::kReady;
+    cache_.begin_lookup();
+    if (ask(shards_[id])) return Lookup::kReady;
+    cache_.end_lookup();
+    found.clear();
+    return Lookup::kWait;
+  }
+
+  void restore_shards(const Checkpoint& checkpoint) {
+    std::vector<std::shared_ptr<const Trims>> trims;
+    for (const Trims& shared : checkpoint.trims) trims.push_back(std::make_shared<Trims>(shared));
+    for (const Checkpoint::Shard& stored : checkpoint.shards) {
+      Shard& shard = enter(stored.id);
+      shard.space = stored.space;
+      shard.trims = trims[stored.trims];
+    }
+    last_space_ = checkpoint.last_space;
+  }
+
+  Checkpoint snapshot(std::string state) const {
+    Checkpoint checkpoint{std::move(state), last_space_};
+    std::vector<const Trims*> listed;
+    for (size_t id = 0; id < shards_.size(); ++id) {
+      const Shard& shard = shards_[id];
+      if (shard.space == 0) continue;
+      const auto at = static_cast<uint32_t>(std::ranges::find(listed, shard.trims.get()) - listed.begin());
+      if (at == listed.size()) {
+        listed.push_back(shard.trims.get());
+        checkpoint.trims.push_back(*shard.trims);
+      }
+      checkpoint.shards.push_back({static_cast<ShardId>(id), shard.space, at});
+    }
+    std::ranges::sort(checkpoint.shards, {}, &Checkpoint::Shard::space);
+    return checkpoint;
+  }
+
+  // Tables and views change together, so a lookup never sees a posting leave one before it is in the other.
+  bool follow_files() {
+    if (std::exchange(seen_flushes_, files_.flushes()) != files_.flushes()) {
+      recent_.mark_written();
+      for (Shard& shard : shards_) shard.min_unwritten = SeqNum::max();
+    }
+    recent_.poll();
+    if (seen_version_ == files_.version() && seen_oldest_table_ == oldest_table()) return false;
+    rebuild_views();
+    return true;
+  }
+
+  void rebuild_views() {
+    seen_version_ = files_.version();
+    seen_oldest_table_ = oldest_table();
+    viewed_ = files_.runs();
+    for (Shard& shard : shards_) {
+      if (shard.space != 0) rebuild_view(shard);
+    }
+  }
+
+  void rebuild_view(Shard& shard) const {
+    shard.parts = parts_of(viewed_, shard.space);
+    shard.cold = shard.parts;
+    std::erase_if(shard.cold, [&](const Part* part) { return part->run->generation >= oldest_table(); });
+    std::ranges::stable_sort(shard.cold, std::greater(),
+                             [](const Part* part) { return part->stats.max_seq; });
+    shard.cold_max_seq = shard.cold.empty() ? SeqNum() : shard.cold.front()->stats.max_seq;
+  }
+
+  Recent recent_;
+  RunSet files_;
+  BlockCache cache_;
+  Search search_;
+  mutable Prefetcher prefetcher_{recent_};
+
+  std::vector<Shard> shards_;  // By ID.
+  Space last_space_ = 0;
+  const std::shared_ptr<const Trims> no_trims_ = std::make_shared<Trims>();
+  std::shared_ptr<const Trims> last_trims_ = no_trims_;
+  std::optional<Frozen> frozen_;
+  bool markers_unsorted_ = false;
+
+  Runs viewed_;  // Keeps alive what the views point to.
+  uint64_t seen_version_ = 0;
+  uint64_t seen_flushes_ = 0;
+  uint64_t seen_oldest_table_ = 0;
+};
+
+}  // namespace
+}  // namespace tag_index
+
+Result<std::unique_ptr<Index>> Index::open(Env& env, const IndexOptions& options) {
+  Result<tag_index::Recovered> recovered = tag_index::recover(env);
+  if (!recovered) return recovered.failure();
+  return std::unique_ptr<Index>(std::make_unique<tag_index::FileIndex>(env, options, std::move(*recovered)));
+}
+
+}  // namespace metalog

@@ -1,0 +1,99 @@
+// One loop's index of tags and request IDs. It holds only ordered records, by sequence number, so it never
+// rolls back. It lives on disk, with the newest postings and small summaries in memory.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "common/actor/actor.h"
+#include "common/actor/env.h"
+#include "common/wire/tag.h"
+#include "server/ordering/trims.h"
+#include "server/storage/lookup.h"
+
+namespace metalog {
+
+struct IndexOptions {
+  size_t table_postings = 1 << 20;  // How many gather in memory before they go to disk.
+  size_t cache_bytes = 32 * kMiB;
+};
+
+// One record of one tag. Of a trimmed posting, only `seq` means anything.
+struct Posting {
+  SeqNum seq;
+  uint64_t time_ms = 0;
+  Location location;
+  uint32_t id_hash = 0;  // Zero unless this is the record's home tag.
+};
+
+// At most `limit` postings in (after, upto]: rising from the low end, or falling from the high.
+struct PostingRange {
+  SeqNum after;
+  SeqNum upto = SeqNum::max();
+  size_t limit = 0;
+  bool backward = false;
+};
+
+struct Marker {
+  TagKey tag;
+  SeqNum seq;
+};
+
+class Index {
+ public:
+  // Blocks, briefly however much it holds. If its files are damaged it starts empty, with no checkpoint.
+  // Fails with EPROTO for another cluster's or version's files. If it finds damage later, it discards its
+  // files and calls Env::reboot.
+  static Result<std::unique_ptr<Index>> open(Env& env, const IndexOptions& options);
+  virtual ~Index() = default;
+
+  // Never reads the disk. A tag's postings come nearly in order: a link's may be late by any amount.
+  // The same sequence number may be added twice, and then counts once, with the later location.
+  // A posting with an empty location is a marker, and keeps no time.
+  virtual void add(ShardId shard, const TagKey& tag, const Posting& posting) = 0;
+  // Forgets all that was added for the shard so far, and what `reclaim` said of it.
+  virtual void drop(ShardId shard) = 0;
+  // Allows dropping each tag's postings below `trims.before`, except the newest, which is its marker, and
+  // markers that are `forgotten`. Lookups may still find either.
+  virtual void reclaim(ShardId shard, const Trims& trims) = 0;
+  // The most that `reclaim` has allowed, in this boot or an earlier one. Lookups find all the rest.
+  virtual const Trims& reclaimed(ShardId shard) const = 0;
+
+  // These replace the content of `found`. A new tag or a new request ID almost never waits.
+  virtual Lookup find(ShardId shard, const TagKey& tag, const PostingRange& range,
+                      std::vector<Posting>& found) = 0;
+  // The tag's postings with this hash, rising. A hash of zero finds nothing.
+  virtual Lookup find_id(ShardId shard, const TagKey& tag, uint32_t id_hash, std::vector<Posting>& found) = 0;
+  // A page of the shard's tags from `cursor` on, in key order, each with its newest posting below
+  // `before`, if it has one. Advances `cursor`, or resets it after the last page. A page may be empty.
+  virtual Lookup markers(ShardId shard, SeqNum before, std::optional<TagKey>& cursor,
+                         std::vector<Marker>& found) = 0;
+  // Announces that `add` or `find_id`, and that `find`, will follow shortly. They pay when given in batches.
+  virtual void prefetch(ShardId shard, const TagKey& tag, uint32_t id_hash) const = 0;
+  virtual void prefetch(ShardId shard, const TagKey& tag, const PostingRange& range) const = 0;
+  // Before an announced `find`, this is told of the records that it will probably lead to.
+  virtual void on_upcoming(std::function<void(Location)> upcoming) = 0;
+  virtual uint64_t loads_finished() const = 0;
+
+  // A checkpoint makes all that was added so far durable, together with the caller's own state. One runs
+  // at a time: `freeze` fixes its content, and `persist` lets it go to disk, once the log has what it
+  // points to.
+  virtual bool wants_checkpoint() const = 0;
+  virtual bool checkpoint_running() const = 0;
+  // About the most room that the postings need which are in no file yet.
+  virtual uint64_t unwritten_bytes() const = 0;
+  // About the room of the markers that merges have kept.
+  virtual uint64_t marker_bytes() const = 0;
+  virtual void freeze(std::string state) = 0;
+  virtual void persist() = 0;
+  // The state of the newest durable checkpoint. Empty if there is none.
+  virtual const std::string& checkpoint_state() const = 0;
+  // The disk is too far behind. Postings are still taken, but the caller should hold back.
+  virtual bool congested() const = 0;
+
+  virtual Time poll() = 0;
+  virtual void describe(Health& health) const = 0;
+};
+
+}  // namespace metalog

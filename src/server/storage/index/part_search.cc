@@ -1,0 +1,155 @@
+#include "server/storage/index/part_search.h"
+
+namespace metalog::tag_index {
+namespace {
+
+constexpr size_t kPageBlocks = 16;
+constexpr Place kEndOfPart{{UINT64_MAX, UINT64_MAX}, UINT64_MAX};
+
+// The stretches (sections or blocks) that may hold [low, high], given how many begin at or before each.
+class Stretches {
+ public:
+  Stretches(size_t upto_low, size_t upto_high, bool backward)
+      : begin_(std::max<size_t>(upto_low, 1) - 1), end_(std::max(upto_high, begin_)), backward_(backward) {}
+
+  size_t size() const { return end_ - begin_; }
+  size_t operator[](size_t step) const { return backward_ ? end_ - 1 - step : begin_ + step; }
+
+ private:
+  size_t begin_;
+  size_t end_;
+  bool backward_;
+};
+
+size_t blocks_upto(const Section& section, const Place& place) {
+  const std::vector<Signpost>& signposts = section.summary.signposts;
+  return std::ranges::upper_bound(signposts, place, {}, &Signpost::first) - signposts.begin();
+}
+
+template <class Use>
+void for_groups(Bytes block, const TagKey& tag, Use use) {
+  BlockReader reader(block);
+  for (Group group; reader.next(group) && group.tag <= tag;) {
+    if (group.tag == tag) use(group);
+  }
+}
+
+}  // namespace
+
+// Calls `visit(section, block)` for those that may hold [low, high], until it returns false. Sections
+// come with their summaries. False if it had to stop for one.
+template <class Visit>
+bool PartSearch::for_blocks(Part& part, const Place& low, const Place& high, bool backward, Visit visit) {
+  const Stretches sections(part.sections_upto(low), part.sections_upto(high), backward);
+  for (size_t i = 0; i < sections.size(); ++i) {
+    Section& section = part.sections[sections[i]];
+    if (!cache_.summary(*part.run, section)) return false;
+    const Stretches blocks(blocks_upto(section, low), blocks_upto(section, high), backward);
+    for (size_t j = 0; j < blocks.size(); ++j) {
+      if (!visit(section, blocks[j])) return true;
+    }
+  }
+  return true;
+}
+
+void PartSearch::take_range(Bytes block, const TagKey& tag, const PostingRange& range,
+                            std::vector<Posting>& found) {
+  const auto begin = std::ssize(found);
+  for_groups(block, tag, [&](const Group& group) {
+    if (group.kind != GroupKind::kById) group.decode(found);
+  });
+  const auto above = [&](SeqNum seq) {
+    return std::ranges::upper_bound(found.begin() + begin, found.end(), seq, {}, &Posting::seq);
+  };
+  found.erase(above(range.upto), found.end());
+  found.erase(found.begin() + begin, above(range.after));
+  if (range.backward) std::reverse(found.begin() + begin, found.end());
+}
+
+bool PartSearch::find(Part& part, const TagKey& tag, const PostingRange& range, std::vector<Posting>& found) {
+  const size_t begin = found.size();
+  size_t awaited = 0;  // A guess at what the missing blocks hold, so as to read them all at once.
+  const uint64_t hash = tag_hash(tag);
+  const auto visit = [&](const Section& section, size_t index) {
+    if (!section.summary.tags.may_hold(hash)) return true;
+    if (const std::string* block = cache_.block(*part.run, section, index)) {
+      take_range(*block, tag, range, found);
+    } else {
+      awaited += awaited == 0 ? 1 : section.summary.signposts[index].postings;
+    }
+    return found.size() - begin + awaited < range.limit;
+  };
+  const bool summarized = for_blocks(part, Place::of_seq(tag, range.after + 1),
+                                     Place::of_seq(tag, range.upto), range.backward, visit);
+  if (found.size() - begin > range.limit) found.resize(begin + range.limit);
+  return summarized && awaited == 0;
+}
+
+bool PartSearch::find_id(Part& part, const TagKey& tag, uint32_t id_hash, std::vector<Posting>& found) {
+  const uint64_t hash = tag_hash(tag);
+  const uint64_t request = request_hash(hash, id_hash);
+  // Nearly every search ends here, before it has touched a signpost.
+  const Place low = Place::of_id(tag, id_hash, false);
+  const Place high = Place::of_id(tag, id_hash, true);
+  const size_t sections = part.sections_upto(high);
+  if (sections == 0 || !part.sections[sections - 1].summary.ids.may_hold(request)) return true;
+
+  bool ready = true;
+  const auto use = [&](const Group& group) {
+    if (group.kind == GroupKind::kBySeq) return;
+    scratch_.clear();
+    group.decode(scratch_);
+    for (const Posting& posting : scratch_) {
+      if (posting.id_hash != id_hash) continue;
+      if (group.kind == GroupKind::kWhole) {
+        found.push_back(posting);
+      } else if (!find(part, tag, {posting.seq - 1, posting.seq, 1}, found)) {
+        ready = false;
+      }
+    }
+  };
+  const auto visit = [&](const Section& section, size_t index) {
+    if (!section.summary.tags.may_hold(hash) || !section.summary.ids.may_hold(request)) return true;
+    if (const std::string* block = cache_.block(*part.run, section, index)) {
+      for_groups(*block, tag, use);
+    } else {
+      ready = false;
+    }
+    return true;
+  };
+  return for_blocks(part, low, high, false, visit) && ready;
+}
+
+bool PartSearch::limit_page(Part& part, const TagKey& from, std::optional<TagKey>& end) {
+  size_t blocks = 0;
+  return for_blocks(part, Place::start_of(from), kEndOfPart, false,
+                    [&](const Section& section, size_t index) {
+                      if (blocks++ < kPageBlocks) return true;
+                      const TagKey& tag = section.summary.signposts[index].first.tag;
+                      if (!end || tag < *end) end = tag;
+                      return false;
+                    });
+}
+
+bool PartSearch::markers(Part& part, const TagKey& from, const std::optional<TagKey>& end, SeqNum before,
+                         std::vector<Marker>& found) {
+  bool ready = true;
+  const auto visit = [&](const Section& section, size_t index) {
+    const std::string* block = cache_.block(*part.run, section, index);
+    ready = ready && block != nullptr;
+    if (!ready) return true;
+    BlockReader reader(*block);
+    for (Group group; reader.next(group) && (!end || group.tag < *end);) {
+      if (group.tag < from || group.kind == GroupKind::kById) continue;
+      scratch_.clear();
+      group.decode(scratch_);
+      const auto kept = std::ranges::lower_bound(scratch_, before, {}, &Posting::seq);
+      if (kept != scratch_.begin()) found.push_back({group.tag, std::prev(kept)->seq});
+    }
+    return true;
+  };
+  return for_blocks(part, Place::start_of(from), end ? Place::start_of(*end) : kEndOfPart, false, visit) &&
+         ready;
+}
+
+}  // namespace metalog::tag_index

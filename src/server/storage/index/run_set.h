@@ -1,0 +1,94 @@
+// The index's files, and the jobs that keep them: flushes, merges, manifests and removals.
+//
+// `runs()` always holds exactly the postings of one checkpoint, less what that checkpoint allows to be
+// reclaimed. So it can be named in a manifest at any moment. A file goes only once a manifest without it
+// is durable.
+#pragma once
+
+#include "server/storage/index/checkpoint.h"
+#include "server/storage/index/merge.h"
+#include "server/storage/index/recent.h"
+#include "server/storage/index/scrubber.h"
+#include "server/storage/index/summary_loader.h"
+
+namespace metalog::tag_index {
+
+class RunSet {
+ public:
+  RunSet(Env& env, size_t table_postings, Recovered recovered);
+
+  const Runs& runs() const { return runs_; }
+  // These count the changes to `runs()`, and the checkpoints that have reached it.
+  uint64_t version() const { return version_; }
+  uint64_t flushes() const { return flushes_; }
+
+  // Makes a checkpoint durable, however many attempts that takes. One at a time.
+  void write(Checkpoint checkpoint, std::vector<Slice> slices);
+  bool writing() const { return flush_ != nullptr || current_ != durable_; }
+  const Checkpoint& durable() const { return *durable_; }
+
+  // Discards the files, and then reboots.
+  void fail(const Failure& damage);
+  bool failed() const { return !damage_.empty(); }
+
+  // `oldest_table` is the generation from which tables are still in memory.
+  Time poll(uint64_t oldest_table);
+  void describe(Health& health) const;
+
+ private:
+  struct Flush {
+    std::shared_ptr<const Checkpoint> checkpoint;
+    std::vector<Slice> slices;  // Those still to write.
+    Runs runs;
+  };
+  struct Merging {
+    std::shared_ptr<Merge> merge;
+    uint64_t postings = 0;
+  };
+
+  Time start_jobs();
+  void start_loading();
+  void start_flush();
+  void adopt_flush();
+  void start_manifest();
+  void start_removal();
+  void start_discard();
+  void plan();
+  void start_merge_step();
+  void end_merge();
+  void replace(const Runs& old, std::shared_ptr<Run> merged);
+  void retry_later(const char* work, const Failure& failure);
+  RunTarget new_target();
+
+  Env& env_;
+  const size_t table_postings_;
+  uint64_t last_number_;
+  Runs runs_;
+  uint64_t version_ = 0;
+  uint64_t flushes_ = 0;
+  std::shared_ptr<const Checkpoint> current_;  // What `runs_` holds.
+  std::shared_ptr<const Checkpoint> durable_;
+  uint64_t durable_version_ = 0;
+
+  SummaryLoader loader_;
+  Scrubber scrubber_{env_, [this](const Failure& damage) { fail(damage); }};
+  std::unique_ptr<Flush> flush_;
+  std::vector<Merging> merges_;  // Each is smaller than the one before. Only the last runs.
+  Runs replaced_;                // A manifest may still name these,
+  Runs unnamed_;                 // and a lookup or a merge may still use these.
+  uint64_t oldest_table_ = 1;
+  Time plan_at_{};
+  Time retry_at_{};  // For flushes and manifests.
+  std::string trouble_;
+  std::string damage_;
+
+  bool loading_ = false;
+  bool flushing_ = false;
+  bool committing_ = false;
+  bool stepping_ = false;
+
+  uint64_t flushed_bytes_ = 0;
+  uint64_t merged_bytes_ = 0;
+};
+
+}  // namespace metalog::tag_index

@@ -1,0 +1,184 @@
+#include "server/storage/index/run_writer.h"
+
+#include "common/wire/codec.h"
+
+namespace metalog::tag_index {
+namespace {
+
+// The log's next sync may have to wait for one such write.
+constexpr size_t kWriteBytes = 256 * kKiB;
+
+// At 16 bits a key, a filter is wrong about once in a thousand. Both filters share a budget for each
+// posting, which bounds memory. Tags come first, so IDs run short only where nearly every tag has one record.
+constexpr size_t kBitsPerKey = 16;
+constexpr size_t kBitsPerPosting = 17;
+constexpr size_t kLeastUsefulBitsPerKey = 4;
+
+size_t id_filter_bits(size_t postings, size_t tags, size_t ids) {
+  const size_t budget = postings * kBitsPerPosting;
+  const size_t bits = std::min(ids * kBitsPerKey, budget - std::min(budget, tags * kBitsPerKey));
+  return bits < ids * kLeastUsefulBitsPerKey ? 0 : std::max<size_t>(bits, 1);
+}
+
+}  // namespace
+
+RunWriter::RunWriter(const RunTarget& target) : target_(target), run_(std::make_shared<Run>()) {
+  run_->info = target.info;
+  encode(out_, run_format(target.cluster));
+  seal(out_, 0, 0);
+}
+
+void RunWriter::begin_part(Space space, SeqNum forgotten_before) {
+  part_ = {space, {.forgotten_before = forgotten_before}};
+}
+
+void RunWriter::begin_tag(const TagKey& tag) {
+  CHECK(group_.empty());
+  tag_ = tag;
+  kind_ = GroupKind::kWhole;
+  tag_begun_ = false;
+  last_id_ = 0;
+}
+
+void RunWriter::add_marker(SeqNum seq) {
+  ++part_.stats.markers;
+  part_.stats.max_marker = std::max(part_.stats.max_marker, seq);
+  buffer({.seq = seq});
+}
+
+bool RunWriter::end_postings() {
+  write_group();
+  if (kind_ == GroupKind::kWhole || tag_ == kWholeShard) return false;
+  kind_ = GroupKind::kById;
+  return true;
+}
+
+void RunWriter::write_full_group() {
+  if (kind_ == GroupKind::kWhole) kind_ = GroupKind::kBySeq;
+  write_group();
+}
+
+void RunWriter::write_group() {
+  if (group_.empty()) return;
+  if (!block_.open()) {
+    block_offset_ = position();
+    if (signposts_.empty()) section_offset_ = block_offset_;
+    signposts_.push_back({group_place()});
+  }
+  block_.add(out_, tag_, kind_, group_);
+  note_group();
+  group_.clear();
+  if (position() - block_offset_ < target_.geometry.block_bytes) return;
+  end_block();
+  if (signposts_.size() == target_.geometry.section_blocks) end_section();
+}
+
+Place RunWriter::group_place() const {
+  const Posting& first = group_.front();
+  if (kind_ == GroupKind::kById) return Place::of_id(tag_, first.id_hash, first.id_hash == last_id_);
+  return tag_begun_ ? Place::of_seq(tag_, first.seq) : Place::start_of(tag_);
+}
+
+void RunWriter::note_group() {
+  const uint64_t hash = tag_hash(tag_);
+  if (!std::exchange(tag_begun_, true) || tag_hashes_.empty()) tag_hashes_.push_back(hash);
+  signposts_.back().postings += group_.size();
+  // An ID goes in the filter of the section where a search for it will look.
+  if (kind_ != GroupKind::kBySeq) {
+    budget_postings_ += group_.size();
+    for (const Posting& posting : group_) {
+      if (has_id(tag_, posting)) id_hashes_.push_back(request_hash(hash, posting.id_hash));
+    }
+  }
+  if (kind_ == GroupKind::kById) {
+    last_id_ = group_.back().id_hash;
+    return;
+  }
+  PartStats& stats = part_.stats;
+  stats.postings += group_.size();
+  stats.min_seq = std::min(stats.min_seq, group_.front().seq);
+  stats.max_seq = std::max(stats.max_seq, group_.back().seq);
+}
+
+void RunWriter::end_block() {
+  if (!block_.open()) return;
+  block_.end_block();
+  signposts_.back().end_bytes = static_cast<uint32_t>(seal_from(block_offset_).end() - section_offset_);
+}
+
+void RunWriter::end_section() {
+  if (signposts_.empty()) return;
+  const size_t id_bits = id_filter_bits(budget_postings_, tag_hashes_.size(), id_hashes_.size());
+  Summary summary{Filter(tag_hashes_, tag_hashes_.size() * kBitsPerKey), Filter(id_hashes_, id_bits),
+                  signposts_};
+  const Region blocks{section_offset_, position() - section_offset_};
+  encode_summary(out_, summary);
+  const auto summary_bytes = static_cast<uint32_t>(seal_from(blocks.end()).size_bytes);
+  part_.sections.push_back({signposts_.front().first, blocks, summary_bytes});
+  summaries_.push_back(std::move(summary));
+
+  signposts_.clear();
+  tag_hashes_.clear();
+  id_hashes_.clear();
+  budget_postings_ = 0;
+  if (out_.size() >= kWriteBytes) write_out(round_down(out_.size()));
+}
+
+void RunWriter::end_part() {
+  CHECK(group_.empty());
+  end_block();
+  end_section();
+  if (part_.sections.empty()) return;
+  run_->add_part(part_);
+  for (size_t i = 0; i < summaries_.size(); ++i) {
+    install_summary(*run_, run_->parts.back().sections[i], std::move(summaries_[i]));
+  }
+  summaries_.clear();
+  directory_.push_back(std::move(part_));
+}
+
+Region RunWriter::seal_from(uint64_t offset) {
+  seal(out_, offset - written_bytes_, run_->seed({offset}));
+  return {offset, position() - offset};
+}
+
+Status RunWriter::open_file() {
+  auto file = target_.disk.open(run_name(run_->info.number), {.create = true, .direct = true});
+  if (!file) return file.failure();
+  run_->file = *file;
+  return {};
+}
+
+void RunWriter::write_out(size_t size_bytes) {
+  CHECK(size_bytes % kBlockBytes == 0 && size_bytes <= out_.size());
+  if (status_ && !run_->file) status_ = open_file();
+  if (status_) {
+    mirror_.cover({written_bytes_, size_bytes});
+    std::memcpy(mirror_.memory().data(), out_.data(), size_bytes);
+    status_ = run_->file->write(written_bytes_, mirror_.at({written_bytes_, size_bytes}));
+  }
+  written_bytes_ += size_bytes;
+  out_.drop_front(size_bytes);
+}
+
+Result<std::shared_ptr<Run>> RunWriter::finish() {
+  CHECK(!block_.open() && signposts_.empty());
+  if (directory_.empty()) return std::shared_ptr<Run>();
+  const uint64_t offset = position();
+  encode(out_, directory_);
+  run_->info.directory = seal_from(offset);
+  out_.append(std::string(round_up(out_.size()) - out_.size(), '\0'));
+  write_out(out_.size());
+  if (status_) status_ = run_->file->sync();
+  if (status_) return std::move(run_);
+  abandon();
+  return status_.failure();
+}
+
+void RunWriter::abandon() {
+  // If this fails, the next start finds a file that the manifest doesn't name, and removes it.
+  if (run_) static_cast<void>(target_.disk.remove(run_name(run_->info.number)));
+  run_.reset();
+}
+
+}  // namespace metalog::tag_index

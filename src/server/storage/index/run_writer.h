@@ -1,0 +1,97 @@
+// Writes a run as a stream. It blocks, so it is for jobs.
+#pragma once
+
+#include "server/storage/index/block.h"
+#include "server/storage/index/run.h"
+
+namespace metalog::tag_index {
+
+// The sizes follow the table's, so that a small index has the same structure as a large one.
+struct Geometry {
+  explicit Geometry(size_t table_postings)
+      : block_bytes(std::clamp<size_t>(table_postings, 128, 4096)),
+        group_postings(block_bytes / 16),
+        section_blocks(std::clamp<size_t>(table_postings / 64, 4, 128)) {}
+
+  size_t block_bytes;
+  size_t group_postings;
+  size_t section_blocks;
+};
+
+struct RunTarget {
+  Disk& disk;
+  ClusterId cluster;
+  Geometry geometry;
+  RunInfo info;  // Its directory is filled in at the end.
+};
+
+// Parts come by rising space, tags by rising key, and a tag's postings by rising sequence number.
+// After a failure the calls do nothing, and `finish` reports it.
+class RunWriter {
+ public:
+  explicit RunWriter(const RunTarget& target);
+
+  void begin_part(Space space, SeqNum forgotten_before);
+  void begin_tag(const TagKey& tag);
+  void add_marker(SeqNum seq);
+  void add(const Posting& posting) {
+    part_.stats.min_kept = std::min(part_.stats.min_kept, posting.seq);
+    buffer(posting);
+  }
+  // True if the tag is too long to search for a request ID. Then its postings that have one must follow,
+  // in the order ById, and after them `end_ids`.
+  [[nodiscard]] bool end_postings();
+  void add_id(const Posting& posting) { buffer({.seq = posting.seq, .id_hash = posting.id_hash}); }
+  void end_ids() { write_group(); }
+  void end_part();
+
+  const Status& status() const { return status_; }
+  // The run is synced, but its name is not. Null if it would be empty. Unless it returns a run, it
+  // leaves no file.
+  Result<std::shared_ptr<Run>> finish();
+  void abandon();
+
+ private:
+  void buffer(const Posting& posting) {
+    if (group_.size() == target_.geometry.group_postings) write_full_group();
+    group_.push_back(posting);
+  }
+  void write_full_group();
+  void write_group();
+  Place group_place() const;
+  void note_group();
+  void end_block();
+  void end_section();
+  Region seal_from(uint64_t offset);
+  uint64_t position() const { return written_bytes_ + out_.size(); }
+  void write_out(size_t size_bytes);
+  Status open_file();
+
+  const RunTarget target_;
+  std::shared_ptr<Run> run_;
+  Status status_;
+  Buffer out_;  // What follows the written bytes.
+  uint64_t written_bytes_ = 0;
+  Mirror mirror_;
+  std::vector<PartInfo> directory_;
+
+  PartInfo part_;
+  std::vector<Summary> summaries_;
+
+  uint64_t section_offset_ = 0;
+  std::vector<Signpost> signposts_;
+  std::vector<uint64_t> tag_hashes_;
+  std::vector<uint64_t> id_hashes_;
+  size_t budget_postings_ = 0;
+
+  BlockWriter block_;
+  uint64_t block_offset_ = 0;
+
+  TagKey tag_;
+  GroupKind kind_ = GroupKind::kWhole;
+  bool tag_begun_ = false;
+  uint32_t last_id_ = 0;
+  std::vector<Posting> group_;
+};
+
+}  // namespace metalog::tag_index

@@ -1,0 +1,33 @@
+// Slowly reads all the runs, over and over. Old markers are nowhere else on this disk, so damage to them
+// has to be found while the peers' copies are still good.
+#pragma once
+
+#include <functional>
+
+#include "server/storage/index/run.h"
+
+namespace metalog::tag_index {
+
+class Scrubber {
+ public:
+  Scrubber(Env& env, std::function<void(const Failure&)> on_damage)
+      : env_(env), on_damage_(std::move(on_damage)) {}
+
+  // The runs' summaries are loaded.
+  Time poll(const Runs& runs);
+
+ private:
+  // Moves to the next section, from the newest run to the oldest, so that new runs can't keep a pass from
+  // ending. Null after a pass.
+  std::shared_ptr<Run> advance(const Runs& runs);
+
+  Env& env_;
+  const std::function<void(const Failure&)> on_damage_;
+  uint64_t run_number_ = UINT64_MAX;
+  size_t part_ = 0;
+  size_t section_ = 0;
+  Time due_at_{};
+  bool reading_ = false;
+};
+
+}  // namespace metalog::tag_index

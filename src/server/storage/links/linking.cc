@@ -1,0 +1,116 @@
+#include "server/storage/links/linking.h"
+
+namespace metalog::storage {
+namespace {
+
+constexpr Duration kNewPrimaryPause = 20ms;
+// An open link keeps its shard from freeing space, and a client may wait for a dead shard for ever.
+constexpr Duration kLongestStandstill = 5s;
+
+}  // namespace
+
+bool needs_links(const Context& context, ShardId home, const RecordView& record) {
+  bool elsewhere = false;
+  record.for_each_also([&](Bytes tag) { elsewhere |= context.state().home_of(context.key_of(tag)) != home; });
+  return elsewhere;
+}
+
+Linking::Linking(Context& context, const Ledger& home, const Proposal& proposal, const LinkHeader& first)
+    : context_(context), home_(home), first_(first), records_(proposal.records.size()) {
+  for (size_t i = 0; i < records_; ++i) {
+    const auto own_links = static_cast<ptrdiff_t>(links_.size());
+    proposal.records[i].for_each_also([&](Bytes tag) {
+      const ShardId shard = context.state().home_of(context.key_of(tag));
+      const auto same_shard = [&](const Link& link) { return link.shard == shard; };
+      if (shard == first.attempt.home || std::any_of(links_.begin() + own_links, links_.end(), same_shard))
+        return;
+      links_.push_back({i, proposal.records[i].bytes, shard});
+    });
+  }
+  CHECK(!links_.empty());
+  // A function's single record must not wait behind loaders' batches, and engines' credits bound its links.
+  if (links_.size() <= kMaxAlsoTags) return;
+  std::vector<uint32_t> counts(context.state().shard_count());
+  for (const Link& link : links_) ++counts[link.shard];
+  place_.join(std::move(counts));
+}
+
+Attempt Linking::attempt(size_t record) const {
+  return {first_.attempt.home, first_.attempt.epoch, first_.attempt.counter + record};
+}
+
+bool Linking::covers(const Attempt& other) const { return attempt(0) <= other && other < attempt(records_); }
+
+void Linking::on_added(const LinkAdded& added) {
+  CHECK(covers(added.attempt));
+  // An append may have 31,000 links, and each is answered.
+  const size_t record = added.attempt.counter - first_.attempt.counter;
+  for (auto link = std::ranges::lower_bound(links_, record, {}, &Link::record);
+       link != links_.end() && link->record == record; ++link) {
+    if (link->shard != added.shard || link->claim) continue;
+    if (added.status == wire::AppendStatus::kAppended) {
+      link->claim = added.claim;
+    } else if (added.status == wire::AppendStatus::kNotPrimary) {
+      // A new primary may get the link before it hears of its epoch.
+      link->sending = Backoff(kNewPrimaryPause, 1s);
+      link->sending.tried(context_.env.now);
+    } else {
+      refusal_ = added.status;
+    }
+  }
+}
+
+bool Linking::poll() {
+  if (place_.waiting()) return false;
+  if (!std::exchange(begun_, true)) first_.home_from = home_.end().length;
+  bool ordered = true;
+  for (Link& link : links_) {
+    if (link.ordered) continue;
+    const ShardState& shard = context_.state().shard(link.shard);
+    const Verdict verdict = link.claim ? shard.judge(*link.claim) : Verdict::kPending;
+    if (verdict == Verdict::kOrdered) {
+      link.ordered = true;
+      ordered_at_ = context_.env.now;
+      place_.on_ordered(link.shard);
+      continue;
+    }
+    ordered = false;
+    if (verdict == Verdict::kDead) link.claim.reset();
+    if (!link.claim && (shard.epoch != link.sent_in || context_.due(link.sending.next()))) send(link);
+  }
+  // On this answer the engine sends the append again, for a new attempt.
+  if (!ordered && ordered_at_ && context_.due(*ordered_at_ + kLongestStandstill))
+    refusal_ = wire::AppendStatus::kNotPrimary;
+  return ordered;
+}
+
+std::optional<Waitlist::Wait> Linking::wait() const {
+  if (links_.size() > kMaxAlsoTags) return std::nullopt;
+  const auto link = std::ranges::find(links_, false, &Link::ordered);
+  if (link == links_.end()) return std::nullopt;
+  // One that has no answer is sent again when its shard's epoch ends.
+  return Waitlist::Wait{link->shard, link->claim.value_or(Claim{link->sent_in, Offset::max()})};
+}
+
+void Linking::send(Link& link) {
+  const ShardState& shard = context_.state().shard(link.shard);
+  LinkHeader header = first_;
+  header.attempt = attempt(link.record);
+  if (shard.primary != Address{}) context_.send(shard.primary, AddLink{link.shard, header, link.bytes});
+  // A new primary drops the link if it is still reading its log.
+  if (link.sent_in != Epoch() && link.sent_in != shard.epoch) link.sending = Backoff(kNewPrimaryPause, 1s);
+  link.sent_in = shard.epoch;
+  link.sending.tried(context_.env.now);
+  context_.wake_at(link.sending.next());
+}
+
+void Linking::give_up() {
+  ++context_.counters.attempts_given_up;
+  for (const Link& link : links_) {
+    if (!link.claim) continue;
+    context_.send(context_.state().shard(link.shard).primary,
+                  TellFate{link.shard, link.claim->length - 1, attempt(link.record), Fate{}});
+  }
+}
+
+}  // namespace metalog::storage

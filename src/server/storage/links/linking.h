@@ -1,0 +1,58 @@
+// One attempt at putting an append's links in other shards' logs. Record i's attempt is the first's plus i.
+#pragma once
+
+#include "common/base/backoff.h"
+#include "server/storage/links/waitlist.h"
+#include "server/storage/replica/judge.h"
+
+namespace metalog::storage {
+
+// Whether the record has a tag whose home is another shard.
+bool needs_links(const Context& context, ShardId home, const RecordView& record);
+
+class Linking {
+ public:
+  // The proposal's bytes must outlive this. The header's `home_from` is set when the first link is sent.
+  Linking(Context& context, const Ledger& home, const Proposal& proposal, const LinkHeader& first);
+
+  Attempt attempt(size_t record) const;
+  bool covers(const Attempt& attempt) const;
+
+  // It must cover the attempt.
+  void on_added(const LinkAdded& added);
+  // Sends the links that are missing or dead, once it is their turn. True once all are ordered.
+  bool poll();
+  // After a poll: a link that must be decided before all can be ordered. Nothing if they are, or if it has a
+  // place in the line of links, to which it must give back each one at once.
+  std::optional<Waitlist::Wait> wait() const;
+  // Why a shard did not take its link, if one didn't, or not in time.
+  std::optional<wire::AppendStatus> refusal() const { return refusal_; }
+  // Tells the shards that the records will never be appended under this attempt.
+  void give_up();
+
+ private:
+  struct Link {
+    size_t record = 0;
+    Bytes bytes;
+    ShardId shard = 0;
+    Epoch sent_in;
+    std::optional<Claim> claim;
+    bool ordered = false;
+    // Each copy carries the whole record, so a shard that is only slow should not get many.
+    Backoff sending{200ms, 1s};
+  };
+
+  void send(Link& link);
+
+  Context& context_;
+  const Ledger& home_;
+  LinkHeader first_;
+  LinkLine::Place place_{context_.link_line};
+  bool begun_ = false;
+  const size_t records_;
+  std::vector<Link> links_;         // By rising record.
+  std::optional<Time> ordered_at_;  // When a link last was.
+  std::optional<wire::AppendStatus> refusal_;
+};
+
+}  // namespace metalog::storage

@@ -1,0 +1,220 @@
+#include "server/storage/log/block_cache.h"
+
+#include <algorithm>
+#include <cerrno>
+
+namespace metalog::wal {
+namespace {
+
+// These count in reads of one block. A read of this many more blocks takes the disk as long as another.
+constexpr size_t kBlocksPerRead = 16;
+constexpr size_t kMaxRunning = 128;
+// A write waits behind the reads that the disk already has.
+constexpr size_t kMaxRunningBesideWrites = 12;
+// A log that has just written will write again before a deep queue has drained.
+constexpr Duration kWriteMemory = 50ms;
+constexpr size_t kMaxLoadingBlocks = 16384;
+constexpr uint64_t kMaxLoadBlocks = 32;
+// A full cache drops a block for each that it loads, and the allocator is slow for this size.
+constexpr size_t kMaxFreePayloads = 256;
+constexpr size_t kMaxOpenFiles = 256;
+constexpr size_t kMaxOpensAtOnce = kMaxOpenFiles / 4;
+
+}  // namespace
+
+BlockCache::BlockCache(Shared& shared, size_t capacity_bytes)
+    : shared_(shared), capacity_blocks_(capacity_bytes / kBlockBytes) {}
+
+Lookup BlockCache::get(uint64_t block, const char*& payload) {
+  const auto found = frames_.find(block);
+  if (found == frames_.end()) {
+    if (shared_.catalog.find(block) == nullptr) return Lookup::kDamaged;
+    // Past the bound the caller just asks again, after one of the loads that are ahead of it.
+    if (frames_.size() - settled_.size() < kMaxLoadingBlocks) {
+      ++unread_blocks_;
+      frames_.emplace(block, missed_.insert(missed_.end(), {.block = block}));
+    }
+    return Lookup::kWait;
+  }
+  Frame& frame = *found->second;
+  if (frame.loading) return Lookup::kWait;
+  if (frame.used_round != shared_.rounds.current) {
+    frame.used_round = shared_.rounds.current;
+    settled_.splice(settled_.end(), settled_, found->second);
+  }
+  payload = frame.payload.get();
+  return payload != nullptr ? Lookup::kReady : Lookup::kDamaged;
+}
+
+bool BlockCache::is_loading(uint64_t block) const {
+  const auto found = frames_.find(block);
+  return found != frames_.end() && found->second->loading;
+}
+
+void BlockCache::forget_damage(uint64_t block) {
+  const auto found = frames_.find(block);
+  if (found == frames_.end() || found->second->loading || found->second->payload) return;
+  settled_.erase(found->second);
+  frames_.erase(found);
+}
+
+void BlockCache::clear() {
+  drop(settled_);
+  files_.clear();
+  for (Wave& wave : waves_) wave.is_stale = true;
+  opening_is_stale_ = opening_;
+  ++shared_.rounds.loads_finished;  // Those who wait for more must ask for these blocks again.
+}
+
+void BlockCache::drop(Frames& frames) {
+  for (const Frame& frame : frames) frames_.erase(frame.block);
+  frames.clear();
+}
+
+void BlockCache::poll(bool writing) {
+  for (; is_overfull() && !shared_.rounds.is_recent(settled_.front().used_round); settled_.pop_front()) {
+    Frame& frame = settled_.front();
+    frames_.erase(frame.block);
+    if (frame.payload && free_payloads_.size() < kMaxFreePayloads)
+      free_payloads_.push_back(std::move(frame.payload));
+  }
+  if (!missed_.empty()) form_wave();
+  if (writing) wrote_at_ = shared_.env.now;
+  start_loads(shared_.env.now < wrote_at_ + kWriteMemory ? kMaxRunningBesideWrites : kMaxRunning);
+}
+
+void BlockCache::form_wave() {
+  const auto wave = waves_.insert(waves_.end(), {std::exchange(missed_, {})});
+  wave->frames.sort([](const Frame& a, const Frame& b) { return a.block < b.block; });
+  for (auto frame = wave->frames.begin(); frame != wave->frames.end(); ++frame) {
+    if (wave->loads_left > 0) {
+      Load& load = loads_.back();
+      if (frame->block < std::min({load.segment.end_block(), load.first->block + kMaxLoadBlocks,
+                                   load.last->block + kMaxGapBlocks + 2})) {
+        load.last = frame;
+        ++load.count;
+        continue;
+      }
+    }
+    const Segment* segment = shared_.catalog.find(frame->block);
+    loads_.push_back({wave, segment != nullptr ? *segment : Segment{}, frame, frame});
+    ++wave->loads_left;
+  }
+}
+
+void BlockCache::start_loads(size_t most_running) {
+  for (; !loads_.empty() && running_ < most_running && !opening_; loads_.pop_front()) {
+    const Load& load = loads_.front();
+    const auto found = files_.find(load.segment.id);
+    if (found != files_.end() && load.segment.end != 0) {
+      found->second.last_use = ++file_uses_;
+      start(load, found->second.file);
+    } else {
+      return open_files();
+    }
+  }
+}
+
+// In a large log nearly every scattered read is of another file, so one job opens those of many loads.
+void BlockCache::open_files() {
+  const auto openings = std::make_shared<std::vector<Opening>>(1, Opening{loads_.front().segment});
+  const size_t count = std::min<size_t>(loads_.size(), kMaxOpenFiles);
+  for (size_t i = 0; i < count && openings->size() < kMaxOpensAtOnce; ++i) {
+    const Load& load = loads_[i];
+    const auto is_same = [&](const Opening& opening) { return opening.segment.id == load.segment.id; };
+    if (!files_.contains(load.segment.id) && std::ranges::none_of(*openings, is_same)) {
+      openings->push_back({load.segment});
+    }
+  }
+  CHECK(!opening_);
+  opening_ = true;
+  Disk& disk = shared_.env.disk();
+  disk.start_job(
+      [&disk, openings] {
+        for (Opening& opening : *openings)
+          opening.file = disk.open(file_name(opening.segment.file), {.direct = true});
+      },
+      [this, openings] { on_opened(*openings); });
+}
+
+// If its file is missing, or its segment has been freed, the first load's blocks count as bad. The other
+// loads get there in their turn.
+void BlockCache::on_opened(const std::vector<Opening>& openings) {
+  opening_ = false;
+  if (std::exchange(opening_is_stale_, false)) return;
+  for (const auto& [segment, file] : openings) {
+    const bool is_first = &segment == &openings.front().segment;
+    if (file && segment.end != 0 && shared_.catalog.find(segment.id) != nullptr) {
+      keep_open(segment.id, *file);
+    } else if (is_first && !file && file.failure().error_number != ENOENT) {
+      return shared_.fail(file.failure());
+    } else if (is_first) {
+      finish(loads_.front());
+      loads_.pop_front();
+    }
+  }
+}
+
+void BlockCache::keep_open(SegmentId segment, std::shared_ptr<File> file) {
+  if (files_.size() >= kMaxOpenFiles) {
+    files_.erase(
+        std::ranges::min_element(files_, {}, [](const auto& entry) { return entry.second.last_use; }));
+  }
+  files_[segment] = {std::move(file), ++file_uses_};
+}
+
+void BlockCache::start(const Load& load, const std::shared_ptr<File>& file) {
+  if (free_buffers_.empty()) free_buffers_.push_back(std::make_shared<Blocks>(kMaxLoadBlocks));
+  const std::shared_ptr<Blocks> buffer = std::move(free_buffers_.back());
+  free_buffers_.pop_back();
+  CHECK(load.last->block - load.first->block < kMaxLoadBlocks && load.last->block < load.segment.end_block());
+  const std::span<char> into = buffer->span(0, load.last->block - load.first->block + 1);
+  const size_t cost = 1 + into.size() / kBlockBytes / kBlocksPerRead;
+  running_ += cost;
+  ++reads_total_;
+  read_bytes_total_ += into.size();
+  // The callback holds the file, which may leave `files_` meanwhile.
+  file->start_read(load.segment.file_offset(load.first->block), into,
+                   [this, load, buffer, file, cost](const Status& status) {
+                     running_ -= cost;
+                     if (status) fill(load, *buffer);
+                     free_buffers_.push_back(buffer);
+                     if (status || load.failures + 1 == kReadAttempts) return finish(load);
+                     ++loads_.emplace_back(load).failures;
+                   });
+}
+
+void BlockCache::fill(const Load& load, const Blocks& buffer) {
+  for (auto frame = load.first; frame != std::next(load.last); ++frame) {
+    const char* block = buffer.at(frame->block - load.first->block);
+    if (!is_readable(block, load.segment.salt, frame->block)) continue;
+    if (free_payloads_.empty())
+      free_payloads_.push_back(std::make_unique_for_overwrite<char[]>(kPayloadBytes));
+    frame->payload = std::move(free_payloads_.back());
+    free_payloads_.pop_back();
+    std::memcpy(frame->payload.get(), block, kPayloadBytes);
+  }
+}
+
+// Callers hear once for a whole wave, since each time they ask for everything again.
+void BlockCache::finish(const Load& load) {
+  CHECK(load.wave->loads_left > 0 && load.count <= unread_blocks_);
+  unread_blocks_ -= load.count;
+  if (--load.wave->loads_left > 0) return;
+  if (load.wave->is_stale) drop(load.wave->frames);
+  for (Frame& frame : load.wave->frames) {
+    frame.loading = false;
+    frame.used_round = shared_.rounds.current;
+  }
+  settled_.splice(settled_.end(), load.wave->frames);
+  waves_.erase(load.wave);
+  ++shared_.rounds.loads_finished;
+}
+
+void BlockCache::describe(Health& health) const {
+  health.counter("log_disk_reads_total", "Reads of the log that went to disk.", reads_total_);
+  health.counter("log_disk_read_bytes_total", "Bytes in those reads.", read_bytes_total_);
+  health.gauge("log_cache_bytes", "Older blocks of the log in memory.", settled_.size() * kBlockBytes);
+}
+
+}  // namespace metalog::wal

@@ -1,0 +1,60 @@
+#include "server/storage/log/drafts.h"
+
+#include <cerrno>
+
+namespace metalog::wal {
+namespace {
+
+constexpr const char* kName = "drafts";
+constexpr size_t kSlots = 2;
+
+}  // namespace
+
+Result<FoundDrafts> FoundDrafts::read(Disk& disk) {
+  FoundDrafts found;
+  const auto file = disk.open(kName, {.direct = true});
+  if (!file && file.failure().error_number == ENOENT) return found;
+  if (!file) return file.failure();
+  found.slots_ = Blocks(kSlots);
+  for (size_t slot = 0; slot < kSlots; ++slot)
+    read_or_zero(**file, slot * kBlockBytes, found.slots_.at(slot));
+  return found;
+}
+
+Bytes FoundDrafts::find(uint64_t salt, uint64_t block) const {
+  Bytes newest;
+  for (size_t slot = 0; slot < slots_.count(); ++slot) {
+    if (!is_signed(slots_.at(slot), salt, block, BlockKind::kLast)) continue;
+    // A later draft has a batch where an earlier one has zeros, and is the same up to there.
+    newest = std::max(newest, Bytes(slots_.at(slot), kPayloadBytes));
+  }
+  return newest;
+}
+
+Result<DraftFile> DraftFile::reset(Disk& disk) {
+  DraftFile drafts;
+  drafts.memory_ = Blocks::zeros(kSlots);
+  const auto file = disk.open(kName, {.create = true, .direct = true});
+  Status status = file ? (*file)->write(0, drafts.memory_.view(0, kSlots)) : file.failure();
+  if (status) status = (*file)->sync();
+  if (status) status = disk.sync_folder();
+  if (status) drafts.file_ = *file;
+  if (!status && status.failure().error_number != ENOSPC) return status.failure();
+  return drafts;
+}
+
+DraftFile::Draft DraftFile::blank() {
+  memory_ = Blocks::zeros(kSlots);
+  return {0, memory_.view(0, kSlots)};
+}
+
+DraftFile::Draft DraftFile::next(Bytes payload, uint64_t salt, uint64_t block) {
+  CHECK(file_ && !payload.empty() && payload.size() < kPayloadBytes);
+  memory_.put(0, payload);
+  memory_.pad(payload.size());
+  sign_block(memory_.at(0), salt, block, BlockKind::kLast);
+  slot_ = (slot_ + 1) % kSlots;
+  return {slot_ * kBlockBytes, memory_.view(0, 1)};
+}
+
+}  // namespace metalog::wal

@@ -1,0 +1,67 @@
+// Which offsets each shard holds, and in which segments. It costs 16 bytes for each shard in each segment.
+#pragma once
+
+#include <utility>
+#include <vector>
+
+#include "server/storage/log/format.h"
+#include "server/storage/log/log.h"
+#include "server/storage/log/shard_finder.h"
+
+namespace metalog::wal {
+
+// The offsets from the previous share's end, or the span's beginning, up to `end`.
+struct Share {
+  SegmentId segment = 0;
+  Offset end;
+};
+
+struct ShardLayout {
+  Offset end() const { return shares.empty() ? begin : shares.back().end; }
+
+  ShardId shard = 0;
+  Offset begin;
+  Offset durable;
+  std::vector<Share> shares;
+};
+
+class Layout {
+ public:
+  Layout() = default;
+  explicit Layout(std::vector<ShardLayout> shards) : shards_(std::move(shards)) {}
+
+  // In the order of their IDs.
+  const std::vector<ShardLayout>& shards() const { return shards_; }
+  Span span(ShardId shard) const;
+  Offset durable(ShardId shard) const;
+  // Null outside the span.
+  const Share* find(ShardId shard, Offset offset) const;
+  bool is_live(const StoredBatch& batch, SegmentId segment) const;
+
+  // The batch is fresh, or at the end of its span.
+  void add(const StoredBatch& batch, SegmentId segment);
+  void mark_durable(ShardId shard, Offset end);
+  void truncate(ShardId shard, Offset end);
+  void reset(ShardId shard, Offset begin);
+  void release(ShardId shard, Offset begin);
+
+  // For recovery: adds a durable batch if it fits, in place of those that it supersedes.
+  void replay(const StoredBatch& batch, SegmentId segment);
+  // For recovery: ends each span where it enters the segment.
+  void lose(SegmentId segment);
+
+  // A copy in which each span ends at its durable offset.
+  Layout durable_part() const;
+  // How many shares have gone. Each may have been the last in its segment.
+  uint64_t shares_dropped() const { return shares_dropped_; }
+
+ private:
+  const ShardLayout* known(ShardId shard) const;
+  ShardLayout& at(ShardId shard);
+
+  std::vector<ShardLayout> shards_;
+  ShardFinder finder_;
+  uint64_t shares_dropped_ = 0;
+};
+
+}  // namespace metalog::wal

@@ -1,0 +1,294 @@
+#include "server/storage/log/log.h"
+
+#include <algorithm>
+#include <boost/container/flat_map.hpp>
+
+#include "common/base/memory.h"
+#include "server/storage/log/keeper.h"
+#include "server/storage/log/scratch.h"
+
+namespace metalog::wal {
+namespace {
+
+constexpr size_t kMaxReadAheadBytes = 2 * kMiB;
+// While nothing is being loaded, rounds pass with time.
+constexpr Duration kIdleRound = 100ms;
+
+class SegmentedLog final : public Log {
+ public:
+  SegmentedLog(Shared shared, Recovered recovered)
+      : shared_(std::move(shared)),
+        space_(shared_, recovered),
+        writer_(shared_, space_, recovered.next_segment, std::move(recovered.drafts)),
+        warm_tail_(shared_),
+        cache_(shared_, shared_.options.cache_bytes - table_cache_bytes()),
+        repairs_(shared_),
+        sweeper_(shared_, space_, writer_, warm_tail_, cache_, repairs_),
+        keeper_(shared_, space_, writer_, cache_, repairs_, sweeper_) {}
+
+  std::vector<ShardId> shards() const override {
+    std::vector<ShardId> ids;
+    for (const ShardLayout& held : shared_.layout.shards()) ids.push_back(held.shard);
+    return ids;
+  }
+  Span span(ShardId shard) const override { return shared_.layout.span(shard); }
+  Offset durable(ShardId shard) const override { return shared_.layout.durable(shard); }
+
+  uint64_t stamp(ShardId shard, Offset offset) const override {
+    const Share* share = shared_.layout.find(shard, offset);
+    if (share == nullptr) return 0;
+    const Segment* segment = shared_.catalog.find(share->segment);
+    return segment != nullptr ? segment->salt : writer_.salt(share->segment);
+  }
+
+  uint64_t append(const Batch& batch) override {
+    CHECK(batch.count > 0 && batch.entries.size() <= UINT32_MAX);
+    const Span held = span(batch.shard);
+    StoredBatch stored{.first = batch.first,
+                       .size_bytes = static_cast<uint32_t>(batch.entries.size()),
+                       .count = batch.count,
+                       .epoch = batch.epoch,
+                       .shard = batch.shard,
+                       .fresh = held.begin == held.end};
+    if (stored.fresh) writer_.disown(batch.shard, Offset());
+    const SegmentId segment = writer_.append(stored, batch.entries);
+    shared_.layout.add(stored, segment);
+    return stored.position;
+  }
+
+  void truncate(ShardId shard, Offset end) override {
+    shared_.layout.truncate(shard, end);
+    writer_.disown(shard, end);
+    repairs_.drop_dead();
+  }
+
+  void reset(ShardId shard, Offset begin) override {
+    shared_.layout.reset(shard, begin);
+    writer_.disown(shard, Offset());
+    repairs_.drop_dead();
+  }
+
+  void release(ShardId shard, Offset begin) override {
+    shared_.layout.release(shard, begin);
+    repairs_.drop_dead();
+  }
+
+  Lookup read(Location location, Bytes& bytes) override {
+    if (location.size_bytes == 0) {
+      bytes = {};
+      return Lookup::kReady;
+    }
+    const uint64_t first = block_of(location.position);
+    const uint64_t end = blocks_for(end_of(location));
+    payloads_.clear();
+    Lookup result = Lookup::kReady;
+    // It goes on after a miss, so that all the blocks load at once.
+    for (uint64_t block = first; block < end; ++block) {
+      result = std::max(result, find_payload(block, location, payloads_.emplace_back()));
+    }
+    if (result != Lookup::kReady) return result;
+    if (end == first + 1) {
+      bytes = {payloads_[0] + location.position % kPayloadBytes, location.size_bytes};
+      return result;
+    }
+    char* joined = scratch_.allocate(location.size_bytes);
+    for (uint64_t block = first; block < end; ++block) {
+      const Location part = part_in(block, location);
+      std::memcpy(joined + (part.position - location.position),
+                  payloads_[block - first] + part.position % kPayloadBytes, part.size_bytes);
+    }
+    bytes = {joined, location.size_bytes};
+    return result;
+  }
+
+  Lookup read_batch(ShardId shard, Offset first, Batch& batch, uint64_t& position) override {
+    const Share* share = shared_.layout.find(shard, first);
+    if (share == nullptr) return Lookup::kDamaged;
+    const BatchTable* table = keeper_.table(share->segment);
+    if (table == nullptr) return Lookup::kWait;
+    const BatchTable::Range batches = table->from(shard, first);
+    if (batches.begin == batches.end) return Lookup::kDamaged;
+
+    const StoredBatch& found = *batches.begin;
+    batch = {.shard = shard, .epoch = found.epoch, .first = first, .count = found.count};
+    position = found.position;
+    const uint64_t misses = cache_.misses();
+    const Lookup result = read(found.location(), batch.entries);
+    if (take_mark(shard, first) || cache_.misses() != misses) read_ahead(batches, *share);
+    return result;
+  }
+
+  bool in_memory(Location location) const override {
+    for (uint64_t block = block_of(location.position); block < blocks_for(end_of(location)); ++block) {
+      if (recent_block(block) == nullptr && !cache_.has(block)) return false;
+    }
+    return true;
+  }
+
+  void start_loading(Location location) override {
+    for (uint64_t block = block_of(location.position); block < blocks_for(end_of(location)); ++block) {
+      start_loading_block(block);
+    }
+  }
+
+  void prefetch(Location location) const override {
+    const char* block = recent_block(block_of(location.position));
+    if (block == nullptr) return;
+    const size_t begin = location.position % kPayloadBytes;
+    const size_t end = std::min(kPayloadBytes, begin + std::min<size_t>(location.size_bytes, 512));
+    const size_t line = begin / kCacheLineBytes * kCacheLineBytes;
+    prefetch_memory(block + line, end - line);
+  }
+
+  uint64_t loads_finished() const override { return shared_.rounds.loads_finished; }
+  uint64_t take_awaited_block() override { return std::exchange(awaited_block_, 0); }
+  bool is_loading(uint64_t block) const override { return cache_.is_loading(block); }
+  const std::vector<Damage>& damage() const override { return repairs_.damage(); }
+  void repair(const Batch& batch) override { repairs_.restore(batch); }
+  void start_sweep(Redactor redactor) override { keeper_.start_sweep(std::move(redactor)); }
+  bool is_sweeping() const override { return sweeper_.is_running(); }
+
+  uint64_t end_position() const override { return writer_.end_position(); }
+  uint64_t durable_position() const override { return shared_.durable_position; }
+  bool congested() const override {
+    return writer_.unsynced_bytes() > std::clamp(shared_.options.recent_bytes / 8, 64 * kKiB, 16 * kMiB);
+  }
+  size_t loading_blocks() const override { return cache_.loading_blocks(); }
+  bool full() const override { return space_.full(writer_.unsynced_bytes()); }
+  uint64_t reserve_bytes() const override { return space_.reserve_bytes(); }
+  uint64_t stored_bytes() const override { return shared_.catalog.size_bytes() + writer_.unsynced_bytes(); }
+
+  std::vector<SegmentUse> segment_uses(const NeededUntil& needed_until) const override {
+    const std::vector<Segment>& segments = shared_.catalog.all();
+    std::vector<SegmentUse> uses;
+    uses.reserve(segments.size());
+    for (const Segment& segment : segments) uses.push_back({SeqNum(), segment.size_bytes()});
+    for (const ShardLayout& held : shared_.layout.shards()) {
+      for (const Share& share : held.shares) {
+        const Segment* segment = shared_.catalog.find(share.segment);
+        if (segment == nullptr) continue;  // None of it is on the disk yet.
+        SeqNum& freed_by = uses[segment - segments.data()].freed_by;
+        freed_by = std::max(freed_by, needed_until(held.shard, share.end));
+      }
+    }
+    return uses;
+  }
+  void limit_segments(size_t size_bytes) override { space_.limit_segments(size_bytes); }
+
+  Time poll() override {
+    if (shared_.failed) return kNever;
+    scratch_.poll();
+    Time wake = writer_.poll();
+    wake = std::min(wake, advance_round());
+    warm_tail_.poll(writer_.added_bytes());
+    cache_.poll(writer_.unsynced_bytes() > 0);
+    wake = std::min(wake, keeper_.poll());
+    return std::min(wake, space_.poll());
+  }
+
+  void describe(Health& health) const override {
+    health.gauge("log_stored_bytes", "The size of the log's segments.", stored_bytes());
+    health.gauge("log_segments", "Segments in the log.", shared_.catalog.all().size());
+    health.gauge("log_full", "1 while the log has no room for records.", full() ? 1 : 0);
+    writer_.describe(health);
+    warm_tail_.describe(health);
+    cache_.describe(health);
+    repairs_.describe(health);
+    sweeper_.describe(health);
+  }
+
+ private:
+  size_t table_cache_bytes() const { return shared_.options.cache_bytes / 4; }
+
+  const char* recent_block(uint64_t block) const {
+    const char* payload = writer_.recent_block(block);
+    return payload != nullptr ? payload : warm_tail_.find(block);
+  }
+
+  void start_loading_block(uint64_t block) {
+    const char* payload = nullptr;
+    if (recent_block(block) == nullptr) cache_.get(block, payload);
+  }
+
+  Lookup find_payload(uint64_t block, Location wanted, const char*& payload) {
+    payload = recent_block(block);
+    if (payload != nullptr) return Lookup::kReady;
+    const Lookup result = cache_.get(block, payload);
+    if (result == Lookup::kWait) awaited_block_ = std::max(awaited_block_, block);
+    if (result != Lookup::kDamaged) return result;
+    repairs_.report(block);
+    const char* restored = repairs_.restored(part_in(block, wanted));
+    if (restored == nullptr) return result;
+    // The repair may finish, and free its copy, within this turn.
+    payload = static_cast<char*>(std::memcpy(scratch_.allocate(kPayloadBytes), restored, kPayloadBytes));
+    return Lookup::kReady;
+  }
+
+  // Loads a window of the shard's next batches, and marks its middle. A reader that gets there starts the
+  // next window, so that the disk works while it does.
+  void read_ahead(const BatchTable::Range& batches, const Share& share) {
+    const ShardId shard = batches.begin->shard;
+    const size_t window_blocks = std::min(kMaxReadAheadBytes, shared_.options.cache_bytes / 32) / kBlockBytes;
+    size_t blocks = 0;
+    uint64_t block = 0;
+    for (auto batch = batches.begin; batch != batches.end && batch->first < share.end; ++batch) {
+      // A small gap is read anyway, and a scan of the whole log wants it for the other shards.
+      if (block == 0 || block_of(batch->position) > block + kMaxGapBlocks) block = block_of(batch->position);
+      for (; block < blocks_for(end_of(batch->location())); ++block) {
+        if (++blocks > window_blocks) return;
+        if (blocks == window_blocks / 2) read_ahead_marks_[shard] = batch->first;
+        start_loading_block(block);
+      }
+    }
+    read_ahead_marks_.erase(shard);
+    if (const Share* next = shared_.layout.find(shard, share.end)) keeper_.table(next->segment);
+  }
+
+  bool take_mark(ShardId shard, Offset first) {
+    const auto mark = read_ahead_marks_.find(shard);
+    if (mark == read_ahead_marks_.end() || mark->second != first) return false;
+    read_ahead_marks_.erase(mark);
+    return true;
+  }
+
+  Time advance_round() {
+    const Time now = shared_.env.now;
+    const bool is_idle = !cache_.is_loading() && !keeper_.is_loading();
+    if (loads_finished() != loads_at_round_ || (is_idle && now >= round_began_ + kIdleRound)) {
+      ++shared_.rounds.current;
+      loads_at_round_ = loads_finished();
+      round_began_ = now;
+      keeper_.drop_tables(table_cache_bytes());
+    }
+    return is_idle && cache_.is_overfull() ? round_began_ + kIdleRound : kNever;
+  }
+
+  Shared shared_;
+  DiskSpace space_;
+  Writer writer_;
+  WarmTail warm_tail_;
+  BlockCache cache_;
+  Repairs repairs_;
+  Sweeper sweeper_;
+  Keeper keeper_;
+  Scratch scratch_;
+  std::vector<const char*> payloads_;
+  boost::container::flat_map<ShardId, Offset> read_ahead_marks_;
+  uint64_t awaited_block_ = 0;
+  uint64_t loads_at_round_ = 0;
+  Time round_began_{};
+};
+
+}  // namespace
+}  // namespace metalog::wal
+
+namespace metalog {
+
+Result<std::unique_ptr<Log>> Log::open(Env& env, const LogOptions& options) {
+  wal::Shared shared{env, options};
+  Result<wal::Recovered> recovered = wal::recover(shared);
+  if (!recovered) return recovered.failure();
+  return std::unique_ptr<Log>(std::make_unique<wal::SegmentedLog>(std::move(shared), std::move(*recovered)));
+}
+
+}  // namespace metalog

@@ -1,0 +1,129 @@
+// One loop's write-ahead log, which is also its store. It interleaves the batches of all the loop's
+// shards in checksummed, recycled segments, so that one sync serves them all. Entries are opaque to it.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "common/actor/actor.h"
+#include "common/actor/env.h"
+#include "common/wire/batch.h"
+#include "server/storage/lookup.h"
+
+namespace metalog {
+
+struct LogOptions {
+  size_t segment_bytes = 64 * kMiB;          // A batch that is larger gets a segment of its own.
+  size_t recent_bytes = 256 * kMiB;          // The newest part of the log is always in memory.
+  size_t cache_bytes = 64 * kMiB;            // For older parts.
+  size_t prepared_segments = 2;              // Kept written beforehand, since overwriting syncs faster.
+  uint64_t capacity_bytes = 0;               // The log counts as full at this size. Zero: when the disk is.
+  size_t scrub_bytes_per_second = 4 * kMiB;  // Zero: no scrub.
+  size_t write_depth = 2;                    // Writes in flight, from 1 to 4.
+  Duration linger = 1ms;                     // How long a busy log may wait to fill a block.
+};
+
+// A range of a shard's offsets.
+struct Span {
+  Offset begin;
+  Offset end;
+};
+
+// A batch whose bytes on this disk are bad.
+struct Damage {
+  ShardId shard = 0;
+  Offset first;
+};
+
+struct SegmentUse {
+  SeqNum freed_by;  // The lowest trim point at which no shard needs it.
+  uint64_t size_bytes = 0;
+};
+
+class Log {
+ public:
+  // The lowest trim point at which a shard's batches below this offset may go.
+  using NeededUntil = std::function<SeqNum(ShardId, Offset)>;
+  // Sets the string to the batch's new entries, of the same size, or clears it if they stay. False if they
+  // are malformed. It runs off the loop.
+  using Redactor = std::function<bool(const Batch&, std::string&)>;
+
+  // Blocks, and reads only the recent tail. Each shard keeps the batches that it holds without a gap, and
+  // all of those are durable. Fails with EPROTO for another cluster's or version's files.
+  // After a failed write or sync the log calls Env::reboot.
+  static Result<std::unique_ptr<Log>> open(Env& env, const LogOptions& options);
+  virtual ~Log() = default;
+
+  virtual std::vector<ShardId> shards() const = 0;
+  // Empty, at offset 0, for a shard that it doesn't know.
+  virtual Span span(ShardId shard) const = 0;
+  // How much of the span is synced. Always a boundary between batches.
+  virtual Offset durable(ShardId shard) const = 0;
+  // Names the copy of the entry at `offset`, or is zero outside the span. It outlasts restarts and repairs.
+  // If it has changed, the span was shortened and refilled, and positions saved earlier are void.
+  virtual uint64_t stamp(ShardId shard, Offset offset) const = 0;
+
+  // Copies a batch in, all or nothing, at the end of its shard's span. Returns the position of its entries.
+  // It must have at least one.
+  virtual uint64_t append(const Batch& batch) = 0;
+  // Drops the batches from `end` on. They may be back after a restart, unless a later append is durable.
+  virtual void truncate(ShardId shard, Offset end) = 0;
+  // Drops all of the shard's batches: its next one is at `begin`. The same holds for restarts.
+  virtual void reset(ShardId shard, Offset begin) = 0;
+  // Lets go of the batches below `begin`. A segment is recycled when no shard needs it. After a restart
+  // the span may begin earlier again. Like `end` above, `begin` is a boundary between batches.
+  virtual void release(ShardId shard, Offset begin) = 0;
+
+  // Any part of a batch that is in its shard's span. The bytes are checked against their checksum, and
+  // stay valid until the turn ends. A caller that was told to wait asks again whenever `loads_finished`
+  // changes: that is what keeps its other blocks in the cache.
+  virtual Lookup read(Location location, Bytes& bytes) = 0;
+  // The batch that begins at `first`, which is inside the span. kDamaged also if none begins there.
+  // It reads ahead. Once the batch is found, all but its entries are filled in, whatever the result.
+  virtual Lookup read_batch(ShardId shard, Offset first, Batch& batch, uint64_t& position) = 0;
+  // Whether `read` would start no load.
+  virtual bool in_memory(Location location) const = 0;
+  // Starts the loads that `read` would need.
+  virtual void start_loading(Location location) = 0;
+  // A hint that `read` will follow shortly.
+  virtual void prefetch(Location location) const = 0;
+  virtual uint64_t loads_finished() const = 0;
+  // The last of the blocks that lookups have been told to wait for since the previous call, or zero. A caller
+  // need not ask again while that one is loading, but its other blocks may then leave a small cache.
+  virtual uint64_t take_awaited_block() = 0;
+  virtual bool is_loading(uint64_t block) const = 0;
+
+  // What reads and the background scrub have found. An item stays until it is repaired or dropped.
+  virtual const std::vector<Damage>& damage() const = 0;
+  // Restores a damaged batch, at its old position, from a peer's copy.
+  virtual void repair(const Batch& batch) = 0;
+
+  // Redacts all that has been appended so far. Once it has ended, no file has what the redactor took out, not
+  // even after a power loss, and no read gives it. Until then a read gives either form. One runs at a time.
+  virtual void start_sweep(Redactor redactor) = 0;
+  virtual bool is_sweeping() const = 0;
+
+  // Everything below durable_position() is synced.
+  virtual uint64_t end_position() const = 0;
+  virtual uint64_t durable_position() const = 0;
+  // Too much is waiting for the disk. Appends are still taken, but the caller should hold back.
+  virtual bool congested() const = 0;
+  // How many blocks have been asked for, and the disk has yet to read.
+  virtual size_t loading_blocks() const = 0;
+  // Records should be refused. Room remains for the small entries and index files that a trim needs.
+  virtual bool full() const = 0;
+  // How much room that is, unless another program takes it.
+  virtual uint64_t reserve_bytes() const = 0;
+  virtual uint64_t stored_bytes() const = 0;
+  // For each segment. It takes time in proportion to their number.
+  virtual std::vector<SegmentUse> segment_uses(const NeededUntil& needed_until) const = 0;
+  // Segments that begin from now on are no larger than this, unless one batch is.
+  virtual void limit_segments(size_t size_bytes) = 0;
+
+  // Ends a turn: starts writing what was appended.
+  virtual Time poll() = 0;
+  virtual void describe(Health& health) const = 0;
+};
+
+}  // namespace metalog

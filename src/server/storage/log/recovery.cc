@@ -1,0 +1,158 @@
+#include "server/storage/log/recovery.h"
+
+#include <algorithm>
+#include <cerrno>
+#include <set>
+
+#include "server/storage/log/manifest.h"
+#include "server/storage/log/segment_file.h"
+
+namespace metalog::wal {
+namespace {
+
+// A boot skips this many block numbers, to pass any that were used in files that are now lost.
+constexpr uint64_t kBootGapBlocks = uint64_t{1} << 20;
+
+class Recovery {
+ public:
+  explicit Recovery(Shared& shared) : shared_(shared), disk_(shared.env.disk()) {}
+
+  Result<Recovered> run() {
+    if (Status status = list_files(); !status) return status.failure();
+    auto manifest = load_manifest(disk_, shared_.env.cluster);
+    if (!manifest) return manifest.failure();
+    Manifest start = manifest->value_or(Manifest{});
+    if (Status status = read_headers(start); !status) return status.failure();
+    if (!manifest->has_value() && !unlisted_.empty()) {
+      warn("the log has no manifest, so all its segments are read");
+      start.position = unlisted_.begin()->second.header.follows;
+    }
+
+    auto found = FoundDrafts::read(disk_);
+    if (!found) return found.failure();
+    drafts_ = std::move(*found);
+    shared_.layout = Layout(std::move(start.shards));
+    shared_.durable_position = start.position;
+    for (const Segment& segment : start.segments) {
+      if (Status status = restore_listed(segment); !status) return status.failure();
+    }
+    if (Status status = follow_chain(); !status) return status.failure();
+    auto draft_file = DraftFile::reset(disk_);
+    if (!draft_file) return draft_file.failure();
+
+    SegmentId next = blocks_for(shared_.durable_position);
+    if (!unlisted_.empty()) next = std::max(next, unlisted_.rbegin()->first);
+    if (manifest->has_value() || !files_.empty()) next += kBootGapBlocks;
+    for (const Segment& segment : shared_.catalog.all()) files_.erase(segment.file);
+    return Recovered{next, next_file_, {files_.begin(), files_.end()}, std::move(*draft_file)};
+  }
+
+ private:
+  struct Unlisted {
+    FileId file = 0;
+    SegmentHeader header;
+  };
+
+  void warn(const std::string& line) { shared_.env.log(Severity::kWarning, line); }
+
+  Status list_files() {
+    // A killed process may have left names that a power loss would still take back.
+    if (Status status = disk_.sync_folder(); !status) return status;
+    const auto names = disk_.list();
+    if (!names) return names.failure();
+    for (const std::string& name : *names) {
+      if (const auto file = parse_file_name(name)) files_.insert(*file);
+    }
+    if (!files_.empty()) next_file_ = *files_.rbegin() + 1;
+    return {};
+  }
+
+  Status read_headers(const Manifest& manifest) {
+    std::set<FileId> others = files_;
+    for (const Segment& segment : manifest.segments) {
+      others.erase(segment.file);
+      next_file_ = std::max(next_file_, segment.file + 1);
+    }
+    for (const FileId id : others) {
+      auto file = SegmentFile::open(disk_, id);
+      if (!file) return file.failure();
+      const auto header = file->header(shared_.env.cluster);
+      if (header) unlisted_[header->id] = {id, *header};
+      if (!header && header.failure().error_number == EPROTO) return header.failure();
+    }
+    return {};
+  }
+
+  Status restore_listed(const Segment& segment) {
+    if (files_.contains(segment.file)) {
+      if (segment.sealed()) {
+        shared_.catalog.put(segment);
+        return {};
+      }
+      const Result<bool> whole = replay(segment);
+      if (!whole) return whole.failure();
+      if (*whole) return {};
+      // The manifest still names the file, so it can't be recycled.
+      if (Status status = disk_.remove(file_name(segment.file)); !status) return status;
+      if (Status status = disk_.sync_folder(); !status) return status;
+      files_.erase(segment.file);
+    }
+    warn(text(file_name(segment.file), " is lost: its shards fetch the rest of their logs from their peers"));
+    shared_.layout.lose(segment.id);
+    return {};
+  }
+
+  Status follow_chain() {
+    // Of several that follow one position, all but the newest were found empty by earlier boots.
+    std::map<uint64_t, Unlisted> successors;
+    for (const auto& [id, found] : unlisted_) successors[found.header.follows] = found;
+    while (successors.contains(shared_.durable_position)) {
+      const auto& [file, header] = successors[shared_.durable_position];
+      const Result<bool> whole = replay({.id = header.id, .file = file, .salt = header.salt});
+      if (!whole) return whole.failure();
+      if (!*whole) break;
+    }
+    return {};
+  }
+
+  // False if it has no batch, or fewer than it is known to have had.
+  Result<bool> replay(Segment segment) {
+    auto file = SegmentFile::open(disk_, segment.file);
+    if (!file) return file.failure();
+    const bool is_closed = segment.end != 0 && segment.end < shared_.durable_position;
+    const auto batches = file->scan(segment, is_closed ? segment.end_block() : UINT64_MAX, drafts_);
+    if (!batches) return batches.failure();
+    if (batches->empty() || end_of(batches->back().location()) < segment.end) return false;
+
+    auto table = std::make_shared<BatchTable>();
+    for (const StoredBatch& batch : *batches) {
+      table->add(batch);
+      segment.end = end_of(batch.location());
+      if (segment.end <= shared_.durable_position) continue;
+      shared_.layout.replay(batch, segment.id);
+      shared_.durable_position = segment.end;
+    }
+
+    Status status = file->harden(segment);
+    if (!status) return status.failure();
+    status = file->seal(segment, *table);
+    if (status) status = file->shrink(segment);
+    if (!status && status.failure().error_number != ENOSPC) return status.failure();
+    if (!segment.sealed()) shared_.tables[segment.id] = {table};
+    shared_.catalog.put(segment);
+    return true;
+  }
+
+  Shared& shared_;
+  Disk& disk_;
+  std::set<FileId> files_;
+  FileId next_file_ = 0;
+  FoundDrafts drafts_;
+  std::map<SegmentId, Unlisted> unlisted_;
+};
+
+}  // namespace
+
+Result<Recovered> recover(Shared& shared) { return Recovery(shared).run(); }
+
+}  // namespace metalog::wal

@@ -1,0 +1,121 @@
+#include "server/storage/log/segment_copy.h"
+
+#include <array>
+#include <cerrno>
+
+namespace metalog::wal {
+namespace {
+
+constexpr const char* kUnfinishedName = "redacted-segment";
+constexpr uint64_t kStepBlocks = kMiB / kBlockBytes;
+
+uint64_t header_position(const StoredBatch& batch) {
+  std::array<char, kMaxBatchHeaderBytes> header;
+  return batch.position - (write_batch_header(header.data(), batch) - header.data());
+}
+
+Location range(uint64_t begin, uint64_t end) {
+  CHECK(begin <= end && end - begin <= UINT32_MAX);
+  return {begin, static_cast<uint32_t>(end - begin)};
+}
+
+}  // namespace
+
+void SegmentCopy::read_more(SegmentFile& file) {
+  const uint64_t first = segment_.id + 1 + kinds_.size();
+  const Blocks blocks = file.read(segment_, first, std::min(kStepBlocks, segment_.end_block() - first));
+  payloads_.reserve(segment_.size_bytes());
+  for (size_t i = 0; i < blocks.count(); ++i) {
+    const std::optional<BlockKind> kind = readable_kind(blocks.at(i), segment_.salt, first + i);
+    if (!kind) bad_blocks_.push_back(first + i);
+    kinds_.push_back(kind.value_or(BlockKind::kData));
+    payloads_.append(blocks.at(i), kPayloadBytes);
+  }
+}
+
+Bytes SegmentCopy::view(Location location) const {
+  return Bytes(payloads_).substr(location.position - segment_.begin(), location.size_bytes);
+}
+
+bool SegmentCopy::has_patch(Location location) const {
+  for (uint64_t block = block_of(location.position); block < blocks_for(end_of(location)); ++block) {
+    if (kinds_[block - segment_.id - 1] == BlockKind::kPatch) return true;
+  }
+  return false;
+}
+
+// Calls come by rising position.
+void SegmentCopy::replace(uint64_t position, Bytes bytes) {
+  const Location location = range(position, position + bytes.size());
+  for (uint64_t block = block_of(position); !bytes.empty() && block < blocks_for(end_of(location)); ++block) {
+    const Location part = part_in(block, location);
+    const Bytes wanted = bytes.substr(part.position - position, part.size_bytes);
+    if (view(part) == wanted) continue;
+    wanted.copy(&payloads_[part.position - segment_.begin()], wanted.size());
+    if (changed_blocks_.empty() || changed_blocks_.back() < block) changed_blocks_.push_back(block);
+  }
+}
+
+// Superseded batches keep their headers, since a damaged table is rebuilt from those. That can't be done
+// across a patch, and what follows one might only look like a header.
+void SegmentCopy::clear_gap(uint64_t begin, uint64_t end) {
+  if (begin >= end) return;
+  const Location gap = range(begin, end);
+  std::string cleared(gap.size_bytes, '\0');
+  if (begin < segment_.end && !has_patch(gap)) {
+    parse_batches(view(gap), begin, [&](const StoredBatch& batch) {
+      const Location header = range(header_position(batch), batch.position);
+      view(header).copy(&cleared[header.position - begin], header.size_bytes);
+    });
+  }
+  replace(begin, cleared);
+}
+
+void SegmentCopy::redact(const BatchTable& table, const Log::Redactor& redactor) {
+  CHECK(is_read() && bad_blocks_.empty());
+  uint64_t end = segment_.begin();
+  std::string redacted;
+  for (const StoredBatch& stored : table.by_position()) {
+    clear_gap(end, header_position(stored));
+    const Batch batch{stored.shard, stored.epoch, stored.first, stored.count, view(stored.location())};
+    // A patch has zeros in place of the batches that were dead by then, so the rest of those can't be parsed.
+    if (!redactor(batch, redacted))
+      redacted.assign(has_patch(stored.location()) ? stored.size_bytes : 0, '\0');
+    CHECK(redacted.empty() || redacted.size() == stored.size_bytes);
+    replace(stored.position, redacted);
+    end = end_of(stored.location());
+  }
+  clear_gap(end, segment_.end_block() * kPayloadBytes);
+}
+
+Status SegmentCopy::write_more(Disk& disk, SegmentFile& original) {
+  const uint64_t first = segment_.id + written_blocks_;
+  const uint64_t count = std::min(kStepBlocks, unwritten_bytes() / kBlockBytes);
+  const Blocks blocks(count);
+  for (uint64_t block = first; block < first + count; ++block) {
+    char* to = blocks.at(block - first);
+    if (block == segment_.id || block >= segment_.end_block()) {
+      original.read(segment_, block, 1).view(0, 1).copy(to, kBlockBytes);
+    } else {
+      payload(block).copy(to, kPayloadBytes);
+      sign_block(to, segment_.salt, block, kinds_[block - segment_.id - 1]);
+    }
+  }
+  if (Status status = written_blocks_ == 0 ? remove_unfinished(disk) : Status(); !status) return status;
+  const auto file = disk.open(kUnfinishedName, {.create = written_blocks_ == 0, .direct = true});
+  if (!file) return file.failure();
+  if (Status status = (*file)->write(segment_.file_offset(first), blocks.view(0, count)); !status)
+    return status;
+  if (Status status = (*file)->sync(); !status) return status;
+  written_blocks_ += count;
+  if (unwritten_bytes() > 0) return {};
+  if (Status status = disk.rename(kUnfinishedName, file_name(segment_.file)); !status) return status;
+  return disk.sync_folder();
+}
+
+Status SegmentCopy::remove_unfinished(Disk& disk) {
+  const Status status = disk.remove(kUnfinishedName);
+  return status || status.failure().error_number == ENOENT ? Status() : status;
+}
+
+}  // namespace metalog::wal

@@ -1,0 +1,133 @@
+#include "server/storage/log/segment_file.h"
+
+#include <cerrno>
+
+#include "common/base/text.h"
+
+namespace metalog::wal {
+namespace {
+
+constexpr uint64_t kStepBlocks = kMiB / kBlockBytes;
+
+}  // namespace
+
+Result<SegmentFile> SegmentFile::open(Disk& disk, FileId id) {
+  auto file = disk.open(file_name(id), {.direct = true});
+  if (!file) return file.failure();
+  return SegmentFile(*file);
+}
+
+// A block that can't be read comes back as zeros, which fail its checksum.
+Blocks SegmentFile::read(const Segment& segment, uint64_t first, size_t count) {
+  Blocks blocks(count);
+  if (file_->read(segment.file_offset(first), blocks.span(0, count))) return blocks;
+  for (size_t i = 0; i < count; ++i) read_or_zero(*file_, segment.file_offset(first + i), blocks.at(i));
+  return blocks;
+}
+
+SegmentFile::Stretch SegmentFile::read_stretch(const Segment& segment, uint64_t first, uint64_t end,
+                                               BlockKind kind) {
+  if (const auto size = file_->size()) end = std::min(end, segment.id + *size / kBlockBytes);
+  Stretch stretch;
+  for (; first < end; first += kStepBlocks) {
+    const Blocks blocks = read(segment, first, std::min(kStepBlocks, end - first));
+    for (size_t i = 0; i < blocks.count(); ++i) {
+      if (is_signed(blocks.at(i), segment.salt, first + i, kind)) {
+        stretch.payloads.append({blocks.at(i), kPayloadBytes});
+        continue;
+      }
+      if (kind == BlockKind::kData && is_signed(blocks.at(i), segment.salt, first + i, BlockKind::kLast)) {
+        stretch.payloads.append({blocks.at(i), kPayloadBytes});
+      } else {
+        stretch.bad_block = first + i;
+      }
+      return stretch;
+    }
+  }
+  return stretch;
+}
+
+Status SegmentFile::write(const Segment& segment, uint64_t first, Bytes payloads, BlockKind kind) {
+  Blocks blocks(blocks_for(payloads.size()));
+  blocks.put(0, payloads);
+  blocks.pad(payloads.size());
+  for (size_t i = 0; i < blocks.count(); ++i) sign_block(blocks.at(i), segment.salt, first + i, kind);
+  if (Status status = file_->write(segment.file_offset(first), blocks.view(0, blocks.count())); !status) {
+    return status;
+  }
+  return file_->sync();
+}
+
+Result<SegmentHeader> SegmentFile::header(ClusterId cluster) {
+  return parse_segment_header(read(Segment{}, 0, 1).view(0, 1), cluster);
+}
+
+Result<std::vector<StoredBatch>> SegmentFile::scan(const Segment& segment, uint64_t end_block,
+                                                   const FoundDrafts& drafts) {
+  auto [payloads, bad_block] = read_stretch(segment, segment.id + 1, end_block, BlockKind::kData);
+  if (const Bytes draft = bad_block ? drafts.find(segment.salt, *bad_block) : Bytes(); !draft.empty()) {
+    if (Status status = write(segment, *bad_block, draft, BlockKind::kLast); !status) return status.failure();
+    payloads.append(draft);
+  }
+  std::vector<StoredBatch> batches;
+  parse_batches(payloads.view(), segment.begin(),
+                [&](const StoredBatch& batch) { batches.push_back(batch); });
+  return batches;
+}
+
+Status SegmentFile::harden(const Segment& segment) {
+  const size_t count = std::min(kMaxUnsyncedBlocks, segment.end_block() - segment.id);
+  const uint64_t offset = segment.file_offset(segment.end_block() - count);
+  const Blocks blocks(count);
+  if (Status status = file_->read(offset, blocks.span(0, count)); !status) return status;
+  if (Status status = file_->write(offset, blocks.view(0, count)); !status) return status;
+  return file_->sync();
+}
+
+Status SegmentFile::seal(Segment& segment, const BatchTable& table) {
+  const Buffer bytes = table.encode(segment);
+  Status status = write(segment, segment.end_block(), bytes.view(), BlockKind::kTable);
+  if (status) segment.table_bytes = bytes.size();
+  return status;
+}
+
+Status SegmentFile::shrink(const Segment& segment) {
+  if (const auto size = file_->size(); size && *size <= segment.size_bytes()) return file_->sync();
+  if (Status status = file_->resize(segment.size_bytes()); !status) return status;
+  return file_->sync();
+}
+
+Status SegmentFile::load_table(Segment segment, ClusterId cluster, BatchTable& table) {
+  const uint64_t first = segment.end_block();
+  const Buffer bytes =
+      read_stretch(segment, first, first + blocks_for(segment.table_bytes), BlockKind::kTable).payloads;
+  if (auto stored = BatchTable::decode(bytes.view().substr(0, segment.table_bytes), segment)) {
+    table = std::move(*stored);
+    return {};
+  }
+  if (auto found = header(cluster); !found && found.failure().error_number == EPROTO) return found.failure();
+  const auto batches = scan(segment, first, {});
+  if (!batches) return batches.failure();
+  if (batches->empty() || end_of(batches->back().location()) != segment.end) {
+    return Failure{text(file_name(segment.file), " is damaged beyond repair"), EBADMSG};
+  }
+  for (const StoredBatch& batch : *batches) table.add(batch);
+  const Status status = seal(segment, table);
+  return status || status.failure().error_number == ENOSPC ? Status() : status;
+}
+
+std::vector<uint64_t> SegmentFile::bad_blocks(const Segment& segment, uint64_t first, size_t count) {
+  const Blocks blocks = read(segment, first, count);
+  std::vector<uint64_t> bad;
+  for (size_t i = 0; i < count; ++i) {
+    if (!is_readable(blocks.at(i), segment.salt, first + i)) bad.push_back(first + i);
+  }
+  return bad;
+}
+
+Status SegmentFile::write_patch(const Patch& patch) {
+  CHECK(patch.segment.sealed() && patch.block > patch.segment.id && patch.block < patch.segment.end_block());
+  return write(patch.segment, patch.block, patch.payload, BlockKind::kPatch);
+}
+
+}  // namespace metalog::wal

@@ -1,0 +1,59 @@
+// Blocking work on one segment's file, for boots and jobs.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "server/storage/log/batch_table.h"
+#include "server/storage/log/drafts.h"
+
+namespace metalog::wal {
+
+// The writer never starts a write further than this beyond what is durable.
+inline constexpr size_t kMaxUnsyncedBlocks = 8 * kMiB / kBlockBytes;
+
+// The result of a repair.
+struct Patch {
+  Segment segment;
+  uint64_t block = 0;
+  std::string payload;
+};
+
+class SegmentFile {
+ public:
+  static Result<SegmentFile> open(Disk& disk, FileId id);
+
+  Blocks read(const Segment& segment, uint64_t first, size_t count);
+  Result<SegmentHeader> header(ClusterId cluster);
+  // The whole batches before the first bad block, or before `end_block`. If the bad block has a draft, that
+  // takes its place on the disk, and ends the segment.
+  Result<std::vector<StoredBatch>> scan(const Segment& segment, uint64_t end_block,
+                                        const FoundDrafts& drafts);
+  // Makes durable what was scanned. After a failed sync that takes writing it again.
+  Status harden(const Segment& segment);
+  // Writes the table behind the batches, durably, and sets `table_bytes`.
+  Status seal(Segment& segment, const BatchTable& table);
+  // Gives back the room beyond the table.
+  Status shrink(const Segment& segment);
+  // A damaged table is rebuilt from the batches. Fails with EBADMSG if those are damaged too.
+  Status load_table(Segment segment, ClusterId cluster, BatchTable& table);
+  std::vector<uint64_t> bad_blocks(const Segment& segment, uint64_t first, size_t count);
+  Status write_patch(const Patch& patch);
+
+ private:
+  // Sound blocks in a row.
+  struct Stretch {
+    Buffer payloads;
+    std::optional<uint64_t> bad_block;  // If one ended it.
+  };
+
+  explicit SegmentFile(std::shared_ptr<File> file) : file_(std::move(file)) {}
+
+  Stretch read_stretch(const Segment& segment, uint64_t first, uint64_t end, BlockKind kind);
+  Status write(const Segment& segment, uint64_t first, Bytes payloads, BlockKind kind);
+
+  std::shared_ptr<File> file_;
+};
+
+}  // namespace metalog::wal

@@ -1,0 +1,13 @@
+#include "server/storage/log/shared.h"
+
+#include <cerrno>
+
+namespace metalog::wal {
+
+void Shared::fail(const Failure& failure) {
+  if (std::exchange(failed, true)) return;
+  if (failure.error_number == EPROTO) return env.halt(failure.message);
+  env.reboot(text("the log's disk failed: ", failure.message));
+}
+
+}  // namespace metalog::wal

@@ -1,0 +1,47 @@
+// What the log's parts have in common. Only the loop touches it, never a job.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "common/actor/env.h"
+#include "server/storage/log/batch_table.h"
+#include "server/storage/log/catalog.h"
+#include "server/storage/log/layout.h"
+#include "server/storage/log/log.h"
+
+namespace metalog::wal {
+
+// How long to leave a full disk alone.
+inline constexpr Duration kRetryDelay = 50ms;
+
+// Paces the caches. Callers that wait ask again in each round, and so use what they have got so far. What
+// was used lately stays even if its cache is over its size, so a request of any size gets through.
+struct Rounds {
+  bool is_recent(uint64_t round) const { return round + 2 >= current; }
+
+  uint64_t current = 0;
+  uint64_t loads_finished = 0;
+};
+
+struct LoadedTable {
+  std::shared_ptr<BatchTable> table;
+  uint64_t used_round = 0;
+};
+
+struct Shared {
+  // Nothing more is written or reported as durable.
+  void fail(const Failure& failure);
+
+  Env& env;
+  const LogOptions options;
+  Catalog catalog;
+  Layout layout;
+  uint64_t durable_position = 0;  // The end of a batch.
+  // Those of all unsealed and recent segments, and some others.
+  std::map<SegmentId, LoadedTable> tables;
+  Rounds rounds;
+  bool failed = false;
+};
+
+}  // namespace metalog::wal

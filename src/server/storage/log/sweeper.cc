@@ -1,0 +1,152 @@
+#include "server/storage/log/sweeper.h"
+
+#include <cerrno>
+
+namespace metalog::wal {
+namespace {
+
+// While a segment waits for a repair, or for room.
+constexpr Duration kRetryPause = 500ms;
+// A sweep may take hours, so it leaves a busy log most of the disk's time.
+constexpr uint64_t kBusyBytesPerSecond = kMiB;
+constexpr int kRestsBesideBusyLog = 7;
+// A step that took longer has met a stall, which says nothing of its cost.
+constexpr Duration kLongestRest = 500ms;
+
+}  // namespace
+
+// A recycled file has old bytes beyond its new segment's end, so none may be taken from now on.
+void Sweeper::start(Log::Redactor redactor) {
+  CHECK(stage_ == Stage::kIdle);
+  redactor_ = std::move(redactor);
+  space_.set_recycling(false);
+  end_ = writer_.close_segment();
+  next_block_ = 0;
+  stage_ = Stage::kChoosing;
+}
+
+std::optional<Sweeper::Step> Sweeper::next_step(Time& wake) {
+  if (stage_ == Stage::kIdle || writer_.first_open() < end_) return std::nullopt;
+  if (copy_ && shared_.catalog.find(copy_->segment().id) == nullptr) drop_copy();
+  if (stage_ == Stage::kChoosing && shared_.env.now >= step_at_) choose_segment();
+  if (shared_.env.now < step_at_) {
+    wake = std::min(wake, step_at_);
+    return std::nullopt;
+  }
+  step_began_ = shared_.env.now;
+  if (stage_ == Stage::kReading) return read();
+  if (stage_ == Stage::kRedacting) return redact();
+  if (stage_ == Stage::kWriting) return write();
+  if (stage_ == Stage::kFinishing && !space_.has_used_files() && !writer_.has_old_drafts()) return finish();
+  return std::nullopt;
+}
+
+void Sweeper::choose_segment() {
+  const Segment* segment = shared_.catalog.at_or_after(next_block_);
+  if (segment == nullptr || segment->id >= end_) {
+    stage_ = Stage::kFinishing;
+  } else if (repairs_.next_bad(segment->id).value_or(UINT64_MAX) < segment->end_block()) {
+    // A bad block still has most of its bytes, and its patch may be older than the erasure.
+    step_at_ = shared_.env.now + kRetryPause;
+  } else if (segment->sealed()) {
+    copy_ = std::make_shared<SegmentCopy>(*segment);
+    stage_ = Stage::kReading;
+  }
+}
+
+void Sweeper::rest() {
+  const int rests = space_.bytes_per_second() < kBusyBytesPerSecond ? 1 : kRestsBesideBusyLog;
+  step_at_ = shared_.env.now + std::min(rests * (shared_.env.now - step_began_), kLongestRest);
+}
+
+void Sweeper::drop_copy() {
+  // Giving many pages back is slow.
+  shared_.env.disk().start_job([copy = std::move(copy_)] { copy->release_memory(); }, [] {});
+  stage_ = Stage::kChoosing;
+}
+
+Sweeper::Step Sweeper::read() {
+  const auto job = [copy = copy_](SegmentFile* file) {
+    copy->read_more(*file);
+    return Status();
+  };
+  return {copy_->segment(), job, [this] {
+            rest();
+            if (!copy_->is_read()) return;
+            read_bytes_total_ += copy_->segment().size_bytes();
+            stage_ = Stage::kRedacting;
+            for (const uint64_t block : copy_->bad_blocks()) repairs_.report(block);
+            if (copy_->bad_blocks().empty()) return;
+            drop_copy();
+            step_at_ = shared_.env.now + kRetryPause;
+          }};
+}
+
+Sweeper::Step Sweeper::redact() {
+  const auto job = [copy = copy_, redactor = redactor_, cluster = shared_.env.cluster](SegmentFile* file) {
+    BatchTable table;
+    if (Status status = file->load_table(copy->segment(), cluster, table); !status) return status;
+    copy->redact(table, redactor);
+    return copy->changed_blocks().empty() ? file->shrink(copy->segment()) : Status();
+  };
+  return {copy_->segment(), job, [this] {
+            rest();
+            stage_ = Stage::kWriting;
+            if (!copy_->changed_blocks().empty()) return;
+            next_block_ = copy_->segment().end_block();
+            drop_copy();
+          }};
+}
+
+// The copy must not take the room that a trim needs.
+Sweeper::Step Sweeper::write() {
+  const auto no_room = std::make_shared<bool>();
+  const auto job = [&disk = shared_.env.disk(), copy = copy_, spare_bytes = space_.reserve_bytes() / 4,
+                    no_room](SegmentFile* file) {
+    const auto free = disk.free_bytes();
+    Status status = free && *free < copy->unwritten_bytes() + spare_bytes
+                        ? Failure{"the disk has no room", ENOSPC}
+                        : copy->write_more(disk, *file);
+    *no_room = !status && status.failure().error_number == ENOSPC;
+    if (!*no_room) return status;
+    copy->rewind();
+    return SegmentCopy::remove_unfinished(disk);
+  };
+  return {copy_->segment(), job, [this, no_room] {
+            rest();
+            if (*no_room) step_at_ = shared_.env.now + kRetryPause;
+            if (copy_->unwritten_bytes() == 0) on_replaced();
+          }};
+}
+
+void Sweeper::on_replaced() {
+  for (const uint64_t block : copy_->changed_blocks()) writer_.overwrite(block, copy_->payload(block));
+  cache_.close(copy_->segment().id);
+  ++replaced_total_;
+  next_block_ = copy_->segment().end_block();
+  drop_copy();
+}
+
+Sweeper::Step Sweeper::finish() {
+  const auto job = [&disk = shared_.env.disk()](SegmentFile* /*file*/) {
+    const Status status = SegmentCopy::remove_unfinished(disk);
+    return status ? disk.sync_folder() : status;
+  };
+  return {std::nullopt, job, [this] {
+            // Even if no segment has changed: a repair may have redacted the disk, and not these.
+            cache_.clear();
+            warm_tail_.clear();
+            space_.set_recycling(true);
+            redactor_ = nullptr;
+            stage_ = Stage::kIdle;
+          }};
+}
+
+void Sweeper::describe(Health& health) const {
+  health.counter("log_swept_bytes_total", "Bytes of the log that were searched for erased data.",
+                 read_bytes_total_);
+  health.counter("log_redacted_segments_total", "Segments that were written anew without it.",
+                 replaced_total_);
+}
+
+}  // namespace metalog::wal

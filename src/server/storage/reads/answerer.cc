@@ -1,0 +1,170 @@
+#include "server/storage/reads/answerer.h"
+
+#include "server/storage/holds/held_list.h"
+
+namespace metalog::storage {
+namespace {
+
+constexpr size_t kSamplePostings = 256;
+// A longer page would push many workflows' records out of memory.
+constexpr size_t kMaxKeptRecords = 4096;
+// A page that lacks so many comes from the disk anyway, and looking for the rest would only slow it.
+constexpr size_t kMaxLiveMisses = 1024;
+
+// A record beyond the limit is not sent: the engine must first make room for it.
+bool fits(const Posting& posting, const wire::Fetch& fetch, wire::FetchReply& reply) {
+  if (posting.location.size_bytes > fetch.limit_bytes) reply.status = wire::FetchStatus::kTooLarge;
+  return reply.status == wire::FetchStatus::kOk;
+}
+
+}  // namespace
+
+Lookup Answerer::answer(const wire::Fetch& fetch, bool may_load, wire::FetchReply& reply) {
+  may_load_ = may_load;
+  items_.clear();
+  const SeqNum snapshot = std::min(fetch.upto, reply.through);
+  const Lookup lookup = fetch.lists_held           ? list_held(context_, history_, fetch, items_)
+                        : fetch.tag == kWholeShard ? scanner_.answer(fetch, snapshot, may_load, items_, reply)
+                                                   : answer_tag(fetch, snapshot, reply);
+  if (reply.status == wire::FetchStatus::kOk) reply.items = items_.view();
+  return lookup;
+}
+
+// Most fetches end above the trim point, and so need not look for a hold.
+Lookup Answerer::answer_tag(const wire::Fetch& fetch, SeqNum snapshot, wire::FetchReply& reply) {
+  const SeqNum trimmed_before = context_.state().trims().before;
+  hold_ = {};
+  if (!history_.holds().any() || (fetch.id.empty() && fetch.after + 1 >= trimmed_before))
+    return answer_kept(fetch, snapshot, reply);
+  if (fetch.backward && fetch.id.empty()) {
+    wire::FetchReply newest = reply;
+    if (const Lookup lookup = answer_kept(fetch, snapshot, newest); lookup != Lookup::kReady || newest.more) {
+      reply = newest;
+      return lookup;
+    }
+    items_.clear();
+  }
+  const Lookup lookup = history_.hold_at_trim(fetch.tag, hold_);
+  return lookup == Lookup::kReady ? answer_kept(fetch, snapshot, reply) : lookup;
+}
+
+Lookup Answerer::answer_kept(const wire::Fetch& fetch, SeqNum snapshot, wire::FetchReply& reply) {
+  reply.kept_from = kept_from();
+  if (!fetch.id.empty()) {
+    const Lookup lookup = answer_id(fetch, snapshot, reply);
+    if (lookup != Lookup::kReady || fetch.limit == 0) return lookup;
+  }
+  if (!fetch.backward && fetch.limit > 0) {
+    const Lookup lookup = check_trimmed(fetch, reply);
+    if (lookup != Lookup::kReady || reply.status != wire::FetchStatus::kOk) return lookup;
+  }
+
+  // Going forward, one more posting tells whether there are more. Going back it would often be a cold one.
+  const SeqNum kept_after = std::max(fetch.after, kept_from() - 1);
+  const size_t wanted = size_t{fetch.limit} + (fetch.backward ? 0 : 1);
+  if (const Lookup lookup = find_page(fetch, {kept_after, snapshot, wanted, fetch.backward});
+      lookup != Lookup::kReady) {
+    return lookup;
+  }
+  const size_t found = postings_.size();
+  postings_.resize(std::min<size_t>(found, fetch.limit));
+  if (!postings_.empty() && !fits(postings_[0], fetch, reply)) return Lookup::kReady;
+  if (const Lookup lookup = read_postings(fetch); lookup != Lookup::kReady) return lookup;
+  Entry entry;
+  for (size_t i = 0; i < stored_.size(); ++i) {
+    if (Bytes bytes = stored_[i]; !take_entry(bytes, entry)) return Lookup::kDamaged;
+    add_item(fetch, postings_[i], entry, reply);
+  }
+  if (reply.status != wire::FetchStatus::kOk) return Lookup::kReady;
+  keep_live(fetch);
+  reply.more = stored_.size() < found || found == wanted;
+  return fetch.backward && !reply.more ? check_trimmed(fetch, reply) : Lookup::kReady;
+}
+
+// An erased history must never look complete, so only the record's further tags show its tombstone.
+void Answerer::add_item(const wire::Fetch& fetch, const Posting& posting, const Entry& entry,
+                        wire::FetchReply& reply) {
+  if (!context_.is_erased(entry, posting.seq))
+    return append_item(items_, posting.seq, posting.time_ms, entry.record.bytes);
+  if (context_.key_of(entry.record.tag) != fetch.tag)
+    return append_tombstone(items_, posting.seq, posting.time_ms, entry.record);
+  reply.status = wire::FetchStatus::kTrimmed;
+  reply.last_trimmed = std::max(reply.last_trimmed, posting.seq);
+}
+
+// The limit may be far more than fits in an answer, so the first postings' sizes say how many to look for.
+Lookup Answerer::find_page(const wire::Fetch& fetch, PostingRange range) {
+  const size_t wanted = range.limit;
+  for (range.limit = std::min(wanted, kSamplePostings);;) {
+    const Lookup lookup = history_.find_held(fetch.tag, range, postings_);
+    if (lookup != Lookup::kReady || range.limit == wanted || postings_.size() < range.limit) return lookup;
+    size_t size_bytes = 0;
+    for (size_t i = 0; i + 1 < postings_.size(); ++i) size_bytes += postings_[i].location.size_bytes;
+    if (size_bytes > fetch.limit_bytes) return lookup;
+    const size_t fitting = range.limit * fetch.limit_bytes / std::max<size_t>(size_bytes, 1);
+    range.limit = std::min(wanted, std::max(2 * range.limit, fitting + fitting / 8));
+  }
+}
+
+Lookup Answerer::answer_id(const wire::Fetch& fetch, SeqNum snapshot, wire::FetchReply& reply) {
+  std::optional<Identified> found;
+  const Lookup lookup = history_.identify(
+      fetch.tag, id_hash(context_.env.cluster, fetch.id), kept_from(),
+      [&](const Entry& entry) { return entry.record.id == fetch.id; }, found);
+  if (lookup != Lookup::kReady) return lookup;
+  if (found) reply.id_seq = found->posting.seq;
+  if (fetch.limit > 0) return Lookup::kReady;
+  // A trimmed record's ID is gone with it, so any of them might have been this one.
+  if (!found || reply.id_seq > snapshot) return check_trimmed(fetch, reply);
+  if (reply.id_seq > fetch.after && fits(found->posting, fetch, reply)) {
+    add_item(fetch, found->posting, found->entry, reply);
+  }
+  return Lookup::kReady;
+}
+
+Lookup Answerer::check_trimmed(const wire::Fetch& fetch, wire::FetchReply& reply) {
+  if (fetch.after >= fetch.upto) return Lookup::kReady;
+  const Lookup lookup = history_.marker(fetch.tag, hold_, fetch.after, reply.last_trimmed);
+  if (reply.last_trimmed != SeqNum()) reply.status = wire::FetchStatus::kTrimmed;
+  return lookup;
+}
+
+Lookup Answerer::read_postings(const wire::Fetch& fetch) {
+  stored_.clear();
+  from_log_.clear();
+  size_t total_bytes = 0;
+  for (const Posting& posting : postings_) {
+    if (total_bytes > fetch.limit_bytes) break;
+    const Location location = posting.location;
+    total_bytes += location.size_bytes;
+    const bool may_be_live = from_log_.size() < kMaxLiveMisses && context_.live.is_old(location);
+    if (!stored_.emplace_back(may_be_live ? context_.live.find(location) : Bytes()).empty()) continue;
+    if (!is_copy(location)) {
+      if (!may_load_ && !context_.log.in_memory(location)) return Lookup::kWait;
+      context_.log.prefetch(location);
+    } else if (!may_load_) {
+      return Lookup::kWait;
+    }
+    from_log_.push_back(stored_.size() - 1);
+  }
+  Lookup all = Lookup::kReady;
+  for (const size_t i : from_log_) {
+    const Lookup lookup = history_.read(postings_[i].location, stored_[i]);
+    if (lookup == Lookup::kDamaged) return lookup;
+    if (lookup == Lookup::kWait) all = lookup;
+  }
+  return all;
+}
+
+void Answerer::keep_live(const wire::Fetch& fetch) {
+  if (stored_.empty() || stored_.size() > kMaxKeptRecords) return;
+  LiveRecords& live = context_.live;
+  if (!fetch.backward && stored_.size() > 1) live.on_replay(postings_[0].location);
+  // A flood of replays that are never repeated would only push out what is in use.
+  if (!live.is_old(postings_[0].location) || !live.touch(fetch.tag)) return;
+  for (const size_t i : from_log_) {
+    if (live.is_old(postings_[i].location)) live.keep(fetch.tag, postings_[i].location, stored_[i]);
+  }
+}
+
+}  // namespace metalog::storage

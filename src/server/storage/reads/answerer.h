@@ -1,0 +1,44 @@
+// Makes the answer to one fetch, from the index and the log.
+#pragma once
+
+#include "common/wire/shard.h"
+#include "server/storage/reads/scanner.h"
+#include "server/storage/reads/tag_history.h"
+
+namespace metalog::storage {
+
+class Answerer {
+ public:
+  Answerer(Context& context, TagHistory& history) : context_(context), history_(history) {}
+
+  // Fills in a reply whose `through` is set. Its items stay until the next call. Without `may_load` it
+  // waits for a page's records instead of starting to read them.
+  Lookup answer(const wire::Fetch& fetch, bool may_load, wire::FetchReply& reply);
+
+ private:
+  Lookup answer_tag(const wire::Fetch& fetch, SeqNum snapshot, wire::FetchReply& reply);
+  // Goes by `hold_`.
+  Lookup answer_kept(const wire::Fetch& fetch, SeqNum snapshot, wire::FetchReply& reply);
+  void add_item(const wire::Fetch& fetch, const Posting& posting, const Entry& entry,
+                wire::FetchReply& reply);
+  Lookup find_page(const wire::Fetch& fetch, PostingRange range);
+  Lookup answer_id(const wire::Fetch& fetch, SeqNum snapshot, wire::FetchReply& reply);
+  Lookup check_trimmed(const wire::Fetch& fetch, wire::FetchReply& reply);
+  SeqNum kept_from() const { return hold_.kept_from(context_.state().trims().before); }
+  // Reads the postings into `stored_`. All the reads start before any is waited for.
+  Lookup read_postings(const wire::Fetch& fetch);
+  // Call it once the bytes in `stored_` have been used.
+  void keep_live(const wire::Fetch& fetch);
+
+  Context& context_;
+  TagHistory& history_;
+  Scanner scanner_{context_, history_};
+  bool may_load_ = true;
+  Hold hold_;  // The fetched tag's.
+  std::vector<Posting> postings_;
+  std::vector<Bytes> stored_;
+  std::vector<size_t> from_log_;  // The places in `stored_` that no live record filled.
+  Buffer items_;
+};
+
+}  // namespace metalog::storage

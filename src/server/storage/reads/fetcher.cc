@@ -1,0 +1,243 @@
+#include "server/storage/reads/fetcher.h"
+
+#include "common/wire/client.h"
+
+namespace metalog::storage {
+namespace {
+
+// Of those that wait for the disk, and again of the others.
+constexpr size_t kMaxRequests = 20'000;
+// After this the engine is better off with another replica.
+constexpr Duration kCutPatience = 100ms;
+// An engine that still waits asks each replica again sooner than this.
+constexpr Duration kAbandonedAfter = 10s;
+constexpr uint64_t kFarBehindEntries = 20'000;
+// An answer is cut short at this size, and none is made for a peer that has much more to collect.
+constexpr uint32_t kMaxAnswerBytes = wire::kPageBytes;
+constexpr size_t kMaxBacklogBytes = 6 * size_t{kMaxAnswerBytes};
+// The rest waits for the next turn, so that reports and other shards' work get their chance.
+constexpr size_t kMaxTurnBytes = wire::kPageBytes;
+constexpr size_t kLargeAnswerBytes = 64 * kKiB;
+// While others want the disk too, a tag's page is cut short, since each record may cost a read.
+constexpr uint32_t kMaxQueuedPageRecords = 1024;
+constexpr size_t kMaxLongReads = 64;
+// A page that still lacks blocks after so many looks is losing them from the cache between looks.
+constexpr size_t kMaxLazyLooks = 2;
+
+size_t unsent_bytes(Env& env, Address peer) {
+  return env.backlog_bytes(peer) + env.outbox.stream_to(peer).size();
+}
+
+}  // namespace
+
+Fetcher::~Fetcher() {
+  context_.disk_line.leave(*this);
+  context_.disk_line.end_loads(loading_.size());
+}
+
+void Fetcher::refuse(Context& context, Address from, const wire::Fetch& fetch) {
+  context.env.send(from, wire::FetchReply{.route = fetch.route, .status = wire::FetchStatus::kUnavailable});
+}
+
+void Fetcher::add(Address from, const wire::Fetch& fetch) {
+  ++context_.counters.fetches;
+  const bool far_behind = ledger_.end().length + kFarBehindEntries < ledger_.ordering().ordered.length;
+  if (fresh_.size() + held_.size() >= kMaxRequests || (far_behind && fetch.upto > ledger_.through())) {
+    return refuse(context_, from, fetch);
+  }
+  Request& request = fresh_.emplace_back(Request{from, fetch, std::string(fetch.id), context_.env.now});
+  request.fetch.id = {};
+  request.fetch.limit = std::min(fetch.limit, wire::kMaxPageRecords);
+  request.fetch.limit_bytes = std::min(fetch.limit_bytes, kMaxAnswerBytes);
+}
+
+void Fetcher::begin_turn() {
+  turn_bytes_ = 0;
+  if (is_idle()) return;
+  const uint64_t loads = context_.loads_finished();
+  const bool loaded = std::exchange(seen_loads_, loads) != loads;
+  const bool settled = std::exchange(seen_through_, ledger_.through()) != ledger_.through();
+  const bool learned = std::exchange(seen_news_, ledger_.links().news()) != ledger_.links().news();
+  resume_held(settled || learned);
+  context_.disk_line.end_loads(
+      std::erase_if(loading_, [&](Places::iterator place) { return resume(place, loaded); }));
+}
+
+size_t Fetcher::announce(size_t limit) {
+  if (turn_bytes_ >= kMaxTurnBytes) return 0;
+  const size_t first = announced_;
+  for (; announced_ - first < limit && announced_ < fresh_.size(); ++announced_) {
+    const wire::Fetch& fetch = fresh_[announced_].fetch;
+    context_.index.prefetch(ledger_.shard(), fetch.tag,
+                            {fetch.after, fetch.upto, fetch.limit, fetch.backward});
+    ledger_.mentions().prefetch_chain(fetch.tag);
+    // A read that begins below the trim point looks for a hold.
+    if (!fetch.backward && fetch.after < context_.state().trims().before)
+      ledger_.holds().file().prefetch_hold(fetch.tag);
+  }
+  return announced_ - first;
+}
+
+void Fetcher::serve_announced() {
+  for (; served_ < announced_ && turn_bytes_ < kMaxTurnBytes; ++served_) begin(fresh_[served_]);
+}
+
+void Fetcher::end_turn() {
+  fresh_.erase(fresh_.begin(), fresh_.begin() + static_cast<ptrdiff_t>(served_));
+  announced_ = served_ = 0;
+  if (turn_bytes_ >= kMaxTurnBytes) context_.wake_at(context_.env.now);
+}
+
+bool Fetcher::may_load_at_once(const wire::Fetch& fetch) const {
+  const DiskLine& line = context_.disk_line;
+  // When the disks are busy every fetch is slow and is tried everywhere. Only one replica should do the work.
+  if (!is_primary()) return line.is_idle();
+  return fetch.limit_bytes == kMaxAnswerBytes && fetch.tag != kWholeShard ? line.is_unused() : line.is_open();
+}
+
+void Fetcher::begin(Request& request) {
+  const bool may_load = may_load_at_once(request.fetch);
+  const Awaits awaits = serve(request, may_load);
+  if (awaits == Awaits::kNothing) return;
+  context_.counters.fetches_held += std::exchange(request.counted, true) ? 0 : 1;
+  awaits == Awaits::kCut ? wait_for_cut(request) : wait_for_disk(request, may_load);
+}
+
+void Fetcher::wait_for_cut(Request& request) {
+  if (context_.due(request.arrived + kCutPatience)) return refuse(context_, request.from, request.fetch);
+  held_.push_back(std::move(request));
+}
+
+// They go ahead of those that came in this turn.
+void Fetcher::resume_held(bool advanced) {
+  if (advanced) {
+    fresh_.insert(fresh_.begin(), std::move_iterator(held_.begin()), std::move_iterator(held_.end()));
+    return held_.clear();
+  }
+  std::erase_if(held_, [&](const Request& request) {
+    const bool due = context_.due(request.arrived + kCutPatience);
+    if (due) refuse(context_, request.from, request.fetch);
+    return due;
+  });
+}
+
+void Fetcher::wait_for_disk(Request& request, bool may_load) {
+  const Question question{request.fetch.tag, request.fetch.after, request.fetch.backward};
+  auto place = places_.find(question);
+  const auto lane =
+      std::ranges::count(long_reads_, request.fetch.tag) > 0 ? DiskLine::kLaterPages : DiskLine::kFirstPages;
+  const bool may_queue = is_primary() && !context_.disk_line.is_full(lane);
+  if (placed_requests_ >= kMaxRequests || (place == places_.end() && !may_load && !may_queue)) {
+    if (place != places_.end()) place->second.asked_at = context_.env.now;
+    return refuse(context_, request.from, request.fetch);
+  }
+  if (place == places_.end()) {
+    place = places_.try_emplace(question).first;
+    if (may_load) {
+      begin_loading(place);
+    } else {
+      queued_[lane].push_back(place);
+      context_.disk_line.join(*this, lane);
+    }
+  }
+  place->second.asked_at = context_.env.now;
+  if (!may_load && request.fetch.tag != kWholeShard)
+    request.fetch.limit = std::min(request.fetch.limit, kMaxQueuedPageRecords);
+  // The engine would take silence for a fault, and ask the other replicas to read the same blocks.
+  if (!std::exchange(request.waited_for_disk, true)) {
+    context_.env.send(request.from,
+                      wire::FetchReply{.route = request.fetch.route, .status = wire::FetchStatus::kQueued});
+  }
+  // An engine that waits sends its fetch again, and one answer does for both.
+  const wire::Route route = request.fetch.route;
+  std::vector<Request>& requests = place->second.requests;
+  const auto twin = std::ranges::find_if(requests, [&](const Request& earlier) {
+    return earlier.fetch.route.token == route.token && earlier.fetch.route.engine == route.engine;
+  });
+  placed_requests_ += twin == requests.end() ? 1 : 0;
+  (twin == requests.end() ? requests.emplace_back() : *twin) = std::move(request);
+}
+
+bool Fetcher::take_turn(DiskLine::Lane lane) {
+  if (turn_bytes_ >= kMaxTurnBytes) return false;
+  CHECK(!queued_[lane].empty());  // It has as many places in the line as it has queued.
+  const auto place = queued_[lane].front();
+  queued_[lane].pop_front();
+  if (!resume(place, true)) begin_loading(place);
+  return true;
+}
+
+void Fetcher::note_long_read(const TagKey& tag) {
+  std::erase(long_reads_, tag);
+  long_reads_.push_back(tag);
+  if (long_reads_.size() > kMaxLongReads) long_reads_.pop_front();
+}
+
+void Fetcher::begin_loading(Places::iterator place) {
+  loading_.push_back(place);
+  context_.disk_line.begin_load();
+}
+
+bool Fetcher::resume(Places::iterator place, bool look) {
+  const bool abandoned = context_.due(place->second.asked_at + kAbandonedAfter);
+  std::vector<Request>& requests = place->second.requests;
+  CHECK(!requests.empty());
+  // A look costs as much as an answer, and loads finish in nearly every turn.
+  if (!abandoned && (!look || context_.log.is_loading(requests.front().awaited_block))) return false;
+  auto request = abandoned ? requests.end() : requests.begin();
+  for (; request != requests.end(); ++request) {
+    // What the first has loaded is still in memory in the next turn.
+    if (request != requests.begin() && turn_bytes_ >= kMaxTurnBytes) {
+      fresh_.push_back(std::move(*request));
+      context_.wake_at(context_.env.now);
+      continue;
+    }
+    const Awaits awaits = serve(*request, true);
+    if (awaits == Awaits::kDisk) break;
+    if (awaits == Awaits::kCut) wait_for_cut(*request);
+  }
+  CHECK(placed_requests_ >= requests.size());
+  placed_requests_ -= request - requests.begin();
+  requests.erase(requests.begin(), request);
+  if (!requests.empty()) return false;
+  places_.erase(place);
+  return true;
+}
+
+Fetcher::Awaits Fetcher::serve(Request& request, bool may_load) {
+  wire::Fetch fetch = request.fetch;
+  fetch.id = Bytes(request.id);
+  const Trims& trims = context_.state().trims();
+  const Reach reach = history_.reach(fetch.lists_held ? kWholeShard : fetch.tag);
+  // Whether a tag is forgotten depends on all its records up to the newest trim.
+  if (reach.through < std::max(fetch.min_through, trims.at)) return Awaits::kCut;
+
+  CHECK(reach.through <= ledger_.through() && reach.clear <= ledger_.end().length);
+  wire::FetchReply reply{.route = fetch.route,
+                         .through = reach.through,
+                         .clear = {ledger_.ordering().epoch, reach.clear},
+                         .open_links = reach.open_links,
+                         .trim_index = trims.index,
+                         .trimmed_before = trims.before,
+                         .from_disk = request.waited_for_disk};
+  if (may_load) context_.log.take_awaited_block();
+  const Lookup lookup = answerer_.answer(fetch, may_load, reply);
+  if (lookup == Lookup::kWait) {
+    const uint64_t block = may_load ? context_.log.take_awaited_block() : 0;
+    request.awaited_block = block != 0 && ++request.looks <= kMaxLazyLooks ? block : 0;
+    return Awaits::kDisk;
+  }
+  turn_bytes_ += reply.items.size();
+  const bool large = reply.items.size() > kLargeAnswerBytes;
+  if (request.waited_for_disk && reply.more && (large || fetch.limit == kMaxQueuedPageRecords))
+    note_long_read(fetch.tag);
+  if (lookup != Lookup::kReady || (large && unsent_bytes(context_.env, request.from) > kMaxBacklogBytes)) {
+    refuse(context_, request.from, fetch);
+  } else {
+    context_.env.trace.request("replica", fetch.route.engine, fetch.route.token, context_.env.now);
+    context_.env.send(request.from, reply);
+  }
+  return Awaits::kNothing;
+}
+
+}  // namespace metalog::storage

@@ -1,0 +1,87 @@
+// Decides when a replica answers each fetch. They wait for the end of the turn, when the newest cuts are
+// settled, and longer if they need a later cut or their turn at the disk.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <tuple>
+
+#include "server/storage/reads/answerer.h"
+
+namespace metalog::storage {
+
+class Fetcher final : private DiskLine::Member {
+ public:
+  Fetcher(Context& context, const Ledger& ledger)
+      : context_(context), ledger_(ledger), history_(context, ledger), answerer_(context, history_) {}
+  Fetcher(const Fetcher&) = delete;
+  Fetcher& operator=(const Fetcher&) = delete;
+  ~Fetcher() override;
+
+  void add(Address from, const wire::Fetch& fetch);
+  // A turn calls these in this order, and the middle two until nothing more is announced.
+  void begin_turn();
+  // Prefetches for up to `limit` fetches, and returns how many.
+  size_t announce(size_t limit);
+  void serve_announced();
+  void end_turn();
+  bool is_idle() const { return fresh_.empty() && held_.empty() && places_.empty(); }
+
+  static void refuse(Context& context, Address from, const wire::Fetch& fetch);
+
+ private:
+  enum class Awaits : uint8_t { kNothing, kCut, kDisk };
+
+  struct Request {
+    Address from{};
+    wire::Fetch fetch;
+    std::string id;
+    Time arrived;
+    bool counted = false;
+    bool waited_for_disk = false;
+    uint64_t awaited_block = 0;  // It need not look again while the log loads this.
+    size_t looks = 0;            // That ended in a wait for the log.
+  };
+
+  // The fetches that read a tag from one point on share a place at the disk. So a read keeps its place when
+  // it is sent again, also by a client that has gone on to another engine.
+  using Question = std::tuple<TagKey, SeqNum, bool>;  // With whether it goes backward.
+  struct Place {
+    std::vector<Request> requests;
+    Time asked_at;
+  };
+  using Places = std::map<Question, Place>;
+
+  void begin(Request& request);
+  bool may_load_at_once(const wire::Fetch& fetch) const;
+  Awaits serve(Request& request, bool may_load);
+  void wait_for_cut(Request& request);
+  void resume_held(bool advanced);
+  void wait_for_disk(Request& request, bool may_load);
+  bool take_turn(DiskLine::Lane lane) override;
+  void note_long_read(const TagKey& tag);
+  void begin_loading(Places::iterator place);
+  // Removes the place if nobody is left waiting in it, and says so.
+  bool resume(Places::iterator place, bool look);
+  bool is_primary() const { return ledger_.ordering().primary == context_.env.self; }
+
+  Context& context_;
+  const Ledger& ledger_;
+  TagHistory history_;
+  Answerer answerer_;
+  std::vector<Request> fresh_;
+  size_t announced_ = 0;  // These count from its front.
+  size_t served_ = 0;
+  std::vector<Request> held_;  // For a cut.
+  Places places_;
+  std::array<std::deque<Places::iterator>, DiskLine::kLanes> queued_;
+  std::deque<TagKey> long_reads_;  // The latest tags whose page from the disk was not their last.
+  std::vector<Places::iterator> loading_;
+  size_t placed_requests_ = 0;
+  size_t turn_bytes_ = 0;
+  SeqNum seen_through_;
+  uint64_t seen_news_ = 0;
+  uint64_t seen_loads_ = 0;
+};
+
+}  // namespace metalog::storage

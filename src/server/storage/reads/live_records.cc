@@ -1,0 +1,103 @@
+#include "server/storage/reads/live_records.h"
+
+#include <algorithm>
+#include <bit>
+#include <utility>
+
+namespace metalog::storage {
+namespace {
+
+// A window is as much growth of the log as its newest part holds.
+constexpr uint64_t kTicksPerWindow = 16;
+constexpr uint16_t kLiveTicks = kTicksPerWindow / 2;
+constexpr uint64_t kDemandWindows = 4;
+// A queue's tag is live for good, but nobody reads its old records.
+constexpr uint16_t kMaxUnreadTicks = 8 * kTicksPerWindow;
+// These bound the copying when more is live than fits.
+constexpr size_t kRenewalsPerRecord = 6;
+constexpr size_t kMaxRenewalsSaved = 4096;
+constexpr size_t kBytesPerNote = 128;
+constexpr size_t kBytesPerOwner = 256;
+constexpr size_t kCarriedAtOnce = 32;
+
+}  // namespace
+
+LiveRecords::LiveRecords(Log& log, size_t recent_bytes, size_t memory_bytes)
+    : log_(log),
+      recent_bytes_(std::max<size_t>(recent_bytes, kTicksPerWindow)),
+      enabled_(memory_bytes > 0),
+      owner_mask_(std::bit_floor(std::clamp<size_t>(memory_bytes / kBytesPerOwner, 1, 1 << 24)) - 1),
+      ring_(memory_bytes),
+      touched_at_(owner_mask_ + 1) {}
+
+bool LiveRecords::is_live(uint32_t owner) const { return ticks_since(touched_at_[owner]) <= kLiveTicks; }
+
+bool LiveRecords::touch(const TagKey& tag) {
+  return ticks_since(std::exchange(touched_at_[owner_of(tag)], tick_)) <= kLiveTicks;
+}
+
+void LiveRecords::on_settled(const TagKey& tag, Location location, bool read_here) {
+  if (!enabled_) return;
+  if (read_here) touch(tag);
+  if (location.size_bytes > RecordRing::kMaxEntryBytes || notes_.size() > recent_bytes_ / kBytesPerNote)
+    return;
+  notes_.push_back({location.position, location.size_bytes, owner_of(tag)});
+}
+
+void LiveRecords::on_replay(Location oldest) {
+  const uint64_t end = log_.end_position();
+  if (oldest.position + recent_bytes_ / 2 < end) demand_ends_ = end + kDemandWindows * recent_bytes_;
+}
+
+void LiveRecords::keep(const TagKey& tag, Location location, Bytes entry) {
+  if (!enabled_ || entry.size() > RecordRing::kMaxEntryBytes) return;
+  store({location.position, location.size_bytes, owner_of(tag)}, entry);
+}
+
+void LiveRecords::poll() {
+  const uint64_t end = log_.end_position();
+  tick_ = static_cast<uint16_t>(end / (recent_bytes_ / kTicksPerWindow));
+  old_before_ = end - std::min<uint64_t>(end, recent_bytes_);
+  for (; !notes_.empty() && notes_.front().position < old_before_; notes_.pop_front()) {
+    const Note& note = notes_.front();
+    if (end >= demand_ends_ || !is_live(note.owner)) continue;
+    log_.prefetch({note.position, note.size_bytes});
+    ring_.prefetch(note.position);
+    leaving_.push_back(note);
+    if (leaving_.size() == kCarriedAtOnce) carry_leaving();
+  }
+  carry_leaving();
+}
+
+void LiveRecords::carry_leaving() {
+  for (const Note& note : leaving_) {
+    const Location location{note.position, note.size_bytes};
+    Bytes entry;
+    if (log_.in_memory(location) && log_.read(location, entry) == Lookup::kReady) store(note, entry);
+  }
+  leaving_.clear();
+}
+
+void LiveRecords::store(const Note& note, Bytes entry) {
+  renewals_allowed_ = std::min(renewals_allowed_ + kRenewalsPerRecord, kMaxRenewalsSaved);
+  while (!ring_.has_room(entry.size())) {
+    const RecordRing::Label& oldest = ring_.oldest();
+    if (renewals_allowed_ > 0 && ticks_since(oldest.used_at) <= kMaxUnreadTicks && is_live(oldest.owner)) {
+      --renewals_allowed_;
+      copied_bytes_total_ += oldest.size_bytes;
+      ring_.renew_oldest();
+    } else {
+      ring_.drop_oldest();
+    }
+  }
+  copied_bytes_total_ += entry.size();
+  ring_.push({note.position, note.owner, static_cast<uint16_t>(entry.size()), tick_}, entry.data());
+}
+
+void LiveRecords::describe(Health& health) const {
+  health.gauge("storage_live_bytes", "Memory for older records of tags that are in use.", ring_.size_bytes());
+  health.counter("storage_live_copied_bytes_total", "Bytes copied into or within that memory.",
+                 copied_bytes_total_);
+}
+
+}  // namespace metalog::storage

@@ -1,0 +1,69 @@
+// Keeps the records of tags that are still in use in memory, after the log's newest part has moved past them.
+// A long workflow's records lie far apart, so each of its replays would otherwise read a block for each.
+#pragma once
+
+#include <deque>
+
+#include "common/base/memory.h"
+#include "common/wire/tag.h"
+#include "server/storage/log/log.h"
+#include "server/storage/reads/record_ring.h"
+
+namespace metalog::storage {
+
+class LiveRecords {
+ public:
+  // `recent_bytes` is the log's own. With no memory it keeps nothing.
+  LiveRecords(Log& log, size_t recent_bytes, size_t memory_bytes);
+
+  // A record has been settled. It makes its tag live only where the shard's reads go. Another replica still
+  // notes the place, for when it takes over.
+  void on_settled(const TagKey& tag, Location location, bool read_here);
+  void prefetch(const TagKey& tag) const { prefetch_memory(&touched_at_[owner_of(tag)]); }
+  // A tag's history is being read from here on. Nothing is copied unless old records are in demand.
+  void on_replay(Location oldest);
+
+  // Whether the log may have let it go.
+  bool is_old(Location location) const { return location.position < old_before_; }
+  // Empty if it isn't here. The bytes stay until the next `keep` or `poll`.
+  Bytes find(Location location) { return ring_.find(location.position, tick_); }
+  // Takes an old record that had to come from the log.
+  void keep(const TagKey& tag, Location location, Bytes entry);
+  // Counts the tag as live, and says whether it was already.
+  bool touch(const TagKey& tag);
+  // The log's entries have been redacted, so their copies must go.
+  void clear() { ring_.clear(); }
+
+  // Call it before the log's own, which lets go of memory.
+  void poll();
+  void describe(Health& health) const;
+
+ private:
+  struct Note {
+    uint64_t position = 0;
+    uint32_t size_bytes = 0;
+    uint32_t owner = 0;
+  };
+
+  uint32_t owner_of(const TagKey& tag) const { return static_cast<uint32_t>(tag.high) & owner_mask_; }
+  uint16_t ticks_since(uint16_t then) const { return tick_ - then; }
+  bool is_live(uint32_t owner) const;
+  void carry_leaving();
+  void store(const Note& note, Bytes entry);
+
+  Log& log_;
+  const size_t recent_bytes_;
+  const bool enabled_;
+  const uint32_t owner_mask_;
+  RecordRing ring_;
+  tag_index::LazyArray<uint16_t> touched_at_;  // Tags that share a hash share their fate.
+  std::deque<Note> notes_;                     // The records in the newest part, roughly in its order.
+  std::vector<Note> leaving_;
+  uint16_t tick_ = 0;  // Time is measured by the log's growth.
+  size_t renewals_allowed_ = 0;
+  uint64_t old_before_ = 0;
+  uint64_t demand_ends_ = 0;
+  uint64_t copied_bytes_total_ = 0;
+};
+
+}  // namespace metalog::storage

@@ -1,0 +1,175 @@
+#include "server/storage/reads/tag_history.h"
+
+namespace metalog::storage {
+
+Reach TagHistory::reach(const TagKey& tag) const {
+  Reach reach{ledger_.through(), ledger_.end().length};
+  if (tag == kWholeShard) return {reach.through, ledger_.settled().length};
+  reach.clear = ledger_.mentions().none_below(tag, reach.clear);
+  reach.clear = ledger_.hold_changes().first_command(tag, reach.clear);
+
+  SeqNum newest = ledger_.max_seq();
+  if (const LinkSummary* links = ledger_.links().summary(tag)) {
+    if (!links->postings.empty()) newest = std::max(newest, links->postings.back().seq);
+    reach.clear = std::min(reach.clear, links->first_unordered);
+    reach.through = std::min(reach.through, links->not_through);
+    reach.open_links = links->not_through != SeqNum::max();
+  }
+  if (newest > reach.through) reach.open_links = true;
+  return reach;
+}
+
+Lookup TagHistory::find(const TagKey& tag, const PostingRange& range, std::vector<Posting>& found) {
+  if (range.after >= range.upto || range.limit == 0) {
+    found.clear();
+    return Lookup::kReady;
+  }
+  const Lookup lookup = context_.index.find(ledger_.shard(), tag, range, found);
+  const LinkSummary* links = ledger_.links().summary(tag);
+  if (lookup != Lookup::kReady || links == nullptr) return lookup;
+
+  // A link stands at its record's number, wherever it lies in this log.
+  const auto low = std::ranges::upper_bound(links->postings, range.after, {}, &Posting::seq);
+  const auto high = std::ranges::upper_bound(links->postings, range.upto, {}, &Posting::seq);
+  const auto count = static_cast<ptrdiff_t>(std::min<size_t>(high - low, range.limit));
+  if (count == 0) return Lookup::kReady;
+  found.insert(found.end(), range.backward ? high - count : low, range.backward ? high : low + count);
+  std::sort(found.begin(), found.end(), [&](const Posting& a, const Posting& b) {
+    return range.backward ? a.seq > b.seq : a.seq < b.seq;
+  });
+  const auto same_record = [](const Posting& a, const Posting& b) { return a.seq == b.seq; };
+  found.erase(std::unique(found.begin(), found.end(), same_record), found.end());
+  found.resize(std::min(range.limit, found.size()));
+  return Lookup::kReady;
+}
+
+Lookup TagHistory::find_one(const TagKey& tag, const PostingRange& range, SeqNum& seq) {
+  const Lookup lookup = find(tag, range, scratch_);
+  seq = lookup == Lookup::kReady && !scratch_.empty() ? scratch_.front().seq : SeqNum();
+  return lookup;
+}
+
+Lookup TagHistory::find_held(const TagKey& tag, const PostingRange& range, std::vector<Posting>& found) {
+  const SeqNum last_carried = holds().carried() - 1;
+  if (range.after >= last_carried) return find(tag, range, found);
+  const PostingRange copied{range.after, std::min(range.upto, last_carried), range.limit, range.backward};
+  const Lookup lookup = std::max(find(tag, {last_carried, range.upto, range.limit, range.backward}, found),
+                                 holds().file().find_copies(tag, copied, copies_));
+  found.insert(range.backward ? found.end() : found.begin(), copies_.begin(), copies_.end());
+  found.resize(std::min(range.limit, found.size()));
+  return lookup;
+}
+
+Lookup TagHistory::find_id(const TagKey& tag, uint32_t id_hash, SeqNum from) {
+  const Lookup lookup = context_.index.find_id(ledger_.shard(), tag, id_hash, scratch_);
+  if (lookup != Lookup::kReady || holds().file().empty()) return lookup;
+  const SeqNum carried = holds().carried();
+  std::erase_if(scratch_,
+                [&](const Posting& posting) { return posting.seq >= from && posting.seq < carried; });
+  const Lookup copied = holds().file().find_id(tag, id_hash, copies_);
+  scratch_.insert(scratch_.begin(), copies_.begin(), copies_.end());
+  return copied;
+}
+
+Lookup TagHistory::hold(const TagKey& tag, Hold& hold) { return find_hold(tag, true, hold); }
+
+Lookup TagHistory::find_hold(const TagKey& tag, bool always, Hold& hold) {
+  const SeqNum trimmed_before = context_.state().trims().before;
+  hold = {};
+  Location frame;
+  Lookup lookup = holds().file().find_hold(tag, hold, frame);
+  if (lookup != Lookup::kReady) return lookup;
+  if (!always && !hold.in_use()) {
+    SeqNum trimmed;
+    lookup = newest_in(tag, {}, trimmed_before, trimmed);
+    if (trimmed == SeqNum()) return lookup;
+  }
+  return add_events(tag, trimmed_before, hold);
+}
+
+// Records and links of the tag may have been on their way with the hold, and only their numbers tell whether
+// a forgetting came before them.
+Lookup TagHistory::add_events(const TagKey& tag, SeqNum trimmed_before, Hold& hold) {
+  Crossing crossing;
+  if (const Lookup lookup = holds().add_events(tag, trimmed_before, hold, crossing); lookup != Lookup::kReady)
+    return lookup;
+  for (const Forgetting& forgetting : crossing.forgettings) {
+    SeqNum kept;
+    if (const Lookup lookup = newest_in(tag, crossing.floor, forgetting.at + 1, kept);
+        lookup != Lookup::kReady)
+      return lookup;
+    if (kept != SeqNum()) continue;
+    hold.forgotten_before = std::max(hold.forgotten_before, forgetting.before);
+    hold.assumes_through = std::max(hold.assumes_through, forgetting.at);
+  }
+  return Lookup::kReady;
+}
+
+// A hold rides on a record whose home tag this is. Until the file has the tag, the log has that record.
+Lookup TagHistory::name_of(const TagKey& tag, const StoredHold& hold, Bytes& name) {
+  StoredHold stored;
+  Location frame;
+  Lookup lookup = holds().file().find_hold(tag, stored, frame);
+  if (lookup != Lookup::kReady) return lookup;
+  if (stored.floor != SeqNum()) return holds().file().read(frame, name);
+  lookup = find(tag, {hold.newest - 1, hold.newest, 1}, scratch_);
+  if (lookup != Lookup::kReady) return lookup;
+  // The hold may come from a peer's bytes, or the disk's.
+  if (hold.newest < holds().carried() || scratch_.empty()) {
+    context_.env.halt(text("shard ", ledger_.shard(), "'s log has a hold without its record"));
+    return Lookup::kDamaged;
+  }
+  Entry entry;
+  lookup = read(scratch_.front().location, entry);
+  name = entry.record.tag;
+  return lookup;
+}
+
+// The index keeps only the newest of the postings that are carried, and none once a forgetting passes them.
+Lookup TagHistory::newest_below(const TagKey& tag, const Hold& hold, SeqNum end, SeqNum& seq) {
+  const Lookup lookup = std::max(newest_in(tag, {}, end, seq),
+                                 holds().file().find_copies(tag, {{}, end - 1, 1, true}, copies_));
+  if (!copies_.empty()) seq = std::max(seq, copies_.front().seq);
+  if (hold.marker < end) seq = std::max(seq, hold.marker);
+  if (seq < hold.forgotten_before) seq = {};
+  return lookup;
+}
+
+Lookup TagHistory::marker(const TagKey& tag, const Hold& hold, SeqNum after, SeqNum& marker) {
+  const Trims& trims = context_.state().trims();
+  if (hold.keeps(trims.before)) {
+    const Lookup lookup = newest_below(tag, hold, hold.kept_from(trims.before), marker);
+    if (lookup != Lookup::kReady || marker <= after) marker = {};
+    return lookup;
+  }
+  Lookup lookup = find_one(tag, {after, trims.before - 1, 1, true}, marker);
+  if (marker == SeqNum() || !trims.forgotten(marker, SeqNum::max())) return lookup;
+  SeqNum next;
+  lookup = find_one(tag, {trims.before - 1, SeqNum::max(), 1, false}, next);
+  if (next == SeqNum() || trims.forgotten(marker, next)) marker = {};
+  return lookup;
+}
+
+Lookup TagHistory::last(const TagKey& tag, const Hold& hold, SeqNum& last) {
+  if (hold.keeps(context_.state().trims().before)) return newest_below(tag, hold, SeqNum::max(), last);
+  const Lookup lookup = find_one(tag, {{}, SeqNum::max(), 1, true}, last);
+  if (context_.state().trims().forgotten(last, SeqNum::max())) last = {};
+  return lookup;
+}
+
+Lookup TagHistory::newest_in(const TagKey& tag, SeqNum begin, SeqNum end, SeqNum& seq) {
+  return find_one(tag, {std::max(begin, SeqNum(1)) - 1, end - 1, 1, true}, seq);
+}
+
+Lookup TagHistory::read(Location location, Bytes& entry) {
+  return is_copy(location) ? holds().file().read(location, entry) : context_.log.read(location, entry);
+}
+
+Lookup TagHistory::read(Location location, Entry& entry) {
+  Bytes bytes;
+  const Lookup lookup = read(location, bytes);
+  if (lookup != Lookup::kReady) return lookup;
+  return take_entry(bytes, entry) ? Lookup::kReady : Lookup::kDamaged;
+}
+
+}  // namespace metalog::storage

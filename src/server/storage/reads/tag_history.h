@@ -1,0 +1,92 @@
+// What a replica knows of its tags: the index, the open links and the trims, seen as one.
+#pragma once
+
+#include "server/storage/replica/ledger.h"
+
+namespace metalog::storage {
+
+// How far the knowledge of one tag reaches.
+struct Reach {
+  SeqNum through;           // Every record up to this number is known.
+  Offset clear;             // The entries below this give the tag no later record,
+  bool open_links = false;  // unless this is set.
+};
+
+// A record at home here, found by its request ID.
+struct Identified {
+  Posting posting;
+  Entry entry;  // Valid until the turn ends.
+};
+
+class TagHistory {
+ public:
+  TagHistory(Context& context, const Ledger& ledger) : context_(context), ledger_(ledger) {}
+
+  Reach reach(const TagKey& tag) const;
+  // Trimmed postings are not left out.
+  Lookup find(const TagKey& tag, const PostingRange& range, std::vector<Posting>& found);
+  // The same with the held copies, for a range that the tag's hold keeps.
+  Lookup find_held(const TagKey& tag, const PostingRange& range, std::vector<Posting>& found);
+
+  const Holds& holds() const { return ledger_.holds(); }
+  Lookup hold(const TagKey& tag, Hold& hold);
+  // The same, but cheaper: it gives no hold for a tag that no trim has reached.
+  Lookup hold_at_trim(const TagKey& tag, Hold& hold) {
+    if (holds().any()) return find_hold(tag, false, hold);
+    hold = {};
+    return Lookup::kReady;
+  }
+  // Brings `hold`, which is what the held file has, up to date.
+  Lookup add_events(const TagKey& tag, SeqNum trimmed_before, Hold& hold);
+  // The name of a tag whose hold keeps records.
+  Lookup name_of(const TagKey& tag, const StoredHold& hold, Bytes& name);
+  // Its newest record below `end`. Zero if there is none, or it was forgotten when the hold began.
+  Lookup newest_below(const TagKey& tag, const Hold& hold, SeqNum end, SeqNum& seq);
+
+  // The tag's newest trimmed record above `after`. Zero if there is none, or it is forgotten.
+  Lookup marker(const TagKey& tag, const Hold& hold, SeqNum after, SeqNum& marker);
+  // What a condition compares with: the tag's last record, trimmed or not.
+  Lookup last(const TagKey& tag, const Hold& hold, SeqNum& last);
+  // The tag's newest posting in [begin, end), even if it is trimmed or forgotten. Zero if there is none.
+  Lookup newest_in(const TagKey& tag, SeqNum begin, SeqNum end, SeqNum& seq);
+  // From the log, or from the held file.
+  Lookup read(Location location, Bytes& entry);
+  Lookup read(Location location, Entry& entry);
+
+  // The settled record, numbered `from` or higher, that has this ID hash and that `matches(Entry)`.
+  template <class Matches>
+  Lookup identify(const TagKey& tag, uint32_t id_hash, SeqNum from, Matches matches,
+                  std::optional<Identified>& found) {
+    found.reset();
+    passed_over_ = {};
+    if (const Lookup lookup = find_id(tag, id_hash, from); lookup != Lookup::kReady) return lookup;
+    for (const Posting& posting : scratch_) {
+      if (posting.seq < from) {
+        passed_over_ = std::max(passed_over_, posting.seq);
+        continue;
+      }
+      Entry entry;
+      if (const Lookup lookup = read(posting.location, entry); lookup != Lookup::kReady) return lookup;
+      if (matches(entry)) found = {posting, entry};
+    }
+    return Lookup::kReady;
+  }
+  // The newest record with the hash that the last `identify` found below `from`, or zero.
+  SeqNum newest_passed_over() const { return passed_over_; }
+
+ private:
+  // Unless `always`, only for a tag that a trim has reached.
+  Lookup find_hold(const TagKey& tag, bool always, Hold& hold);
+  // Fills `scratch_`. The postings from `from` on can be read.
+  Lookup find_id(const TagKey& tag, uint32_t id_hash, SeqNum from);
+  // The first in the range, or zero.
+  Lookup find_one(const TagKey& tag, const PostingRange& range, SeqNum& seq);
+
+  Context& context_;
+  const Ledger& ledger_;
+  std::vector<Posting> scratch_;
+  std::vector<Posting> copies_;
+  SeqNum passed_over_;
+};
+
+}  // namespace metalog::storage

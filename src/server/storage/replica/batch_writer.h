@@ -1,0 +1,49 @@
+// A primary's pen: gathers a turn's entries into one batch, which it logs, streams to the followers and
+// announces in hints.
+#pragma once
+
+#include "server/storage/replica/ledger.h"
+
+namespace metalog::storage {
+
+class BatchWriter {
+ public:
+  BatchWriter(Context& context, Ledger& ledger)
+      : context_(context), ledger_(ledger), epoch_(ledger.ordering().epoch) {
+    ledger.links().recall_outcomes();
+  }
+
+  Epoch epoch() const { return epoch_; }
+  // All that was added so far.
+  Claim claim() const { return {epoch_, ledger_.end().length}; }
+  // Whether records and links should be refused for now.
+  bool overloaded() const { return holds_more_than(1); }
+  // Whether engines should send fewer, so that it doesn't come to that.
+  bool congested() const { return holds_more_than(1.0 / 8); }
+
+  // Entries of up to this size in all, added next, will share a batch, and so one fate.
+  void make_room(size_t size_bytes);
+  void add(const Entry& entry);
+  void flush();
+  // Ends a turn: adds the outcomes and numbers that are due, and flushes.
+  void poll();
+
+ private:
+  bool holds_more_than(double share_of_limit) const;
+  void log_outcomes();
+  void log_numbers();
+  void remind_followers();
+  void replicate(const Batch& batch);
+
+  Context& context_;
+  Ledger& ledger_;
+  const Epoch epoch_;
+  Buffer entries_;
+  uint32_t count_ = 0;
+  Stretch hints_;
+  Time number_at_ = kNever;
+  Offset seen_ordered_;
+  Time remind_at_ = kNever;
+};
+
+}  // namespace metalog::storage

@@ -1,0 +1,91 @@
+// What the replicas of one storage loop share.
+#pragma once
+
+#include <algorithm>
+#include <set>
+
+#include "server/ordering/feed.h"
+#include "server/storage/erase/redaction.h"
+#include "server/storage/holds/bulk_reader.h"
+#include "server/storage/holds/held_disk.h"
+#include "server/storage/index/index.h"
+#include "server/storage/links/fate_line.h"
+#include "server/storage/links/link_line.h"
+#include "server/storage/log/log.h"
+#include "server/storage/reads/disk_line.h"
+#include "server/storage/reads/live_records.h"
+
+namespace metalog::storage {
+
+struct Counters {
+  uint64_t appended = 0;
+  uint64_t logged_bytes = 0;
+  uint64_t refused = 0;
+  uint64_t fetches = 0;
+  uint64_t fetches_held = 0;
+  uint64_t pulled_bytes = 0;
+  uint64_t links = 0;
+  uint64_t attempts_given_up = 0;
+};
+
+// By this entry of the metalog, a shard's links to the records up to this number had ordered outcomes.
+struct Closed {
+  SeqNum through;
+  MetaIndex index;
+};
+
+struct Context {
+  const State& state() const { return feed.state(); }
+  TagKey key_of(Bytes tag) const { return tag_key(env.cluster, tag); }
+  Redactor redactor() const { return {state().erasures(), env.cluster}; }
+  bool is_purging() const { return purged < state().erasures().count(); }
+  // For a record or a link that was read from this loop's files. After a purge, its mark says it all.
+  bool is_erased(const Entry& entry, SeqNum seq) const {
+    return is_purging() ? redactor().is_erased(entry, seq) : entry.erased;
+  }
+  // Changes whenever a lookup that had to wait is worth repeating.
+  uint64_t loads_finished() const {
+    return log.loads_finished() + index.loads_finished() + held_disk.loads_finished();
+  }
+
+  template <class T>
+  void send(Address to, const T& message) {
+    append_message(to == env.self ? to_self : env.outbox.stream_to(to), message);
+  }
+
+  // Asks for a turn no later than `time`. It holds for one turn.
+  void wake_at(Time time) { next_turn = std::min(next_turn, time); }
+  // Whether `time` has come. If not, asks for a turn then.
+  bool due(Time time) {
+    if (time > env.now) wake_at(time);
+    return time <= env.now;
+  }
+
+  // Asks for a checkpoint of how things stand now. It is durable once `checkpoints_done` reaches the result.
+  uint64_t request_checkpoint() { return checkpoints_wanted = checkpoints_begun + 1; }
+
+  Env& env;
+  Feed& feed;
+  Log& log;
+  Index& index;
+  LiveRecords& live;
+  HeldDisk& held_disk;
+  uint64_t id_grace_records = 0;  // As in StorageOptions.
+  DiskLine disk_line{log};
+  BulkReader bulk_reader{log};
+  LinkLine link_line;
+  FateLine fate_line;
+  boost::unordered_flat_map<ShardId, Closed> closed_links;
+  Counters counters;
+  bool followers_are_read = false;  // As much as primaries, since relays use this loop as a door.
+  Buffer to_self;                   // Messages between shards of this loop.
+  Time next_turn = kNever;
+  // These shards can free space once they have logged some outcomes, or copied their held records.
+  std::set<ShardId> trims_awaiting_writes;
+  uint64_t checkpoints_wanted = 0;
+  uint64_t checkpoints_begun = 0;
+  uint64_t checkpoints_done = 0;
+  uint64_t purged = 0;  // The files and the caches have no data of so many erasures.
+};
+
+}  // namespace metalog::storage

@@ -1,0 +1,112 @@
+#include "server/storage/replica/entry.h"
+
+#include <algorithm>
+
+namespace metalog::storage {
+namespace {
+
+// In the kind byte.
+constexpr uint8_t kContinues = 0x80;
+constexpr uint8_t kErased = 0x40;
+
+}  // namespace
+
+bool take_entry(Bytes& in, Entry& entry) {
+  uint8_t kind = 0;
+  if (!take(in, kind)) return false;
+  entry.kind = static_cast<EntryKind>(kind & ~(kContinues | kErased));
+  entry.continues = (kind & kContinues) != 0;
+  entry.erased = (kind & kErased) != 0;
+  if (entry.continues && !entry.is_record()) return false;
+  switch (entry.kind) {
+    case EntryKind::kRecord:
+      return take_record(in, entry.record);
+    case EntryKind::kLinkedRecord:
+      return take(in, entry.link.attempt) && take_record(in, entry.record);
+    case EntryKind::kLink:
+      return take(in, entry.link) && take_record(in, entry.record);
+    case EntryKind::kOutcome:
+      return take(in, entry.outcome);
+    case EntryKind::kOldNumbering:
+      entry.numbering = {};
+      return take(in, entry.numbering.first) && take(in, entry.numbering.end) &&
+             take(in, entry.numbering.streaks);
+    case EntryKind::kNumbering:
+      return take(in, entry.numbering);
+    case EntryKind::kHold:
+      return take(in, entry.hold);
+    case EntryKind::kForgetting:
+      return take(in, entry.forgetting);
+  }
+  return false;
+}
+
+void append_entry(Buffer& out, const Entry& entry) {
+  encode(out, static_cast<uint8_t>(static_cast<uint8_t>(entry.kind) | (entry.continues ? kContinues : 0) |
+                                   (entry.erased ? kErased : 0)));
+  switch (entry.kind) {
+    case EntryKind::kRecord:
+      break;
+    case EntryKind::kLinkedRecord:
+      encode(out, entry.link.attempt);
+      break;
+    case EntryKind::kLink:
+      encode(out, entry.link);
+      break;
+    case EntryKind::kOutcome:
+      return encode(out, entry.outcome);
+    case EntryKind::kOldNumbering:
+      encode(out, entry.numbering.first);
+      encode(out, entry.numbering.end);
+      return encode(out, entry.numbering.streaks);
+    case EntryKind::kNumbering:
+      return encode(out, entry.numbering);
+    case EntryKind::kHold:
+      return encode(out, entry.hold);
+    case EntryKind::kForgetting:
+      return encode(out, entry.forgetting);
+  }
+  out.append(entry.record.bytes);
+}
+
+void append_copy(Buffer& out, const RecordView& record, bool erased) {
+  append_entry(out, {.kind = EntryKind::kRecord, .record = erased ? RecordView() : record, .erased = erased});
+  if (erased) append_without_data(out, record, record.id);
+}
+
+void erase_entry(std::span<char> bytes) {
+  Entry entry;
+  Bytes rest(bytes.data(), bytes.size());
+  CHECK(take_entry(rest, entry) && rest.empty() && (entry.is_record() || entry.kind == EntryKind::kLink));
+  store<uint8_t>(bytes.data(), load<uint8_t>(bytes.data()) | kErased);
+  std::ranges::fill(bytes.last(entry.record.data.size()), '\0');
+}
+
+std::optional<Numbering> pack_streaks(const std::deque<Streak>& streaks, Ordinal first, Buffer& packed) {
+  constexpr size_t kEnoughBytes = 64 * kKiB;
+  packed.clear();
+  Streak previous{.first = first};
+  auto streak =
+      std::partition_point(streaks.begin(), streaks.end(), [&](const Streak& r) { return r.first < first; });
+  for (; streak != streaks.end() && packed.size() < kEnoughBytes; ++streak) {
+    if (streak->first != previous.first + previous.count) return std::nullopt;
+    append_streak(packed, *streak, previous);
+    previous = *streak;
+  }
+  return Numbering{first, previous.first + previous.count, packed.view()};
+}
+
+bool unpack_streaks(const Numbering& numbering, std::deque<Streak>& streaks) {
+  Streak streak{.first = numbering.first};
+  for (Bytes in = numbering.streaks; !in.empty();) {
+    if (!take_streak(in, streak)) return false;
+    if (streaks.empty() || streaks.back().first < streak.first) streaks.push_back(streak);
+  }
+  return streak.first + streak.count == numbering.end;
+}
+
+uint32_t id_hash(ClusterId cluster, Bytes id) {
+  return std::max(static_cast<uint32_t>(hash64(id, static_cast<uint64_t>(cluster))), uint32_t{1});
+}
+
+}  // namespace metalog::storage

@@ -1,0 +1,105 @@
+// The entries of a shard's log. Each is a kind byte and its fields, and tells its own size.
+#pragma once
+
+#include <deque>
+#include <span>
+
+#include "common/wire/hold_change.h"
+#include "common/wire/record.h"
+#include "server/ordering/hints.h"
+#include "server/ordering/trims.h"
+
+namespace metalog::storage {
+
+enum class EntryKind : uint8_t {
+  kRecord = 1,    // A record.
+  kLinkedRecord,  // An Attempt, and a record that has links on other shards.
+  kLink,          // A LinkHeader, and a copy of a record whose home is another shard.
+  kOutcome,       // An Outcome.
+  kOldNumbering,  // A Numbering without its trim points, as versions up to 0.2.0 wrote it.
+  kNumbering,     // A Numbering.
+  kHold,          // A HoldEntry.
+  kForgetting,    // A Forgetting. It precedes the numbering of every record that was ordered after it.
+};
+
+// Orders conditional appends that wait for each other's links. It stays the same over a record's attempts.
+struct Age {
+  auto operator<=>(const Age&) const = default;
+
+  SeqNum tail;  // When the record arrived, so its own number is higher.
+  Attempt first_attempt;
+};
+
+struct LinkHeader {
+  Attempt attempt;
+  Offset home_from;  // The home shard's length when the attempt began.
+  Age age;
+  bool conditional = false;
+};
+
+// What became of a link's record. It is final.
+struct Fate {
+  bool given_up() const { return seq == SeqNum(); }
+
+  SeqNum seq;
+  uint64_t time_ms = 0;
+};
+
+struct Outcome {
+  Offset link;
+  Fate fate;
+};
+
+// The sequence numbers of the shard's records in [first, end).
+struct Numbering {
+  Ordinal first;
+  Ordinal end;
+  Bytes streaks;      // As `append_streak` writes them.
+  Bytes trim_points;  // Those records' TrimPoints, in a row.
+};
+
+// A change of a tag's hold. Unless it is a command, it belongs to the batch's next record.
+struct HoldEntry {
+  wire::HoldChange change{};
+  TagKey tag;
+  // kHold and kEnd: the tag's last record, or for kHold SeqNum::max() if one is on its way.
+  // kGiveUp: the first number to keep.
+  SeqNum seq;
+  // kHold: the tag's records below this were forgotten. A command: the trim point that the primary knew.
+  SeqNum point;
+  // kHold: how far the newest forgetting reached that `point` takes into account.
+  SeqNum known_forgetting;
+};
+
+// A view. Only the fields of its kind are set.
+struct Entry {
+  bool is_record() const { return kind == EntryKind::kRecord || kind == EntryKind::kLinkedRecord; }
+
+  EntryKind kind{};
+  RecordView record;
+  bool continues = false;  // The next record is of the same atomic append.
+  bool erased = false;     // The data of its record is zeros, or is left out.
+  LinkHeader link;         // A linked record has only the attempt.
+  Outcome outcome;
+  Numbering numbering;
+  HoldEntry hold;
+  Forgetting forgetting;
+};
+
+[[nodiscard]] bool take_entry(Bytes& in, Entry& entry);
+void append_entry(Buffer& out, const Entry& entry);
+// The entry that a held file keeps of a record.
+void append_copy(Buffer& out, const RecordView& record, bool erased);
+// Marks a whole record or link as erased, and zeroes its data.
+void erase_entry(std::span<char> bytes);
+
+// Packs the streaks that begin at `first` or later, as many as suit one entry, into `packed`. Nothing
+// if `first` is in the middle of one.
+std::optional<Numbering> pack_streaks(const std::deque<Streak>& streaks, Ordinal first, Buffer& packed);
+// Adds the streaks that lie beyond the last of `streaks`.
+[[nodiscard]] bool unpack_streaks(const Numbering& numbering, std::deque<Streak>& streaks);
+
+// Never zero. It only narrows a search: IDs are compared in full.
+uint32_t id_hash(ClusterId cluster, Bytes id);
+
+}  // namespace metalog::storage

@@ -1,0 +1,179 @@
+// What storage loops send each other. Each message opens with the shard that it is for.
+#pragma once
+
+#include "common/wire/batch.h"
+#include "server/storage/holds/holds.h"
+#include "server/storage/replica/entry.h"
+
+namespace metalog::storage {
+
+// A point in a shard's log at which it may be cut off: every link below it has its outcome, and no entry
+// below it belongs to a record above `max_seq`.
+struct Landmark {
+  Extent extent;
+  SeqNum max_seq;
+};
+
+// Attempts in a row, whose records have numbers in a row. Some of them have a link in `shard`.
+struct FateRun {
+  ShardId shard = 0;
+  Attempt attempt;  // The first.
+  uint32_t count = 0;
+  Fate fate;  // The first's.
+};
+
+// The fates that a home shard's replica no longer keeps.
+struct Dropped {
+  SeqNum through;       // None is of a later record.
+  MetaIndex closed_by;  // Their links' outcomes were ordered by this entry.
+};
+
+struct SavedFates {
+  Dropped dropped;
+  SeqNum lacking_through;  // Versions up to 0.2.0 kept none. This is how far they settled.
+  std::vector<FateRun> runs;
+};
+
+// From a primary to its followers, unasked and unanswered. An empty batch only says how long the log is.
+struct Replicate {
+  static constexpr uint8_t kType = 48;
+  Batch batch;
+};
+
+struct Pull {
+  static constexpr uint8_t kType = 49;
+  ShardId shard = 0;
+  Offset from;
+  uint32_t limit_bytes = 0;  // The answer ends at the first batch that takes it past this.
+};
+
+struct Pulled {
+  static constexpr uint8_t kType = 50;
+  ShardId shard = 0;
+  Offset from;
+  Offset settled;                // The sender knows the batches below this to be ordered.
+  std::optional<Landmark> base;  // Where the log now begins, if what was asked for is deleted.
+  bool more = false;
+  std::vector<Batch> batches;
+  SeqNum unheld_before;   // No hold keeps a record below this.
+  uint64_t erasures = 0;  // How many the sender knows of.
+};
+
+// Markers stand in for the deleted part of a log.
+struct PullMarkers {
+  static constexpr uint8_t kType = 51;
+  ShardId shard = 0;
+  Offset base;
+  TagKey cursor;
+};
+
+struct PulledMarkers {
+  static constexpr uint8_t kType = 52;
+  ShardId shard = 0;
+  Offset base;
+  TagKey cursor;
+  SeqNum before;  // Every marker is below this.
+  std::optional<TagKey> next;
+  std::vector<Marker> markers;
+};
+
+// The held file stands in for the held records of that part. It is copied after the markers.
+struct PullHeld {
+  static constexpr uint8_t kType = 57;
+  ShardId shard = 0;
+  Offset base;
+  uint64_t file = 0;  // The number that the last page gave,
+  uint64_t from = 0;  // and how many of that file's bytes the asker has.
+};
+
+struct PulledHeld {
+  static constexpr uint8_t kType = 58;
+  bool is_last() const { return from + frames.size() == holds.file.size_bytes; }
+
+  ShardId shard = 0;
+  Offset base;
+  SavedHolds holds;   // Its points go with all of its file.
+  uint64_t from = 0;  // Zero if that isn't the file that was asked for.
+  Bytes frames;
+  SavedFates fates;  // On the last page, those of the records below the base.
+};
+
+// For a held record that the asker's own disk has lost. A peer that lacks it too doesn't answer.
+struct PullCopy {
+  static constexpr uint8_t kType = 59;
+  ShardId shard = 0;
+  TagKey tag;
+  SeqNum seq;  // Zero asks for the tag's name.
+};
+
+struct PulledCopy {
+  static constexpr uint8_t kType = 60;
+  ShardId shard = 0;
+  TagKey tag;
+  SeqNum seq;
+  Bytes content;  // The record's entry, or the name.
+};
+
+struct AddLink {
+  static constexpr uint8_t kType = 53;
+  ShardId shard = 0;
+  LinkHeader header;
+  Bytes record;
+};
+
+struct LinkAdded {
+  static constexpr uint8_t kType = 54;
+  ShardId home = 0;
+  ShardId shard = 0;
+  Attempt attempt;
+  wire::AppendStatus status{};  // kAppended, kOverloaded, kDiskFull or kNotPrimary.
+  Claim claim;                  // If it was appended. The link is the last entry that this covers.
+};
+
+struct AskFate {
+  static constexpr uint8_t kType = 55;
+  ShardId home = 0;
+  ShardId shard = 0;
+  Offset link;
+  Attempt attempt;
+  TagKey home_tag;
+  uint32_t id_hash = 0;
+};
+
+struct TellFate {
+  static constexpr uint8_t kType = 56;
+  ShardId shard = 0;
+  Offset link;
+  Attempt attempt;
+  std::optional<Fate> fate;
+  SeqNum not_through;  // Without a fate: the record has no number up to this one.
+  Offset searched;     // Nor does it lie below this in its home shard.
+  Dropped dropped;     // The sender could not have found these.
+};
+
+struct AskClosed {
+  static constexpr uint8_t kType = 61;
+  ShardId shard = 0;
+  ShardId home = 0;
+};
+
+// By this entry of the metalog, the shard's links to the home's records up to `through` had ordered outcomes.
+struct TellClosed {
+  static constexpr uint8_t kType = 62;
+  ShardId home = 0;
+  ShardId shard = 0;
+  SeqNum through;
+  SeqNum through_of_all;  // The same for every home, which spares the loop's other replicas their questions.
+  MetaIndex index;
+};
+
+// From a backup, which copies a shard as a new replica would. It is no member, so it may have outlived a
+// restore, and says which history it follows.
+struct BackupPull {
+  static constexpr uint8_t kType = 63;
+  ShardId shard = 0;
+  uint32_t life = 0;
+  std::variant<Pull, PullMarkers, PullHeld> request;
+};
+
+}  // namespace metalog::storage

@@ -1,0 +1,284 @@
+#include "server/storage/replica/primary.h"
+
+namespace metalog::storage {
+namespace {
+
+using wire::AppendStatus;
+using wire::ShardAppendReply;
+
+constexpr size_t kMaxAsides = 10'000;
+constexpr size_t kMaxAsideBytes = 64 * kMiB;
+constexpr size_t kMaxAskers = 8;
+// An append that no engine has asked about for this long is dropped.
+constexpr Duration kAsideLifetime = 3s;
+
+bool is_answer_to_link(AppendStatus status) {
+  return status == AppendStatus::kAppended || status == AppendStatus::kOverloaded ||
+         status == AppendStatus::kDiskFull || status == AppendStatus::kNotPrimary;
+}
+
+}  // namespace
+
+void Primary::on_append(Address from, const wire::ShardAppend& request) {
+  const Conditions conditions{request.since, request.forgotten_before, request.id_was_quoted, request.if_last,
+                              request.hold};
+  arrivals_.push_back({{from, request.route}, conditions, request.records.size()});
+  arrived_bytes_.append(request.records);
+}
+
+size_t Primary::announce(size_t limit) {
+  CHECK(announced_ == 0);
+  for (; announced_ < limit && next_arrival_ < arrivals_.size(); ++next_arrival_) {
+    const Arrival& arrival = arrivals_[next_arrival_];
+    const Bytes records = arrived_bytes_.view().substr(next_byte_, arrival.size_bytes);
+    next_byte_ += arrival.size_bytes;
+    Proposal& proposal = announced_ < proposals_.size() ? proposals_[announced_] : proposals_.emplace_back();
+    if (!proposal.parse(context_, ledger_.shard(), records, arrival.conditions)) continue;
+    const uint32_t id = id_hash(context_.env.cluster, proposal.records.front().id);
+    context_.index.prefetch(ledger_.shard(), proposal.tag, id);
+    ledger_.mentions().prefetch_chain(proposal.tag);
+    ledger_.mentions().prefetch_id_chain(proposal.tag, id);
+    arrivals_[announced_++] = arrival;
+  }
+  return announced_;
+}
+
+void Primary::admit_announced() {
+  for (size_t i = 0; i < announced_; ++i) {
+    const Ruling ruling = admission(proposals_[i], false);
+    if (ruling.kind == Ruling::Kind::kAnswer) {
+      reply(arrivals_[i].asker, ruling.reply);
+    } else if (ruling.kind == Ruling::Kind::kAdmit && !needs_links(proposals_[i])) {
+      reply(arrivals_[i].asker, write(proposals_[i], ruling.hold, nullptr));
+    } else {
+      set_aside(arrivals_[i].asker, proposals_[i]);
+    }
+  }
+  announced_ = 0;
+}
+
+Ruling Primary::admission(const Proposal& proposal, bool under_way) {
+  const Ruling ruling = judge_.rule(proposal);
+  // A command takes next to no room, and is the way to get some.
+  if (ruling.kind != Ruling::Kind::kAdmit || is_command(ruling.hold.change)) return ruling;
+  const std::optional<AppendStatus> refusal = refuse_if_no_room(under_way);
+  return refusal ? Ruling{Ruling::Kind::kAnswer, {.status = *refusal}} : ruling;
+}
+
+std::optional<AppendStatus> Primary::refuse_if_no_room(bool under_way) {
+  const bool full = context_.log.full();
+  if (!full && (under_way || !writer_.overloaded())) return std::nullopt;
+  ++context_.counters.refused;
+  return full ? AppendStatus::kDiskFull : AppendStatus::kOverloaded;
+}
+
+bool Primary::needs_links(const Proposal& proposal) const {
+  return std::ranges::any_of(proposal.records, [&](const RecordView& record) {
+    return storage::needs_links(context_, ledger_.shard(), record);
+  });
+}
+
+ShardAppendReply Primary::write(const Proposal& proposal, const HoldEntry& hold, const Linking* linking) {
+  CHECK(epoch() == ledger_.ordering().epoch);  // A primary ends with its epoch.
+  const Ordinal first = ledger_.end().records;
+  writer_.make_room(proposal.bytes.size());
+  if (is_command(hold.change)) {
+    writer_.add({.kind = EntryKind::kHold, .hold = hold});
+    return {.status = AppendStatus::kAppended, .claim = writer_.claim()};
+  }
+  // A hold goes with a batch's first record, and a release with its last.
+  const size_t changes_at = hold.change == wire::HoldChange::kRelease ? proposal.records.size() - 1 : 0;
+  for (size_t i = 0; i < proposal.records.size(); ++i) {
+    if (hold.change != wire::HoldChange::kNone && i == changes_at)
+      writer_.add({.kind = EntryKind::kHold, .hold = hold});
+    Entry entry{.kind = EntryKind::kRecord, .record = proposal.records[i]};
+    entry.continues = i + 1 < proposal.records.size();
+    if (linking != nullptr) {
+      entry.kind = EntryKind::kLinkedRecord;
+      entry.link.attempt = linking->attempt(i);
+    }
+    writer_.add(entry);
+  }
+  context_.counters.appended += proposal.records.size();
+  return {.status = AppendStatus::kAppended, .claim = writer_.claim(), .ordinal = first};
+}
+
+void Primary::reply(const Asker& asker, ShardAppendReply answer) {
+  answer.route = asker.route;
+  answer.route.congested |= context_.env.is_congested() || writer_.congested();
+  context_.env.trace.request("primary", asker.route.engine, asker.route.token, context_.env.now);
+  context_.env.send(asker.via, answer);
+}
+
+void Primary::set_aside(const Asker& asker, const Proposal& proposal) {
+  const Time expires = context_.env.now + kAsideLifetime;
+  const uint64_t hash = hash64(proposal.bytes);
+  if (const auto found = aside_by_hash_.find(hash); found != aside_by_hash_.end()) {
+    Aside& twin = *found->second;
+    if (twin.bytes == proposal.bytes && twin.proposal.conditions == proposal.conditions) {
+      if (twin.askers.size() == kMaxAskers) twin.askers.erase(twin.askers.begin());
+      twin.askers.push_back(asker);
+      twin.expires = expires;
+      return;
+    }
+  }
+  if (asides_.size() >= kMaxAsides || aside_bytes_ > kMaxAsideBytes) {
+    ++context_.counters.refused;
+    return reply(asker, {.status = AppendStatus::kOverloaded});
+  }
+  const Age age{context_.state().tail(), {ledger_.shard(), epoch(), next_attempt_++}};
+  Aside& aside = asides_[age.first_attempt.counter];
+  aside.bytes = proposal.bytes;
+  aside.hash = hash;
+  aside.askers = {asker};
+  aside.age = age;
+  aside.expires = expires;
+  CHECK(aside.proposal.parse(context_, ledger_.shard(), aside.bytes, proposal.conditions));
+  active_.insert(aside.id());
+  aside_by_hash_[hash] = &aside;
+  aside_bytes_ += aside.bytes.size();
+  advance_at_ = {};
+}
+
+std::optional<ShardAppendReply> Primary::advance(Aside& aside) {
+  if (aside.linking && !aside.linking->poll()) {
+    const std::optional<AppendStatus> refusal = aside.linking->refusal();
+    if (!refusal) return std::nullopt;
+    end_attempt(aside, false);
+    return ShardAppendReply{.status = *refusal};
+  }
+  // The IDs and the condition may have gone stale while the links were being ordered.
+  // Refusing it for load now would waste its links, which may be that load.
+  const Ruling ruling = admission(aside.proposal, aside.linking.has_value());
+  if (ruling.kind == Ruling::Kind::kWait) {
+    // Two conditions may each wait for the other's link. The younger yields, and tries again later.
+    if (ruling.rival && *ruling.rival < aside.age) end_attempt(aside, false);
+    return std::nullopt;
+  }
+  if (ruling.kind == Ruling::Kind::kAnswer) {
+    end_attempt(aside, false);
+    return ruling.reply;
+  }
+  if (!aside.linking && needs_links(aside.proposal)) {
+    start_attempt(aside);
+    return std::nullopt;
+  }
+  const ShardAppendReply answer =
+      write(aside.proposal, ruling.hold, aside.linking ? &*aside.linking : nullptr);
+  end_attempt(aside, true);
+  return answer;
+}
+
+void Primary::start_attempt(Aside& aside) {
+  CHECK(!aside.linking);
+  const Attempt first{ledger_.shard(), epoch(), next_attempt_};
+  next_attempt_ += aside.proposal.records.size();
+  const auto& conditions = aside.proposal.conditions;
+  const bool waits_for_links = conditions.if_last || conditions.hold == wire::HoldChange::kHoldIfNew;
+  const LinkHeader header{first, {}, aside.age, waits_for_links};
+  attempts_[first] = &aside;
+  aside.linking.emplace(context_, ledger_, aside.proposal, header);
+  aside.linking->poll();
+}
+
+void Primary::end_attempt(Aside& aside, bool appended) {
+  if (!aside.linking) return;
+  if (!appended) aside.linking->give_up();
+  CHECK(attempts_.erase(aside.linking->attempt(0)) == 1);
+  aside.linking.reset();
+}
+
+Primary::Aside* Primary::find(const Attempt& attempt) const {
+  const auto later = attempts_.upper_bound(attempt);
+  if (later == attempts_.begin()) return nullptr;
+  Aside* aside = std::prev(later)->second;
+  return aside->linking->covers(attempt) ? aside : nullptr;
+}
+
+void Primary::on_link(Address from, const AddLink& request) {
+  Entry entry{.kind = EntryKind::kLink, .link = request.header};
+  const Attempt& attempt = request.header.attempt;
+  Bytes rest = request.record;
+  if (rest.size() > kMaxAppendBytes || !take_record(rest, entry.record) ||
+      attempt.home >= context_.state().shard_count()) {
+    return;
+  }
+  // Its record can no longer be ordered, and no one waits for the answer.
+  if (attempt.epoch < context_.state().shard(attempt.home).epoch) return;
+
+  // A large append's own links may overload a shard, and refusing the rest would keep it out for good.
+  Age& newest_linked = newest_linked_[attempt.home];
+  const bool under_way = newest_linked == request.header.age;
+  LinkAdded added{attempt.home, ledger_.shard(), attempt, AppendStatus::kAppended};
+  if (const OpenLink* first = ledger_.links().find(attempt)) {
+    // It may be of an earlier epoch. Then it is ordered, and so is this claim.
+    added.claim = {epoch(), first->offset + 1};
+  } else if (const std::optional<AppendStatus> refusal = refuse_if_no_room(under_way)) {
+    added.status = *refusal;
+  } else {
+    newest_linked = request.header.age;
+    ++context_.counters.links;
+    writer_.make_room(request.record.size());
+    writer_.add(entry);
+    added.claim = writer_.claim();
+  }
+  context_.send(from, added);
+}
+
+void Primary::on_link_added(const LinkAdded& added) {
+  Aside* aside = find(added.attempt);
+  if (aside == nullptr || !is_answer_to_link(added.status)) return;
+  aside->linking->on_added(added);
+  waitlist_.remove(aside->id());
+  active_.insert(aside->id());
+  advance_at_ = {};
+}
+
+bool Primary::advance_and_park(Waitlist::Id id) {
+  Aside& aside = asides_.at(id);
+  context_.next_turn = kNever;  // Collects the earliest time that it waits for.
+  std::optional<ShardAppendReply> answer = advance(aside);
+  if (!answer && !context_.due(aside.expires)) {
+    const std::optional<Waitlist::Wait> wait = aside.linking ? aside.linking->wait() : std::nullopt;
+    if (wait) waitlist_.add(id, {wait->shard, wait->claim, context_.next_turn});
+    if (!wait) advance_at_ = std::min(advance_at_, context_.next_turn);
+    return wait.has_value();
+  }
+  end_attempt(aside, false);
+  for (size_t i = 0; answer && i < aside.askers.size(); ++i) {
+    reply(aside.askers[i], *answer);
+    if (answer->status == AppendStatus::kAppended) answer->status = AppendStatus::kDuplicate;
+  }
+  aside_by_hash_.erase(aside.hash);
+  CHECK(aside_bytes_ >= aside.bytes.size());
+  aside_bytes_ -= aside.bytes.size();
+  asides_.erase(id);
+  return true;
+}
+
+void Primary::advance_all() {
+  const size_t were_active = active_.size();
+  waitlist_.take_ended(context_.state(), context_.env.now, active_);
+  if (active_.size() > were_active) advance_at_ = {};
+  const uint64_t events = context_.state().index().value + ledger_.settled().length.value +
+                          ledger_.links().news() + context_.loads_finished() + context_.link_line.turns();
+  if (std::exchange(seen_events_, events) != events || advance_at_ <= context_.env.now) {
+    const Time others = context_.next_turn;
+    advance_at_ = kNever;
+    std::erase_if(active_, [this](Waitlist::Id id) { return advance_and_park(id); });
+    context_.next_turn = others;
+  }
+  context_.wake_at(std::min(advance_at_, waitlist_.next_time()));
+}
+
+void Primary::poll() {
+  CHECK(announced_ == 0 && next_arrival_ == arrivals_.size());
+  arrivals_.clear();
+  arrived_bytes_.clear();
+  next_arrival_ = next_byte_ = 0;
+  if (!asides_.empty()) advance_all();
+  CHECK(attempts_.size() <= asides_.size());
+  writer_.poll();
+}
+
+}  // namespace metalog::storage

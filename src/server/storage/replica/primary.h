@@ -1,0 +1,100 @@
+// A replica's work as the primary of one epoch: it admits appends and links to the log. An append that must
+// wait, for its links or for its ruling, waits aside, and holds up nothing behind it.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "server/storage/links/linking.h"
+
+namespace metalog::storage {
+
+class Primary {
+ public:
+  Primary(Context& context, Ledger& ledger)
+      : context_(context), ledger_(ledger), writer_(context, ledger), judge_(context, ledger, writer_) {}
+
+  Epoch epoch() const { return writer_.epoch(); }
+  // Whether an attempt of this epoch is still waiting aside. If not, it never will be again.
+  bool is_trying(const Attempt& attempt) const { return find(attempt) != nullptr; }
+
+  // Appends wait for its disk. They aren't in the log, so the sequencers can't see that by themselves.
+  bool stuck() const { return judge_.stuck(); }
+
+  // It is ruled on at the end of the turn, so that the cache misses of a turn's lookups overlap.
+  void on_append(Address from, const wire::ShardAppend& request);
+  // Prefetches for up to `limit` of those, and returns how many. They must be admitted before the next call.
+  size_t announce(size_t limit);
+  void admit_announced();
+  // While a link is open, a repeat gets the first one's claim and writes nothing.
+  void on_link(Address from, const AddLink& request);
+  void on_link_added(const LinkAdded& added);
+  // Call it once all arrivals are admitted.
+  void poll();
+  bool is_idle() const { return asides_.empty(); }
+
+ private:
+  struct Asker {
+    Address via{};
+    wire::Route route;
+  };
+
+  struct Arrival {
+    Asker asker;
+    Conditions conditions;
+    size_t size_bytes = 0;
+  };
+
+  struct Aside {
+    Waitlist::Id id() const { return age.first_attempt.counter; }
+
+    std::string bytes;
+    uint64_t hash = 0;
+    Proposal proposal;
+    std::vector<Asker> askers;
+    Age age;
+    Time expires;
+    std::optional<Linking> linking;
+  };
+
+  // Either the ruling, or a refusal in place of an admission.
+  Ruling admission(const Proposal& proposal, bool under_way);
+  std::optional<wire::AppendStatus> refuse_if_no_room(bool under_way);
+  bool needs_links(const Proposal& proposal) const;
+  wire::ShardAppendReply write(const Proposal& proposal, const HoldEntry& hold, const Linking* linking);
+  void reply(const Asker& asker, wire::ShardAppendReply answer);
+
+  void set_aside(const Asker& asker, const Proposal& proposal);
+  // The answer, once there is one.
+  std::optional<wire::ShardAppendReply> advance(Aside& aside);
+  void start_attempt(Aside& aside);
+  void end_attempt(Aside& aside, bool appended);
+  void advance_all();
+  // Whether it waits for nothing more, and is gone, or only for a link.
+  bool advance_and_park(Waitlist::Id id);
+  Aside* find(const Attempt& attempt) const;
+
+  Context& context_;
+  Ledger& ledger_;
+  BatchWriter writer_;
+  Judge judge_;
+  std::vector<Arrival> arrivals_;
+  Buffer arrived_bytes_;
+  size_t next_arrival_ = 0;  // The first that isn't announced,
+  size_t next_byte_ = 0;     // and where its records begin.
+  size_t announced_ = 0;     // The sound ones, which stand at the front of `arrivals_` and `proposals_`.
+  std::vector<Proposal> proposals_;  // It never shrinks, so that they keep their memory.
+  uint64_t next_attempt_ = 0;
+  std::map<Waitlist::Id, Aside> asides_;
+  Waitlist waitlist_;
+  std::set<Waitlist::Id> active_;  // The asides that aren't on the waitlist.
+  boost::unordered_flat_map<uint64_t, Aside*> aside_by_hash_;
+  std::map<Attempt, Aside*> attempts_;
+  boost::unordered_flat_map<ShardId, Age>
+      newest_linked_;  // The append that each home last put a link here for.
+  size_t aside_bytes_ = 0;
+  uint64_t seen_events_ = 0;
+  Time advance_at_{};
+};
+
+}  // namespace metalog::storage

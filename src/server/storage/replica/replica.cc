@@ -1,0 +1,333 @@
+#include "server/storage/replica/replica.h"
+
+#include "server/storage/catch_up/peer_service.h"
+#include "server/storage/catch_up/puller.h"
+#include "server/storage/holds/held_estimate.h"
+#include "server/storage/reads/fetcher.h"
+
+namespace metalog::storage {
+namespace {
+
+constexpr size_t kLoadBytesPerTurn = kMiB;
+constexpr size_t kMaxEarlyBytes = 8 * kMiB;
+constexpr Duration kEarlyPatience = 200ms;
+
+}  // namespace
+
+struct Replica::Parts {
+  Parts(Context& context, ShardId shard, SavedReplica saved)
+      : ledger(context, shard, std::move(saved.ledger), saved.holds, saved.fates),
+        reclaimer(context, ledger, std::move(saved.landmarks)),
+        puller(context, ledger, reclaimer),
+        fetcher(context, ledger),
+        peers(context, ledger, reclaimer),
+        held_estimate(context, ledger) {}
+
+  Ledger ledger;
+  Reclaimer reclaimer;
+  Puller puller;
+  Fetcher fetcher;
+  PeerService peers;
+  HeldEstimate held_estimate;
+  std::optional<Primary> primary;
+};
+
+Replica::Replica(Context& context, ShardId shard, const SavedReplica* saved)
+    : context_(context), shard_(shard), epoch_(context.state().shard(shard).epoch) {
+  if (saved != nullptr && matches_log(*saved)) {
+    const Offset base = saved->landmarks.front().extent.length;
+    // A log that has nothing past its base doesn't remember where that is.
+    if (context.log.span(shard).end < base) context.log.reset(shard, base);
+    start(*saved);
+    return;
+  }
+  // A whole log can be indexed again. One that has lost its beginning needs a peer's markers.
+  drop_from_index(context.index, shard);
+  if (context.log.span(shard).begin > Offset()) discard_trimmed_log();
+  start({});
+}
+
+void Replica::discard_trimmed_log() {
+  const std::string trouble = text("shard ", shard_, " has a trimmed log and no index for it");
+  stranded_ = context_.state().shard(shard_).replicas.size() == 1;
+  if (stranded_) {
+    return context_.env.halt(trouble + ", and no other replica: restore this node's folder from a backup");
+  }
+  context_.env.log(Severity::kWarning, trouble + ", so it is copied again from its peers");
+  context_.log.reset(shard_, {});
+}
+
+Replica::~Replica() = default;
+
+void Replica::start(SavedReplica saved) {
+  parts_ = std::make_unique<Parts>(context_, shard_, std::move(saved));
+  loaded_ = false;
+}
+
+// A log that was damaged and fetched again has the same offsets, but not where the index points.
+bool Replica::matches_log(const SavedReplica& saved) const {
+  if (saved.landmarks.empty()) return false;
+  const Span span = context_.log.span(shard_);
+  const Offset base = saved.landmarks.front().extent.length;
+  const Offset settled = saved.ledger.settled.length;
+  if (span.begin > base) return false;
+  return settled == base || (settled <= span.end && context_.log.stamp(shard_, settled - 1) == saved.stamp);
+}
+
+std::optional<SavedReplica> Replica::save() const {
+  if (marker_copy_) return std::nullopt;
+  const Ledger& ledger = parts_->ledger;
+  return SavedReplica{{shard_, ledger.save(), parts_->reclaimer.landmarks(),
+                       context_.log.stamp(shard_, ledger.settled().length - 1)},
+                      ledger.holds().save(),
+                      ledger.fates().save()};
+}
+
+wire::ShardReport Replica::report() const {
+  // Copied markers are in memory only, and the log that follows them is of no use without them.
+  const bool saved = context_.checkpoints_done >= markers_checkpoint_;
+  return {.shard = shard_,
+          .epoch = epoch_,
+          .durable = saved ? parts_->ledger.durable() : Extent{},
+          .written = parts_->ledger.end().length,
+          .damaged = parts_->ledger.holds().file().damaged() || parts_->puller.damage().has_value() ||
+                     (parts_->primary && parts_->primary->stuck())};
+}
+
+bool Replica::is_primary() const {
+  const ShardState& shard = context_.state().shard(shard_);
+  // An earlier boot's appointment doesn't count: that boot may have sent entries that this one has lost.
+  return shard.primary == context_.env.self && shard.primary_boot == context_.env.boot;
+}
+
+uint64_t Replica::lag() const {
+  return context_.state().shard(shard_).ordered.length - parts_->ledger.settled().length;
+}
+
+size_t Replica::kept_fates() const { return parts_->ledger.fates().size(); }
+
+SeqNum Replica::needed_until(Offset end) const { return parts_->reclaimer.needed_until(end); }
+
+void Replica::receive(Address from, const Message& message) {
+  if (marker_copy_) {
+    if (const auto page = message.as<PulledMarkers>()) marker_copy_->on_page(from, *page);
+    if (const auto page = message.as<PulledHeld>()) marker_copy_->on_page(from, *page);
+  }
+  if (!loaded_) return;
+  Parts& parts = *parts_;
+  if (const auto replicate = message.as<Replicate>()) {
+    if (!parts.primary) parts.puller.on_replicate(replicate->batch);
+  } else if (const auto link = message.as<AddLink>()) {
+    if (parts.primary) return parts.primary->on_link(from, *link);
+    const Attempt& attempt = link->header.attempt;
+    context_.send(from, LinkAdded{attempt.home, shard_, attempt, wire::AppendStatus::kNotPrimary});
+  } else if (const auto added = message.as<LinkAdded>()) {
+    if (parts.primary) parts.primary->on_link_added(*added);
+  } else if (const auto told = message.as<TellFate>()) {
+    context_.fate_line.on_answer(from, context_.env.now);
+    parts.ledger.links().on_fate(*told, parts.ledger.complete());
+  } else if (const auto pulled = message.as<Pulled>()) {
+    on_pulled(from, *pulled);
+  } else if (const auto pull = message.as<Pull>()) {
+    parts.peers.add(from, *pull);
+  } else if (const auto pull_markers = message.as<PullMarkers>()) {
+    parts.peers.add(from, *pull_markers);
+  } else if (const auto pull_held = message.as<PullHeld>()) {
+    parts.peers.add(from, *pull_held);
+  } else if (const auto pull_copy = message.as<PullCopy>()) {
+    parts.peers.add(from, *pull_copy);
+  } else if (const auto copy = message.as<PulledCopy>()) {
+    parts.reclaimer.on_copy(*copy);
+  } else if (const auto ask = message.as<AskFate>()) {
+    parts.peers.add(from, *ask);
+  } else if (const auto ask_closed = message.as<AskClosed>()) {
+    parts.peers.add(from, *ask_closed);
+  } else if (const auto closed = message.as<TellClosed>()) {
+    parts.ledger.fates().on_closed(*closed);
+  }
+}
+
+void Replica::on_pulled(Address from, const Pulled& pulled) {
+  const std::optional<Landmark> base = parts_->puller.on_pulled(from, pulled);
+  if (!base || base->max_seq >= context_.state().trims().before ||
+      base->extent.length > context_.state().shard(shard_).ordered.length ||
+      base->extent.records > context_.state().shard(shard_).ordered.records) {
+    return;
+  }
+  context_.env.log(Severity::kInfo, text("shard ", shard_, " starts again at offset ", base->extent.length,
+                                         ": its peers have trimmed what it lacks"));
+  drop_from_index(context_.index, shard_);
+  context_.log.reset(shard_, {});
+  start({});
+  marker_copy_ = std::make_unique<MarkerCopy>(context_, shard_, from, *base, parts_->ledger.holds());
+}
+
+void Replica::on_append(Address from, const wire::ShardAppend& request) {
+  if (parts_->primary && request.epoch <= epoch_) return parts_->primary->on_append(from, request);
+  // After a failover the engines often hear of the new primary before it does.
+  if ((request.epoch > epoch_ || is_primary()) && early_bytes_ < kMaxEarlyBytes) {
+    early_appends_.push_back({from, encoded(request), context_.env.now + kEarlyPatience});
+    early_bytes_ += early_appends_.back().request.size();
+    return;
+  }
+  context_.env.send(from, wire::ShardAppendReply{request.route, wire::AppendStatus::kNotPrimary});
+}
+
+void Replica::retry_early_appends() {
+  if (early_appends_.empty()) return;
+  std::erase_if(early_appends_, [&](const EarlyAppend& early) {
+    const auto request = decode<wire::ShardAppend>(early.request);
+    const bool ready = parts_->primary && request->epoch <= epoch_;
+    if (ready) parts_->primary->on_append(early.from, *request);
+    if (!ready && !context_.due(early.expires)) return false;
+    early_bytes_ -= early.request.size();
+    return true;
+  });
+}
+
+void Replica::on_fetch(Address from, const wire::Fetch& fetch) {
+  if (loaded_) {
+    parts_->fetcher.add(from, fetch);
+  } else {
+    Fetcher::refuse(context_, from, fetch);
+  }
+}
+
+void Replica::on_backup_pull(Address from, const BackupPull& pull) {
+  const auto add = [&](const auto& request) {
+    if (loaded_ && request.shard == shard_) parts_->peers.add(from, request);
+  };
+  std::visit(add, pull.request);
+  if (const auto* batches = std::get_if<Pull>(&pull.request))
+    parts_->reclaimer.keep_for_backup(batches->from);
+}
+
+void Replica::follow_epoch() {
+  const Epoch epoch = context_.state().shard(shard_).epoch;
+  CHECK(epoch >= epoch_);
+  if (std::exchange(epoch_, epoch) == epoch) return;
+  parts_->primary.reset();
+  parts_->ledger.drop_dead();
+  take_over();
+}
+
+void Replica::take_over() {
+  if (parts_->primary || !loaded_ || !is_primary()) return;
+  Ledger& ledger = parts_->ledger;
+  if (ledger.end().length == ledger.ordering().ordered.length) parts_->primary.emplace(context_, ledger);
+}
+
+bool Replica::copy_markers() {
+  const MarkerCopy::Stage progress = marker_copy_->poll();
+  if (progress == MarkerCopy::Stage::kRunning) return false;
+  if (progress == MarkerCopy::Stage::kDone) {
+    const Landmark base = marker_copy_->base();
+    context_.log.reset(shard_, base.extent.length);
+    SavedReplica copied = replica_at(shard_, base);
+    copied.holds = marker_copy_->holds();
+    copied.fates = marker_copy_->fates();
+    start(std::move(copied));
+    markers_checkpoint_ = context_.request_checkpoint();
+  } else {
+    drop_from_index(context_.index, shard_);
+    start({});
+  }
+  marker_copy_.reset();
+  return true;
+}
+
+// A log takes a batch only on top of live ones. So if it has the first batch of the oldest epoch that the
+// metalog knows, all before that is ordered. If not, it lacks an ordered batch, and the replicas that hold
+// that have the rest.
+std::optional<Offset> Replica::vouched_length() {
+  const ShardState& shard = context_.state().shard(shard_);
+  const Offset known = shard.known_from();
+  if (parts_->ledger.end().length >= known || context_.log.span(shard_).end <= known) return Offset();
+  Batch batch;
+  uint64_t position = 0;
+  const Lookup lookup = context_.log.read_batch(shard_, known, batch, position);
+  if (lookup == Lookup::kWait && batch.count == 0) return std::nullopt;
+  return batch.count > 0 && batch.epoch == shard.epoch_at(known) ? known : Offset();
+}
+
+// Whatever is dead or damaged goes, with all that follows it. A peer has the rest.
+bool Replica::load() {
+  Ledger& ledger = parts_->ledger;
+  const std::optional<Offset> vouched = vouched_length();
+  if (!vouched) return false;
+  for (size_t size_bytes = 0; ledger.end().length < context_.log.span(shard_).end;) {
+    if (context_.index.congested()) return false;
+    if (size_bytes > kLoadBytesPerTurn) {
+      context_.wake_at(context_.env.now);
+      return false;
+    }
+    Batch batch;
+    uint64_t position = 0;
+    const Lookup lookup = context_.log.read_batch(shard_, ledger.end().length, batch, position);
+    if (lookup == Lookup::kWait) return false;
+    if (lookup == Lookup::kDamaged || !ledger.add_batch(batch, *vouched, position)) {
+      context_.log.truncate(shard_, ledger.end().length);
+    }
+    size_bytes += batch.entries.size();
+  }
+  return true;
+}
+
+void Replica::prefetch() const {
+  prefetch_memory(parts_.get(), sizeof(Parts));
+  prefetch_memory(&context_.state().shard(shard_), sizeof(ShardState));
+}
+
+void Replica::prepare(Stage stage) {
+  if (stranded_ || (marker_copy_ && (stage != Stage::kSettle || !copy_markers()))) return;
+  Parts& parts = *parts_;
+  switch (stage) {
+    case Stage::kSettle:
+      loaded_ = loaded_ || load();
+      CHECK(!parts.primary || (is_primary() && parts.primary->epoch() == epoch_));
+      return parts.ledger.prefetch();
+    case Stage::kAppend:
+      parts.ledger.poll();
+      take_over();
+      if (loaded_) parts.ledger.links().poll(parts.primary.has_value());
+      return retry_early_appends();
+    case Stage::kFetch:
+      if (parts.primary) parts.primary->poll();
+      return parts.fetcher.begin_turn();
+  }
+}
+
+size_t Replica::announce(Stage stage, size_t limit) {
+  if (!is_running()) return 0;
+  Parts& parts = *parts_;
+  if (stage == Stage::kSettle) return parts.ledger.announce(limit);
+  if (stage == Stage::kFetch) return parts.fetcher.announce(limit);
+  return parts.primary ? parts.primary->announce(limit) : 0;
+}
+
+void Replica::serve(Stage stage) {
+  if (!is_running()) return;
+  Parts& parts = *parts_;
+  if (stage == Stage::kSettle) return parts.ledger.settle_announced();
+  if (stage == Stage::kFetch) return parts.fetcher.serve_announced();
+  if (parts.primary) parts.primary->admit_announced();
+}
+
+void Replica::end_turn(bool thorough, Wait& wait) {
+  wait.event = Wait::Event::kTurn;
+  if (!is_running() || !loaded_) return;
+  Parts& parts = *parts_;
+  parts.fetcher.end_turn();
+  parts.peers.poll(parts.primary ? &*parts.primary : nullptr);
+  parts.puller.poll();
+  if (thorough) parts.ledger.fates().poll();
+  if (thorough || parts.reclaimer.needs_landmark()) parts.held_estimate.poll();
+  if (thorough || parts.reclaimer.needs_landmark() || parts.reclaimer.is_carrying()) parts.reclaimer.poll();
+
+  wait.position = parts.ledger.next_sync_position();
+  const bool idle = early_appends_.empty() && parts.fetcher.is_idle() && parts.peers.is_idle() &&
+                    !parts.reclaimer.is_carrying() && (!parts.primary || parts.primary->is_idle());
+  if (idle) wait.event = parts.ledger.links().follows_cuts() ? Wait::Event::kCut : Wait::Event::kNone;
+}
+
+}  // namespace metalog::storage

@@ -1,0 +1,96 @@
+// One shard's replica on one loop. It starts from a checkpoint, loads the rest of its own log, and then
+// follows or leads as the metalog says.
+#pragma once
+
+#include <memory>
+
+#include "server/storage/catch_up/marker_copy.h"
+#include "server/storage/replica/context.h"
+#include "server/storage/replica/saved_replica.h"
+
+namespace metalog::storage {
+
+// One that has the markers for this base, and has indexed nothing of the log that follows.
+inline SavedReplica replica_at(ShardId shard, const Landmark& base) {
+  return {{shard, {.settled = base.extent, .max_seq = base.max_seq}, {base}}};
+}
+
+class Replica {
+ public:
+  // A turn's lookups, in their order.
+  enum class Stage : uint8_t { kSettle, kAppend, kFetch };
+
+  // What a replica needs its next turn for, apart from a message, a cut of its own shard and any other entry.
+  struct Wait {
+    enum class Event : uint8_t { kNone, kCut, kTurn };
+
+    Time time = kNever;
+    uint64_t position = UINT64_MAX;  // The log is durable up to here.
+    Event event = Event::kNone;
+  };
+
+  Replica(Context& context, ShardId shard, const SavedReplica* saved);
+  ~Replica();
+
+  ShardId shard() const { return shard_; }
+  // Empty while the index holds nothing for this shard that a restart could use.
+  std::optional<SavedReplica> save() const;
+  wire::ShardReport report() const;
+  bool is_primary() const;
+  // How many ordered entries it has yet to settle.
+  uint64_t lag() const;
+  size_t kept_fates() const;
+  // The lowest trim point that lets its log below `end` go.
+  SeqNum needed_until(Offset end) const;
+
+  void receive(Address from, const Message& message);
+  void on_append(Address from, const wire::ShardAppend& request);
+  void on_fetch(Address from, const wire::Fetch& fetch);
+  void on_backup_pull(Address from, const BackupPull& pull);
+  // The metalog may have given the shard a new epoch.
+  void follow_epoch();
+
+  // A turn calls these in this order, and those with a stage for each stage.
+  void prefetch() const;
+  void prepare(Stage stage);
+  // Prefetches for about `limit` more lookups, and returns how many. Fewer means that no more are left.
+  size_t announce(Stage stage, size_t limit);
+  // Does the lookups that were announced.
+  void serve(Stage stage);
+  // `thorough` adds the work that can wait for some turns. It leaves `wait.time` to Context::wake_at.
+  void end_turn(bool thorough, Wait& wait);
+
+ private:
+  struct Parts;
+  struct EarlyAppend {
+    Address from{};
+    std::string request;
+    Time expires;
+  };
+
+  void start(SavedReplica saved);
+  void discard_trimmed_log();
+  bool matches_log(const SavedReplica& saved) const;
+  void on_pulled(Address from, const Pulled& pulled);
+  bool copy_markers();
+  // How much of its own log is ordered, though the metalog has forgotten its epochs. Nothing while it waits
+  // for the disk.
+  std::optional<Offset> vouched_length();
+  bool load();
+  bool is_running() const { return !stranded_ && !marker_copy_; }
+  void take_over();
+  void retry_early_appends();
+
+  Context& context_;
+  const ShardId shard_;
+  Epoch epoch_;
+  std::unique_ptr<Parts> parts_;
+  bool loaded_ = false;
+  bool stranded_ = false;  // The loop halts after this turn, which must leave the log as it is.
+  std::unique_ptr<MarkerCopy> marker_copy_;
+  std::vector<EarlyAppend> early_appends_;
+  uint64_t markers_checkpoint_ = 0;
+  size_t early_bytes_ = 0;
+};
+
+}  // namespace metalog::storage

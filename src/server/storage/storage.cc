@@ -1,0 +1,419 @@
+#include "server/storage/storage.h"
+
+#include <cerrno>
+
+#include "common/actor/folder_owner.h"
+#include "server/ordering/doors.h"
+#include "server/storage/anchor.h"
+#include "server/storage/checkpointer.h"
+#include "server/storage/congestion.h"
+#include "server/storage/door.h"
+#include "server/storage/erase/purger.h"
+#include "server/storage/leftovers.h"
+#include "server/storage/reads/fetcher.h"
+#include "server/storage/scheduler.h"
+#include "server/storage/trim/footprint.h"
+
+namespace metalog {
+namespace storage {
+namespace {
+
+constexpr uint64_t kSegmentsPerCheckpoint = 8;
+constexpr Duration kBusyFor = 200ms;
+
+class Storage final : public Actor, private Feed::Listener {
+ public:
+  Storage(Env& env, const StorageOptions& options, FolderOwner owner, std::unique_ptr<Log> log,
+          std::unique_ptr<Index> index)
+      : env_(env),
+        configured_(options.seeds),
+        owner_(owner),
+        log_(std::move(log)),
+        index_(std::move(index)),
+        feed_(env, {options.seeds, HintLevel::kAttempts, std::bind_front(&Storage::is_door_of, this)}, *this),
+        live_(*log_, options.log.recent_bytes, options.live_bytes),
+        held_disk_(env, options.log.capacity_bytes),
+        context_{env, feed_, *log_, *index_, live_, held_disk_, options.id_grace_records},
+        checkpointer_(context_, kSegmentsPerCheckpoint * options.log.segment_bytes,
+                      [this] { return save(); }) {
+    index_->on_upcoming([&log = *log_](Location record) { log.prefetch(record); });
+  }
+
+  void receive(Address from, const Message& message) override {
+    if (auto fetch = message.as<wire::Fetch>()) {
+      fetch->route.congested |= env_.is_congested();
+      if (role_of(from) == Role::kRelay) asking_relay_ = from;
+      Replica* replica = find_for(*fetch);
+      return replica != nullptr ? replica->on_fetch(from, *fetch) : Fetcher::refuse(context_, from, *fetch);
+    }
+    if (const auto append = message.as<wire::ShardAppend>()) {
+      if (append->primary != env_.self) return door_.pass_append(from, *append, message);
+      if (Replica* replica = find_for(*append)) return replica->on_append(from, *append);
+      return env_.send(from, wire::ShardAppendReply{append->route, wire::AppendStatus::kNotPrimary});
+    }
+    if (const auto reply = message.as<wire::AdminReply>()) {
+      if (leftovers_ && leftovers_->are_spare(*reply)) take_over_disk();
+      return;
+    }
+    if (const auto pull = message.as<BackupPull>()) {
+      if (Replica* replica = find_for(*pull)) replica->on_backup_pull(from, *pull);
+      return;
+    }
+    if (feed_.receive(from, message) || role_of(from) != Role::kStorage) return;
+    if (message.type == wire::ShardAppendReply::kType) return door_.pass_reply(message);
+    ShardId shard = 0;
+    if (Bytes body = message.body; take(body, shard) && find(shard) != nullptr)
+      wake(shard)->receive(from, message);
+  }
+
+  void lost(Address peer) override { feed_.lost(peer); }
+
+  Time poll() override {
+    context_.next_turn = kNever;
+    context_.followers_are_read = door_.in_use();
+    if (registered_) {
+      checkpointer_.note_progress();
+      poll_replicas();
+      live_.poll();
+      purger_.poll();
+      checkpointer_.poll();
+      context_.wake_at(anchor_.poll(feed_.state()));
+    }
+    if (leftovers_) context_.wake_at(leftovers_->poll());
+    context_.wake_at(log_->poll());
+    context_.wake_at(index_->poll());
+    context_.wake_at(held_disk_.poll());
+    report();
+    context_.wake_at(feed_.poll());
+    return context_.next_turn;
+  }
+
+  bool hand_over() override {
+    if (!std::exchange(leaving_, true)) report_at_ = {};
+    return std::ranges::none_of(held_, [&](const Held& held) {
+      return held.replica->is_primary() && feed_.state().shard(held.shard).replicas.size() > 1;
+    });
+  }
+
+  Tenure tenure(Address loop) const override { return feed_.state().tenure(loop); }
+
+  void describe(Health& health) const override {
+    uint64_t primaries = 0;
+    uint64_t lag = 0;
+    uint64_t kept_fates = 0;
+    for (const Held& held : held_) {
+      primaries += held.replica->is_primary() ? 1 : 0;
+      lag += held.replica->lag();
+      kept_fates += held.replica->kept_fates();
+    }
+    const Counters& counters = context_.counters;
+    health.gauge("storage_replicas", "Shards that have a replica here.", held_.size());
+    health.gauge("storage_primaries", "Shards that have their primary here.", primaries);
+    health.gauge("storage_lag_entries", "Ordered entries that are not settled here yet.", lag);
+    health.counter("storage_appended_records_total", "Records given an offset.", counters.appended);
+    health.counter("storage_refused_appends_total", "Appends refused for load or space.", counters.refused);
+    health.counter("storage_passed_appends_total", "Relays' appends passed on to primaries.", door_.passed());
+    health.counter("storage_fetches_total", "Fetches received.", counters.fetches);
+    health.counter("storage_held_fetches_total", "Fetches that waited for a cut or the disk.",
+                   counters.fetches_held);
+    health.counter("storage_pulled_bytes_total", "Bytes copied from peers to catch up.",
+                   counters.pulled_bytes);
+    health.counter("storage_links_total", "Links given an offset.", counters.links);
+    health.gauge("storage_kept_fates", "Appends whose numbers other shards' links may still ask for.",
+                 kept_fates);
+    health.counter("storage_given_up_attempts_total", "Attempts whose links were given up.",
+                   counters.attempts_given_up);
+    health.gauge("storage_queued_fetches", "Fetches that wait for their turn at the disk.",
+                 context_.disk_line.size());
+    health.gauge("storage_queued_batches", "Batches whose links wait for their turn.",
+                 context_.link_line.size());
+    live_.describe(health);
+    held_disk_.describe(health);
+    purger_.describe(health);
+    log_->describe(health);
+    index_->describe(health);
+    if (log_->full()) health.problem = "the disk is full";
+    if (!registered_) health.problem = "the sequencers have yet to register this boot";
+    if (leftovers_) health.problem = leftovers_->problem();
+    if (!feed_.connected()) health.problem = feed_.outage();
+  }
+
+ private:
+  struct Held {
+    ShardId shard = 0;
+    std::unique_ptr<Replica> replica;
+    wire::ShardReport reported;
+  };
+
+  Replica* find(ShardId shard) const { return scheduler_.find(shard); }
+  Replica* wake(ShardId shard) {
+    scheduler_.wake(shard);
+    return find(shard);
+  }
+
+  // An engine that has outlived a restore would read the answer against a history that is gone.
+  Replica* find_for(const auto& request) {
+    return request.life == feed_.state().lives().current_in_short() ? wake(request.shard) : nullptr;
+  }
+
+  // Cuts ride for free on the frames that such a relay sends here anyway.
+  bool is_door_of(const Member& /*relay*/, Address loop) const {
+    const State& state = feed_.state();
+    const Doors doors(state, loop, env_.tuning.doors_from_relays);
+    for (ShardId shard = 0; shard < state.shard_count(); ++shard) {
+      if (doors.to(state.shard(shard)) == env_.self) return true;
+    }
+    return false;
+  }
+
+  void on_entry(const Change& change) override {
+    for (const entry::Advance& advance : change.advances) scheduler_.wake(advance.shard);
+    if (!change.only_cut || !replaces_) follow_metalog();
+  }
+  void on_snapshot() override { follow_metalog(); }
+  void on_new_upstream() override { report_at_ = {}; }
+
+  // The disk is left alone until the metalog names this boot. From then on the state is newer than
+  // anything that an earlier boot saw, so it can judge what the disk holds.
+  void follow_metalog() {
+    const State& state = feed_.state();
+    const BootId named = state.boot_of(env_.self);
+    if (const auto objection = anchor_.objection(state, named == env_.boot)) return env_.halt(*objection);
+    if (named != env_.boot) {
+      if (registered_ || leftovers_) {
+        return named == BootId{} ? env_.reboot("the metalog no longer names this boot")
+                                 : env_.halt(kDisplaced);
+      }
+      if (std::exchange(replaces_, named) != named) report_at_ = {};
+      return;
+    }
+    // A restored metalog may name the boot that this one replaced, and must not take this one back.
+    replaces_ = env_.boot;
+    if (registered_) return follow_placement({});
+    if (const auto mismatch = mismatch_of_loops()) return env_.halt(*mismatch);
+    std::vector<ShardId> unplaced = unplaced_on_disk();
+    if (owner_.labelled() && anchor_.known()) unplaced.clear();
+    std::vector<ShardId> outdated = outdated_on_disk();
+    if (unplaced.empty() && outdated.empty()) return take_over_disk();
+    if (!leftovers_) leftovers_.emplace(env_, feed_, std::move(unplaced), std::move(outdated));
+  }
+
+  std::optional<std::string> mismatch_of_loops() const {
+    const Member& member = *feed_.state().member_at(env_.self);
+    const auto configured = std::ranges::find(configured_, member.name, &Member::name);
+    if (configured == configured_.end() || configured->loops == member.loops) return std::nullopt;
+    return text("it is configured with ", int{configured->loops}, " loops, but joined the cluster with ",
+                int{member.loops}, ": a storage node's loops are fixed");
+  }
+
+  std::vector<ShardId> shards_on_disk() const {
+    std::vector<ShardId> shards = log_->shards();
+    for (const SavedReplica& replica : checkpointer_.saved()) shards.push_back(replica.shard);
+    return shards;
+  }
+
+  std::vector<ShardId> outdated_on_disk() const {
+    std::vector<ShardId> shards = shards_on_disk();
+    std::erase_if(shards, [this](ShardId shard) { return !is_outdated(shard); });
+    return shards;
+  }
+
+  std::vector<ShardId> unplaced_on_disk() const {
+    std::vector<ShardId> shards = shards_on_disk();
+    std::erase_if(shards, [this](ShardId shard) { return placed_here(shard); });
+    return shards;
+  }
+
+  void take_over_disk() {
+    const State& state = feed_.state();
+    // It is about to halt or reboot.
+    if (state.boot_of(env_.self) != env_.boot) return;
+    CHECK(!registered_ && held_.empty());
+    registered_ = true;
+    leftovers_.reset();
+    owner_.claim(state.member_at(env_.self)->name);
+    for (const ShardId shard : unplaced_on_disk()) discard_unless_placed(shard);
+    std::vector<SavedReplica> saved = checkpointer_.saved();
+    for (const ShardId shard : outdated_on_disk()) {
+      discard(shard);
+      std::erase_if(saved, [&](const SavedReplica& replica) { return replica.shard == shard; });
+    }
+    follow_placement(saved);
+  }
+
+  // A shard's only replica may have erased data, but it also has all the rest.
+  bool is_outdated(ShardId shard) const {
+    return purger_.has_missed_erasures() && placed_here(shard) &&
+           feed_.state().shard(shard).replicas.size() > 1;
+  }
+
+  void follow_placement(const std::vector<SavedReplica>& saved) {
+    for (size_t shard = 0; shard < feed_.state().shard_count(); ++shard) {
+      if (placed_here(shard) && find(shard) == nullptr) add_replica(shard, saved);
+    }
+    std::erase_if(held_, [&](const Held& held) { return discard_unless_placed(held.shard); });
+    std::vector<Replica*> replicas;
+    for (const Held& held : held_) {
+      held.replica->follow_epoch();
+      replicas.push_back(held.replica.get());
+    }
+    scheduler_.assign(replicas);
+    footprint_.limit_segments(held_.size());
+  }
+
+  bool placed_here(ShardId shard) const {
+    const State& state = feed_.state();
+    return shard < state.shard_count() && state.shard(shard).has_replica(env_.self);
+  }
+
+  void add_replica(ShardId shard, const std::vector<SavedReplica>& saved) {
+    const auto found = std::ranges::find(saved, shard, &SavedReplica::shard);
+    held_.push_back(
+        {shard, std::make_unique<Replica>(context_, shard, found != saved.end() ? &*found : nullptr)});
+    anchor_.hurry();
+  }
+
+  bool discard_unless_placed(ShardId shard) {
+    if (!placed_here(shard)) discard(shard);
+    return !placed_here(shard);
+  }
+
+  void discard(ShardId shard) {
+    CHECK(registered_);  // Only then is the State newer than all that the disk has seen.
+    drop_from_index(*index_, shard);
+    log_->reset(shard, {});
+    context_.request_checkpoint();
+  }
+
+  std::vector<SavedReplica> save() const {
+    std::vector<SavedReplica> saved;
+    for (const Held& held : held_) {
+      if (auto replica = held.replica->save()) saved.push_back(std::move(*replica));
+    }
+    return saved;
+  }
+
+  void poll_replicas() {
+    std::swap(from_self_, context_.to_self);
+    Message message;
+    for (Bytes stream = from_self_.view(); take_message(stream, message) == Framing::kWhole;) {
+      receive(env_.self, message);
+    }
+    from_self_.clear();
+    if (report_at_ <= env_.now) scheduler_.wake_all();
+    scheduler_.poll();
+    context_.fate_line.poll(context_);
+    if (context_.link_line.advance()) context_.wake_at(env_.now);
+    if (!context_.disk_line.advance() || !context_.to_self.empty()) context_.wake_at(env_.now);
+  }
+
+  // A report takes the first frame that leaves toward the leader. In a large cluster the leader can take few
+  // of them, so under load that is mostly an answer to a relay. Zero if none leaves in this turn.
+  Address way_to_leader() {
+    const Address leader = feed_.upstream().leader();
+    const Address asker = std::exchange(asking_relay_, Address());
+    if (asker != Address() && env_.now < env_.frames.ready_at(leader)) return asker;
+    return context_.due(env_.frames.ready_at(leader)) ? leader : Address();
+  }
+
+  void report() {
+    const bool stuck = congestion_.stuck();
+    // A loop that hears no cuts is no use as a primary, and its silence says so.
+    if (!replaces_ || leftovers_ || !feed_.connected()) return;
+    const bool all = context_.due(report_at_);
+    const Address way = all ? feed_.upstream().leader() : way_to_leader();
+    if (way == Address()) return;
+    report_.shards.clear();
+    // The turn of a heartbeat has polled every replica, so it finds them all among these.
+    scheduler_.take_changed([&](size_t place) {
+      Held& held = held_[place];
+      wire::ShardReport now = held.replica->report();
+      now.damaged |= stuck;
+      if (is_outdated(held.shard)) now.durable = {};  // A restart would discard it again.
+      const bool moved = now.epoch != held.reported.epoch || now.durable != held.reported.durable;
+      if (moved) busy_until_ = env_.now + kBusyFor;
+      if (all || moved) report_.shards.push_back(held.reported = now);
+    });
+    CHECK(!all || report_.shards.size() == held_.size());
+    if (!all && report_.shards.empty() && env_.now < busy_report_at_)
+      return context_.wake_at(busy_report_at_);
+    // Only a short silence shows the leader a short stall, and an idle loop's stalls harm no one.
+    report_.busy = env_.now < busy_until_;
+    busy_report_at_ = report_.busy ? env_.now + wire::kBusyReportInterval : kNever;
+    context_.wake_at(busy_report_at_);
+    report_.replica = env_.self;
+    report_.boot = env_.boot;
+    report_.replaces = *replaces_;
+    report_.applied = feed_.state().index();
+    report_.leaving = leaving_;
+    report_.disk_full = log_->full();
+    report_.stored_bytes = log_->stored_bytes();
+    report_.kept = all ? std::optional(footprint_.kept()) : std::nullopt;
+    report_.untrimmable =
+        all ? std::optional(wire::Untrimmable{held_disk_.live_bytes(), index_->marker_bytes()})
+            : std::nullopt;
+    report_.purged = all ? std::optional(context_.purged) : std::nullopt;
+    feed_.send_report(report_, way, all);
+    if (all) context_.wake_at(report_at_ = env_.now + wire::kReportInterval);
+  }
+
+  Env& env_;
+  const std::vector<Member> configured_;
+  FolderOwner owner_;
+  const std::unique_ptr<Log> log_;
+  const std::unique_ptr<Index> index_;
+  Feed feed_;
+  LiveRecords live_;
+  HeldDisk held_disk_;
+  Context context_;
+  Checkpointer checkpointer_;
+  Purger purger_{context_};
+  Anchor anchor_{env_};
+  std::optional<Leftovers> leftovers_;  // While it waits to hear that they are spare.
+  Door door_{env_};
+  Congestion congestion_{context_};
+  Footprint footprint_{context_, [this](ShardId shard, Offset end) {
+                         return find(shard) != nullptr ? find(shard)->needed_until(end) : SeqNum();
+                       }};
+  std::optional<BootId> replaces_;
+  bool registered_ = false;
+  bool leaving_ = false;
+  std::vector<Held> held_;
+  Scheduler scheduler_{context_};
+  Buffer from_self_;
+  wire::Report report_;
+  Time report_at_{};
+  Time busy_report_at_ = kNever;
+  Time busy_until_{};
+  Address asking_relay_{};  // One that is answered in this turn.
+};
+
+// Stands in for a loop whose files can't be opened, until the driver stops it.
+class Unopened final : public Actor {
+ public:
+  Unopened(Env& env, const Failure& failure) : problem_(failure.message) {
+    failure.error_number == EPROTO ? env.halt(problem_) : env.reboot(problem_);
+  }
+
+  void receive(Address /*from*/, const Message& /*message*/) override {}
+  Time poll() override { return kNever; }
+  void describe(Health& health) const override { health.problem = problem_; }
+
+ private:
+  const std::string problem_;
+};
+
+}  // namespace
+}  // namespace storage
+
+std::unique_ptr<Actor> make_storage(Env& env, const StorageOptions& options) {
+  const auto owner = FolderOwner::read(env);
+  if (!owner) return std::make_unique<storage::Unopened>(env, owner.failure());
+  auto log = Log::open(env, options.log);
+  if (!log) return std::make_unique<storage::Unopened>(env, log.failure());
+  auto index = Index::open(env, options.index);
+  if (!index) return std::make_unique<storage::Unopened>(env, index.failure());
+  return std::make_unique<storage::Storage>(env, options, *owner, std::move(*log), std::move(*index));
+}
+
+}  // namespace metalog

@@ -1,0 +1,26 @@
+// The storage role: one loop's replicas, which share one log and one index.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "common/actor/actor.h"
+#include "common/actor/env.h"
+#include "server/storage/index/index.h"
+#include "server/storage/log/log.h"
+
+namespace metalog {
+
+struct StorageOptions {
+  std::vector<Member> seeds;
+  LogOptions log;
+  IndexOptions index;
+  size_t live_bytes = 128 * kMiB;  // For older records of tags that are still in use.
+  // The IDs of trimmed records stay in the index while the log grows by at least this much, or is idle
+  // briefly.
+  uint64_t id_grace_records = 20'000;
+};
+
+std::unique_ptr<Actor> make_storage(Env& env, const StorageOptions& options);
+
+}  // namespace metalog

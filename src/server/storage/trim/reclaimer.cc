@@ -1,0 +1,132 @@
+#include "server/storage/trim/reclaimer.h"
+
+namespace metalog::storage {
+namespace {
+
+// Neighbouring landmarks are at most this share of the log apart, in entries and in bytes, so a trim frees
+// all but that much.
+constexpr uint64_t kLandmarkDensity = 64;
+constexpr Duration kHoldTime = 2s;
+// A backup holds up the freeing of space while the log grows by this share, or by so many bytes.
+constexpr uint64_t kBackupShare = 8;
+constexpr uint64_t kLeastBackupBytes = 128 * kMiB;
+constexpr Duration kLongestGrace = 15s;
+
+}  // namespace
+
+Reclaimer::Reclaimer(Context& context, Ledger& ledger, std::vector<Landmark> landmarks)
+    : context_(context),
+      ledger_(ledger),
+      carrier_(context, ledger),
+      landmarks_(std::move(landmarks)),
+      release_after_checkpoint_(0) {
+  CHECK(!landmarks_.empty());
+}
+
+void Reclaimer::adopt(const Landmark& landmark) {
+  if (landmark.extent.length <= base().extent.length) return;
+  if (landmark.extent.length > ledger_.landmark().extent.length) return;
+  // Its max_seq bounds all that lies before it, too.
+  const auto later = std::ranges::upper_bound(landmarks_, landmark.extent.length, {},
+                                              [](const Landmark& own) { return own.extent.length; });
+  landmarks_.insert(landmarks_.erase(landmarks_.begin() + 1, later), landmark);
+}
+
+SeqNum Reclaimer::needed_until(Offset end) const {
+  const auto landmark =
+      std::ranges::lower_bound(landmarks_, end, {}, [](const Landmark& own) { return own.extent.length; });
+  return (landmark == landmarks_.end() ? context_.state().tail() : landmark->max_seq) + 1;
+}
+
+void Reclaimer::hold() { held_until_ = context_.env.now + kHoldTime; }
+
+void Reclaimer::keep_for_backup(Offset from) {
+  backup_from_ = from;
+  backup_until_ = context_.env.now + kHoldTime;
+}
+
+// A backup that is overtaken starts again from the new base, so it never needs to fill the disk.
+bool Reclaimer::waits_for_backup() const {
+  const Log& log = context_.log;
+  const uint64_t allowed_bytes = std::max(log.stored_bytes() / kBackupShare, kLeastBackupBytes);
+  return backup_from_ < base().extent.length && !log.full() &&
+         log.end_position() - base_moved_at_ < allowed_bytes && context_.env.now < backup_until_;
+}
+
+void Reclaimer::poll() {
+  const Landmark closed = ledger_.landmark();
+  add_landmark(closed);
+  if (!ledger_.fates().lacks_some()) reclaim(closed);
+  move_base();
+}
+
+void Reclaimer::reclaim(const Landmark& closed) {
+  const State& state = context_.state();
+  carrier_.poll();
+  if (!awaited_ && reclaimed_ == state.trims().index) return;
+  // It is kept until it counts, so that frequent trims can't put it off for ever.
+  if (!awaited_)
+    awaited_ = {state.trims(), ledger_.ordering().ordered.length, context_.env.now, state.tail()};
+  const bool is_due = grace_is_over(*awaited_);
+  if (closed.extent.length < awaited_->ordered ||
+      (is_due && !carrier_.carry_to(awaited_->trims.before, landmarks_))) {
+    context_.trims_awaiting_writes.insert(ledger_.shard());
+    return;
+  }
+  context_.trims_awaiting_writes.erase(ledger_.shard());
+  if (!is_due) return;
+  context_.index.reclaim(ledger_.shard(), awaited_->trims);
+  context_.request_checkpoint();  // Merges go by the durable one.
+  reclaimed_ = std::exchange(awaited_, std::nullopt)->trims.index;
+}
+
+// An append that began before a trim can be told from a repeat only while the index has the trimmed IDs, and
+// is refused afterwards. So they stay for a while, but never make the index much larger.
+bool Reclaimer::grace_is_over(const Awaited& awaited) const {
+  const uint64_t kept = awaited.tail + 1 - awaited.trims.before;
+  return context_.state().tail() - awaited.tail >= std::max(context_.id_grace_records, kept / 4) ||
+         context_.log.full() || context_.env.now >= awaited.seen_at + kLongestGrace;
+}
+
+void Reclaimer::add_landmark(const Landmark& landmark) {
+  const Offset length = landmark.extent.length;
+  const uint64_t spacing = (std::max(length, base().extent.length) - base().extent.length) / kLandmarkDensity;
+  const uint64_t spacing_bytes = context_.log.stored_bytes() / kLandmarkDensity;
+  next_length_ = ledger_.settled().length + spacing / 2;
+  next_logged_bytes_ = context_.counters.logged_bytes + spacing_bytes / 2;
+  if (length <= landmarks_.back().extent.length) return;
+  const uint64_t position = context_.log.end_position();
+  const bool crowded = landmarks_.size() > 1 && length - landmarks_.end()[-2].extent.length <= spacing &&
+                       position - spaced_at_ <= spacing_bytes;
+  if (crowded) {
+    landmarks_.pop_back();
+  } else {
+    spaced_at_ = position;
+  }
+  landmarks_.push_back(landmark);
+}
+
+// A restart checks the log against the checkpoint's base, so the checkpoint moves first.
+void Reclaimer::move_base() {
+  if (release_after_checkpoint_) {
+    if (context_.checkpoints_done < *release_after_checkpoint_ || context_.env.now < held_until_) return;
+    if (waits_for_backup()) return;
+    CHECK(base().extent.length <= ledger_.settled().length);
+    context_.log.release(ledger_.shard(), base().extent.length);
+    release_after_checkpoint_.reset();
+  }
+  const HoldPoints& points = ledger_.holds().points();
+  const SeqNum before = std::min(context_.state().trims().before, points.carried);
+  auto base = landmarks_.begin();
+  // Without a trim nothing goes, not even links that were given up.
+  while (before > SeqNum(1) && base + 1 != landmarks_.end() && base[1].max_seq < before &&
+         base[1].extent.length <= points.carried_length) {
+    ++base;
+  }
+  if (base == landmarks_.begin()) return;
+  landmarks_.erase(landmarks_.begin(), base);
+  base_moved_at_ = context_.log.end_position();
+  release_after_checkpoint_ = context_.request_checkpoint();
+}
+
+}  // namespace metalog::storage

@@ -1,0 +1,1 @@
+metalog_library(workflows metalog_actor metalog_json)

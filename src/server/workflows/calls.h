@@ -1,0 +1,80 @@
+// Decides which workflows are called when: a queue and a bound for each function, timers and retries.
+//
+// Every workflow that isn't waiting is queued, called, or has a timer. Only a note ends that: an answer never
+// does.
+#pragma once
+
+#include "common/actor/actor.h"
+#include "server/workflows/partition.h"
+
+namespace metalog::dispatcher {
+
+// By shard. Null where another dispatcher has it.
+using Partitions = std::vector<std::unique_ptr<Partition>>;
+
+class Calls {
+ public:
+  Calls(Context& context, const Partitions& partitions)
+      : context_(context), partitions_(partitions), lanes_(context.options.functions.size()) {}
+
+  void set_seat(size_t seat, size_t seats);
+  void on_change(Partition& partition, Table::Handle handle);
+  // Call it before the partition goes. Its calls go on, and their answers are ignored.
+  void forget(ShardId shard);
+  // Starts calls only if `may_call`. Returns when to poll again.
+  Time poll(bool may_call);
+  void describe(Health& health) const;
+
+ private:
+  struct Queued {
+    ShardId shard = 0;
+    Table::Handle handle = 0;
+  };
+
+  // What a call was for. It outlasts any change of the tables.
+  struct Target {
+    ShardId shard = 0;
+    uint16_t call = 0;
+    uint32_t started = 0;
+    std::string id;
+  };
+
+  struct Open {
+    Target target;
+    Time began;
+  };
+
+  // One function's.
+  struct Lane {
+    std::deque<Queued> queue;       // Some may have been called, or have ended, since.
+    std::map<uint64_t, Open> open;  // By number, and so oldest first.
+    size_t busy = 0;                // Open calls, and failed ones that keep their place a little longer.
+    size_t limit = 0;
+    Time quiet_until{};
+  };
+
+  std::optional<size_t> function_for(Bytes id) const;
+  void enqueue(Partition& partition, Table::Handle handle);
+  void fire_timers();
+  void fire_wall_timers();
+  void start(size_t function, const Queued& queued);
+  void on_answer(size_t function, uint64_t number, const Answer& answer);
+  // The workflow, if this call is still the one that it waits for.
+  std::optional<Table::Handle> find(const Target& target) const;
+  void on_no_note(const Target& target);
+  void retry_later(Table& table, Table::Handle handle);
+  void on_gone(const Target& target);
+  // `done` runs once the failure is recorded, or needn't be.
+  void on_failure(const Target& target, const std::string& error, std::function<void()> done);
+
+  Context& context_;
+  const Partitions& partitions_;
+  std::vector<Lane> lanes_;
+  uint64_t first_due_ms_ = Workflow::kNoTime;  // No timer is earlier.
+  Time wall_timers_at_{};
+  uint64_t calls_ = 0;
+  uint64_t failures_ = 0;
+  uint64_t unrouted_ = 0;
+};
+
+}  // namespace metalog::dispatcher

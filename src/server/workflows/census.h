@@ -1,0 +1,38 @@
+// Finds started workflows among the held tags. Until a dispatcher first holds a partition's notes, a trim may
+// take them, but a workflow holds its own start.
+#pragma once
+
+#include "common/wire/workflow.h"
+#include "server/workflows/context.h"
+
+namespace metalog::dispatcher {
+
+class Census {
+ public:
+  struct Customer {
+    std::function<void(Bytes id, uint64_t started)> on_found;
+    std::function<void()> on_done;
+  };
+
+  Census(Context& context, const wire::Partitions& partitions) : context_(context), partitions_(partitions) {}
+
+  // Held tags can't be listed by shard, so all partitions that ask at about one time share a pass.
+  void ask(ShardId shard, Customer customer);
+
+ private:
+  void begin();
+  void list(const std::string& cursor);
+  void check(const std::string& tag);
+  void go_on();
+  ShardId home_of(Bytes tag) const;
+
+  Context& context_;
+  const wire::Partitions& partitions_;
+  std::map<ShardId, Customer> served_;
+  std::map<ShardId, Customer> waiting_;
+  std::vector<std::string> unchecked_;
+  size_t checking_ = 0;
+  std::string cursor_;
+};
+
+}  // namespace metalog::dispatcher

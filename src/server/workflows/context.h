@@ -1,0 +1,104 @@
+// All that a dispatcher may use of the world, and what its parts share.
+#pragma once
+
+#include <map>
+
+#include "common/actor/env.h"
+#include "server/workflows/log.h"
+
+namespace metalog::dispatcher {
+
+struct Function {
+  bool operator==(const Function&) const = default;
+
+  std::string prefix;
+  std::string url;
+  std::string ca_file;     // For HTTPS, in place of the system's authorities.
+  size_t concurrency = 0;  // Calls at once, from all dispatchers together.
+  Duration timeout{};
+};
+
+struct Options {
+  std::string name;  // Its node's.
+  std::vector<Function> functions;
+  // A table is saved when the notes since the last time are as large as it is, and at least this,
+  size_t least_unsaved_bytes = kMiB;
+  // or this old.
+  Duration save_within = 10min;
+  size_t piece_bytes = 256 * kKiB;
+};
+
+struct Call {
+  uint64_t number = 0;
+  size_t function = 0;
+  Bytes id;
+  uint32_t attempt = 0;
+  uint64_t time_ms = 0;
+};
+
+struct Answer {
+  enum class Kind { kDone, kGone, kFailed };
+
+  Kind kind = Kind::kFailed;
+  std::string error;
+};
+
+class Caller {
+ public:
+  virtual ~Caller() = default;
+
+  // `done` runs later, once, unless the call is cancelled.
+  virtual void call(const Call& call, std::function<void(const Answer&)> done) = 0;
+  virtual void cancel(uint64_t number) = 0;
+};
+
+struct World {
+  Log& log;
+  Caller& caller;
+  std::function<Time()> now;
+  std::function<uint64_t()> wall_clock_ms;
+  std::function<void(Severity, const std::string&)> report;
+  uint64_t seed = 0;
+};
+
+class Context : public World {
+ public:
+  // Before a request that has failed is made again.
+  static constexpr Duration kPause = 200ms;
+
+  Context(World world, Options given) : World(std::move(world)), options(std::move(given)), random(seed) {}
+
+  void after(Duration delay, std::function<void()> action) {
+    timers_.emplace(now() + delay, std::move(action));
+  }
+  void run_timers() {
+    while (!timers_.empty() && timers_.begin()->first <= now()) timers_.extract(timers_.begin()).mapped()();
+  }
+  Time next_timer() const { return timers_.empty() ? kNever : timers_.begin()->first; }
+
+  // Workflows' timers go by the log's clock. That may leave an outage out,
+  // so a new record replaces the estimate. An older one can only show that it is too low.
+  void set_log_time(uint64_t time_ms) { log_epoch_ = epoch_for(time_ms); }
+  void raise_log_time(uint64_t time_ms) { log_epoch_ = std::min(log_epoch_, epoch_for(time_ms)); }
+  uint64_t log_time_ms() const { return (now() - log_epoch_) / 1ms; }
+
+  std::string fresh_id(Bytes prefix) { return text(prefix, std::hex, random.next()); }
+  void note_error(const client::Error& error) {
+    ++log_errors;
+    if (now() < std::exchange(quiet_until_, now() + 10s)) return;
+    report(Severity::kWarning, "the dispatcher can't use the log, and keeps trying: " + describe(error));
+  }
+
+  const Options options;
+  Random random;
+  uint64_t log_errors = 0;
+
+ private:
+  Time epoch_for(uint64_t time_ms) const { return now() - std::chrono::milliseconds(time_ms); }
+
+  std::multimap<Time, std::function<void()>> timers_;
+  Time log_epoch_ = now();  // When the log's clock read zero.
+  Time quiet_until_{};
+};
+
+}  // namespace metalog::dispatcher

@@ -1,0 +1,105 @@
+#include "server/workflows/dispatcher.h"
+
+namespace metalog::dispatcher {
+namespace {
+
+// Every dispatcher reads every beat, and a few carry any load that a log can.
+constexpr size_t kMostSeats = 16;
+
+}  // namespace
+
+Dispatcher::Dispatcher(World world, Options options) : context_(std::move(world), std::move(options)) {
+  ask_for_partitions();
+}
+
+void Dispatcher::ask_for_partitions() {
+  context_.log.partitions([this](const Reply<std::string>& reply) {
+    auto layout = reply ? decode<wire::Partitions>(*reply) : std::nullopt;
+    if (!layout) return context_.after(Context::kPause / 4, [this] { ask_for_partitions(); });
+    if (leaving_ != Leaving::kNo) return;
+    layout_ = std::move(*layout);
+    partitions_.resize(layout_.note_tags.size());
+    // Each seat needs a partition, and a part of each function's bound.
+    size_t seats = std::min(kMostSeats, partitions_.size());
+    for (const Function& function : context_.options.functions) seats = std::min(seats, function.concurrency);
+    const auto counts = [this] {
+      return Counts{count(Phase::kRunning), count(Phase::kWaiting), count(Phase::kRetrying)};
+    };
+    roster_.emplace(context_, seats, counts, [this] { take_seat(); });
+  });
+}
+
+void Dispatcher::take_seat() {
+  const std::optional<size_t> seat = roster_->seat();
+  const std::vector<std::string>& active = roster_->active();
+  const std::vector<size_t> owners =
+      seat ? assign_partitions(partitions_.size(), active) : std::vector<size_t>();
+  for (size_t shard = 0; shard < partitions_.size(); ++shard)
+    set_owned(shard, seat && owners[shard] == *seat && !layout_.note_tags[shard].empty());
+  if (!seat) return;
+  calls_.set_seat(*seat, active.size());
+  context_.report(Severity::kInfo, text("dispatching workflows, with ", std::ranges::count(owners, *seat),
+                                        " of the ", owners.size(), " partitions"));
+}
+
+void Dispatcher::set_owned(ShardId shard, bool owned) {
+  std::unique_ptr<Partition>& partition = partitions_[shard];
+  if (owned == (partition != nullptr)) return;
+  calls_.forget(shard);
+  Partition::Listener& listener = *this;
+  partition = owned
+                  ? std::make_unique<Partition>(context_, census_, listener, shard, layout_.note_tags[shard])
+                  : nullptr;
+}
+
+void Dispatcher::on_left_behind(Partition& partition) {
+  const ShardId shard = partition.shard();
+  set_owned(shard, false);
+  set_owned(shard, true);
+}
+
+Time Dispatcher::poll() {
+  context_.run_timers();
+  // While it is cut off, others take over, and its calls would come on top of theirs.
+  const Time next = calls_.poll(roster_ && roster_->is_in_touch());
+  return std::min(next, context_.next_timer());
+}
+
+bool Dispatcher::hand_over() {
+  if (leaving_ == Leaving::kNo) {
+    leaving_ = roster_ ? Leaving::kTelling : Leaving::kTold;
+    if (roster_) roster_->leave([this] { leaving_ = Leaving::kTold; });
+  }
+  return leaving_ == Leaving::kTold;
+}
+
+size_t Dispatcher::count(Phase phase) const {
+  size_t sum = 0;
+  for (const auto& partition : partitions_) sum += partition ? partition->table().count(phase) : 0;
+  return sum;
+}
+
+void Dispatcher::describe(Health& health) const {
+  size_t owned = 0;
+  size_t ready = 0;
+  size_t memory_bytes = 0;
+  for (const auto& partition : partitions_) {
+    if (!partition) continue;
+    ++owned;
+    ready += partition->is_ready() ? 1 : 0;
+    memory_bytes += partition->table().memory_bytes();
+  }
+  health.gauge("dispatcher_partitions", "Partitions of the workflows that this dispatcher serves.", ready);
+  health.gauge("dispatcher_loading_partitions", "Partitions that it is taking over.", owned - ready);
+  health.gauge("dispatcher_running_workflows", "Its workflows that are being called, or will be.",
+               count(Phase::kRunning));
+  health.gauge("dispatcher_waiting_workflows", "Its workflows that wait for a signal or a timer.",
+               count(Phase::kWaiting));
+  health.gauge("dispatcher_retrying_workflows", "Its workflows whose last call failed.",
+               count(Phase::kRetrying));
+  health.gauge("dispatcher_table_bytes", "The memory that those workflows take.", memory_bytes);
+  health.counter("dispatcher_log_errors_total", "Its requests to the log that failed.", context_.log_errors);
+  calls_.describe(health);
+}
+
+}  // namespace metalog::dispatcher

@@ -1,0 +1,41 @@
+// Calls a workflow's function when the workflow is started, signalled, due or has failed. All that it must
+// remember is in the log, so any other can take its work over. See docs/protocol/dispatcher.md.
+#pragma once
+
+#include "server/workflows/calls.h"
+#include "server/workflows/roster.h"
+
+namespace metalog::dispatcher {
+
+// A state machine with no sockets, threads or clocks inside. Its driver runs the callbacks that it has given
+// to the log and the caller, and then calls `poll`. None of them may run once it is destroyed.
+class Dispatcher final : Partition::Listener {
+ public:
+  Dispatcher(World world, Options options);
+
+  // Returns the time of the next turn, unless an answer arrives first.
+  Time poll();
+  // The node has been told to stop. True once the others have been told to take over.
+  bool hand_over();
+  void describe(Health& health) const;
+
+ private:
+  void ask_for_partitions();
+  void take_seat();
+  void set_owned(ShardId shard, bool owned);
+  size_t count(Phase phase) const;
+  void on_change(Partition& partition, Table::Handle handle) override { calls_.on_change(partition, handle); }
+  void on_left_behind(Partition& partition) override;
+
+  enum class Leaving { kNo, kTelling, kTold };
+
+  Context context_;
+  wire::Partitions layout_;
+  Census census_{context_, layout_};
+  Partitions partitions_;
+  Calls calls_{context_, partitions_};
+  std::optional<Roster> roster_;
+  Leaving leaving_ = Leaving::kNo;
+};
+
+}  // namespace metalog::dispatcher

@@ -1,0 +1,92 @@
+#include "server/workflows/note_reader.h"
+
+#include "server/workflows/notes.h"
+
+namespace metalog::dispatcher {
+namespace {
+
+constexpr uint32_t kPageRecords = 1024;
+constexpr client::Milliseconds kWait = 1s;
+
+}  // namespace
+
+void NoteReader::load(Done done) {
+  done_ = std::move(done);
+  find_saved_table(log_, table_tag_,
+                   lifetime_.guard([this](const Reply<SavedTable>& saved, uint64_t /*last*/) {
+                     saved ? on_found(*saved) : finish(saved.error());
+                   }));
+}
+
+void NoteReader::on_found(const SavedTable& saved) {
+  if (saved.as_of > position_ && saved.last != trimmed_table_) {
+    table_ = std::make_unique<Table>();
+    position_ = gap_end_ = 0;
+    whole_ = false;
+    return read_pieces(saved, saved.first - 1);
+  }
+  // No newer table explains the gap, so any workflow may have had a signal in it.
+  if (gap_end_ > position_) {
+    table_->for_each([&](Table::Handle handle) { make_running(*table_, handle); });
+    position_ = gap_end_;
+    whole_ = false;
+  }
+  catch_up();
+}
+
+void NoteReader::read_pieces(const SavedTable& saved, uint64_t after) {
+  const auto on_page = [this, saved](const Reply<client::Page>& page) {
+    if (!page && page.error().code != ErrorCode::kTrimmed) return finish(page.error());
+    if (!page) {
+      trimmed_table_ = saved.last;
+      table_ = std::make_unique<Table>();
+      return load(std::move(done_));
+    }
+    for (const client::Record& piece : *page) {
+      if (load_piece(*table_, piece.data)) continue;
+      return finish(
+          client::Error{.code = ErrorCode::kInvalid,
+                        .message = text("record ", piece.seq, " of ", table_tag_, " is malformed")});
+    }
+    if (page->more) return read_pieces(saved, page->next);
+    position_ = saved.as_of;
+    whole_ = true;
+    catch_up();
+  };
+  log_.read({.tag = table_tag_, .after = after, .upto = saved.last, .limit = 1}, lifetime_.guard(on_page));
+}
+
+void NoteReader::catch_up() {
+  const auto on_page = [this](const Reply<client::Page>& page) {
+    if (!page && page.error().code != ErrorCode::kTrimmed) return finish(page.error());
+    if (!page) {
+      gap_end_ = page.error().seq - 1;
+      return load(std::move(done_));
+    }
+    apply(*page, [](Table::Handle /*handle*/, uint64_t /*time_ms*/) {});
+    page->more ? catch_up() : finish(true);
+  };
+  log_.read({.tag = note_tag_, .after = position_, .limit = kPageRecords}, lifetime_.guard(on_page));
+}
+
+void NoteReader::follow(std::function<void(Table::Handle, uint64_t)> on_change, Done done) {
+  done_ = std::move(done);
+  log_.read({.tag = note_tag_, .after = position_, .limit = kPageRecords, .wait = kWait},
+            lifetime_.guard([this, on_change = std::move(on_change)](const Reply<client::Page>& page) {
+              if (!page) return finish(page.error());
+              apply(*page, on_change);
+              finish(!page->more);
+            }));
+}
+
+void NoteReader::apply(const client::Page& page,
+                       const std::function<void(Table::Handle, uint64_t)>& on_change) {
+  for (const client::Record& note : page) {
+    CHECK(note.seq > position_);
+    if (const auto changed = apply_note(*table_, note_tag_, note)) on_change(*changed, note.time_ms);
+  }
+  position_ = page.next;
+  read_bytes_ += page.bytes().size();
+}
+
+}  // namespace metalog::dispatcher

@@ -1,0 +1,42 @@
+// What each note means. A workflow is in the state that its last note says, so notes may be applied again to
+// a table that already reflects some of them.
+#pragma once
+
+#include "metalog/types.h"
+#include "server/workflows/table.h"
+
+namespace metalog::dispatcher {
+
+inline constexpr Bytes kStartId = "workflow/start";
+inline constexpr Bytes kCancelId = "workflow/cancel";
+inline constexpr Bytes kSuspendPrefix = "workflow/suspend/";
+inline constexpr Bytes kFailurePrefix = "workflow/failure/";
+// A workflow whose history is gone can't end itself. This record does, and its home is the tag of notes.
+inline constexpr Bytes kGonePrefix = "gone/";
+
+struct Suspension {
+  static Suspension parse(Bytes data);
+
+  std::vector<std::string> events;
+  uint64_t until_ms = Workflow::kNoTime;
+  uint64_t until_wall_ms = Workflow::kNoTime;
+};
+
+struct FailedCall {
+  static FailedCall parse(Bytes data);
+  std::string data() const;
+
+  std::string error;
+  uint16_t attempt = 1;
+};
+
+std::string gone_data(Bytes id, uint32_t started);
+
+// When to call again. `salt` spreads the retries of workflows that failed together.
+uint64_t retry_at_ms(uint64_t failed_at_ms, unsigned failures, uint64_t salt);
+
+// Takes a record that was read under `note_tag`. Gives the workflow that it changed, unless that has ended.
+std::optional<Table::Handle> apply_note(Table& table, Bytes note_tag, const client::Record& note);
+void make_running(Table& table, Table::Handle handle);
+
+}  // namespace metalog::dispatcher

@@ -1,0 +1,63 @@
+// One partition while this dispatcher has it: takes it over, follows its notes, and saves its table.
+#pragma once
+
+#include <deque>
+
+#include "server/workflows/census.h"
+#include "server/workflows/note_reader.h"
+
+namespace metalog::dispatcher {
+
+class Partition {
+ public:
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    // For each workflow once the partition is ready, and then after each of its notes.
+    virtual void on_change(Partition& partition, Table::Handle handle) = 0;
+    // Another dispatcher has released notes that this one hadn't read. It must be replaced, and may be now.
+    virtual void on_left_behind(Partition& partition) = 0;
+  };
+
+  Partition(Context& context, Census& census, Listener& listener, ShardId shard, std::string note_tag);
+
+  ShardId shard() const { return shard_; }
+  const std::string& note_tag() const { return reader_.note_tag(); }
+  // Until then its table is of no use.
+  bool is_ready() const { return ready_; }
+  Table& table() { return reader_.table(); }
+  const Table& table() const { return reader_.table(); }
+  // Runs `action` once the table reflects every note that has been acknowledged by now.
+  void after_notes(std::function<void()> action) { waiting_.push_back({reads_, std::move(action)}); }
+
+ private:
+  struct Waiting {
+    uint64_t reads_before = 0;
+    std::function<void()> action;
+  };
+
+  void hold();
+  void load();
+  void take_census();
+  void begin();
+  void follow();
+  void on_page(const Reply<bool>& caught_up);
+  void save_if_due();
+  void retry(const client::Error& error, void (Partition::*step)());
+
+  Context& context_;
+  Census& census_;
+  Listener& listener_;
+  const ShardId shard_;
+  NoteReader reader_;
+  bool ready_ = false;
+  uint64_t reads_ = 0;
+  std::deque<Waiting> waiting_;
+  std::optional<TableSaver> saver_;
+  size_t saved_bytes_ = 0;  // Of the reader's.
+  Time save_at_ = kNever;
+  Time rest_until_{};
+  Lifetime lifetime_;
+};
+
+}  // namespace metalog::dispatcher

@@ -1,0 +1,24 @@
+// Starts, signals and cancels workflows, for the command line and HTTP. docs/formats/workflows.md has the
+// records. Values are JSON text, and are recorded as they are spelled. Each callback may run at once.
+#pragma once
+
+#include "server/workflows/log.h"
+
+namespace metalog::dispatcher {
+
+struct Addressee {
+  std::string id;  // The workflow's.
+  std::optional<client::Milliseconds> timeout;
+};
+
+// The value is false if the workflow had been started before, whatever its input was.
+void start_workflow(Log& log, const Addressee& to, std::string_view input, std::string_view name,
+                    const Callback<bool>& done);
+// Without a `signal_id`, the caller mustn't repeat it.
+void signal_workflow(Log& log, const Addressee& to, std::string_view event, std::string_view value,
+                     std::string_view signal_id, Callback<client::Appended> done);
+// Its function is called, and may compensate. With `force` it ends at once, and isn't called. The value is
+// false if it had ended before.
+void cancel_workflow(Log& log, const Addressee& to, std::string_view reason, bool force, Callback<bool> done);
+
+}  // namespace metalog::dispatcher

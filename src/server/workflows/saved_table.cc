@@ -1,0 +1,134 @@
+#include "server/workflows/saved_table.h"
+
+#include "common/wire/codec.h"
+
+namespace metalog::dispatcher {
+namespace {
+
+constexpr uint8_t kVersion = 1;
+// A piece can't know its own sequence number.
+constexpr uint64_t kThisPiece = UINT64_MAX;
+
+// Rows follow it.
+struct PieceHeader {
+  uint8_t version = kVersion;
+  SavedTable newest;
+};
+
+struct Row {
+  ShortBytes id;
+  Phase phase{};
+  uint64_t due_ms = 0;
+  uint32_t started = 0;
+  uint16_t failures = 0;
+  std::optional<uint64_t> wall_due_ms;
+};
+
+Reply<SavedTable> table_named_by(const client::Record& piece) {
+  Bytes data = piece.data;
+  PieceHeader header;
+  if (!take(data, header) || header.version != kVersion) {
+    return client::Error{.code = ErrorCode::kInvalid,
+                         .message = text("record ", piece.seq, " of ", piece.tag,
+                                         " is from a newer release, or wasn't written by a dispatcher")};
+  }
+  const auto [as_of, first, last] = header.newest;
+  return SavedTable{as_of, std::min(first, piece.seq), std::min(last, piece.seq)};
+}
+
+}  // namespace
+
+std::string table_tag_for(Bytes note_tag) { return text(note_tag, "/table"); }
+
+void find_saved_table(Log& log, Bytes table_tag,
+                      std::function<void(const Reply<SavedTable>&, uint64_t last)> done) {
+  log.read(client::Read::latest(table_tag), [done = std::move(done)](const Reply<client::Page>& page) {
+    if (!page && page.error().code != ErrorCode::kTrimmed) return done(page.error(), 0);
+    const std::optional<client::Record> piece = page ? page->first() : std::nullopt;
+    piece ? done(table_named_by(*piece), piece->seq) : done(SavedTable(), 0);
+  });
+}
+
+bool load_piece(Table& table, Bytes piece) {
+  if (PieceHeader header; !take(piece, header)) return false;
+  for (Row row; !piece.empty();) {
+    if (!take(piece, row) || row.phase >= Phase::kEnded) return false;
+    const Table::Handle handle = table.add(row.id);
+    table.set_phase(handle, row.phase);
+    table.set_timer(handle, row.phase == Phase::kRunning ? Workflow::kNoTime : row.due_ms);
+    table.set_wall_timer(handle, row.wall_due_ms.value_or(Workflow::kNoTime));
+    table.at(handle).started = row.started;
+    table.at(handle).failures = row.failures;
+  }
+  return true;
+}
+
+TableSaver::TableSaver(Context& context, const Table& table, std::string note_tag, uint64_t as_of,
+                       std::function<void(bool saved)> done)
+    : context_(context),
+      table_(table),
+      note_tag_(std::move(note_tag)),
+      table_tag_(table_tag_for(note_tag_)),
+      done_(std::move(done)),
+      own_{as_of, kThisPiece, kThisPiece} {
+  find_saved_table(context_.log, table_tag_,
+                   lifetime_.guard([this](const Reply<SavedTable>& found, uint64_t last) {
+                     if (!found) return finish(false);
+                     // A twin has saved a newer table, and may have released notes that this one would need.
+                     if (found->as_of > own_.as_of) return finish(true);
+                     previous_ = *found;
+                     tag_looks_new_ = last == 0;
+                     write_piece(last);
+                   }));
+}
+
+void TableSaver::write_piece(uint64_t if_last) {
+  Buffer piece;
+  encode(piece, PieceHeader{.newest = previous_});
+  auto next = table_.first_from(cursor_);
+  for (; next && piece.size() < context_.options.piece_bytes; next = table_.first_from(table_.after(*next))) {
+    const Workflow& workflow = table_.at(*next);
+    encode(piece, Row{workflow.id(), workflow.phase, workflow.due_ms, workflow.started, workflow.failures,
+                      table_.wall_timer(*next)});
+  }
+  cursor_ = next.value_or(0);
+  if (!next) encode_at(piece.data(), PieceHeader{.newest = own_});
+  context_.log.append_one({.tag = table_tag_,
+                           .data = piece.view(),
+                           .id = context_.fresh_id("piece/"),
+                           .if_last = if_last,
+                           .hold = client::Hold::kHold},
+                          lifetime_.guard([this, complete = !next](const Reply<client::Appended>& reply) {
+                            on_written(reply, complete);
+                          }));
+}
+
+void TableSaver::on_written(const Reply<client::Appended>& reply, bool complete) {
+  if (!reply && reply.error().code == ErrorCode::kConflict && tag_looks_new_) {
+    // If someone has released the tag and it is trimmed, only a conflict tells its last record.
+    return find_saved_table(
+        context_.log, table_tag_,
+        lifetime_.guard([this, trimmed = reply.error().seq](const Reply<SavedTable>& found, uint64_t last) {
+          if (!found || last != 0) return finish(false);
+          tag_looks_new_ = false;
+          cursor_ = 0;
+          write_piece(trimmed);
+        }));
+  }
+  tag_looks_new_ = false;
+  if (!reply) return finish(false);
+  own_.first = std::min(own_.first, reply->seq);
+  complete ? release() : write_piece(reply->seq);
+}
+
+void TableSaver::release() {
+  context_.log.release(
+      {.tag = table_tag_, .before = own_.first}, lifetime_.guard([this](const Reply<std::string>& pieces) {
+        if (!pieces) return finish(false);
+        context_.log.release(
+            {.tag = note_tag_, .before = own_.as_of + 1},
+            lifetime_.guard([this](const Reply<std::string>& notes) { finish(notes.ok()); }));
+      }));
+}
+
+}  // namespace metalog::dispatcher

@@ -1,0 +1,51 @@
+// A partition's table in the log, so that its older notes can go. It is a row of *pieces* under a held tag.
+// Each piece names the newest table that is complete, so the tag's last record always leads to one.
+#pragma once
+
+#include "server/workflows/context.h"
+#include "server/workflows/table.h"
+
+namespace metalog::dispatcher {
+
+std::string table_tag_for(Bytes note_tag);
+
+// The table reflects all notes up to `as_of`, and perhaps some later ones.
+struct SavedTable {
+  uint64_t as_of = 0;
+  uint64_t first = 0;  // Its pieces. Zero if there is no table yet.
+  uint64_t last = 0;
+};
+
+// Also gives the tag's last record, or zero if none is kept.
+void find_saved_table(Log& log, Bytes table_tag,
+                      std::function<void(const Reply<SavedTable>&, uint64_t last)> done);
+// False if the piece is malformed.
+[[nodiscard]] bool load_piece(Table& table, Bytes piece);
+
+// Writes a table piece by piece while it goes on changing, and then releases what that makes obsolete. Two
+// dispatchers may both think that a partition is theirs, so each piece is conditional on the one before.
+class TableSaver {
+ public:
+  // The table must outlive it. `done` may destroy it, and is told whether the notes up to `as_of` are saved.
+  TableSaver(Context& context, const Table& table, std::string note_tag, uint64_t as_of,
+             std::function<void(bool saved)> done);
+
+ private:
+  void write_piece(uint64_t if_last);
+  void on_written(const Reply<client::Appended>& reply, bool complete);
+  void release();
+  void finish(bool saved) { std::exchange(done_, nullptr)(saved); }
+
+  Context& context_;
+  const Table& table_;
+  const std::string note_tag_;
+  const std::string table_tag_;
+  std::function<void(bool)> done_;
+  SavedTable previous_;
+  SavedTable own_;
+  Table::Handle cursor_ = 0;
+  bool tag_looks_new_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace metalog::dispatcher

@@ -1,5 +1,0 @@
-if(METALOG_TESTS)
-  foreach(part world cluster random_run runner)
-    add_subdirectory(${part})
-  endforeach()
-endif()

@@ -1,1 +1,0 @@
-metalog_library(holds metalog_index metalog_ordering)

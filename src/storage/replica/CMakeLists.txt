@@ -1,1 +1,0 @@
-metalog_library(replica metalog_holds metalog_index metalog_log metalog_ordering)
