@@ -44,7 +44,7 @@ byte call_record, call_since;
 byte settled;
 Hold known;
 byte in_log, unindexed_links, copied, unsynced_copies;
-byte carried = 1;
+byte copied_forward = 1;
 byte freed = 1;
 byte saved_carried = 1;
 byte saved_copies;
@@ -102,7 +102,7 @@ inline order() {
 #endif
 
 #ifdef WITHOUT_CHECKPOINT
-#define may_free carried
+#define may_free copied_forward
 #else
 #define may_free saved_carried
 #endif
@@ -156,19 +156,19 @@ end:
        fi;
        settled++ }
   :: atomic { unindexed_links != 0 -> in_log = in_log | unindexed_links; unindexed_links = 0 }
-  :: atomic { carried < before && caught_up && links_closed ->
+  :: atomic { copied_forward < before && caught_up && links_closed ->
        i = kept_from(known, before);
-       i = (i > carried -> i : carried);
+       i = (i > copied_forward -> i : copied_forward);
        unsynced_copies = unsynced_copies | (in_log & range(i, before));
        i = 0;
-       carried = before }
+       copied_forward = before }
   :: atomic { unsynced_copies != 0 -> copied = copied | unsynced_copies; unsynced_copies = 0 }
-  :: atomic { saved_carried != carried && copies_synced -> saved_carried = carried; saved_copies = copied }
+  :: atomic { saved_carried != copied_forward && copies_synced -> saved_carried = copied_forward; saved_copies = copied }
   :: atomic { freed < may_free -> freed = may_free; in_log = in_log & ~range(1, freed) }
   // A power loss. The log's rest is settled again before the replica answers, which changes nothing here.
-  :: atomic { carried = saved_carried; copied = saved_copies; unsynced_copies = 0 }
+  :: atomic { copied_forward = saved_carried; copied = saved_copies; unsynced_copies = 0 }
   // A new replica takes this one's place, and copies it.
-  :: atomic { saved_carried == carried && unsynced_copies == 0 ->
+  :: atomic { saved_carried == copied_forward && unsynced_copies == 0 ->
        in_log = in_log & ~range(1, freed);
 #ifdef WITHOUT_COPYING_THE_FILE
        copied = 0;
@@ -181,7 +181,7 @@ end:
        assert(kept_from(known, before) == kept_from(truth, before));
        i = kept_from(truth, before);
        i = range(i, (tail + 1));
-       assert((i & ~((in_log & ~range(1, carried)) | copied | unsynced_copies)) == 0);
+       assert((i & ~((in_log & ~range(1, copied_forward)) | copied | unsynced_copies)) == 0);
        i = 0 }
   od
 }

@@ -1,8 +1,8 @@
-// One link, whose home deletes the record and drops its kept fate. docs/protocol/shards.md has the rules.
+// One link, whose home deletes the record and drops its kept outcome. docs/protocol/shards.md has the rules.
 //
 // The metalog and the two shards' logs are one agreed history. Replicas hear of its entries, and settle them
 // later. Any of them may stop for any time, and answers may be late. A replica of the link's shard must never
-// take a wrong fate.
+// take a wrong outcome.
 //
 // Each WITHOUT_ macro drops one rule.
 
@@ -18,7 +18,7 @@ mtype truth;
 
 // A replica of the link's shard. Another logs the outcome.
 byte applied, settled, not_through;
-mtype fate;
+mtype outcome;
 #define is_open (link_at <= settled && settled < outcome_at)
 
 // A replica of the home shard, and its checkpoint.
@@ -29,7 +29,7 @@ byte base;  // It has deleted its log up to here.
 // The newest message of each kind.
 bool closed_sent;
 byte closed_through, closed_index;
-mtype told_fate;
+mtype told_outcome;
 byte told_not_through, told_dropped_through, told_closed_by;
 
 inline copy(to, from) {
@@ -51,7 +51,7 @@ inline copy(to, from) {
 #define is_complete (settled == applied)
 #endif
 
-#define trusts (told_fate == NUMBERED || told_dropped_through <= not_through || has_heard && is_complete)
+#define trusts (told_outcome == NUMBERED || told_dropped_through <= not_through || has_heard && is_complete)
 
 active proctype history() {
 end:
@@ -73,12 +73,12 @@ end:
   :: atomic { applied < length -> applied++ }
   :: atomic { settled < applied -> settled++ }
   // Another replica, which lags, takes its place.
-  :: atomic { applied = 0; settled = 0; not_through = 0; fate = 0 }
-  :: atomic { is_open && fate == 0 && told_not_through != 0 && trusts ->
-       fate = told_fate;
-       assert(told_fate == 0 || told_fate == truth);
-       assert(told_fate != 0 || truth != NUMBERED || decided_at > told_not_through);
-       not_through = (told_fate == 0 && told_not_through > not_through -> told_not_through : not_through) }
+  :: atomic { applied = 0; settled = 0; not_through = 0; outcome = 0 }
+  :: atomic { is_open && outcome == 0 && told_not_through != 0 && trusts ->
+       outcome = told_outcome;
+       assert(told_outcome == 0 || told_outcome == truth);
+       assert(told_outcome != 0 || truth != NUMBERED || decided_at > told_not_through);
+       not_through = (told_outcome == 0 && told_not_through > not_through -> told_not_through : not_through) }
   :: atomic { !closed_sent ->
        closed_sent = true;
        closed_index = applied;
@@ -89,8 +89,8 @@ end:
 #endif
 #ifndef WITHOUT_OPEN_LINKS
        if
-       :: is_open && fate == NUMBERED && decided_at <= closed_through -> closed_through = decided_at - 1
-       :: is_open && fate == 0 && not_through < closed_through -> closed_through = not_through
+       :: is_open && outcome == NUMBERED && decided_at <= closed_through -> closed_through = decided_at - 1
+       :: is_open && outcome == 0 && not_through < closed_through -> closed_through = not_through
        :: else
        fi
 #endif
@@ -116,7 +116,7 @@ end:
        closed_through = 0;
        closed_index = 0 }
   :: atomic { home.settled > 0 ->
-       told_fate = (home.kept -> NUMBERED : (home.settled >= decided_at -> GIVEN_UP : 0));
+       told_outcome = (home.kept -> NUMBERED : (home.settled >= decided_at -> GIVEN_UP : 0));
        told_not_through = home.settled;
        told_dropped_through = home.dropped_through;
        told_closed_by = home.closed_by }

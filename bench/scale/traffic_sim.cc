@@ -161,7 +161,7 @@ int main(int argc, char** argv) {
   app.add_option("--shards", options.shards)->check(CLI::PositiveNumber);
   app.add_option("--storage", options.storage_nodes)->check(CLI::Range(3, 10'000));
   app.add_option("--relays", options.relays);
-  app.add_option("--doors-from-relays", options.tuning.doors_from_relays);
+  app.add_option("--doors-from-relays", options.tuning.gateways_from_relays);
   app.add_option("--hinted-records-per-read", options.tuning.hinted_records_per_read);
   app.add_option("--tick-us", tick_us, "The time between a node's turns");
   app.add_option("--round-trip-us", round_trip_us);

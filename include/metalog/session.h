@@ -36,7 +36,7 @@ class Loop {
 template <class T>
 using Callback = std::function<void(const Reply<T>&)>;
 
-class Dispatcher;
+class Multiplexer;
 
 // Pipelines operations to an engine, and sends those of one turn of the loop in one write. It connects on
 // first use, and retries with the same request ID, on other engines too, until an operation's timeout.
@@ -79,7 +79,7 @@ class Session {
   uint64_t retries() const;
 
  private:
-  std::shared_ptr<Dispatcher> dispatcher_;
+  std::shared_ptr<Multiplexer> multiplexer_;
 };
 
 }  // namespace metalog::client

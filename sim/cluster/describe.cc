@@ -5,8 +5,8 @@
 #include <typeinfo>
 
 #include "common/wire/admin.h"
+#include "common/wire/connectivity.h"
 #include "common/wire/feed.h"
-#include "common/wire/reach.h"
 #include "common/wire/report.h"
 #include "common/wire/scan.h"
 #include "common/wire/shard.h"
@@ -101,7 +101,7 @@ std::string describe_message(const World& world, const Message& message) {
       printer.print_as_one_of<Append, Appended, Read, Scan, Page, Trim, Admin, Done, Error>(message) ||
       printer.print_as_one_of<ShardAppend, ShardAppendReply, Fetch, FetchReply>(message) ||
       printer.print_as_one_of<Replicate, Pull, Pulled, PullMarkers, PulledMarkers>(message) ||
-      printer.print_as_one_of<AddLink, LinkAdded, AskFate, TellFate, AskClosed, TellClosed>(message) ||
+      printer.print_as_one_of<AddLink, LinkAdded, AskOutcome, TellOutcome, AskClosed, TellClosed>(message) ||
       printer.print_as_one_of<raft::VoteRequest, raft::VoteReply, raft::AppendEntries, raft::Snapshot>(
           message) ||
       printer.print_as_one_of<raft::AppendEntriesReply, raft::Resign>(message) ||

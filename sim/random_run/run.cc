@@ -9,7 +9,7 @@ namespace {
 
 Tuning draw_tuning(Random& random) {
   Tuning tuning;
-  if (random.chance(0.5)) tuning.doors_from_relays = 1;
+  if (random.chance(0.5)) tuning.gateways_from_relays = 1;
   if (random.chance(0.3)) tuning.hinted_records_per_read = 0;
   if (random.chance(0.5)) return tuning;
   tuning.frames_per_peer = 1 + random.below(8);
@@ -19,7 +19,7 @@ Tuning draw_tuning(Random& random) {
   tuning.round_trips_behind = 1 + random.below(8);
   tuning.probation = any_scale(random, 5, 200) * 1ms;
   tuning.least_timeout = any_scale(random, 1, 10) * 1ms;
-  tuning.recent_streaks = any_scale(random, 1, 1024);
+  tuning.recent_seq_ranges = any_scale(random, 1, 1024);
   tuning.tolerable_queue = any_scale(random, 1, 20) * 1ms;
   tuning.tolerable_delay = any_scale(random, 1, 200) * 1ms;
   tuning.most_credit_bytes = any_scale(random, 1, 4096) * kKiB;

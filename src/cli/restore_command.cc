@@ -174,7 +174,7 @@ Status run_restore(const RestoreFlags& flags) {
   if (!folder) return folder.failure();
   const Result<backup::Manifest> manifest = backup::read_finished(**folder);
   if (!manifest) return Failure{flags.folder + ": " + manifest.failure().message};
-  if ((*folder)->open(backup::kDraftName, {}))
+  if ((*folder)->open(backup::kUnfinishedName, {}))
     std::cerr << "metalog: a later backup into this folder is unfinished, so the one before it is used\n";
   return RestoreCommand(flags, **folder, *manifest).run();
 }

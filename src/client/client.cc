@@ -6,7 +6,7 @@
 #include <thread>
 
 #include "client/answers.h"
-#include "client/dispatcher.h"
+#include "client/multiplexer.h"
 
 namespace metalog::client {
 namespace {
@@ -23,17 +23,17 @@ Reply<Page> keepable(const Reply<Page>& reply) { return reply ? Reply<Page>(repl
 class Client::Worker {
  public:
   explicit Worker(Options options)
-      : options_(std::move(options)), dispatcher_(Dispatcher::make(context_, options_)), thread_([this] {
+      : options_(std::move(options)), multiplexer_(Multiplexer::make(context_, options_)), thread_([this] {
           const auto guard = boost::asio::make_work_guard(context_);
           context_.run();
         }) {}
 
   ~Worker() {
     boost::asio::post(context_, [this] {
-      dispatcher_->abort();
+      multiplexer_->abort();
       // Refusals that are already posted come first.
       boost::asio::post(context_, [this] {
-        dispatcher_->close();
+        multiplexer_->close();
         context_.stop();
       });
     });
@@ -43,10 +43,10 @@ class Client::Worker {
   // Only in a forked child, where the worker's thread is gone.
   Options options_for_heir() const {
     Options options = options_;
-    options.mark = dispatcher_->mark();
+    options.mark = multiplexer_->mark();
     return options;
   }
-  bool is_inherited() const { return dispatcher_->is_inherited(); }
+  bool is_inherited() const { return multiplexer_->is_inherited(); }
 
   // Encodes on the caller's thread, while the operation's views are valid.
   template <class T, class Operation>
@@ -60,7 +60,7 @@ class Client::Worker {
     }
     Callback<T> done = [promise](const Reply<T>& reply) { promise->set_value(keepable(reply)); };
     boost::asio::post(context_, [this, request = std::move(request), done = std::move(done)]() mutable {
-      dispatcher_->submit(request, std::move(done));
+      multiplexer_->submit(request, std::move(done));
     });
     return future;
   }
@@ -68,7 +68,7 @@ class Client::Worker {
  private:
   const Options options_;
   boost::asio::io_context context_{1};
-  std::shared_ptr<Dispatcher> dispatcher_;
+  std::shared_ptr<Multiplexer> multiplexer_;
   std::thread thread_;
 };
 

@@ -4,7 +4,7 @@
 
 #include "common/base/text.h"
 #include "common/wire/client.h"
-#include "common/wire/mark.h"
+#include "common/wire/watermark.h"
 
 namespace metalog::client {
 namespace {
@@ -110,7 +110,7 @@ Buffer& Engines::output_for_request(size_t index, Time now, size_t size_bytes) {
         Connection::open(context_, engine.endpoint, trust_.get(), self_, index, silence_limit_ / 4);
     append_message(engine.connection->output(), wire::Hello{.token = token_});
     append_message(engine.connection->output(),
-                   wire::Resume{.life = LifeId{mark_.life}, .seq = SeqNum(mark_.seq)});
+                   wire::Resume{.incarnation = IncarnationId{mark_.life}, .seq = SeqNum(mark_.seq)});
   }
   engine.request_bytes += size_bytes;
   if (engine.request_bytes > kQuickBytes && !engine.reports_progress) {
@@ -189,7 +189,7 @@ void Engines::on_message(size_t label, const Message& message) {
   Engine& engine = engines_[label];
   if (!engine.welcomed) return on_greeting(label, message);
   if (message.type == wire::Progress::kType) return;
-  if (const auto life = message.as<wire::Life>()) return on_life(engine, *life);
+  if (const auto news = message.as<wire::Incarnation>()) return on_incarnation(engine, *news);
   if (const SeqNum seq = reach_of(message); seq.value > mark_.seq) mark_ = {engine.life, seq.value};
   uint64_t request = 0;
   Bytes body = message.body;
@@ -211,11 +211,11 @@ void Engines::on_message(size_t label, const Message& message) {
   }
 }
 
-void Engines::on_life(Engine& engine, const wire::Life& life) {
-  const uint64_t old_life = std::exchange(engine.life, static_cast<uint64_t>(life.life));
+void Engines::on_incarnation(Engine& engine, const wire::Incarnation& news) {
+  const uint64_t old_incarnation = std::exchange(engine.life, static_cast<uint64_t>(news.incarnation));
   // Otherwise this engine is behind another that the session has used.
-  if (mark_.life == old_life || life.tail.value >= mark_.seq) {
-    mark_ = {engine.life, std::max(mark_.seq, life.tail.value)};
+  if (mark_.life == old_incarnation || news.tail.value >= mark_.seq) {
+    mark_ = {engine.life, std::max(mark_.seq, news.tail.value)};
   }
 }
 

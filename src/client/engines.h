@@ -10,7 +10,7 @@
 
 namespace metalog::wire {
 struct Error;
-struct Life;
+struct Incarnation;
 }  // namespace metalog::wire
 
 namespace metalog::client {
@@ -96,7 +96,7 @@ class Engines final : public Connection::Listener {
   void on_message(size_t label, const Message& message) override;
   void on_lost(size_t label, const std::string& reason) override;
   void on_greeting(size_t index, const Message& message);
-  void on_life(Engine& engine, const wire::Life& life);
+  void on_incarnation(Engine& engine, const wire::Incarnation& news);
   void start_trial(size_t index, Time now);
   void suspect(Engine& engine);
   void drop(size_t index, const Error& error);

@@ -4,7 +4,7 @@
 #include <boost/asio/steady_timer.hpp>
 
 #include "client/answers.h"
-#include "client/dispatcher.h"
+#include "client/multiplexer.h"
 
 namespace metalog::client {
 
@@ -38,41 +38,41 @@ void Loop::poll(std::chrono::nanoseconds timeout) {
 }
 
 Session::Session(boost::asio::io_context& context, Options options)
-    : dispatcher_(Dispatcher::make(context, std::move(options))) {}
+    : multiplexer_(Multiplexer::make(context, std::move(options))) {}
 
 Session::~Session() {
-  if (dispatcher_) dispatcher_->close();
+  if (multiplexer_) multiplexer_->close();
 }
 
 void Session::append(const Append& append, Callback<Appended> done) {
-  dispatcher_->start(append, std::move(done));
+  multiplexer_->start(append, std::move(done));
 }
 
 void Session::append(const Batch& batch, Callback<Appended> done) {
-  dispatcher_->start(batch, std::move(done));
+  multiplexer_->start(batch, std::move(done));
 }
 
-void Session::read(const Read& read, Callback<Page> done) { dispatcher_->start(read, std::move(done)); }
+void Session::read(const Read& read, Callback<Page> done) { multiplexer_->start(read, std::move(done)); }
 
 void Session::trim(const Trim& trim, Callback<std::string> done) {
-  dispatcher_->start(trim, std::move(done));
+  multiplexer_->start(trim, std::move(done));
 }
 
 void Session::release(const Release& release, Callback<std::string> done) {
-  dispatcher_->start(release, std::move(done));
+  multiplexer_->start(release, std::move(done));
 }
 
 void Session::held(const ListHeld& list, Callback<HeldPage> done) {
-  dispatcher_->start(list, std::move(done));
+  multiplexer_->start(list, std::move(done));
 }
 
-// The session may move, but its dispatcher outlives every callback.
+// The session may move, but its multiplexer outlives every callback.
 void Session::erase(const Erase& erase, const Callback<Erased>& done) {
-  const auto start = [&dispatcher = *dispatcher_, tag = std::string(erase.tag), timeout = erase.timeout,
+  const auto start = [&multiplexer = *multiplexer_, tag = std::string(erase.tag), timeout = erase.timeout,
                       done](uint64_t upto) {
-    dispatcher.start(Erase{tag, upto, timeout},
-                     Callback<std::string>(
-                         [done, upto](const Reply<std::string>& result) { done(erased_of(result, upto)); }));
+    multiplexer.start(Erase{tag, upto, timeout},
+                      Callback<std::string>(
+                          [done, upto](const Reply<std::string>& result) { done(erased_of(result, upto)); }));
   };
   if (erase.upto) return start(*erase.upto);
   read({.limit = 0, .timeout = erase.timeout},
@@ -80,21 +80,21 @@ void Session::erase(const Erase& erase, const Callback<Erased>& done) {
 }
 
 void Session::partitions(Callback<std::string> done) {
-  dispatcher_->start(ListPartitions{}, std::move(done));
+  multiplexer_->start(ListPartitions{}, std::move(done));
 }
 
 void Session::admin(std::string_view command, Callback<std::string> done) {
-  dispatcher_->start(Command{command}, std::move(done));
+  multiplexer_->start(Command{command}, std::move(done));
 }
 
-void Session::flush() { dispatcher_->flush(); }
+void Session::flush() { multiplexer_->flush(); }
 
-size_t Session::pending() const { return dispatcher_->pending(); }
+size_t Session::pending() const { return multiplexer_->pending(); }
 
-std::optional<uint64_t> Session::cluster_id() const { return dispatcher_->cluster_id(); }
+std::optional<uint64_t> Session::cluster_id() const { return multiplexer_->cluster_id(); }
 
-Mark Session::mark() const { return dispatcher_->mark(); }
+Mark Session::mark() const { return multiplexer_->mark(); }
 
-uint64_t Session::retries() const { return dispatcher_->retries(); }
+uint64_t Session::retries() const { return multiplexer_->retries(); }
 
 }  // namespace metalog::client

@@ -208,7 +208,7 @@ TEST_F(Backups, ALinkWhoseRecordIsPastTheCutIsGivenUp) {
 }
 
 TEST_F(Backups, ALinkWhoseOutcomeIsPastTheCutFindsItsRecord) {
-  cluster.drop({.types = {wire::HintsDown::kType, storage::TellFate::kType}});
+  cluster.drop({.types = {wire::HintsDown::kType, storage::TellOutcome::kType}});
   EXPECT_TRUE(cluster.engine(1).append(tag, "linked", {.also = {other_tag}}).ok());
   back_up();
   EXPECT_EQ(manifest()->state.shard(1).ordered.length, Offset(1));
@@ -221,14 +221,14 @@ class BackupsOfSeparateShards : public Backups {
 };
 
 TEST_F(BackupsOfSeparateShards, ALinkThatIsOpenAtTheCutLearnsTheNumberOfItsDeletedRecord) {
-  cluster.drop({.types = {wire::HintsDown::kType, storage::TellFate::kType}});
+  cluster.drop({.types = {wire::HintsDown::kType, storage::TellOutcome::kType}});
   EXPECT_TRUE(cluster.engine(1).append(tag, "linked", {.also = {other_tag}}).ok());
   append(tag, 300, 1000);
   EXPECT_TRUE(cluster.engine(0).insist(Trim{cluster.state().tail() + 1}).ok());
   cluster.run_for(1s);
   back_up();
   EXPECT_GT(manifest()->shards[0].base.extent.length, Offset());
-  EXPECT_EQ(manifest()->shards[0].fates.runs.size(), 1);
+  EXPECT_EQ(manifest()->shards[0].outcomes.runs.size(), 1);
   expect_exact_restore();
 }
 
@@ -487,17 +487,17 @@ TEST_F(Backups, OneThatOutlivesARestoreTakesNothingOfTheNewHistory) {
   EXPECT_THAT(failure_of_backup(), HasSubstr("restored from a backup"));
 }
 
-TEST_F(Backups, TheCutsLifeEndsAtTheCut) {
+TEST_F(Backups, TheCutsIncarnationEndsAtTheCut) {
   append(tag, 3);
   back_up();
   const State cut = manifest()->state;
   SimCluster restored(same_shape());
   ASSERT_TRUE(restore(restored));
   ASSERT_TRUE(restored.settle());
-  const Lives& lives = restored.state().lives();
-  EXPECT_TRUE(lives.reaches(cut.lives().current(), cut.tail()));
-  EXPECT_FALSE(lives.reaches(cut.lives().current(), cut.tail() + 1));
-  EXPECT_FALSE(lives.reaches(cut.lives().current(), cut.index() + 1));
+  const Incarnations& incarnations = restored.state().incarnations();
+  EXPECT_TRUE(incarnations.reaches(cut.incarnations().current(), cut.tail()));
+  EXPECT_FALSE(incarnations.reaches(cut.incarnations().current(), cut.tail() + 1));
+  EXPECT_FALSE(incarnations.reaches(cut.incarnations().current(), cut.index() + 1));
 }
 
 TEST_F(Backups, AStorageNodeThatWasLeftOutHalts) {

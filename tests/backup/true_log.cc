@@ -86,14 +86,15 @@ std::vector<storage::Entry> TrueLog::entries(ShardId id) const {
 
 std::vector<SeqNum> TrueLog::numbers(ShardId id) const {
   const ShardState& shard = cluster_.state().shard(id);
-  std::deque<Streak> streaks;
+  std::deque<SeqRange> seq_ranges;
   for (const storage::Entry& entry : entries(id)) {
-    if (entry.kind == storage::EntryKind::kNumbering) CHECK(unpack_streaks(entry.numbering, streaks));
+    if (entry.kind == storage::EntryKind::kNumbering) CHECK(unpack_seq_ranges(entry.numbering, seq_ranges));
   }
-  streaks.insert(streaks.end(), shard.streaks.begin(), shard.streaks.end());
+  seq_ranges.insert(seq_ranges.end(), shard.seq_ranges.begin(), shard.seq_ranges.end());
   std::vector<SeqNum> seqs(shard.ordered.records.value);
-  for (const Streak& streak : streaks) {
-    for (uint64_t i = 0; i < streak.count; ++i) seqs.at(streak.first.value + i) = streak.first_seq + i;
+  for (const SeqRange& seq_range : seq_ranges) {
+    for (uint64_t i = 0; i < seq_range.count; ++i)
+      seqs.at(seq_range.first.value + i) = seq_range.first_seq + i;
   }
   return seqs;
 }
@@ -119,10 +120,10 @@ Records TrueLog::records(const State& cut) const {
 std::map<TagKey, storage::Hold> TrueLog::holds(const State& cut) const {
   std::map<TagKey, storage::Hold> holds;
   std::map<TagKey, SeqNum> given_up;
-  std::map<TagKey, std::set<SeqNum>> carrying;
+  std::map<TagKey, std::set<SeqNum>> copying_forward;
   for (const auto& [seq, record] : records(cut)) {
     for (const std::string& tag : tags_of(record))
-      carrying[tag_key(cluster_.world().cluster(), tag)].insert(seq);
+      copying_forward[tag_key(cluster_.world().cluster(), tag)].insert(seq);
   }
   for (ShardId id = 0; id < cut.shard_count(); ++id) {
     const std::vector<SeqNum> seqs = numbers(id);
@@ -139,7 +140,7 @@ std::map<TagKey, storage::Hold> TrueLog::holds(const State& cut) const {
       if (change == wire::HoldChange::kRelease) hold.release(seqs[next.value]);
       if (change != wire::HoldChange::kHold) continue;
       const Trims& then = cluster_.watcher().trims_at(seqs[next.value]);
-      const std::set<SeqNum>& own = carrying.at(tag);
+      const std::set<SeqNum>& own = copying_forward.at(tag);
       const auto kept = own.lower_bound(then.before);
       const bool forgotten = kept != own.begin() && then.forgotten(*std::prev(kept), *kept);
       hold.hold(seqs[next.value], then.before, forgotten ? then.before : SeqNum());

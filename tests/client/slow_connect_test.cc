@@ -7,7 +7,7 @@
 
 #include "common/base/text.h"
 #include "common/wire/client.h"
-#include "common/wire/mark.h"
+#include "common/wire/watermark.h"
 #include "metalog/client.h"
 
 namespace metalog::client {

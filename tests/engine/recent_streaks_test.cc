@@ -1,17 +1,16 @@
-#include "server/engine/recent_streaks.h"
-
 #include <gtest/gtest.h>
 
 #include "common/base/random.h"
+#include "server/engine/recent_seq_ranges.h"
 
 namespace metalog::engine {
 namespace {
 
-TEST(RecentStreaks, NumbersRecordsAsTheWholeStateDoesOrNotAtAll) {
+TEST(RecentSeqRanges, NumbersRecordsAsTheWholeStateDoesOrNotAtAll) {
   constexpr ShardId kShards = 5;
   constexpr size_t kKept = 16;
   State state;
-  RecentStreaks recent(kKept);
+  RecentSeqRanges recent(kKept);
   const auto apply = [&](const Entry& entry) {
     recent.on_entry(state, *state.apply(encode_entry(state.hash(), entry)));
   };
@@ -28,15 +27,15 @@ TEST(RecentStreaks, NumbersRecordsAsTheWholeStateDoesOrNotAtAll) {
     for (ShardId id = 0; id < kShards; ++id) {
       const ShardState& shard = state.shard(id);
       EXPECT_EQ(recent.find(id, shard.ordered.records), nullptr);
-      all += shard.streaks.size();
-      for (const Streak& streak : shard.streaks) {
-        const Ordinal last = streak.first + (streak.count - 1);
-        EXPECT_GE(recent.last_seq(id), streak.seq_of(last));
-        const Streak* known = recent.find(id, last);
+      all += shard.seq_ranges.size();
+      for (const SeqRange& seq_range : shard.seq_ranges) {
+        const Ordinal last = seq_range.first + (seq_range.count - 1);
+        EXPECT_GE(recent.last_seq(id), seq_range.seq_of(last));
+        const SeqRange* known = recent.find(id, last);
         if (known == nullptr) continue;
         ++found;
-        EXPECT_EQ(known->seq_of(last), streak.seq_of(last));
-        EXPECT_EQ(known->time_ms, streak.time_ms);
+        EXPECT_EQ(known->seq_of(last), seq_range.seq_of(last));
+        EXPECT_EQ(known->time_ms, seq_range.time_ms);
       }
     }
     EXPECT_EQ(found, std::min(all, kKept));

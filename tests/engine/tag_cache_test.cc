@@ -65,11 +65,11 @@ TEST(TagCache, AnswersAsAReplicaWouldOrNotAtAll) {
     }
     const TagCache::Entry* entry = cache.find(tag);
     if (entry == nullptr) continue;
-    if (random.chance(0.3)) query.upto = SeqNum(random.below(entry->reach.through.value + 1));
+    if (random.chance(0.3)) query.upto = SeqNum(random.below(entry->validity.through.value + 1));
     const std::optional<Excerpt> local = cache.select(*entry, query, SeqNum(1));
     if (!local) continue;
     ++hits;
-    const Excerpt expected = read(history, query, entry->reach.through, items);
+    const Excerpt expected = read(history, query, entry->validity.through, items);
     EXPECT_TRUE(local->items == expected.items) << step;
     EXPECT_EQ(local->last, expected.last);
     EXPECT_TRUE(local->more == expected.more || (query.backward && local->more)) << step;

@@ -33,16 +33,16 @@ class Shard {
 
   // Returns the batch's hints.
   std::string write(const std::vector<Entry>& entries) {
-    Stretch stretch;
-    stretch.begin(0, epoch(), Offset(log.size()));
+    HintBatch hint_batch;
+    hint_batch.begin(0, epoch(), Offset(log.size()));
     for (const Entry& entry : entries) {
-      stretch.add_entry();
-      for (const Fingerprint tag : entry.tags) stretch.add_tag(tag);
-      if (entry.attempt) stretch.add_attempt(*entry.attempt, Ordinal(log.size()));
+      hint_batch.add_entry();
+      for (const Fingerprint tag : entry.tags) hint_batch.add_tag(tag);
+      if (entry.attempt) hint_batch.add_attempt(*entry.attempt, Ordinal(log.size()));
       log.push_back({epoch(), entry.tags, entry.attempt});
     }
     Buffer bytes;
-    stretch.append_to(bytes);
+    hint_batch.append_to(bytes);
     return std::string(bytes.view());
   }
   void order(size_t count) { apply(entry::Cut{.advances = {{0, count, count, 0}}}); }
@@ -62,13 +62,13 @@ class Shard {
   Address primary_{};
 };
 
-std::string only_attempts(Bytes stretches) {
-  AttemptStretches joiner;
-  for (StretchView stretch; take_stretch(stretches, stretch);) joiner.add(stretch);
+std::string only_attempts(Bytes hint_batches) {
+  AttemptHintBatches joiner;
+  for (HintBatchView hint_batch; take_hint_batch(hint_batches, hint_batch);) joiner.add(hint_batch);
   return std::string(joiner.finish());
 }
 
-TEST(Hints, AMissingStretchMatchesEveryTag) {
+TEST(Hints, AMissingHintBatchMatchesEveryTag) {
   Shard shard;
   shard.hints.add(shard.write({{.tags = {1}}}));
   shard.write({{.tags = {2}}});
@@ -134,7 +134,7 @@ TEST(Hints, TheyDoNotDenyAnAttemptOfAForgottenEpoch) {
   EXPECT_EQ(shard.hints.find({0, Epoch(3), 7}, Offset(0)).kind, Kind::kOrdered);
 }
 
-TEST(Hints, AStretchThatIsCutShortStaysMissing) {
+TEST(Hints, AHintBatchThatIsCutShortStaysMissing) {
   Shard shard;
   const std::string whole = shard.write({{.tags = {1, 2}, .attempt = 7}});
   shard.order(1);

@@ -26,9 +26,9 @@ std::vector<std::string> seeds() {
   Bytes rest = bytes.view();
   storage::Entry entry;
   CHECK(take_record(rest, entry.record));
-  Buffer streaks;
-  const auto numbering =
-      storage::pack_streaks({{Ordinal(0), 2, SeqNum(1), 50}, {Ordinal(2), 1, SeqNum(9), 60}}, {}, streaks);
+  Buffer seq_ranges;
+  const auto numbering = storage::pack_seq_ranges(
+      {{Ordinal(0), 2, SeqNum(1), 50}, {Ordinal(2), 1, SeqNum(9), 60}}, {}, seq_ranges);
   CHECK(numbering);
   entry.numbering = *numbering;
   Buffer entries;
@@ -41,14 +41,14 @@ std::vector<std::string> seeds() {
 }
 
 void run(Bytes input) {
-  std::deque<Streak> streaks;
+  std::deque<SeqRange> seq_ranges;
   storage::Entry entry;
   for (size_t left = input.size(); take_entry(input, entry); left = input.size()) {
     Buffer again;
     append_entry(again, entry);
     CHECK(again.size() == left - input.size());
     if (entry.is_record() || entry.kind == EntryKind::kLink) use_record(entry.record);
-    if (entry.kind == EntryKind::kNumbering && !unpack_streaks(entry.numbering, streaks)) return;
+    if (entry.kind == EntryKind::kNumbering && !unpack_seq_ranges(entry.numbering, seq_ranges)) return;
   }
 }
 

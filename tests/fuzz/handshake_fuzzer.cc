@@ -18,9 +18,9 @@ const Security& security() {
   return kSecurity;
 }
 
-class Door {
+class Gateway {
  public:
-  explicit Door(const Security* security) {
+  explicit Gateway(const Security* security) {
     std::vector<Fd> listeners;
     listeners.push_back(std::move(*listen_on_path(text('\0', "metalog-fuzz-", random_id()), 0s)));
     CHECK(getsockname(listeners[0].get(), reinterpret_cast<sockaddr*>(&address_), &address_size_) == 0);
@@ -65,8 +65,8 @@ std::vector<std::string> seeds() {
 
 void run(Bytes input) {
   set_log_level(Severity::kError);
-  static Door open(nullptr);
-  static Door guarded(&security());
+  static Gateway open(nullptr);
+  static Gateway guarded(&security());
   open.knock(input);
   guarded.knock(input);
 }

@@ -16,7 +16,7 @@ void query(const State& state, const Hints& hints) {
     const Offset end = shard.ordered.length;
     const Offset from(end.value - std::min<uint64_t>(end.value, 1000));
     (void)shard.judge({shard.epoch_at(from), end});
-    (void)shard.streak_of(shard.ordered.numbered);
+    (void)shard.seq_range_of(shard.ordered.numbered);
     (void)state.member_at(shard.primary);
     std::vector<Fingerprint> tags;
     (void)hints.list_tags(id, from, end, tags);
@@ -41,18 +41,18 @@ std::vector<std::string> seeds() {
       entry::Reclaim{},
       entry::Tick{5000, 9500},
       entry::Declaration{boot, {.retention = {1h, kMiB, 2h}, .pins = {{1, {node.name}}}}},
-      entry::NewLife{LifeId{7}},
+      entry::NewIncarnation{IncarnationId{7}},
       entry::Membership{{node}, {node.address()}}};
-  Stretch stretch;
-  stretch.begin(0, Epoch(1), Offset(0));
+  HintBatch hint_batch;
+  hint_batch.begin(0, Epoch(1), Offset(0));
   for (Fingerprint tag = 1; tag <= 8; ++tag) {
-    stretch.add_entry();
-    stretch.add_tag(tag);
-    stretch.add_tag(9);
-    stretch.add_attempt(tag, Ordinal(tag));
+    hint_batch.add_entry();
+    hint_batch.add_tag(tag);
+    hint_batch.add_tag(9);
+    hint_batch.add_attempt(tag, Ordinal(tag));
   }
   Buffer hints;
-  stretch.append_to(hints);
+  hint_batch.append_to(hints);
 
   State state;
   std::string pieces;

@@ -1,8 +1,8 @@
 // A client's requests, sent to a simulated cluster of the real roles. Clients aren't trusted at all: whatever
 // they send, no node may stop, and the next client is served.
 #include "common/security/token.h"
-#include "common/wire/mark.h"
 #include "common/wire/scan.h"
+#include "common/wire/watermark.h"
 #include "fuzz.h"
 #include "sim/cluster/cluster.h"
 
@@ -38,7 +38,7 @@ std::vector<std::string> seeds() {
                         wire::Scan{waiting, Bytes("b")}) +
               appends,
           appends + stream_of(wire::Trim{5, 1000, SeqNum(3), true}, read) + appends,
-          appends + stream_of(wire::Resume{.life = LifeId{1}, .seq = SeqNum(2)}, read),
+          appends + stream_of(wire::Resume{.incarnation = IncarnationId{1}, .seq = SeqNum(2)}, read),
           appends + admin(wire::StatusCommand{}) + admin(wire::TrimCommand{SeqNum(2)}),
           admin(wire::AddCommand{node}) + admin(wire::DrainCommand{"store0"}) +
               admin(wire::RemoveCommand{"store9"})};

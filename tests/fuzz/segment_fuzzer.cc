@@ -37,7 +37,7 @@ void use_manifest(Bytes content) {
   if (!manifest) return;
   Layout layout(manifest->shards);
   for (const Segment& segment : manifest->segments) layout.lose(segment.id);
-  for (const ShardLayout& held : layout.shards()) CHECK(held.shares.empty());
+  for (const ShardLayout& held : layout.shards()) CHECK(held.portions.empty());
   take_unused(*manifest, UINT64_MAX);
 }
 

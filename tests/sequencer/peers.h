@@ -5,8 +5,8 @@
 
 #include "common/actor/actor.h"
 #include "common/actor/env.h"
+#include "common/wire/connectivity.h"
 #include "common/wire/feed.h"
-#include "common/wire/reach.h"
 #include "server/ordering/state.h"
 
 namespace metalog::test {

@@ -24,10 +24,10 @@ TEST(State, NumbersACutsRecordsShardByShard) {
   ASSERT_TRUE(add(state, entry::Cut{500, {{0, 4, 2}, {2, 3, 3}}}));
   ASSERT_TRUE(add(state, entry::Cut{400, {{0, 1, 1}, {1, 1, 0}}}));
   EXPECT_EQ(state.tail(), SeqNum(6));
-  EXPECT_EQ(state.shard(2).streak_of(Ordinal(2))->first_seq, SeqNum(3));
-  EXPECT_EQ(state.shard(0).streak_of(Ordinal(2))->first_seq, SeqNum(6));
-  EXPECT_EQ(state.shard(0).streak_of(Ordinal(2))->time_ms, 500);
-  EXPECT_EQ(state.shard(0).streak_of(Ordinal(3)), nullptr);
+  EXPECT_EQ(state.shard(2).seq_range_of(Ordinal(2))->first_seq, SeqNum(3));
+  EXPECT_EQ(state.shard(0).seq_range_of(Ordinal(2))->first_seq, SeqNum(6));
+  EXPECT_EQ(state.shard(0).seq_range_of(Ordinal(2))->time_ms, 500);
+  EXPECT_EQ(state.shard(0).seq_range_of(Ordinal(3)), nullptr);
 }
 
 TEST(State, JudgesClaimsByWhereTheirEpochEnded) {
@@ -51,7 +51,7 @@ TEST(State, KeepsNoEpochThatOrderedNothing) {
   State state = founded();
   for (int i = 0; i < 100; ++i) ASSERT_TRUE(add(state, next_epoch(0)));
   EXPECT_EQ(state.shard(0).epochs.size(), 1);
-  EXPECT_FALSE(state.shard(0).has_forgotten(Epoch(7)));
+  EXPECT_FALSE(state.shard(0).has_compacted(Epoch(7)));
   EXPECT_EQ(State::from_snapshot(state.snapshot())->shard(0).epoch, Epoch(100));
 }
 
@@ -62,19 +62,19 @@ TEST(State, ConfirmsNoClaimOfAForgottenEpoch) {
   ASSERT_TRUE(add(state, entry::EpochLimit{2}));
   const ShardState shard = State::from_snapshot(state.snapshot())->shard(0);
   EXPECT_EQ(shard.known_from(), Offset(30));
-  EXPECT_TRUE(shard.has_forgotten(Epoch(3)));
+  EXPECT_TRUE(shard.has_compacted(Epoch(3)));
   EXPECT_EQ(shard.judge({Epoch(1), Offset(11)}), Verdict::kDead);
   EXPECT_EQ(shard.judge({Epoch(4), Offset(40)}), Verdict::kOrdered);
 }
 
-TEST(Rule9Compaction, StreaksStayUntilOneStepAfterTheShardStoresTheirNumbers) {
+TEST(Rule9Compaction, SeqRangesStayUntilOneStepAfterTheShardStoresTheirNumbers) {
   State state = founded();
   ASSERT_TRUE(add(state, entry::Cut{1, {{0, 2, 2}}}));
   ASSERT_TRUE(add(state, entry::Cut{1, {{0, 3, 2, 2}}}));
-  EXPECT_NE(State::from_snapshot(state.snapshot())->shard(0).streak_of(Ordinal(0)), nullptr);
+  EXPECT_NE(State::from_snapshot(state.snapshot())->shard(0).seq_range_of(Ordinal(0)), nullptr);
   ASSERT_TRUE(add(state, entry::Cut{1, {{0, 1, 0, 1}}}));
-  EXPECT_EQ(state.shard(0).streak_of(Ordinal(1)), nullptr);
-  EXPECT_EQ(State::from_snapshot(state.snapshot())->shard(0).streak_of(Ordinal(3))->first_seq, SeqNum(3));
+  EXPECT_EQ(state.shard(0).seq_range_of(Ordinal(1)), nullptr);
+  EXPECT_EQ(State::from_snapshot(state.snapshot())->shard(0).seq_range_of(Ordinal(3))->first_seq, SeqNum(3));
 }
 
 TEST(Rule8HashChain, AnEntryOfAnotherChainOrWithAFlippedBitChangesNothing) {
@@ -94,7 +94,7 @@ TEST(State, GoesPastTwoToTheThirtyTwo) {
   State state = founded();
   constexpr uint64_t kMany = uint64_t{5} << 32;
   ASSERT_TRUE(add(state, entry::Cut{1, {{0, kMany, kMany}, {1, 1, 1}}}));
-  EXPECT_EQ(State::from_snapshot(state.snapshot())->shard(1).streak_of(Ordinal(0))->first_seq,
+  EXPECT_EQ(State::from_snapshot(state.snapshot())->shard(1).seq_range_of(Ordinal(0))->first_seq,
             SeqNum(kMany + 1));
 }
 
@@ -137,7 +137,7 @@ TEST(Timeline, StaysSmallAndNeverCallsARecordOlderThanItIs) {
 State from_old_snapshot(const State& state) {
   const std::string snapshot = state.snapshot();
   const size_t additions_bytes = encoded_size(state.served_ms()) + encoded_size(state.policies()) +
-                                 encoded_size(state.lives()) + encoded_size(state.erasures().image()) +
+                                 encoded_size(state.incarnations()) + encoded_size(state.erasures().image()) +
                                  encoded_size(std::vector<std::vector<TrimPoint>>(state.shard_count()));
   const std::string content = snapshot.substr(0, snapshot.size() - sizeof(uint64_t) - additions_bytes);
   return *State::from_snapshot(content + encoded(hash64(content)));

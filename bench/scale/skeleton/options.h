@@ -21,7 +21,7 @@ struct Options {
   double seconds = 5;
   int port = 7800;  // The first node's. The others follow.
   // Whether a relay reaches a group through one member. Otherwise it writes to every primary.
-  bool doors = true;
+  bool gateways = true;
   int reporters = 3;       // Members of a group that report to the leader. With 1, that member is no primary.
   double tick = 1;         // The least time between a relay's frames to one storage node,
   double fence_tick = 1;   // between its fence rounds, whose answers bring the cuts,

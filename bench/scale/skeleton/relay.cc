@@ -135,8 +135,8 @@ class Relay {
     const int first_member = draw_below(options_.storage / kGroupSize) * kGroupSize;
     const int shard =
         first_member + draw_below(options_.reporters == kGroupSize ? kGroupSize : kGroupSize - 1);
-    const int door = first_member + network_.self() % kGroupSize;
-    const int to = options_.first_storage() + (options_.doors ? door : shard);
+    const int gateway = first_member + network_.self() % kGroupSize;
+    const int to = options_.first_storage() + (options_.gateways ? gateway : shard);
     if (function.appends()) {
       network_.put(to,
                    {Kind::kAppend, static_cast<uint8_t>(shard), static_cast<uint16_t>(network_.self()), id},

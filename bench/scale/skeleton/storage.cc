@@ -59,7 +59,7 @@ class Storage {
     network_.put(from, item, kClaimBytes);
   }
 
-  // A door lets the other primaries' claims ride with its next answers.
+  // A gateway lets the other primaries' claims ride with its next answers.
   void pass_claims() {
     for (auto& [relay, held] : claims_) {
       const Peer& peer = network_.peer(relay);

@@ -18,13 +18,13 @@ Result<std::string> read_whole_file(Disk& disk, const std::string& name) {
 
 Status replace_small_file(Disk& disk, const std::string& name, const FileFormat& format, Bytes content) {
   const std::string bytes = with_checksum({format, content});
-  const std::string draft = name + ".new";
-  auto file = disk.open(draft, {.create = true});
+  const std::string unfinished = name + ".new";
+  auto file = disk.open(unfinished, {.create = true});
   if (!file) return file.failure();
   if (Status status = (*file)->resize(0); !status) return status;
   if (Status status = (*file)->write(0, bytes); !status) return status;
   if (Status status = (*file)->sync(); !status) return status;
-  if (Status status = disk.rename(draft, name); !status) return status;
+  if (Status status = disk.rename(unfinished, name); !status) return status;
   return disk.sync_folder();
 }
 

@@ -46,8 +46,8 @@ using ShardId = uint16_t;
 enum class BootId : uint64_t {};
 // Drawn at random when a cluster's configuration is made.
 enum class ClusterId : uint64_t {};
-// Names one life of the log: see server/ordering/lives.h. Random, and never zero.
-enum class LifeId : uint64_t {};
+// Names one incarnation of the log: see server/ordering/incarnations.h. Random, and never zero.
+enum class IncarnationId : uint64_t {};
 
 // A monotonic clock's reading. It only ever decides when to retry or fail over.
 using Duration = std::chrono::nanoseconds;

@@ -31,20 +31,21 @@ void extend(X509* certificate, X509* issuer, int kind, const char* value) {
 // It never expires and is always valid already: a wrong clock must not lock clients out.
 Certificate begin_certificate(Bytes name, EVP_PKEY* key, uint64_t serial) {
   Certificate certificate(X509_new());
-  X509* draft = certificate.get();
-  CHECK(draft && X509_set_version(draft, X509_VERSION_3) == 1 && X509_set_pubkey(draft, key) == 1);
-  CHECK(ASN1_INTEGER_set_uint64(X509_get_serialNumber(draft), serial) == 1);
-  CHECK(ASN1_TIME_set_string_X509(X509_getm_notBefore(draft), "19700101000000Z") == 1);
-  CHECK(ASN1_TIME_set_string_X509(X509_getm_notAfter(draft), "99991231235959Z") == 1);
-  CHECK(X509_NAME_add_entry_by_txt(X509_get_subject_name(draft), "CN", MBSTRING_ASC, octets(name),
+  X509* unfinished = certificate.get();
+  CHECK(unfinished && X509_set_version(unfinished, X509_VERSION_3) == 1 &&
+        X509_set_pubkey(unfinished, key) == 1);
+  CHECK(ASN1_INTEGER_set_uint64(X509_get_serialNumber(unfinished), serial) == 1);
+  CHECK(ASN1_TIME_set_string_X509(X509_getm_notBefore(unfinished), "19700101000000Z") == 1);
+  CHECK(ASN1_TIME_set_string_X509(X509_getm_notAfter(unfinished), "99991231235959Z") == 1);
+  CHECK(X509_NAME_add_entry_by_txt(X509_get_subject_name(unfinished), "CN", MBSTRING_ASC, octets(name),
                                    static_cast<int>(name.size()), -1, 0) == 1);
-  extend(draft, draft, NID_subject_key_identifier, "hash");
+  extend(unfinished, unfinished, NID_subject_key_identifier, "hash");
   return certificate;
 }
 
-void finish_certificate(X509* draft, X509* issuer, EVP_PKEY* issuer_key) {
-  CHECK(X509_set_issuer_name(draft, X509_get_subject_name(issuer)) == 1);
-  CHECK(X509_sign(draft, issuer_key, nullptr) > 0);
+void finish_certificate(X509* unfinished, X509* issuer, EVP_PKEY* issuer_key) {
+  CHECK(X509_set_issuer_name(unfinished, X509_get_subject_name(issuer)) == 1);
+  CHECK(X509_sign(unfinished, issuer_key, nullptr) > 0);
 }
 
 Certificate make_authority(EVP_PKEY* key) {
@@ -55,7 +56,7 @@ Certificate make_authority(EVP_PKEY* key) {
   return authority;
 }
 
-void add_names(X509* draft, std::vector<std::string> hosts) {
+void add_names(X509* unfinished, std::vector<std::string> hosts) {
   hosts.emplace_back(kServerName);
   const Owned<GENERAL_NAMES, GENERAL_NAMES_free> names(GENERAL_NAMES_new());
   for (const std::string& host : hosts) {
@@ -65,7 +66,7 @@ void add_names(X509* draft, std::vector<std::string> hosts) {
         a2i_GENERAL_NAME(nullptr, nullptr, nullptr, numeric ? GEN_IPADD : GEN_DNS, host.c_str(), 0);
     CHECK(name && sk_GENERAL_NAME_push(names.get(), name) > 0);
   }
-  CHECK(X509_add1_ext_i2d(draft, NID_subject_alt_name, names.get(), 0, X509V3_ADD_DEFAULT) == 1);
+  CHECK(X509_add1_ext_i2d(unfinished, NID_subject_alt_name, names.get(), 0, X509V3_ADD_DEFAULT) == 1);
 }
 
 std::string to_pem(const auto& write) {

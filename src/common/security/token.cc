@@ -8,8 +8,8 @@
 #include "common/base/text.h"
 #include "common/wire/client.h"
 #include "common/wire/hold.h"
-#include "common/wire/mark.h"
 #include "common/wire/scan.h"
+#include "common/wire/watermark.h"
 #include "common/wire/workflow.h"
 
 namespace metalog {

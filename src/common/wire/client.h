@@ -150,7 +150,7 @@ enum class ErrorCode : uint8_t {
   kOverloaded,
   kUnavailable,
   kDiskFull,
-  kRestored,  // See common/wire/mark.h.
+  kRestored,  // See common/wire/watermark.h.
 };
 
 struct Error {

@@ -36,9 +36,9 @@ struct CatchUp {
 // Only ever holds committed entries, so it is true whoever sends it, and however late.
 struct Update {
   static constexpr uint8_t kType = 66;
-  Term term;         // The leader's, if the sender leads or relays for it. Otherwise zero.
-  MetaIndex newest;  // The sender's.
-  LifeId life{};     // Of that entry, or zero if it has none.
+  Term term;                    // The leader's, if the sender leads or relays for it. Otherwise zero.
+  MetaIndex newest;             // The sender's.
+  IncarnationId incarnation{};  // Of that entry, or zero if it has none.
   MetaIndex first;
   Bytes entries;     // (u32 size, entry)...
   Address leader{};  // Of `term`.
@@ -58,16 +58,16 @@ struct SnapshotPiece {
   Bytes piece;
 };
 
-// From a primary toward the leading sequencer. See server/ordering/stretch.h for the bytes.
+// From a primary toward the leading sequencer. See server/ordering/hint_batch.h for the bytes.
 struct HintsUp {
   static constexpr uint8_t kType = 68;
-  Bytes stretches;
+  Bytes hint_batches;
 };
 
 // From a publisher, just before the Update that orders them.
 struct HintsDown {
   static constexpr uint8_t kType = 69;
-  Bytes stretches;
+  Bytes hint_batches;
 };
 
 // Every sequencer answers at once, whatever its role. A relay answers after a round of its own.
@@ -95,8 +95,8 @@ struct FenceReply {
   // Only from a leader: its commit index, and the boots of which it needs a majority, its own included.
   MetaIndex commit;
   std::vector<BootId> sequencers;
-  LifeId life{};    // Of the entry at `commit`.
-  Timestamp asked;  // The request's.
+  IncarnationId incarnation{};  // Of the entry at `commit`.
+  Timestamp asked;              // The request's.
 };
 
 }  // namespace metalog::wire

@@ -47,8 +47,9 @@ struct ShardAppend {
   // The primary judges this once it has applied that sequence number, which must be ordered already.
   // SeqNum::max() is a condition that can't hold, so only the request ID is looked up.
   std::optional<SeqNum> if_last;
-  Bytes records;      // Within the limits.
-  uint32_t life = 0;  // The engine's, in short. A replica in another life of the log refuses the request.
+  Bytes records;  // Within the limits.
+  uint32_t incarnation =
+      0;  // The engine's, in short. A replica in another incarnation of the log refuses the request.
   // A command has one record that is never appended, whose data is a kGiveUp's point. Its `if_last` is the
   // tail when the call began, and it is answered with kAppended and a claim.
   HoldChange hold{};
@@ -100,9 +101,9 @@ struct Fetch {
   uint32_t limit = 0;
   uint32_t limit_bytes = 0;  // The answer ends at the first record that takes it past this.
   bool backward = false;
-  ShortBytes id;      // If not empty, `id_seq` is wanted. With a limit of 0, `items` is then that record.
-  uint32_t life = 0;  // As an append's.
-  bool lists_held = false;  // Then `tag` is a cursor, `id` a prefix, and `items` will be a HeldPage.
+  ShortBytes id;  // If not empty, `id_seq` is wanted. With a limit of 0, `items` is then that record.
+  uint32_t incarnation = 0;  // As an append's.
+  bool lists_held = false;   // Then `tag` is a cursor, `id` a prefix, and `items` will be a HeldPage.
   // Only with kWholeShard. Then `limit` is unused, and `id` is a prefix that one of a record's tags must
   // have.
   std::optional<ShardScan> scan;

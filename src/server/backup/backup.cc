@@ -21,7 +21,7 @@ class Backup final : public Actor, private Feed::Listener {
         options_(std::move(options)),
         feed_(env, {options_.seeds, HintLevel::kNone}, *this),
         finished_(read_manifest(env.disk(), kManifestName)),
-        draft_(read_manifest(env.disk(), kDraftName)),
+        unfinished_(read_manifest(env.disk(), kUnfinishedName)),
         ticket_(feed_.request_fence()) {
     if (!finished_ && finished_.failure().error_number != ENOENT) refuse_folder(finished_.failure().message);
   }
@@ -75,7 +75,7 @@ class Backup final : public Actor, private Feed::Listener {
   };
 
   // What the shards had when this fence was asked for.
-  struct Draft {
+  struct Unfinished {
     FenceTicket ticket;
     std::vector<ShardManifest> shards;
   };
@@ -91,7 +91,7 @@ class Backup final : public Actor, private Feed::Listener {
     const State& state = feed_.state();
     return manifest.cluster == env_.cluster && manifest.state.origin() == state.origin() &&
            manifest.state.index() <= state.index() &&
-           state.lives().reaches(manifest.state.lives().current(), manifest.state.index());
+           state.incarnations().reaches(manifest.state.incarnations().current(), manifest.state.index());
   }
 
   void open_folder() {
@@ -102,7 +102,7 @@ class Backup final : public Actor, private Feed::Listener {
     }
     std::vector<ShardManifest> shards(feed_.state().shard_count());
     if (finished_) shards = finished_->shards;
-    if (draft_ && is_continued_by_cluster(*draft_)) shards = draft_->shards;
+    if (unfinished_ && is_continued_by_cluster(*unfinished_)) shards = unfinished_->shards;
     for (size_t id = 0; id < shards.size(); ++id) shards_.emplace_back(shared_, id, std::move(shards[id]));
     shared_.progressed_at = env_.now;
     reported_tail_ = feed_.state().tail();
@@ -131,7 +131,7 @@ class Backup final : public Actor, private Feed::Listener {
     }
     if (job_.running()) return;
     if (stage_ == Stage::kCopyingToCut && !first_behind()) return finish_folder();
-    save_draft();
+    save_unfinished();
   }
 
   std::optional<ShardId> first_behind() const {
@@ -143,17 +143,19 @@ class Backup final : public Actor, private Feed::Listener {
     return std::nullopt;
   }
 
-  void save_draft() {
+  void save_unfinished() {
     if (!unsaved_ && env_.now >= draft_at_) unsaved_ = {feed_.request_fence(), shard_manifests()};
     if (!unsaved_ || feed_.fenced() < unsaved_->ticket) return;
-    Manifest draft{env_.cluster, feed_.state(), std::move(unsaved_->shards)};
+    Manifest unfinished{env_.cluster, feed_.state(), std::move(unsaved_->shards)};
     unsaved_.reset();
     draft_at_ = env_.now + options_.draft_interval;
-    job_.start([&folder = env_.disk(),
-                draft = std::move(draft)] { return write_manifest(folder, kDraftName, draft); },
-               [this](const Status& status) {
-                 if (!status) shared_.fail(status.failure());
-               });
+    job_.start(
+        [&folder = env_.disk(), unfinished = std::move(unfinished)] {
+          return write_manifest(folder, kUnfinishedName, unfinished);
+        },
+        [this](const Status& status) {
+          if (!status) shared_.fail(status.failure());
+        });
   }
 
   void finish_folder() {
@@ -193,13 +195,13 @@ class Backup final : public Actor, private Feed::Listener {
   Feed feed_;
   Shared shared_{env_, options_, feed_.state()};
   const Result<Manifest> finished_;
-  const Result<Manifest> draft_;
+  const Result<Manifest> unfinished_;
   Stage stage_ = Stage::kJoining;
   FenceTicket ticket_;
   State cut_;
   std::deque<ShardCopy> shards_;
   Job job_{env_};
-  std::optional<Draft> unsaved_;
+  std::optional<Unfinished> unsaved_;
   SeqNum reported_tail_;
   Time draft_at_ = kNever;
   Time report_at_ = env_.now + kProgressInterval;

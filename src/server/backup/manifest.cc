@@ -83,9 +83,9 @@ Status finish(Disk& folder, const Manifest& manifest) {
     const ShardManifest& shard = manifest.shards[id];
     CHECK(shard.end() == manifest.state.shard(id).ordered.length);
     CHECK(shard.base.max_seq < manifest.state.trims().before);
-    CHECK(shard.holds.points.carried <= manifest.state.trims().before);
+    CHECK(shard.holds.points.copied_forward <= manifest.state.trims().before);
     CHECK(shard.holds.points.decided <= manifest.state.trims().before);
-    CHECK(shard.fates.dropped.closed_by <= manifest.state.index());
+    CHECK(shard.outcomes.dropped.closed_by <= manifest.state.index());
     for (size_t number = 0; number < shard.piece_count(); ++number)
       needed.insert(shard.piece(number).name(id));
   }
@@ -93,7 +93,7 @@ Status finish(Disk& folder, const Manifest& manifest) {
   const Result<std::vector<std::string>> names = folder.list();
   if (!names) return names.failure();
   for (const std::string& name : *names) {
-    if (name != kDraftName && (!name.ends_with(kPieceSuffix) || needed.contains(name))) continue;
+    if (name != kUnfinishedName && (!name.ends_with(kPieceSuffix) || needed.contains(name))) continue;
     if (Status removed = folder.remove(name); !removed) return removed;
   }
   return folder.sync_folder();

@@ -11,7 +11,7 @@ namespace metalog::backup {
 
 // Of the newest finished backup, and of what an unfinished one has copied so far.
 inline constexpr const char* kManifestName = "manifest";
-inline constexpr const char* kDraftName = "draft";
+inline constexpr const char* kUnfinishedName = "draft";
 
 // A file of chunks. It may be longer than this says, if a backup was interrupted while it wrote there.
 struct Piece {
@@ -32,10 +32,10 @@ struct ShardManifest {
   const Piece& piece(size_t number) const;
   Piece& piece(size_t number) { return const_cast<Piece&>(std::as_const(*this).piece(number)); }
 
-  storage::Landmark base;
-  // One replica's markers, held file and kept fates stand in for the log below the base.
+  storage::TruncationPoint base;
+  // One replica's markers, held file and kept outcomes stand in for the log below the base.
   storage::SavedHolds holds;
-  storage::SavedFates fates;
+  storage::SavedOutcomes outcomes;
   std::vector<Piece> markers;
   std::vector<Piece> held;
   std::vector<Piece> log;  // With no gap. The first may begin below the base.

@@ -122,7 +122,7 @@ Status ShardReader::advance() {
   markers_.clear();
   batches_.clear();
   chunk_bytes_ = 0;
-  held_frames_ = {};
+  held_chunks_ = {};
   if (piece_ == manifest_.piece_count()) {
     const Extent& ordered = cut_.shard(shard_).ordered;
     done_ = end_.length == ordered.length && end_.records == ordered.records &&
@@ -136,7 +136,7 @@ Status ShardReader::advance() {
   const bool of_log = piece_ >= manifest_.markers.size() + manifest_.held.size();
   const bool fits = of_log                              ? take_batches()
                     : piece_ < manifest_.markers.size() ? take_markers()
-                                                        : take_held_frames();
+                                                        : take_held_chunks();
   if (!fits) return damage(shard_, piece, "doesn't fit the cut");
   chunk_bytes_ = kHeaderBytes + body_.size();
   if (read_.size_bytes == piece.size_bytes) {
@@ -149,13 +149,13 @@ Status ShardReader::advance() {
 bool ShardReader::take_markers() {
   Bytes body = body_;
   return take(body, markers_) && body.empty() && std::ranges::all_of(markers_, [this](const Marker& marker) {
-           return marker.tag != kWholeShard && marker.seq < manifest_.holds.points.carried;
+           return marker.tag != kWholeShard && marker.seq < manifest_.holds.points.copied_forward;
          });
 }
 
-bool ShardReader::take_held_frames() {
-  held_frames_ = body_;
-  return storage::are_sound_frames(body_, std::exchange(held_bytes_, held_bytes_ + body_.size()));
+bool ShardReader::take_held_chunks() {
+  held_chunks_ = body_;
+  return storage::are_sound_chunks(body_, std::exchange(held_bytes_, held_bytes_ + body_.size()));
 }
 
 bool ShardReader::take_batches() {

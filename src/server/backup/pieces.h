@@ -32,13 +32,13 @@ class ShardReader {
 
   // The chunk's content, which holds until the next `advance`.
   const std::vector<Marker>& markers() const { return markers_; }
-  Bytes held_frames() const { return held_frames_; }
+  Bytes held_chunks() const { return held_chunks_; }
   const std::vector<Batch>& batches() const { return batches_; }
   uint64_t chunk_bytes() const { return chunk_bytes_; }
 
  private:
   bool take_markers();
-  bool take_held_frames();
+  bool take_held_chunks();
   bool take_batches();
 
   Disk& folder_;
@@ -53,7 +53,7 @@ class ShardReader {
   std::string body_;
   uint64_t chunk_bytes_ = 0;
   std::vector<Marker> markers_;
-  Bytes held_frames_;
+  Bytes held_chunks_;
   std::vector<Batch> batches_;
 };
 

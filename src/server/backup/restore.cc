@@ -122,7 +122,7 @@ class StorageRestore final : public Restore {
     size_t shard = replicas_.empty() ? 0 : replicas_.back().shard + 1;
     while (shard < state.shard_count() && !state.shard(shard).has_replica(env_.self)) ++shard;
     if (shard == state.shard_count()) return false;
-    const storage::Landmark& base = options_.manifest.shards[shard].base;
+    const storage::TruncationPoint& base = options_.manifest.shards[shard].base;
     replicas_.push_back(storage::replica_at(shard, base));
     log_->reset(shard, base.extent.length);
     reader_.emplace(options_.folder, options_.manifest, shard);
@@ -133,7 +133,7 @@ class StorageRestore final : public Restore {
   void store_chunk() {
     const ShardId shard = replicas_.back().shard;
     for (const Marker& marker : reader_->markers()) index_->add(shard, marker.tag, {marker.seq});
-    CHECK(held_->add_frames(reader_->held_frames()));
+    CHECK(held_->add_chunks(reader_->held_chunks()));
     for (const Batch& batch : reader_->batches()) log_->append(batch);
     if (options_.on_progress) options_.on_progress(reader_->chunk_bytes());
   }
@@ -144,9 +144,9 @@ class StorageRestore final : public Restore {
     CHECK(log_->span(replica.shard).end == options_.state.shard(replica.shard).ordered.length);
     replica.holds = {copied.holds.points, held_->generation(), held_->info()};
     replica.holds.file.live_bytes = copied.holds.file.live_bytes;
-    replica.fates = copied.fates;
+    replica.outcomes = copied.outcomes;
     if (copied.base.extent.length > Offset())
-      storage::finish_copied_markers(*index_, replica.shard, copied.holds.points.carried,
+      storage::finish_copied_markers(*index_, replica.shard, copied.holds.points.copied_forward,
                                      options_.state.trims());
     reader_.reset();
     held_.reset();
@@ -184,11 +184,12 @@ Result<State> restored_state(const State& cut, const SequencerOptions& options) 
   for (ShardId shard = 0; shard < options.shards; ++shard) {
     placement.changes.push_back({shard, entry::Boot{plan.replicas[shard].front()}, plan.replicas[shard]});
   }
-  // The cut's life must end exactly there, or these entries would pass for those that followed it before.
-  const LifeId life{std::max<uint64_t>(hash64(encoded(plan), cut.hash()), 1)};
+  // The cut's incarnation must end exactly there, or these entries would pass for those that followed it
+  // before.
+  const IncarnationId incarnation{std::max<uint64_t>(hash64(encoded(plan), cut.hash()), 1)};
   State state = cut;
-  for (const Entry& entry :
-       std::vector<Entry>{entry::NewLife{life}, entry::Membership{options.members}, std::move(placement)}) {
+  for (const Entry& entry : std::vector<Entry>{entry::NewIncarnation{incarnation},
+                                               entry::Membership{options.members}, std::move(placement)}) {
     CHECK(state.apply(encode_entry(state.hash(), entry, cut.term())));
   }
   return state;

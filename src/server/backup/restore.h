@@ -10,8 +10,8 @@
 
 namespace metalog {
 
-// The cut, and after it a new life of the log with these members. Every host that restores the same backup
-// with the same configuration gets the same State.
+// The cut, and after it a new incarnation of the log with these members. Every host that restores the same
+// backup with the same configuration gets the same State.
 Result<State> restored_state(const State& cut, const SequencerOptions& options);
 
 struct RestoreOptions {

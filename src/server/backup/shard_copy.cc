@@ -52,7 +52,7 @@ void ShardCopy::check_next_piece() {
   const Piece piece = manifest_.piece(checked_);
   const size_t base_pieces = manifest_.piece_count() - manifest_.log.size();
   // What it has of erasures that the metalog has forgotten can't be found any more.
-  if (checked_ >= manifest_.markers.size() && piece.erasures < shared_.state.erasures().forgotten()) {
+  if (checked_ >= manifest_.markers.size() && piece.erasures < shared_.state.erasures().compacted()) {
     manifest_ = {};
     return enter(Stage::kProbing);
   }
@@ -85,7 +85,7 @@ std::optional<size_t> ShardCopy::first_unredacted() const {
 
 void ShardCopy::redact(size_t number) {
   const auto piece = std::make_shared<Piece>(manifest_.piece(number));
-  if (piece->erasures < shared_.at_cut->forgotten())
+  if (piece->erasures < shared_.at_cut->compacted())
     return shared_.fail({"too many tags were erased while the backup was being taken"});
   const size_t among_held = number - manifest_.markers.size();
   const bool is_held = among_held < manifest_.held.size();
@@ -93,8 +93,8 @@ void ShardCopy::redact(size_t number) {
   const auto redact = [erasures = shared_.at_cut, cluster = shared_.env.cluster, is_held, begin](
                           Bytes body, uint64_t position) {
     const storage::Redactor redactor(*erasures, cluster);
-    if (std::string frames; is_held)
-      return std::string(redactor.clean_frames(body, begin + position, frames));
+    if (std::string chunks; is_held)
+      return std::string(redactor.clean_chunks(body, begin + position, chunks));
     const auto batches = decode<std::vector<Batch>>(body);
     return batches ? encode_redacted(*batches, redactor) : std::string(body);
   };
@@ -126,7 +126,7 @@ void ShardCopy::choose_first_source() {
 void ShardCopy::ask() {
   if (source_ == Address{}) choose_first_source();
   if (asked_) try_elsewhere();
-  storage::BackupPull pull{shard_, shared_.state.lives().current_in_short()};
+  storage::BackupPull pull{shard_, shared_.state.incarnations().current_in_short()};
   const ShardManifest& next = markers_.next;
   if (stage_ == Stage::kMarkers && markers_.cursor) {
     pull.request = storage::PullMarkers{shard_, next.base.extent.length, *markers_.cursor};
@@ -196,7 +196,7 @@ void ShardCopy::take_batches(const storage::Pulled& pulled) {
   write(manifest_.log, encode_redacted(batches, {shared_.state.erasures(), shared_.env.cluster}), end);
 }
 
-void ShardCopy::begin_markers(Address source, const storage::Landmark& base) {
+void ShardCopy::begin_markers(Address source, const storage::TruncationPoint& base) {
   if (stage_ == Stage::kLog && ++overtaken_ > kMaxOvertaken) {
     shared_.fail({text("shard ", shard_, " is trimmed faster than it is copied")});
   }
@@ -227,20 +227,20 @@ void ShardCopy::on_held(Address from, const storage::PulledHeld& page, size_t si
   if (stage_ != Stage::kMarkers || job_.running() || from != source_ || markers_.cursor || markers_.has_held)
     return;
   // A late page may be of a time when the replica had carried less than the markers leave out.
-  if (page.base != next.base.extent.length || page.holds.points.carried < markers_.before) return;
+  if (page.base != next.base.extent.length || page.holds.points.copied_forward < markers_.before) return;
   const bool same_file = page.holds.file.number == next.holds.file.number;
   if (page.from != (same_file ? next.holds.file.size_bytes : 0)) return;
   answered(from, size_bytes);
   failures_ = 0;
   if (!same_file) next.held.clear();
   next.holds = page.holds;
-  next.fates = page.fates;
-  next.holds.file.size_bytes = page.from + page.frames.size();
+  next.outcomes = page.outcomes;
+  next.holds.file.size_bytes = page.from + page.chunks.size();
   markers_.has_held = page.is_last();
   std::string redacted;
-  const Bytes frames = storage::Redactor(shared_.state.erasures(), shared_.env.cluster)
-                           .clean_frames(page.frames, page.from, redacted);
-  if (!frames.empty()) write(next.held, std::string(frames), Offset(next.holds.file.size_bytes));
+  const Bytes chunks = storage::Redactor(shared_.state.erasures(), shared_.env.cluster)
+                           .clean_chunks(page.chunks, page.from, redacted);
+  if (!chunks.empty()) write(next.held, std::string(chunks), Offset(next.holds.file.size_bytes));
 }
 
 void ShardCopy::end_markers() {

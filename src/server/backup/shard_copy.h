@@ -66,7 +66,7 @@ class ShardCopy {
   std::optional<size_t> first_unredacted() const;
   void redact(size_t number);
   void enter(Stage stage);
-  void begin_markers(Address source, const storage::Landmark& base);
+  void begin_markers(Address source, const storage::TruncationPoint& base);
   void end_markers();
   void take_batches(const storage::Pulled& pulled);
   void write(std::vector<Piece>& pieces, std::string body, Offset end);

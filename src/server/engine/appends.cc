@@ -142,7 +142,7 @@ void Appends::send(Append& append) {
       append.timeouts == 0
           ? context_.router.entrance(append.shard, append.sends == 0 && append.further_tags == 0)
           : shard.primary;
-  if (append.timeouts == 0) append.door = entrance == shard.primary ? Address() : entrance;
+  if (append.timeouts == 0) append.gateway = entrance == shard.primary ? Address() : entrance;
   const Address path = context_.router.path_to(entrance, append.timeouts);
   if (append.sends > 0 && env.backlog_bytes(path) > kMaxBacklogBytes) return;
   env.send(path, wire::ShardAppend{.route = context_.router.route(entrance, append.token),
@@ -154,7 +154,7 @@ void Appends::send(Append& append) {
                                    .id_was_quoted = append.caller.id_was_quoted,
                                    .if_last = append.impossible ? SeqNum::max() : append.if_last,
                                    .records = append.records.view(),
-                                   .life = context_.state().lives().current_in_short(),
+                                   .incarnation = context_.state().incarnations().current_in_short(),
                                    .hold = append.caller.hold});
   resent_ += append.sends > 0 ? 1 : 0;
   if (append.further_tags == 0) env.peers.asked(entrance);
@@ -185,8 +185,8 @@ void Appends::on_reply(const wire::ShardAppendReply& reply) {
   // While it holds a claim, another answer could only say the same, or call its own record a duplicate.
   if (append == nullptr || append->stage != Stage::kSent || append->sends == 0) return;
   context_.env.trace.request("claimed", context_.env.self, append->token, context_.env.now);
-  if (append->door != Address() && reply.route.replica != append->door)
-    context_.env.peers.failed(append->door);
+  if (append->gateway != Address() && reply.route.replica != append->gateway)
+    context_.env.peers.failed(append->gateway);
   if (reply.status > AppendStatus::kConflict) return on_refusal(*append, reply);
 
   append->answer = reply;
@@ -276,12 +276,12 @@ bool Appends::settle(Append& append) {
     return true;
   }
   append.appended = append.appended || answer.status == AppendStatus::kAppended;
-  const Streak* streak = context_.streaks.find(append.shard, answer.ordinal);
-  if (streak == nullptr) {  // Ordered so long ago that only the shard has its number.
+  const SeqRange* seq_range = context_.seq_ranges.find(append.shard, answer.ordinal);
+  if (seq_range == nullptr) {  // Ordered so long ago that only the shard has its number.
     back_off(append);
     return true;
   }
-  answer.seq = streak->seq_of(answer.ordinal);
+  answer.seq = seq_range->seq_of(answer.ordinal);
   if (answer.status == AppendStatus::kAppended) {
     Env& env = context_.env;
     env.trace.entries("sent", append.shard, answer.claim.length - 1, answer.claim.length, append.sent_at);
@@ -374,10 +374,10 @@ void Appends::set_timer(const Append& append, Time due) {
   slots_.set_timer(append, std::min(due, append.caller.deadline));
 }
 
-// Its door has fallen behind, and the primary hasn't.
+// Its gateway has fallen behind, and the primary hasn't.
 bool Appends::is_stranded(const Append& append) const {
   PeerHealth& peers = context_.env.peers;
-  return append.timeouts == 0 && append.door != Address() && peers.suspects(append.door) &&
+  return append.timeouts == 0 && append.gateway != Address() && peers.suspects(append.gateway) &&
          !peers.suspects(context_.state().shard(append.shard).primary);
 }
 

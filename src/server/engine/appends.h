@@ -60,7 +60,7 @@ class Appends {
     bool appended = false;  // One of its own kAppended claims was ordered.
     Time sent_at;           // The latest copy,
     Epoch epoch;            // and to whose primary.
-    Address door{};         // The one that the copy before the timeouts went through.
+    Address gateway{};      // The one that the copy before the timeouts went through.
     bool met_failover = false;
     uint16_t sends = 0;
     uint16_t timeouts = 0;

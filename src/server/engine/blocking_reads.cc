@@ -4,7 +4,7 @@
 
 namespace metalog::engine {
 
-void Reads::sleep(Read& read, Reach& reach, SeqNum snapshot) {
+void Reads::sleep(Read& read, Validity& validity, SeqNum snapshot) {
   release_riders(read);
   slots_.rename(read);
   recycle(read.early);
@@ -13,7 +13,7 @@ void Reads::sleep(Read& read, Reach& reach, SeqNum snapshot) {
   read.waited = true;
   credits_.cancel(read.shard, read.loan);
   set_timer(read, read.query.wait_until);
-  if (is_current(read, reach)) {
+  if (is_current(read, validity)) {
     read.stage = Stage::kSleeping;
     read.waiter_place = waiters_.add(read.shard, read.tag.fingerprint(), read.token);
     return;

@@ -3,7 +3,7 @@
 
 #include "common/actor/env.h"
 #include "server/engine/clients.h"
-#include "server/engine/recent_streaks.h"
+#include "server/engine/recent_seq_ranges.h"
 #include "server/engine/router.h"
 #include "server/ordering/feed.h"
 
@@ -24,7 +24,7 @@ struct Context {
   Feed& feed;
   Clients& clients;
   Router& router;
-  const RecentStreaks& streaks;
+  const RecentSeqRanges& seq_ranges;
 };
 
 }  // namespace metalog::engine

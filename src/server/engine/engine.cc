@@ -5,12 +5,12 @@
 #include "server/engine/commands.h"
 #include "server/engine/held_lists.h"
 #include "server/engine/hint_demand.h"
-#include "server/engine/marks.h"
 #include "server/engine/reads.h"
 #include "server/engine/scans.h"
 #include "server/engine/staging.h"
 #include "server/engine/trim_points.h"
 #include "server/engine/validate.h"
+#include "server/engine/watermarks.h"
 #include "server/ordering/note_tags.h"
 
 namespace metalog::engine {
@@ -39,11 +39,11 @@ class Engine final : public Actor, Feed::Listener {
               {.seeds = options.seeds,
                .is_near = in_domain_of(options.self),
                .engine = options.self,
-               .keeps_streaks = false},
+               .keeps_seq_ranges = false},
               *this),
         clients_(env, options.memory_bytes / 4),
         router_(env, feed_, env.peers),
-        context_{env, feed_, clients_, router_, streaks_},
+        context_{env, feed_, clients_, router_, seq_ranges_},
         reads_(context_, options.memory_bytes / 4),
         appends_(context_, reads_, options.network_repeats),
         scans_(context_, options.memory_bytes / 8),
@@ -64,7 +64,7 @@ class Engine final : public Actor, Feed::Listener {
 
   Time poll() override {
     handle_staged();
-    marks_.poll();
+    watermarks_.poll();
     if (router_.poll()) appends_.resend_unanswered();
     reads_.poll();
     for (const Check& check : reads_.checks()) appends_.on_check(check);
@@ -88,7 +88,7 @@ class Engine final : public Actor, Feed::Listener {
     if (role_of(peer) != Role::kClient) return feed_.lost(peer);
     abandon_requests(peer, std::nullopt);
     clients_.forget(peer);
-    marks_.forget(peer);
+    watermarks_.forget(peer);
   }
 
   void revoke(Address client, const std::string& reason) override {
@@ -202,17 +202,17 @@ class Engine final : public Actor, Feed::Listener {
   }
 
   void on_entry(const Change& change) override {
-    marks_.follow_life();
+    watermarks_.follow_incarnation();
     if (!change.only_cut) note_trim_point();
-    streaks_.on_entry(feed_.state(), change);
+    seq_ranges_.on_entry(feed_.state(), change);
     appends_.on_entry(change);
     reads_.on_entry(change);
   }
 
   void on_snapshot() override {
-    marks_.follow_life();
+    watermarks_.follow_incarnation();
     note_trim_point();
-    streaks_.on_snapshot(feed_.state());
+    seq_ranges_.on_snapshot(feed_.state());
     appends_.on_snapshot();
     reads_.on_snapshot();
   }
@@ -235,7 +235,7 @@ class Engine final : public Actor, Feed::Listener {
         serve<wire::ListPartitions>(client, message)) {
       return;
     }
-    if (const auto resume = message.as<wire::Resume>()) return marks_.on_resume(client, *resume);
+    if (const auto resume = message.as<wire::Resume>()) return watermarks_.on_resume(client, *resume);
     const uint64_t request = message.body.size() < sizeof(uint64_t) ? 0 : load<uint64_t>(message.body.data());
     clients_.refuse({client, request}, {wire::ErrorCode::kInvalid, text("a message of type ", +message.type,
                                                                         " is malformed or is no request")});
@@ -246,7 +246,7 @@ class Engine final : public Actor, Feed::Listener {
     const std::optional<Request> request = message.as<Request>();
     if (!request) return false;
     const auto& head = head_of(*request);
-    if (const Refusal* refusal = marks_.refusal_for(client)) {
+    if (const Refusal* refusal = watermarks_.refusal_for(client)) {
       clients_.refuse({client, head.request}, *refusal);
       return true;
     }
@@ -352,7 +352,7 @@ class Engine final : public Actor, Feed::Listener {
   Feed feed_;
   Clients clients_;
   Router router_;
-  RecentStreaks streaks_{env_.tuning.recent_streaks};
+  RecentSeqRanges seq_ranges_{env_.tuning.recent_seq_ranges};
   Context context_;
   Reads reads_;
   Appends appends_;
@@ -360,7 +360,8 @@ class Engine final : public Actor, Feed::Listener {
   Commands commands_;
   HeldLists held_lists_{context_};
   HintDemand hint_demand_;
-  Marks marks_{env_, feed_, [this](Address client, const Refusal& why) { abandon_requests(client, why); }};
+  Watermarks watermarks_{env_, feed_,
+                         [this](Address client, const Refusal& why) { abandon_requests(client, why); }};
   TrimPoints trim_points_;
   std::string partitions_;  // Encoded, once someone has asked.
   const std::function<void()> on_trim_;

@@ -40,7 +40,7 @@ bool has_erased_data(const wire::FetchReply& reply, const Erasures& erasures, Cl
   return false;
 }
 
-Reach reach_of(const wire::FetchReply& reply, const ShardState& shard) {
+Validity validity_of(const wire::FetchReply& reply, const ShardState& shard) {
   Offset clear = std::min(reply.clear.length, shard.ordered.length);
   if (reply.clear.epoch < shard.epoch) clear = std::min(clear, shard.end_of(reply.clear.epoch));
   return {reply.through, clear, reply.open_links};

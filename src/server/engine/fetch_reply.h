@@ -10,7 +10,7 @@ std::optional<Excerpt> usable_excerpt(const wire::FetchReply& reply, const Query
                                       const Trims& trims);
 
 // Counts only the part of the reply's claim that is ordered.
-Reach reach_of(const wire::FetchReply& reply, const ShardState& shard);
+Validity validity_of(const wire::FetchReply& reply, const ShardState& shard);
 
 // Whether it has data that its replica didn't yet know to be erased.
 bool has_erased_data(const wire::FetchReply& reply, const Erasures& erasures, ClusterId cluster);

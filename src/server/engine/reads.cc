@@ -91,42 +91,42 @@ void Reads::pin(Read& read, bool fenced) {
 }
 
 // Whether what reaches this far also holds now. If so, the next check need not look at the same hints.
-bool Reads::is_current(const Read& read, Reach& reach) const {
-  if (reach.open_links) return false;
+bool Reads::is_current(const Read& read, Validity& validity) const {
+  if (validity.open_links) return false;
   const Offset length = context_.state().shard(read.shard).ordered.length;
-  if (context_.feed.hints().may_have_tag(read.shard, reach.clear, length, read.tag.fingerprint()))
+  if (context_.feed.hints().may_have_tag(read.shard, validity.clear, length, read.tag.fingerprint()))
     return false;
-  reach.clear = length;
-  reach.through = std::max(reach.through, context_.state().tail());
+  validity.clear = length;
+  validity.through = std::max(validity.through, context_.state().tail());
   return true;
 }
 
-std::optional<SeqNum> Reads::snapshot_for(const Read& read, Reach& reach, SeqNum least) const {
-  if (reach.through < least && !is_current(read, reach)) return std::nullopt;
-  return read.query.upto.value_or(reach.through);
+std::optional<SeqNum> Reads::snapshot_for(const Read& read, Validity& validity, SeqNum least) const {
+  if (validity.through < least && !is_current(read, validity)) return std::nullopt;
+  return read.query.upto.value_or(validity.through);
 }
 
 bool Reads::cache_may_answer(Read& read) {
   TagCache::Entry* entry = cache_.find(read.tag);
   if (entry == nullptr || !read.id.empty()) return false;
-  read.hot = entry->reach.open_links;
+  read.hot = entry->validity.open_links;
   // Looking through more hints than this costs as much as a fetch, and probably finds the tag anyway.
   constexpr uint64_t kMaxHintsChecked = 4096;
   const bool recent =
-      context_.state().shard(read.shard).ordered.length < entry->reach.clear + kMaxHintsChecked;
+      context_.state().shard(read.shard).ordered.length < entry->validity.clear + kMaxHintsChecked;
   return recent && context_.hinted() && TagCache::likely_has(*entry, read.query) &&
-         snapshot_for(read, entry->reach, context_.state().tail());
+         snapshot_for(read, entry->validity, context_.state().tail());
 }
 
 bool Reads::answer_from_cache(Read& read) {
   TagCache::Entry* entry = cache_.find(read.tag);
   if (entry == nullptr || !read.id.empty()) return false;
-  const std::optional<SeqNum> snapshot = snapshot_for(read, entry->reach, read.query.least);
+  const std::optional<SeqNum> snapshot = snapshot_for(read, entry->validity, read.query.least);
   if (!snapshot) return false;
   const std::optional<Excerpt> excerpt = cache_.select(*entry, read.query, context_.state().trims().before);
   if (!excerpt) return false;
   local_ += read.waited || read.fetched ? 0 : 1;
-  deliver(read, *excerpt, entry->reach, *snapshot);
+  deliver(read, *excerpt, entry->validity, *snapshot);
   return true;
 }
 
@@ -178,7 +178,7 @@ void Reads::keep_for_fence(Read& read, const wire::FetchReply& reply) {
     const std::optional<Excerpt> excerpt = usable_excerpt(reply, read.query, false, state.trims());
     read.fetched = excerpt && !knows_later_trim(reply, state) &&
                    !has_erased_data(reply, state.erasures(), context_.env.cluster) &&
-                   cache_.learn(read.tag, read.query, *excerpt, reach_of(reply, state.shard(read.shard)));
+                   cache_.learn(read.tag, read.query, *excerpt, validity_of(reply, state.shard(read.shard)));
   }
   if (read.fetched) return;
   const size_t size_bytes = reply.items.size();
@@ -198,19 +198,19 @@ void Reads::judge(Read& read, const wire::FetchReply& reply) {
   const std::optional<Excerpt> excerpt = usable_excerpt(reply, query, by_id, state.trims());
   if (!excerpt || has_erased_data(reply, state.erasures(), context_.env.cluster)) return fetch_again(read);
 
-  Reach reach = reach_of(reply, state.shard(read.shard));
+  Validity validity = validity_of(reply, state.shard(read.shard));
   // A release without a record has no number, so only the log's length shows that the replica knows of it.
-  if (reach.clear < read.fenced_length && reply.kept_from < reply.trimmed_before) return fetch_again(read);
+  if (validity.clear < read.fenced_length && reply.kept_from < reply.trimmed_before) return fetch_again(read);
   // Going forward, later records change neither a page that is full nor the start of a history.
   const bool settled =
       !query.backward && !by_id && (excerpt->more || reply.status == wire::FetchStatus::kTrimmed);
   const std::optional<SeqNum> snapshot = settled ? query.upto.value_or(std::max(reply.through, query.least))
-                                                 : snapshot_for(read, reach, query.least);
+                                                 : snapshot_for(read, validity, query.least);
   if (!snapshot) return fetch_again(read);
-  accept(read, reply, *excerpt, reach, *snapshot);
+  accept(read, reply, *excerpt, validity, *snapshot);
 }
 
-void Reads::accept(Read& read, const wire::FetchReply& reply, const Excerpt& excerpt, Reach& reach,
+void Reads::accept(Read& read, const wire::FetchReply& reply, const Excerpt& excerpt, Validity& validity,
                    SeqNum snapshot) {
   const bool is_trimmed = reply.status == wire::FetchStatus::kTrimmed;
   if (read.append != 0) {
@@ -225,10 +225,10 @@ void Reads::accept(Read& read, const wire::FetchReply& reply, const Excerpt& exc
       count_items(excerpt.items) < read.query.limit) {
     return fetch_large_page(read);
   }
-  const bool worth_keeping = context_.hinted() || reach.open_links || read.hot;
+  const bool worth_keeping = context_.hinted() || validity.open_links || read.hot;
   if (worth_keeping && read.id.empty() && !read.query.upto && !knows_later_trim(reply, context_.state()))
-    cache_.learn(read.tag, read.query, excerpt, reach);
-  deliver(read, excerpt, reach, snapshot);
+    cache_.learn(read.tag, read.query, excerpt, validity);
+  deliver(read, excerpt, validity, snapshot);
 }
 
 void Reads::fetch_again(Read& read) {
@@ -251,11 +251,11 @@ void Reads::fetch_large_page(Read& read) {
   fetch(read);
 }
 
-void Reads::deliver(Read& read, const Excerpt& excerpt, Reach& reach, SeqNum snapshot) {
+void Reads::deliver(Read& read, const Excerpt& excerpt, Validity& validity, SeqNum snapshot) {
   CHECK(read.stage == Stage::kFetching && read.append == 0);
   CHECK(snapshot >= read.query.least);  // An older snapshot could lack an acknowledged record.
   CHECK(excerpt.last <= snapshot);
-  if (excerpt.items.empty() && read.query.waits(context_.env.now)) return sleep(read, reach, snapshot);
+  if (excerpt.items.empty() && read.query.waits(context_.env.now)) return sleep(read, validity, snapshot);
   if (!read.waited) latencies_.add(context_.env.now - read.caller.began);
   context_.env.trace.request("read done", context_.env.self, read.token, context_.env.now);
   if (!read.waited && !read.query.upto)

@@ -86,25 +86,25 @@ class Reads {
   Read& open(const Caller& caller, const Query& query, const TagKey& tag, Bytes id);
   void begin(Read& read);
   void pin(Read& read, bool fenced);
-  std::optional<SeqNum> snapshot_for(const Read& read, Reach& reach, SeqNum least) const;
-  bool is_current(const Read& read, Reach& reach) const;
+  std::optional<SeqNum> snapshot_for(const Read& read, Validity& validity, SeqNum least) const;
+  bool is_current(const Read& read, Validity& validity) const;
   bool cache_may_answer(Read& read);
   bool answer_from_cache(Read& read);
   void fetch(Read& read);
   void keep_for_fence(Read& read, const wire::FetchReply& reply);
   void judge(Read& read, const wire::FetchReply& reply);
-  void accept(Read& read, const wire::FetchReply& reply, const Excerpt& excerpt, Reach& reach,
+  void accept(Read& read, const wire::FetchReply& reply, const Excerpt& excerpt, Validity& validity,
               SeqNum snapshot);
   void fetch_again(Read& read);
   void fetch_large_page(Read& read);
-  void deliver(Read& read, const Excerpt& excerpt, Reach& reach, SeqNum snapshot);
+  void deliver(Read& read, const Excerpt& excerpt, Validity& validity, SeqNum snapshot);
   void on_timer(Read& read);
   void set_timer(const Read& read, Time due);
   void refuse(Read& read, const Refusal& refusal);
   void close(Read& read);
 
   // blocking_reads.cc
-  void sleep(Read& read, Reach& reach, SeqNum snapshot);
+  void sleep(Read& read, Validity& validity, SeqNum snapshot);
   void stop_sleeping(const Read& read);
   void wake();
   void resume(Read& read);

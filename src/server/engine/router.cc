@@ -20,7 +20,7 @@ bool Router::poll() {
   const State& state = feed_.state();
   const Address before = std::exchange(relay_, relay());
   if (std::exchange(members_index_, state.members_index()) != members_index_ || before != relay_) {
-    doors_ = Doors(state, relay_, env_.tuning.doors_from_relays);
+    gateways_ = Gateways(state, relay_, env_.tuning.gateways_from_relays);
   }
   if (relay_ == Address()) {
     hang_up_at_ = kNever;
@@ -57,16 +57,16 @@ Address Router::path_to(Address replica, unsigned timeouts) const {
 
 Address Router::entrance(ShardId id, bool may_probe) {
   const ShardState& shard = feed_.state().shard(id);
-  const Address door = doors_.to(shard);
-  if (door == Address()) return shard.primary;
-  return (may_probe ? peers_.admits(door) : !peers_.suspects(door)) ? door : shard.primary;
+  const Address gateway = gateways_.to(shard);
+  if (gateway == Address()) return shard.primary;
+  return (may_probe ? peers_.admits(gateway) : !peers_.suspects(gateway)) ? gateway : shard.primary;
 }
 
-// Without a door the primary comes first: it never lags its shard, its caches have just seen the tag, and
+// Without a gateway the primary comes first: it never lags its shard, its caches have just seen the tag, and
 // primaries are spread over the nodes already. For a hot tag the engines of one relay agree on a replica, so
 // that it can merge their fetches.
 Address Router::first_choice(const ShardState& shard, bool hot) {
-  Address usual = doors_.to(shard);
+  Address usual = gateways_.to(shard);
   if (usual == Address() && hot) {
     const uint64_t choice = relay_ == Address() ? env_.random.next() : hash64(encoded(relay_));
     usual = shard.replicas[choice % shard.replicas.size()];
@@ -112,7 +112,7 @@ Time Router::fetch(wire::Fetch& request, Token token, Tries& tries, bool hot) {
   if (fenced) request.min_through = wire::kThroughNextFence;
   peers_.asked(tries.replica);
   request.route = route(tries.replica, token);
-  request.life = feed_.state().lives().current_in_short();
+  request.incarnation = feed_.state().incarnations().current_in_short();
   env_.trace.request("fetch sent", env_.self, token, env_.now);
   env_.send(path_to(tries.replica, tries.timeouts), request);
   ++fetches_;

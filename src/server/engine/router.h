@@ -3,8 +3,8 @@
 
 #include "common/actor/actor.h"
 #include "server/engine/slots.h"
-#include "server/ordering/doors.h"
 #include "server/ordering/feed.h"
+#include "server/ordering/gateways.h"
 
 namespace metalog::engine {
 
@@ -37,7 +37,7 @@ class Router {
   void keep_direct_connections();
   bool sent_by_old_relay(Time sent) const { return sent < left_relay_at_; }
 
-  // The replica that the first copy of an append goes to: the primary, or a door to it.
+  // The replica that the first copy of an append goes to: the primary, or a gateway to it.
   // A request that is late already shouldn't `probe` a suspect.
   Address entrance(ShardId shard, bool may_probe);
   wire::Route route(Address replica, Token token) const {
@@ -71,7 +71,7 @@ class Router {
   const Path path_;
   Address relay_{};  // As of the last poll.
   MetaIndex members_index_;
-  Doors doors_;
+  Gateways gateways_;
   Time left_relay_at_;
   Time hang_up_at_ = kNever;
   uint64_t fetches_ = 0;

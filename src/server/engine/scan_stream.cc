@@ -61,7 +61,7 @@ void ScanStream::open(uint64_t span, size_t size_bytes) {
 bool ScanStream::is_bulk() const { return planned_bytes_ > kSmallPageBytes; }
 
 // Twice an even share, or more for a shard that lately had more, while the memory lasts. A shard's records
-// come in streaks, so a short span gets the shares of a whole page.
+// come in sequence ranges, so a short span gets the shares of a whole page.
 uint32_t ScanStream::limit_for(const Lane& lane) const {
   const size_t page_bytes = is_bulk() ? wire::kPageBytes : kSmallPageBytes;
   const size_t allowed_bytes = 2 * std::max(planned_bytes_, page_bytes);
@@ -77,7 +77,7 @@ uint32_t ScanStream::limit_for(const Lane& lane) const {
       std::clamp(std::max(even_bytes, usual_bytes), kLeastAnswerBytes, wire::kPageBytes));
 }
 
-bool ScanStream::choose_fetches(const RecentStreaks& streaks, std::vector<ShardId>& chosen) {
+bool ScanStream::choose_fetches(const RecentSeqRanges& seq_ranges, std::vector<ShardId>& chosen) {
   bool passed = false;
   for (ShardId shard = first_shard_; shard < end_shard_ && position_ < horizon_; ++shard) {
     Lane& lane = lane_of(shard);
@@ -85,13 +85,13 @@ bool ScanStream::choose_fetches(const RecentStreaks& streaks, std::vector<ShardI
     lane.covered = std::max(lane.covered, position_);
     const SeqNum near = position_of(lane.covered);
     const SeqNum far = position_of(horizon_);
-    if (streaks.last_seq(shard) <= std::min(near, far)) {
+    if (seq_ranges.last_seq(shard) <= std::min(near, far)) {
       lane.covered = horizon_;
       passed = true;
       continue;
     }
     lane.asked_upto = horizon_;
-    lane.min_through = std::min(std::max(near, far), streaks.last_seq(shard));
+    lane.min_through = std::min(std::max(near, far), seq_ranges.last_seq(shard));
     lane.limit_bytes = limit_for(lane);
     held_bytes_ += lane.limit_bytes;
     if (lane.is_asked()) chosen.push_back(shard);
@@ -174,13 +174,13 @@ uint32_t ScanStream::take(Buffer& page, uint64_t span, uint32_t most_records, si
     const Rank next = heads_.empty() ? end + 1 : heads_.top().first;
     position_ = std::max(position_, std::min(next - 1, passable));
     if (position_ == end || next > position_ + 1) break;
-    records += take_streak(page, end, most_records - records, full_bytes);
+    records += take_seq_range(page, end, most_records - records, full_bytes);
   }
   count_taken(position_ - began, records, page.size() - bytes_before);
   return records;
 }
 
-uint32_t ScanStream::take_streak(Buffer& page, Rank end, uint32_t most_records, size_t full_bytes) {
+uint32_t ScanStream::take_seq_range(Buffer& page, Rank end, uint32_t most_records, size_t full_bytes) {
   const ShardId shard = heads_.top().second;
   heads_.pop();
   Lane& lane = lane_of(shard);

@@ -13,7 +13,7 @@
 #include <vector>
 
 #include "common/wire/shard.h"
-#include "server/engine/recent_streaks.h"
+#include "server/engine/recent_seq_ranges.h"
 
 namespace metalog::engine {
 
@@ -54,7 +54,7 @@ class ScanStream {
   void open(uint64_t span, size_t size_bytes);
   bool is_bulk() const;
   // Adds the shards that are to be asked now. True if some turned out to have nothing.
-  bool choose_fetches(const RecentStreaks& streaks, std::vector<ShardId>& chosen);
+  bool choose_fetches(const RecentSeqRanges& seq_ranges, std::vector<ShardId>& chosen);
   // The same until it is answered.
   wire::Fetch fetch_for(ShardId shard) const;
   // False if it is of no use, and another replica should be asked.
@@ -100,7 +100,7 @@ class ScanStream {
   bool are_in_order(Bytes items, Rank after, Rank upto) const;
   void push_head(ShardId shard);
   Rank covered_by_all() const;
-  uint32_t take_streak(Buffer& page, Rank end, uint32_t most_records, size_t full_bytes);
+  uint32_t take_seq_range(Buffer& page, Rank end, uint32_t most_records, size_t full_bytes);
   void count_taken(uint64_t span, uint32_t records, size_t size_bytes);
 
   Selection selection_;

@@ -39,15 +39,15 @@ ScanStreams::Entry& ScanStreams::entry_at(Token stream) {
 // Only a restore or an erasure changes ordered records, so otherwise it doesn't matter whose page came
 // before.
 Token ScanStreams::acquire(Token scan, const Selection& selection, SeqNum from) {
-  const LifeId life = context_.state().lives().current();
+  const IncarnationId incarnation = context_.state().incarnations().current();
   const uint64_t erasures = context_.state().erasures().count();
   const auto idle = std::ranges::find_if(idle_, [&](Token token) {
     return at(token).position() == from && at(token).selection() == selection &&
-           entry_at(token).life == life && entry_at(token).erasures == erasures;
+           entry_at(token).incarnation == incarnation && entry_at(token).erasures == erasures;
   });
   if (idle == idle_.end()) {
     Entry& entry = entries_.acquire();
-    entry = {.token = entry.token, .scan = scan, .life = life, .erasures = erasures};
+    entry = {.token = entry.token, .scan = scan, .incarnation = incarnation, .erasures = erasures};
     entry.stream.emplace(selection, from, context_.state().shard_count(), item_bytes_);
     return entry.token;
   }
@@ -104,7 +104,7 @@ bool ScanStreams::fetch(Token stream, uint64_t most_span) {
   entry.stream->note_trim(context_.state().trims().before);
   if (entry.continued) read_ahead(*entry.stream, most_span);
   chosen_.clear();
-  const bool passed = entry.stream->choose_fetches(context_.streaks, chosen_);
+  const bool passed = entry.stream->choose_fetches(context_.seq_ranges, chosen_);
   Way& way = entry.stream->is_bulk() ? bulk_ : usual_;
   for (const ShardId shard : chosen_) begin_fetch(way, stream, shard);
   return passed;

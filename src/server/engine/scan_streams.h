@@ -29,7 +29,7 @@ class ScanStreams {
   struct Entry {
     Token token = 0;
     Token scan = 0;  // Zero between pages.
-    LifeId life{};
+    IncarnationId incarnation{};
     uint64_t erasures = 0;  // How many there were when it began.
     bool continued = false;
     bool answered = false;  // In this turn.

@@ -113,14 +113,14 @@ char* TagCache::allocate(Entry& entry, size_t size_bytes) {
   return ring_ + entry.position % ring_bytes_;
 }
 
-bool TagCache::learn(const TagKey& tag, const Query& query, const Excerpt& answer, const Reach& reach) {
+bool TagCache::learn(const TagKey& tag, const Query& query, const Excerpt& answer, const Validity& validity) {
   // A replica that is behind `after` can't say what lies between.
-  if ((answer.more && !query.backward) || reach.through < query.after) return false;
+  if ((answer.more && !query.backward) || validity.through < query.after) return false;
   Entry* known = find(tag);
-  if (known != nullptr && known->reach.through > reach.through) return false;
+  if (known != nullptr && known->validity.through > validity.through) return false;
   if (known != nullptr && answer.items.empty() && known->floor <= query.after &&
-      known->reach.through >= query.after) {
-    known->reach = reach;
+      known->validity.through >= query.after) {
+    known->validity = validity;
     return true;
   }
 
@@ -140,7 +140,7 @@ bool TagCache::learn(const TagKey& tag, const Query& query, const Excerpt& answe
     ++count;
   }
 
-  Entry& entry = place_of(tag) = {tag, reach, floor};
+  Entry& entry = place_of(tag) = {tag, validity, floor};
   char* to = allocate(entry, size_bytes);
   for (size_t i = 0; i < count; ++i) to += newest[i].bytes.copy(to, newest[i].bytes.size());
   return size_bytes == answer.items.size();

@@ -13,7 +13,7 @@
 namespace metalog::engine {
 
 // How far an answer about a tag is known to stay true.
-struct Reach {
+struct Validity {
   // It holds at this snapshot,
   SeqNum through;
   // and, unless a link is open, at any later one whose entries of the tag's shard lie below this.
@@ -32,7 +32,7 @@ class TagCache {
  public:
   struct alignas(64) Entry {
     TagKey tag;
-    Reach reach;
+    Validity validity;
     SeqNum floor;  // The items are all the tag's records above this.
     uint64_t position = 0;
     uint32_t size_bytes = 0;
@@ -52,7 +52,7 @@ class TagCache {
   std::optional<Excerpt> select(const Entry& entry, const Query& query, SeqNum trimmed_before);
   // Takes in a replica's answer to the query, which must not be limited by `upto`.
   // True if it has kept the whole answer.
-  bool learn(const TagKey& tag, const Query& query, const Excerpt& answer, const Reach& reach);
+  bool learn(const TagKey& tag, const Query& query, const Excerpt& answer, const Validity& validity);
   // An erased record may be under any tag, so a new erasure makes all records count as overwritten.
   void follow_erasures(uint64_t count) {
     if (std::exchange(erasures_, count) != count) written_bytes_ += ring_bytes_;

@@ -18,8 +18,9 @@ namespace {
 
 constexpr size_t kMaxTextBytes = 16 * kMiB;
 
-Status write_draft(const std::string& draft, const std::string& path, Bytes content, mode_t permissions) {
-  const Fd file(open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, permissions));
+Status write_draft(const std::string& unfinished, const std::string& path, Bytes content,
+                   mode_t permissions) {
+  const Fd file(open(unfinished.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, permissions));
   if (!file) return system_failure("can't write " + path);
   Transfer write{Transfer::Kind::kDurableWrite,     file.get(),    &path, 0,
                  const_cast<char*>(content.data()), content.size()};
@@ -30,10 +31,11 @@ Status write_draft(const std::string& draft, const std::string& path, Bytes cont
 // `publish` is rename or link.
 Status write_file(const std::string& path, Bytes content, mode_t permissions,
                   const std::function<int(const char*, const char*)>& publish) {
-  const std::string draft = text(path, ".draft-", random_id());
-  Status status = write_draft(draft, path, content, permissions);
-  if (status && publish(draft.c_str(), path.c_str()) != 0) status = system_failure("can't write " + path);
-  unlink(draft.c_str());
+  const std::string unfinished = text(path, ".draft-", random_id());
+  Status status = write_draft(unfinished, path, content, permissions);
+  if (status && publish(unfinished.c_str(), path.c_str()) != 0)
+    status = system_failure("can't write " + path);
+  unlink(unfinished.c_str());
   if (!status) return status;
   return sync_folder_at(std::filesystem::absolute(path).parent_path());
 }
@@ -76,9 +78,10 @@ Status rewrite_file(const std::string& path, Bytes content) {
   struct stat old {};
   if (error || stat(target.c_str(), &old) != 0)
     return system_failure("can't write " + path, error ? error.value() : errno);
-  return write_file(target, content, 0600, [&](const char* draft, const char* name) {
-    const bool same = chown(draft, old.st_uid, old.st_gid) == 0 && chmod(draft, old.st_mode & 0777) == 0;
-    return same ? rename(draft, name) : -1;
+  return write_file(target, content, 0600, [&](const char* unfinished, const char* name) {
+    const bool same =
+        chown(unfinished, old.st_uid, old.st_gid) == 0 && chmod(unfinished, old.st_mode & 0777) == 0;
+    return same ? rename(unfinished, name) : -1;
   });
 }
 

@@ -15,7 +15,7 @@ constexpr size_t kMaxSnapshotBytes = 1024 * kMiB;
 }  // namespace
 
 void Applier::on_update(Address from, const wire::Update& update, bool streaming) {
-  if (!check_life(update.newest, update.life)) return;
+  if (!check_incarnation(update.newest, update.incarnation)) return;
   // A relay that has no leader may have outlived a restore, and know entries that are no longer true.
   if (role_of(from) == Role::kRelay && update.term == Term() && update.entries.empty()) return;
   const MetaIndex before = state_.index();
@@ -30,8 +30,9 @@ void Applier::on_update(Address from, const wire::Update& update, bool streaming
   if (answered || (streaming && unanswered_ == 0)) ask_now(from);
 }
 
-bool Applier::check_life(MetaIndex index, LifeId life) {
-  if (life != LifeId{} && index <= state_.index() && state_.lives().at(index).value_or(life) != life) {
+bool Applier::check_incarnation(MetaIndex index, IncarnationId incarnation) {
+  if (incarnation != IncarnationId{} && index <= state_.index() &&
+      state_.incarnations().at(index).value_or(incarnation) != incarnation) {
     halt_on_other_history(text("they have another entry ", index));
   }
   return !halted_;
@@ -81,11 +82,12 @@ void Applier::install(Bytes snapshot) {
   if (!next) return env_.log(Severity::kWarning, text("ignoring a snapshot: ", next.failure().message));
   if (next->index() <= state_.index() || halted_) return;
   if (state_.origin() != 0 &&
-      (!next->lives().reaches(state_.lives().current(), state_.index()) || next->tail() < state_.tail())) {
+      (!next->incarnations().reaches(state_.incarnations().current(), state_.index()) ||
+       next->tail() < state_.tail())) {
     return halt_on_other_history("a snapshot doesn't continue what this node has applied");
   }
   state_ = std::move(*next);
-  if (!keeps_streaks_) state_.stop_keeping_streaks();
+  if (!keeps_seq_ranges_) state_.stop_keeping_seq_ranges();
   tails_.fill(state_.tail());
   listener_.jumped();
   apply_early_entries();

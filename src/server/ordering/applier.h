@@ -21,9 +21,9 @@ class Applier {
     virtual void jumped() = 0;
   };
 
-  Applier(Env& env, Listener& listener, bool keeps_streaks)
-      : env_(env), listener_(listener), keeps_streaks_(keeps_streaks) {
-    if (!keeps_streaks) state_.stop_keeping_streaks();
+  Applier(Env& env, Listener& listener, bool keeps_seq_ranges)
+      : env_(env), listener_(listener), keeps_seq_ranges_(keeps_seq_ranges) {
+    if (!keeps_seq_ranges) state_.stop_keeping_seq_ranges();
   }
 
   // `streaming`: the sender is the publisher whose stream this node takes.
@@ -31,9 +31,9 @@ class Applier {
   void on_piece(Address from, const wire::SnapshotPiece& piece);
   // `source` has this entry. It is asked, unless the entry comes by itself very soon.
   void want(MetaIndex index, Address source);
-  // Halts, and is false, if it has applied that entry in another life. A later entry is checked when it
-  // comes.
-  [[nodiscard]] bool check_life(MetaIndex index, LifeId life);
+  // Halts, and is false, if it has applied that entry in another incarnation. A later entry is checked when
+  // it comes.
+  [[nodiscard]] bool check_incarnation(MetaIndex index, IncarnationId incarnation);
   void halt_on_other_history(const std::string& evidence);
   Time poll();
 
@@ -57,7 +57,7 @@ class Applier {
 
   Env& env_;
   Listener& listener_;
-  const bool keeps_streaks_;
+  const bool keeps_seq_ranges_;
   State state_;
   bool halted_ = false;
   std::array<SeqNum, 256> tails_{};  // By index, modulo its size.

@@ -100,15 +100,15 @@ struct Declaration {
   Policy policy;
 };
 
-// Begins a life of the log. A leader that all the sequencers elected writes it before its TermStart.
-struct NewLife {
-  LifeId id{};
+// Begins an incarnation of the log. A leader that all the sequencers elected writes it before its TermStart.
+struct NewIncarnation {
+  IncarnationId id{};
 };
 
 // Erases the records that have this home tag, and starts their shard's next epoch under the same primary.
 struct Erase {
   TagKey tag;
-  uint64_t forgotten = 0;  // So many of the oldest erasures are no longer listed.
+  uint64_t compacted = 0;  // So many of the oldest erasures are no longer listed.
 };
 
 }  // namespace metalog::entry
@@ -116,9 +116,10 @@ struct Erase {
 namespace metalog {
 
 // An entry's kind is its place in this list.
-using Entry = std::variant<entry::Cut, entry::Founding, entry::Registration, entry::ShardChanges,
-                           entry::Membership, entry::Trim, entry::Reclaim, entry::TermStart,
-                           entry::EpochLimit, entry::Tick, entry::Declaration, entry::NewLife, entry::Erase>;
+using Entry =
+    std::variant<entry::Cut, entry::Founding, entry::Registration, entry::ShardChanges, entry::Membership,
+                 entry::Trim, entry::Reclaim, entry::TermStart, entry::EpochLimit, entry::Tick,
+                 entry::Declaration, entry::NewIncarnation, entry::Erase>;
 
 struct EntryHeader {
   uint64_t hash = 0;

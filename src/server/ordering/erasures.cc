@@ -5,10 +5,10 @@
 namespace metalog {
 
 Erasures::Erasures(const Image& image)
-    : count_(image.forgotten),
-      forgotten_(image.forgotten),
-      forgotten_upto_(image.forgotten_upto),
-      upto_(image.forgotten_upto) {
+    : count_(image.compacted),
+      compacted_(image.compacted),
+      compacted_upto_(image.compacted_upto),
+      upto_(image.compacted_upto) {
   for (const Erasure& erasure : image.listed) add(erasure);
 }
 
@@ -33,11 +33,11 @@ void Erasures::add(const Erasure& erasure) {
   upto_ = erasure.upto;
 }
 
-void Erasures::forget(uint64_t count) {
+void Erasures::compact(uint64_t count) {
   CHECK(count <= count_);
-  for (; forgotten_ < count; listed_.pop_front()) {
-    if (newest_of(listed_.front().tag) == ++forgotten_) newest_.erase(listed_.front().tag);
-    forgotten_upto_ = listed_.front().upto;
+  for (; compacted_ < count; listed_.pop_front()) {
+    if (newest_of(listed_.front().tag) == ++compacted_) newest_.erase(listed_.front().tag);
+    compacted_upto_ = listed_.front().upto;
   }
 }
 

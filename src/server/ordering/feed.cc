@@ -12,14 +12,14 @@ constexpr size_t kMaxUnappliedFences = 1024;
 Feed::Feed(Env& env, const FeedOptions& options, Listener& listener)
     : env_(env),
       listener_(listener),
-      applier_(env, *this, options.keeps_streaks),
+      applier_(env, *this, options.keeps_seq_ranges),
       hints_(applier_.state()),
       upstream_(env, options.seeds, options.hints, options.is_near),
       fences_(env, applier_.state(), upstream_),
-      reach_(env, applier_.state(), upstream_, options.seeds, options.engine) {}
+      connectivity_(env, applier_.state(), upstream_, options.seeds, options.engine) {}
 
 bool Feed::receive(Address from, const Message& message) {
-  if (reach_.receive(from, message)) return true;
+  if (connectivity_.receive(from, message)) return true;
   if (role_of(from) != Role::kSequencer && role_of(from) != Role::kRelay) return false;
   switch (message.type) {
     case wire::Update::kType:
@@ -29,7 +29,7 @@ bool Feed::receive(Address from, const Message& message) {
       if (const auto piece = message.as<wire::SnapshotPiece>()) applier_.on_piece(from, *piece);
       return true;
     case wire::HintsDown::kType:
-      if (const auto hints = message.as<wire::HintsDown>()) hints_.add(hints->stretches);
+      if (const auto hints = message.as<wire::HintsDown>()) hints_.add(hints->hint_batches);
       return true;
     case wire::RelayLoad::kType:
       if (const auto load = message.as<wire::RelayLoad>()) upstream_.on_load(from, load->engines);
@@ -45,19 +45,20 @@ bool Feed::receive(Address from, const Message& message) {
 void Feed::lost(Address peer) {
   if (role_of(peer) == Role::kRelay || role_of(peer) == Role::kStorage) env_.peers.failed(peer);
   upstream_.lost(peer);
-  reach_.lost(peer);
+  connectivity_.lost(peer);
 }
 
-// A relay in another life of the log may be ahead, or may have slept through a restore. Its entries would
-// then halt this node, and its term would hide the real leader. Only one that has the real log can give a
-// fence.
-bool Feed::believes(Address publisher, LifeId life) const {
-  return role_of(publisher) != Role::kRelay || life == LifeId{} || life == state().lives().current() ||
+// A relay in another incarnation of the log may be ahead, or may have slept through a restore. Its entries
+// would then halt this node, and its term would hide the real leader. Only one that has the real log can give
+// a fence.
+bool Feed::believes(Address publisher, IncarnationId incarnation) const {
+  return role_of(publisher) != Role::kRelay || incarnation == IncarnationId{} ||
+         incarnation == state().incarnations().current() ||
          std::ranges::find(unapplied_, publisher, &Fence::source) != unapplied_.end();
 }
 
 void Feed::on_update(Address from, const wire::Update& update) {
-  if (!believes(from, update.life)) return upstream_.to_test().push_back(from);
+  if (!believes(from, update.incarnation)) return upstream_.to_test().push_back(from);
   upstream_.on_update(from, update);
   if (from != upstream_.current() && update.newest > state().index()) upstream_.expect_entry();
   applier_.on_update(from, update, from == upstream_.current());
@@ -85,7 +86,7 @@ void Feed::on_fence_reply(Address from, wire::FenceReply reply) {
 
 void Feed::pass_fences() {
   while (!unapplied_.empty() && unapplied_.front().index <= state().index()) {
-    if (!applier_.check_life(unapplied_.front().index, unapplied_.front().life)) return;
+    if (!applier_.check_incarnation(unapplied_.front().index, unapplied_.front().incarnation)) return;
     CHECK(unapplied_.front().ticket > fenced_);
     fenced_ = unapplied_.front().ticket;
     fenced_tail_ = std::max(fenced_tail_, applier_.tail_at(unapplied_.front().index));
@@ -111,14 +112,14 @@ void Feed::notice_members() {
   if (members_index_ == state().members_index()) return;
   members_index_ = state().members_index();
   upstream_.set_members(state().members());
-  reach_.on_new_members();
+  connectivity_.on_new_members();
   fences_.hurry();
 }
 
 bool Feed::notice_upstream() {
   if (!upstream_.take_change()) return false;
   fences_.hurry();
-  reach_.on_new_upstream();
+  connectivity_.on_new_upstream();
   listener_.on_new_upstream();
   return true;
 }
@@ -146,7 +147,7 @@ Time Feed::poll() {
   const Time next = upstream_.poll();
   // The listener may leave work for its own poll, which has run already, so it gets another turn.
   const Time again = notice_upstream() ? env_.now : kNever;
-  return std::min({next, again, applier_.poll(), fences_.poll(), reach_.poll()});
+  return std::min({next, again, applier_.poll(), fences_.poll(), connectivity_.poll()});
 }
 
 }  // namespace metalog

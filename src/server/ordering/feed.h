@@ -9,9 +9,9 @@
 #include "common/actor/env.h"
 #include "common/wire/feed.h"
 #include "server/ordering/applier.h"
+#include "server/ordering/connectivity.h"
 #include "server/ordering/fences.h"
 #include "server/ordering/hints.h"
-#include "server/ordering/reach.h"
 #include "server/ordering/state.h"
 #include "server/ordering/upstream.h"
 
@@ -20,9 +20,9 @@ namespace metalog {
 struct FeedOptions {
   std::vector<Member> seeds;  // Sequencers to ask first. One that is up is enough.
   HintLevel hints = HintLevel::kAll;
-  Upstream::IsNear is_near;   // Without it, the feed uses no relay.
-  Member engine;              // What status shows of this node, if it is an engine.
-  bool keeps_streaks = true;  // See State::stop_keeping_streaks.
+  Upstream::IsNear is_near;      // Without it, the feed uses no relay.
+  Member engine;                 // What status shows of this node, if it is an engine.
+  bool keeps_seq_ranges = true;  // See State::stop_keeping_streaks.
 };
 
 class Feed : Applier::Listener {
@@ -48,14 +48,14 @@ class Feed : Applier::Listener {
   // Call it last in a turn.
   Time poll();
 
-  // These references hold for the feed's life. References into the State don't outlive a snapshot.
+  // These references hold as long as the feed does. References into the State don't outlive a snapshot.
   const State& state() const { return applier_.state(); }
   const Hints& hints() const { return hints_; }
   const Upstream& upstream() const { return upstream_; }
   // Whether it has lately heard from a working sequencer, directly or through a relay.
   bool connected() const { return upstream_.connected(); }
   // If not, why not.
-  std::string outage() const { return reach_.outage(); }
+  std::string outage() const { return connectivity_.outage(); }
   // Says that the caller waits for an entry, so that a silent publisher is found out sooner.
   void expect_entry() { upstream_.expect_entry(); }
   void want_hints(HintLevel level) { upstream_.set_hints(level); }
@@ -71,13 +71,13 @@ class Feed : Applier::Listener {
   // The `way` is the leader or a relay. A `heartbeat` also goes through the relay, in case only that can
   // reach the leader.
   void send_report(const wire::Report& report, Address way, bool heartbeat);
-  void send_hints(const Stretch& stretch) { stretch.append_to(unsent_hints_); }
+  void send_hints(const HintBatch& hint_batch) { hint_batch.append_to(unsent_hints_); }
   void pass_up(const Message& message);
 
  private:
   void applied(Bytes entry, const Change& change) override;
   void jumped() override;
-  bool believes(Address publisher, LifeId life) const;
+  bool believes(Address publisher, IncarnationId incarnation) const;
   void on_update(Address from, const wire::Update& update);
   void on_fence_reply(Address from, wire::FenceReply reply);
   void pass_fences();
@@ -90,7 +90,7 @@ class Feed : Applier::Listener {
   Hints hints_;
   Upstream upstream_;
   Fences fences_;
-  Reach reach_;
+  Connectivity connectivity_;
   MetaIndex members_index_;
 
   std::deque<Fence> unapplied_;  // By ticket. They wait for their entries.

@@ -44,7 +44,7 @@ std::optional<Fence> Fences::on_reply(Address from, wire::FenceReply reply) {
   if (open_.empty() || reply.round - open_.front().ticket.value >= open_.size()) return std::nullopt;
   const auto round = open_.begin() + static_cast<ptrdiff_t>(reply.round - open_.front().ticket.value);
   CHECK(round->ticket.value == reply.round);
-  Fence fence{round->ticket, reply.commit, round->applied, from, reply.life};
+  Fence fence{round->ticket, reply.commit, round->applied, from, reply.incarnation};
   if (role_of(from) == Role::kSequencer) {
     const wire::Timestamp asked = reply.asked;
     count(*round, from, std::move(reply));
@@ -54,7 +54,7 @@ std::optional<Fence> Fences::on_reply(Address from, wire::FenceReply reply) {
     env_.peers.answered(from, asked);
     quickest_ = std::move(majority);
     fence.index = round->leader->commit;
-    fence.life = round->leader->life;
+    fence.incarnation = round->leader->incarnation;
     fence.source = round->leader_address;
   } else if (role_of(from) != Role::kRelay || reply.standing != Standing::kRelay) {
     return std::nullopt;

@@ -18,7 +18,8 @@ struct Fence {
   MetaIndex index;
   MetaIndex applied_at_start;  // A fence below this proves that the metalog has been rolled back.
   Address source{};            // It has the entry.
-  LifeId life{};  // The entry's. After a restore, another entry may have been applied at that index.
+  IncarnationId
+      incarnation{};  // The entry's. After a restore, another entry may have been applied at that index.
 };
 
 class Fences {

@@ -47,35 +47,35 @@ Offset start_of(const ShardState& shard, Epoch epoch) {
 
 }  // namespace
 
-void Hints::add(Bytes stretches) {
+void Hints::add(Bytes hint_batches) {
   heads_.resize(state_.shard_count());
   rings_.resize(state_.shard_count());
   // A small message touches few heads, and a large one nearly all.
   const size_t heads_bytes = heads_.size() * sizeof(Head);
-  if (stretches.size() >= heads_bytes / kHeadBytesPerHintByte) prefetch_memory(heads_.data(), heads_bytes);
-  for (StretchView stretch; take_stretch(stretches, stretch);) {
-    if (stretch.shard < rings_.size()) add(stretch);
+  if (hint_batches.size() >= heads_bytes / kHeadBytesPerHintByte) prefetch_memory(heads_.data(), heads_bytes);
+  for (HintBatchView hint_batch; take_hint_batch(hint_batches, hint_batch);) {
+    if (hint_batch.shard < rings_.size()) add(hint_batch);
   }
 }
 
-void Hints::add(const StretchView& stretch) {
-  Span& newest = heads_[stretch.shard].newest;
-  if (std::tie(stretch.epoch, stretch.first) < std::tie(newest.epoch, newest.end)) return;
-  if (stretch.epoch != newest.epoch || stretch.first != newest.end) begin_span(stretch);
-  newest.end += stretch.count;
-  if (stretch.has_tags()) {
-    add_tags(stretch);
+void Hints::add(const HintBatchView& hint_batch) {
+  Span& newest = heads_[hint_batch.shard].newest;
+  if (std::tie(hint_batch.epoch, hint_batch.first) < std::tie(newest.epoch, newest.end)) return;
+  if (hint_batch.epoch != newest.epoch || hint_batch.first != newest.end) begin_span(hint_batch);
+  newest.end += hint_batch.count;
+  if (hint_batch.has_tags()) {
+    add_tags(hint_batch);
   } else {
-    heads_[stretch.shard].tags_from = newest.end;
+    heads_[hint_batch.shard].tags_from = newest.end;
   }
-  if (!stretch.attempts.empty()) add_completions(rings_[stretch.shard], stretch);
+  if (!hint_batch.attempts.empty()) add_completions(rings_[hint_batch.shard], hint_batch);
 }
 
-void Hints::begin_span(const StretchView& stretch) {
-  Head& head = heads_[stretch.shard];
-  Ring& ring = rings_[stretch.shard];
-  const Offset first = stretch.first;
-  ring.spans.push_back(std::exchange(head.newest, {stretch.epoch, first, first}));
+void Hints::begin_span(const HintBatchView& hint_batch) {
+  Head& head = heads_[hint_batch.shard];
+  Ring& ring = rings_[hint_batch.shard];
+  const Offset first = hint_batch.first;
+  ring.spans.push_back(std::exchange(head.newest, {hint_batch.epoch, first, first}));
   // If a later epoch has an entry at this offset, the earlier ones ended at or below it.
   while (!ring.spans.empty() && ring.spans.back().begin >= first) ring.spans.pop_back();
   if (!ring.spans.empty()) ring.spans.back().end = std::min(ring.spans.back().end, first);
@@ -86,14 +86,14 @@ void Hints::begin_span(const StretchView& stretch) {
   if (ring.spans.size() == limits_.spans) ring.spans.erase(ring.spans.begin());
 }
 
-void Hints::add_tags(const StretchView& stretch) {
-  Ring& ring = rings_[stretch.shard];
-  Offset& tags_from = heads_[stretch.shard].tags_from;
-  const Offset end = stretch.first + stretch.count;
+void Hints::add_tags(const HintBatchView& hint_batch) {
+  Ring& ring = rings_[hint_batch.shard];
+  Offset& tags_from = heads_[hint_batch.shard].tags_from;
+  const Offset end = hint_batch.first + hint_batch.count;
   const size_t size = limits_.fingerprints;
   ring.fingerprints.resize(size);
-  Offset at = stretch.first;
-  for (Bytes rest = stretch.fingerprints; !rest.empty();) {
+  Offset at = hint_batch.first;
+  for (Bytes rest = hint_batch.fingerprints; !rest.empty();) {
     const size_t slot = at.value & (size - 1);
     const size_t count = std::min<size_t>(end - at, size - slot);
     std::memcpy(&ring.fingerprints[slot], rest.data(), count * sizeof(Fingerprint));
@@ -101,19 +101,19 @@ void Hints::add_tags(const StretchView& stretch) {
     at += count;
   }
   if (end.value > size) tags_from = std::max(tags_from, end - size);
-  if (stretch.extras.empty()) return;
+  if (hint_batch.extras.empty()) return;
 
-  Bytes extras = stretch.extras;
+  Bytes extras = hint_batch.extras;
   for (ExtraTag extra; take(extras, extra);)
-    ring.extras.push_back({stretch.first + extra.entry, extra.fingerprint});
+    ring.extras.push_back({hint_batch.first + extra.entry, extra.fingerprint});
   tags_from = keep_newest(ring.extras, limits_.extras, tags_from);
 }
 
-void Hints::add_completions(Ring& ring, const StretchView& stretch) const {
-  Bytes attempts = stretch.attempts;
+void Hints::add_completions(Ring& ring, const HintBatchView& hint_batch) const {
+  Bytes attempts = hint_batch.attempts;
   for (AttemptRecord attempt; take(attempts, attempt);) {
     ring.completions.push_back(
-        {stretch.first + attempt.entry, stretch.epoch, attempt.counter, attempt.record});
+        {hint_batch.first + attempt.entry, hint_batch.epoch, attempt.counter, attempt.record});
   }
   ring.completions_from = keep_newest(ring.completions, limits_.attempts, ring.completions_from);
 }
@@ -175,7 +175,7 @@ AttemptHint Hints::find(const Attempt& attempt, Offset from) const {
   if (attempt.home >= state_.shard_count()) return {};
   const ShardState& home = state_.shard(attempt.home);
   if (attempt.epoch > home.epoch) return {Kind::kNotOrdered};
-  if (home.has_forgotten(attempt.epoch)) return {};
+  if (home.has_compacted(attempt.epoch)) return {};
   // Only the attempt's own epoch can hold its record.
   from = std::max(from, start_of(home, attempt.epoch));
   const Offset to = std::min(home.ordered.length, home.end_of(attempt.epoch));

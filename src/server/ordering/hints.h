@@ -1,13 +1,13 @@
 // Hints tell every node a little about each new entry of each shard: its tags' fingerprints, and which
 // attempt it completes. A primary sends them once. They are neither durable nor agreed, but they are keyed
-// by (epoch, offset), so those that arrive are true, and a missing stretch is known to be missing.
+// by (epoch, offset), so those that arrive are true, and a missing hint batch is known to be missing.
 #pragma once
 
 #include <deque>
 #include <vector>
 
+#include "server/ordering/hint_batch.h"
 #include "server/ordering/state.h"
-#include "server/ordering/stretch.h"
 
 namespace metalog {
 
@@ -39,8 +39,8 @@ class Hints {
  public:
   explicit Hints(const State& state, HintLimits limits = {}) : state_(state), limits_(limits) {}
 
-  // Takes encoded stretches. One that is malformed or comes after a later one stays missing.
-  void add(Bytes stretches);
+  // Takes encoded hint batches. One that is malformed or comes after a later one stays missing.
+  void add(Bytes hint_batches);
 
   // False only if no entry in [from, to), which is ordered, has a tag with this fingerprint.
   bool may_have_tag(ShardId shard, Offset from, Offset to, Fingerprint fingerprint) const;
@@ -66,7 +66,7 @@ class Hints {
     uint64_t counter = 0;
     Ordinal record;
   };
-  // All that the usual stretch without tags changes. It is apart from the rest, to stay in the cache.
+  // All that the usual hint batch without tags changes. It is apart from the rest, to stay in the cache.
   struct Head {
     Span newest;       // Empty at first.
     Offset tags_from;  // Below this, some were dropped.
@@ -80,10 +80,10 @@ class Hints {
     Offset completions_from;  // Below this, some were dropped.
   };
 
-  void add(const StretchView& stretch);
-  void begin_span(const StretchView& stretch);
-  void add_tags(const StretchView& stretch);
-  void add_completions(Ring& ring, const StretchView& stretch) const;
+  void add(const HintBatchView& hint_batch);
+  void begin_span(const HintBatchView& hint_batch);
+  void add_tags(const HintBatchView& hint_batch);
+  void add_completions(Ring& ring, const HintBatchView& hint_batch) const;
   bool has_tags(ShardId shard, Offset from, Offset to) const;
   bool covers(ShardId shard, Offset from, Offset to) const;
 

@@ -29,7 +29,7 @@ bool Publisher::receive(Address from, const Message& message) {
       if (const auto request = message.as<wire::CatchUp>()) catch_up(from, *request);
       return true;
     case wire::HintsUp::kType:
-      if (const auto hints = message.as<wire::HintsUp>()) add_hints(hints->stretches);
+      if (const auto hints = message.as<wire::HintsUp>()) add_hints(hints->hint_batches);
       return true;
     default:
       return false;
@@ -52,10 +52,10 @@ void Publisher::subscribe(Address from, const wire::Subscribe& request) {
     subscribers_.erase(from);
   }
   if (!vouches()) return env_.send(from, wire::Update{});
-  env_.send(
-      from,
-      wire::Update{
-          .term = term_, .newest = state_.index(), .life = state_.lives().current(), .leader = leader_});
+  env_.send(from, wire::Update{.term = term_,
+                               .newest = state_.index(),
+                               .incarnation = state_.incarnations().current(),
+                               .leader = leader_});
 }
 
 // A learner may be the only sequencer that was restored, and its history would halt whoever has the real one.
@@ -75,7 +75,7 @@ void Publisher::catch_up(Address from, const wire::CatchUp& request) {
        ++i) {
     encode(entries, recent_[i]);
   }
-  env_.send(from, wire::Update{term_, newest_, state_.lives().at(newest_).value_or(LifeId{}),
+  env_.send(from, wire::Update{term_, newest_, state_.incarnations().at(newest_).value_or(IncarnationId{}),
                                request.have + 1, entries.view(), leader_});
 }
 
@@ -121,14 +121,14 @@ void Publisher::publish(Bytes entry) {
   quiet_ = kFirstHeartbeat;
 }
 
-void Publisher::add_hints(Bytes stretches) {
-  if (!serving() || all_hints_.size() + stretches.size() > kMaxUnsentBytes) return;
+void Publisher::add_hints(Bytes hint_batches) {
+  if (!serving() || all_hints_.size() + hint_batches.size() > kMaxUnsentBytes) return;
   size_t sound_bytes = 0;
-  Bytes rest = stretches;
-  for (StretchView stretch; take_stretch(rest, stretch); sound_bytes += stretch.bytes.size()) {
-    if (stretch.shard < state_.shard_count()) attempt_hints_.add(stretch);
+  Bytes rest = hint_batches;
+  for (HintBatchView hint_batch; take_hint_batch(rest, hint_batch); sound_bytes += hint_batch.bytes.size()) {
+    if (hint_batch.shard < state_.shard_count()) attempt_hints_.add(hint_batch);
   }
-  all_hints_.append(stretches.substr(0, sound_bytes));
+  all_hints_.append(hint_batches.substr(0, sound_bytes));
   broadcast_at_ = std::min(broadcast_at_, env_.now + kHintDelay);
 }
 
@@ -152,7 +152,7 @@ void Publisher::broadcast() {
   CHECK(unsent_count_ <= newest_.value && newest_ <= state_.index());
   const wire::Update update{term_,
                             newest_,
-                            state_.lives().at(newest_).value_or(LifeId{}),
+                            state_.incarnations().at(newest_).value_or(IncarnationId{}),
                             newest_ + 1 - unsent_count_,
                             unsent_entries_.view(),
                             leader_};

@@ -8,8 +8,8 @@
 
 #include "common/actor/env.h"
 #include "common/wire/feed.h"
+#include "server/ordering/hint_batch.h"
 #include "server/ordering/state.h"
-#include "server/ordering/stretch.h"
 
 namespace metalog {
 
@@ -30,8 +30,8 @@ class Publisher {
 
   // Call it after each entry that the State has applied, paused or not. A jump to a snapshot needs no call.
   void publish(Bytes entry);
-  // Queues stretches for the subscribers. They go with the next entry.
-  void add_hints(Bytes stretches);
+  // Queues hint batches for the subscribers. They go with the next entry.
+  void add_hints(Bytes hint_batches);
 
   // Streams from now on, and tells every subscriber so at once. A leader calls it once it has committed in
   // its own term. Calling it again with the same term does nothing.
@@ -79,7 +79,7 @@ class Publisher {
   Buffer unsent_entries_;
   size_t unsent_count_ = 0;
   Buffer all_hints_;
-  AttemptStretches attempt_hints_;
+  AttemptHintBatches attempt_hints_;
   Buffer frames_[3];  // By HintLevel.
 
   Time broadcast_at_ = kNever;

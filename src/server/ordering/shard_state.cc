@@ -21,11 +21,11 @@ Verdict ShardState::judge(const Claim& claim) const {
   return claim.epoch == epoch && claim.length <= ordered.length ? Verdict::kOrdered : Verdict::kPending;
 }
 
-const Streak* ShardState::streak_of(Ordinal record) const {
-  if (record >= ordered.records || streaks.empty()) return nullptr;
-  if (record >= streaks.back().first) return &streaks.back();
-  const auto next = std::ranges::upper_bound(streaks, record, {}, &Streak::first);
-  return next == streaks.begin() ? nullptr : &*std::prev(next);
+const SeqRange* ShardState::seq_range_of(Ordinal record) const {
+  if (record >= ordered.records || seq_ranges.empty()) return nullptr;
+  if (record >= seq_ranges.back().first) return &seq_ranges.back();
+  const auto next = std::ranges::upper_bound(seq_ranges, record, {}, &SeqRange::first);
+  return next == seq_ranges.begin() ? nullptr : &*std::prev(next);
 }
 
 void ShardState::add_epoch(EpochStart next) {

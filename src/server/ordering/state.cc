@@ -14,11 +14,11 @@ namespace {
 constexpr uint64_t kMaxLength = uint64_t{1} << 47;
 constexpr uint64_t kDatingGrainMs = 100;
 
-// Streaks outlive their numbering by one step of `numbered`, for answers that are still on their way.
-void drop_numbered_streaks(ShardState& shard) {
-  auto& streaks = shard.streaks;
-  while (!streaks.empty() && streaks.front().first + streaks.front().count <= shard.ordered.numbered)
-    streaks.pop_front();
+// Sequence ranges outlive their numbering by one step of `numbered`, for answers that are still on their way.
+void drop_numbered_seq_ranges(ShardState& shard) {
+  auto& seq_ranges = shard.seq_ranges;
+  while (!seq_ranges.empty() && seq_ranges.front().first + seq_ranges.front().count <= shard.ordered.numbered)
+    seq_ranges.pop_front();
   std::erase_if(shard.trim_points,
                 [&](const TrimPoint& point) { return point.end <= shard.ordered.numbered; });
 }
@@ -28,13 +28,13 @@ void prefetch_shards(const std::vector<ShardState>& shards, const entry::Cut& cu
   for (const entry::Advance& advance : cut.advances) {
     if (advance.shard >= shards.size()) return;
     prefetch_memory(&shards[advance.shard].ordered);
-    prefetch_memory(&shards[advance.shard].streaks, 2 * kCacheLineBytes);
+    prefetch_memory(&shards[advance.shard].seq_ranges, 2 * kCacheLineBytes);
   }
   for (const entry::Advance& advance : cut.advances) {
-    const std::deque<Streak>& streaks = shards[advance.shard].streaks;
-    if (streaks.empty()) continue;
-    prefetch_memory(&streaks.back() + 1);
-    if (advance.numbered > 0) prefetch_memory(&streaks.front(), 4 * kCacheLineBytes);
+    const std::deque<SeqRange>& seq_ranges = shards[advance.shard].seq_ranges;
+    if (seq_ranges.empty()) continue;
+    prefetch_memory(&seq_ranges.back() + 1);
+    if (advance.numbered > 0) prefetch_memory(&seq_ranges.front(), 4 * kCacheLineBytes);
   }
 }
 
@@ -75,15 +75,15 @@ Result<Change> State::apply(Bytes entry) {
   hash_ = header->hash;
   if (first) {
     origin_ = hash_;
-    lives_.begin({LifeId{origin_}, index_, tail_});
+    incarnations_.begin({IncarnationId{origin_}, index_, tail_});
   }
   term_ = header->term;
   return Change{cut_.advances, tail_before, only_cut};
 }
 
-void State::stop_keeping_streaks() {
-  keeps_streaks_ = false;
-  for (ShardState& shard : shards_) shard.streaks.clear();
+void State::stop_keeping_seq_ranges() {
+  keeps_seq_ranges_ = false;
+  for (ShardState& shard : shards_) shard.seq_ranges.clear();
 }
 
 // Nothing is trimmed before it is ordered.
@@ -100,7 +100,7 @@ bool State::fits(const entry::Cut& cut) const {
 }
 
 bool State::take_in(const entry::Cut& cut) {
-  if (keeps_streaks_) prefetch_shards(shards_, cut);
+  if (keeps_seq_ranges_) prefetch_shards(shards_, cut);
   if (!fits(cut)) return false;
   // Metalogs of the formats 1 and 2 have no ticks. Until the first, the cuts date the records.
   if (!served_ms_ && cut.time_ms / kDatingGrainMs > time_ms_ / kDatingGrainMs)
@@ -108,9 +108,9 @@ bool State::take_in(const entry::Cut& cut) {
   time_ms_ = std::max(time_ms_, cut.time_ms);
   for (const entry::Advance& advance : cut.advances) {
     ShardState& shard = shards_[advance.shard];
-    if (keeps_streaks_ && advance.numbered > 0) drop_numbered_streaks(shard);
-    if (keeps_streaks_ && advance.records > 0)
-      shard.streaks.push_back({shard.ordered.records, advance.records, tail_ + 1, time_ms_});
+    if (keeps_seq_ranges_ && advance.numbered > 0) drop_numbered_seq_ranges(shard);
+    if (keeps_seq_ranges_ && advance.records > 0)
+      shard.seq_ranges.push_back({shard.ordered.records, advance.records, tail_ + 1, time_ms_});
     tail_ += advance.records;
     shard.ordered.length += advance.length;
     shard.ordered.records += advance.records;
@@ -183,17 +183,17 @@ bool State::take_in(const entry::Declaration& declaration) {
   return true;
 }
 
-bool State::take_in(const entry::NewLife& life) {
-  if (life.id == LifeId{} || lives_.knows(life.id)) return false;
-  lives_.begin({life.id, index_ + 1, tail_});
+bool State::take_in(const entry::NewIncarnation& incarnation) {
+  if (incarnation.id == IncarnationId{} || incarnations_.knows(incarnation.id)) return false;
+  incarnations_.begin({incarnation.id, index_ + 1, tail_});
   return true;
 }
 
 bool State::take_in(const entry::Erase& erase) {
-  if (erase.forgotten > erasures_.count()) return false;
+  if (erase.compacted > erasures_.count()) return false;
   ShardState& shard = shards_[home_of(erase.tag)];
   if (shard.epoch != Epoch()) shard.add_epoch({shard.epoch + 1, shard.ordered.length});
-  erasures_.forget(erase.forgotten);
+  erasures_.compact(erase.compacted);
   erasures_.add({erase.tag, tail_, shard.epoch});
   return true;
 }
@@ -221,7 +221,7 @@ bool State::take_in(const entry::Trim& trim) {
   SeqNum needed_from = before;
   for (ShardState& shard : shards_) {
     const Ordinal end = shard.ordered.records;
-    if (!shard.streaks.empty() && (shard.trim_points.empty() || shard.trim_points.back().end < end))
+    if (!shard.seq_ranges.empty() && (shard.trim_points.empty() || shard.trim_points.back().end < end))
       shard.trim_points.push_back({end, trims_.before});
     if (!shard.trim_points.empty()) needed_from = std::min(needed_from, shard.trim_points.front().before);
   }

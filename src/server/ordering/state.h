@@ -16,9 +16,9 @@
 #include "common/wire/shard.h"
 #include "server/ordering/entry.h"
 #include "server/ordering/erasures.h"
-#include "server/ordering/lives.h"
+#include "server/ordering/incarnations.h"
 #include "server/ordering/policies.h"
-#include "server/ordering/streak.h"
+#include "server/ordering/seq_range.h"
 #include "server/ordering/timeline.h"
 #include "server/ordering/trims.h"
 
@@ -38,18 +38,18 @@ struct TrimPoint {
 enum class Verdict { kPending, kOrdered, kDead };
 
 struct ShardState {
-  // Below this offset the epochs are forgotten. An ordered batch begins here, unless it is zero.
+  // Below this offset the epochs are compacted. An ordered batch begins here, unless it is zero.
   Offset known_from() const { return epochs.empty() ? Offset() : epochs.front().start; }
-  bool has_forgotten(Epoch old) const { return known_from() > Offset() && old < epochs.front().epoch; }
-  // The length at which an epoch ended: Offset::max() for the current and later ones, zero for a forgotten
+  bool has_compacted(Epoch old) const { return known_from() > Offset() && old < epochs.front().epoch; }
+  // The length at which an epoch ended: Offset::max() for the current and later ones, zero for a compacted
   // one.
   Offset end_of(Epoch ended) const;
   // The epoch of the entry at this offset, from `known_from` on. Past the ordered length, the current one.
   Epoch epoch_at(Offset offset) const;
-  // A claim of an epoch that hasn't begun yet is pending. One of a forgotten epoch counts as dead.
+  // A claim of an epoch that hasn't begun yet is pending. One of a compacted epoch counts as dead.
   Verdict judge(const Claim& claim) const;
-  // The streak with this record. Null if it isn't ordered, or was ordered too long ago.
-  const Streak* streak_of(Ordinal record) const;
+  // The sequence range with this record. Null if it isn't ordered, or was ordered too long ago.
+  const SeqRange* seq_range_of(Ordinal record) const;
   bool has_replica(Address replica) const;
   // It takes the place of the last one, if that ordered nothing.
   void add_epoch(EpochStart next);
@@ -61,9 +61,11 @@ struct ShardState {
   Epoch last_removal;  // The epoch that began when a replica was last removed, or zero.
   Extent ordered;
   std::vector<EpochStart> epochs;  // Rising in both fields.
-  // Every streak from `ordered.numbered` on, and some before, for answers that are still on their way.
-  std::deque<Streak> streaks;
-  // For those of the streaks that a later trim has followed. A hold begins at the trim point of its cut.
+  // Every sequence range from `ordered.numbered` on, and some before, for answers that are still on their
+  // way.
+  std::deque<SeqRange> seq_ranges;
+  // For those of the sequence ranges that a later trim has followed. A hold begins at the trim point of its
+  // cut.
   std::vector<TrimPoint> trim_points;
 };
 
@@ -81,7 +83,7 @@ class State {
   Result<Change> apply(Bytes entry);
   // Makes cuts much cheaper, for a node that takes what it needs from each Change. It can make no snapshot
   // then.
-  void stop_keeping_streaks();
+  void stop_keeping_seq_ranges();
   std::string snapshot() const;
   static Result<State> from_snapshot(Bytes snapshot);
 
@@ -91,7 +93,7 @@ class State {
   // The first entry's hash. It differs between two foundings.
   uint64_t origin() const { return origin_; }
   // The founding begins the first, whose ID is the origin.
-  const Lives& lives() const { return lives_; }
+  const Incarnations& incarnations() const { return incarnations_; }
   Term term() const { return term_; }
   SeqNum tail() const { return tail_; }
   // No later record has an earlier time.
@@ -128,7 +130,7 @@ class State {
 
   const Trims& trims() const { return trims_; }
   const Erasures& erasures() const { return erasures_; }
-  // For an ordered record whose streak the shard still has.
+  // For an ordered record whose sequence range the shard still has.
   TrimPoint trim_point_of(ShardId id, Ordinal record) const;
 
  private:
@@ -147,7 +149,7 @@ class State {
   bool take_in(const entry::EpochLimit& limit);
   bool take_in(const entry::Tick& tick);
   bool take_in(const entry::Declaration& declaration);
-  bool take_in(const entry::NewLife& life);
+  bool take_in(const entry::NewIncarnation& incarnation);
   bool take_in(const entry::Erase& erase);
 
   bool trims_are_in_order() const;
@@ -158,7 +160,7 @@ class State {
   MetaIndex index_;
   uint64_t hash_ = 0;
   uint64_t origin_ = 0;
-  Lives lives_;
+  Incarnations incarnations_;
   Term term_;
   SeqNum tail_;
   uint64_t time_ms_ = 0;
@@ -174,7 +176,7 @@ class State {
   std::vector<entry::Boot> boots_;  // By rising address.
   Trims trims_;
   Erasures erasures_;
-  bool keeps_streaks_ = true;
+  bool keeps_seq_ranges_ = true;
 
   // Kept between calls, so that applying a cut allocates nothing.
   entry::Cut cut_;

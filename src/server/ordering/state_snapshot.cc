@@ -13,27 +13,27 @@ struct ShardImage {
   Epoch last_removal;
   Extent ordered;
   std::vector<EpochStart> epochs;
-  std::string streaks;  // As `append_streak` writes them.
+  std::string seq_ranges;  // As `append_seq_range` writes them.
 };
 
-std::string pack_streaks(const std::deque<Streak>& streaks) {
+std::string pack_seq_ranges(const std::deque<SeqRange>& seq_ranges) {
   Buffer out;
-  Streak last;
-  for (const Streak& streak : streaks) {
-    append_streak(out, streak, last);
-    last = streak;
+  SeqRange last;
+  for (const SeqRange& seq_range : seq_ranges) {
+    append_seq_range(out, seq_range, last);
+    last = seq_range;
   }
   return std::string(out.view());
 }
 
-bool unpack_streaks(Bytes in, ShardState& shard) {
+bool unpack_seq_ranges(Bytes in, ShardState& shard) {
   uint64_t total = 0;
-  for (Streak streak; !in.empty(); total += streak.count) {
-    if (!take_streak(in, streak)) return false;
-    if (streak.count == 0 || streak.count > shard.ordered.records.value - total) return false;
-    shard.streaks.push_back(streak);
+  for (SeqRange seq_range; !in.empty(); total += seq_range.count) {
+    if (!take_seq_range(in, seq_range)) return false;
+    if (seq_range.count == 0 || seq_range.count > shard.ordered.records.value - total) return false;
+    shard.seq_ranges.push_back(seq_range);
   }
-  for (Streak& streak : shard.streaks) streak.first += shard.ordered.records.value - total;
+  for (SeqRange& seq_range : shard.seq_ranges) seq_range.first += shard.ordered.records.value - total;
   return true;
 }
 
@@ -62,21 +62,21 @@ struct State::Image {
 struct State::Additions {
   std::optional<uint64_t> served_ms;
   Policies policies;
-  Lives lives;
+  Incarnations incarnations;
   std::vector<std::vector<TrimPoint>> trim_points;  // By shard.
   Erasures::Image erasures;
 };
 
 std::string State::snapshot() const {
-  CHECK(keeps_streaks_);
+  CHECK(keeps_seq_ranges_);
   Image image{index_, hash_,         origin_,  term_,          tail_,     time_ms_, timeline_,
               f_,     slot_pattern_, members_, members_index_, draining_, boots_,   trims_};
-  Additions additions{served_ms_, policies_, lives_};
+  Additions additions{served_ms_, policies_, incarnations_};
   additions.erasures = erasures_.image();
   for (const ShardState& shard : shards_) {
     additions.trim_points.push_back(shard.trim_points);
     image.shards.push_back({shard.primary, shard.primary_boot, shard.replicas, shard.last_removal,
-                            shard.ordered, shard.epochs, pack_streaks(shard.streaks)});
+                            shard.ordered, shard.epochs, pack_seq_ranges(shard.seq_ranges)});
   }
   const std::string content = encoded(image) + encoded(additions);
   return content + encoded(hash64(content));
@@ -105,8 +105,9 @@ Result<State> State::from_snapshot(Bytes snapshot) {
   state.timeline_ = std::move(image->timeline);
   state.served_ms_ = additions->served_ms;
   state.policies_ = std::move(additions->policies);
-  state.lives_ = std::move(additions->lives);
-  if (state.lives_.kept.empty()) state.lives_.begin({LifeId{state.origin_}, MetaIndex(1), SeqNum()});
+  state.incarnations_ = std::move(additions->incarnations);
+  if (state.incarnations_.kept.empty())
+    state.incarnations_.begin({IncarnationId{state.origin_}, MetaIndex(1), SeqNum()});
   state.erasures_ = Erasures(additions->erasures);
   state.f_ = image->f;
   state.members_ = std::move(image->members);
@@ -125,7 +126,7 @@ Result<State> State::from_snapshot(Bytes snapshot) {
                              .ordered = shard.ordered,
                              .trim_points = std::move(additions->trim_points[state.shards_.size()])});
     for (const EpochStart& start : shard.epochs) state.shards_.back().add_epoch(start);
-    if (!unpack_streaks(shard.streaks, state.shards_.back())) return damaged;
+    if (!unpack_seq_ranges(shard.seq_ranges, state.shards_.back())) return damaged;
   }
   return state;
 }

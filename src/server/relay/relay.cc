@@ -36,7 +36,7 @@ class Relay final : public Actor, Feed::Listener {
       case wire::Presence::kType:
         return feed_.pass_up(message);
       case wire::HintsDown::kType:
-        if (const auto hints = message.as<wire::HintsDown>()) publisher_.add_hints(hints->stretches);
+        if (const auto hints = message.as<wire::HintsDown>()) publisher_.add_hints(hints->hint_batches);
         return;
       case wire::FenceRequest::kType:
         if (const auto request = message.as<wire::FenceRequest>()) await_fence(from, *request);
@@ -91,7 +91,7 @@ class Relay final : public Actor, Feed::Listener {
     wire::FenceRequest request;
   };
 
-  struct HeldFetch {
+  struct WaitingFetch {
     FenceTicket ticket;
     Address engine{};
     std::string body;
@@ -160,7 +160,7 @@ class Relay final : public Actor, Feed::Listener {
                                                .round = fence.request.round,
                                                .standing = wire::Standing::kRelay,
                                                .commit = feed_.state().index(),
-                                               .life = feed_.state().lives().current(),
+                                               .incarnation = feed_.state().incarnations().current(),
                                                .asked = fence.request.sent});
     }
   }
@@ -170,7 +170,7 @@ class Relay final : public Actor, Feed::Listener {
   Publisher publisher_;
   FetchMerger merger_;
   std::deque<WaitingFence> fences_;
-  std::deque<HeldFetch> fetches_;
+  std::deque<WaitingFetch> fetches_;
   uint64_t passed_ = 0;
   uint64_t merged_ = 0;
   uint64_t fence_requests_ = 0;

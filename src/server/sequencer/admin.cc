@@ -197,18 +197,18 @@ Admin::Answer Admin::run(const wire::EraseCommand& command) {
   const auto [purged, slowest] = least_purged();
   if (const uint64_t newest = erasures.newest_of(tag);
       newest == 0 || erasures.at(newest).upto < command.upto) {
-    // An earlier attempt may have been forgotten, and the records after it must stay.
-    if (erasures.forgotten() > 0 && command.upto <= erasures.forgotten_upto() && command.upto < tip.tail())
+    // An earlier attempt may have been compacted, and the records after it must stay.
+    if (erasures.compacted() > 0 && command.upto <= erasures.compacted_upto() && command.upto < tip.tail())
       return {.error = wire::ErrorCode::kUnavailable,
               .result = "the call is too old to be told from a repeat"};
-    const uint64_t forgotten =
+    const uint64_t compacted =
         std::clamp(erasures.count() - std::min<uint64_t>(erasures.count(), kept_erasures_),
-                   erasures.forgotten(), std::max(purged, erasures.forgotten()));
-    if (erasures.count() - forgotten >= kMaxListedErasures) {
+                   erasures.compacted(), std::max(purged, erasures.compacted()));
+    if (erasures.count() - compacted >= kMaxListedErasures) {
       return {.error = wire::ErrorCode::kOverloaded,
               .result = text(kMaxListedErasures, " erasures wait for ", slowest, " to purge their data")};
     }
-    raft_.propose(entry::Erase{tag, forgotten});
+    raft_.propose(entry::Erase{tag, compacted});
   }
   return purged >= erasures.newest_of(tag) ? done() : waiting_for(text(slowest, " to purge the erased data"));
 }

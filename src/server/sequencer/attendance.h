@@ -4,7 +4,7 @@
 #include <map>
 
 #include "common/base/awake_clock.h"
-#include "common/wire/reach.h"
+#include "common/wire/connectivity.h"
 
 namespace metalog {
 

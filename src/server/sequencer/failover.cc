@@ -86,12 +86,12 @@ void Failover::watch(ShardId shard, MetaIndex commit) {
   const wire::ShardReport* primary = progress_.report(shard, state.primary);
   const bool idle = primary == nullptr || primary->epoch != state.epoch || primary->written <= watch.length;
   if (advanced || idle || excused(shard)) watch.moving = now;
-  const Offset held = progress_.held(shard, state.primary);
-  if (new_epoch || primary == nullptr || held >= watch.owed) {
+  const Offset stored = progress_.stored(shard, state.primary);
+  if (new_epoch || primary == nullptr || stored >= watch.owed) {
     watch.owed = watch.length;
     watch.owed_at = now;
   }
-  restful_ &= idle && held >= watch.length;
+  restful_ &= idle && stored >= watch.length;
   const bool rested = idle && now - watch.since > 4 * timeout_after(watch.doublings);
   if (advanced || rested) watch.doublings = 0;
   if (watch.heavy && now - watch.since >= Delays::kMemory) watch.heavy = !keeps_up(shard, state.primary);

@@ -1,6 +1,6 @@
 #include "server/sequencer/founding_check.h"
 
-#include "common/wire/reach.h"
+#include "common/wire/connectivity.h"
 
 namespace metalog {
 

@@ -76,7 +76,7 @@ void Leader::on_report(const wire::Report& report, bool relayed) {
     const State& committed = raft_.log().committed();
     env_.send(report.replica, wire::Update{.term = raft_.log().term(),
                                            .newest = committed.index(),
-                                           .life = committed.lives().current(),
+                                           .incarnation = committed.incarnations().current(),
                                            .leader = env_.self});
   }
 }

@@ -114,7 +114,9 @@ Address Mover::newcomer(ShardId shard, const std::vector<const Member*>& open) c
   const std::vector<Address>& replicas = tip_.shard(shard).replicas;
   std::vector<const Member*> nodes = nodes_for(shard);
   std::erase_if(nodes, [&](const Member* node) {
-    const auto on_it = [address = node->address()](Address held) { return with_loop(held, 0) == address; };
+    const auto on_it = [address = node->address()](Address stored) {
+      return with_loop(stored, 0) == address;
+    };
     return !std::ranges::binary_search(open, node) || std::ranges::any_of(replicas, on_it);
   });
   return placement_.best_addition(staying(shard), nodes);

@@ -61,7 +61,8 @@ Address Placement::best_addition(std::span<const Address> replicas,
   Address best{};
   for (const Member* node : nodes) {
     const Address address = node->address();
-    if (std::ranges::any_of(replicas, [&](Address held) { return with_loop(held, 0) == address; })) continue;
+    if (std::ranges::any_of(replicas, [&](Address stored) { return with_loop(stored, 0) == address; }))
+      continue;
     const std::tuple cost(neighbours(address, replicas), load(address, 1));
     if (best_cost && *best_cost <= cost) continue;
     best_cost = cost;

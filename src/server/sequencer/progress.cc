@@ -201,20 +201,20 @@ const wire::ShardReport* Progress::report(ShardId shard, Address replica) const 
   return found->report.epoch < tip_.shard(shard).last_removal ? nullptr : &found->report;
 }
 
-Offset Progress::held(ShardId shard, Address replica) const {
+Offset Progress::stored(ShardId shard, Address replica) const {
   const wire::ShardReport* known = report(shard, replica);
   return known == nullptr ? Offset()
                           : std::min(known->durable.length, tip_.shard(shard).end_of(known->epoch));
 }
 
 bool Progress::holds_ordered(ShardId shard, Address replica) const {
-  return report(shard, replica) != nullptr && held(shard, replica) >= tip_.shard(shard).ordered.length;
+  return report(shard, replica) != nullptr && stored(shard, replica) >= tip_.shard(shard).ordered.length;
 }
 
 bool Progress::healthy(ShardId shard, Address replica) const {
   const wire::ShardReport* known = report(shard, replica);
   return known != nullptr && !known->damaged && live(replica) &&
-         held(shard, replica) >= shards_[shard].lately_ordered[0];
+         stored(shard, replica) >= shards_[shard].lately_ordered[0];
 }
 
 size_t Progress::count_healthy(ShardId shard, Address except) const {

@@ -71,7 +71,7 @@ class Progress {
   // The newest report of its present boot. Null if there is none.
   const wire::ShardReport* report(ShardId shard, Address replica) const;
   // How much of the shard's log, dead entries aside, it has reported as durable.
-  Offset held(ShardId shard, Address replica) const;
+  Offset stored(ShardId shard, Address replica) const;
   bool holds_ordered(ShardId shard, Address replica) const;
   // Live, undamaged, and holding what was ordered a moment ago.
   bool healthy(ShardId shard, Address replica) const;

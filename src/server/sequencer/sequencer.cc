@@ -3,8 +3,8 @@
 #include <cerrno>
 
 #include "common/actor/folder_owner.h"
+#include "server/ordering/connectivity.h"
 #include "server/ordering/publisher.h"
-#include "server/ordering/reach.h"
 #include "server/sequencer/founding_check.h"
 #include "server/sequencer/leader.h"
 #include "server/sequencer/leader_watch.h"

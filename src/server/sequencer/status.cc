@@ -12,7 +12,7 @@ std::string name_at(const State& state, Address loop) {
 
 uint64_t lag_of(const State& state, const Progress& progress, ShardId shard, Address replica) {
   const Offset ordered = state.shard(shard).ordered.length;
-  return ordered - std::min(ordered, progress.held(shard, replica));
+  return ordered - std::min(ordered, progress.stored(shard, replica));
 }
 
 std::string problem_of(const State& state, const Progress& progress, ShardId id) {
@@ -25,10 +25,10 @@ std::string problem_of(const State& state, const Progress& progress, ShardId id)
     return text("it needs ", state.f() + 1, " replicas that are up and have space, and has ", able);
   }
   if (progress.live(shard.primary) && shard.primary_boot == state.boot_of(shard.primary)) return "";
-  const bool held = std::ranges::any_of(shard.replicas, [&](Address replica) {
+  const bool stored = std::ranges::any_of(shard.replicas, [&](Address replica) {
     return progress.live(replica) && progress.holds_ordered(id, replica);
   });
-  return held ? "it is getting a new primary" : "no replica that is up holds all its ordered entries";
+  return stored ? "it is getting a new primary" : "no replica that is up holds all its ordered entries";
 }
 
 wire::ShardStatus shard_status(const State& state, const Progress& progress, const Mover& mover, ShardId id) {

@@ -21,7 +21,7 @@ Anchor::Anchor(Env& env) : env_(env) {
   if (content) {
     saved_ = decode<Point>(*content).value_or(Point{});
   } else if (const auto old = read_small_file(env.disk(), kName, format_of(env, 1))) {
-    saved_ = decode<Point>(*old + encoded(LifeId{}) + encoded(MetaIndex())).value_or(Point{});
+    saved_ = decode<Point>(*old + encoded(IncarnationId{}) + encoded(MetaIndex())).value_or(Point{});
   } else if (content.failure().error_number == EPROTO) {
     foreign_ = content.failure().message;
   }
@@ -40,16 +40,18 @@ std::optional<std::string> Anchor::objection(const State& state, bool current) c
                 saved_.tail, ": most of their disks must be old copies");
   }
   // A restored metalog may have grown past that tail, with other records under the same epochs and offsets.
-  if (saved_.life == LifeId{} || state.lives().reaches(saved_.life, saved_.index)) return std::nullopt;
+  if (saved_.incarnation == IncarnationId{} || state.incarnations().reaches(saved_.incarnation, saved_.index))
+    return std::nullopt;
   return "the sequencers' metalog was restored from a copy that is older than this disk: restore this folder "
          "from the same backup, or empty it if its shards are healthy elsewhere";
 }
 
 Time Anchor::poll(const State& state) {
-  const Point point{state.origin(), state.tail(), state.lives().current(), state.index()};
+  const Point point{state.origin(), state.tail(), state.incarnations().current(), state.index()};
   if (saving_ || point == saved_) return kNever;
-  // Epochs of the new life may be given out again after a restore, so the disk must say that it has seen it.
-  if (std::exchange(life_, point.life) != point.life) hurry();
+  // Epochs of the new incarnation may be given out again after a restore, so the disk must say that it has
+  // seen it.
+  if (std::exchange(incarnation_, point.incarnation) != point.incarnation) hurry();
   if (env_.now < save_at_) return save_at_;
   saving_ = true;
   save_at_ = env_.now + kSaveInterval;

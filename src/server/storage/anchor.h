@@ -28,14 +28,14 @@ class Anchor {
 
     uint64_t origin = 0;
     SeqNum tail;
-    LifeId life{};  // Version 1 ends before this.
+    IncarnationId incarnation{};  // Version 1 ends before this.
     MetaIndex index;
   };
 
   Env& env_;
   Point saved_;
   std::optional<std::string> foreign_;  // The file is of another cluster or version.
-  LifeId life_{};                       // As of the last poll.
+  IncarnationId incarnation_{};         // As of the last poll.
   bool saving_ = false;
   Time save_at_{};
 };

@@ -3,12 +3,12 @@
 #include <cerrno>
 
 #include "common/actor/folder_owner.h"
-#include "server/ordering/doors.h"
+#include "server/ordering/gateways.h"
 #include "server/storage/anchor.h"
 #include "server/storage/checkpointer.h"
 #include "server/storage/congestion.h"
-#include "server/storage/door.h"
 #include "server/storage/erase/purger.h"
+#include "server/storage/gateway.h"
 #include "server/storage/leftovers.h"
 #include "server/storage/reads/fetcher.h"
 #include "server/storage/scheduler.h"
@@ -30,7 +30,8 @@ class Storage final : public Actor, private Feed::Listener {
         owner_(owner),
         log_(std::move(log)),
         index_(std::move(index)),
-        feed_(env, {options.seeds, HintLevel::kAttempts, std::bind_front(&Storage::is_door_of, this)}, *this),
+        feed_(env, {options.seeds, HintLevel::kAttempts, std::bind_front(&Storage::is_gateway_of, this)},
+              *this),
         live_(*log_, options.log.recent_bytes, options.live_bytes),
         held_disk_(env, options.log.capacity_bytes),
         context_{env, feed_, *log_, *index_, live_, held_disk_, options.id_grace_records},
@@ -47,7 +48,7 @@ class Storage final : public Actor, private Feed::Listener {
       return replica != nullptr ? replica->on_fetch(from, *fetch) : Fetcher::refuse(context_, from, *fetch);
     }
     if (const auto append = message.as<wire::ShardAppend>()) {
-      if (append->primary != env_.self) return door_.pass_append(from, *append, message);
+      if (append->primary != env_.self) return gateway_.pass_append(from, *append, message);
       if (Replica* replica = find_for(*append)) return replica->on_append(from, *append);
       return env_.send(from, wire::ShardAppendReply{append->route, wire::AppendStatus::kNotPrimary});
     }
@@ -60,7 +61,7 @@ class Storage final : public Actor, private Feed::Listener {
       return;
     }
     if (feed_.receive(from, message) || role_of(from) != Role::kStorage) return;
-    if (message.type == wire::ShardAppendReply::kType) return door_.pass_reply(message);
+    if (message.type == wire::ShardAppendReply::kType) return gateway_.pass_reply(message);
     ShardId shard = 0;
     if (Bytes body = message.body; take(body, shard) && find(shard) != nullptr)
       wake(shard)->receive(from, message);
@@ -70,7 +71,7 @@ class Storage final : public Actor, private Feed::Listener {
 
   Time poll() override {
     context_.next_turn = kNever;
-    context_.followers_are_read = door_.in_use();
+    context_.followers_are_read = gateway_.in_use();
     if (registered_) {
       checkpointer_.note_progress();
       poll_replicas();
@@ -90,8 +91,8 @@ class Storage final : public Actor, private Feed::Listener {
 
   bool hand_over() override {
     if (!std::exchange(leaving_, true)) report_at_ = {};
-    return std::ranges::none_of(held_, [&](const Held& held) {
-      return held.replica->is_primary() && feed_.state().shard(held.shard).replicas.size() > 1;
+    return std::ranges::none_of(hosted_, [&](const Hosted& hosted) {
+      return hosted.replica->is_primary() && feed_.state().shard(hosted.shard).replicas.size() > 1;
     });
   }
 
@@ -100,19 +101,20 @@ class Storage final : public Actor, private Feed::Listener {
   void describe(Health& health) const override {
     uint64_t primaries = 0;
     uint64_t lag = 0;
-    uint64_t kept_fates = 0;
-    for (const Held& held : held_) {
-      primaries += held.replica->is_primary() ? 1 : 0;
-      lag += held.replica->lag();
-      kept_fates += held.replica->kept_fates();
+    uint64_t kept_outcomes = 0;
+    for (const Hosted& hosted : hosted_) {
+      primaries += hosted.replica->is_primary() ? 1 : 0;
+      lag += hosted.replica->lag();
+      kept_outcomes += hosted.replica->kept_outcomes();
     }
     const Counters& counters = context_.counters;
-    health.gauge("storage_replicas", "Shards that have a replica here.", held_.size());
+    health.gauge("storage_replicas", "Shards that have a replica here.", hosted_.size());
     health.gauge("storage_primaries", "Shards that have their primary here.", primaries);
     health.gauge("storage_lag_entries", "Ordered entries that are not settled here yet.", lag);
     health.counter("storage_appended_records_total", "Records given an offset.", counters.appended);
     health.counter("storage_refused_appends_total", "Appends refused for load or space.", counters.refused);
-    health.counter("storage_passed_appends_total", "Relays' appends passed on to primaries.", door_.passed());
+    health.counter("storage_passed_appends_total", "Relays' appends passed on to primaries.",
+                   gateway_.passed());
     health.counter("storage_fetches_total", "Fetches received.", counters.fetches);
     health.counter("storage_held_fetches_total", "Fetches that waited for a cut or the disk.",
                    counters.fetches_held);
@@ -120,7 +122,7 @@ class Storage final : public Actor, private Feed::Listener {
                    counters.pulled_bytes);
     health.counter("storage_links_total", "Links given an offset.", counters.links);
     health.gauge("storage_kept_fates", "Appends whose numbers other shards' links may still ask for.",
-                 kept_fates);
+                 kept_outcomes);
     health.counter("storage_given_up_attempts_total", "Attempts whose links were given up.",
                    counters.attempts_given_up);
     health.gauge("storage_queued_fetches", "Fetches that wait for their turn at the disk.",
@@ -139,7 +141,7 @@ class Storage final : public Actor, private Feed::Listener {
   }
 
  private:
-  struct Held {
+  struct Hosted {
     ShardId shard = 0;
     std::unique_ptr<Replica> replica;
     wire::ShardReport reported;
@@ -153,15 +155,16 @@ class Storage final : public Actor, private Feed::Listener {
 
   // An engine that has outlived a restore would read the answer against a history that is gone.
   Replica* find_for(const auto& request) {
-    return request.life == feed_.state().lives().current_in_short() ? wake(request.shard) : nullptr;
+    return request.incarnation == feed_.state().incarnations().current_in_short() ? wake(request.shard)
+                                                                                  : nullptr;
   }
 
   // Cuts ride for free on the frames that such a relay sends here anyway.
-  bool is_door_of(const Member& /*relay*/, Address loop) const {
+  bool is_gateway_of(const Member& /*relay*/, Address loop) const {
     const State& state = feed_.state();
-    const Doors doors(state, loop, env_.tuning.doors_from_relays);
+    const Gateways gateways(state, loop, env_.tuning.gateways_from_relays);
     for (ShardId shard = 0; shard < state.shard_count(); ++shard) {
-      if (doors.to(state.shard(shard)) == env_.self) return true;
+      if (gateways.to(state.shard(shard)) == env_.self) return true;
     }
     return false;
   }
@@ -228,7 +231,7 @@ class Storage final : public Actor, private Feed::Listener {
     const State& state = feed_.state();
     // It is about to halt or reboot.
     if (state.boot_of(env_.self) != env_.boot) return;
-    CHECK(!registered_ && held_.empty());
+    CHECK(!registered_ && hosted_.empty());
     registered_ = true;
     leftovers_.reset();
     owner_.claim(state.member_at(env_.self)->name);
@@ -251,14 +254,14 @@ class Storage final : public Actor, private Feed::Listener {
     for (size_t shard = 0; shard < feed_.state().shard_count(); ++shard) {
       if (placed_here(shard) && find(shard) == nullptr) add_replica(shard, saved);
     }
-    std::erase_if(held_, [&](const Held& held) { return discard_unless_placed(held.shard); });
+    std::erase_if(hosted_, [&](const Hosted& hosted) { return discard_unless_placed(hosted.shard); });
     std::vector<Replica*> replicas;
-    for (const Held& held : held_) {
-      held.replica->follow_epoch();
-      replicas.push_back(held.replica.get());
+    for (const Hosted& hosted : hosted_) {
+      hosted.replica->follow_epoch();
+      replicas.push_back(hosted.replica.get());
     }
     scheduler_.assign(replicas);
-    footprint_.limit_segments(held_.size());
+    footprint_.limit_segments(hosted_.size());
   }
 
   bool placed_here(ShardId shard) const {
@@ -268,7 +271,7 @@ class Storage final : public Actor, private Feed::Listener {
 
   void add_replica(ShardId shard, const std::vector<SavedReplica>& saved) {
     const auto found = std::ranges::find(saved, shard, &SavedReplica::shard);
-    held_.push_back(
+    hosted_.push_back(
         {shard, std::make_unique<Replica>(context_, shard, found != saved.end() ? &*found : nullptr)});
     anchor_.hurry();
   }
@@ -287,8 +290,8 @@ class Storage final : public Actor, private Feed::Listener {
 
   std::vector<SavedReplica> save() const {
     std::vector<SavedReplica> saved;
-    for (const Held& held : held_) {
-      if (auto replica = held.replica->save()) saved.push_back(std::move(*replica));
+    for (const Hosted& hosted : hosted_) {
+      if (auto replica = hosted.replica->save()) saved.push_back(std::move(*replica));
     }
     return saved;
   }
@@ -302,7 +305,7 @@ class Storage final : public Actor, private Feed::Listener {
     from_self_.clear();
     if (report_at_ <= env_.now) scheduler_.wake_all();
     scheduler_.poll();
-    context_.fate_line.poll(context_);
+    context_.outcome_line.poll(context_);
     if (context_.link_line.advance()) context_.wake_at(env_.now);
     if (!context_.disk_line.advance() || !context_.to_self.empty()) context_.wake_at(env_.now);
   }
@@ -326,15 +329,15 @@ class Storage final : public Actor, private Feed::Listener {
     report_.shards.clear();
     // The turn of a heartbeat has polled every replica, so it finds them all among these.
     scheduler_.take_changed([&](size_t place) {
-      Held& held = held_[place];
-      wire::ShardReport now = held.replica->report();
+      Hosted& hosted = hosted_[place];
+      wire::ShardReport now = hosted.replica->report();
       now.damaged |= stuck;
-      if (is_outdated(held.shard)) now.durable = {};  // A restart would discard it again.
-      const bool moved = now.epoch != held.reported.epoch || now.durable != held.reported.durable;
+      if (is_outdated(hosted.shard)) now.durable = {};  // A restart would discard it again.
+      const bool moved = now.epoch != hosted.reported.epoch || now.durable != hosted.reported.durable;
       if (moved) busy_until_ = env_.now + kBusyFor;
-      if (all || moved) report_.shards.push_back(held.reported = now);
+      if (all || moved) report_.shards.push_back(hosted.reported = now);
     });
-    CHECK(!all || report_.shards.size() == held_.size());
+    CHECK(!all || report_.shards.size() == hosted_.size());
     if (!all && report_.shards.empty() && env_.now < busy_report_at_)
       return context_.wake_at(busy_report_at_);
     // Only a short silence shows the leader a short stall, and an idle loop's stalls harm no one.
@@ -370,7 +373,7 @@ class Storage final : public Actor, private Feed::Listener {
   Purger purger_{context_};
   Anchor anchor_{env_};
   std::optional<Leftovers> leftovers_;  // While it waits to hear that they are spare.
-  Door door_{env_};
+  Gateway gateway_{env_};
   Congestion congestion_{context_};
   Footprint footprint_{context_, [this](ShardId shard, Offset end) {
                          return find(shard) != nullptr ? find(shard)->needed_until(end) : SeqNum();
@@ -378,7 +381,7 @@ class Storage final : public Actor, private Feed::Listener {
   std::optional<BootId> replaces_;
   bool registered_ = false;
   bool leaving_ = false;
-  std::vector<Held> held_;
+  std::vector<Hosted> hosted_;
   Scheduler scheduler_{context_};
   Buffer from_self_;
   wire::Report report_;

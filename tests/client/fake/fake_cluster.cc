@@ -8,7 +8,7 @@
 
 #include "client/connection.h"
 #include "common/base/text.h"
-#include "common/wire/mark.h"
+#include "common/wire/watermark.h"
 
 namespace metalog::fake {
 

@@ -43,11 +43,11 @@ class Copy:
 
     def compile(self, edits: list[Edit]) -> None:
         """Builds with these edits, and then puts the source back."""
-        paths = {self.folder / "src" / name for name, _, _ in edits}
+        paths = {self.folder / name for name, _, _ in edits}
         originals = {path: path.read_text() for path in paths}
         try:
             for name, text, replacement in edits:
-                path = self.folder / "src" / name
+                path = self.folder / name
                 path.write_text(mutated(path.read_text(), text, replacement))
             code, log = output_of(
                 "ninja",
@@ -96,7 +96,7 @@ def main() -> int:
     chosen = {name: mutations[name]["edits"] for name in args.names or mutations}
     for edits in chosen.values():
         for file, text, replacement in edits:
-            mutated((ROOT / "src" / file).read_text(), text, replacement)
+            mutated((ROOT / file).read_text(), text, replacement)
     if args.check:
         return 0
 

@@ -4,14 +4,14 @@
 namespace metalog::sim {
 namespace {
 
-// The parameter says whether relays use doors.
+// The parameter says whether relays use gateways.
 class ColdFlood : public Story, public testing::WithParamInterface<bool> {
  protected:
   ColdFlood()
       : Story({.shards = 1,
                .relays = GetParam() ? 3U : 0U,
                .log = {.segment_bytes = kMiB, .recent_bytes = 64 * kKiB},
-               .tuning = {.doors_from_relays = 3}}) {}
+               .tuning = {.gateways_from_relays = 3}}) {}
 
   // As the real client does, it gives each attempt a short while, and then goes to the other engine.
   void replay(size_t number, size_t attempt = 0) {
@@ -53,7 +53,7 @@ TEST_P(ColdFlood, IsServedOldestFirstThoughClientsRetryElsewhere) {
   EXPECT_LE(most_passing, 256);
 }
 
-INSTANTIATE_TEST_SUITE_P(WithAndWithoutDoors, ColdFlood, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(WithAndWithoutGateways, ColdFlood, testing::Bool());
 
 class ColdLongTag : public Story {
  protected:

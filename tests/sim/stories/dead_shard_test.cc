@@ -29,8 +29,8 @@ class DeadShard : public Story {
 
   // The shard dies before it hears what became of its links.
   Answer append_and_kill(const Append& linked) {
-    const size_t deaf =
-        cluster.drop({.types = {wire::HintsDown::kType, storage::TellFate::kType}, .to = replicas_of(kDead)});
+    const size_t deaf = cluster.drop(
+        {.types = {wire::HintsDown::kType, storage::TellOutcome::kType}, .to = replicas_of(kDead)});
     Answer answer = engine(0).insist(linked);
     EXPECT_TRUE(answer.ok()) << answer;
     cluster.run_for(300ms);
@@ -52,7 +52,7 @@ class DeadShard : public Story {
     EXPECT_EQ(again.seq, seq);
   }
 
-  double kept_fates() {
+  double kept_outcomes() {
     double kept = 0;
     for (const Host* host : replicas_of(0)) kept += host->metric("storage_kept_fates");
     return kept;
@@ -62,11 +62,11 @@ class DeadShard : public Story {
 TEST_F(DeadShard, ItsOpenLinkLearnsTheNumberOfADeletedRecord) {
   const SeqNum linked = link_and_kill();
   expect_to_free_space(0);
-  EXPECT_EQ(kept_fates(), 3);
+  EXPECT_EQ(kept_outcomes(), 3);
   revive();
   expect_last(other_tag, linked);
   cluster.run_for(1s);
-  EXPECT_EQ(kept_fates(), 0);
+  EXPECT_EQ(kept_outcomes(), 0);
 }
 
 TEST_F(DeadShard, SoDoesEachLinkOfABatch) {
@@ -78,7 +78,7 @@ TEST_F(DeadShard, SoDoesEachLinkOfABatch) {
   append_and_kill(batch);
   const SeqNum first = cluster.state().tail() - 4;
   expect_to_free_space(0);
-  EXPECT_EQ(kept_fates(), 3);
+  EXPECT_EQ(kept_outcomes(), 3);
   revive();
   for (const int i : {0, 2, 4}) expect_last(batch.records[i].also[0], first + i);
 }
@@ -109,15 +109,15 @@ TEST_F(DeadShard, TheNumberOutlastsPowerCutsAndEveryReplicaOfTheHome) {
 
 TEST_F(DeadShard, ALaggingReplicaTakesTheNumberFromItsLogOnceTheHomeHasDroppedIt) {
   Host& lagging = cluster.followers(kDead).front()->host();
-  const size_t deaf =
-      cluster.drop({.types = {wire::HintsDown::kType, storage::TellFate::kType}, .to = replicas_of(kDead)});
+  const size_t deaf = cluster.drop(
+      {.types = {wire::HintsDown::kType, storage::TellOutcome::kType}, .to = replicas_of(kDead)});
   const SeqNum linked = append(tag, "linked", {.also = {other_tag}});
   cluster.run_for(100ms);
   const size_t behind = cluster.drop({.types = kEntries, .to = {&lagging}});
-  const size_t uninformed = cluster.drop({.types = {storage::TellFate::kType}, .to = {&lagging}});
+  const size_t uninformed = cluster.drop({.types = {storage::TellOutcome::kType}, .to = {&lagging}});
   network().remove_filter(deaf);
   cluster.run_for(2s);
-  ASSERT_EQ(kept_fates(), 0);
+  ASSERT_EQ(kept_outcomes(), 0);
   network().remove_filter(uninformed);
   cluster.run_for(1s);
   EXPECT_THAT(read_from(cluster.node_at(lagging.address()), other_tag).seqs(),

@@ -6,7 +6,7 @@ namespace {
 
 class Engines : public Story {
  protected:
-  Engines() : Story({.tuning = {.recent_streaks = 32}}) {}
+  Engines() : Story({.tuning = {.recent_seq_ranges = 32}}) {}
 
   double metric(size_t index, Bytes name) { return engine(index).host().metric(name); }
   std::vector<Host*> host_of(size_t index) { return {&engine(index).host()}; }
@@ -186,7 +186,7 @@ TEST_F(Engines, AnAppendIsNoDuplicateOfItselfThoughItsRunIsGone) {
   cluster.run_for(3ms);
   network().remove_filter(filter);
   const size_t no_retries = cluster.drop({.types = {wire::ShardAppend::kType}, .from = host_of(1)});
-  while (shard(0).streak_of(Ordinal(0)) != nullptr && !HasFailure()) append_many(tag, 1);
+  while (shard(0).seq_range_of(Ordinal(0)) != nullptr && !HasFailure()) append_many(tag, 1);
   cluster.run_for(1ms);
   network().remove_filter(no_retries);
   network().release_held();

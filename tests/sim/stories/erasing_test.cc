@@ -346,7 +346,7 @@ TEST_P(ErasingMany, AnOldCopyOfADiskBringsNothingBack) {
   const Folder old = node.disk().backup();
   erase_and_wait();
   for (int i = 0; i < 3; ++i) engine(0).erase_and_wait({cluster.tag_on(0, text("another", i)), kept});
-  ASSERT_EQ(cluster.state().erasures().forgotten() > 0, GetParam());
+  ASSERT_EQ(cluster.state().erasures().compacted() > 0, GetParam());
 
   node.crash();
   node.disk().restore(old);

@@ -38,11 +38,11 @@ class FaultyPeer : public Story {
   Host& peer = cluster.world().add_host("faulty", address_of(Role::kStorage, "faulty"));
 };
 
-TEST_F(FaultyPeer, ANumberingThatEndsInsideAStreakHaltsTheNextPrimary) {
+TEST_F(FaultyPeer, ANumberingThatEndsInsideASeqRangeHaltsTheNextPrimary) {
   const Answer appended = engine(0).await(engine(0).start(Append{tag, {{"one"}, {"two"}}}));
   ASSERT_TRUE(appended.ok());
   Buffer packed;
-  const auto half = storage::pack_streaks({{Ordinal(0), 1, appended.seq, 0}}, {}, packed);
+  const auto half = storage::pack_seq_ranges({{Ordinal(0), 1, appended.seq, 0}}, {}, packed);
   replicate_and_fail_over(
       {{.kind = EntryKind::kNumbering, .numbering = half.value_or(storage::Numbering())}});
   engine(0).start(append_of(tag, "three"));
@@ -64,7 +64,7 @@ TEST_F(FaultyPeer, AHoldOnAnotherTagsRecordHaltsTheReplicaThatListsIt) {
 }
 
 TEST_F(FaultyPeer, AnOutcomeThatComesBeforeItsLinkIsDropped) {
-  replicate({{.kind = EntryKind::kOutcome, .outcome = {.link = Offset(1)}}});
+  replicate({{.kind = EntryKind::kOutcome, .outcome_entry = {.link = Offset(1)}}});
   cluster.run_for(100ms);
   EXPECT_EQ(shard(0).ordered.length, Offset());
 }

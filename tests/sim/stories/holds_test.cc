@@ -336,7 +336,7 @@ TEST_F(HoldingBehindALink, AForgettingAfterTheLinksRecordDoesNot) {
 
 TEST_F(Holding, AHoldDoesNotTakeATagForForgottenWhileItsKeptRecordIsAnOpenLink) {
   const SeqNum trimmed = append(tag, "trimmed");
-  const size_t no_hints = cluster.drop({.types = {wire::HintsDown::kType, storage::TellFate::kType}});
+  const size_t no_hints = cluster.drop({.types = {wire::HintsDown::kType, storage::TellOutcome::kType}});
   append(other_tag, "kept", {.also = {tag}});
   trim(trimmed + 1, true);
   const Pending holding = engine(0).start(append_of(tag, "hold", {.hold = kHold}));

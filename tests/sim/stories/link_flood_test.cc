@@ -74,7 +74,7 @@ TEST_F(LinkFlood, LostHintsBringNoLastingStormOfQuestions) {
 TEST_F(LinkFlood, ALeaderThatRebootsAndLeadsAgainSendsHintsAtOnce) {
   size_t questions = 0;
   network().add_filter([&](const Host&, const Host&, const Message& message) {
-    questions += message.type == storage::AskFate::kType ? 1 : 0;
+    questions += message.type == storage::AskOutcome::kType ? 1 : 0;
     return Treatment::kDeliver;
   });
   for (int i = 0; i < 20; ++i) {

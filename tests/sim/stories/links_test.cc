@@ -105,7 +105,7 @@ TEST_F(Links, OneThatReachesANewPrimaryTooEarlyIsSoonSentAgain) {
 TEST_F(Links, HintsThatComeJustAfterTheirCutCauseNoQuestions) {
   size_t questions = 0;
   network().add_filter([&](const Host&, const Host&, const Message& message) {
-    questions += message.type == storage::AskFate::kType ? 1 : 0;
+    questions += message.type == storage::AskOutcome::kType ? 1 : 0;
     return message.type == wire::HintsDown::kType ? Treatment::kHold : Treatment::kDeliver;
   });
   const SeqNum seq = append(tag, "charge", {.also = {other_tag}});
@@ -128,7 +128,7 @@ TEST_F(Links, ALinkOfAnEarlierAttemptDoesNotShareTheRetrysRecord) {
 
 TEST_F(Links, ALinkDoesNotTakeAnotherAttemptsRecordWithItsId) {
   lose_hints();
-  const size_t no_news = cluster.drop({.types = {storage::AskFate::kType}});
+  const size_t no_news = cluster.drop({.types = {storage::AskOutcome::kType}});
   append(tag, "first");
   start_with_open_link("charge");
   append(tag, "unhinted");
@@ -147,8 +147,8 @@ TEST_F(Links, AFollowerThatLacksTheRecordDoesNotSayItWasGivenUp) {
   const size_t no_copies = cluster.drop({.types = kEntries, .to = unaware.loops});
   const size_t only_it_answers =
       network().add_filter([&](const Host& from, const Host&, const Message& message) {
-        return message.type == storage::TellFate::kType && &from != &unaware.host() ? Treatment::kDrop
-                                                                                    : Treatment::kDeliver;
+        return message.type == storage::TellOutcome::kType && &from != &unaware.host() ? Treatment::kDrop
+                                                                                       : Treatment::kDeliver;
       });
   const SeqNum seq = append(tag, "charge", {.also = {other_tag}});
   fail_over(0);
@@ -319,7 +319,7 @@ TEST_F(Links, ALinkOutlivesATrimThatSparesItsRecord) {
 
 TEST_F(Links, ALinkLearnsOfARecordThatWasTrimmedMeanwhile) {
   lose_hints();
-  const size_t no_news = cluster.drop({.types = {storage::TellFate::kType}});
+  const size_t no_news = cluster.drop({.types = {storage::TellOutcome::kType}});
   const SeqNum seq = append(tag, "charge", {.also = {other_tag}});
   trim(append_many(tag, 200, 2000).back() + 1);
   cluster.run_for(1s);

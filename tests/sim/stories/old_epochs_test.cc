@@ -10,7 +10,7 @@ class OldEpochs : public Story {
 
   // Fails over, with a record in each epoch, until the present epoch is forgotten.
   void outlive_this_epoch() {
-    for (const Epoch epoch = shard(0).epoch; !shard(0).has_forgotten(epoch);) {
+    for (const Epoch epoch = shard(0).epoch; !shard(0).has_compacted(epoch);) {
       seqs.push_back(append_many(tag, 1).front());
       fail_over(0);
       ASSERT_LT(shard(0).epoch, epoch + 20);

@@ -51,7 +51,7 @@ TEST_F(Racks, AnEngineUsesItsOwnRacksRelayAndReturnsSoonAfterAHiccup) {
   EXPECT_LT(load.finish(), 250ms);
 }
 
-TEST_F(Racks, JitterMovesNoRequestOffItsDoor) {
+TEST_F(Racks, JitterMovesNoRequestOffItsGateway) {
   std::set<std::pair<const Host*, const Host*>> pairs;
   network().add_filter([&](const Host& from, const Host& to, const Message& message) {
     if (message.type == wire::Fetch::kType && role_of(from.address()) == Role::kRelay)

@@ -1,6 +1,6 @@
 // Folders are copied back from a backup, and the log gives its numbers out again. That breaks the promises on
 // purpose, so these stories do without the history's checker.
-#include "common/wire/mark.h"
+#include "common/wire/watermark.h"
 #include "sim/stories/story.h"
 
 namespace metalog::sim {
@@ -51,7 +51,7 @@ class Restores : public testing::Test {
 
   wire::Resume mark_now() {
     const SeqNum tail = cluster.engine(0).insist(Read{.limit = 0}).upto;
-    return {.life = cluster.state().lives().current(), .seq = tail};
+    return {.incarnation = cluster.state().incarnations().current(), .seq = tail};
   }
 
   // Connects to engine 0 with this mark, and reads until the answer is final.
@@ -65,7 +65,7 @@ class Restores : public testing::Test {
       const auto refusal = message.as<wire::Error>();
       if (refusal && refusal->retry) return client.send(engine, read);
       if (refusal) error = refusal->code;
-      answered |= message.type != wire::Life::kType;
+      answered |= message.type != wire::Incarnation::kType;
     };
     client.send(engine, mark);
     client.send(engine, read);
@@ -100,23 +100,24 @@ TEST_F(Restores, OfARunningClustersCopyAreNoticedToo) {
   back_up(false);
   append("lost", 1);
   const wire::Resume late = mark_now();
-  ASSERT_EQ(late.life, early.life);
+  ASSERT_EQ(late.incarnation, early.incarnation);
   restore();
-  // The engine is still in the old life when this client comes.
+  // The engine is still in the old incarnation when this client comes.
   EXPECT_EQ(resume(late), ErrorCode::kRestored);
   append("new", 20);
   EXPECT_EQ(resume(late), ErrorCode::kRestored);
   EXPECT_EQ(resume(early), std::nullopt);
 }
 
-TEST_F(Restores, AnEngineThatIsALifeBehindDoesNotCallARestartOne) {
+TEST_F(Restores, AnEngineThatIsAIncarnationBehindDoesNotCallARestartOne) {
   cluster.engine(0).host().pause();
   const size_t deaf = cluster.drop({.types = {wire::Update::kType}, .to = {&cluster.engine(0).host()}});
   for (const Node* node : cluster.nodes(Role::kSequencer)) node->restart();
   append("more", 1, 1);
   cluster.engine(0).host().resume();
   cluster.world().scheduler().after(200ms, [&] { cluster.network().remove_filter(deaf); });
-  EXPECT_EQ(resume({.life = cluster.state().lives().current(), .seq = SeqNum(4)}), std::nullopt);
+  EXPECT_EQ(resume({.incarnation = cluster.state().incarnations().current(), .seq = SeqNum(4)}),
+            std::nullopt);
 }
 
 TEST_F(Restores, AnEngineThatOutlivesOneHaltsHoweverFarTheLogHasGrown) {
@@ -140,7 +141,7 @@ TEST_F(Restores, AnEngineThatOutlivesOneHaltsHoweverFarTheLogHasGrown) {
   }
 }
 
-TEST_F(Restores, AnEngineThatReachesOnlyStorageGetsNoAnswerFromTheNewLife) {
+TEST_F(Restores, AnEngineThatReachesOnlyStorageGetsNoAnswerFromTheNewIncarnation) {
   back_up();
   append("lost", 5);
   cluster.run_for(200ms);
@@ -178,7 +179,8 @@ TEST_F(RestoresWithRelays, RelaysThatOutliveOneHaltAndMisleadNoOne) {
   for (const Host* host : hosts_with_disks()) EXPECT_EQ(host->halt_reason(), std::nullopt);
 }
 
-// It wakes to the questions of nodes that have the new life, and answers before it hears from a sequencer.
+// It wakes to the questions of nodes that have the new incarnation, and answers before it hears from a
+// sequencer.
 TEST_F(RestoresWithRelays, ARelayThatSleptThroughOneHaltsNoOtherNode) {
   back_up();
   for (const size_t grown : {1, 50}) {
@@ -219,7 +221,7 @@ TEST_F(RestoresWithRelays, AnEngineThatOutlivesOneHaltsThoughItHearsOnlyRelays) 
   EXPECT_THAT(survivor.halt_reason(), Optional(HasSubstr("restored")));
 }
 
-TEST_F(RestoresWithRelays, AnEngineThatHearsOnlyRelaysFollowsThemIntoANewLife) {
+TEST_F(RestoresWithRelays, AnEngineThatHearsOnlyRelaysFollowsThemIntoANewIncarnation) {
   cluster.network().partition({&cluster.engine(1).host()}, cluster.hosts(Role::kSequencer));
   for (const Node* node : cluster.nodes(Role::kSequencer)) node->restart();
   append("more", 1);

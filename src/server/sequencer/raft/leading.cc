@@ -28,7 +28,7 @@ void Raft::take_office(const std::vector<entry::Boot>& elected_by_all) {
     propose(setup_.founding());
   } else if (!elected_by_all.empty()) {
     // Every restore ends in an election by all. This goes first, so that no voter's log lacks it.
-    propose(entry::NewLife{LifeId{env_.random.next() | 1}});
+    propose(entry::NewIncarnation{IncarnationId{env_.random.next() | 1}});
   }
   office_->first = propose(entry::TermStart{elected_by_all});
   env_.log(Severity::kInfo,

@@ -119,7 +119,7 @@ void Log::install(State state) {
 void Log::forget_writes_after(MetaIndex index) {
   written_.last = std::min(written_.last, index);
   durable_.last = std::min(durable_.last, index);
-  for (Mark& mark : in_flight_) mark.last = std::min(mark.last, index);
+  for (Point& point : in_flight_) point.last = std::min(point.last, index);
 }
 
 void Log::drop_old_entries() {

@@ -56,7 +56,7 @@ class Log {
   void flush();
 
  private:
-  struct Mark {
+  struct Point {
     Term term;
     MetaIndex last;
   };
@@ -76,9 +76,9 @@ class Log {
   std::deque<std::string> entries_;
   size_t entry_bytes_ = 0;
 
-  Mark written_;
-  std::deque<Mark> in_flight_;
-  Mark durable_;
+  Point written_;
+  std::deque<Point> in_flight_;
+  Point durable_;
   MetaIndex checkpoint_;
 };
 

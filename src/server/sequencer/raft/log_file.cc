@@ -14,7 +14,7 @@ constexpr uint32_t kOldestVersion = 1;  // Older ones only lack some kinds of en
 constexpr size_t kMaxWritesInFlight = 4;
 
 // On disk a u64 checksum of it comes first, and zeros follow up to the next block.
-struct Frame {
+struct Chunk {
   uint32_t magic = kMagic;
   uint32_t version = kVersion;
   ClusterId cluster{};
@@ -24,7 +24,7 @@ struct Frame {
 };
 
 size_t whole_blocks(size_t bytes) { return (bytes + kBlockBytes - 1) / kBlockBytes * kBlockBytes; }
-size_t stored_size(const Frame& frame) { return whole_blocks(sizeof(uint64_t) + encoded_size(frame)); }
+size_t stored_size(const Chunk& chunk) { return whole_blocks(sizeof(uint64_t) + encoded_size(chunk)); }
 
 std::span<char> allocate_zeros(BlockMemory& memory, size_t size_bytes) {
   memory = allocate_block_memory(whole_blocks(size_bytes));
@@ -32,14 +32,14 @@ std::span<char> allocate_zeros(BlockMemory& memory, size_t size_bytes) {
   return {memory.get(), size_bytes};
 }
 
-std::optional<Frame> take_frame(Bytes& in) {
+std::optional<Chunk> take_chunk(Bytes& in) {
   Bytes rest = in;
   uint64_t checksum = 0;
-  Frame frame;
-  if (!take(rest, checksum) || !take(rest, frame)) return std::nullopt;
-  if (checksum != hash64(in.substr(sizeof checksum, encoded_size(frame)))) return std::nullopt;
-  in.remove_prefix(std::min(in.size(), stored_size(frame)));
-  return frame;
+  Chunk chunk;
+  if (!take(rest, checksum) || !take(rest, chunk)) return std::nullopt;
+  if (checksum != hash64(in.substr(sizeof checksum, encoded_size(chunk)))) return std::nullopt;
+  in.remove_prefix(std::min(in.size(), stored_size(chunk)));
+  return chunk;
 }
 
 struct Content {
@@ -53,15 +53,15 @@ Result<Content> read_content(File& file, uint64_t size_bytes, ClusterId cluster)
   const std::span<char> blocks = allocate_zeros(memory, size_bytes);
   if (blocks.empty() || !file.read(0, blocks)) return Content{};
   Bytes rest(blocks.data(), blocks.size());
-  const std::optional<Frame> first = take_frame(rest);
+  const std::optional<Chunk> first = take_chunk(rest);
   if (!first) return Content{};
   const uint32_t readable = std::clamp(first->version, kOldestVersion, kVersion);
   const Status own = check_format({first->magic, first->version, first->cluster}, {kMagic, readable, cluster},
                                   "the metalog on this disk");
   if (!own) return own.failure();
   Content content{.generation = first->generation};
-  for (auto frame = first; frame && frame->nonce == first->nonce; frame = take_frame(rest)) {
-    content.bodies.emplace_back(frame->body);
+  for (auto chunk = first; chunk && chunk->nonce == first->nonce; chunk = take_chunk(rest)) {
+    content.bodies.emplace_back(chunk->body);
   }
   return content;
 }
@@ -121,11 +121,11 @@ void LogFile::write(Bytes body, bool checkpoint) {
     offset_ = 0;
     limit_ = std::max(file_bytes_, 4 * body.size());
   }
-  const Frame frame{.cluster = env_.cluster, .generation = generation_, .nonce = nonce_, .body = body};
+  const Chunk chunk{.cluster = env_.cluster, .generation = generation_, .nonce = nonce_, .body = body};
   Write& write = writes_.emplace_back(Write{.checkpoint = checkpoint});
-  const std::span<char> blocks = allocate_zeros(write.memory, stored_size(frame));
+  const std::span<char> blocks = allocate_zeros(write.memory, stored_size(chunk));
   char* const content = blocks.data() + sizeof(uint64_t);
-  const char* const end = encode_at(content, frame);
+  const char* const end = encode_at(content, chunk);
   store(blocks.data(), hash64(Bytes(content, end - content)));
   files_[current_]->start_durable_write(offset_, {blocks.data(), blocks.size()},
                                         [this, &write](const Status& status) { finish(write, status); });

@@ -1,5 +1,5 @@
 // A sequencer's disk: two files, written beforehand and used in turn. Each begins with a checkpoint, which
-// replaces all that came before it, and goes on with frames. docs/protocol/sequencers.md has the layout.
+// replaces all that came before it, and goes on with chunks. docs/protocol/sequencers.md has the layout.
 #pragma once
 
 #include <array>
@@ -15,7 +15,7 @@ class LogFile {
   // `on_durable` runs once for each write, in their order. A write that fails reboots the node.
   LogFile(Env& env, size_t file_bytes, std::function<void()> on_durable);
 
-  // Blocking, and called first. Returns the newest sound checkpoint and the sound frames that follow it,
+  // Blocking, and called first. Returns the newest sound checkpoint and the sound chunks that follow it,
   // all durable. Fails with EPROTO if the files are of another cluster or version.
   Result<std::vector<std::string>> recover();
 

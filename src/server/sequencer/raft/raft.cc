@@ -67,7 +67,7 @@ wire::FenceReply Raft::fence(const wire::FenceRequest& request, bool may_lead) c
   CHECK(voter_ && log_.committed().term() == log_.term());
   reply.standing = wire::Standing::kLeader;
   reply.commit = log_.commit();
-  reply.life = log_.committed().lives().current();
+  reply.incarnation = log_.committed().incarnations().current();
   reply.sequencers.reserve(sequencers_.size());
   for (const Address sequencer : sequencers_) {
     const BootId admitted = log_.committed().boot_of(sequencer);

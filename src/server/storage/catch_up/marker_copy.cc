@@ -10,8 +10,9 @@ constexpr Duration kPatience = 1s;
 
 // The index must remember that it lacks the peer's trimmed IDs and forgotten markers. It may drop no marker
 // until it has the log too, so the forgetting is one that never happens.
-void finish_copied_markers(Index& index, ShardId shard, SeqNum carried, const Trims& lacking) {
-  index.reclaim(shard, {.before = carried, .forgettings = {{SeqNum::max(), lacking.forgotten_before()}}});
+void finish_copied_markers(Index& index, ShardId shard, SeqNum copied_forward, const Trims& lacking) {
+  index.reclaim(shard,
+                {.before = copied_forward, .forgettings = {{SeqNum::max(), lacking.forgotten_before()}}});
 }
 
 void MarkerCopy::on_page(Address from, const PulledMarkers& page) {
@@ -30,15 +31,15 @@ void MarkerCopy::on_page(Address from, const PulledHeld& page) {
   if (from != source_ || page.base != base_.extent.length || cursor_ || has_held_) return;
   // The file and the log lack what the peer's trims have taken.
   const HoldPoints& points = page.holds.points;
-  if (std::max(points.decided, points.carried) > context_.state().trims().before) return;
+  if (std::max(points.decided, points.copied_forward) > context_.state().trims().before) return;
   // If the peer has rewritten its file meanwhile, this copy runs out of patience.
   HeldFile& file = holds_.file();
   std::string redacted;
   if (page.from != file.end() ||
-      !file.add_frames(context_.redactor().clean_frames(page.frames, page.from, redacted)))
+      !file.add_chunks(context_.redactor().clean_chunks(page.chunks, page.from, redacted)))
     return;
   source_holds_ = page.holds;
-  fates_ = page.fates;
+  outcomes_ = page.outcomes;
   has_held_ = page.is_last();
   heard_at_ = ask_at_ = context_.env.now;
 }
@@ -55,7 +56,8 @@ MarkerCopy::Stage MarkerCopy::poll() {
   if (!file.poll(context_.log.reserve_bytes() / 2)) return Stage::kFailed;
   if (has_held_) {
     if (!file.flushed()) return Stage::kRunning;
-    finish_copied_markers(context_.index, shard_, source_holds_.points.carried, context_.state().trims());
+    finish_copied_markers(context_.index, shard_, source_holds_.points.copied_forward,
+                          context_.state().trims());
     return Stage::kDone;
   }
   if (file.congested()) heard_at_ = context_.env.now;

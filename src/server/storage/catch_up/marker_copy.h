@@ -8,14 +8,14 @@
 namespace metalog::storage {
 
 // Call it once the index has a shard's copied markers. `lacking` is at least what their source had reclaimed,
-// and the markers lie below `carried`.
-void finish_copied_markers(Index& index, ShardId shard, SeqNum carried, const Trims& lacking);
+// and the markers lie below `copied_forward`.
+void finish_copied_markers(Index& index, ShardId shard, SeqNum copied_forward, const Trims& lacking);
 
 class MarkerCopy {
  public:
   enum class Stage { kRunning, kDone, kFailed };
 
-  MarkerCopy(Context& context, ShardId shard, Address source, const Landmark& base, Holds& holds)
+  MarkerCopy(Context& context, ShardId shard, Address source, const TruncationPoint& base, Holds& holds)
       : context_(context),
         shard_(shard),
         source_(source),
@@ -23,22 +23,22 @@ class MarkerCopy {
         holds_(holds),
         heard_at_(context.env.now) {}
 
-  const Landmark& base() const { return base_; }
+  const TruncationPoint& base() const { return base_; }
   void on_page(Address from, const PulledMarkers& page);
   void on_page(Address from, const PulledHeld& page);
   Stage poll();
   // Once it is done.
   SavedHolds holds() const;
-  const SavedFates& fates() const { return fates_; }
+  const SavedOutcomes& outcomes() const { return outcomes_; }
 
  private:
   Context& context_;
   const ShardId shard_;
   const Address source_;
-  const Landmark base_;
+  const TruncationPoint base_;
   Holds& holds_;  // They begin empty.
   SavedHolds source_holds_;
-  SavedFates fates_;
+  SavedOutcomes outcomes_;
   bool has_held_ = false;
   std::optional<TagKey> cursor_ = TagKey{};
   Time heard_at_;

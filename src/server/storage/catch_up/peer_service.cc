@@ -23,20 +23,20 @@ void PeerService::poll(const Primary* primary) {
 }
 
 bool PeerService::serve(Address from, const Pull& pull) {
-  Pulled pulled{pull.shard, pull.from, ledger_.settled().length};
-  if (!ledger_.holds().any()) pulled.unheld_before = ledger_.holds().carried();
+  Pulled pulled{pull.shard, pull.from, replica_log_.settled().length};
+  if (!replica_log_.holds().any()) pulled.unheld_before = replica_log_.holds().copied_forward();
   pulled.erasures = context_.state().erasures().count();
   Offset next = pull.from;
   if (next < context_.log.span(pull.shard).begin) {
     // The asker would give up its own held records for a copy that can't be finished.
-    if (next < reclaimer_.base().extent.length && !ledger_.holds().file().damaged())
+    if (next < reclaimer_.base().extent.length && !replica_log_.holds().file().damaged())
       pulled.base = reclaimer_.base();
     context_.send(from, pulled);
     return true;
   }
   const size_t limit_bytes = std::min<size_t>(pull.limit_bytes, kMaxPullBytes);
   std::deque<std::string> redacted;
-  for (size_t size_bytes = 0; next < ledger_.end().length && size_bytes <= limit_bytes;) {
+  for (size_t size_bytes = 0; next < replica_log_.end().length && size_bytes <= limit_bytes;) {
     Batch batch;
     uint64_t position = 0;
     const Lookup lookup = context_.log.read_batch(pull.shard, next, batch, position);
@@ -49,30 +49,31 @@ bool PeerService::serve(Address from, const Pull& pull) {
     size_bytes += batch.entries.size();
     next = batch.end();
   }
-  pulled.more = next < ledger_.end().length;
+  pulled.more = next < replica_log_.end().length;
   context_.send(from, pulled);
   return true;
 }
 
 // The markers must cover all that lies below the asker's base, and the log all that lies above it.
 bool PeerService::keep_base(Offset base) {
-  if (base > reclaimer_.base().extent.length || base < context_.log.span(ledger_.shard()).begin) return false;
+  if (base > reclaimer_.base().extent.length || base < context_.log.span(replica_log_.shard()).begin)
+    return false;
   reclaimer_.hold();
   return true;
 }
 
 bool PeerService::serve(Address from, const PullHeld& pull) {
   if (!keep_base(pull.base)) return true;
-  HeldFile& file = ledger_.holds().file();
-  // A restart cuts the file back to its checkpoint, and other frames follow. So it has another name in each
+  HeldFile& file = replica_log_.holds().file();
+  // A restart cuts the file back to its checkpoint, and other chunks follow. So it has another name in each
   // boot.
-  SavedHolds holds = ledger_.holds().save();
+  SavedHolds holds = replica_log_.holds().save();
   holds.file.number ^= static_cast<uint64_t>(context_.env.boot);
   const bool same_file = pull.file == holds.file.number && pull.from <= file.info().size_bytes;
   PulledHeld page{pull.shard, pull.base, holds, same_file ? pull.from : 0};
-  const Lookup lookup = file.read_frames(page.from, page.frames);
+  const Lookup lookup = file.read_chunks(page.from, page.chunks);
   if (lookup == Lookup::kReady) {
-    if (page.is_last()) page.fates = ledger_.fates().below(reclaimer_.base());
+    if (page.is_last()) page.outcomes = replica_log_.outcomes().below(reclaimer_.base());
     context_.send(from, page);
   }
   return lookup != Lookup::kWait;
@@ -80,7 +81,7 @@ bool PeerService::serve(Address from, const PullHeld& pull) {
 
 bool PeerService::serve(Address from, const PullMarkers& pull) {
   if (!keep_base(pull.base)) return true;
-  PulledMarkers page{pull.shard, pull.base, pull.cursor, ledger_.holds().carried(), pull.cursor};
+  PulledMarkers page{pull.shard, pull.base, pull.cursor, replica_log_.holds().copied_forward(), pull.cursor};
   const Lookup lookup = context_.index.markers(pull.shard, page.before, page.next, page.markers);
   if (lookup == Lookup::kReady) context_.send(from, page);
   return lookup != Lookup::kWait;
@@ -110,51 +111,53 @@ bool PeerService::serve(Address from, const PullCopy& pull) {
   return lookup != Lookup::kWait;
 }
 
-bool PeerService::serve(Address from, const AskFate& ask) {
-  const KeptFates& fates = ledger_.fates();
-  TellFate told{.shard = ask.shard,
-                .link = ask.link,
-                .attempt = ask.attempt,
-                .fate = fates.find(ask.shard, ask.attempt),
-                .not_through = ledger_.through(),
-                .searched = ledger_.settled().length,
-                .dropped = fates.dropped()};
-  if (!told.fate && fates.lacks_some()) {
-    if (const Lookup lookup = find_in_log(ask, told.fate); lookup != Lookup::kReady)
+bool PeerService::serve(Address from, const AskOutcome& ask) {
+  const KeptOutcomes& outcomes = replica_log_.outcomes();
+  TellOutcome told{.shard = ask.shard,
+                   .link = ask.link,
+                   .attempt = ask.attempt,
+                   .outcome = outcomes.find(ask.shard, ask.attempt),
+                   .not_through = replica_log_.through(),
+                   .searched = replica_log_.settled().length,
+                   .dropped = outcomes.dropped()};
+  if (!told.outcome && outcomes.lacks_some()) {
+    if (const Lookup lookup = find_in_log(ask, told.outcome); lookup != Lookup::kReady)
       return lookup == Lookup::kDamaged;
   }
-  if (!told.fate && has_given_up(ask)) told.fate = Fate{};
+  if (!told.outcome && has_given_up(ask)) told.outcome = Outcome{};
   context_.send(from, told);
   return true;
 }
 
-Lookup PeerService::find_in_log(const AskFate& ask, std::optional<Fate>& fate) {
+Lookup PeerService::find_in_log(const AskOutcome& ask, std::optional<Outcome>& outcome) {
   std::optional<Identified> found;
   const auto is_attempt = [&](const Entry& entry) {
     return entry.kind == EntryKind::kLinkedRecord && entry.link.attempt == ask.attempt;
   };
   const Lookup lookup =
-      history_.identify(ask.home_tag, ask.id_hash, ledger_.holds().carried(), is_attempt, found);
-  if (found) fate = {found->posting.seq, found->posting.time_ms};
+      history_.identify(ask.home_tag, ask.id_hash, replica_log_.holds().copied_forward(), is_attempt, found);
+  if (found) outcome = {found->posting.seq, found->posting.time_ms};
   return lookup;
 }
 
 // A record is ordered after its links, so this replica has had the links of all records up to `through`.
 bool PeerService::serve(Address from, const AskClosed& ask) {
-  const SeqNum through = std::min(ledger_.through(), ledger_.links().closed_through(ask.home));
-  const SeqNum of_all = std::min(through, ledger_.links().closed_through());
+  const SeqNum through = std::min(replica_log_.through(), replica_log_.links().closed_through(ask.home));
+  const SeqNum of_all = std::min(through, replica_log_.links().closed_through());
   context_.send(from, TellClosed{ask.home, ask.shard, through, of_all, context_.state().index()});
   return true;
 }
 
 // Given that no settled record is the attempt's. Only its own primary knows, until its epoch has ended.
-bool PeerService::has_given_up(const AskFate& ask) const {
-  const ShardState& shard = ledger_.ordering();
-  if (ledger_.settled().length >= std::max(shard.end_of(ask.attempt.epoch), shard.known_from())) return true;
+bool PeerService::has_given_up(const AskOutcome& ask) const {
+  const ShardState& shard = replica_log_.ordering();
+  if (replica_log_.settled().length >= std::max(shard.end_of(ask.attempt.epoch), shard.known_from()))
+    return true;
   if (primary_ == nullptr || primary_->epoch() != ask.attempt.epoch || primary_->is_trying(ask.attempt))
     return false;
   bool maybe_held = false;
-  ledger_.mentions().for_each_with_id(ask.home_tag, ask.id_hash, [&](const Mention&) { maybe_held = true; });
+  replica_log_.pending_postings().for_each_with_id(ask.home_tag, ask.id_hash,
+                                                   [&](const PendingPosting&) { maybe_held = true; });
   return !maybe_held;
 }
 

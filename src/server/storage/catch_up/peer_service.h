@@ -1,5 +1,5 @@
-// Answers what other storage loops ask of a replica: batches, markers, held records, and the fate of a link's
-// record.
+// Answers what other storage loops ask of a replica: batches, markers, held records, and the outcome of a
+// link's record.
 #pragma once
 
 #include <variant>
@@ -11,10 +11,10 @@ namespace metalog::storage {
 
 class PeerService {
  public:
-  using Request = std::variant<Pull, PullMarkers, PullHeld, PullCopy, AskFate, AskClosed>;
+  using Request = std::variant<Pull, PullMarkers, PullHeld, PullCopy, AskOutcome, AskClosed>;
 
-  PeerService(Context& context, const Ledger& ledger, Reclaimer& reclaimer)
-      : context_(context), ledger_(ledger), reclaimer_(reclaimer), history_(context, ledger) {}
+  PeerService(Context& context, const ReplicaLog& replica_log, Reclaimer& reclaimer)
+      : context_(context), replica_log_(replica_log), reclaimer_(reclaimer), history_(context, replica_log) {}
 
   void add(Address from, const Request& request);
   // Call it when the primary, if this replica is one, has no staged entries.
@@ -33,15 +33,15 @@ class PeerService {
   bool serve(Address from, const PullMarkers& pull);
   bool serve(Address from, const PullHeld& pull);
   bool serve(Address from, const PullCopy& pull);
-  bool serve(Address from, const AskFate& ask);
+  bool serve(Address from, const AskOutcome& ask);
   bool serve(Address from, const AskClosed& ask);
-  Lookup find_in_log(const AskFate& ask, std::optional<Fate>& fate);
-  bool has_given_up(const AskFate& ask) const;
+  Lookup find_in_log(const AskOutcome& ask, std::optional<Outcome>& outcome);
+  bool has_given_up(const AskOutcome& ask) const;
   // Whether this replica can serve a copy that begins at `base`. If so, it stays able to for a while.
   bool keep_base(Offset base);
 
   Context& context_;
-  const Ledger& ledger_;
+  const ReplicaLog& replica_log_;
   Reclaimer& reclaimer_;
   TagHistory history_;
   const Primary* primary_ = nullptr;

@@ -35,7 +35,7 @@ Address next_peer(const Context& context, ShardId shard, Address previous) {
 
 bool Puller::must_pause() const {
   return context_.log.congested() || context_.index.congested() ||
-         ledger_.end().length > ledger_.ordering().ordered.length + kMaxUnorderedEntries;
+         replica_log_.end().length > replica_log_.ordering().ordered.length + kMaxUnorderedEntries;
 }
 
 // A full disk still takes outcomes and numbers: a trim needs them.
@@ -49,45 +49,45 @@ void Puller::on_replicate(const Batch& batch) {
     announced_ = {batch.epoch, batch.end()};
   }
   // The stream is whole, however late it is. What was pulled now would only come twice.
-  if (has_room(batch) && ledger_.add_batch(batch, Offset()) && !damage()) rest();
+  if (has_room(batch) && replica_log_.add_batch(batch, Offset()) && !damage()) rest();
 }
 
-std::optional<Landmark> Puller::on_pulled(Address from, const Pulled& pulled) {
+std::optional<TruncationPoint> Puller::on_pulled(Address from, const Pulled& pulled) {
   // A late answer is as good as any, but only the awaited one decides whom to ask next.
   const bool awaited = from == source_ && asked_ == pulled.from;
   if (awaited) asked_.reset();
-  if (pulled.base && pulled.base->extent.length > ledger_.end().length) return pulled.base;
+  if (pulled.base && pulled.base->extent.length > replica_log_.end().length) return pulled.base;
   if (pulled.base) reclaimer_.adopt(*pulled.base);
   // A replica that lags can't tell what is held, and on a full disk it can't catch up before it frees space.
-  if (!ledger_.holds().any() && !ledger_.fates().lacks_some() &&
+  if (!replica_log_.holds().any() && !replica_log_.outcomes().lacks_some() &&
       pulled.unheld_before <= context_.state().trims().before)
-    ledger_.holds().skip_to(pulled.unheld_before, ledger_.settled().length);
+    replica_log_.holds().skip_to(pulled.unheld_before, replica_log_.settled().length);
 
   bool useful = false;
   // A repair restores only the bad block, so it could bring an erased record's zeros without their mark. So
   // zeros go only to a replica that knows why, since it may pass them on.
   const bool knows_erasures = pulled.erasures <= context_.state().erasures().count();
   for (const Batch& batch : pulled.batches) {
-    if (!knows_erasures || batch.shard != ledger_.shard()) break;
-    if (batch.end() > ledger_.end().length && !has_room(batch)) break;
+    if (!knows_erasures || batch.shard != replica_log_.shard()) break;
+    if (batch.end() > replica_log_.end().length && !has_room(batch)) break;
     context_.counters.pulled_bytes += batch.entries.size();
     if (batch.first == damage()) repair(batch, pulled.settled);
-    useful |= ledger_.add_batch(batch, pulled.settled);
+    useful |= replica_log_.add_batch(batch, pulled.settled);
   }
   if (!awaited) return std::nullopt;
   failures_ = useful ? 0 : failures_ + 1;
   ask_at_ = context_.env.now + (useful ? 0ms : doubled(1ms, failures_, kMaxDoublings + 2));
   if (!useful) {
-    source_ = next_peer(context_, ledger_.shard(), source_);
+    source_ = next_peer(context_, replica_log_.shard(), source_);
   } else if (!pulled.more) {
     // The last stretch must come from the primary, so that its stream goes on where the answer ends.
-    source_ = ledger_.ordering().primary;
+    source_ = replica_log_.ordering().primary;
   }
   return std::nullopt;
 }
 
 void Puller::repair(const Batch& batch, Offset vouched) {
-  if (batch.first < ledger_.end().length && ledger_.is_alive(batch, vouched)) {
+  if (batch.first < replica_log_.end().length && replica_log_.is_alive(batch, vouched)) {
     std::string redacted;
     context_.log.repair(context_.redactor().clean(batch, redacted));
     failures_ = 0;
@@ -96,15 +96,15 @@ void Puller::repair(const Batch& batch, Offset vouched) {
 
 std::optional<Offset> Puller::damage() const {
   for (const Damage& damage : context_.log.damage()) {
-    if (damage.shard == ledger_.shard() && damage.first >= reclaimer_.base().extent.length)
+    if (damage.shard == replica_log_.shard() && damage.first >= reclaimer_.base().extent.length)
       return damage.first;
   }
   return std::nullopt;
 }
 
 bool Puller::behind() {
-  const ShardState& shard = ledger_.ordering();
-  const Offset end = ledger_.end().length;
+  const ShardState& shard = replica_log_.ordering();
+  const Offset end = replica_log_.end().length;
   if (std::exchange(seen_end_, end) != end) stalled_at_ = kNever;
   if (announced_.epoch == shard.epoch && announced_.length > end) return true;
   if (end >= shard.ordered.length) return false;
@@ -130,25 +130,25 @@ void Puller::poll() {
   if (!context_.due(ask_at_)) return;
   if (asked_) {
     ++failures_;
-    source_ = next_peer(context_, ledger_.shard(), source_);
+    source_ = next_peer(context_, replica_log_.shard(), source_);
     asked_.reset();
   }
   // Damage that no peer can cure must not stop the log from growing, so the two take turns.
   if (damaged && (!lacks_end || context_.env.random.chance(0.5))) return pull(*damaged, 0);
   if (must_pause()) return context_.wake_at(context_.env.now + kNoRoomPause);
-  pull(ledger_.end().length, context_.log.full() ? 0 : kPullBytes);
+  pull(replica_log_.end().length, context_.log.full() ? 0 : kPullBytes);
 }
 
 void Puller::pull(Offset from, uint32_t limit_bytes) {
   CHECK(!asked_);  // One request is awaited at a time.
-  const ShardState& shard = ledger_.ordering();
+  const ShardState& shard = replica_log_.ordering();
   if (source_ == Address{}) {
     const bool long_way = from + kLongWayEntries < shard.ordered.length;
-    source_ = long_way ? next_peer(context_, ledger_.shard(), shard.primary) : shard.primary;
+    source_ = long_way ? next_peer(context_, replica_log_.shard(), shard.primary) : shard.primary;
   }
   if (source_ == context_.env.self || source_ == Address{})
-    source_ = next_peer(context_, ledger_.shard(), source_);
-  context_.send(source_, Pull{ledger_.shard(), from, limit_bytes});
+    source_ = next_peer(context_, replica_log_.shard(), source_);
+  context_.send(source_, Pull{replica_log_.shard(), from, limit_bytes});
   asked_ = from;
   ask_at_ = context_.env.now + doubled(kFirstTimeout, failures_ / 2, kMaxDoublings) + allowance_for(source_);
   context_.wake_at(ask_at_);

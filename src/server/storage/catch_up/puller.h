@@ -11,12 +11,12 @@ Address next_peer(const Context& context, ShardId shard, Address previous);
 
 class Puller {
  public:
-  Puller(Context& context, Ledger& ledger, Reclaimer& reclaimer)
-      : context_(context), ledger_(ledger), reclaimer_(reclaimer) {}
+  Puller(Context& context, ReplicaLog& replica_log, Reclaimer& reclaimer)
+      : context_(context), replica_log_(replica_log), reclaimer_(reclaimer) {}
 
   void on_replicate(const Batch& batch);
   // Returns the peer's base if this log ends below it, and so must start again from there.
-  std::optional<Landmark> on_pulled(Address from, const Pulled& pulled);
+  std::optional<TruncationPoint> on_pulled(Address from, const Pulled& pulled);
   void poll();
 
   // The first batch that awaits repair.
@@ -32,7 +32,7 @@ class Puller {
   void pull(Offset from, uint32_t limit_bytes);
 
   Context& context_;
-  Ledger& ledger_;
+  ReplicaLog& replica_log_;
   Reclaimer& reclaimer_;
   Claim announced_;  // The longest log that a primary has shown.
   Offset seen_end_;

@@ -15,7 +15,7 @@ class Purger {
   explicit Purger(Context& context);
 
   // Whether the disk may have data of erasures that the metalog no longer lists, and so can't be purged.
-  bool has_missed_erasures() const { return context_.purged < context_.state().erasures().forgotten(); }
+  bool has_missed_erasures() const { return context_.purged < context_.state().erasures().compacted(); }
   // Call it after the replicas' turn, when none has staged entries.
   void poll();
   void describe(Health& health) const;

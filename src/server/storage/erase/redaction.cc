@@ -32,9 +32,9 @@ Batch Redactor::clean(Batch batch, std::string& storage) const {
   return batch;
 }
 
-Bytes Redactor::clean_frames(Bytes frames, uint64_t position, std::string& storage) const {
-  if (erasures_.count() == 0) return frames;
-  storage = frames;
+Bytes Redactor::clean_chunks(Bytes chunks, uint64_t position, std::string& storage) const {
+  if (erasures_.count() == 0) return chunks;
+  storage = chunks;
   edit_copies(storage, position, [&](SeqNum seq, std::span<char> content) {
     Entry entry;
     Bytes bytes(content.data(), content.size());

@@ -25,8 +25,8 @@ class Redactor {
   bool operator()(const Batch& batch, std::string& redacted) const;
   // The batch, or else its redacted form, whose entries are in `storage`.
   Batch clean(Batch batch, std::string& storage) const;
-  // The same for whole frames that belong at this position of a held file.
-  Bytes clean_frames(Bytes frames, uint64_t position, std::string& storage) const;
+  // The same for whole chunks that belong at this position of a held file.
+  Bytes clean_chunks(Bytes chunks, uint64_t position, std::string& storage) const;
 
  private:
   const Erasures& erasures_;

@@ -10,11 +10,11 @@ constexpr Duration kTimeout = 2s;
 
 Lookup Borrower::get(const TagKey& tag, SeqNum seq, Bytes& content) {
   const Time now = context_.env.now;
-  Loan& loan = loans_.try_emplace({tag, seq}, Loan{now, now}).first->second;
-  content = loan.content;
+  Borrowing& borrowing = borrowings_.try_emplace({tag, seq}, Borrowing{now, now}).first->second;
+  content = borrowing.content;
   if (!content.empty()) return Lookup::kReady;
-  if (now < loan.ask_at) return Lookup::kDamaged;
-  loan.ask_at = now + kResendTime;
+  if (now < borrowing.ask_at) return Lookup::kDamaged;
+  borrowing.ask_at = now + kResendTime;
   for (const Address peer : context_.state().shard(shard_).replicas) {
     if (peer != context_.env.self) context_.send(peer, PullCopy{shard_, tag, seq});
   }
@@ -22,22 +22,22 @@ Lookup Borrower::get(const TagKey& tag, SeqNum seq, Bytes& content) {
 }
 
 bool Borrower::on_copy(const PulledCopy& copy) {
-  const auto loan = loans_.find({copy.tag, copy.seq});
-  if (loan == loans_.end() || !loan->second.content.empty()) return false;
-  loan->second.content = copy.content;
+  const auto borrowing = borrowings_.find({copy.tag, copy.seq});
+  if (borrowing == borrowings_.end() || !borrowing->second.content.empty()) return false;
+  borrowing->second.content = copy.content;
   return true;
 }
 
 // It goes by the last request, since a record that has been repaired meanwhile is asked for no more.
 bool Borrower::has_timed_out() const {
-  return std::ranges::any_of(loans_, [](const auto& item) {
-    const Loan& loan = item.second;
-    return loan.content.empty() && loan.ask_at > loan.first_asked_at + kTimeout;
+  return std::ranges::any_of(borrowings_, [](const auto& item) {
+    const Borrowing& borrowing = item.second;
+    return borrowing.content.empty() && borrowing.ask_at > borrowing.first_asked_at + kTimeout;
   });
 }
 
 void Borrower::forget(const TagKey& tag) {
-  loans_.erase(loans_.lower_bound({tag, SeqNum()}), loans_.upper_bound({tag, SeqNum::max()}));
+  borrowings_.erase(borrowings_.lower_bound({tag, SeqNum()}), borrowings_.upper_bound({tag, SeqNum::max()}));
 }
 
 }  // namespace metalog::storage

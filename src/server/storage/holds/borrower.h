@@ -21,10 +21,10 @@ class Borrower {
   // No peer has sent some record for a long time. They may be down, or have dropped it after a release.
   bool has_timed_out() const;
   void forget(const TagKey& tag);
-  void clear() { loans_.clear(); }
+  void clear() { borrowings_.clear(); }
 
  private:
-  struct Loan {
+  struct Borrowing {
     Time first_asked_at;
     Time ask_at;
     std::string content;  // Empty until it has come.
@@ -32,7 +32,7 @@ class Borrower {
 
   Context& context_;
   const ShardId shard_;
-  std::map<std::pair<TagKey, SeqNum>, Loan> loans_;
+  std::map<std::pair<TagKey, SeqNum>, Borrowing> borrowings_;
 };
 
 }  // namespace metalog::storage

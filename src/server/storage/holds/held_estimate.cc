@@ -33,7 +33,9 @@ void HeldEstimate::poll() {
     return;
   }
   const uint64_t position = context_.log.end_position();
-  if (position < due_position_ && holds.carried() < due_carried_ && context_.env.now < due_time_) return;
+  if (position < due_position_ && holds.copied_forward() < due_copied_forward_ &&
+      context_.env.now < due_time_)
+    return;
   std::vector<Sample> samples;
   Lookup lookup = holds.samples(samples);
   uint64_t bytes = 0;
@@ -47,7 +49,7 @@ void HeldEstimate::poll() {
   *bytes_ = bytes;
   due_time_ = context_.env.now + kInterval;
   due_position_ = position + (uint64_t{1} << spacing_bits(context_.log));
-  due_carried_ = holds.carried() + 1;
+  due_copied_forward_ = holds.copied_forward() + 1;
 }
 
 }  // namespace metalog::storage

@@ -11,7 +11,8 @@ void sample_for_holds(const Log& log, Holds& holds, const TagKey& tag, SeqNum se
 
 class HeldEstimate {
  public:
-  HeldEstimate(Context& context, const Ledger& ledger) : context_(context), history_(context, ledger) {
+  HeldEstimate(Context& context, const ReplicaLog& replica_log)
+      : context_(context), history_(context, replica_log) {
     context.held_disk.track_uncopied(bytes_);
   }
 
@@ -24,7 +25,7 @@ class HeldEstimate {
   // It counts again once any of these is reached.
   Time due_time_{};
   uint64_t due_position_ = 0;
-  SeqNum due_carried_;
+  SeqNum due_copied_forward_;
 };
 
 }  // namespace metalog::storage

@@ -9,7 +9,7 @@ namespace {
 
 constexpr size_t kMaxUnwrittenBytes = 2 * kMiB;
 constexpr uint64_t kPageBytes = 256 * kKiB;
-constexpr uint64_t kMaxFrameBytes = 2 * kMiB;
+constexpr uint64_t kMaxChunkBytes = 2 * kMiB;
 constexpr size_t kSizeBytes = sizeof(uint32_t);
 
 struct CopyHeader {
@@ -18,8 +18,8 @@ struct CopyHeader {
   uint32_t id_hash = 0;
 };
 
-// On disk a u32 size of the whole frame comes first, and a u64 checksum last.
-struct Frame {
+// On disk a u32 size of the whole chunk comes first, and a u64 checksum last.
+struct Chunk {
   TagKey tag;
   std::variant<CopyHeader, StoredHold> header;
   Bytes content;
@@ -28,7 +28,7 @@ struct Frame {
 // A posting has room for one number, so a hold's fields stand under the sequence numbers 1, 2, 3...
 using Fields = std::array<uint64_t, sizeof(StoredHold) / sizeof(uint64_t)>;
 
-bool take_frame(Bytes& in, uint64_t position, Frame& frame) {
+bool take_chunk(Bytes& in, uint64_t position, Chunk& chunk) {
   if (in.size() < kSizeBytes) return false;
   const size_t size_bytes = load<uint32_t>(in.data());
   if (size_bytes > in.size() || size_bytes < kSizeBytes + sizeof(uint64_t)) return false;
@@ -36,33 +36,33 @@ bool take_frame(Bytes& in, uint64_t position, Frame& frame) {
   if (load<uint64_t>(checked.end()) != hash64(checked, position)) return false;
   in.remove_prefix(size_bytes);
   Bytes body = checked.substr(kSizeBytes);
-  return take(body, frame) && body.empty();
+  return take(body, chunk) && body.empty();
 }
 
-// The size of the sound frames that `bytes` begins with.
+// The size of the sound chunks that `bytes` begins with.
 size_t sound_prefix(Bytes bytes, uint64_t position) {
   size_t sound = 0;
-  Frame frame;
-  for (Bytes rest = bytes; take_frame(rest, position + sound, frame);) sound = bytes.size() - rest.size();
+  Chunk chunk;
+  for (Bytes rest = bytes; take_chunk(rest, position + sound, chunk);) sound = bytes.size() - rest.size();
   return sound;
 }
 
 }  // namespace
 
-bool are_sound_frames(Bytes frames, uint64_t position) {
-  return sound_prefix(frames, position) == frames.size();
+bool are_sound_chunks(Bytes chunks, uint64_t position) {
+  return sound_prefix(chunks, position) == chunks.size();
 }
 
-void edit_copies(std::string& frames, uint64_t position,
+void edit_copies(std::string& chunks, uint64_t position,
                  const std::function<void(SeqNum, std::span<char>)>& edit) {
-  Frame frame;
-  Bytes rest = frames;
-  for (size_t begin = 0; take_frame(rest, position + begin, frame); begin = frames.size() - rest.size()) {
-    const auto* copy = std::get_if<CopyHeader>(&frame.header);
+  Chunk chunk;
+  Bytes rest = chunks;
+  for (size_t begin = 0; take_chunk(rest, position + begin, chunk); begin = chunks.size() - rest.size()) {
+    const auto* copy = std::get_if<CopyHeader>(&chunk.header);
     if (copy == nullptr) continue;
-    const size_t checked_end = frames.size() - rest.size() - sizeof(uint64_t);
-    edit(copy->seq, {&frames[checked_end - frame.content.size()], frame.content.size()});
-    store(&frames[checked_end], hash64({&frames[begin], checked_end - begin}, position + begin));
+    const size_t checked_end = chunks.size() - rest.size() - sizeof(uint64_t);
+    edit(copy->seq, {&chunks[checked_end - chunk.content.size()], chunk.content.size()});
+    store(&chunks[checked_end], hash64({&chunks[begin], checked_end - begin}, position + begin));
   }
 }
 
@@ -84,9 +84,9 @@ void HeldFile::drop_postings() {
   index_.drop(copies_);
 }
 
-Lookup HeldFile::find_hold(const TagKey& tag, StoredHold& hold, Location& frame) {
+Lookup HeldFile::find_hold(const TagKey& tag, StoredHold& hold, Location& chunk) {
   hold = {};
-  frame = {};
+  chunk = {};
   if (empty()) return Lookup::kReady;
   Fields fields{};
   const Lookup lookup = index_.find(roster_, tag, {.limit = fields.size()}, scratch_);
@@ -94,7 +94,7 @@ Lookup HeldFile::find_hold(const TagKey& tag, StoredHold& hold, Location& frame)
   CHECK(scratch_.size() == fields.size());  // One turn adds them all, so a checkpoint has all or none.
   std::ranges::transform(scratch_, fields.begin(), &Posting::time_ms);
   hold = std::bit_cast<StoredHold>(fields);
-  frame = scratch_.front().location;
+  chunk = scratch_.front().location;
   return lookup;
 }
 
@@ -115,29 +115,29 @@ Lookup HeldFile::note(Lookup lookup) {
   return lookup;
 }
 
-Lookup HeldFile::read(Location frame, Bytes& content) {
-  CHECK(is_copy(frame));
-  frame.position -= kCopyBit;
+Lookup HeldFile::read(Location chunk, Bytes& content) {
+  CHECK(is_copy(chunk));
+  chunk.position -= kCopyBit;
   Bytes bytes;
-  if (const Lookup lookup = disk_.read(*info_, frame, bytes); lookup != Lookup::kReady) return note(lookup);
-  Frame taken;
-  if (!take_frame(bytes, frame.position, taken)) return note(Lookup::kDamaged);
+  if (const Lookup lookup = disk_.read(*info_, chunk, bytes); lookup != Lookup::kReady) return note(lookup);
+  Chunk taken;
+  if (!take_chunk(bytes, chunk.position, taken)) return note(Lookup::kDamaged);
   content = taken.content;
   return Lookup::kReady;
 }
 
-Lookup HeldFile::read_frames(uint64_t position, Bytes& frames) {
-  frames = {};
+Lookup HeldFile::read_chunks(uint64_t position, Bytes& chunks) {
+  chunks = {};
   CHECK(position <= info_->size_bytes);
   const uint64_t left = info_->size_bytes - position;
   if (left == 0) return Lookup::kReady;
-  // The second size is for a frame that is larger than a page.
-  for (const uint64_t size_bytes : {kPageBytes, kMaxFrameBytes}) {
+  // The second size is for a chunk that is larger than a page.
+  for (const uint64_t size_bytes : {kPageBytes, kMaxChunkBytes}) {
     const Lookup lookup =
-        disk_.read(*info_, {position, static_cast<uint32_t>(std::min(left, size_bytes))}, frames);
+        disk_.read(*info_, {position, static_cast<uint32_t>(std::min(left, size_bytes))}, chunks);
     if (lookup != Lookup::kReady) return note(lookup);
-    frames = frames.substr(0, sound_prefix(frames, position));
-    if (!frames.empty()) return lookup;
+    chunks = chunks.substr(0, sound_prefix(chunks, position));
+    if (!chunks.empty()) return lookup;
   }
   return note(Lookup::kDamaged);
 }
@@ -150,51 +150,51 @@ void HeldFile::take_number() {
   disk_.track(info_);
 }
 
-void HeldFile::add_frame(const TagKey& tag, const auto& header, Bytes content) {
+void HeldFile::add_chunk(const TagKey& tag, const auto& header, Bytes content) {
   take_number();
-  const Frame frame{tag, header, content};
-  const size_t checked_bytes = kSizeBytes + encoded_size(frame);
+  const Chunk chunk{tag, header, content};
+  const size_t checked_bytes = kSizeBytes + encoded_size(chunk);
   const size_t size_bytes = checked_bytes + sizeof(uint64_t);
-  CHECK(size_bytes <= kMaxFrameBytes);
+  CHECK(size_bytes <= kMaxChunkBytes);
   const uint64_t position = end();
   unwritten_.resize(unwritten_.size() + size_bytes);
   char* at = unwritten_.data() + unwritten_.size() - size_bytes;
   store(at, static_cast<uint32_t>(size_bytes));
-  char* checksum = encode_at(at + kSizeBytes, frame);
+  char* checksum = encode_at(at + kSizeBytes, chunk);
   store(checksum, hash64({at, checked_bytes}, position));
 }
 
 uint64_t HeldFile::add_copy(const TagKey& tag, const Posting& posting, Bytes entry) {
   const uint64_t position = end();
-  add_frame(tag, CopyHeader{posting.seq, posting.time_ms, posting.id_hash}, entry);
+  add_chunk(tag, CopyHeader{posting.seq, posting.time_ms, posting.id_hash}, entry);
   return end() - position;
 }
 
-void HeldFile::add_hold(const TagKey& tag, const StoredHold& hold, Bytes name) { add_frame(tag, hold, name); }
+void HeldFile::add_hold(const TagKey& tag, const StoredHold& hold, Bytes name) { add_chunk(tag, hold, name); }
 
-bool HeldFile::add_frames(Bytes frames) {
-  if (!are_sound_frames(frames, end())) return false;
-  if (!frames.empty()) take_number();
-  unwritten_ += frames;
+bool HeldFile::add_chunks(Bytes chunks) {
+  if (!are_sound_chunks(chunks, end())) return false;
+  if (!chunks.empty()) take_number();
+  unwritten_ += chunks;
   return true;
 }
 
 bool HeldFile::congested() const { return unwritten_.size() > kMaxUnwrittenBytes || index_.congested(); }
 
 // A checkpoint may come at any time, so a posting is added only when what it points to is durable.
-void HeldFile::index_frames(Bytes frames) {
-  for (Frame frame; !frames.empty();) {
-    const size_t before = frames.size();
-    CHECK(take_frame(frames, info_->size_bytes, frame));
-    const Location location{kCopyBit + info_->size_bytes, static_cast<uint32_t>(before - frames.size())};
+void HeldFile::index_chunks(Bytes chunks) {
+  for (Chunk chunk; !chunks.empty();) {
+    const size_t before = chunks.size();
+    CHECK(take_chunk(chunks, info_->size_bytes, chunk));
+    const Location location{kCopyBit + info_->size_bytes, static_cast<uint32_t>(before - chunks.size())};
     info_->size_bytes += location.size_bytes;
-    if (const auto* copy = std::get_if<CopyHeader>(&frame.header)) {
-      index_.add(copies_, frame.tag, {copy->seq, copy->time_ms, location, copy->id_hash});
+    if (const auto* copy = std::get_if<CopyHeader>(&chunk.header)) {
+      index_.add(copies_, chunk.tag, {copy->seq, copy->time_ms, location, copy->id_hash});
       continue;
     }
     SeqNum field;
-    for (const uint64_t value : std::bit_cast<Fields>(std::get<StoredHold>(frame.header))) {
-      index_.add(roster_, frame.tag, {++field, value, location});
+    for (const uint64_t value : std::bit_cast<Fields>(std::get<StoredHold>(chunk.header))) {
+      index_.add(roster_, chunk.tag, {++field, value, location});
     }
   }
 }
@@ -207,7 +207,7 @@ Status HeldFile::poll(uint64_t spare_bytes, size_t least_bytes) {
       unwritten_.clear();
       return **outcome_;
     }
-    index_frames(*written);
+    index_chunks(*written);
   }
   if (unwritten_.size() < least_bytes) return {};
   writing_ = std::make_shared<const std::string>(std::exchange(unwritten_, {}));

@@ -12,16 +12,16 @@ namespace metalog::storage {
 inline constexpr uint64_t kCopyBit = uint64_t{1} << 62;
 inline bool is_copy(Location location) { return (location.position & kCopyBit) != 0; }
 
-// Whether these are whole, sound frames that belong at this position of a held file.
-bool are_sound_frames(Bytes frames, uint64_t position);
-// Lets `edit` change the entry of each copy among such frames, and signs them anew.
-void edit_copies(std::string& frames, uint64_t position,
+// Whether these are whole, sound chunks that belong at this position of a held file.
+bool are_sound_chunks(Bytes chunks, uint64_t position);
+// Lets `edit` change the entry of each copy among such chunks, and signs them anew.
+void edit_copies(std::string& chunks, uint64_t position,
                  const std::function<void(SeqNum, std::span<char>)>& edit);
 
 class HeldFile {
  public:
-  static constexpr uint64_t kHoldFrameBytes = 128;  // With a name of usual length.
-  static constexpr uint64_t kIdFrameBytes = 53;     // A copy without its entry.
+  static constexpr uint64_t kHoldChunkBytes = 128;  // With a name of usual length.
+  static constexpr uint64_t kIdChunkBytes = 53;     // A copy without its entry.
 
   // `generation` is 0 or 1, and chooses the spaces. They must have exactly the postings of `info`.
   HeldFile(Env& env, Index& index, HeldDisk& disk, ShardId shard, uint8_t generation,
@@ -39,8 +39,8 @@ class HeldFile {
   // It is of no use afterwards.
   void drop_postings();
 
-  // `frame` is where the tag's name is. Both are zero if the file doesn't have the tag.
-  Lookup find_hold(const TagKey& tag, StoredHold& hold, Location& frame);
+  // `chunk` is where the tag's name is. Both are zero if the file doesn't have the tag.
+  Lookup find_hold(const TagKey& tag, StoredHold& hold, Location& chunk);
   // Announces that `find_hold` will follow shortly.
   void prefetch_hold(const TagKey& tag) const { index_.prefetch(roster_, tag, {.limit = UINT32_MAX}); }
   Lookup find_copies(const TagKey& tag, const PostingRange& range, std::vector<Posting>& found);
@@ -48,15 +48,15 @@ class HeldFile {
   // As Index::markers.
   Lookup tags(std::optional<TagKey>& cursor, std::vector<Marker>& found);
   // A copy's entry, or a hold's name. The bytes stay until the turn ends.
-  Lookup read(Location frame, Bytes& content);
-  // Some whole frames from `position` on, which must be where one begins.
-  Lookup read_frames(uint64_t position, Bytes& frames);
+  Lookup read(Location chunk, Bytes& content);
+  // Some whole chunks from `position` on, which must be where one begins.
+  Lookup read_chunks(uint64_t position, Bytes& chunks);
 
-  // What is added can be found once it is durable. The first returns the size of its frame.
+  // What is added can be found once it is durable. The first returns the size of its chunk.
   uint64_t add_copy(const TagKey& tag, const Posting& posting, Bytes entry);
   void add_hold(const TagKey& tag, const StoredHold& hold, Bytes name);
   // Another replica's, which belong at `end`. False if they aren't sound.
-  [[nodiscard]] bool add_frames(Bytes frames);
+  [[nodiscard]] bool add_chunks(Bytes chunks);
   uint64_t end() const { return info_->size_bytes + (writing_ ? writing_->size() : 0) + unwritten_.size(); }
   bool congested() const;
   bool flushed() const { return end() == info_->size_bytes; }
@@ -65,9 +65,9 @@ class HeldFile {
   Status poll(uint64_t spare_bytes, size_t least_bytes = 1);
 
  private:
-  void add_frame(const TagKey& tag, const auto& header, Bytes content);
+  void add_chunk(const TagKey& tag, const auto& header, Bytes content);
   void take_number();
-  void index_frames(Bytes frames);
+  void index_chunks(Bytes chunks);
   Lookup note(Lookup lookup);
 
   Env& env_;

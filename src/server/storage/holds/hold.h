@@ -23,7 +23,7 @@ struct StoredHold {
   SeqNum commanded;
   SeqNum copied_from;
   SeqNum copied_before;
-  uint64_t bytes = 0;  // Of its frames.
+  uint64_t bytes = 0;  // Of its chunks.
 };
 
 struct Hold : StoredHold {

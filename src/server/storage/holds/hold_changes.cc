@@ -41,11 +41,11 @@ void HoldChanges::truncate(Offset end) {
   }
 }
 
-void HoldChanges::settle_some(const Extent& end, const Streak* streak) {
+void HoldChanges::settle_some(const Extent& end, const SeqRange* seq_range) {
   for (; !with_records_.empty() && with_records_.front().offset < end.length; with_records_.pop_front()) {
     Change& change = with_records_.front();
     if (change.record >= end.records) continue;  // No primary writes one without its record.
-    const SeqNum seq = streak->seq_of(change.record);
+    const SeqNum seq = seq_range->seq_of(change.record);
     change.entry.change == HoldChange::kHold ? settle_hold(change, seq)
                                              : holds_.add_release(change.entry.tag, seq);
   }

@@ -23,9 +23,9 @@ class HoldChanges {
   std::span<const Forgetting> unlogged_forgettings() const { return forgettings_after(logged_forgetting_); }
   // The entries from `end` on are dead.
   void truncate(Offset end);
-  // A batch that ends here settles. `streak` numbers its records, if it has any.
-  void settle(const Extent& end, const Streak* streak) {
-    if (!with_records_.empty() || !commands_.empty()) settle_some(end, streak);
+  // A batch that ends here settles. `seq_range` numbers its records, if it has any.
+  void settle(const Extent& end, const SeqRange* seq_range) {
+    if (!with_records_.empty() || !commands_.empty()) settle_some(end, seq_range);
   }
 
   // The offset of the tag's first change that has no record, or `end`.
@@ -41,7 +41,7 @@ class HoldChanges {
   };
 
   std::span<const Forgetting> forgettings_after(SeqNum forgotten_before) const;
-  void settle_some(const Extent& end, const Streak* streak);
+  void settle_some(const Extent& end, const SeqRange* seq_range);
   void settle_hold(Change& change, SeqNum seq);
 
   const Context& context_;

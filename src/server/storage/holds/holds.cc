@@ -31,7 +31,7 @@ Holds::Holds(Env& env, Index& index, HeldDisk& disk, ShardId shard, const SavedH
       disk_(disk),
       shard_(shard),
       points_(saved.points),
-      carrying_(saved.points.carried),
+      copying_forward_(saved.points.copied_forward),
       file_(std::make_unique<HeldFile>(env, index, disk, shard, saved.generation, saved.file)) {
   next_file();  // The checkpoint may have postings of one that was never finished.
 }
@@ -65,7 +65,7 @@ void Holds::add_give_up(const TagKey& tag, SeqNum before, SeqNum trimmed_before)
 
 // A command has no number. It stands at a point that no pass has reached, so the next pass finds it.
 void Holds::add_command(const TagKey& key, SeqNum value, SeqNum trimmed_before) {
-  const SeqNum point = std::max({value, trimmed_before, carrying_});
+  const SeqNum point = std::max({value, trimmed_before, copying_forward_});
   index_.add(space_of(shard_, HoldSpace::kCommands), key, {point, 0, {value.value, 1}});
   points_.newest_event = std::max(points_.newest_event, point);
   points_.newest_command = std::max(points_.newest_command, point);
@@ -79,7 +79,7 @@ void Holds::add_sample(const Sample& sample) {
 Lookup Holds::samples(std::vector<Sample>& found) const {
   std::vector<Posting> postings;
   const Lookup lookup = index_.find(space_of(shard_, HoldSpace::kCommands), kSamplesKey,
-                                    {.after = carried() - 1, .limit = UINT32_MAX}, postings);
+                                    {.after = copied_forward() - 1, .limit = UINT32_MAX}, postings);
   found.clear();
   for (const Posting& posting : postings) {
     found.push_back(
@@ -91,8 +91,9 @@ Lookup Holds::samples(std::vector<Sample>& found) const {
 Lookup Holds::find_events(HoldSpace space, const TagKey& key, std::vector<Posting>& found) const {
   found.clear();
   const SeqNum newest = space == HoldSpace::kEvents ? points_.newest_event : points_.newest_command;
-  if (newest < carried()) return Lookup::kReady;
-  return index_.find(space_of(shard_, space), key, {.after = carried() - 1, .limit = UINT32_MAX}, found);
+  if (newest < copied_forward()) return Lookup::kReady;
+  return index_.find(space_of(shard_, space), key, {.after = copied_forward() - 1, .limit = UINT32_MAX},
+                     found);
 }
 
 Lookup Holds::find_crossing(const TagKey& tag, const Posting& hold, Crossing& crossing) const {
@@ -133,7 +134,8 @@ Lookup Holds::add_events(const TagKey& tag, SeqNum trimmed_before, Hold& hold, C
 }
 
 void Holds::prefetch_events(const TagKey& tag) const {
-  index_.prefetch(space_of(shard_, HoldSpace::kEvents), tag, {.after = carried() - 1, .limit = UINT32_MAX});
+  index_.prefetch(space_of(shard_, HoldSpace::kEvents), tag,
+                  {.after = copied_forward() - 1, .limit = UINT32_MAX});
 }
 
 Lookup Holds::tags(SeqNum before, std::optional<TagKey>& cursor, std::vector<ListedTag>& found) const {
@@ -147,7 +149,7 @@ Lookup Holds::tags(SeqNum before, std::optional<TagKey>& cursor, std::vector<Lis
                index_.markers(space_of(shard_, HoldSpace::kEvents), before, events_end, events));
   if (lookup != Lookup::kReady) return lookup;
   cursor = stored_end && events_end ? std::min(stored_end, events_end) : std::max(stored_end, events_end);
-  std::erase_if(events, [&](const Marker& event) { return event.seq < carried(); });
+  std::erase_if(events, [&](const Marker& event) { return event.seq < copied_forward(); });
   for (const auto* page : {&stored, &events}) {
     for (const Marker& marker : *page) {
       if (!cursor || marker.tag < *cursor) found.push_back({marker.tag, page == &stored});
@@ -159,17 +161,17 @@ Lookup Holds::tags(SeqNum before, std::optional<TagKey>& cursor, std::vector<Lis
   return lookup;
 }
 
-void Holds::begin_carrying(SeqNum before, SeqNum decided, SeqNum ids_from) {
-  CHECK(carried() < before && before <= decided);
-  carrying_ = std::max(carrying_, before);
+void Holds::begin_copying_forward(SeqNum before, SeqNum decided, SeqNum ids_from) {
+  CHECK(copied_forward() < before && before <= decided);
+  copying_forward_ = std::max(copying_forward_, before);
   points_.decided = std::max(points_.decided, decided);
   points_.ids_lost_before = std::max(points_.ids_lost_before, std::min(points_.newest_command + 1, ids_from));
 }
 
-void Holds::end_carrying(SeqNum before, Offset length) {
-  CHECK(before <= carrying_ && file_->flushed());
-  points_.carried = before;
-  points_.carried_length = length;
+void Holds::end_copying_forward(SeqNum before, Offset length) {
+  CHECK(before <= copying_forward_ && file_->flushed());
+  points_.copied_forward = before;
+  points_.copied_forward_length = length;
   const Trims gone{.before = before, .forgettings = {{SeqNum(), before}}};
   index_.reclaim(space_of(shard_, HoldSpace::kEvents), gone);
   index_.reclaim(space_of(shard_, HoldSpace::kCommands), gone);
@@ -177,8 +179,8 @@ void Holds::end_carrying(SeqNum before, Offset length) {
 
 void Holds::skip_to(SeqNum before, Offset length) {
   CHECK(!any());
-  carrying_ = points_.carried = std::max(points_.carried, before);
-  points_.carried_length = std::max(points_.carried_length, length);
+  copying_forward_ = points_.copied_forward = std::max(points_.copied_forward, before);
+  points_.copied_forward_length = std::max(points_.copied_forward_length, length);
 }
 
 std::unique_ptr<HeldFile> Holds::next_file() const {

@@ -1,5 +1,5 @@
-// What one replica knows of its tags' holds. The held file has all that is held below the *carried* point,
-// and the index has the events from there on.
+// What one replica knows of its tags' holds. The held file has all that is held below the *copied forward*
+// point, and the index has the events from there on.
 #pragma once
 
 #include <span>
@@ -10,9 +10,9 @@ namespace metalog::storage {
 
 // What goes with a held file, into a checkpoint and to a peer.
 struct HoldPoints {
-  SeqNum carried{1};
-  Offset carried_length;  // The file reflects the log's entries below this.
-  SeqNum decided{1};      // It leaves out what this trim point has taken.
+  SeqNum copied_forward{1};
+  Offset copied_forward_length;  // The file reflects the log's entries below this.
+  SeqNum decided{1};             // It leaves out what this trim point has taken.
   SeqNum newest_event;
   SeqNum newest_command;
   // An append dated below this may be an attempt of a call that found a held record whose ID is gone.
@@ -50,9 +50,9 @@ class Holds {
   SavedHolds save() const { return {points_, file_->generation(), file_->info()}; }
 
   // If not, no tag has a hold that keeps anything.
-  bool any() const { return points_.newest_event >= points_.carried || !file_->empty(); }
+  bool any() const { return points_.newest_event >= points_.copied_forward || !file_->empty(); }
   const HoldPoints& points() const { return points_; }
-  SeqNum carried() const { return points_.carried; }
+  SeqNum copied_forward() const { return points_.copied_forward; }
   HeldFile& file() const { return *file_; }
 
   // These take settled entries, in the log's order. `has_older`: the tag may have records from
@@ -65,7 +65,7 @@ class Holds {
   void add_give_up(const TagKey& tag, SeqNum before, SeqNum trimmed_before);
 
   void add_sample(const Sample& sample);
-  // Those from the carried point on.
+  // Those from the copied forward point on.
   Lookup samples(std::vector<Sample>& found) const;
 
   // Brings `hold`, which is what the file has, up to date, except for what `crossing` then says.
@@ -77,9 +77,9 @@ class Holds {
   Lookup tags(SeqNum before, std::optional<TagKey>& cursor, std::vector<ListedTag>& found) const;
 
   // A pass over the tags begins. Appends dated below `ids_from` need no IDs from now on.
-  void begin_carrying(SeqNum before, SeqNum decided, SeqNum ids_from);
+  void begin_copying_forward(SeqNum before, SeqNum decided, SeqNum ids_from);
   // The file has all that is held below `before`, as of the log's entries below `length`.
-  void end_carrying(SeqNum before, Offset length);
+  void end_copying_forward(SeqNum before, Offset length);
   // Only while there is no hold, and none that has yet to settle can reach below `before`.
   void skip_to(SeqNum before, Offset length);
   // An empty one, to take the place of the present one.
@@ -96,7 +96,7 @@ class Holds {
   HeldDisk& disk_;
   const ShardId shard_;
   HoldPoints points_;
-  SeqNum carrying_;  // Where a pass under way will put the carried point.
+  SeqNum copying_forward_;  // Where a pass under way will put the copied forward point.
   std::unique_ptr<HeldFile> file_;
   mutable std::vector<Posting> events_;
   mutable std::vector<Posting> ends_;

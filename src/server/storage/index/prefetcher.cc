@@ -17,7 +17,7 @@ void Prefetcher::save(std::vector<Wish>& wishes, const Wish& wish) {
 // Goes from the newest table to the oldest, with the wishes that no entry has settled yet.
 template <class Settles>
 void Prefetcher::fetch_entries(std::vector<Wish>& wishes, Settles settles) {
-  for (const Recent::Held& held : recent_.tables()) {
+  for (const Recent::Kept& held : recent_.tables()) {
     const Table& table = *held.table;
     if (&table != &recent_.active()) {
       std::erase_if(wishes, [&](const Wish& wish) { return table.max_seq() <= wish.range.after; });

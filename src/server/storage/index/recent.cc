@@ -29,7 +29,7 @@ bool Recent::congested() const {
 
 uint64_t Recent::unwritten_postings() const {
   uint64_t postings = 0;
-  for (const Held& held : tables_) postings += held.table->size() - held.written;
+  for (const Kept& held : tables_) postings += held.table->size() - held.written;
   return postings;
 }
 
@@ -37,7 +37,7 @@ std::vector<Slice> Recent::freeze() {
   // Closing it now makes one file of it, instead of a large one and a scrap.
   if (active().filled_to(4)) open_table();
   std::vector<Slice> slices;
-  for (Held& held : tables_) {
+  for (Kept& held : tables_) {
     const uint32_t size = held.table->size();
     CHECK(held.written == held.frozen && held.frozen <= size);  // One checkpoint runs at a time.
     if (held.frozen < size)
@@ -49,7 +49,7 @@ std::vector<Slice> Recent::freeze() {
 }
 
 void Recent::mark_written() {
-  for (Held& held : tables_) held.written = held.frozen;
+  for (Kept& held : tables_) held.written = held.frozen;
 }
 
 void Recent::poll() {

@@ -21,7 +21,7 @@ struct Slice {
 
 class Recent {
  public:
-  struct Held {
+  struct Kept {
     std::shared_ptr<Table> table;
     uint64_t generation = 0;  // Counts tables from 1, in this boot.
     uint32_t frozen = 0;      // How many of its postings belong to a checkpoint,
@@ -36,7 +36,7 @@ class Recent {
   }
   const Table& active() const { return *tables_.front().table; }
   // Newest first. Never empty.
-  const std::vector<Held>& tables() const { return tables_; }
+  const std::vector<Kept>& tables() const { return tables_; }
 
   bool wants_checkpoint() const;
   bool congested() const;
@@ -54,7 +54,7 @@ class Recent {
 
   Disk& disk_;
   const size_t table_postings_;
-  std::vector<Held> tables_;
+  std::vector<Kept> tables_;
   std::shared_ptr<Table> spare_;
   bool preparing_ = false;
 };

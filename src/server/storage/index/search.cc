@@ -43,7 +43,7 @@ void keep_newest(std::vector<Marker>& markers) {
 // Fills `sources_` with those that may have postings of the tag above `after`.
 void Search::locate(const ShardView& shard, const TagKey& tag, SeqNum after) {
   sources_.clear();
-  for (const Recent::Held& held : recent_.tables()) {
+  for (const Recent::Kept& held : recent_.tables()) {
     if (held.table->max_seq() <= after) continue;
     const Table::Entry* entry = held.table->find(shard.space, tag);
     if (entry == nullptr) continue;
@@ -74,7 +74,7 @@ bool Search::find_latest(const ShardView& shard, const TagKey& tag, const Postin
                          std::vector<Posting>& found) const {
   SeqNum rival = shard.cold_max_seq;
   const Table::Entry* entry = nullptr;
-  for (const Recent::Held& held : recent_.tables()) {
+  for (const Recent::Kept& held : recent_.tables()) {
     if (entry != nullptr) {
       rival = std::max(rival, held.table->max_seq());
     } else if (entry = held.table->find(shard.space, tag); entry != nullptr) {
@@ -171,7 +171,7 @@ bool Search::lone_marker(const ShardView& shard, SeqNum before, std::optional<Ta
 void Search::unwritten_markers(Space space, const TagKey& from, const std::optional<TagKey>& end,
                                SeqNum before, std::vector<Marker>& found) const {
   std::vector<Posting> newest;
-  for (const Recent::Held& held : recent_.tables()) {
+  for (const Recent::Kept& held : recent_.tables()) {
     const Table& table = *held.table;
     if (held.written == table.size()) continue;
     for (uint32_t number = 1; number <= table.tags(); ++number) {

@@ -15,7 +15,7 @@ bool needs_links(const Context& context, ShardId home, const RecordView& record)
   return elsewhere;
 }
 
-Linking::Linking(Context& context, const Ledger& home, const Proposal& proposal, const LinkHeader& first)
+Linking::Linking(Context& context, const ReplicaLog& home, const Proposal& proposal, const LinkHeader& first)
     : context_(context), home_(home), first_(first), records_(proposal.records.size()) {
   for (size_t i = 0; i < records_; ++i) {
     const auto own_links = static_cast<ptrdiff_t>(links_.size());
@@ -109,7 +109,7 @@ void Linking::give_up() {
   for (const Link& link : links_) {
     if (!link.claim) continue;
     context_.send(context_.state().shard(link.shard).primary,
-                  TellFate{link.shard, link.claim->length - 1, attempt(link.record), Fate{}});
+                  TellOutcome{link.shard, link.claim->length - 1, attempt(link.record), Outcome{}});
   }
 }
 

@@ -3,7 +3,7 @@
 
 #include "common/base/backoff.h"
 #include "server/storage/links/waitlist.h"
-#include "server/storage/replica/judge.h"
+#include "server/storage/replica/admission.h"
 
 namespace metalog::storage {
 
@@ -13,7 +13,7 @@ bool needs_links(const Context& context, ShardId home, const RecordView& record)
 class Linking {
  public:
   // The proposal's bytes must outlive this. The header's `home_from` is set when the first link is sent.
-  Linking(Context& context, const Ledger& home, const Proposal& proposal, const LinkHeader& first);
+  Linking(Context& context, const ReplicaLog& home, const Proposal& proposal, const LinkHeader& first);
 
   Attempt attempt(size_t record) const;
   bool covers(const Attempt& attempt) const;
@@ -45,7 +45,7 @@ class Linking {
   void send(Link& link);
 
   Context& context_;
-  const Ledger& home_;
+  const ReplicaLog& home_;
   LinkHeader first_;
   LinkLine::Place place_{context_.link_line};
   bool begun_ = false;

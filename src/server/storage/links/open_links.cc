@@ -58,10 +58,10 @@ const LinkSummary* OpenLinks::summarize(const TagKey& tag) const {
   summary = {.postings = std::move(summary.postings)};
   summary.postings.clear();
   for (const OpenLink* link : links) {
-    if (!link->fate) {
+    if (!link->outcome) {
       count_undecided(*link, summary);
-    } else if (!link->fate->given_up()) {
-      summary.postings.push_back({link->fate->seq, link->fate->time_ms, link->location});
+    } else if (!link->outcome->given_up()) {
+      summary.postings.push_back({link->outcome->seq, link->outcome->time_ms, link->location});
     }
   }
   tag_index::sort_by_seq(summary.postings);
@@ -76,16 +76,16 @@ const OpenLink* OpenLinks::find(const Attempt& attempt) const {
 SeqNum OpenLinks::closed_through(std::optional<ShardId> home) const {
   SeqNum through = SeqNum::max();
   for (const auto& [offset, link] : links_) {
-    if ((home && link.header.attempt.home != *home) || (link.fate && link.fate->given_up())) continue;
-    through = std::min(through, link.fate ? link.fate->seq - 1 : link.not_through);
+    if ((home && link.header.attempt.home != *home) || (link.outcome && link.outcome->given_up())) continue;
+    through = std::min(through, link.outcome ? link.outcome->seq - 1 : link.not_through);
   }
   return through;
 }
 
-void OpenLinks::add_outcome(const Outcome& outcome, Offset offset) {
-  const auto found = links_.find(outcome.link);
+void OpenLinks::add_outcome(const OutcomeEntry& outcome_entry, Offset offset) {
+  const auto found = links_.find(outcome_entry.link);
   if (found == links_.end()) return;
-  found->second.fate = outcome.fate;
+  found->second.outcome = outcome_entry.outcome;
   found->second.outcome_at = offset;
   ++news_;
 }
@@ -102,34 +102,34 @@ void OpenLinks::truncate(Offset end) {
 void OpenLinks::recall_outcomes() {
   unlogged_.clear();
   for (const auto& [offset, link] : links_) {
-    if (link.fate) unlogged_.push_back(offset);
+    if (link.outcome) unlogged_.push_back(offset);
   }
 }
 
-std::vector<Outcome> OpenLinks::take_outcomes() {
-  std::vector<Outcome> outcomes;
+std::vector<OutcomeEntry> OpenLinks::take_outcomes() {
+  std::vector<OutcomeEntry> outcome_entries;
   for (const Offset offset : unlogged_) {
     const auto found = links_.find(offset);
     if (found == links_.end() || found->second.outcome_at != Offset::max()) continue;
-    CHECK(found->second.fate);
-    outcomes.push_back({offset, *found->second.fate});
+    CHECK(found->second.outcome);
+    outcome_entries.push_back({offset, *found->second.outcome});
   }
   unlogged_.clear();
-  return outcomes;
+  return outcome_entries;
 }
 
 SeqNum OpenLinks::close(Offset link) {
   const auto found = links_.find(link);
   if (found == links_.end()) return {};
-  CHECK(found->second.fate);  // Its outcome was noted when the batch was held.
-  const Fate fate = *found->second.fate;
-  if (!fate.given_up()) {
+  CHECK(found->second.outcome);  // Its outcome was noted when the batch arrived.
+  const Outcome outcome = *found->second.outcome;
+  if (!outcome.given_up()) {
     for (const TagKey& tag : found->second.tags) {
-      context_.index.add(shard_, tag, {fate.seq, fate.time_ms, found->second.location});
+      context_.index.add(shard_, tag, {outcome.seq, outcome.time_ms, found->second.location});
     }
   }
   erase(found);
-  return fate.seq;
+  return outcome.seq;
 }
 
 void OpenLinks::erase(std::map<Offset, OpenLink>::iterator link) {
@@ -161,10 +161,10 @@ void OpenLinks::poll(bool primary) {
   size_t kept = 0;
   for (OpenLink* link : undecided_) {
     if (link == nullptr) continue;
-    if (!link->fate) learn(*link, primary);
-    if (link->fate) take_question_back(*link);
-    link->place = link->fate ? SIZE_MAX : kept;
-    if (!link->fate) undecided_[kept++] = link;
+    if (!link->outcome) learn(*link, primary);
+    if (link->outcome) take_question_back(*link);
+    link->place = link->outcome ? SIZE_MAX : kept;
+    if (!link->outcome) undecided_[kept++] = link;
   }
   undecided_.resize(kept);
   context_.wake_at(next_ask_);
@@ -178,7 +178,7 @@ void OpenLinks::learn(OpenLink& link, bool primary) {
     return;
   }
   const bool known = read_hints(link);
-  if (link.fate) return unlogged_.push_back(link.offset);
+  if (link.outcome) return unlogged_.push_back(link.offset);
   const Time now = context_.env.now;
   link.quiet_since = std::min(link.quiet_since, now);
   // A batch waits for its slowest link, and a question for each of the others would be most of the load. They
@@ -201,12 +201,13 @@ bool OpenLinks::read_hints(OpenLink& link) {
   if (hint.kind == AttemptHint::Kind::kNotOrdered) {
     link.not_through = context_.state().tail();
     link.home_searched = std::max(link.home_searched, home.ordered.length);
-    if (home.epoch > attempt.epoch) link.fate = Fate{};
+    if (home.epoch > attempt.epoch) link.outcome = Outcome{};
     return true;
   }
-  const Streak* streak = hint.kind == AttemptHint::Kind::kOrdered ? home.streak_of(hint.record) : nullptr;
-  if (streak != nullptr) link.fate = Fate{streak->seq_of(hint.record), streak->time_ms};
-  return streak != nullptr;
+  const SeqRange* seq_range =
+      hint.kind == AttemptHint::Kind::kOrdered ? home.seq_range_of(hint.record) : nullptr;
+  if (seq_range != nullptr) link.outcome = Outcome{seq_range->seq_of(hint.record), seq_range->time_ms};
+  return seq_range != nullptr;
 }
 
 void OpenLinks::ask(OpenLink& link) {
@@ -217,23 +218,23 @@ void OpenLinks::ask(OpenLink& link) {
   // The primary knows most, so it is asked first.
   const size_t first = std::ranges::find(home.replicas, home.primary) - home.replicas.begin();
   link.question =
-      context_.fate_line.add(home.replicas[(first + link.questions++) % home.replicas.size()],
-                             {attempt.home, shard_, link.offset, attempt, link.home_tag, link.id_hash});
+      context_.outcome_line.add(home.replicas[(first + link.questions++) % home.replicas.size()],
+                                {attempt.home, shard_, link.offset, attempt, link.home_tag, link.id_hash});
 }
 
-void OpenLinks::on_fate(const TellFate& told, bool complete) {
+void OpenLinks::on_outcome(const TellOutcome& told, bool complete) {
   const auto found = links_.find(told.link);
-  if (found == links_.end() || found->second.header.attempt != told.attempt || found->second.fate) return;
+  if (found == links_.end() || found->second.header.attempt != told.attempt || found->second.outcome) return;
   OpenLink& link = found->second;
-  // The sender may have missed the record because it has dropped its fate. Then this link's outcome was
+  // The sender may have missed the record because it has dropped its outcome. Then this link's outcome was
   // ordered before that, and a replica that lags must take it from the log.
-  const bool found_record = told.fate && !told.fate->given_up();
+  const bool found_record = told.outcome && !told.outcome->given_up();
   const bool maybe_dropped = told.dropped.through > link.not_through;
   const bool up_to_date = complete && context_.state().index() >= told.dropped.closed_by;
   if (!found_record && maybe_dropped && !up_to_date) return;
-  link.fate = told.fate;
-  if (link.fate) unlogged_.push_back(link.offset);
-  if (link.fate && link.fate->given_up()) {
+  link.outcome = told.outcome;
+  if (link.outcome) unlogged_.push_back(link.offset);
+  if (link.outcome && link.outcome->given_up()) {
     given_up_ = link.header.age;
     next_ask_ = {};
   }

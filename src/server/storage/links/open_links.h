@@ -24,8 +24,8 @@ struct StoredLink {
 };
 
 struct OpenLink : StoredLink {
-  std::optional<Fate> fate;
-  SeqNum not_through;                 // Without a fate: the record has no number up to this one.
+  std::optional<Outcome> outcome;
+  SeqNum not_through;                 // Without an outcome: the record has no number up to this one.
   Offset outcome_at = Offset::max();  // Where the log has its outcome.
   Offset home_searched;               // The record is not in its home shard below this.
   size_t place = SIZE_MAX;            // In OpenLinks::undecided_.
@@ -33,16 +33,16 @@ struct OpenLink : StoredLink {
   Time unknown_since = kNever;        // While hints of its home shard are missing.
   Backoff asking{5ms, 200ms};
   uint32_t questions = 0;
-  FateLine::Ticket question;
+  OutcomeLine::Ticket question;
 };
 
 // What all the open links of one tag say together.
 struct LinkSummary {
   std::vector<Posting> postings;           // Of the records that have a number, rising.
-  SeqNum not_through = SeqNum::max();      // The lowest among the ordered links without a fate.
-  Offset first_unordered = Offset::max();  // Among those without a fate.
-  bool undecided = false;                  // A link has no fate.
-  std::optional<Age> oldest_condition;     // Among those without a fate.
+  SeqNum not_through = SeqNum::max();      // The lowest among the ordered links without an outcome.
+  Offset first_unordered = Offset::max();  // Among those without an outcome.
+  bool undecided = false;                  // A link has no outcome.
+  std::optional<Age> oldest_condition;     // Among those without an outcome.
 };
 
 class OpenLinks {
@@ -51,7 +51,7 @@ class OpenLinks {
 
   void add(StoredLink stored);
   // The log has this entry at `offset`. A link that isn't open lay below the log's base.
-  void add_outcome(const Outcome& outcome, Offset offset);
+  void add_outcome(const OutcomeEntry& outcome_entry, Offset offset);
   // The entries from `end` on are dead.
   void truncate(Offset end);
   // The link's outcome is ordered: indexes its record, and returns that's number, or zero.
@@ -62,10 +62,10 @@ class OpenLinks {
   // Whether any shard's cut may tell it more.
   bool follows_cuts() const { return !undecided_.empty(); }
   // `complete`: this replica has settled all that is ordered.
-  void on_fate(const TellFate& told, bool complete);
+  void on_outcome(const TellOutcome& told, bool complete);
 
   // For a primary: outcomes that the log lacks, each given once. A new one must call recall_outcomes first.
-  std::vector<Outcome> take_outcomes();
+  std::vector<OutcomeEntry> take_outcomes();
   void recall_outcomes();
 
   // The attempt's link, or null.

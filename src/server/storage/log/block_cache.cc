@@ -26,36 +26,36 @@ BlockCache::BlockCache(Shared& shared, size_t capacity_bytes)
     : shared_(shared), capacity_blocks_(capacity_bytes / kBlockBytes) {}
 
 Lookup BlockCache::get(uint64_t block, const char*& payload) {
-  const auto found = frames_.find(block);
-  if (found == frames_.end()) {
+  const auto found = lines_.find(block);
+  if (found == lines_.end()) {
     if (shared_.catalog.find(block) == nullptr) return Lookup::kDamaged;
     // Past the bound the caller just asks again, after one of the loads that are ahead of it.
-    if (frames_.size() - settled_.size() < kMaxLoadingBlocks) {
+    if (lines_.size() - settled_.size() < kMaxLoadingBlocks) {
       ++unread_blocks_;
-      frames_.emplace(block, missed_.insert(missed_.end(), {.block = block}));
+      lines_.emplace(block, missed_.insert(missed_.end(), {.block = block}));
     }
     return Lookup::kWait;
   }
-  Frame& frame = *found->second;
-  if (frame.loading) return Lookup::kWait;
-  if (frame.used_round != shared_.rounds.current) {
-    frame.used_round = shared_.rounds.current;
+  Line& line = *found->second;
+  if (line.loading) return Lookup::kWait;
+  if (line.used_round != shared_.rounds.current) {
+    line.used_round = shared_.rounds.current;
     settled_.splice(settled_.end(), settled_, found->second);
   }
-  payload = frame.payload.get();
+  payload = line.payload.get();
   return payload != nullptr ? Lookup::kReady : Lookup::kDamaged;
 }
 
 bool BlockCache::is_loading(uint64_t block) const {
-  const auto found = frames_.find(block);
-  return found != frames_.end() && found->second->loading;
+  const auto found = lines_.find(block);
+  return found != lines_.end() && found->second->loading;
 }
 
 void BlockCache::forget_damage(uint64_t block) {
-  const auto found = frames_.find(block);
-  if (found == frames_.end() || found->second->loading || found->second->payload) return;
+  const auto found = lines_.find(block);
+  if (found == lines_.end() || found->second->loading || found->second->payload) return;
   settled_.erase(found->second);
-  frames_.erase(found);
+  lines_.erase(found);
 }
 
 void BlockCache::clear() {
@@ -67,16 +67,16 @@ void BlockCache::clear() {
 }
 
 void BlockCache::drop(Frames& frames) {
-  for (const Frame& frame : frames) frames_.erase(frame.block);
+  for (const Line& line : frames) lines_.erase(line.block);
   frames.clear();
 }
 
 void BlockCache::poll(bool writing) {
   for (; is_overfull() && !shared_.rounds.is_recent(settled_.front().used_round); settled_.pop_front()) {
-    Frame& frame = settled_.front();
-    frames_.erase(frame.block);
-    if (frame.payload && free_payloads_.size() < kMaxFreePayloads)
-      free_payloads_.push_back(std::move(frame.payload));
+    Line& line = settled_.front();
+    lines_.erase(line.block);
+    if (line.payload && free_payloads_.size() < kMaxFreePayloads)
+      free_payloads_.push_back(std::move(line.payload));
   }
   if (!missed_.empty()) form_wave();
   if (writing) wrote_at_ = shared_.env.now;
@@ -85,19 +85,19 @@ void BlockCache::poll(bool writing) {
 
 void BlockCache::form_wave() {
   const auto wave = waves_.insert(waves_.end(), {std::exchange(missed_, {})});
-  wave->frames.sort([](const Frame& a, const Frame& b) { return a.block < b.block; });
-  for (auto frame = wave->frames.begin(); frame != wave->frames.end(); ++frame) {
+  wave->frames.sort([](const Line& a, const Line& b) { return a.block < b.block; });
+  for (auto line = wave->frames.begin(); line != wave->frames.end(); ++line) {
     if (wave->loads_left > 0) {
       Load& load = loads_.back();
-      if (frame->block < std::min({load.segment.end_block(), load.first->block + kMaxLoadBlocks,
-                                   load.last->block + kMaxGapBlocks + 2})) {
-        load.last = frame;
+      if (line->block < std::min({load.segment.end_block(), load.first->block + kMaxLoadBlocks,
+                                  load.last->block + kMaxGapBlocks + 2})) {
+        load.last = line;
         ++load.count;
         continue;
       }
     }
-    const Segment* segment = shared_.catalog.find(frame->block);
-    loads_.push_back({wave, segment != nullptr ? *segment : Segment{}, frame, frame});
+    const Segment* segment = shared_.catalog.find(line->block);
+    loads_.push_back({wave, segment != nullptr ? *segment : Segment{}, line, line});
     ++wave->loads_left;
   }
 }
@@ -185,14 +185,14 @@ void BlockCache::start(const Load& load, const std::shared_ptr<File>& file) {
 }
 
 void BlockCache::fill(const Load& load, const Blocks& buffer) {
-  for (auto frame = load.first; frame != std::next(load.last); ++frame) {
-    const char* block = buffer.at(frame->block - load.first->block);
-    if (!is_readable(block, load.segment.salt, frame->block)) continue;
+  for (auto line = load.first; line != std::next(load.last); ++line) {
+    const char* block = buffer.at(line->block - load.first->block);
+    if (!is_readable(block, load.segment.salt, line->block)) continue;
     if (free_payloads_.empty())
       free_payloads_.push_back(std::make_unique_for_overwrite<char[]>(kPayloadBytes));
-    frame->payload = std::move(free_payloads_.back());
+    line->payload = std::move(free_payloads_.back());
     free_payloads_.pop_back();
-    std::memcpy(frame->payload.get(), block, kPayloadBytes);
+    std::memcpy(line->payload.get(), block, kPayloadBytes);
   }
 }
 
@@ -202,9 +202,9 @@ void BlockCache::finish(const Load& load) {
   unread_blocks_ -= load.count;
   if (--load.wave->loads_left > 0) return;
   if (load.wave->is_stale) drop(load.wave->frames);
-  for (Frame& frame : load.wave->frames) {
-    frame.loading = false;
-    frame.used_round = shared_.rounds.current;
+  for (Line& line : load.wave->frames) {
+    line.loading = false;
+    line.used_round = shared_.rounds.current;
   }
   settled_.splice(settled_.end(), load.wave->frames);
   waves_.erase(load.wave);

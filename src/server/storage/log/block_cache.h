@@ -20,7 +20,7 @@ class BlockCache {
   // The payload stays until two polls have passed.
   Lookup get(uint64_t block, const char*& payload);
   // Or is loading it.
-  bool has(uint64_t block) const { return frames_.contains(block); }
+  bool has(uint64_t block) const { return lines_.contains(block); }
   // Lets go of a block that `get` found damaged.
   void forget_damage(uint64_t block);
   void close(SegmentId segment) { files_.erase(segment); }
@@ -38,13 +38,13 @@ class BlockCache {
   void describe(Health& health) const;
 
  private:
-  struct Frame {
+  struct Line {
     uint64_t block = 0;
     uint64_t used_round = 0;
     bool loading = true;
     std::unique_ptr<char[]> payload;  // Null for a bad block.
   };
-  using Frames = std::list<Frame>;
+  using Frames = std::list<Line>;
 
   struct Wave {
     Frames frames;
@@ -84,7 +84,7 @@ class BlockCache {
 
   Shared& shared_;
   size_t capacity_blocks_;
-  boost::unordered_flat_map<uint64_t, Frames::iterator> frames_;
+  boost::unordered_flat_map<uint64_t, Frames::iterator> lines_;
   Frames missed_;
   std::list<Wave> waves_;
   Frames settled_;  // The least recently used first.

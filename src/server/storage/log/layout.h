@@ -10,19 +10,19 @@
 
 namespace metalog::wal {
 
-// The offsets from the previous share's end, or the span's beginning, up to `end`.
-struct Share {
+// The offsets from the previous portion's end, or the span's beginning, up to `end`.
+struct Portion {
   SegmentId segment = 0;
   Offset end;
 };
 
 struct ShardLayout {
-  Offset end() const { return shares.empty() ? begin : shares.back().end; }
+  Offset end() const { return portions.empty() ? begin : portions.back().end; }
 
   ShardId shard = 0;
   Offset begin;
   Offset durable;
-  std::vector<Share> shares;
+  std::vector<Portion> portions;
 };
 
 class Layout {
@@ -35,7 +35,7 @@ class Layout {
   Span span(ShardId shard) const;
   Offset durable(ShardId shard) const;
   // Null outside the span.
-  const Share* find(ShardId shard, Offset offset) const;
+  const Portion* find(ShardId shard, Offset offset) const;
   bool is_live(const StoredBatch& batch, SegmentId segment) const;
 
   // The batch is fresh, or at the end of its span.
@@ -52,8 +52,8 @@ class Layout {
 
   // A copy in which each span ends at its durable offset.
   Layout durable_part() const;
-  // How many shares have gone. Each may have been the last in its segment.
-  uint64_t shares_dropped() const { return shares_dropped_; }
+  // How many portions have gone. Each may have been the last in its segment.
+  uint64_t portions_dropped() const { return portions_dropped_; }
 
  private:
   const ShardLayout* known(ShardId shard) const;
@@ -61,7 +61,7 @@ class Layout {
 
   std::vector<ShardLayout> shards_;
   ShardFinder finder_;
-  uint64_t shares_dropped_ = 0;
+  uint64_t portions_dropped_ = 0;
 };
 
 }  // namespace metalog::wal

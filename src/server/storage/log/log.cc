@@ -4,7 +4,7 @@
 #include <boost/container/flat_map.hpp>
 
 #include "common/base/memory.h"
-#include "server/storage/log/keeper.h"
+#include "server/storage/log/maintenance.h"
 #include "server/storage/log/scratch.h"
 
 namespace metalog::wal {
@@ -24,32 +24,32 @@ class SegmentedLog final : public Log {
         cache_(shared_, shared_.options.cache_bytes - table_cache_bytes()),
         repairs_(shared_),
         sweeper_(shared_, space_, writer_, warm_tail_, cache_, repairs_),
-        keeper_(shared_, space_, writer_, cache_, repairs_, sweeper_) {}
+        maintenance_(shared_, space_, writer_, cache_, repairs_, sweeper_) {}
 
   std::vector<ShardId> shards() const override {
     std::vector<ShardId> ids;
-    for (const ShardLayout& held : shared_.layout.shards()) ids.push_back(held.shard);
+    for (const ShardLayout& stored : shared_.layout.shards()) ids.push_back(stored.shard);
     return ids;
   }
   Span span(ShardId shard) const override { return shared_.layout.span(shard); }
   Offset durable(ShardId shard) const override { return shared_.layout.durable(shard); }
 
   uint64_t stamp(ShardId shard, Offset offset) const override {
-    const Share* share = shared_.layout.find(shard, offset);
-    if (share == nullptr) return 0;
-    const Segment* segment = shared_.catalog.find(share->segment);
-    return segment != nullptr ? segment->salt : writer_.salt(share->segment);
+    const Portion* portion = shared_.layout.find(shard, offset);
+    if (portion == nullptr) return 0;
+    const Segment* segment = shared_.catalog.find(portion->segment);
+    return segment != nullptr ? segment->salt : writer_.salt(portion->segment);
   }
 
   uint64_t append(const Batch& batch) override {
     CHECK(batch.count > 0 && batch.entries.size() <= UINT32_MAX);
-    const Span held = span(batch.shard);
+    const Span before = span(batch.shard);
     StoredBatch stored{.first = batch.first,
                        .size_bytes = static_cast<uint32_t>(batch.entries.size()),
                        .count = batch.count,
                        .epoch = batch.epoch,
                        .shard = batch.shard,
-                       .fresh = held.begin == held.end};
+                       .fresh = before.begin == before.end};
     if (stored.fresh) writer_.disown(batch.shard, Offset());
     const SegmentId segment = writer_.append(stored, batch.entries);
     shared_.layout.add(stored, segment);
@@ -102,9 +102,9 @@ class SegmentedLog final : public Log {
   }
 
   Lookup read_batch(ShardId shard, Offset first, Batch& batch, uint64_t& position) override {
-    const Share* share = shared_.layout.find(shard, first);
-    if (share == nullptr) return Lookup::kDamaged;
-    const BatchTable* table = keeper_.table(share->segment);
+    const Portion* portion = shared_.layout.find(shard, first);
+    if (portion == nullptr) return Lookup::kDamaged;
+    const BatchTable* table = maintenance_.table(portion->segment);
     if (table == nullptr) return Lookup::kWait;
     const BatchTable::Range batches = table->from(shard, first);
     if (batches.begin == batches.end) return Lookup::kDamaged;
@@ -114,7 +114,7 @@ class SegmentedLog final : public Log {
     position = found.position;
     const uint64_t misses = cache_.misses();
     const Lookup result = read(found.location(), batch.entries);
-    if (take_mark(shard, first) || cache_.misses() != misses) read_ahead(batches, *share);
+    if (take_mark(shard, first) || cache_.misses() != misses) read_ahead(batches, *portion);
     return result;
   }
 
@@ -145,7 +145,7 @@ class SegmentedLog final : public Log {
   bool is_loading(uint64_t block) const override { return cache_.is_loading(block); }
   const std::vector<Damage>& damage() const override { return repairs_.damage(); }
   void repair(const Batch& batch) override { repairs_.restore(batch); }
-  void start_sweep(Redactor redactor) override { keeper_.start_sweep(std::move(redactor)); }
+  void start_sweep(Redactor redactor) override { maintenance_.start_sweep(std::move(redactor)); }
   bool is_sweeping() const override { return sweeper_.is_running(); }
 
   uint64_t end_position() const override { return writer_.end_position(); }
@@ -163,12 +163,12 @@ class SegmentedLog final : public Log {
     std::vector<SegmentUse> uses;
     uses.reserve(segments.size());
     for (const Segment& segment : segments) uses.push_back({SeqNum(), segment.size_bytes()});
-    for (const ShardLayout& held : shared_.layout.shards()) {
-      for (const Share& share : held.shares) {
-        const Segment* segment = shared_.catalog.find(share.segment);
+    for (const ShardLayout& stored : shared_.layout.shards()) {
+      for (const Portion& portion : stored.portions) {
+        const Segment* segment = shared_.catalog.find(portion.segment);
         if (segment == nullptr) continue;  // None of it is on the disk yet.
         SeqNum& freed_by = uses[segment - segments.data()].freed_by;
-        freed_by = std::max(freed_by, needed_until(held.shard, share.end));
+        freed_by = std::max(freed_by, needed_until(stored.shard, portion.end));
       }
     }
     return uses;
@@ -182,7 +182,7 @@ class SegmentedLog final : public Log {
     wake = std::min(wake, advance_round());
     warm_tail_.poll(writer_.added_bytes());
     cache_.poll(writer_.unsynced_bytes() > 0);
-    wake = std::min(wake, keeper_.poll());
+    wake = std::min(wake, maintenance_.poll());
     return std::min(wake, space_.poll());
   }
 
@@ -226,12 +226,12 @@ class SegmentedLog final : public Log {
 
   // Loads a window of the shard's next batches, and marks its middle. A reader that gets there starts the
   // next window, so that the disk works while it does.
-  void read_ahead(const BatchTable::Range& batches, const Share& share) {
+  void read_ahead(const BatchTable::Range& batches, const Portion& portion) {
     const ShardId shard = batches.begin->shard;
     const size_t window_blocks = std::min(kMaxReadAheadBytes, shared_.options.cache_bytes / 32) / kBlockBytes;
     size_t blocks = 0;
     uint64_t block = 0;
-    for (auto batch = batches.begin; batch != batches.end && batch->first < share.end; ++batch) {
+    for (auto batch = batches.begin; batch != batches.end && batch->first < portion.end; ++batch) {
       // A small gap is read anyway, and a scan of the whole log wants it for the other shards.
       if (block == 0 || block_of(batch->position) > block + kMaxGapBlocks) block = block_of(batch->position);
       for (; block < blocks_for(end_of(batch->location())); ++block) {
@@ -241,7 +241,7 @@ class SegmentedLog final : public Log {
       }
     }
     read_ahead_marks_.erase(shard);
-    if (const Share* next = shared_.layout.find(shard, share.end)) keeper_.table(next->segment);
+    if (const Portion* next = shared_.layout.find(shard, portion.end)) maintenance_.table(next->segment);
   }
 
   bool take_mark(ShardId shard, Offset first) {
@@ -253,12 +253,12 @@ class SegmentedLog final : public Log {
 
   Time advance_round() {
     const Time now = shared_.env.now;
-    const bool is_idle = !cache_.is_loading() && !keeper_.is_loading();
+    const bool is_idle = !cache_.is_loading() && !maintenance_.is_loading();
     if (loads_finished() != loads_at_round_ || (is_idle && now >= round_began_ + kIdleRound)) {
       ++shared_.rounds.current;
       loads_at_round_ = loads_finished();
       round_began_ = now;
-      keeper_.drop_tables(table_cache_bytes());
+      maintenance_.drop_tables(table_cache_bytes());
     }
     return is_idle && cache_.is_overfull() ? round_began_ + kIdleRound : kNever;
   }
@@ -270,7 +270,7 @@ class SegmentedLog final : public Log {
   BlockCache cache_;
   Repairs repairs_;
   Sweeper sweeper_;
-  Keeper keeper_;
+  Maintenance maintenance_;
   Scratch scratch_;
   std::vector<const char*> payloads_;
   boost::container::flat_map<ShardId, Offset> read_ahead_marks_;

@@ -43,10 +43,10 @@ Result<std::string> read_copy(Disk& disk, const std::string& name) {
 
 bool is_well_formed(const ShardLayout& shard, const std::vector<Segment>& segments) {
   Offset end = shard.begin;
-  for (const Share& share : shard.shares) {
-    if (share.end <= end || !std::ranges::binary_search(segments, share.segment, {}, &Segment::id))
+  for (const Portion& portion : shard.portions) {
+    if (portion.end <= end || !std::ranges::binary_search(segments, portion.segment, {}, &Segment::id))
       return false;
-    end = share.end;
+    end = portion.end;
   }
   return shard.durable == end;
 }
@@ -103,7 +103,7 @@ Result<std::optional<Manifest>> load_manifest(Disk& disk, ClusterId cluster) {
 std::vector<Segment> take_unused(Manifest& manifest, SegmentId open) {
   std::vector<SegmentId> used;
   for (const ShardLayout& shard : manifest.shards) {
-    for (const Share& share : shard.shares) used.push_back(share.segment);
+    for (const Portion& portion : shard.portions) used.push_back(portion.segment);
   }
   std::ranges::sort(used);
   std::vector<Segment> kept;

@@ -1,5 +1,5 @@
 // Takes erased data out of the log's files and memory. Dead batches and given-up links are in no index, so it
-// reads every segment. Its jobs run in the Keeper's turn, so none meets a file that is being recycled.
+// reads every segment. Its jobs run in the Maintenance's turn, so none meets a file that is being recycled.
 #pragma once
 
 #include "server/storage/log/block_cache.h"

@@ -41,8 +41,10 @@ void Fetcher::refuse(Context& context, Address from, const wire::Fetch& fetch) {
 
 void Fetcher::add(Address from, const wire::Fetch& fetch) {
   ++context_.counters.fetches;
-  const bool far_behind = ledger_.end().length + kFarBehindEntries < ledger_.ordering().ordered.length;
-  if (fresh_.size() + held_.size() >= kMaxRequests || (far_behind && fetch.upto > ledger_.through())) {
+  const bool far_behind =
+      replica_log_.end().length + kFarBehindEntries < replica_log_.ordering().ordered.length;
+  if (fresh_.size() + waiting_.size() >= kMaxRequests ||
+      (far_behind && fetch.upto > replica_log_.through())) {
     return refuse(context_, from, fetch);
   }
   Request& request = fresh_.emplace_back(Request{from, fetch, std::string(fetch.id), context_.env.now});
@@ -56,8 +58,8 @@ void Fetcher::begin_turn() {
   if (is_idle()) return;
   const uint64_t loads = context_.loads_finished();
   const bool loaded = std::exchange(seen_loads_, loads) != loads;
-  const bool settled = std::exchange(seen_through_, ledger_.through()) != ledger_.through();
-  const bool learned = std::exchange(seen_news_, ledger_.links().news()) != ledger_.links().news();
+  const bool settled = std::exchange(seen_through_, replica_log_.through()) != replica_log_.through();
+  const bool learned = std::exchange(seen_news_, replica_log_.links().news()) != replica_log_.links().news();
   resume_held(settled || learned);
   context_.disk_line.end_loads(
       std::erase_if(loading_, [&](Places::iterator place) { return resume(place, loaded); }));
@@ -68,12 +70,12 @@ size_t Fetcher::announce(size_t limit) {
   const size_t first = announced_;
   for (; announced_ - first < limit && announced_ < fresh_.size(); ++announced_) {
     const wire::Fetch& fetch = fresh_[announced_].fetch;
-    context_.index.prefetch(ledger_.shard(), fetch.tag,
+    context_.index.prefetch(replica_log_.shard(), fetch.tag,
                             {fetch.after, fetch.upto, fetch.limit, fetch.backward});
-    ledger_.mentions().prefetch_chain(fetch.tag);
+    replica_log_.pending_postings().prefetch_chain(fetch.tag);
     // A read that begins below the trim point looks for a hold.
     if (!fetch.backward && fetch.after < context_.state().trims().before)
-      ledger_.holds().file().prefetch_hold(fetch.tag);
+      replica_log_.holds().file().prefetch_hold(fetch.tag);
   }
   return announced_ - first;
 }
@@ -105,16 +107,16 @@ void Fetcher::begin(Request& request) {
 
 void Fetcher::wait_for_cut(Request& request) {
   if (context_.due(request.arrived + kCutPatience)) return refuse(context_, request.from, request.fetch);
-  held_.push_back(std::move(request));
+  waiting_.push_back(std::move(request));
 }
 
 // They go ahead of those that came in this turn.
 void Fetcher::resume_held(bool advanced) {
   if (advanced) {
-    fresh_.insert(fresh_.begin(), std::move_iterator(held_.begin()), std::move_iterator(held_.end()));
-    return held_.clear();
+    fresh_.insert(fresh_.begin(), std::move_iterator(waiting_.begin()), std::move_iterator(waiting_.end()));
+    return waiting_.clear();
   }
-  std::erase_if(held_, [&](const Request& request) {
+  std::erase_if(waiting_, [&](const Request& request) {
     const bool due = context_.due(request.arrived + kCutPatience);
     if (due) refuse(context_, request.from, request.fetch);
     return due;
@@ -208,15 +210,15 @@ Fetcher::Awaits Fetcher::serve(Request& request, bool may_load) {
   wire::Fetch fetch = request.fetch;
   fetch.id = Bytes(request.id);
   const Trims& trims = context_.state().trims();
-  const Reach reach = history_.reach(fetch.lists_held ? kWholeShard : fetch.tag);
+  const Coverage coverage = history_.coverage(fetch.lists_held ? kWholeShard : fetch.tag);
   // Whether a tag is forgotten depends on all its records up to the newest trim.
-  if (reach.through < std::max(fetch.min_through, trims.at)) return Awaits::kCut;
+  if (coverage.through < std::max(fetch.min_through, trims.at)) return Awaits::kCut;
 
-  CHECK(reach.through <= ledger_.through() && reach.clear <= ledger_.end().length);
+  CHECK(coverage.through <= replica_log_.through() && coverage.clear <= replica_log_.end().length);
   wire::FetchReply reply{.route = fetch.route,
-                         .through = reach.through,
-                         .clear = {ledger_.ordering().epoch, reach.clear},
-                         .open_links = reach.open_links,
+                         .through = coverage.through,
+                         .clear = {replica_log_.ordering().epoch, coverage.clear},
+                         .open_links = coverage.open_links,
                          .trim_index = trims.index,
                          .trimmed_before = trims.before,
                          .from_disk = request.waited_for_disk};

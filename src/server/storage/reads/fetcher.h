@@ -12,8 +12,11 @@ namespace metalog::storage {
 
 class Fetcher final : private DiskLine::Member {
  public:
-  Fetcher(Context& context, const Ledger& ledger)
-      : context_(context), ledger_(ledger), history_(context, ledger), answerer_(context, history_) {}
+  Fetcher(Context& context, const ReplicaLog& replica_log)
+      : context_(context),
+        replica_log_(replica_log),
+        history_(context, replica_log),
+        answerer_(context, history_) {}
   Fetcher(const Fetcher&) = delete;
   Fetcher& operator=(const Fetcher&) = delete;
   ~Fetcher() override;
@@ -25,7 +28,7 @@ class Fetcher final : private DiskLine::Member {
   size_t announce(size_t limit);
   void serve_announced();
   void end_turn();
-  bool is_idle() const { return fresh_.empty() && held_.empty() && places_.empty(); }
+  bool is_idle() const { return fresh_.empty() && waiting_.empty() && places_.empty(); }
 
   static void refuse(Context& context, Address from, const wire::Fetch& fetch);
 
@@ -63,16 +66,16 @@ class Fetcher final : private DiskLine::Member {
   void begin_loading(Places::iterator place);
   // Removes the place if nobody is left waiting in it, and says so.
   bool resume(Places::iterator place, bool look);
-  bool is_primary() const { return ledger_.ordering().primary == context_.env.self; }
+  bool is_primary() const { return replica_log_.ordering().primary == context_.env.self; }
 
   Context& context_;
-  const Ledger& ledger_;
+  const ReplicaLog& replica_log_;
   TagHistory history_;
   Answerer answerer_;
   std::vector<Request> fresh_;
   size_t announced_ = 0;  // These count from its front.
   size_t served_ = 0;
-  std::vector<Request> held_;  // For a cut.
+  std::vector<Request> waiting_;  // For a cut.
   Places places_;
   std::array<std::deque<Places::iterator>, DiskLine::kLanes> queued_;
   std::deque<TagKey> long_reads_;  // The latest tags whose page from the disk was not their last.

@@ -56,7 +56,7 @@ class LiveRecords {
   const bool enabled_;
   const uint32_t owner_mask_;
   RecordRing ring_;
-  tag_index::LazyArray<uint16_t> touched_at_;  // Tags that share a hash share their fate.
+  tag_index::LazyArray<uint16_t> touched_at_;  // Tags that share a hash share their outcome.
   std::deque<Note> notes_;                     // The records in the newest part, roughly in its order.
   std::vector<Note> leaving_;
   uint16_t tick_ = 0;  // Time is measured by the log's growth.

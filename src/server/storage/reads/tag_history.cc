@@ -2,21 +2,21 @@
 
 namespace metalog::storage {
 
-Reach TagHistory::reach(const TagKey& tag) const {
-  Reach reach{ledger_.through(), ledger_.end().length};
-  if (tag == kWholeShard) return {reach.through, ledger_.settled().length};
-  reach.clear = ledger_.mentions().none_below(tag, reach.clear);
-  reach.clear = ledger_.hold_changes().first_command(tag, reach.clear);
+Coverage TagHistory::coverage(const TagKey& tag) const {
+  Coverage coverage{replica_log_.through(), replica_log_.end().length};
+  if (tag == kWholeShard) return {coverage.through, replica_log_.settled().length};
+  coverage.clear = replica_log_.pending_postings().none_below(tag, coverage.clear);
+  coverage.clear = replica_log_.hold_changes().first_command(tag, coverage.clear);
 
-  SeqNum newest = ledger_.max_seq();
-  if (const LinkSummary* links = ledger_.links().summary(tag)) {
+  SeqNum newest = replica_log_.max_seq();
+  if (const LinkSummary* links = replica_log_.links().summary(tag)) {
     if (!links->postings.empty()) newest = std::max(newest, links->postings.back().seq);
-    reach.clear = std::min(reach.clear, links->first_unordered);
-    reach.through = std::min(reach.through, links->not_through);
-    reach.open_links = links->not_through != SeqNum::max();
+    coverage.clear = std::min(coverage.clear, links->first_unordered);
+    coverage.through = std::min(coverage.through, links->not_through);
+    coverage.open_links = links->not_through != SeqNum::max();
   }
-  if (newest > reach.through) reach.open_links = true;
-  return reach;
+  if (newest > coverage.through) coverage.open_links = true;
+  return coverage;
 }
 
 Lookup TagHistory::find(const TagKey& tag, const PostingRange& range, std::vector<Posting>& found) {
@@ -24,8 +24,8 @@ Lookup TagHistory::find(const TagKey& tag, const PostingRange& range, std::vecto
     found.clear();
     return Lookup::kReady;
   }
-  const Lookup lookup = context_.index.find(ledger_.shard(), tag, range, found);
-  const LinkSummary* links = ledger_.links().summary(tag);
+  const Lookup lookup = context_.index.find(replica_log_.shard(), tag, range, found);
+  const LinkSummary* links = replica_log_.links().summary(tag);
   if (lookup != Lookup::kReady || links == nullptr) return lookup;
 
   // A link stands at its record's number, wherever it lies in this log.
@@ -50,22 +50,24 @@ Lookup TagHistory::find_one(const TagKey& tag, const PostingRange& range, SeqNum
 }
 
 Lookup TagHistory::find_held(const TagKey& tag, const PostingRange& range, std::vector<Posting>& found) {
-  const SeqNum last_carried = holds().carried() - 1;
-  if (range.after >= last_carried) return find(tag, range, found);
-  const PostingRange copied{range.after, std::min(range.upto, last_carried), range.limit, range.backward};
-  const Lookup lookup = std::max(find(tag, {last_carried, range.upto, range.limit, range.backward}, found),
-                                 holds().file().find_copies(tag, copied, copies_));
+  const SeqNum last_copied_forward = holds().copied_forward() - 1;
+  if (range.after >= last_copied_forward) return find(tag, range, found);
+  const PostingRange copied{range.after, std::min(range.upto, last_copied_forward), range.limit,
+                            range.backward};
+  const Lookup lookup =
+      std::max(find(tag, {last_copied_forward, range.upto, range.limit, range.backward}, found),
+               holds().file().find_copies(tag, copied, copies_));
   found.insert(range.backward ? found.end() : found.begin(), copies_.begin(), copies_.end());
   found.resize(std::min(range.limit, found.size()));
   return lookup;
 }
 
 Lookup TagHistory::find_id(const TagKey& tag, uint32_t id_hash, SeqNum from) {
-  const Lookup lookup = context_.index.find_id(ledger_.shard(), tag, id_hash, scratch_);
+  const Lookup lookup = context_.index.find_id(replica_log_.shard(), tag, id_hash, scratch_);
   if (lookup != Lookup::kReady || holds().file().empty()) return lookup;
-  const SeqNum carried = holds().carried();
+  const SeqNum copied_forward = holds().copied_forward();
   std::erase_if(scratch_,
-                [&](const Posting& posting) { return posting.seq >= from && posting.seq < carried; });
+                [&](const Posting& posting) { return posting.seq >= from && posting.seq < copied_forward; });
   const Lookup copied = holds().file().find_id(tag, id_hash, copies_);
   scratch_.insert(scratch_.begin(), copies_.begin(), copies_.end());
   return copied;
@@ -76,8 +78,8 @@ Lookup TagHistory::hold(const TagKey& tag, Hold& hold) { return find_hold(tag, t
 Lookup TagHistory::find_hold(const TagKey& tag, bool always, Hold& hold) {
   const SeqNum trimmed_before = context_.state().trims().before;
   hold = {};
-  Location frame;
-  Lookup lookup = holds().file().find_hold(tag, hold, frame);
+  Location chunk;
+  Lookup lookup = holds().file().find_hold(tag, hold, chunk);
   if (lookup != Lookup::kReady) return lookup;
   if (!always && !hold.in_use()) {
     SeqNum trimmed;
@@ -108,15 +110,15 @@ Lookup TagHistory::add_events(const TagKey& tag, SeqNum trimmed_before, Hold& ho
 // A hold rides on a record whose home tag this is. Until the file has the tag, the log has that record.
 Lookup TagHistory::name_of(const TagKey& tag, const StoredHold& hold, Bytes& name) {
   StoredHold stored;
-  Location frame;
-  Lookup lookup = holds().file().find_hold(tag, stored, frame);
+  Location chunk;
+  Lookup lookup = holds().file().find_hold(tag, stored, chunk);
   if (lookup != Lookup::kReady) return lookup;
-  if (stored.floor != SeqNum()) return holds().file().read(frame, name);
+  if (stored.floor != SeqNum()) return holds().file().read(chunk, name);
   lookup = find(tag, {hold.newest - 1, hold.newest, 1}, scratch_);
   if (lookup != Lookup::kReady) return lookup;
   // The hold may come from a peer's bytes, or the disk's.
-  if (hold.newest < holds().carried() || scratch_.empty()) {
-    context_.env.halt(text("shard ", ledger_.shard(), "'s log has a hold without its record"));
+  if (hold.newest < holds().copied_forward() || scratch_.empty()) {
+    context_.env.halt(text("shard ", replica_log_.shard(), "'s log has a hold without its record"));
     return Lookup::kDamaged;
   }
   Entry entry;
@@ -125,7 +127,8 @@ Lookup TagHistory::name_of(const TagKey& tag, const StoredHold& hold, Bytes& nam
   return lookup;
 }
 
-// The index keeps only the newest of the postings that are carried, and none once a forgetting passes them.
+// The index keeps only the newest of the postings that are copied forward, and none once a forgetting passes
+// them.
 Lookup TagHistory::newest_below(const TagKey& tag, const Hold& hold, SeqNum end, SeqNum& seq) {
   const Lookup lookup = std::max(newest_in(tag, {}, end, seq),
                                  holds().file().find_copies(tag, {{}, end - 1, 1, true}, copies_));

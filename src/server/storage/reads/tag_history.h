@@ -1,12 +1,12 @@
 // What a replica knows of its tags: the index, the open links and the trims, seen as one.
 #pragma once
 
-#include "server/storage/replica/ledger.h"
+#include "server/storage/replica/replica_log.h"
 
 namespace metalog::storage {
 
 // How far the knowledge of one tag reaches.
-struct Reach {
+struct Coverage {
   SeqNum through;           // Every record up to this number is known.
   Offset clear;             // The entries below this give the tag no later record,
   bool open_links = false;  // unless this is set.
@@ -20,15 +20,16 @@ struct Identified {
 
 class TagHistory {
  public:
-  TagHistory(Context& context, const Ledger& ledger) : context_(context), ledger_(ledger) {}
+  TagHistory(Context& context, const ReplicaLog& replica_log)
+      : context_(context), replica_log_(replica_log) {}
 
-  Reach reach(const TagKey& tag) const;
+  Coverage coverage(const TagKey& tag) const;
   // Trimmed postings are not left out.
   Lookup find(const TagKey& tag, const PostingRange& range, std::vector<Posting>& found);
   // The same with the held copies, for a range that the tag's hold keeps.
   Lookup find_held(const TagKey& tag, const PostingRange& range, std::vector<Posting>& found);
 
-  const Holds& holds() const { return ledger_.holds(); }
+  const Holds& holds() const { return replica_log_.holds(); }
   Lookup hold(const TagKey& tag, Hold& hold);
   // The same, but cheaper: it gives no hold for a tag that no trim has reached.
   Lookup hold_at_trim(const TagKey& tag, Hold& hold) {
@@ -83,7 +84,7 @@ class TagHistory {
   Lookup find_one(const TagKey& tag, const PostingRange& range, SeqNum& seq);
 
   Context& context_;
-  const Ledger& ledger_;
+  const ReplicaLog& replica_log_;
   std::vector<Posting> scratch_;
   std::vector<Posting> copies_;
   SeqNum passed_over_;

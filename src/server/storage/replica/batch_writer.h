@@ -2,26 +2,26 @@
 // announces in hints.
 #pragma once
 
-#include "server/storage/replica/ledger.h"
+#include "server/storage/replica/replica_log.h"
 
 namespace metalog::storage {
 
 class BatchWriter {
  public:
-  BatchWriter(Context& context, Ledger& ledger)
-      : context_(context), ledger_(ledger), epoch_(ledger.ordering().epoch) {
-    ledger.links().recall_outcomes();
+  BatchWriter(Context& context, ReplicaLog& replica_log)
+      : context_(context), replica_log_(replica_log), epoch_(replica_log.ordering().epoch) {
+    replica_log.links().recall_outcomes();
   }
 
   Epoch epoch() const { return epoch_; }
   // All that was added so far.
-  Claim claim() const { return {epoch_, ledger_.end().length}; }
+  Claim claim() const { return {epoch_, replica_log_.end().length}; }
   // Whether records and links should be refused for now.
   bool overloaded() const { return holds_more_than(1); }
   // Whether engines should send fewer, so that it doesn't come to that.
   bool congested() const { return holds_more_than(1.0 / 8); }
 
-  // Entries of up to this size in all, added next, will share a batch, and so one fate.
+  // Entries of up to this size in all, added next, will share a batch, and so one outcome.
   void make_room(size_t size_bytes);
   void add(const Entry& entry);
   void flush();
@@ -36,11 +36,11 @@ class BatchWriter {
   void replicate(const Batch& batch);
 
   Context& context_;
-  Ledger& ledger_;
+  ReplicaLog& replica_log_;
   const Epoch epoch_;
   Buffer entries_;
   uint32_t count_ = 0;
-  Stretch hints_;
+  HintBatch hints_;
   Time number_at_ = kNever;
   Offset seen_ordered_;
   Time remind_at_ = kNever;

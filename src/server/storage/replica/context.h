@@ -9,8 +9,8 @@
 #include "server/storage/holds/bulk_reader.h"
 #include "server/storage/holds/held_disk.h"
 #include "server/storage/index/index.h"
-#include "server/storage/links/fate_line.h"
 #include "server/storage/links/link_line.h"
+#include "server/storage/links/outcome_line.h"
 #include "server/storage/log/log.h"
 #include "server/storage/reads/disk_line.h"
 #include "server/storage/reads/live_records.h"
@@ -74,10 +74,10 @@ struct Context {
   DiskLine disk_line{log};
   BulkReader bulk_reader{log};
   LinkLine link_line;
-  FateLine fate_line;
+  OutcomeLine outcome_line;
   boost::unordered_flat_map<ShardId, Closed> closed_links;
   Counters counters;
-  bool followers_are_read = false;  // As much as primaries, since relays use this loop as a door.
+  bool followers_are_read = false;  // As much as primaries, since relays use this loop as a gateway.
   Buffer to_self;                   // Messages between shards of this loop.
   Time next_turn = kNever;
   // These shards can free space once they have logged some outcomes, or copied their held records.

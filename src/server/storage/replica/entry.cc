@@ -26,11 +26,11 @@ bool take_entry(Bytes& in, Entry& entry) {
     case EntryKind::kLink:
       return take(in, entry.link) && take_record(in, entry.record);
     case EntryKind::kOutcome:
-      return take(in, entry.outcome);
+      return take(in, entry.outcome_entry);
     case EntryKind::kOldNumbering:
       entry.numbering = {};
       return take(in, entry.numbering.first) && take(in, entry.numbering.end) &&
-             take(in, entry.numbering.streaks);
+             take(in, entry.numbering.seq_ranges);
     case EntryKind::kNumbering:
       return take(in, entry.numbering);
     case EntryKind::kHold:
@@ -54,11 +54,11 @@ void append_entry(Buffer& out, const Entry& entry) {
       encode(out, entry.link);
       break;
     case EntryKind::kOutcome:
-      return encode(out, entry.outcome);
+      return encode(out, entry.outcome_entry);
     case EntryKind::kOldNumbering:
       encode(out, entry.numbering.first);
       encode(out, entry.numbering.end);
-      return encode(out, entry.numbering.streaks);
+      return encode(out, entry.numbering.seq_ranges);
     case EntryKind::kNumbering:
       return encode(out, entry.numbering);
     case EntryKind::kHold:
@@ -82,27 +82,28 @@ void erase_entry(std::span<char> bytes) {
   std::ranges::fill(bytes.last(entry.record.data.size()), '\0');
 }
 
-std::optional<Numbering> pack_streaks(const std::deque<Streak>& streaks, Ordinal first, Buffer& packed) {
+std::optional<Numbering> pack_seq_ranges(const std::deque<SeqRange>& seq_ranges, Ordinal first,
+                                         Buffer& packed) {
   constexpr size_t kEnoughBytes = 64 * kKiB;
   packed.clear();
-  Streak previous{.first = first};
-  auto streak =
-      std::partition_point(streaks.begin(), streaks.end(), [&](const Streak& r) { return r.first < first; });
-  for (; streak != streaks.end() && packed.size() < kEnoughBytes; ++streak) {
-    if (streak->first != previous.first + previous.count) return std::nullopt;
-    append_streak(packed, *streak, previous);
-    previous = *streak;
+  SeqRange previous{.first = first};
+  auto seq_range = std::partition_point(seq_ranges.begin(), seq_ranges.end(),
+                                        [&](const SeqRange& r) { return r.first < first; });
+  for (; seq_range != seq_ranges.end() && packed.size() < kEnoughBytes; ++seq_range) {
+    if (seq_range->first != previous.first + previous.count) return std::nullopt;
+    append_seq_range(packed, *seq_range, previous);
+    previous = *seq_range;
   }
   return Numbering{first, previous.first + previous.count, packed.view()};
 }
 
-bool unpack_streaks(const Numbering& numbering, std::deque<Streak>& streaks) {
-  Streak streak{.first = numbering.first};
-  for (Bytes in = numbering.streaks; !in.empty();) {
-    if (!take_streak(in, streak)) return false;
-    if (streaks.empty() || streaks.back().first < streak.first) streaks.push_back(streak);
+bool unpack_seq_ranges(const Numbering& numbering, std::deque<SeqRange>& seq_ranges) {
+  SeqRange seq_range{.first = numbering.first};
+  for (Bytes in = numbering.seq_ranges; !in.empty();) {
+    if (!take_seq_range(in, seq_range)) return false;
+    if (seq_ranges.empty() || seq_ranges.back().first < seq_range.first) seq_ranges.push_back(seq_range);
   }
-  return streak.first + streak.count == numbering.end;
+  return seq_range.first + seq_range.count == numbering.end;
 }
 
 uint32_t id_hash(ClusterId cluster, Bytes id) {

@@ -38,23 +38,23 @@ struct LinkHeader {
 };
 
 // What became of a link's record. It is final.
-struct Fate {
+struct Outcome {
   bool given_up() const { return seq == SeqNum(); }
 
   SeqNum seq;
   uint64_t time_ms = 0;
 };
 
-struct Outcome {
+struct OutcomeEntry {
   Offset link;
-  Fate fate;
+  Outcome outcome;
 };
 
 // The sequence numbers of the shard's records in [first, end).
 struct Numbering {
   Ordinal first;
   Ordinal end;
-  Bytes streaks;      // As `append_streak` writes them.
+  Bytes seq_ranges;   // As `append_seq_range` writes them.
   Bytes trim_points;  // Those records' TrimPoints, in a row.
 };
 
@@ -80,7 +80,7 @@ struct Entry {
   bool continues = false;  // The next record is of the same atomic append.
   bool erased = false;     // The data of its record is zeros, or is left out.
   LinkHeader link;         // A linked record has only the attempt.
-  Outcome outcome;
+  OutcomeEntry outcome_entry;
   Numbering numbering;
   HoldEntry hold;
   Forgetting forgetting;
@@ -93,11 +93,12 @@ void append_copy(Buffer& out, const RecordView& record, bool erased);
 // Marks a whole record or link as erased, and zeroes its data.
 void erase_entry(std::span<char> bytes);
 
-// Packs the streaks that begin at `first` or later, as many as suit one entry, into `packed`. Nothing
+// Packs the sequence ranges that begin at `first` or later, as many as suit one entry, into `packed`. Nothing
 // if `first` is in the middle of one.
-std::optional<Numbering> pack_streaks(const std::deque<Streak>& streaks, Ordinal first, Buffer& packed);
-// Adds the streaks that lie beyond the last of `streaks`.
-[[nodiscard]] bool unpack_streaks(const Numbering& numbering, std::deque<Streak>& streaks);
+std::optional<Numbering> pack_seq_ranges(const std::deque<SeqRange>& seq_ranges, Ordinal first,
+                                         Buffer& packed);
+// Adds the sequence ranges that lie beyond the last of `seq_ranges`.
+[[nodiscard]] bool unpack_seq_ranges(const Numbering& numbering, std::deque<SeqRange>& seq_ranges);
 
 // Never zero. It only narrows a search: IDs are compared in full.
 uint32_t id_hash(ClusterId cluster, Bytes id);

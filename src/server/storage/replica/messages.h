@@ -9,29 +9,29 @@ namespace metalog::storage {
 
 // A point in a shard's log at which it may be cut off: every link below it has its outcome, and no entry
 // below it belongs to a record above `max_seq`.
-struct Landmark {
+struct TruncationPoint {
   Extent extent;
   SeqNum max_seq;
 };
 
 // Attempts in a row, whose records have numbers in a row. Some of them have a link in `shard`.
-struct FateRun {
+struct OutcomeRun {
   ShardId shard = 0;
   Attempt attempt;  // The first.
   uint32_t count = 0;
-  Fate fate;  // The first's.
+  Outcome outcome;  // The first's.
 };
 
-// The fates that a home shard's replica no longer keeps.
+// The outcomes that a home shard's replica no longer keeps.
 struct Dropped {
   SeqNum through;       // None is of a later record.
   MetaIndex closed_by;  // Their links' outcomes were ordered by this entry.
 };
 
-struct SavedFates {
+struct SavedOutcomes {
   Dropped dropped;
   SeqNum lacking_through;  // Versions up to 0.2.0 kept none. This is how far they settled.
-  std::vector<FateRun> runs;
+  std::vector<OutcomeRun> runs;
 };
 
 // From a primary to its followers, unasked and unanswered. An empty batch only says how long the log is.
@@ -51,8 +51,8 @@ struct Pulled {
   static constexpr uint8_t kType = 50;
   ShardId shard = 0;
   Offset from;
-  Offset settled;                // The sender knows the batches below this to be ordered.
-  std::optional<Landmark> base;  // Where the log now begins, if what was asked for is deleted.
+  Offset settled;                       // The sender knows the batches below this to be ordered.
+  std::optional<TruncationPoint> base;  // Where the log now begins, if what was asked for is deleted.
   bool more = false;
   std::vector<Batch> batches;
   SeqNum unheld_before;   // No hold keeps a record below this.
@@ -88,14 +88,14 @@ struct PullHeld {
 
 struct PulledHeld {
   static constexpr uint8_t kType = 58;
-  bool is_last() const { return from + frames.size() == holds.file.size_bytes; }
+  bool is_last() const { return from + chunks.size() == holds.file.size_bytes; }
 
   ShardId shard = 0;
   Offset base;
   SavedHolds holds;   // Its points go with all of its file.
   uint64_t from = 0;  // Zero if that isn't the file that was asked for.
-  Bytes frames;
-  SavedFates fates;  // On the last page, those of the records below the base.
+  Bytes chunks;
+  SavedOutcomes outcomes;  // On the last page, those of the records below the base.
 };
 
 // For a held record that the asker's own disk has lost. A peer that lacks it too doesn't answer.
@@ -130,7 +130,7 @@ struct LinkAdded {
   Claim claim;                  // If it was appended. The link is the last entry that this covers.
 };
 
-struct AskFate {
+struct AskOutcome {
   static constexpr uint8_t kType = 55;
   ShardId home = 0;
   ShardId shard = 0;
@@ -140,13 +140,13 @@ struct AskFate {
   uint32_t id_hash = 0;
 };
 
-struct TellFate {
+struct TellOutcome {
   static constexpr uint8_t kType = 56;
   ShardId shard = 0;
   Offset link;
   Attempt attempt;
-  std::optional<Fate> fate;
-  SeqNum not_through;  // Without a fate: the record has no number up to this one.
+  std::optional<Outcome> outcome;
+  SeqNum not_through;  // Without an outcome: the record has no number up to this one.
   Offset searched;     // Nor does it lie below this in its home shard.
   Dropped dropped;     // The sender could not have found these.
 };
@@ -172,7 +172,7 @@ struct TellClosed {
 struct BackupPull {
   static constexpr uint8_t kType = 63;
   ShardId shard = 0;
-  uint32_t life = 0;
+  uint32_t incarnation = 0;
   std::variant<Pull, PullMarkers, PullHeld> request;
 };
 

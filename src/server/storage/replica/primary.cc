@@ -6,11 +6,11 @@ namespace {
 using wire::AppendStatus;
 using wire::ShardAppendReply;
 
-constexpr size_t kMaxAsides = 10'000;
-constexpr size_t kMaxAsideBytes = 64 * kMiB;
+constexpr size_t kMaxPendingAppends = 10'000;
+constexpr size_t kMaxPendingBytes = 64 * kMiB;
 constexpr size_t kMaxAskers = 8;
 // An append that no engine has asked about for this long is dropped.
-constexpr Duration kAsideLifetime = 3s;
+constexpr Duration kPendingLifetime = 3s;
 
 bool is_answer_to_link(AppendStatus status) {
   return status == AppendStatus::kAppended || status == AppendStatus::kOverloaded ||
@@ -33,11 +33,11 @@ size_t Primary::announce(size_t limit) {
     const Bytes records = arrived_bytes_.view().substr(next_byte_, arrival.size_bytes);
     next_byte_ += arrival.size_bytes;
     Proposal& proposal = announced_ < proposals_.size() ? proposals_[announced_] : proposals_.emplace_back();
-    if (!proposal.parse(context_, ledger_.shard(), records, arrival.conditions)) continue;
+    if (!proposal.parse(context_, replica_log_.shard(), records, arrival.conditions)) continue;
     const uint32_t id = id_hash(context_.env.cluster, proposal.records.front().id);
-    context_.index.prefetch(ledger_.shard(), proposal.tag, id);
-    ledger_.mentions().prefetch_chain(proposal.tag);
-    ledger_.mentions().prefetch_id_chain(proposal.tag, id);
+    context_.index.prefetch(replica_log_.shard(), proposal.tag, id);
+    replica_log_.pending_postings().prefetch_chain(proposal.tag);
+    replica_log_.pending_postings().prefetch_id_chain(proposal.tag, id);
     arrivals_[announced_++] = arrival;
   }
   return announced_;
@@ -51,14 +51,14 @@ void Primary::admit_announced() {
     } else if (ruling.kind == Ruling::Kind::kAdmit && !needs_links(proposals_[i])) {
       reply(arrivals_[i].asker, write(proposals_[i], ruling.hold, nullptr));
     } else {
-      set_aside(arrivals_[i].asker, proposals_[i]);
+      add_pending(arrivals_[i].asker, proposals_[i]);
     }
   }
   announced_ = 0;
 }
 
 Ruling Primary::admission(const Proposal& proposal, bool under_way) {
-  const Ruling ruling = judge_.rule(proposal);
+  const Ruling ruling = admission_.rule(proposal);
   // A command takes next to no room, and is the way to get some.
   if (ruling.kind != Ruling::Kind::kAdmit || is_command(ruling.hold.change)) return ruling;
   const std::optional<AppendStatus> refusal = refuse_if_no_room(under_way);
@@ -74,13 +74,13 @@ std::optional<AppendStatus> Primary::refuse_if_no_room(bool under_way) {
 
 bool Primary::needs_links(const Proposal& proposal) const {
   return std::ranges::any_of(proposal.records, [&](const RecordView& record) {
-    return storage::needs_links(context_, ledger_.shard(), record);
+    return storage::needs_links(context_, replica_log_.shard(), record);
   });
 }
 
 ShardAppendReply Primary::write(const Proposal& proposal, const HoldEntry& hold, const Linking* linking) {
-  CHECK(epoch() == ledger_.ordering().epoch);  // A primary ends with its epoch.
-  const Ordinal first = ledger_.end().records;
+  CHECK(epoch() == replica_log_.ordering().epoch);  // A primary ends with its epoch.
+  const Ordinal first = replica_log_.end().records;
   writer_.make_room(proposal.bytes.size());
   if (is_command(hold.change)) {
     writer_.add({.kind = EntryKind::kHold, .hold = hold});
@@ -110,11 +110,11 @@ void Primary::reply(const Asker& asker, ShardAppendReply answer) {
   context_.env.send(asker.via, answer);
 }
 
-void Primary::set_aside(const Asker& asker, const Proposal& proposal) {
-  const Time expires = context_.env.now + kAsideLifetime;
+void Primary::add_pending(const Asker& asker, const Proposal& proposal) {
+  const Time expires = context_.env.now + kPendingLifetime;
   const uint64_t hash = hash64(proposal.bytes);
-  if (const auto found = aside_by_hash_.find(hash); found != aside_by_hash_.end()) {
-    Aside& twin = *found->second;
+  if (const auto found = pending_by_hash_.find(hash); found != pending_by_hash_.end()) {
+    PendingAppend& twin = *found->second;
     if (twin.bytes == proposal.bytes && twin.proposal.conditions == proposal.conditions) {
       if (twin.askers.size() == kMaxAskers) twin.askers.erase(twin.askers.begin());
       twin.askers.push_back(asker);
@@ -122,77 +122,77 @@ void Primary::set_aside(const Asker& asker, const Proposal& proposal) {
       return;
     }
   }
-  if (asides_.size() >= kMaxAsides || aside_bytes_ > kMaxAsideBytes) {
+  if (pending_appends_.size() >= kMaxPendingAppends || pending_bytes_ > kMaxPendingBytes) {
     ++context_.counters.refused;
     return reply(asker, {.status = AppendStatus::kOverloaded});
   }
-  const Age age{context_.state().tail(), {ledger_.shard(), epoch(), next_attempt_++}};
-  Aside& aside = asides_[age.first_attempt.counter];
-  aside.bytes = proposal.bytes;
-  aside.hash = hash;
-  aside.askers = {asker};
-  aside.age = age;
-  aside.expires = expires;
-  CHECK(aside.proposal.parse(context_, ledger_.shard(), aside.bytes, proposal.conditions));
-  active_.insert(aside.id());
-  aside_by_hash_[hash] = &aside;
-  aside_bytes_ += aside.bytes.size();
+  const Age age{context_.state().tail(), {replica_log_.shard(), epoch(), next_attempt_++}};
+  PendingAppend& pending = pending_appends_[age.first_attempt.counter];
+  pending.bytes = proposal.bytes;
+  pending.hash = hash;
+  pending.askers = {asker};
+  pending.age = age;
+  pending.expires = expires;
+  CHECK(pending.proposal.parse(context_, replica_log_.shard(), pending.bytes, proposal.conditions));
+  active_.insert(pending.id());
+  pending_by_hash_[hash] = &pending;
+  pending_bytes_ += pending.bytes.size();
   advance_at_ = {};
 }
 
-std::optional<ShardAppendReply> Primary::advance(Aside& aside) {
-  if (aside.linking && !aside.linking->poll()) {
-    const std::optional<AppendStatus> refusal = aside.linking->refusal();
+std::optional<ShardAppendReply> Primary::advance(PendingAppend& pending) {
+  if (pending.linking && !pending.linking->poll()) {
+    const std::optional<AppendStatus> refusal = pending.linking->refusal();
     if (!refusal) return std::nullopt;
-    end_attempt(aside, false);
+    end_attempt(pending, false);
     return ShardAppendReply{.status = *refusal};
   }
   // The IDs and the condition may have gone stale while the links were being ordered.
   // Refusing it for load now would waste its links, which may be that load.
-  const Ruling ruling = admission(aside.proposal, aside.linking.has_value());
+  const Ruling ruling = admission(pending.proposal, pending.linking.has_value());
   if (ruling.kind == Ruling::Kind::kWait) {
     // Two conditions may each wait for the other's link. The younger yields, and tries again later.
-    if (ruling.rival && *ruling.rival < aside.age) end_attempt(aside, false);
+    if (ruling.rival && *ruling.rival < pending.age) end_attempt(pending, false);
     return std::nullopt;
   }
   if (ruling.kind == Ruling::Kind::kAnswer) {
-    end_attempt(aside, false);
+    end_attempt(pending, false);
     return ruling.reply;
   }
-  if (!aside.linking && needs_links(aside.proposal)) {
-    start_attempt(aside);
+  if (!pending.linking && needs_links(pending.proposal)) {
+    start_attempt(pending);
     return std::nullopt;
   }
   const ShardAppendReply answer =
-      write(aside.proposal, ruling.hold, aside.linking ? &*aside.linking : nullptr);
-  end_attempt(aside, true);
+      write(pending.proposal, ruling.hold, pending.linking ? &*pending.linking : nullptr);
+  end_attempt(pending, true);
   return answer;
 }
 
-void Primary::start_attempt(Aside& aside) {
-  CHECK(!aside.linking);
-  const Attempt first{ledger_.shard(), epoch(), next_attempt_};
-  next_attempt_ += aside.proposal.records.size();
-  const auto& conditions = aside.proposal.conditions;
+void Primary::start_attempt(PendingAppend& pending) {
+  CHECK(!pending.linking);
+  const Attempt first{replica_log_.shard(), epoch(), next_attempt_};
+  next_attempt_ += pending.proposal.records.size();
+  const auto& conditions = pending.proposal.conditions;
   const bool waits_for_links = conditions.if_last || conditions.hold == wire::HoldChange::kHoldIfNew;
-  const LinkHeader header{first, {}, aside.age, waits_for_links};
-  attempts_[first] = &aside;
-  aside.linking.emplace(context_, ledger_, aside.proposal, header);
-  aside.linking->poll();
+  const LinkHeader header{first, {}, pending.age, waits_for_links};
+  attempts_[first] = &pending;
+  pending.linking.emplace(context_, replica_log_, pending.proposal, header);
+  pending.linking->poll();
 }
 
-void Primary::end_attempt(Aside& aside, bool appended) {
-  if (!aside.linking) return;
-  if (!appended) aside.linking->give_up();
-  CHECK(attempts_.erase(aside.linking->attempt(0)) == 1);
-  aside.linking.reset();
+void Primary::end_attempt(PendingAppend& pending, bool appended) {
+  if (!pending.linking) return;
+  if (!appended) pending.linking->give_up();
+  CHECK(attempts_.erase(pending.linking->attempt(0)) == 1);
+  pending.linking.reset();
 }
 
-Primary::Aside* Primary::find(const Attempt& attempt) const {
+Primary::PendingAppend* Primary::find(const Attempt& attempt) const {
   const auto later = attempts_.upper_bound(attempt);
   if (later == attempts_.begin()) return nullptr;
-  Aside* aside = std::prev(later)->second;
-  return aside->linking->covers(attempt) ? aside : nullptr;
+  PendingAppend* pending = std::prev(later)->second;
+  return pending->linking->covers(attempt) ? pending : nullptr;
 }
 
 void Primary::on_link(Address from, const AddLink& request) {
@@ -209,8 +209,8 @@ void Primary::on_link(Address from, const AddLink& request) {
   // A large append's own links may overload a shard, and refusing the rest would keep it out for good.
   Age& newest_linked = newest_linked_[attempt.home];
   const bool under_way = newest_linked == request.header.age;
-  LinkAdded added{attempt.home, ledger_.shard(), attempt, AppendStatus::kAppended};
-  if (const OpenLink* first = ledger_.links().find(attempt)) {
+  LinkAdded added{attempt.home, replica_log_.shard(), attempt, AppendStatus::kAppended};
+  if (const OpenLink* first = replica_log_.links().find(attempt)) {
     // It may be of an earlier epoch. Then it is ordered, and so is this claim.
     added.claim = {epoch(), first->offset + 1};
   } else if (const std::optional<AppendStatus> refusal = refuse_if_no_room(under_way)) {
@@ -226,33 +226,33 @@ void Primary::on_link(Address from, const AddLink& request) {
 }
 
 void Primary::on_link_added(const LinkAdded& added) {
-  Aside* aside = find(added.attempt);
-  if (aside == nullptr || !is_answer_to_link(added.status)) return;
-  aside->linking->on_added(added);
-  waitlist_.remove(aside->id());
-  active_.insert(aside->id());
+  PendingAppend* pending = find(added.attempt);
+  if (pending == nullptr || !is_answer_to_link(added.status)) return;
+  pending->linking->on_added(added);
+  waitlist_.remove(pending->id());
+  active_.insert(pending->id());
   advance_at_ = {};
 }
 
 bool Primary::advance_and_park(Waitlist::Id id) {
-  Aside& aside = asides_.at(id);
+  PendingAppend& pending = pending_appends_.at(id);
   context_.next_turn = kNever;  // Collects the earliest time that it waits for.
-  std::optional<ShardAppendReply> answer = advance(aside);
-  if (!answer && !context_.due(aside.expires)) {
-    const std::optional<Waitlist::Wait> wait = aside.linking ? aside.linking->wait() : std::nullopt;
+  std::optional<ShardAppendReply> answer = advance(pending);
+  if (!answer && !context_.due(pending.expires)) {
+    const std::optional<Waitlist::Wait> wait = pending.linking ? pending.linking->wait() : std::nullopt;
     if (wait) waitlist_.add(id, {wait->shard, wait->claim, context_.next_turn});
     if (!wait) advance_at_ = std::min(advance_at_, context_.next_turn);
     return wait.has_value();
   }
-  end_attempt(aside, false);
-  for (size_t i = 0; answer && i < aside.askers.size(); ++i) {
-    reply(aside.askers[i], *answer);
+  end_attempt(pending, false);
+  for (size_t i = 0; answer && i < pending.askers.size(); ++i) {
+    reply(pending.askers[i], *answer);
     if (answer->status == AppendStatus::kAppended) answer->status = AppendStatus::kDuplicate;
   }
-  aside_by_hash_.erase(aside.hash);
-  CHECK(aside_bytes_ >= aside.bytes.size());
-  aside_bytes_ -= aside.bytes.size();
-  asides_.erase(id);
+  pending_by_hash_.erase(pending.hash);
+  CHECK(pending_bytes_ >= pending.bytes.size());
+  pending_bytes_ -= pending.bytes.size();
+  pending_appends_.erase(id);
   return true;
 }
 
@@ -260,8 +260,9 @@ void Primary::advance_all() {
   const size_t were_active = active_.size();
   waitlist_.take_ended(context_.state(), context_.env.now, active_);
   if (active_.size() > were_active) advance_at_ = {};
-  const uint64_t events = context_.state().index().value + ledger_.settled().length.value +
-                          ledger_.links().news() + context_.loads_finished() + context_.link_line.turns();
+  const uint64_t events = context_.state().index().value + replica_log_.settled().length.value +
+                          replica_log_.links().news() + context_.loads_finished() +
+                          context_.link_line.turns();
   if (std::exchange(seen_events_, events) != events || advance_at_ <= context_.env.now) {
     const Time others = context_.next_turn;
     advance_at_ = kNever;
@@ -276,8 +277,8 @@ void Primary::poll() {
   arrivals_.clear();
   arrived_bytes_.clear();
   next_arrival_ = next_byte_ = 0;
-  if (!asides_.empty()) advance_all();
-  CHECK(attempts_.size() <= asides_.size());
+  if (!pending_appends_.empty()) advance_all();
+  CHECK(attempts_.size() <= pending_appends_.size());
   writer_.poll();
 }
 

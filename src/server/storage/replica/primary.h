@@ -11,15 +11,18 @@ namespace metalog::storage {
 
 class Primary {
  public:
-  Primary(Context& context, Ledger& ledger)
-      : context_(context), ledger_(ledger), writer_(context, ledger), judge_(context, ledger, writer_) {}
+  Primary(Context& context, ReplicaLog& replica_log)
+      : context_(context),
+        replica_log_(replica_log),
+        writer_(context, replica_log),
+        admission_(context, replica_log, writer_) {}
 
   Epoch epoch() const { return writer_.epoch(); }
   // Whether an attempt of this epoch is still waiting aside. If not, it never will be again.
   bool is_trying(const Attempt& attempt) const { return find(attempt) != nullptr; }
 
   // Appends wait for its disk. They aren't in the log, so the sequencers can't see that by themselves.
-  bool stuck() const { return judge_.stuck(); }
+  bool stuck() const { return admission_.stuck(); }
 
   // It is ruled on at the end of the turn, so that the cache misses of a turn's lookups overlap.
   void on_append(Address from, const wire::ShardAppend& request);
@@ -31,7 +34,7 @@ class Primary {
   void on_link_added(const LinkAdded& added);
   // Call it once all arrivals are admitted.
   void poll();
-  bool is_idle() const { return asides_.empty(); }
+  bool is_idle() const { return pending_appends_.empty(); }
 
  private:
   struct Asker {
@@ -45,7 +48,7 @@ class Primary {
     size_t size_bytes = 0;
   };
 
-  struct Aside {
+  struct PendingAppend {
     Waitlist::Id id() const { return age.first_attempt.counter; }
 
     std::string bytes;
@@ -64,20 +67,20 @@ class Primary {
   wire::ShardAppendReply write(const Proposal& proposal, const HoldEntry& hold, const Linking* linking);
   void reply(const Asker& asker, wire::ShardAppendReply answer);
 
-  void set_aside(const Asker& asker, const Proposal& proposal);
+  void add_pending(const Asker& asker, const Proposal& proposal);
   // The answer, once there is one.
-  std::optional<wire::ShardAppendReply> advance(Aside& aside);
-  void start_attempt(Aside& aside);
-  void end_attempt(Aside& aside, bool appended);
+  std::optional<wire::ShardAppendReply> advance(PendingAppend& pending);
+  void start_attempt(PendingAppend& pending);
+  void end_attempt(PendingAppend& pending, bool appended);
   void advance_all();
   // Whether it waits for nothing more, and is gone, or only for a link.
   bool advance_and_park(Waitlist::Id id);
-  Aside* find(const Attempt& attempt) const;
+  PendingAppend* find(const Attempt& attempt) const;
 
   Context& context_;
-  Ledger& ledger_;
+  ReplicaLog& replica_log_;
   BatchWriter writer_;
-  Judge judge_;
+  Admission admission_;
   std::vector<Arrival> arrivals_;
   Buffer arrived_bytes_;
   size_t next_arrival_ = 0;  // The first that isn't announced,
@@ -85,14 +88,14 @@ class Primary {
   size_t announced_ = 0;     // The sound ones, which stand at the front of `arrivals_` and `proposals_`.
   std::vector<Proposal> proposals_;  // It never shrinks, so that they keep their memory.
   uint64_t next_attempt_ = 0;
-  std::map<Waitlist::Id, Aside> asides_;
+  std::map<Waitlist::Id, PendingAppend> pending_appends_;
   Waitlist waitlist_;
   std::set<Waitlist::Id> active_;  // The asides that aren't on the waitlist.
-  boost::unordered_flat_map<uint64_t, Aside*> aside_by_hash_;
-  std::map<Attempt, Aside*> attempts_;
+  boost::unordered_flat_map<uint64_t, PendingAppend*> pending_by_hash_;
+  std::map<Attempt, PendingAppend*> attempts_;
   boost::unordered_flat_map<ShardId, Age>
       newest_linked_;  // The append that each home last put a link here for.
-  size_t aside_bytes_ = 0;
+  size_t pending_bytes_ = 0;
   uint64_t seen_events_ = 0;
   Time advance_at_{};
 };

@@ -16,14 +16,14 @@ constexpr Duration kEarlyPatience = 200ms;
 
 struct Replica::Parts {
   Parts(Context& context, ShardId shard, SavedReplica saved)
-      : ledger(context, shard, std::move(saved.ledger), saved.holds, saved.fates),
-        reclaimer(context, ledger, std::move(saved.landmarks)),
-        puller(context, ledger, reclaimer),
-        fetcher(context, ledger),
-        peers(context, ledger, reclaimer),
-        held_estimate(context, ledger) {}
+      : replica_log(context, shard, std::move(saved.replica_log), saved.holds, saved.outcomes),
+        reclaimer(context, replica_log, std::move(saved.truncation_points)),
+        puller(context, replica_log, reclaimer),
+        fetcher(context, replica_log),
+        peers(context, replica_log, reclaimer),
+        held_estimate(context, replica_log) {}
 
-  Ledger ledger;
+  ReplicaLog replica_log;
   Reclaimer reclaimer;
   Puller puller;
   Fetcher fetcher;
@@ -35,7 +35,7 @@ struct Replica::Parts {
 Replica::Replica(Context& context, ShardId shard, const SavedReplica* saved)
     : context_(context), shard_(shard), epoch_(context.state().shard(shard).epoch) {
   if (saved != nullptr && matches_log(*saved)) {
-    const Offset base = saved->landmarks.front().extent.length;
+    const Offset base = saved->truncation_points.front().extent.length;
     // A log that has nothing past its base doesn't remember where that is.
     if (context.log.span(shard).end < base) context.log.reset(shard, base);
     start(*saved);
@@ -66,21 +66,21 @@ void Replica::start(SavedReplica saved) {
 
 // A log that was damaged and fetched again has the same offsets, but not where the index points.
 bool Replica::matches_log(const SavedReplica& saved) const {
-  if (saved.landmarks.empty()) return false;
+  if (saved.truncation_points.empty()) return false;
   const Span span = context_.log.span(shard_);
-  const Offset base = saved.landmarks.front().extent.length;
-  const Offset settled = saved.ledger.settled.length;
+  const Offset base = saved.truncation_points.front().extent.length;
+  const Offset settled = saved.replica_log.settled.length;
   if (span.begin > base) return false;
   return settled == base || (settled <= span.end && context_.log.stamp(shard_, settled - 1) == saved.stamp);
 }
 
 std::optional<SavedReplica> Replica::save() const {
   if (marker_copy_) return std::nullopt;
-  const Ledger& ledger = parts_->ledger;
-  return SavedReplica{{shard_, ledger.save(), parts_->reclaimer.landmarks(),
-                       context_.log.stamp(shard_, ledger.settled().length - 1)},
-                      ledger.holds().save(),
-                      ledger.fates().save()};
+  const ReplicaLog& replica_log = parts_->replica_log;
+  return SavedReplica{{shard_, replica_log.save(), parts_->reclaimer.truncation_points(),
+                       context_.log.stamp(shard_, replica_log.settled().length - 1)},
+                      replica_log.holds().save(),
+                      replica_log.outcomes().save()};
 }
 
 wire::ShardReport Replica::report() const {
@@ -88,9 +88,9 @@ wire::ShardReport Replica::report() const {
   const bool saved = context_.checkpoints_done >= markers_checkpoint_;
   return {.shard = shard_,
           .epoch = epoch_,
-          .durable = saved ? parts_->ledger.durable() : Extent{},
-          .written = parts_->ledger.end().length,
-          .damaged = parts_->ledger.holds().file().damaged() || parts_->puller.damage().has_value() ||
+          .durable = saved ? parts_->replica_log.durable() : Extent{},
+          .written = parts_->replica_log.end().length,
+          .damaged = parts_->replica_log.holds().file().damaged() || parts_->puller.damage().has_value() ||
                      (parts_->primary && parts_->primary->stuck())};
 }
 
@@ -101,10 +101,10 @@ bool Replica::is_primary() const {
 }
 
 uint64_t Replica::lag() const {
-  return context_.state().shard(shard_).ordered.length - parts_->ledger.settled().length;
+  return context_.state().shard(shard_).ordered.length - parts_->replica_log.settled().length;
 }
 
-size_t Replica::kept_fates() const { return parts_->ledger.fates().size(); }
+size_t Replica::kept_outcomes() const { return parts_->replica_log.outcomes().size(); }
 
 SeqNum Replica::needed_until(Offset end) const { return parts_->reclaimer.needed_until(end); }
 
@@ -123,9 +123,9 @@ void Replica::receive(Address from, const Message& message) {
     context_.send(from, LinkAdded{attempt.home, shard_, attempt, wire::AppendStatus::kNotPrimary});
   } else if (const auto added = message.as<LinkAdded>()) {
     if (parts.primary) parts.primary->on_link_added(*added);
-  } else if (const auto told = message.as<TellFate>()) {
-    context_.fate_line.on_answer(from, context_.env.now);
-    parts.ledger.links().on_fate(*told, parts.ledger.complete());
+  } else if (const auto told = message.as<TellOutcome>()) {
+    context_.outcome_line.on_answer(from, context_.env.now);
+    parts.replica_log.links().on_outcome(*told, parts.replica_log.complete());
   } else if (const auto pulled = message.as<Pulled>()) {
     on_pulled(from, *pulled);
   } else if (const auto pull = message.as<Pull>()) {
@@ -138,17 +138,17 @@ void Replica::receive(Address from, const Message& message) {
     parts.peers.add(from, *pull_copy);
   } else if (const auto copy = message.as<PulledCopy>()) {
     parts.reclaimer.on_copy(*copy);
-  } else if (const auto ask = message.as<AskFate>()) {
+  } else if (const auto ask = message.as<AskOutcome>()) {
     parts.peers.add(from, *ask);
   } else if (const auto ask_closed = message.as<AskClosed>()) {
     parts.peers.add(from, *ask_closed);
   } else if (const auto closed = message.as<TellClosed>()) {
-    parts.ledger.fates().on_closed(*closed);
+    parts.replica_log.outcomes().on_closed(*closed);
   }
 }
 
 void Replica::on_pulled(Address from, const Pulled& pulled) {
-  const std::optional<Landmark> base = parts_->puller.on_pulled(from, pulled);
+  const std::optional<TruncationPoint> base = parts_->puller.on_pulled(from, pulled);
   if (!base || base->max_seq >= context_.state().trims().before ||
       base->extent.length > context_.state().shard(shard_).ordered.length ||
       base->extent.records > context_.state().shard(shard_).ordered.records) {
@@ -159,7 +159,7 @@ void Replica::on_pulled(Address from, const Pulled& pulled) {
   drop_from_index(context_.index, shard_);
   context_.log.reset(shard_, {});
   start({});
-  marker_copy_ = std::make_unique<MarkerCopy>(context_, shard_, from, *base, parts_->ledger.holds());
+  marker_copy_ = std::make_unique<MarkerCopy>(context_, shard_, from, *base, parts_->replica_log.holds());
 }
 
 void Replica::on_append(Address from, const wire::ShardAppend& request) {
@@ -207,25 +207,26 @@ void Replica::follow_epoch() {
   CHECK(epoch >= epoch_);
   if (std::exchange(epoch_, epoch) == epoch) return;
   parts_->primary.reset();
-  parts_->ledger.drop_dead();
+  parts_->replica_log.drop_dead();
   take_over();
 }
 
 void Replica::take_over() {
   if (parts_->primary || !loaded_ || !is_primary()) return;
-  Ledger& ledger = parts_->ledger;
-  if (ledger.end().length == ledger.ordering().ordered.length) parts_->primary.emplace(context_, ledger);
+  ReplicaLog& replica_log = parts_->replica_log;
+  if (replica_log.end().length == replica_log.ordering().ordered.length)
+    parts_->primary.emplace(context_, replica_log);
 }
 
 bool Replica::copy_markers() {
   const MarkerCopy::Stage progress = marker_copy_->poll();
   if (progress == MarkerCopy::Stage::kRunning) return false;
   if (progress == MarkerCopy::Stage::kDone) {
-    const Landmark base = marker_copy_->base();
+    const TruncationPoint base = marker_copy_->base();
     context_.log.reset(shard_, base.extent.length);
     SavedReplica copied = replica_at(shard_, base);
     copied.holds = marker_copy_->holds();
-    copied.fates = marker_copy_->fates();
+    copied.outcomes = marker_copy_->outcomes();
     start(std::move(copied));
     markers_checkpoint_ = context_.request_checkpoint();
   } else {
@@ -242,7 +243,7 @@ bool Replica::copy_markers() {
 std::optional<Offset> Replica::vouched_length() {
   const ShardState& shard = context_.state().shard(shard_);
   const Offset known = shard.known_from();
-  if (parts_->ledger.end().length >= known || context_.log.span(shard_).end <= known) return Offset();
+  if (parts_->replica_log.end().length >= known || context_.log.span(shard_).end <= known) return Offset();
   Batch batch;
   uint64_t position = 0;
   const Lookup lookup = context_.log.read_batch(shard_, known, batch, position);
@@ -252,10 +253,10 @@ std::optional<Offset> Replica::vouched_length() {
 
 // Whatever is dead or damaged goes, with all that follows it. A peer has the rest.
 bool Replica::load() {
-  Ledger& ledger = parts_->ledger;
+  ReplicaLog& replica_log = parts_->replica_log;
   const std::optional<Offset> vouched = vouched_length();
   if (!vouched) return false;
-  for (size_t size_bytes = 0; ledger.end().length < context_.log.span(shard_).end;) {
+  for (size_t size_bytes = 0; replica_log.end().length < context_.log.span(shard_).end;) {
     if (context_.index.congested()) return false;
     if (size_bytes > kLoadBytesPerTurn) {
       context_.wake_at(context_.env.now);
@@ -263,10 +264,10 @@ bool Replica::load() {
     }
     Batch batch;
     uint64_t position = 0;
-    const Lookup lookup = context_.log.read_batch(shard_, ledger.end().length, batch, position);
+    const Lookup lookup = context_.log.read_batch(shard_, replica_log.end().length, batch, position);
     if (lookup == Lookup::kWait) return false;
-    if (lookup == Lookup::kDamaged || !ledger.add_batch(batch, *vouched, position)) {
-      context_.log.truncate(shard_, ledger.end().length);
+    if (lookup == Lookup::kDamaged || !replica_log.add_batch(batch, *vouched, position)) {
+      context_.log.truncate(shard_, replica_log.end().length);
     }
     size_bytes += batch.entries.size();
   }
@@ -285,11 +286,11 @@ void Replica::prepare(Stage stage) {
     case Stage::kSettle:
       loaded_ = loaded_ || load();
       CHECK(!parts.primary || (is_primary() && parts.primary->epoch() == epoch_));
-      return parts.ledger.prefetch();
+      return parts.replica_log.prefetch();
     case Stage::kAppend:
-      parts.ledger.poll();
+      parts.replica_log.poll();
       take_over();
-      if (loaded_) parts.ledger.links().poll(parts.primary.has_value());
+      if (loaded_) parts.replica_log.links().poll(parts.primary.has_value());
       return retry_early_appends();
     case Stage::kFetch:
       if (parts.primary) parts.primary->poll();
@@ -300,7 +301,7 @@ void Replica::prepare(Stage stage) {
 size_t Replica::announce(Stage stage, size_t limit) {
   if (!is_running()) return 0;
   Parts& parts = *parts_;
-  if (stage == Stage::kSettle) return parts.ledger.announce(limit);
+  if (stage == Stage::kSettle) return parts.replica_log.announce(limit);
   if (stage == Stage::kFetch) return parts.fetcher.announce(limit);
   return parts.primary ? parts.primary->announce(limit) : 0;
 }
@@ -308,7 +309,7 @@ size_t Replica::announce(Stage stage, size_t limit) {
 void Replica::serve(Stage stage) {
   if (!is_running()) return;
   Parts& parts = *parts_;
-  if (stage == Stage::kSettle) return parts.ledger.settle_announced();
+  if (stage == Stage::kSettle) return parts.replica_log.settle_announced();
   if (stage == Stage::kFetch) return parts.fetcher.serve_announced();
   if (parts.primary) parts.primary->admit_announced();
 }
@@ -320,14 +321,15 @@ void Replica::end_turn(bool thorough, Wait& wait) {
   parts.fetcher.end_turn();
   parts.peers.poll(parts.primary ? &*parts.primary : nullptr);
   parts.puller.poll();
-  if (thorough) parts.ledger.fates().poll();
-  if (thorough || parts.reclaimer.needs_landmark()) parts.held_estimate.poll();
-  if (thorough || parts.reclaimer.needs_landmark() || parts.reclaimer.is_carrying()) parts.reclaimer.poll();
+  if (thorough) parts.replica_log.outcomes().poll();
+  if (thorough || parts.reclaimer.needs_truncation_point()) parts.held_estimate.poll();
+  if (thorough || parts.reclaimer.needs_truncation_point() || parts.reclaimer.is_copying_forward())
+    parts.reclaimer.poll();
 
-  wait.position = parts.ledger.next_sync_position();
+  wait.position = parts.replica_log.next_sync_position();
   const bool idle = early_appends_.empty() && parts.fetcher.is_idle() && parts.peers.is_idle() &&
-                    !parts.reclaimer.is_carrying() && (!parts.primary || parts.primary->is_idle());
-  if (idle) wait.event = parts.ledger.links().follows_cuts() ? Wait::Event::kCut : Wait::Event::kNone;
+                    !parts.reclaimer.is_copying_forward() && (!parts.primary || parts.primary->is_idle());
+  if (idle) wait.event = parts.replica_log.links().follows_cuts() ? Wait::Event::kCut : Wait::Event::kNone;
 }
 
 }  // namespace metalog::storage

@@ -11,7 +11,7 @@
 namespace metalog::storage {
 
 // One that has the markers for this base, and has indexed nothing of the log that follows.
-inline SavedReplica replica_at(ShardId shard, const Landmark& base) {
+inline SavedReplica replica_at(ShardId shard, const TruncationPoint& base) {
   return {{shard, {.settled = base.extent, .max_seq = base.max_seq}, {base}}};
 }
 
@@ -39,7 +39,7 @@ class Replica {
   bool is_primary() const;
   // How many ordered entries it has yet to settle.
   uint64_t lag() const;
-  size_t kept_fates() const;
+  size_t kept_outcomes() const;
   // The lowest trim point that lets its log below `end` go.
   SeqNum needed_until(Offset end) const;
 

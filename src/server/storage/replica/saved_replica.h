@@ -1,33 +1,33 @@
 // What a checkpoint keeps of each replica, beside the index.
 #pragma once
 
-#include "server/storage/replica/ledger.h"
+#include "server/storage/replica/replica_log.h"
 
 namespace metalog::storage {
 
 struct SavedLog {
   ShardId shard = 0;
-  SavedLedger ledger;
-  std::vector<Landmark> landmarks{Landmark{}};
+  SavedReplicaLog replica_log;
+  std::vector<TruncationPoint> truncation_points{TruncationPoint{}};
   uint64_t stamp = 0;  // Of the last settled entry.
 };
 
 struct SavedReplica : SavedLog {
   SavedHolds holds;
-  SavedFates fates;
+  SavedOutcomes outcomes;
 };
 
-// The holds and fates follow all the rest, since versions up to 0.2.0 end there.
+// The holds and outcomes follow all the rest, since versions up to 0.2.0 end there.
 inline std::string encode_replicas(const std::vector<SavedReplica>& replicas) {
   std::string state = encoded(std::vector<SavedLog>(replicas.begin(), replicas.end()));
-  for (const SavedReplica& replica : replicas) state += encoded(replica.holds) + encoded(replica.fates);
+  for (const SavedReplica& replica : replicas) state += encoded(replica.holds) + encoded(replica.outcomes);
   return state;
 }
 
-// A replica gives its peers the markers below its carried point, so that must lie above all that it has
-// deleted.
-inline SavedHolds no_holds_below(const Landmark& base) {
-  return {.points = {.carried = base.max_seq + 1, .carried_length = base.extent.length}};
+// A replica gives its peers the markers below its copied forward point, so that must lie above all that it
+// has deleted.
+inline SavedHolds no_holds_below(const TruncationPoint& base) {
+  return {.points = {.copied_forward = base.max_seq + 1, .copied_forward_length = base.extent.length}};
 }
 
 // Empty if it is malformed.
@@ -38,11 +38,11 @@ inline std::vector<SavedReplica> decode_replicas(Bytes state) {
   std::vector<SavedReplica> replicas;
   for (SavedLog& log : logs) {
     SavedReplica& replica = replicas.emplace_back(SavedReplica{std::move(log)});
-    if (has_holds && !(take(state, replica.holds) && take(state, replica.fates))) return {};
-    if (has_holds || replica.landmarks.empty()) continue;
-    const Landmark& base = replica.landmarks.front();
+    if (has_holds && !(take(state, replica.holds) && take(state, replica.outcomes))) return {};
+    if (has_holds || replica.truncation_points.empty()) continue;
+    const TruncationPoint& base = replica.truncation_points.front();
     replica.holds = no_holds_below(base);
-    replica.fates = {.dropped = {.through = base.max_seq}, .lacking_through = replica.ledger.through};
+    replica.outcomes = {.dropped = {.through = base.max_seq}, .lacking_through = replica.replica_log.through};
   }
   return replicas;
 }

@@ -3,9 +3,9 @@
 namespace metalog::storage {
 namespace {
 
-// Neighbouring landmarks are at most this share of the log apart, in entries and in bytes, so a trim frees
-// all but that much.
-constexpr uint64_t kLandmarkDensity = 64;
+// Neighbouring truncation points are at most this share of the log apart, in entries and in bytes, so a trim
+// frees all but that much.
+constexpr uint64_t kTruncationPointDensity = 64;
 constexpr Duration kHoldTime = 2s;
 // A backup holds up the freeing of space while the log grows by this share, or by so many bytes.
 constexpr uint64_t kBackupShare = 8;
@@ -14,28 +14,32 @@ constexpr Duration kLongestGrace = 15s;
 
 }  // namespace
 
-Reclaimer::Reclaimer(Context& context, Ledger& ledger, std::vector<Landmark> landmarks)
+Reclaimer::Reclaimer(Context& context, ReplicaLog& replica_log,
+                     std::vector<TruncationPoint> truncation_points)
     : context_(context),
-      ledger_(ledger),
-      carrier_(context, ledger),
-      landmarks_(std::move(landmarks)),
+      replica_log_(replica_log),
+      forward_copier_(context, replica_log),
+      truncation_points_(std::move(truncation_points)),
       release_after_checkpoint_(0) {
-  CHECK(!landmarks_.empty());
+  CHECK(!truncation_points_.empty());
 }
 
-void Reclaimer::adopt(const Landmark& landmark) {
-  if (landmark.extent.length <= base().extent.length) return;
-  if (landmark.extent.length > ledger_.landmark().extent.length) return;
+void Reclaimer::adopt(const TruncationPoint& truncation_point) {
+  if (truncation_point.extent.length <= base().extent.length) return;
+  if (truncation_point.extent.length > replica_log_.truncation_point().extent.length) return;
   // Its max_seq bounds all that lies before it, too.
-  const auto later = std::ranges::upper_bound(landmarks_, landmark.extent.length, {},
-                                              [](const Landmark& own) { return own.extent.length; });
-  landmarks_.insert(landmarks_.erase(landmarks_.begin() + 1, later), landmark);
+  const auto later = std::ranges::upper_bound(truncation_points_, truncation_point.extent.length, {},
+                                              [](const TruncationPoint& own) { return own.extent.length; });
+  truncation_points_.insert(truncation_points_.erase(truncation_points_.begin() + 1, later),
+                            truncation_point);
 }
 
 SeqNum Reclaimer::needed_until(Offset end) const {
-  const auto landmark =
-      std::ranges::lower_bound(landmarks_, end, {}, [](const Landmark& own) { return own.extent.length; });
-  return (landmark == landmarks_.end() ? context_.state().tail() : landmark->max_seq) + 1;
+  const auto truncation_point = std::ranges::lower_bound(
+      truncation_points_, end, {}, [](const TruncationPoint& own) { return own.extent.length; });
+  return (truncation_point == truncation_points_.end() ? context_.state().tail()
+                                                       : truncation_point->max_seq) +
+         1;
 }
 
 void Reclaimer::hold() { held_until_ = context_.env.now + kHoldTime; }
@@ -54,28 +58,28 @@ bool Reclaimer::waits_for_backup() const {
 }
 
 void Reclaimer::poll() {
-  const Landmark closed = ledger_.landmark();
-  add_landmark(closed);
-  if (!ledger_.fates().lacks_some()) reclaim(closed);
+  const TruncationPoint closed = replica_log_.truncation_point();
+  add_truncation_point(closed);
+  if (!replica_log_.outcomes().lacks_some()) reclaim(closed);
   move_base();
 }
 
-void Reclaimer::reclaim(const Landmark& closed) {
+void Reclaimer::reclaim(const TruncationPoint& closed) {
   const State& state = context_.state();
-  carrier_.poll();
+  forward_copier_.poll();
   if (!awaited_ && reclaimed_ == state.trims().index) return;
   // It is kept until it counts, so that frequent trims can't put it off for ever.
   if (!awaited_)
-    awaited_ = {state.trims(), ledger_.ordering().ordered.length, context_.env.now, state.tail()};
+    awaited_ = {state.trims(), replica_log_.ordering().ordered.length, context_.env.now, state.tail()};
   const bool is_due = grace_is_over(*awaited_);
   if (closed.extent.length < awaited_->ordered ||
-      (is_due && !carrier_.carry_to(awaited_->trims.before, landmarks_))) {
-    context_.trims_awaiting_writes.insert(ledger_.shard());
+      (is_due && !forward_copier_.copy_forward_to(awaited_->trims.before, truncation_points_))) {
+    context_.trims_awaiting_writes.insert(replica_log_.shard());
     return;
   }
-  context_.trims_awaiting_writes.erase(ledger_.shard());
+  context_.trims_awaiting_writes.erase(replica_log_.shard());
   if (!is_due) return;
-  context_.index.reclaim(ledger_.shard(), awaited_->trims);
+  context_.index.reclaim(replica_log_.shard(), awaited_->trims);
   context_.request_checkpoint();  // Merges go by the durable one.
   reclaimed_ = std::exchange(awaited_, std::nullopt)->trims.index;
 }
@@ -88,22 +92,24 @@ bool Reclaimer::grace_is_over(const Awaited& awaited) const {
          context_.log.full() || context_.env.now >= awaited.seen_at + kLongestGrace;
 }
 
-void Reclaimer::add_landmark(const Landmark& landmark) {
-  const Offset length = landmark.extent.length;
-  const uint64_t spacing = (std::max(length, base().extent.length) - base().extent.length) / kLandmarkDensity;
-  const uint64_t spacing_bytes = context_.log.stored_bytes() / kLandmarkDensity;
-  next_length_ = ledger_.settled().length + spacing / 2;
+void Reclaimer::add_truncation_point(const TruncationPoint& truncation_point) {
+  const Offset length = truncation_point.extent.length;
+  const uint64_t spacing =
+      (std::max(length, base().extent.length) - base().extent.length) / kTruncationPointDensity;
+  const uint64_t spacing_bytes = context_.log.stored_bytes() / kTruncationPointDensity;
+  next_length_ = replica_log_.settled().length + spacing / 2;
   next_logged_bytes_ = context_.counters.logged_bytes + spacing_bytes / 2;
-  if (length <= landmarks_.back().extent.length) return;
+  if (length <= truncation_points_.back().extent.length) return;
   const uint64_t position = context_.log.end_position();
-  const bool crowded = landmarks_.size() > 1 && length - landmarks_.end()[-2].extent.length <= spacing &&
+  const bool crowded = truncation_points_.size() > 1 &&
+                       length - truncation_points_.end()[-2].extent.length <= spacing &&
                        position - spaced_at_ <= spacing_bytes;
   if (crowded) {
-    landmarks_.pop_back();
+    truncation_points_.pop_back();
   } else {
     spaced_at_ = position;
   }
-  landmarks_.push_back(landmark);
+  truncation_points_.push_back(truncation_point);
 }
 
 // A restart checks the log against the checkpoint's base, so the checkpoint moves first.
@@ -111,20 +117,20 @@ void Reclaimer::move_base() {
   if (release_after_checkpoint_) {
     if (context_.checkpoints_done < *release_after_checkpoint_ || context_.env.now < held_until_) return;
     if (waits_for_backup()) return;
-    CHECK(base().extent.length <= ledger_.settled().length);
-    context_.log.release(ledger_.shard(), base().extent.length);
+    CHECK(base().extent.length <= replica_log_.settled().length);
+    context_.log.release(replica_log_.shard(), base().extent.length);
     release_after_checkpoint_.reset();
   }
-  const HoldPoints& points = ledger_.holds().points();
-  const SeqNum before = std::min(context_.state().trims().before, points.carried);
-  auto base = landmarks_.begin();
+  const HoldPoints& points = replica_log_.holds().points();
+  const SeqNum before = std::min(context_.state().trims().before, points.copied_forward);
+  auto base = truncation_points_.begin();
   // Without a trim nothing goes, not even links that were given up.
-  while (before > SeqNum(1) && base + 1 != landmarks_.end() && base[1].max_seq < before &&
-         base[1].extent.length <= points.carried_length) {
+  while (before > SeqNum(1) && base + 1 != truncation_points_.end() && base[1].max_seq < before &&
+         base[1].extent.length <= points.copied_forward_length) {
     ++base;
   }
-  if (base == landmarks_.begin()) return;
-  landmarks_.erase(landmarks_.begin(), base);
+  if (base == truncation_points_.begin()) return;
+  truncation_points_.erase(truncation_points_.begin(), base);
   base_moved_at_ = context_.log.end_position();
   release_after_checkpoint_ = context_.request_checkpoint();
 }

@@ -1,36 +1,39 @@
-// Turns trims into free space: it moves the log's base up, from landmark to landmark, and tells the index
-// what it may drop.
+// Turns trims into free space: it moves the log's base up, from truncation point to truncation point, and
+// tells the index what it may drop.
 #pragma once
 
-#include "server/storage/holds/carrier.h"
+#include "server/storage/holds/forward_copier.h"
 
 namespace metalog::storage {
 
 class Reclaimer {
  public:
-  // The first landmark is the base. There is always one.
-  Reclaimer(Context& context, Ledger& ledger, std::vector<Landmark> landmarks);
+  // The first truncation point is the base. There is always one.
+  Reclaimer(Context& context, ReplicaLog& replica_log, std::vector<TruncationPoint> truncation_points);
   Reclaimer(const Reclaimer&) = delete;
-  ~Reclaimer() { context_.trims_awaiting_writes.erase(ledger_.shard()); }
+  ~Reclaimer() { context_.trims_awaiting_writes.erase(replica_log_.shard()); }
 
-  const std::vector<Landmark>& landmarks() const { return landmarks_; }
-  const Landmark& base() const { return landmarks_.front(); }
-  // The lowest trim point that lets the log below `end` go. Past the last landmark, all of the log must go.
+  const std::vector<TruncationPoint>& truncation_points() const { return truncation_points_; }
+  const TruncationPoint& base() const { return truncation_points_.front(); }
+  // The lowest trim point that lets the log below `end` go. Past the last truncation point, all of the log
+  // must go.
   SeqNum needed_until(Offset end) const;
 
-  // A peer's base is a landmark of this log too.
-  void adopt(const Landmark& landmark);
+  // A peer's base is a truncation point of this log too.
+  void adopt(const TruncationPoint& truncation_point);
   // Deletes nothing for a while, since a peer is copying the markers that go with its present base.
   void hold();
-  // Whether the log has grown enough for another landmark. Otherwise `poll` can wait for the next heartbeat.
-  bool needs_landmark() const {
-    return ledger_.settled().length > next_length_ || context_.counters.logged_bytes > next_logged_bytes_;
+  // Whether the log has grown enough for another truncation point. Otherwise `poll` can wait for the next
+  // heartbeat.
+  bool needs_truncation_point() const {
+    return replica_log_.settled().length > next_length_ ||
+           context_.counters.logged_bytes > next_logged_bytes_;
   }
   // Deletes nothing from this offset on for a while, unless the disk needs the room.
   void keep_for_backup(Offset from);
   // Held records are being copied, so `poll` should come in every turn.
-  bool is_carrying() const { return carrier_.is_busy(); }
-  void on_copy(const PulledCopy& copy) { carrier_.on_copy(copy); }
+  bool is_copying_forward() const { return forward_copier_.is_busy(); }
+  void on_copy(const PulledCopy& copy) { forward_copier_.on_copy(copy); }
   void poll();
 
  private:
@@ -42,19 +45,19 @@ class Reclaimer {
     SeqNum tail;  // When they were seen.
   };
 
-  void reclaim(const Landmark& closed);
+  void reclaim(const TruncationPoint& closed);
   bool grace_is_over(const Awaited& awaited) const;
-  void add_landmark(const Landmark& landmark);
+  void add_truncation_point(const TruncationPoint& truncation_point);
   bool waits_for_backup() const;
   void move_base();
 
   Context& context_;
-  const Ledger& ledger_;
-  Carrier carrier_;
+  const ReplicaLog& replica_log_;
+  ForwardCopier forward_copier_;
   Offset next_length_;
   uint64_t next_logged_bytes_ = 0;
-  std::vector<Landmark> landmarks_;
-  uint64_t spaced_at_ = 0;  // The loop's log position when a landmark was last kept for good.
+  std::vector<TruncationPoint> truncation_points_;
+  uint64_t spaced_at_ = 0;  // The loop's log position when a truncation point was last kept for good.
   std::optional<Awaited> awaited_;
   MetaIndex reclaimed_;  // The entry of the last trim that the index was told of.
   Time held_until_{};

@@ -1,0 +1,332 @@
+#include "client/multiplexer.h"
+
+#include <algorithm>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/post.hpp>
+#include <random>
+
+#include "client/answers.h"
+#include "common/base/backoff.h"
+#include "common/base/check.h"
+#include "common/base/memory.h"
+#include "common/base/text.h"
+#include "common/wire/client.h"
+
+namespace metalog::client {
+namespace {
+
+constexpr size_t kKeptBufferBytes = 8 * kKiB;
+// Finding what has expired means looking at every operation, so it is done no more often than this.
+constexpr Duration kExpiryGrain = 5ms;
+
+// With a date from long ago, an append whose attempt got lost could not be told from a repeat of a trimmed
+// record, and would fail. So an append first asks for the date if the last one is this old. That is rare: the
+// answer to an append brings a date, and a read asks for one in passing.
+constexpr Duration kDateLifetime = 1s;
+
+constexpr size_t kCallerStateBytes = 6 * kCacheLineBytes;
+
+void call(const AnyCallback& done, const Error& error) {
+  std::visit([&](const auto& callback) { callback(error); }, done);
+}
+
+}  // namespace
+
+std::shared_ptr<Multiplexer> Multiplexer::make(boost::asio::io_context& context, Options options) {
+  auto multiplexer = std::make_shared<Multiplexer>(context, std::move(options));
+  auto engines = Engines::make(context, multiplexer->options_, multiplexer, multiplexer->clock_,
+                               multiplexer->random_.next());
+  if (engines) {
+    multiplexer->engines_ = std::move(*engines);
+  } else {
+    multiplexer->bad_options_ = engines.failure().message;
+  }
+  return multiplexer;
+}
+
+Multiplexer::Multiplexer(boost::asio::io_context& context, Options options)
+    : context_(context),
+      options_(std::move(options)),
+      random_(std::random_device()()),
+      clock_(context, [this] { on_alarm(); }),
+      fork_watch_(context, [this] { on_fork(); }) {
+  options_.timeout = std::clamp(options_.timeout, Milliseconds::zero(), Milliseconds(INT32_MAX));
+}
+
+void Multiplexer::close() {
+  fork_watch_.check();
+  closed_ = true;
+  if (engines_) engines_->close();
+}
+
+void Multiplexer::abort() {
+  for (const auto& operation : operations_) {
+    if (operation->stage != Stage::kFree) give_up(*operation, "the client was closed");
+  }
+  withdraw_given_up();
+}
+
+void Multiplexer::refuse(Error error, AnyCallback done) {
+  boost::asio::post(context_, [self = shared_from_this(), error = std::move(error), done = std::move(done)] {
+    if (!self->closed_) call(done, error);
+  });
+}
+
+void Multiplexer::submit(Request& request, AnyCallback done) {
+  if (!engines_) return refuse({.code = ErrorCode::kInvalid, .message = bad_options_}, std::move(done));
+  if (pending() >= options_.max_pending || pending_bytes_ >= options_.max_pending_bytes) {
+    return refuse(
+        {.code = ErrorCode::kOverloaded, .retry = true, .message = "the client has too much pending"},
+        std::move(done));
+  }
+  const Time now = clock_.read();
+  Operation& operation = allocate();
+  std::swap(operation.request, request);
+  pending_bytes_ += operation.request.message.size();
+  operation.done = std::move(done);
+  operation.wait_until = clock_.real() + operation.request.wait;
+  operation.deadline = now + operation.request.wait + operation.request.timeout.value_or(options_.timeout);
+  if (operation.deadline < first_deadline_) {
+    first_deadline_ = operation.deadline;
+    clock_.ring_towards(first_deadline_);
+  }
+  attempt(operation, 0, now);
+}
+
+Multiplexer::Operation& Multiplexer::allocate() {
+  if (free_slots_.empty()) {
+    operations_.push_back(std::make_unique<Operation>());
+    operations_.back()->number = operations_.size() - 1;
+    return *operations_.back();
+  }
+  Operation& operation = *operations_[free_slots_.back()];
+  free_slots_.pop_back();
+  return operation;
+}
+
+AnyCallback Multiplexer::release(Operation& operation) {
+  pending_bytes_ -= operation.request.message.size();
+  if (operation.request.message.capacity() > kKeptBufferBytes) operation.request.message = {};
+  operation.stage = Stage::kFree;
+  operation.maybe_applied = false;
+  operation.since = {};
+  operation.failures = 0;
+  operation.last_error.reset();
+  free_slots_.push_back(static_cast<uint32_t>(operation.number));
+  return std::move(operation.done);
+}
+
+Multiplexer::Operation* Multiplexer::find(uint64_t number, Stage stage) {
+  const auto slot = static_cast<uint32_t>(number);
+  if (closed_ || slot >= operations_.size()) return nullptr;
+  Operation& operation = *operations_[slot];
+  return operation.number == number && operation.stage == stage ? &operation : nullptr;
+}
+
+void Multiplexer::attempt(Operation& operation, size_t first_engine, Time now) {
+  operation.number += Engines::kFirstRequest;
+  if (operation.number < Engines::kFirstRequest) operation.number += Engines::kFirstRequest;
+  const auto engine = engines_->choose(first_engine, now);
+  if (!engine) return rest(operation, engines_->last_failure());
+  operation.stage = Stage::kInFlight;
+  operation.engine = *engine;
+  operation.sent_at = now;
+  if (operation.request.needs_date && operation.since == SeqNum() && clock_.real() < date_is_fresh_until_)
+    set_date(operation, trimmed_before_);
+  if (!operation.request.changes_log && clock_.real() >= ask_date_at_) {
+    ask_date_at_ = clock_.real() + kDateLifetime / 2;
+    engines_->ask_trim_point(*engine, now);
+  }
+  const Duration wait = std::max(operation.wait_until - clock_.real(), Duration::zero());
+  operation.request.write_attempt(
+      engines_->output_for_request(*engine, now, operation.request.message.size()), operation.number,
+      attempt_timeout(operation, now + wait), std::chrono::ceil<Milliseconds>(wait), operation.since);
+}
+
+// All attempts that may take effect must have the same date.
+void Multiplexer::set_date(Operation& operation, SeqNum since) {
+  CHECK(!operation.in_doubt());
+  operation.since = since;
+  operation.maybe_applied = false;
+}
+
+void Multiplexer::note_trim_point(SeqNum trimmed_before) {
+  trimmed_before_ = trimmed_before;
+  date_is_fresh_until_ = clock_.real() + kDateLifetime;
+  ask_date_at_ = clock_.real() + kDateLifetime / 2;
+}
+
+// A little short of the deadline, so that the engine's own account of a failure arrives in time. If there are
+// other engines it is shorter still, in case this one is cut off from the cluster.
+Milliseconds Multiplexer::attempt_timeout(const Operation& operation, Time from) const {
+  Duration timeout = operation.deadline - from;
+  timeout -= std::min<Duration>(timeout / 10, 50ms);
+  if (options_.retry && engines_->size() > 1 && options_.silence_limit < 1h) {
+    timeout = std::min<Duration>(timeout, doubled(options_.silence_limit, operation.failures, 2));
+  }
+  return std::max(std::chrono::ceil<Milliseconds>(timeout), Milliseconds(1));
+}
+
+void Multiplexer::rest(Operation& operation, const Error& error) {
+  const Duration first = error.code == ErrorCode::kUnavailable ? 5ms : 20ms;
+  const Time at = clock_.read() + backoff(random_, first, operation.failures++);
+  operation.stage = Stage::kResting;
+  operation.last_error = std::make_unique<Error>(error);
+  retry_queue_.push({at, operation.number});
+  clock_.ring_by(at);
+}
+
+// With thousands of operations pending, cache misses are most of an answer's cost. These overlap them.
+void Multiplexer::expect(std::span<const Message> answers) {
+  const auto for_each_operation = [&](auto visit) {
+    for (const Message& answer : answers) {
+      uint32_t slot = 0;
+      if (Bytes body = answer.body; take(body, slot) && slot < operations_.size()) visit(*operations_[slot]);
+    }
+  };
+  for_each_operation([](const Operation& operation) { prefetch_memory(&operation, sizeof operation); });
+  for_each_operation([](const Operation& operation) {
+    prefetch_memory(operation.request.message.view().data(), 2 * kCacheLineBytes);
+    // A callback's first word is usually the caller's `this`. If it isn't, the prefetch does no harm.
+    prefetch_memory(load<const void*>(reinterpret_cast<const char*>(&operation.done)), kCallerStateBytes);
+  });
+}
+
+bool Multiplexer::on_answer(size_t engine, uint64_t request, const Message& answer) {
+  Operation* operation = find(request, Stage::kInFlight);
+  if (operation == nullptr || operation->engine != engine) return true;
+  if (const auto message = answer.as<wire::Error>()) {
+    const Error error = error_of(*message);
+    if (error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kOverloaded) {
+      engines_->note_refused(engine, operation->sent_at);
+    }
+    if (error.code == ErrorCode::kTrimmed && operation->request.needs_date &&
+        message->seq > operation->since && !message->maybe_applied && !operation->in_doubt()) {
+      // Nothing of this call is on its way, so it can begin again after the trim.
+      const Time now = clock_.read();
+      note_trim_point(message->seq);
+      set_date(*operation, message->seq);
+      attempt(*operation, engine, now);
+    } else {
+      on_failed_attempt(*operation, error);
+    }
+    return true;
+  }
+  if (const auto dated = answer.as<wire::DatedAppended>();
+      dated && std::holds_alternative<Callback<Appended>>(operation->done)) {
+    note_trim_point(dated->trimmed_before);
+    return succeed(*operation, std::optional(Appended{dated->seq.value, dated->duplicate}));
+  }
+  if (std::holds_alternative<Callback<Page>>(operation->done)) return succeed(*operation, page_of(answer));
+  if (std::holds_alternative<Callback<Appended>>(operation->done))
+    return succeed(*operation, appended_of(answer));
+  if (std::holds_alternative<Callback<HeldPage>>(operation->done))
+    return succeed(*operation, held_page_of(answer));
+  return succeed(*operation, result_of(answer));
+}
+
+template <class T>
+bool Multiplexer::succeed(Operation& operation, std::optional<T> value) {
+  if (!value) return false;
+  if (operation.request.needs_quorum) engines_->note_served(operation.engine);
+  std::get<Callback<T>>(release(operation))(std::move(*value));
+  fork_watch_.check();
+  return true;
+}
+
+void Multiplexer::on_lost(size_t engine, const Error& error) {
+  // Callbacks may start operations on a new connection to the same engine, and those aren't lost.
+  std::vector<uint64_t> lost;
+  for (const auto& operation : operations_) {
+    if (operation->stage == Stage::kInFlight && operation->engine == engine)
+      lost.push_back(operation->number);
+  }
+  for (const uint64_t number : lost) {
+    if (Operation* operation = find(number, Stage::kInFlight)) on_failed_attempt(*operation, error);
+  }
+  withdraw_given_up();
+}
+
+void Multiplexer::on_failed_attempt(Operation& operation, const Error& error) {
+  operation.maybe_applied |= error.outcome == Outcome::kUnknown;
+  // With the same date, a retry would meet the same trim.
+  if (error.retry && options_.retry && error.code != ErrorCode::kTrimmed) return rest(operation, error);
+  fail(operation, error);
+}
+
+void Multiplexer::on_alarm() {
+  const auto self = shared_from_this();
+  const Time now = clock_.read();
+  if (now >= first_deadline_) expire(now);
+  while (!retry_queue_.empty() && retry_queue_.top().at <= now) {
+    Operation* operation = find(retry_queue_.top().number, Stage::kResting);
+    retry_queue_.pop();
+    if (operation == nullptr || now >= operation->deadline) continue;
+    ++retries_;
+    attempt(*operation, operation->engine + 1, now);
+  }
+  if (closed_) return;
+  engines_->watch();
+  if (pending() == 0) first_deadline_ = kNever;
+  clock_.ring_towards(first_deadline_);
+  if (!retry_queue_.empty()) clock_.ring_by(retry_queue_.top().at);
+}
+
+// The parent goes on with what is pending, so here its outcome is unknown.
+void Multiplexer::on_fork() {
+  if (engines_) engines_->close();
+  for (const auto& operation : operations_) {
+    if (operation->stage == Stage::kFree) continue;
+    const Outcome outcome = operation->request.changes_log ? Outcome::kUnknown : Outcome::kNotApplied;
+    refuse({.outcome = outcome, .retry = true, .message = "the call began before a fork"},
+           release(*operation));
+  }
+}
+
+void Multiplexer::expire(Time now) {
+  first_deadline_ = kNever;
+  // Callbacks may add slots. Their operations see to `first_deadline_` themselves.
+  for (size_t slot = 0, count = operations_.size(); slot < count && !closed_; ++slot) {
+    Operation& operation = *operations_[slot];
+    if (operation.stage == Stage::kFree) continue;
+    if (now >= operation.deadline && operation.request.paged && operation.stage == Stage::kInFlight &&
+        engines_->is_receiving_from(operation.engine)) {
+      operation.deadline = now + engines_->silence_limit();
+    }
+    if (now >= operation.deadline) {
+      give_up(operation, "timed out");
+    } else {
+      first_deadline_ = std::min(first_deadline_, std::max(operation.deadline, now + kExpiryGrain));
+    }
+  }
+  withdraw_given_up();
+}
+
+// An operation that waited behind a connection was reported as not applied, so it must never go out.
+void Multiplexer::withdraw_given_up() {
+  if (!engines_) return;
+  engines_->withdraw_unsent([this](uint64_t request) { return find(request, Stage::kInFlight) != nullptr; });
+}
+
+void Multiplexer::give_up(Operation& operation, const std::string& why) {
+  if (operation.stage == Stage::kInFlight)
+    operation.maybe_applied |= engines_->may_have_received(operation.engine);
+  Error error =
+      operation.last_error
+          ? *operation.last_error
+          : Error{.retry = true, .message = text("no answer from ", engines_->name(operation.engine))};
+  // The engine's own deadline may have passed first, and then its message says so already.
+  if (!error.message.starts_with(why)) error.message = text(why, ": ", error.message);
+  fail(operation, std::move(error));
+}
+
+// Even a definite refusal speaks only for its own attempt. An earlier one may still be on its way.
+void Multiplexer::fail(Operation& operation, Error error) {
+  error.outcome = operation.in_doubt() ? Outcome::kUnknown : Outcome::kNotApplied;
+  // A new call could make a second record.
+  if (error.code == ErrorCode::kTrimmed && operation.in_doubt()) error.retry = false;
+  call(release(operation), error);
+  fork_watch_.check();
+}
+
+}  // namespace metalog::client

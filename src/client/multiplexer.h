@@ -1,0 +1,120 @@
+// Carries a session's operations through their attempts, to an answer or to their deadline.
+#pragma once
+
+#include <queue>
+
+#include "client/engines.h"
+#include "client/fork_watch.h"
+#include "client/request.h"
+#include "metalog/session.h"
+
+namespace metalog::client {
+
+using AnyCallback =
+    std::variant<Callback<Appended>, Callback<Page>, Callback<std::string>, Callback<HeldPage>>;
+
+class Multiplexer final : public Engines::Owner, public std::enable_shared_from_this<Multiplexer> {
+ public:
+  static std::shared_ptr<Multiplexer> make(boost::asio::io_context& context, Options options);
+  Multiplexer(boost::asio::io_context& context, Options options);
+
+  template <class Operation>
+  void start(const Operation& operation, AnyCallback done) {
+    fork_watch_.check();
+    if (auto error = prepare(operation, scratch_)) return refuse(std::move(*error), std::move(done));
+    submit(scratch_, std::move(done));
+  }
+  // Leaves a spare buffer in `request`.
+  void submit(Request& request, AnyCallback done);
+  void flush() {
+    fork_watch_.check();
+    if (engines_) engines_->flush();
+  }
+  // Fails every pending operation now.
+  void abort();
+  // No callback is called after this.
+  void close();
+
+  size_t pending() const { return operations_.size() - free_slots_.size(); }
+  std::optional<uint64_t> cluster_id() const { return engines_ ? engines_->cluster_id() : std::nullopt; }
+  // Whether a fork has happened that it hasn't yet dealt with. Any thread may ask.
+  bool is_inherited() const { return fork_watch_.is_inherited(); }
+  Mark mark() const { return engines_ ? engines_->mark() : options_.mark; }
+  uint64_t retries() const { return retries_; }
+
+ private:
+  enum class Stage : uint8_t { kFree, kInFlight, kResting };
+
+  struct Operation {
+    bool in_doubt() const {
+      return maybe_applied && request.changes_log && (!request.needs_date || since != SeqNum());
+    }
+
+    // An attempt's request number has the slot in its low half. The high half counts the slot's attempts,
+    // so that a late answer matches nothing.
+    uint64_t number = 0;
+    Stage stage = Stage::kFree;
+    bool maybe_applied = false;
+    uint32_t failures = 0;
+    size_t engine = 0;
+    Time wait_until;  // In real time, unlike the others.
+    Time deadline;
+    Time sent_at;
+    SeqNum since;  // An append's date. While it is zero, attempts only ask for one, and can't take effect.
+    Request request;
+    AnyCallback done;
+    std::unique_ptr<Error> last_error;
+  };
+
+  struct Retry {
+    auto operator<=>(const Retry&) const = default;
+
+    Time at;
+    uint64_t number = 0;
+  };
+
+  void expect(std::span<const Message> answers) override;
+  bool on_answer(size_t engine, uint64_t request, const Message& answer) override;
+  void on_lost(size_t engine, const Error& error) override;
+  void note_trim_point(SeqNum trimmed_before) override;
+  void on_alarm();
+  void on_fork();
+
+  void refuse(Error error, AnyCallback done);
+  Operation& allocate();
+  Operation* find(uint64_t number, Stage stage);
+  void attempt(Operation& operation, size_t first_engine, Time now);
+  void set_date(Operation& operation, SeqNum since);
+  Milliseconds attempt_timeout(const Operation& operation, Time from) const;
+  void rest(Operation& operation, const Error& error);
+  void on_failed_attempt(Operation& operation, const Error& error);
+  void expire(Time now);
+  // `withdraw_given_up` must follow before the loop runs again.
+  void give_up(Operation& operation, const std::string& why);
+  void withdraw_given_up();
+  void fail(Operation& operation, Error error);
+  template <class T>
+  bool succeed(Operation& operation, std::optional<T> value);
+  AnyCallback release(Operation& operation);
+
+  boost::asio::io_context& context_;
+  Options options_;
+  std::unique_ptr<Engines> engines_;  // Null if the options are bad,
+  std::string bad_options_;           // and this says how.
+  Random random_;
+  AwakeClock clock_;
+  ForkWatch fork_watch_;
+  Request scratch_;
+  std::vector<std::unique_ptr<Operation>> operations_;
+  std::vector<uint32_t> free_slots_;
+  std::priority_queue<Retry, std::vector<Retry>, std::greater<>> retry_queue_;
+  Time first_deadline_ = kNever;  // No pending operation's is earlier.
+  SeqNum trimmed_before_;  // As an engine last said. It dates appends until the time below, in real time.
+  Time date_is_fresh_until_{};
+  Time ask_date_at_{};
+  size_t pending_bytes_ = 0;
+  uint64_t retries_ = 0;
+  bool closed_ = false;
+};
+
+}  // namespace metalog::client

@@ -1,0 +1,28 @@
+// How a client finds out that the log was restored from a backup, and has given its numbers to other records.
+#pragma once
+
+#include "common/wire/message.h"
+
+namespace metalog::wire {
+
+// Follows the Hello, and says how far the client has seen the log go, in which incarnation: zeros if not at
+// all. It has no answer. If the log doesn't reach that far, every request of the connection fails with
+// kRestored.
+struct Resume {
+  static constexpr uint8_t kType = 14;
+  uint64_t request = 0;  // This and the timeout are zero. They give it the shape of a request.
+  uint32_t timeout_ms = 0;
+  IncarnationId incarnation{};
+  SeqNum seq;
+};
+
+// The answers that follow are of this incarnation. It comes unasked, after a Resume and whenever an
+// incarnation begins.
+struct Incarnation {
+  static constexpr uint8_t kType = 15;
+  uint64_t request = 0;  // Zero.
+  IncarnationId incarnation{};
+  SeqNum tail;
+};
+
+}  // namespace metalog::wire

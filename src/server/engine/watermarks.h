@@ -1,0 +1,54 @@
+// Holds each client's watermark, the furthest that it had seen of the log when it connected, against the
+// metalog.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+
+#include "common/wire/watermark.h"
+#include "server/engine/clients.h"
+#include "server/ordering/feed.h"
+
+namespace metalog::engine {
+
+class Watermarks {
+ public:
+  // `turn_away` must refuse all that the client has in flight.
+  Watermarks(Env& env, Feed& feed, std::function<void(Address client, const Refusal&)> turn_away)
+      : env_(env), feed_(feed), turn_away_(std::move(turn_away)) {}
+
+  void on_resume(Address client, const wire::Resume& resume);
+  // Call it after each entry and snapshot, before anything is answered from them.
+  void follow_incarnation() {
+    if (incarnation_ != feed_.state().incarnations().current()) on_new_incarnation();
+  }
+  // Call it every turn.
+  void poll();
+  void forget(Address client);
+
+  // Why the client's requests can't be served, or null.
+  const Refusal* refusal_for(Address client) const;
+
+ private:
+  struct Watermark {
+    IncarnationId incarnation{};
+    SeqNum seq;
+  };
+
+  void on_new_incarnation();
+  void judge(Address client, Watermark& watermark);
+  void declare_lost(Address client);
+
+  Env& env_;
+  Feed& feed_;
+  const std::function<void(Address, const Refusal&)> turn_away_;
+  IncarnationId incarnation_{};
+  std::map<Address, Watermark> watermarks_;
+  // Clients that name an incarnation which this engine doesn't know. That fence will show whether it is only
+  // behind.
+  std::map<Address, FenceTicket> in_doubt_;
+  std::set<Address> lost_;  // What they have seen is no longer in the log.
+};
+
+}  // namespace metalog::engine

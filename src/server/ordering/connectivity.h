@@ -1,0 +1,65 @@
+// Finds out which members this loop can't connect to, and tells the leader. The leader hears a node over a
+// connection that the node opened, so it can't tell by itself that no one can dial it. This also finds the
+// sequencers again, if all were replaced while this loop was cut off.
+#pragma once
+
+#include <map>
+
+#include "common/wire/connectivity.h"
+#include "server/ordering/state.h"
+#include "server/ordering/upstream.h"
+
+namespace metalog {
+
+// False if the message isn't a probe.
+bool answer_probe(Env& env, const State& state, Address from, const Message& message);
+
+class Connectivity {
+ public:
+  Connectivity(Env& env, const State& state, Upstream& upstream, const std::vector<Member>& seeds,
+               Member engine);
+
+  // False if the message is not one of common/wire/connectivity.h.
+  bool receive(Address from, const Message& message);
+  void lost(Address peer);
+  void on_new_members();
+  void on_new_upstream() { tell_at_ = {}; }
+  Time poll();
+  // Why no leader is heard, for a person.
+  std::string outage() const;
+
+ private:
+  // A loop that hasn't answered a probe since its connection broke, or since it became a member.
+  struct Doubt {
+    Time probe_at{};
+    bool probing = false;
+    unsigned failures = 0;  // Connections that were refused or timed out. A slow answer isn't one.
+  };
+
+  struct Heard {
+    wire::NotLeading state;
+    Time at;
+  };
+
+  bool is_lost() const;
+  void on_reply(Address from, const wire::ProbeReply& reply);
+  void probe(Address loop) { env_.send(loop, wire::Probe{state_.members_index()}); }
+  void probe_doubted();
+  void ask_for_sequencers();
+  void tell_leader();
+
+  Env& env_;
+  const State& state_;
+  Upstream& upstream_;
+  const std::vector<Member> seeds_;
+  std::map<Address, Heard> sequencers_;
+  std::vector<Address> guides_;  // The storage nodes and relays that it knows of, from the seeds too.
+  size_t next_guide_ = 0;
+  Time ask_at_{};
+  std::map<Address, Doubt> doubts_;
+  Time probe_at_ = kNever;
+  wire::Presence presence_;  // As last sent.
+  Time tell_at_{};
+};
+
+}  // namespace metalog

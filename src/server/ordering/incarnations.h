@@ -1,0 +1,58 @@
+// The incarnations of the log. One begins whenever all the sequencers have started again, since their disks
+// may then be copies from a backup. Nobody can tell that from inside. But whoever has seen a later part of
+// the log can: it names an incarnation, and how far it has seen that incarnation go, and a restored metalog
+// lacks the incarnation or ended it sooner.
+#pragma once
+
+#include <algorithm>
+#include <optional>
+#include <vector>
+
+#include "common/base/types.h"
+
+namespace metalog {
+
+struct Incarnations {
+  struct Incarnation {
+    IncarnationId id{};
+    MetaIndex first;     // The entry that began it.
+    SeqNum tail_before;  // Where the incarnation before it ended.
+  };
+
+  // One who has seen only older incarnations is treated as if the log had been restored.
+  static constexpr size_t kMaxKept = 1024;
+
+  void begin(const Incarnation& incarnation) {
+    if (kept.size() >= kMaxKept) kept.erase(kept.begin());
+    kept.push_back(incarnation);
+  }
+
+  // Zero before the founding.
+  IncarnationId current() const { return kept.empty() ? IncarnationId{} : kept.back().id; }
+  // Enough of it to tell two incarnations apart, for messages that are sent by the million.
+  uint32_t current_in_short() const { return static_cast<uint32_t>(current()); }
+  bool knows(IncarnationId id) const { return find(id) != kept.end(); }
+
+  // Whether that incarnation is known, and didn't end before this entry or record.
+  bool reaches(IncarnationId id, MetaIndex index) const {
+    return knows(id) && (id == current() || index < std::next(find(id))->first);
+  }
+  bool reaches(IncarnationId id, SeqNum seq) const {
+    return knows(id) && (id == current() || seq <= std::next(find(id))->tail_before);
+  }
+
+  // The incarnation of an entry that has been applied. Empty if it is compacted.
+  std::optional<IncarnationId> at(MetaIndex index) const {
+    if (!kept.empty() && index >= kept.back().first) return current();
+    const auto next = std::ranges::upper_bound(kept, index, {}, &Incarnation::first);
+    return next == kept.begin() ? std::nullopt : std::optional(std::prev(next)->id);
+  }
+
+  std::vector<Incarnation>::const_iterator find(IncarnationId id) const {
+    return std::ranges::find(kept, id, &Incarnation::id);
+  }
+
+  std::vector<Incarnation> kept;  // Oldest first.
+};
+
+}  // namespace metalog

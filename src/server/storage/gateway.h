@@ -1,0 +1,30 @@
+// Passes relays' appends on to their primaries, and the answers back (see server/ordering/gateways.h). It
+// judges nothing.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "common/actor/env.h"
+#include "common/wire/shard.h"
+
+namespace metalog::storage {
+
+class Gateway {
+ public:
+  explicit Gateway(Env& env) : env_(env) {}
+
+  void pass_append(Address from, const wire::ShardAppend& append, const Message& message);
+  void pass_reply(const Message& message);
+
+  // While it is, fetches come to followers as much as to primaries.
+  bool in_use() const { return env_.now < in_use_until_; }
+  uint64_t passed() const { return passed_; }
+
+ private:
+  Env& env_;
+  boost::unordered_flat_map<Address, Address> relay_of_;  // Through which each engine last came.
+  Time in_use_until_{};
+  uint64_t passed_ = 0;
+};
+
+}  // namespace metalog::storage

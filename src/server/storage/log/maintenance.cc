@@ -1,0 +1,265 @@
+#include "server/storage/log/maintenance.h"
+
+#include <algorithm>
+#include <cerrno>
+
+#include "server/storage/log/manifest.h"
+
+namespace metalog::wal {
+namespace {
+
+// A larger manifest is saved less often. The longest gap bounds what a boot has to scan.
+constexpr Duration kSaveGapPerSegment = 100us;
+constexpr Duration kMinSaveGap = 50ms;
+constexpr Duration kMaxSaveGap = 5s;
+constexpr size_t kMaxWantedTables = 64;
+constexpr Duration kRereadGap = 1s;
+constexpr size_t kScrubStepBlocks = 64;
+constexpr Duration kScrubRest = 10s;
+
+}  // namespace
+
+Maintenance::Maintenance(Shared& shared, DiskSpace& space, Writer& writer, BlockCache& cache,
+                         Repairs& repairs, Sweeper& sweeper)
+    : shared_(shared), space_(space), writer_(writer), cache_(cache), repairs_(repairs), sweeper_(sweeper) {}
+
+const BatchTable* Maintenance::table(SegmentId segment) {
+  if (const auto found = shared_.tables.find(segment); found != shared_.tables.end()) {
+    found->second.used_round = shared_.rounds.current;
+    return found->second.table.get();
+  }
+  if (wanted_tables_.size() < kMaxWantedTables && std::ranges::count(wanted_tables_, segment) == 0) {
+    wanted_tables_.push_back(segment);
+  }
+  return nullptr;
+}
+
+void Maintenance::drop_tables(size_t capacity_bytes) {
+  std::vector<std::pair<uint64_t, SegmentId>> by_use;
+  for (const auto& [id, loaded] : shared_.tables) {
+    if (id >= std::min(sealed_below_, writer_.first_recent())) break;
+    by_use.emplace_back(loaded.used_round, id);
+  }
+  std::ranges::sort(by_use, std::greater());
+  size_t bytes = 0;
+  for (const auto& [round, id] : by_use) {
+    bytes += shared_.tables[id].table->memory_bytes() + 64 * kKiB;  // Which also keeps this list short.
+    if (bytes > capacity_bytes && !shared_.rounds.is_recent(round)) shared_.tables.erase(id);
+  }
+}
+
+Time Maintenance::poll() {
+  while (const auto segment = repairs_.table_needed()) {
+    const BatchTable* loaded = table(*segment);
+    if (loaded == nullptr) break;
+    repairs_.identify(*segment, *loaded);
+  }
+  Time wake = kNever;
+  for (const auto task : {&Maintenance::seal, &Maintenance::save, &Maintenance::load_table,
+                          &Maintenance::reread, &Maintenance::sweep, &Maintenance::scrub}) {
+    if (!running_) wake = std::min(wake, (this->*task)());
+  }
+  return wake;
+}
+
+void Maintenance::start(std::function<Status()> job, std::function<void()> on_success) {
+  CHECK(!running_);  // A second job could write to a file that the first has recycled.
+  running_ = true;
+  auto status = std::make_shared<Status>();
+  shared_.env.disk().start_job([job = std::move(job), status] { *status = job(); },
+                               [this, on_success = std::move(on_success), status] {
+                                 running_ = false;
+                                 if (*status) return on_success();
+                                 if (status->failure().error_number != ENOSPC)
+                                   return shared_.fail(status->failure());
+                                 space_.on_no_space();
+                                 next_seal_ = shared_.env.now + kRetryDelay;
+                               });
+}
+
+// A segment that has lost its layout is removed. The next boot then misses it, and shortens the spans.
+void Maintenance::start_on(const Segment& segment, std::function<Status(SegmentFile&)> job,
+                           std::function<void()> on_success) {
+  start(
+      [&disk = shared_.env.disk(), id = segment.file, job = std::move(job)]() -> Status {
+        auto file = SegmentFile::open(disk, id);
+        if (!file) return file.failure();
+        Status status = job(*file);
+        if (!status && status.failure().error_number == EBADMSG) {
+          if (Status removed = disk.remove(file_name(id)); !removed) return removed;
+        }
+        return status;
+      },
+      std::move(on_success));
+}
+
+Time Maintenance::seal() {
+  if (sealed_below_ == writer_.first_open()) return kNever;
+  const Segment* next = shared_.catalog.at_or_after(sealed_below_);
+  while (next != nullptr && next->sealed()) next = shared_.catalog.at_or_after(next->end_block());
+  sealed_below_ = std::min(next != nullptr ? next->id : UINT64_MAX, writer_.first_open());
+  if (sealed_below_ == writer_.first_open()) return kNever;
+  if (shared_.env.now < next_seal_) return next_seal_;
+
+  auto segment = std::make_shared<Segment>(*next);
+  start_on(
+      *segment,
+      [segment, table = shared_.tables.at(segment->id).table](SegmentFile& file) {
+        return file.seal(*segment, *table);
+      },
+      [this, segment] {
+        shared_.catalog.put(*segment);
+        ++changes_;
+      });
+  return kNever;
+}
+
+Time Maintenance::save() {
+  const uint64_t changes = this->changes();
+  if (changes == saved_changes_ && repairs_.patches().empty()) return kNever;
+  if (shared_.env.now < next_save_) return next_save_;
+  const auto segments = static_cast<int64_t>(shared_.catalog.all().size());
+  next_save_ = shared_.env.now + std::clamp(segments * kSaveGapPerSegment, kMinSaveGap, kMaxSaveGap);
+
+  struct Work {
+    Manifest manifest;
+    std::vector<Patch> patches;
+    std::vector<Segment> unused;
+  };
+  auto work = std::make_shared<Work>(
+      Work{{shared_.durable_position, shared_.catalog.all(), shared_.layout.durable_part().shards()},
+           repairs_.patches()});
+  start(
+      [&disk = shared_.env.disk(), cluster = shared_.env.cluster, open = writer_.first_open(),
+       work]() -> Status {
+        work->unused = take_unused(work->manifest, open);
+        if (Status status = save_manifest(disk, cluster, work->manifest); !status) return status;
+        // Patches leave dropped batches out, so they follow the manifest that keeps those from coming back.
+        for (const Patch& patch : work->patches) {
+          auto file = SegmentFile::open(disk, patch.segment.file);
+          if (!file) return file.failure();
+          if (Status status = file->write_patch(patch); !status) return status;
+        }
+        return {};
+      },
+      [this, work, changes] {
+        saved_changes_ = changes;
+        on_saved(work->unused, work->patches);
+      });
+  return kNever;
+}
+
+void Maintenance::on_saved(const std::vector<Segment>& unused, const std::vector<Patch>& patches) {
+  for (const Patch& patch : patches) {
+    repairs_.on_patched(patch.block);
+    cache_.forget_damage(patch.block);
+    // The patch may be redacted, and a sweep changes in memory only what it changes on disk.
+    writer_.overwrite(patch.block, patch.payload);
+  }
+  shared_.catalog.remove(unused);
+  for (const Segment& segment : unused) {
+    CHECK(segment.id < writer_.first_open());
+    shared_.tables.erase(segment.id);
+    repairs_.forget(segment);
+    cache_.close(segment.id);
+    space_.recycle(segment.file);
+  }
+  if (std::erase_if(wanted_tables_, [&](SegmentId id) { return shared_.catalog.find(id) == nullptr; }) > 0) {
+    ++shared_.rounds.loads_finished;
+  }
+}
+
+Time Maintenance::load_table() {
+  if (wanted_tables_.empty()) return kNever;
+  const Segment segment = shared_.catalog.at(wanted_tables_.front());
+  auto table = std::make_shared<BatchTable>();
+  start_on(
+      segment,
+      [segment, cluster = shared_.env.cluster, table](SegmentFile& file) {
+        return file.load_table(segment, cluster, *table);
+      },
+      [this, id = segment.id, table] {
+        shared_.tables[id] = {table, shared_.rounds.current};
+        wanted_tables_.pop_front();
+        ++shared_.rounds.loads_finished;
+      });
+  return kNever;
+}
+
+// A read may have failed for a passing reason, and no peer may have the block's batches.
+Time Maintenance::reread() {
+  std::optional<uint64_t> block = repairs_.next_bad(reread_block_);
+  if (!block) block = repairs_.next_bad(0);
+  if (!block) return next_reread_ = kNever;
+  next_reread_ = std::min(next_reread_, shared_.env.now + kRereadGap);
+  if (shared_.env.now < next_reread_) return next_reread_;
+
+  reread_block_ = *block + 1;
+  const Segment segment = shared_.catalog.at(*block);
+  auto sound = std::make_shared<bool>();
+  start_on(
+      segment,
+      [segment, block = *block, sound](SegmentFile& file) {
+        *sound = file.bad_blocks(segment, block, 1).empty();
+        return Status();
+      },
+      [this, block = *block, sound] {
+        next_reread_ = *sound ? shared_.env.now : kNever;
+        if (!*sound) return;
+        repairs_.withdraw(block);
+        cache_.forget_damage(block);
+      });
+  return kNever;
+}
+
+void Maintenance::start_sweep(Log::Redactor redactor) {
+  changes_at_sweep_ = changes();
+  sweeper_.start(std::move(redactor));
+}
+
+Time Maintenance::sweep() {
+  // What was dropped before the sweep must not be back after a restart.
+  if (saved_changes_ < changes_at_sweep_) return kNever;
+  Time wake = kNever;
+  std::optional<Sweeper::Step> step = sweeper_.next_step(wake);
+  if (step && step->segment) {
+    start_on(
+        *step->segment, [job = std::move(step->job)](SegmentFile& file) { return job(&file); },
+        std::move(step->on_success));
+  } else if (step) {
+    start([job = std::move(step->job)] { return job(nullptr); }, std::move(step->on_success));
+  }
+  return wake;
+}
+
+Time Maintenance::scrub() {
+  const size_t rate = shared_.options.scrub_bytes_per_second;
+  if (rate == 0) return kNever;
+  if (shared_.env.now < next_scrub_) return next_scrub_;
+  const Segment* next = shared_.catalog.at_or_after(scrub_block_);
+  if (next == nullptr || !next->sealed()) {
+    scrub_block_ = 0;
+    return next_scrub_ = shared_.env.now + kScrubRest;
+  }
+
+  const Segment segment = *next;
+  const uint64_t first = std::max(scrub_block_, segment.id + 1);
+  const size_t count = std::min(kScrubStepBlocks, segment.end_block() - first);
+  scrub_block_ = first + count;
+  next_scrub_ =
+      shared_.env.now + Duration(1s) * static_cast<int64_t>(count * kBlockBytes) / static_cast<int64_t>(rate);
+  auto bad = std::make_shared<std::vector<uint64_t>>();
+  start_on(
+      segment,
+      [segment, first, count, bad, cluster = shared_.env.cluster](SegmentFile& file) {
+        *bad = file.bad_blocks(segment, first, count);
+        BatchTable table;
+        return first + count == segment.end_block() ? file.load_table(segment, cluster, table) : Status();
+      },
+      [this, bad] {
+        for (const uint64_t block : *bad) repairs_.report(block);
+      });
+  return kNever;
+}
+
+}  // namespace metalog::wal

@@ -1,0 +1,62 @@
+// The log's background work: sealing, manifests, recycling, patches, loading tables, sweeps and the scrub. It
+// runs one job at a time, so no job ever writes to a file that another has recycled.
+#pragma once
+
+#include <deque>
+#include <functional>
+
+#include "server/storage/log/sweeper.h"
+
+namespace metalog::wal {
+
+class Maintenance {
+ public:
+  Maintenance(Shared& shared, DiskSpace& space, Writer& writer, BlockCache& cache, Repairs& repairs,
+              Sweeper& sweeper);
+
+  // Null while it is being loaded.
+  const BatchTable* table(SegmentId segment);
+  bool is_loading() const { return !wanted_tables_.empty(); }
+  // Keeps the tables of older segments within `capacity_bytes`, as far as the rounds allow.
+  void drop_tables(size_t capacity_bytes);
+
+  void start_sweep(Log::Redactor redactor);
+  Time poll();
+
+ private:
+  // Each starts a job, or returns when it may have one.
+  Time seal();
+  Time save();
+  Time load_table();
+  Time reread();
+  Time sweep();
+  Time scrub();
+
+  uint64_t changes() const { return changes_ + shared_.layout.portions_dropped(); }
+  void on_saved(const std::vector<Segment>& unused, const std::vector<Patch>& patches);
+  void start(std::function<Status()> job, std::function<void()> on_success);
+  void start_on(const Segment& segment, std::function<Status(SegmentFile&)> job,
+                std::function<void()> on_success);
+
+  Shared& shared_;
+  DiskSpace& space_;
+  Writer& writer_;
+  BlockCache& cache_;
+  Repairs& repairs_;
+  Sweeper& sweeper_;
+  bool running_ = false;
+
+  SegmentId sealed_below_ = 0;
+  Time next_seal_{};
+  uint64_t changes_ = 1;  // A boot is one.
+  uint64_t saved_changes_ = 0;
+  uint64_t changes_at_sweep_ = 0;
+  Time next_save_{};
+  std::deque<SegmentId> wanted_tables_;
+  uint64_t reread_block_ = 0;
+  Time next_reread_ = kNever;
+  uint64_t scrub_block_ = 0;
+  Time next_scrub_{};
+};
+
+}  // namespace metalog::wal

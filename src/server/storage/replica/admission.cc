@@ -1,0 +1,184 @@
+#include "server/storage/replica/admission.h"
+
+#include <iomanip>
+
+namespace metalog::storage {
+
+using wire::AppendStatus;
+
+constexpr Duration kDiskPatience = 500ms;
+
+bool Proposal::parse(const Context& context, ShardId shard, Bytes packed, const Conditions& wanted) {
+  conditions = wanted;
+  bytes = packed;
+  records.clear();
+  if (packed.empty() || packed.size() > kMaxAppendBytes) return false;
+  while (!packed.empty()) {
+    if (records.size() == kMaxAppendRecords || !take_record(packed, records.emplace_back())) return false;
+    if (records.size() > 1 && records.back().tag != records.front().tag) return false;
+  }
+  tag = context.key_of(records.front().tag);
+  return context.state().home_of(tag) == shard;
+}
+
+Ruling Admission::rule(const Proposal& proposal) {
+  const auto& [since, forgotten_before, id_was_quoted, if_last, change] = proposal.conditions;
+  const Trims& trims = context_.state().trims();
+  if (trims.before < since || trims.forgotten_before() < forgotten_before) return {Ruling::Kind::kWait};
+  if (is_command(change)) return rule_on_command(proposal);
+  // What counts as trimmed depends on every hold that was ordered before the trim, and on the tag's commands.
+  if (replica_log_.through() < trims.at ||
+      replica_log_.hold_changes().first_command(proposal.tag) != Offset::max())
+    return {Ruling::Kind::kWait};
+  hold_ = {};
+  met_trimmed_ =
+      since < trims.before || (change != wire::HoldChange::kNone && change != wire::HoldChange::kRelease);
+  if (!replica_log_.holds().any()) return rule_on_records(proposal);
+  if (!met_trimmed_) {
+    if (const Ruling ruling = rule_on_records(proposal); !met_trimmed_) return ruling;
+  }
+  const Lookup lookup = history_.hold_at_trim(proposal.tag, hold_);
+  return lookup == Lookup::kReady ? rule_on_records(proposal) : wait_for(lookup);
+}
+
+Ruling Admission::rule_on_records(const Proposal& proposal) {
+  const auto& [since, forgotten_before, id_was_quoted, if_last, change] = proposal.conditions;
+  Ruling ruling = rule_on_ids(proposal);
+  if (ruling.kind == Ruling::Kind::kAdmit && if_last)
+    ruling = rule_on_condition(proposal.tag, *if_last, forgotten_before);
+  if (ruling.kind == Ruling::Kind::kAdmit && change != wire::HoldChange::kNone)
+    return rule_on_hold(proposal.tag, change);
+  return ruling;
+}
+
+Ruling Admission::wait_for(Lookup lookup) {
+  if (lookup == Lookup::kWait && loads_at_wait_ != context_.loads_finished()) {
+    loads_at_wait_ = context_.loads_finished();
+    waiting_since_ = context_.env.now;
+  }
+  return {Ruling::Kind::kWait};
+}
+
+bool Admission::stuck() const {
+  return loads_at_wait_ == context_.loads_finished() && context_.env.now - waiting_since_ > kDiskPatience;
+}
+
+// Several records are a duplicate only as a whole: each is there, unchanged, and they stand in a row.
+Ruling Admission::rule_on_ids(const Proposal& proposal) {
+  std::optional<wire::ShardAppendReply> first;
+  size_t first_index = 0;
+  bool unchanged = true;  // From the first that is found on.
+  SeqNum trimmed;
+  for (size_t i = 0; i < proposal.records.size(); ++i) {
+    std::optional<wire::ShardAppendReply> earlier;
+    const RecordView& record = proposal.records[i];
+    Lookup lookup = Lookup::kReady;
+    if (proposal.conditions.id_was_quoted)
+      lookup = find_id(proposal.tag, text(std::quoted(record.id)), record, earlier, trimmed);
+    if (lookup == Lookup::kReady && !earlier)
+      lookup = find_id(proposal.tag, record.id, record, earlier, trimmed);
+    if (lookup != Lookup::kReady) return wait_for(lookup);
+    if (earlier && earlier->status == AppendStatus::kErased) return {Ruling::Kind::kAnswer, *earlier};
+    // Neighbours in this log may be ordered by different cuts, so only their numbers can tell.
+    if (earlier && earlier->seq == SeqNum() && proposal.records.size() > 1) return {Ruling::Kind::kWait};
+    if (!first) {
+      first = earlier;
+      first_index = i;
+    }
+    unchanged = unchanged && (!first || (earlier && earlier->status == AppendStatus::kDuplicate &&
+                                         earlier->seq == first->seq + (i - first_index)));
+  }
+  if (!first) {
+    const SeqNum since = proposal.conditions.since;
+    if (trimmed != SeqNum() && trimmed >= since) return refuse_for_trim(AppendStatus::kTrimmed, trimmed);
+    if (const auto refusal = rule_on_lost_holds(proposal.tag, since, trimmed)) return *refusal;
+    return rule_on_age(proposal.tag, since);
+  }
+  // A trim may cut through a batch, and its retry must not be told that it has other content.
+  met_trimmed_ |= first_index > 0;
+  if (unchanged && first_index > 0 && first->seq.value > first_index && first->seq == kept_from()) {
+    SeqNum before_it;
+    const Lookup lookup = history_.marker(proposal.tag, hold_, first->seq - 2, before_it);
+    if (lookup != Lookup::kReady) return wait_for(lookup);
+    if (before_it != SeqNum()) return refuse_for_trim(AppendStatus::kTrimmed, first->seq);
+  }
+  first->status = unchanged && first_index == 0 ? AppendStatus::kDuplicate : AppendStatus::kIdReused;
+  return {Ruling::Kind::kAnswer, *first};
+}
+
+// Where the index may have dropped IDs, the tag's marker still shows whether it had any record there.
+Ruling Admission::rule_on_age(const TagKey& tag, SeqNum since) {
+  const Trims& reclaimed = context_.index.reclaimed(replica_log_.shard());
+  if (reclaimed.before <= since) return {Ruling::Kind::kAdmit};
+  if (reclaimed.forgotten_before() > since) return refuse_for_trim(AppendStatus::kTooOld, {});
+  SeqNum lost;
+  const Lookup lookup = history_.newest_in(tag, since, reclaimed.before, lost);
+  if (lookup != Lookup::kReady) return wait_for(lookup);
+  return lost == SeqNum() ? Ruling{Ruling::Kind::kAdmit} : refuse_for_trim(AppendStatus::kTooOld, {});
+}
+
+Ruling Admission::refuse_for_trim(AppendStatus status, SeqNum seq) const {
+  return {Ruling::Kind::kAnswer,
+          {.status = status, .seq = seq, .trimmed_before = context_.state().trims().before}};
+}
+
+Lookup Admission::find_id(const TagKey& tag, Bytes id, const RecordView& record,
+                          std::optional<wire::ShardAppendReply>& earlier, SeqNum& trimmed) {
+  const uint32_t hash = id_hash(context_.env.cluster, id);
+  const auto status_of = [&](const Entry& entry) {
+    return same_content(entry.record, record) ? AppendStatus::kDuplicate : AppendStatus::kIdReused;
+  };
+
+  Lookup lookup = Lookup::kReady;
+  replica_log_.pending_postings().for_each_with_id(tag, hash, [&](const PendingPosting& pending_posting) {
+    if (earlier || lookup != Lookup::kReady) return;
+    if (replica_log_.staged(pending_posting.offset)) writer_.flush();
+    Entry entry;
+    lookup = history_.read(pending_posting.location, entry);
+    if (lookup != Lookup::kReady || entry.record.id != id) return;
+    earlier = {.status = status_of(entry),
+               .claim = {writer_.epoch(), pending_posting.offset + 1},
+               .ordinal = pending_posting.ordinal};
+  });
+  if (earlier || lookup != Lookup::kReady) return lookup;
+
+  std::optional<Identified> found;
+  lookup = history_.identify(
+      tag, hash, kept_from(), [&](const Entry& entry) { return entry.record.id == id; }, found);
+  // The engine finds out about a record that is erased and not yet marked, when it confirms the answer.
+  if (found)
+    earlier = {.status = found->entry.erased ? AppendStatus::kErased : status_of(found->entry),
+               .seq = found->posting.seq};
+  trimmed = std::max(trimmed, history_.newest_passed_over());
+  met_trimmed_ |= trimmed != SeqNum();
+  return lookup;
+}
+
+Ruling Admission::rule_on_condition(const TagKey& tag, SeqNum if_last, SeqNum forgotten_before) {
+  Ruling conflict{Ruling::Kind::kAnswer,
+                  {.status = AppendStatus::kConflict, .seq = SeqNum::max(), .claim = writer_.claim()}};
+  if (if_last == SeqNum::max()) return conflict;
+  // The caller may have seen a cut that is still on its way here.
+  if (replica_log_.through() < if_last) return {Ruling::Kind::kWait};
+
+  if (replica_log_.pending_postings().has(tag)) return conflict;
+  SeqNum last;
+  if (const Lookup lookup = history_.last(tag, hold_, last); lookup != Lookup::kReady)
+    return wait_for(lookup);
+  met_trimmed_ |= last < context_.state().trims().before;
+  conflict.reply.seq = last;
+  if (last > if_last) return conflict;
+  if (if_last == SeqNum() && context_.state().trims().forgotten_before() > forgotten_before) {
+    // The tag is new, but perhaps only since this copy was sent. If so, the engine will send another.
+    if (context_.index.reclaimed(replica_log_.shard()).forgotten_before() > forgotten_before) return conflict;
+    const Lookup lookup = history_.newest_in(tag, forgotten_before, SeqNum::max(), last);
+    if (lookup != Lookup::kReady) return wait_for(lookup);
+    if (last != SeqNum()) return conflict;
+  }
+
+  const LinkSummary* links = replica_log_.links().summary(tag);
+  if (links != nullptr && links->undecided) return {Ruling::Kind::kWait, {}, links->oldest_condition};
+  return last == if_last ? Ruling() : conflict;
+}
+
+}  // namespace metalog::storage

@@ -1,0 +1,89 @@
+// Decides whether an append may enter the log: by its request IDs first, and then by its condition.
+#pragma once
+
+#include "common/wire/shard.h"
+#include "server/storage/reads/tag_history.h"
+#include "server/storage/replica/batch_writer.h"
+
+namespace metalog::storage {
+
+// What must hold for an append to be admitted, as in wire::ShardAppend.
+struct Conditions {
+  bool operator==(const Conditions&) const = default;
+
+  SeqNum since;
+  SeqNum forgotten_before;
+  bool id_was_quoted = false;
+  std::optional<SeqNum> if_last;
+  wire::HoldChange hold{};
+};
+
+// Views of a request's records, which share a home tag.
+struct Proposal {
+  // False if they are malformed, or not at home on this shard.
+  [[nodiscard]] bool parse(const Context& context, ShardId shard, Bytes packed, const Conditions& wanted);
+
+  TagKey tag;
+  Conditions conditions;
+  Bytes bytes;
+  boost::container::small_vector<RecordView, 1> records;
+};
+
+struct Ruling {
+  enum class Kind {
+    kAdmit,
+    kAnswer,  // With `reply`.
+    kWait,    // For a cut, the disk or an open link.
+  };
+
+  Kind kind = Kind::kAdmit;
+  wire::ShardAppendReply reply;
+  std::optional<Age> rival;  // The oldest conditional append whose link it waits for.
+  HoldEntry hold;            // To be written with what is admitted, unless its change is kNone.
+};
+
+class Admission {
+ public:
+  Admission(Context& context, const ReplicaLog& replica_log, BatchWriter& writer)
+      : context_(context), replica_log_(replica_log), writer_(writer), history_(context, replica_log) {}
+
+  // It holds only until the next entry is added.
+  Ruling rule(const Proposal& proposal);
+  // A ruling has waited long for a disk that has finished no read since.
+  bool stuck() const;
+
+ private:
+  // If the ID is taken, `earlier` says by which record, and whether its content is the same.
+  // Otherwise `trimmed` rises to the newest trimmed record that may have had it, if the index still knows
+  // one.
+  Lookup find_id(const TagKey& tag, Bytes id, const RecordView& record,
+                 std::optional<wire::ShardAppendReply>& earlier, SeqNum& trimmed);
+  Ruling wait_for(Lookup lookup);
+  // Goes by `hold_`.
+  Ruling rule_on_records(const Proposal& proposal);
+  Ruling rule_on_ids(const Proposal& proposal);
+  // For IDs that the index doesn't have.
+  Ruling rule_on_age(const TagKey& tag, SeqNum since);
+  Ruling refuse_for_trim(wire::AppendStatus status, SeqNum seq) const;
+  Ruling rule_on_condition(const TagKey& tag, SeqNum if_last, SeqNum forgotten_before);
+
+  // `trimmed_id` is the newest trimmed record that may have had one of the IDs.
+  std::optional<Ruling> rule_on_lost_holds(const TagKey& tag, SeqNum since, SeqNum trimmed_id);
+  // For an append that may otherwise be admitted.
+  Ruling rule_on_hold(const TagKey& tag, wire::HoldChange change);
+  Ruling rule_on_command(const Proposal& proposal);
+  bool may_gain_records(const TagKey& tag) const;
+  SeqNum kept_from() const { return hold_.kept_from(context_.state().trims().before); }
+
+  Context& context_;
+  const ReplicaLog& replica_log_;
+  BatchWriter& writer_;
+  TagHistory history_;
+  // Of the tag that is being ruled on. Most rulings meet nothing below the trim point, and so go without it.
+  Hold hold_;
+  bool met_trimmed_ = false;
+  std::optional<uint64_t> loads_at_wait_;
+  Time waiting_since_;
+};
+
+}  // namespace metalog::storage

@@ -1,0 +1,84 @@
+// The part of the Judge that deals with holds.
+#include "server/storage/replica/admission.h"
+
+namespace metalog::storage {
+
+using wire::AppendStatus;
+using wire::HoldChange;
+
+// A call may have been told `duplicate` for a held record that lies below its date. Once that record is gone,
+// the date alone would let a late attempt of that call in.
+std::optional<Ruling> Admission::rule_on_lost_holds(const TagKey& tag, SeqNum since, SeqNum trimmed_id) {
+  if (hold_.in_use() && trimmed_id >= hold_.copied_from && since <= hold_.commanded)
+    return refuse_for_trim(AppendStatus::kTrimmed, trimmed_id);
+  const Ruling too_old = refuse_for_trim(AppendStatus::kTooOld, {});
+  if (since <= hold_.passed_release) return too_old;
+  if (since >= replica_log_.holds().points().ids_lost_before) return std::nullopt;
+  const Trims& trims = context_.state().trims();
+  SeqNum trimmed;
+  const Lookup lookup = history_.newest_in(tag, {}, trims.before, trimmed);
+  if (lookup != Lookup::kReady) return wait_for(lookup);
+  return trimmed != SeqNum() || !trims.forgettings.empty() ? std::optional(too_old) : std::nullopt;
+}
+
+bool Admission::may_gain_records(const TagKey& tag) const {
+  const LinkSummary* links = replica_log_.links().summary(tag);
+  return (links != nullptr && links->undecided) || replica_log_.pending_postings().has(tag);
+}
+
+Ruling Admission::rule_on_hold(const TagKey& tag, HoldChange change) {
+  if (change == HoldChange::kRelease) return {.hold = {change, tag}};
+  // Whether the tag is forgotten depends on all its records up to the newest trim, those of open links too.
+  if (history_.coverage(tag).through < context_.state().trims().at) return {Ruling::Kind::kWait};
+  SeqNum last;
+  SeqNum marker;
+  Lookup lookup = history_.last(tag, hold_, last);
+  if (lookup == Lookup::kReady && last != SeqNum()) lookup = history_.marker(tag, hold_, {}, marker);
+  if (lookup != Lookup::kReady) return wait_for(lookup);
+  if (change == HoldChange::kHoldIfNew) {
+    if (last != SeqNum() || replica_log_.pending_postings().has(tag)) return {};
+    // An open link's record may have been acknowledged already, so this waits as a condition does.
+    const LinkSummary* links = replica_log_.links().summary(tag);
+    if (links != nullptr && links->undecided) return {Ruling::Kind::kWait, {}, links->oldest_condition};
+  }
+
+  if (context_.held_disk.is_crowded(context_.log.stored_bytes())) {
+    Hold hold;
+    if (lookup = history_.hold(tag, hold); lookup != Lookup::kReady) return wait_for(lookup);
+    if (!hold.is_held()) return {Ruling::Kind::kAnswer, {.status = AppendStatus::kTooMuchHeld}};
+  }
+  // The metalog drops old forgettings, so the hold must remember whether one has made the tag new.
+  const SeqNum forgotten = marker == SeqNum() ? hold_.kept_from(context_.state().trims().before) : SeqNum();
+  return {.hold = {HoldChange::kHold, tag, may_gain_records(tag) ? SeqNum::max() : last, forgotten,
+                   context_.state().trims().forgotten_before()}};
+}
+
+// `if_last` is the tail when the call began, and a give-up has its point as the data.
+Ruling Admission::rule_on_command(const Proposal& proposal) {
+  const TagKey& tag = proposal.tag;
+  const Trims& trims = context_.state().trims();
+  const SeqNum upto = proposal.conditions.if_last.value_or(SeqNum());
+  if (history_.coverage(tag).through < std::max(upto, trims.at) ||
+      replica_log_.hold_changes().has_change(tag))
+    return {Ruling::Kind::kWait};
+  Hold hold;
+  SeqNum last;
+  Lookup lookup = history_.hold(tag, hold);
+  if (lookup == Lookup::kReady) lookup = history_.last(tag, hold, last);
+  if (lookup != Lookup::kReady) return wait_for(lookup);
+  // If its older records went while a newer one is on its way, a forgetting could make that look like its
+  // first.
+  if (last < trims.before && replica_log_.pending_postings().has(tag)) return {Ruling::Kind::kWait};
+
+  const Ruling nothing{Ruling::Kind::kAnswer, {.status = AppendStatus::kAppended, .claim = writer_.claim()}};
+  if (proposal.conditions.hold == HoldChange::kEnd) {
+    // A hold that is younger than the call comes after it, and so stays.
+    if (!hold.is_held() || hold.newest > upto) return nothing;
+    return {.hold = {HoldChange::kEnd, tag, last, trims.before}};
+  }
+  const SeqNum before = std::min(decode<SeqNum>(proposal.records[0].data).value_or(SeqNum()), last + 1);
+  if (!hold.keeps(trims.before) || before <= hold.floor) return nothing;
+  return {.hold = {HoldChange::kGiveUp, tag, before, trims.before}};
+}
+
+}  // namespace metalog::storage

@@ -1,0 +1,320 @@
+#include "server/storage/replica/replica_log.h"
+
+#include "common/wire/workflow.h"
+#include "server/ordering/note_tags.h"
+#include "server/storage/holds/held_estimate.h"
+
+namespace metalog::storage {
+namespace {
+
+// The processor prefetches a longer row by itself.
+constexpr uint64_t kFirstPendingPostings = 8;
+
+}  // namespace
+
+ReplicaLog::ReplicaLog(Context& context, ShardId shard, SavedReplicaLog saved, const SavedHolds& holds,
+                       const SavedOutcomes& outcomes)
+    : context_(context),
+      shard_(shard),
+      end_(saved.settled),
+      durable_(saved.settled),
+      settled_(saved.settled),
+      through_(saved.through),
+      max_seq_(saved.max_seq),
+      links_(context, shard),
+      outcomes_(context, shard, outcomes),
+      holds_(context.env, context.index, context.held_disk, shard, holds) {
+  for (StoredLink& link : saved.links) links_.add(std::move(link));
+}
+
+SavedReplicaLog ReplicaLog::save() const {
+  SavedReplicaLog saved{settled_, through_, max_seq_};
+  for (const auto& [offset, link] : links_.all()) {
+    if (offset < settled_.length) saved.links.push_back(link);
+  }
+  return saved;
+}
+
+TruncationPoint ReplicaLog::truncation_point() const {
+  const auto oldest = links_.all().begin();
+  const bool open = oldest != links_.all().end() && oldest->first < settled_.length;
+  return {open ? oldest->second.batch_start : settled_, max_seq_};
+}
+
+// (epoch, offset) names one entry for good, so it doesn't matter who sent it.
+bool ReplicaLog::is_alive(const Batch& batch, Offset vouched) const {
+  const ShardState& shard = ordering();
+  if (batch.first >= shard.ordered.length) return batch.epoch == shard.epoch;
+  if (batch.first < shard.known_from()) {
+    return shard.has_compacted(batch.epoch) && batch.end() <= std::min(vouched, shard.known_from());
+  }
+  return batch.epoch == shard.epoch_at(batch.first) && batch.end() <= shard.end_of(batch.epoch);
+}
+
+bool ReplicaLog::add_batch(const Batch& batch, Offset vouched, std::optional<uint64_t> position) {
+  if (batch.first != end_.length || batch.count == 0 || batch.entries.size() > kMaxBatchBytes ||
+      !is_alive(batch, vouched)) {
+    return false;
+  }
+  if (!pending_.empty()) prefetch_memory(&pending_.back());
+  Entry entry;
+  bool sound = true;
+  bool of_old_epoch = batch.epoch < ordering().epoch;
+  for (Bytes rest = batch.entries; sound && !rest.empty();) {
+    const size_t before = rest.size();
+    sound =
+        take_entry(rest, entry) &&
+        note(entry, {batch.entries.size() - before, static_cast<uint32_t>(before - rest.size())}, nullptr);
+    if (sound && entry.kind == EntryKind::kLink)
+      of_old_epoch |= entry.link.attempt.epoch < context_.state().shard(entry.link.attempt.home).epoch;
+  }
+  if (!sound || end_.length != batch.end()) {
+    drop_staged();
+    return false;
+  }
+  // The batch may come after the purge, and only what is of an ended epoch can have been erased.
+  std::string redacted;
+  if (!position)
+    position = context_.log.append(of_old_epoch ? context_.redactor().clean(batch, redacted) : batch);
+  add_pending(batch, *position);
+  return true;
+}
+
+void ReplicaLog::add_entry(const Entry& entry, Location at, HintBatch& hints) {
+  hints.add_entry();
+  if (entry.kind == EntryKind::kLinkedRecord) hints.add_attempt(entry.link.attempt.counter, end_.records);
+  CHECK(note(entry, at, &hints));
+}
+
+void ReplicaLog::close_batch(const Batch& batch) {
+  CHECK(is_alive(batch, Offset()));
+  add_pending(batch, context_.log.append(batch));
+}
+
+bool ReplicaLog::note(const Entry& entry, Location at, HintBatch* hints) {
+  switch (entry.kind) {
+    case EntryKind::kRecord:
+    case EntryKind::kLinkedRecord:
+      note_record(entry, at, hints);
+      break;
+    case EntryKind::kLink:
+      if (!note_link(entry, at, hints)) return false;
+      break;
+    case EntryKind::kOutcome:
+      if (entry.outcome_entry.link >= end_.length) return false;
+      links_.add_outcome(entry.outcome_entry, end_.length);
+      staged_outcomes_.push_back(entry.outcome_entry.link);
+      break;
+    case EntryKind::kHold:
+      if (!hold_changes_.add(entry.hold, end_)) return false;
+      break;
+    case EntryKind::kForgetting:
+      hold_changes_.add_forgetting(entry.forgetting);
+      break;
+    case EntryKind::kOldNumbering:
+    case EntryKind::kNumbering:
+      if (entry.numbering.end > settled_.records && !unpack_seq_ranges(entry.numbering, logged_seq_ranges_))
+        return false;
+      if (!hold_changes_.add_trim_points(entry.numbering.trim_points, settled_.records)) return false;
+      end_.numbered = entry.numbering.end;
+      break;
+  }
+  ++end_.length;
+  return true;
+}
+
+void ReplicaLog::note_record(const Entry& entry, Location at, HintBatch* hints) {
+  const RecordView& record = entry.record;
+  const auto pending_posting = [&](const TagKey& tag, uint32_t id) {
+    pending_postings_.push({tag, end_.length, end_.records, at, id});
+    if (hints != nullptr) hints->add_tag(tag.fingerprint());
+  };
+  pending_posting(context_.key_of(record.tag), id_hash(context_.env.cluster, record.id));
+  record.for_each_also([&](Bytes also) {
+    const TagKey tag = context_.key_of(also);
+    const ShardId home = context_.state().home_of(tag);
+    if (home == shard_ && also != record.tag) pending_posting(tag, 0);
+    if (home != shard_ && entry.kind == EntryKind::kLinkedRecord)
+      outcomes_.add(end_.records, entry.link.attempt, home);
+  });
+  if (wire::is_note(record.id) && !carries_note_tag(record)) pending_posting(note_key_, 0);
+  ++end_.records;
+}
+
+bool ReplicaLog::carries_note_tag(const RecordView& record) {
+  if (note_tag_.empty()) {
+    note_tag_ = note_tags(context_.env.cluster, context_.state()).at(shard_);
+    note_key_ = context_.key_of(note_tag_);
+  }
+  bool found = record.tag == note_tag_;
+  record.for_each_also([&](Bytes also) { found |= also == note_tag_; });
+  return found;
+}
+
+bool ReplicaLog::note_link(const Entry& entry, Location at, HintBatch* hints) {
+  if (entry.link.attempt.home >= context_.state().shard_count()) return false;
+  StoredLink link{.offset = end_.length,
+                  .batch_start = closed(),
+                  .location = at,
+                  .header = entry.link,
+                  .home_tag = context_.key_of(entry.record.tag),
+                  .id_hash = id_hash(context_.env.cluster, entry.record.id)};
+  entry.record.for_each_also([&](Bytes also) {
+    const TagKey tag = context_.key_of(also);
+    if (context_.state().home_of(tag) != shard_ || std::ranges::count(link.tags, tag) > 0) return;
+    link.tags.push_back(tag);
+    if (hints != nullptr) hints->add_tag(tag.fingerprint());
+  });
+  links_.add(std::move(link));
+  return true;
+}
+
+void ReplicaLog::add_pending(const Batch& batch, uint64_t position) {
+  CHECK(batch.first == closed().length && batch.end() == end_.length);
+  for (uint64_t number = closed_pending_postings(); number < pending_postings_.end(); ++number) {
+    pending_postings_[number].location.position += position;
+  }
+  for (auto link = links_.all().rbegin(); link != links_.all().rend() && link->first >= batch.first; ++link) {
+    link->second.location.position += position;
+  }
+  const Location location{position, static_cast<uint32_t>(batch.entries.size())};
+  pending_.push_back({batch.epoch, end_, location, pending_postings_.end(),
+                      std::exchange(staged_outcomes_, {}), end_.length <= ordering().ordered.length});
+  pending_bytes_ += location.size_bytes;
+  Env& env = context_.env;
+  env.trace.entries(ordering().primary == env.self ? "written" : "copied", shard_, batch.first, batch.end(),
+                    env.now);
+  context_.counters.logged_bytes += location.size_bytes;
+  unsynced_.push_back({end_, position + location.size_bytes});
+}
+
+void ReplicaLog::drop_staged() {
+  end_ = closed();
+  pending_postings_.drop_from(closed_pending_postings());
+  links_.truncate(end_.length);
+  outcomes_.truncate(end_.records);
+  hold_changes_.truncate(end_.length);
+  staged_outcomes_.clear();
+}
+
+void ReplicaLog::drop_dead() {
+  // Each batch is judged by its own epoch, which may have ended long before the newest began.
+  const Offset logged = closed().length;
+  while (!pending_.empty() && !pending_.back().came_ordered &&
+         ordering().judge({pending_.back().epoch, pending_.back().end.length}) == Verdict::kDead) {
+    pending_bytes_ -= pending_.back().location.size_bytes;
+    pending_.pop_back();
+  }
+  announced_ = std::min(announced_, pending_.size());
+  drop_staged();
+  CHECK(settled_.length <= end_.length && end_.length <= logged);
+  if (end_.length == logged) return;
+  context_.log.truncate(shard_, end_.length);
+  while (!unsynced_.empty() && unsynced_.back().end.length > end_.length) unsynced_.pop_back();
+  if (durable_.length > end_.length) durable_ = end_;
+}
+
+void ReplicaLog::prefetch() const {
+  if (!unsynced_.empty()) prefetch_memory(&unsynced_.front());
+  const ShardState& shard = ordering();
+  if (pending_.empty() || settled_.length >= shard.ordered.length) return;
+  prefetch_memory(&pending_.front(), sizeof(PendingBatch) + kCacheLineBytes);
+  if (!shard.seq_ranges.empty()) prefetch_memory(&shard.seq_ranges.back());
+  const uint64_t end =
+      pending_postings_.begin() + std::min(shard.ordered.records - settled_.records, kFirstPendingPostings);
+  for (uint64_t number = pending_postings_.begin(); number < end; ++number)
+    prefetch_memory(&pending_postings_[number]);
+}
+
+size_t ReplicaLog::announce(size_t limit) {
+  const Offset ordered = ordering().ordered.length;
+  size_t postings = 0;
+  for (; postings < limit && announced_ < pending_.size() && pending_[announced_].end.length <= ordered;
+       ++announced_) {
+    const uint64_t begin =
+        announced_ == 0 ? pending_postings_.begin() : pending_[announced_ - 1].pending_postings_end;
+    const uint64_t end = pending_[announced_].pending_postings_end;
+    if (postings == 0) context_.index.prefetch(shard_, kWholeShard, 0);
+    const bool read_here = is_read_here();
+    for (uint64_t number = begin; number < end; ++number) {
+      const PendingPosting& pending_posting = pending_postings_[number];
+      context_.index.prefetch(shard_, pending_posting.tag, pending_posting.id_hash);
+      if (read_here) context_.live.prefetch(pending_posting.tag);
+    }
+    postings += 1 + end - begin;
+  }
+  return postings;
+}
+
+void ReplicaLog::settle_announced() {
+  for (; announced_ > 0 && settle(pending_.front()); --announced_, pending_.pop_front()) {
+    pending_bytes_ -= pending_.front().location.size_bytes;
+  }
+}
+
+void ReplicaLog::poll() {
+  if (next_sync_position() <= context_.log.durable_position()) {
+    const Offset synced = context_.log.durable(shard_);
+    for (; !unsynced_.empty() && unsynced_.front().end.length <= synced; unsynced_.pop_front()) {
+      context_.env.trace.entries("synced", shard_, durable_.length, unsynced_.front().end.length,
+                                 context_.env.now);
+      durable_ = unsynced_.front().end;
+    }
+  }
+  settle_announced();  // An earlier turn may have lacked their numbers.
+  CHECK(durable_.length <= end_.length);
+  CHECK(!pending_.empty() || pending_bytes_ == 0);
+  if (complete()) through_ = std::max(through_, context_.state().tail());
+}
+
+bool ReplicaLog::settle(const PendingBatch& batch) {
+  CHECK(batch.end.length > settled_.length && batch.end.records >= settled_.records);
+  Index& index = context_.index;
+  const SeqRange* seq_range = nullptr;
+  if (const uint64_t count = batch.end.records - settled_.records; count > 0) {
+    // No cut splits a batch, so one sequence range numbers all of it.
+    seq_range = seq_range_of(settled_.records);
+    if (seq_range == nullptr) return false;
+    // The sequence range may come from a peer's bytes, or the disk's.
+    const SeqNum last = seq_range->seq_of(batch.end.records - 1);
+    if (batch.end.records > seq_range->first + seq_range->count || last > context_.state().tail()) {
+      context_.env.halt(text("shard ", shard_, "'s log and the metalog disagree on how many records it has"));
+      return false;
+    }
+    const bool read_here = is_read_here();
+    for (uint64_t number = pending_postings_.begin(); number < batch.pending_postings_end; ++number) {
+      const PendingPosting& pending_posting = pending_postings_[number];
+      if (pending_posting.id_hash != 0)
+        context_.live.on_settled(pending_posting.tag, pending_posting.location, read_here);
+      index.add(shard_, pending_posting.tag,
+                {seq_range->seq_of(pending_posting.ordinal), seq_range->time_ms, pending_posting.location,
+                 pending_posting.id_hash});
+      if (holds_.any())
+        sample_for_holds(context_.log, holds_, pending_posting.tag,
+                         seq_range->seq_of(pending_posting.ordinal), pending_posting.location);
+    }
+    index.add(shard_, kWholeShard, {last, seq_range->time_ms, batch.location, static_cast<uint32_t>(count)});
+    outcomes_.settle(batch.end.records, *seq_range);
+    // Whatever follows in this log, a link's record too, gets a higher number.
+    through_ = std::max(through_, last);
+    max_seq_ = std::max(max_seq_, last);
+  }
+  hold_changes_.settle(batch.end, seq_range);
+  for (const Offset link : batch.outcome_entries) max_seq_ = std::max(max_seq_, links_.close(link));
+
+  pending_postings_.drop_before(batch.pending_postings_end);
+  settled_ = batch.end;
+  return true;
+}
+
+const SeqRange* ReplicaLog::seq_range_of(Ordinal record) {
+  while (!logged_seq_ranges_.empty() &&
+         logged_seq_ranges_.front().first + logged_seq_ranges_.front().count <= record) {
+    logged_seq_ranges_.pop_front();
+  }
+  if (!logged_seq_ranges_.empty() && logged_seq_ranges_.front().first <= record)
+    return &logged_seq_ranges_.front();
+  return ordering().seq_range_of(record);
+}
+
+}  // namespace metalog::storage

@@ -1,0 +1,130 @@
+// A replica's copy of its shard's log. An entry is *pending* when it arrives, and *settled* once it is
+// ordered and its records' numbers are known. Settling moves it into the index, so only pending entries can
+// roll back.
+#pragma once
+
+#include <deque>
+
+#include "server/storage/holds/hold_changes.h"
+#include "server/storage/links/kept_outcomes.h"
+#include "server/storage/links/open_links.h"
+#include "server/storage/replica/pending_postings.h"
+
+namespace metalog::storage {
+
+// The settled part, as a checkpoint keeps it.
+struct SavedReplicaLog {
+  Extent settled;
+  SeqNum through;
+  SeqNum max_seq;
+  std::vector<StoredLink> links;
+};
+
+class ReplicaLog {
+ public:
+  ReplicaLog(Context& context, ShardId shard, SavedReplicaLog saved, const SavedHolds& holds,
+             const SavedOutcomes& outcomes);
+  SavedReplicaLog save() const;
+
+  ShardId shard() const { return shard_; }
+  const ShardState& ordering() const { return context_.state().shard(shard_); }
+  const Extent& end() const { return end_; }
+  const Extent& durable() const { return durable_; }
+  const Extent& settled() const { return settled_; }
+  // Of the records up to this number, all that are at home here are indexed, and all links are pending.
+  SeqNum through() const { return through_; }
+  // The newest that is indexed. On a replica that lags, a link's record may lie beyond `through`.
+  SeqNum max_seq() const { return max_seq_; }
+  bool complete() const { return settled_.length >= ordering().ordered.length; }
+  // The newest point that the log could be cut off at.
+  TruncationPoint truncation_point() const;
+  const PendingPostings& pending_postings() const { return pending_postings_; }
+  OpenLinks& links() { return links_; }
+  const OpenLinks& links() const { return links_; }
+  KeptOutcomes& outcomes() { return outcomes_; }
+  const KeptOutcomes& outcomes() const { return outcomes_; }
+  Holds& holds() { return holds_; }
+  const Holds& holds() const { return holds_; }
+  const HoldChanges& hold_changes() const { return hold_changes_; }
+  size_t pending_bytes() const { return pending_bytes_; }
+
+  // By the metalog. If that has compacted the batch's epoch, it must lie below `vouched`, up to which its
+  // source is known to be ordered.
+  bool is_alive(const Batch& batch, Offset vouched) const;
+  // Holds a batch if it comes next and is alive. A batch from a peer is
+  // added to the log. One that was read from the log comes with its position.
+  bool add_batch(const Batch& batch, Offset vouched, std::optional<uint64_t> position = std::nullopt);
+
+  // The primary's way: entries count at once, and `close_batch` logs them together. `at` is the place of
+  // the entry in its batch.
+  void add_entry(const Entry& entry, Location at, HintBatch& hints);
+  void close_batch(const Batch& batch);
+  // Whether the entry still waits for `close_batch`, and so has no location yet.
+  bool staged(Offset offset) const { return offset >= closed().length; }
+
+  // Call it when the shard has a new epoch. Staged entries go too.
+  void drop_dead();
+  // Prefetches what `announce` reads.
+  void prefetch() const;
+  // Prefetches for ordered batches, until they have `limit` postings or more, and returns how many.
+  size_t announce(size_t limit);
+  void settle_announced();
+  // Notes what is durable, and how far the settled part reaches.
+  void poll();
+  // No more is durable until the loop's log is up to this position.
+  uint64_t next_sync_position() const { return unsynced_.empty() ? UINT64_MAX : unsynced_.front().position; }
+
+ private:
+  struct PendingBatch {
+    Epoch epoch;
+    Extent end;
+    Location location;
+    uint64_t pending_postings_end = 0;
+    std::vector<Offset> outcome_entries;  // The links that it closes.
+    bool came_ordered = false;            // Then it stays, even if its epoch is compacted.
+  };
+
+  struct Unsynced {
+    Extent end;
+    uint64_t position = 0;  // Of its end.
+  };
+
+  const Extent& closed() const { return pending_.empty() ? settled_ : pending_.back().end; }
+  uint64_t closed_pending_postings() const {
+    return pending_.empty() ? pending_postings_.begin() : pending_.back().pending_postings_end;
+  }
+  bool note(const Entry& entry, Location at, HintBatch* hints);
+  void note_record(const Entry& entry, Location at, HintBatch* hints);
+  bool carries_note_tag(const RecordView& record);
+  bool note_link(const Entry& entry, Location at, HintBatch* hints);
+  void add_pending(const Batch& batch, uint64_t position);
+  void drop_staged();
+  bool is_read_here() const { return context_.followers_are_read || ordering().primary == context_.env.self; }
+  bool settle(const PendingBatch& batch);
+  const SeqRange* seq_range_of(Ordinal record);
+
+  Context& context_;
+  const ShardId shard_;
+  Extent end_;
+  Extent durable_;
+  Extent settled_;
+  SeqNum through_;
+  SeqNum max_seq_;
+  std::deque<PendingBatch> pending_;
+  size_t pending_bytes_ = 0;
+  size_t announced_ = 0;  // So many of the oldest in `pending_`.
+  std::deque<Unsynced> unsynced_;
+  std::vector<Offset> staged_outcomes_;
+  std::deque<SeqRange>
+      logged_seq_ranges_;  // For records that were ordered too long ago for the metalog to tell.
+  PendingPostings pending_postings_;
+  OpenLinks links_;
+  KeptOutcomes outcomes_;
+  Holds holds_;
+  HoldChanges hold_changes_{context_, shard_, holds_};
+  // A workflow's notes are indexed under this tag too, for its dispatcher. Empty until the first.
+  std::string note_tag_;
+  TagKey note_key_;
+};
+
+}  // namespace metalog::storage
