@@ -94,7 +94,7 @@ class [[nodiscard]] Reply {
   std::variant<T, Error> state_;
 };
 
-// Only for an engine's own HTTP server, which passes on its callers' appends.
+// Only for an engine's own HTTP server, which passes on its callers' requests.
 struct Passed {
   std::chrono::steady_clock::time_point arrived_after;  // When the caller's socket was last seen empty.
   bool id_was_quoted = false;
@@ -136,6 +136,7 @@ struct Batch {
   std::optional<uint64_t> if_last;
   std::optional<Milliseconds> timeout;
   Hold hold = Hold::kUnchanged;
+  std::optional<Passed> passed{};
 };
 
 struct Appended {
@@ -182,13 +183,15 @@ struct Trim {
   uint64_t before = 0;
   bool forget = false;  // Makes wholly trimmed tags new again.
   std::optional<Milliseconds> timeout;
+  // The tail when the call began, which is filled in if it is missing. `before` may be at most one more.
+  std::optional<uint64_t> upto{};
 };
 
 // Ends a hold as if the tag's last record had released it. It succeeds also if the tag isn't held.
 struct Release {
   std::string_view tag;
   std::optional<uint64_t> before;  // The hold goes on, and only the records below this are given up.
-  // The tail when the call began, so that a late attempt can't end a later hold. Client fills it in.
+  // The tail when the call began, which is filled in if it is missing. No later hold is ended.
   std::optional<uint64_t> upto;
   std::optional<Milliseconds> timeout;
 };
@@ -196,8 +199,8 @@ struct Release {
 // Erases the data of the records whose home tag this is, for good. It needs the admin right.
 struct Erase {
   std::string_view tag;
-  // The tail when the call began, which is filled in if it is missing. A repeat with the same one takes no
-  // later record, and tells how far the purge has got.
+  // The tail when the call began, which is filled in if it is missing. No later record is erased, so
+  // a repeat with the same one only tells how far the purge has got.
   std::optional<uint64_t> upto;
   std::optional<Milliseconds> timeout;
 };

@@ -76,8 +76,7 @@ void fill(Request& request, const WireMessage& message, std::optional<Millisecon
   request.needs_quorum = true;
 }
 
-std::optional<Error> prepare_batch(const Batch& batch, const std::optional<Passed>& passed,
-                                   Request& request) {
+std::optional<Error> prepare_batch(const Batch& batch, Request& request) {
   if (batch.entries.empty()) return invalid("the batch is empty");
   if (batch.entries.size() > kMaxAppendRecords) {
     return too_large(
@@ -94,7 +93,7 @@ std::optional<Error> prepare_batch(const Batch& batch, const std::optional<Passe
   }
   const std::optional<SeqNum> if_last = as_seq(batch.if_last);
   const auto hold = static_cast<wire::HoldChange>(batch.hold);
-  if (passed) {
+  if (const std::optional<Passed>& passed = batch.passed) {
     fill(request,
          wire::PassedAppend{0, 0, passed->arrived_after.time_since_epoch() / 1ns, passed->id_was_quoted,
                             if_last, records.view(), hold},
@@ -132,13 +131,11 @@ void Request::write_attempt(Buffer& out, uint64_t number, Milliseconds attempt_t
 
 std::optional<Error> prepare(const Append& append, Request& request) {
   const Batch::Entry entry{append.data, append.id, append.also};
-  return prepare_batch({append.tag, {&entry, 1}, append.if_last, append.timeout, append.hold}, append.passed,
+  return prepare_batch({append.tag, {&entry, 1}, append.if_last, append.timeout, append.hold, append.passed},
                        request);
 }
 
-std::optional<Error> prepare(const Batch& batch, Request& request) {
-  return prepare_batch(batch, {}, request);
-}
+std::optional<Error> prepare(const Batch& batch, Request& request) { return prepare_batch(batch, request); }
 
 std::optional<Error> prepare(const Read& read, Request& request) {
   if (!read.tag.empty()) {

@@ -1,4 +1,4 @@
-"""Appends that bring no date of their own: those of HTTP, and of the clients of 0.2.0."""
+"""Requests that bring no date of their own: those of HTTP, and appends of the clients of 0.2.0."""
 
 import contextlib
 import http.client
@@ -25,6 +25,9 @@ class HttpCaller:
 
     def send(self, key: str) -> None:
         self.connection.request("POST", "/v1/records?tag=t", b"", {"Idempotency-Key": key})
+
+    def post(self, target: str) -> None:
+        self.connection.request("POST", target, b"", {"Idempotency-Key": "key"})
 
     def answer(self) -> str:
         return str(json.load(self.connection.getresponse()).get("error", "appended"))
@@ -73,6 +76,16 @@ class LateRequests(unittest.TestCase):
     def tail(self) -> int:
         return int(self.other.get("/v1/tail")[1]["seq"])
 
+    def send_late(self, target: str) -> HttpCaller:
+        """Its connection stays open, as a proxy's would."""
+        caller = HttpCaller(self.engine)
+        self.addCleanup(caller.close)
+        caller.post(target)
+        return caller
+
+    def post(self, target: str) -> int:
+        return self.other.raw("POST", target, b"", {"Idempotency-Key": "key"})[0]
+
     def trim_all(self) -> None:
         query = {"before": self.tail() + 1, "forget": "true"}
         self.assertEqual(self.other.call("POST", "/v1/trim", b"", None, query)[0], 200)
@@ -96,6 +109,17 @@ class LateRequests(unittest.TestCase):
             for index, caller in enumerate(callers):
                 caller.send(f"id{index}")
                 self.assertIn(self.other.append(b"", f"id{index}", tag="t")[0], (200, 201))
+            self.trim_all()
+            tail = self.tail()
+        self.assertEqual({caller.answer() for caller in callers}, {"trimmed"})
+        self.assertEqual(self.tail(), tail)
+
+    def test_a_paused_engine_neither_starts_nor_signals_an_ended_workflow(self) -> None:
+        targets = ["/v1/workflows/start?id=w", "/v1/workflows/signal?id=w&event=paid"]
+        with self.paused_engine():
+            callers = [self.send_late(target) for target in targets]
+            self.assertEqual([self.post(target) for target in targets], [201, 201])
+            self.assertEqual(self.post("/v1/workflows/cancel?id=w&force=true"), 200)
             self.trim_all()
             tail = self.tail()
         self.assertEqual({caller.answer() for caller in callers}, {"trimmed"})

@@ -188,6 +188,10 @@ struct Api::Exchange {
     };
   }
 
+  dispatcher::Addressee take_addressee() {
+    return {take_needed(query, "id"), timeout, client::Passed{request.arrived_after}};
+  }
+
   const Request& request;
   const Respond& respond;
   Sessions& sessions;
@@ -358,7 +362,7 @@ void Api::held(Exchange& exchange) {
 }
 
 void Api::start_workflow(Exchange& exchange) {
-  const dispatcher::Addressee to{take_needed(exchange.query, "id"), exchange.timeout};
+  const dispatcher::Addressee to = exchange.take_addressee();
   const std::string name = exchange.query.take("name").value_or("");
   client::Session* session = exchange.begin();
   if (session == nullptr) return;
@@ -368,7 +372,7 @@ void Api::start_workflow(Exchange& exchange) {
 }
 
 void Api::signal_workflow(Exchange& exchange) {
-  const dispatcher::Addressee to{take_needed(exchange.query, "id"), exchange.timeout};
+  const dispatcher::Addressee to = exchange.take_addressee();
   const std::string event = exchange.query.take("event").value_or("");
   const IdempotencyKey key = take_key(exchange.request, exchange.query);
   client::Session* session = exchange.begin();
@@ -379,7 +383,7 @@ void Api::signal_workflow(Exchange& exchange) {
 }
 
 void Api::cancel_workflow(Exchange& exchange) {
-  const dispatcher::Addressee to{take_needed(exchange.query, "id"), exchange.timeout};
+  const dispatcher::Addressee to = exchange.take_addressee();
   const std::string reason = exchange.query.take("reason").value_or("");
   const bool force = exchange.query.take_flag("force");
   client::Session* session = exchange.begin();

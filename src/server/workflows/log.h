@@ -25,7 +25,8 @@ class Log {
 
   void append_one(const client::Append& append, Callback<client::Appended> done) {
     const client::Batch::Entry entry{append.data, append.id};
-    this->append({append.tag, {&entry, 1}, append.if_last, append.timeout, append.hold}, std::move(done));
+    this->append({append.tag, {&entry, 1}, append.if_last, append.timeout, append.hold, append.passed},
+                 std::move(done));
   }
 };
 

@@ -22,6 +22,11 @@ client::Error invalid(std::string message) {
   return {.code = ErrorCode::kInvalid, .message = std::move(message)};
 }
 
+client::Error started_later() {
+  return {.retry = true,
+          .message = "the workflow may have started after this call began, so nothing was done"};
+}
+
 // For valid JSON. The parser could tell it through a callback, but then takes quadratic time for long lists.
 int levels_of(Bytes json) {
   int depth = 0;
@@ -69,7 +74,7 @@ client::Read by_id(const Addressee& to, Bytes id) {
 void start_after(Log& log, const Addressee& to, const std::string& input, uint64_t last,
                  const Callback<bool>& done) {
   const std::array<client::Batch::Entry, 2> entries{{{input, kInputId}, {"{}", kStartId}}};
-  log.append({to.id, entries, last, to.timeout, Hold::kHold},
+  log.append({to.id, entries, last, to.timeout, Hold::kHold, to.passed},
              [=, &log](const Reply<client::Appended>& reply) {
                if (reply) return done(!reply->duplicate);
                const client::Error& error = reply.error();
@@ -103,7 +108,9 @@ class Cancellation : public std::enable_shared_from_this<Cancellation> {
     for (const client::Record& record : page) {
       if (record.tag != to_.id) continue;
       if (record.id == wire::kResultId) return done_(false);
-      if (begins_round(record.id)) return force_ ? end(record.data) : ask();
+      if (!begins_round(record.id)) continue;
+      if (to_.upto && record.seq > *to_.upto) return done_(started_later());
+      return force_ ? end(record.data) : ask();
     }
     page.more ? look_back(page.next, limit) : done_(invalid("no workflow with this ID has been started"));
   }
@@ -138,7 +145,7 @@ class Cancellation : public std::enable_shared_from_this<Cancellation> {
     if (parent.id.empty() || note.empty()) return record_result(result);
     const Bytes also = to_.id;
     const client::Batch::Entry entry{result, note, {&also, 1}};
-    log_.append({parent.id, {&entry, 1}, {}, to_.timeout},
+    log_.append({parent.id, {&entry, 1}, {}, to_.timeout, Hold::kUnchanged, to_.passed},
                 [=, self = shared_from_this()](const Reply<client::Appended>& told) {
                   if (told) return self->record_result(result);
                   told.error().code == ErrorCode::kIdReused ? self->end_as_told(parent, note)
@@ -159,13 +166,14 @@ class Cancellation : public std::enable_shared_from_this<Cancellation> {
   void record_result(Bytes data) { append(wire::kResultId, data, Hold::kRelease); }
 
   void append(Bytes id, Bytes data, Hold hold) {
-    log_.append_one({.tag = to_.id, .data = data, .id = id, .timeout = to_.timeout, .hold = hold},
-                    [self = shared_from_this()](const Reply<client::Appended>& reply) {
-                      if (reply) return self->done_(true);
-                      // Another cancellation came first, or another result.
-                      reply.error().code == ErrorCode::kIdReused ? self->done_(!self->force_)
-                                                                 : self->done_(reply.error());
-                    });
+    log_.append_one(
+        {.tag = to_.id, .data = data, .id = id, .timeout = to_.timeout, .passed = to_.passed, .hold = hold},
+        [self = shared_from_this()](const Reply<client::Appended>& reply) {
+          if (reply) return self->done_(true);
+          // Another cancellation came first, or another result.
+          reply.error().code == ErrorCode::kIdReused ? self->done_(!self->force_)
+                                                     : self->done_(reply.error());
+        });
   }
 
   Log& log_;
@@ -195,6 +203,7 @@ void signal_workflow(Log& log, const Addressee& to, Bytes event, Bytes value, By
                   .data = text(R"({"value":)", *checked, field("event", event), '}'),
                   .id = id,
                   .timeout = to.timeout,
+                  .passed = to.passed,
                   .hold = Hold::kHoldIfNew},
                  std::move(done));
 }

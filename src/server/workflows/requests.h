@@ -9,6 +9,10 @@ namespace metalog::dispatcher {
 struct Addressee {
   std::string id;  // The workflow's.
   std::optional<client::Milliseconds> timeout;
+  // Over HTTP the caller may be long gone, so every append is dated by when its request arrived.
+  std::optional<client::Passed> passed{};
+  // The tail when the call began. A cancellation leaves a workflow alone that may have started later.
+  std::optional<uint64_t> upto{};
 };
 
 // The value is false if the workflow had been started before, whatever its input was.
