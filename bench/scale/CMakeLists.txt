@@ -1,5 +1,5 @@
 add_executable(traffic_sim traffic_sim.cc)
-target_link_libraries(traffic_sim PRIVATE metalog_simcluster metalog_bench)
+target_link_libraries(traffic_sim PRIVATE metalog_simscale)
 
 # The sanitizers hide the same functions.
 if(NOT METALOG_SANITIZE)

@@ -1,142 +1,132 @@
-// Runs a large cluster in the simulator, and counts what each role sends. Simulated nodes have no CPU limit,
-// so this shows the traffic that a shape asks for, whether or not a machine could carry it.
+// Runs a large cluster in the simulator, through a fault and its end, and prints the rate, the latencies and
+// what each role's busiest node carries. Machines have budgets of packets and bytes, but no limit on CPU.
 #include <CLI/CLI.hpp>
 #include <cstdio>
 
-#include "bench/load/contents.h"
-#include "sim/cluster/cluster.h"
+#include "sim/cluster/describe.h"
+#include "sim/scale/scale_run.h"
 
 namespace metalog::sim {
 namespace {
 
-constexpr double kStepsPerSecondPerEngine = 2e6 / 600;
-constexpr Duration kArrivalGrain = 100us;
-// Engines take this long to decide whether they want hints.
-constexpr Duration kWarmUp = 650ms;
-constexpr Duration kMeasured = 100ms;
-constexpr std::array kServerRoles{Role::kEngine, Role::kRelay, Role::kStorage, Role::kSequencer};
+constexpr std::array kServerRoles{Role::kSequencer, Role::kRelay, Role::kStorage};
 constexpr std::array kRoleNames{"", "sequencer", "storage", "engine", "relay"};
 
-// The benchmark's steps, less the replays, conditions and repeated appends.
-class Functions {
+struct Plan {
+  std::string fault = "none";
+  std::string victims = "leader";
+  unsigned slowness = 4;
+  unsigned window_ms = 250;
+  unsigned calm_windows = 1;
+  unsigned fault_windows = 4;
+  bool messages = false;
+};
+
+// Counts the messages between nodes, by the roles of both ends and by type.
+class MessageCounts {
  public:
-  explicit Functions(SimCluster& cluster) : world_(cluster.world()), engines_(cluster.hosts(Role::kEngine)) {
-    for (size_t i = 0; i < engines_.size(); ++i) {
-      sockets_.push_back(&world_.add_host("functions", make_address(Role::kClient, i + 1)));
-      sockets_.back()->on_receive = [this](Address /*from*/, const Message& message) { receive(message); };
-    }
+  explicit MessageCounts(World& world) : world_(world) {
+    world.network().add_filter([this](const Host& from, const Host& to, const Message& message) {
+      count(role_of(from.address()), role_of(to.address()), message);
+      return Treatment::kDeliver;
+    });
   }
 
-  void run_for(Duration duration) {
-    const double arrivals =
-        kStepsPerSecondPerEngine * static_cast<double>(engines_.size()) / (1s / kArrivalGrain);
-    for (Duration left = duration; left > 0s; left -= kArrivalGrain) {
-      for (owed_ += arrivals; owed_ >= 1; --owed_) begin_step();
-      world_.run_for(kArrivalGrain);
+  void print_and_clear(const Window& window) {
+    for (const auto& [kind, count] : std::exchange(counts_, {})) {
+      const auto& [from, to, type] = kind;
+      std::printf("    %9s to %-9s %-18s %9.0f /s %8.2f MB/s\n", kRoleNames[static_cast<size_t>(from)],
+                  kRoleNames[static_cast<size_t>(to)], count.name.c_str(), window.per_second(count.messages),
+                  window.per_second(count.bytes) / 1e6);
     }
   }
-
-  uint64_t finished() const { return finished_; }
-  uint64_t errors() const { return errors_; }
-  Duration time_in_steps() const { return time_in_steps_; }
 
  private:
-  struct Step {
-    size_t engine = 0;
-    int reads_left = 0;
-    Time began;
+  struct Count {
+    std::string name;
+    uint64_t messages = 0;
+    uint64_t bytes = 0;
   };
 
-  // Consecutive steps of a shipment lie far enough apart not to overlap.
-  std::string shipment_of(uint64_t step) const { return text("shipment/", step % (engines_.size() * 667)); }
-  std::string some_depot() { return text("depot/", depots_.draw(world_.random())); }
-
-  void begin_step() {
-    Random& random = world_.random();
-    steps_.push_back({random.below(engines_.size()), random.chance(0.5) ? 2 : 3, world_.now()});
-    go_on(steps_.size() - 1);
-  }
-
-  void go_on(uint64_t number) {
-    Step& step = steps_[number];
-    Host& socket = *sockets_[step.engine];
-    const Address engine = engines_[step.engine]->address();
-    if (step.reads_left-- > 0) {
-      const std::string tag = world_.random().chance(0.1) ? some_depot() : shipment_of(number);
-      return socket.send(engine,
-                         wire::Read{.request = number, .limit = 1, .backward = true, .tag = Bytes(tag)});
-    }
-    const std::string depot = some_depot();
-    const Bytes also = depot;
-    Buffer record;
-    append_record(record, shipment_of(number), text(number), {&also, world_.random().chance(0.02) ? 1U : 0U},
-                  data_);
-    socket.send(engine, wire::Append{.request = number, .records = record.view()});
-  }
-
-  void receive(const Message& message) {
-    if (const auto page = message.as<wire::Page>()) return go_on(page->request);
-    const auto appended = message.as<wire::Appended>();
-    ++(appended ? finished_ : errors_);
-    if (appended) time_in_steps_ += world_.now() - steps_[appended->request].began;
+  void count(Role from, Role to, const Message& message) {
+    if (from == Role::kClient || to == Role::kClient) return;
+    Count& count = counts_[{from, to, message.type}];
+    count.bytes += kMessageHeaderBytes + message.body.size();
+    if (count.messages++ > 0) return;
+    const std::string described = describe_message(world_, message);
+    count.name = described.substr(0, described.find_first_of("({[,"));
   }
 
   World& world_;
-  const std::vector<Host*> engines_;
-  std::vector<Host*> sockets_;
-  const bench::Zipf depots_{1000};
-  const std::string data_ = std::string(256, 'x');
-  std::deque<Step> steps_;
-  double owed_ = 0;
-  uint64_t finished_ = 0;
-  uint64_t errors_ = 0;
-  Duration time_in_steps_{};
+  std::map<std::tuple<Role, Role, uint8_t>, Count> counts_;
 };
 
-std::vector<Traffic> all_traffic(const Network& network) {
-  std::vector<Traffic> all;
-  for (const Role from : kServerRoles) {
-    for (const Role to : kServerRoles) all.push_back(network.traffic(from, to));
-  }
-  return all;
+void print_heading() {
+  std::printf("%63s", "times in ms; the busiest node's frames/s both ways, peers, MB/s:");
+  for (const Role role : kServerRoles) std::printf("%20s", kRoleNames[static_cast<size_t>(role)]);
+  std::printf("\n%-8s%8s%7s%14s%12s%8s%7s%60s  terms epochs\n", "", "steps/s", "step", "append 50;99",
+              "read 50;99", "longest", "errors", "");
 }
 
-void print_traffic(const std::vector<Traffic>& before, const std::vector<Traffic>& after, double steps) {
-  std::printf("%-24s%12s%12s%12s%14s%10s\n", "", "writes/step", "msgs/step", "bytes/step", "1000 writes/s",
-              "MB/s");
-  for (size_t i = 0; i < after.size(); ++i) {
-    const auto writes = static_cast<double>(after[i].packets - before[i].packets);
-    const auto messages = static_cast<double>(after[i].messages - before[i].messages);
-    const auto bytes = static_cast<double>(after[i].bytes - before[i].bytes);
-    if (writes < steps / 10'000) continue;
-    const std::string pair =
-        text(kRoleNames[static_cast<size_t>(kServerRoles[i / kServerRoles.size()])], " to ",
-             kRoleNames[static_cast<size_t>(kServerRoles[i % kServerRoles.size()])]);
-    const double in_a_second = 1s / kMeasured;
-    std::printf("%-24s%12.3f%12.2f%12.0f%14.0f%10.1f\n", pair.c_str(), writes / steps, messages / steps,
-                bytes / steps, writes * in_a_second / 1e3, bytes * in_a_second / 1e6);
+void print(const char* phase, const Window& window) {
+  const Steps& steps = window.steps;
+  std::printf("%-8s%8.0f%7.1f%8.1f%6.0f%7.1f%5.0f%8.0f%7lu", phase, window.per_second(steps.finished),
+              steps.whole.mean_ms(), steps.appends.quantile_ms(0.5), steps.appends.quantile_ms(0.99),
+              steps.reads.quantile_ms(0.5), steps.reads.quantile_ms(0.99),
+              static_cast<double>(window.longest_wait / 1.0ms), steps.errors);
+  for (const Role role : kServerRoles) {
+    const Usage& usage = window.busiest_of(role);
+    std::printf("%9.0f%5lu%6.1f", window.per_second(usage.packets), usage.peers,
+                window.per_second(usage.bytes) / 1e6);
   }
+  std::printf("%7lu%7lu\n", window.new_terms, window.new_epochs);
+  std::ignore = std::fflush(stdout);
 }
 
-int count_traffic(const ClusterOptions& options, Duration tick, Duration round_trip) {
-  SimCluster cluster(options);
-  if (!cluster.settle()) return 1;
-  cluster.network().options.min_delay = cluster.network().options.max_delay = round_trip / 2;
-  for (Node& node : cluster.nodes()) {
-    node.host().options = {.min_turn_delay = tick * 9 / 10, .max_turn_delay = tick};
+std::vector<Node*> victims_of(ScaleRun& run, const std::string& name) {
+  SimCluster& cluster = run.cluster();
+  if (name == "third") return run.a_third();
+  if (name == "sequencers") return cluster.nodes(Role::kSequencer);
+  if (name == "relay") return {&cluster.relay(0)};
+  if (name == "storage") return {&cluster.primary(0)};
+  return {cluster.leader() != nullptr ? cluster.leader() : &cluster.sequencer(0)};
+}
+
+void strike(const Node& node, const Plan& plan) {
+  if (plan.fault == "lost") return node.power_loss();
+  if (plan.fault == "paused") return node.pause();
+  node.host().options.link.bytes_per_second /= plan.slowness;
+  node.host().options.link.packets_per_second /= plan.slowness;
+}
+
+int simulate(const ScaleOptions& options, const Plan& plan) {
+  ScaleRun run(options);
+  std::optional<MessageCounts> counts;
+  const auto measure = [&](const char* phase, unsigned windows) {
+    for (unsigned i = 0; i < windows; ++i) {
+      const Window window = run.run_for(plan.window_ms * 1ms);
+      print(phase, window);
+      if (counts) counts->print_and_clear(window);
+    }
+  };
+  print_heading();
+  print("warm-up", run.run_for(ScaleRun::kWarmUp));
+  if (plan.messages) counts.emplace(run.cluster().world());
+  measure("calm", plan.calm_windows);
+  if (plan.fault != "none") {
+    const std::vector<Node*> victims = victims_of(run, plan.victims);
+    for (const Node* node : victims) strike(*node, plan);
+    measure(plan.fault.c_str(), plan.fault_windows);
+    for (const Node* node : victims) {
+      node->host().options.link = options.link;
+      node->boot();
+      node->resume();
+    }
+    measure("back", plan.fault_windows);
   }
-  Functions functions(cluster);
-  functions.run_for(kWarmUp);
-  const std::vector<Traffic> before = all_traffic(cluster.network());
-  const uint64_t finished_before = functions.finished();
-  const Duration time_before = functions.time_in_steps();
-  functions.run_for(kMeasured);
-  const auto steps = static_cast<double>(functions.finished() - finished_before);
-  std::printf("%.0f steps/s, mean step %.1f ms, %lu errors\n", steps * (1s / kMeasured),
-              static_cast<double>((functions.time_in_steps() - time_before) / 1.0ms) / steps,
-              functions.errors());
-  print_traffic(before, all_traffic(cluster.network()), steps);
-  return functions.errors() == 0 && steps > 0 ? 0 : 1;
+  const std::vector<std::string>& problems = run.cluster().evidence().problems();
+  for (const std::string& problem : problems) std::printf("%s\n", problem.c_str());
+  return problems.empty() ? 0 : 1;
 }
 
 }  // namespace
@@ -144,27 +134,32 @@ int count_traffic(const ClusterOptions& options, Duration tick, Duration round_t
 
 int main(int argc, char** argv) {
   using namespace metalog;
-  sim::ClusterOptions options{.sequencers = 5,
-                              .storage_nodes = 48,
-                              .shards = 200,
-                              .engines = 600,
-                              .relays = 30,
-                              .snapshot_every_entries = 50'000,
-                              .metalog_file_bytes = 8 * kMiB,
-                              .log = {.segment_bytes = 4 * kMiB, .recent_bytes = 64 * kMiB},
-                              .index = {}};
-  unsigned tick_us = 1000;
-  unsigned round_trip_us = 2000;
-  CLI::App app("Counts the traffic of a simulated cluster, at 3,333 steps/s for each engine");
+  sim::ScaleOptions options;
+  sim::Plan plan;
+  unsigned round_trip_us = options.round_trip / 1us;
+  CLI::App app("Runs a large simulated cluster under load. A rack is a machine with a relay and engines");
   app.option_defaults()->always_capture_default();
-  app.add_option("--engines", options.engines)->check(CLI::PositiveNumber);
-  app.add_option("--shards", options.shards)->check(CLI::PositiveNumber);
-  app.add_option("--storage", options.storage_nodes)->check(CLI::Range(3, 10'000));
-  app.add_option("--relays", options.relays);
-  app.add_option("--doors-from-relays", options.tuning.gateways_from_relays);
-  app.add_option("--hinted-records-per-read", options.tuning.hinted_records_per_read);
-  app.add_option("--tick-us", tick_us, "The time between a node's turns");
+  app.add_option("--seed", options.seed);
+  app.add_option("--racks", options.racks)->check(CLI::Range(3, 1000));
+  app.add_option("--engines", options.engines_in_rack, "In each rack")->check(CLI::PositiveNumber);
+  app.add_option("--storage", options.storage_for_rack, "For each rack")->check(CLI::PositiveNumber);
+  app.add_option("--shards", options.shards_for_rack, "For each rack")->check(CLI::PositiveNumber);
+  app.add_option("--rate", options.steps_per_second_in_rack, "Steps a second in each rack");
+  app.add_option("--functions", options.most_functions_in_rack, "The most steps under way, for each rack");
   app.add_option("--round-trip-us", round_trip_us);
+  app.add_option("--packets", options.link.packets_per_second, "A second, each way, of a machine; 0 is any");
+  app.add_option("--bytes", options.link.bytes_per_second, "The same");
+  app.add_option("--fault", plan.fault)->check(CLI::IsMember({"none", "slow", "paused", "lost"}));
+  app.add_option("--of", plan.victims)
+      ->check(CLI::IsMember({"leader", "sequencers", "relay", "storage", "third"}));
+  app.add_option("--slowness", plan.slowness, "Divides a slow machine's budgets")->check(CLI::PositiveNumber);
+  app.add_option("--window-ms", plan.window_ms, "The time that one row covers")->check(CLI::PositiveNumber);
+  app.add_option("--calm-windows", plan.calm_windows);
+  app.add_option("--fault-windows", plan.fault_windows, "During the fault, and again after it");
+  app.add_flag("--messages", plan.messages, "Also counts each kind of message");
+  app.add_option("--gateways-from-relays", options.tuning.gateways_from_relays);
+  app.add_option("--hinted-records-per-read", options.tuning.hinted_records_per_read);
   CLI11_PARSE(app, argc, argv);
-  return sim::count_traffic(options, tick_us * 1us, round_trip_us * 1us);
+  options.round_trip = round_trip_us * 1us;
+  return sim::simulate(options, plan);
 }

@@ -37,6 +37,8 @@ struct HostOptions {
   // The same for each packet that it reads or writes.
   Duration packet_cost{};
   LinkOptions link;
+  // Another host, whose link this one uses in place of its own. What they send each other takes no link.
+  const Host* beside = nullptr;
   // How long a turn loses its core between reading the clock and reading the sockets.
   Duration stall_after_clock{};
   Duration reboot_delay = 10ms;
@@ -52,6 +54,8 @@ class Host final : private SimDisk::Owner {
   const std::string& name() const { return name_; }
   size_t index() const { return index_; }
   Address address() const { return address_; }
+  // The host that stands for its machine.
+  const Host& machine() const { return options.beside != nullptr ? *options.beside : *this; }
   bool up() const { return up_; }
   bool paused() const { return paused_; }
   uint64_t boots() const { return boots_; }

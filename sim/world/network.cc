@@ -1,6 +1,7 @@
 #include "sim/world/network.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "sim/world/world.h"
 
@@ -8,6 +9,14 @@ namespace metalog::sim {
 namespace {
 
 bool is_client(Address address) { return role_of(address) == Role::kClient; }
+
+bool are_together(const Packet& packet) {
+  return packet.from != packet.to && &packet.from->machine() == &packet.to->machine();
+}
+
+bool takes_links(const Packet& packet) {
+  return !is_client(packet.from_address) && !is_client(packet.to_address) && !are_together(packet);
+}
 
 }  // namespace
 
@@ -45,7 +54,10 @@ void Network::release_held() {
   for (Packet& packet : std::exchange(held_, {})) launch(std::move(packet), false);
 }
 
-void Network::attach(Host& host) { hosts_[host.address()] = &host; }
+void Network::attach(Host& host) {
+  hosts_[host.address()] = &host;
+  links_busy_until_.resize(world_.hosts().size());
+}
 
 // False if `other` can't notice.
 bool Network::disconnect(const Host& one, const Host& other) {
@@ -58,7 +70,8 @@ bool Network::disconnect(const Host& one, const Host& other) {
     path = {.blocked = path.blocked,
             .refuses_dials = path.refuses_dials,
             .connection = path.connection + 1,
-            .last_arrival = path.last_arrival};
+            .last_arrival = path.last_arrival,
+            .usage = path.usage};
   }
   return connected;
 }
@@ -82,6 +95,23 @@ size_t Network::connections(Role from, Role to) const {
     return item.second.heard && role_of(hosts[item.first >> 32]->address()) == from &&
            role_of(hosts[item.first & UINT32_MAX]->address()) == to;
   });
+}
+
+std::vector<Usage> Network::take_usage() {
+  std::vector<Usage> all(world_.hosts().size());
+  for (const auto& [way, path] : paths_) {
+    if (path.usage.packets == 0) continue;
+    const uint64_t way_back = std::rotl(way, 32);
+    const auto back = paths_.find(way_back);
+    const bool counted = way_back < way && back != paths_.end() && back->second.usage.packets > 0;
+    for (const uint64_t end : {way >> 32, way & UINT32_MAX}) {
+      all[end].packets += path.usage.packets;
+      all[end].bytes += path.usage.bytes;
+      all[end].peers += counted ? 0 : 1;
+    }
+  }
+  for (auto& [way, path] : paths_) path.usage = {};
+  return all;
 }
 
 void Network::hint_lost(Host& host, Address peer) {
@@ -199,13 +229,16 @@ Duration Network::delay_on(const LinkOptions& link) {
   return link.delay + (link.loss > 0 && random_.chance(link.loss) ? link.resend_after : 0s);
 }
 
-Time Network::cross(const Host& end, const Packet& packet, Time start) {
+Time Network::cross(const Host& end, const Packet& packet) {
   constexpr Duration kPartInterval = 5ms;
-  const auto rate = static_cast<int64_t>(end.options.link.bytes_per_second);
-  if (rate == 0) return start;
-  Time& busy_until = links_busy_until_[{end.index(), &end == packet.from}];
-  start = std::max(start, busy_until);
-  busy_until = start + Duration(1s) * std::ssize(packet.bytes) / rate;
+  const auto share = [](size_t count, uint64_t per_second) {
+    return per_second == 0 ? 0s
+                           : Duration(1s) * static_cast<int64_t>(count) / static_cast<int64_t>(per_second);
+  };
+  const LinkOptions& link = end.machine().options.link;
+  Time& busy_until = links_busy_until_[end.machine().index()][&end == packet.from ? 1 : 0];
+  const Time start = std::max(world_.now(), busy_until);
+  busy_until = start + share(1, link.packets_per_second) + share(packet.bytes.size(), link.bytes_per_second);
   for (Time part = start + kPartInterval; part < busy_until; part += kPartInterval) {
     world_.scheduler().at(part, [to = packet.to, from = packet.from_address, age = part - start] {
       to->arrive_in_part(from, age);
@@ -217,10 +250,14 @@ Time Network::cross(const Host& end, const Packet& packet, Time start) {
 void Network::launch(Packet packet, bool late) {
   Path& way = path(*packet.from, *packet.to);
   if (packet.connection == way.connection) way.untaken_bytes += packet.bytes.size();
-  Time arrival = world_.now() + random_.between(options.min_delay, options.max_delay);
-  if (!is_client(packet.from_address) && !is_client(packet.to_address)) {
-    for (const Host* end : {packet.from, packet.to})
-      arrival = cross(*end, packet, arrival) + delay_on(end->options.link);
+  const Duration delay =
+      are_together(packet) ? options.local_delay : random_.between(options.min_delay, options.max_delay);
+  Time arrival = world_.now() + delay;
+  if (takes_links(packet)) {
+    ++way.usage.packets;
+    way.usage.bytes += packet.bytes.size();
+    arrival = cross(*packet.from, packet) + delay;
+    for (const Host* end : {packet.from, packet.to}) arrival += delay_on(end->machine().options.link);
   }
   if (late) {
     // Most are only just late enough to be overtaken.
@@ -228,7 +265,14 @@ void Network::launch(Packet packet, bool late) {
   } else {
     arrival = way.last_arrival = std::max(arrival, way.last_arrival);
   }
-  world_.scheduler().at(arrival, [this, packet = std::move(packet)]() mutable { arrive(packet); });
+  world_.scheduler().at(arrival, [this, packet = std::move(packet)]() mutable { reach_link(packet); });
+}
+
+// The receiver's link takes packets as they come, so one that a slow sender holds up delays no other.
+void Network::reach_link(Packet& packet) {
+  const Time crossed = takes_links(packet) ? cross(*packet.to, packet) : world_.now();
+  if (crossed == world_.now()) return arrive(packet);
+  world_.scheduler().at(crossed, [this, packet = std::move(packet)]() mutable { arrive(packet); });
 }
 
 void Network::arrive(Packet& packet) {

@@ -25,6 +25,7 @@ inline constexpr size_t kRoles = static_cast<size_t>(Role::kClient) + 1;
 struct NetworkOptions {
   Duration min_delay = 30us;
   Duration max_delay = 100us;
+  Duration local_delay = 20us;  // Between the hosts of one machine.
   double loss = 0;
   double duplication = 0;
   double lateness = 0;  // Of arriving up to `max_lateness` late, and so out of order.
@@ -39,10 +40,13 @@ struct NetworkOptions {
   bool needs_introductions = false;
 };
 
-// One host's own connection to the network, both ways. Its clients don't use it.
+// A machine's connection to the network, both ways. Its clients don't use it.
 struct LinkOptions {
   Duration delay{};
-  uint64_t bytes_per_second = 0;  // Each way. Zero is no limit.
+  // A packet takes its share of both budgets, and waits in a queue without end. Each way has its own budgets,
+  // and zero is no limit.
+  uint64_t bytes_per_second = 0;
+  uint64_t packets_per_second = 0;
   // A packet that is lost is sent again after a while, and holds up those behind it, as in TCP.
   double loss = 0;
   Duration resend_after = 200ms;
@@ -75,6 +79,13 @@ struct Traffic {
   uint64_t bytes = 0;
 };
 
+// What one host has sent to other machines and been sent by them, together.
+struct Usage {
+  uint64_t packets = 0;
+  uint64_t bytes = 0;
+  uint64_t peers = 0;
+};
+
 class Network {
  public:
   explicit Network(World& world);
@@ -104,6 +115,9 @@ class Network {
   // The pairs of hosts in which the second has heard from the first, and neither has hung up since.
   size_t connections(Role from, Role to) const;
 
+  // Since the last call, by the hosts' indexes.
+  std::vector<Usage> take_usage();
+
   // For hosts.
   void attach(Host& host);
   void detach(Host& host);
@@ -123,6 +137,7 @@ class Network {
     uint64_t connection = 0;  // Rises when either end goes down.
     size_t untaken_bytes = 0;
     Time last_arrival{};
+    Usage usage;
   };
 
   static uint64_t key(const Host& from, const Host& to);
@@ -134,8 +149,9 @@ class Network {
   void garble(Packet packet);
   Duration delay_on(const LinkOptions& link);
   // When its last byte has left the link. The receiver hears of the parts before that.
-  Time cross(const Host& end, const Packet& packet, Time start);
+  Time cross(const Host& end, const Packet& packet);
   void launch(Packet packet, bool late);
+  void reach_link(Packet& packet);
   void arrive(Packet& packet);
   void hint_lost(Host& host, Address peer);
 
@@ -143,7 +159,7 @@ class Network {
   Random random_;
   boost::unordered_flat_map<Address, Host*> hosts_;
   boost::unordered_flat_map<uint64_t, Path> paths_;
-  std::map<std::pair<size_t, bool>, Time> links_busy_until_;  // By host, and whether it sends.
+  std::vector<std::array<Time, 2>> links_busy_until_;  // By machine, and whether it sends.
   std::map<size_t, Filter> filters_;
   size_t filters_added_ = 0;
   std::vector<Packet> held_;

@@ -44,6 +44,46 @@ struct Pair {
   std::vector<Address> lost;
 };
 
+TEST(SimNetwork, AMachinesBudgetOfPacketsIsSharedByItsHostsAndKeepsTheirOrder) {
+  Pair pair;
+  Host& neighbour = pair.world.add_host("c", address_of(Role::kEngine, "c"), nullptr, {.beside = &pair.b});
+  pair.b.options.link.packets_per_second = 1000;
+  for (int number = 0; number < 50; ++number) {
+    pair.a.send(pair.b.address(), Note{number});
+    pair.a.send(neighbour.address(), Note{});
+    pair.world.run_for(100us);
+  }
+  pair.world.run_for(45ms);
+  EXPECT_NEAR(static_cast<double>(pair.got.size()), 25, 1);
+  neighbour.send(pair.b.address(), Note{-1});
+  pair.world.run_for(100us);
+  EXPECT_EQ(std::erase(pair.got, -1), 1);
+  pair.world.run_for(1s);
+  EXPECT_EQ(pair.got.size(), 50);
+  EXPECT_TRUE(std::ranges::is_sorted(pair.got));
+
+  pair.b.send(pair.a.address(), Note{});
+  pair.world.run_for(1s);
+  const std::vector<Usage> usage = pair.network.take_usage();
+  EXPECT_EQ(usage[pair.a.index()].packets, 101);
+  EXPECT_EQ(usage[pair.a.index()].peers, 2);
+  EXPECT_EQ(usage[pair.b.index()].packets, 51);
+  EXPECT_EQ(usage[pair.b.index()].peers, 1);
+  EXPECT_EQ(pair.network.take_usage()[pair.a.index()].packets, 0);
+}
+
+TEST(SimNetwork, APacketThatItsSenderHoldsUpDelaysNoOtherAtTheReceiver) {
+  Pair pair;
+  Host& other = pair.world.add_host("c", address_of(Role::kStorage, "c"));
+  pair.a.options.link.packets_per_second = 10;
+  pair.b.options.link.packets_per_second = 1000;
+  pair.a.send(pair.b.address(), Note{1});
+  pair.world.run_for(1ms);
+  other.send(pair.b.address(), Note{2});
+  pair.world.run_for(2ms);
+  EXPECT_THAT(pair.got, ElementsAre(2));
+}
+
 TEST(SimNetwork, LeftAloneItKeepsOrder) {
   Pair pair;
   pair.send_hundred();

@@ -1,0 +1,1 @@
+metalog_library(simscale metalog_simcluster metalog_bench)

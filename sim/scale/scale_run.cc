@@ -1,0 +1,78 @@
+#include "sim/scale/scale_run.h"
+
+#include <set>
+
+namespace metalog::sim {
+namespace {
+
+ClusterOptions shape_of(const ScaleOptions& options) {
+  return {.seed = options.seed,
+          .sequencers = 5,
+          .storage_nodes = options.racks * options.storage_for_rack,
+          .shards = static_cast<ShardId>(options.racks * options.shards_for_rack),
+          .engines = options.racks * options.engines_in_rack,
+          .relays = options.racks,
+          .racks = true,
+          .snapshot_every_entries = 50'000,
+          .metalog_file_bytes = 8 * kMiB,
+          .log = {.segment_bytes = 4 * kMiB, .recent_bytes = 16 * kMiB},
+          .index = {.table_postings = 1 << 16, .cache_bytes = 4 * kMiB},
+          .network_repeats = false,
+          .tuning = options.tuning};
+}
+
+uint64_t count_epochs(const State& state) {
+  uint64_t sum = 0;
+  for (ShardId shard = 0; shard < state.shard_count(); ++shard) sum += state.shard(shard).epoch.value;
+  return sum;
+}
+
+}  // namespace
+
+ScaleRun::ScaleRun(const ScaleOptions& options) : options_(options), cluster_(shape_of(options)) {
+  const std::vector<Host*> relays = cluster_.hosts(Role::kRelay);
+  const std::vector<Host*> engines = cluster_.hosts(Role::kEngine);
+  for (size_t i = 0; i < engines.size(); ++i) engines[i]->options.beside = relays[i % relays.size()];
+  cluster_.network().options.min_delay = options.round_trip / 4;
+  cluster_.network().options.max_delay = options.round_trip * 3 / 4;
+  cluster_.settle();
+  for (const Node& node : cluster_.nodes()) node.host().options.link = options.link;
+  functions_.emplace(cluster_);
+}
+
+std::vector<Node*> ScaleRun::a_third() {
+  std::set<Address> taken;
+  const auto is_taken = [&](Address replica) { return taken.contains(replica); };
+  std::vector<Node*> nodes;
+  for (ShardId id = 0; id < cluster_.state().shard_count(); ++id) {
+    const std::vector<Address>& replicas = cluster_.state().shard(id).replicas;
+    if (std::ranges::any_of(replicas, is_taken)) continue;
+    taken.insert(replicas.front());
+    nodes.push_back(&cluster_.node_at(replicas.front()));
+  }
+  for (size_t i = 0; i < options_.racks; i += 3) nodes.push_back(&cluster_.relay(i));
+  return nodes;
+}
+
+Window ScaleRun::run_for(Duration duration) {
+  const Term term = cluster_.state().term();
+  const uint64_t epochs = count_epochs(cluster_.state());
+  cluster_.network().take_usage();
+  functions_->run_for(duration, options_.steps_per_second_in_rack * static_cast<double>(options_.racks),
+                      options_.most_functions_in_rack * options_.racks);
+  Window window{.length = duration,
+                .steps = functions_->take(),
+                .new_terms = cluster_.state().term() - term,
+                .new_epochs = count_epochs(cluster_.state()) - epochs};
+  window.longest_wait = std::max(functions_->longest_wait(), Duration(window.steps.whole.max_ns));
+  const std::vector<Usage> usage = cluster_.network().take_usage();
+  for (const Host* host : cluster_.world().hosts()) {
+    const Usage& own = usage[host->index()];
+    Usage& most = window.busiest[static_cast<size_t>(role_of(host->address()))];
+    most = {std::max(most.packets, own.packets), std::max(most.bytes, own.bytes),
+            std::max(most.peers, own.peers)};
+  }
+  return window;
+}
+
+}  // namespace metalog::sim
