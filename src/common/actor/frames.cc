@@ -14,10 +14,12 @@ constexpr Duration kCountPeriod = 50ms;
 constexpr Duration kForgetAfter = 10s;
 constexpr Duration kMessageMemory = 2ms;
 
-// Requests flow from engines through relays and storage to the sequencers.
-bool serves(Role server, Role asker) {
+// Requests flow from engines through relays and storage to the sequencers, and among relays to lower
+// addresses.
+bool serves(Address server, Address asker) {
   constexpr std::array kOrder{Role::kEngine, Role::kRelay, Role::kStorage, Role::kSequencer};
-  return std::ranges::find(kOrder, asker) < std::ranges::find(kOrder, server);
+  if (role_of(server) == Role::kRelay && role_of(asker) == Role::kRelay) return server < asker;
+  return std::ranges::find(kOrder, role_of(asker)) < std::ranges::find(kOrder, role_of(server));
 }
 
 }  // namespace
@@ -36,6 +38,13 @@ Time Frames::ready_at(Address peer) const {
 Duration Frames::round_trip(Address peer) const {
   const auto found = lanes_.find(peer);
   return found == lanes_.end() ? Duration() : found->second->round_trip;
+}
+
+Duration Frames::timeout(Address peer, unsigned failures) const {
+  const auto found = lanes_.find(peer);
+  if (found == lanes_.end()) return tuning_.timeout(2 * totals_of(peer).round_trip, failures);
+  const Lane& lane = *found->second;
+  return tuning_.timeout(2 * (lane.round_trip + gap(lane, crowd(lane))), failures);
 }
 
 void Frames::on_stamp(Address from, const Message& message, Time now) {
@@ -76,7 +85,7 @@ Duration Frames::gap(const Lane& lane, uint16_t crowd) const {
 
 bool Frames::is_due(const Lane& lane, size_t size_bytes, Time now) const {
   return now >= lane.ready_at || size_bytes >= kFullFrameBytes ||
-         (lane.unanswered > 0 && serves(role_of(self_), role_of(lane.peer)));
+         (lane.unanswered > 0 && serves(self_, lane.peer));
 }
 
 void Frames::send(Lane& lane, Buffer& frame, Time now, const Write& write) {

@@ -46,6 +46,9 @@ class Frames {
   Time ready_at(Address peer) const;
   // With the queues on the way. Zero if it isn't known.
   Duration round_trip(Address peer) const;
+  // After this long, an answer that the peer gives at once is overdue. So is a message that it sends at fixed
+  // times, this long after its time.
+  Duration timeout(Address peer, unsigned failures = 0) const;
 
   // The rest is for drivers. They show it every message from a node, and don't pass on one for which it
   // returns true.

@@ -2,11 +2,16 @@
 // simulator draws them at random. journal/frames.md says how they were chosen.
 #pragma once
 
-#include "common/base/types.h"
+#include "common/base/backoff.h"
 
 namespace metalog {
 
 struct Tuning {
+  // The timeout for an answer that takes at most `usual`. It doubles with each try that went unanswered.
+  Duration timeout(Duration usual, unsigned failures) const {
+    return std::max(usual, std::min(doubled(std::max(usual, least_timeout), failures, 10), longest_timeout));
+  }
+
   // Frames in flight on one connection, and on all of a loop's connections to one role.
   uint32_t frames_per_peer = 4;
   uint32_t frames_per_role = 36;
