@@ -1,5 +1,8 @@
 #include "server/node/restore_folders.h"
 
+#include <sys/stat.h>
+#include <unistd.h>
+
 #include <filesystem>
 
 #include "server/backup/restore.h"
@@ -26,13 +29,39 @@ Status move_folder(const fs::path& from, const fs::path& to) {
   return sync_folder_at(from.parent_path());
 }
 
+// Only root may be able to read a backup, while the nodes run as the user who owns their folders.
+Status take_parents_owner(const fs::path& path) {
+  if (geteuid() != 0) return {};
+  struct stat parent {};
+  if (stat((path / "..").c_str(), &parent) != 0)
+    return system_failure("can't find the owner above " + path.string());
+  std::error_code error;
+  std::vector<fs::path> paths(fs::recursive_directory_iterator(path, error), {});
+  // The folder comes last, so that its new owner can't change what is being walked.
+  paths.insert(paths.begin(), path);
+  for (auto each = paths.rbegin(); !error && each != paths.rend(); ++each) {
+    if (lchown(each->c_str(), parent.st_uid, parent.st_gid) != 0)
+      error.assign(errno, std::generic_category());
+  }
+  return error ? Status(system_failure("can't change the owner of " + path.string(), error.value()))
+               : Status();
+}
+
+// Those that it makes belong to the owner of the nearest that was there.
+Status make_owned_folders(const fs::path& path) {
+  if (fs::exists(path)) return {};
+  Status status = make_owned_folders(fs::absolute(path).parent_path());
+  if (status) status = make_folders(path);
+  return status ? take_parents_owner(path) : status;
+}
+
 // Moves all of the node's loops into a new folder, and returns that. Empty if it has none.
 Result<std::string> set_aside(const std::string& dir) {
   std::string aside;
   for (int number = 1; aside.empty() || fs::exists(aside); ++number) aside = text(dir, "/replaced-", number);
   for (size_t loop = 0; loop < kMaxLoops; ++loop) {
     if (!fs::exists(loop_folder(dir, loop))) continue;
-    if (Status made = make_folders(aside); !made) return made.failure();
+    if (Status made = make_owned_folders(aside); !made) return made.failure();
     if (Status moved = move_folder(loop_folder(dir, loop), loop_folder(aside, loop)); !moved)
       return moved.failure();
   }
@@ -61,7 +90,7 @@ Status FolderRestore::build(Disk& folder, const backup::Manifest& manifest, cons
 
 Status FolderRestore::claim(const NodeConfig& node) {
   const std::string dir = dir_of(node);
-  if (Status made = make_folders(dir); !made) return made;
+  if (Status made = make_owned_folders(dir); !made) return made;
   Result<Fd> lock = lock_folder(dir, 0s);
   if (!lock && lock.failure().error_number == EWOULDBLOCK)
     return Failure{node.name + " is running: stop the cluster before a restore"};
@@ -124,6 +153,7 @@ Result<std::vector<std::string>> FolderRestore::install() {
   std::vector<std::string> old;
   for (const NodeConfig& node : nodes_) {
     const std::string dir = dir_of(node);
+    if (Status owned = take_parents_owner(restoring_folder(dir)); !owned) return owned.failure();
     const Result<std::string> aside = set_aside(dir);
     if (!aside) return aside.failure();
     if (!aside->empty()) old.push_back(*aside);
