@@ -49,6 +49,33 @@ The index could be built by the restore, but that needs a replica without a feed
 A second backup goes on in a replica's held file. But a restart cuts that file back to its checkpoint and refills it under the same number,
 so a reader could have joined two files, or begun inside a frame. A peer that copies it had the same race. The number now differs in each boot.
 
+## What else touches the folder
+The first release locked the folder itself. NFS, SMB and FUSE keep such a lock to one machine, so two hosts with the same nightly job both ran. Each then deleted the pieces that
+its own manifest lacked. Both reported success, and the folder couldn't be restored.
+
+| option | verdict |
+| --- | --- |
+| lock a file | Kept, for a clear refusal. Alone it isn't safe: mounts with `nolock` ignore it, and a server takes it back from a host that pauses for longer than its lease. |
+| delete only pieces older than some hours | Safety would rest on clocks, and erased data would stay. |
+| **a claim that the newcomer deletes, and that a manifest is renamed from** | Chosen. The file server's own rename decides, so a backup that has been replaced can't commit. It costs one empty file for each manifest. |
+| a shared lock for restores | A backup that hangs would keep a restore waiting, and a copy made by `cp -al` shares the lock's file. A reader that is overtaken only has to say so. |
+
+A test pauses one backup before each of its calls to the folder, while a second takes one to seven of its steps. The finished backup must stay whole, and one of the two must succeed.
+
+The names `draft`, `draft.new` and `manifest.new` could be a user's files, and were overwritten. All but `manifest` now have `metalog` in them, and a foreign `manifest` is refused.
+
+## Numbers of erasures after a restore
+Each piece notes how many erasures it reflects. One written after the cut noted erasures that a restore takes back. The restored cluster gave that number to another tag, and the next
+backup passed the piece over, so the erased data came back with a later restore. A manifest now vouches for no more than its own state has.
+
+That doesn't mend a folder which has already been passed over, and nothing in it shows whether it was. So the format's version rose: of a version 1 folder, the next backup checks
+every piece again, and a restore purges at its first start.
+
+## A full disk
+Pieces went only when a backup finished, so one that had filled the disk kept all later ones from finishing, even after a trim. Dropping its work at once would throw away a first backup of
+terabytes that only needs a larger disk. So the next one goes on from it, and drops it only if it finds no room either. Pieces that no manifest names go at each start, and each saving of the
+unfinished manifest frees what that has dropped.
+
 ## Checks
 Each of 14 rules was taken out in turn. The stories noticed 13 at once. The last, the boot in a held file's number, hid behind a change of the
 source, and its story now has only one.

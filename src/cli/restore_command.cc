@@ -176,7 +176,13 @@ Status run_restore(const RestoreFlags& flags) {
   if (!manifest) return Failure{flags.folder + ": " + manifest.failure().message};
   if ((*folder)->open(backup::kUnfinishedName, {}))
     std::cerr << "metalog: a later backup into this folder is unfinished, so the one before it is used\n";
-  return RestoreCommand(flags, **folder, *manifest).run();
+  Status status = RestoreCommand(flags, **folder, *manifest).run();
+  if (status || status.failure().error_number != EBADMSG) return status;
+  // Readers take no lock, so that a backup which hangs can't keep a restore waiting.
+  const Result<backup::Manifest> now = backup::read_finished(**folder);
+  if (!now || backup::encode_manifest(*now) == backup::encode_manifest(*manifest)) return status;
+  return Failure{
+      "a newer backup has replaced the one that was being read. Nothing was changed: run this again"};
 }
 
 }  // namespace

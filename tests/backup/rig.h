@@ -39,7 +39,7 @@ class Rig {
   SimCluster cluster;
   TrueLog truth{cluster};
   BackupOptions options{
-      .speeds_up = false, .draft_interval = 20ms, .chunk_bytes = 2 * kKiB, .piece_bytes = 8 * kKiB};
+      .speeds_up = false, .save_interval = 20ms, .chunk_bytes = 2 * kKiB, .piece_bytes = 8 * kKiB};
   Host* machine = nullptr;
   std::optional<Result<BackupSummary>> outcome;
 

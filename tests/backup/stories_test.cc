@@ -1,5 +1,6 @@
 // One story for each race of a backup, and for each way in which a restore could go wrong.
 #include "backup/rig.h"
+#include "common/actor/file_format.h"
 
 namespace metalog::sim {
 namespace {
@@ -60,6 +61,26 @@ class Backups : public testing::Test, public Rig {
     std::vector<std::string> names;
     for (const auto& [name, inode] : folder().folder().files()) names.push_back(name);
     return names;
+  }
+
+  void put_file(const std::string& name, Bytes content) {
+    World world(1, cluster.world().cluster());
+    SimDisk& disk = world.add_host("shelf", make_address(Role::kEngine, 1)).disk();
+    disk.restore(folder().backup());
+    std::ignore = disk.remove(name);
+    ASSERT_TRUE((*disk.open(name, {.create = true}))->write(0, content));
+    folder().restore(disk.backup());
+  }
+
+  // The last backup has 3 records, and an unfinished one has filled the folder's disk.
+  void run_out_of_room() {
+    append(tag, 3);
+    back_up();
+    append(tag, 200, 1000);
+    folder().options.capacity_bytes = 100'000;
+    options.bytes_per_second = 100'000;
+    start_backup();
+    ASSERT_EQ(await_backup().failure().error_number, ENOSPC);
   }
 
   const std::string tag = cluster.tag_on(0);
@@ -130,6 +151,48 @@ TEST_F(Backups, AnErasureThatComesBeforeTheCutCoversWhatIsCopiedAlready) {
   expect_success();
   EXPECT_EQ(folder().folder().file_with("secret"), "");
   expect_exact_restore();
+}
+
+TEST_F(Backups, AnErasureAfterTheCutDoesNotPassForTheOneThatGetsItsNumberAfterARestore) {
+  const std::string person = cluster.tag_on(0, "person");
+  append(tag, 60, 1000);
+  cluster.engine(0).append(person, "address", {.data = "secret"});
+  options.bytes_per_second = 32 * kKiB;
+  start_backup();
+  cluster.run_for(700ms);
+  cluster.engine(0).erase({"somebody else", cluster.engine(0).tail()});
+  ASSERT_FALSE(outcome);
+  expect_success();
+  ASSERT_EQ(manifest()->state.erasures().count(), 0);
+
+  SimCluster restored(same_shape());
+  ASSERT_TRUE(restore(restored));
+  ASSERT_TRUE(restored.settle());
+  restored.engine(0).erase_and_wait({person, restored.engine(0).tail()});
+  back_up_from(restored);
+  back_up();
+  EXPECT_EQ(folder().folder().file_with("secret"), "");
+}
+
+TEST_F(Backups, ErasedDataThatTheFirstFormatPassedOverIsPurgedByARestoreAndByTheNextBackup) {
+  cluster.engine(0).append(tag, "address", {.data = "secret"});
+  back_up();
+  std::vector<backup::ShardManifest> shards = manifest()->shards;
+  shards[0].log[0].erasures = 1;
+  const Folder before = folder().backup();
+  cluster.engine(0).erase_and_wait({tag, cluster.engine(0).tail()});
+  back_up();
+  const std::string content = encoded(manifest()->state.snapshot()) + encoded(shards);
+  folder().restore(before);
+  put_file(backup::kManifestName, with_checksum({{0x4b41424d, 1, cluster.world().cluster()}, content}));
+
+  SimCluster restored(same_shape());
+  ASSERT_TRUE(restore(restored));
+  ASSERT_TRUE(restored.settle());
+  EXPECT_EQ(restored.engine(0).read(tag).error, wire::ErrorCode::kTrimmed);
+  restored.run_until("a purge", [&] { return restored.find_on_disks("secret").empty(); });
+  back_up();
+  EXPECT_EQ(folder().folder().file_with("secret"), "");
 }
 
 struct BackupsAfterManyErasures : Backups {
@@ -377,14 +440,65 @@ TEST_F(Backups, APowerCutAtAnyWriteLeavesTheLastBackupOrTheNew) {
 }
 
 TEST_F(Backups, AFullFolderFailsItAndKeepsTheLastBackup) {
-  append(tag, 3);
-  back_up();
-  append(tag, 100, 1000);
-  folder().options.capacity_bytes = folder().folder().used_bytes() + 20'000;
+  run_out_of_room();
   start_backup();
   EXPECT_EQ(await_backup().failure().error_number, ENOSPC);
   EXPECT_EQ(manifest()->state.tail(), SeqNum(3));
   expect_exact_restore();
+}
+
+TEST_F(Backups, OneThatRanOutOfRoomGoesOnOnceThereIsMore) {
+  run_out_of_room();
+  folder().options.capacity_bytes = kMiB;
+  EXPECT_LT(back_up().copied_bytes, 150'000);
+  expect_exact_restore();
+}
+
+TEST_F(Backups, OneThatRanOutOfRoomLeavesItToTheNextAfterATrim) {
+  run_out_of_room();
+  cluster.run_for(3s);  // Its source keeps the log for it so long.
+  trim(append(tag, 10, 1000).front());
+  back_up();
+  expect_exact_restore();
+}
+
+TEST_F(Backups, ALongOneFreesWhatIsTrimmedMeanwhile) {
+  append(tag, 100, 1000);
+  const size_t no_probe = cluster.network().add_filter([](const Host&, const Host&, const Message& message) {
+    const auto pull = message.as<BackupPull>();
+    return pull && pull->shard == 1 ? Treatment::kDrop : Treatment::kDeliver;
+  });
+  start_backup();
+  cluster.run_for(500ms);
+  ASSERT_GT(folder().folder().used_bytes(), 100'000);
+  machine->crash();
+  cluster.run_for(3s);
+  trim(append(tag, 1).front());
+  start_backup();
+  cluster.run_for(500ms);
+  EXPECT_LT(folder().folder().used_bytes(), 20'000);
+  cluster.network().remove_filter(no_probe);
+  expect_success();
+  expect_exact_restore();
+}
+
+TEST_F(Backups, AUsersFilesStayWhateverTheirNames) {
+  const std::vector<std::string> names{"draft", "draft.new", "manifest.new"};
+  for (const std::string& name : names) put_file(name, "my " + name + ".");
+  append(tag, 30, 1000);
+  options.bytes_per_second = 100'000;
+  back_up();
+  for (const std::string& name : names) EXPECT_EQ(folder().folder().file_with("my " + name + "."), name);
+}
+
+TEST_F(Backups, AnUnfinishedOneUnderItsOldNameGoesOn) {
+  run_out_of_room();
+  Folder old = folder().backup();
+  old.rename(backup::kUnfinishedName, "draft");
+  folder().restore(old);
+  folder().options.capacity_bytes = kMiB;
+  EXPECT_LT(back_up().copied_bytes, 150'000);
+  EXPECT_EQ(folder().folder().find("draft"), nullptr);
 }
 
 TEST_F(Backups, DamageToAnyFileIsRefusedAndTheNextBackupMendsIt) {

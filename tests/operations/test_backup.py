@@ -1,11 +1,13 @@
 """`metalog backup` and `metalog restore`, on real clusters."""
 
+import fcntl
 import json
 import os
 import shutil
 import signal
 import subprocess
 import tempfile
+import unittest
 from base64 import b64decode
 from pathlib import Path
 from typing import Any
@@ -13,7 +15,7 @@ from typing import Any
 from local_cluster import METALOG
 from operator_case import OperatorCase
 from secure_cluster import SecureCluster
-from watching import PATIENCE_S, eventually
+from watching import PATIENCE_S, eventually, pause
 
 SMALL = ["--set", "storage.segment=1MiB", "--set", "storage.recent=8MiB", "--set", "sequencer.file=1MiB"]
 
@@ -174,6 +176,48 @@ class Backup(OperatorCase):
         self.succeed("restore", self.folder, "--dir", self.other)
         self.succeed("up", "--dir", self.other)
         self.assertEqual(self.records(self.other), self.records(self.cluster.dir))
+
+    def test_another_hosts_lock_keeps_a_backup_out_but_no_restore(self) -> None:
+        self.start_cluster()
+        self.back_up()
+        with (self.folder / "metalog.lock").open("w") as lock:
+            fcntl.flock(lock, fcntl.LOCK_EX)
+            self.assertIn("in use", self.refusal("backup", str(self.folder)))
+            self.succeed("restore", self.folder, "--check")
+
+    def test_a_reader_that_a_newer_backup_overtakes_does_not_call_the_folder_damaged(self) -> None:
+        self.start_cluster()
+        self.do("append", "person", "address")
+        self.back_up()
+        (piece,) = self.folder.glob("*piece")
+        self.do("erase", "person")
+        # A lease on the piece makes whoever opens it wait.
+        previous = signal.signal(signal.SIGIO, signal.SIG_IGN)
+        self.addCleanup(signal.signal, signal.SIGIO, previous)
+        with piece.open("r+") as leased:
+            fcntl.fcntl(leased, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+            reader = subprocess.Popen(
+                [METALOG, "restore", self.folder, "--check"], stderr=subprocess.PIPE, text=True
+            )
+            self.addCleanup(reader.kill)
+            eventually("it reads", lambda: fcntl.fcntl(leased, fcntl.F_GETLEASE) != fcntl.F_WRLCK)
+            pause(reader.pid)
+        self.back_up()
+        reader.send_signal(signal.SIGCONT)
+        self.assertIn("a newer backup has replaced", reader.communicate(timeout=PATIENCE_S)[1])
+
+    @unittest.skipUnless(os.geteuid() == 0, "it changes owners")
+    def test_a_restore_by_root_leaves_the_data_to_the_owner_of_the_nodes_folders(self) -> None:
+        self.start_cluster()
+        self.do("append", "parcel", "kept")
+        self.back_up()
+        self.do("down")
+        shutil.rmtree(self.cluster.dir / "storage0")
+        subprocess.run(["chown", "-R", "4321:8765", self.cluster.dir], check=True)
+        self.succeed("restore", self.folder, "--config", self.cluster.dir / "cluster.toml")
+        self.assertTrue((self.cluster.dir / "storage0/loop-0/anchor").exists())
+        owners = {(each.lstat().st_uid, each.lstat().st_gid) for each in self.cluster.dir.rglob("*")}
+        self.assertEqual(owners, {(4321, 8765)})
 
     def test_it_needs_the_secret_of_a_cluster_that_has_one(self) -> None:
         cluster = SecureCluster("--shards", "2", *SMALL)

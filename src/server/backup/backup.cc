@@ -3,6 +3,7 @@
 #include <cerrno>
 #include <deque>
 
+#include "server/backup/folder.h"
 #include "server/backup/shard_copy.h"
 #include "server/ordering/feed.h"
 
@@ -20,14 +21,19 @@ class Backup final : public Actor, private Feed::Listener {
       : env_(env),
         options_(std::move(options)),
         feed_(env, {options_.seeds, HintLevel::kNone}, *this),
-        finished_(read_manifest(env.disk(), kManifestName)),
-        unfinished_(read_manifest(env.disk(), kUnfinishedName)),
-        ticket_(feed_.request_fence()) {
-    if (!finished_ && finished_.failure().error_number != ENOENT) refuse_folder(finished_.failure().message);
+        folder_(env.disk(), env.random.next()) {
+    // The fence follows the claim, so the cut is no older than that of any backup which has finished here.
+    if (const Status claimed = folder_.claim(); !claimed) {
+      const int error = claimed.failure().error_number;
+      error == EBADMSG || error == EPROTO ? refuse_folder(claimed.failure().message)
+                                          : shared_.fail(claimed.failure());
+    }
+    ticket_ = feed_.request_fence();
   }
 
   void receive(Address from, const Message& message) override {
     if (stage_ == Stage::kEnded || feed_.receive(from, message) || role_of(from) != Role::kStorage) return;
+    if (shared_.failure) return;
     if (const auto pulled = message.as<storage::Pulled>(); pulled && pulled->shard < shards_.size()) {
       shards_[pulled->shard].on_pulled(from, *pulled, message.body.size());
     } else if (const auto page = message.as<storage::PulledMarkers>(); page && page->shard < shards_.size()) {
@@ -44,20 +50,10 @@ class Backup final : public Actor, private Feed::Listener {
 
   Time poll() override {
     if (stage_ == Stage::kEnded) return kNever;
-    if (stage_ == Stage::kJoining && feed_.fenced() >= ticket_) open_folder();
-    if (stage_ == Stage::kFencing && feed_.fenced() >= ticket_) {
-      cut_ = feed_.state();
-      shared_.at_cut = std::make_shared<const Erasures>(cut_.erasures());
-      stage_ = Stage::kCopyingToCut;
-    }
-    Time next = kNever;
-    if (stage_ != Stage::kFinishing) {
-      for (size_t id = 0; id < shards_.size(); ++id) next = std::min(next, shards_[id].poll(target_of(id)));
-      if (stage_ != Stage::kJoining) go_on();
-    }
-    if (env_.now >= report_at_) report();
-    if (shared_.failure) end(*shared_.failure);
-    return std::min({next, report_at_, feed_.poll()});
+    const Time next = shared_.failure ? kNever : step();
+    if (shared_.failure && !job_.running() && std::ranges::none_of(shards_, &ShardCopy::is_writing))
+      on_failure();
+    return std::min(next, feed_.poll());
   }
 
   void describe(Health& health) const override {
@@ -67,6 +63,7 @@ class Backup final : public Actor, private Feed::Listener {
  private:
   enum class Stage {
     kJoining,         // It learns which history the cluster has.
+    kMakingRoom,      // It deletes what earlier backups have left in vain.
     kCopyingMarkers,  // The shards that have theirs follow the log meanwhile, so that no trim overtakes them.
     kFencing,
     kCopyingToCut,
@@ -83,6 +80,22 @@ class Backup final : public Actor, private Feed::Listener {
   void on_entry(const Change& /*change*/) override {}
   void on_snapshot() override {}
 
+  Time step() {
+    if (stage_ == Stage::kJoining && feed_.fenced() >= ticket_) open_folder();
+    if (stage_ == Stage::kFencing && feed_.fenced() >= ticket_) {
+      cut_ = feed_.state();
+      shared_.at_cut = std::make_shared<const Erasures>(cut_.erasures());
+      stage_ = Stage::kCopyingToCut;
+    }
+    Time next = kNever;
+    if (stage_ != Stage::kFinishing) {
+      for (size_t id = 0; id < shards_.size(); ++id) next = std::min(next, shards_[id].poll(target_of(id)));
+      if (stage_ >= Stage::kCopyingMarkers) go_on();
+    }
+    if (env_.now >= report_at_) report();
+    return std::min(next, report_at_);
+  }
+
   void refuse_folder(const std::string& why) {
     shared_.fail({why + ". The folder is left as it is: back up into another"});
   }
@@ -95,19 +108,44 @@ class Backup final : public Actor, private Feed::Listener {
   }
 
   void open_folder() {
-    if (finished_ && !is_continued_by_cluster(*finished_)) {
-      return refuse_folder(finished_->state.origin() != feed_.state().origin()
+    const std::optional<Manifest>& finished = folder_.finished();
+    if (finished && !is_continued_by_cluster(*finished)) {
+      return refuse_folder(finished->state.origin() != feed_.state().origin()
                                ? "the folder holds a backup of another cluster"
                                : "the cluster was restored to a point before this folder's backup");
     }
-    std::vector<ShardManifest> shards(feed_.state().shard_count());
-    if (finished_) shards = finished_->shards;
-    if (unfinished_ && is_continued_by_cluster(*unfinished_)) shards = unfinished_->shards;
-    for (size_t id = 0; id < shards.size(); ++id) shards_.emplace_back(shared_, id, std::move(shards[id]));
+    start(folder_.unfinished() && is_continued_by_cluster(*folder_.unfinished()));
+  }
+
+  void start(bool resumes) {
+    stage_ = Stage::kMakingRoom;
+    resumed_ = resumes;
+    job_.start(
+        [this, resumes] { return resumes ? folder_.remove_unnamed_pieces() : folder_.drop_unfinished(); },
+        [this](const Status& status) { status ? start_shards() : shared_.fail(status.failure()); });
+  }
+
+  void start_shards() {
+    const std::optional<Manifest>& earlier = resumed_ ? folder_.unfinished() : folder_.finished();
+    for (size_t id = 0; id < feed_.state().shard_count(); ++id)
+      shards_.emplace_back(shared_, id, earlier ? earlier->shards[id] : ShardManifest());
     shared_.progressed_at = env_.now;
     reported_tail_ = feed_.state().tail();
-    draft_at_ = env_.now + options_.draft_interval;
+    save_at_ = env_.now + options_.save_interval;
     stage_ = Stage::kCopyingMarkers;
+  }
+
+  // What an unfinished backup has copied may fill the disk, though the log has been trimmed since.
+  void on_failure() {
+    if (shared_.failure->error_number != ENOSPC || !resumed_) return end(*shared_.failure);
+    env_.log(Severity::kWarning,
+             "the folder has no room, so the unfinished backup is dropped and begun again");
+    shards_.clear();
+    unsaved_.reset();
+    shared_.failure.reset();
+    shared_.at_cut.reset();
+    shared_.first_sources.clear();
+    start(false);
   }
 
   bool all_have_markers() const { return std::ranges::all_of(shards_, &ShardCopy::has_markers); }
@@ -144,26 +182,24 @@ class Backup final : public Actor, private Feed::Listener {
   }
 
   void save_unfinished() {
-    if (!unsaved_ && env_.now >= draft_at_) unsaved_ = {feed_.request_fence(), shard_manifests()};
+    if (!unsaved_ && env_.now >= save_at_) unsaved_ = {feed_.request_fence(), shard_manifests()};
     if (!unsaved_ || feed_.fenced() < unsaved_->ticket) return;
     Manifest unfinished{env_.cluster, feed_.state(), std::move(unsaved_->shards)};
     unsaved_.reset();
-    draft_at_ = env_.now + options_.draft_interval;
-    job_.start(
-        [&folder = env_.disk(), unfinished = std::move(unfinished)] {
-          return write_manifest(folder, kUnfinishedName, unfinished);
-        },
-        [this](const Status& status) {
-          if (!status) shared_.fail(status.failure());
-        });
+    save_at_ = env_.now + options_.save_interval;
+    job_.start([this, unfinished = std::move(unfinished)] { return folder_.save_unfinished(unfinished); },
+               [this](const Status& status) {
+                 if (!status) shared_.fail(status.failure());
+               });
   }
 
   void finish_folder() {
     stage_ = Stage::kFinishing;
     Manifest manifest{env_.cluster, cut_, shard_manifests()};
     const BackupSummary summary{cut_.tail(), shared_.progress.copied_bytes, manifest.size_bytes()};
-    job_.start([&folder = env_.disk(), manifest = std::move(manifest)] { return finish(folder, manifest); },
-               [this, summary](const Status& status) { status ? end(summary) : end(status.failure()); });
+    job_.start(
+        [this, manifest = std::move(manifest)] { return folder_.finish(manifest); },
+        [this, summary](const Status& status) { status ? end(summary) : shared_.fail(status.failure()); });
   }
 
   void report() {
@@ -186,16 +222,17 @@ class Backup final : public Actor, private Feed::Listener {
     return behind ? text("no replica of shard ", *behind, " gives its log") : "the sequencers give no cut";
   }
 
-  void end(Result<BackupSummary> outcome) {
-    if (std::exchange(stage_, Stage::kEnded) != Stage::kEnded) options_.on_end(std::move(outcome));
+  void end(const Result<BackupSummary>& outcome) {
+    stage_ = Stage::kEnded;
+    env_.disk().start_job([this] { folder_.release(); }, [this, outcome] { options_.on_end(outcome); });
   }
 
   Env& env_;
   const BackupOptions options_;
   Feed feed_;
   Shared shared_{env_, options_, feed_.state()};
-  const Result<Manifest> finished_;
-  const Result<Manifest> unfinished_;
+  Folder folder_;         // Jobs change it.
+  bool resumed_ = false;  // It goes on from an unfinished backup.
   Stage stage_ = Stage::kJoining;
   FenceTicket ticket_;
   State cut_;
@@ -203,7 +240,7 @@ class Backup final : public Actor, private Feed::Listener {
   Job job_{env_};
   std::optional<Unfinished> unsaved_;
   SeqNum reported_tail_;
-  Time draft_at_ = kNever;
+  Time save_at_ = kNever;
   Time report_at_ = env_.now + kProgressInterval;
 };
 

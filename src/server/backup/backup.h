@@ -29,9 +29,9 @@ struct BackupOptions {
   uint64_t bytes_per_second = 6 * kMiB;
   // It goes faster while few records are appended, and for a shard that trims overtake.
   bool speeds_up = true;
-  bool reread = true;            // Otherwise only the sizes of the folder's pieces are checked.
-  Duration timeout = 60s;        // It gives up after so long without progress.
-  Duration draft_interval = 5s;  // An interruption loses at most the work of this time.
+  bool reread = true;           // Otherwise only the sizes of the folder's pieces are checked.
+  Duration timeout = 60s;       // It gives up after so long without progress.
+  Duration save_interval = 5s;  // An interruption loses at most the work of this time.
   uint32_t chunk_bytes = 512 * kKiB;
   uint64_t piece_bytes = 256 * kMiB;
   // These run on the loop. The actor does nothing after `on_end`.

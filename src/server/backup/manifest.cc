@@ -2,7 +2,6 @@
 
 #include <cerrno>
 #include <iomanip>
-#include <set>
 
 #include "common/actor/small_file.h"
 #include "common/base/text.h"
@@ -10,15 +9,22 @@
 namespace metalog::backup {
 namespace {
 
-constexpr Bytes kPieceSuffix = ".metalog-piece";
+constexpr uint32_t kVersion = 2;
 
 struct Content {
   std::string snapshot;
   std::vector<ShardManifest> shards;
 };
 
-FileFormat format_of(ClusterId cluster) {
-  return {.magic = 0x4b41424d /* "MBAK" */, .version = 1, .cluster = cluster};
+FileFormat format_of(ClusterId cluster, uint32_t version = kVersion) {
+  return {.magic = 0x4b41424d /* "MBAK" */, .version = version, .cluster = cluster};
+}
+
+void vouch_for_at_most(uint64_t erasures, std::vector<ShardManifest>& shards) {
+  for (ShardManifest& shard : shards) {
+    for (size_t number = 0; number < shard.piece_count(); ++number)
+      shard.piece(number).erasures = std::min(shard.piece(number).erasures, erasures);
+  }
 }
 
 }  // namespace
@@ -45,6 +51,15 @@ uint64_t Manifest::size_bytes() const {
   return total;
 }
 
+uint64_t Manifest::purged() const {
+  uint64_t least = state.erasures().count();
+  for (const ShardManifest& shard : shards) {
+    for (size_t number = shard.markers.size(); number < shard.piece_count(); ++number)
+      least = std::min(least, shard.piece(number).erasures);
+  }
+  return least;
+}
+
 Result<Manifest> read_manifest(Disk& folder, const std::string& name) {
   const Result<std::string> bytes = read_whole_file(folder, name);
   if (!bytes) return bytes.failure();
@@ -53,21 +68,18 @@ Result<Manifest> read_manifest(Disk& folder, const std::string& name) {
   Envelope envelope;
   if (!take_envelope(rest, envelope) || !rest.empty()) return damaged;
   const ClusterId cluster = envelope.format.cluster;
-  if (Status own = check_format(envelope.format, format_of(cluster), "the backup"); !own)
+  const bool is_first_version = envelope.format.version == 1;
+  if (Status own =
+          check_format(envelope.format, format_of(cluster, is_first_version ? 1 : kVersion), "the backup");
+      !own)
     return own.failure();
   std::optional<Content> content = decode<Content>(envelope.content);
   if (!content) return damaged;
   Result<State> state = State::from_snapshot(content->snapshot);
   if (!state || state->shard_count() == 0 || state->shard_count() != content->shards.size()) return damaged;
+  // Version 1 counted erasures past the cut, so its later backups may have passed erased data over.
+  if (is_first_version) vouch_for_at_most(state->erasures().compacted(), content->shards);
   return Manifest{cluster, std::move(*state), std::move(content->shards)};
-}
-
-Status write_manifest(Disk& folder, const std::string& name, const Manifest& manifest) {
-  CHECK(manifest.shards.size() == manifest.state.shard_count());
-  // The pieces' names must outlast a power cut that the manifest outlasts.
-  if (Status synced = folder.sync_folder(); !synced) return synced;
-  return replace_small_file(folder, name, format_of(manifest.cluster),
-                            encoded(Content{manifest.state.snapshot(), manifest.shards}));
 }
 
 Result<Manifest> read_finished(Disk& folder) {
@@ -77,26 +89,12 @@ Result<Manifest> read_finished(Disk& folder) {
       "the folder holds no finished backup: it has no manifest, which `metalog backup` writes last", ENOENT};
 }
 
-Status finish(Disk& folder, const Manifest& manifest) {
-  std::set<std::string> needed;
-  for (ShardId id = 0; id < manifest.state.shard_count(); ++id) {
-    const ShardManifest& shard = manifest.shards[id];
-    CHECK(shard.end() == manifest.state.shard(id).ordered.length);
-    CHECK(shard.base.max_seq < manifest.state.trims().before);
-    CHECK(shard.holds.points.copied_forward <= manifest.state.trims().before);
-    CHECK(shard.holds.points.decided <= manifest.state.trims().before);
-    CHECK(shard.outcomes.dropped.closed_by <= manifest.state.index());
-    for (size_t number = 0; number < shard.piece_count(); ++number)
-      needed.insert(shard.piece(number).name(id));
-  }
-  if (Status written = write_manifest(folder, kManifestName, manifest); !written) return written;
-  const Result<std::vector<std::string>> names = folder.list();
-  if (!names) return names.failure();
-  for (const std::string& name : *names) {
-    if (name != kUnfinishedName && (!name.ends_with(kPieceSuffix) || needed.contains(name))) continue;
-    if (Status removed = folder.remove(name); !removed) return removed;
-  }
-  return folder.sync_folder();
+std::string encode_manifest(const Manifest& manifest) {
+  CHECK(manifest.shards.size() == manifest.state.shard_count());
+  Content content{manifest.state.snapshot(), manifest.shards};
+  // A restore gives the numbers of later erasures out again, to other tags.
+  vouch_for_at_most(manifest.state.erasures().count(), content.shards);
+  return with_checksum({format_of(manifest.cluster), encoded(content)});
 }
 
 }  // namespace metalog::backup

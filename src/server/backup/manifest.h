@@ -11,7 +11,8 @@ namespace metalog::backup {
 
 // Of the newest finished backup, and of what an unfinished one has copied so far.
 inline constexpr const char* kManifestName = "manifest";
-inline constexpr const char* kUnfinishedName = "draft";
+inline constexpr const char* kUnfinishedName = "unfinished.metalog-manifest";
+inline constexpr Bytes kPieceSuffix = ".metalog-piece";
 
 // A file of chunks. It may be longer than this says, if a backup was interrupted while it wrote there.
 struct Piece {
@@ -21,7 +22,7 @@ struct Piece {
   uint64_t size_bytes = 0;
   uint64_t checksum = 0;  // The last chunk's, which covers all before it.
   Offset end;             // Of its last batch, or in bytes of its part of the held file. Zero for markers.
-  uint64_t erasures = 0;  // It has no data of so many.
+  uint64_t erasures = 0;  // It has no data of so many. In a manifest, at most as many as its state has.
 };
 
 struct ShardManifest {
@@ -43,6 +44,8 @@ struct ShardManifest {
 
 struct Manifest {
   uint64_t size_bytes() const;
+  // No piece has data of so many erasures.
+  uint64_t purged() const;
 
   ClusterId cluster{};
   // It is at least as new as the state of any replica that gave a part of the pieces. In a finished backup it
@@ -54,10 +57,9 @@ struct Manifest {
 // These block. Reading fails with ENOENT if the file is missing, EBADMSG if it is damaged, and EPROTO if it
 // is of another version.
 Result<Manifest> read_manifest(Disk& folder, const std::string& name);
-Status write_manifest(Disk& folder, const std::string& name, const Manifest& manifest);
 // The finished backup, or why the folder has none.
 Result<Manifest> read_finished(Disk& folder);
-// Makes this the folder's finished backup, and deletes the pieces that it doesn't need.
-Status finish(Disk& folder, const Manifest& manifest);
+
+std::string encode_manifest(const Manifest& manifest);
 
 }  // namespace metalog::backup

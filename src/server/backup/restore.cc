@@ -77,8 +77,7 @@ class StorageRestore final : public Restore {
     if (!index) return index.failure();
     log_ = std::move(*log);
     index_ = std::move(*index);
-    // The backup has no data of its cut's erasures.
-    return storage::save_purged(env_.disk(), env_.cluster, options_.state.erasures().count());
+    return storage::save_purged(env_.disk(), env_.cluster, options_.manifest.purged());
   }
 
   Time step() override {

@@ -51,7 +51,7 @@ void ShardCopy::check_next_piece() {
   if (checked_ >= manifest_.piece_count()) return enter(Stage::kProbing);
   const Piece piece = manifest_.piece(checked_);
   const size_t base_pieces = manifest_.piece_count() - manifest_.log.size();
-  // What it has of erasures that the metalog has forgotten can't be found any more.
+  // What it has of erasures that the metalog has compacted can't be found any more.
   if (checked_ >= manifest_.markers.size() && piece.erasures < shared_.state.erasures().compacted()) {
     manifest_ = {};
     return enter(Stage::kProbing);

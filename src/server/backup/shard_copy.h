@@ -35,6 +35,7 @@ class ShardCopy {
   // Whether it needs nothing but more of the log. A cut counts only if this was so before it was asked for,
   // and has been ever since.
   bool has_markers() const { return stage_ == Stage::kLog; }
+  bool is_writing() const { return job_.running(); }
   bool reaches(Offset length) const {
     return has_markers() && !job_.running() && manifest_.end() == length && !first_unredacted();
   }

@@ -1,5 +1,8 @@
 #include "server/node/back_up.h"
 
+#include <fcntl.h>
+#include <sys/file.h>
+
 #include "server/node/await_items.h"
 #include "server/node/secret_file.h"
 #include "server/runtime/loop.h"
@@ -38,6 +41,16 @@ Result<wire::PeerWelcome> ask_which_cluster(const BackupSource& source, const Tl
       tls == nullptr ? ". If it has a secret, a backup needs that, and no token: give --secret-file" : "")};
 }
 
+// It tells a second backup to wait its turn. Network file systems pass on only the locks of files, and not
+// those of folders.
+Result<Fd> lock_backups(const std::string& folder) {
+  const std::string path = folder + "/metalog.lock";
+  Fd file(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0640));
+  if (file && flock(file.get(), LOCK_EX | LOCK_NB) == 0) return file;
+  return errno == EWOULDBLOCK ? Failure{folder + " is in use by another process", EWOULDBLOCK}
+                              : system_failure("can't lock " + path);
+}
+
 }  // namespace
 
 Result<BackupSummary> back_up(const BackupSource& source, const std::string& folder, BackupOptions options) {
@@ -53,6 +66,8 @@ Result<BackupSummary> back_up(const BackupSource& source, const std::string& fol
   if (!welcome) return welcome.failure();
   auto disk = RealDisk::in_folder(folder);
   if (!disk) return disk.failure();
+  const Result<Fd> lock = lock_backups(folder);
+  if (!lock) return lock.failure();
 
   Mailbox<Result<BackupSummary>> outcomes;
   options.seeds = welcome->seeds;
