@@ -52,7 +52,7 @@ TEST_F(Erasing, TheTagReadsAsTrimmedAndItsNumbersStayAsTombstones) {
 
   for (int boots = 0; boots < 2; ++boots, cluster.power_cycle_all(), cluster.settle()) {
     const Answer read = engine(1).read(tag);
-    EXPECT_TRUE(read.error == ErrorCode::kTrimmed && read.seq == last + 1) << read;
+    EXPECT_TRUE(read.error == ErrorCode::kTrimmed && read.seq == first + 1) << read;
     EXPECT_EQ(engine(1).latest(tag).error, ErrorCode::kTrimmed);
     EXPECT_EQ(engine(1).call(Read{.tag = tag, .limit = 1, .id = "secret"}).error, ErrorCode::kTrimmed);
     EXPECT_THAT(ids_of(engine(1).read(other_tag)), ElementsAre(kErasedId, "bystander"));
@@ -61,6 +61,28 @@ TEST_F(Erasing, TheTagReadsAsTrimmedAndItsNumbersStayAsTombstones) {
   }
   const SeqNum later = append(tag, "later", {.if_last = last});
   EXPECT_THAT(engine(1).read(tag, last).seqs(), ElementsAre(later));
+}
+
+TEST_F(Erasing, AReaderThatGoesOnFromTrimmedSkipsNoRecordOfAnotherHomeTag) {
+  std::vector<SeqNum> live{append(other_tag, "first", {.also = {tag}})};
+  for (int round = 0; round < 3; ++round) {
+    append(tag, text("own", round), {.hold = wire::HoldChange::kHold});
+    append_many(tag, round);
+    live.push_back(append(other_tag, text(round), {.also = {tag}}));
+  }
+  append(tag, "last");
+  erase();
+  for (int laps = 0; laps < 2; ++laps, erase_and_wait(), lap()) {
+    for (const uint32_t limit : {1, 2, 100}) {
+      std::vector<SeqNum> seen;
+      Read read{.tag = tag, .limit = limit};
+      for (Answer page; page = engine(1).call(read), page.more || page.error == ErrorCode::kTrimmed;) {
+        std::ranges::copy(page.seqs(), std::back_inserter(seen));
+        read.after = page.more ? page.next : page.seq - 1;
+      }
+      EXPECT_EQ(seen, live) << limit;
+    }
+  }
 }
 
 TEST_F(Erasing, ARetryMakesNoRecordBeforeOrAfterThePurge) {

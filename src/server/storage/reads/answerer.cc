@@ -70,23 +70,30 @@ Lookup Answerer::answer_kept(const wire::Fetch& fetch, SeqNum snapshot, wire::Fe
   postings_.resize(std::min<size_t>(found, fetch.limit));
   if (!postings_.empty() && !fits(postings_[0], fetch, reply)) return Lookup::kReady;
   if (const Lookup lookup = read_postings(fetch); lookup != Lookup::kReady) return lookup;
-  Entry entry;
-  for (size_t i = 0; i < stored_.size(); ++i) {
-    if (Bytes bytes = stored_[i]; !take_entry(bytes, entry)) return Lookup::kDamaged;
-    add_item(fetch, postings_[i], entry, reply);
+  size_t taken = 0;
+  for (Entry entry; taken < stored_.size(); ++taken) {
+    if (Bytes bytes = stored_[taken]; !take_entry(bytes, entry)) return Lookup::kDamaged;
+    // A reader goes on past all that the error names, so one answer never has both erased records and others.
+    const bool refused = reply.status == wire::FetchStatus::kTrimmed;
+    if (!fetch.backward && taken > 0 && refused != is_erased_here(fetch, postings_[taken], entry)) break;
+    add_item(fetch, postings_[taken], entry, reply);
   }
   if (reply.status != wire::FetchStatus::kOk) return Lookup::kReady;
   keep_live(fetch);
-  reply.more = stored_.size() < found || found == wanted;
+  reply.more = taken < found || found == wanted;
   return fetch.backward && !reply.more ? check_trimmed(fetch, reply) : Lookup::kReady;
 }
 
 // An erased history must never look complete, so only the record's further tags show its tombstone.
+bool Answerer::is_erased_here(const wire::Fetch& fetch, const Posting& posting, const Entry& entry) const {
+  return context_.is_erased(entry, posting.seq) && context_.key_of(entry.record.tag) == fetch.tag;
+}
+
 void Answerer::add_item(const wire::Fetch& fetch, const Posting& posting, const Entry& entry,
                         wire::FetchReply& reply) {
   if (!context_.is_erased(entry, posting.seq))
     return append_item(items_, posting.seq, posting.time_ms, entry.record.bytes);
-  if (context_.key_of(entry.record.tag) != fetch.tag)
+  if (!is_erased_here(fetch, posting, entry))
     return append_tombstone(items_, posting.seq, posting.time_ms, entry.record);
   reply.status = wire::FetchStatus::kTrimmed;
   reply.last_trimmed = std::max(reply.last_trimmed, posting.seq);

@@ -19,6 +19,7 @@ class Answerer {
   Lookup answer_tag(const wire::Fetch& fetch, SeqNum snapshot, wire::FetchReply& reply);
   // Goes by `hold_`.
   Lookup answer_kept(const wire::Fetch& fetch, SeqNum snapshot, wire::FetchReply& reply);
+  bool is_erased_here(const wire::Fetch& fetch, const Posting& posting, const Entry& entry) const;
   void add_item(const wire::Fetch& fetch, const Posting& posting, const Entry& entry,
                 wire::FetchReply& reply);
   Lookup find_page(const wire::Fetch& fetch, PostingRange range);
