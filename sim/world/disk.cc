@@ -8,6 +8,7 @@ namespace metalog::sim {
 namespace {
 
 Failure io_error() { return {"input/output error", EIO}; }
+Failure no_space() { return {"no space left on device", ENOSPC}; }
 Failure missing(const std::string& name) { return {text(name, ": no such file"), ENOENT}; }
 
 // Takes one from a count of faults to come, if any is left.
@@ -89,6 +90,7 @@ class SimDisk::OpenFile final : public File {
 
   Status store(uint64_t offset, Bytes bytes) {
     if (!usable()) return io_error();
+    if (disk_.options.copies_on_write && disk_.room_bytes() == 0) return no_space();
     Status status = disk_.admit_growth(*inode_, offset + bytes.size());
     if (!status) {
       // A write that fills the disk leaves the part that fitted.
@@ -222,7 +224,7 @@ Status SimDisk::admit_change() {
 Status SimDisk::admit_growth(const Inode& inode, uint64_t size_bytes) {
   if (Status status = admit_change(); !status) return status;
   if (size_bytes <= inode.size() || size_bytes - inode.size() <= room_bytes()) return {};
-  return Failure{"no space left on device", ENOSPC};
+  return no_space();
 }
 
 Status SimDisk::admit_sync() {

@@ -19,6 +19,7 @@ struct DiskOptions {
   double stall_chance = 0;  // Of up to `max_stall` more.
   Duration max_stall = 50ms;
   uint64_t capacity_bytes = uint64_t{1} << 40;  // A file takes up its whole size.
+  bool copies_on_write = false;                 // Then a disk with no room refuses to overwrite too.
   size_t failing_syncs = 0;                     // So many of the next syncs and durable writes fail with EIO.
   size_t failing_reads = 0;
   std::string unopenable;  // Opening a file whose name begins with this fails for want of a descriptor.

@@ -2,6 +2,7 @@
 #include <unordered_set>
 
 #include "log/rig.h"
+#include "server/storage/log/drafts.h"
 
 namespace metalog {
 namespace {
@@ -120,6 +121,17 @@ TEST(Sweep, APowerCutAtAnyMomentLosesNothing) {
     EXPECT_EQ(rig.metric("log_repaired_blocks_total"), 0);
     EXPECT_EQ(sweep.leak(), "");
   }
+}
+
+TEST(Sweep, LeavesNoDraftThatABootHadNoRoomToErase) {
+  Rig rig;
+  rig.fill(2, 100);
+  rig.host.crash();
+  ASSERT_EQ(rig.host.disk().folder().file_with(rig.written.back().entries), "drafts");
+  rig.host.disk().options.copies_on_write = true;
+  rig.host.disk().options.capacity_bytes = 1;
+  ASSERT_TRUE(wal::DraftFile::reset(rig.host.disk()));
+  EXPECT_EQ(rig.host.disk().folder().file_with(rig.written.back().entries), "");
 }
 
 TEST(Sweep, WaitsForTheRepairOfABadBlock) {

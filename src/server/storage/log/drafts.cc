@@ -39,7 +39,9 @@ Result<DraftFile> DraftFile::reset(Disk& disk) {
   if (status) status = (*file)->sync();
   if (status) status = disk.sync_folder();
   if (status) drafts.file_ = *file;
-  if (!status && status.failure().error_number != ENOSPC) return status.failure();
+  // A purge blanks only a file that is in use, so the old drafts must not stay in one that isn't.
+  if (!status && status.failure().error_number == ENOSPC) status = file ? disk.remove(kName) : Status();
+  if (!status) return status.failure();
   return drafts;
 }
 
