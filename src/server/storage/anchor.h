@@ -17,6 +17,8 @@ class Anchor {
   std::optional<std::string> objection(const State& state, bool current) const;
   // Whether the disk has said which metalog it followed.
   bool known() const { return saved_.origin != 0; }
+  // Whether the disk says that it has seen this entry, so that no metalog without it is followed.
+  bool covers(MetaIndex index) const { return saved_.index >= index; }
   // Saves at the next poll. Call it when a replica comes, since an older placement would delete it.
   void hurry() { save_at_ = {}; }
   // Call it every turn once the State has been accepted. Returns when to call it again.

@@ -355,7 +355,8 @@ class Storage final : public Actor, private Feed::Listener {
     report_.untrimmable =
         all ? std::optional(wire::Untrimmable{held_disk_.live_bytes(), index_->marker_bytes()})
             : std::nullopt;
-    report_.purged = all ? std::optional(context_.purged) : std::nullopt;
+    // Until then the count hasn't been compared with the metalog's.
+    report_.purged = all && registered_ ? std::optional(context_.purged) : std::nullopt;
     feed_.send_report(report_, way, all);
     if (all) context_.wake_at(report_at_ = env_.now + wire::kReportInterval);
   }
@@ -370,8 +371,8 @@ class Storage final : public Actor, private Feed::Listener {
   HeldDisk held_disk_;
   Context context_;
   Checkpointer checkpointer_;
-  Purger purger_{context_};
   Anchor anchor_{env_};
+  Purger purger_{context_, anchor_};
   std::optional<Leftovers> leftovers_;  // While it waits to hear that they are spare.
   Gateway gateway_{env_};
   Congestion congestion_{context_};

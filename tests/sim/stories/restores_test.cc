@@ -164,6 +164,47 @@ TEST_F(Restores, AStorageNodeThatWasLeftOutHaltsThoughTheLogHasPassedItsTail) {
   EXPECT_THAT(left_out.halt_reason(), Optional(HasSubstr("restored from a copy that is older")));
 }
 
+struct RestoresPastAPurge : Restores {
+  // The sequencers lose an erasure that one storage node has purged.
+  void SetUp() override {
+    back_up();
+    ASSERT_TRUE(cluster.settle());
+    cluster.run_for(2s);
+    // A loop saves its anchor at the first change, and then waits.
+    cluster.engine(0).insist(Trim{SeqNum(2)});
+    cluster.run_for(100ms);
+    cluster.engine(0).erase_and_wait({"other", SeqNum(3)});
+    cluster.engine(1).host().crash();
+    restore(&left_out);
+    cluster.engine(1).host().boot();
+  }
+
+  Host& left_out = cluster.storage(0).host();
+};
+
+TEST_F(RestoresPastAPurge, HaltANodeThatWasLeftOut) {
+  cluster.run_for(1s);
+  cluster.engine(0).erase({"tag", SeqNum(3)});
+  left_out.boot();
+  cluster.run_for(1s);
+  EXPECT_THAT(left_out.halt_reason(), Optional(HasSubstr("restored from a copy that is older")));
+}
+
+TEST_F(RestoresPastAPurge, MakeANodeThatHasLostItsAnchorPurgeAgain) {
+  left_out.disk().flip_bit("anchor", 0);
+  left_out.boot();
+  cluster.run_for(2s);
+  ASSERT_TRUE(cluster.engine(0).insist(append_of("person", "id", {.data = "an address"})).ok());
+  cluster.run_for(1s);
+  left_out.crash();
+  const wire::EraseCommand call{"person", cluster.engine(0).tail()};
+  cluster.engine(0).erase(call);
+  left_out.boot();
+  cluster.run_for(2s);
+  EXPECT_TRUE(cluster.engine(0).erase(call));
+  EXPECT_EQ(cluster.find_on_disks("an address"), "");
+}
+
 class RestoresWithRelays : public Restores {
  protected:
   RestoresWithRelays() : Restores({.shards = 1, .relays = 2}) {}

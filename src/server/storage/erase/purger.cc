@@ -26,7 +26,7 @@ Status save_purged(Disk& disk, ClusterId cluster, uint64_t erasures) {
   return {};
 }
 
-Purger::Purger(Context& context) : context_(context) {
+Purger::Purger(Context& context, Anchor& anchor) : context_(context), anchor_(anchor) {
   for (const char* name : kNames) {
     const auto content = read_small_file(context.env.disk(), name, format_of(context.env.cluster));
     if (content) context.purged = std::max(context.purged, decode<uint64_t>(*content).value_or(0));
@@ -35,19 +35,27 @@ Purger::Purger(Context& context) : context_(context) {
 
 void Purger::poll() {
   const uint64_t ordered = context_.state().erasures().count();
-  // The sequencers were restored to an earlier point, and will give those numbers out again.
-  if (stage_ == Stage::kIdle && context_.purged > ordered) context_.purged = 0;
+  // The anchor was lost, and the sequencers were restored to an earlier point. They will give those numbers
+  // out again, so the count must be gone from the disk before they do.
+  if (stage_ == Stage::kIdle && context_.purged > ordered) {
+    context_.purged = goal_ = 0;
+    save();
+  }
   if (stage_ == Stage::kIdle && context_.purged < ordered) begin();
   if (stage_ != Stage::kPurging) return;
   if (!held_files_are_purged() || context_.log.is_sweeping() || context_.checkpoints_done < checkpoint_)
     return;
-  if (context_.due(save_at_)) save();
+  // A count means nothing in a metalog that was restored to a point before its erasures.
+  if (anchor_.covers(goal_index_) && context_.due(save_at_)) save();
 }
 
 // Erasures that come meanwhile wait for the next purge, which serves them all.
 void Purger::begin() {
   const auto erasures = std::make_shared<const Erasures>(context_.state().erasures());
+  CHECK(erasures->count() > context_.purged && !context_.log.is_sweeping());
   goal_ = erasures->count();
+  goal_index_ = context_.state().index();
+  anchor_.hurry();
   context_.log.start_sweep(
       [erasures, cluster = context_.env.cluster](const Batch& batch, std::string& redacted) {
         return Redactor(*erasures, cluster)(batch, redacted);
@@ -68,6 +76,8 @@ bool Purger::held_files_are_purged() {
 
 // The removals must be durable before the count is.
 void Purger::save() {
+  CHECK(stage_ != Stage::kSaving && goal_ >= context_.purged);
+  CHECK(!context_.held_disk.has_stale() && !context_.log.is_sweeping());
   stage_ = Stage::kSaving;
   Disk& disk = context_.env.disk();
   tag_index::start_job(
@@ -77,6 +87,7 @@ void Purger::save() {
         return synced ? save_purged(disk, cluster, goal) : synced;
       },
       [this](const Status& status) {
+        CHECK(stage_ == Stage::kSaving);
         stage_ = status ? Stage::kIdle : Stage::kPurging;
         save_at_ = status ? Time() : context_.env.now + kRetryDelay;
         if (!status) return;

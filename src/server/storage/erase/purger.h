@@ -2,6 +2,7 @@
 // for. Whatever is written after the loop has learned of an erasure is redacted already.
 #pragma once
 
+#include "server/storage/anchor.h"
 #include "server/storage/replica/context.h"
 
 namespace metalog::storage {
@@ -12,7 +13,7 @@ Status save_purged(Disk& disk, ClusterId cluster, uint64_t erasures);
 class Purger {
  public:
   // It blocks, and sets `context.purged`. A missing or damaged file vouches for nothing.
-  explicit Purger(Context& context);
+  Purger(Context& context, Anchor& anchor);
 
   // Whether the disk may have data of erasures that the metalog no longer lists, and so can't be purged.
   bool has_missed_erasures() const { return context_.purged < context_.state().erasures().compacted(); }
@@ -28,8 +29,10 @@ class Purger {
   void save();
 
   Context& context_;
+  Anchor& anchor_;
   Stage stage_ = Stage::kIdle;
   uint64_t goal_ = 0;
+  MetaIndex goal_index_;  // The metalog had so many erasures by this entry.
   uint64_t checkpoint_ = 0;
   Time save_at_{};
 };
