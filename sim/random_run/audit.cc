@@ -18,7 +18,7 @@ class Audit {
          {&Audit::settle, &Audit::finish_calls, &Audit::retry_abandoned, &Audit::append_to_every_shard,
           &Audit::meet_conditions, &Audit::cross_conditions, &Audit::work_around_a_fault,
           &Audit::trim_beside_a_dead_shard, &Audit::close_links, &Audit::settle, &Audit::erase_for_good,
-          &Audit::lose_nodes, &Audit::read_back, &Audit::read_held}) {
+          &Audit::lose_nodes, &Audit::read_back, &Audit::read_held, &Audit::outlast_a_forgetting}) {
       if (!cluster_.evidence().problems().empty()) return;
       (this->*step)();
     }
@@ -195,6 +195,21 @@ class Audit {
       if (sound() && !erased && page.seqs() != std::vector{held.first})
         cluster_.evidence().problem(held.tag, " is listed as held from ", held.first, ", but reads: ", page);
     }
+  }
+
+  // A new tag has nothing that a trim could have taken, so its append may be slow.
+  void outlast_a_forgetting() {
+    const std::string filler = cluster_.tag_on(0, "audit");
+    if (random_.chance(0.7)) return;
+    insist(Trim{insist(append_of(filler, "before the date")).seq + 1});
+    Append slow = append_of(cluster_.tag_on(0, "slow"), "first", {.if_last = SeqNum()});
+    slow.since = cluster_.state().trims().before;
+    insist(Trim{insist(append_of(filler, "after the date")).seq + 1, true});
+    for (size_t i = 0; i <= cluster_.options().id_grace_records && sound(); ++i, cluster_.run_for(10ms))
+      insist(append_of(filler, text("grace", i)));
+    cluster_.run_for(200ms);
+    if (const Answer answer = insist(slow); sound() && !answer.ok())
+      cluster_.evidence().problem("a new tag is refused: ", slow, " -> ", answer);
   }
 
   void read_all(const std::string& tag) {

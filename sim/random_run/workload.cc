@@ -40,6 +40,7 @@ Workload::Workload(SimCluster& cluster, uint64_t seed)
     mix_.add(&Workload::trim, 3);
     mix_.maybe_add(random_, &Workload::release, 4);
     mix_.maybe_add(random_, &Workload::list_held, 1);
+    mix_.maybe_add(random_, &Workload::outlast_a_hold, 4);
   }
   erases_ = seed % 3 == 0;
   if (erases_) mix_.add(&Workload::erase, 1 + seed / 3 % 5);
@@ -113,6 +114,33 @@ void Workload::straggle() {
                       ? new_append(any_tag(), random_.below(2))
                       : sent_[sent_.size() - any_scale(random_, 1, sent_.size())];
   append.since = trimmed_before_;
+  const auto attempt = attempts_of(append);
+  attempt();
+  for (size_t left = 2; left > 0; --left)
+    cluster_.world().scheduler().after(any_scale(random_, 100us, 1s), attempt);
+}
+
+// The call is dated after its record's trim, finds it held, and has attempts that come after the release.
+void Workload::outlast_a_hold() {
+  Append append = new_append(tags_.emplace_back(text("t", tags_.size())));
+  append.hold = wire::HoldChange::kHold;
+  const auto trim_all = [this] { return Trim{tail_ + 1, random_.chance(0.3)}; };
+  send_in_turn({[append] { return append; }, trim_all}, [=, this]() mutable {
+    append.since = trimmed_before_;
+    const auto attempt = attempts_of(append);
+    attempt();
+    Append last = new_append(append.tag);
+    last.hold = wire::HoldChange::kRelease;
+    const Request release = random_.chance(0.5) ? Request(last) : Release{append.tag};
+    const auto other = [this] { return new_append(any_tag()); };
+    send_in_turn({other, [release] { return release; }, other, trim_all}, [this, attempt] {
+      for (size_t left = 4; left > 0; --left)
+        cluster_.world().scheduler().after(any_scale(random_, 1ms, 2s), attempt);
+    });
+  });
+}
+
+std::function<void()> Workload::attempts_of(const Append& append) {
   const auto acknowledged = std::make_shared<std::vector<Answer>>();
   const auto compare = [this, append, acknowledged](const Answer& answer) {
     if (!answer.ok()) return;
@@ -122,11 +150,17 @@ void Workload::straggle() {
     }
     acknowledged->push_back(answer);
   };
-  send(append, compare);
-  for (size_t left = 2; left > 0; --left) {
-    cluster_.world().scheduler().after(any_scale(random_, 100us, 1s),
-                                       [this, append, compare] { send(append, compare); });
-  }
+  return [this, append, compare] { send(append, compare); };
+}
+
+// Each is made once the one before has succeeded.
+void Workload::send_in_turn(std::vector<std::function<Request()>> requests, std::function<void()> done) {
+  if (requests.empty()) return done();
+  const Request request = requests.front()();
+  requests.erase(requests.begin());
+  send(request, [this, requests = std::move(requests), done = std::move(done)](const Answer& answer) {
+    if (answer.ok()) send_in_turn(requests, done);
+  });
 }
 
 void Workload::reuse_id() {

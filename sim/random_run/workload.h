@@ -34,6 +34,7 @@ class Workload {
   void append_twins();
   void repeat_append();
   void straggle();
+  void outlast_a_hold();
   void reuse_id();
   void regroup();
   void race_on_condition();
@@ -60,6 +61,9 @@ class Workload {
   Append new_append(std::string tag, size_t also_count = 0);
   Client& any_engine();
 
+  // Makes an attempt of one call each time, and compares their answers.
+  std::function<void()> attempts_of(const Append& append);
+  void send_in_turn(std::vector<std::function<Request()>> requests, std::function<void()> done);
   void send(Request request, Client::Callback done);
   void submit(const Append& append, size_t retries = 3);
   void read_pages(const Read& read, size_t pages);

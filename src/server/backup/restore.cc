@@ -146,7 +146,7 @@ class StorageRestore final : public Restore {
     replica.outcomes = copied.outcomes;
     if (copied.base.extent.length > Offset())
       storage::finish_copied_markers(*index_, replica.shard, copied.holds.points.copied_forward,
-                                     options_.state.trims());
+                                     options_.state.trims().forgotten_before());
     reader_.reset();
     held_.reset();
   }

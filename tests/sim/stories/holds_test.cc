@@ -26,6 +26,14 @@ class Holding : public Story {
     cluster.run_for(17s);
   }
 
+  // A call that is dated after the trim of its record, and is told that it is a duplicate.
+  Append find_the_held_record() {
+    Append call = append_of(tag, "hold", {.data = "held data"});
+    call.since = cluster.state().trims().before;
+    EXPECT_TRUE(engine(0).call(call).duplicate);
+    return call;
+  }
+
   void rebuild(const Node& node) {
     node.wipe();
     node.boot();
@@ -231,14 +239,80 @@ TEST_F(Holding, ALateAttemptOfACallThatFoundAHeldRecordMakesNoSecondOne) {
     tag = cluster.tag_on(0, with_record ? "one" : "two");
     hold();
     lap();
-    Append call = append_of(tag, "hold", {.data = "held data"});
-    call.since = cluster.state().trims().before;
-    EXPECT_TRUE(engine(0).call(call).duplicate);
+    const Append call = find_the_held_record();
     with_record ? void(append(tag, "result", {.hold = kRelease})) : release();
     if (with_record) trim_all();
     for (int laps = 0; laps < 3; ++laps, lap()) EXPECT_EQ(engine(1).call(call).error, ErrorCode::kTrimmed);
   }
 }
+
+// A disk that is over half full copies forward in steps, and an early one drops the release.
+TEST_F(Holding, ALateAttemptMakesNoSecondRecordBetweenTheStepsOfATrim) {
+  for (int i = 0; i < 300; ++i) append(cluster.tag_on(0, text("idle", i, "/")), "start", {.hold = kHold});
+  hold();
+  lap();
+  const Append call = find_the_held_record();
+  append(tag, "result", {.hold = kRelease});
+  for (int i = 0; i < 40; ++i, cluster.run_for(100ms)) append_many(cluster.tag_on(0, "filler"), 5, 100'000);
+  for (Host* host : cluster.hosts(Role::kStorage))
+    host->disk().options.capacity_bytes = host->disk().folder().used_bytes() * 17 / 10;
+  cluster.run_for(2s);
+  trim_all();
+  append_many(other_tag, 12);
+  for (int i = 0; i < 200; ++i, cluster.run_for(50ms))
+    ASSERT_EQ(engine(1).call(call).error, ErrorCode::kTrimmed);
+}
+
+struct HoldingAndReleasing : Holding, testing::WithParamInterface<bool> {
+  void release_either_way() { GetParam() ? void(append(tag, "result", {.hold = kRelease})) : release(); }
+};
+
+// It skips the passes that its peers have made, and then gets the hold and its release from their logs.
+TEST_P(HoldingAndReleasing, ALateAttemptMakesNoSecondRecordAtAReplicaThatWasAway) {
+  const Node& away = *cluster.followers(0)[0];
+  const std::string filler = cluster.tag_on(0, "filler");
+  append_many(filler, 1500, 200);
+  cluster.settle();
+  away.crash();
+  const SeqNum held = hold();
+  trim_all();
+  const Append call = find_the_held_record();
+  append(other_tag, "between");
+  release_either_way();
+  append_many(filler, 1500, 200);
+  trim(held + 3);
+  cluster.run_for(16s);
+  EXPECT_EQ(engine(1).call(call).error, ErrorCode::kTrimmed);
+  away.boot();
+  cluster.settle();
+  make_primary(0, away);
+  EXPECT_EQ(engine(1).call(call).error, ErrorCode::kTrimmed);
+}
+
+TEST_P(HoldingAndReleasing, OnlyTheReleasedTagsSlowAppendsAreRefused) {
+  const std::string stays = cluster.tag_on(0, "stays");
+  append(stays, "hold", {.hold = kHold});
+  hold();
+  lap(true);
+  const Append call = find_the_held_record();
+  append(stays, "since that date");
+  release_either_way();
+  lap(true);
+  EXPECT_EQ(engine(1).call(call).error, ErrorCode::kTrimmed);
+  for (const std::string& name : {cluster.tag_on(0, "new"), stays}) {
+    Append slow = append_of(name, "slow");
+    slow.since = call.since;
+    EXPECT_TRUE(engine(1).call(slow).ok()) << name;
+  }
+  for (int laps = 0; laps < 3; ++laps) {
+    rebuild(cluster.storage(laps));
+    EXPECT_EQ(engine(1).call(call).error, ErrorCode::kTrimmed);
+  }
+  cluster.run_for(40s);
+  EXPECT_EQ(engine(1).call(call).error, ErrorCode::kTrimmed);
+}
+
+INSTANTIATE_TEST_SUITE_P(WithARecord, HoldingAndReleasing, testing::Bool());
 
 TEST_F(Holding, ATagThatWasForgottenBeforeItsHoldStaysNew) {
   append(tag, "an earlier life");

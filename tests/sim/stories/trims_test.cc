@@ -50,6 +50,28 @@ TEST_F(Trimming, AReplicaThatNeverHadTheTrimmedIdsTakesNoLateAttempt) {
   EXPECT_EQ(engine(1).call(call).error, ErrorCode::kTrimmed);
 }
 
+TEST_F(Trimming, ASlowAppendToANewTagOutlastsAForgettingUntilItsMarkersAreGone) {
+  const auto slow = [&](const std::string& name) {
+    Append call = append_of(name, "first", {.if_last = SeqNum()});
+    call.since = SeqNum(1);
+    return engine(1).call(call);
+  };
+  const std::string forgotten = cluster.tag_on(0, "forgotten");
+  EXPECT_TRUE(slow(forgotten).ok());
+  trim_the_tag_away(true);
+  cluster.run_for(5s);
+  for (const char* stem : {"new", "new on rebuilt replicas"}) {
+    append_many(tag, 200);  // The index is merged meanwhile.
+    EXPECT_THAT(engine(1).read(forgotten).seqs(), IsEmpty());
+    EXPECT_EQ(slow(forgotten).error, ErrorCode::kTrimmed);
+    EXPECT_TRUE(slow(cluster.tag_on(0, stem)).ok()) << stem;
+    rebuild_every_replica();
+  }
+  cluster.run_for(35s);
+  EXPECT_EQ(slow(forgotten).error, ErrorCode::kTrimmed);
+  EXPECT_EQ(slow(cluster.tag_on(0, "too late")).error, ErrorCode::kTrimmed);
+}
+
 struct OnlyCopy : Story {
   OnlyCopy() : Story({.f = 0, .storage_nodes = 1}) {}
 };

@@ -10,15 +10,15 @@ constexpr Duration kPatience = 1s;
 
 // The index must remember that it lacks the peer's trimmed IDs and forgotten markers. It may drop no marker
 // until it has the log too, so the forgetting is one that never happens.
-void finish_copied_markers(Index& index, ShardId shard, SeqNum copied_forward, const Trims& lacking) {
-  index.reclaim(shard,
-                {.before = copied_forward, .forgettings = {{SeqNum::max(), lacking.forgotten_before()}}});
+void finish_copied_markers(Index& index, ShardId shard, SeqNum copied_forward, SeqNum forgotten_before) {
+  index.reclaim(shard, {.before = copied_forward, .forgettings = {{SeqNum::max(), forgotten_before}}});
 }
 
 void MarkerCopy::on_page(Address from, const PulledMarkers& page) {
   if (from != source_ || page.base != base_.extent.length || page.cursor != cursor_) return;
   // Until this loop has heard of the peer's trim, it would take a marker for a record.
-  if (page.before > context_.state().trims().before) return;
+  if (std::max(page.before, page.forgotten_before) > context_.state().trims().before) return;
+  forgotten_before_ = std::max(forgotten_before_, page.forgotten_before);
   for (const Marker& marker : page.markers) {
     if (marker.tag != kWholeShard && marker.seq < page.before)
       context_.index.add(shard_, marker.tag, {marker.seq});
@@ -56,8 +56,7 @@ MarkerCopy::Stage MarkerCopy::poll() {
   if (!file.poll(context_.log.reserve_bytes() / 2)) return Stage::kFailed;
   if (has_held_) {
     if (!file.flushed()) return Stage::kRunning;
-    finish_copied_markers(context_.index, shard_, source_holds_.points.copied_forward,
-                          context_.state().trims());
+    finish_copied_markers(context_.index, shard_, source_holds_.points.copied_forward, forgotten_before_);
     return Stage::kDone;
   }
   if (file.congested()) heard_at_ = context_.env.now;

@@ -7,9 +7,9 @@
 
 namespace metalog::storage {
 
-// Call it once the index has a shard's copied markers. `lacking` is at least what their source had reclaimed,
-// and the markers lie below `copied_forward`.
-void finish_copied_markers(Index& index, ShardId shard, SeqNum copied_forward, const Trims& lacking);
+// Call it once the index has a shard's copied markers. They lie below `copied_forward`, and their source may
+// have dropped forgotten ones below `forgotten_before`.
+void finish_copied_markers(Index& index, ShardId shard, SeqNum copied_forward, SeqNum forgotten_before);
 
 class MarkerCopy {
  public:
@@ -39,6 +39,7 @@ class MarkerCopy {
   Holds& holds_;  // They begin empty.
   SavedHolds source_holds_;
   SavedOutcomes outcomes_;
+  SeqNum forgotten_before_;
   bool has_held_ = false;
   std::optional<TagKey> cursor_ = TagKey{};
   Time heard_at_;

@@ -25,6 +25,7 @@ void PeerService::poll(const Primary* primary) {
 bool PeerService::serve(Address from, const Pull& pull) {
   Pulled pulled{pull.shard, pull.from, replica_log_.settled().length};
   if (!replica_log_.holds().any()) pulled.unheld_before = replica_log_.holds().copied_forward();
+  pulled.ids_lost_before = replica_log_.holds().points().ids_lost_before;
   pulled.erasures = context_.state().erasures().count();
   Offset next = pull.from;
   if (next < context_.log.span(pull.shard).begin) {
@@ -82,6 +83,7 @@ bool PeerService::serve(Address from, const PullHeld& pull) {
 bool PeerService::serve(Address from, const PullMarkers& pull) {
   if (!keep_base(pull.base)) return true;
   PulledMarkers page{pull.shard, pull.base, pull.cursor, replica_log_.holds().copied_forward(), pull.cursor};
+  page.forgotten_before = context_.index.reclaimed(pull.shard).forgotten_before();
   const Lookup lookup = context_.index.markers(pull.shard, page.before, page.next, page.markers);
   if (lookup == Lookup::kReady) context_.send(from, page);
   return lookup != Lookup::kWait;

@@ -51,8 +51,7 @@ bool ForwardCopier::copy_forward_to(SeqNum before, const std::vector<TruncationP
   }
   // Without room, IDs get no grace. Those of the newest trim point's commands must stay all the same, since a
   // late attempt has the date of a new call.
-  ids_from_ = starved_ ? settled_trim_ : before;
-  holds_.begin_copying_forward(before, settled_trim_, ids_from_);
+  holds_.begin_copying_forward(before, settled_trim_, starved_ ? settled_trim_ : before);
   length_ = replica_log_.settled().length;
   begin_pass(before);
   return false;
@@ -229,7 +228,7 @@ Lookup ForwardCopier::plan(Work& work) {
 
   StoredHold next = hold;
   if (!hold.keeps(decided)) next.floor = {};
-  if (hold.commanded < ids_from_) next.copied_from = next.floor;
+  if (hold.commanded < holds_.points().ids_lost_before) next.copied_from = next.floor;
   if (!next.in_use()) {
     work.next = StoredHold{.newest = next.newest};
     work.changed = stored.in_use() && !next_file_;

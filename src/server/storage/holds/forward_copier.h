@@ -90,7 +90,6 @@ class ForwardCopier {
 
   // The pass.
   SeqNum before_;
-  SeqNum ids_from_;
   Offset length_;
   size_t loop_shards_ = 1;  // A trim starts all their passes, so each gets a share of the loop's limits.
   std::unique_ptr<HeldFile> next_file_;  // If it rewrites.

@@ -23,6 +23,9 @@ TagKey crossing_key(TagKey tag, SeqNum hold) { return {tag.high, tag.low ^ hold.
 // A sample has its tag as the time and the position, and its KiB as the size.
 constexpr TagKey kSamplesKey{0, 1};
 
+// It leaves no markers.
+Trims all_below(SeqNum before) { return {.before = before, .forgettings = {{SeqNum(), before}}}; }
+
 }  // namespace
 
 Holds::Holds(Env& env, Index& index, HeldDisk& disk, ShardId shard, const SavedHolds& saved)
@@ -32,6 +35,7 @@ Holds::Holds(Env& env, Index& index, HeldDisk& disk, ShardId shard, const SavedH
       shard_(shard),
       points_(saved.points),
       copying_forward_(saved.points.copied_forward),
+      commands_lost_before_(saved.points.newest_command + 1),  // The points may be a peer's.
       file_(std::make_unique<HeldFile>(env, index, disk, shard, saved.generation, saved.file)) {
   next_file();  // The checkpoint may have postings of one that was never finished.
 }
@@ -161,24 +165,42 @@ Lookup Holds::tags(SeqNum before, std::optional<TagKey>& cursor, std::vector<Lis
   return lookup;
 }
 
+Lookup Holds::has_command_since(const TagKey& tag, SeqNum since, std::optional<bool>& found) const {
+  found = false;
+  if (points_.newest_command < since) return Lookup::kReady;
+  const ShardId commands = space_of(shard_, HoldSpace::kCommands);
+  const PostingRange range{.after = since - 1, .limit = 1};
+  const Lookup lookup = std::max(index_.find(commands, tag, range, ends_),
+                                 index_.find(commands, give_up_key(tag), range, give_ups_));
+  found = !ends_.empty() || !give_ups_.empty();
+  if (since < commands_lost_before_) found.reset();
+  return lookup;
+}
+
+void Holds::reclaim_commands(SeqNum before) {
+  CHECK(before <= copied_forward());
+  if (points_.newest_event == SeqNum()) return;
+  commands_lost_before_ = std::max(commands_lost_before_, std::min(before, points_.newest_command + 1));
+  index_.reclaim(space_of(shard_, HoldSpace::kCommands), all_below(before));
+}
+
 void Holds::begin_copying_forward(SeqNum before, SeqNum decided, SeqNum ids_from) {
   CHECK(copied_forward() < before && before <= decided);
   copying_forward_ = std::max(copying_forward_, before);
   points_.decided = std::max(points_.decided, decided);
-  points_.ids_lost_before = std::max(points_.ids_lost_before, std::min(points_.newest_command + 1, ids_from));
+  points_.ids_lost_before = std::max(points_.ids_lost_before, ids_from);
 }
 
 void Holds::end_copying_forward(SeqNum before, Offset length) {
   CHECK(before <= copying_forward_ && file_->flushed());
   points_.copied_forward = before;
   points_.copied_forward_length = length;
-  const Trims gone{.before = before, .forgettings = {{SeqNum(), before}}};
-  index_.reclaim(space_of(shard_, HoldSpace::kEvents), gone);
-  index_.reclaim(space_of(shard_, HoldSpace::kCommands), gone);
+  index_.reclaim(space_of(shard_, HoldSpace::kEvents), all_below(before));
 }
 
-void Holds::skip_to(SeqNum before, Offset length) {
+void Holds::skip_to(SeqNum before, Offset length, SeqNum ids_lost_before) {
   CHECK(!any());
+  points_.ids_lost_before = std::max(points_.ids_lost_before, ids_lost_before);
   copying_forward_ = points_.copied_forward = std::max(points_.copied_forward, before);
   points_.copied_forward_length = std::max(points_.copied_forward_length, length);
 }

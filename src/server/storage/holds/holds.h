@@ -15,7 +15,8 @@ struct HoldPoints {
   SeqNum decided{1};             // It leaves out what this trim point has taken.
   SeqNum newest_event;
   SeqNum newest_command;
-  // An append dated below this may be an attempt of a call that found a held record whose ID is gone.
+  // An append dated below this may be an attempt of a call that found a held record whose ID is gone, if its
+  // tag has been released since that date.
   SeqNum ids_lost_before;
 };
 
@@ -76,12 +77,19 @@ class Holds {
   // it after the last page.
   Lookup tags(SeqNum before, std::optional<TagKey>& cursor, std::vector<ListedTag>& found) const;
 
+  // Whether the tag has had a command at or after this trim point. Nothing if that is no longer known.
+  Lookup has_command_since(const TagKey& tag, SeqNum since, std::optional<bool>& found) const;
+  // Lets the index drop the commands below this point, which a pass has reached.
+  void reclaim_commands(SeqNum before);
+
   // A pass over the tags begins. Appends dated below `ids_from` need no IDs from now on.
   void begin_copying_forward(SeqNum before, SeqNum decided, SeqNum ids_from);
   // The file has all that is held below `before`, as of the log's entries below `length`.
   void end_copying_forward(SeqNum before, Offset length);
   // Only while there is no hold, and none that has yet to settle can reach below `before`.
-  void skip_to(SeqNum before, Offset length);
+  // If a peer vouches for that, the releases that it has passed are passed here too: `ids_lost_before` is
+  // its.
+  void skip_to(SeqNum before, Offset length, SeqNum ids_lost_before = {});
   // An empty one, to take the place of the present one.
   std::unique_ptr<HeldFile> next_file() const;
   void replace_file(std::unique_ptr<HeldFile> next);
@@ -96,7 +104,8 @@ class Holds {
   HeldDisk& disk_;
   const ShardId shard_;
   HoldPoints points_;
-  SeqNum copying_forward_;  // Where a pass under way will put the copied forward point.
+  SeqNum copying_forward_;       // Where a pass under way will put the copied forward point.
+  SeqNum commands_lost_before_;  // The index may lack the commands below this.
   std::unique_ptr<HeldFile> file_;
   mutable std::vector<Posting> events_;
   mutable std::vector<Posting> ends_;

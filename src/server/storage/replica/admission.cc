@@ -106,13 +106,15 @@ Ruling Admission::rule_on_ids(const Proposal& proposal) {
   return {Ruling::Kind::kAnswer, *first};
 }
 
-// Where the index may have dropped IDs, the tag's marker still shows whether it had any record there.
+// Where IDs may be gone, the tag's marker still shows whether it had any record there. A record that released
+// it counts, since the call may have found any older one that was held.
 Ruling Admission::rule_on_age(const TagKey& tag, SeqNum since) {
   const Trims& reclaimed = context_.index.reclaimed(replica_log_.shard());
-  if (reclaimed.before <= since) return {Ruling::Kind::kAdmit};
+  const SeqNum lost_before = std::max(reclaimed.before, replica_log_.holds().points().ids_lost_before);
+  if (std::min(lost_before, kept_from()) <= since) return {Ruling::Kind::kAdmit};
   if (reclaimed.forgotten_before() > since) return refuse_for_trim(AppendStatus::kTooOld, {});
   SeqNum lost;
-  const Lookup lookup = history_.newest_in(tag, since, reclaimed.before, lost);
+  const Lookup lookup = history_.newest_in(tag, since, lost_before, lost);
   if (lookup != Lookup::kReady) return wait_for(lookup);
   return lost == SeqNum() ? Ruling{Ruling::Kind::kAdmit} : refuse_for_trim(AppendStatus::kTooOld, {});
 }

@@ -1,4 +1,4 @@
-// The part of the Judge that deals with holds.
+// The part of Admission that deals with holds.
 #include "server/storage/replica/admission.h"
 
 namespace metalog::storage {
@@ -14,9 +14,14 @@ std::optional<Ruling> Admission::rule_on_lost_holds(const TagKey& tag, SeqNum si
   const Ruling too_old = refuse_for_trim(AppendStatus::kTooOld, {});
   if (since <= hold_.passed_release) return too_old;
   if (since >= replica_log_.holds().points().ids_lost_before) return std::nullopt;
+  std::optional<bool> commanded;
+  Lookup lookup = replica_log_.holds().has_command_since(tag, since, commanded);
+  if (lookup != Lookup::kReady) return wait_for(lookup);
+  if (commanded) return *commanded ? std::optional(too_old) : std::nullopt;
+  // Any tag that has lost a record may have lost it to a command, and a forgotten one doesn't show that.
   const Trims& trims = context_.state().trims();
   SeqNum trimmed;
-  const Lookup lookup = history_.newest_in(tag, {}, trims.before, trimmed);
+  lookup = history_.newest_in(tag, {}, trims.before, trimmed);
   if (lookup != Lookup::kReady) return wait_for(lookup);
   return trimmed != SeqNum() || !trims.forgettings.empty() ? std::optional(too_old) : std::nullopt;
 }

@@ -55,8 +55,9 @@ struct Pulled {
   std::optional<TruncationPoint> base;  // Where the log now begins, if what was asked for is deleted.
   bool more = false;
   std::vector<Batch> batches;
-  SeqNum unheld_before;   // No hold keeps a record below this.
-  uint64_t erasures = 0;  // How many the sender knows of.
+  SeqNum unheld_before;    // No hold keeps a record below this.
+  SeqNum ids_lost_before;  // As in the sender's HoldPoints.
+  uint64_t erasures = 0;   // How many the sender knows of.
 };
 
 // Markers stand in for the deleted part of a log.
@@ -75,6 +76,7 @@ struct PulledMarkers {
   SeqNum before;  // Every marker is below this.
   std::optional<TagKey> next;
   std::vector<Marker> markers;
+  SeqNum forgotten_before;  // The sender may lack forgotten tags' markers below this.
 };
 
 // The held file stands in for the held records of that part. It is copied after the markers.

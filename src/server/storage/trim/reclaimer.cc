@@ -11,6 +11,9 @@ constexpr Duration kHoldTime = 2s;
 constexpr uint64_t kBackupShare = 8;
 constexpr uint64_t kLeastBackupBytes = 128 * kMiB;
 constexpr Duration kLongestGrace = 15s;
+// Forgotten tags' markers and commands stay for so long after their trim. It is three times a call's usual
+// timeout.
+constexpr Duration kMarkerGrace = 30s;
 
 }  // namespace
 
@@ -67,7 +70,10 @@ void Reclaimer::poll() {
 void Reclaimer::reclaim(const TruncationPoint& closed) {
   const State& state = context_.state();
   forward_copier_.poll();
-  if (!awaited_ && reclaimed_ == state.trims().index) return;
+  if (!awaited_ && reclaimed_ == state.trims().index) {
+    if (has_aged_trim()) tell_index(context_.index.reclaimed(replica_log_.shard()));
+    return;
+  }
   // It is kept until it counts, so that frequent trims can't put it off for ever.
   if (!awaited_)
     awaited_ = {state.trims(), replica_log_.ordering().ordered.length, context_.env.now, state.tail()};
@@ -79,9 +85,34 @@ void Reclaimer::reclaim(const TruncationPoint& closed) {
   }
   context_.trims_awaiting_writes.erase(replica_log_.shard());
   if (!is_due) return;
-  context_.index.reclaim(replica_log_.shard(), awaited_->trims);
-  context_.request_checkpoint();  // Merges go by the durable one.
+  const Trims& trims = awaited_->trims;
+  aging_.push_back({.before = trims.before, .seen_at = awaited_->seen_at});
+  if (!trims.forgettings.empty()) aging_.back().forgetting = trims.forgettings.back();
+  tell_index(trims);
   reclaimed_ = std::exchange(awaited_, std::nullopt)->trims.index;
+}
+
+bool Reclaimer::has_aged_trim() const {
+  return !aging_.empty() &&
+         (context_.env.now >= aging_.front().seen_at + kMarkerGrace || context_.log.full());
+}
+
+// A forgotten tag looks new once its marker is gone, so from then on every append that is dated before the
+// forgetting is refused. Readers go by the metalog's forgettings, so the index can hear of them late.
+void Reclaimer::tell_index(Trims trims) {
+  const ShardId shard = replica_log_.shard();
+  trims.forgettings = context_.index.reclaimed(shard).forgettings;
+  std::optional<Aging> aged;
+  for (; has_aged_trim(); aging_.pop_front()) aged = aging_.front();
+  if (aged) replica_log_.holds().reclaim_commands(aged->before);
+  if (aged && aged->forgetting && aged->forgetting->before >= trims.forgotten_before()) {
+    const std::vector<Forgetting>& all = context_.state().trims().forgettings;
+    trims.forgettings = {all.begin(),
+                         std::ranges::lower_bound(all, aged->forgetting->before, {}, &Forgetting::before)};
+    trims.forgettings.push_back(*aged->forgetting);
+  }
+  context_.index.reclaim(shard, trims);
+  context_.request_checkpoint();  // Merges go by the durable one.
 }
 
 // An append that began before a trim can be told from a repeat only while the index has the trimmed IDs, and

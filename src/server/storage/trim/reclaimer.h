@@ -45,20 +45,30 @@ class Reclaimer {
     SeqNum tail;  // When they were seen.
   };
 
+  // A trim whose IDs the index may drop. What tells which tags they belonged to stays for longer.
+  struct Aging {
+    SeqNum before;
+    std::optional<Forgetting> forgetting;  // The newest.
+    Time seen_at;
+  };
+
   void reclaim(const TruncationPoint& closed);
+  bool has_aged_trim() const;
+  void tell_index(Trims trims);
   bool grace_is_over(const Awaited& awaited) const;
   void add_truncation_point(const TruncationPoint& truncation_point);
   bool waits_for_backup() const;
   void move_base();
 
   Context& context_;
-  const ReplicaLog& replica_log_;
+  ReplicaLog& replica_log_;
   ForwardCopier forward_copier_;
   Offset next_length_;
   uint64_t next_logged_bytes_ = 0;
   std::vector<TruncationPoint> truncation_points_;
   uint64_t spaced_at_ = 0;  // The loop's log position when a truncation point was last kept for good.
   std::optional<Awaited> awaited_;
+  std::deque<Aging> aging_;
   MetaIndex reclaimed_;  // The entry of the last trim that the index was told of.
   Time held_until_{};
   Offset backup_from_;
