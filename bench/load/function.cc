@@ -70,20 +70,11 @@ Flaw Function::receive(const Call& call, const PageReply& reply, Time now, bool 
 
 Flaw Function::receive(const Call& call, const AppendReply& reply, Time now) {
   generator_.meter().note_operation(call.work, {call.began, now, call.in_focus});
-  if (!reply) return receive_of_append(reply.error(), call.began, now);
+  if (!reply) return receive(reply.error(), now);
   if (reply->seq <= call.known_tail) return "a new record is numbered below an earlier answer";
   // A retry by the client or the engine explains it, so it is only counted.
   if (reply->duplicate) ++totals().duplicates_on_first_send;
   generator_.note_ordered(reply->seq);
-  return nullptr;
-}
-
-// Shards keep trimmed IDs only while the log grows by a quarter, which a flood does sooner than a calm load.
-// An append that takes longer may be told `trimmed`.
-Flaw Function::receive_of_append(const client::Error& error, Time began, Time now) {
-  if (error.code != client::ErrorCode::kTrimmed || !plan_.has_aged(plan_.unix_ms(began), 0.1, now))
-    return receive(error, now);
-  generator_.meter().note_error(error, now);
   return nullptr;
 }
 

@@ -43,7 +43,6 @@ class Function {
   Flaw receive(const Call& call, const PageReply& reply, Time now, bool strong = true);
   Flaw receive(const Call& call, const AppendReply& reply, Time now);
   Flaw receive(const client::Error& error, Time now);
-  Flaw receive_of_append(const client::Error& error, Time began, Time now);
 
   void note_wrong(Flaw flaw, Bytes tag, const PageReply& reply);
   void note_wrong(Flaw flaw, Bytes tag, const AppendReply& reply);

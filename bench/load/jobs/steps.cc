@@ -179,9 +179,9 @@ class StepFunction final : public Function {
   void resend(Time began) {
     ++totals().resends;
     send_record(generator_.detour(outlet_), shipment_.written.count - 1, began,
-                [this, began](const AppendReply& reply) {
+                [this](const AppendReply& reply) {
                   const Time now = clock_now();
-                  Flaw flaw = reply ? nullptr : receive_of_append(reply.error(), began, now);
+                  Flaw flaw = reply ? nullptr : receive(reply.error(), now);
                   if (reply && (!reply->duplicate || reply->seq != shipment_.last_seq)) {
                     flaw = "an append that was sent again didn't get its first number, as a duplicate";
                   }
@@ -193,12 +193,12 @@ class StepFunction final : public Function {
   void append_stale(Time began) {
     ++totals().stale_conditions;
     const client::Append append{.tag = tag_.view(), .id = "stale", .if_last = previous_seq_};
-    send(generator_.detour(outlet_), append, began, [this, began](const AppendReply& reply) {
+    send(generator_.detour(outlet_), append, began, [this](const AppendReply& reply) {
       const Time now = clock_now();
       const bool conflicts = !reply && reply.error().code == client::ErrorCode::kConflict;
       if (conflicts && reply.error().seq == shipment_.last_seq) return release(now);
       const Flaw flaw = reply || conflicts ? "a stale condition didn't conflict with the last record"
-                                           : receive_of_append(reply.error(), began, now);
+                                           : receive(reply.error(), now);
       passes(flaw, tag_.view(), reply, now);
     });
   }
