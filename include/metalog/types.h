@@ -57,6 +57,7 @@ enum class ErrorCode : uint8_t {
   kDiskFull,
   kRestored,  // The log lacks what this client has seen. It is final: drop old numbers, and make a new
               // client.
+  kEnded,     // A signal came too late. `seq` is its workflow's result, or zero if the history is gone.
 };
 
 // What became of a failed append, trim or command. kNotApplied means that no attempt can have taken effect.

@@ -9,12 +9,12 @@
 namespace metalog::client {
 
 // The two enums are converted by value.
-static_assert(static_cast<int>(ErrorCode::kRestored) == static_cast<int>(wire::ErrorCode::kRestored));
+static_assert(static_cast<int>(ErrorCode::kEnded) == static_cast<int>(wire::ErrorCode::kEnded));
 
 std::string_view name_of(ErrorCode code) {
-  static constexpr std::array<std::string_view, 12> kNames = {
-      "invalid",         "too_large", "conflict",   "id_reused",   "trimmed",   "beyond_tail",
-      "unauthenticated", "forbidden", "overloaded", "unavailable", "disk_full", "restored"};
+  static constexpr std::array<std::string_view, 13> kNames = {
+      "invalid",   "too_large",  "conflict",    "id_reused", "trimmed",  "beyond_tail", "unauthenticated",
+      "forbidden", "overloaded", "unavailable", "disk_full", "restored", "ended"};
   const size_t index = static_cast<size_t>(code) - 1;
   return index < kNames.size() ? kNames[index] : "unknown";
 }

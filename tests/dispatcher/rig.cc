@@ -159,7 +159,9 @@ void Rig::start(const std::string& id, Plan plan) {
 void Rig::signal(const std::string& id) {
   insist([this, id, signal_id = text(++signals_)](const auto& done) {
     dispatcher::signal_workflow(log(), {id}, "go", "", signal_id,
-                                [done](const Reply<client::Appended>& reply) { done(reply.ok()); });
+                                [done](const Reply<client::Appended>& reply) {
+                                  done(reply || reply.error().code == client::ErrorCode::kEnded);
+                                });
   });
 }
 

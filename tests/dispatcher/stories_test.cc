@@ -46,6 +46,11 @@ class Undispatched : public testing::Test, protected Rig {
     return await<bool>(
         [&](WireLog& log, auto done) { dispatcher::cancel_workflow(log, {id}, "", force, done); });
   }
+  client::Reply<client::Appended> send(const char* id, const char* signal_id) {
+    return await<client::Appended>(
+        [&](WireLog& log, auto done) { dispatcher::signal_workflow(log, {id}, "go", "", signal_id, done); });
+  }
+  void erase(const std::string& tag) { cluster.engine(0).erase_and_wait({tag, cluster.state().tail()}); }
   void restart_all() {
     for (DispatcherProcess& process : dispatchers) process.crash();
     boot_all();
@@ -79,6 +84,56 @@ TEST_F(Undispatched, AShardIndexesNotesUnderItsOwnTagAndLeavesTheirBytesAlone) {
   for (const client::Record& record : history(notes))
     seen.push_back(text(record.id, '+', record.also().size()));
   EXPECT_THAT(seen, ElementsAre("signal/a+0", "workflow/start+0", "result+0", "signal/b+0", "signal/c+1"));
+}
+
+TEST_F(Undispatched, ASignalAfterTheResultIsRefusedAndTheRetryOfAnEarlierOneIsADuplicate) {
+  const auto first = send("ship/1", "early");
+  append({.tag = "ship/1", .id = "result", .hold = client::Hold::kRelease});
+  const auto late = send("ship/1", "late");
+  EXPECT_EQ(late.error().code, client::ErrorCode::kEnded);
+  EXPECT_EQ(late.error().outcome, client::Outcome::kNotApplied);
+  EXPECT_EQ(late.error().seq, history("ship/1").back().seq);
+  EXPECT_EQ(send("ship/1", "early")->seq, first->seq);
+
+  trim_all();
+  EXPECT_EQ(send("ship/1", "later").error().code, client::ErrorCode::kEnded);
+  trim_all(true);
+  EXPECT_TRUE(send("ship/1", "for the next of that ID"));
+}
+
+TEST_F(Undispatched, OfSignalsThatRaceAResultJustThoseBeforeItAreAcknowledged) {
+  std::set<std::string> acknowledged;
+  size_t answers = 0;
+  for (int i = 0; i < 40; ++i) {
+    if (i == 20) log().append_one({.tag = "ship/1", .id = "result"}, [](const auto& /*reply*/) {});
+    dispatcher::signal_workflow(log(), {"ship/1"}, "go", "", text(i), [&, i](const auto& reply) {
+      ++answers;
+      if (reply) return void(acknowledged.insert(text("signal/", i)));
+      EXPECT_EQ(reply.error().code, client::ErrorCode::kEnded);
+    });
+    cluster.run_for(100us);
+  }
+  cluster.run_until("all are answered", [&] { return answers == 40; });
+  const std::vector<client::Record> records = history("ship/1");
+  EXPECT_EQ(records.back().id, "result");
+  EXPECT_THAT(acknowledged, SizeIs(records.size() - 1));
+  EXPECT_THAT(acknowledged.size(), testing::AllOf(testing::Gt(0), testing::Lt(40)));
+}
+
+TEST_F(Undispatched, AWorkflowTakesSignalsAfterACheckpointsTrimButNotOnceItIsErased) {
+  append({.tag = "ship/1", .id = "input", .hold = client::Hold::kHold});
+  append({.tag = "ship/1", .id = "checkpoint"});
+  const client::Release earlier{.tag = "ship/1", .before = history("ship/1").back().seq};
+  EXPECT_TRUE(await<std::string>([&](WireLog& log, auto done) { log.release(earlier, done); }));
+  trim_all();
+  EXPECT_TRUE(send("ship/1", "1"));
+  erase("ship/1");
+  EXPECT_EQ(send("ship/1", "2").error().code, client::ErrorCode::kEnded);
+}
+
+TEST_F(Undispatched, AChildsNoteHoldsNoParentThatWasForgotten) {
+  append({.tag = "ship/1", .id = "workflow/child/k", .hold = client::Hold::kHoldIfNew});
+  EXPECT_THAT(cluster.engine(0).held("ship/"), IsEmpty());
 }
 
 TEST_F(Dispatched, AWaitingWorkflowIsCalledOnlyWhenItIsSignalled) {
@@ -353,7 +408,7 @@ TEST_F(Dispatched, AWorkflowWhoseHistoryIsGoneIsForgotten) {
   ASSERT_TRUE(await_waiting(1));
   release("ship/1");
   trim_all();
-  signal("ship/1");
+  append({.tag = "ship/1", .id = "signal/1"});
   ASSERT_TRUE(await_waiting(0));
   EXPECT_THAT(list(), IsEmpty());
   EXPECT_THAT(calls["ship/1"], SizeIs(2));

@@ -126,6 +126,10 @@ class Calls(FunctionCase):
         self.await_state(id, "ended")
         self.assertEqual(self.listed(), {})
         self.assertEqual(self.do("workflows", "cancel", id), "it had ended before\n")
+        self.assertIn("has ended", self.refusal("workflows", "signal", id, "customs"))
+        api = Api(self.cluster.nodes("engine")[0]["http"])
+        status, error = api.call("POST", "/v1/workflows/signal", b"", None, {"id": id, "event": "customs"})
+        self.assertEqual((status, error["error"], error["outcome"]), (409, "ended", "not_applied"))
 
     def test_the_other_engine_takes_over_and_up_changes_a_url(self):
         old, new = self.serve(self.wait_once), self.serve(self.wait_once)
@@ -300,6 +304,7 @@ class Calls(FunctionCase):
             self.assertIn("may only signal", self.refusal(*forged, "--token", broker))
         self.cluster.run("workflows", "signal", "ship/1", "customs", "--token", broker)
         self.await_state("ship/1", "ended")
+        self.assertIn("has ended", self.refusal("workflows", "signal", "ship/1", "e", "--token", broker))
 
         urls = [node["http"] for node in self.cluster.nodes()]
         for step in "--add", "--promote", "--retire":

@@ -151,6 +151,7 @@ enum class ErrorCode : uint8_t {
   kUnavailable,
   kDiskFull,
   kRestored,  // See common/wire/watermark.h.
+  kEnded,     // A signal came too late. `seq` is its workflow's result, or zero if the history is gone.
 };
 
 struct Error {

@@ -70,6 +70,7 @@ enum class AppendStatus : uint8_t {
   kTooOld,   // The primary no longer knows all IDs from `since` on.
   kTooMuchHeld,
   kErased,  // `seq` is the erased record that had one of the IDs.
+  kEnded,   // As ErrorCode::kEnded. The claim only names the primary's epoch.
 };
 
 struct ShardAppendReply {
@@ -79,7 +80,7 @@ struct ShardAppendReply {
   SeqNum seq;             // The record's, if it is ordered already. That is a fact, and needs no claim.
   Claim claim;            // Otherwise the status holds if this gets ordered,
   Ordinal ordinal;        // and this is the record.
-  SeqNum trimmed_before;  // With kTrimmed and kTooOld.
+  SeqNum trimmed_before;  // With kTrimmed, kTooOld and kEnded.
 };
 
 // As a fetch's `min_through`, only toward a relay: it takes a fence, and puts that here.

@@ -10,10 +10,13 @@ inline constexpr Bytes kSignalPrefix = "signal/";
 inline constexpr Bytes kWorkflowPrefix = "workflow/";
 inline constexpr Bytes kResultId = "result";
 
-// A shard also indexes such a record under its tag of notes.
-constexpr bool is_note(Bytes id) {
-  return id.starts_with(kSignalPrefix) || id.starts_with(kWorkflowPrefix) || id == kResultId;
+// A user's signal, or one of the system's own. With kHoldIfNew, it is refused once its workflow has ended.
+constexpr bool is_signal(Bytes id) {
+  return id.starts_with(kSignalPrefix) || id.starts_with(kWorkflowPrefix);
 }
+
+// A shard also indexes such a record under its tag of notes.
+constexpr bool is_note(Bytes id) { return is_signal(id) || id == kResultId; }
 
 // It is answered with Done, whose result is the keys that may have signed a call of this prefix's function.
 struct FunctionKeys {

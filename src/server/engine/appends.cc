@@ -95,8 +95,22 @@ void Appends::on_fence(Append& append) {
     return send(append);
   }
   if (append.stage != Stage::kConfirming) return;
+  if (append.answer.status == AppendStatus::kEnded) return confirm_end(append);
   if (append.answer.seq >= trimmed_before) return confirm(append, trimmed_before);
   check_held(append);
+}
+
+// A primary that was cut off, or had missed a forgetting, may have spoken of an earlier workflow of that ID.
+void Appends::confirm_end(Append& append) {
+  const wire::ShardAppendReply& answer = append.answer;
+  if (answer.claim.epoch != context_.state().shard(append.shard).epoch ||
+      answer.trimmed_before < context_.state().trims().forgotten_before())
+    return back_off(append);
+  refuse(append,
+         {ErrorCode::kEnded,
+          answer.seq == SeqNum() ? "the workflow can take nothing more: its history is trimmed or erased"
+                                 : "the workflow has ended, and takes nothing more",
+          answer.seq});
 }
 
 void Appends::check_held(Append& append) {
@@ -187,9 +201,11 @@ void Appends::on_reply(const wire::ShardAppendReply& reply) {
   context_.env.trace.request("claimed", context_.env.self, append->token, context_.env.now);
   if (append->gateway != Address() && reply.route.replica != append->gateway)
     context_.env.peers.failed(append->gateway);
-  if (reply.status > AppendStatus::kConflict) return on_refusal(*append, reply);
+  const bool ended = reply.status == AppendStatus::kEnded;
+  if (reply.status > AppendStatus::kConflict && !ended) return on_refusal(*append, reply);
 
   append->answer = reply;
+  if (ended) return on_numbered(*append);
   if (reply.seq != SeqNum() && reply.status != AppendStatus::kConflict) return on_numbered(*append);
   append->stage = Stage::kClaimed;
   set_timer(*append, kNever);

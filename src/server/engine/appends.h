@@ -38,10 +38,10 @@ class Appends {
   enum class Stage : uint8_t {
     kFencing,  // The engine has yet to learn of the shards, of `if_last`, or of the caller's trim point.
     kWantsCredit,
-    kSent,            // Or waiting for a primary to send it to.
-    kClaimed,         // Waiting for the claim's verdict.
-    kChecking,        // A strong read decides whether it conflicts.
-    kConfirming,      // The ID is taken. A fence shows that this engine isn't cut off, and so may say so.
+    kSent,        // Or waiting for a primary to send it to.
+    kClaimed,     // Waiting for the claim's verdict.
+    kChecking,    // A strong read decides whether it conflicts.
+    kConfirming,  // The ID is taken, or its workflow has ended. A fence shows that this engine may say so.
     kConfirmingHeld,  // Its record lies below the trim point. A strong read shows whether it is still held.
   };
 
@@ -85,6 +85,7 @@ class Appends {
   }
   void on_fence(Append& append);
   void send_command(Append& append);
+  void confirm_end(Append& append);
   void check_held(Append& append);
   void confirm(Append& append, SeqNum trimmed_before);
   void await_answer(Append& append);

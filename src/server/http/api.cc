@@ -29,6 +29,7 @@ unsigned status_of(ErrorCode code) {
     case ErrorCode::kForbidden:
       return 403;
     case ErrorCode::kConflict:
+    case ErrorCode::kEnded:
       return 409;
     case ErrorCode::kTrimmed:
       return 410;

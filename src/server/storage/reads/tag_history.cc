@@ -164,6 +164,22 @@ Lookup TagHistory::newest_in(const TagKey& tag, SeqNum begin, SeqNum end, SeqNum
   return find_one(tag, {std::max(begin, SeqNum(1)) - 1, end - 1, 1, true}, seq);
 }
 
+Lookup TagHistory::begins_erased(const TagKey& tag, SeqNum from, bool& erased) {
+  erased = false;
+  const Erasures& erasures = context_.state().erasures();
+  const uint64_t newest = erasures.newest_of(tag);
+  // Of the compacted erasures, only the records' marks tell.
+  const SeqNum upto = std::max(erasures.compacted_upto(), newest == 0 ? SeqNum() : erasures.at(newest).upto);
+  if (upto < from) return Lookup::kReady;
+  Lookup lookup = find_held(tag, {from - 1, upto, 1}, scratch_);
+  if (lookup != Lookup::kReady || scratch_.empty()) return lookup;
+  Entry entry;
+  lookup = read(scratch_.front().location, entry);
+  erased = lookup == Lookup::kReady && context_.key_of(entry.record.tag) == tag &&
+           context_.is_erased(entry, scratch_.front().seq);
+  return lookup;
+}
+
 Lookup TagHistory::read(Location location, Bytes& entry) {
   return is_copy(location) ? holds().file().read(location, entry) : context_.log.read(location, entry);
 }

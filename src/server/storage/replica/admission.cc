@@ -2,6 +2,8 @@
 
 #include <iomanip>
 
+#include "common/wire/workflow.h"
+
 namespace metalog::storage {
 
 using wire::AppendStatus;
@@ -46,9 +48,10 @@ Ruling Admission::rule_on_records(const Proposal& proposal) {
   Ruling ruling = rule_on_ids(proposal);
   if (ruling.kind == Ruling::Kind::kAdmit && if_last)
     ruling = rule_on_condition(proposal.tag, *if_last, forgotten_before);
-  if (ruling.kind == Ruling::Kind::kAdmit && change != wire::HoldChange::kNone)
-    return rule_on_hold(proposal.tag, change);
-  return ruling;
+  if (ruling.kind != Ruling::Kind::kAdmit || change == wire::HoldChange::kNone) return ruling;
+  if (change == wire::HoldChange::kHoldIfNew && wire::is_signal(proposal.records[0].id))
+    return rule_on_signal(proposal);
+  return rule_on_hold(proposal.tag, change);
 }
 
 Ruling Admission::wait_for(Lookup lookup) {

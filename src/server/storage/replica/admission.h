@@ -71,6 +71,8 @@ class Admission {
   std::optional<Ruling> rule_on_lost_holds(const TagKey& tag, SeqNum since, SeqNum trimmed_id);
   // For an append that may otherwise be admitted.
   Ruling rule_on_hold(const TagKey& tag, wire::HoldChange change);
+  // The same, for one that is meant for a workflow which goes on.
+  Ruling rule_on_signal(const Proposal& proposal);
   Ruling rule_on_command(const Proposal& proposal);
   bool may_gain_records(const TagKey& tag) const;
   SeqNum kept_from() const { return hold_.kept_from(context_.state().trims().before); }

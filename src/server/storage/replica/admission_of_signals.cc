@@ -1,0 +1,40 @@
+// The part of Admission that keeps signals from workflows which can't take them any more.
+#include "common/wire/workflow.h"
+#include "server/storage/replica/admission.h"
+
+namespace metalog::storage {
+
+Ruling Admission::rule_on_signal(const Proposal& proposal) {
+  const TagKey& tag = proposal.tag;
+  const RecordView& record = proposal.records[0];
+  const auto ended = [&](SeqNum result) -> Ruling {
+    return {Ruling::Kind::kAnswer,
+            {.status = wire::AppendStatus::kEnded,
+             .seq = result,
+             .claim = writer_.claim(),
+             .trimmed_before = context_.state().trims().before}};
+  };
+  std::optional<wire::ShardAppendReply> result;
+  SeqNum trimmed;
+  Lookup lookup = find_id(tag, wire::kResultId, record, result, trimmed);
+  if (lookup != Lookup::kReady) return wait_for(lookup);
+  // A result that isn't ordered yet may never be.
+  if (result) return result->seq == SeqNum() ? Ruling{Ruling::Kind::kWait} : ended(result->seq);
+
+  // A checkpoint lets trims take the earlier rounds, but its tag is held. Any other history is of no use
+  // without its beginning, and its result may have been trimmed too.
+  if (!hold_.is_held()) {
+    if (history_.coverage(tag).through < context_.state().trims().at) return {Ruling::Kind::kWait};
+    if (lookup = history_.marker(tag, hold_, {}, trimmed); lookup != Lookup::kReady) return wait_for(lookup);
+    if (trimmed != SeqNum()) return ended({});
+  }
+
+  bool erased = false;
+  if (lookup = history_.begins_erased(tag, kept_from(), erased); lookup != Lookup::kReady)
+    return wait_for(lookup);
+  if (erased) return ended({});
+  // Only a signal may come before its workflow's start.
+  return record.id.starts_with(wire::kSignalPrefix) ? rule_on_hold(tag, proposal.conditions.hold) : Ruling();
+}
+
+}  // namespace metalog::storage
