@@ -83,7 +83,7 @@ test("nothing starts or lingers after the end", async () => {
   }
   await run(client, "ends", body);
   const atEnd = [...effects];
-  await workflow.signal(client, "ends", "packed", null, { id: "1" });
+  await client.append("ends", '{"event": "packed"}', { id: "signal/1" });
   await sleep(400);
   assert.deepEqual(effects, atEnd);
   assert.deepEqual(new Set(effects), new Set(["tried", "last", "unwound"]));

@@ -146,7 +146,7 @@ class Workflows(unittest.IsolatedAsyncioTestCase):
         with self.assertRaises(TerminalError):
             await self.complete(body)
         self.assertLessEqual(asyncio.all_tasks() - before, set(stragglers))
-        await workflow.signal_async(self.client, self.tag, "packed", id="1")
+        await self.client.append(self.tag, '{"event": "packed"}', id="signal/1")
         await asyncio.wait(stragglers)
         self.assertEqual((effects, self.ids()[-2:]), (["unwound"], ["result", "signal/1"]))
 

@@ -15,6 +15,7 @@ export const ERROR_CODES = [
   "unavailable",
   "disk_full",
   "restored",
+  "ended",
 ] as const;
 
 export type ErrorCode = (typeof ERROR_CODES)[number];

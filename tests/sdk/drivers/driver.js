@@ -53,7 +53,7 @@ async function collect(client, records, { take, appendEach }) {
 
 async function runScript(client, { id, input, name, hold, script }) {
   const calls = [];
-  async function work(line, key) {
+  async function work(context, line, key) {
     calls.push([line.step, key]);
     if (line.gate) {
       await client.append(`${line.gate}/reached`, "");
@@ -61,24 +61,32 @@ async function runScript(client, { id, input, name, hold, script }) {
     }
     if (calls.filter(([name]) => name === line.step).length <= (line.fails ?? 0))
       throw new Error("it failed");
+    if (line.inner) await begin(context, line.inner);
+    if (line.awaits) await workflow.result(client, line.awaits);
     if (line.terminal) throw new workflow.TerminalError(line.terminal);
     return line.returns ?? randomUUID();
   }
   async function begin(context, line) {
-    if (line.step) return context.step(line.step, (key) => work(line, key), { retries: line.retries ?? 0 });
+    if (line.step)
+      return context.step(line.step, (key) => work(context, line, key), {
+        retries: line.retries === null ? undefined : (line.retries ?? 0),
+        attempts: line.attempts,
+      });
     if (line.wait) return context.waitFor(line.wait, native(line));
     if (line.signal) return context.signal(line.signal, line.event, line.value);
     if (line.sleep) return context.sleep(line.sleep, line.seconds * 1000);
+    if (line.child) return context.child(line.child);
     throw new Error("crash");
   }
   async function body(context, input = null) {
     const results = [];
-    for (const line of script) {
+    for (let line of script) {
       if (line.rounds) {
         const earlier = input ?? [];
         if (earlier.length + 1 < line.rounds) return new workflow.Checkpoint([...earlier, results]);
         continue;
       }
+      if (line.patched) line = context.patched(line.patched) ? line.then : line.else;
       const caught = (error) => (line.catch ? { caught: described(error).error } : Promise.reject(error));
       results.push(await begin(context, line).catch(caught));
     }
@@ -113,6 +121,9 @@ const operations = {
   program: runProgram,
   call: runProgram,
   signal: (client, it) => workflow.signal(client, it.workflow, it.event, it.value, it),
+  cancel: (client, it) => workflow.cancel(client, it.workflow),
+  show: (client, it) =>
+    workflow.show(client, it.workflow).then((status) => ({ ...status, untaken_count: status.untakenCount })),
   result: (client, it) => workflow.result(client, it.workflow, it),
 };
 

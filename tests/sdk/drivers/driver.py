@@ -96,6 +96,8 @@ class Script:
                 if len(earlier) + 1 < line["rounds"]:
                     return workflow.Checkpoint([*earlier, results])
                 continue
+            if "patched" in line:
+                line = line["then" if await resolved(context.patched(line["patched"])) else "else"]
             try:
                 results.append(await resolved(self.begin(context, line)))
             except Exception as error:
@@ -106,23 +108,31 @@ class Script:
 
     def begin(self, context, line):
         if "step" in line:
-            work = adapted(lambda key: self.work(line, key))
-            return context.step(line["step"], work, retries=line.get("retries", 0))
+            work = adapted(lambda key: self.work(context, line, key))
+            return context.step(
+                line["step"], work, retries=line.get("retries", 0), attempts=line.get("attempts")
+            )
         if "wait" in line:
             return context.wait_for(line["wait"], timeout=line.get("timeout"))
         if "signal" in line:
             return context.signal(line["signal"], line["event"], line.get("value"))
         if "sleep" in line:
             return context.sleep(line["sleep"], line["seconds"])
+        if "child" in line:
+            return context.child(line["child"])
         raise RuntimeError("crash")
 
-    async def work(self, line, key):
+    async def work(self, context, line, key):
         self.calls.append([line["step"], key])
         if "gate" in line:
             await resolved(self.client.append(line["gate"] + "/reached", b""))
             await resolved(self.client.read(line["gate"], wait=600))
         if self.calls.count([line["step"], key]) <= line.get("fails", 0):
             raise RuntimeError("it failed")
+        if "inner" in line:
+            await resolved(self.begin(context, line["inner"]))
+        if "awaits" in line:
+            await resolved(entry_point("result")(self.client, line["awaits"]))
         if "terminal" in line:
             raise workflow.TerminalError(line["terminal"])
         return line.get("returns", os.urandom(8).hex())
@@ -144,7 +154,7 @@ async def perform(do, client, **arguments):
         return await Run(client, BLOCKING, arguments.pop("crash_at")).report(**arguments)
     if do == "call":
         return await Run(client, BLOCKING, arguments.pop("crash_at")).answer(**arguments)
-    if do in ("signal", "result"):
+    if do in ("signal", "result", "cancel", "show"):
         return await resolved(entry_point(do)(client, **arguments))
     return await resolved(getattr(client, do)(**native(arguments)))
 

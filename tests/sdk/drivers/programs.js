@@ -51,7 +51,9 @@ export async function runProgram(client, { id, program, crashAt, call, signature
     if (line.do === "wait") return context.waitFor(line.event, { timeoutMs: line.ms, signal });
     if (line.do === "sleep") return context.sleep(line.name, line.ms, { signal });
     if (line.do === "child") return context.child(`${context.id}/${line.name}`, last, { signal });
-    return context.signal(`${context.id}/out`, line.event, [line.name, last]);
+    return context
+      .signal(`${context.id}/out`, line.event, [line.name, last])
+      .then((sent) => (sent ? undefined : "refused"));
   }
 
   async function operate(context, line, signal, last) {

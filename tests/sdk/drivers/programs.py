@@ -135,6 +135,7 @@ class Run:
         except workflow.TerminalError as error:
             self.note(line, self.kind_of(error))
             raise
+        value = {True: None, False: "refused"}.get(value, value)  # A signal's.
         self.note(line, value)
         return value or last
 

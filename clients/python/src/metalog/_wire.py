@@ -51,6 +51,7 @@ _ERROR_CODES = {
     10: "unavailable",
     11: "disk_full",
     12: "restored",
+    13: "ended",
 }
 
 # Skips a named tuple's constructor, which is written in Python and is most of a record's cost.

@@ -1,7 +1,7 @@
 // Checkpoints divide a workflow's history into rounds, so that the earlier ones can go.
 import type { Client } from "../client.js";
 import { hasCode } from "../errors.js";
-import type { Entry } from "./history.js";
+import type { Entry } from "./entries.js";
 
 /** A workflow returns this to be called afresh with `state` as its input, and to drop its history. */
 export class Checkpoint<State = unknown> {

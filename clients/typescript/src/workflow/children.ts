@@ -1,6 +1,9 @@
 // The operations with which one workflow starts another, and awaits its result.
+import type { Entry as NewRecord } from "../values.js";
+import type { CodeCheck } from "./code-check.js";
+import { type Entry, START } from "./entries.js";
 import { TerminalError } from "./errors.js";
-import { type Entry, type History, START } from "./history.js";
+import type { History } from "./history.js";
 import { Operation, Step } from "./operations.js";
 import { type Position, positionOf } from "./position.js";
 import type { Recorder } from "./recorder.js";
@@ -12,31 +15,68 @@ function noteOf(history: History, child: string): string {
 }
 
 /** The child's start also carries the parent's tag. So it isn't repeated, though the child is trimmed. */
-export function startOf(recorder: Recorder, child: string, input: unknown, awaited: boolean): Step {
-  const { history, client } = recorder;
-  const nonce = history.keyOf(`${awaited ? "child" : "start"}/${child}`);
-  const parent = awaited ? { id: history.tag, note: noteOf(history, child) } : undefined;
-  const records = startRecords(input, nonce, [history.tag], parent);
-  async function call(): Promise<boolean> {
-    if (!history.get(START, child)) {
-      await appendStart(client, child, records);
+export class Start extends Step {
+  readonly #nonce: string;
+  readonly #records: NewRecord[];
+  #beganAfter = 0n;
+  #wasErased = false;
+
+  constructor(
+    recorder: Recorder,
+    private readonly child: string,
+    input: unknown,
+    private readonly awaited: boolean,
+  ) {
+    const { history } = recorder;
+    const nonce = history.keyOf(`${awaited ? "child" : "start"}/${child}`);
+    super(recorder, `start/${nonce}`, () => this.#call(), { retries: 0 });
+    const parent = awaited ? { id: history.tag, note: noteOf(history, child) } : undefined;
+    this.#nonce = nonce;
+    this.#records = startRecords(input, nonce, [history.tag], parent);
+  }
+
+  override begin(code: CodeCheck): void {
+    super.begin(code);
+    this.#beganAfter = code.horizon;
+    const recorded = this.history.get(this.id);
+    // A signal to the child must not take the start's tombstone for its own.
+    if (!recorded || this.history.content(recorded).value) this.#hasRecord();
+  }
+
+  #hasRecord(): boolean {
+    if (this.history.get(START, this.child)) return true;
+    return (this.#wasErased ||= this.history.takeTombstone(this.child, this.#beganAfter) !== undefined);
+  }
+
+  async #call(): Promise<boolean> {
+    const { history, recorder, child } = this;
+    if (!this.#hasRecord()) {
+      await appendStart(recorder.client, child, this.#records);
       await recorder.catchUp();
     }
     const start = history.get(START, child);
-    const started = start !== undefined && history.content(start).nonce === nonce;
-    if (started || !awaited) return started;
+    const started = start ? history.content(start).nonce === this.#nonce : this.#hasRecord();
+    if (started || !this.awaited) return started;
     throw new TerminalError(`${child} had already been started, so it can't be a child`);
   }
-  return new Step(recorder, `start/${nonce}`, call, 0);
 }
 
+/** It follows a start that succeeded. So if that has no record, the child was erased. */
 export class ChildResult extends Operation {
-  constructor(recorder: Recorder, child: string) {
+  constructor(
+    recorder: Recorder,
+    private readonly child: string,
+  ) {
     super(recorder, noteOf(recorder.history, child));
   }
 
   position(): Position | undefined {
-    return positionOf(this.history.get(this.id));
+    const { history, child } = this;
+    const [note, start] = [history.get(this.id), history.get(START, child)];
+    // It may have been about to give its own note. The first one counts.
+    if (!note && (!start || (history.lostChildren?.get(child) ?? 0n) > start.seq))
+      this.recorder.put(this.id, { error: `${child} was erased or trimmed before it ended` });
+    return positionOf(note);
   }
 
   override finish(): Content {

@@ -14,21 +14,24 @@ export interface Context {
    * Gives the recorded result of `name`. If there is none, it calls `fn(key)` and records that.
    *
    * `fn` may run more than once, even at the same time. Give `key` to whatever it calls, as an idempotency
-   * key. Errors other than TerminalError are retried, and then end this run unrecorded.
+   * key. Errors other than TerminalError are retried, and then end this run unrecorded. With `attempts`, so
+   * many of them in all runs together become a TerminalError.
    */
   step<T>(
     name: string,
     fn: (key: string) => T | PromiseLike<T>,
-    options?: CancelOptions & { retries?: number },
+    options?: CancelOptions & { retries?: number; attempts?: number },
   ): Promise<T>;
   /** The value of the next signal named `event`, which may have come already. Or WaitTimeout. */
   waitFor<T = unknown>(event: string, options?: CancelOptions & { timeoutMs?: number }): Promise<T>;
-  /** Sends an event to a workflow, exactly once. That workflow needn't have started. */
-  signal(workflow: string, event: string, value?: unknown): Promise<void>;
+  /** Sends an event to a workflow, exactly once. It needn't have started. False if it has ended. */
+  signal(workflow: string, event: string, value?: unknown): Promise<boolean>;
   /** Resolves `ms` after the first run got here. */
   sleep(name: string, ms: number, options?: CancelOptions): Promise<void>;
   /** Has the cluster run another workflow, on its own. False if that ID had been started already. */
   start(workflow: string, input?: unknown): Promise<boolean>;
   /** Has the cluster run another workflow, and gives its result or rejects with its TerminalError. */
   child<T = unknown>(workflow: string, input?: unknown, options?: CancelOptions): Promise<T>;
+  /** True unless the workflow had passed this point without this patch. The same in every later run. */
+  patched(name: string): boolean;
 }

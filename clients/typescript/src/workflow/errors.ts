@@ -52,6 +52,15 @@ export class Cancelled extends TerminalError {
   }
 }
 
+/** Another workflow, whose result this one awaited, was cancelled. This one wasn't. */
+export class ChildCancelled extends TerminalError {
+  override readonly name = "ChildCancelled";
+
+  static {
+    Object.defineProperty(this, "name", { value: "ChildCancelled" });
+  }
+}
+
 /** This code can't continue the history: it is another workflow, or has changed too much. */
 export class HistoryMismatch extends Error {
   override readonly name = "HistoryMismatch";
@@ -75,6 +84,17 @@ export function recordedForm(error: unknown): Content | undefined {
   };
 }
 
+/** What another workflow is given for it. A `Cancelled` there must mean its own cancel. */
+export function asChilds(outcome: Content): Content {
+  const { error, ...own } = outcome as Recorded;
+  return own.classes?.includes(Cancelled.name) ? { error, classes: [ChildCancelled.name], own } : outcome;
+}
+
+/** Undoes `asChilds`. */
+export function asOwn(note: Content): Content {
+  return note.own ? { error: note.error, ...(note.own as Content) } : note;
+}
+
 /** Gives the recorded value, or throws the recorded error. */
 export function valueOf(content: Content): unknown {
   if (content.error === undefined) return content.value;
@@ -93,7 +113,7 @@ function defaultName(classes: string[]): string {
 }
 
 function ownClassAmong(classes: string[]): typeof TerminalError | undefined {
-  return [WaitTimeout, Cancelled].find(({ name }) => classes.includes(name));
+  return [WaitTimeout, Cancelled, ChildCancelled].find(({ name }) => classes.includes(name));
 }
 
 function isTerminal(error: unknown): error is Error & { [CLASSES]?: string[] } {

@@ -3,7 +3,6 @@ import { createHmac, timingSafeEqual } from "node:crypto";
 import { inspect } from "node:util";
 
 import type { Client } from "../client.js";
-import { hasCode } from "../errors.js";
 import { checkNames } from "../request.js";
 import { Dispatch } from "./dispatch.js";
 import { Recorder } from "./recorder.js";
@@ -62,7 +61,7 @@ export class Functions {
         return answerOf(401, "the signature is not that of the cluster which this function's client uses");
       }
       const recorder = new Recorder(this.#client, id, true, new Dispatch(call.time, call.timeout_ms));
-      if (!(await this.#open(recorder))) return answerOf(410, `the history of ${id} is gone`);
+      if (!(await recorder.openIfKept())) return answerOf(410, `the history of ${id} is gone`);
       await runRounds(recorder, workflow);
       return DONE;
     } catch (error) {
@@ -78,30 +77,6 @@ export class Functions {
     if (this.#keys.size >= MAX_CACHED_PREFIXES) this.#keys.clear();
     this.#keys.set(prefix, { fetchedAt: performance.now(), keys });
     return true;
-  }
-
-  /** A twin's checkpoints can outrun a search. So a history is gone only if it stood still meanwhile. */
-  async #open(recorder: Recorder): Promise<boolean> {
-    for (let last: bigint | undefined; ;) {
-      try {
-        await recorder.open();
-        return (recorder.history.get("input") ?? recorder.history.get("result")) !== undefined;
-      } catch (error) {
-        if (!hasCode(error, "trimmed")) throw error;
-        const before = last;
-        last = await this.#lastRecord(recorder.history.tag);
-        if (last === before) return false;
-      }
-    }
-  }
-
-  async #lastRecord(tag: string): Promise<bigint> {
-    try {
-      return (await this.#client.latest(tag))?.seq ?? 0n;
-    } catch (error) {
-      if (hasCode(error, "trimmed")) return 0n;
-      throw error;
-    }
   }
 }
 

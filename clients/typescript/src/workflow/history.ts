@@ -1,60 +1,30 @@
 // A workflow's records, as far as this run has read them. docs/formats/workflows.md describes them.
-import { createHash } from "node:crypto";
-
-import { MetalogError } from "../errors.js";
+import {
+  CANCEL,
+  type Entry,
+  firstIndex,
+  forgotten,
+  FORMAT,
+  isNote,
+  isTimer,
+  jsonOf,
+  type JsonSeq,
+  keyOf,
+  NEWEST_FORMAT,
+  pairOf,
+  SIGNAL_PREFIX,
+  SUSPEND_PREFIX,
+  textOf,
+  TOMBSTONE_ID,
+} from "./entries.js";
 import { Cancelled, HistoryMismatch } from "./errors.js";
+import { COPY_PREFIX, Inbox, type SavedInbox } from "./inbox.js";
 import { type Content, decode, encode, withoutBigints } from "./values.js";
 
-export const FORMAT = 2;
-export const SIGNAL_PREFIX = "signal/";
-export const START = "workflow/start";
-export const CANCEL = "workflow/cancel";
-export const SUSPEND_PREFIX = "workflow/suspend/";
-export const FAILURE_PREFIX = "workflow/failure/";
-const TOMBSTONE_ID = "$erased";
-const REMEMBERED_SIGNALS = 10_000;
 const FORMAT_FIELD = Buffer.from('"workflow_format"');
-
-export interface Entry {
-  seq: bigint;
-  tag: string;
-  id: string;
-  time: number;
-  data: Buffer;
-}
-
-/** The same in every run, in both SDKs, and different for each (tag, id). */
-export function keyOf(tag: string, id: string): string {
-  const names = Buffer.from(` ${tag}${id}`);
-  names[0] = Buffer.byteLength(tag);
-  return createHash("sha256").update(names).digest("hex").slice(0, 32);
-}
-
-/** A pair of names as the key of a Map. */
-export function pairOf(tag: string, id: string): string {
-  return `${tag.length} ${tag}${id}`;
-}
-
-/** The dispatcher reads these records, and the result. */
-export function isNote(id: string): boolean {
-  return id.startsWith(SIGNAL_PREFIX) || id.startsWith("workflow/");
-}
-
-export function isTimer(id: string): boolean {
-  return id.startsWith("sleep/") || id.startsWith("deadline/");
-}
-
-export function forgotten(tag: string): MetalogError {
-  return new MetalogError({ code: "trimmed", message: `the history of ${tag} was trimmed while it ran` });
-}
 
 function addUnder(lists: Map<string, Entry[]>, name: string, entry: Entry): void {
   if (!lists.get(name)?.push(entry)) lists.set(name, [entry]);
-}
-
-/** A record's number, as a value that comes back from JSON as it was. */
-function numberOf({ seq }: Entry): number | bigint {
-  return seq <= Number.MAX_SAFE_INTEGER ? Number(seq) : seq;
 }
 
 /** The workflow that awaits this one's result, and the ID under which it wants it. */
@@ -63,11 +33,9 @@ export interface Parent {
   note: string;
 }
 
-interface Carried {
-  cancel?: { seq: number | bigint; reason: string };
+interface Carried extends SavedInbox {
+  cancel?: { seq: JsonSeq; reason: string };
   round?: number;
-  untaken?: (number | bigint)[];
-  signals?: string[];
 }
 
 /** Those of one round: from the start or from a checkpoint, up to the result or the next checkpoint. */
@@ -86,35 +54,33 @@ export class History {
   wasSuspended = false;
   hasEnded = false;
   readonly #byId = new Map<string, Entry>();
-  // Many runs need none of the next four, and each costs the garbage collector as much as a record.
+  // Many runs need none of the next six, and each costs the garbage collector as much as a record.
+  inbox: Inbox | undefined;
+  /** With the number of the note that says so. */
+  lostChildren: Map<string | undefined, bigint> | undefined;
+  /** The failed ones, by their step's key. */
+  attempts: Map<string, Entry[]> | undefined;
   /** Records of other home tags that carry this one. They may have the same IDs. */
   #foreign: Map<string, Entry> | undefined;
   #tombstones: Map<string, Entry[]> | undefined;
-  #events: Map<string, Entry[]> | undefined;
   #openTimers: Map<string, number> | undefined;
   #format = FORMAT;
   readonly #prefix: string;
   readonly #began: bigint;
-  /** Their digests, oldest first. */
-  #signals: Set<string> | undefined;
-  readonly #untaken: Set<bigint> | undefined;
 
+  /** The run that has written the checkpoint passes its inbox on, and needn't read that again. */
   constructor(
     readonly tag: string,
     checkpoint?: Entry,
+    inbox?: Inbox,
   ) {
-    const {
-      round = 0,
-      untaken = [],
-      signals,
-      cancel,
-    } = (checkpoint ? this.content(checkpoint) : {}) as Carried;
+    const carried = (checkpoint ? this.content(checkpoint) : {}) as Carried;
+    const { round = 0, cancel, backlog, untaken } = carried;
     this.round = round;
     this.#prefix = round > 0 ? `${round}/` : "";
-    this.#signals = signals && new Set(signals);
-    this.#untaken = checkpoint && new Set(untaken.map(BigInt));
+    this.inbox = inbox ?? (checkpoint && new Inbox(tag, carried));
     this.last = this.#began = checkpoint?.seq ?? 0n;
-    this.first = BigInt(untaken[0] ?? this.#began);
+    this.first = BigInt(backlog?.first ?? untaken?.[0] ?? this.#began);
     this.time = checkpoint?.time ?? 0;
     if (checkpoint) this.#addOwn({ ...checkpoint, id: "input" });
     if (checkpoint && cancel)
@@ -128,33 +94,33 @@ export class History {
 
   /** Rounds may use the same names, so the log has most IDs with their round. */
   storedId(id: string): string {
-    return this.round === 0 || id === "result" || isNote(id) ? id : this.#prefix + id;
+    return this.round === 0 || id === "result" || id === "untaken" || isNote(id) ? id : this.#prefix + id;
   }
 
-  /** Another round's record gets an ID that nothing asks for. */
+  /** Another round's record gets an ID that nothing asks for. The inbox asks for earlier copies. */
   localId({ tag, id, seq }: Entry): string {
+    if (tag !== this.tag) return id;
+    if (id === TOMBSTONE_ID) throw forgotten(tag);
+    if (seq < this.#began) return id.replace(/^[0-9]+\/(?=kept\/)/, "");
     const local = id.startsWith(this.#prefix) ? id.slice(this.#prefix.length) : id;
-    return tag !== this.tag ? id : this.storedId(local) === id ? local : `stale/${seq}`;
+    return this.storedId(local) === id ? local : `stale/${seq}`;
   }
 
   keyOf(id: string): string {
     return keyOf(this.tag, this.#prefix + id);
   }
 
-  /** What begins the next round, if it follows the last record. `taken` counts each event's waits. */
-  checkpoint(state: unknown, taken: ReadonlyMap<string, number>, knowsOfCancel: boolean): Content {
-    const untaken = [...(this.#events ?? [])].flatMap(([event, events]) =>
-      events.slice(taken.get(event) ?? 0),
-    );
+  /** What begins the next round, if it follows the last record. */
+  checkpoint(state: unknown, knowsOfCancel: boolean): Content {
+    const { cancel } = this;
     return {
       value: state,
       workflow_format: FORMAT,
       round: this.round + 1,
-      untaken: untaken.sort((one, other) => Number(one.seq - other.seq)).map(numberOf),
-      signals: [...(this.#signals ?? [])].slice(-REMEMBERED_SIGNALS),
+      ...this.inbox?.checkpoint(),
       cancel:
-        this.cancel && !knowsOfCancel
-          ? { seq: numberOf(this.cancel), reason: this.#reasonToCancel() }
+        cancel && !knowsOfCancel
+          ? { seq: jsonOf(cancel.seq), reason: textOf(cancel, "reason") ?? "" }
           : undefined,
       name: this.start.name,
       parent: this.start.parent,
@@ -163,7 +129,7 @@ export class History {
 
   /** The outcome of an operation that the cancel ends. */
   cancellation(): Content {
-    const reason = this.#reasonToCancel();
+    const reason = textOf(this.cancel as Entry, "reason") ?? "";
     const error = `${this.tag} was cancelled${reason && `: ${reason}`}`;
     return { error, classes: [Cancelled.name], cancelled: true };
   }
@@ -173,16 +139,16 @@ export class History {
   }
 
   /** Erasing another workflow takes the IDs of what this one has sent it, and leaves their order. */
-  takeTombstone(tag: string): Entry | undefined {
-    return this.#tombstones?.get(tag)?.shift();
+  tombstonesOf(tag: string): Entry[] | undefined {
+    return this.#tombstones?.get(tag);
   }
 
-  knowsErased(tag: string): boolean {
-    return this.#tombstones?.has(tag) ?? false;
-  }
-
-  event(name: string, index: number): Entry | undefined {
-    return this.#events?.get(name)?.[index];
+  takeTombstone(tag: string, after: bigint): Entry | undefined {
+    const tombstones = this.tombstonesOf(tag);
+    return tombstones?.splice(
+      firstIndex(tombstones, ({ seq }) => seq > after),
+      1,
+    )[0];
   }
 
   content({ tag, id, data }: Pick<Entry, "tag" | "id" | "data">): Content {
@@ -201,14 +167,7 @@ export class History {
 
   /** The first record after the timer's own that shows the log's time to be past `due`. */
   firstPast(timer: Entry, due: number): Entry | undefined {
-    let [low, high] = [0, this.entries.length];
-    while (low < high) {
-      const middle = (low + high) >>> 1;
-      const { seq, time } = this.entries[middle] as Entry;
-      if (seq > timer.seq && time > due) high = middle;
-      else low = middle + 1;
-    }
-    return this.entries[low];
+    return this.entries[firstIndex(this.entries, ({ seq, time }) => seq > timer.seq && time > due)];
   }
 
   /** Whether the time of the next record could decide if a timer has ended. */
@@ -221,51 +180,34 @@ export class History {
     return false;
   }
 
-  add(entry: Entry): void {
-    const { tag, id } = entry;
+  /** Gives the entry as the history has it: a refusal stands in for its signal. */
+  add(entry: Entry): Entry {
     if (entry.seq <= this.#began) {
-      if (this.#untaken?.has(entry.seq)) this.#addEvent(entry);
-      return;
+      this.inbox?.restore(entry);
+      if (entry.seq === this.#began) this.inbox?.endRestoring();
+      return entry;
     }
-    if (tag !== this.tag && id === TOMBSTONE_ID) {
-      addUnder((this.#tombstones ??= new Map<string, Entry[]>()), tag, entry);
-    } else if (tag !== this.tag) {
-      if (!this.get(id, tag)) (this.#foreign ??= new Map()).set(pairOf(tag, id), entry);
-    } else if (!id.startsWith(SIGNAL_PREFIX)) {
+    const isSignal = entry.id.startsWith(SIGNAL_PREFIX);
+    if (isSignal && entry.tag === this.tag) this.inbox ??= new Inbox(this.tag);
+    this.inbox?.add(entry);
+    if (entry.tag === this.tag && !isSignal) {
       this.#addOwn(entry);
-    } else if (!this.get(id)) {
-      // A trim ends the protection of an ID, so the log may have a signal twice. It counts once.
-      this.#byId.set(id, entry);
-      const digest = keyOf(tag, id).slice(0, 16);
-      if (!(this.#signals ??= new Set()).has(digest)) this.#addEvent(entry);
-      this.#signals.add(digest);
+      if (entry.id.startsWith("refused/")) {
+        const { to, id } = this.content(entry) as { to: string; id: string };
+        entry = { ...entry, tag: to, id };
+      }
     }
+    const { tag, id } = entry;
+    if (id === TOMBSTONE_ID) addUnder((this.#tombstones ??= new Map<string, Entry[]>()), tag, entry);
+    else if (!this.get(id, tag))
+      (tag === this.tag ? this.#byId : (this.#foreign ??= new Map<string, Entry>())).set(
+        this.slotOf(tag, id),
+        entry,
+      );
     this.entries.push(entry);
     this.last = entry.seq;
     this.time = entry.time;
-  }
-
-  #addEvent(entry: Entry): void {
-    // Anyone who may append could have written it, and it must not wedge the workflow.
-    try {
-      const { event } = decode(entry.data);
-      if (typeof event !== "string") throw new TypeError('it has no "event"');
-      addUnder((this.#events ??= new Map<string, Entry[]>()), event, entry);
-    } catch (problem) {
-      const [tag, id, cause] = [this.tag, entry.id, (problem as Error).message].map((it) =>
-        JSON.stringify(it),
-      );
-      process.emitWarning(`${tag} ignores the record ${id}: ${cause}`, "MetalogWarning");
-    }
-  }
-
-  #reasonToCancel(): string {
-    try {
-      const { reason } = decode((this.cancel as Entry).data);
-      return typeof reason === "string" ? reason : "";
-    } catch {
-      return "";
-    }
+    return entry;
   }
 
   #addOwn(entry: Entry): void {
@@ -274,10 +216,10 @@ export class History {
       if (id === CANCEL) return;
       throw forgotten(this.tag);
     }
-    if (id === "input" || data.includes(FORMAT_FIELD)) {
+    if (id === "input" || (data.includes(FORMAT_FIELD) && !id.startsWith(COPY_PREFIX))) {
       const content = this.content(entry);
       const format = Number(content.workflow_format ?? 1);
-      if (format > FORMAT)
+      if (format > NEWEST_FORMAT)
         throw new HistoryMismatch(`the history of ${this.tag} needs a newer release of the SDK`);
       if (id === "input") {
         this.#format = format;
@@ -291,5 +233,9 @@ export class History {
     else if (id.startsWith(SUSPEND_PREFIX)) this.wasSuspended = true;
     else if (id === "result" || id === "checkpoint") this.hasEnded = true;
     else if (id === CANCEL) this.cancel ??= entry;
+    else if (id.startsWith("attempt/"))
+      addUnder((this.attempts ??= new Map<string, Entry[]>()), id.split("/")[1] ?? "", entry);
+    else if (id.startsWith("workflow/lost/"))
+      (this.lostChildren ??= new Map()).set(textOf(entry, "child"), entry.seq);
   }
 }

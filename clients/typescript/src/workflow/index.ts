@@ -6,18 +6,18 @@ import { unlessOutage } from "../paging.js";
 import { drawId } from "../request.js";
 import type { Checkpoint } from "./checkpoints.js";
 import type { Context } from "./context.js";
+import { CANCEL, type Entry, FORMAT, SIGNAL_PREFIX } from "./entries.js";
 import { valueOf } from "./errors.js";
-import { CANCEL, type Entry, FORMAT, SIGNAL_PREFIX } from "./history.js";
 import { Recorder } from "./recorder.js";
 import { checkEvent } from "./replay.js";
 import { openOrBegin, runRounds } from "./rounds.js";
 import { outside } from "./scope.js";
-import { appendStart, startRecords } from "./starting.js";
+import { adopt, appendStart, startRecords } from "./starting.js";
 import { decode, encode, same } from "./values.js";
 
 export { Checkpoint } from "./checkpoints.js";
 export type { CancelOptions, Context } from "./context.js";
-export { Cancelled, HistoryMismatch, TerminalError, WaitTimeout } from "./errors.js";
+export { Cancelled, ChildCancelled, HistoryMismatch, TerminalError, WaitTimeout } from "./errors.js";
 export { fetchHandler, nodeHandler } from "./handlers.js";
 export { show, type Status, unfinished } from "./status.js";
 
@@ -41,20 +41,22 @@ export async function run<Result, Input = undefined>(
 
 /** Has the cluster run the workflow `id`, by calling its prefix's function. False if it had begun. */
 export async function start(client: Client, id: string, input?: unknown): Promise<boolean> {
-  return await appendStart(client, id, startRecords(input, drawId()));
+  if (await appendStart(client, id, startRecords(input, drawId()))) return true;
+  await adopt(client, id);
+  return false;
 }
 
-/** Sends an event to a workflow, once for each `id`. That workflow needn't have started. */
+/** Sends an event to a workflow, once for each `id`. It needn't have started. False if it has ended. */
 export async function signal(
   client: Client,
   workflow: string,
   event: string,
   value?: unknown,
   { id = drawId() } = {},
-): Promise<void> {
+): Promise<boolean> {
   const data = Buffer.from(encode({ event: checkEvent(event), value }));
   try {
-    await client.append(workflow, data, { id: SIGNAL_PREFIX + id, hold: "ifNew" });
+    return await appendNote(client, workflow, SIGNAL_PREFIX + id, data);
   } catch (error) {
     if (!hasCode(error, "id_reused")) throw error;
     // Another language or release may have spelled the same JSON otherwise.
@@ -63,6 +65,7 @@ export async function signal(
       .then((first) => first && same(decode(first.data), decode(data)))
       .catch(() => false);
     if (!repeated) throw error;
+    return true;
   }
 }
 
@@ -88,16 +91,34 @@ export async function result<T = unknown>(
 export async function cancel(client: Client, workflow: string, reason = ""): Promise<boolean> {
   if (typeof reason !== "string") throw new TypeError("the reason must be a string");
   const recorder = new Recorder(client, workflow);
-  await recorder.open();
-  if (!recorder.history.get("input") || recorder.history.get("result")) return false;
+  if (!(await recorder.openIfKept()) || recorder.history.get("result")) return false;
   try {
-    await client.append(workflow, encode({ workflow_format: FORMAT, reason: reason || undefined }), {
-      id: CANCEL,
-    });
+    return await appendNote(
+      client,
+      workflow,
+      CANCEL,
+      encode({ workflow_format: FORMAT, reason: reason || undefined }),
+    );
   } catch (error) {
-    if (!hasCode(error, "id_reused")) throw error;
+    if (hasCode(error, "id_reused")) return true;
+    throw error;
   }
-  return true;
+}
+
+/** False if it comes too late. */
+async function appendNote(
+  client: Client,
+  workflow: string,
+  id: string,
+  data: Buffer | string,
+): Promise<boolean> {
+  try {
+    await client.append(workflow, data, { id, hold: "ifNew" });
+    return true;
+  } catch (error) {
+    if (hasCode(error, "ended")) return false;
+    throw error;
+  }
 }
 
 function recordedResult({ history }: Recorder): unknown {

@@ -1,13 +1,19 @@
 // The things that a workflow awaits. Each finds its end, and its outcome, in the history alone.
 import { setTimeout as sleep } from "node:timers/promises";
+import { inspect } from "node:util";
 
-import { HistoryMismatch, recordedForm, WaitTimeout } from "./errors.js";
-import { type Entry, type History, SIGNAL_PREFIX } from "./history.js";
+import { drawId } from "../request.js";
+import type { CodeCheck } from "./code-check.js";
+import { type Entry, SIGNAL_PREFIX, textOf } from "./entries.js";
+import { asChilds, HistoryMismatch, recordedForm, WaitTimeout } from "./errors.js";
+import type { History } from "./history.js";
 import { earlier, type Position, positionOf, precedes } from "./position.js";
 import type { Recorder } from "./recorder.js";
 import { Timer } from "./timer.js";
 import { type Content, encode, same } from "./values.js";
 
+const DEFAULT_RETRIES = 3;
+const MAX_FAILURE_CHARACTERS = 1000;
 const FIRST_RETRY_MS = 100;
 const LONGEST_RETRY_MS = 30_000;
 
@@ -24,6 +30,11 @@ export abstract class Operation {
     readonly id: string,
   ) {
     this.history = recorder.history;
+  }
+
+  /** Names the records that it may have, and queues those that it begins with. */
+  begin(code: CodeCheck): void {
+    code.reach(this.id);
   }
 
   /** Where in the log it ended, if it has. */
@@ -59,26 +70,37 @@ export class Recorded extends Operation {
   }
 }
 
+export interface Tries {
+  retries?: number;
+  attempts?: number;
+}
+
 export class Step extends Recorded {
   /** See WaitCounts. */
   waits: Record<string, number> | undefined;
+  readonly #retries: number;
+  readonly #attempts: number | undefined;
 
   constructor(
     recorder: Recorder,
     id: string,
     private readonly fn: (key: string) => unknown,
-    private readonly retries: number,
+    { attempts, retries = attempts ?? DEFAULT_RETRIES }: Tries,
   ) {
+    if (attempts !== undefined && !(Number.isInteger(attempts) && attempts >= 1))
+      throw new RangeError(`\`attempts\` must be a whole number from 1 on, not ${attempts}`);
     super(recorder, recorder.history.tag, id);
+    this.#retries = retries;
+    this.#attempts = attempts;
   }
 
   /** Calls the function until it gives an outcome, and queues that. A twin's outcome will do too. */
   async perform(run: { ended: AbortSignal }): Promise<void> {
     for (let failures = 0; this.#isNeeded(); failures++) {
       // A twin may have called the function already, so only a record can say that it was cancelled.
-      if (this.cancellable && this.history.cancel)
-        return this.recorder.put(this.id, this.history.cancellation());
-      let content: Content | undefined;
+      let content =
+        this.cancellable && this.history.cancel ? this.history.cancellation() : this.#finalFailure();
+      if (content) return this.#put(content);
       try {
         const value = this.fn(this.history.keyOf(this.id));
         // A plain function's result is then appended in the same turn.
@@ -89,13 +111,13 @@ export class Step extends Recorded {
               : value,
         };
       } catch (error) {
-        content = recordedForm(error);
+        content = await this.#outcomeOf(error);
         // A late run leaves the retrying to the dispatcher, which would add a twin after each timeout.
-        const givesUp = failures >= this.retries || this.recorder.dispatch?.isLate();
+        const givesUp = failures >= this.#retries || this.recorder.dispatch?.isLate();
         if (!content && this.#isNeeded() && givesUp) throw error;
       }
       if (!this.#isNeeded()) return;
-      if (content) return this.recorder.put(this.id, { ...content, waits: this.waits });
+      if (content) return this.#put(content);
       await sleep(Math.min(FIRST_RETRY_MS * 2 ** failures, LONGEST_RETRY_MS), undefined, {
         signal: run.ended,
       });
@@ -103,25 +125,53 @@ export class Step extends Recorded {
   }
 
   #isNeeded(): boolean {
-    return !this.dropped && !this.position();
+    return !this.dropped && !this.history.hasEnded && !this.position();
+  }
+
+  #put(outcome: Content): void {
+    this.recorder.put(this.id, { ...outcome, in_step: this.inStep, waits: this.waits });
+  }
+
+  async #outcomeOf(error: unknown): Promise<Content | undefined> {
+    const content = recordedForm(error);
+    // A function that awaits another workflow's result may pass that one's cancel on.
+    if (content) return this.history.cancel ? content : asChilds(content);
+    if (this.#attempts && this.#isNeeded()) {
+      const cause = error instanceof Error ? String(error) : inspect(error);
+      const id = `attempt/${this.history.keyOf(this.id)}/${drawId()}`;
+      await this.recorder.appendNow(id, { error: cause.slice(0, MAX_FAILURE_CHARACTERS) });
+    }
+    return this.#finalFailure();
+  }
+
+  #finalFailure(): Content | undefined {
+    if (!this.#attempts) return undefined;
+    const failures = this.history.attempts?.get(this.history.keyOf(this.id)) ?? [];
+    if (failures.length < this.#attempts) return undefined;
+    const [name, cause] = [this.id.slice("step/".length), textOf(failures.at(-1) as Entry, "error") ?? ""];
+    return { error: `the step '${name}' has used up its attempts (${this.#attempts}): ${cause}` };
   }
 }
 
 export class Send extends Recorded {
   readonly #name: string;
   readonly #content: Content;
-  readonly #tombstone: Entry | undefined;
+  readonly #data: Buffer;
+  #tombstone: Entry | undefined;
 
   constructor(recorder: Recorder, workflow: string, event: string, value: unknown, number: number) {
     super(recorder, workflow, SIGNAL_PREFIX + recorder.history.keyOf(`signal/${number}/${event}`));
     this.#name = `signal ${number} of '${event}' to ${workflow}`;
-    this.#content = this.history.content({
-      tag: workflow,
-      id: this.id,
-      data: Buffer.from(encode({ event, value })),
-    });
-    if (!this.history.get(this.id, workflow)) this.#tombstone = this.history.takeTombstone(workflow);
-    if (!this.#tombstone) recorder.put(this.id, { event, value }, workflow);
+    // Format 2 compares every field with its own, and takes null for a missing one.
+    this.#data = Buffer.from(encode({ event, value, in_step: null }));
+    this.#content = this.history.content({ tag: workflow, id: this.id, data: this.#data });
+  }
+
+  override begin(code: CodeCheck): void {
+    const { id, tag, history } = this;
+    code.reach(id, tag);
+    if (!history.get(id, tag)) this.#tombstone = history.takeTombstone(tag, code.horizon);
+    if (!this.#tombstone) this.recorder.put(id, this.#data, tag);
   }
 
   override position(): Position | undefined {
@@ -129,8 +179,10 @@ export class Send extends Recorded {
   }
 
   override finish(): Content {
+    const recorded = this.#tombstone ? this.#content : super.finish();
+    if (recorded.to !== undefined) return { value: false };
     // Signals are told apart by counting, so changed code could take another one's record for its own.
-    if (this.#tombstone || same(super.finish(), this.#content)) return {};
+    if (same(recorded, this.#content)) return { value: true };
     throw new HistoryMismatch(`${this.history.tag} has already sent ${this.#name}, with another value`);
   }
 }
@@ -138,10 +190,18 @@ export class Send extends Recorded {
 export class Sleep extends Operation {
   override readonly timer: Timer;
 
-  constructor(recorder: Recorder, id: string, ms: number) {
+  constructor(
+    recorder: Recorder,
+    id: string,
+    private readonly ms: number,
+  ) {
     super(recorder, id);
     this.timer = new Timer(recorder, id);
-    this.timer.start(ms);
+  }
+
+  override begin(code: CodeCheck): void {
+    super.begin(code);
+    this.timer.start(this.ms, this.inStep);
   }
 
   position(): Position | undefined {
@@ -158,11 +218,16 @@ export class Wait extends Operation {
     readonly event: string,
     number: number,
     private readonly timeoutMs: number | undefined,
-    private readonly taken: Map<string, number>,
   ) {
     super(recorder, `wait/${number}/${event}`);
     this.timer = new Timer(recorder, `deadline/${number}/${event}`);
-    if (timeoutMs !== undefined && !this.#candidate() && !this.#verdict()) this.timer.start(timeoutMs);
+  }
+
+  override begin(code: CodeCheck): void {
+    super.begin(code);
+    code.reach(this.timer.id);
+    if (this.timeoutMs !== undefined && !this.#candidate() && !this.#verdict())
+      this.timer.start(this.timeoutMs, this.inStep);
   }
 
   position(): Position | undefined {
@@ -181,7 +246,7 @@ export class Wait extends Operation {
     if (!this.#came()) return { error: `no '${this.event}' came in time`, classes: [WaitTimeout.name] };
     const event = this.#candidate();
     if (!event) throw new HistoryMismatch(`${this.history.tag} has no '${this.event}' left for ${this.id}`);
-    count(this.taken, this.event);
+    this.history.inbox?.take(this.event);
     return { value: this.history.content(event).value };
   }
 
@@ -190,7 +255,7 @@ export class Wait extends Operation {
   }
 
   #candidate(): Entry | undefined {
-    return this.history.event(this.event, this.taken.get(this.event) ?? 0);
+    return this.history.inbox?.first(this.event);
   }
 
   #came(): boolean {

@@ -1,5 +1,5 @@
 // Where in the log something ended.
-import type { Entry } from "./history.js";
+import type { Entry } from "./entries.js";
 
 /**
  * A record's number. A timer ends just before the first record that is past its time, so it adds that time

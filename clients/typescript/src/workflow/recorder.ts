@@ -3,9 +3,18 @@ import type { Client } from "../client.js";
 import { hasCode } from "../errors.js";
 import { FOLLOW_WAIT_MS, unlessOutage } from "../paging.js";
 import type { Appended, Page } from "../values.js";
-import { Checkpoint, findCheckpoint } from "./checkpoints.js";
+import { findCheckpoint } from "./checkpoints.js";
 import type { Dispatch } from "./dispatch.js";
-import { type Entry, forgotten, History, isTimer, SIGNAL_PREFIX, SUSPEND_PREFIX } from "./history.js";
+import {
+  type Entry,
+  forgotten,
+  isTimer,
+  keyOf,
+  NEWEST_FORMAT,
+  SIGNAL_PREFIX,
+  SUSPEND_PREFIX,
+} from "./entries.js";
+import { History } from "./history.js";
 import { type Content, encode, mayHaveLargeNumber } from "./values.js";
 
 /** With the largest record on top, a batch stays within the log's limits. */
@@ -21,6 +30,7 @@ export class Recorder {
   history: History;
   readonly #hold: boolean;
   readonly #queued = new Map<string, Queued>();
+  #riders: Queued[] = [];
   #readUpto = 0n;
   #lastRead = 0n;
 
@@ -38,11 +48,49 @@ export class Recorder {
     return this.#queued.size > 0;
   }
 
-  /** After `flush` the history has this ID, with this content or with that of a twin that came first. */
-  put(id: string, content: Content, tag = this.history.tag): void {
+  /**
+   * After `flush` the history has this ID, with this content or with that of a twin that came first. If
+   * another workflow has ended, it has a signal's refusal instead, and nothing for a child's note.
+   */
+  put(id: string, content: Content | Buffer, tag = this.history.tag): void {
     const slot = this.history.slotOf(tag, id);
     if (this.history.get(id, tag) || this.#queued.has(slot)) return;
-    this.#queued.set(slot, { tag, id, data: Buffer.from(encode(content)) });
+    this.#queued.set(slot, this.#recordOf(id, content, tag));
+  }
+
+  /** An empty record that goes before whatever is queued next, or before a suspension. */
+  putWithNext(id: string): void {
+    if (!this.history.get(id) && !this.#riders.some((it) => it.id === id))
+      this.#riders.push(this.#recordOf(id, {}));
+  }
+
+  /** For an ID that no twin has. It may overlap with `flush`. */
+  async appendNow(id: string, content: Content): Promise<void> {
+    await this.#append(this.history.tag, [this.#recordOf(id, content)]);
+    await this.catchUp();
+  }
+
+  /** Appends it only on top of the last record that is known. Otherwise it reads on. */
+  extend(id: string, content: Content): Promise<void> {
+    return this.#extend([this.#recordOf(id, content)]);
+  }
+
+  /**
+   * False if the workflow hasn't begun, or its history is gone. A twin's checkpoints can outrun a search, so
+   * it is gone only if it stood still meanwhile.
+   */
+  async openIfKept(): Promise<boolean> {
+    for (let last: bigint | undefined; ;) {
+      try {
+        await this.open();
+        return (this.history.get("input") ?? this.history.get("result")) !== undefined;
+      } catch (error) {
+        if (!hasCode(error, "trimmed")) throw error;
+        const before = last;
+        last = await this.#lastRecord();
+        if (last === before) return false;
+      }
+    }
   }
 
   /** Reads the newest round. */
@@ -68,13 +116,14 @@ export class Recorder {
     this.#readUpto = history.first - 1n;
     this.#lastRead = 0n;
     this.#queued.clear();
+    this.#riders = [];
   }
 
   /** Its input didn't hold the tag. The condition keeps this from following a twin's result. */
   async holdFormat1(): Promise<void> {
     const { history } = this;
     while (this.#hold && !("workflow_format" in history.start) && !history.get("hold") && !history.hasEnded) {
-      await this.#extend([{ tag: history.tag, id: "hold", data: Buffer.from("{}") }]);
+      await this.extend("hold", {});
     }
   }
 
@@ -84,39 +133,26 @@ export class Recorder {
       await this.client.release(history.tag, { before: history.first });
   }
 
-  /** Records the result or a checkpoint, unless a twin does. Nothing may be queued. */
-  async endRound(result: Content, taken: ReadonlyMap<string, number>, knowsOfCancel: boolean): Promise<void> {
+  /** It sums up all that precedes it, so it has a condition. If that holds, the next round begins. */
+  async checkpoint(content: Content): Promise<void> {
     const { history } = this;
-    if (result.value instanceof Checkpoint) {
-      // A checkpoint sums up all that precedes it, so it has a condition.
-      while (!history.hasEnded) {
-        const data = Buffer.from(encode(history.checkpoint(result.value.state, taken, knowsOfCancel)));
-        await this.#extend([{ tag: history.tag, id: "checkpoint", data }]);
-      }
-      return;
-    }
-    const { parent } = history.start;
-    if (parent && !history.knowsErased(parent.id)) {
-      // Nothing runs a workflow after its result, so the parent is told first. Twins agree by that note.
-      this.put(parent.note, result, parent.id);
-      await this.flush();
-      const note = history.get(parent.note, parent.id);
-      if (note) result = history.content(note);
-    }
-    this.put("result", result);
-    await this.flush();
+    const [record, { last }] = [this.#recordOf("checkpoint", content), history];
+    const appended = await this.#appendAfter(last, [record]);
+    if (!appended || appended.duplicate || history.last !== last) return this.catchUp();
+    const entry = { ...record, seq: appended.seq, time: history.time };
+    this.#add(entry);
+    this.history = new History(history.tag, entry, history.inbox);
+    this.#riders = [];
   }
 
   /** Leaves the workflow to the dispatcher, unless its history has a record that this run hasn't read. */
   async suspend(content: Content): Promise<boolean> {
-    const { tag, last } = this.history;
-    const record = { tag, id: `${SUSPEND_PREFIX}${last}`, data: Buffer.from(encode(content)) };
-    try {
-      await this.#append(tag, [record], last);
-      return true;
-    } catch (error) {
-      this.#expectRefusal(error, last);
-    }
+    const { last, inbox } = this.history;
+    const record = this.#recordOf(
+      `${SUSPEND_PREFIX}${last}`,
+      inbox?.size ? { ...content, untaken: inbox.size } : content,
+    );
+    if (await this.#appendAfter(last, [...this.#riders, record])) return true;
     await this.catchUp();
     return false;
   }
@@ -172,6 +208,10 @@ export class Recorder {
   /** As many of the queued ones as one round trip can take. */
   #nextRecords(): Queued[] {
     if (this.history.hasEnded) this.#queued.clear();
+    if (this.#riders.length > 0 && this.hasQueued()) {
+      const [first] = this.#queued.values();
+      return first?.tag === this.history.tag ? [...this.#riders, first] : [...this.#riders];
+    }
     const records: Queued[] = [];
     let [size, others] = [0, 0];
     for (const record of this.#queued.values()) {
@@ -211,11 +251,39 @@ export class Recorder {
     for (const record of records) batches.get(record.tag)?.push(record);
     if (batches.size === 0) return;
     const outcomes = await Promise.allSettled([...batches].map(([tag, batch]) => this.#append(tag, batch)));
-    for (const outcome of outcomes) if (outcome.status === "rejected") this.#expectRefusal(outcome.reason);
+    const ended = outcomes.map((it) => it.status === "rejected" && hasCode(it.reason, "ended"));
+    for (const [index, outcome] of outcomes.entries())
+      if (outcome.status === "rejected" && !ended[index]) this.#expectRefusal(outcome.reason);
     await this.catchUp();
     // A batch is refused whole if a twin has appended any of it. Then that much is in the history.
-    if (this.history.get("checkpoint")) return;
-    if (![...batches.values()].every((batch) => this.#hasAnyOf(batch))) throw forgotten(this.history.tag);
+    for (const [index, batch] of [...batches.values()].entries()) {
+      if (ended[index]) this.#noteRefusals(batch);
+      else if (!this.#hasAnyOf(batch) && !this.history.get("checkpoint")) throw forgotten(this.history.tag);
+    }
+  }
+
+  #noteRefusals(batch: Queued[]): void {
+    for (const { tag, id } of batch) {
+      if (this.#queued.delete(this.history.slotOf(tag, id)) && id.startsWith(SIGNAL_PREFIX))
+        this.put(`refused/${keyOf(tag, id)}`, {
+          to: tag,
+          id,
+          in_step: false,
+          workflow_format: NEWEST_FORMAT,
+        });
+    }
+  }
+
+  #recordOf(id: string, content: Content | Buffer, tag = this.history.tag): Queued {
+    return { tag, id, data: Buffer.isBuffer(content) ? content : Buffer.from(encode(content)) };
+  }
+
+  /** Undefined if another's record came first. */
+  #appendAfter(last: bigint, batch: Queued[]): Promise<Appended | undefined> {
+    return this.#append(this.history.tag, batch, last).catch((error: unknown) => {
+      this.#expectRefusal(error, last);
+      return undefined;
+    });
   }
 
   #hasAnyOf(batch: Queued[]): boolean {
@@ -225,9 +293,10 @@ export class Recorder {
   #append(tag: string, batch: Queued[], ifLast?: bigint): Promise<Appended> {
     const own = tag === this.history.tag;
     const also = own ? undefined : [this.history.tag];
-    // A signal may be its workflow's first record, but must not hold one that has ended.
-    const signals = !own && batch.some(({ id }) => id.startsWith(SIGNAL_PREFIX));
-    const hold = signals ? "ifNew" : this.#hold && batch.some(({ id }) => id === "input" || id === "hold");
+    // A signal may be its workflow's first record. With this kind of hold, one that has ended refuses it.
+    const holds = ({ id }: Queued): boolean =>
+      id === "checkpoint" || (this.#hold && (id === "input" || id === "hold"));
+    const hold = own ? batch.some(holds) : "ifNew";
     const release = own && batch.some(({ id }) => id === "result");
     const entries = batch.map(({ id, data }) => ({ id: this.history.storedId(id), data, also }));
     return this.client.appendBatch(tag, entries, { ifLast, hold, release });
@@ -249,8 +318,19 @@ export class Recorder {
 
   #add(entry: Entry): void {
     if (entry.seq <= this.#readUpto) return;
-    this.history.add(entry);
+    const added = this.history.add(entry);
     this.#readUpto = this.#lastRead = entry.seq;
     this.#queued.delete(this.history.slotOf(entry.tag, entry.id));
+    if (added !== entry) this.#queued.delete(this.history.slotOf(added.tag, added.id));
+    if (this.#riders.length > 0) this.#riders = this.#riders.filter(({ id }) => !this.history.get(id));
+  }
+
+  async #lastRecord(): Promise<bigint> {
+    try {
+      return (await this.client.latest(this.history.tag))?.seq ?? 0n;
+    } catch (error) {
+      if (hasCode(error, "trimmed")) return 0n;
+      throw error;
+    }
   }
 }

@@ -4,10 +4,12 @@
 // is always that of the pending operation which ended first in the log. So the history alone decides what the
 // workflow sees, races included.
 import { checkNames } from "../request.js";
-import { ChildResult, startOf } from "./children.js";
+import { ChildResult, Start } from "./children.js";
+import { CodeCheck } from "./code-check.js";
+import { type Entry, pairOf } from "./entries.js";
 import { Heap } from "./heap.js";
-import { type Entry, type History, pairOf } from "./history.js";
-import { count, type Operation, Recorded, Send, Sleep, Step, Wait } from "./operations.js";
+import type { History } from "./history.js";
+import { count, type Operation, Recorded, Send, Sleep, Step, type Tries, Wait } from "./operations.js";
 import { isSame, type Position, positionOf, precedes } from "./position.js";
 import type { Recorder } from "./recorder.js";
 import { checkMs } from "./timer.js";
@@ -39,9 +41,8 @@ export class Replay {
   readonly #watched = new Set<Operation>();
   #seen: number;
   #uncalled: Step[] = [];
-  readonly #names = new Set<string>();
+  readonly #code: CodeCheck;
   #sent: Map<string, number> | undefined;
-  readonly taken = new Map<string, number>();
   #lastWait: Map<string, Wait> | undefined;
   #counts: WaitCounts | undefined;
   /** It began with nothing pending, and nothing has since. */
@@ -58,10 +59,11 @@ export class Replay {
     this.#recorder = recorder;
     this.#history = recorder.history;
     this.#seen = this.#history.entries.length;
+    this.#code = new CodeCheck(recorder);
   }
 
-  step(name: string, fn: (key: string) => unknown, retries: number): Step {
-    const step = new Step(this.#recorder, this.#claim(`step/${name}`), fn, retries);
+  step(name: string, fn: (key: string) => unknown, tries: Tries): Step {
+    const step = new Step(this.#recorder, this.#claim(`step/${name}`), fn, tries);
     this.#uncalled.push(this.#begin(step));
     return step;
   }
@@ -76,7 +78,7 @@ export class Replay {
       throw new Error(`${tag} is already waiting for '${event}': await or abort that wait first`);
     }
     const number = this.#waitCounts().count(event);
-    const wait = new Wait(this.#recorder, event, number, timeoutMs, this.taken);
+    const wait = new Wait(this.#recorder, event, number, timeoutMs);
     this.#lastWait.set(event, wait);
     return this.#begin(wait);
   }
@@ -95,15 +97,27 @@ export class Replay {
 
   start(child: string, input: unknown, awaited: boolean): Step {
     checkNames(child);
-    const start = startOf(this.#recorder, child, input, awaited);
-    if (this.#names.has(start.id)) throw new Error(`${this.#history.tag} starts ${child} twice`);
-    this.#names.add(start.id);
+    const start = new Start(this.#recorder, child, input, awaited);
+    if (this.#code.hasReached(start.id)) throw new Error(`${this.#history.tag} starts ${child} twice`);
     this.#uncalled.push(this.#begin(start));
     return start;
   }
 
   childResult(child: string): ChildResult {
     return this.#begin(new ChildResult(this.#recorder, child));
+  }
+
+  patched(name: string): boolean {
+    this.#refuseInsideStep("ask for a patch");
+    if (typeof name !== "string") throw new TypeError(`a patch's name must be a string, not ${String(name)}`);
+    checkNames(this.#history.tag, this.#history.storedId(`patch/${name}`));
+    return this.#code.patched(`patch/${name}`);
+  }
+
+  /** Call it before the run does anything: when `next` gives nothing, and at the workflow's end. */
+  checkCode(atEnd = false): void {
+    if ((atEnd || (this.#pending.size > 0 && !this.#ended.first())) && !this.#history.hasEnded)
+      this.#code.check();
   }
 
   /** A dropped wait takes no event. A signal is still sent, since another run may have sent it. */
@@ -129,6 +143,7 @@ export class Replay {
         continue;
       }
       const content = stopped ? {} : operation.finish();
+      if (!stopped && !operation.inStep) this.#code.give(position[0]);
       if (stopped || (operation.cancellable && content.cancelled)) {
         (this.#stopped ??= new Set()).add(operation);
         continue;
@@ -214,6 +229,7 @@ export class Replay {
     }
     for (let operation; (operation = this.#toCancel.pop());) {
       if (!this.#pending.has(operation)) continue;
+      this.#code.give((this.#history.cancel as Entry).seq);
       this.drop(operation);
       return [operation, this.#history.cancellation()];
     }
@@ -228,7 +244,7 @@ export class Replay {
   }
 
   #waitCounts(): WaitCounts {
-    return (this.#counts ??= new WaitCounts(this.#recorder));
+    return (this.#counts ??= new WaitCounts(this.#recorder, this.#code));
   }
 
   #refuseInsideStep(what: string): void {
@@ -239,16 +255,16 @@ export class Replay {
   #claim(id: string): string {
     const { tag } = this.#history;
     checkNames(tag, this.#history.storedId(id)); // A name that can't be recorded is refused before anything is done.
-    if (this.#names.has(id)) {
+    if (this.#code.hasReached(id)) {
       throw new Error(`${tag} uses the name '${id}' twice: in a loop, put the index in the name`);
     }
-    this.#names.add(id);
     return id;
   }
 
   #begin<Begun extends Operation>(operation: Begun): Begun {
     operation.inStep = this.inStep;
     operation.cancellable = !this.inStep && !this.knowsOfCancel;
+    operation.begin(this.#code);
     this.#alone = this.#pending.size === 0 ? operation : undefined;
     if (this.#alone) this.#counts?.record(operation);
     this.#pending.set(operation, ++this.#begun);

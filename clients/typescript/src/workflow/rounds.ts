@@ -1,7 +1,7 @@
 // Takes a workflow from its history to its result, with one run for each round.
 import type { Context } from "./context.js";
+import { FORMAT } from "./entries.js";
 import { HistoryMismatch } from "./errors.js";
-import { FORMAT } from "./history.js";
 import type { Recorder } from "./recorder.js";
 import { Run } from "./run.js";
 
@@ -26,10 +26,14 @@ export async function openOrBegin(
 
 /** The recorder is open. Afterwards its history has a result, unless the workflow is suspended. */
 export async function runRounds(recorder: Recorder, workflow: Workflow): Promise<void> {
+  const firstRound = recorder.history.round;
   while (!recorder.history.get("result")) {
     const { history } = recorder;
     try {
       if (history.round > 0) await recorder.releaseEarlierRounds();
+      // Rounds that only take signals have no step at which a late run would stop.
+      const isLate = history.round > firstRound && !history.hasEnded && recorder.dispatch?.isLate();
+      if (isLate && (await recorder.suspend({ until: 0, between_rounds: true }))) return;
       if (!history.hasEnded) {
         const run = new Run(recorder);
         await run.complete(() => workflow(run, history.start.value as never));

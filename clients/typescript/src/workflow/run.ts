@@ -5,15 +5,15 @@ import { setMaxListeners } from "node:events";
 import { MetalogError } from "../errors.js";
 import { LONGEST_MS } from "../request.js";
 import type { CancelOptions, Context } from "./context.js";
+import { endRound } from "./ending.js";
 import { HistoryMismatch, recordedForm, valueOf } from "./errors.js";
-import { type Operation, Sleep, type Step } from "./operations.js";
+import { type Operation, Sleep, type Step, type Tries } from "./operations.js";
 import type { Recorder } from "./recorder.js";
 import { Replay } from "./replay.js";
 import { asStepOf, asWorkflow, isInStepOf, markAsHandledInAnyScope } from "./scope.js";
 import { whenAtRest } from "./turns.js";
 import type { Content } from "./values.js";
 
-const DEFAULT_RETRIES = 3;
 /** After the end, a loop that catches everything would spin on refusals. So later calls never settle. */
 const MAX_REFUSALS = 100;
 const ENDED = new Error("this run of the workflow has ended");
@@ -73,28 +73,28 @@ export class Run implements Context {
     if ("failure" in end) {
       // Steps that had finished are recorded, so that the next run needn't call them again.
       const sound = !(end.failure instanceof MetalogError || end.failure instanceof HistoryMismatch);
-      if (sound) await this.#recorder.flush().catch(() => undefined);
+      if (sound) await this.#keepProgress().catch(() => undefined);
       throw end.failure;
     }
     if (this.#recorder.hasQueued()) await this.#recorder.flush();
-    if (end.result) await this.#recorder.endRound(end.result, this.#replay.taken, this.#replay.knowsOfCancel);
+    if (end.result) await endRound(this.#recorder, end.result, this.#replay.knowsOfCancel);
   }
 
   step<T>(
     name: string,
     fn: (key: string) => T | PromiseLike<T>,
-    { retries = DEFAULT_RETRIES, signal }: CancelOptions & { retries?: number } = {},
+    options: CancelOptions & Tries = {},
   ): Promise<T> {
     const caller = new AsyncResource("MetalogStep");
     const call = (key: string): unknown => caller.runInAsyncScope(() => asStepOf(this, () => fn(key)));
-    return this.#perform(() => this.#replay.step(name, call, retries), signal);
+    return this.#perform(() => this.#replay.step(name, call, options), options.signal);
   }
 
   waitFor<T>(event: string, { timeoutMs, signal }: CancelOptions & { timeoutMs?: number } = {}): Promise<T> {
     return this.#perform(() => this.#replay.wait(event, timeoutMs), signal);
   }
 
-  signal(workflow: string, event: string, value?: unknown): Promise<void> {
+  signal(workflow: string, event: string, value?: unknown): Promise<boolean> {
     return this.#perform(() => this.#replay.signal(workflow, event, value));
   }
 
@@ -113,10 +113,21 @@ export class Run implements Context {
     );
   }
 
+  patched(name: string): boolean {
+    const isPatched = this.#ask(() => this.#replay.patched(name));
+    if (isPatched === undefined) throw this.#reasonOfEnd();
+    return isPatched;
+  }
+
+  async #keepProgress(): Promise<void> {
+    this.#replay.checkCode(true);
+    await this.#recorder.flush();
+  }
+
   #perform<T>(begin: () => Operation, signal?: AbortSignal): Promise<T> {
     const outcome = new Promise<T>((resolve, reject) => {
       if (!this.#end) signal?.throwIfAborted();
-      const operation = this.#begin(begin);
+      const operation = this.#ask(begin);
       if (!operation) {
         if (!this.#isSuspended() && this.#refusals++ < MAX_REFUSALS) throw this.#reasonOfEnd();
         return;
@@ -133,10 +144,10 @@ export class Run implements Context {
     return markAsHandledInAnyScope(outcome); // It may be awaited late, or never.
   }
 
-  #begin(begin: () => Operation): Operation | undefined {
+  #ask<T>(question: () => T): T | undefined {
     try {
       this.#replay.inStep = isInStepOf(this);
-      return this.#end ? undefined : begin();
+      return this.#end ? undefined : question();
     } catch (failure) {
       this.#fail(failure);
       return undefined;
@@ -193,7 +204,7 @@ export class Run implements Context {
   /** Gives the workflow one outcome, or else starts what it needs. */
   readonly #advance = (): void => {
     this.#awake = this.#turnIsRecorded = false;
-    if (this.#end) return this.#stop(this.#end);
+    if (this.#end) return this.#stop(this.#checked(this.#end));
     try {
       this.#begunBeforeTurn = this.#replay.begun;
       const next = this.#replay.next();
@@ -204,6 +215,15 @@ export class Run implements Context {
       this.#fail(failure);
     }
   };
+
+  #checked(end: End): End {
+    try {
+      if ("result" in end) this.#replay.checkCode(true);
+      return end;
+    } catch (failure) {
+      return (this.#end = { failure });
+    }
+  }
 
   #deliver(operation: Operation, content: Content): void {
     const waiter = this.#takeWaiter(operation);
@@ -217,6 +237,7 @@ export class Run implements Context {
   }
 
   #startWork(): void {
+    this.#replay.checkCode();
     this.#call(this.#replay.stepsToCall());
     clearTimeout(this.#alarm);
     const alarm = this.#replay.pollTimers();

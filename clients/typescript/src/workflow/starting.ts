@@ -2,7 +2,8 @@
 import type { Client } from "../client.js";
 import { hasCode } from "../errors.js";
 import type { Entry } from "../values.js";
-import { FORMAT, type Parent, START } from "./history.js";
+import { FORMAT, START } from "./entries.js";
+import type { Parent } from "./history.js";
 import { encode } from "./values.js";
 
 /** The nonce tells a repeat of this start from another's. */
@@ -21,10 +22,24 @@ export async function appendStart(client: Client, workflow: string, records: Ent
       return true;
     } catch (error) {
       if (hasCode(error, "id_reused")) return false;
-      if (!hasCode(error, "conflict")) throw error;
+      if (!hasCode(error, "conflict") && !hasCode(error, "trimmed")) throw error;
+      if (await mayHaveInput(client, workflow)) return false;
+      if (error.code === "trimmed") throw error;
       ifLast = error.seq;
     }
-    if (await mayHaveInput(client, workflow)) return false;
+  }
+}
+
+/** Hands a workflow that has begun to the cluster, unless it has been, has ended, or has lost records. */
+export async function adopt(client: Client, workflow: string): Promise<void> {
+  try {
+    if (await client.byId(workflow, START)) return;
+    const last = await client.latest(workflow);
+    if (last && !(await client.byId(workflow, "result")))
+      await client.append(workflow, "{}", { id: START, ifLast: last.seq, hold: true });
+  } catch (error) {
+    if (hasCode(error, "conflict")) return adopt(client, workflow);
+    if (!hasCode(error, "id_reused") && !hasCode(error, "trimmed")) throw error;
   }
 }
 

@@ -1,8 +1,18 @@
 // What has become of a workflow, by its records.
 import type { Client } from "../client.js";
 import { hasCode } from "../errors.js";
+import {
+  type Entry,
+  FAILURE_PREFIX,
+  isNote,
+  type JsonSeq,
+  SIGNAL_PREFIX,
+  SUSPEND_PREFIX,
+  textOf,
+} from "./entries.js";
 import { Cancelled, HistoryMismatch } from "./errors.js";
-import { FAILURE_PREFIX, type History, isNote, SUSPEND_PREFIX } from "./history.js";
+import type { History } from "./history.js";
+import { described, type UntakenSignal } from "./inbox.js";
 import { Recorder } from "./recorder.js";
 import { mayHaveInput } from "./starting.js";
 
@@ -22,6 +32,9 @@ export interface Status {
   /** Why it failed, or else why its last failed run did. */
   error?: string;
   result?: unknown;
+  /** Once it has ended: the oldest signals that it accepted and never took. */
+  untaken: UntakenSignal[];
+  untakenCount: number;
 }
 
 /** Undefined if the workflow hasn't begun. */
@@ -54,9 +67,18 @@ async function ifUnfinished(client: Client, tag: string): Promise<Status[]> {
 function fold(history: History): Status {
   const own = history.entries.filter(({ tag }) => tag === history.tag);
   const steps = own.filter(({ id }) => id.startsWith("step/")).map(({ id }) => id.slice("step/".length));
-  const status: Status = { id: history.tag, state: "running", input: history.start.value, steps, events: [] };
+  const status: Status = {
+    id: history.tag,
+    state: "running",
+    input: history.start.value,
+    steps,
+    events: [],
+    untaken: [],
+    untakenCount: 0,
+  };
   const result = history.get("result");
   if (result) {
+    Object.assign(status, untakenOf(history, own, result));
     const { error, classes, value } = history.content(result) as Recorded;
     if (error === undefined) return { ...status, state: "completed", result: value };
     return { ...status, state: classes?.includes(Cancelled.name) ? "cancelled" : "failed", error };
@@ -68,6 +90,19 @@ function fold(history: History): Status {
     return failure && failure === last ? { ...status, state: "retrying" } : status;
   const { events = [], until } = history.content(last) as Partial<Status>;
   return { ...status, state: "waiting", events, until };
+}
+
+function untakenOf(history: History, own: Entry[], result: Entry): Partial<Status> {
+  const record = history.get("untaken");
+  if (!record) return {};
+  const { count, signals, seen } = history.content(record) as {
+    count: number;
+    signals: UntakenSignal[];
+    seen: JsonSeq;
+  };
+  const missed = own.filter(({ seq, id }) => seq > seen && seq < result.seq && id.startsWith(SIGNAL_PREFIX));
+  const untaken = [...signals, ...missed.map((it) => described(it, textOf(it, "event") ?? ""))];
+  return { untaken, untakenCount: count + missed.length };
 }
 
 type Recorded = { value?: unknown; error?: string; classes?: string[] };

@@ -30,9 +30,9 @@ export class Timer {
     this.#history = recorder.history;
   }
 
-  start(ms: number): void {
+  start(ms: number, inStep: boolean): void {
     this.#ownEnd = Date.now() + Math.ceil(ms);
-    this.#recorder.put(this.id, { value: this.#ownEnd, ms: Math.ceil(ms) });
+    this.#recorder.put(this.id, { value: this.#ownEnd, ms: Math.ceil(ms), in_step: inStep });
   }
 
   position(): Position | undefined {

@@ -2,6 +2,7 @@
 //
 // To notice that, an operation that begins alone records the counts that have changed. A step has them in its
 // own record, and any other operation in a `waits/` record.
+import type { CodeCheck } from "./code-check.js";
 import { HistoryMismatch } from "./errors.js";
 import type { History } from "./history.js";
 import { count, type Operation, Step, Wait } from "./operations.js";
@@ -16,7 +17,10 @@ export class WaitCounts {
   readonly #sinceStep = new Map<string, number>();
   readonly #sinceAny = new Map<string, number>();
 
-  constructor(recorder: Recorder) {
+  constructor(
+    recorder: Recorder,
+    private readonly code: CodeCheck,
+  ) {
     this.#recorder = recorder;
     this.#history = recorder.history;
   }
@@ -43,6 +47,7 @@ export class WaitCounts {
       // A wait's own number already says how many there were for its event.
       if (this.#sinceAny.size <= (alone instanceof Wait ? 1 : 0)) return;
       const id = this.#idFor(alone);
+      this.code.reach(id);
       if (!alone.position()) this.#recorder.put(id, { waits: Object.fromEntries(this.#sinceAny) });
       else if (!this.#history.get(id)) return;
     }

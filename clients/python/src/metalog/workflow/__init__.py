@@ -23,13 +23,14 @@ from ._entry_points import (
     unfinished,
     unfinished_async,
 )
-from ._errors import Cancelled, HistoryMismatch, TerminalError, WaitTimeout
+from ._errors import Cancelled, ChildCancelled, HistoryMismatch, TerminalError, WaitTimeout
 from ._status import Status
 
 __all__ = [
     "AsyncContext",
     "Cancelled",
     "Checkpoint",
+    "ChildCancelled",
     "Context",
     "HistoryMismatch",
     "Status",

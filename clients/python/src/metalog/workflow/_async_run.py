@@ -6,15 +6,16 @@ import contextvars
 import inspect
 import math
 import time
-from collections.abc import Awaitable, Callable, Coroutine
+from collections.abc import Awaitable, Callable, Coroutine, Generator
 from functools import partial
 from types import FrameType
 from typing import Any, TypeVar, cast, overload
 
 from ..errors import MetalogError
+from ._ending import end_round
 from ._errors import HistoryMismatch, recorded_form, value_of
 from ._io import AsyncIo
-from ._operations import DEFAULT_RETRIES, Operation, Sleep, Step
+from ._operations import Operation, Sleep, Step
 from ._recorder import Recorder
 from ._replay import Replay
 from ._turns import Turns
@@ -34,24 +35,36 @@ class AsyncContext:
         self._run = run
 
     @overload
-    async def step(self, name: str, fn: Callable[[str], Awaitable[T]], *, retries: int = ...) -> T: ...
+    async def step(
+        self,
+        name: str,
+        fn: Callable[[str], Awaitable[T]],
+        *,
+        retries: int | None = ...,
+        attempts: int | None = ...,
+    ) -> T: ...
     @overload
-    async def step(self, name: str, fn: Callable[[str], T], *, retries: int = ...) -> T: ...
-    async def step(self, name: str, fn: Callable[[str], Any], *, retries: int = DEFAULT_RETRIES) -> Any:
+    async def step(
+        self, name: str, fn: Callable[[str], T], *, retries: int | None = ..., attempts: int | None = ...
+    ) -> T: ...
+    async def step(
+        self, name: str, fn: Callable[[str], Any], *, retries: int | None = None, attempts: int | None = None
+    ) -> Any:
         """Gives the recorded result of `name`. If there is none, it calls `fn(key)` and records that.
 
         `fn` may run more than once, even at the same time. Give `key` to whatever it calls, as an
         idempotency key. Exceptions other than TerminalError are retried, and then end this run unrecorded.
+        With `attempts`, so many of them in all runs together become a TerminalError.
         """
-        return await self._run.perform(lambda replay: replay.step(name, fn, retries))
+        return await self._run.perform(lambda replay: replay.step(name, fn, retries, attempts))
 
     async def wait_for(self, event: str, *, timeout: float | None = None) -> Any:
         """The value of the next signal named `event`, which may have come already. Or WaitTimeout."""
         return await self._run.perform(lambda replay: replay.wait(event, timeout))
 
-    async def signal(self, workflow: str, event: str, value: Any = None) -> None:
-        """Sends an event to a workflow, exactly once. That workflow needn't have started."""
-        await self._run.perform(lambda replay: replay.signal(workflow, event, value))
+    async def signal(self, workflow: str, event: str, value: Any = None) -> bool:
+        """Sends an event to a workflow, exactly once. It needn't have started. False if it has ended."""
+        return cast(bool, await self._run.perform(lambda replay: replay.signal(workflow, event, value)))
 
     async def sleep(self, name: str, seconds: float) -> None:
         """Returns `seconds` after the first run got here."""
@@ -67,6 +80,24 @@ class AsyncContext:
         """Has the cluster run another workflow, and gives its result or raises its TerminalError."""
         await self._run.perform(lambda replay: replay.start(workflow, input, awaited=True))
         return await self._run.perform(lambda replay: replay.child_result(workflow))
+
+    def patched(self, name: str) -> "_Answer":
+        """True unless the workflow had passed this point without this patch. The same in every later run."""
+        return _Answer(self._run.ask(lambda replay: replay.patched(name)))
+
+
+class _Answer:
+    """It is awaited like the other methods' results. A coroutine would be true wherever that is forgotten."""
+
+    def __init__(self, value: bool) -> None:
+        self._value = value
+
+    def __bool__(self) -> bool:
+        return self._value
+
+    def __await__(self) -> Generator[None, None, bool]:
+        yield from ()
+        return self._value
 
 
 class _Outcome(asyncio.Future[Content]):
@@ -115,26 +146,27 @@ class AsyncRun:
                 raise self._failure
             await self._flush()
             if self._result:
-                await self._recorder.end_round(self._result, self._replay.taken, self._replay.knows_of_cancel)
+                await end_round(self._recorder, self._result, self._replay.knows_of_cancel)
         finally:
             if self._writer:
                 self._tasks.add(self._writer)
             await self._stop()
             self._refusals.close()
 
-    async def perform(self, begin: Callable[[Replay], Operation]) -> Any:
-        in_step = _in_step_of.get() is self
+    def ask(self, question: Callable[[Replay], T]) -> T:
         if not self._ended:
             try:
-                self._replay.in_step = in_step
-                operation = begin(self._replay)
+                self._replay.in_step = _in_step_of.get() is self
+                return question(self._replay)
             except Exception as failure:
                 self._end(failure)
-        if self._ended:
-            ended = asyncio.CancelledError(f"this run of {self._recorder.history.tag} has ended")
-            self._refusals.refuse(ended, asyncio.current_task(), _is_users_coroutine)
+        ended = asyncio.CancelledError(f"this run of {self._recorder.history.tag} has ended")
+        self._refusals.refuse(ended, asyncio.current_task(), _is_users_frame)
+
+    async def perform(self, begin: Callable[[Replay], Operation]) -> Any:
+        operation = self.ask(begin)
         outcome = self._outcomes[operation] = _Outcome(loop=self._loop)
-        outcome.on_cancel = lambda: self._cancel(operation, in_step)
+        outcome.on_cancel = lambda: self._cancel(operation)
         if task := asyncio.current_task():
             self._tasks.add(task)
         self._wake()
@@ -163,12 +195,12 @@ class AsyncRun:
             if not self._ending.done():
                 self._ending.set_result(None)
 
-    def _cancel(self, operation: Operation, in_step: bool) -> None:
+    def _cancel(self, operation: Operation) -> None:
         del self._outcomes[operation]
         self._replay.drop(operation)
         if step := self._steps.pop(operation, None):
             step.cancel()
-        if not (self._turn_is_recorded or in_step or isinstance(operation, Sleep)):
+        if not (self._turn_is_recorded or operation.in_step or isinstance(operation, Sleep)):
             problem = "was cancelled by something that the history doesn't record, such as asyncio's timeout"
             advice = "race it against context.sleep, or give the wait a timeout"
             self._end(RuntimeError(f"an operation of {self._recorder.history.tag} {problem}: {advice}"))
@@ -203,6 +235,7 @@ class AsyncRun:
         return at_rest
 
     def _start_work(self, at_rest: bool) -> None:
+        self._replay.check_code()
         for step in self._replay.steps_to_call():
             step.variables.run(_in_step_of.set, self)
             self._steps[step] = self._loop.create_task(
@@ -274,17 +307,21 @@ class AsyncRun:
     async def _flush(self) -> None:
         if self._writer:
             await self._writer
+        if self._result or self._recorder.has_queued():
+            self._replay.check_code(at_end=True)
         await self._recorder.flush()
 
     async def _keep_progress(self) -> None:
         """Records the steps that had finished, so that the next run needn't call them again."""
         if not isinstance(self._failure, MetalogError | HistoryMismatch):
-            with contextlib.suppress(MetalogError):
+            with contextlib.suppress(MetalogError, HistoryMismatch):
                 await self._flush()
 
 
-def _is_users_coroutine(frame: FrameType) -> bool:
+def _is_users_frame(frame: FrameType) -> bool:
     """Past a task's outermost coroutine come the event loop's own frames."""
+    if frame.f_code is AsyncContext.patched.__code__:
+        return True
     return (
         bool(frame.f_code.co_flags & inspect.CO_COROUTINE) and frame.f_code is not AsyncRun._run_body.__code__
     )

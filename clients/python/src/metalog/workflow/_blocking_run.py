@@ -4,9 +4,10 @@ import time
 from collections.abc import Callable
 from typing import Any, TypeVar, cast
 
+from ._ending import end_round
 from ._errors import recorded_form, value_of
 from ._io import BlockingIo, complete
-from ._operations import DEFAULT_RETRIES, Operation, Step
+from ._operations import Operation, Step
 from ._recorder import Recorder
 from ._replay import Replay
 from ._unwinding import Refusals
@@ -22,15 +23,17 @@ class Context:
         self.id = id
         self._run = run
 
-    def step(self, name: str, fn: Callable[[str], T], *, retries: int = DEFAULT_RETRIES) -> T:
+    def step(
+        self, name: str, fn: Callable[[str], T], *, retries: int | None = None, attempts: int | None = None
+    ) -> T:
         """Gives the recorded result of `name`, or records `fn(key)`. `fn` may run more than once."""
-        return cast(T, self._run.perform(lambda replay: replay.step(name, fn, retries)))
+        return cast(T, self._run.perform(lambda replay: replay.step(name, fn, retries, attempts)))
 
     def wait_for(self, event: str, *, timeout: float | None = None) -> Any:
         return self._run.perform(lambda replay: replay.wait(event, timeout))
 
-    def signal(self, workflow: str, event: str, value: Any = None) -> None:
-        self._run.perform(lambda replay: replay.signal(workflow, event, value))
+    def signal(self, workflow: str, event: str, value: Any = None) -> bool:
+        return cast(bool, self._run.perform(lambda replay: replay.signal(workflow, event, value)))
 
     def sleep(self, name: str, seconds: float) -> None:
         self._run.perform(lambda replay: replay.sleep(name, seconds))
@@ -41,6 +44,9 @@ class Context:
     def child(self, workflow: str, input: Any = None) -> Any:
         self._run.perform(lambda replay: replay.start(workflow, input, awaited=True))
         return self._run.perform(lambda replay: replay.child_result(workflow))
+
+    def patched(self, name: str) -> bool:
+        return self._run.ask(lambda replay: replay.patched(name))
 
 
 class _Ended(BaseException):
@@ -76,10 +82,14 @@ class BlockingRun:
         if self._failure:
             raise self._failure
         if result and not self._suspended:
+            self._replay.check_code(at_end=True)
             complete(self._recorder.flush())
-            complete(self._recorder.end_round(result, self._replay.taken, self._replay.knows_of_cancel))
+            complete(end_round(self._recorder, result, self._replay.knows_of_cancel))
 
     def perform(self, begin: Callable[[Replay], Operation]) -> Any:
+        return value_of(self.ask(lambda replay: self._outcome_of(begin(replay))))
+
+    def ask(self, question: Callable[[Replay], T]) -> T:
         """Other runs don't see an unrecorded failure. So the workflow must not go on after catching one."""
         if self._ended:
             raise RuntimeError(f"this run of {self._recorder.history.tag} has ended")
@@ -89,9 +99,7 @@ class BlockingRun:
             )
         try:
             self._replay.in_step = self._steps_under_way > 0
-            operation = begin(self._replay)
-            while operation not in self._outcomes:
-                self._advance()
+            return question(self._replay)
         except _Ended:
             raise
         except Exception as failure:
@@ -100,7 +108,11 @@ class BlockingRun:
         except BaseException as failure:
             self._failure = self._failure or failure
             raise
-        return value_of(self._outcomes.pop(operation))
+
+    def _outcome_of(self, operation: Operation) -> Content:
+        while operation not in self._outcomes:
+            self._advance()
+        return self._outcomes.pop(operation)
 
     def _advance(self) -> None:
         if ended := self._replay.next():
@@ -108,6 +120,8 @@ class BlockingRun:
             return
         if self._recorder.history.has_ended:
             raise _Ended
+        if not self._steps_under_way:  # Otherwise the workflow can't follow a twin that has gone on.
+            self._replay.check_code()
         for step in self._replay.steps_to_call():
             self._call(step)
         alarm = self._replay.poll_timers()

@@ -6,7 +6,7 @@ from typing import Any
 
 from .. import request
 from ..errors import Trimmed
-from ._history import Entry
+from ._entries import Entry
 from ._io import Io
 
 _CHECKPOINT_ID = re.compile(r"([0-9]+/)?checkpoint")

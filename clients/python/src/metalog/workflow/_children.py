@@ -2,8 +2,10 @@
 
 from typing import Any
 
+from ._code_check import CodeCheck
+from ._entries import START
 from ._errors import TerminalError
-from ._history import START, History
+from ._history import History
 from ._io import Io
 from ._operations import Operation, Step
 from ._recorder import Recorder
@@ -27,25 +29,48 @@ class Start(Step):
         self._awaited = awaited
         fields = {"parent": {"id": history.tag, "note": _note_of(history, child)}} if awaited else {}
         self._records = start_records(input, self._nonce, [history.tag], **fields)
+        self._began_after = 0
+        self._was_erased = False
+
+    def begin(self, code: CodeCheck) -> None:
+        super().begin(code)
+        self._began_after = code.horizon
+        recorded = self._history.get(self.id)
+        if not recorded or recorded.content().get("value"):
+            self._has_record()  # A signal to the child must not take the start's tombstone for its own.
+
+    def _has_record(self) -> bool:
+        if self._was_erased or self._history.get(START, self._child):
+            return True
+        self._was_erased = self._history.take_tombstone(self._child, after=self._began_after) is not None
+        return self._was_erased
 
     async def _call(self, io: Io) -> Any:
-        if not self._history.get(START, self._child):
+        if not self._has_record():
             await append_start(io, self._child, self._records)
             await self._recorder.catch_up()
         start = self._history.get(START, self._child)
-        started = start is not None and start.content().get("nonce") == self._nonce
+        started = start.content().get("nonce") == self._nonce if start else self._has_record()
         if self._awaited and not started:
             raise TerminalError(f"{self._child} had already been started, so it can't be a child")
         return started
 
 
 class ChildResult(Operation):
+    """It follows a start that succeeded. So if that has no record, the child was erased."""
+
     def __init__(self, recorder: Recorder, child: str) -> None:
         super().__init__(recorder, _note_of(recorder.history, child))
+        self._child = child
 
     def position(self) -> Position | None:
-        note = self._history.get(self.id)
-        return position_of(note) if note else None
+        if note := self._history.get(self.id):
+            return position_of(note)
+        start = self._history.get(START, self._child)
+        if not start or self._history.lost_children.get(self._child, 0) > start.seq:
+            # It may have been about to give its own note. The first one counts.
+            self._recorder.put(self.id, {"error": f"{self._child} was erased or trimmed before it ended"})
+        return None
 
     def finish(self) -> Content:
         note = self._history.get(self.id)

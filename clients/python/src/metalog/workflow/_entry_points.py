@@ -15,13 +15,13 @@ from ..errors import IdReused, MetalogError
 from ._async_run import AsyncContext
 from ._blocking_run import Context
 from ._checkpoints import Checkpoint
+from ._entries import CANCEL, FORMAT, SIGNAL_PREFIX
 from ._errors import value_of
-from ._history import CANCEL, FORMAT, SIGNAL_PREFIX
 from ._io import AsyncIo, BlockingIo, Io, complete
 from ._recorder import Recorder
 from ._replay import check_event
 from ._rounds import Workflow, open_or_begin, run_rounds
-from ._starting import append_start, start_records
+from ._starting import adopt, append_start, start_records
 from ._status import Status, status_of, unfinished_page
 from ._values import decode, encode, same
 
@@ -66,15 +66,15 @@ async def start_async(client: AsyncClient, id: str, input: Any = None) -> bool:
     return await _start(AsyncIo(client), id, input)
 
 
-def signal(client: Client, workflow: str, event: str, value: Any = None, *, id: str | None = None) -> None:
-    """Sends an event to a workflow, once for each `id`. That workflow needn't have started."""
-    complete(_signal(BlockingIo(client), workflow, event, value, id))
+def signal(client: Client, workflow: str, event: str, value: Any = None, *, id: str | None = None) -> bool:
+    """Sends an event to a workflow, once for each `id`. It needn't have started. False if it has ended."""
+    return complete(_signal(BlockingIo(client), workflow, event, value, id))
 
 
 async def signal_async(
     client: AsyncClient, workflow: str, event: str, value: Any = None, *, id: str | None = None
-) -> None:
-    await _signal(AsyncIo(client), workflow, event, value, id)
+) -> bool:
+    return await _signal(AsyncIo(client), workflow, event, value, id)
 
 
 def result(client: Client, workflow: str, *, timeout: float = math.inf) -> Any:
@@ -128,34 +128,48 @@ async def _run(io: Io, id: str, workflow: Workflow, input: Any, name: str | None
 
 
 async def _start(io: Io, id: str, input: Any) -> bool:
-    return await append_start(io, id, start_records(input, os.urandom(16).hex()))
+    if await append_start(io, id, start_records(input, os.urandom(16).hex())):
+        return True
+    await adopt(io, id)
+    return False
 
 
 async def _cancel(io: Io, workflow: str, reason: str) -> bool:
     if not isinstance(reason, str):
         raise TypeError(f"the reason must be a string, not {reason!r}")
     recorder = Recorder(io, workflow)
-    await recorder.open()
-    if not recorder.history.get("input") or recorder.history.get("result"):
+    if not await recorder.open_if_kept() or recorder.history.get("result"):
         return False
     data = encode({"workflow_format": FORMAT} | ({"reason": reason} if reason else {}))
-    with contextlib.suppress(IdReused):
-        await io.call(request.append(workflow, data, id=CANCEL))
-    return True
+    try:
+        return await _append_note(io, workflow, CANCEL, data)
+    except IdReused:
+        return True
 
 
-async def _signal(io: Io, workflow: str, event: str, value: Any, name: str | None) -> None:
+async def _signal(io: Io, workflow: str, event: str, value: Any, name: str | None) -> bool:
     id = SIGNAL_PREFIX + (os.urandom(16).hex() if name is None else name)
     data = encode({"event": check_event(event), "value": value})
     try:
-        await io.call(request.append(workflow, data, id=id, hold="if_new"))
+        return await _append_note(io, workflow, id, data)
     except IdReused:
         # Another language or release may have spelled the same JSON otherwise.
         with contextlib.suppress(ValueError, MetalogError):
             first = await io.call(request.by_id(workflow, id))
             if first and same(decode(first.data), decode(data)):
-                return
+                return True
         raise
+
+
+async def _append_note(io: Io, workflow: str, id: str, data: bytes) -> bool:
+    """False if it comes too late."""
+    try:
+        await io.call(request.append(workflow, data, id=id, hold="if_new"))
+    except MetalogError as error:
+        if error.code != "ended":
+            raise
+        return False
+    return True
 
 
 async def _result(io: Io, workflow: str, timeout: float) -> Any:

@@ -25,6 +25,10 @@ class Cancelled(TerminalError):
     """The workflow was cancelled. Operations that begin after it was raised work as usual, to compensate."""
 
 
+class ChildCancelled(TerminalError):
+    """Another workflow, whose result this one awaited, was cancelled. This one wasn't."""
+
+
 class HistoryMismatch(Exception):
     """This code can't continue the history: it is another workflow, or has changed too much."""
 
@@ -44,6 +48,19 @@ def recorded_form(error: BaseException) -> Content | None:
     if fields := {name: value for name, value in extras.items() if _fits(value)}:
         content["fields"] = fields
     return content
+
+
+def as_childs(outcome: Content) -> Content:
+    """What another workflow is given for it. `except Cancelled` there must mean its own cancel."""
+    if Cancelled.__name__ not in outcome.get("classes", ()):
+        return outcome
+    own = {field: value for field, value in outcome.items() if field != "error"}
+    return {"error": outcome["error"], "classes": [ChildCancelled.__name__], "own": own}
+
+
+def as_own(note: Content) -> Content:
+    """Undoes `as_childs`."""
+    return {"error": note["error"], **note["own"]} if "own" in note else note
 
 
 def value_of(content: Content) -> Any:

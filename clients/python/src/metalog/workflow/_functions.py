@@ -1,15 +1,14 @@
 """Answers the cluster's calls, whatever serves the HTTP. docs/protocol/dispatcher.md describes them."""
 
 import hmac
-import logging
 import time
 import traceback
 from collections.abc import Mapping
 from typing import NamedTuple
 
 from .. import request
-from ..errors import Trimmed
 from ._dispatch import Dispatch
+from ._entries import log
 from ._io import Io
 from ._recorder import Recorder
 from ._rounds import Workflow, run_rounds
@@ -18,8 +17,6 @@ from ._values import decode
 MAX_BODY_BYTES = 16 << 10
 _MAX_CACHED_PREFIXES = 1024
 _KEY_REFRESH_SECONDS = 1
-
-_log = logging.getLogger("metalog.workflow")
 
 
 class Answer(NamedTuple):
@@ -65,7 +62,7 @@ class Functions:
                 )
             return await self._run(id, workflow, Dispatch(log_time, timeout_ms))
         except Exception as error:
-            _log.exception("a run of %r failed", id)
+            log.exception("a run of %r failed", id)
             return Answer(500, _describe(error))
 
     async def _is_signed(self, prefix: str, signature: bytes, body: bytes) -> bool:
@@ -83,29 +80,10 @@ class Functions:
 
     async def _run(self, id: str, workflow: Workflow, dispatch: Dispatch) -> Answer:
         recorder = Recorder(self._io, id, dispatch=dispatch)
-        if not await self._open(recorder):
+        if not await recorder.open_if_kept():
             return Answer(410, f"the history of {id} is gone")
         await run_rounds(self._io, recorder, workflow)
         return Answer(200)
-
-    async def _open(self, recorder: Recorder) -> bool:
-        """A twin's checkpoints can outrun a search. So a history is gone only if it stood still meanwhile."""
-        last = None
-        while True:
-            try:
-                await recorder.open()
-                return bool(recorder.history.get("input") or recorder.history.get("result"))
-            except Trimmed:
-                before, last = last, await self._last_record(recorder.history.tag)
-                if last == before:
-                    return False
-
-    async def _last_record(self, tag: str) -> int:
-        try:
-            record = await self._io.call(request.latest(tag))
-        except Trimmed:
-            return 0
-        return record.seq if record else 0
 
 
 def _content_of(body: bytes) -> object:

@@ -1,18 +1,20 @@
 """The things that a workflow awaits. Each finds its end, and its outcome, in the history alone."""
 
 import contextvars
-from collections import Counter
+import os
 from collections.abc import Callable
 from typing import Any
 
-from ._errors import HistoryMismatch, WaitTimeout, recorded_form
-from ._history import SIGNAL_PREFIX, Entry
+from ._code_check import CodeCheck
+from ._entries import SIGNAL_PREFIX, Entry
+from ._errors import HistoryMismatch, WaitTimeout, as_childs, recorded_form
 from ._io import Io
 from ._recorder import Recorder
 from ._timer import Position, Timer, position_of
 from ._values import Content, decode, encode, same
 
-DEFAULT_RETRIES = 3
+_DEFAULT_RETRIES = 3
+_MAX_FAILURE_CHARACTERS = 1000
 _FIRST_RETRY_SECONDS = 0.1
 _LONGEST_RETRY_SECONDS = 30
 
@@ -27,6 +29,10 @@ class Operation:
         self.id = id
         self._recorder = recorder
         self._history = recorder.history
+
+    def begin(self, code: CodeCheck) -> None:
+        """Names the records that it may have, and queues those that it begins with."""
+        code.reach(self.id)
 
     def position(self) -> Position | None:
         """Where in the log it ended, if it has."""
@@ -59,15 +65,25 @@ class Recorded(Operation):
 
 
 class Step(Recorded):
-    def __init__(self, recorder: Recorder, id: str, fn: Callable[[str], Any], retries: int) -> None:
+    def __init__(
+        self,
+        recorder: Recorder,
+        id: str,
+        fn: Callable[[str], Any],
+        retries: int | None,
+        attempts: int | None = None,
+    ) -> None:
+        if attempts is not None and (type(attempts) is not int or attempts < 1):
+            raise ValueError(f"`attempts` must be a whole number from 1 on, not {attempts!r}")
         super().__init__(recorder, recorder.history.tag, id)
         self.variables = contextvars.copy_context()
         self.waits: dict[str, int] = {}  # See WaitCounts.
         self._fn = fn
-        self._retries = retries
+        self._retries = retries if retries is not None else attempts or _DEFAULT_RETRIES
+        self._attempts = attempts
 
     def is_needed(self) -> bool:
-        return not self.dropped and not self.position()
+        return not (self.dropped or self._history.has_ended or self.position())
 
     async def perform(self, io: Io) -> None:
         """Calls the function until it gives an outcome, and queues that. A twin's outcome will do too."""
@@ -75,18 +91,41 @@ class Step(Recorded):
         while self.is_needed():
             # A twin may have called the function already, so only a record can say that it was cancelled.
             if self.cancellable and self._history.cancel:
-                return self._recorder.put(self.id, self._history.cancellation())
+                return self._put(self._history.cancellation())
             try:
-                content: Content | None = {"value": await self._call(io)}
+                content: Content | None = self._final_failure() or {"value": await self._call(io)}
             except Exception as error:
-                content = recorded_form(error)
+                content = await self._outcome_of(error)
                 if not content and self.is_needed() and (retries <= 0 or self._run_is_late()):
                     raise
             if content:
-                return self._recorder.put(self.id, content | ({"waits": self.waits} if self.waits else {}))
+                return self._put(content)
             if self.is_needed():
                 await io.sleep(pause)
             retries, pause = retries - 1, min(2 * pause, _LONGEST_RETRY_SECONDS)
+
+    def _put(self, outcome: Content) -> None:
+        waits = {"waits": self.waits} if self.waits else {}
+        self._recorder.put(self.id, outcome | {"in_step": self.in_step} | waits)
+
+    async def _outcome_of(self, error: Exception) -> Content | None:
+        if content := recorded_form(error):
+            # A function that awaits another workflow's result may pass that one's cancel on.
+            return content if self._history.cancel else as_childs(content)
+        if self._attempts and self.is_needed():
+            id = f"attempt/{self._history.key_of(self.id)}/{os.urandom(8).hex()}"
+            cause = f"{type(error).__name__}: {error}"
+            await self._recorder.append_now(id, {"error": cause[:_MAX_FAILURE_CHARACTERS]})
+        return self._final_failure()
+
+    def _final_failure(self) -> Content | None:
+        if not self._attempts:
+            return None
+        failures = self._history.attempts.get(self._history.key_of(self.id), [])
+        if len(failures) < self._attempts:
+            return None
+        name, cause = self.id.removeprefix("step/"), failures[-1].text("error")
+        return {"error": f"the step '{name}' has used up its attempts ({self._attempts}): {cause}"}
 
     def _run_is_late(self) -> bool:
         """Then the dispatcher does the retrying. It would otherwise add a twin after each timeout."""
@@ -102,18 +141,27 @@ class Send(Recorded):
         super().__init__(recorder, workflow, id)
         self._name = f"signal {number} of {event!r} to {workflow}"
         self._content = decode(encode({"event": event, "value": value}))
-        self._tombstone = None if self._history.get(id, workflow) else self._history.take_tombstone(workflow)
+        self._tombstone: Entry | None = None
+
+    def begin(self, code: CodeCheck) -> None:
+        code.reach(self.id, self.tag)
+        if not self._history.get(self.id, self.tag):
+            self._tombstone = self._history.take_tombstone(self.tag, after=code.horizon)
         if not self._tombstone:
-            recorder.put(id, self._content, workflow)
+            # Format 2 compares every field with its own, and takes null for a missing one.
+            self._recorder.put(self.id, self._content | {"in_step": None}, self.tag)
 
     def position(self) -> Position | None:
         return position_of(self._tombstone) if self._tombstone else super().position()
 
     def finish(self) -> Content:
+        recorded = self._content if self._tombstone else super().finish()
+        if "to" in recorded:
+            return {"value": False}
         # Signals are told apart by counting, so changed code could take another one's record for its own.
-        if not self._tombstone and not same(super().finish(), self._content):
+        if not same(recorded, self._content):
             raise HistoryMismatch(f"{self._history.tag} has already sent {self._name}, with another value")
-        return {}
+        return {"value": True}
 
 
 class Sleep(Operation):
@@ -122,7 +170,11 @@ class Sleep(Operation):
     def __init__(self, recorder: Recorder, id: str, seconds: float) -> None:
         super().__init__(recorder, id)
         self.timer = Timer(recorder, id)
-        self.timer.start(seconds)
+        self._seconds = seconds
+
+    def begin(self, code: CodeCheck) -> None:
+        super().begin(code)
+        self.timer.start(self._seconds, self.in_step)
 
     def position(self) -> Position | None:
         return self.timer.position()
@@ -133,16 +185,17 @@ class Wait(Operation):
 
     timer: Timer
 
-    def __init__(
-        self, recorder: Recorder, event: str, number: int, timeout: float | None, taken: Counter[str]
-    ) -> None:
+    def __init__(self, recorder: Recorder, event: str, number: int, timeout: float | None) -> None:
         super().__init__(recorder, f"wait/{number}/{event}")
         self.event = event
         self.timer = Timer(recorder, f"deadline/{number}/{event}")
         self._timeout = timeout
-        self._taken = taken
-        if timeout is not None and not self._candidate() and not self._history.get(self.id):
-            self.timer.start(timeout)
+
+    def begin(self, code: CodeCheck) -> None:
+        super().begin(code)
+        code.reach(self.timer.id)
+        if self._timeout is not None and not self._candidate() and not self._history.get(self.id):
+            self.timer.start(self._timeout, self.in_step)
 
     def position(self) -> Position | None:
         event, expiry = self._candidate(), self.timer.position()
@@ -164,11 +217,11 @@ class Wait(Operation):
         event = self._candidate()
         if not event:
             raise HistoryMismatch(f"{self._history.tag} has no {self.event!r} left for {self.id}")
-        self._taken[self.event] += 1
+        self._history.inbox.take(self.event)
         return {"value": event.content().get("value")}
 
     def _candidate(self) -> Entry | None:
-        return self._history.event(self.event, self._taken[self.event])
+        return self._history.inbox.first(self.event)
 
     def _came(self) -> bool:
         if verdict := self._history.get(self.id):

@@ -1,15 +1,16 @@
 """Moves a workflow's records between the log and its History."""
 
 import contextlib
-from collections import Counter
+from itertools import islice
 
 from .. import request, values
 from .._cursor import FOLLOW_WAIT_SECONDS, OUTAGE_PAUSE_SECONDS, Cursor
 from ..errors import Conflict, IdReused, MetalogError, Trimmed
 from ..values import Appended, Hold, Page
-from ._checkpoints import Checkpoint, find_checkpoint
+from ._checkpoints import find_checkpoint
 from ._dispatch import Dispatch
-from ._history import SIGNAL_PREFIX, SUSPEND_PREFIX, Entry, History, forgotten, is_timer
+from ._entries import NEWEST_FORMAT, SIGNAL_PREFIX, SUSPEND_PREFIX, Entry, forgotten, is_timer, key_of
+from ._history import History
 from ._io import Io
 from ._values import Content, encode
 
@@ -28,16 +29,42 @@ class Recorder:
         self._hold = hold
         self._io = io
         self._queued: dict[tuple[str, str], bytes] = {}
+        self._riders: dict[str, bytes] = {}
         self._read_upto = 0
         self._last_read = 0
 
     def has_queued(self) -> bool:
         return bool(self._queued)
 
-    def put(self, id: str, content: Content, tag: str | None = None) -> None:
-        """After `flush` the history has this ID, with this content or with that of a twin that came first."""
+    def put(self, id: str, content: Content | bytes, tag: str | None = None) -> None:
+        """After `flush` the history has this ID, with this content or with that of a twin that came first.
+        If another workflow has ended, it has a signal's refusal instead, and nothing for a child's note."""
         if not self.history.get(id, tag):
-            self._queued.setdefault((tag or self.history.tag, id), encode(content))
+            data = content if isinstance(content, bytes) else encode(content)
+            self._queued.setdefault((tag or self.history.tag, id), data)
+
+    def put_with_next(self, id: str) -> None:
+        """An empty record that goes before whatever is queued next, or before a suspension."""
+        if not self.history.get(id):
+            self._riders[id] = b"{}"
+
+    async def append_now(self, id: str, content: Content) -> None:
+        """For an ID that no twin has. It may overlap with `flush`."""
+        await self._append(self.history.tag, {id: encode(content)})
+        await self.catch_up()
+
+    async def open_if_kept(self) -> bool:
+        """False if the workflow hasn't begun, or its history is gone. A twin's checkpoints can outrun a
+        search, so it is gone only if it stood still meanwhile."""
+        last = None
+        while True:
+            try:
+                await self.open()
+                return bool(self.history.get("input") or self.history.get("result"))
+            except Trimmed:
+                before, last = last, await self._last_record()
+                if last == before:
+                    return False
 
     async def open(self) -> None:
         """Reads the newest round."""
@@ -60,6 +87,7 @@ class Recorder:
             return False
         self.history, self._read_upto, self._last_read = history, history.first - 1, 0
         self._queued.clear()
+        self._riders.clear()
         return True
 
     async def hold_format_1(self) -> None:
@@ -68,33 +96,26 @@ class Recorder:
         while self._hold and "workflow_format" not in history.start:
             if history.get("hold") or history.has_ended:
                 return
-            await self._extend({"hold": b"{}"})
+            await self.extend({"hold": b"{}"})
 
     async def release_earlier_rounds(self) -> None:
         if self.history.round and not self.history.has_ended and not self.history.was_suspended:
             await self._io.call(request.release(self.history.tag, before=self.history.first))
 
-    async def end_round(self, result: Content, taken: Counter[str], knows_of_cancel: bool) -> None:
-        """Records the result or a checkpoint, unless a twin does. Nothing may be queued."""
-        history, value = self.history, result.get("value")
-        if isinstance(value, Checkpoint):
-            # A checkpoint sums up all that precedes it, so it has a condition.
-            while not history.has_ended:
-                checkpoint = history.checkpoint(value.state, taken, knows_of_cancel)
-                await self._extend({"checkpoint": encode(checkpoint)})
-            return
-        if (parent := history.start.get("parent")) and not history.knows_erased(parent["id"]):
-            # Nothing runs a workflow after its result, so the parent is told first. Twins agree by that note.
-            self.put(parent["note"], result, parent["id"])
-            await self.flush()
-            note = history.get(parent["note"], parent["id"])
-            result = note.content() if note else result
-        self.put("result", result)
-        await self.flush()
+    async def checkpoint(self, data: bytes) -> None:
+        """It sums up all that precedes it, so it has a condition. If that holds, the next round begins."""
+        history, last = self.history, self.history.last
+        appended = await self._append(history.tag, {"checkpoint": data}, last)
+        if not appended or appended.duplicate or history.last != last:
+            return await self.catch_up()
+        self._add(entry := Entry(appended.seq, history.tag, "checkpoint", history.time, data))
+        self.history = History(history.tag, entry, history.inbox)
+        self._riders.clear()
 
     async def suspend(self, content: Content, last: int) -> bool:
         """Leaves the workflow to the dispatcher, unless a record has come after `last`."""
-        if await self._append(self.history.tag, {f"{SUSPEND_PREFIX}{last}": encode(content)}, last):
+        data = encode(content | ({"untaken": len(self.history.inbox)} if self.history.inbox else {}))
+        if await self._append(self.history.tag, self._riders | {f"{SUSPEND_PREFIX}{last}": data}, last):
             return True
         await self.catch_up()
         return False
@@ -144,22 +165,46 @@ class Recorder:
         """Appends a batch for each home tag, so that a wide fan-out costs few appends and few reads."""
         batches = self._batches()
         if len(batches) == 1 and self.history.tag in batches:
-            if await self._extend(batches[self.history.tag]):
+            if await self.extend(batches[self.history.tag]):
                 return
             batches = self._batches()
         if not batches:
             return
+        ended: set[str] = set()
+
+        async def append(tag: str) -> None:
+            try:
+                await self._append(tag, batches[tag])
+            except MetalogError as error:
+                if error.code != "ended":
+                    raise
+                ended.add(tag)
+
         # These have no condition, which a tag that gets many signals could keep failing.
-        await self._io.all(self._append(tag, batch) for tag, batch in batches.items())
+        await self._io.all(map(append, batches))
         await self.catch_up()
         # A batch is refused whole if a twin has appended any of it. Then that much is in the history.
         for tag, batch in batches.items():
-            if all((tag, id) in self._queued for id in batch) and not self.history.get("checkpoint"):
+            if tag in ended:
+                self._note_refusals(tag, batch)
+            elif not self._has_any_of(tag, batch) and not self.history.get("checkpoint"):
                 raise forgotten(self.history.tag)
+
+    def _note_refusals(self, tag: str, batch: dict[str, bytes]) -> None:
+        for id in batch:
+            if self._queued.pop((tag, id), None) and id.startswith(SIGNAL_PREFIX):
+                refusal = {"to": tag, "id": id, "in_step": False, "workflow_format": NEWEST_FORMAT}
+                self.put(f"refused/{key_of(tag, id)}", refusal)
+
+    def _has_any_of(self, tag: str, batch: dict[str, bytes]) -> bool:
+        return any(self.history.get(id, tag) for id in batch)
 
     def _batches(self) -> dict[str, dict[str, bytes]]:
         if self.history.has_ended:
             self._queued.clear()
+        elif self._riders and self._queued:
+            own = {id: data for (tag, id), data in islice(self._queued.items(), 1) if tag == self.history.tag}
+            return {self.history.tag: self._riders | own}
         batches: dict[str, dict[str, bytes]] = {}
         size = 0
         for (tag, id), data in self._queued.items():
@@ -169,7 +214,7 @@ class Recorder:
                 break
         return batches
 
-    async def _extend(self, batch: dict[str, bytes]) -> bool:
+    async def extend(self, batch: dict[str, bytes]) -> bool:
         """The usual case, in one round trip. The condition shows that nothing was missed: not even a twin's
         record that has since been trimmed, and no longer guards its ID."""
         history = self.history
@@ -180,15 +225,14 @@ class Recorder:
                 self._add(Entry(seq, history.tag, id, history.time, data))
             return True
         await self.catch_up()
-        return not all((history.tag, id) in self._queued for id in batch)
+        return self._has_any_of(history.tag, batch)
 
     async def _append(self, tag: str, batch: dict[str, bytes], if_last: int | None = None) -> Appended | None:
         own = tag == self.history.tag
         also = () if own else (self.history.tag,)
-        # A signal may be its workflow's first record, but must not hold one that has ended.
-        hold: Hold = self._hold and ("input" in batch or "hold" in batch)
-        if not own and next(iter(batch)).startswith(SIGNAL_PREFIX):
-            hold = "if_new"
+        # A signal may be its workflow's first record. With this kind of hold, one that has ended refuses it.
+        holds = "checkpoint" in batch or (self._hold and ("input" in batch or "hold" in batch))
+        hold: Hold = holds if own else "if_new"
         release = own and "result" in batch
         entries = [values.Entry(data, self.history.stored_id(id), also) for id, data in batch.items()]
         try:
@@ -212,6 +256,17 @@ class Recorder:
 
     def _add(self, entry: Entry) -> None:
         if entry.seq > self._read_upto:
-            self.history.add(entry)
+            added = self.history.add(entry)
             self._read_upto = self._last_read = entry.seq
             self._queued.pop((entry.tag, entry.id), None)
+            if added is not entry:
+                self._queued.pop((added.tag, added.id), None)
+            if self._riders and entry.tag == self.history.tag:
+                self._riders.pop(entry.id, None)
+
+    async def _last_record(self) -> int:
+        try:
+            record = await self._io.call(request.latest(self.history.tag))
+        except Trimmed:
+            return 0
+        return record.seq if record else 0

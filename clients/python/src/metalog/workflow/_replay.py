@@ -14,6 +14,7 @@ from typing import Any, TypeVar
 
 from .. import request
 from ._children import ChildResult, Start
+from ._code_check import CodeCheck
 from ._operations import Operation, Recorded, Send, Sleep, Step, Wait
 from ._recorder import Recorder
 from ._timer import Position, check_seconds, position_of
@@ -38,11 +39,10 @@ class Replay:
         self._watched: dict[Operation, None] = {}
         self._seen = len(self._history.entries)
         self._uncalled: list[Step] = []
-        self._names: set[str] = set()
         self._sent: Counter[tuple[str, str]] = Counter()
-        self.taken: Counter[str] = Counter()
         self._last_wait: dict[str, Wait] = {}
-        self._counts = WaitCounts(recorder)
+        self._code = CodeCheck(recorder)
+        self._counts = WaitCounts(recorder, self._code)
         self._alone: Operation | None = None  # It began with nothing pending, and nothing has since.
         self.in_step = False  # Whether a step's function begins the next operation.
         self.knows_of_cancel = False  # Whether the workflow has been given it.
@@ -53,8 +53,8 @@ class Replay:
     def begun(self) -> int:
         return self._begun
 
-    def step(self, name: str, fn: Callable[[str], Any], retries: int) -> Step:
-        step = Step(self._recorder, self._claim(f"step/{name}"), fn, retries)
+    def step(self, name: str, fn: Callable[[str], Any], retries: int | None, attempts: int | None) -> Step:
+        step = Step(self._recorder, self._claim(f"step/{name}"), fn, retries, attempts)
         self._uncalled.append(self._begin(step))
         return step
 
@@ -68,7 +68,7 @@ class Replay:
         if self._last_wait.get(check_event(event)) in self._pending:
             raise ValueError(f"{tag} is already waiting for {event!r}: await or cancel that wait first")
         number = self._counts.count(event)
-        self._last_wait[event] = Wait(self._recorder, event, number, timeout, self.taken)
+        self._last_wait[event] = Wait(self._recorder, event, number, timeout)
         return self._begin(self._last_wait[event])
 
     def signal(self, workflow: str, event: str, value: Any) -> Send:
@@ -84,14 +84,25 @@ class Replay:
     def start(self, child: str, input: Any, awaited: bool) -> Start:
         request.by_id(child, "input")
         start = Start(self._recorder, child, input, awaited)
-        if start.id in self._names:
+        if self._code.has_reached(start.id):
             raise ValueError(f"{self._history.tag} starts {child} twice")
-        self._names.add(start.id)
         self._uncalled.append(self._begin(start))
         return start
 
     def child_result(self, child: str) -> ChildResult:
         return self._begin(ChildResult(self._recorder, child))
+
+    def patched(self, name: str) -> bool:
+        self._refuse_inside_step("ask for a patch")
+        if not isinstance(name, str):
+            raise TypeError(f"a patch's name must be a string, not {name!r}")
+        request.check_id(self._history.stored_id(f"patch/{name}"))
+        return self._code.patched(f"patch/{name}")
+
+    def check_code(self, at_end: bool = False) -> None:
+        """Call it before the run does anything: when `next` gives nothing, and at the workflow's end."""
+        if (at_end or (self._pending and not self._ended)) and not self._history.has_ended:
+            self._code.check()
 
     def drop(self, operation: Operation) -> None:
         """A dropped wait takes no event. A signal is still sent, since another run may have sent it."""
@@ -117,6 +128,8 @@ class Replay:
                 self._locate(operation)
                 continue
             content = {} if stopped else operation.finish()
+            if not stopped and not operation.in_step:
+                self._code.give(position[0])
             if stopped or (operation.cancellable and "cancelled" in content):
                 self._stopped.add(operation)
                 continue
@@ -178,6 +191,8 @@ class Replay:
             self.knows_of_cancel = True
         while self._to_cancel:
             if (operation := self._to_cancel.pop()) in self._pending:
+                assert self._history.cancel
+                self._code.give(self._history.cancel.seq)
                 self.drop(operation)
                 return operation, self._history.cancellation()
         return None
@@ -197,15 +212,15 @@ class Replay:
     def _claim(self, id: str) -> str:
         tag = self._history.tag
         request.check_id(self._history.stored_id(id))  # What can't be recorded is refused before it is done.
-        if id in self._names:
+        if self._code.has_reached(id):
             raise ValueError(f"{tag} uses the name {id!r} twice: in a loop, put the index in the name")
-        self._names.add(id)
         return id
 
     def _begin(self, operation: Begun) -> Begun:
         self._begun += 1
         operation.in_step = self.in_step
         operation.cancellable = not (self.in_step or self.knows_of_cancel)
+        operation.begin(self._code)
         self._alone = None if self._pending else operation
         if self._alone:
             self._counts.record(operation)

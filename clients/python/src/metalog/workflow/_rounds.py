@@ -7,8 +7,8 @@ from typing import Any
 from ..errors import Trimmed
 from ._async_run import AsyncRun
 from ._blocking_run import BlockingRun
+from ._entries import FORMAT
 from ._errors import HistoryMismatch
-from ._history import FORMAT
 from ._io import BlockingIo, Io
 from ._recorder import Recorder
 
@@ -29,11 +29,19 @@ async def open_or_begin(recorder: Recorder, name: str | None, input: Any) -> Non
 
 async def run_rounds(io: Io, recorder: Recorder, workflow: Workflow) -> None:
     """The recorder is open. Afterwards its history has a result, unless the workflow is suspended."""
+    first_round, dispatch = recorder.history.round, recorder.dispatch
     while not recorder.history.get("result"):
+        history = recorder.history
         try:
             await recorder.release_earlier_rounds()
-            body = partial(_with_input, workflow, recorder.history.start.get("value"))
-            if recorder.history.has_ended:
+            # Rounds that only take signals have no step at which a late run would stop.
+            is_late = (
+                history.round > first_round and not history.has_ended and dispatch and dispatch.is_late()
+            )
+            if is_late and await recorder.suspend({"until": 0, "between_rounds": True}, history.last):
+                return
+            body = partial(_with_input, workflow, history.start.get("value"))
+            if history.has_ended:
                 pass
             elif isinstance(io, BlockingIo):
                 BlockingRun(io, recorder).complete(body)
@@ -44,7 +52,7 @@ async def run_rounds(io: Io, recorder: Recorder, workflow: Workflow) -> None:
             if not await recorder.skip_to_checkpoint():
                 raise
         else:
-            if not recorder.history.has_ended:
+            if not history.has_ended:
                 return
         if not recorder.history.get("result"):
             await recorder.open()

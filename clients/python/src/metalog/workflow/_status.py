@@ -1,14 +1,18 @@
 """What has become of a workflow, by its records."""
 
 import contextlib
+from collections.abc import Sequence
 from typing import Any, Literal, NamedTuple
 
 from .. import request
 from ..errors import Trimmed
+from ._entries import FAILURE_PREFIX, NOTE_PREFIXES, SIGNAL_PREFIX, SUSPEND_PREFIX
 from ._errors import Cancelled, HistoryMismatch
-from ._history import FAILURE_PREFIX, NOTE_PREFIXES, SUSPEND_PREFIX, History
+from ._history import History
+from ._inbox import described
 from ._io import Io
 from ._recorder import Recorder
+from ._starting import may_have_input
 
 _READS_AT_ONCE = 64
 
@@ -27,6 +31,9 @@ class Status(NamedTuple):
     error: str | None = None
     """Why it failed, or else why its last failed run did."""
     result: Any = None
+    untaken: Sequence[dict[str, str]] = ()
+    """Once it has ended: the `id` and `event` of the oldest signals that it accepted and never took."""
+    untaken_count: int = 0
 
 
 async def status_of(io: Io, workflow: str) -> Status | None:
@@ -41,9 +48,8 @@ async def unfinished_page(io: Io, prefix: str, cursor: str) -> tuple[list[Status
     found: list[Status] = []
 
     async def look_at(tag: str) -> None:
-        with contextlib.suppress(Trimmed):  # After a checkpoint the input may be gone.
-            if not await io.call(request.by_id(tag, "input")):
-                return
+        if not await may_have_input(io, tag):
+            return
         with contextlib.suppress(Trimmed, HistoryMismatch):
             status = await status_of(io, tag)
             if status and status.state in ("running", "waiting", "retrying"):
@@ -59,6 +65,15 @@ def _fold(history: History) -> Status:
     steps = [entry.id.removeprefix("step/") for entry in own if entry.id.startswith("step/")]
     status = Status(history.tag, "running", history.start.get("value"), steps, [])
     if result := history.get("result"):
+        if record := history.get("untaken"):
+            listing = record.content()
+            later = [it for it in own if listing["seen"] < it.seq < result.seq]
+            missed = [
+                described(it, it.text("event") or "") for it in later if it.id.startswith(SIGNAL_PREFIX)
+            ]
+            status = status._replace(
+                untaken=listing["signals"] + missed, untaken_count=listing["count"] + len(missed)
+            )
         content = result.content()
         if "error" not in content:
             return status._replace(state="completed", result=content.get("value"))

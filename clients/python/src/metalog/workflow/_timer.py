@@ -3,7 +3,7 @@
 import math
 import time
 
-from ._history import Entry
+from ._entries import Entry
 from ._recorder import Recorder
 
 # Where something ended: a record's number. A timer ends just before the first record that is past its time,
@@ -36,10 +36,10 @@ class Timer:
         self._own_end: int | None = None
         self._end = math.inf  # By the wall clock of the run that started it.
 
-    def start(self, seconds: float) -> None:
+    def start(self, seconds: float, in_step: bool) -> None:
         ms = math.ceil(seconds * 1000)
         self._own_end = math.ceil(time.time() * 1000) + ms
-        self._recorder.put(self.id, {"value": self._own_end, "ms": ms})
+        self._recorder.put(self.id, {"value": self._own_end, "ms": ms, "in_step": in_step})
 
     def position(self) -> Position | None:
         start = self._history.get(self.id)

@@ -4,6 +4,7 @@ To notice that, an operation that begins alone records the counts that have chan
 own record, and any other operation in a `waits/` record.
 """
 
+from ._code_check import CodeCheck
 from ._errors import HistoryMismatch
 from ._operations import Operation, Step, Wait
 from ._recorder import Recorder
@@ -11,8 +12,9 @@ from ._values import Content
 
 
 class WaitCounts:
-    def __init__(self, recorder: Recorder) -> None:
+    def __init__(self, recorder: Recorder, code: CodeCheck) -> None:
         self._recorder = recorder
+        self._code = code
         self._history = recorder.history
         self._made: dict[str, int] = {}
         self._recorded: dict[str, int] = {}
@@ -34,6 +36,7 @@ class WaitCounts:
             alone.waits, self._since_step, self._since_any = self._since_step, {}, {}
         # A wait's own number already says how many there were for its event.
         elif len(self._since_any) > isinstance(alone, Wait):
+            self._code.reach(self._id_for(alone))
             if not alone.position():
                 self._recorder.put(self._id_for(alone), {"waits": self._since_any})
             elif not self._history.get(self._id_for(alone)):

@@ -1,0 +1,81 @@
+"""Compares the workflow's code with its history, so that changed code stops before it has any effect.
+
+A run that has been given every outcome in the history has gone as far as any earlier run. So if the code is
+unchanged, it has begun each operation that has a record, whatever its branches.
+"""
+
+import bisect
+
+from ._entries import SIGNAL_PREFIX, SUSPEND_PREFIX, Entry, log
+from ._errors import HistoryMismatch
+from ._recorder import Recorder
+
+_OPERATIONS = ("step/", "start/", "sleep/", "deadline/", "wait/", "waits/")
+_KEY_DIGITS = 32
+
+
+class CodeCheck:
+    def __init__(self, recorder: Recorder) -> None:
+        self._recorder = recorder
+        self._history = recorder.history
+        self.horizon = 0  # The workflow has been given no outcome that lies past this record.
+        self._turn = 0  # How many it has been given.
+        self._reached: dict[tuple[str, str], int] = {}  # With the turn.
+        self._checked = 0
+        self._patches: dict[str, bool] = {}
+
+    def reach(self, id: str, tag: str | None = None) -> None:
+        """The workflow begins the operation that has this record, or may get it."""
+        self._reached[tag or self._history.tag, id] = self._turn
+
+    def has_reached(self, id: str) -> bool:
+        return (self._history.tag, id) in self._reached
+
+    def give(self, seq: int) -> None:
+        """The workflow's own code, and no step's function, is given an outcome at this position."""
+        self.horizon = max(self.horizon, seq)
+        self._turn += 1
+
+    def check(self) -> None:
+        """Call it only when the history has no further outcome for the workflow."""
+        history = self._history
+        for entry in history.entries[self._checked :]:
+            if (entry.tag, entry.id) not in self._reached and self._is_operation(entry):
+                # A replay skips what a step's function begins. Older releases didn't say what that was.
+                if entry.data.find(b'"in_step"') >= 0 and not entry.content().get("in_step", True):
+                    what = repr(entry.id) if entry.tag == history.tag else f"a signal to {entry.tag}"
+                    raise HistoryMismatch(
+                        f"the history of {history.tag} has {what}, and this code doesn't get there: "
+                        "run it with the code that began it, or put the change under context.patched"
+                    )
+            elif entry in history.tombstones.get(entry.tag, ()):
+                log.warning("%r has no operation for an erased record of %r", history.tag, entry.tag)
+        self._checked = len(history.entries)
+
+    def patched(self, id: str) -> bool:
+        """The record goes with the run's next. By itself it would bind a workflow that the new code has done
+        nothing to, and that old code may yet take further."""
+        if id not in self._patches:
+            self._patches[id] = self._history.get(id) is not None or not self._was_passed()
+            if self._patches[id]:
+                self._recorder.put_with_next(id)
+        return self._patches[id]
+
+    def _was_passed(self) -> bool:
+        entries = self._history.entries
+        first = bisect.bisect_right(entries, self.horizon, key=lambda it: it.seq)
+        return any(self._shows_progress(entries[index]) for index in range(first, len(entries)))
+
+    def _shows_progress(self, entry: Entry) -> bool:
+        """Whether its run had been given the same outcomes as this one, and had gone on."""
+        is_own = entry.tag == self._history.tag
+        if is_own and entry.id.startswith(SUSPEND_PREFIX):
+            return not entry.content().get("between_rounds")
+        if not self._is_operation(entry) or self._reached.get((entry.tag, entry.id), self._turn) < self._turn:
+            return False
+        return not (is_own and entry.content().get("in_step"))
+
+    def _is_operation(self, entry: Entry) -> bool:
+        if entry.tag == self._history.tag:
+            return entry.id.startswith(_OPERATIONS)
+        return entry.id.startswith(SIGNAL_PREFIX) and len(entry.id) == len(SIGNAL_PREFIX) + _KEY_DIGITS

@@ -1,0 +1,98 @@
+// Compares the workflow's code with its history, so that changed code stops before it has any effect.
+//
+// A run that has been given every outcome in the history has gone as far as any earlier run. So if the code
+// is unchanged, it has begun each operation that has a record, whatever its branches.
+import { type Entry, firstIndex, SIGNAL_PREFIX, SUSPEND_PREFIX, TOMBSTONE_ID, warn } from "./entries.js";
+import { HistoryMismatch } from "./errors.js";
+import type { History } from "./history.js";
+import type { Recorder } from "./recorder.js";
+
+const OPERATIONS = /^(step|start|sleep|deadline|waits?)\//;
+const KEY_DIGITS = 32;
+
+export class CodeCheck {
+  /** The workflow has been given no outcome that lies past this record. */
+  horizon = 0n;
+  readonly #recorder: Recorder;
+  readonly #history: History;
+  /** How many it has been given. */
+  #turn = 0;
+  /** With the turn. */
+  readonly #reached = new Map<string, number>();
+  #checked = 0;
+  #patches: Map<string, boolean> | undefined;
+
+  constructor(recorder: Recorder) {
+    this.#recorder = recorder;
+    this.#history = recorder.history;
+  }
+
+  /** The workflow begins the operation that has this record, or may get it. */
+  reach(id: string, tag = this.#history.tag): void {
+    this.#reached.set(this.#history.slotOf(tag, id), this.#turn);
+  }
+
+  hasReached(id: string): boolean {
+    return this.#reached.has(id);
+  }
+
+  /** The workflow's own code, and no step's function, is given an outcome at this position. */
+  give(seq: bigint): void {
+    if (seq > this.horizon) this.horizon = seq;
+    this.#turn++;
+  }
+
+  /** Call it only when the history has no further outcome for the workflow. */
+  check(): void {
+    const history = this.#history;
+    for (; this.#checked < history.entries.length; this.#checked++) {
+      const entry = history.entries[this.#checked] as Entry;
+      if (entry.id === TOMBSTONE_ID && history.tombstonesOf(entry.tag)?.includes(entry))
+        warn(history.tag, "has no operation for an erased record of", entry.tag);
+      if (this.#turnOf(entry) !== undefined || !this.#isOperation(entry)) continue;
+      // A replay skips what a step's function begins. Older releases didn't say what that was.
+      const inStep = entry.data.includes('"in_step"') ? history.content(entry).in_step : undefined;
+      if (inStep === undefined || inStep === true) continue;
+      const what = entry.tag === history.tag ? `'${entry.id}'` : `a signal to ${entry.tag}`;
+      throw new HistoryMismatch(
+        `the history of ${history.tag} has ${what}, and this code doesn't get there: ` +
+          "run it with the code that began it, or put the change under context.patched",
+      );
+    }
+  }
+
+  /**
+   * The record goes with the run's next. By itself it would bind a workflow that the new code has done
+   * nothing to, and that old code may yet take further.
+   */
+  patched(id: string): boolean {
+    const patches = (this.#patches ??= new Map<string, boolean>());
+    const isPatched = patches.get(id) ?? (this.#history.get(id) !== undefined || !this.#wasPassed());
+    patches.set(id, isPatched);
+    if (isPatched) this.#recorder.putWithNext(id);
+    return isPatched;
+  }
+
+  #wasPassed(): boolean {
+    const { entries } = this.#history;
+    const first = firstIndex(entries, ({ seq }) => seq > this.horizon);
+    return entries.slice(first).some((entry) => this.#showsProgress(entry));
+  }
+
+  /** Whether its run had been given the same outcomes as this one, and had gone on. */
+  #showsProgress(entry: Entry): boolean {
+    const isOwn = entry.tag === this.#history.tag;
+    if (isOwn && entry.id.startsWith(SUSPEND_PREFIX)) return !this.#history.content(entry).between_rounds;
+    if (!this.#isOperation(entry) || (this.#turnOf(entry) ?? this.#turn) < this.#turn) return false;
+    return !(isOwn && this.#history.content(entry).in_step);
+  }
+
+  #turnOf({ tag, id }: Entry): number | undefined {
+    return this.#reached.get(this.#history.slotOf(tag, id));
+  }
+
+  #isOperation({ tag, id }: Entry): boolean {
+    if (tag === this.#history.tag) return OPERATIONS.test(id);
+    return id.startsWith(SIGNAL_PREFIX) && id.length === SIGNAL_PREFIX.length + KEY_DIGITS;
+  }
+}

@@ -1,0 +1,83 @@
+// One record of a workflow's history, and the IDs that records have. docs/formats/workflows.md lists them.
+import { createHash } from "node:crypto";
+
+import { MetalogError } from "../errors.js";
+import { decode } from "./values.js";
+
+/** A record names the oldest format whose readers do right by it, so that releases can run side by side. */
+export const FORMAT = 2;
+export const NEWEST_FORMAT = 3;
+export const SIGNAL_PREFIX = "signal/";
+export const START = "workflow/start";
+export const CANCEL = "workflow/cancel";
+export const SUSPEND_PREFIX = "workflow/suspend/";
+export const FAILURE_PREFIX = "workflow/failure/";
+export const TOMBSTONE_ID = "$erased";
+
+export interface Entry {
+  seq: bigint;
+  tag: string;
+  id: string;
+  time: number;
+  data: Buffer;
+}
+
+/** A record's number, as it comes back from JSON. */
+export type JsonSeq = number | bigint;
+
+export function jsonOf(seq: bigint): JsonSeq {
+  return seq <= Number.MAX_SAFE_INTEGER ? Number(seq) : seq;
+}
+
+/** The same in every run, in both SDKs, and different for each (tag, id). */
+export function keyOf(tag: string, id: string): string {
+  const names = Buffer.from(` ${tag}${id}`);
+  names[0] = Buffer.byteLength(tag);
+  return createHash("sha256").update(names).digest("hex").slice(0, 32);
+}
+
+/** A pair of names as the key of a Map. */
+export function pairOf(tag: string, id: string): string {
+  return `${tag.length} ${tag}${id}`;
+}
+
+/** The dispatcher reads these records, and the result. */
+export function isNote(id: string): boolean {
+  return id.startsWith(SIGNAL_PREFIX) || id.startsWith("workflow/");
+}
+
+export function isTimer(id: string): boolean {
+  return id.startsWith("sleep/") || id.startsWith("deadline/");
+}
+
+export function forgotten(tag: string): MetalogError {
+  const message = `the history of ${tag} was trimmed or erased while it ran`;
+  return new MetalogError({ code: "trimmed", message });
+}
+
+/** For a record that anyone may have written, and that must not wedge the workflow. */
+export function textOf({ data }: Entry, field: string): string | undefined {
+  try {
+    const value = decode(data)[field];
+    return typeof value === "string" ? value : undefined;
+  } catch {
+    return undefined;
+  }
+}
+
+/** The index of the first entry that passes the test, which all later ones must pass too. */
+export function firstIndex(entries: Entry[], passes: (entry: Entry) => boolean): number {
+  let [low, high] = [0, entries.length];
+  while (low < high) {
+    const middle = (low + high) >>> 1;
+    if (passes(entries[middle] as Entry)) high = middle;
+    else low = middle + 1;
+  }
+  return low;
+}
+
+/** Names are quoted, so that none can pass for another line of the log. */
+export function warn(tag: string, what: string, ...names: string[]): void {
+  const [who, ...rest] = [tag, ...names].map((it) => JSON.stringify(it));
+  process.emitWarning(`${who} ${what} ${rest.join(": ")}`, "MetalogWarning");
+}
