@@ -64,6 +64,8 @@ class Session {
   void erase(const Erase& erase, const Callback<Erased>& done);
   // For dispatchers: the encoded list of the workflows' partitions.
   void partitions(Callback<std::string> done);
+  // For dispatchers: the encoded list of the erasures after the first `after`.
+  void erasures(uint64_t after, Callback<std::string> done);
   // Passes an encoded command to the leading sequencer, and gives its encoded result.
   void admin(std::string_view command, Callback<std::string> done);
 

@@ -1,6 +1,7 @@
-// `metalog workflows`: start, signal, cancel, list and show.
+// `metalog workflows`: start, signal, cancel, retry, list and show.
 #include <CLI/CLI.hpp>
 #include <iostream>
+#include <unordered_set>
 
 #include "cli/streams.h"
 #include "cli/target.h"
@@ -10,6 +11,7 @@
 #include "common/wire/workflow.h"
 #include "server/workflows/note_reader.h"
 #include "server/workflows/requests.h"
+#include "server/workflows/unstarted.h"
 
 namespace metalog::cli {
 namespace {
@@ -25,6 +27,7 @@ struct Arguments {
   std::string event;
   std::string signal_id;
   std::string reason;
+  std::string state;
   bool force = false;
   bool json = false;
 };
@@ -84,15 +87,42 @@ Status cancel(const Arguments& arguments, Connection& connection) {
   return print_verdict(arguments, cancelled, "cancelled", "it had ended before");
 }
 
+Status retry(const Arguments& arguments, Connection& connection) {
+  const auto retried =
+      connection.await<bool>([&](auto& log, auto done) { retry_workflow(log, {arguments.id}, done); });
+  return print_verdict(arguments, retried, "retried", "it had ended before");
+}
+
+Status list_unstarted(const Arguments& arguments, Connection& connection,
+                      const std::unordered_set<std::string>& started) {
+  std::optional<dispatcher::UnstartedSearch> search;
+  const auto found = connection.await<std::vector<std::string>>([&](auto& log, auto done) {
+    search.emplace(
+        log, arguments.id, [&](const std::string& tag) { return started.contains(tag); }, done);
+  });
+  // Listing the others has never needed that right.
+  if (!found && found.error().code == client::ErrorCode::kForbidden && arguments.state.empty()) {
+    std::cerr << "metalog: unstarted workflows are left out: " << found.error().message << '\n';
+    return {};
+  }
+  if (!found) return failure_of(found.error());
+  std::string out;
+  for (const std::string& id : *found)
+    out += line_for(id, kUnstarted, dispatcher::Workflow::kNoTime, arguments.json);
+  return print(out);
+}
+
 Status list(const Arguments& arguments, Connection& connection) {
   const auto reply = connection.await<std::string>([](auto& log, auto done) { log.partitions(done); });
   if (!reply) return failure_of(reply.error());
+  const auto layout = decode<wire::Partitions>(*reply).value_or(wire::Partitions());
+  const auto wants = [&](Bytes state) { return arguments.state.empty() || arguments.state == state; };
+  std::unordered_set<std::string> started;
   bool lacks_some = false;
-  for (const std::string& note_tag :
-       decode<wire::Partitions>(*reply).value_or(wire::Partitions()).note_tags) {
+  for (const std::string& note_tag : layout.note_tags) {
     std::optional<dispatcher::NoteReader> reader;
-    const auto loaded =
-        connection.await<bool>([&](auto& log, auto done) { reader.emplace(log, note_tag).load(done); });
+    const auto loaded = connection.await<bool>(
+        [&](auto& log, auto done) { reader.emplace(log, layout.cluster, note_tag).load(done); });
     if (!loaded && loaded.error().code == client::ErrorCode::kForbidden)
       return Failure{"forbidden: listing workflows needs the right to read the prefix $workflows/"};
     if (!loaded) return failure_of(loaded.error());
@@ -100,11 +130,19 @@ Status list(const Arguments& arguments, Connection& connection) {
     std::string out;
     reader->table().for_each([&](dispatcher::Table::Handle handle) {
       const dispatcher::Workflow& workflow = reader->table().at(handle);
-      if (workflow.id().starts_with(arguments.id)) out += line_for(workflow, arguments.json);
+      if (!workflow.id().starts_with(arguments.id) || workflow.phase == dispatcher::Phase::kLost) return;
+      if (wants(kUnstarted)) started.emplace(workflow.id());
+      const uint64_t until_ms =
+          workflow.phase == dispatcher::Phase::kWaiting ? workflow.due_ms : dispatcher::Workflow::kNoTime;
+      if (wants(name_of(workflow.phase)))
+        out += line_for(workflow.id(), name_of(workflow.phase), until_ms, arguments.json);
     });
     if (Status printed = print(out); !printed) return printed;
   }
-  if (!lacks_some) return {};
+  if (wants(kUnstarted)) {
+    if (Status listed = list_unstarted(arguments, connection, started); !listed) return listed;
+  }
+  if (!lacks_some || arguments.state == kUnstarted) return {};
   return Failure{
       "the list may lack workflows from before the last trim, until a dispatcher has run: configure a "
       "function"};
@@ -119,7 +157,7 @@ Status show(const Arguments& arguments, client::Client& client) {
 
 void add_workflow_commands(CLI::App& app) {
   const auto arguments = std::make_shared<Arguments>();
-  CLI::App& group = *app.add_subcommand("workflows", "Start, signal, list, show and cancel workflows");
+  CLI::App& group = *app.add_subcommand("workflows", "Start, signal, list, show, retry and cancel workflows");
   group.require_subcommand(1);
   const auto add = [&](const char* name, const char* description,
                        Status (*action)(const Arguments&, Connection&)) {
@@ -151,8 +189,12 @@ void add_workflow_commands(CLI::App& app) {
   command->add_option("--id", arguments->signal_id, "A signal ID, which makes it safe to repeat")
       ->check(not_empty());
 
-  command = add("list", "List the started workflows that haven't ended", list);
+  command = add("list", "List the workflows that haven't ended", list);
   command->add_option("PREFIX", arguments->id, "Only those whose ID begins with this");
+  command->add_option("--state", arguments->state, "Only those in this state")
+      ->check(CLI::IsMember({"running", "waiting", "retrying", "unstarted"}));
+
+  add("retry", "Have a workflow's function called now, whatever its backoff", retry);
 
   add("show", "Print a workflow's state, what it waits for, its last error and its history", nullptr);
 

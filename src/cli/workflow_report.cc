@@ -9,6 +9,7 @@
 #include "common/base/text.h"
 #include "common/wire/workflow.h"
 #include "server/workflows/notes.h"
+#include "server/workflows/standing.h"
 
 namespace metalog::cli {
 namespace {
@@ -54,9 +55,54 @@ Result<std::vector<client::Record>> kept_records(client::Client& client, const s
   return records;
 }
 
+// The signals that were accepted, and that the workflow ended without taking.
+struct Untaken {
+  static constexpr size_t kMostListed = 100;
+
+  void add(std::string id, std::string event) {
+    if (signals.size() < kMostListed) signals.emplace_back(std::move(id), std::move(event));
+  }
+
+  uint64_t count = 0;
+  std::vector<std::pair<std::string, std::string>> signals;  // Each one's ID and event.
+};
+
+// Anyone who may append could have written the record.
+template <class T>
+T field_of(const nlohmann::json& object, const char* name) {
+  try {
+    return object.at(name).get<T>();
+  } catch (const nlohmann::json::exception&) {
+    return {};
+  }
+}
+
+// The last run lists those that it has seen, and any later one is untaken too.
+Untaken untaken_of(Bytes id, const std::vector<client::Record>& records) {
+  Untaken untaken;
+  const auto is_own = [&](const client::Record& record, Bytes name) {
+    return record.tag == id && record.id == name;
+  };
+  const auto result =
+      std::ranges::find_if(records, [&](const auto& it) { return is_own(it, wire::kResultId); });
+  if (result == records.end() || result == records.begin() || !is_own(result[-1], "untaken")) return untaken;
+  const auto list = nlohmann::json::parse(result[-1].data, nullptr, false);
+  untaken.count = field_of<uint64_t>(list, "count");
+  for (const nlohmann::json& signal : field_of<nlohmann::json::array_t>(list, "signals"))
+    untaken.add(field_of<std::string>(signal, "id"), field_of<std::string>(signal, "event"));
+  const auto seen = field_of<uint64_t>(list, "seen");
+  for (const client::Record& record : std::span(records.begin(), result)) {
+    if (record.seq <= seen || record.tag != id || !record.id.starts_with(wire::kSignalPrefix)) continue;
+    ++untaken.count;
+    untaken.add(std::string(record.id.substr(wire::kSignalPrefix.size())),
+                field_of<std::string>(nlohmann::json::parse(record.data, nullptr, false), "event"));
+  }
+  return untaken;
+}
+
 struct Summary {
   void add(const client::Record& record) {
-    if (!wire::is_note(record.id)) begun |= record.id == "input" || record.id.ends_with("checkpoint");
+    begun |= dispatcher::begins_round(record.id);
     if (!wire::is_note(record.id) || phase == Phase::kEnded) return;
     suspension = {};
     phase = Phase::kRunning;
@@ -71,7 +117,7 @@ struct Summary {
       failed_at_ms = record.time_ms;
     }
   }
-  Bytes state() const { return begun || phase != Phase::kRunning ? name_of(phase) : "unstarted"; }
+  Bytes state() const { return begun || phase != Phase::kRunning ? name_of(phase) : kUnstarted; }
   bool has_timer() const { return suspension.until_ms != Workflow::kNoTime; }
 
   bool begun = false;
@@ -80,6 +126,7 @@ struct Summary {
   dispatcher::Suspension suspension;
   std::optional<dispatcher::FailedCall> failure;
   uint64_t failed_at_ms = 0;
+  Untaken untaken;
 };
 
 std::string as_text(Bytes id, const Summary& summary, const std::vector<client::Record>& records) {
@@ -92,6 +139,10 @@ std::string as_text(Bytes id, const Summary& summary, const std::vector<client::
     out += text("last error (attempt ", summary.failure->attempt, ", ", date_of(summary.failed_at_ms),
                 "): ", escaped(summary.failure->error), '\n');
   }
+  for (const auto& [signal, event] : summary.untaken.signals)
+    out += text("never took the signal ", escaped(signal), ", of the event ", escaped(event), '\n');
+  if (summary.untaken.count > summary.untaken.signals.size())
+    out += text("never took ", summary.untaken.count - summary.untaken.signals.size(), " further signals\n");
   out += '\n';
   for (const client::Record& record : records) {
     out += text(record.seq, '\t', date_of(record.time_ms), '\t',
@@ -106,7 +157,12 @@ std::string as_json_text(Bytes id, const Summary& summary, const std::vector<cli
       text(R"({"id":)", json_string(id), R"(,"state":)", json_string(summary.state()), R"(,"cancelled":)",
            std::boolalpha, summary.cancelled, R"(,"events":)", nlohmann::json(summary.suspension.events),
            R"(,"until":)", summary.has_timer() ? std::to_string(summary.suspension.until_ms) : "null",
-           R"(,"last_error":)", summary.failure ? summary.failure->data() : "null", R"(,"history":[)");
+           R"(,"last_error":)", summary.failure ? summary.failure->data() : "null", R"(,"untaken_count":)",
+           summary.untaken.count, R"(,"untaken":[)");
+  for (const auto& [signal, event] : summary.untaken.signals)
+    out += text(out.ends_with('[') ? "" : ",", R"({"id":)", json_string(signal), R"(,"event":)",
+                json_string(event), '}');
+  out += R"(],"history":[)";
   for (const client::Record& record : records)
     json::append_record(out += out.ends_with('[') ? "" : ",", record);
   return out + "]}\n";
@@ -114,22 +170,20 @@ std::string as_json_text(Bytes id, const Summary& summary, const std::vector<cli
 
 }  // namespace
 
-std::string line_for(const Workflow& workflow, bool as_json) {
-  const Bytes state = name_of(workflow.phase);
-  const bool has_timer = workflow.phase == Phase::kWaiting && workflow.due_ms != Workflow::kNoTime;
+std::string line_for(Bytes id, Bytes state, uint64_t until_ms, bool as_json) {
+  const bool has_timer = until_ms != Workflow::kNoTime;
   if (as_json) {
-    return R"({"id":)" + json_string(workflow.id()) + R"(,"state":)" + json_string(state) +
-           (has_timer ? R"(,"until":)" + std::to_string(workflow.due_ms) : "") + "}\n";
+    return R"({"id":)" + json_string(id) + R"(,"state":)" + json_string(state) +
+           (has_timer ? R"(,"until":)" + std::to_string(until_ms) : "") + "}\n";
   }
-  return (escaped(workflow.id()) + '\t').append(state) +
-         (has_timer ? "\tuntil " + date_of(workflow.due_ms) : "") + '\n';
+  return (escaped(id) + '\t').append(state) + (has_timer ? "\tuntil " + date_of(until_ms) : "") + '\n';
 }
 
 Result<std::string> report_on_workflow(client::Client& client, const std::string& id, bool as_json) {
   const auto records = kept_records(client, id);
   if (!records) return records.failure();
   if (records->empty()) return Failure{"no workflow has this ID"};
-  Summary summary;
+  Summary summary{.untaken = untaken_of(id, *records)};
   for (const client::Record& record : *records) {
     if (record.tag == id) summary.add(record);
   }

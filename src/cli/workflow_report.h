@@ -7,7 +7,10 @@
 
 namespace metalog::cli {
 
-std::string line_for(const dispatcher::Workflow& workflow, bool as_json);
+inline constexpr Bytes kUnstarted = "unstarted";
+
+// `until_ms` may be Workflow::kNoTime.
+std::string line_for(Bytes id, Bytes state, uint64_t until_ms, bool as_json);
 // It needs only the workflow's own records.
 Result<std::string> report_on_workflow(client::Client& client, const std::string& id, bool as_json);
 

@@ -194,6 +194,11 @@ std::optional<Error> prepare(const ListHeld& list, Request& request) {
   return std::nullopt;
 }
 
+std::optional<Error> prepare(const ListErasures& list, Request& request) {
+  fill(request, wire::ListErasures{.after = list.after}, std::nullopt);
+  return std::nullopt;
+}
+
 std::optional<Error> prepare(const ListPartitions& /*list*/, Request& request) {
   fill(request, wire::ListPartitions{}, std::nullopt);
   request.changes_log = request.needs_quorum = false;

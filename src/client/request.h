@@ -27,6 +27,10 @@ struct Command {
 
 struct ListPartitions {};
 
+struct ListErasures {
+  uint64_t after = 0;
+};
+
 // Each overwrites `request`, or says why no engine would take the operation.
 [[nodiscard]] std::optional<Error> prepare(const Append& append, Request& request);
 [[nodiscard]] std::optional<Error> prepare(const Batch& batch, Request& request);
@@ -37,6 +41,7 @@ struct ListPartitions {};
 [[nodiscard]] std::optional<Error> prepare(const Erase& erase, Request& request);
 [[nodiscard]] std::optional<Error> prepare(const ListHeld& list, Request& request);
 [[nodiscard]] std::optional<Error> prepare(const ListPartitions& list, Request& request);
+[[nodiscard]] std::optional<Error> prepare(const ListErasures& list, Request& request);
 [[nodiscard]] std::optional<Error> prepare(const Command& command, Request& request);
 
 }  // namespace metalog::client

@@ -83,6 +83,10 @@ void Session::partitions(Callback<std::string> done) {
   multiplexer_->start(ListPartitions{}, std::move(done));
 }
 
+void Session::erasures(uint64_t after, Callback<std::string> done) {
+  multiplexer_->start(ListErasures{after}, std::move(done));
+}
+
 void Session::admin(std::string_view command, Callback<std::string> done) {
   multiplexer_->start(Command{command}, std::move(done));
 }

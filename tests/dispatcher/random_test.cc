@@ -10,8 +10,9 @@ namespace {
 
 class RandomRun {
  public:
-  explicit RandomRun(uint64_t seed)
-      : random_(seed),
+  RandomRun(uint64_t seed, bool erases)
+      : erases_(erases),
+        random_(seed),
         rig_({.seed = seed, .shards = one_of<ShardId>(random_, {1, 2, 5}), .rebuild_after = 1s},
              1 + random_.below(3)),
         faults_(rig_.cluster, random_.next(), false) {
@@ -33,6 +34,7 @@ class RandomRun {
     for (size_t rounds = any_scale(random_, 10, 40); rounds > 0; --rounds) {
       const Duration period = any_scale(random_, 5ms, 1s);
       for (size_t left = any_scale(random_, 1, 8); left > 0; --left) begin_workflow(period);
+      if (erases_) begin_family();
       if (random_.chance(0.4)) within(period, [this] { faults_.inject(); });
       if (random_.chance(0.4)) within(period, [this] { disturb(pick(random_, rig_.dispatchers)); });
       if (random_.chance(0.3)) within(period, [this, forgets] { trim(forgets); });
@@ -55,6 +57,23 @@ class RandomRun {
     rig_.cluster.world().scheduler().after(start, [this, id, plan] { rig_.start(id, plan); });
     for (size_t i = 0; i < plan.signals; ++i)
       within(start + any_scale(random_, 1ms, 4s), [this, id] { rig_.signal(id); });
+  }
+
+  // The parent waits for nothing but the news that its child is erased.
+  void begin_family() {
+    const std::string parent = ids_.emplace_back(text("a/", ids_.size()));
+    const std::string child = text("b/child of ", parent);
+    rig_.start(parent, {.signals = 1});
+    when_started(parent, [=, this] {
+      rig_.start_child(child, parent, {.signals = 1});
+      when_started(child,
+                   [=, this] { within(any_scale(random_, 1ms, 4s), [=, this] { rig_.erase(child); }); });
+    });
+  }
+
+  void when_started(const std::string& id, const std::function<void()>& action) {
+    if (rig_.started.contains(id)) return action();
+    rig_.cluster.world().scheduler().after(20ms, [=, this] { when_started(id, action); });
   }
 
   void trim(bool forget) {
@@ -112,6 +131,7 @@ class RandomRun {
     EXPECT_EQ(rig_.cluster.verdict(), "");
   }
 
+  const bool erases_;
   Random random_;
   Rig rig_;
   Faults faults_;
@@ -119,13 +139,16 @@ class RandomRun {
   bool healed_ = false;
 };
 
-TEST(RandomWorkflows, AllEnd) {
-  const Seeds seeds = chosen_seeds({1, 40});
-  for (uint64_t seed = seeds.first; seed < seeds.end() && !HasFailure(); ++seed) {
+void run_seeds(Seeds usual, bool erases) {
+  const Seeds seeds = chosen_seeds(usual);
+  for (uint64_t seed = seeds.first; seed < seeds.end() && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE(text("seed ", seed));
-    RandomRun(seed).run();
+    RandomRun(seed, erases).run();
   }
 }
+
+TEST(RandomWorkflows, AllEnd) { run_seeds({1, 40}, false); }
+TEST(RandomWorkflows, AlsoTheParentsOfErasedChildren) { run_seeds({1, 20}, true); }
 
 }  // namespace
 }  // namespace metalog::sim

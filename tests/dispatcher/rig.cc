@@ -25,7 +25,8 @@ Step next_step(const client::Page& history, const Plan& plan, uint64_t time_ms) 
   std::optional<uint64_t> due_ms;
   client::Record last;
   for (const client::Record& record : history) {
-    signals += record.id.starts_with(wire::kSignalPrefix) ? 1 : 0;
+    const bool lost = record.id.starts_with(dispatcher::kLostPrefix) || record.id == kErasedId;
+    signals += record.id.starts_with(wire::kSignalPrefix) || lost ? 1 : 0;
     if (record.id == "sleep") due_ms = record.time_ms + plan.sleep / 1ms;
     last = record;
   }
@@ -152,7 +153,24 @@ void Rig::start(const std::string& id, Plan plan) {
   plans_[id] = plan;
   insist([this, id](const auto& done) {
     if (ended.contains(id)) return done(true);
-    dispatcher::start_workflow(log(), {id}, "", "", [done](const Reply<bool>& reply) { done(reply.ok()); });
+    dispatcher::start_workflow(log(), {id}, "", "", [=, this](const Reply<bool>& reply) {
+      if (reply) started.insert(id);
+      done(reply.ok());
+    });
+  });
+}
+
+void Rig::start_child(const std::string& id, const std::string& parent, Plan plan) {
+  plans_[id] = plan;
+  insist([this, id, parent](const auto& done) {
+    const Bytes also = parent;
+    const std::array<client::Batch::Entry, 2> entries{
+        {{"{}", "input"}, {"{}", dispatcher::kStartId, {&also, 1}}}};
+    log().append({.tag = id, .entries = entries, .hold = client::Hold::kHold},
+                 [=, this](const Reply<client::Appended>& reply) {
+                   if (reply) started.insert(id);
+                   done(reply.ok());
+                 });
   });
 }
 
@@ -165,13 +183,22 @@ void Rig::signal(const std::string& id) {
   });
 }
 
+void Rig::erase(const std::string& id) {
+  insist([this, id](const auto& done) {
+    log().erase({.tag = id, .upto = cluster.state().tail().value},
+                [done](const Reply<std::string>& reply) { done(reply.ok()); });
+  });
+}
+
 void Rig::serve(const std::string& id, uint64_t time_ms,
                 const std::function<void(dispatcher::Answer)>& answer) {
   calls[id].push_back(cluster.world().now());
   cluster.world().scheduler().after(100us, [=, this, drawn = fate(id)] {
     if (drawn == Fate::kRuns) run(id, time_ms, answer);
     if (drawn == Fate::kRunsUnanswered) run(id, time_ms, [](const dispatcher::Answer& /*lost*/) {});
-    if (drawn == Fate::kFails) answer({.error = "out of paper"});
+    if (drawn == Fate::kFails) answer({.error = error()});
+    if (drawn == Fate::kThrottled) answer({.error = "HTTP 429", .retry_after = 30s});
+    if (drawn == Fate::kSaysGone) answer({Kind::kGone});
     if (drawn == Fate::kAnswersWithoutRunning) answer({Kind::kDone});
   });
 }
@@ -179,8 +206,8 @@ void Rig::serve(const std::string& id, uint64_t time_ms,
 void Rig::run(const std::string& id, uint64_t time_ms,
               const std::function<void(dispatcher::Answer)>& answer) {
   // The simulator's shards are so small that a burst overloads them, and a client then backs off by itself.
-  const auto fail = [=, this](const client::Error& error) {
-    if (error.code != client::ErrorCode::kOverloaded) return answer({.error = error.message});
+  const auto fail = [=, this](const client::Error& cause) {
+    if (cause.code != client::ErrorCode::kOverloaded) return answer({.error = cause.message});
     cluster.world().scheduler().after(10ms, [=, this] { run(id, time_ms, answer); });
   };
   log().read({.tag = id, .limit = 100'000}, [=, this](const Reply<client::Page>& page) {
@@ -224,7 +251,8 @@ std::map<std::string, std::string> Rig::list() {
   std::map<std::string, std::string> states;
   for (const std::string& tag : note_tags()) {
     std::optional<dispatcher::NoteReader> reader;
-    EXPECT_TRUE(await<bool>([&](WireLog& log, auto done) { reader.emplace(log, tag).load(done); }));
+    EXPECT_TRUE(
+        await<bool>([&](WireLog& log, auto done) { reader.emplace(log, ClusterId(), tag).load(done); }));
     const dispatcher::Table& table = reader->table();
     table.for_each(
         [&](auto handle) { states.emplace(table.at(handle).id(), name_of(table.at(handle).phase)); });

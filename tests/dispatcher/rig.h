@@ -10,14 +10,14 @@
 
 namespace metalog::sim {
 
-// Every workflow waits for some signals, then sleeps, and then ends.
+// Every workflow waits for some signals, then sleeps, and then ends. The loss of a child counts as a signal.
 struct Plan {
   size_t signals = 0;
   Duration sleep{};
 };
 
 // What becomes of a call.
-enum class Fate { kRuns, kFails, kHangs, kRunsUnanswered, kAnswersWithoutRunning };
+enum class Fate { kRuns, kFails, kHangs, kRunsUnanswered, kAnswersWithoutRunning, kSaysGone, kThrottled };
 
 class Rig;
 
@@ -66,7 +66,9 @@ class Rig {
 
   // These return at once, and are repeated until they are acknowledged.
   void start(const std::string& id, Plan plan = {});
+  void start_child(const std::string& id, const std::string& parent, Plan plan);
   void signal(const std::string& id);
+  void erase(const std::string& id);
   size_t unacknowledged() const { return unacknowledged_; }
 
   // These run the world until they are done.
@@ -98,7 +100,9 @@ class Rig {
   dispatcher::Options options{.functions = {{.prefix = "ship/", .concurrency = 8, .timeout = 2s}}};
   std::deque<DispatcherProcess> dispatchers;
   std::function<Fate(const std::string& id)> fate = [](const std::string& /*id*/) { return Fate::kRuns; };
+  std::function<std::string()> error = [] { return "out of paper"; };
   std::map<std::string, std::vector<Time>> calls;
+  std::set<std::string> started;  // As acknowledged.
   std::map<std::string, Time> ended;
 
  private:

@@ -50,7 +50,13 @@ class Undispatched : public testing::Test, protected Rig {
     return await<client::Appended>(
         [&](WireLog& log, auto done) { dispatcher::signal_workflow(log, {id}, "go", "", signal_id, done); });
   }
-  void erase(const std::string& tag) { cluster.engine(0).erase_and_wait({tag, cluster.state().tail()}); }
+  client::Reply<bool> retry(const char* id) {
+    return await<bool>([&](WireLog& log, auto done) { dispatcher::retry_workflow(log, {id}, done); });
+  }
+  void erase(const std::string& tag) {
+    Rig::erase(tag);
+    await_acknowledgements();
+  }
   void restart_all() {
     for (DispatcherProcess& process : dispatchers) process.crash();
     boot_all();
@@ -337,7 +343,7 @@ TEST_F(Undispatched, TwinsThatSaveATableAtOnceLeaveOneOfThemWhole) {
     std::deque<dispatcher::TableSaver> savers;
     size_t done = 0;
     for (const uint64_t as_of : positions)
-      savers.emplace_back(context, tables.at(as_of - 1), notes, as_of, [&](bool /*saved*/) { ++done; });
+      savers.emplace_back(context, tables.at(as_of - 1), notes, as_of, 0, [&](bool /*saved*/) { ++done; });
     cluster.run_until("they are done", [&] { return done == positions.size(); });
     std::string owners;
     for (const auto& [id, state] : list()) owners += id[0];
@@ -409,12 +415,12 @@ TEST_F(Dispatched, AWorkflowWhoseHistoryIsGoneIsForgotten) {
   release("ship/1");
   trim_all();
   append({.tag = "ship/1", .id = "signal/1"});
-  ASSERT_TRUE(await_waiting(0));
+  cluster.run_for(3s);
   EXPECT_THAT(list(), IsEmpty());
   EXPECT_THAT(calls["ship/1"], SizeIs(2));
 }
 
-TEST_F(Undispatched, AnErasedWorkflowHoldsUpNoOtherAndCanBeEnded) {
+TEST_F(Undispatched, AnErasedWorkflowHoldsUpNoOther) {
   options.save_within = 1s;
   boot_all();
   start_many("ship/", 20, {.signals = 1});
@@ -427,9 +433,6 @@ TEST_F(Undispatched, AnErasedWorkflowHoldsUpNoOtherAndCanBeEnded) {
     EXPECT_TRUE(cluster.engine(0).insist(wire::EraseCommand{id, cluster.state().tail()}).ok());
   boot_all();
   await_seats();
-  ASSERT_TRUE(await_waiting(19));
-  EXPECT_THAT(cancel("ship/1", false).error().message, HasSubstr("with force"));
-  EXPECT_TRUE(*cancel("ship/1", true));
   ASSERT_TRUE(await_waiting(18));
   signal_many("ship/", 20);
   EXPECT_TRUE(await_ends(18));
@@ -458,7 +461,230 @@ TEST_F(Undispatched, AForcedCancellationTellsTheParentFirst) {
   ASSERT_THAT(records, SizeIs(3));
   EXPECT_EQ(text(records[1].tag, ' ', records[1].id), "ship/1 workflow/child/k");
   EXPECT_EQ(records[2].id, "result");
-  for (const size_t i : {1, 2}) EXPECT_EQ(records[i].data, R"({"classes":["Cancelled"],"error":"lost"})");
+  EXPECT_EQ(records[1].data,
+            R"({"classes":["ChildCancelled"],"error":"lost","own":{"classes":["Cancelled"]}})");
+  EXPECT_EQ(records[2].data, R"({"classes":["Cancelled"],"error":"lost"})");
+}
+
+TEST_F(Undispatched, AForcedCancellationEndsAsTheParentWasToldOrWithoutAParentThatHasEnded) {
+  for (const char* number : {"1", "2"}) {
+    append({.tag = text("ship/child", number),
+            .data = text(R"({"parent":{"id":"ship/)", number, R"(","note":"workflow/child/k"}})"),
+            .id = "input"});
+  }
+  append({.tag = "ship/1",
+          .data = R"({"classes":["A"],"error":"e","own":{"classes":["B"]}})",
+          .id = "workflow/child/k"});
+  append({.tag = "ship/2", .id = "result"});
+  EXPECT_TRUE(*cancel("ship/child1", true));
+  EXPECT_EQ(history("ship/child1").back().data, R"({"classes":["B"],"error":"e"})");
+  EXPECT_TRUE(*cancel("ship/child2", true));
+  EXPECT_THAT(history("ship/2"), SizeIs(1));
+}
+
+TEST_F(Dispatched, AStartHandsOverAWorkflowThatItsOwnProcessBeganUnlessThatHasEnded) {
+  for (const char* id : {"ship/waiting", "ship/ended"}) append({.tag = id, .data = "{}", .id = "input"});
+  append({.tag = "ship/ended", .id = "result"});
+  start("ship/waiting", {.signals = 1});
+  start("ship/ended");
+  ASSERT_TRUE(await_waiting(1));
+  EXPECT_THAT(cluster.engine(0).held("ship/"), SizeIs(1));
+  signal("ship/waiting");
+  EXPECT_TRUE(await_end("ship/waiting"));
+  EXPECT_THAT(calls, SizeIs(1));
+}
+
+TEST_F(Dispatched, AFunctionThatUsesAnotherClusterMakesThisOneDropNothing) {
+  fate = [](const std::string& /*id*/) { return Fate::kSaysGone; };
+  start("ship/1");
+  cluster.run_for(3s);
+  EXPECT_THAT(failures_of("ship/1"), testing::Contains(HasSubstr("this cluster")));
+  fate = [](const std::string& /*id*/) { return Fate::kRuns; };
+  EXPECT_TRUE(await_end("ship/1"));
+}
+
+TEST_F(Dispatched, TheRunOfACallThatWasGivenUpBringsNoCallBesideAnOpenOne) {
+  fate = [&](const std::string& id) { return calls[id].size() == 1 ? Fate::kHangs : Fate::kRuns; };
+  start("ship/1");
+  cluster.run_for(100ms);
+  append({.tag = "ship/1", .data = R"({"until":0})", .id = "workflow/suspend/of-a-twin"});
+  cluster.run_for(1s);
+  EXPECT_THAT(calls["ship/1"], SizeIs(1));
+  EXPECT_TRUE(await_end("ship/1", 1s));
+}
+
+TEST_F(Dispatched, RetriesLeaveRoomForWorkflowsThatAreWellAndGetTheirTurn) {
+  fate = [&](const std::string& id) {
+    return !id.starts_with("ship/bad") ? Fate::kRuns : calls[id].size() == 1 ? Fate::kFails : Fate::kHangs;
+  };
+  start_many("ship/bad", 200);
+  cluster.run_until(
+      "all have failed", [&] { return calls.size() == 200; }, 60s);
+  cluster.run_for(1s);
+  start_many("ship/", 10);
+  EXPECT_TRUE(await_ends(10, 100ms));
+  fate = [](const std::string& /*id*/) { return Fate::kRuns; };
+  EXPECT_TRUE(await_ends(210));
+}
+
+TEST_F(Undispatched, AFunctionThatAsksForAPauseGetsItUnlessAnOperatorRetries) {
+  dispatchers[0].boot();
+  await_seats();
+  fate = [](const std::string& /*id*/) { return Fate::kThrottled; };
+  start("ship/1");
+  cluster.run_for(1s);
+  fate = [](const std::string& /*id*/) { return Fate::kRuns; };
+  start("ship/2");
+  EXPECT_FALSE(await_ends(1, 28s));
+  EXPECT_TRUE(await_ends(2, 2s));
+
+  fate = [](const std::string& /*id*/) { return Fate::kThrottled; };
+  start("ship/3");
+  cluster.run_for(1s);
+  fate = [](const std::string& /*id*/) { return Fate::kRuns; };
+  EXPECT_TRUE(*retry("ship/3"));
+  EXPECT_TRUE(await_end("ship/3", 20ms));
+  cluster.run_for(20ms);
+  EXPECT_FALSE(*retry("ship/3"));
+  EXPECT_THAT(retry("ship/4").error().message, HasSubstr("no workflow"));
+}
+
+TEST_F(Dispatched, ErrorsThatAlwaysDifferAreRecordedEverMoreSeldom) {
+  fate = [](const std::string& /*id*/) { return Fate::kFails; };
+  error = [&] { return text("HTTP 502: request ", calls["ship/1"].size()); };
+  start("ship/1");
+  cluster.run_until(
+      "it has failed 10 times", [&] { return calls["ship/1"].size() == 11; }, 200s);
+  EXPECT_THAT(failures_of("ship/1"), SizeIs(4));
+  error = [&] { return std::string(calls["ship/1"].size(), 'x'); };
+  cluster.run_until(
+      "it has failed 14 times", [&] { return calls["ship/1"].size() == 15; }, 400s);
+  EXPECT_THAT(failures_of("ship/1"), SizeIs(7));
+}
+
+// The parent ends once it is told.
+class Family : public Undispatched {
+ protected:
+  void begin() {
+    boot_all();
+    start("ship/parent", {.signals = 1});
+    ASSERT_TRUE(await_waiting(1));
+  }
+  void start_child() {
+    Rig::start_child("ship/child", "ship/parent", {.signals = 2});
+    await_acknowledgements();
+  }
+  void crash_all() {
+    for (DispatcherProcess& process : dispatchers) process.crash();
+  }
+  void expect_both_to_go() {
+    EXPECT_TRUE(await_end("ship/parent"));
+    cluster.run_for(5s);
+    EXPECT_THAT(list(), IsEmpty());
+  }
+};
+
+TEST_F(Family, TheParentOfAnErasedChildIsToldAndTheChildIsEndedAndReleased) {
+  begin();
+  start_child();
+  ASSERT_TRUE(await_waiting(2));
+  erase("ship/child");
+  expect_both_to_go();
+  EXPECT_THAT(history("ship/parent"),
+              testing::Contains(testing::Field(&client::Record::data, R"({"child":"ship/child"})")));
+  EXPECT_THAT(cluster.engine(0).held("ship/"), IsEmpty());
+  EXPECT_THAT(calls["ship/child"], SizeIs(1));
+}
+
+TEST_F(Family, ItIsToldThoughOnlyASavedTableKnewIt) {
+  options.save_within = 1s;
+  begin();
+  start_child();
+  cluster.run_for(5s);
+  crash_all();
+  trim_all();
+  erase("ship/child");
+  boot_all();
+  expect_both_to_go();
+}
+
+TEST_F(Family, ItIsToldThoughNoDispatcherSawTheStartAndNoOtherTagIsWrittenTo) {
+  begin();
+  crash_all();
+  const Bytes also = "orders";
+  const client::Batch::Entry early{"", "signal/early", {&also, 1}};
+  EXPECT_TRUE(await<client::Appended>([&](WireLog& log, auto done) {
+    log.append({"ship/child", {&early, 1}}, done);
+  }));
+  start_child();
+  erase("ship/child");
+  boot_all();
+  expect_both_to_go();
+  EXPECT_THAT(history("orders"), SizeIs(1));
+}
+
+TEST_F(Family, ItIsToldThoughAForcedCancellationEndsTheErasedChildFirst) {
+  begin();
+  start_child();
+  ASSERT_TRUE(await_waiting(2));
+  erase("ship/child");
+  EXPECT_EQ(cancel("ship/child", false).error().code, client::ErrorCode::kTrimmed);
+  EXPECT_TRUE(*cancel("ship/child", true));
+  expect_both_to_go();
+}
+
+TEST_F(Family, ItIsToldWhenAChildWhoseHistoryWasTrimmedIsWoken) {
+  begin();
+  start_child();
+  ASSERT_TRUE(await_waiting(2));
+  release("ship/child");
+  trim_all();
+  append({.tag = "ship/child", .id = "signal/1"});
+  expect_both_to_go();
+}
+
+TEST_F(Undispatched, AWorkflowThatHadEndedIsNotListedAgainOnceItIsErased) {
+  options.save_within = 1s;
+  boot_all();
+  start("ship/1", {.signals = 1});
+  cluster.run_for(5s);
+  signal("ship/1");
+  ASSERT_TRUE(await_end("ship/1"));
+  cluster.run_for(20ms);
+  for (DispatcherProcess& process : dispatchers) process.crash();
+  erase("ship/1");
+  EXPECT_THAT(list(), ElementsAre(Pair("ship/1", "lost")));
+  boot_all();
+  cluster.run_for(5s);
+  EXPECT_THAT(list(), IsEmpty());
+  EXPECT_THAT(calls["ship/1"], SizeIs(2));
+}
+
+TEST_F(Dispatched, AnOldErasureLeavesALaterWorkflowOfThatIdAlone) {
+  start("ship/1", {.signals = 1});
+  ASSERT_TRUE(await_waiting(1));
+  erase("ship/1");
+  cluster.run_for(5s);
+  trim_all(true);
+  start("ship/1", {.signals = 1});
+  ASSERT_TRUE(await_waiting(1));
+  restart_all();
+  cluster.run_for(5s);
+  EXPECT_THAT(list(), ElementsAre(Pair("ship/1", "waiting")));
+}
+
+TEST_F(Undispatched, ACensusFindsAWorkflowWhoseStartWentWithItsFirstRound) {
+  start("ship/1");
+  await_acknowledgements();
+  append({.tag = "ship/1", .data = "{}", .id = "checkpoint"});
+  const client::Release earlier{.tag = "ship/1", .before = history("ship/1").back().seq};
+  append({.tag = "ship/1", .data = "{}", .id = "workflow/suspend/1"});
+  EXPECT_TRUE(await<std::string>([&](WireLog& log, auto done) { log.release(earlier, done); }));
+  trim_all();
+  fate = [](const std::string& /*id*/) { return Fate::kHangs; };
+  boot_all();
+  cluster.run_for(1s);
+  EXPECT_THAT(calls, SizeIs(1));
 }
 
 }  // namespace

@@ -66,8 +66,8 @@ class FunctionCase(unittest.TestCase):
     def show(self, id):
         return json.loads(self.do("workflows", "show", id, "--json"))
 
-    def listed(self):
-        lines = map(json.loads, self.do("workflows", "list", "--json").splitlines())
+    def listed(self, *flags):
+        lines = map(json.loads, self.do("workflows", "list", "--json", *flags).splitlines())
         return {line["id"]: line["state"] for line in lines}
 
     def wait_once(self, call):
@@ -131,6 +131,32 @@ class Calls(FunctionCase):
         status, error = api.call("POST", "/v1/workflows/signal", b"", None, {"id": id, "event": "customs"})
         self.assertEqual((status, error["error"], error["outcome"]), (409, "ended", "not_applied"))
 
+    def test_signals_that_nobody_takes_are_listed_and_shown(self):
+        self.begin(LocalCluster)
+        for id in "ship/typo", "ship/started", "ship/own":
+            self.do("workflows", "signal", id, "paid", "--id", "first")
+        self.do("workflows", "start", "ship/started")
+        seen = self.do("append", "ship/own", "{}", "--id", "input").strip()
+        self.do("append", "ship/plain", "x", "--hold")
+        self.assertEqual(self.listed(), {"ship/typo": "unstarted", "ship/started": "running"})
+        self.assertEqual(self.listed("--state", "unstarted"), {"ship/typo": "unstarted"})
+        self.assertEqual(self.listed("--state", "running"), {"ship/started": "running"})
+        self.assertEqual(self.listed("other/"), {})
+        self.do("release", "ship/typo")
+        self.assertEqual(self.listed("--state", "unstarted"), {})
+
+        self.do("workflows", "signal", "ship/own", "late", "--id", "second")
+        first = {"id": "first", "event": "paid"}
+        untaken = json.dumps({"count": 3, "signals": [first], "seen": int(seen)})
+        self.do("append", "ship/own", untaken, "--id", "untaken")
+        self.do("append", "ship/own", "{}", "--id", "result", "--release")
+        shown = self.show("ship/own")
+        self.assertEqual(shown["untaken"], [first, {"id": "second", "event": "late"}])
+        self.assertEqual(shown["untaken_count"], 4)
+        self.assertIn(
+            "never took the signal second, of the event late", self.do("workflows", "show", "ship/own")
+        )
+
     def test_the_other_engine_takes_over_and_up_changes_a_url(self):
         old, new = self.serve(self.wait_once), self.serve(self.wait_once)
         self.begin(LocalCluster)
@@ -185,16 +211,18 @@ class Calls(FunctionCase):
             "ship/moved": "HTTP 307",
             "ship/page": "HTTP 410",
             "ship/garbage": "no answer from 127.0.0.1",
+            "ship/gone": "does its client use this cluster?",
             "ship/idle": "neither suspended nor ended",
             "ship/hangs": "no answer within 2 s",
             "ship/down": "Connection refused",
         }
-        for id in [*errors, "ship/gone"]:
+        for id in errors:
             self.do("workflows", "start", id)
         for id, error in errors.items():
             self.await_error(id, error)
         eventually("only those are left", lambda: self.listed() == dict.fromkeys(errors, "retrying"))
         self.assertTrue(elsewhere.calls.empty())
+        self.assertEqual(self.do("workflows", "retry", "ship/down"), "retried\n")
         self.assertEqual(self.do("workflows", "cancel", "ship/down", "--force"), "cancelled\n")
         self.assertNotIn("ship/down", self.listed())
 

@@ -57,6 +57,12 @@ void WireLog::held(const client::ListHeld& list, client::Callback<client::HeldPa
 void WireLog::partitions(client::Callback<std::string> done) {
   send(client::ListPartitions(), std::move(done));
 }
+void WireLog::erasures(uint64_t after, client::Callback<std::string> done) {
+  send(client::ListErasures{after}, std::move(done));
+}
+void WireLog::erase(const client::Erase& erase, client::Callback<std::string> done) {
+  send(erase, std::move(done));
+}
 void WireLog::trim(const client::Trim& trim, client::Callback<std::string> done) {
   send(trim, std::move(done));
 }

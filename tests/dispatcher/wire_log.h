@@ -16,7 +16,9 @@ class WireLog final : public dispatcher::Log {
   void read(const client::Read& read, client::Callback<client::Page> done) override;
   void release(const client::Release& release, client::Callback<std::string> done) override;
   void held(const client::ListHeld& list, client::Callback<client::HeldPage> done) override;
+  void erasures(uint64_t after, client::Callback<std::string> done) override;
   void partitions(client::Callback<std::string> done) override;
+  void erase(const client::Erase& erase, client::Callback<std::string> done);
   void trim(const client::Trim& trim, client::Callback<std::string> done);
 
   // Call it in each of the host's turns. It gives up on requests that have had no answer for too long.

@@ -215,7 +215,7 @@ class Dispatched(unittest.TestCase):
             waiting = threads.submit(workflow.run, self.client, "effects/parent", parent)
             eventually(lambda: workflow.show(self.client, "node/ship/forced"))
             command("workflows", "cancel", "node/ship/forced", "--force", *flags)
-            self.assertIsInstance(waiting.exception(), workflow.Cancelled)
+            self.assertIsInstance(waiting.exception(), workflow.ChildCancelled)
 
     @for_each_kind
     def test_only_a_signed_call_runs_a_workflow(self, kind):

@@ -139,6 +139,8 @@ std::optional<std::string> refusal(const Rights& rights, const Message& request)
     return unless(rights.may_read(keys->prefix) && rights.may_append(keys->prefix),
                   "a function's key needs the rights to read and to append to all tags with its prefix");
   }
+  if (request.as<wire::ListErasures>())
+    return unless(rights.may_read(wire::kDispatchersPrefix), "the token may not read the dispatchers' tags");
   if (request.as<wire::ListPartitions>()) return std::nullopt;  // It shows nothing that is in the log.
   if (request.as<wire::Resume>()) return std::nullopt;  // It shows only the tail, which every token may read.
   if (!request.as<wire::Trim>() && !request.as<wire::Admin>()) return "the request is malformed";

@@ -1,11 +1,14 @@
-// What the cluster knows of workflows: the request IDs that concern their dispatchers, and two requests.
+// What the cluster knows of workflows: the request IDs that concern their dispatchers, and three requests.
 // docs/protocol/dispatcher.md has the whole.
 #pragma once
 
 #include "common/wire/client.h"
+#include "common/wire/tag.h"
 
 namespace metalog::wire {
 
+// The tags that begin with this are the dispatchers' own.
+inline constexpr Bytes kDispatchersPrefix = "$workflows/";
 inline constexpr Bytes kSignalPrefix = "signal/";
 inline constexpr Bytes kWorkflowPrefix = "workflow/";
 inline constexpr Bytes kResultId = "result";
@@ -35,9 +38,32 @@ struct ListPartitions {
 
 // A partition is the workflows of one shard. This never changes.
 struct Partitions {
+  ShardId home_of(const TagKey& tag) const { return slot_pattern[tag.slot() % slot_pattern.size()]; }
+
   ClusterId cluster{};
   std::vector<ShardId> slot_pattern;   // A tag's shard is at its slot, modulo the size.
   std::vector<std::string> note_tags;  // By shard.
+};
+
+// It is answered with Done, whose result is an ErasedTags.
+struct ListErasures {
+  static constexpr uint8_t kType = 30;
+  uint64_t request = 0;
+  uint32_t timeout_ms = 0;
+  uint64_t after = 0;  // Erasures are numbered from 1.
+};
+
+struct ErasedTag {
+  TagKey tag;
+  SeqNum upto;
+};
+
+// A page of the erasures that the engine knows.
+struct ErasedTags {
+  uint64_t last() const { return after + tags.size(); }
+
+  uint64_t after = 0;  // Above the request's if the metalog has compacted those, and below if it has fewer.
+  std::vector<ErasedTag> tags;
 };
 
 }  // namespace metalog::wire

@@ -232,7 +232,7 @@ class Engine final : public Actor, Feed::Listener {
         serve<wire::PassedAppend>(client, message) || serve<wire::Trim>(client, message) ||
         serve<wire::Admin>(client, message) || serve<wire::Scan>(client, message) ||
         serve<wire::Release>(client, message) || serve<wire::ListHeld>(client, message) ||
-        serve<wire::ListPartitions>(client, message)) {
+        serve<wire::ListPartitions>(client, message) || serve<wire::ListErasures>(client, message)) {
       return;
     }
     if (const auto resume = message.as<wire::Resume>()) return watermarks_.on_resume(client, *resume);
@@ -323,6 +323,17 @@ class Engine final : public Actor, Feed::Listener {
       partitions_ =
           encoded(wire::Partitions{env_.cluster, state.slot_pattern(), note_tags(env_.cluster, state)});
     env_.send(caller.client, wire::Done{caller.request, partitions_});
+  }
+
+  void start(Caller caller, const wire::ListErasures& request) {
+    constexpr size_t kPageErasures = 4096;
+    const Erasures& erasures = feed_.state().erasures();
+    wire::ErasedTags page{std::clamp(request.after, erasures.compacted(), erasures.count())};
+    while (page.last() < erasures.count() && page.tags.size() < kPageErasures) {
+      const Erasure& erasure = erasures.at(page.last() + 1);
+      page.tags.push_back({erasure.tag, erasure.upto});
+    }
+    env_.send(caller.client, wire::Done{caller.request, encoded(page)});
   }
 
   void start(Caller caller, const wire::Scan& request) {

@@ -44,6 +44,9 @@ class OwnEngine final : public dispatcher::Log {
     session().held(list, std::move(done));
   }
   void partitions(client::Callback<std::string> done) override { session().partitions(std::move(done)); }
+  void erasures(uint64_t after, client::Callback<std::string> done) override {
+    session().erasures(after, std::move(done));
+  }
 
   // What has been learned through it is then void.
   bool was_restored() const { return restored_; }

@@ -1,9 +1,12 @@
 #include "server/workflows/calls.h"
 
 #include <bit>
+#include <boost/algorithm/string/classification.hpp>
+#include <boost/algorithm/string/split.hpp>
 
 #include "server/workflows/notes.h"
 #include "server/workflows/roster.h"
+#include "server/workflows/standing.h"
 
 namespace metalog::dispatcher {
 namespace {
@@ -15,6 +18,18 @@ constexpr Duration kReportPeriod = 10s;
 // A run goes by its own wall clock, and suspends again if that is behind. This bounds how often it is called.
 constexpr Duration kWallTimerPeriod = 1s;
 constexpr uint64_t kLogIsAheadMs = 2000;
+constexpr Duration kLongestPause = 1h;
+constexpr uint8_t kMostNewErrors = 3;
+
+// Error pages have request IDs and times, so words with digits don't count, apart from the status.
+uint16_t hash_of_error(Bytes error) {
+  uint64_t hash = hash64(error.substr(0, Bytes("HTTP 500").size()));
+  std::vector<std::string> words;
+  for (const std::string& word : boost::split(words, error, boost::is_space())) {
+    if (word.find_first_of("0123456789") == std::string::npos) hash = hash64(word, hash);
+  }
+  return static_cast<uint16_t>(hash);
+}
 
 }  // namespace
 
@@ -34,27 +49,46 @@ std::optional<size_t> Calls::function_for(Bytes id) const {
   return longest;
 }
 
-void Calls::on_change(Partition& partition, Table::Handle handle) {
-  Workflow& workflow = partition.table().at(handle);
-  // A run suspends only on top of its history's last record, so it has seen every note before that one.
-  if (workflow.phase == Phase::kWaiting) workflow.activity = Activity::kIdle;
-  if (workflow.phase == Phase::kRunning) enqueue(partition, handle);
+void Calls::on_change(Partition& partition, Table::Handle handle, bool urgent) {
+  Table& table = partition.table();
+  const Workflow& workflow = table.at(handle);
+  // A run suspends only on top of its history's last record, so it has seen every note before that one. But
+  // it may be the run of a call that was given up. A further call now would keep two runs going for good.
+  if (workflow.phase == Phase::kWaiting) {
+    const bool is_open = workflow.activity == Activity::kCalled || workflow.activity == Activity::kSuspended;
+    table.set_activity(handle, is_open ? Activity::kSuspended : Activity::kIdle);
+  }
+  if (workflow.phase == Phase::kRunning) enqueue(partition, handle, Activity::kQueued, urgent);
   first_due_ms_ = std::min<uint64_t>(first_due_ms_, workflow.due_ms);
 }
 
-void Calls::enqueue(Partition& partition, Table::Handle handle) {
-  Workflow& workflow = partition.table().at(handle);
-  if (workflow.activity != Activity::kIdle) return;
+void Calls::enqueue(Partition& partition, Table::Handle handle, Activity queue, bool urgent) {
+  const Workflow& workflow = partition.table().at(handle);
+  const bool moves_up = (workflow.activity == Activity::kQueuedToRetry && queue == Activity::kQueued) ||
+                        (workflow.activity == Activity::kQueued && urgent);
+  if (workflow.activity != Activity::kIdle && !moves_up) return;
   const std::optional<size_t> function = function_for(workflow.id());
   // Functions change only with a restart, after which it is met again.
   if (!function) return void(++unrouted_);
-  workflow.activity = Activity::kQueued;
-  lanes_[*function].queue.push_back({partition.shard(), handle});
+  partition.table().set_activity(handle, queue);
+  Lane& lane = lanes_[*function];
+  if (urgent) {
+    lane.paused_until = {};
+    return lane.woken.push_front({partition.shard(), handle});
+  }
+  (queue == Activity::kQueued ? lane.woken : lane.retries).push_back({partition.shard(), handle});
+}
+
+void Calls::enqueue_due(Partition& partition, Table::Handle handle) {
+  enqueue(partition, handle,
+          partition.table().at(handle).failures > 0 ? Activity::kQueuedToRetry : Activity::kQueued);
 }
 
 void Calls::forget(ShardId shard) {
-  for (Lane& lane : lanes_)
-    std::erase_if(lane.queue, [&](const Queued& queued) { return queued.shard == shard; });
+  for (Lane& lane : lanes_) {
+    for (std::deque<Queued>* queue : {&lane.woken, &lane.retries})
+      std::erase_if(*queue, [&](const Queued& queued) { return queued.shard == shard; });
+  }
 }
 
 Time Calls::poll(bool may_call) {
@@ -71,8 +105,11 @@ Time Calls::poll(bool may_call) {
   Time next = wall_timers_at_;
   for (size_t function = 0; function < lanes_.size(); ++function) {
     Lane& lane = lanes_[function];
-    for (; may_call && !lane.queue.empty() && lane.busy < lane.limit; lane.queue.pop_front())
-      start(function, lane.queue.front());
+    if (now < lane.paused_until) {
+      next = std::min(next, lane.paused_until);
+    } else if (may_call) {
+      start_calls(function);
+    }
     if (!lane.open.empty())
       next = std::min(next, lane.open.begin()->second.began + context_.options.functions[function].timeout);
   }
@@ -86,7 +123,7 @@ void Calls::fire_timers() {
   for (const auto& partition : partitions_) {
     if (!partition || !partition->is_ready()) continue;
     Table& table = partition->table();
-    while (table.first_due_ms() < now_ms) enqueue(*partition, table.take_first_timer());
+    while (table.first_due_ms() < now_ms) enqueue_due(*partition, table.take_first_timer());
     first_due_ms_ = std::min(first_due_ms_, table.first_due_ms());
   }
 }
@@ -98,106 +135,141 @@ void Calls::fire_wall_timers() {
   for (const auto& partition : partitions_) {
     if (!partition || !partition->is_ready()) continue;
     for (const auto& [handle, due_ms] : partition->table().wall_timers()) {
-      if (due_ms < now_ms) enqueue(*partition, handle);
+      if (due_ms < now_ms) enqueue_due(*partition, handle);
     }
   }
 }
 
-void Calls::start(size_t function, const Queued& queued) {
-  Workflow& workflow = partitions_[queued.shard]->table().at(queued.handle);
-  if (workflow.activity != Activity::kQueued || function_for(workflow.id()) != function) return;
-  CHECK(workflow.phase != Phase::kEnded);
+// Retries may hang until their timeout, so they leave a quarter of the places to workflows that are well.
+bool Calls::Lane::has_room_for_retry() const { return busy_retrying < std::max<size_t>(limit * 3 / 4, 1); }
+
+void Calls::Lane::release(bool is_retry) {
+  CHECK(busy > 0 && busy >= busy_retrying);
+  --busy;
+  busy_retrying -= is_retry ? 1 : 0;
+}
+
+// The two queues take turns, so neither waits for the other to empty.
+void Calls::start_calls(size_t function) {
+  for (Lane& lane = lanes_[function]; lane.busy < lane.limit;) {
+    const bool is_retry =
+        !lane.retries.empty() && lane.has_room_for_retry() && (lane.retries_turn || lane.woken.empty());
+    std::deque<Queued>& queue = is_retry ? lane.retries : lane.woken;
+    if (queue.empty()) return;
+    lane.retries_turn = !is_retry;
+    start(function, queue.front(), is_retry);
+    queue.pop_front();
+  }
+}
+
+void Calls::start(size_t function, const Queued& queued, bool is_retry) {
+  Table& table = partitions_[queued.shard]->table();
+  Workflow& workflow = table.at(queued.handle);
+  if (workflow.activity != (is_retry ? Activity::kQueuedToRetry : Activity::kQueued) ||
+      function_for(workflow.id()) != function)
+    return;
+  CHECK(workflow.phase < Phase::kLost);
   const uint64_t number = ++calls_;
-  workflow.activity = Activity::kCalled;
+  table.set_activity(queued.handle, Activity::kCalled);
   workflow.call = static_cast<uint16_t>(number);
   Lane& lane = lanes_[function];
   ++lane.busy;
+  lane.busy_retrying += is_retry ? 1 : 0;
   lane.open.emplace_hint(
       lane.open.end(), number,
-      Open{{queued.shard, workflow.call, workflow.started, std::string(workflow.id())}, context_.now()});
+      Open{{queued.shard, workflow.call, std::string(workflow.id())}, context_.now(), is_retry});
   context_.caller.call(
       {number, function, workflow.id(), workflow.failures + 1U, context_.log_time_ms()},
       [this, function, number](const Answer& answer) { on_answer(function, number, answer); });
 }
 
-std::optional<Table::Handle> Calls::find(const Target& target) const {
+std::optional<Table::Handle> Calls::find(const Target& target, Activity activity) const {
   const Partition* partition = partitions_[target.shard].get();
   if (partition == nullptr || !partition->is_ready()) return std::nullopt;
   const auto handle = partition->table().find(target.id);
   if (!handle) return std::nullopt;
   const Workflow& workflow = partition->table().at(*handle);
-  return workflow.activity == Activity::kCalled && workflow.call == target.call ? handle : std::nullopt;
+  return workflow.activity == activity && workflow.call == target.call ? handle : std::nullopt;
 }
 
 void Calls::on_answer(size_t function, uint64_t number, const Answer& answer) {
   Lane& lane = lanes_[function];
   auto node = lane.open.extract(number);
   CHECK(!node.empty());
-  Target& target = node.mapped().target;
+  Open& open = node.mapped();
+  Partition* partition = partitions_[open.target.shard].get();
+  const std::optional<Table::Handle> called = find(open.target, Activity::kCalled);
+  if (called) {
+    partition->table().set_activity(*called, Activity::kAnswered);
+  } else if (const auto suspended = find(open.target, Activity::kSuspended)) {
+    // A note or a timer may have woken it since.
+    partition->table().set_activity(*suspended, Activity::kIdle);
+    partition->table().restore_timer(*suspended);
+    on_change(*partition, *suspended);
+  }
   if (answer.kind == Answer::Kind::kFailed) {
-    if (context_.now() >= lane.quiet_until) {
-      lane.quiet_until = context_.now() + kReportPeriod;
+    const Time now = context_.now();
+    lane.paused_until = std::max(lane.paused_until, now + std::min(answer.retry_after, kLongestPause));
+    if (now >= lane.quiet_until) {
+      lane.quiet_until = now + kReportPeriod;
       context_.report(Severity::kWarning,
-                      text("the call for the workflow ", target.id, " failed: ", answer.error));
+                      text("the call for the workflow ", open.target.id, " failed: ", answer.error));
     }
-    return on_failure(target, answer.error, [this, &lane, until = node.mapped().began + kLeastFailureTime] {
-      context_.after(until - context_.now(), [&lane] { --lane.busy; });
+    return on_failure(open.target, answer.error, [this, &lane, began = open.began, is_retry = open.is_retry] {
+      context_.after(began + kLeastFailureTime - context_.now(),
+                     [&lane, is_retry] { lane.release(is_retry); });
     });
   }
-  --lane.busy;
-  if (answer.kind == Answer::Kind::kGone) return on_gone(target);
-  if (!find(target)) return;
-  Partition& partition = *partitions_[target.shard];
-  partition.after_notes([this, target = std::move(target)] { on_no_note(target); });
+  lane.release(open.is_retry);
+  if (!called) return;
+  if (answer.kind == Answer::Kind::kGone) return check_history(open.target, answer.kind);
+  partition->after_notes(
+      [this, target = std::move(open.target)] { check_history(target, Answer::Kind::kDone); });
 }
 
-// Either the URL isn't a handler's, or the workflow ended in notes that were lost.
-void Calls::on_no_note(const Target& target) {
-  if (!find(target)) return;
-  context_.log.read(
-      client::Read::by_id(target.id, wire::kResultId), [this, target](const Reply<client::Page>& result) {
-        if (result && !result->empty()) return on_gone(target);
-        on_failure(target, "the function answered with success, but neither suspended nor ended the workflow",
-                   [] {});
-      });
+// The URL may not be a handler's, or the handler may use another cluster, such as a restored copy of this
+// one.
+void Calls::check_history(const Target& target, Answer::Kind answer) {
+  if (!find(target, Activity::kAnswered)) return;
+  read_standing(context_.log, target.id, {}, [this, target, answer](const Reply<Standing>& standing) {
+    const auto handle = find(target, Activity::kAnswered);
+    if (!handle) return;
+    Partition& partition = *partitions_[target.shard];
+    if (standing && standing->state != Standing::State::kLive) return partition.lose(*handle);
+    if (!standing) context_.note_error(standing.error());
+    on_failure(target,
+               answer == Answer::Kind::kGone
+                   ? "the function can't find the workflow's history: does its client use this cluster?"
+                   : "the function answered with success, but neither suspended nor ended the workflow",
+               [] {});
+  });
 }
 
-void Calls::retry_later(Table& table, Table::Handle handle) {
-  Workflow& workflow = table.at(handle);
-  workflow.activity = Activity::kIdle;
-  workflow.failures += workflow.failures < UINT16_MAX ? 1 : 0;
-  table.set_timer(handle, retry_at_ms(context_.log_time_ms(), workflow.failures, context_.random.next()));
-  first_due_ms_ = std::min<uint64_t>(first_due_ms_, workflow.due_ms);
-}
-
-// If the record gets lost, the retry brings the same answer.
-void Calls::on_gone(const Target& target) {
-  const auto handle = find(target);
-  if (!handle) return;
-  Partition& partition = *partitions_[target.shard];
-  retry_later(partition.table(), *handle);
-  context_.log.append_one({.tag = partition.note_tag(),
-                           .data = gone_data(target.id, target.started),
-                           .id = context_.fresh_id(kGonePrefix)},
-                          [](const Reply<client::Appended>& /*reply*/) {});
-}
-
-// A run replays its whole history, so a long row of like failures is recorded ever more seldom.
+// A run replays its whole history, so a long row of failures is recorded ever more seldom.
 void Calls::on_failure(const Target& target, const std::string& error, std::function<void()> done) {
   ++failures_;
-  const auto handle = find(target);
+  const auto handle = find(target, Activity::kAnswered);
   if (!handle) return done();
   Table& table = partitions_[target.shard]->table();
-  retry_later(table, *handle);
   Workflow& workflow = table.at(*handle);
-  const auto error_hash = static_cast<uint16_t>(hash64(error));
-  if (workflow.phase == Phase::kRetrying && workflow.error_hash == error_hash &&
-      !std::has_single_bit(workflow.failures))
+  table.set_activity(*handle, Activity::kIdle);
+  workflow.failures += workflow.failures < UINT16_MAX ? 1 : 0;
+  table.set_timer(*handle, retry_at_ms(context_.log_time_ms(), workflow.failures, context_.random.next()));
+  first_due_ms_ = std::min<uint64_t>(first_due_ms_, workflow.due_ms);
+
+  const uint16_t error_hash = hash_of_error(error);
+  if (workflow.phase != Phase::kRetrying || std::has_single_bit(workflow.failures)) {
+    workflow.new_errors = 0;
+  } else if (workflow.error_hash != error_hash && workflow.new_errors < kMostNewErrors) {
+    ++workflow.new_errors;
+  } else {
     return done();
+  }
   workflow.error_hash = error_hash;
   context_.log.append_one({.tag = target.id,
                            .data = FailedCall{error, workflow.failures}.data(),
-                           .id = context_.fresh_id(kFailurePrefix)},
+                           .id = context_.fresh_id(kFailurePrefix),
+                           .hold = client::Hold::kHoldIfNew},
                           [done = std::move(done)](const Reply<client::Appended>& /*reply*/) { done(); });
 }
 
@@ -205,7 +277,7 @@ void Calls::describe(Health& health) const {
   size_t queued = 0;
   size_t open = 0;
   for (const Lane& lane : lanes_) {
-    queued += lane.queue.size();
+    queued += lane.woken.size() + lane.retries.size();
     open += lane.open.size();
   }
   health.counter("dispatcher_calls_total", "Calls of functions.", calls_);

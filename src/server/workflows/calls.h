@@ -1,4 +1,4 @@
-// Decides which workflows are called when: a queue and a bound for each function, timers and retries.
+// Decides which workflows are called when: queues and a bound for each function, timers and retries.
 //
 // Every workflow that isn't waiting is queued, called, or has a timer. Only a note ends that: an answer never
 // does.
@@ -18,7 +18,7 @@ class Calls {
       : context_(context), partitions_(partitions), lanes_(context.options.functions.size()) {}
 
   void set_seat(size_t seat, size_t seats);
-  void on_change(Partition& partition, Table::Handle handle);
+  void on_change(Partition& partition, Table::Handle handle, bool urgent = false);
   // Call it before the partition goes. Its calls go on, and their answers are ignored.
   void forget(ShardId shard);
   // Starts calls only if `may_call`. Returns when to poll again.
@@ -35,35 +35,44 @@ class Calls {
   struct Target {
     ShardId shard = 0;
     uint16_t call = 0;
-    uint32_t started = 0;
     std::string id;
   };
 
   struct Open {
     Target target;
     Time began;
+    bool is_retry = false;
   };
 
   // One function's.
   struct Lane {
-    std::deque<Queued> queue;       // Some may have been called, or have ended, since.
+    bool has_room_for_retry() const;
+    void release(bool is_retry);
+
+    // Some of either may have been called, or have ended, since.
+    std::deque<Queued> woken;
+    std::deque<Queued> retries;
     std::map<uint64_t, Open> open;  // By number, and so oldest first.
     size_t busy = 0;                // Open calls, and failed ones that keep their place a little longer.
+    size_t busy_retrying = 0;
     size_t limit = 0;
+    bool retries_turn = false;
+    Time paused_until{};
     Time quiet_until{};
   };
 
   std::optional<size_t> function_for(Bytes id) const;
-  void enqueue(Partition& partition, Table::Handle handle);
+  void enqueue(Partition& partition, Table::Handle handle, Activity queue, bool urgent = false);
+  void enqueue_due(Partition& partition, Table::Handle handle);
   void fire_timers();
   void fire_wall_timers();
-  void start(size_t function, const Queued& queued);
+  void start_calls(size_t function);
+  void start(size_t function, const Queued& queued, bool is_retry);
   void on_answer(size_t function, uint64_t number, const Answer& answer);
-  // The workflow, if this call is still the one that it waits for.
-  std::optional<Table::Handle> find(const Target& target) const;
-  void on_no_note(const Target& target);
-  void retry_later(Table& table, Table::Handle handle);
-  void on_gone(const Target& target);
+  // The workflow, if it is in that state of this call.
+  std::optional<Table::Handle> find(const Target& target, Activity activity) const;
+  // For an answer that no note bears out.
+  void check_history(const Target& target, Answer::Kind answer);
   // `done` runs once the failure is recorded, or needn't be.
   void on_failure(const Target& target, const std::string& error, std::function<void()> done);
 

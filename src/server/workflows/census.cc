@@ -2,6 +2,7 @@
 
 #include "common/wire/tag.h"
 #include "server/workflows/notes.h"
+#include "server/workflows/standing.h"
 
 namespace metalog::dispatcher {
 namespace {
@@ -21,11 +22,6 @@ void Census::begin() {
   list("");
 }
 
-ShardId Census::home_of(Bytes tag) const {
-  const std::vector<ShardId>& pattern = partitions_.slot_pattern;
-  return pattern[tag_key(partitions_.cluster, tag).slot() % pattern.size()];
-}
-
 void Census::list(const std::string& cursor) {
   context_.log.held({.cursor = cursor}, [this, cursor](const Reply<client::HeldPage>& page) {
     if (!page) {
@@ -42,15 +38,33 @@ void Census::list(const std::string& cursor) {
 
 void Census::check(const std::string& tag) {
   context_.log.read(client::Read::by_id(tag, kStartId), [this, tag](const Reply<client::Page>& page) {
-    if (!page && page.error().code != ErrorCode::kTrimmed) {
-      context_.note_error(page.error());
-      return context_.after(Context::kPause, [this, tag] { check(tag); });
-    }
-    if (const auto start = page ? page->first() : std::nullopt)
-      served_.at(home_of(tag)).on_found(tag, start->seq);
+    if (!page)
+      return page.error().code == ErrorCode::kTrimmed ? check_checkpointed(tag)
+                                                      : check_again(tag, page.error());
+    if (const auto start = page->first())
+      served_.at(home_of(tag)).on_found(tag, start->seq, start->packed_also);
     --checking_;
     go_on();
   });
+}
+
+// Its start has gone with its first round.
+void Census::check_checkpointed(const std::string& tag) {
+  read_standing(context_.log, tag, {}, [this, tag](const Reply<Standing>& standing) {
+    if (!standing) return check_again(tag, standing.error());
+    if (standing->state == Standing::State::kLive && standing->dispatched) {
+      const Bytes parent = standing->parent;
+      const bool has_parent = !broken_tag_limit(parent);
+      served_.at(home_of(tag)).on_found(tag, standing->round, has_parent ? encoded(ShortBytes(parent)) : "");
+    }
+    --checking_;
+    go_on();
+  });
+}
+
+void Census::check_again(const std::string& tag, const client::Error& error) {
+  context_.note_error(error);
+  context_.after(Context::kPause, [this, tag] { check(tag); });
 }
 
 void Census::go_on() {

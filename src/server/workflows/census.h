@@ -1,5 +1,5 @@
 // Finds started workflows among the held tags. Until a dispatcher first holds a partition's notes, a trim may
-// take them, but a workflow holds its own start.
+// take them, but a workflow holds its own history.
 #pragma once
 
 #include "common/wire/workflow.h"
@@ -10,7 +10,7 @@ namespace metalog::dispatcher {
 class Census {
  public:
   struct Customer {
-    std::function<void(Bytes id, uint64_t started)> on_found;
+    std::function<void(Bytes id, uint64_t started, Bytes packed_parents)> on_found;
     std::function<void()> on_done;
   };
 
@@ -23,8 +23,10 @@ class Census {
   void begin();
   void list(const std::string& cursor);
   void check(const std::string& tag);
+  void check_checkpointed(const std::string& tag);
+  void check_again(const std::string& tag, const client::Error& error);
   void go_on();
-  ShardId home_of(Bytes tag) const;
+  ShardId home_of(Bytes tag) const { return partitions_.home_of(tag_key(partitions_.cluster, tag)); }
 
   Context& context_;
   const wire::Partitions& partitions_;

@@ -41,6 +41,7 @@ struct Answer {
 
   Kind kind = Kind::kFailed;
   std::string error;
+  Duration retry_after{};  // The function asks for no calls for so long.
 };
 
 class Caller {

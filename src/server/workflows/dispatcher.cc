@@ -5,6 +5,7 @@ namespace {
 
 // Every dispatcher reads every beat, and a few carry any load that a log can.
 constexpr size_t kMostSeats = 16;
+constexpr Duration kErasuresPeriod = 500ms;
 
 }  // namespace
 
@@ -26,6 +27,24 @@ void Dispatcher::ask_for_partitions() {
       return Counts{count(Phase::kRunning), count(Phase::kWaiting), count(Phase::kRetrying)};
     };
     roster_.emplace(context_, seats, counts, [this] { take_seat(); });
+    ask_for_erasures();
+  });
+}
+
+// An erasure is an entry of the metalog, and makes no note.
+void Dispatcher::ask_for_erasures() {
+  uint64_t after = UINT64_MAX;
+  for (const auto& partition : partitions_) {
+    if (partition && partition->is_ready()) after = std::min(after, partition->erasures());
+  }
+  context_.log.erasures(after, [this, after](const Reply<std::string>& reply) {
+    context_.after(kErasuresPeriod, [this] { ask_for_erasures(); });
+    const auto erased = reply ? decode<wire::ErasedTags>(*reply) : std::nullopt;
+    if (!erased) return;
+    for (const auto& partition : partitions_) {
+      if (partition && partition->is_ready() && partition->erasures() >= after)
+        partition->take_erasures(*erased);
+    }
   });
 }
 
@@ -47,9 +66,7 @@ void Dispatcher::set_owned(ShardId shard, bool owned) {
   if (owned == (partition != nullptr)) return;
   calls_.forget(shard);
   Partition::Listener& listener = *this;
-  partition = owned
-                  ? std::make_unique<Partition>(context_, census_, listener, shard, layout_.note_tags[shard])
-                  : nullptr;
+  partition = owned ? std::make_unique<Partition>(context_, census_, listener, layout_, shard) : nullptr;
 }
 
 void Dispatcher::on_left_behind(Partition& partition) {

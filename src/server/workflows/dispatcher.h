@@ -21,10 +21,13 @@ class Dispatcher final : Partition::Listener {
 
  private:
   void ask_for_partitions();
+  void ask_for_erasures();
   void take_seat();
   void set_owned(ShardId shard, bool owned);
   size_t count(Phase phase) const;
-  void on_change(Partition& partition, Table::Handle handle) override { calls_.on_change(partition, handle); }
+  void on_change(Partition& partition, Table::Handle handle, bool urgent) override {
+    calls_.on_change(partition, handle, urgent);
+  }
   void on_left_behind(Partition& partition) override;
 
   enum class Leaving { kNo, kTelling, kTold };

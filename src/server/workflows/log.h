@@ -22,6 +22,7 @@ class Log {
   virtual void release(const client::Release& release, Callback<std::string> done) = 0;
   virtual void held(const client::ListHeld& list, Callback<client::HeldPage> done) = 0;
   virtual void partitions(Callback<std::string> done) = 0;
+  virtual void erasures(uint64_t after, Callback<std::string> done) = 0;
 
   void append_one(const client::Append& append, Callback<client::Appended> done) {
     const client::Batch::Entry entry{append.data, append.id};
@@ -47,6 +48,9 @@ class SessionLog final : public Log {
     session_.held(list, std::move(done));
   }
   void partitions(Callback<std::string> done) override { session_.partitions(std::move(done)); }
+  void erasures(uint64_t after, Callback<std::string> done) override {
+    session_.erasures(after, std::move(done));
+  }
 
  private:
   client::Session& session_;

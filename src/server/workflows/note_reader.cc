@@ -20,8 +20,8 @@ void NoteReader::load(Done done) {
 
 void NoteReader::on_found(const SavedTable& saved) {
   if (saved.as_of > position_ && saved.last != trimmed_table_) {
-    table_ = std::make_unique<Table>();
-    position_ = gap_end_ = 0;
+    table_ = std::make_unique<Table>(cluster_);
+    position_ = gap_end_ = saved_erasures_ = 0;
     whole_ = false;
     return read_pieces(saved, saved.first - 1);
   }
@@ -39,7 +39,7 @@ void NoteReader::read_pieces(const SavedTable& saved, uint64_t after) {
     if (!page && page.error().code != ErrorCode::kTrimmed) return finish(page.error());
     if (!page) {
       trimmed_table_ = saved.last;
-      table_ = std::make_unique<Table>();
+      table_ = std::make_unique<Table>(cluster_);
       return load(std::move(done_));
     }
     for (const client::Record& piece : *page) {
@@ -50,7 +50,8 @@ void NoteReader::read_pieces(const SavedTable& saved, uint64_t after) {
     }
     if (page->more) return read_pieces(saved, page->next);
     position_ = saved.as_of;
-    whole_ = true;
+    saved_erasures_ = saved.erasures;
+    whole_ = saved.has_parents;
     catch_up();
   };
   log_.read({.tag = table_tag_, .after = after, .upto = saved.last, .limit = 1}, lifetime_.guard(on_page));
@@ -63,13 +64,13 @@ void NoteReader::catch_up() {
       gap_end_ = page.error().seq - 1;
       return load(std::move(done_));
     }
-    apply(*page, [](Table::Handle /*handle*/, uint64_t /*time_ms*/) {});
+    apply(*page, [](Table::Handle /*handle*/, const client::Record& /*note*/) {});
     page->more ? catch_up() : finish(true);
   };
   log_.read({.tag = note_tag_, .after = position_, .limit = kPageRecords}, lifetime_.guard(on_page));
 }
 
-void NoteReader::follow(std::function<void(Table::Handle, uint64_t)> on_change, Done done) {
+void NoteReader::follow(OnChange on_change, Done done) {
   done_ = std::move(done);
   log_.read({.tag = note_tag_, .after = position_, .limit = kPageRecords, .wait = kWait},
             lifetime_.guard([this, on_change = std::move(on_change)](const Reply<client::Page>& page) {
@@ -79,11 +80,10 @@ void NoteReader::follow(std::function<void(Table::Handle, uint64_t)> on_change, 
             }));
 }
 
-void NoteReader::apply(const client::Page& page,
-                       const std::function<void(Table::Handle, uint64_t)>& on_change) {
+void NoteReader::apply(const client::Page& page, const OnChange& on_change) {
   for (const client::Record& note : page) {
     CHECK(note.seq > position_);
-    if (const auto changed = apply_note(*table_, note_tag_, note)) on_change(*changed, note.time_ms);
+    if (const auto changed = apply_note(*table_, note_tag_, note)) on_change(*changed, note);
   }
   position_ = page.next;
   read_bytes_ += page.bytes().size();

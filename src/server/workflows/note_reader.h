@@ -10,23 +10,27 @@ class NoteReader {
  public:
   // The value says whether the table reflects every note that was acknowledged before the request.
   using Done = Callback<bool>;
+  using OnChange = std::function<void(Table::Handle, const client::Record& note)>;
 
-  NoteReader(Log& log, std::string note_tag) : log_(log), note_tag_(std::move(note_tag)) {}
+  NoteReader(Log& log, ClusterId cluster, std::string note_tag)
+      : log_(log), cluster_(cluster), note_tag_(std::move(note_tag)) {}
 
   // Reads the saved table and all later notes. After an error it may be called again.
   void load(Done done);
   // Reads one page, and waits a while for it. After the error `trimmed`, only a new reader can go on.
-  void follow(std::function<void(Table::Handle, uint64_t time_ms)> on_change, Done done);
+  void follow(OnChange on_change, Done done);
 
   const std::string& note_tag() const { return note_tag_; }
   // `load` may replace it.
   Table& table() { return *table_; }
   const Table& table() const { return *table_; }
   uint64_t position() const { return position_; }
+  // How many of the metalog's the saved table reflects.
+  uint64_t saved_erasures() const { return saved_erasures_; }
   // Of the notes so far.
   size_t read_bytes() const { return read_bytes_; }
   // Whether a saved table and the notes after it accounted for all of the log. If not, notes may have been
-  // trimmed before anyone held them, and the table may lack workflows.
+  // trimmed before anyone held them, and the table may lack workflows. One of version 1 lacks their parents.
   bool is_whole() const { return whole_; }
   // Whether it certainly missed some.
   bool has_met_gap() const { return gap_end_ != 0; }
@@ -35,14 +39,16 @@ class NoteReader {
   void on_found(const SavedTable& saved);
   void read_pieces(const SavedTable& saved, uint64_t after);
   void catch_up();
-  void apply(const client::Page& page, const std::function<void(Table::Handle, uint64_t)>& on_change);
+  void apply(const client::Page& page, const OnChange& on_change);
   void finish(const Reply<bool>& outcome) { std::exchange(done_, nullptr)(outcome); }
 
   Log& log_;
+  const ClusterId cluster_;
   const std::string note_tag_;
   const std::string table_tag_ = table_tag_for(note_tag_);
-  std::unique_ptr<Table> table_ = std::make_unique<Table>();
+  std::unique_ptr<Table> table_ = std::make_unique<Table>(cluster_);
   uint64_t position_ = 0;
+  uint64_t saved_erasures_ = 0;
   size_t read_bytes_ = 0;
   bool whole_ = false;
   uint64_t gap_end_ = 0;        // The notes up to here were found to be trimmed.

@@ -4,6 +4,7 @@
 
 #include "common/base/backoff.h"
 #include "common/base/random.h"
+#include "common/base/text.h"
 #include "common/wire/record.h"
 #include "common/wire/workflow.h"
 
@@ -14,6 +15,7 @@ using Json = nlohmann::json;
 
 constexpr Duration kFirstBackoff = 100ms;
 constexpr Duration kLongestBackoff = 60s;
+constexpr size_t kMostParentBytes = 16 * kKiB;
 
 // Anyone who may append could have written a note, so a field may be missing or of any type.
 Json object_in(Bytes data) {
@@ -31,7 +33,35 @@ std::string text_in(const Json& value) { return value.is_string() ? value.get<st
 void apply_gone(Table& table, Bytes data) {
   Json gone = object_in(data);
   const auto handle = table.find(text_in(gone["id"]));
-  if (handle && table.at(*handle).started == number_in(gone["started"], UINT32_MAX)) table.erase(*handle);
+  if (!handle) return;
+  const Workflow& workflow = table.at(*handle);
+  const auto differing =
+      static_cast<uint32_t>(workflow.started ^ number_in(gone["started"], Workflow::kNoTime));
+  if (workflow.phase == Phase::kLost || differing == 0) table.erase(*handle);
+}
+
+Table::Handle apply_start(Table& table, const client::Record& note) {
+  const Table::Handle handle = table.add(note.tag);
+  if (table.at(handle).phase == Phase::kLost) {
+    table.set_phase(handle, Phase::kRunning);
+    table.set_activity(handle, Activity::kIdle);
+  }
+  table.at(handle).started = note.seq;
+  table.set_parents(handle, note.packed_also);
+  return handle;
+}
+
+// It may have been a child's start, which carries the parent's tag. A signal carries its sender's, and looks
+// the same.
+std::optional<Table::Handle> apply_tombstone(Table& table, const client::Record& note) {
+  const auto handle = note.packed_also.empty() ? table.find(note.tag) : table.add(note.tag);
+  if (!handle) return std::nullopt;
+  const Bytes parents = table.parents(*handle);
+  if (table.at(*handle).started == 0 && parents.size() < kMostParentBytes &&
+      !parents.ends_with(note.packed_also))
+    table.set_parents(*handle, text(parents, note.packed_also));
+  make_lost(table, *handle);
+  return handle;
 }
 
 }  // namespace
@@ -58,7 +88,7 @@ std::string FailedCall::data() const {
   return Json{{"error", error}, {"attempt", attempt}}.dump(-1, ' ', false, Json::error_handler_t::replace);
 }
 
-std::string gone_data(Bytes id, uint32_t started) {
+std::string gone_data(Bytes id, uint64_t started) {
   return Json{{"id", id}, {"started", started}}.dump(-1, ' ', false, Json::error_handler_t::replace);
 }
 
@@ -68,17 +98,30 @@ uint64_t retry_at_ms(uint64_t failed_at_ms, unsigned failures, uint64_t salt) {
 }
 
 void make_running(Table& table, Table::Handle handle) {
-  table.set_phase(handle, Phase::kRunning);
+  if (table.at(handle).phase != Phase::kLost) table.set_phase(handle, Phase::kRunning);
+  table.set_timer(handle, Workflow::kNoTime);
+}
+
+void make_lost(Table& table, Table::Handle handle) {
+  table.set_phase(handle, Phase::kLost);
   table.set_timer(handle, Workflow::kNoTime);
 }
 
 std::optional<Table::Handle> apply_note(Table& table, Bytes note_tag, const client::Record& note) {
   if (note.tag == note_tag && note.id.starts_with(kGonePrefix)) apply_gone(table, note.data);
-  // An erased note may have been the result, and a call finds that out.
-  if (!wire::is_note(note.id) && note.id != kErasedId) return std::nullopt;
-  const auto handle = note.id == kStartId ? table.add(note.tag) : table.find(note.tag);
-  if (!handle) return std::nullopt;
+  if (note.id == kErasedId && note.tag != note_tag) return apply_tombstone(table, note);
+  if (!wire::is_note(note.id)) return std::nullopt;
+  auto handle = table.find(note.tag);
+  // An operator's retry also brings back a workflow that the table lacks.
+  if (note.id == kStartId || (!handle && note.id.starts_with(kRetryPrefix)))
+    handle = apply_start(table, note);
+  if (!handle || table.at(*handle).phase == Phase::kLost) return std::nullopt;
   Workflow& workflow = table.at(*handle);
+  // Whoever ends a workflow without its history can't know its parent.
+  if (note.id == wire::kResultId && note.data == kLostResult) {
+    make_lost(table, *handle);
+    return handle;
+  }
   if (note.id == wire::kResultId) {
     table.erase(*handle);
     return std::nullopt;
@@ -94,7 +137,6 @@ std::optional<Table::Handle> apply_note(Table& table, Bytes note_tag, const clie
     table.set_phase(*handle, Phase::kRetrying);
     table.set_timer(*handle, retry_at_ms(note.time_ms, workflow.failures, note.seq));
   } else {
-    if (note.id == kStartId) workflow.started = static_cast<uint32_t>(note.seq);
     make_running(table, *handle);
   }
   return handle;

@@ -11,6 +11,10 @@ inline constexpr Bytes kStartId = "workflow/start";
 inline constexpr Bytes kCancelId = "workflow/cancel";
 inline constexpr Bytes kSuspendPrefix = "workflow/suspend/";
 inline constexpr Bytes kFailurePrefix = "workflow/failure/";
+inline constexpr Bytes kRetryPrefix = "workflow/retry/";
+// To a parent: its child's history is gone.
+inline constexpr Bytes kLostPrefix = "workflow/lost/";
+inline constexpr Bytes kLostResult = R"({"error":"the workflow's history was erased or trimmed"})";
 // A workflow whose history is gone can't end itself. This record does, and its home is the tag of notes.
 inline constexpr Bytes kGonePrefix = "gone/";
 
@@ -30,13 +34,15 @@ struct FailedCall {
   uint16_t attempt = 1;
 };
 
-std::string gone_data(Bytes id, uint32_t started);
+std::string gone_data(Bytes id, uint64_t started);
 
 // When to call again. `salt` spreads the retries of workflows that failed together.
 uint64_t retry_at_ms(uint64_t failed_at_ms, unsigned failures, uint64_t salt);
 
 // Takes a record that was read under `note_tag`. Gives the workflow that it changed, unless that has ended.
 std::optional<Table::Handle> apply_note(Table& table, Bytes note_tag, const client::Record& note);
+// A lost one stays lost.
 void make_running(Table& table, Table::Handle handle);
+void make_lost(Table& table, Table::Handle handle);
 
 }  // namespace metalog::dispatcher

@@ -1,14 +1,23 @@
 #include "server/workflows/partition.h"
 
-namespace metalog::dispatcher {
+#include "server/workflows/notes.h"
 
-Partition::Partition(Context& context, Census& census, Listener& listener, ShardId shard,
-                     std::string note_tag)
+namespace metalog::dispatcher {
+namespace {
+
+// Well below what the metalog keeps, so that a successor finds those after a saved table.
+constexpr uint64_t kMostUnsavedErasures = 4096;
+
+}  // namespace
+
+Partition::Partition(Context& context, Census& census, Listener& listener, const wire::Partitions& layout,
+                     ShardId shard)
     : context_(context),
       census_(census),
       listener_(listener),
+      layout_(layout),
       shard_(shard),
-      reader_(context.log, std::move(note_tag)) {
+      reader_(context.log, layout.cluster, layout.note_tags.at(shard)) {
   hold();
 }
 
@@ -32,8 +41,10 @@ void Partition::load() {
 }
 
 void Partition::take_census() {
-  const auto adopt = [this](Bytes id, uint64_t started) {
-    table().at(table().add(id)).started = static_cast<uint32_t>(started);
+  const auto adopt = [this](Bytes id, uint64_t started, Bytes parents) {
+    const Table::Handle handle = table().add(id);
+    table().at(handle).started = started;
+    table().set_parents(handle, parents);
   };
   save_at_ = context_.now();
   census_.ask(shard_, {lifetime_.guard(adopt), lifetime_.guard([this] { begin(); })});
@@ -41,17 +52,51 @@ void Partition::take_census() {
 
 void Partition::begin() {
   ready_ = true;
-  table().for_each([&](Table::Handle handle) { listener_.on_change(*this, handle); });
+  erasures_ = saved_erasures_ = reader_.saved_erasures();
+  table().for_each([&](Table::Handle handle) { on_change(handle); });
   follow();
+}
+
+void Partition::on_change(Table::Handle handle, bool urgent) {
+  table().at(handle).phase == Phase::kLost ? lost_.add(handle) : listener_.on_change(*this, handle, urgent);
+}
+
+void Partition::lose(Table::Handle handle) {
+  make_lost(table(), handle);
+  lost_.add(handle);
+}
+
+void Partition::take_erasures(const wire::ErasedTags& erased) {
+  if (erased.last() <= erasures_) return;
+  std::vector<wire::ErasedTag> own;
+  for (uint64_t number = std::max(erasures_, erased.after); number < erased.last(); ++number) {
+    const wire::ErasedTag& erasure = erased.tags[number - erased.after];
+    if (layout_.home_of(erasure.tag) == shard_) own.push_back(erasure);
+  }
+  // A page of notes from before the erasure may still be on its way, with the workflow's start.
+  after_notes([this, own, after = erased.after, last = erased.last()] {
+    // The metalog has compacted some that this table missed. The calls will show which.
+    if (after > erasures_) {
+      table().for_each([&](Table::Handle handle) {
+        make_running(table(), handle);
+        on_change(handle);
+      });
+    }
+    for (const wire::ErasedTag& erasure : own) {
+      const auto handle = table().find(erasure.tag);
+      if (handle && table().at(*handle).started <= erasure.upto.value) lose(*handle);
+    }
+    erasures_ = std::max(erasures_, last);
+  });
 }
 
 void Partition::follow() {
   ++reads_;
-  const auto on_change = [this](Table::Handle handle, uint64_t time_ms) {
-    context_.raise_log_time(time_ms);
-    listener_.on_change(*this, handle);
+  const auto on_note = [this](Table::Handle handle, const client::Record& note) {
+    context_.raise_log_time(note.time_ms);
+    on_change(handle, note.id.starts_with(kRetryPrefix));
   };
-  reader_.follow(on_change, [this](const Reply<bool>& caught_up) { on_page(caught_up); });
+  reader_.follow(on_note, [this](const Reply<bool>& caught_up) { on_page(caught_up); });
 }
 
 void Partition::on_page(const Reply<bool>& caught_up) {
@@ -67,13 +112,15 @@ void Partition::save_if_due() {
   const size_t unsaved_bytes = reader_.read_bytes() - saved_bytes_;
   const Time now = context_.now();
   if (saver_ || now < rest_until_) return;
-  if (unsaved_bytes > 0) save_at_ = std::min(save_at_, now + context_.options.save_within);
+  if (unsaved_bytes > 0 || erasures_ > saved_erasures_ + kMostUnsavedErasures)
+    save_at_ = std::min(save_at_, now + context_.options.save_within);
   if (now < save_at_ && unsaved_bytes < std::max(table().used_bytes(), context_.options.least_unsaved_bytes))
     return;
-  saver_.emplace(context_, table(), note_tag(), reader_.position(),
-                 [this, read_bytes = reader_.read_bytes()](bool saved) {
+  saver_.emplace(context_, table(), note_tag(), reader_.position(), erasures_,
+                 [this, read_bytes = reader_.read_bytes(), erasures = erasures_](bool saved) {
                    if (saved) {
                      saved_bytes_ = read_bytes;
+                     saved_erasures_ = erasures;
                      save_at_ = kNever;
                    } else {
                      rest_until_ = context_.now() + context_.random.between(1s, 2s);

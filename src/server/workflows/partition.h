@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "server/workflows/census.h"
+#include "server/workflows/lost_workflows.h"
 #include "server/workflows/note_reader.h"
 
 namespace metalog::dispatcher {
@@ -13,13 +14,15 @@ class Partition {
   class Listener {
    public:
     virtual ~Listener() = default;
-    // For each workflow once the partition is ready, and then after each of its notes.
-    virtual void on_change(Partition& partition, Table::Handle handle) = 0;
+    // For each workflow once the partition is ready, and then after each of its notes, unless it is lost.
+    // It is `urgent` if an operator has asked for a call.
+    virtual void on_change(Partition& partition, Table::Handle handle, bool urgent) = 0;
     // Another dispatcher has released notes that this one hadn't read. It must be replaced, and may be now.
     virtual void on_left_behind(Partition& partition) = 0;
   };
 
-  Partition(Context& context, Census& census, Listener& listener, ShardId shard, std::string note_tag);
+  Partition(Context& context, Census& census, Listener& listener, const wire::Partitions& layout,
+            ShardId shard);
 
   ShardId shard() const { return shard_; }
   const std::string& note_tag() const { return reader_.note_tag(); }
@@ -29,6 +32,11 @@ class Partition {
   const Table& table() const { return reader_.table(); }
   // Runs `action` once the table reflects every note that has been acknowledged by now.
   void after_notes(std::function<void()> action) { waiting_.push_back({reads_, std::move(action)}); }
+  // Its history is gone.
+  void lose(Table::Handle handle);
+  // How many of the metalog's erasures the table reflects.
+  uint64_t erasures() const { return erasures_; }
+  void take_erasures(const wire::ErasedTags& erased);
 
  private:
   struct Waiting {
@@ -40,6 +48,7 @@ class Partition {
   void load();
   void take_census();
   void begin();
+  void on_change(Table::Handle handle, bool urgent = false);
   void follow();
   void on_page(const Reply<bool>& caught_up);
   void save_if_due();
@@ -48,8 +57,12 @@ class Partition {
   Context& context_;
   Census& census_;
   Listener& listener_;
+  const wire::Partitions& layout_;
   const ShardId shard_;
   NoteReader reader_;
+  LostWorkflows lost_{context_, *this};
+  uint64_t erasures_ = 0;
+  uint64_t saved_erasures_ = 0;
   bool ready_ = false;
   uint64_t reads_ = 0;
   std::deque<Waiting> waiting_;

@@ -7,19 +7,33 @@
 #include "common/base/text.h"
 #include "common/wire/workflow.h"
 #include "server/workflows/notes.h"
+#include "server/workflows/standing.h"
 
 namespace metalog::dispatcher {
 namespace {
 
 using client::Hold;
 using Json = nlohmann::json;
+using State = Standing::State;
 
-constexpr Bytes kInputId = "input";
 constexpr Bytes kFormat = R"("workflow_format":2)";
 constexpr int kMostLevels = 499;
 
 client::Error invalid(std::string message) {
   return {.code = ErrorCode::kInvalid, .message = std::move(message)};
+}
+
+client::Error unstarted() { return invalid("no workflow with this ID has been started"); }
+
+client::Error gone(const Standing& standing) {
+  return {.code = ErrorCode::kTrimmed,
+          .seq = standing.trimmed_before,
+          .message = "the workflow's history is trimmed or erased"};
+}
+
+std::string random_id(Bytes prefix) {
+  std::random_device random;
+  return text(prefix, std::hex, random(), random(), random(), random());
 }
 
 client::Error started_later() {
@@ -70,6 +84,24 @@ client::Read by_id(const Addressee& to, Bytes id) {
   return read;
 }
 
+// A workflow that its own process has run so far has an input and no start. The cluster takes it over.
+void adopt(Log& log, const Addressee& to, const Callback<bool>& done) {
+  const auto on_standing = [=, &log](const Reply<Standing>& standing) {
+    if (!standing) return done(standing.error());
+    if (standing->state != State::kLive || standing->dispatched) return done(false);
+    const client::Batch::Entry start{"{}", kStartId};
+    log.append({to.id, {&start, 1}, standing->last, to.timeout, Hold::kHold, to.passed},
+               [=, &log](const Reply<client::Appended>& reply) {
+                 if (reply || reply.error().code == ErrorCode::kIdReused) return done(false);
+                 reply.error().code == ErrorCode::kConflict ? adopt(log, to, done) : done(reply.error());
+               });
+  };
+  log.read(by_id(to, kStartId), [=, &log](const Reply<client::Page>& start) {
+    if (!start && start.error().code != ErrorCode::kTrimmed) return done(start.error());
+    start && start->empty() ? read_standing(log, to.id, to.timeout, on_standing) : done(false);
+  });
+}
+
 // A trim ends the protection of an ID, so the start is conditional on a history that has no input.
 void start_after(Log& log, const Addressee& to, const std::string& input, uint64_t last,
                  const Callback<bool>& done) {
@@ -78,7 +110,7 @@ void start_after(Log& log, const Addressee& to, const std::string& input, uint64
              [=, &log](const Reply<client::Appended>& reply) {
                if (reply) return done(!reply->duplicate);
                const client::Error& error = reply.error();
-               if (error.code == ErrorCode::kIdReused) return done(false);
+               if (error.code == ErrorCode::kIdReused) return adopt(log, to, done);
                if (error.code != ErrorCode::kConflict) return done(error);
                log.read(by_id(to, kInputId), [=, &log, actual = error.seq](const Reply<client::Page>& page) {
                  if (!page && page.error().code != ErrorCode::kTrimmed) return done(page.error());
@@ -87,67 +119,58 @@ void start_after(Log& log, const Addressee& to, const std::string& input, uint64
              });
 }
 
+// The workflow has ended, or a record with that request ID has been erased.
+bool is_too_late(const client::Error& error) {
+  return error.code == ErrorCode::kEnded ||
+         (error.code == ErrorCode::kTrimmed && !error.retry && error.outcome == client::Outcome::kNotApplied);
+}
+
+// A child's result, from its note to its parent. One that ended well keeps its spelling.
+std::string own_outcome(Bytes note) {
+  Json outcome = Json::parse(note, nullptr, false);
+  if (!outcome.contains("own") || !outcome["own"].is_object()) return std::string(note);
+  outcome.update(Json(outcome["own"]));
+  outcome.erase("own");
+  return outcome.dump();
+}
+
 // One cancellation, from its first read to its last append.
 class Cancellation : public std::enable_shared_from_this<Cancellation> {
  public:
   Cancellation(Log& log, Addressee to, Bytes reason, bool force, Callback<bool> done)
       : log_(log), to_(std::move(to)), reason_(reason), force_(force), done_(std::move(done)) {}
 
-  void look_back(std::optional<uint64_t> upto, uint32_t limit) {
-    log_.read({.tag = to_.id, .upto = upto, .limit = limit, .backward = true, .timeout = to_.timeout},
-              [self = shared_from_this(), upto, limit](const Reply<client::Page>& page) {
-                if (page) return self->on_page(*page, limit);
-                if (page.error().code != ErrorCode::kTrimmed) return self->done_(page.error());
-                // A page that reaches what a checkpoint has released fails whole.
-                limit > 1 ? self->look_back(upto, limit / 2) : self->on_gone(page.error());
-              });
+  void begin() {
+    read_standing(log_, to_.id, to_.timeout, [self = shared_from_this()](const Reply<Standing>& standing) {
+      standing ? self->on_standing(*standing) : self->done_(standing.error());
+    });
   }
 
  private:
-  void on_page(const client::Page& page, uint32_t limit) {
-    for (const client::Record& record : page) {
-      if (record.tag != to_.id) continue;
-      if (record.id == wire::kResultId) return done_(false);
-      if (!begins_round(record.id)) continue;
-      if (to_.upto && record.seq > *to_.upto) return done_(started_later());
-      return force_ ? end(record.data) : ask();
-    }
-    page.more ? look_back(page.next, limit) : done_(invalid("no workflow with this ID has been started"));
+  void on_standing(const Standing& standing) {
+    if (standing.state == State::kUnstarted) return done_(unstarted());
+    if (standing.state == State::kEnded) return done_(false);
+    if (standing.state == State::kGone) return force_ ? record_result(kLostResult) : done_(gone(standing));
+    if (to_.upto && standing.round > *to_.upto) return done_(started_later());
+    force_ ? end(standing)
+           : append(kCancelId, text('{', kFormat, field("reason", reason_), '}'), Hold::kHoldIfNew);
   }
-
-  // It may have been erased while it waited, and would then be listed for good.
-  void on_gone(client::Error error) {
-    if (force_) return end("{}");
-    error.message =
-        "the workflow's history is trimmed or erased. If it is still listed, cancel it with force";
-    done_(error);
-  }
-
-  static bool begins_round(Bytes id) {
-    const Bytes unnumbered = id.substr(std::min(id.find_first_not_of("0123456789"), id.size()));
-    return id == kInputId || id == "checkpoint" || unnumbered == "/checkpoint";
-  }
-
-  void ask() { append(kCancelId, text('{', kFormat, field("reason", reason_), '}'), Hold::kUnchanged); }
 
   // A parent that awaits the workflow must hear first, or a crash in between would leave it waiting.
-  void end(Bytes input) {
-    const std::string result =
-        text(R"({"classes":["Cancelled"])",
-             field("error", reason_.empty() ? "the workflow was cancelled" : reason_), '}');
-    const Json round = Json::parse(input, nullptr, false);
-    const auto parents = [&](const char* path) {
-      const Json::json_pointer pointer(path);
-      return round.contains(pointer) && round[pointer].is_string() ? round[pointer].get<std::string>() : "";
-    };
-    const Addressee parent{parents("/parent/id"), to_.timeout};
-    const std::string note = parents("/parent/note");
+  void end(const Standing& standing) {
+    const std::string error = field("error", reason_.empty() ? "the workflow was cancelled" : reason_);
+    const std::string result = text(R"({"classes":["Cancelled"])", error, '}');
+    const Addressee parent{standing.parent, to_.timeout};
+    const std::string note = standing.parent_note;
     if (parent.id.empty() || note.empty()) return record_result(result);
+    // `Cancelled` would tell the parent that it was cancelled itself.
+    const std::string outcome =
+        text(R"({"classes":["ChildCancelled"])", error, R"(,"own":{"classes":["Cancelled"]}})");
     const Bytes also = to_.id;
-    const client::Batch::Entry entry{result, note, {&also, 1}};
-    log_.append({parent.id, {&entry, 1}, {}, to_.timeout, Hold::kUnchanged, to_.passed},
+    const client::Batch::Entry entry{outcome, note, {&also, 1}};
+    log_.append({parent.id, {&entry, 1}, {}, to_.timeout, Hold::kHoldIfNew, to_.passed},
                 [=, self = shared_from_this()](const Reply<client::Appended>& told) {
-                  if (told) return self->record_result(result);
+                  if (told || is_too_late(told.error())) return self->record_result(result);
                   told.error().code == ErrorCode::kIdReused ? self->end_as_told(parent, note)
                                                             : self->done_(told.error());
                 });
@@ -158,7 +181,7 @@ class Cancellation : public std::enable_shared_from_this<Cancellation> {
     log_.read(by_id(parent, note), [self = shared_from_this()](const Reply<client::Page>& page) {
       if (!page) return self->done_(page.error());
       const std::optional<client::Record> told = page->first();
-      told ? self->record_result(told->data)
+      told ? self->record_result(own_outcome(told->data))
            : self->done_(invalid("its parent's history has just been deleted"));
     });
   }
@@ -170,6 +193,7 @@ class Cancellation : public std::enable_shared_from_this<Cancellation> {
         {.tag = to_.id, .data = data, .id = id, .timeout = to_.timeout, .passed = to_.passed, .hold = hold},
         [self = shared_from_this()](const Reply<client::Appended>& reply) {
           if (reply) return self->done_(true);
+          if (is_too_late(reply.error())) return self->done_(false);
           // Another cancellation came first, or another result.
           reply.error().code == ErrorCode::kIdReused ? self->done_(!self->force_)
                                                      : self->done_(reply.error());
@@ -196,9 +220,8 @@ void signal_workflow(Log& log, const Addressee& to, Bytes event, Bytes value, By
   const Reply<Bytes> checked = checked_value(value);
   if (!checked) return done(checked.error());
   if (event.empty()) return done(invalid("the event's name is empty"));
-  std::string id = text(wire::kSignalPrefix, signal_id);
-  if (std::random_device random; signal_id.empty())
-    id += text(std::hex, random(), random(), random(), random());
+  const std::string id =
+      signal_id.empty() ? random_id(wire::kSignalPrefix) : text(wire::kSignalPrefix, signal_id);
   log.append_one({.tag = to.id,
                   .data = text(R"({"value":)", *checked, field("event", event), '}'),
                   .id = id,
@@ -209,11 +232,27 @@ void signal_workflow(Log& log, const Addressee& to, Bytes event, Bytes value, By
 }
 
 void cancel_workflow(Log& log, const Addressee& to, Bytes reason, bool force, Callback<bool> done) {
-  constexpr uint32_t kPageRecords = 1024;
-  // No tag at all would read the whole log.
-  if (const auto broken = broken_tag_limit(to.id)) return done(invalid(broken->message));
-  std::make_shared<Cancellation>(log, to, reason, force, std::move(done))
-      ->look_back(std::nullopt, kPageRecords);
+  std::make_shared<Cancellation>(log, to, reason, force, std::move(done))->begin();
+}
+
+void retry_workflow(Log& log, const Addressee& to, const Callback<bool>& done) {
+  read_standing(log, to.id, to.timeout, [=, &log](const Reply<Standing>& standing) {
+    if (!standing) return done(standing.error());
+    if (standing->state == State::kEnded) return done(false);
+    if (standing->state != State::kLive)
+      return done(standing->state == State::kGone ? gone(*standing) : unstarted());
+    if (!standing->dispatched && !standing->checkpointed)
+      return done(invalid("the cluster doesn't run this workflow. `metalog workflows start` hands it over"));
+    log.append_one({.tag = to.id,
+                    .data = "{}",
+                    .id = random_id(kRetryPrefix),
+                    .timeout = to.timeout,
+                    .passed = to.passed,
+                    .hold = Hold::kHoldIfNew},
+                   [done](const Reply<client::Appended>& reply) {
+                     reply || is_too_late(reply.error()) ? done(reply.ok()) : done(reply.error());
+                   });
+  });
 }
 
 }  // namespace metalog::dispatcher

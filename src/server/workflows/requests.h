@@ -1,5 +1,5 @@
-// Starts, signals and cancels workflows, for the command line and HTTP. docs/formats/workflows.md has the
-// records. Values are JSON text, and are recorded as they are spelled. Each callback may run at once.
+// Starts, signals, cancels and retries workflows, for the command line and HTTP. docs/formats/workflows.md
+// has the records. Values are JSON text, and are recorded as they are spelled. Each callback may run at once.
 #pragma once
 
 #include "server/workflows/log.h"
@@ -15,7 +15,8 @@ struct Addressee {
   std::optional<uint64_t> upto{};
 };
 
-// The value is false if the workflow had been started before, whatever its input was.
+// The value is false if the workflow had been started before, whatever its input was. If it was run without
+// the cluster so far, the cluster runs it from now on.
 void start_workflow(Log& log, const Addressee& to, std::string_view input, std::string_view name,
                     const Callback<bool>& done);
 // Without a `signal_id`, the caller mustn't repeat it.
@@ -24,5 +25,7 @@ void signal_workflow(Log& log, const Addressee& to, std::string_view event, std:
 // Its function is called, and may compensate. With `force` it ends at once, and isn't called. The value is
 // false if it had ended before.
 void cancel_workflow(Log& log, const Addressee& to, std::string_view reason, bool force, Callback<bool> done);
+// Has its function called now. The value is false if it has ended.
+void retry_workflow(Log& log, const Addressee& to, const Callback<bool>& done);
 
 }  // namespace metalog::dispatcher

@@ -5,35 +5,65 @@
 namespace metalog::dispatcher {
 namespace {
 
-constexpr uint8_t kVersion = 1;
+constexpr uint8_t kVersion = 2;
 // A piece can't know its own sequence number.
 constexpr uint64_t kThisPiece = UINT64_MAX;
 
-// Rows follow it.
-struct PieceHeader {
+// Version 1 has only these parts of a header and of a row.
+struct HeaderStart {
   uint8_t version = kVersion;
-  SavedTable newest;
+  uint64_t as_of = 0;
+  uint64_t first = 0;
+  uint64_t last = 0;
 };
 
-struct Row {
+struct RowStart {
   ShortBytes id;
   Phase phase{};
   uint64_t due_ms = 0;
-  uint32_t started = 0;
+  uint32_t started_low = 0;
   uint16_t failures = 0;
   std::optional<uint64_t> wall_due_ms;
 };
 
+struct HeaderEnd {
+  uint64_t erasures = 0;
+  bool has_parents = false;
+};
+
+struct RowEnd {
+  uint16_t started_high = 0;
+  Bytes parents;
+};
+
+template <class Start, class End>
+struct Parts {
+  Start start;
+  End end;
+};
+using PieceHeader = Parts<HeaderStart, HeaderEnd>;  // Rows follow it.
+using Row = Parts<RowStart, RowEnd>;
+
+PieceHeader header_naming(const SavedTable& newest) {
+  return {{kVersion, newest.as_of, newest.first, newest.last}, {newest.erasures, newest.has_parents}};
+}
+
+bool take_header(Bytes& piece, PieceHeader& header) {
+  const uint8_t& version = header.start.version;
+  return take(piece, header.start) && (version == 1 || (version == kVersion && take(piece, header.end)));
+}
+
 Reply<SavedTable> table_named_by(const client::Record& piece) {
   Bytes data = piece.data;
   PieceHeader header;
-  if (!take(data, header) || header.version != kVersion) {
+  if (!take_header(data, header)) {
     return client::Error{.code = ErrorCode::kInvalid,
                          .message = text("record ", piece.seq, " of ", piece.tag,
                                          " is from a newer release, or wasn't written by a dispatcher")};
   }
-  const auto [as_of, first, last] = header.newest;
-  return SavedTable{as_of, std::min(first, piece.seq), std::min(last, piece.seq)};
+  const auto& [start, end] = header;
+  return SavedTable{start.as_of, std::min(start.first, piece.seq), std::min(start.last, piece.seq),
+                    end.erasures, end.has_parents};
 }
 
 }  // namespace
@@ -50,27 +80,32 @@ void find_saved_table(Log& log, Bytes table_tag,
 }
 
 bool load_piece(Table& table, Bytes piece) {
-  if (PieceHeader header; !take(piece, header)) return false;
-  for (Row row; !piece.empty();) {
+  PieceHeader header;
+  if (!take_header(piece, header)) return false;
+  while (!piece.empty()) {
+    RowStart row;
+    RowEnd end;
     if (!take(piece, row) || row.phase >= Phase::kEnded) return false;
+    if (header.start.version > 1 && !take(piece, end)) return false;
     const Table::Handle handle = table.add(row.id);
     table.set_phase(handle, row.phase);
     table.set_timer(handle, row.phase == Phase::kRunning ? Workflow::kNoTime : row.due_ms);
     table.set_wall_timer(handle, row.wall_due_ms.value_or(Workflow::kNoTime));
-    table.at(handle).started = row.started;
+    table.at(handle).started = uint64_t{end.started_high} << 32 | row.started_low;
+    table.set_parents(handle, end.parents);
     table.at(handle).failures = row.failures;
   }
   return true;
 }
 
 TableSaver::TableSaver(Context& context, const Table& table, std::string note_tag, uint64_t as_of,
-                       std::function<void(bool saved)> done)
+                       uint64_t erasures, std::function<void(bool saved)> done)
     : context_(context),
       table_(table),
       note_tag_(std::move(note_tag)),
       table_tag_(table_tag_for(note_tag_)),
       done_(std::move(done)),
-      own_{as_of, kThisPiece, kThisPiece} {
+      own_{as_of, kThisPiece, kThisPiece, erasures} {
   find_saved_table(context_.log, table_tag_,
                    lifetime_.guard([this](const Reply<SavedTable>& found, uint64_t last) {
                      if (!found) return finish(false);
@@ -84,15 +119,17 @@ TableSaver::TableSaver(Context& context, const Table& table, std::string note_ta
 
 void TableSaver::write_piece(uint64_t if_last) {
   Buffer piece;
-  encode(piece, PieceHeader{.newest = previous_});
+  encode(piece, header_naming(previous_));
   auto next = table_.first_from(cursor_);
-  for (; next && piece.size() < context_.options.piece_bytes; next = table_.first_from(table_.after(*next))) {
+  for (; next && piece.size() < context_.options.piece_bytes; next = table_.first_from(*next + 1)) {
     const Workflow& workflow = table_.at(*next);
-    encode(piece, Row{workflow.id(), workflow.phase, workflow.due_ms, workflow.started, workflow.failures,
-                      table_.wall_timer(*next)});
+    const uint64_t started = workflow.started;
+    encode(piece, Row{{workflow.id(), workflow.phase, workflow.due_ms, static_cast<uint32_t>(started),
+                       workflow.failures, table_.wall_timer(*next)},
+                      {static_cast<uint16_t>(started >> 32), table_.parents(*next)}});
   }
   cursor_ = next.value_or(0);
-  if (!next) encode_at(piece.data(), PieceHeader{.newest = own_});
+  if (!next) encode_at(piece.data(), header_naming(own_));
   context_.log.append_one({.tag = table_tag_,
                            .data = piece.view(),
                            .id = context_.fresh_id("piece/"),

@@ -14,6 +14,8 @@ struct SavedTable {
   uint64_t as_of = 0;
   uint64_t first = 0;  // Its pieces. Zero if there is no table yet.
   uint64_t last = 0;
+  uint64_t erasures = 0;    // It reflects so many of the metalog's.
+  bool has_parents = true;  // False for a table of version 1.
 };
 
 // Also gives the tag's last record, or zero if none is kept.
@@ -27,7 +29,7 @@ void find_saved_table(Log& log, Bytes table_tag,
 class TableSaver {
  public:
   // The table must outlive it. `done` may destroy it, and is told whether the notes up to `as_of` are saved.
-  TableSaver(Context& context, const Table& table, std::string note_tag, uint64_t as_of,
+  TableSaver(Context& context, const Table& table, std::string note_tag, uint64_t as_of, uint64_t erasures,
              std::function<void(bool saved)> done);
 
  private:

@@ -4,51 +4,72 @@
 
 namespace metalog::dispatcher {
 
-static_assert(sizeof(Workflow) == 22);
+static_assert(sizeof(Workflow) == 24);
 
 Bytes name_of(Phase phase) {
-  constexpr std::array<Bytes, 4> kNames{"running", "waiting", "retrying", "ended"};
+  constexpr std::array<Bytes, 5> kNames{"running", "waiting", "retrying", "lost", "ended"};
   return kNames.at(static_cast<size_t>(phase));
 }
 
-std::optional<Table::Handle> Table::find(Bytes id) const {
-  const auto found = by_id_.find(id);
-  return found == by_id_.end() ? std::nullopt : std::optional(*found);
+std::optional<Table::Handle> Table::find(const TagKey& key) const {
+  const auto found = by_key_.find(key);
+  return found == by_key_.end() ? std::nullopt : std::optional(*found);
 }
 
 Table::Handle Table::add(Bytes id) {
   CHECK(id.size() <= kMaxTagBytes);
   if (const auto found = find(id)) return *found;
-  const Handle handle = allocate(size_for(id.size()));
+  const Handle handle = allocate(sizeof(Workflow) + id.size());
   auto* workflow = new (&at(handle)) Workflow{.id_bytes = id.size()};
   id.copy(reinterpret_cast<char*>(workflow + 1), id.size());
-  by_id_.insert(handle);
+  by_key_.insert(handle);
   ++counts_.at(static_cast<size_t>(Phase::kRunning));
   return handle;
 }
 
-Table::Handle Table::allocate(Handle size_bytes) {
-  used_bytes_ += size_bytes;
-  if (size_bytes >= free_.size()) free_.resize(size_bytes + 1, kNoHandle);
-  if (free_[size_bytes] != kNoHandle)
-    return std::exchange(free_[size_bytes], Handle{at(free_[size_bytes]).place});
-  if (chunks_.empty() || chunk_ends_.back() + size_bytes > chunks_.size() * kChunkBytes) {
-    CHECK(chunks_.size() < kNoHandle / kChunkBytes);
-    chunk_ends_.push_back(chunks_.size() * kChunkBytes);
-    chunks_.push_back(std::make_unique_for_overwrite<char[]>(kChunkBytes));
+Table::Handle Table::allocate(size_t row_bytes) {
+  if (row_bytes >= free_.size()) free_.resize(row_bytes + 1, kNoHandle);
+  if (free_[row_bytes] == kNoHandle) {
+    // The machine's memory ends long before this: it would take some 400 GB for one shard's workflows.
+    CHECK(chunks_.size() < kNoHandle / kChunkRows);
+    chunks_.push_back({std::make_unique_for_overwrite<char[]>(kChunkRows * row_bytes), row_bytes});
+    allocated_bytes_ += kChunkRows * row_bytes;
+    for (Handle left = kChunkRows; left > 0; --left) free((chunks_.size() - 1) * kChunkRows + left - 1);
   }
-  return std::exchange(chunk_ends_.back(), chunk_ends_.back() + size_bytes);
+  used_bytes_ += row_bytes;
+  return std::exchange(free_[row_bytes], Handle{at(free_[row_bytes]).place});
+}
+
+void Table::free(Handle handle) {
+  const Handle next = std::exchange(free_[chunks_[handle / kChunkRows].row_bytes], handle);
+  new (&at(handle)) Workflow{.phase = Phase::kEnded, .place = next};
 }
 
 void Table::erase(Handle handle) {
-  Workflow& workflow = at(handle);
-  CHECK(by_id_.erase(handle) == 1);
+  CHECK(by_key_.erase(handle) == 1);
   set_timer(handle, Workflow::kNoTime);
-  --counts_.at(static_cast<size_t>(workflow.phase));
-  workflow.phase = Phase::kEnded;
-  workflow.activity = Activity::kIdle;
-  used_bytes_ -= size_for(workflow.id_bytes);
-  workflow.place = std::exchange(free_[size_for(workflow.id_bytes)], handle);
+  set_activity(handle, Activity::kIdle);
+  set_parents(handle, {});
+  --counts_.at(static_cast<size_t>(at(handle).phase));
+  used_bytes_ -= chunks_[handle / kChunkRows].row_bytes;
+  free(handle);
+}
+
+void Table::set_activity(Handle handle, Activity activity) {
+  active_ -= at(handle).activity == Activity::kIdle ? 0 : 1;
+  active_ += activity == Activity::kIdle ? 0 : 1;
+  at(handle).activity = activity;
+}
+
+Bytes Table::parents(Handle handle) const {
+  const auto found = parents_.find(handle);
+  return found == parents_.end() ? Bytes() : found->second;
+}
+
+void Table::set_parents(Handle handle, Bytes packed) {
+  parent_bytes_ -= parents(handle).size();
+  parent_bytes_ += packed.size();
+  packed.empty() ? void(parents_.erase(handle)) : void(parents_[handle] = packed);
 }
 
 void Table::set_phase(Handle handle, Phase phase) {
@@ -62,7 +83,11 @@ void Table::set_timer(Handle handle, uint64_t due_ms) {
   remove_timer(workflow);
   wall_timers_.erase(handle);
   workflow.due_ms = std::min(due_ms, Workflow::kNoTime);
-  if (workflow.due_ms == Workflow::kNoTime) return;
+  restore_timer(handle);
+}
+
+void Table::restore_timer(Handle handle) {
+  if (at(handle).due_ms == Workflow::kNoTime || at(handle).place != Workflow::kNoPlace) return;
   timers_.push_back(handle);
   sift(timers_.size() - 1, handle);
 }
@@ -110,21 +135,16 @@ void Table::sift(size_t place, Handle handle) {
 }
 
 std::optional<Table::Handle> Table::first_from(Handle from) const {
-  while (from / kChunkBytes < chunks_.size()) {
-    if (from >= chunk_ends_[from / kChunkBytes]) {
-      from += kChunkBytes - from % kChunkBytes;
-    } else if (at(from).phase == Phase::kEnded) {
-      from = after(from);
-    } else {
-      return from;
-    }
+  for (; from / kChunkRows < chunks_.size(); ++from) {
+    if (at(from).phase != Phase::kEnded) return from;
   }
   return std::nullopt;
 }
 
 size_t Table::memory_bytes() const {
-  return chunks_.size() * kChunkBytes + by_id_.bucket_count() * (sizeof(Handle) + 1) +
-         timers_.capacity() * sizeof(Handle);
+  return allocated_bytes_ + chunks_.capacity() * sizeof(Chunk) + parent_bytes_ +
+         parents_.bucket_count() * sizeof(decltype(parents_)::value_type) +
+         by_key_.bucket_count() * (sizeof(Handle) + 1) + timers_.capacity() * sizeof(Handle);
 }
 
 }  // namespace metalog::dispatcher

@@ -9,15 +9,30 @@
 #include <vector>
 
 #include "common/base/buffer.h"
-#include "common/base/hash.h"
 #include "common/wire/record.h"
+#include "common/wire/tag.h"
 
 namespace metalog::dispatcher {
 
 // What a workflow's last note says. Saved tables have these values.
-enum class Phase : uint8_t { kRunning, kWaiting, kRetrying, kEnded };
+enum class Phase : uint8_t {
+  kRunning,
+  kWaiting,
+  kRetrying,
+  kLost,  // Its history is gone. It stays until its parent has been told.
+  kEnded,
+};
+
 // What this dispatcher is doing about it.
-enum class Activity : uint8_t { kIdle, kQueued, kCalled };
+enum class Activity : uint8_t {
+  kIdle,
+  kQueued,
+  kQueuedToRetry,
+  kCalled,
+  kSuspended,  // Since the call began, which is still open.
+  kAnswered,   // The log has yet to show whether the answer is true.
+  kDropping,   // It is lost.
+};
 
 Bytes name_of(Phase phase);
 
@@ -30,13 +45,16 @@ struct [[gnu::packed]] Workflow {
 
   uint64_t due_ms : 48 = kNoTime;  // It is called once the log's time is past this. See Table::set_timer.
   uint64_t id_bytes : 8 = 0;
-  Phase phase : 4 = Phase::kRunning;
-  Activity activity : 4 = Activity::kIdle;
+  Phase phase : 3 = Phase::kRunning;
+  Activity activity : 3 = Activity::kIdle;
+  uint8_t new_errors : 2 = 0;  // Those recorded since its failures last doubled.
+  // Its start's number, which tells it from an earlier workflow of the same ID. Zero if that was erased
+  // unread.
+  uint64_t started : 48 = 0;
   uint32_t place = kNoPlace;  // Among the timers.
-  uint32_t started = 0;   // Tells it from an earlier workflow of the same ID: the end of its start's number.
-  uint16_t failures = 0;  // In a row.
-  uint16_t error_hash = 0;  // Of the last error that was recorded.
-  uint16_t call = 0;        // The end of its current call's number.
+  uint16_t failures = 0;      // In a row.
+  uint16_t error_hash = 0;    // Of the last error that was recorded.
+  uint16_t call = 0;          // The end of its current call's number.
 };
 
 class Table {
@@ -44,22 +62,31 @@ class Table {
   // A workflow never moves. After it has ended, its handle may name another.
   using Handle = uint32_t;
 
-  Table() = default;
+  explicit Table(ClusterId cluster = {}) : cluster_(cluster) {}
   Table(const Table&) = delete;
 
   Workflow& at(Handle handle) const {
-    return *reinterpret_cast<Workflow*>(&chunks_[handle / kChunkBytes][handle % kChunkBytes]);
+    const Chunk& chunk = chunks_[handle / kChunkRows];
+    return *reinterpret_cast<Workflow*>(&chunk.bytes[handle % kChunkRows * chunk.row_bytes]);
   }
-  std::optional<Handle> find(Bytes id) const;
+  std::optional<Handle> find(Bytes id) const { return find(tag_key(cluster_, id)); }
+  std::optional<Handle> find(const TagKey& key) const;
   // The one that is there, or a new one that is running.
   Handle add(Bytes id);
   void erase(Handle handle);
   void set_phase(Handle handle, Phase phase);
+  void set_activity(Handle handle, Activity activity);
+  // Those to tell if it is lost, packed as a record's further tags are. It is one, unless its start was
+  // erased unread.
+  Bytes parents(Handle handle) const;
+  void set_parents(Handle handle, Bytes packed);
   // Workflow::kNoTime removes it.
   void set_timer(Handle handle, uint64_t due_ms);
   uint64_t first_due_ms() const { return timers_.empty() ? Workflow::kNoTime : at(timers_[0]).due_ms; }
   // The workflow keeps its `due_ms`, so that a saved table still has it.
   Handle take_first_timer();
+  // Undoes that, if it was taken.
+  void restore_timer(Handle handle);
   // While the log's clock is ahead, it leaves outages out, so a timer then has an end by wall clocks too.
   // `set_timer` removes that.
   void set_wall_timer(Handle handle, uint64_t due_ms);
@@ -69,46 +96,58 @@ class Table {
   // The first workflow at `from` or later. Whatever changes meanwhile, a walk meets all that were there
   // throughout.
   std::optional<Handle> first_from(Handle from) const;
-  Handle after(Handle handle) const { return handle + size_for(at(handle).id_bytes); }
   template <class Visit>
   void for_each(Visit visit) const {
-    for (auto handle = first_from(0); handle; handle = first_from(after(*handle))) visit(*handle);
+    for (auto handle = first_from(0); handle; handle = first_from(*handle + 1)) visit(*handle);
   }
 
-  size_t size() const { return by_id_.size(); }
+  size_t size() const { return by_key_.size(); }
   size_t count(Phase phase) const { return counts_.at(static_cast<size_t>(phase)); }
-  size_t used_bytes() const { return used_bytes_; }
+  // Those that aren't idle.
+  size_t active() const { return active_; }
+  size_t used_bytes() const { return used_bytes_ + parent_bytes_; }
   size_t memory_bytes() const;
 
  private:
-  static constexpr Handle kChunkBytes = 16 * kKiB;
+  static constexpr Handle kChunkRows = 64;
   static constexpr Handle kNoHandle = UINT32_MAX;
 
-  // Hashes and compares handles by their IDs.
-  struct ById {
+  // Workflows whose IDs are equally long. So a handle counts workflows and not bytes, and 32 bits are enough.
+  struct Chunk {
+    std::unique_ptr<char[]> bytes;
+    size_t row_bytes = 0;
+  };
+
+  // Hashes and compares handles by their tags' keys, which is how the metalog names what it has erased.
+  struct ByKey {
     using is_transparent = void;  // NOLINT(readability-identifier-naming)
     using is_avalanching = void;  // NOLINT(readability-identifier-naming)
-    Bytes id_of(Handle handle) const { return table->at(handle).id(); }
-    static Bytes id_of(Bytes id) { return id; }
-    size_t operator()(const auto& key) const { return hash64(id_of(key)); }
-    bool operator()(const auto& a, const auto& b) const { return id_of(a) == id_of(b); }
+    TagKey key_of(Handle handle) const { return tag_key(table->cluster_, table->at(handle).id()); }
+    static TagKey key_of(const TagKey& key) { return key; }
+    size_t operator()(const auto& key) const { return key_of(key).high; }
+    bool operator()(Handle a, Handle b) const { return a == b; }
+    bool operator()(const auto& a, const auto& b) const { return key_of(a) == key_of(b); }
 
     const Table* table = nullptr;
   };
 
-  static constexpr Handle size_for(size_t id_bytes) { return sizeof(Workflow) + id_bytes; }
-  Handle allocate(Handle size_bytes);
+  Handle allocate(size_t row_bytes);
+  void free(Handle handle);
   void remove_timer(Workflow& workflow);
   // Puts a timer into the hole at `place`, or wherever it belongs from there.
   void sift(size_t place, Handle handle);
 
-  std::vector<std::unique_ptr<char[]>> chunks_;
-  std::vector<Handle> chunk_ends_;
+  const ClusterId cluster_;
+  std::vector<Chunk> chunks_;
   std::vector<Handle> free_;  // By size: the first of a list that goes on through `place`.
-  boost::unordered_flat_set<Handle, ById, ById> by_id_{0, ById{this}, ById{this}};
+  boost::unordered_flat_set<Handle, ByKey, ByKey> by_key_{0, ByKey{this}, ByKey{this}};
   std::vector<Handle> timers_;  // A binary heap.
   boost::unordered_flat_map<Handle, uint64_t> wall_timers_;
-  std::array<size_t, 3> counts_{};
+  boost::unordered_flat_map<Handle, std::string> parents_;
+  std::array<size_t, 4> counts_{};
+  size_t active_ = 0;
+  size_t allocated_bytes_ = 0;
+  size_t parent_bytes_ = 0;
   size_t used_bytes_ = 0;
 };
 

@@ -1,0 +1,130 @@
+#include "server/workflows/lost_workflows.h"
+
+#include "client/json/answers.h"
+#include "server/workflows/notes.h"
+#include "server/workflows/partition.h"
+#include "server/workflows/standing.h"
+
+namespace metalog::dispatcher {
+namespace {
+
+using Appended = Reply<client::Appended>;
+using State = Standing::State;
+
+constexpr size_t kAtOnce = 64;
+
+bool may_yet_succeed(const Appended& reply) {
+  if (reply) return false;
+  const ErrorCode code = reply.error().code;
+  return code != ErrorCode::kEnded && code != ErrorCode::kIdReused &&
+         (code != ErrorCode::kTrimmed || reply.error().retry);
+}
+
+}  // namespace
+
+void LostWorkflows::add(Table::Handle handle) {
+  if (partition_.table().at(handle).activity == Activity::kDropping) return;
+  partition_.table().set_activity(handle, Activity::kDropping);
+  queue_.push_back(handle);
+  // The page's further tombstones may name its parent.
+  context_.after(0s, lifetime_.guard([this] { begin_more(); }));
+}
+
+void LostWorkflows::begin_more() {
+  const Table& table = partition_.table();
+  for (; !queue_.empty() && under_way_ < kAtOnce; queue_.pop_front()) {
+    const Workflow& workflow = table.at(queue_.front());
+    if (workflow.phase != Phase::kLost) continue;
+    Lost lost{std::string(workflow.id()), workflow.started};
+    RecordView{.also = table.parents(queue_.front())}.for_each_also(
+        [&](Bytes tag) { lost.untold.emplace_back(tag); });
+    ++under_way_;
+    tell_parents(lost);
+  }
+}
+
+bool LostWorkflows::is_still_lost(const Lost& lost) const {
+  const Table& table = partition_.table();
+  const auto handle = table.find(lost.id);
+  return handle && table.at(*handle).phase == Phase::kLost && table.at(*handle).started == lost.started;
+}
+
+void LostWorkflows::tell_parents(const Lost& lost) {
+  if (lost.untold.empty()) return end(lost);
+  if (lost.started != 0) return tell_parent(lost);
+  // A tombstone's further tag may be no workflow at all.
+  read_standing(context_.log, lost.untold.back(), {},
+                lifetime_.guard([this, lost](const Reply<Standing>& parent) {
+                  if (!parent) return try_again(lost, parent.error());
+                  parent->state == State::kLive ? tell_parent(lost) : tell_other_parents(lost);
+                }));
+}
+
+void LostWorkflows::tell_parent(const Lost& lost) {
+  std::string data = R"({"child":)";
+  json::append_string(data, lost.id);
+  context_.log.append_one({.tag = lost.untold.back(),
+                           .data = data + '}',
+                           .id = context_.fresh_id(kLostPrefix),
+                           .hold = client::Hold::kHoldIfNew},
+                          lifetime_.guard([this, lost](const Appended& told) {
+                            may_yet_succeed(told) ? try_again(lost, told.error()) : tell_other_parents(lost);
+                          }));
+}
+
+void LostWorkflows::tell_other_parents(Lost lost) {
+  lost.untold.pop_back();
+  tell_parents(lost);
+}
+
+// The result stops a run that is still under way, and ends the hold.
+void LostWorkflows::end(const Lost& lost) {
+  if (lost.started == 0) return drop(lost);
+  read_standing(context_.log, lost.id, {}, lifetime_.guard([this, lost](const Reply<Standing>& standing) {
+    if (!standing) return try_again(lost, standing.error());
+    // A tag that has been forgotten is the next workflow's.
+    if (standing->state == State::kUnstarted || standing->state == State::kEnded) return drop(lost);
+    append_result(lost, lost.started);
+  }));
+}
+
+// Only a conflict tells an erased tag's last record. That may be a later workflow's, which the notes then
+// show.
+void LostWorkflows::append_result(const Lost& lost, uint64_t if_last) {
+  const auto on_reply = [this, lost](const Appended& reply) {
+    if (reply || reply.error().code != ErrorCode::kConflict)
+      return may_yet_succeed(reply) ? try_again(lost, reply.error()) : drop(lost);
+    if (reply.error().seq < lost.started) return drop(lost);
+    partition_.after_notes([this, lost, last = reply.error().seq] {
+      is_still_lost(lost) ? append_result(lost, last) : finish();
+    });
+  };
+  context_.log.append_one({.tag = lost.id,
+                           .data = kLostResult,
+                           .id = wire::kResultId,
+                           .if_last = if_last,
+                           .hold = client::Hold::kRelease},
+                          lifetime_.guard(on_reply));
+}
+
+void LostWorkflows::drop(const Lost& lost) {
+  context_.log.append_one({.tag = partition_.note_tag(),
+                           .data = gone_data(lost.id, lost.started),
+                           .id = context_.fresh_id(kGonePrefix)},
+                          lifetime_.guard([this, lost](const Appended& reply) {
+                            reply ? finish() : try_again(lost, reply.error());
+                          }));
+}
+
+void LostWorkflows::try_again(const Lost& lost, const client::Error& error) {
+  context_.note_error(error);
+  context_.after(Context::kPause,
+                 lifetime_.guard([this, lost] { is_still_lost(lost) ? tell_parents(lost) : finish(); }));
+}
+
+void LostWorkflows::finish() {
+  CHECK(under_way_-- > 0);
+  context_.after(0s, lifetime_.guard([this] { begin_more(); }));
+}
+
+}  // namespace metalog::dispatcher
