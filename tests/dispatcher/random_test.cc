@@ -41,6 +41,7 @@ class RandomRun {
       rig_.cluster.run_for(period);
     }
     heal();
+    if (erases_) die_while_idle();
     expect_all_to_end(forgets);
   }
 
@@ -69,6 +70,15 @@ class RandomRun {
       when_started(child,
                    [=, this] { within(any_scale(random_, 1ms, 4s), [=, this] { rig_.erase(child); }); });
     });
+  }
+
+  // Beats stop once there is nothing to do, so nobody notices these deaths until there is.
+  void die_while_idle() {
+    const std::string sleeper = ids_.emplace_back(text("a/", ids_.size()));
+    rig_.start(sleeper, {.sleep = any_scale(random_, 5s, 40s)});
+    rig_.cluster.run_for(any_scale(random_, 6s, 20s));
+    for (size_t i = 0; i + 1 < rig_.dispatchers.size(); ++i) rig_.dispatchers[i].crash();
+    if (random_.chance(0.5)) begin_workflow(5s);
   }
 
   void when_started(const std::string& id, const std::function<void()>& action) {

@@ -562,6 +562,72 @@ TEST_F(Dispatched, ErrorsThatAlwaysDifferAreRecordedEverMoreSeldom) {
   EXPECT_THAT(failures_of("ship/1"), SizeIs(7));
 }
 
+TEST_F(Dispatched, WhileAllWorkflowsWaitTheLogDoesNotGrow) {
+  start("ship/1", {.signals = 1});
+  start("ship/2", {.sleep = 1h});
+  ASSERT_TRUE(await_waiting(2));
+  cluster.run_for(10s);
+  const SeqNum tail = cluster.state().tail();
+  for (int i = 0; i < 30; ++i) {
+    append({.tag = "other"});
+    cluster.run_for(1s);
+  }
+  EXPECT_EQ(cluster.state().tail(), tail + 30);
+}
+
+TEST_F(Dispatched, BeatsThatATrimHasTakenAreRepeated) {
+  cluster.run_for(10s);
+  for (const bool forget : {false, true}) {
+    trim_all(forget);
+    cluster.run_for(5s);
+    const auto last = await<client::Page>(
+        [](WireLog& log, auto done) { log.read(client::Read::latest(dispatcher::kRosterTag), done); });
+    EXPECT_THAT(dispatcher::Overview::of(*last).value().dispatchers, SizeIs(2));
+  }
+}
+
+// The parameter is the bound of calls. With one, the second dispatcher stands by.
+class DeadWhileIdle : public Undispatched, public testing::WithParamInterface<size_t> {
+ protected:
+  void idle_and_crash(size_t waiting) {
+    options.functions[0].concurrency = GetParam();
+    boot_all();
+    ASSERT_TRUE(await_waiting(waiting));
+    cluster.run_for(10s);
+    dispatchers[0].crash();
+    cluster.run_for(10s);
+  }
+  // One whose partition is the first dispatcher's.
+  std::string its_id() {
+    const auto owners = dispatcher::assign_partitions(4, {"dispatcher0", "dispatcher1"});
+    for (int i = 0;; ++i) {
+      if (std::string id = text("ship/", i); owners.at(cluster.home_of(id)) == 0) return id;
+    }
+  }
+};
+
+TEST_P(DeadWhileIdle, ANoteBringsATakeover) {
+  idle_and_crash(0);
+  start(its_id());
+  EXPECT_TRUE(await_ends(1, 6s));
+}
+
+TEST_P(DeadWhileIdle, ATimerBringsATakeover) {
+  start(its_id(), {.sleep = 30s});
+  idle_and_crash(1);
+  EXPECT_TRUE(await_ends(1, 16s));
+}
+
+TEST_P(DeadWhileIdle, AnErasureBringsATakeover) {
+  start(its_id(), {.signals = 1});
+  idle_and_crash(1);
+  erase(its_id());
+  cluster.run_for(10s);
+  EXPECT_THAT(list(), IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Seats, DeadWhileIdle, testing::Values(1, 8));
+
 // The parent ends once it is told.
 class Family : public Undispatched {
  protected:

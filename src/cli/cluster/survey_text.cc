@@ -66,10 +66,11 @@ std::string line_of(const dispatcher::Overview& overview) {
   constexpr uint64_t kFreshMs = 5000;
   if (overview.dispatchers.empty()) return "Workflows: no dispatcher is at work.\n";
   const uint64_t age_ms = std::max(unix_time_ms(), overview.time_ms) - overview.time_ms;
+  const bool is_overdue = age_ms > kFreshMs && overview.due_ms < unix_time_ms() - kFreshMs;
   const auto [running, waiting, retrying] = overview.counts;
   return text("Workflows: ", running, " running, ", waiting, " waiting, ", retrying,
               " retrying, dispatched by ", boost::join(overview.dispatchers, ", "),
-              age_ms > kFreshMs ? text(", but none has been heard for ", age_ms / 1000, " s") : "", ".\n");
+              is_overdue ? text(", but none has been heard for ", age_ms / 1000, " s") : "", ".\n");
 }
 
 }  // namespace

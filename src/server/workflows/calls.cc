@@ -17,7 +17,6 @@ constexpr Duration kLeastFailureTime = 100ms;
 constexpr Duration kReportPeriod = 10s;
 // A run goes by its own wall clock, and suspends again if that is behind. This bounds how often it is called.
 constexpr Duration kWallTimerPeriod = 1s;
-constexpr uint64_t kLogIsAheadMs = 2000;
 constexpr Duration kLongestPause = 1h;
 constexpr uint8_t kMostNewErrors = 3;
 
@@ -131,7 +130,7 @@ void Calls::fire_timers() {
 void Calls::fire_wall_timers() {
   wall_timers_at_ = context_.now() + kWallTimerPeriod;
   const uint64_t now_ms = context_.wall_clock_ms();
-  if (context_.log_time_ms() <= now_ms + kLogIsAheadMs) return;
+  if (!context_.is_log_ahead()) return;
   for (const auto& partition : partitions_) {
     if (!partition || !partition->is_ready()) continue;
     for (const auto& [handle, due_ms] : partition->table().wall_timers()) {

@@ -82,6 +82,7 @@ class Context : public World {
   void set_log_time(uint64_t time_ms) { log_epoch_ = epoch_for(time_ms); }
   void raise_log_time(uint64_t time_ms) { log_epoch_ = std::min(log_epoch_, epoch_for(time_ms)); }
   uint64_t log_time_ms() const { return (now() - log_epoch_) / 1ms; }
+  bool is_log_ahead() const { return log_time_ms() > wall_clock_ms() + 2s / 1ms; }
 
   std::string fresh_id(Bytes prefix) { return text(prefix, std::hex, random.next()); }
   void note_error(const client::Error& error) {

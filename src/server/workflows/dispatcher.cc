@@ -23,10 +23,8 @@ void Dispatcher::ask_for_partitions() {
     // Each seat needs a partition, and a part of each function's bound.
     size_t seats = std::min(kMostSeats, partitions_.size());
     for (const Function& function : context_.options.functions) seats = std::min(seats, function.concurrency);
-    const auto counts = [this] {
-      return Counts{count(Phase::kRunning), count(Phase::kWaiting), count(Phase::kRetrying)};
-    };
-    roster_.emplace(context_, seats, counts, [this] { take_seat(); });
+    roster_.emplace(
+        context_, seats, layout_.note_tags, [this](Beat& beat) { describe(beat); }, [this] { take_seat(); });
     ask_for_erasures();
   });
 }
@@ -41,6 +39,7 @@ void Dispatcher::ask_for_erasures() {
     context_.after(kErasuresPeriod, [this] { ask_for_erasures(); });
     const auto erased = reply ? decode<wire::ErasedTags>(*reply) : std::nullopt;
     if (!erased) return;
+    roster_->note_erasures(erased->last());
     for (const auto& partition : partitions_) {
       if (partition && partition->is_ready() && partition->erasures() >= after)
         partition->take_erasures(*erased);
@@ -94,6 +93,22 @@ size_t Dispatcher::count(Phase phase) const {
   size_t sum = 0;
   for (const auto& partition : partitions_) sum += partition ? partition->table().count(phase) : 0;
   return sum;
+}
+
+void Dispatcher::describe(Beat& beat) const {
+  beat.counts = {count(Phase::kRunning), count(Phase::kWaiting), count(Phase::kRetrying)};
+  if (!roster_->seat()) return;
+  Progress progress{UINT64_MAX, UINT64_MAX, Workflow::kNoTime};
+  for (const auto& partition : partitions_) {
+    if (!partition) continue;
+    if (!partition->is_ready()) return;
+    const Table& table = partition->table();
+    const bool is_busy = table.active() > 0 || (!table.wall_timers().empty() && context_.is_log_ahead());
+    progress = {std::min(progress.notes, partition->position()),
+                std::min(progress.erasures, partition->erasures()),
+                std::min(progress.due_ms, is_busy ? 0 : table.first_due_ms())};
+  }
+  beat.progress = progress;
 }
 
 void Dispatcher::describe(Health& health) const {

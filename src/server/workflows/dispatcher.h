@@ -25,6 +25,7 @@ class Dispatcher final : Partition::Listener {
   void take_seat();
   void set_owned(ShardId shard, bool owned);
   size_t count(Phase phase) const;
+  void describe(Beat& beat) const;
   void on_change(Partition& partition, Table::Handle handle, bool urgent) override {
     calls_.on_change(partition, handle, urgent);
   }

@@ -30,6 +30,8 @@ class Partition {
   bool is_ready() const { return ready_; }
   Table& table() { return reader_.table(); }
   const Table& table() const { return reader_.table(); }
+  // The table reflects the notes up to this number.
+  uint64_t position() const { return reader_.position(); }
   // Runs `action` once the table reflects every note that has been acknowledged by now.
   void after_notes(std::function<void()> action) { waiting_.push_back({reads_, std::move(action)}); }
   // Its history is gone.

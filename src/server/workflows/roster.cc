@@ -13,11 +13,16 @@ constexpr Duration kBeatPeriod = 500ms;
 constexpr size_t kMissedBeats = 5;
 constexpr Duration kSilence = 3 * kBeatPeriod;
 constexpr Duration kOutOfTouch = kMissedBeats * kBeatPeriod;
+constexpr client::Milliseconds kWait = 1s;
+constexpr Duration kCheckPeriod = 4 * kBeatPeriod;
+// Hundreds of engines may stand by, and they are needed only if all active ones have died.
+constexpr size_t kStandbysLooks = 4;
 
 }  // namespace
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Counts, running, waiting, retrying)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Beat, name, members, counts)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Progress, notes, erasures, due_ms)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Beat, name, members, counts, progress)
 
 std::optional<Beat> Beat::parse(Bytes data) {
   try {
@@ -41,6 +46,7 @@ std::optional<Overview> Overview::of(const client::Page& newest) {
       overview = {uncounted, record.time_ms};
     }
     if (std::erase(uncounted, beat->name) == 0) continue;
+    overview->due_ms = std::min(overview->due_ms, beat->progress.due_ms);
     overview->counts.running += beat->counts.running;
     overview->counts.waiting += beat->counts.waiting;
     overview->counts.retrying += beat->counts.retrying;
@@ -48,8 +54,13 @@ std::optional<Overview> Overview::of(const client::Page& newest) {
   return overview;
 }
 
-Roster::Roster(Context& context, size_t seats, std::function<Counts()> count, std::function<void()> on_change)
-    : context_(context), seats_(seats), count_(std::move(count)), on_change_(std::move(on_change)) {
+Roster::Roster(Context& context, size_t seats, const std::vector<std::string>& note_tags,
+               std::function<void(Beat&)> describe, std::function<void()> on_change)
+    : context_(context),
+      seats_(seats),
+      notes_(context, note_tags),
+      describe_(std::move(describe)),
+      on_change_(std::move(on_change)) {
   CHECK(seats_ > 0);
   join();
 }
@@ -59,7 +70,7 @@ std::optional<size_t> Roster::seat() const {
   return found == active_.end() || leaving_ ? std::nullopt : std::optional<size_t>(found - active_.begin());
 }
 
-bool Roster::is_in_touch() const { return context_.now() < heard_at_ + kOutOfTouch; }
+bool Roster::is_in_touch() const { return context_.now() < read_at_ + kOutOfTouch; }
 
 // The last beat names the members, so a newcomer needn't wait to hear from each.
 void Roster::join() {
@@ -79,59 +90,112 @@ void Roster::join() {
 }
 
 void Roster::follow() {
-  context_.log.read({.tag = kRosterTag, .after = position_, .wait = 5s},
-                    [this](const Reply<client::Page>& page) {
-                      if (!page && page.error().code == ErrorCode::kTrimmed) {
-                        position_ = page.error().seq - 1;
-                        return follow();
-                      }
-                      if (!page) {
-                        context_.note_error(page.error());
-                        return context_.after(Context::kPause, [this] { follow(); });
-                      }
-                      for (const client::Record& record : *page) take(record, false);
-                      position_ = page->next;
-                      follow();
-                      if (page->empty() || page->more) return;
-                      std::vector<std::string> active;
-                      for (const auto& [name, beats] : members_) {
-                        if (active.size() < seats_) active.push_back(name);
-                      }
-                      if (std::exchange(active_, active) != active) on_change_();
-                    });
+  const auto on_reply = [this](const Reply<client::Page>& page) {
+    if (page) return on_page(*page);
+    if (page.error().code != ErrorCode::kTrimmed) {
+      context_.note_error(page.error());
+      return context_.after(Context::kPause, [this] { follow(); });
+    }
+    position_ = page.error().seq - 1;
+    for (auto& [name, member] : members_) member.last = {};
+    follow();
+  };
+  context_.log.read({.tag = kRosterTag, .after = position_, .wait = kWait}, on_reply);
+}
+
+void Roster::on_page(const client::Page& page) {
+  for (const client::Record& record : page) take(record, false);
+  position_ = page.next;
+  follow();
+  if (page.more) return;
+  read_at_ = context_.now();
+  std::vector<std::string> active;
+  for (const auto& [name, member] : members_) {
+    if (active.size() < seats_) active.push_back(name);
+  }
+  if (std::exchange(active_, active) != active) on_change_();
 }
 
 void Roster::take(const client::Record& record, bool first) {
-  const std::optional<Beat> beat = Beat::parse(record.data);
+  std::optional<Beat> beat = Beat::parse(record.data);
   if (!beat) return;
   if (first) {
-    for (const std::string& name : beat->members) members_[name] = {record.seq};
+    for (const std::string& name : beat->members) members_[name].beats = {record.seq};
     return;
   }
   context_.set_log_time(record.time_ms);
   if (std::ranges::count(beat->members, beat->name) == 0) return void(members_.erase(beat->name));
-  std::deque<uint64_t>& beats = members_[beat->name];
-  beats.push_back(record.seq);
-  if (beats.size() > kMissedBeats) beats.pop_front();
-  if (beats.size() == kMissedBeats)
-    std::erase_if(members_,
-                  [since = beats.front()](const auto& member) { return member.second.back() < since; });
+  std::ranges::sort(beat->members);
+  Member& member = members_[beat->name];
+  member.last = *beat;
+  member.beats.push_back(record.seq);
+  if (member.beats.size() > kMissedBeats) member.beats.pop_front();
+  if (member.beats.size() == kMissedBeats)
+    std::erase_if(members_, [since = member.beats.front()](const auto& other) {
+      return other.second.beats.back() < since;
+    });
   if (static_cast<size_t>(std::distance(members_.begin(), members_.find(beat->name))) < seats_)
-    heard_at_ = context_.now();
+    calm_at_ = context_.now();
 }
 
 void Roster::keep_beating() {
   if (leaving_) return;
   const auto again = [this] { context_.after(kBeatPeriod, [this] { keep_beating(); }); };
-  const bool needed = seat() || active_.size() < seats_ || context_.now() > heard_at_ + kSilence;
-  needed ? beat(again) : again();
+  const bool works = has_work();
+  if (!works) calm_at_ = context_.now();
+  if (seat() ? works || has_news() : active_.size() < seats_ || context_.now() > calm_at_ + kSilence)
+    return beat(again);
+  if (!works) notes_.look(seat() ? SIZE_MAX : kStandbysLooks, position_);
+  if (seat()) check_own_beat();
+  again();
+}
+
+// Without beats the log's time is a guess, so the wall clock gives a second one.
+bool Roster::has_work() const {
+  const uint64_t now_ms = std::max(context_.log_time_ms(), context_.wall_clock_ms());
+  return std::ranges::any_of(active_, [&](const std::string& name) {
+    const auto member = members_.find(name);
+    if (member == members_.end()) return true;
+    const Beat& last = member->second.last;
+    // With other members, it spoke of other partitions.
+    return last.members != active_ || last.progress.due_ms <= now_ms ||
+           last.progress.notes < notes_.newest() || last.progress.erasures < erasures_;
+  });
+}
+
+bool Roster::has_news() const {
+  const Member& self = members_.at(context_.options.name);
+  const Beat now = own_beat();
+  if (now.counts != self.last.counts || now.progress.due_ms != self.last.progress.due_ms) return true;
+  // One that beats again and again sees work, and will drop those who stay silent.
+  return trimmed_beat_ == self.beats.back() || std::ranges::any_of(members_, [&](const auto& other) {
+           const std::deque<uint64_t>& beats = other.second.beats;
+           return beats.size() >= 2 && beats[beats.size() - 2] > self.beats.back();
+         });
+}
+
+// Newcomers and `metalog status` need the last beats, and a trim may take them.
+void Roster::check_own_beat() {
+  if (context_.now() < check_at_) return;
+  check_at_ = context_.now() + kCheckPeriod;
+  const uint64_t seq = members_.at(context_.options.name).beats.back();
+  context_.log.read(
+      {.tag = kRosterTag, .after = seq - 1, .limit = 1}, [this, seq](const Reply<client::Page>& page) {
+        if (page ? page->empty() || page->first()->seq != seq : page.error().code == ErrorCode::kTrimmed)
+          trimmed_beat_ = seq;
+      });
+}
+
+Beat Roster::own_beat() const {
+  Beat beat{.name = context_.options.name, .members = active_};
+  std::erase(beat.members, beat.name);
+  if (!leaving_) beat.members.push_back(beat.name);
+  describe_(beat);
+  return beat;
 }
 
 void Roster::beat(std::function<void()> done) {
-  Beat beat{.name = context_.options.name, .members = active_, .counts = count_()};
-  std::erase(beat.members, beat.name);
-  if (!leaving_) beat.members.push_back(beat.name);
-  context_.log.append_one({.tag = kRosterTag, .data = beat.data(), .id = context_.fresh_id("beat/")},
+  context_.log.append_one({.tag = kRosterTag, .data = own_beat().data(), .id = context_.fresh_id("beat/")},
                           [this, done = std::move(done)](const Reply<client::Appended>& appended) {
                             if (!appended) context_.note_error(appended.error());
                             done();

@@ -1,10 +1,14 @@
 // Which dispatchers are at work. Each appends a *beat* to one tag, and all follow it. A wrong view only makes
 // calls late, or makes them twice.
+//
+// It matters that one is alive only while it has something to do. So they beat only then, and an idle
+// cluster's log doesn't grow.
 #pragma once
 
 #include <deque>
 
 #include "server/workflows/context.h"
+#include "server/workflows/note_watch.h"
 
 namespace metalog::dispatcher {
 
@@ -12,9 +16,18 @@ inline constexpr Bytes kRosterTag = "$workflows/dispatchers";
 
 // Of workflows.
 struct Counts {
+  bool operator==(const Counts&) const = default;
+
   uint64_t running = 0;
   uint64_t waiting = 0;
   uint64_t retrying = 0;
+};
+
+// What a dispatcher has done, and when it has more to do. By default, it has everything yet to do.
+struct Progress {
+  uint64_t notes = 0;     // It has applied those up to this number,
+  uint64_t erasures = 0;  // and so many of the metalog's erasures.
+  uint64_t due_ms = 0;    // If no more of either come, it is idle until the log's time is past this.
 };
 
 struct Beat {
@@ -24,6 +37,7 @@ struct Beat {
   std::string name;
   std::vector<std::string> members;  // As its writer sees them. It is leaving unless it is among them.
   Counts counts;                     // Its writer's, for `metalog status`.
+  Progress progress;
 };
 
 // What the dispatchers at work last said.
@@ -34,12 +48,15 @@ struct Overview {
   std::vector<std::string> dispatchers;
   uint64_t time_ms = 0;
   Counts counts;
+  uint64_t due_ms = UINT64_MAX;  // Until then they have no reason to say more.
 };
 
 class Roster {
  public:
   // At most `seats` dispatchers work, and the others stand by in silence.
-  Roster(Context& context, size_t seats, std::function<Counts()> count, std::function<void()> on_change);
+  // `describe` fills in this dispatcher's counts and progress.
+  Roster(Context& context, size_t seats, const std::vector<std::string>& note_tags,
+         std::function<void(Beat&)> describe, std::function<void()> on_change);
 
   // Sorted by name.
   const std::vector<std::string>& active() const { return active_; }
@@ -47,24 +64,42 @@ class Roster {
   std::optional<size_t> seat() const;
   // Whether the log has answered lately. If not, others may have taken over.
   bool is_in_touch() const;
+  // The metalog has at least so many.
+  void note_erasures(uint64_t count) { erasures_ = std::max(erasures_, count); }
   // Lets the others take over at once.
   void leave(std::function<void()> done);
 
  private:
+  struct Member {
+    std::deque<uint64_t> beats;  // The sequence numbers of its last ones.
+    Beat last;
+  };
+
   void join();
   void follow();
+  void on_page(const client::Page& page);
   void take(const client::Record& record, bool first);
   void keep_beating();
+  Beat own_beat() const;
   void beat(std::function<void()> done);
+  // Whether an active one may have something to do, by its last beat.
+  bool has_work() const;
+  bool has_news() const;
+  void check_own_beat();
 
   Context& context_;
   const size_t seats_;
-  const std::function<Counts()> count_;
+  NoteWatch notes_;
+  const std::function<void(Beat&)> describe_;
   const std::function<void()> on_change_;
-  std::map<std::string, std::deque<uint64_t>> members_;  // The sequence numbers of their last beats.
+  std::map<std::string, Member> members_;
   std::vector<std::string> active_;
   uint64_t position_ = 0;
-  Time heard_at_{};  // From an active one.
+  uint64_t erasures_ = 0;
+  Time read_at_{};
+  Time calm_at_{};  // When an active one was last heard, or had no need to be.
+  Time check_at_{};
+  uint64_t trimmed_beat_ = 0;
   bool leaving_ = false;
 };
 
