@@ -5,7 +5,7 @@
 #include <iostream>
 
 #include "cli/cluster/bring_up.h"
-#include "server/http/function_url.h"
+#include "cli/function_flags.h"
 #include "server/node/local_endpoints.h"
 
 namespace metalog::cli {
@@ -14,7 +14,7 @@ namespace {
 struct UpFlags {
   std::string dir = kDefaultClusterDir;
   ShapeFlags shape;
-  std::vector<std::string> functions;
+  FunctionFlags functions;
   int timeout_seconds = 60;
 };
 
@@ -80,25 +80,8 @@ void print_summary(const UpFlags& flags, const Config& config, const Started& st
     std::cout << "It calls " << function.url << " for the workflows " << function.prefix << "*\n";
 }
 
-// From PREFIX=URL. Either part may have a further "=".
-Result<std::map<std::string, std::string>> urls_by_prefix(const std::vector<std::string>& flags) {
-  std::map<std::string, std::string> urls;
-  for (const std::string& flag : flags) {
-    const size_t equals = flag.rfind('=', flag.find("://"));
-    if (equals == std::string::npos)
-      return Failure{
-          text("--function: '", flag, "' isn't PREFIX=URL, such as shipment/=http://127.0.0.1:8000")};
-    const std::string url = flag.substr(equals + 1);
-    if (const auto parsed = http::FunctionUrl::parse(url); !parsed)
-      return Failure{"--function: " + parsed.failure().message};
-    if (!urls.emplace(flag.substr(0, equals), url).second)
-      return Failure{"--function: two have the same prefix"};
-  }
-  return urls;
-}
-
 // Engines read their functions when they start.
-Status set_functions(LocalCluster& cluster, const std::map<std::string, std::string>& urls) {
+Status set_functions(LocalCluster& cluster, const std::vector<dispatcher::Function>& urls) {
   const Result<bool> changed = cluster.set_function_urls(urls);
   if (!changed) return changed.failure();
   std::vector<NodeConfig> engines = cluster.config().nodes;
@@ -108,7 +91,7 @@ Status set_functions(LocalCluster& cluster, const std::map<std::string, std::str
 }
 
 Status up(const UpFlags& flags) {
-  const auto urls = urls_by_prefix(flags.functions);
+  const auto urls = flags.functions.parse();
   if (!urls) return urls.failure();
   const Duration timeout = std::chrono::seconds(flags.timeout_seconds);
   if (Status made = make_folders(flags.dir); !made) return made;
@@ -152,11 +135,7 @@ void add_local_commands(CLI::App& app) {
     command->add_option("--dir", flags->dir, "The cluster's folder")->capture_default_str();
   }
   flags->shape.add_to(up_command);
-  up_command
-      .add_option("--function", flags->functions,
-                  "Call this URL for workflows whose ID has the prefix; may be repeated")
-      ->type_name("PREFIX=URL")
-      ->allow_extra_args(false);
+  flags->functions.add_to(up_command);
   up_command.add_option("--timeout", flags->timeout_seconds, "Seconds to wait until it serves")
       ->check(CLI::Range(1, 86'400))
       ->capture_default_str();

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "cli/cluster/host_list.h"
+#include "cli/function_flags.h"
 #include "cli/shape_flags.h"
 #include "common/security/certificates.h"
 #include "common/security/token.h"
@@ -21,6 +22,7 @@ struct ConfigFlags {
   std::string out = "cluster.toml";
   std::string secret_file = "cluster.secret";
   ShapeFlags shape;
+  FunctionFlags functions;
   HostPlan layout;
   bool insecure = false;
 };
@@ -44,6 +46,9 @@ Status make_config(const ConfigFlags& flags) {
                 .cluster = ClusterId{random_id()},
                 .secret_file = flags.insecure ? "" : flags.secret_file};
   if (Status applied = flags.shape.apply(config); !applied) return applied;
+  const auto functions = flags.functions.parse();
+  if (!functions) return functions.failure();
+  config.functions = *functions;
   HostPlan layout = flags.layout;
   layout.nodes = flags.shape.nodes;
   layout.loops = flags.shape.loops;
@@ -75,6 +80,7 @@ void add_config_command(CLI::App& app) {
       ->required();
   command.add_option("--out", flags->out, "The file to write")->capture_default_str();
   flags->shape.add_to(command);
+  flags->functions.add_to(command);
   command.add_option("--port", flags->layout.first_port, "Each host's first port")
       ->check(CLI::Range(1, 65'534))
       ->capture_default_str();

@@ -10,9 +10,12 @@ import socket
 import ssl
 import struct
 import subprocess
+import tempfile
 import threading
+import tomllib
 import unittest
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
 
 from api import Api
 from local_cluster import METALOG, LocalCluster
@@ -85,7 +88,11 @@ class FunctionCase(unittest.TestCase):
         eventually(f"{id} is {state}", lambda: self.show(id)["state"] == state)
 
     def await_error(self, id, part):
-        eventually(f"{id} has failed with {part}", lambda: part in str(self.show(id)["last_error"]))
+        """A $ stands for the error's end."""
+        eventually(
+            f"{id} has failed with {part}",
+            lambda: part in (self.show(id)["last_error"] or {}).get("error", "") + "$",
+        )
 
     def function_keys(self, prefix, token=""):
         """The result of a FunctionKeys request, or None if it is refused."""
@@ -206,9 +213,9 @@ class Calls(FunctionCase):
             *("--set", "dispatcher.timeout=2s"),
         )
         errors = {
-            "ship/error": "HTTP 500: no\ufffd'",
-            "ship/long": "HTTP 503: " + "y" * 1000 + "'",
-            "ship/moved": "HTTP 307",
+            "ship/error": "HTTP 500: no\ufffd$",
+            "ship/long": "HTTP 503: " + "y" * 1000 + "$",
+            "ship/moved": f"HTTP 307 (redirects aren't followed) to http://127.0.0.1:{elsewhere.port}",
             "ship/page": "HTTP 410",
             "ship/garbage": "no answer from 127.0.0.1",
             "ship/gone": "does its client use this cluster?",
@@ -250,33 +257,121 @@ class Calls(FunctionCase):
         self.do("workflows", "signal", "ship/1", "customs")
         self.await_state("ship/1", "ended")
 
-    def test_https_checks_the_authority_and_the_name(self):
-        self.begin(LocalCluster)
-        key, certificate = self.cluster.dir / "key.pem", self.cluster.dir / "function.pem"
-        request = "openssl req -x509 -newkey ed25519 -nodes -subj /CN=f -addext subjectAltName=DNS:localhost"
-        subprocess.run(
-            [*request.split(), "-keyout", key, "-out", certificate], check=True, capture_output=True
-        )
-        tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
-        tls.load_cert_chain(certificate, key)
-        port = self.serve(self.wait_once, tls).port
+    def add_functions(self, functions):
+        """Each prefix's further lines."""
         self.do("down")
         with (self.cluster.dir / "cluster.toml").open("a") as config:
-            for prefix, host, trusted in (
-                ("good", "localhost", 1),
-                ("name", "127.0.0.1", 1),
-                ("who", "localhost", 0),
-            ):
-                config.write(f'[[function]]\nprefix = "{prefix}"\nurl = "https://{host}:{port}"\n')
-                config.write('ca_file = "function.pem"\n' * trusted)
+            for prefix, lines in functions.items():
+                config.write(f'[[function]]\nprefix = "{prefix}"\n{lines}\n')
+
+    def certify(self, name, extension, issuer=None):
+        key, certificate = self.cluster.dir / f"{name}.key", self.cluster.dir / f"{name}.pem"
+        request = f"openssl req -x509 -newkey ed25519 -nodes -subj /CN={name} -addext {extension}".split()
+        request += ["-CA", issuer[0], "-CAkey", issuer[1]] if issuer else []
+        subprocess.run([*request, "-keyout", key, "-out", certificate], check=True, capture_output=True)
+        return certificate, key
+
+    def test_https_checks_the_authority_and_the_name_and_says_which_is_wrong(self):
+        self.begin(LocalCluster)
+        issuer = self.certify("issuer", "keyUsage=keyCertSign", self.certify("root", "keyUsage=keyCertSign"))
+        tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        tls.load_cert_chain(*self.certify("function", "subjectAltName=DNS:ship.localhost", issuer))
+        port = self.serve(self.wait_once, tls).port
+        trust = 'ca_file = "issuer.pem"'
+        self.add_functions(
+            {
+                "good": f'url = "https://ship.localhost:{port}"\n{trust}',
+                "name": f'url = "https://localhost:{port}"\n{trust}',
+                "address": f'url = "https://127.0.0.1:{port}"\n{trust}',
+                "who": f'url = "https://ship.localhost:{port}"',
+            }
+        )
         self.do("up")
-        for id in "good", "name", "who":
+        for id in "good", "name", "address", "who":
             self.do("workflows", "start", id)
         self.await_state("good", "waiting")
         self.do("workflows", "signal", "good", "customs")
         self.await_state("good", "ended")
-        for id in "name", "who":
-            self.await_error(id, "certificate verify failed")
+        self.await_error("name", "hostname mismatch")
+        self.await_error("address", "IP address mismatch")
+        self.await_error("who", "unable to get local issuer certificate")
+
+    def test_calls_carry_the_configured_headers_which_outlast_a_change_of_the_url(self):
+        server = self.serve(self.wait_once)
+        self.begin(LocalCluster)
+        headers = r'headers = { "X-Key.1" = "a \"b\" \\", host = "ship.test", Empty = "" }'
+        self.add_functions({"ship/": f'url = "http://127.0.0.1:1"\n{headers}'})
+        file = self.cluster.dir / "cluster.toml"
+        file.chmod(0o600)
+        self.do("up", "--function", f"ship/=http://127.0.0.1:{server.port}")
+        self.assertEqual(file.stat().st_mode & 0o777, 0o600)
+        self.do("workflows", "start", "ship/1")
+        got = server.calls.get(timeout=PATIENCE_S)[1]
+        self.assertEqual((got["X-Key.1"], got.get_all("Host"), got["Empty"]), ('a "b" \\', ["ship.test"], ""))
+
+        self.do("down")
+        sound = file.read_text()
+        self.addCleanup(file.write_text, sound)
+        for line, cause in (
+            (r'headers.X = "a\r\nY: b"', "line break"),
+            ('headers."X Y" = "a"', "name"),
+            ('headers.content-length = "1"', "can't be set"),
+            ('headers.HOST = "a"', "twice"),
+            ("headers.X = 1", "text"),
+        ):
+            file.write_text(sound.replace('prefix = "ship/"', f'prefix = "ship/"\n{line}'))
+            self.assertIn(cause, self.refusal("up"))
+
+    def test_a_function_that_answers_with_retry_after_is_left_alone(self):
+        answers = [b"HTTP/1.1 429 x\r\nRetry-After: 3600\r\nContent-Length: 0\r\n\r\n"]
+        server = self.serve(lambda call: answers.pop() if answers else self.wait_once(call))
+        self.begin(
+            LocalCluster,
+            "--function",
+            f"ship/=http://127.0.0.1:{server.port}",
+            "--set",
+            "dispatcher.concurrency=1",
+        )
+        engines = [node["http"] for node in self.cluster.nodes("engine")]
+        eventually("the first has them all", lambda: metrics(engines[:1])["dispatcher_partitions"] == 4)
+        self.do("workflows", "start", "ship/1")
+        self.await_error("ship/1", "HTTP 429")
+        self.do("workflows", "start", "ship/2")
+        eventually("both are queued", lambda: metrics(engines[:1])["dispatcher_backlog"] == 2)
+        self.assertEqual(server.calls.qsize(), 1)
+        self.do("workflows", "retry", "ship/1")
+        self.await_state("ship/1", "waiting")
+
+    def test_a_call_that_crosses_the_close_of_an_idle_connection_is_sent_again(self):
+        answers = [None, b"HTTP/1.1 408 x\r\nConnection: close\r\n\r\n", None]
+        server = self.serve(lambda call: answers.pop() or self.wait_once(call))
+        self.begin(
+            LocalCluster,
+            "--function",
+            f"ship/=http://127.0.0.1:{server.port}",
+            "--set",
+            "dispatcher.concurrency=1",
+        )
+        engine = self.cluster.nodes("engine")[0]["http"]
+        eventually("the first has them all", lambda: metrics([engine])["dispatcher_partitions"] == 4)
+        self.do("workflows", "start", "ship/1")
+        self.await_state("ship/1", "waiting")
+        self.do("workflows", "signal", "ship/1", "customs")
+        self.await_state("ship/1", "ended")
+        self.assertIsNone(self.show("ship/1")["last_error"])
+
+    def test_config_takes_functions_as_up_does(self):
+        with tempfile.TemporaryDirectory() as folder:
+            hosts, out = Path(folder, "hosts"), Path(folder, "cluster.toml")
+            hosts.write_text("a.test\nb.test\nc.test\n")
+            command = [METALOG, "config", hosts, "--out", out, "--function"]
+            for flag in "ship/", "ship/*=http://ship.test":
+                self.assertGreater(
+                    subprocess.run([*command, flag], capture_output=True, check=False).returncode, 0
+                )
+            subprocess.run([*command, "ship/=https://ship.test/?a=b"], capture_output=True, check=True)
+            functions = tomllib.loads(out.read_text())["function"]
+        self.assertEqual(functions, [{"prefix": "ship/", "url": "https://ship.test/?a=b"}])
 
     def test_http_and_the_command_line_refuse_what_a_run_could_not_read(self):
         self.begin(LocalCluster)

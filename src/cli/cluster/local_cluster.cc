@@ -107,16 +107,18 @@ Result<Endpoint> LocalCluster::free_port(std::vector<Fd>& held) const {
 
 Status LocalCluster::save() const {
   if (Status checked = check_config(config_); !checked) return checked;
-  return replace_file(config_.file, format_config(config_));
+  // A function's headers may be secret, and the file's permissions set for that.
+  const std::string content = format_config(config_);
+  return std::filesystem::exists(config_.file) ? rewrite_file(config_.file, content)
+                                               : replace_file(config_.file, content);
 }
 
-Result<bool> LocalCluster::set_function_urls(const std::map<std::string, std::string>& by_prefix) {
+Result<bool> LocalCluster::set_function_urls(const std::vector<dispatcher::Function>& given) {
   std::vector<dispatcher::Function>& functions = config_.functions;
   const std::vector<dispatcher::Function> before = functions;
-  for (const auto& [prefix, url] : by_prefix) {
-    auto found = std::ranges::find(functions, prefix, &dispatcher::Function::prefix);
-    if (found == functions.end()) found = functions.insert(found, {.prefix = prefix});
-    found->url = url;
+  for (const dispatcher::Function& function : given) {
+    const auto found = std::ranges::find(functions, function.prefix, &dispatcher::Function::prefix);
+    found == functions.end() ? functions.push_back(function) : void(found->url = function.url);
   }
   if (functions == before) return false;
   const Status saved = save();

@@ -40,7 +40,7 @@ class LocalCluster {
 
   // These save the configuration.
   // A function that has the prefix already keeps its other keys. Returns whether anything changed.
-  Result<bool> set_function_urls(const std::map<std::string, std::string>& by_prefix);
+  Result<bool> set_function_urls(const std::vector<dispatcher::Function>& given);
   Status add_node(const std::string& name, Role role);
   Status remove_node(const std::string& name);
 

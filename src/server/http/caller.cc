@@ -1,6 +1,9 @@
 #include "server/http/caller.h"
 
+#include <netinet/tcp.h>
+
 #include <boost/algorithm/hex.hpp>
+#include <boost/algorithm/string/predicate.hpp>
 #include <boost/algorithm/string/trim.hpp>
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/io_context.hpp>
@@ -17,6 +20,7 @@
 
 #include "client/dialer.h"
 #include "client/json/answers.h"
+#include "server/http/call_headers.h"
 #include "server/http/function_url.h"
 #include "server/runtime/endpoint.h"
 #include "server/runtime/system.h"
@@ -35,6 +39,16 @@ constexpr size_t kBodyBytes = 1000;
 constexpr uint32_t kHeaderBytes = 64 * kKiB;
 // A firewall may have forgotten a connection that was idle for longer, and a call on it would hang.
 constexpr Duration kLongestIdle = 30s;
+// A busy connection would otherwise go to an address long after its name has moved to another.
+constexpr Duration kLongestUse = 60s;
+// Routers forget a connection that is silent during a long call.
+constexpr int kKeepAliveSeconds = 60;
+
+// Names under localhost are loopback's by RFC 6761, though most systems would ask their name server.
+client::Endpoint to_look_up(client::Endpoint endpoint) {
+  if (boost::iends_with(endpoint.host, ".localhost")) endpoint.host = "localhost";
+  return endpoint;
+}
 
 // One call at a time. Its pending operations keep it alive.
 class Connection : public std::enable_shared_from_this<Connection> {
@@ -59,6 +73,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
     disconnect();
   }
 
+  bool may_be_reused(Time now) const {
+    return now < idle_since + kLongestIdle && now < opened_at_ + kLongestUse;
+  }
+
   Time idle_since{};
 
  private:
@@ -76,8 +94,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void connect() {
     input_.clear();
+    opened_at_ = monotonic_now();
     dialer_ = client::Dialer::start(
-        socket_.get_executor().context(), endpoint_, client::Dialer::kUsualStagger, [] {},
+        socket_.get_executor().context(), to_look_up(endpoint_), client::Dialer::kUsualStagger, [] {},
         [self = shared_from_this()](const Result<int>& descriptor) {
           descriptor ? self->adopt(*descriptor)
                      : self->fail("can't connect to", descriptor.failure().message);
@@ -92,15 +111,26 @@ class Connection : public std::enable_shared_from_this<Connection> {
       return fail("can't connect to", error.message());
     }
     socket_.set_option(asio::ip::tcp::no_delay(true), error);  // The first write reports a failure.
-    if (trust_ == nullptr) return write();
-    tls_.emplace(socket_, *trust_);
-    tls_->set_verify_callback(asio::ssl::host_name_verification(endpoint_.host));
-    if (!is_ip_address(endpoint_.host))
-      SSL_set_tlsext_host_name(tls_->native_handle(), endpoint_.host.c_str());
+    socket_.set_option(Socket::keep_alive(true), error);
+    setsockopt(descriptor, IPPROTO_TCP, TCP_KEEPIDLE, &kKeepAliveSeconds, sizeof kKeepAliveSeconds);
+    trust_ == nullptr ? write() : shake_hands();
+  }
+
+  void shake_hands() {
+    SSL* const ssl = tls_.emplace(socket_, *trust_).native_handle();
+    // A last dot matters to the lookup, and certificates have none.
+    const std::string name = boost::trim_right_copy_if(endpoint_.host, boost::is_any_of("."));
+    if (SSL_set1_host(ssl, name.c_str()) != 1) return fail("TLS failed with", "its name can't be checked");
+    if (!is_ip_address(name)) SSL_set_tlsext_host_name(ssl, name.c_str());
     tls_->async_handshake(asio::ssl::stream_base::client, then(&Connection::on_handshake));
   }
 
-  void on_handshake(const ErrorCode& error) { error ? fail("TLS failed with", error.message()) : write(); }
+  void on_handshake(const ErrorCode& error) {
+    if (!error) return write();
+    const auto verdict = SSL_get_verify_result(tls_->native_handle());
+    fail("TLS failed with",
+         error.message() + (verdict == X509_V_OK ? "" : text(": ", X509_verify_cert_error_string(verdict))));
+  }
 
   void write() {
     parser_.reset();
@@ -131,13 +161,25 @@ class Connection : public std::enable_shared_from_this<Connection> {
     const auto& response = parser_->get();
     const unsigned status = response.result_int();
     if (!error && status < 200) return read();
+    // Some servers say this as they close an idle connection, before any call has come.
+    if (status == 408 && std::exchange(reused_, false)) {
+      disconnect();
+      return connect();
+    }
     if (error || !parser_->keep_alive() || input_.size() > 0) disconnect();
     if (status / 100 == 2) return finish({Answer::Kind::kDone});
     // Any web server may say 410 of a page, and that mustn't end a workflow.
     if (status == 410 && response["Metalog-Workflow"] == "gone") return finish({Answer::Kind::kGone});
     const std::string body = boost::trim_copy(std::string(body_.data(), body_.size() - response.body().size));
-    finish({.error = text("HTTP ", status, status / 100 == 3 ? " (redirects aren't followed)" : "",
-                          body.empty() ? "" : ": ", body)});
+    const Bytes target = Bytes(response[beast::http::field::location]).substr(0, kBodyBytes);
+    const bool is_busy = status == 429 || status == 503;
+    finish({.error = text(
+                "HTTP ", status,
+                status / 100 == 3 && !target.empty() ? text(" (redirects aren't followed) to ", target) : "",
+                body.empty() ? "" : ": ", body),
+            .retry_after = is_busy ? retry_after(response[beast::http::field::retry_after],
+                                                 response[beast::http::field::date], unix_time_ms())
+                                   : 0s});
   }
 
   void fail(Bytes what, const std::string& why) {
@@ -153,6 +195,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   asio::ssl::context* const trust_;
   std::weak_ptr<client::Dialer> dialer_;
   bool reused_ = false;
+  Time opened_at_{};
   std::string request_;
   beast::flat_buffer input_;
   std::optional<beast::http::response_parser<beast::http::buffer_body>> parser_;
@@ -170,16 +213,19 @@ struct Destination {
 Result<Destination> destination_of(const dispatcher::Function& function) {
   const Result<FunctionUrl> url = FunctionUrl::parse(function.url);
   if (!url) return url.failure();
-  Destination to{
-      .endpoint = url->endpoint,
-      .head = text("POST ", url->target, " HTTP/1.1\r\nHost: ", url->endpoint.spelling,
-                   "\r\nUser-Agent: metalog\r\nContent-Type: application/json\r\nMetalog-Signature: v1="),
-      .body_end = text(R"(,"timeout_ms":)", function.timeout / 1ms, R"(,"prefix":)")};
+  Destination to{.endpoint = url->endpoint,
+                 .head = text("POST ", url->target, " HTTP/1.1\r\n",
+                              header_lines(url->authority, function.headers), "Metalog-Signature: v1="),
+                 .body_end = text(R"(,"timeout_ms":)", function.timeout / 1ms, R"(,"prefix":)")};
   json::append_string(to.body_end, function.prefix);
   to.body_end += '}';
   if (to.endpoint.kind != client::Endpoint::Kind::kTls) return to;
   to.trust = std::make_unique<asio::ssl::context>(asio::ssl::context::tls_client);
   SSL_CTX_set_min_proto_version(to.trust->native_handle(), TLS1_2_VERSION);
+  // Any certificate of the file is trusted, also one that is no root.
+  X509_VERIFY_PARAM_set_flags(SSL_CTX_get0_param(to.trust->native_handle()), X509_V_FLAG_PARTIAL_CHAIN);
+  constexpr unsigned char kProtocols[] = "\x08http/1.1";
+  SSL_CTX_set_alpn_protos(to.trust->native_handle(), kProtocols, sizeof kProtocols - 1);
   to.trust->set_verify_mode(asio::ssl::verify_peer);
   ErrorCode error;
   if (function.ca_file.empty()) {
@@ -242,7 +288,8 @@ class CallingThread {
     const Destination& to = destinations_.at(function);
     auto& idle = idle_[function];
     const Time now = monotonic_now();
-    while (!idle.empty() && idle.front()->idle_since + kLongestIdle < now) idle.pop_front();
+    while (!idle.empty() && !idle.front()->may_be_reused(now)) idle.pop_front();
+    while (!idle.empty() && !idle.back()->may_be_reused(now)) idle.pop_back();
     if (idle.empty()) return std::make_shared<Connection>(context_, to.endpoint, to.trust.get());
     std::shared_ptr<Connection> newest = std::move(idle.back());
     idle.pop_back();

@@ -8,7 +8,8 @@ struct FunctionUrl {
   // Fails, saying why, unless it is http:// or https:// with a host.
   static Result<FunctionUrl> parse(Bytes url);
 
-  client::Endpoint endpoint;  // Its spelling is for the header Host.
+  client::Endpoint endpoint;
+  std::string authority;  // For the header Host.
   std::string target;
 };
 

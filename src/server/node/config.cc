@@ -6,6 +6,7 @@
 #include <map>
 
 #include "common/wire/record.h"
+#include "server/http/call_headers.h"
 #include "server/http/function_url.h"
 #include "server/node/spelling.h"
 #include "server/sequencer/placement.h"
@@ -161,6 +162,8 @@ std::optional<Mistake> find_function_mistake(const Config& config) {
       return Mistake{{}, text("function[", &function - config.functions.data(), ']'), std::string(message)};
     };
     if (const auto url = http::FunctionUrl::parse(function.url); !url) return mistake(url.failure().message);
+    if (const Status headers = http::check_headers(function.headers); !headers)
+      return mistake(headers.failure().message);
     if (const auto broken = function.prefix.empty() ? std::nullopt : broken_tag_limit(function.prefix))
       return mistake("its prefix must be the start of a tag, but " + broken->message);
     if (function.prefix.ends_with('*')) return mistake("a prefix is plain text, so leave the * out");

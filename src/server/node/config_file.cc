@@ -104,13 +104,23 @@ Status read_setting(Config& config, Bytes table, const std::string& key, const t
                                     : "must be in quotes, with its unit if it has one"};
 }
 
+Status read_headers(const toml::node& table, std::map<std::string, std::string>& headers) {
+  if (!table.is_table()) return Failure{R"(must be a table, such as { X-Api-Key = "abc" })"};
+  for (const auto& [name, value] : *table.as_table()) {
+    if (!value.is_string()) return Failure{"each value must be text in quotes"};
+    headers.emplace(name.str(), *value.value<std::string>());
+  }
+  return {};
+}
+
 Status read_function_key(dispatcher::Function& function, Bytes key, const toml::node& value) {
   if (key == "prefix")
     return value.value_exact<std::string>() == "" ? Status() : read_text(value, function.prefix);
   if (key == "url") return read_text(value, function.url);
   if (key == "ca_file") return read_text(value, function.ca_file);
+  if (key == "headers") return read_headers(value, function.headers);
   if (key != "concurrency" && key != "timeout")
-    return Failure{"unknown key (a function has prefix, url, concurrency, timeout, ca_file)"};
+    return Failure{"unknown key (a function has prefix, url, concurrency, timeout, ca_file, headers)"};
   // These two are read as the settings that they override.
   Config scratch{.function_defaults = function};
   Status status = read_setting(scratch, "dispatcher", text("dispatcher.", key), value);
@@ -238,6 +248,11 @@ void write_function(std::ostream& out, const dispatcher::Function& function) {
   if (function.concurrency > 0) out << "concurrency = " << function.concurrency << '\n';
   if (function.timeout > 0s)
     write_text(out, "timeout", format_quantity(function.timeout.count(), Unit::kNanoseconds));
+  // A header's name has no quote or backslash.
+  for (const auto& [name, value] : function.headers) {
+    const std::string key = text("headers.\"", name, '"');
+    value.empty() ? void(out << key << " = \"\"\n") : write_text(out, key, value);
+  }
 }
 
 void write_node(std::ostream& out, const NodeConfig& node) {

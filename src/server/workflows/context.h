@@ -13,8 +13,9 @@ struct Function {
 
   std::string prefix;
   std::string url;
-  std::string ca_file;     // For HTTPS, in place of the system's authorities.
-  size_t concurrency = 0;  // Calls at once, from all dispatchers together.
+  std::string ca_file;                         // For HTTPS, in place of the system's authorities.
+  std::map<std::string, std::string> headers;  // For each call, such as a gateway's key.
+  size_t concurrency = 0;                      // Calls at once, from all dispatchers together.
   Duration timeout{};
 };
 

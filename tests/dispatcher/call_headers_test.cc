@@ -1,0 +1,30 @@
+#include "server/http/call_headers.h"
+
+#include <gtest/gtest.h>
+
+#include "server/http/function_url.h"
+
+namespace metalog::http {
+namespace {
+
+TEST(RetryAfter, IsSecondsOrADateByTheServersClock) {
+  constexpr uint64_t kNowMs = 784'111'767'000;
+  EXPECT_EQ(retry_after("120", "", kNowMs), 120s);
+  for (const Bytes date :
+       {"Sun, 06 Nov 1994 08:49:37 GMT", "Sunday, 06-Nov-94 08:49:37 GMT", "Sun Nov  6 08:49:37 1994"}) {
+    EXPECT_EQ(retry_after(date, "", kNowMs), 10s) << date;
+    EXPECT_EQ(retry_after(date, "Sun, 06 Nov 1994 08:48:37 GMT", kNowMs), 60s) << date;
+    EXPECT_EQ(retry_after(date, "", 2 * kNowMs), 0s) << date;
+  }
+  for (const Bytes nonsense : {"", "soon", "-5", "-99999999999999999999"})
+    EXPECT_EQ(retry_after(nonsense, "", kNowMs), 0s);
+  EXPECT_GT(retry_after("99999999999999999999", "", kNowMs), 24h);
+}
+
+TEST(FunctionUrl, LeavesTheUsualPortOutOfTheHostHeader) {
+  EXPECT_EQ(FunctionUrl::parse("https://a.test:443/")->authority, "a.test");
+  EXPECT_EQ(FunctionUrl::parse("http://[::1]:443/")->authority, "[::1]:443");
+}
+
+}  // namespace
+}  // namespace metalog::http
