@@ -12,10 +12,13 @@
 // The agreed history. Sets of records are masks.
 byte begun, ordered;
 byte count;          // Of attempts.
-byte open;           // The attempts of the home shard's present epoch that may yet be ordered.
+byte open;           // The attempts whose records the home's primary may yet write,
+byte written;        // and those that it has written, and that aren't ordered yet.
 byte erasures;
-byte covered[3];     // By the first so many erasures, as replicas tell from the attempts' epochs.
-byte erased;         // What was ordered before the call took effect.
+byte covered[2];     // By so many erasures, as replicas tell from the boundary and the spared records.
+byte erased;         // What was ordered when the call began.
+byte before;         // The attempts before the boundary.
+bool dated, bounded, searched;
 bool called, forgotten, waited;
 
 // The replicas. `data` is what has its bytes there, and `flagged` what is marked as a tombstone.
@@ -47,10 +50,16 @@ byte reply;
 #define hidden(r) (flagged[r] | listed(known[r]))
 #endif
 
-#ifdef WITHOUT_DATED_COMMANDS
-#define may_erase (erasures < 2)
+#ifdef WITHOUT_AWAITING_NUMBERS
+#define may_search true
 #else
-#define may_erase (erasures < 1)
+#define may_search ((written & before) == 0)
+#endif
+
+#ifdef WITHOUT_SPARING
+#define spared 0
+#else
+#define spared (ordered & ~erased)
 #endif
 
 #ifdef WITHOUT_REPAIRS_FROM_THE_PAST
@@ -85,16 +94,18 @@ active proctype cluster() {
 end:
   do
   :: atomic { count < RECORDS -> begun = begun | bit_of(count); open = open | bit_of(count); count++ }
-  :: atomic { open != 0 -> ordered = ordered | open; open = 0 }
-  // An attempt of the call. A later one must not take what was appended after the first.
-  :: atomic { may_erase && !forgotten ->
-       erasures++;
-       covered[erasures] = begun;
-#ifndef WITHOUT_A_NEW_EPOCH
-       open = 0;
+  :: atomic { open != 0 -> written = written | open; open = 0 }
+  :: atomic { written != 0 -> ordered = ordered | written; written = 0 }
+  :: atomic { (open | written) != 0 -> open = 0; written = 0 }  // The epoch ends.
+  // The call, with any delay between its steps.
+  :: atomic { !dated -> dated = true; erased = ordered }
+  :: atomic { dated && !bounded -> bounded = true; before = begun;
+#ifndef WITHOUT_DROPPING_ATTEMPTS
+       open = 0
 #endif
-       erased = (called -> erased : ordered);
-       called = true }
+     }
+  :: atomic { bounded && !searched && may_search -> searched = true; covered[1] = before & ~spared }
+  :: atomic { searched && !called -> called = true; erasures = 1 }
 
   :: atomic { replica(0) }
   :: atomic { replica(1) }
@@ -138,7 +149,7 @@ end:
        reply = 0 }
 
   // A strong read has fenced.
-  :: atomic { engine_known == erasures -> assert((cache & erased) == 0) }
+  :: atomic { called && engine_known == erasures -> assert((cache & erased) == 0) }
   // An old disk has the bytes until it is swept again.
   :: atomic { waited && swept[0] == erasures -> assert(((data[0] | data[1]) & erased) == 0) }
   :: atomic { assert((covered[erasures] & ordered & ~erased) == 0) }

@@ -34,9 +34,9 @@ class Client {
   // The value is empty.
   Reply<std::string> trim(const Trim& trim);
   // The value is empty.
-  Reply<std::string> release(Release release);
+  Reply<std::string> release(const Release& release);
   Reply<HeldPage> held(const ListHeld& list);
-  Reply<Erased> erase(Erase erase);
+  Reply<Erased> erase(const Erase& erase);
   // Repeats it until it is purged, however long that takes. The timeout is for each repeat.
   Reply<Erased> erase_and_wait(Erase erase);
   // Passes an encoded command to the leading sequencer, and gives its encoded result.

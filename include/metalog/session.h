@@ -57,11 +57,13 @@ class Session {
   void append(const Batch& batch, Callback<Appended> done);
   void read(const Read& read, Callback<Page> done);
   // The value is empty.
-  void trim(const Trim& trim, Callback<std::string> done);
+  void trim(const Trim& trim, const Callback<std::string>& done);
   // The value is empty.
-  void release(const Release& release, Callback<std::string> done);
+  void release(const Release& release, const Callback<std::string>& done);
   void held(const ListHeld& list, Callback<HeldPage> done);
   void erase(const Erase& erase, const Callback<Erased>& done);
+  // For an engine's own HTTP server: the encoded date of a caller's request.
+  void date(const AskDate& ask, Callback<std::string> done);
   // For dispatchers: the encoded list of the workflows' partitions.
   void partitions(Callback<std::string> done);
   // For dispatchers: the encoded list of the erasures after the first `after`.

@@ -101,6 +101,12 @@ struct Passed {
   bool id_was_quoted = false;
 };
 
+struct AskDate {
+  Passed passed;
+  std::string_view tag;  // Empty for the whole log.
+  std::optional<Milliseconds> timeout;
+};
+
 // What an append does to its home tag's hold, unless it is a duplicate. Trims and retention pass over the
 // records that carry a held tag.
 enum class Hold : uint8_t {

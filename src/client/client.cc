@@ -5,8 +5,7 @@
 #include <boost/asio/post.hpp>
 #include <thread>
 
-#include "client/answers.h"
-#include "client/multiplexer.h"
+#include "client/dating.h"
 
 namespace metalog::client {
 namespace {
@@ -65,6 +64,18 @@ class Client::Worker {
     return future;
   }
 
+  // The caller waits, so the operation's views stay valid.
+  template <class T, class Operation>
+  Reply<T> call_dated(const Operation& operation) {
+    auto promise = std::make_shared<std::promise<Reply<T>>>();
+    auto future = promise->get_future();
+    boost::asio::post(context_, [this, &operation, promise] {
+      start_dated(*multiplexer_, operation,
+                  Callback<T>([promise](const Reply<T>& reply) { promise->set_value(reply); }));
+    });
+    return future.get();
+  }
+
  private:
   const Options options_;
   boost::asio::io_context context_{1};
@@ -109,27 +120,15 @@ Reply<uint64_t> Client::tail() {
   return page->upto;
 }
 
-Reply<std::string> Client::trim(const Trim& trim) { return worker().start<std::string>(trim).get(); }
+Reply<std::string> Client::trim(const Trim& trim) { return worker().call_dated<std::string>(trim); }
 
-Reply<std::string> Client::release(Release release) {
-  if (!release.before && !release.upto) {
-    const Reply<Page> page = read({.limit = 0, .timeout = release.timeout});
-    if (!page) return page.error();
-    release.upto = page->upto;
-  }
-  return worker().start<std::string>(release).get();
+Reply<std::string> Client::release(const Release& release) {
+  return worker().call_dated<std::string>(release);
 }
 
 Reply<HeldPage> Client::held(const ListHeld& list) { return worker().start<HeldPage>(list).get(); }
 
-Reply<Erased> Client::erase(Erase erase) {
-  if (!erase.upto) {
-    const Reply<Page> page = read({.limit = 0, .timeout = erase.timeout});
-    if (!page) return page.error();
-    erase.upto = page->upto;
-  }
-  return erased_of(worker().start<std::string>(erase).get(), *erase.upto);
-}
+Reply<Erased> Client::erase(const Erase& erase) { return worker().call_dated<Erased>(erase); }
 
 Reply<Erased> Client::erase_and_wait(Erase erase) {
   constexpr Milliseconds kPause{200};

@@ -26,6 +26,8 @@ class Multiplexer final : public Engines::Owner, public std::enable_shared_from_
   }
   // Leaves a spare buffer in `request`.
   void submit(Request& request, AnyCallback done);
+  // Fails an operation that was never sent, in a later turn.
+  void refuse(Error error, AnyCallback done);
   void flush() {
     fork_watch_.check();
     if (engines_) engines_->flush();
@@ -80,7 +82,6 @@ class Multiplexer final : public Engines::Owner, public std::enable_shared_from_
   void on_alarm();
   void on_fork();
 
-  void refuse(Error error, AnyCallback done);
   Operation& allocate();
   Operation* find(uint64_t number, Stage stage);
   void attempt(Operation& operation, size_t first_engine, Time now);

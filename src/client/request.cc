@@ -8,6 +8,7 @@
 #include "common/base/check.h"
 #include "common/base/text.h"
 #include "common/wire/admin.h"
+#include "common/wire/date.h"
 #include "common/wire/hold.h"
 #include "common/wire/scan.h"
 #include "common/wire/workflow.h"
@@ -183,6 +184,14 @@ std::optional<Error> prepare(const Erase& erase, Request& request) {
   if (const auto broken = broken_tag_limit(erase.tag)) return error_of(*broken);
   const wire::Command command = wire::EraseCommand{std::string(erase.tag), SeqNum(erase.upto.value())};
   fill(request, wire::Admin{.command = encoded(command)}, erase.timeout);
+  return std::nullopt;
+}
+
+std::optional<Error> prepare(const AskDate& ask, Request& request) {
+  if (const auto broken = ask.tag.empty() ? std::nullopt : broken_tag_limit(ask.tag))
+    return error_of(*broken);
+  fill(request, wire::AskDate{0, 0, ask.passed.arrived_after.time_since_epoch() / 1ns, ask.tag}, ask.timeout);
+  request.changes_log = false;
   return std::nullopt;
 }
 

@@ -39,6 +39,7 @@ struct ListErasures {
 [[nodiscard]] std::optional<Error> prepare(const Release& release, Request& request);
 // It must have its `upto`.
 [[nodiscard]] std::optional<Error> prepare(const Erase& erase, Request& request);
+[[nodiscard]] std::optional<Error> prepare(const AskDate& ask, Request& request);
 [[nodiscard]] std::optional<Error> prepare(const ListHeld& list, Request& request);
 [[nodiscard]] std::optional<Error> prepare(const ListPartitions& list, Request& request);
 [[nodiscard]] std::optional<Error> prepare(const ListErasures& list, Request& request);

@@ -3,8 +3,7 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/steady_timer.hpp>
 
-#include "client/answers.h"
-#include "client/multiplexer.h"
+#include "client/dating.h"
 
 namespace metalog::client {
 
@@ -54,29 +53,24 @@ void Session::append(const Batch& batch, Callback<Appended> done) {
 
 void Session::read(const Read& read, Callback<Page> done) { multiplexer_->start(read, std::move(done)); }
 
-void Session::trim(const Trim& trim, Callback<std::string> done) {
-  multiplexer_->start(trim, std::move(done));
+void Session::trim(const Trim& trim, const Callback<std::string>& done) {
+  start_dated(*multiplexer_, trim, done);
 }
 
-void Session::release(const Release& release, Callback<std::string> done) {
-  multiplexer_->start(release, std::move(done));
+void Session::release(const Release& release, const Callback<std::string>& done) {
+  start_dated(*multiplexer_, release, done);
 }
 
 void Session::held(const ListHeld& list, Callback<HeldPage> done) {
   multiplexer_->start(list, std::move(done));
 }
 
-// The session may move, but its multiplexer outlives every callback.
 void Session::erase(const Erase& erase, const Callback<Erased>& done) {
-  const auto start = [&multiplexer = *multiplexer_, tag = std::string(erase.tag), timeout = erase.timeout,
-                      done](uint64_t upto) {
-    multiplexer.start(Erase{tag, upto, timeout},
-                      Callback<std::string>(
-                          [done, upto](const Reply<std::string>& result) { done(erased_of(result, upto)); }));
-  };
-  if (erase.upto) return start(*erase.upto);
-  read({.limit = 0, .timeout = erase.timeout},
-       [start, done](const Reply<Page>& page) { page ? start(page->upto) : done(page.error()); });
+  start_dated(*multiplexer_, erase, done);
+}
+
+void Session::date(const AskDate& ask, Callback<std::string> done) {
+  multiplexer_->start(ask, std::move(done));
 }
 
 void Session::partitions(Callback<std::string> done) {

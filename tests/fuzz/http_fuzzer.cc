@@ -50,7 +50,7 @@ class Gateway {
     shutdown(ends[0], SHUT_WR);
     const size_t others = budgets_.connections.held();
     http::serve_connection(tcp::socket(loop_.context(), tcp::v4(), ends[1]), nullptr,
-                           guarded ? guarded_ : open_, budgets_, {poll_clock_, Time()});
+                           guarded ? guarded_ : open_, budgets_, {poll_clock_, Time()}, listener_);
     for (int turns = 0; budgets_.connections.held() > others && turns < 100; ++turns) loop_.poll(100us);
     close(ends[0]);
   }
@@ -63,6 +63,7 @@ class Gateway {
   http::Budgets budgets_{1000, 32 * kMiB};
   client::Loop loop_;
   http::PollClock poll_clock_{loop_.context()};
+  http::ListenerWatch listener_{-1};
   CheckedApi open_{connect(), nullptr};
   CheckedApi guarded_{connect(), &security_};
 };

@@ -30,7 +30,8 @@ class HttpCaller:
         self.connection.request("POST", target, b"", {"Idempotency-Key": "key"})
 
     def answer(self) -> str:
-        return str(json.load(self.connection.getresponse()).get("error", "appended"))
+        body = json.load(self.connection.getresponse())
+        return str(body.get("error", "appended" if "seq" in body else "done"))
 
     def close(self) -> None:
         self.connection.close()
@@ -62,7 +63,7 @@ class OldClient:
 
 class LateRequests(unittest.TestCase):
     def setUp(self) -> None:
-        cluster = LocalCluster("--engines", "2")
+        cluster = self.cluster = LocalCluster("--engines", "2")
         self.addCleanup(cluster.close)
         self.engine, other = cluster.nodes("engine")
         self.other = Api(other["http"])
@@ -124,6 +125,52 @@ class LateRequests(unittest.TestCase):
             tail = self.tail()
         self.assertEqual({caller.answer() for caller in callers}, {"trimmed"})
         self.assertEqual(self.tail(), tail)
+
+    def test_a_paused_engine_touches_nothing_that_came_after_the_request(self) -> None:
+        self.other.append(b"old", tag="t", hold="true")
+        targets = [
+            "/v1/erase?tag=t",
+            "/v1/release?tag=t",
+            "/v1/release?tag=t&before=3",
+            "/v1/trim?before=3",
+            "/v1/workflows/cancel?id=w",
+            "/v1/workflows/cancel?id=w&force=true",
+        ]
+        with self.paused_engine():
+            callers = [self.send_late(target) for target in targets]
+            self.other.append(b"new", tag="t", hold="true")
+            self.assertEqual(self.post("/v1/workflows/start?id=w"), 201)
+            tail = self.tail()
+        self.assertEqual([caller.answer() for caller in callers], ["unavailable"] * len(targets))
+        self.assertEqual(len(self.other.get("/v1/records")[1]["records"]), tail)
+        self.assertEqual(len(self.other.get("/v1/records", tag="t")[1]["records"]), 2)
+        self.assertRegex(self.cluster.run("held", "t"), r"^t\t")
+
+    def test_a_request_with_a_date_works_however_late_it_comes(self) -> None:
+        date = self.other.append(b"old", tag="t", hold="true")[1]["seq"]
+        with self.paused_engine():
+            callers = [self.send_late(f"/v1/{verb}?tag=t&upto={date}") for verb in ("erase", "release")]
+            self.other.append(b"new", "new", tag="t", hold="true")
+        self.assertEqual([caller.answer() for caller in callers], ["done", "done"])
+        self.assertEqual(self.other.get("/v1/records", tag="t")[1]["trimmed_before"], date + 1)
+        self.assertEqual(self.other.get("/v1/records", tag="t", after=date)[1]["records"][0]["id"], "new")
+        self.assertRegex(self.cluster.run("held", "t"), r"^t\t")
+
+    def test_a_request_reaches_what_its_engine_has_just_acknowledged(self) -> None:
+        for number in range(50):
+            seq = self.other.append(b"", tag=str(number), hold="true")[1]["seq"]
+            verb = (f"erase?tag={number}", f"release?tag={number}", f"trim?before={seq + 1}")[number % 3]
+            self.assertEqual(self.post(f"/v1/{verb}"), 200)
+
+    def test_an_idle_socket_does_not_make_a_request_old(self) -> None:
+        idle = HttpCaller(self.engine)
+        self.addCleanup(idle.close)
+        time.sleep(0.1)
+        self.other.append(b"", tag="t")
+        self.assertEqual(Api(self.engine["http"]).get("/v1/tail")[0], 200)
+        time.sleep(0.1)  # Many ticks of the kernel's clock.
+        idle.post("/v1/erase?tag=t")
+        self.assertEqual(idle.answer(), "done")
 
     def test_an_id_is_free_for_a_request_that_comes_after_the_trim(self) -> None:
         idle = self.connect()

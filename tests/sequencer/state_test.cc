@@ -133,11 +133,23 @@ TEST(Timeline, StaysSmallAndNeverCallsARecordOlderThanItIs) {
   }
 }
 
+TEST(State, ASnapshotKeepsWhatAnErasureSpares) {
+  State state = founded(1);
+  const Erasure erasure{{1, 2}, SeqNum(3), {Epoch(4), Offset(500), 600}, {7, UINT64_MAX}};
+  EXPECT_FALSE(add(state, entry::Erase{0, {erasure}}));
+  ASSERT_TRUE(add(state, entry::Cut{1, {{0, 9, 9}}}) && add(state, entry::Erase{0, {erasure}}));
+  const Erasures restored = State::from_snapshot(state.snapshot())->erasures();
+  EXPECT_EQ(encoded(restored.at(1)), encoded(erasure));
+  EXPECT_EQ(restored.upto(), SeqNum(9));
+  EXPECT_EQ(restored.boundary_of(0), erasure.boundary);
+}
+
 // The formats 1 and 2 have no ticks, and their snapshots end before the served time and the policies.
 State from_old_snapshot(const State& state) {
   const std::string snapshot = state.snapshot();
   const size_t additions_bytes = encoded_size(state.served_ms()) + encoded_size(state.policies()) +
                                  encoded_size(state.incarnations()) + encoded_size(state.erasures().image()) +
+                                 encoded_size(state.erasures().packed()) +
                                  encoded_size(std::vector<std::vector<TrimPoint>>(state.shard_count()));
   const std::string content = snapshot.substr(0, snapshot.size() - sizeof(uint64_t) - additions_bytes);
   return *State::from_snapshot(content + encoded(hash64(content)));

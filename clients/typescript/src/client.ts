@@ -1,5 +1,6 @@
 import { setTimeout as sleep } from "node:timers/promises";
 
+import { MetalogError } from "./errors.js";
 import { followedPages, recordsOf, snapshotPages } from "./paging.js";
 import * as request from "./request.js";
 import { Session } from "./session.js";
@@ -82,19 +83,20 @@ export class Client {
   }
 
   /** Deletes the records below `before`. */
-  trim(before: Seq, options: TrimOptions = {}): Promise<void> {
+  async trim(before: Seq, options: TrimOptions = {}): Promise<void> {
+    await this.#date(options, before);
     return this.#call(() => request.trim(before, options.forget ?? false), options);
   }
 
   /** Ends the tag's hold, or gives up its older records. */
   async release(tag: string, options: ReleaseOptions = {}): Promise<void> {
-    const upto = options.before === undefined ? await this.tail(options) : undefined;
+    const upto = await this.#date(options, options.before);
     return this.#call(() => request.release(tag, upto, options.before), options);
   }
 
   /** Removes the data of the records with this home tag, for good. It needs the admin right. */
   async erase(tag: string, options: EraseOptions = {}): Promise<void> {
-    const upto = await this.tail(options);
+    const upto = await this.#date(options);
     while (!(await this.#call(() => request.erase(tag, upto), options)) && options.wait === true)
       await sleep(PURGE_PAUSE_MS);
   }
@@ -137,6 +139,15 @@ export class Client {
   #readPage(tag: string | undefined, options: ReadOptions): Promise<Page> {
     const paged = options.timeoutMs === undefined;
     return this.#call(() => ({ ...request.read(pageOf, tag, options), paged }), options);
+  }
+
+  /** The tail now. A call that touches nothing past it does no harm, however late an attempt comes. */
+  async #date(options: CallOptions, before: Seq = 0): Promise<bigint> {
+    request.checkedWhole("before", before);
+    const seq = await this.tail(options);
+    if (before <= seq + 1n) return seq;
+    const message = `\`before\` is ${String(before)}, but the log ends at ${String(seq)}`;
+    throw new MetalogError({ code: "beyond_tail", message, seq });
   }
 
   #call<T>(make: () => request.Request<T>, options: CallOptions): Promise<T> {

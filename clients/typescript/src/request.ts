@@ -132,7 +132,7 @@ export function trim(before: Seq, forget: boolean): Request<void> {
 }
 
 /** `upto` is the tail when the call began, so that a late attempt can't end a later hold. */
-export function release(tag: string, upto?: Seq, before?: Seq): Request<void> {
+export function release(tag: string, upto: Seq, before?: Seq): Request<void> {
   out.discard();
   sizedName("a tag", tag, MAX_TAG_BYTES);
   optionalSeq("upto", upto);

@@ -7,6 +7,7 @@
 #include "common/base/hex.h"
 #include "common/base/text.h"
 #include "common/wire/client.h"
+#include "common/wire/date.h"
 #include "common/wire/hold.h"
 #include "common/wire/scan.h"
 #include "common/wire/watermark.h"
@@ -132,6 +133,10 @@ std::optional<std::string> refusal(const Rights& rights, const Message& request)
   if (const auto release = request.as<wire::Release>()) {
     return unless(rights.may_append(release->tag),
                   "the token may not append to this tag, and so not release it");
+  }
+  if (const auto date = request.as<wire::AskDate>()) {
+    return unless(date->tag.empty() || rights.admin || rights.may_append(date->tag),
+                  "the token may not change this tag");
   }
   if (const auto list = request.as<wire::ListHeld>())
     return unless(rights.may_read(list->prefix), "the token may not read all tags with this prefix");

@@ -40,9 +40,7 @@ struct RemoveCommand {
 // once no storage node's disk has the bytes.
 struct EraseCommand {
   std::string tag;
-  // The tail when the call began. It does nothing if an erasure has covered that much, so a late attempt
-  // takes no record that was appended after the call.
-  SeqNum upto;
+  SeqNum upto;  // The tail when the call began. No later record is erased, however late an attempt comes.
 };
 
 using Command =

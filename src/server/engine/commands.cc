@@ -4,6 +4,16 @@ namespace metalog::engine {
 namespace {
 
 constexpr Duration kResendInterval = 100ms;
+// A job may begin any number of erasures at once. They wait here, and not in front of the leader's reports.
+constexpr size_t kMaxPaced = 64;
+
+// The last record that the command names.
+SeqNum reach_of(const wire::Command& command) {
+  if (const auto* trim = std::get_if<wire::TrimCommand>(&command))
+    return std::max(trim->before, SeqNum(1)) - 1;
+  const auto* erase = std::get_if<wire::EraseCommand>(&command);
+  return erase != nullptr ? erase->upto : SeqNum();
+}
 
 }  // namespace
 
@@ -13,58 +23,79 @@ Commands::Commands(const Context& context)
       fencing_(context.feed) {}
 
 void Commands::start(const Caller& caller, const wire::Command& command) {
-  const auto* trim = std::get_if<wire::TrimCommand>(&command);
   Command& slot = slots_.acquire();
-  slot = {slot.token, caller, encoded(command), trim == nullptr ? SeqNum() : trim->before};
+  slot = {slot.token, caller, command};
   context_.clients.track(slot.caller, slot.token);
-  if (slot.trim_before <= context_.state().tail() + 1) return send(slot);
-  fencing_.add(slot.token);
   slots_.set_timer(slot, caller.deadline);
+  reach_of(command) <= context_.state().tail() ? enqueue(slot) : fencing_.add(slot.token);
 }
 
-// A trim past the tail is never sent: one copy could be refused, and a later one meet a longer log.
+// What reaches past the tail is never sent: one copy could be refused, and a later one meet a longer log.
 void Commands::on_fence(Command& command) {
   const SeqNum tail = context_.state().tail();
-  if (command.trim_before <= tail + 1) return send(command);
-  refuse(command, {wire::ErrorCode::kBeyondTail,
-                   text("can't trim before ", command.trim_before, ": the log ends at ", tail), tail});
+  const SeqNum reach = reach_of(command.body);
+  if (reach <= tail) return enqueue(command);
+  const std::string what = std::holds_alternative<wire::TrimCommand>(command.body)
+                               ? text("trim before ", reach + 1)
+                               : text("erase up to ", reach);
+  refuse(command, {wire::ErrorCode::kBeyondTail, text("can't ", what, ": the log ends at ", tail), tail});
+}
+
+void Commands::enqueue(Command& command) {
+  if (!std::holds_alternative<wire::EraseCommand>(command.body)) return send(command);
+  unsent_erasures_.push_back(command.token);
 }
 
 // Only the leader answers, so there is no need to know which it is.
 void Commands::send(Command& command) {
-  command.sent = true;
-  for (const Address sequencer : context_.feed.upstream().sequencers()) {
-    context_.env.send(sequencer, wire::AdminRequest{command.token, command.bytes});
-  }
+  const bool paced =
+      command.stage == Stage::kUnsent && std::holds_alternative<wire::EraseCommand>(command.body);
+  set_stage(command, paced ? Stage::kPaced : Stage::kSent);
+  const std::string bytes = encoded(command.body);
+  for (const Address sequencer : context_.feed.upstream().sequencers())
+    context_.env.send(sequencer, wire::AdminRequest{command.token, bytes});
   slots_.set_timer(command, std::min(context_.env.now + kResendInterval, command.caller.deadline));
+}
+
+void Commands::set_stage(Command& command, Stage stage) {
+  paced_ -= std::exchange(command.stage, stage) == Stage::kPaced ? 1 : 0;
+  paced_ += stage == Stage::kPaced ? 1 : 0;
+  CHECK(paced_ <= kMaxPaced);
+}
+
+void Commands::close(Command& command) {
+  set_stage(command, Stage::kUnsent);
+  slots_.release(command);
 }
 
 void Commands::on_reply(const wire::AdminReply& reply) {
   Command* command = slots_.find(reply.token);
   if (command == nullptr) return;
   if (reply.error) {
-    const bool maybe_applied = *reply.error == wire::ErrorCode::kUnavailable;
+    // The leader's lack of room speaks only for the copy that met it.
+    const bool maybe_applied =
+        *reply.error == wire::ErrorCode::kUnavailable || *reply.error == wire::ErrorCode::kOverloaded;
     return refuse(*command, {*reply.error, std::string(reply.result), reply.seq, maybe_applied});
   }
   context_.clients.answer(command->caller, wire::Done{command->caller.request, reply.result});
-  slots_.release(*command);
+  close(*command);
 }
 
 void Commands::refuse(Command& command, const Refusal& refusal) {
   context_.clients.refuse(command.caller, refusal);
-  slots_.release(command);
+  close(command);
 }
 
 void Commands::resend() {
   slots_.for_each([&](Command& command) {
-    if (command.sent) send(command);
+    if (command.stage != Stage::kUnsent) send(command);
   });
 }
 
 void Commands::abandon(Token first_token, const std::optional<Refusal>& refusal) {
   Command& command = slots_.renamed_from(first_token);
-  context_.clients.abandon(command.caller, refusal, command.sent);
-  slots_.release(command);
+  context_.clients.abandon(command.caller, refusal, command.stage != Stage::kUnsent);
+  close(command);
 }
 
 void Commands::poll() {
@@ -72,9 +103,12 @@ void Commands::poll() {
   slots_.fire_timers(context_.env.now, [&](Command& command) {
     if (context_.env.now < command.caller.deadline) return send(command);
     Refusal refusal = context_.timed_out("the leading sequencer");
-    refusal.maybe_applied = command.sent;
+    refusal.maybe_applied = command.stage != Stage::kUnsent;
     refuse(command, refusal);
   });
+  for (; !unsent_erasures_.empty() && paced_ < kMaxPaced; unsent_erasures_.pop_front()) {
+    if (Command* command = slots_.find(unsent_erasures_.front())) send(*command);
+  }
 }
 
 }  // namespace metalog::engine

@@ -1,6 +1,7 @@
 // Passes trims and admin commands to the sequencers, until the leader answers.
 #pragma once
 
+#include <deque>
 #include <string>
 
 #include "common/wire/admin.h"
@@ -22,21 +23,31 @@ class Commands {
   Time next_timer() const { return slots_.next_timer(); }
 
  private:
+  enum class Stage : uint8_t {
+    kUnsent,
+    kPaced,  // An erasure, whose first copy has yet to be answered or to time out.
+    kSent,
+  };
+
   struct Command {
     Token token = 0;
     Caller caller;
-    std::string bytes;
-    SeqNum trim_before;
-    bool sent = false;
+    wire::Command body;
+    Stage stage{};
   };
 
   void on_fence(Command& command);
+  void enqueue(Command& command);
   void send(Command& command);
+  void set_stage(Command& command, Stage stage);
+  void close(Command& command);
   void refuse(Command& command, const Refusal& refusal);
 
   Context context_;
   Slots<Command> slots_;
   FenceQueue fencing_;
+  std::deque<Token> unsent_erasures_;
+  size_t paced_ = 0;
 };
 
 }  // namespace metalog::engine

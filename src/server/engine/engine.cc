@@ -3,12 +3,12 @@
 #include "common/wire/workflow.h"
 #include "server/engine/appends.h"
 #include "server/engine/commands.h"
+#include "server/engine/dates.h"
 #include "server/engine/held_lists.h"
 #include "server/engine/hint_demand.h"
 #include "server/engine/reads.h"
 #include "server/engine/scans.h"
 #include "server/engine/staging.h"
-#include "server/engine/trim_points.h"
 #include "server/engine/validate.h"
 #include "server/engine/watermarks.h"
 #include "server/ordering/note_tags.h"
@@ -67,12 +67,14 @@ class Engine final : public Actor, Feed::Listener {
     watermarks_.poll();
     if (router_.poll()) appends_.resend_unanswered();
     reads_.poll();
-    for (const Check& check : reads_.checks()) appends_.on_check(check);
+    for (const Check& check : reads_.checks())
+      pool_of(check.append) == Pool::kDates ? dates_.on_check(check) : appends_.on_check(check);
     reads_.checks().clear();
     appends_.poll();
     scans_.poll();
     commands_.poll();
     held_lists_.poll();
+    dates_.poll();
     if (hint_demand_.is_due(env_.now))
       hint_demand_.review(env_.now, feed_.state().tail(), reads_.has_waiters());
     feed_.want_hints(hint_demand_.gains() ? HintLevel::kAll : HintLevel::kNone);
@@ -80,7 +82,7 @@ class Engine final : public Actor, Feed::Listener {
     clients_.end_turn();
     if (std::exchange(wants_turn_, false)) return env_.now;
     return std::min({next, reads_.next_timer(), appends_.next_timer(), scans_.next_timer(),
-                     commands_.next_timer(), held_lists_.next_timer()});
+                     commands_.next_timer(), held_lists_.next_timer(), dates_.next_timer()});
   }
 
   void lost(Address peer) override {
@@ -146,6 +148,9 @@ class Engine final : public Actor, Feed::Listener {
         case Pool::kHeldLists:
           held_lists_.abandon(token, refusal);
           break;
+        case Pool::kDates:
+          dates_.abandon(token, refusal);
+          break;
       }
     }
   }
@@ -203,7 +208,7 @@ class Engine final : public Actor, Feed::Listener {
 
   void on_entry(const Change& change) override {
     watermarks_.follow_incarnation();
-    if (!change.only_cut) note_trim_point();
+    note_date();
     seq_ranges_.on_entry(feed_.state(), change);
     appends_.on_entry(change);
     reads_.on_entry(change);
@@ -211,7 +216,7 @@ class Engine final : public Actor, Feed::Listener {
 
   void on_snapshot() override {
     watermarks_.follow_incarnation();
-    note_trim_point();
+    note_date();
     seq_ranges_.on_snapshot(feed_.state());
     appends_.on_snapshot();
     reads_.on_snapshot();
@@ -220,8 +225,8 @@ class Engine final : public Actor, Feed::Listener {
   void on_new_upstream() override { commands_.resend(); }
 
   // A turn at once has the driver look at the sockets, so that the next requests are dated after this trim.
-  void note_trim_point() {
-    if (!trim_points_.note(env_.read_clock(), feed_.state().trims().before)) return;
+  void note_date() {
+    if (!dates_.follow_log()) return;
     wants_turn_ = true;
     on_trim_();
   }
@@ -232,7 +237,8 @@ class Engine final : public Actor, Feed::Listener {
         serve<wire::PassedAppend>(client, message) || serve<wire::Trim>(client, message) ||
         serve<wire::Admin>(client, message) || serve<wire::Scan>(client, message) ||
         serve<wire::Release>(client, message) || serve<wire::ListHeld>(client, message) ||
-        serve<wire::ListPartitions>(client, message) || serve<wire::ListErasures>(client, message)) {
+        serve<wire::ListPartitions>(client, message) || serve<wire::ListErasures>(client, message) ||
+        serve<wire::AskDate>(client, message)) {
       return;
     }
     if (const auto resume = message.as<wire::Resume>()) return watermarks_.on_resume(client, *resume);
@@ -280,7 +286,7 @@ class Engine final : public Actor, Feed::Listener {
   }
 
   void start(Caller caller, const wire::Append& request, Duration::rep arrived_after_ns) {
-    caller.since = trim_points_.at(Time(Duration(arrived_after_ns)));
+    caller.since = dates_.trim_point_at(Time(Duration(arrived_after_ns)));
     admit_append(caller, request);
   }
 
@@ -308,6 +314,10 @@ class Engine final : public Actor, Feed::Listener {
   void start(Caller caller, const wire::Release& request) {
     if (const auto fault = fault_in(request)) return clients_.refuse(caller, *fault);
     if (admit(caller, request.tag.size())) appends_.start(caller, request);
+  }
+
+  void start(Caller caller, const wire::AskDate& request) {
+    if (admit(caller, 0)) dates_.start(caller, request);
   }
 
   void start(Caller caller, const wire::ListHeld& request) {
@@ -373,7 +383,7 @@ class Engine final : public Actor, Feed::Listener {
   HintDemand hint_demand_;
   Watermarks watermarks_{env_, feed_,
                          [this](Address client, const Refusal& why) { abandon_requests(client, why); }};
-  TrimPoints trim_points_;
+  Dates dates_{context_, reads_};
   std::string partitions_;  // Encoded, once someone has asked.
   const std::function<void()> on_trim_;
   bool wants_turn_ = false;

@@ -15,7 +15,7 @@
 
 namespace metalog::engine {
 
-// The outcome of a strong look at a tag, on behalf of a conditional append.
+// The outcome of a strong look at a tag, on behalf of a conditional append or of a date.
 struct Check {
   Token append = 0;
   SeqNum last;  // The tag's last record, kept or trimmed.

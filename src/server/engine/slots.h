@@ -23,7 +23,7 @@ using Token = uint64_t;
 inline constexpr int kIndexBits = 24;
 inline constexpr size_t kMostPools = 8;
 
-enum class Pool : uint8_t { kAppends = 1, kReads, kScans, kBulkScans, kCommands, kHeldLists };
+enum class Pool : uint8_t { kAppends = 1, kReads, kScans, kBulkScans, kCommands, kHeldLists, kDates };
 
 constexpr Pool pool_of(Token token) { return static_cast<Pool>(token >> 56); }
 constexpr uint32_t index_of(Token token) { return token & ((1U << kIndexBits) - 1); }

@@ -8,7 +8,7 @@
 
 #include "client/json/answers.h"
 #include "common/base/text.h"
-#include "common/wire/client.h"
+#include "common/wire/date.h"
 #include "server/runtime/system.h"
 #include "server/workflows/requests.h"
 
@@ -142,11 +142,15 @@ Response answer_to_append(const client::Appended& appended) {
 
 Response answer_when_done(const std::string& /*result*/) { return {200, "{}"}; }
 
-// The request may take several calls of the log, so its callback keeps that.
-auto answer_when_decided(std::shared_ptr<dispatcher::Log> log, const char* field, unsigned status) {
-  return [log = std::move(log), field, status](bool decided) {
+auto answer_when_decided(const char* field, unsigned status) {
+  return [field, status](bool decided) {
     return Response{decided ? status : 200, text("{\"", field, "\":", std::boolalpha, decided, '}')};
   };
+}
+
+// The request may take several calls of the log, so its callback keeps that.
+client::Callback<bool> keeping(std::shared_ptr<dispatcher::Log> log, client::Callback<bool> done) {
+  return [log = std::move(log), done = std::move(done)](const client::Reply<bool>& reply) { done(reply); };
 }
 
 // Going on without a condition, or without a release's `before`, would do what the caller meant to prevent.
@@ -156,10 +160,32 @@ std::optional<Response> refuse_unheeded(const Request& request, bool takes_body)
                    text("the header ", request.precondition,
                         " isn't supported. An append's condition is the parameter if_last"));
   }
-  // Some libraries send an empty object with every POST.
-  if (takes_body || request.body.empty() || request.body == "{}") return std::nullopt;
+  if (takes_body || !request.has_body()) return std::nullopt;
   return failure(ErrorCode::kInvalid, "this request takes no body: its parameters go in the URL");
 }
+
+client::Error may_be_late() {
+  return {.retry = true,
+          .message =
+              "nothing was done, since it would have touched records that may be younger than the call. "
+              "Send it again, and if the tag is busy then with the log's tail as the parameter upto"};
+}
+
+// Each says which `upto` a call gets from its engine's date, if any is safe. It must reach all that was
+// acknowledged before the call began, and nothing that came after.
+std::optional<uint64_t> if_tag_unchanged(const wire::Date& date) {
+  return date.last <= date.tail ? std::optional(date.tail.value) : std::nullopt;
+}
+
+// A point past the present tail goes on, and is refused as that.
+auto if_old_enough(uint64_t before) {
+  return [before](const wire::Date& date) -> std::optional<uint64_t> {
+    if (before <= date.tail.value + 1) return date.tail.value;
+    return before > date.last.value + 1 ? std::optional(date.last.value) : std::nullopt;
+  };
+}
+
+std::optional<uint64_t> as_it_is(const wire::Date& date) { return date.tail.value; }
 
 }  // namespace
 
@@ -187,6 +213,21 @@ struct Api::Exchange {
       if (marker != nullptr && marker->mark().life != 0) response.mark = text_of(marker->mark());
       respond(std::move(response));
     };
+  }
+
+  // Calls `start` with the session, the call's date and the callback that answers. The date is the caller's
+  // `upto`, or else what `choose` makes of the engine's, and then the request may be gone.
+  void begin_dated(std::string_view tag, auto choose, auto render, auto start) {
+    const std::optional<uint64_t> upto = query.take_number("upto");
+    if (begin() == nullptr) return;
+    if (upto) return start(*session, *upto, answer(render));
+    session->date({{request.arrived_after}, tag, timeout},
+                  [&session = *session, fail = answer(answer_when_done), done = answer(render), choose,
+                   start](const client::Reply<std::string>& reply) {
+                    if (!reply) return fail(reply);
+                    const std::optional<uint64_t> date = choose(decode<wire::Date>(*reply).value());
+                    date ? start(session, *date, done) : fail(client::Reply<std::string>(may_be_late()));
+                  });
   }
 
   dispatcher::Addressee take_addressee() {
@@ -337,22 +378,30 @@ void Api::trim(Exchange& exchange) {
   const std::optional<uint64_t> before = exchange.query.take_number("before");
   exchange.query.require(before.has_value(), "before");
   const client::Trim trim{before.value_or(0), exchange.query.take_flag("forget"), exchange.timeout};
-  if (client::Session* session = exchange.begin()) session->trim(trim, exchange.answer(answer_when_done));
+  exchange.begin_dated({}, if_old_enough(trim.before), answer_when_done,
+                       [trim](client::Session& session, uint64_t upto, const auto& done) {
+                         session.trim({trim.before, trim.forget, trim.timeout, upto}, done);
+                       });
 }
 
 void Api::release(Exchange& exchange) {
-  QueryString& query = exchange.query;
-  const std::string tag = take_needed(query, "tag");
-  const client::Release release{tag, query.take_number("before"), query.take_number("upto"),
-                                exchange.timeout};
-  if (client::Session* session = exchange.begin())
-    session->release(release, exchange.answer(answer_when_done));
+  const std::string tag = take_needed(exchange.query, "tag");
+  const std::optional<uint64_t> before = exchange.query.take_number("before");
+  const auto start = [=, timeout = exchange.timeout](client::Session& session, uint64_t upto,
+                                                     const auto& done) {
+    session.release({tag, before, upto, timeout}, done);
+  };
+  before ? exchange.begin_dated({}, if_old_enough(*before), answer_when_done, start)
+         : exchange.begin_dated(tag, if_tag_unchanged, answer_when_done, start);
 }
 
 void Api::erase(Exchange& exchange) {
   const std::string tag = take_needed(exchange.query, "tag");
-  const client::Erase erase{tag, exchange.query.take_number("upto"), exchange.timeout};
-  if (client::Session* session = exchange.begin()) session->erase(erase, exchange.answer(answer_when_erased));
+  exchange.begin_dated(
+      tag, if_tag_unchanged, answer_when_erased,
+      [tag, timeout = exchange.timeout](client::Session& session, uint64_t upto, const auto& done) {
+        session.erase({tag, upto, timeout}, done);
+      });
 }
 
 void Api::held(Exchange& exchange) {
@@ -369,7 +418,7 @@ void Api::start_workflow(Exchange& exchange) {
   if (session == nullptr) return;
   const auto log = std::make_shared<dispatcher::SessionLog>(*session);
   dispatcher::start_workflow(*log, to, exchange.request.body, name,
-                             exchange.answer(answer_when_decided(log, "started", 201)));
+                             keeping(log, exchange.answer(answer_when_decided("started", 201))));
 }
 
 void Api::signal_workflow(Exchange& exchange) {
@@ -387,11 +436,13 @@ void Api::cancel_workflow(Exchange& exchange) {
   const dispatcher::Addressee to = exchange.take_addressee();
   const std::string reason = exchange.query.take("reason").value_or("");
   const bool force = exchange.query.take_flag("force");
-  client::Session* session = exchange.begin();
-  if (session == nullptr) return;
-  const auto log = std::make_shared<dispatcher::SessionLog>(*session);
-  dispatcher::cancel_workflow(*log, to, reason, force,
-                              exchange.answer(answer_when_decided(log, "cancelled", 200)));
+  // A running workflow's tag is seldom unchanged, so the cancellation itself looks at when it started.
+  exchange.begin_dated({}, as_it_is, answer_when_decided("cancelled", 200),
+                       [=](client::Session& session, uint64_t upto, const auto& done) {
+                         const auto log = std::make_shared<dispatcher::SessionLog>(session);
+                         dispatcher::cancel_workflow(*log, {to.id, to.timeout, to.passed, upto}, reason,
+                                                     force, keeping(log, done));
+                       });
 }
 
 }  // namespace metalog::http

@@ -2,6 +2,7 @@
 // that its caller has long given up must not pass for a new one.
 #pragma once
 
+#include <atomic>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/steady_timer.hpp>
 
@@ -44,6 +45,23 @@ class PollClock {
   Time polled_since_{};
 };
 
+// When the listener was last seen with no connection waiting. Any thread may look.
+class ListenerWatch {
+ public:
+  explicit ListenerWatch(int listener) : listener_(listener) {}
+
+  void look() {
+    const Time now = monotonic_now();
+    if (!is_readable(listener_)) empty_at_ = now;
+  }
+  // A connection that is accepted after this call was made after this time.
+  Time empty_at() const { return empty_at_; }
+
+ private:
+  const int listener_;
+  std::atomic<Time> empty_at_ = monotonic_now();
+};
+
 class Arrival {
  public:
   Arrival(PollClock& clock, Time after) : clock_(clock), after_(after) {}
@@ -53,6 +71,12 @@ class Arrival {
   void look_at(int socket) {
     const Time now = monotonic_now();
     if (!is_readable(socket)) after_ = now;
+  }
+  // An idle socket was seen empty long ago. The kernel knows better, but only of its newest bytes, so call
+  // this only if all that was read belongs to the request.
+  void ask_kernel(int socket) {
+    const Time received = before_last_receipt(socket);
+    if (!is_readable(socket)) after_ = std::max(after_, received);
   }
   void begin_wait() {
     waiting_since_ = monotonic_now();

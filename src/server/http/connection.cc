@@ -74,13 +74,15 @@ Response out_of_memory() {
 // Its timer keeps it alive until it is closed.
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
-  Connection(Socket socket, const TlsContext* tls, Service& service, Budgets& budgets, const Arrival& arrival)
+  Connection(Socket socket, const TlsContext* tls, Service& service, Budgets& budgets, const Arrival& arrival,
+             ListenerWatch& listener)
       : socket_(std::move(socket)),
         timer_(socket_.get_executor()),
         tls_context_(tls),
         service_(service),
         budgets_(budgets),
-        arrival_(arrival) {}
+        arrival_(arrival),
+        listener_(listener) {}
 
   void start() {
     const Time now = monotonic_now();
@@ -221,8 +223,12 @@ class Connection : public std::enable_shared_from_this<Connection> {
     // Closing the connection wouldn't take the request back.
     slot_.pin();
     memory_.pin();
+    // Erasing and releasing need a date as late as can be had. A body may have waited at its sender for room.
+    const Request& request = parser_->request();
+    if (request.method == "POST" && !request.has_body() && input_.empty() && !hung_up_)
+      arrival_.ask_kernel(socket_.native_handle());
     parser_->set_arrived_after(arrival_.after());
-    Call call = service_.serve(parser_->request(), [weak = weak_from_this()](Response response) {
+    Call call = service_.serve(request, [weak = weak_from_this()](Response response) {
       const auto self = weak.lock();
       if (self && self->stage_ == Stage::kServing) self->respond(std::move(response));
     });
@@ -241,6 +247,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
     if (closing_) input_ = Buffer();
     // A read that is under way may hold the next request already.
     if (!closing_ && input_.empty() && !reading_) arrival_.look_at(socket_.native_handle());
+    // This caller may make a connection for each call, and its next must be dated after this answer too.
+    if (!std::exchange(has_answered_, true)) listener_.look();
     stage_ = Stage::kAnswering;
     const Time now = monotonic_now();
     deadline_ = now + kPatience;
@@ -321,6 +329,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Service& service_;
   Budgets& budgets_;
   Arrival arrival_;
+  ListenerWatch& listener_;
+  bool has_answered_ = false;
   Budget::Claim place_{[this] { close(); }};
   Budget::Claim slot_{[this] { close(); }};
   Budget::Claim memory_{[this] { close(); }};
@@ -352,8 +362,8 @@ Budgets::Budgets(size_t max_connections, size_t memory_bytes)
       first_reserved_file(files_for_clients()) {}
 
 void serve_connection(asio::ip::tcp::socket socket, const TlsContext* tls, Service& service, Budgets& budgets,
-                      const Arrival& arrival) {
-  std::make_shared<Connection>(std::move(socket), tls, service, budgets, arrival)->start();
+                      const Arrival& arrival, ListenerWatch& listener) {
+  std::make_shared<Connection>(std::move(socket), tls, service, budgets, arrival, listener)->start();
 }
 
 }  // namespace metalog::http

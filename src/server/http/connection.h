@@ -26,6 +26,6 @@ struct Budgets {
 
 // Returns at once. `tls` may be null.
 void serve_connection(boost::asio::ip::tcp::socket socket, const TlsContext* tls, Service& service,
-                      Budgets& budgets, const Arrival& arrival);
+                      Budgets& budgets, const Arrival& arrival, ListenerWatch& listener);
 
 }  // namespace metalog::http

@@ -14,6 +14,9 @@
 namespace metalog::http {
 
 struct Request {
+  // Some libraries send an empty object with every POST.
+  bool has_body() const { return !body.empty() && body != "{}"; }
+
   std::string method;
   std::string path;   // Decoded.
   std::string query;  // As it came. Its parameters could take far more memory, so they wait for the body.

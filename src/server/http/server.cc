@@ -67,10 +67,10 @@ class Worker final : public Service {
   }
 
   // Any thread may call these two.
-  void take(tcp::socket socket, Time arrived_after) {
-    asio::dispatch(context_, [this, socket = std::move(socket), arrived_after]() mutable {
+  void take(tcp::socket socket, Time arrived_after, ListenerWatch& listener) {
+    asio::dispatch(context_, [this, socket = std::move(socket), arrived_after, &listener]() mutable {
       serve_connection(std::move(socket), options_.https ? &options_.security->tls : nullptr, *this, budgets_,
-                       {poll_clock_, arrived_after});
+                       {poll_clock_, arrived_after}, listener);
     });
   }
   void free_a_file() {
@@ -130,6 +130,7 @@ class RealServer final : public Server {
     acceptor_.emplace(context, v6 ? tcp::v6() : tcp::v4(), fcntl(listener.get(), F_DUPFD_CLOEXEC, 0));
     acceptor_->non_blocking(true);
     pause_.emplace(context);
+    listener_.emplace(acceptor_->native_handle());
     arrival_.emplace(workers_.front().poll_clock(), monotonic_now());
     accept();
     for (Worker& worker : workers_) threads_.emplace_back([&worker] { worker.run(); });
@@ -163,15 +164,16 @@ class RealServer final : public Server {
   }
 
   void accept() {
-    arrival_->look_at(acceptor_->native_handle());
+    listener_->look();
     arrival_->begin_wait();
-    acceptor_->async_accept(next_worker().context(), [this](Error error, tcp::socket socket) {
+    acceptor_->async_wait(tcp::acceptor::wait_read, [this](Error error) {
       if (!error) arrival_->end_wait();
-      for (size_t taken = 1; !error; ++taken) {
-        next_worker().take(std::move(socket), arrival_->after());
+      for (size_t taken = 0; !error && taken < kAcceptsInARound; ++taken) {
+        const Time arrived_after = std::max(arrival_->after(), listener_->empty_at());
+        tcp::socket socket = acceptor_->accept(next_worker().context(), error);
+        if (error) break;
+        next_worker().take(std::move(socket), arrived_after, *listener_);
         ++accepted_;
-        if (taken == kAcceptsInARound) break;
-        socket = acceptor_->accept(next_worker().context(), error);
       }
       if (!error || error == asio::error::would_block) return accept();
       if (error == asio::error::no_descriptors) next_worker().free_a_file();
@@ -189,6 +191,7 @@ class RealServer final : public Server {
   std::vector<std::thread> threads_;
   std::optional<tcp::acceptor> acceptor_;
   std::optional<asio::steady_timer> pause_;
+  std::optional<ListenerWatch> listener_;
   std::optional<Arrival> arrival_;  // The listener's.
   size_t accepted_ = 0;
 };

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "common/wire/codec.h"
+#include "common/wire/erasure.h"
 #include "common/wire/member.h"
 #include "common/wire/policy.h"
 #include "common/wire/tag.h"
@@ -105,10 +106,16 @@ struct NewIncarnation {
   IncarnationId id{};
 };
 
-// Erases the records that have this home tag, and starts their shard's next epoch under the same primary.
-struct Erase {
+// Only version 3 wrote it. It erases the tag up to the tail, and starts its shard's next epoch.
+struct OldErase {
   TagKey tag;
+  uint64_t compacted = 0;
+};
+
+// Each reaches further than the newest listed erasure of its tag.
+struct Erase {
   uint64_t compacted = 0;  // So many of the oldest erasures are no longer listed.
+  std::vector<Erasure> erasures;
 };
 
 }  // namespace metalog::entry
@@ -119,7 +126,7 @@ namespace metalog {
 using Entry =
     std::variant<entry::Cut, entry::Founding, entry::Registration, entry::ShardChanges, entry::Membership,
                  entry::Trim, entry::Reclaim, entry::TermStart, entry::EpochLimit, entry::Tick,
-                 entry::Declaration, entry::NewIncarnation, entry::Erase>;
+                 entry::Declaration, entry::NewIncarnation, entry::OldErase, entry::Erase>;
 
 struct EntryHeader {
   uint64_t hash = 0;

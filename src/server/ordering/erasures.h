@@ -1,60 +1,70 @@
 // The erasures that the metalog has ordered, numbered from 1. See docs/protocol/erasing.md.
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
-#include <map>
+#include <functional>
+#include <string>
 #include <vector>
 
-#include "common/base/types.h"
-#include "common/wire/tag.h"
+#include "common/wire/erasure.h"
 
 namespace metalog {
 
-// It covers the records that had this home tag when the tail was `upto`. Its entry ends the home shard's
-// epoch, so those are just the tag's records and attempts of the epochs below `epoch`.
-struct Erasure {
-  TagKey tag;
-  SeqNum upto;
-  Epoch epoch;
-};
-
 class Erasures {
  public:
-  // For a snapshot.
+  // In version 3 of the metalog every erasure began an epoch, which was its boundary.
+  struct OldErasure {
+    TagKey tag;
+    SeqNum upto;
+    Epoch epoch;
+  };
+  // A snapshot has this, and from version 4 on the `packed` list after it.
   struct Image {
     uint64_t compacted = 0;
     SeqNum compacted_upto;
-    std::vector<Erasure> listed;
+    std::vector<OldErasure> listed;
   };
+  using HomeOf = std::function<ShardId(const TagKey&)>;
 
-  Erasures() = default;
-  explicit Erasures(const Image& image);
-  Image image() const { return {compacted_, compacted_upto_, {listed_.begin(), listed_.end()}}; }
+  Image image() const { return {compacted_, compacted_upto_}; }
+  std::string packed() const;
+  static std::optional<Erasures> from(const Image& image, Bytes packed, const HomeOf& home_of);
 
   uint64_t count() const { return count_; }
   // So many of the oldest are no longer listed. Every storage loop had purged them.
   uint64_t compacted() const { return compacted_; }
+  // None of those covers a later record.
   SeqNum compacted_upto() const { return compacted_upto_; }
-  // No erasure covers a later record.
+  // Of the listed ones.
+  uint64_t weight() const { return weight_; }
+  // The tail when the newest was ordered. No erasure covers a later record.
   SeqNum upto() const { return upto_; }
+  // No listed erasure covers an entry or an attempt of this home shard from here on.
+  Boundary boundary_of(ShardId home) const {
+    return home < boundaries_.size() ? boundaries_[home] : Boundary();
+  }
 
-  // The number of the tag's newest listed erasure, or zero.
+  // The number of the tag's newest listed erasure, or zero. It covers all the records that older ones do.
   uint64_t newest_of(const TagKey& tag) const;
   const Erasure& at(uint64_t number) const { return listed_.at(number - compacted_ - 1); }
-  // Whether a listed one covers the record with this home tag and number, or of this epoch of its home shard.
+  // That erasure, or null.
+  const Erasure* find(const TagKey& tag) const;
+  // Whether a listed one covers the record with this home tag and number.
   bool covers(const TagKey& tag, SeqNum seq) const;
-  bool covers(const TagKey& tag, Epoch epoch) const;
 
-  void add(const Erasure& erasure);
+  void add(Erasure erasure, ShardId home, SeqNum tail);
   void compact(uint64_t count);
 
  private:
   uint64_t count_ = 0;
   uint64_t compacted_ = 0;
   SeqNum compacted_upto_;
+  uint64_t weight_ = 0;
   SeqNum upto_;
   std::deque<Erasure> listed_;
-  std::map<TagKey, uint64_t> newest_;
+  boost::unordered_flat_map<TagKey, uint64_t> newest_;
+  std::vector<Boundary> boundaries_;  // By shard.
 };
 
 }  // namespace metalog

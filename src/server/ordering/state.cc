@@ -58,7 +58,7 @@ Result<Change> State::apply(Bytes entry) {
   if (!header) return Failure{text("metalog entry ", index_ + 1, " doesn't continue the hash chain")};
 
   const SeqNum tail_before = tail_;
-  const bool only_cut = is_cut(entry);
+  bool only_cut = is_cut(entry);
   const bool first = index_ == MetaIndex(0);
   cut_.advances.clear();
   bool taken = false;
@@ -67,6 +67,7 @@ Result<Change> State::apply(Bytes entry) {
   } else if (const std::optional<Entry> decoded = decode_entry(entry)) {
     taken = first == std::holds_alternative<entry::Founding>(*decoded) &&
             std::visit([this](const auto& body) { return this->take_in(body); }, *decoded);
+    only_cut = std::holds_alternative<entry::Erase>(*decoded);
   }
   if (!taken) return Failure{text("metalog entry ", index_ + 1, " is malformed")};
 
@@ -189,12 +190,18 @@ bool State::take_in(const entry::NewIncarnation& incarnation) {
   return true;
 }
 
-bool State::take_in(const entry::Erase& erase) {
+bool State::take_in(const entry::OldErase& erase) {
   if (erase.compacted > erasures_.count()) return false;
   ShardState& shard = shards_[home_of(erase.tag)];
   if (shard.epoch != Epoch()) shard.add_epoch({shard.epoch + 1, shard.ordered.length});
+  return take_in(entry::Erase{erase.compacted, {{erase.tag, tail_, {shard.epoch}}}});
+}
+
+bool State::take_in(const entry::Erase& erase) {
+  const auto is_ordered = [&](const Erasure& erasure) { return erasure.upto <= tail_; };
+  if (erase.compacted > erasures_.count() || !std::ranges::all_of(erase.erasures, is_ordered)) return false;
   erasures_.compact(erase.compacted);
-  erasures_.add({erase.tag, tail_, shard.epoch});
+  for (const Erasure& erasure : erase.erasures) erasures_.add(erasure, home_of(erasure.tag), tail_);
   return true;
 }
 

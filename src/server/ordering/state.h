@@ -73,7 +73,8 @@ struct ShardState {
 struct Change {
   std::span<const entry::Advance> advances;
   SeqNum tail_before;
-  bool only_cut = false;  // Nothing else changed: no epoch, replica, boot, member, trim or erasure.
+  // No epoch, replica, boot, member or trim changed. Erasures count as cuts, since they may come as often.
+  bool only_cut = false;
 };
 
 class State {
@@ -150,6 +151,7 @@ class State {
   bool take_in(const entry::Tick& tick);
   bool take_in(const entry::Declaration& declaration);
   bool take_in(const entry::NewIncarnation& incarnation);
+  bool take_in(const entry::OldErase& erase);
   bool take_in(const entry::Erase& erase);
 
   bool trims_are_in_order() const;

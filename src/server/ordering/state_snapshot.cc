@@ -1,4 +1,5 @@
-// A snapshot is a State::Image and State::Additions in the common encoding, and then a u64 checksum.
+// A snapshot is a State::Image, State::Additions and the packed erasures in the common encoding, and then a
+// u64 checksum.
 #include <algorithm>
 
 #include "server/ordering/state.h"
@@ -78,7 +79,7 @@ std::string State::snapshot() const {
     image.shards.push_back({shard.primary, shard.primary_boot, shard.replicas, shard.last_removal,
                             shard.ordered, shard.epochs, pack_seq_ranges(shard.seq_ranges)});
   }
-  const std::string content = encoded(image) + encoded(additions);
+  const std::string content = encoded(image) + encoded(additions) + encoded(erasures_.packed());
   return content + encoded(hash64(content));
 }
 
@@ -90,8 +91,10 @@ Result<State> State::from_snapshot(Bytes snapshot) {
   Bytes rest = content;
   std::optional<Image> image(std::in_place);
   if (!take(rest, *image)) return damaged;
-  std::optional<Additions> additions = rest.empty() ? Additions() : decode<Additions>(rest);
-  if (!additions) return damaged;
+  std::optional<Additions> additions(std::in_place);
+  if (!rest.empty() && !take(rest, *additions)) return damaged;
+  const std::optional<Bytes> packed_erasures = rest.empty() ? Bytes() : decode<Bytes>(rest);
+  if (!packed_erasures) return damaged;
 
   State state;
   if (image->index == MetaIndex(0)) return state;
@@ -108,7 +111,10 @@ Result<State> State::from_snapshot(Bytes snapshot) {
   state.incarnations_ = std::move(additions->incarnations);
   if (state.incarnations_.kept.empty())
     state.incarnations_.begin({IncarnationId{state.origin_}, MetaIndex(1), SeqNum()});
-  state.erasures_ = Erasures(additions->erasures);
+  auto erasures = Erasures::from(additions->erasures, *packed_erasures,
+                                 [&](const TagKey& tag) { return state.home_of(tag); });
+  if (!erasures) return damaged;
+  state.erasures_ = std::move(*erasures);
   state.f_ = image->f;
   state.members_ = std::move(image->members);
   state.members_index_ = image->members_index;

@@ -193,4 +193,15 @@ bool is_readable(int socket) {
   return poll(&watched, 1, 0) != 0;
 }
 
+// The age is in whole ticks, and the coarse clock moves with those. Read first, it can only err on the early
+// side.
+Time before_last_receipt(int socket) {
+  timespec now{};
+  clock_gettime(CLOCK_MONOTONIC_COARSE, &now);
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  if (getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return {};
+  return Time(now.tv_sec * 1s + now.tv_nsec * 1ns - int64_t{info.tcpi_last_data_recv} * 1ms);
+}
+
 }  // namespace metalog

@@ -35,5 +35,7 @@ uint64_t raise_file_limit();
 
 // Whether bytes, or on a listener a connection, are waiting to be taken.
 bool is_readable(int socket);
+// A moment before a TCP socket last received bytes, by at most a tick of the kernel's clock.
+Time before_last_receipt(int socket);
 
 }  // namespace metalog

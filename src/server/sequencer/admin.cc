@@ -11,8 +11,6 @@ namespace {
 constexpr size_t kMaxWaiting = 1024;
 constexpr size_t kMaxMembers = 4096;
 constexpr size_t kMaxSequencers = 7;
-// Every node keeps them in memory, and every snapshot has them.
-constexpr uint64_t kMaxListedErasures = 100'000;
 
 std::optional<std::string> flaw_of(const Member& member) {
   constexpr size_t kMaxTextBytes = 255;
@@ -40,24 +38,38 @@ size_t replicas_on(const State& state, Address node) {
 
 Admin::Admin(Env& env, const AwakeClock& clock, raft::Raft& raft, const Progress& progress,
              uint32_t kept_erasures)
-    : env_(env), clock_(clock), raft_(raft), progress_(progress), kept_erasures_(kept_erasures) {}
+    : env_(env),
+      clock_(clock),
+      raft_(raft),
+      progress_(progress),
+      eraser_(env, raft, progress, kept_erasures) {}
 
 void Admin::on_request(Address from, const wire::AdminRequest& request) {
   const std::optional<wire::Command> command = decode<wire::Command>(request.command);
   if (!command) return send(from, request.token, refusal("the command is malformed or unknown"));
-  if (waiting_.size() >= kMaxWaiting) {
-    return send(from, request.token,
+  std::visit([&](const auto& body) { serve({from, request.token}, body); }, *command);
+}
+
+void Admin::serve(const wire::Commander& commander, const wire::EraseCommand& command) {
+  eraser_.on_command(commander, command);
+}
+
+template <class Command>
+void Admin::serve(const wire::Commander& commander, const Command& command) {
+  const auto [from, token] = commander;
+  if (waiting_.size() >= kMaxWaiting)
+    return send(from, token,
                 {.error = wire::ErrorCode::kOverloaded, .result = "too many commands are waiting"});
-  }
   const MetaIndex before = raft_.tip().index();
-  Answer answer = std::visit([this](const auto& body) { return run(body); }, *command);
-  if (std::holds_alternative<wire::StatusCommand>(*command)) return send(from, request.token, answer);
+  Answer answer = run(command);
+  if (std::is_same_v<Command, wire::StatusCommand>) return send(from, token, answer);
   // Only a commit shows that the answer doesn't come from a leader that has been deposed.
   if (raft_.tip().index() == before) raft_.propose(entry::TermStart{});
-  waiting_.push_back({from, request.token, raft_.tip().index(), std::move(answer)});
+  waiting_.push_back({from, token, raft_.tip().index(), std::move(answer)});
 }
 
 void Admin::poll() {
+  eraser_.poll();
   for (; !waiting_.empty() && waiting_.front().index <= raft_.log().commit(); waiting_.pop_front()) {
     send(waiting_.front().to, waiting_.front().token, waiting_.front().answer);
     if (std::exchange(resign_, false)) raft_.resign();
@@ -183,47 +195,6 @@ Admin::Answer Admin::run(const wire::RemoveCommand& command) {
   std::erase(next.members, *member);
   std::erase(next.draining, member->address());
   return change_members(next);
-}
-
-Admin::Answer Admin::run(const wire::EraseCommand& command) {
-  if (const auto broken = broken_tag_limit(command.tag)) return refusal(broken->message);
-  const State& tip = raft_.tip();
-  if (command.upto > tip.tail()) {
-    return {wire::ErrorCode::kBeyondTail, tip.tail(),
-            text("`upto` is ", command.upto, ", but the log ends at ", tip.tail())};
-  }
-  const Erasures& erasures = tip.erasures();
-  const TagKey tag = tag_key(env_.cluster, command.tag);
-  const auto [purged, slowest] = least_purged();
-  if (const uint64_t newest = erasures.newest_of(tag);
-      newest == 0 || erasures.at(newest).upto < command.upto) {
-    // An earlier attempt may have been compacted, and the records after it must stay.
-    if (erasures.compacted() > 0 && command.upto <= erasures.compacted_upto() && command.upto < tip.tail())
-      return {.error = wire::ErrorCode::kUnavailable,
-              .result = "the call is too old to be told from a repeat"};
-    const uint64_t compacted =
-        std::clamp(erasures.count() - std::min<uint64_t>(erasures.count(), kept_erasures_),
-                   erasures.compacted(), std::max(purged, erasures.compacted()));
-    if (erasures.count() - compacted >= kMaxListedErasures) {
-      return {.error = wire::ErrorCode::kOverloaded,
-              .result = text(kMaxListedErasures, " erasures wait for ", slowest, " to purge their data")};
-    }
-    raft_.propose(entry::Erase{tag, compacted});
-  }
-  return purged >= erasures.newest_of(tag) ? done() : waiting_for(text(slowest, " to purge the erased data"));
-}
-
-// A node without replicas may have had some, so every member counts.
-std::pair<uint64_t, std::string> Admin::least_purged() const {
-  std::pair<uint64_t, std::string> least{raft_.tip().erasures().count(), "the storage nodes"};
-  for (const Member& member : raft_.tip().members()) {
-    for (uint8_t loop = 0; member.role == Role::kStorage && loop < member.loops; ++loop) {
-      const LoopProgress& heard = progress_.loop(member.address(loop));
-      const uint64_t purged = heard.boot == raft_.tip().boot_of(member.address(loop)) ? heard.purged : 0;
-      if (purged < least.first) least = {purged, member.name};
-    }
-  }
-  return least;
 }
 
 // One change at a time, so that any two majorities that could be in use overlap.

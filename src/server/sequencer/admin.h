@@ -3,6 +3,7 @@
 #pragma once
 
 #include "common/wire/admin.h"
+#include "server/sequencer/eraser.h"
 #include "server/sequencer/mover.h"
 #include "server/sequencer/raft/raft.h"
 
@@ -14,6 +15,7 @@ class Admin {
         uint32_t kept_erasures);
 
   void on_request(Address from, const wire::AdminRequest& request);
+  void on_boundary(wire::TellBoundary told) { eraser_.on_boundary(std::move(told)); }
   // Sends the answers whose entries have been committed.
   void poll();
 
@@ -36,14 +38,14 @@ class Admin {
   static Answer waiting_for(std::string what);
   static Answer done() { return waiting_for(""); }
 
+  void serve(const wire::Commander& commander, const wire::EraseCommand& command);
+  template <class Command>
+  void serve(const wire::Commander& commander, const Command& command);
   Answer run(const wire::TrimCommand& command);
   Answer run(const wire::StatusCommand& command);
   Answer run(const wire::AddCommand& command);
   Answer run(const wire::DrainCommand& command);
   Answer run(const wire::RemoveCommand& command);
-  Answer run(const wire::EraseCommand& command);
-  // The storage node that has purged the fewest erasures, and how many.
-  std::pair<uint64_t, std::string> least_purged() const;
   Answer add_new(const Member& member);
   Answer change_members(const entry::Membership& membership);
 
@@ -56,7 +58,7 @@ class Admin {
   const AwakeClock& clock_;
   raft::Raft& raft_;
   const Progress& progress_;
-  const uint32_t kept_erasures_;
+  Eraser eraser_;
   std::deque<Waiting> waiting_;
   bool resign_ = false;  // After the next answer.
 };

@@ -47,7 +47,8 @@ void Leader::receive(Address from, const Message& message) {
     if (take(body, report_) && body.empty()) on_report(report_, role_of(from) == Role::kRelay);
   } else if (const auto request = message.as<wire::AdminRequest>()) {
     admin_.on_request(from, *request);
-    limit_epochs();
+  } else if (auto told = message.as<wire::TellBoundary>(); told && role_of(from) == Role::kStorage) {
+    admin_.on_boundary(std::move(*told));
   } else if (const auto twin = message.as<TwinSeen>(); twin && raft_.tip().member_at(twin->loop) != nullptr) {
     progress_.note_twin(twin->loop, twin->host);
   } else if (auto presence = message.as<wire::Presence>()) {

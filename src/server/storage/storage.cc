@@ -56,6 +56,10 @@ class Storage final : public Actor, private Feed::Listener {
       if (leftovers_ && leftovers_->are_spare(*reply)) take_over_disk();
       return;
     }
+    if (const auto ask = message.as<wire::AskBoundary>(); ask && role_of(from) == Role::kSequencer) {
+      if (Replica* replica = find_for(*ask)) replica->on_ask_boundary(from, *ask);
+      return;
+    }
     if (const auto pull = message.as<BackupPull>()) {
       if (Replica* replica = find_for(*pull)) replica->on_backup_pull(from, *pull);
       return;

@@ -8,6 +8,7 @@
 
 #include "client/connection.h"
 #include "common/base/text.h"
+#include "common/wire/date.h"
 #include "common/wire/watermark.h"
 
 namespace metalog::fake {
@@ -118,6 +119,9 @@ class FakeCluster::Server final : public client::Connection::Listener,
       if (!log.answer(*read, out)) waiters_.push_back({label, std::string(message.body)});
     } else if (const auto trim = message.as<wire::Trim>()) {
       log.answer(*trim, out);
+    } else if (const auto ask = message.as<wire::AskDate>()) {
+      append_message(out,
+                     wire::Done{ask->request, encoded(wire::Date{SeqNum(log.tail()), SeqNum(log.tail())})});
     } else if (const auto admin = message.as<wire::Admin>()) {
       append_message(out, wire::Done{admin->request, admin->command});
     }

@@ -110,6 +110,91 @@ TEST_F(Erasing, ALateAttemptOfTheCallTakesNoLaterRecord) {
   EXPECT_EQ(engine(0).call(wire::EraseCommand{tag, later + 1}).error, ErrorCode::kBeyondTail);
 }
 
+// The call has timed out, and its only attempt comes long afterwards.
+TEST_F(Erasing, ALateFirstAttemptErasesUpToItsDateAndNoFurther) {
+  append_secret();
+  const wire::EraseCommand call = command();
+  std::vector<SeqNum> later;
+  for (int i = 0; i < 600; ++i) {
+    if (i == 300) fail_over(0);
+    later.push_back(i % 2 == 0 ? append(tag, text(i)) : append(tag, text(i), {.also = {other_tag}}));
+  }
+  engine(1).erase_and_wait(call);
+  EXPECT_EQ(leak(), "");
+  cluster.power_cycle_all();
+  cluster.settle();
+  for (const Node* node : cluster.nodes(Role::kStorage)) {
+    EXPECT_THAT(ids_of(read_from(*node, other_tag)), testing::Contains(kErasedId).Times(1));
+    EXPECT_THAT(ids_of(read_from(*node, "")), testing::Contains(kErasedId).Times(1));
+  }
+  EXPECT_EQ(engine(1).read(tag, call.upto).seqs(), later);
+  erase_and_wait();
+  EXPECT_THAT(ids_of(engine(1).read(other_tag)), testing::Each(kErasedId));
+}
+
+TEST_F(Erasing, ARecordThatIsWrittenAndNotYetOrderedKeepsItsData) {
+  append_secret();
+  const wire::EraseCommand call = command();
+  const size_t slow = network().add_filter([](const Host&, const Host&, const Message& message) {
+    const auto replicate = message.as<storage::Replicate>();
+    const bool home = replicate && replicate->batch.shard == 0;
+    return home || message.type == storage::Pulled::kType ? Treatment::kHold : Treatment::kDeliver;
+  });
+  const Pending crossing =
+      engine(1).start(append_of(tag, "crossing", {.data = "new data", .also = {other_tag}}));
+  cluster.run_for(10ms);
+  const Pending erasing = engine(0).start(call);
+  cluster.run_for(10ms);
+  network().remove_filter(slow);
+  network().release_held();
+  ASSERT_TRUE(engine(0).await(erasing).ok() && engine(1).await(crossing).ok());
+  engine(0).erase_and_wait(call);
+  EXPECT_THAT(ids_of(engine(0).read(other_tag)), ElementsAre(kErasedId, "crossing"));
+  EXPECT_THAT(ids_of(engine(0).read(tag, call.upto)), ElementsAre("crossing"));
+}
+
+// Only the link of the later record is left, and its home can't say any more that it must be spared.
+TEST_F(Erasing, AnAttemptThatIsOlderThanATrimOfItsTagDoesNothing) {
+  append(other_tag, "hold", {.hold = wire::HoldChange::kHold});
+  const wire::EraseCommand call = command();
+  append(tag, "later", {.data = "new data", .also = {other_tag}});
+  trim(cluster.state().tail() + 1);
+  EXPECT_EQ(engine(0).call(call).error, ErrorCode::kUnavailable);
+  lap();
+  EXPECT_THAT(ids_of(engine(0).read(other_tag)), ElementsAre("hold", "later"));
+  EXPECT_EQ(cluster.state().erasures().count(), 0);
+}
+
+TEST_F(Erasing, ALinkThatComesAfterThePurgeIsNotWritten) {
+  const size_t slow = cluster.hold({.types = {storage::AddLink::kType}});
+  if (&cluster.primary(0) == &cluster.primary(1)) fail_over(1);
+  append(tag, "first");
+  engine(1).call(append_of(tag, "given up", {.data = kSecret, .also = {other_tag}}), 20ms);
+  erase_and_wait();
+  network().remove_filter(slow);
+  network().release_held();
+  cluster.run_for(1s);
+  EXPECT_EQ(leak(), "");
+}
+
+TEST_F(Erasing, AThousandAtOnceShareTheirEntriesAndEndNoEpoch) {
+  constexpr int kTags = 1000;
+  append_secret();
+  cluster.settle();
+  const State before = cluster.state();
+  std::vector<Pending> calls;
+  calls.reserve(kTags);
+  for (int i = 0; i < kTags; ++i)
+    calls.push_back(engine(0).start(wire::EraseCommand{text("customer/", i), before.tail()}));
+  for (const Pending& call : calls) ASSERT_TRUE(engine(0).await(call).ok()) << engine(0).await(call);
+  EXPECT_EQ(cluster.state().erasures().count(), kTags);
+  EXPECT_LT(cluster.state().index() - before.index(), kTags / 10);
+  for (ShardId shard = 0; shard < before.shard_count(); ++shard)
+    EXPECT_EQ(cluster.state().shard(shard).epoch, before.shard(shard).epoch);
+  erase_and_wait();
+  EXPECT_EQ(leak(), "");
+}
+
 TEST_F(Erasing, AnAppendThatCrossesItKeepsItsDataUnderAllItsTags) {
   append_secret();
   const size_t slow = cluster.hold({.types = {storage::LinkAdded::kType}});
@@ -379,6 +464,17 @@ TEST_P(ErasingMany, AnOldCopyOfADiskBringsNothingBack) {
   EXPECT_EQ(engine(1).append(tag, "secret").error, ErrorCode::kTrimmed);
   cluster.run_for(1s);
   EXPECT_EQ(leak(), "");
+}
+
+TEST_P(ErasingMany, ARepeatTakesNoLaterRecord) {
+  append_secret();
+  const wire::EraseCommand call = command();
+  engine(0).erase_and_wait(call);
+  const SeqNum later = append(tag, "later", {.also = {other_tag}});
+  for (int i = 0; i < 3; ++i) engine(0).erase_and_wait({text("another", i), later});
+  engine(0).erase_and_wait(call);
+  EXPECT_THAT(engine(1).read(tag, call.upto).seqs(), ElementsAre(later));
+  EXPECT_THAT(ids_of(engine(1).read(other_tag)), ElementsAre(kErasedId, "later"));
 }
 
 TEST_P(ErasingMany, ALoopThatHasLostItsCountKeepsItsRecordsUntilItsPeersAreSound) {

@@ -8,7 +8,7 @@ from typing import Any
 from ._driver import FLUSH_EVERY, Driver
 from ._settings import Settings
 from .errors import MetalogError, client_closed
-from .request import Request
+from .request import Request, tail
 
 _WINDOW = 1024  # How many of one `gather`'s requests are in flight.
 _LONGEST_SLEEP_SECONDS = 0.5
@@ -40,24 +40,47 @@ class BlockingDriver(Driver):
     def __init__(self, settings: Settings) -> None:
         super().__init__(settings)
         self.unanswered = 0
+        self._submitted = 0
         self.stopping = False  # Another thread may set this.
 
     def run(self, requests: Iterable[Request[Any]]) -> list[Any]:
-        session = self._session
         slots = []
+        undated = []
         for request in requests:
-            self._wake_for_call()
-            while self.unanswered >= _WINDOW or (self.unanswered and not session.has_room()):
-                self._turn()
             slots.append(_Slot(self))
-            self.unanswered += 1
-            session.submit(request, slots[-1])
-            if len(slots) % FLUSH_EVERY == 0:
-                self._flush()
+            if request.body_at:
+                undated.append((request, slots[-1]))
+            else:
+                self._submit(request, slots[-1])
+        if undated:
+            self._submit_dated(undated)
         self._wake()
         while self.unanswered:
             self._turn()
         return [slot.value for slot in slots]
+
+    def _submit_dated(self, undated: list[tuple[Request[Any], _Slot]]) -> None:
+        """One read of the tail dates them all."""
+        (date,) = self.run([tail(timeout=undated[0][0].timeout)])
+        for request, slot in undated:
+            try:
+                if isinstance(date, MetalogError):
+                    raise date
+                request.set_date(date)
+            except MetalogError as error:
+                slot.value = error.with_traceback(None)
+            else:
+                self._submit(request, slot)
+
+    def _submit(self, request: Request[Any], slot: _Slot) -> None:
+        self._wake_for_call()
+        while self.unanswered >= _WINDOW or (self.unanswered and not self._session.has_room()):
+            self._turn()
+        self.unanswered += 1
+        self._session.submit(request, slot)
+        self._submitted += 1
+        if self._submitted % FLUSH_EVERY == 0:
+            self._flush()
 
     def _turn(self) -> None:
         session = self._session

@@ -39,6 +39,8 @@ class AsyncClient(Configured):
             await asyncio.sleep(0)  # Those calls learn of it in the loop's next turn.
 
     async def call(self, request: Request[T]) -> T:
+        if request.body_at:
+            request.set_date(await self.tail(timeout=request.timeout))
         return await self._submit(request)
 
     async def append(
@@ -132,20 +134,19 @@ class AsyncClient(Configured):
 
     async def trim(self, before: int, *, forget: bool = False, timeout: float | None = None) -> None:
         """Deletes the records below `before`. `forget` makes wholly trimmed tags new again."""
-        await self._submit(request.trim(before, forget=forget, timeout=timeout))
+        await self.call(request.trim(before, forget=forget, timeout=timeout))
 
     async def release(self, tag: str, *, before: int | None = None, timeout: float | None = None) -> None:
         """Ends the tag's hold. With `before` it goes on, and gives up only the records below that."""
-        upto = await self.tail(timeout=timeout) if before is None else None
-        await self._submit(request.release(tag, before=before, upto=upto, timeout=timeout))
+        await self.call(request.release(tag, before=before, timeout=timeout))
 
     async def erase(self, tag: str, *, wait: bool = False, timeout: float | None = None) -> None:
         """Removes the data of the records with this home tag, for good. It needs the admin right.
 
         With `wait` it returns only once no storage node's disk has the data, however long that takes.
         """
-        erasure = request.erase(tag, await self.tail(timeout=timeout), timeout=timeout)
-        while not await self._submit(erasure) and wait:
+        erasure = request.erase(tag, timeout=timeout)
+        while not await self.call(erasure) and wait:
             await asyncio.sleep(request.PURGE_PAUSE_SECONDS)
 
     async def held(self, prefix: str = "") -> AsyncIterator[HeldTag]:

@@ -156,15 +156,14 @@ class Client(Configured):
 
     def release(self, tag: str, *, before: int | None = None, timeout: float | None = None) -> None:
         """Ends the tag's hold. With `before` it goes on, and gives up only the records below that."""
-        upto = self.tail(timeout=timeout) if before is None else None
-        self.call(request.release(tag, before=before, upto=upto, timeout=timeout))
+        self.call(request.release(tag, before=before, timeout=timeout))
 
     def erase(self, tag: str, *, wait: bool = False, timeout: float | None = None) -> None:
         """Removes the data of the records with this home tag, for good. It needs the admin right.
 
         With `wait` it returns only once no storage node's disk has the data, however long that takes.
         """
-        erasure = request.erase(tag, self.tail(timeout=timeout), timeout=timeout)
+        erasure = request.erase(tag, timeout=timeout)
         while not self.call(erasure) and wait:
             time.sleep(request.PURGE_PAUSE_SECONDS)
 

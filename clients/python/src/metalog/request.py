@@ -1,6 +1,7 @@
 """Operations as values, checked and encoded, for a client's `call` and `gather`.
 
-A request keeps the ID that it drew, so after an unknown outcome it is safe to call it again.
+A request keeps the ID that it drew and the date of its first call, so after an unknown outcome it is safe
+to call it again.
 """
 
 import os
@@ -9,7 +10,7 @@ from struct import Struct
 from typing import Generic, TypeVar
 
 from . import _wire
-from .errors import MetalogError, invalid
+from .errors import BeyondTail, MetalogError, invalid
 from .values import Appended, Entry, HeldPage, Hold, Page, Record
 
 T = TypeVar("T")
@@ -41,7 +42,7 @@ _SIZES = [bytes([size]) for size in range(256)]
 class Request(Generic[T]):
     """An operation whose result is a T. This module's functions make them."""
 
-    __slots__ = ("body", "decode", "kind", "needs_quorum", "paged", "timeout", "wait")
+    __slots__ = ("body", "body_at", "decode", "kind", "needs_quorum", "paged", "timeout", "wait")
 
     def __init__(
         self, kind: int, body: bytes, decode: Callable[[bytes], T], timeout: float | None = None
@@ -53,6 +54,13 @@ class Request(Generic[T]):
         self.wait = 0.0
         self.needs_quorum = True
         self.paged = False  # It is part of a long read, so it doesn't time out while its page is arriving.
+        # A trim, release or erasure touches nothing past the tail at its start, however late it comes.
+        # Until the client has read that, this makes the body of it.
+        self.body_at: Callable[[int], bytes] | None = None
+
+    def set_date(self, tail: int) -> None:
+        if self.body_at:
+            self.body, self.body_at = self.body_at(tail), None
 
     def body_waiting(self, seconds: float) -> bytes:
         """A blocking read's body, with the wait that is left."""
@@ -152,15 +160,17 @@ def tail(*, timeout: float | None = None) -> Request[int]:
 
 
 def trim(before: int, *, forget: bool = False, timeout: float | None = None) -> Request[None]:
-    return Request(_wire.TRIM, _TRIM.pack(checked_number("before", before), forget), _wire.done_of, timeout)
+    body = _TRIM.pack(checked_number("before", before), forget)
+    return _dated(Request(_wire.TRIM, b"", _wire.done_of, timeout), lambda _: body, None, before)
 
 
 def release(
     tag: str, *, before: int | None = None, upto: int | None = None, timeout: float | None = None
 ) -> Request[None]:
-    """`upto` is the tail when the call began, so that a late attempt can't end a later hold."""
-    body = _sized(_tag(tag)) + _optional("upto", upto) + _optional("before", before)
-    return Request(_wire.RELEASE, body, _wire.done_of, timeout)
+    """It ends no hold that is younger than `upto`, which is by default the tail at its first call."""
+    name, point = _sized(_tag(tag)), _optional("before", before)
+    request = Request(_wire.RELEASE, b"", _wire.done_of, timeout)
+    return _dated(request, lambda date: name + _optional("upto", date) + point, upto, before)
 
 
 def held(prefix: str = "", *, cursor: str | None = None, timeout: float | None = None) -> Request[HeldPage]:
@@ -169,12 +179,18 @@ def held(prefix: str = "", *, cursor: str | None = None, timeout: float | None =
     return Request(_wire.LIST_HELD, body, _wire.held_page_of, timeout)
 
 
-def erase(tag: str, upto: int, *, timeout: float | None = None) -> Request[bool]:
-    """`upto` is the tail when the call began. The result says whether no disk has the data any more."""
+def erase(tag: str, upto: int | None = None, *, timeout: float | None = None) -> Request[bool]:
+    """It erases the records up to `upto`, which is by default the tail at its first call.
+
+    The result says whether no disk has the data any more.
+    """
     name = _tag(tag)
-    date = _wire.SINCE.pack(checked_number("upto", upto))
-    command = _wire.ERASE_COMMAND + _wire.U32.pack(len(name)) + name + date
-    return Request(_wire.ADMIN, _wire.U32.pack(len(command)) + command, _wire.completion_of, timeout)
+
+    def body_at(date: int) -> bytes:
+        command = _wire.ERASE_COMMAND + _wire.U32.pack(len(name)) + name + _wire.SINCE.pack(date)
+        return _wire.U32.pack(len(command)) + command
+
+    return _dated(Request(_wire.ADMIN, b"", _wire.completion_of, timeout), body_at, upto)
 
 
 def function_keys(prefix: str) -> Request[list[bytes]]:
@@ -206,6 +222,20 @@ def checked_seconds(what: str, value: float) -> float:
     if not isinstance(value, int | float) or not value >= 0:
         raise invalid(f"`{what}` must be a number of seconds, not {value!r}")
     return min(value, _LONGEST_SECONDS)
+
+
+def _dated(
+    request: Request[T], body_at: Callable[[int], bytes], upto: int | None, before: int | None = None
+) -> Request[T]:
+    def checked_body_at(date: int) -> bytes:
+        if before is not None and before > date + 1:
+            raise BeyondTail("beyond_tail", f"`before` is {before}, but the log ends at {date}", seq=date)
+        return body_at(date)
+
+    request.body_at = checked_body_at
+    if upto is not None:
+        request.set_date(checked_number("upto", upto))
+    return request
 
 
 def _change(hold: Hold, release: bool) -> bytes:

@@ -12,15 +12,30 @@ bool is_redacted(const Entry& entry) {
 
 }  // namespace
 
+bool Redactor::covers_record(const RecordView& record, Epoch epoch, Offset offset) const {
+  const Erasure* erasure = erasures_.find(tag_key(cluster_, record.tag));
+  return erasure != nullptr && erasure->boundary.follows_entry(epoch, offset) && !erasure->spares(record);
+}
+
+bool Redactor::covers_link(const Entry& link) const {
+  const auto& [home, epoch, counter] = link.link.attempt;
+  if (!erasures_.boundary_of(home).follows_attempt(epoch, counter)) return false;
+  const Erasure* erasure = erasures_.find(tag_key(cluster_, link.record.tag));
+  return erasure != nullptr && erasure->boundary.follows_attempt(epoch, counter) &&
+         !erasure->spares(link.record);
+}
+
 bool Redactor::operator()(const Batch& batch, std::string& redacted) const {
   redacted.clear();
   Entry entry;
-  for (Bytes rest = batch.entries; !rest.empty();) {
+  Offset offset = batch.first;
+  for (Bytes rest = batch.entries; !rest.empty(); ++offset) {
     const size_t begin = batch.entries.size() - rest.size();
     if (!take_entry(rest, entry)) return false;
     if ((!entry.is_record() && entry.kind != EntryKind::kLink) || is_redacted(entry)) continue;
-    const Epoch home_epoch = entry.is_record() ? batch.epoch : entry.link.attempt.epoch;
-    if (!entry.erased && !erasures_.covers(tag_key(cluster_, entry.record.tag), home_epoch)) continue;
+    if (!entry.erased &&
+        !(entry.is_record() ? covers_record(entry.record, batch.epoch, offset) : covers_link(entry)))
+      continue;
     if (redacted.empty()) redacted = batch.entries;
     erase_entry({&redacted[begin], batch.entries.size() - rest.size() - begin});
   }

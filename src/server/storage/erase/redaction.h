@@ -20,6 +20,8 @@ class Redactor {
     return entry.erased ||
            (seq <= erasures_.upto() && erasures_.covers(tag_key(cluster_, entry.record.tag), seq));
   }
+  // For a link whose number isn't.
+  bool covers_link(const Entry& link) const;
 
   // As Log::Redactor.
   bool operator()(const Batch& batch, std::string& redacted) const;
@@ -29,6 +31,8 @@ class Redactor {
   Bytes clean_chunks(Bytes chunks, uint64_t position, std::string& storage) const;
 
  private:
+  bool covers_record(const RecordView& record, Epoch epoch, Offset offset) const;
+
   const Erasures& erasures_;
   const ClusterId cluster_;
 };

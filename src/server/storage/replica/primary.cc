@@ -205,6 +205,7 @@ void Primary::on_link(Address from, const AddLink& request) {
   }
   // Its record can no longer be ordered, and no one waits for the answer.
   if (attempt.epoch < context_.state().shard(attempt.home).epoch) return;
+  if (context_.redactor().covers_link(entry)) return;  // The same, and the purge may be over.
 
   // A large append's own links may overload a shard, and refusing the rest would keep it out for good.
   Age& newest_linked = newest_linked_[attempt.home];
@@ -234,6 +235,29 @@ void Primary::on_link_added(const LinkAdded& added) {
   advance_at_ = {};
 }
 
+// An attempt that went on would have links before the boundary, and its record after. Its engine sends it
+// again.
+void Primary::on_ask_boundary(Address leader, const wire::AskBoundary& ask) {
+  if (ask.epoch != epoch() ||
+      !boundaries_.add(leader, ask, {epoch(), replica_log_.end().length, next_attempt_}))
+    return;
+  for (auto next = attempts_.begin(); next != attempts_.end();) {
+    PendingAppend& pending = *next++->second;
+    if (pending.proposal.tag != ask.tag) continue;
+    end_attempt(pending, false);
+    waitlist_.remove(pending.id());
+    active_.erase(pending.id());
+    remove(pending);
+  }
+}
+
+void Primary::remove(PendingAppend& pending) {
+  CHECK(!pending.linking && pending_bytes_ >= pending.bytes.size());
+  pending_by_hash_.erase(pending.hash);
+  pending_bytes_ -= pending.bytes.size();
+  pending_appends_.erase(pending.id());
+}
+
 bool Primary::advance_and_park(Waitlist::Id id) {
   PendingAppend& pending = pending_appends_.at(id);
   context_.next_turn = kNever;  // Collects the earliest time that it waits for.
@@ -249,10 +273,7 @@ bool Primary::advance_and_park(Waitlist::Id id) {
     reply(pending.askers[i], *answer);
     if (answer->status == AppendStatus::kAppended) answer->status = AppendStatus::kDuplicate;
   }
-  pending_by_hash_.erase(pending.hash);
-  CHECK(pending_bytes_ >= pending.bytes.size());
-  pending_bytes_ -= pending.bytes.size();
-  pending_appends_.erase(id);
+  remove(pending);
   return true;
 }
 
@@ -279,6 +300,7 @@ void Primary::poll() {
   next_arrival_ = next_byte_ = 0;
   if (!pending_appends_.empty()) advance_all();
   CHECK(attempts_.size() <= pending_appends_.size());
+  boundaries_.poll();
   writer_.poll();
 }
 

@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "server/storage/erase/boundaries.h"
 #include "server/storage/links/linking.h"
 
 namespace metalog::storage {
@@ -32,9 +33,10 @@ class Primary {
   // While a link is open, a repeat gets the first one's claim and writes nothing.
   void on_link(Address from, const AddLink& request);
   void on_link_added(const LinkAdded& added);
+  void on_ask_boundary(Address leader, const wire::AskBoundary& ask);
   // Call it once all arrivals are admitted.
   void poll();
-  bool is_idle() const { return pending_appends_.empty(); }
+  bool is_idle() const { return pending_appends_.empty() && boundaries_.is_idle(); }
 
  private:
   struct Asker {
@@ -75,12 +77,14 @@ class Primary {
   void advance_all();
   // Whether it waits for nothing more, and is gone, or only for a link.
   bool advance_and_park(Waitlist::Id id);
+  void remove(PendingAppend& pending);
   PendingAppend* find(const Attempt& attempt) const;
 
   Context& context_;
   ReplicaLog& replica_log_;
   BatchWriter writer_;
   Admission admission_;
+  Boundaries boundaries_{context_, replica_log_};
   std::vector<Arrival> arrivals_;
   Buffer arrived_bytes_;
   size_t next_arrival_ = 0;  // The first that isn't announced,

@@ -59,23 +59,23 @@ bool ReplicaLog::add_batch(const Batch& batch, Offset vouched, std::optional<uin
   if (!pending_.empty()) prefetch_memory(&pending_.back());
   Entry entry;
   bool sound = true;
-  bool of_old_epoch = batch.epoch < ordering().epoch;
+  bool may_be_erased =
+      context_.state().erasures().boundary_of(batch.shard).follows_entry(batch.epoch, batch.first);
   for (Bytes rest = batch.entries; sound && !rest.empty();) {
     const size_t before = rest.size();
     sound =
         take_entry(rest, entry) &&
         note(entry, {batch.entries.size() - before, static_cast<uint32_t>(before - rest.size())}, nullptr);
-    if (sound && entry.kind == EntryKind::kLink)
-      of_old_epoch |= entry.link.attempt.epoch < context_.state().shard(entry.link.attempt.home).epoch;
+    may_be_erased |= sound && entry.kind == EntryKind::kLink && context_.redactor().covers_link(entry);
   }
   if (!sound || end_.length != batch.end()) {
     drop_staged();
     return false;
   }
-  // The batch may come after the purge, and only what is of an ended epoch can have been erased.
+  // The batch may come after the purge.
   std::string redacted;
   if (!position)
-    position = context_.log.append(of_old_epoch ? context_.redactor().clean(batch, redacted) : batch);
+    position = context_.log.append(may_be_erased ? context_.redactor().clean(batch, redacted) : batch);
   add_pending(batch, *position);
   return true;
 }

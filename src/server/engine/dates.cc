@@ -1,0 +1,64 @@
+#include "server/engine/dates.h"
+
+#include <algorithm>
+
+namespace metalog::engine {
+
+void Dates::Rising::add(Time now, SeqNum value) {
+  constexpr size_t kMaxPoints = 4096;
+  if (points_.size() == kMaxPoints) points_.pop_front();
+  points_.push_back({now, value});
+}
+
+SeqNum Dates::Rising::at(Time time) const {
+  if (!points_.empty() && points_.back().learned_at < time) return newest();
+  const auto later = std::ranges::lower_bound(points_, time, {}, &Point::learned_at);
+  return later == points_.begin() ? SeqNum() : std::prev(later)->value;
+}
+
+Dates::Dates(const Context& context, Reads& reads)
+    : context_(context), reads_(reads), slots_(Pool::kDates, 0), fencing_(context.feed) {}
+
+// The turn's own time may be from before a pause, and so from before the entry was even made.
+bool Dates::follow_log() {
+  const State& state = context_.state();
+  if (state.tail() > tails_.newest()) tails_.add(context_.env.read_clock(), state.tail());
+  if (state.trims().before <= trim_point_at(kNever)) return false;
+  trim_points_.add(context_.env.read_clock(), state.trims().before);
+  return true;
+}
+
+void Dates::start(const Caller& caller, const wire::AskDate& request) {
+  Question& question = slots_.acquire();
+  question = {question.token, caller, tails_.at(Time(Duration(request.arrived_after_ns)))};
+  context_.clients.track(question.caller, question.token);
+  slots_.set_timer(question, caller.deadline);
+  if (request.tag.empty()) return fencing_.add(question.token);
+  // A check also looks for a request ID, and any will do.
+  reads_.check(question.token, tag_key(context_.env.cluster, request.tag), "-", caller.deadline);
+}
+
+void Dates::on_check(const Check& check) {
+  if (Question* question = slots_.find(check.append)) answer(*question, check.last);
+}
+
+void Dates::answer(Question& question, SeqNum last) {
+  context_.clients.answer(question.caller,
+                          wire::Done{question.caller.request, encoded(wire::Date{question.date, last})});
+  slots_.release(question);
+}
+
+void Dates::abandon(Token first_token, const std::optional<Refusal>& refusal) {
+  Question& question = slots_.renamed_from(first_token);
+  context_.clients.abandon(question.caller, refusal, false);
+  slots_.release(question);
+}
+
+void Dates::poll() {
+  fencing_.drain(slots_, [&](Question& question) { answer(question, context_.state().tail()); });
+  slots_.fire_timers(context_.env.now, [&](Question& question) {
+    abandon(question.token, context_.timed_out("the log's newest records"));
+  });
+}
+
+}  // namespace metalog::engine

@@ -1,0 +1,62 @@
+// Dates the requests that bring no date of their own: by how far the log had got, as far as this engine knew,
+// at a moment before they arrived. A date that is too early is always safe.
+#pragma once
+
+#include <deque>
+
+#include "common/wire/date.h"
+#include "server/engine/context.h"
+#include "server/engine/fence_queue.h"
+#include "server/engine/reads.h"
+
+namespace metalog::engine {
+
+class Dates {
+ public:
+  Dates(const Context& context, Reads& reads);
+
+  // Call it after each entry and each snapshot. True if the trim point has moved.
+  bool follow_log();
+  SeqNum trim_point_at(Time time) const { return std::max(trim_points_.at(time), SeqNum(1)); }
+
+  void start(const Caller& caller, const wire::AskDate& request);
+  void on_check(const Check& check);
+  void abandon(Token first_token, const std::optional<Refusal>& refusal);
+  void poll();
+  Time next_timer() const { return slots_.next_timer(); }
+
+ private:
+  // The newest values of a number that only rises, and when each was learned.
+  class Rising {
+   public:
+    SeqNum newest() const { return points_.empty() ? SeqNum() : points_.back().value; }
+    void add(Time now, SeqNum value);
+    // Zero for a time before all that it has.
+    SeqNum at(Time time) const;
+
+   private:
+    struct Point {
+      Time learned_at;
+      SeqNum value;
+    };
+
+    std::deque<Point> points_;
+  };
+
+  struct Question {
+    Token token = 0;
+    Caller caller;
+    SeqNum date;
+  };
+
+  void answer(Question& question, SeqNum last);
+
+  Context context_;
+  Reads& reads_;
+  Rising trim_points_;
+  Rising tails_;
+  Slots<Question> slots_;
+  FenceQueue fencing_;
+};
+
+}  // namespace metalog::engine

@@ -1,0 +1,116 @@
+#include "server/sequencer/eraser.h"
+
+#include <map>
+
+namespace metalog {
+namespace {
+
+using wire::ErrorCode;
+
+constexpr size_t kMaxGathered = 16'384;
+constexpr uint64_t kMaxEntryWeight = 1024;
+// Every node keeps them in memory, and every snapshot has them.
+constexpr uint64_t kMaxListedWeight = 100'000;
+
+bool is_erased(const Erasures& erasures, const TagKey& tag, SeqNum upto) {
+  const Erasure* newest = erasures.find(tag);
+  return newest != nullptr && newest->upto >= upto;
+}
+
+}  // namespace
+
+void Eraser::on_command(const wire::Commander& commander, const wire::EraseCommand& command) {
+  if (const auto broken = broken_tag_limit(command.tag))
+    return refuse(commander, ErrorCode::kInvalid, broken->message);
+  const State& tip = raft_.tip();
+  const State& committed = raft_.log().committed();
+  // An engine sends only what lies within its own tail, so this leader is new or deposed.
+  if (command.upto > committed.tail()) return;
+  const TagKey tag = tag_key(env_.cluster, command.tag);
+  if (is_erased(committed.erasures(), tag, command.upto)) return committed_.push_back({commander, tag});
+  const ShardId home = tip.home_of(tag);
+  const ShardState& shard = tip.shard(home);
+  if (shard.primary == Address()) return;
+  env_.send(shard.primary, wire::AskBoundary{home, tip.incarnations().current_in_short(), shard.epoch,
+                                             commander, tag, command.upto});
+}
+
+void Eraser::on_boundary(wire::TellBoundary told) {
+  const State& tip = raft_.tip();
+  if (told.incarnation != tip.incarnations().current_in_short()) return;
+  if (!told.erasure) {
+    return refuse(told.commander, ErrorCode::kUnavailable,
+                  "the call is too old to tell the tag's later records from those to erase: make a new one");
+  }
+  if (told.erasure->upto <= tip.tail() && gathered_.size() < kMaxGathered)
+    gathered_.push_back({told.commander, std::move(*told.erasure)});
+}
+
+void Eraser::poll() {
+  const bool in_flight = proposed_at_ > raft_.log().commit();
+  if (!in_flight) std::ranges::move(std::exchange(proposed_, {}), std::back_inserter(committed_));
+  const bool may_propose = !in_flight && !gathered_.empty();
+  if (committed_.empty() && !may_propose) return;
+  const Slowest behind = slowest();
+  for (const Call& call : std::exchange(committed_, {})) answer(call, behind);
+  if (may_propose) propose(behind);
+}
+
+void Eraser::propose(const Slowest& slowest) {
+  CHECK(proposed_.empty());
+  const Erasures& erasures = raft_.tip().erasures();
+  entry::Erase entry{erasures.compacted()};
+  uint64_t listed = erasures.weight();
+  while (listed > kept_erasures_ && entry.compacted < slowest.purged)
+    listed -= erasures.at(++entry.compacted).weight();
+
+  std::map<TagKey, Erasure> furthest;
+  for (uint64_t added = 0; !gathered_.empty() && added < kMaxEntryWeight; gathered_.pop_front()) {
+    auto& [commander, erasure] = gathered_.front();
+    const TagKey tag = erasure.tag;
+    if (!is_erased(erasures, tag, erasure.upto)) {
+      if (listed + added >= kMaxListedWeight) {
+        refuse(commander, ErrorCode::kOverloaded,
+               text(kMaxListedWeight, " erasures wait for ", slowest.name, " to purge their data"));
+        continue;
+      }
+      added += erasure.weight();
+      if (const auto other = furthest.find(tag); other == furthest.end() || other->second.upto < erasure.upto)
+        furthest[tag] = std::move(erasure);
+    }
+    proposed_.push_back({commander, tag});
+  }
+  for (auto& [tag, erasure] : furthest) entry.erasures.push_back(std::move(erasure));
+  if (proposed_.empty()) return;
+  // Even an empty entry is needed: an erasure that is only in the tip may yet be lost.
+  raft_.propose(entry);
+  proposed_at_ = raft_.tip().index();
+}
+
+// An erasure that is no longer listed has the number zero, and every loop had purged it.
+void Eraser::answer(const Call& call, const Slowest& slowest) {
+  wire::Completion completion{slowest.purged >= raft_.log().committed().erasures().newest_of(call.tag)};
+  if (!completion.done) completion.waiting_for = text(slowest.name, " to purge the erased data");
+  env_.send(call.commander.engine,
+            wire::AdminReply{.token = call.commander.token, .result = encoded(completion)});
+}
+
+void Eraser::refuse(const wire::Commander& commander, ErrorCode code, const std::string& why) {
+  env_.send(commander.engine, wire::AdminReply{commander.token, code, {}, why});
+}
+
+// A node without replicas may have had some, so every member counts.
+Eraser::Slowest Eraser::slowest() const {
+  const State& tip = raft_.tip();
+  Slowest slowest{tip.erasures().count(), "the storage nodes"};
+  for (const Member& member : tip.members()) {
+    for (uint8_t loop = 0; member.role == Role::kStorage && loop < member.loops; ++loop) {
+      const LoopProgress& heard = progress_.loop(member.address(loop));
+      const uint64_t purged = heard.boot == tip.boot_of(member.address(loop)) ? heard.purged : 0;
+      if (purged < slowest.purged) slowest = {purged, member.name};
+    }
+  }
+  return slowest;
+}
+
+}  // namespace metalog

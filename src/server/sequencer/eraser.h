@@ -1,0 +1,53 @@
+// Carries out erase commands. It asks the tag's primary for a boundary, and gathers all the erasures that
+// come while one entry is being committed into the next. See docs/protocol/erasing.md.
+#pragma once
+
+#include "common/wire/admin.h"
+#include "common/wire/erasure.h"
+#include "server/sequencer/progress.h"
+#include "server/sequencer/raft/raft.h"
+
+namespace metalog {
+
+class Eraser {
+ public:
+  Eraser(Env& env, raft::Raft& raft, const Progress& progress, uint32_t kept_erasures)
+      : env_(env), raft_(raft), progress_(progress), kept_erasures_(kept_erasures) {}
+
+  // Either message may be lost, and then the engine repeats its command.
+  void on_command(const wire::Commander& commander, const wire::EraseCommand& command);
+  void on_boundary(wire::TellBoundary told);
+  void poll();
+
+ private:
+  struct Gathered {
+    wire::Commander commander;
+    Erasure erasure;
+  };
+  struct Call {
+    wire::Commander commander;
+    TagKey tag;
+  };
+  // The storage node that has purged the fewest erasures, and how many.
+  struct Slowest {
+    uint64_t purged = 0;
+    std::string name;
+  };
+
+  Slowest slowest() const;
+  void propose(const Slowest& slowest);
+  void answer(const Call& call, const Slowest& slowest);
+  void refuse(const wire::Commander& commander, wire::ErrorCode code, const std::string& why);
+
+  Env& env_;
+  raft::Raft& raft_;
+  const Progress& progress_;
+  const uint32_t kept_erasures_;
+  // A call goes through these in turn. One that only asks about the purge begins at the last.
+  std::deque<Gathered> gathered_;
+  std::vector<Call> proposed_;
+  std::vector<Call> committed_;
+  MetaIndex proposed_at_;
+};
+
+}  // namespace metalog

@@ -1,0 +1,82 @@
+#include "server/storage/erase/boundaries.h"
+
+namespace metalog::storage {
+namespace {
+
+constexpr size_t kMaxSearches = 4096;
+// Only a call that is very late, or whose tag is very busy, has any records to spare.
+constexpr size_t kMaxSpared = 16'384;
+constexpr size_t kPostingsInATurn = 256;
+constexpr size_t kBytesInATurn = kMiB;
+
+}  // namespace
+
+bool Boundaries::add(Address leader, const wire::AskBoundary& ask, const Boundary& boundary) {
+  if (searches_.size() == kMaxSearches) return false;
+  const auto [search, added] =
+      searches_.try_emplace(ask.commander, Search{leader, {ask.tag, ask.upto, boundary}, ask.upto});
+  search->second.leader = leader;
+  return added;
+}
+
+void Boundaries::poll() {
+  for (auto next = searches_.begin(); next != searches_.end();) {
+    auto& [commander, search] = *next;
+    const Progress progress = advance(search);
+    if (progress == Progress::kWaiting) {
+      ++next;
+      continue;
+    }
+    wire::TellBoundary told{context_.state().incarnations().current_in_short(), commander};
+    std::ranges::sort(search.erasure.spared);
+    if (progress == Progress::kDone) told.erasure = std::move(search.erasure);
+    context_.env.send(search.leader, told);
+    next = searches_.erase(next);
+  }
+}
+
+Boundaries::Progress Boundaries::advance(Search& search) {
+  Erasure& erasure = search.erasure;
+  if (!search.last) {
+    // If they die instead, this primary ends with them, and the next one's boundary covers their bytes.
+    if (replica_log_.settled().length < erasure.boundary.offset &&
+        replica_log_.pending_postings().has(erasure.tag))
+      return Progress::kWaiting;
+    search.last = replica_log_.max_seq();
+  }
+  if (search.searched >= *search.last) return Progress::kDone;
+  if (const Progress progress = look_for_trimmed(search); progress != Progress::kDone) return progress;
+  if (history_.find(erasure.tag, {search.searched, *search.last, kPostingsInATurn}, postings_) !=
+      Lookup::kReady)
+    return Progress::kWaiting;
+
+  size_t read_bytes = 0;
+  for (const Posting& posting : postings_) {
+    if (read_bytes > kBytesInATurn) break;
+    if (posting.id_hash != 0) {
+      Entry entry;
+      if (history_.read(posting.location, entry) != Lookup::kReady) return Progress::kWaiting;
+      if (erasure.spared.size() == kMaxSpared) return Progress::kTooOld;
+      erasure.spared.push_back(Erasure::digest_of(entry.record));
+      read_bytes += posting.location.size_bytes;
+    }
+    search.searched = posting.seq;
+  }
+  if (postings_.empty()) return Progress::kDone;
+  context_.wake_at(context_.env.now);
+  return Progress::kWaiting;
+}
+
+// A trimmed record can't be read here, but it may be held, and then its link or its entry must keep the data.
+Boundaries::Progress Boundaries::look_for_trimmed(const Search& search) {
+  const SeqNum first = search.searched + 1;
+  const SeqNum trimmed_before = context_.state().trims().before;
+  if (trimmed_before <= first) return Progress::kDone;
+  if (context_.index.reclaimed(replica_log_.shard()).forgotten_before() > first) return Progress::kTooOld;
+  SeqNum trimmed;
+  if (history_.newest_in(search.erasure.tag, first, trimmed_before, trimmed) != Lookup::kReady)
+    return Progress::kWaiting;
+  return trimmed == SeqNum() ? Progress::kDone : Progress::kTooOld;
+}
+
+}  // namespace metalog::storage
