@@ -64,6 +64,26 @@ class Restore(unittest.TestCase):
             self.assertEqual((refusal.get("error"), refusal.get("retry")), ("restored", False))
         self.assertEqual(self.cluster.run("tail"), "6\n")
 
+    def test_workflows_go_on_with_the_same_client(self):
+        """They keep no numbers between runs. The client's user may."""
+        drivers = {kind: Driver(kind) for kind in COMMANDS}
+        for driver in drivers.values():
+            self.addCleanup(driver.close)
+
+        def call(kind, **what):
+            options = {"endpoints": [self.engine["address"]]}
+            return drivers[kind].result(drivers[kind].start({"client": options, **what}))
+
+        for kind in drivers:
+            call(kind, do="latest")
+        self.restore()
+        for kind in drivers:
+            errors = [
+                call(kind, do="workflow", id=kind, script=[{"step": "a"}]).get("error") for _ in range(2)
+            ]
+            self.assertEqual(errors, ["restored", None])
+            self.assertEqual(call(kind, do="latest").get("error"), "restored")
+
     def test_a_follower_that_was_paused_skips_nothing_silently(self):
         command = [METALOG, "read", "parcel", "--follow", "--dir", str(self.cluster.dir)]
         with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as follower:

@@ -29,6 +29,13 @@ import { firstRecordOf, pageOf, tailOf } from "./wire.js";
 
 const PURGE_PAUSE_MS = 200;
 
+const optionsOf = new WeakMap<Client, ClientOptions>();
+
+/** A client with the same options, which has seen nothing of the log. */
+export function successorOf(client: Client): Client {
+  return new Client(optionsOf.get(client));
+}
+
 /**
  * Connects on first use. Calls share one connection, and what one turn of the event loop starts goes out
  * together. Where a tag is optional, `undefined` means the whole log. Failures reject with MetalogError.
@@ -38,6 +45,7 @@ export class Client {
 
   constructor(options: ClientOptions = {}) {
     this.#session = new Session(settingsOf(options));
+    optionsOf.set(this, { ...options });
   }
 
   /** Appends once for each (tag, id). */

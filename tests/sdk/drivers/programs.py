@@ -1,6 +1,7 @@
 """Runs a drawn workflow with the Python SDK. drawn_workflows.py describes the programs."""
 
 import asyncio
+import copy
 import inspect
 import io
 import logging
@@ -47,9 +48,14 @@ class Run:
         """Passes a dispatcher's call to a handler. The outcome is what the workflow itself ended with."""
         outcomes = []
 
-        async def body(context, _):
+        async def body(context, state):
+            first, last = state or (0, None)
             try:
-                outcomes.append({"value": await self.block(context, program, [], None)})
+                for index, line in enumerate(program[first:], first):
+                    if line["do"] == "checkpoint":
+                        return workflow.Checkpoint([index + 1, last])
+                    last = await self.line(context, line, [], last)
+                outcomes.append({"value": last})
             except workflow.TerminalError as error:
                 outcomes.append({"terminal": self.kind_of(error)})
                 raise
@@ -57,7 +63,8 @@ class Run:
 
         handle = self.through_wsgi if self.blocking else self.through_asgi
         status, text = await handle({"": self.adapted(body)}, call.encode(), signature)
-        if status != 200 and self.is_alive():
+        # A late run leaves a step's further attempts to the next.
+        if status != 200 and self.is_alive() and "Error: flaky" not in str(text):
             raise RuntimeError(text)
         outcome = outcomes[0] if outcomes and self.is_alive() else None
         return {
@@ -77,8 +84,8 @@ class Run:
 
     async def through_asgi(self, workflows, body, signature):
         received, sent = asyncio.Queue(), asyncio.Queue()
-        received.put_nowait({"body": body[:9], "more_body": True})
-        received.put_nowait({"body": body[9:]})
+        received.put_nowait({"type": "http.request", "body": body[:9], "more_body": True})
+        received.put_nowait({"type": "http.request", "body": body[9:]})
         scope = {"type": "http", "method": "POST", "headers": [(b"metalog-signature", signature.encode())]}
         await workflow.asgi_app(self.mortal_client(), workflows)(scope, received.get, sent.put)
         return sent.get_nowait()["status"], sent.get_nowait()["body"]
@@ -102,7 +109,7 @@ class Run:
             self.point(appends)
             return answer
 
-        mortal = object.__new__(type(self.client))
+        mortal = copy.copy(self.client)
         mortal.call = self.adapted(call)
         return mortal
 
@@ -126,6 +133,9 @@ class Run:
                     return await self.block(context, line["body"], scopes, last)
                 except workflow.TerminalError as error:
                     return await self.block(context, line["catch"], scopes, self.kind_of(error))
+            case "patched":
+                assert await resolved(context.patched(line["name"]))
+                return last
             case "choose":
                 return await self.block(context, line["ways"][sum(map(ord, last or "")) % 2], scopes, last)
             case "gather" | "group" | "race":
@@ -146,7 +156,8 @@ class Run:
     def begin(self, context, line, last):
         match line["do"]:
             case "step":
-                return context.step(line["name"], self.adapted(lambda key: self.work(line, key)), retries=0)
+                work, attempts = self.adapted(lambda key: self.work(line, key)), line.get("attempts")
+                return context.step(line["name"], work, retries=attempts or 0, attempts=attempts)
             case "wait":
                 return context.wait_for(line["event"], timeout=line["ms"] / 1000 if "ms" in line else None)
             case "child":
@@ -162,6 +173,8 @@ class Run:
         await resolved((time.sleep if self.blocking else asyncio.sleep)(random.random() * line["ms"] / 1000))
         self.point()
         if random.random() < line["fails"]:
+            if "attempts" in line:
+                raise ValueError(f"flaky {made}")
             raise (Declined if line["subclass"] else workflow.TerminalError)(made)
         return made
 

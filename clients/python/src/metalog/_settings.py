@@ -4,7 +4,7 @@ import os
 import re
 import ssl
 from collections.abc import Sequence
-from typing import NamedTuple
+from typing import NamedTuple, Self
 
 from . import _wire
 from ._mark import Mark
@@ -67,6 +67,13 @@ class Configured:
 
     def _start(self) -> None:
         raise NotImplementedError
+
+    def _successor(self) -> Self:
+        """A client with the same settings, which has seen nothing of the log."""
+        client = object.__new__(type(self))
+        client._closed, client._settings = False, self._settings._replace(mark=Mark())
+        client._start()
+        return client
 
 
 class Settings(NamedTuple):

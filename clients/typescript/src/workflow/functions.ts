@@ -7,12 +7,18 @@ import { checkNames } from "../request.js";
 import { Dispatch } from "./dispatch.js";
 import { Recorder } from "./recorder.js";
 import { runRounds, type Workflow } from "./rounds.js";
+import { current, replaceIfRestored } from "./successors.js";
 import { decode } from "./values.js";
 
 export const MAX_BODY_BYTES = 16 << 10;
 const MAX_CACHED_PREFIXES = 1024;
 const KEY_REFRESH_MS = 1000;
 const TEXT = { "content-type": "text/plain; charset=utf-8" };
+const HEADERS_BY_STATUS: Record<number, Record<string, string>> = {
+  401: { "www-authenticate": "Metalog-Signature" },
+  405: { allow: "POST" },
+  410: { "metalog-workflow": "gone" },
+};
 
 export interface Answer {
   status: number;
@@ -28,7 +34,7 @@ interface Call {
 }
 
 export function answerOf(status: number, text: string): Answer {
-  return { status, text, headers: status === 410 ? { ...TEXT, "metalog-workflow": "gone" } : TEXT };
+  return { status, text, headers: { ...TEXT, ...HEADERS_BY_STATUS[status] } };
 }
 
 const DONE: Answer = { status: 200, text: "", headers: {} };
@@ -55,25 +61,27 @@ export class Functions {
     const { id, prefix } = call;
     const workflow = this.#workflows.find(([start]) => id.startsWith(start))?.[1];
     if (!workflow) return answerOf(404, `no function here has a prefix of ${id}`);
+    const client = current(this.#client);
     try {
       const isSigned = (): boolean => isSignedBy(this.#keys.get(prefix)?.keys ?? [], signature, body);
-      if (!isSigned() && !((await this.#refreshKeys(prefix)) && isSigned())) {
+      if (!isSigned() && !((await this.#refreshKeys(client, prefix)) && isSigned())) {
         return answerOf(401, "the signature is not that of the cluster which this function's client uses");
       }
-      const recorder = new Recorder(this.#client, id, true, new Dispatch(call.time, call.timeout_ms));
+      const recorder = new Recorder(client, id, true, new Dispatch(call.time, call.timeout_ms));
       if (!(await recorder.openIfKept())) return answerOf(410, `the history of ${id} is gone`);
       await runRounds(recorder, workflow);
       return DONE;
     } catch (error) {
       console.error("a run of %j failed:", id, error);
+      await replaceIfRestored(this.#client, client, error);
       return answerOf(500, describe(error));
     }
   }
 
   /** The cluster's secret may have changed. Wrong signatures must not make a flood of requests. */
-  async #refreshKeys(prefix: string): Promise<boolean> {
+  async #refreshKeys(client: Client, prefix: string): Promise<boolean> {
     if (performance.now() < (this.#keys.get(prefix)?.fetchedAt ?? -Infinity) + KEY_REFRESH_MS) return false;
-    const keys = await this.#client.functionKeys(prefix);
+    const keys = await client.functionKeys(prefix);
     if (this.#keys.size >= MAX_CACHED_PREFIXES) this.#keys.clear();
     this.#keys.set(prefix, { fetchedAt: performance.now(), keys });
     return true;

@@ -13,6 +13,7 @@ import { checkEvent } from "./replay.js";
 import { openOrBegin, runRounds } from "./rounds.js";
 import { outside } from "./scope.js";
 import { adopt, appendStart, startRecords } from "./starting.js";
+import { withCurrent } from "./successors.js";
 import { decode, encode, same } from "./values.js";
 
 export { Checkpoint } from "./checkpoints.js";
@@ -26,83 +27,93 @@ export { show, type Status, unfinished } from "./status.js";
  * Rejects with HistoryMismatch if the first run had a `name` and this is not it, and with the error `trimmed`
  * if any of the history is gone. Trims pass over it until the result, unless the first run turns `hold` off.
  */
-export async function run<Result, Input = undefined>(
+export function run<Result, Input = undefined>(
   client: Client,
   id: string,
   workflow: (context: Context, input: Input) => Promise<Result | Checkpoint<Input>>,
   input?: Input,
   { name, hold = true }: { name?: string; hold?: boolean } = {},
 ): Promise<Result> {
-  const recorder = new Recorder(client, id, hold);
-  await openOrBegin(recorder, name, input);
-  await outside(() => runRounds(recorder, workflow));
-  return recordedResult(recorder) as Result;
+  return withCurrent(client, async (client) => {
+    const recorder = new Recorder(client, id, hold);
+    await openOrBegin(recorder, name, input);
+    await outside(() => runRounds(recorder, workflow));
+    return recordedResult(recorder) as Result;
+  });
 }
 
 /** Has the cluster run the workflow `id`, by calling its prefix's function. False if it had begun. */
-export async function start(client: Client, id: string, input?: unknown): Promise<boolean> {
-  if (await appendStart(client, id, startRecords(input, drawId()))) return true;
-  await adopt(client, id);
-  return false;
+export function start(client: Client, id: string, input?: unknown): Promise<boolean> {
+  return withCurrent(client, async (client) => {
+    if (await appendStart(client, id, startRecords(input, drawId()))) return true;
+    await adopt(client, id);
+    return false;
+  });
 }
 
 /** Sends an event to a workflow, once for each `id`. It needn't have started. False if it has ended. */
-export async function signal(
+export function signal(
   client: Client,
   workflow: string,
   event: string,
   value?: unknown,
   { id = drawId() } = {},
 ): Promise<boolean> {
-  const data = Buffer.from(encode({ event: checkEvent(event), value }));
-  try {
-    return await appendNote(client, workflow, SIGNAL_PREFIX + id, data);
-  } catch (error) {
-    if (!hasCode(error, "id_reused")) throw error;
-    // Another language or release may have spelled the same JSON otherwise.
-    const repeated = await client
-      .byId(workflow, SIGNAL_PREFIX + id)
-      .then((first) => first && same(decode(first.data), decode(data)))
-      .catch(() => false);
-    if (!repeated) throw error;
-    return true;
-  }
+  return withCurrent(client, async (client) => {
+    const data = Buffer.from(encode({ event: checkEvent(event), value }));
+    try {
+      return await appendNote(client, workflow, SIGNAL_PREFIX + id, data);
+    } catch (error) {
+      if (!hasCode(error, "id_reused")) throw error;
+      // Another language or release may have spelled the same JSON otherwise.
+      const repeated = await client
+        .byId(workflow, SIGNAL_PREFIX + id)
+        .then((first) => first && same(decode(first.data), decode(data)))
+        .catch(() => false);
+      if (!repeated) throw error;
+      return true;
+    }
+  });
 }
 
 /** Waits for the result of a workflow that runs elsewhere. Rejects with its error, or TimeoutError. */
-export async function result<T = unknown>(
+export function result<T = unknown>(
   client: Client,
   workflow: string,
   { timeoutMs = Infinity } = {},
 ): Promise<T> {
-  const [recorder, deadline] = [new Recorder(client, workflow), performance.now() + timeoutMs];
-  for (let lastTry = false; !lastTry;) {
-    lastTry = performance.now() >= deadline;
-    const waiting = recorder.awaitResult(deadline - performance.now());
-    const entry = await (lastTry ? waiting : unlessOutage(waiting));
-    if (entry) return valueOf(recorder.history.content(entry)) as T;
-  }
-  throw Object.assign(new Error(`${workflow} didn't finish within ${timeoutMs} ms`), {
-    name: "TimeoutError",
+  return withCurrent(client, async (client) => {
+    const [recorder, deadline] = [new Recorder(client, workflow), performance.now() + timeoutMs];
+    for (let lastTry = false; !lastTry;) {
+      lastTry = performance.now() >= deadline;
+      const waiting = recorder.awaitResult(deadline - performance.now());
+      const entry = await (lastTry ? waiting : unlessOutage(waiting));
+      if (entry) return valueOf(recorder.history.content(entry)) as T;
+    }
+    throw Object.assign(new Error(`${workflow} didn't finish within ${timeoutMs} ms`), {
+      name: "TimeoutError",
+    });
   });
 }
 
 /** Has the workflow's operations throw Cancelled, once. False if it hasn't begun, or has ended. */
-export async function cancel(client: Client, workflow: string, reason = ""): Promise<boolean> {
-  if (typeof reason !== "string") throw new TypeError("the reason must be a string");
-  const recorder = new Recorder(client, workflow);
-  if (!(await recorder.openIfKept()) || recorder.history.get("result")) return false;
-  try {
-    return await appendNote(
-      client,
-      workflow,
-      CANCEL,
-      encode({ workflow_format: FORMAT, reason: reason || undefined }),
-    );
-  } catch (error) {
-    if (hasCode(error, "id_reused")) return true;
-    throw error;
-  }
+export function cancel(client: Client, workflow: string, reason = ""): Promise<boolean> {
+  return withCurrent(client, async (client) => {
+    if (typeof reason !== "string") throw new TypeError("the reason must be a string");
+    const recorder = new Recorder(client, workflow);
+    if (!(await recorder.openIfKept()) || recorder.history.get("result")) return false;
+    try {
+      return await appendNote(
+        client,
+        workflow,
+        CANCEL,
+        encode({ workflow_format: FORMAT, reason: reason || undefined }),
+      );
+    } catch (error) {
+      if (hasCode(error, "id_reused")) return true;
+      throw error;
+    }
+  });
 }
 
 /** False if it comes too late. */

@@ -17,16 +17,21 @@ from ._values import decode
 MAX_BODY_BYTES = 16 << 10
 _MAX_CACHED_PREFIXES = 1024
 _KEY_REFRESH_SECONDS = 1
+_HEADERS_BY_STATUS = {
+    401: [("www-authenticate", "Metalog-Signature")],
+    405: [("allow", "POST")],
+    410: [("metalog-workflow", "gone")],
+}
 
 
 class Answer(NamedTuple):
     status: int
     text: str = ""
 
-    def headers_and_body(self) -> tuple[list[tuple[str, str]], bytes]:
+    def headers_and_body(self, method: str) -> tuple[list[tuple[str, str]], bytes]:
         body = self.text.encode(errors="backslashreplace")
         headers = [("content-type", "text/plain; charset=utf-8"), ("content-length", str(len(body)))]
-        return [*headers, ("metalog-workflow", "gone")] if self.status == 410 else headers, body
+        return headers + _HEADERS_BY_STATUS.get(self.status, []), b"" if method == "HEAD" else body
 
 
 class Functions:
@@ -55,34 +60,35 @@ class Functions:
                 return Answer(400, "the body is not a Metalog cluster's call")
         if not workflow:
             return Answer(404, f"no function here has a prefix of {id}")
+        io = self._io.renewed()
         try:
-            if not await self._is_signed(prefix, signature, body):
+            if not await self._is_signed(io, prefix, signature, body):
                 return Answer(
                     401, "the signature is not that of the cluster which this function's client uses"
                 )
-            return await self._run(id, workflow, Dispatch(log_time, timeout_ms))
+            return await self._run(io, id, workflow, Dispatch(log_time, timeout_ms))
         except Exception as error:
             log.exception("a run of %r failed", id)
             return Answer(500, _describe(error))
 
-    async def _is_signed(self, prefix: str, signature: bytes, body: bytes) -> bool:
+    async def _is_signed(self, io: Io, prefix: str, signature: bytes, body: bytes) -> bool:
         """The cluster's secret may have changed. Wrong signatures must not make a flood of requests."""
         cached = self._keys.get(prefix)
         if cached and _is_signed_by(cached[1], signature, body):
             return True
         if cached and time.monotonic() < cached[0] + _KEY_REFRESH_SECONDS:
             return False
-        keys = await self._io.call(request.function_keys(prefix))
+        keys = await io.call(request.function_keys(prefix))
         if len(self._keys) >= _MAX_CACHED_PREFIXES:
             self._keys.clear()
         self._keys[prefix] = time.monotonic(), keys
         return _is_signed_by(keys, signature, body)
 
-    async def _run(self, id: str, workflow: Workflow, dispatch: Dispatch) -> Answer:
-        recorder = Recorder(self._io, id, dispatch=dispatch)
+    async def _run(self, io: Io, id: str, workflow: Workflow, dispatch: Dispatch) -> Answer:
+        recorder = Recorder(io, id, dispatch=dispatch)
         if not await recorder.open_if_kept():
             return Answer(410, f"the history of {id} is gone")
-        await run_rounds(self._io, recorder, workflow)
+        await run_rounds(io, recorder, workflow)
         return Answer(200)
 
 

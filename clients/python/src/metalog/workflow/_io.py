@@ -3,24 +3,50 @@
 import asyncio
 import inspect
 import time
+import weakref
 from collections.abc import Coroutine, Iterable
-from typing import Any, TypeVar, cast
+from typing import Any, Generic, Self, TypeVar, cast
 
+from .._settings import Configured
 from ..async_client import AsyncClient
 from ..client import Client
+from ..errors import Restored
 from ..request import Request
 
 T = TypeVar("T")
+AnyClient = TypeVar("AnyClient", bound=Configured)
+
+_successors: weakref.WeakKeyDictionary[Configured, Any] = weakref.WeakKeyDictionary()
 
 
-class BlockingIo:
+class _Io(Generic[AnyClient]):
+    """It serves one run, or one call from outside. A restore ends the client for good, since its user may
+    have old numbers. But none are kept from one run to the next, so later ones use a successor."""
+
+    def __init__(self, client: AnyClient) -> None:
+        self._users = client
+        self._client: AnyClient = client if client._closed else _successors.get(client, client)
+
+    def renewed(self) -> Self:
+        return type(self)(self._users)
+
+    def _on_restore(self) -> None:
+        if _successors.get(self._users, self._users) is self._client:
+            _successors[self._users] = self._client._successor()
+
+
+class BlockingIo(_Io[Client]):
     def __init__(self, client: Client) -> None:
         if not isinstance(client, Client):
             raise TypeError("this needs a Client: with an AsyncClient, use the function that ends in _async")
-        self._client = client
+        super().__init__(client)
 
     async def call(self, request: Request[T]) -> T:
-        return self._client.call(request)
+        try:
+            return self._client.call(request)
+        except Restored:
+            self._on_restore()
+            raise
 
     async def sleep(self, seconds: float) -> None:
         time.sleep(seconds)
@@ -33,14 +59,18 @@ class BlockingIo:
             await work
 
 
-class AsyncIo:
+class AsyncIo(_Io[AsyncClient]):
     def __init__(self, client: AsyncClient) -> None:
         if not isinstance(client, AsyncClient):
             raise TypeError("this needs an AsyncClient")
-        self._client = client
+        super().__init__(client)
 
-    def call(self, request: Request[T]) -> Coroutine[Any, Any, T]:
-        return self._client.call(request)
+    async def call(self, request: Request[T]) -> T:
+        try:
+            return await self._client.call(request)
+        except Restored:
+            self._on_restore()
+            raise
 
     async def sleep(self, seconds: float) -> None:
         await asyncio.sleep(seconds)

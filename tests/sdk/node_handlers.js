@@ -1,0 +1,87 @@
+// The TypeScript handlers behind what platforms and frameworks do to a request. No case may end the process.
+import assert from "node:assert/strict";
+import { createHmac } from "node:crypto";
+import { once } from "node:events";
+import { createServer } from "node:http";
+import { connect } from "node:net";
+import { buffer, json, text } from "node:stream/consumers";
+import { test } from "node:test";
+
+import { Client, workflow } from "metalog";
+
+console.error = () => undefined;
+const client = new Client({ timeoutMs: 60_000, silenceLimitMs: 30_000 });
+const workflows = { "node/": async () => "done" };
+const handler = workflow.nodeHandler(client, workflows);
+
+async function callOf(id) {
+  await workflow.start(client, id);
+  const body = JSON.stringify({ id, time: 0, timeout_ms: 60_000, prefix: "node/" });
+  const [key] = await client.functionKeys("node/");
+  const headers = { "Metalog-Signature": `v1=${createHmac("sha256", key).update(body).digest("hex")}` };
+  return { method: "POST", body, headers };
+}
+
+/** Gives the port, and what the handler's first call returns. */
+async function serve(t, before = () => undefined) {
+  const server = createServer().listen(0, "127.0.0.1");
+  t.after(() => server.close().closeAllConnections());
+  const handled = once(server, "request").then(async (call) => (await before(...call), handler(...call)));
+  await once(server, "listening");
+  return [server.address().port, handled];
+}
+
+const PLATFORMS = {
+  "keeps the bytes": [200, async (it) => Object.assign(it, { rawBody: await buffer(it), body: {} })],
+  "parses JSON": [200, async (it) => (it.body = await json(it))],
+  "reads text": [200, async (it) => (it.body = await text(it))],
+  "pauses the stream, and decodes it": [200, (it) => it.pause().setEncoding("utf8")],
+  "has a writeHead that returns nothing": [
+    200,
+    (_, response) => {
+      const writeHead = response.writeHead.bind(response);
+      response.writeHead = (...words) => void writeHead(...words);
+    },
+  ],
+  "answers first": [503, (_, response) => response.writeHead(503).end()],
+  "drops the body": [500, (it) => buffer(it)],
+};
+
+for (const [name, [status, before]] of Object.entries(PLATFORMS)) {
+  test(`a platform that ${name}`, async (t) => {
+    const [[port, handled], id] = [await serve(t, before), `node/${name} "é\n`];
+    const response = await fetch(`http://127.0.0.1:${port}/`, await callOf(id));
+    await handled;
+    assert.equal(response.status, status);
+    if (status !== 503)
+      assert.equal((await workflow.show(client, id)).result, status === 200 ? "done" : undefined);
+  });
+}
+
+test("a caller that goes away in the middle of its body", async (t) => {
+  const [port, handled] = await serve(t, () => void socket.destroy());
+  const socket = connect(port, "127.0.0.1");
+  socket.write("POST / HTTP/1.1\r\nHost: a\r\nContent-Length: 99\r\n\r\n{");
+  await handled;
+});
+
+test("a body that is too large is answered", async (t) => {
+  const [port] = await serve(t);
+  const response = await fetch(`http://127.0.0.1:${port}/`, { method: "POST", body: "x".repeat(4 << 20) });
+  assert.equal(response.status, 413);
+});
+
+test("a refusal has the headers that HTTP asks for", async () => {
+  const answer = (options) =>
+    workflow.fetchHandler(client, workflows)(new Request("http://function/", options));
+  const head = await answer({ method: "HEAD" });
+  assert.deepEqual([head.status, head.headers.get("allow"), await head.text()], [405, "POST", ""]);
+  const unsigned = await answer({ ...(await callOf("node/unsigned")), headers: {} });
+  assert.deepEqual([unsigned.status, unsigned.headers.has("www-authenticate")], [401, true]);
+});
+
+test("a Request whose body was read gets an answer that says so", async () => {
+  const request = new Request("http://function/", await callOf("node/used"));
+  await request.text();
+  assert.match(await (await workflow.fetchHandler(client, workflows)(request)).text(), /was read before/);
+});
