@@ -5,8 +5,11 @@ A program is a list of lines, and each line takes the last value and gives the n
 | `do` | means |
 | --- | --- |
 | `step` | Takes up to `ms`. Each call makes a new value, and throws it with the chance `fails`. |
+| `step` with `attempts` | The same, but what it throws is no TerminalError. |
 | `wait`, `sleep`, `signal` | That operation. A signal goes to the tag `ID/out`, with the last value. |
 | `child` | Starts the workflow `ID/NAME` with the last value, and awaits its result. |
+| `patched` | Asks for a patch, which a workflow that has had no other code always has. |
+| `checkpoint` | Only at the top. The next round goes on with the next line. |
 | `try` | Runs `catch` if `body` throws a TerminalError. |
 | `choose` | Runs one of two `ways`, by the last value. |
 | `gather` | Runs the `ways` at once. After a failure the others go on. |
@@ -17,7 +20,7 @@ import random
 from collections.abc import Iterator
 
 OPERATIONS = ["step"] * 4 + ["wait"] * 3 + ["signal"] * 2 + ["sleep"]
-WITH_CHILDREN = [*OPERATIONS, "sleep", "child"]
+ALL_OPERATIONS = [*OPERATIONS, "sleep", "child", "patched", "flaky"]
 SEQUENTIAL = ["try", "try", "choose"]
 CONCURRENT = [*SEQUENTIAL, "gather", "group", "race", "race"]
 
@@ -38,13 +41,15 @@ def draw_program(
         if do == "step":
             fails = draw.choice([0, 0, 0.5, 1] if may_fail else [0])
             return drawn | {"ms": draw.choice([0, 5, 30]), "fails": fails, "subclass": draw.random() < 0.5}
+        if do == "flaky":
+            return drawn | {"do": "step", "ms": 0, "fails": 0.7 * may_fail, "attempts": 2}
         if do == "wait" and may_fail and draw.random() < 0.7:
             drawn["ms"] = draw.choice([0, 10, 40])
         if do in ("wait", "signal"):
             return drawn | {"event": branch + draw.choice("aab")}
         if do == "sleep":
             return drawn | {"ms": draw.choice([0, 10, 10, 40])}
-        if do == "child":
+        if do in ("child", "patched"):
             return drawn
         if do == "try":
             body = block(depth + 1, branch, draw.randint(1, 3), True)
@@ -59,6 +64,29 @@ def draw_program(
 
     body = [{"do": "try", "name": "all", "body": block(0, "", 3, True), "catch": block(1, "", 1, False)}]
     return block(0, "", 2, False) + body + block(1, "", 2, draw.random() < 0.3)
+
+
+def draw_consumer(seed: int) -> list[dict]:
+    """It takes each event at a pace of its own, so its signals queue up unevenly."""
+    draw = random.Random(seed)
+    events = [
+        it for weights in ((9, 1, 0), (1, 9, 1), (3, 3, 3)) for it in draw.choices("abc", weights, k=12)
+    ]
+    return [{"do": "wait", "name": f"n{index}", "event": event} for index, event in enumerate(events)]
+
+
+def with_checkpoints(draw: random.Random, program: list[dict]) -> list[dict]:
+    checkpoint = {"do": "checkpoint", "name": "checkpoint"}
+    return [it for line in program for it in [line] + [checkpoint] * draw.choice([0, 0, 0, 1, 1, 2])]
+
+
+def rounds_of(program: list[dict]) -> dict[str, int]:
+    """By each line's name."""
+    rounds, round = {}, 0
+    for line in lines_of(program):
+        rounds[line["name"]] = round
+        round += line["do"] == "checkpoint"
+    return rounds
 
 
 def lines_of(program: list[dict]) -> Iterator[dict]:

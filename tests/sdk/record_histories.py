@@ -16,13 +16,13 @@ import metalog
 from conformance_cluster import ConformanceCluster
 from drawn_workflows import SEQUENTIAL, draw_program, lines_of, signals_for
 from metalog import workflow
-from test_conformance import COMMANDS, HERE, Driver
+from test_conformance import COMMANDS, Driver
 
 SEEDS = range(12)
 
 
 def released_drivers(checkout, folder):
-    shutil.copytree(HERE / "drivers", folder, dirs_exist_ok=True)
+    shutil.copytree(checkout / "tests/sdk/drivers", folder, dirs_exist_ok=True)
     (folder / "package.json").write_text('{"type": "module"}')
     (folder / "node_modules").mkdir()
     (folder / "node_modules/metalog").symlink_to(checkout / "clients/typescript")

@@ -1,4 +1,7 @@
-"""test_workflow_property.py for runs that a dispatcher calls for, with children and cancels too.
+"""test_workflow_property.py for runs that a dispatcher calls for, with all that can befall a workflow.
+
+Workflows have children and checkpoints, and are cancelled. Their children, senders and receivers end or are
+erased, changed code is deployed for a call, and trims take whatever isn't held.
 
 The test is the dispatcher. It calls only when the notes ask for it, so a lost wake-up fails it at once.
 """
@@ -10,100 +13,192 @@ import time
 from collections import defaultdict
 
 import metalog
-from drawn_workflows import CONCURRENT, SEQUENTIAL, WITH_CHILDREN, draw_program, lines_of, signals_for
+from drawn_workflows import (
+    ALL_OPERATIONS,
+    CONCURRENT,
+    SEQUENTIAL,
+    draw_consumer,
+    draw_program,
+    lines_of,
+    rounds_of,
+    signals_for,
+    with_checkpoints,
+)
 from metalog import workflow
-from workflow_checks import WithDrivers, seeds
+from workflow_checks import WithDrivers, seeds, step_id
 
 TRIALS = 12
+CANCEL = None
 
 
 class Dispatched(WithDrivers):
     def run_seed(self, seed):
-        draw = random.Random(seed)
-        blocking = seed % 4 == 0
-        program = draw_program(seed, SEQUENTIAL if blocking else CONCURRENT, operations=WITH_CHILDREN)
+        self.draw = draw = random.Random(seed)
+        blocking, self.is_consumer = seed % 4 == 0, seed % 5 == 3
+        shapes = SEQUENTIAL if blocking else CONCURRENT
+        program = (
+            draw_consumer(seed) if self.is_consumer else draw_program(seed, shapes, True, ALL_OPERATIONS)
+        )
+        self.program = with_checkpoints(draw, program) if seed % 3 or self.is_consumer else program
         for line in lines_of(program):
             if line["do"] != "step" and line.get("ms") == 40:
                 line["ms"] = 120  # A shorter wait stays in its run.
-        kinds = ["blocking" if blocking else "asyncio", "node"]
+        self.kinds = ["blocking" if blocking else "asyncio", "node"]
+        self.archive, self.archived = defaultdict(list), self.client.tail()
+        self.ended, self.sent, reports = set(), defaultdict(list), defaultdict(list)
 
-        # What reaches each workflow from outside, in this order. None is a cancel.
-        inboxes = {f"{seed}/{index}": signals_for(program) + [None] * (index % 2) for index in range(TRIALS)}
-        for id, inbox in inboxes.items():
+        # What reaches each workflow from outside, in this order.
+        signals = [*signals_for(program), ("stray", "vstray")]
+        self.inboxes = {f"{seed}/{index}": signals + [CANCEL] * (index % 2) for index in range(TRIALS)}
+        for id, inbox in self.inboxes.items():
             draw.shuffle(inbox)
             self.assertTrue(workflow.start(self.client, id))
-        self.children, reports, live = set(), defaultdict(list), list(inboxes)
+        live = list(self.inboxes)
         while live:
-            running = []
             for id in live:
-                records = list(self.client.records(id))
-                if self.wants_a_call(id, records, inboxes[id] or self.children_left(id, records)):
-                    twins = range(draw.choice([1, 1, 2]))
-                    running += [(id, records, self.call(draw, kinds, id, program)) for _ in twins]
+                self.disturb(id)
+            running, before = [], {id: self.records(id) for id in live}
+            trim_point = self.archived + 1
+            for id in filter(lambda id: self.wants_a_call(id, before[id]), live):
+                running += [(id, self.call(id, self.program)) for _ in range(draw.choice([1, 1, 2]))]
+            self.client.trim(trim_point)
             for id in draw.sample(live, len(live) // 2 + 1):
-                self.feed(draw, id, inboxes[id])
-            for id, records, wait in running:
-                report = wait() | {"after_cancel": any(it.id == "workflow/cancel" for it in records)}
-                self.assertFalse({f"step/{call[0]}" for call in report["calls"]} & {it.id for it in records})
-                reports[id].append(report)
-                self.check_answer(id, records, report)
+                self.feed(id)
+            for id, wait in running:
+                reports[id].append(self.checked_answer(id, before[id], wait()))
             time.sleep(0.01)
-            live = [id for id in live if not self.client.by_id(id, "result")]
-        for id in inboxes:
-            self.check_result(id, program, reports[id])
+            for id in [id for id in live if any(it.id == "result" for it in self.records(id))]:
+                self.check_result(id, reports[id])
+                live.remove(id)
 
-    def wants_a_call(self, id, records, more_to_come):
+    def records(self, tag):
+        """As they were appended, whatever has been trimmed or erased since."""
+        for record in self.client.records(after=self.archived):
+            self.archived = record.seq
+            for name in (record.tag, *record.also):
+                self.archive[name].append(record)
+        return list(self.archive[tag])
+
+    def wants_a_call(self, id, records):
         last = [it for it in records if it.tag == id and it.id.startswith(("signal/", "workflow/"))][-1]
         if not last.id.startswith("workflow/suspend/"):
             return True
         until = json.loads(last.data).get("until")
+        more_to_come = self.inboxes[id] or set(self.children_of(id)) - self.ended
         self.assertTrue(until is not None or more_to_come, f"nothing will wake {id}")
         return until is not None and until < time.time() * 1000
 
-    def call(self, draw, kinds, id, program):
+    def call(self, id, program, may_crash=True):
         """With no time to spare, a run calls one batch of steps and suspends."""
+        draw = self.draw
         fields = {"time": int(time.time() * 1000), "timeout_ms": draw.choice([0, 600_000, 600_000])}
         call = json.dumps({"id": id, "prefix": "", **fields})
         key = self.client.call(metalog.request.function_keys(""))[0]
         signature = "v1=" + hmac.digest(key, call.encode(), "sha256").hex()
-        crash_at = draw.choice([0, draw.randint(1, 4), draw.randint(1, 16)])
+        crash_at = draw.choice([0, draw.randint(1, 4), draw.randint(1, 16)]) * may_crash
         arguments = {"program": program, "crash_at": crash_at, "call": call, "signature": signature}
-        return self.begin(draw.choice(kinds), id, {"do": "call", **arguments})
+        return self.begin(draw.choice(self.kinds), id, {"do": "call", **arguments})
 
-    def children_left(self, id, records):
-        return {it.tag for it in records if it.id == "workflow/start" and it.tag != id} - self.children
+    def children_of(self, id):
+        return [it.tag for it in self.archive[id] if it.id == "workflow/start" and it.tag != id]
 
-    def feed(self, draw, id, inbox):
-        if children := self.children_left(id, self.client.records(id)):
-            self.children.add(child := min(children))
-            workflow.run(self.client, child, lambda _, input: f"child of {input}")
-        if inbox and draw.random() < 0.7:
-            if signal := inbox.pop():
-                self.send([(id, *signal)])
-            else:
+    def disturb(self, id):
+        """No run is under way, so the archive has all that an erasure takes."""
+        records, chance = self.records(id), self.draw.random()
+        if chance < 0.04:
+            self.client.erase(self.draw.choice([f"{id}/out", f"{id}/sender"]))
+        elif chance < 0.06 and f"{id}/out" not in self.ended:
+            self.ended.add(f"{id}/out")
+            self.client.append(f"{id}/out", "{}", id="result", release=True)
+        elif chance < 0.2 and (children := self.children_of(id)):
+            self.ended.add(child := self.draw.choice(children))
+            self.client.erase(child)
+            self.client.append(id, json.dumps({"child": child}), id=f"workflow/lost/{self.archived}")
+        elif chance < 0.3:
+            self.deploy_changed_code(id, records)
+
+    def deploy_changed_code(self, id, records):
+        """With all its steps renamed, a round that has one recorded must do nothing."""
+        round = sum(it.id.endswith("checkpoint") for it in records)
+        if any(it.id.startswith(step_id(round, "")) for it in records):
+            program = json.loads(json.dumps(self.program))
+            for line in lines_of(program):
+                line["name"] += " renamed" * (line["do"] == "step")
+            with self.assertRaisesRegex(AssertionError, "HistoryMismatch"):
+                self.call(id, program, may_crash=False)()
+            self.assertEqual(self.records(id), records)
+
+    def feed(self, id):
+        draw, inbox = self.draw, self.inboxes[id]
+        if (children := set(self.children_of(id)) - self.ended) and draw.random() < 0.4:
+            self.end_child(min(children))
+        if self.sent[id] and draw.random() < 0.3:
+            self.signal(id, *draw.choice(self.sent[id]))
+        count = draw.randint(0, 20) if self.is_consumer else draw.random() < 0.7
+        for signal in [inbox.pop() for _ in range(min(count, len(inbox)))]:
+            if signal is CANCEL:
                 workflow.cancel(self.client, id)
+            else:
+                self.sent[id].append(signal)
+                self.signal(id, *signal)
 
-    def check_answer(self, id, before, report):
-        """The dispatcher takes success to mean a new suspension, or the result."""
+    def signal(self, id, event, value):
+        data = json.dumps({"event": event, "value": value})
+        try:
+            self.client.append(id, data, id=f"signal/{value}", also=[f"{id}/sender"], hold="if_new")
+        except metalog.MetalogError as error:
+            # Just after a trim, a repeat can't be told from a late attempt of the first call.
+            cause = {"ended": "result", "trimmed": f"signal/{value}"}[error.code]
+            self.assertIn(cause, [it.id for it in self.records(id)])
+
+    def end_child(self, child):
+        self.ended.add(child)
+        if self.draw.random() < 0.3:
+            self.assertTrue(workflow.cancel(self.client, child))
+            with self.assertRaises(workflow.Cancelled):
+                workflow.run(self.client, child, lambda context, _: context.wait_for("never"))
+        else:
+            workflow.run(self.client, child, lambda _, input: f"child of {input}")
+
+    def checked_answer(self, id, before, report):
+        rounds = rounds_of(self.program)
+        called = {step_id(rounds[name], name) for name, *_ in report["calls"]}
+        self.assertFalse(called & {it.id for it in before}, id)
+        # The dispatcher takes success to mean a new suspension, or the result.
         if report["status"] == 200:
-            new = self.client.records(id, after=before[-1].seq)
+            new = self.records(id)[len(before) :]
             self.assertTrue([it for it in new if it.id.startswith(("workflow/suspend/", "result"))], id)
+        return report | {"after_cancel": any(it.id == "workflow/cancel" for it in before)}
 
-    def check_result(self, id, program, reports):
+    def check_result(self, id, reports):
         # The run that recorded the result may have crashed before it could tell of that.
         status = workflow.show(self.client, id)
         for outcome in filter(None, (report["outcome"] for report in reports)):
             self.assertEqual(outcome.get("value"), status.result, id)
             self.assertEqual("value" in outcome, status.state == "completed", id)
-        seen = self.check_runs(id, program, reports)
-        # A run that knows of the cancel calls no step until the workflow has been given it.
+        seen = self.check_runs(id, self.program, reports)
+        outcomes = [outcome for _, outcome in seen]
+        self.check_cancel(id, seen, reports)
+        # Each signal that was accepted is taken, or listed.
+        accepted = [it.id.removeprefix("signal/") for it in self.signals_of(id)]
+        listed = {it["id"] for it in status.untaken}
+        untaken = {it for it in accepted if it not in outcomes}
+        self.assertEqual((listed, status.untaken_count), (untaken, len(untaken)), id)
+        self.assertFalse(workflow.signal(self.client, id, "late"))
+        for child in self.children_of(id):
+            self.assertEqual(workflow.cancel(self.client, child), child not in self.ended, child)
+        self.assertNotIn(id, [it.tag for it in self.client.held(id)])
+
+    def check_cancel(self, id, seen, reports):
+        """A run that knows of the cancel calls no step until the workflow has been given it, once."""
         outcomes = [outcome for _, outcome in seen]
         end = outcomes.index("cancelled") + outcomes.count("cancelled") if "cancelled" in outcomes else None
         called = {call[0] for report in reports if report["after_cancel"] for call in report["calls"]}
         self.assertFalse(called & {name for name, _ in seen[:end]}, id)
         if end:
             self.assertNotIn("cancelled", outcomes[end:], id)
+            self.assertIn("workflow/cancel", [it.id for it in self.records(id)], id)
 
 
-for each in seeds("0:16"):
+for each in seeds("0:20"):
     setattr(Dispatched, f"test_seed_{each}", lambda self, seed=each: self.run_seed(seed))

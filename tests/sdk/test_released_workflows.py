@@ -11,14 +11,15 @@ from test_conformance import HERE
 from workflow_checks import WithDrivers
 
 
-class Released(WithDrivers):
+class Released:
+    """Each release has a cluster of its own, since their workflows have the same IDs."""
+
     def restore(self, run):
-        """A timer of format 1 has an absolute time, which moves with its record."""
+        """A timer has an absolute time, which moves with its record."""
         for tag, id, recorded_at, data in run["records"]:
             if id.startswith(("sleep/", "deadline/")):
-                data = json.dumps(
-                    {"value": json.loads(data)["value"] - recorded_at + time.time() * 1000 // 1}
-                )
+                timer = json.loads(data)
+                data = json.dumps(timer | {"value": timer["value"] - recorded_at + time.time() * 1000 // 1})
             self.client.call(metalog.request.append(tag, data, id=id, also=[run["id"]] * (tag != run["id"])))
 
     def finish(self, kinds, program, runs):
@@ -40,9 +41,16 @@ class Released(WithDrivers):
                 self.check_events(id, program, seen)
 
     def test_they_finish(self):
-        files = sorted(HERE.glob("histories/*.json.xz"))
-        self.assertTrue(files)
-        for file in files:
-            for recorded in json.loads(lzma.decompress(file.read_bytes())):
-                for index, kinds in enumerate((["node"], ["asyncio"], ["asyncio", "node"])):
-                    self.finish(kinds, recorded["program"], recorded["runs"][index::3])
+        for recorded in json.loads(
+            lzma.decompress((HERE / f"histories/{self.release}.json.xz").read_bytes())
+        ):
+            for index, kinds in enumerate((["node"], ["asyncio"], ["asyncio", "node"])):
+                self.finish(kinds, recorded["program"], recorded["runs"][index::3])
+
+
+class Format1(Released, WithDrivers):
+    release = "0.2.0"
+
+
+class Format2(Released, WithDrivers):
+    release = "0.3.0"

@@ -3,17 +3,22 @@
 import hashlib
 import json
 import os
+import re
 import unittest
 from collections import defaultdict
 
 import metalog
 from conformance_cluster import ConformanceCluster
-from drawn_workflows import lines_of
+from drawn_workflows import lines_of, rounds_of
 from test_conformance import COMMANDS, Driver
 
 
 def key_of(tag, id):
     return hashlib.sha256(bytes([len(tag)]) + tag.encode() + id.encode()).hexdigest()[:32]
+
+
+def step_id(round, name):
+    return f"{round}/step/{name}" if round else f"step/{name}"
 
 
 def seeds(default):
@@ -47,6 +52,17 @@ class WithDrivers(unittest.TestCase):
 
         return report
 
+    def records(self, tag):
+        return list(self.client.records(tag))
+
+    def signals_of(self, id):
+        """One that was sent again after a trim counts once."""
+        signals = {}
+        for record in self.records(id):
+            if record.tag == id and record.id.startswith("signal/"):
+                signals.setdefault(record.id, record)
+        return list(signals.values())
+
     def send(self, signals):
         requests = [
             metalog.request.append(id, json.dumps({"event": event, "value": value}), id=f"signal/{value}")
@@ -60,10 +76,13 @@ class WithDrivers(unittest.TestCase):
         self.check_runs(id, program, reports)
 
     def check_runs(self, id, program, reports):
-        # What any run saw, and in which order, is the beginning of what the furthest one saw.
-        seen = max((report["seen"] for report in reports), key=len)
-        for report in reports:
-            self.assertEqual(report["seen"], seen[: len(report["seen"])], id)
+        # What any run saw of a round, and in which order, is the beginning of what the furthest one saw.
+        rounds, seen = rounds_of(program), []
+        for round in sorted(set(rounds.values())):
+            parts = [[it for it in report["seen"] if rounds[it[0]] == round] for report in reports]
+            seen += (furthest := max(parts, key=len))
+            for part in parts:
+                self.assertEqual(part, furthest[: len(part)], id)
         ended = [it for it in seen if it[1] != "cancelled"]
         self.check_effects(id, program, reports, ended)
         self.check_events(id, program, ended)
@@ -73,18 +92,16 @@ class WithDrivers(unittest.TestCase):
     def check_deadlines(self, id, program, seen):
         """A wait took its event if and only if the log had that before the deadline."""
         lines = {line["name"]: line for line in lines_of(program)}
-        records = {record.id: record for record in self.client.records(id) if record.tag == id}
+        records = {record.id: record for record in self.records(id) if record.tag == id}
         for event in {line["event"] for line in lines.values() if line["do"] == "wait"}:
-            signals = [it for it in records.values() if json.loads(it.data).get("event") == event]
+            signals = [it for it in self.signals_of(id) if json.loads(it.data)["event"] == event]
             waits = [(lines[name], value) for name, value in seen if lines[name].get("event") == event]
             waits = [(line, value) for line, value in waits if line["do"] == "wait"]
             # A cancelled wait has a number too. Those that ended with a timeout set have a verdict each.
-            numbers = [
-                it.split("/")[1] for it in records if it.startswith("wait/") and it.endswith(f"/{event}")
-            ]
-            self.assertEqual(len(numbers), sum("ms" in line for line, _ in waits), id)
+            verdicts = [it for it in records if re.fullmatch(rf"(\d+/)?wait/\d+/{re.escape(event)}", it)]
+            self.assertEqual(len(verdicts), sum("ms" in line for line, _ in waits), id)
             for line, value in waits:
-                start = records.get(f"deadline/{numbers.pop(0)}/{event}") if "ms" in line else None
+                start = records.get(verdicts.pop(0).replace("wait/", "deadline/")) if "ms" in line else None
                 if start:
                     in_time = bool(signals) and signals[0].time <= start.time + line["ms"]
                     self.assertEqual(value != "timeout", in_time, f"{id}: {line}")
@@ -93,25 +110,23 @@ class WithDrivers(unittest.TestCase):
 
     def check_effects(self, id, program, reports, seen):
         """Each step has one key, and gave what one of its calls made. Each signal was sent once."""
-        made = defaultdict(set)
+        made, rounds = defaultdict(set), rounds_of(program)
         for name, key, value in (call for report in reports for call in report["calls"]):
-            self.assertEqual(key, key_of(id, f"step/{name}"))
+            self.assertEqual(key, key_of(id, step_id(rounds[name], name)))
             made[name].add(value)
         lines = {line["name"]: line for line in lines_of(program)}
-        sent = [json.loads(record.data)["value"][0] for record in self.client.records(f"{id}/out")]
+        sent = [json.loads(it.data)["value"][0] for it in self.records(f"{id}/out") if it.id != "result"]
         self.assertEqual(len(sent), len(set(sent)), id)
         for name, outcome in seen:
             if lines[name]["do"] == "step":
                 self.assertIn(outcome.split()[-1], made[name], id)
             elif lines[name]["do"] == "signal":
-                self.assertIn(name, sent, id)
+                self.assertEqual(name in sent, outcome != "refused", id)
 
     def check_events(self, id, program, seen):
         """Each event's signals were taken once each, in the log's order."""
         events = {line["name"]: line["event"] for line in lines_of(program) if line["do"] == "wait"}
-        signals = [
-            json.loads(it.data) for it in self.client.records(id) if it.tag == id and "signal/" in it.id
-        ]
+        signals = [json.loads(it.data) for it in self.signals_of(id)]
         for event in set(events.values()):
             taken = [value for name, value in seen if events.get(name) == event and value != "timeout"]
             self.assertEqual(taken, [it["value"] for it in signals if it["event"] == event][: len(taken)], id)

@@ -1,4 +1,5 @@
 // Runs a drawn workflow with the TypeScript SDK. drawn_workflows.py describes the programs.
+import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
 import { setMaxListeners } from "node:events";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -27,7 +28,7 @@ export async function runProgram(client, { id, program, crashAt, call, signature
   }
 
   const mortal = { pages: (...words) => client.pages(...words) };
-  for (const method of ["append", "appendBatch", "read", "byId", "functionKeys"]) {
+  for (const method of ["append", "appendBatch", "read", "byId", "latest", "release", "functionKeys"]) {
     mortal[method] = async (...words) => {
       point(method.startsWith("append"));
       const answer = await client[method](...words);
@@ -42,12 +43,18 @@ export async function runProgram(client, { id, program, crashAt, call, signature
     report.calls.push([line.name, key, made]);
     await sleep(Math.random() * line.ms);
     point();
-    if (Math.random() < line.fails) throw new (line.subclass ? Declined : workflow.TerminalError)(made);
+    if (Math.random() < line.fails) {
+      throw line.attempts
+        ? new Error(`flaky ${made}`)
+        : new (line.subclass ? Declined : workflow.TerminalError)(made);
+    }
     return made;
   }
 
   function begin(context, line, signal, last) {
-    if (line.do === "step") return context.step(line.name, (key) => work(line, key), { retries: 0, signal });
+    const { attempts } = line;
+    if (line.do === "step")
+      return context.step(line.name, (key) => work(line, key), { retries: attempts ?? 0, attempts, signal });
     if (line.do === "wait") return context.waitFor(line.event, { timeoutMs: line.ms, signal });
     if (line.do === "sleep") return context.sleep(line.name, line.ms, { signal });
     if (line.do === "child") return context.child(`${context.id}/${line.name}`, last, { signal });
@@ -86,6 +93,8 @@ export async function runProgram(client, { id, program, crashAt, call, signature
         last = await block(context, line.body, signal, last).catch((error) =>
           block(context, line.catch, signal, kindOf(error)),
         );
+      } else if (line.do === "patched") {
+        assert.ok(context.patched(line.name));
       } else if (line.do === "choose") {
         const sum = Buffer.from(last ?? "").reduce((total, byte) => total + byte, 0);
         last = await block(context, line.ways[sum % 2], signal, last);
@@ -98,9 +107,12 @@ export async function runProgram(client, { id, program, crashAt, call, signature
 
   /** Passes a dispatcher's call to a handler. The outcome is what the workflow itself ended with. */
   async function answer() {
-    async function body(context) {
+    async function body(context, state) {
+      const [first, last] = state ?? [0, null];
+      const end = program.findIndex((line, index) => index >= first && line.do === "checkpoint");
       try {
-        return (report.outcome = { value: await block(context, program, undefined, null) }).value;
+        const value = await block(context, program.slice(first, end < 0 ? undefined : end), undefined, last);
+        return end < 0 ? (report.outcome = { value }).value : new workflow.Checkpoint([end + 1, value]);
       } catch (error) {
         report.outcome = { terminal: kindOf(error) };
         throw error;
@@ -110,7 +122,9 @@ export async function runProgram(client, { id, program, crashAt, call, signature
     const response = await workflow.fetchHandler(mortal, { "": body })(
       new Request("http://function/", options),
     );
-    if (!response.ok && isAlive()) throw new Error(await response.text());
+    const text = await response.text();
+    // A late run leaves a step's further attempts to the next.
+    if (!response.ok && isAlive() && !text.includes("Error: flaky")) throw new Error(text);
     return { ...report, status: response.status, outcome: isAlive() ? report.outcome : null };
   }
 

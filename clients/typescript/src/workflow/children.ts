@@ -1,7 +1,7 @@
 // The operations with which one workflow starts another, and awaits its result.
 import type { Entry as NewRecord } from "../values.js";
 import type { CodeCheck } from "./code-check.js";
-import { type Entry, START } from "./entries.js";
+import { type Entry, jsonOf, type JsonSeq, START } from "./entries.js";
 import { TerminalError } from "./errors.js";
 import type { History } from "./history.js";
 import { Operation, Step } from "./operations.js";
@@ -37,10 +37,11 @@ export class Start extends Step {
 
   override begin(code: CodeCheck): void {
     super.begin(code);
-    this.#beganAfter = code.horizon;
     const recorded = this.history.get(this.id);
+    const { value, seq } = recorded ? this.history.content(recorded) : { value: true, seq: undefined };
+    this.#beganAfter = seq ? BigInt(seq as JsonSeq) - 1n : code.horizon;
     // A signal to the child must not take the start's tombstone for its own.
-    if (!recorded || this.history.content(recorded).value) this.#hasRecord();
+    if (value) this.#hasRecord();
   }
 
   #hasRecord(): boolean {
@@ -55,6 +56,7 @@ export class Start extends Step {
       await recorder.catchUp();
     }
     const start = history.get(START, child);
+    if (start) this.fields = { ...this.fields, seq: jsonOf(start.seq) };
     const started = start ? history.content(start).nonce === this.#nonce : this.#hasRecord();
     if (started || !this.awaited) return started;
     throw new TerminalError(`${child} had already been started, so it can't be a child`);

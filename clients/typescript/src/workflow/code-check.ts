@@ -2,7 +2,7 @@
 //
 // A run that has been given every outcome in the history has gone as far as any earlier run. So if the code
 // is unchanged, it has begun each operation that has a record, whatever its branches.
-import { type Entry, firstIndex, SIGNAL_PREFIX, SUSPEND_PREFIX, TOMBSTONE_ID, warn } from "./entries.js";
+import { type Entry, firstIndex, SIGNAL_PREFIX, SUSPEND_PREFIX, warn } from "./entries.js";
 import { HistoryMismatch } from "./errors.js";
 import type { History } from "./history.js";
 import type { Recorder } from "./recorder.js";
@@ -20,6 +20,7 @@ export class CodeCheck {
   /** With the turn. */
   readonly #reached = new Map<string, number>();
   #checked = 0;
+  #warnedOf: Set<string> | undefined;
   #patches: Map<string, boolean> | undefined;
 
   constructor(recorder: Recorder) {
@@ -44,21 +45,29 @@ export class CodeCheck {
 
   /** Call it only when the history has no further outcome for the workflow. */
   check(): void {
-    const history = this.#history;
-    for (; this.#checked < history.entries.length; this.#checked++) {
-      const entry = history.entries[this.#checked] as Entry;
-      if (entry.id === TOMBSTONE_ID && history.tombstonesOf(entry.tag)?.includes(entry))
-        warn(history.tag, "has no operation for an erased record of", entry.tag);
-      if (this.#turnOf(entry) !== undefined || !this.#isOperation(entry)) continue;
-      // A replay skips what a step's function begins. Older releases didn't say what that was.
-      const inStep = entry.data.includes('"in_step"') ? history.content(entry).in_step : undefined;
-      if (inStep === undefined || inStep === true) continue;
-      const what = entry.tag === history.tag ? `'${entry.id}'` : `a signal to ${entry.tag}`;
+    const [{ tag, tombstones }, entry] = [this.#history, this.firstUnreached()];
+    if (entry) {
+      const what = entry.tag === tag ? `'${entry.id}'` : `a signal to ${entry.tag}`;
       throw new HistoryMismatch(
-        `the history of ${history.tag} has ${what}, and this code doesn't get there: ` +
+        `the history of ${tag} has ${what}, and this code doesn't get there: ` +
           "run it with the code that began it, or put the change under context.patched",
       );
     }
+    for (const [erased, { length }] of tombstones ?? []) {
+      if (length === 0 || this.#warnedOf?.has(erased)) continue;
+      (this.#warnedOf ??= new Set()).add(erased);
+      warn(tag, "has no operation for an erased record of", erased);
+    }
+  }
+
+  /** A replay skips what a step's function begins. Older releases didn't say what that was. */
+  firstUnreached(): Entry | undefined {
+    for (let entry; (entry = this.#history.entries[this.#checked]); this.#checked++) {
+      if (this.#turnOf(entry) !== undefined || !this.#isOperation(entry)) continue;
+      const inStep = entry.data.includes('"in_step"') ? this.#history.content(entry).in_step : undefined;
+      if (inStep === false || inStep === null) return entry;
+    }
+    return undefined;
   }
 
   /**

@@ -9,6 +9,7 @@ import type { Content } from "./values.js";
 export async function endRound(recorder: Recorder, result: Content, knowsOfCancel: boolean): Promise<void> {
   const { history } = recorder;
   if (result.value instanceof Checkpoint) {
+    await recorder.checkKept();
     for (const [id, data] of history.inbox?.copies() ?? []) recorder.put(id, data);
     await recorder.flush();
     while (!history.hasEnded)
@@ -16,7 +17,7 @@ export async function endRound(recorder: Recorder, result: Content, knowsOfCance
     return;
   }
   const { parent } = history.start;
-  if (parent && !history.tombstonesOf(parent.id)) {
+  if (parent && !history.tombstones?.has(parent.id)) {
     // Nothing runs a workflow after its result, so the parent is told first. Twins agree by that note.
     recorder.put(parent.note, asChilds(result), parent.id);
     await recorder.flush();

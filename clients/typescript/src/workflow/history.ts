@@ -60,9 +60,10 @@ export class History {
   lostChildren: Map<string | undefined, bigint> | undefined;
   /** The failed ones, by their step's key. */
   attempts: Map<string, Entry[]> | undefined;
+  /** By their home tag. Erasing a workflow takes the IDs of what this one has sent it, and leaves their order. */
+  tombstones: Map<string, Entry[]> | undefined;
   /** Records of other home tags that carry this one. They may have the same IDs. */
   #foreign: Map<string, Entry> | undefined;
-  #tombstones: Map<string, Entry[]> | undefined;
   #openTimers: Map<string, number> | undefined;
   #format = FORMAT;
   readonly #prefix: string;
@@ -138,13 +139,8 @@ export class History {
     return tag === this.tag ? this.#byId.get(id) : this.#foreign?.get(pairOf(tag, id));
   }
 
-  /** Erasing another workflow takes the IDs of what this one has sent it, and leaves their order. */
-  tombstonesOf(tag: string): Entry[] | undefined {
-    return this.#tombstones?.get(tag);
-  }
-
   takeTombstone(tag: string, after: bigint): Entry | undefined {
-    const tombstones = this.tombstonesOf(tag);
+    const tombstones = this.tombstones?.get(tag);
     return tombstones?.splice(
       firstIndex(tombstones, ({ seq }) => seq > after),
       1,
@@ -198,7 +194,7 @@ export class History {
       }
     }
     const { tag, id } = entry;
-    if (id === TOMBSTONE_ID) addUnder((this.#tombstones ??= new Map<string, Entry[]>()), tag, entry);
+    if (id === TOMBSTONE_ID) addUnder((this.tombstones ??= new Map<string, Entry[]>()), tag, entry);
     else if (!this.get(id, tag))
       (tag === this.tag ? this.#byId : (this.#foreign ??= new Map<string, Entry>())).set(
         this.slotOf(tag, id),

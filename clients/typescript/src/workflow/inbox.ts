@@ -19,6 +19,8 @@ import { type Content, decode, encode } from "./values.js";
 export const COPY_PREFIX = "kept/";
 const REMEMBERED_SIGNALS = 10_000;
 const LISTED_SIGNALS = 100;
+/** In place of an event, so that such a signal is listed too. */
+const UNREADABLE = "(unreadable)";
 const MAX_NAME_BYTES = 80;
 const MAX_BACKLOG_BYTES = 128 << 10;
 const RECORD_OVERHEAD_BYTES = 100;
@@ -42,6 +44,8 @@ export interface UntakenSignal {
   id: string;
   event: string;
 }
+
+export type Listing = { count: number; signals: UntakenSignal[] };
 
 interface Held {
   signal: Entry;
@@ -109,8 +113,7 @@ export class Inbox {
     this.#weigh(entry);
     const signal = entry.id.startsWith(SIGNAL_PREFIX) ? entry : copied(entry);
     if (entry.tag !== this.#tag || !signal || this.#repeats.has(signal.seq)) return;
-    const event = textOf(signal, "event");
-    if (event === undefined) return;
+    const event = textOf(signal, "event") ?? UNREADABLE;
     const { backlog, listed, found } = this.#restoring;
     const lastTaken = backlog && Object.hasOwn(backlog.taken, event) ? backlog.taken[event] : undefined;
     const isUntaken = backlog
@@ -146,9 +149,13 @@ export class Inbox {
     return backlog ? { signals, backlog, workflow_format: NEWEST_FORMAT } : { signals };
   }
 
-  listing(): Content {
-    const oldest = [...this.#held.values()].slice(0, LISTED_SIGNALS);
-    return { count: this.size, signals: oldest.map(({ signal, event }) => described(signal, event)) };
+  listing(after: JsonSeq = 0, before: JsonSeq = Infinity): Listing {
+    const all = [...this.#held.values()].filter(({ signal: { seq } }) => after < seq && seq < before);
+    const named = ({ signal, event }: Held): UntakenSignal => ({
+      id: signal.id.slice(SIGNAL_PREFIX.length),
+      event: shortened(event),
+    });
+    return { count: all.length, signals: all.slice(0, LISTED_SIGNALS).map(named) };
   }
 
   #summary(): Backlog | undefined {
@@ -181,7 +188,8 @@ export class Inbox {
       if (typeof event !== "string") throw new TypeError('it has no "event"');
       this.#enqueue({ signal, event, place: signal.seq });
     } catch (problem) {
-      warn(this.#tag, "ignores the record", signal.id, (problem as Error).message);
+      warn(this.#tag, "can't read the signal", signal.id, (problem as Error).message);
+      this.#enqueue({ signal, event: UNREADABLE, place: signal.seq });
     }
   }
 
@@ -202,10 +210,6 @@ export class Inbox {
     this.#span.push([entry.seq, sizeOf(entry)]);
     this.#spanBytes += sizeOf(entry);
   }
-}
-
-export function described(signal: Entry, event: string): UntakenSignal {
-  return { id: signal.id.slice(SIGNAL_PREFIX.length), event: shortened(event) };
 }
 
 function shortened(name: string): string {

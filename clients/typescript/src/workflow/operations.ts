@@ -41,9 +41,7 @@ export abstract class Operation {
   abstract position(): Position | undefined;
 
   /** Whether every run will agree on the position. If not, it queues the record that settles it. */
-  isCertain(): boolean {
-    return true;
-  }
+  isCertain?(code: CodeCheck): boolean;
 
   /** Its outcome. This is called once, when the workflow is given it. */
   finish(): Content {
@@ -76,8 +74,8 @@ export interface Tries {
 }
 
 export class Step extends Recorded {
-  /** See WaitCounts. */
-  waits: Record<string, number> | undefined;
+  /** Its record has them beside the outcome. */
+  fields: Content | undefined;
   readonly #retries: number;
   readonly #attempts: number | undefined;
 
@@ -129,7 +127,7 @@ export class Step extends Recorded {
   }
 
   #put(outcome: Content): void {
-    this.recorder.put(this.id, { ...outcome, in_step: this.inStep, waits: this.waits });
+    this.recorder.put(this.id, { ...outcome, in_step: this.inStep, ...this.fields });
   }
 
   async #outcomeOf(error: unknown): Promise<Content | undefined> {
@@ -168,9 +166,13 @@ export class Send extends Recorded {
   }
 
   override begin(code: CodeCheck): void {
+    code.reach(this.id, this.tag);
+  }
+
+  /** If an earlier run has sent it, that record lies past `after`. */
+  send(after: bigint): void {
     const { id, tag, history } = this;
-    code.reach(id, tag);
-    if (!history.get(id, tag)) this.#tombstone = history.takeTombstone(tag, code.horizon);
+    if (!history.get(id, tag)) this.#tombstone = history.takeTombstone(tag, after);
     if (!this.#tombstone) this.recorder.put(id, this.#data, tag);
   }
 
@@ -235,9 +237,11 @@ export class Wait extends Operation {
     return event && this.#came() ? positionOf(event) : earlier(expiry, positionOf(this.#verdict()));
   }
 
-  override isCertain(): boolean {
+  override isCertain(code: CodeCheck): boolean {
     // A twin of format 1 goes by its own clock, and agrees with this run only through the verdict.
-    if (this.timeoutMs === undefined && !this.history.get(this.timer.id)) return true;
+    // An earlier run may have gone on without one, if its code gave no timeout.
+    if (!this.history.get(this.timer.id) && (this.timeoutMs === undefined || code.firstUnreached()))
+      return true;
     this.recorder.put(this.id, { value: this.#came() });
     return this.#verdict() !== undefined;
   }

@@ -133,6 +133,12 @@ export class Recorder {
       await this.client.release(history.tag, { before: history.first });
   }
 
+  /** A condition holds though the tag was erased. A checkpoint would then bring the workflow back. */
+  async checkKept(): Promise<void> {
+    const { tag, seq } = this.history.get("input") as Entry;
+    await this.client.read(tag, { after: seq - 1n, limit: 1 });
+  }
+
   /** It sums up all that precedes it, so it has a condition. If that holds, the next round begins. */
   async checkpoint(content: Content): Promise<void> {
     const { history } = this;

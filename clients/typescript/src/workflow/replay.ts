@@ -41,6 +41,7 @@ export class Replay {
   readonly #watched = new Set<Operation>();
   #seen: number;
   #uncalled: Step[] = [];
+  #unsent: Send[] | undefined;
   readonly #code: CodeCheck;
   #sent: Map<string, number> | undefined;
   #lastWait: Map<string, Wait> | undefined;
@@ -87,7 +88,9 @@ export class Replay {
     this.#refuseInsideStep("signal");
     checkNames(workflow);
     const number = count((this.#sent ??= new Map<string, number>()), pairOf(workflow, checkEvent(event)));
-    return this.#begin(new Send(this.#recorder, workflow, event, value, number));
+    const send = this.#begin(new Send(this.#recorder, workflow, event, value, number));
+    (this.#unsent ??= []).push(send);
+    return send;
   }
 
   sleep(name: string, ms: number): Sleep {
@@ -116,8 +119,8 @@ export class Replay {
 
   /** Call it before the run does anything: when `next` gives nothing, and at the workflow's end. */
   checkCode(atEnd = false): void {
-    if ((atEnd || (this.#pending.size > 0 && !this.#ended.first())) && !this.#history.hasEnded)
-      this.#code.check();
+    this.#send();
+    if ((atEnd || this.#pending.size > 0) && !this.#history.hasEnded) this.#code.check();
   }
 
   /** A dropped wait takes no event. A signal is still sent, since another run may have sent it. */
@@ -129,13 +132,15 @@ export class Replay {
 
   /** The next outcome, if the history has it. Call it only when the workflow can go no further. */
   next(): [Operation, Content] | undefined {
+    this.#send();
     const cancelled = this.#toCancel.length > 0 && this.#nextToCancel();
     if (cancelled) return cancelled;
     this.#readOn();
     for (let first; (first = this.#ended.first());) {
       const { operation, position } = first;
       const stopped = this.#isAfterCancel(operation, position);
-      if (this.#pending.has(operation) && !stopped && !operation.isCertain()) return undefined;
+      if (this.#pending.has(operation) && !stopped && operation.isCertain?.(this.#code) === false)
+        return undefined;
       this.#ended.pop();
       if (!this.#pending.has(operation)) continue;
       if (!isSame(position, operation.position())) {
@@ -211,6 +216,18 @@ export class Replay {
         first[field] = Math.min(at, first[field] ?? at);
     }
     return { events: events.length > 0 ? events : undefined, ...first };
+  }
+
+  /** Tombstones have no IDs, so signals are sent in an order that is the same in both languages. */
+  #send(): void {
+    if (!this.#unsent) return;
+    const sends = this.#unsent.sort((one, other) => (one.id < other.id ? -1 : 1));
+    this.#unsent = undefined;
+    for (const send of sends) {
+      const wasLocated = send.position();
+      send.send(this.#code.horizon);
+      if (!wasLocated) this.#locate(send);
+    }
   }
 
   /**

@@ -1,20 +1,13 @@
 // What has become of a workflow, by its records.
 import type { Client } from "../client.js";
 import { hasCode } from "../errors.js";
-import {
-  type Entry,
-  FAILURE_PREFIX,
-  isNote,
-  type JsonSeq,
-  SIGNAL_PREFIX,
-  SUSPEND_PREFIX,
-  textOf,
-} from "./entries.js";
+import { type Entry, FAILURE_PREFIX, isNote, type JsonSeq, SUSPEND_PREFIX } from "./entries.js";
 import { Cancelled, HistoryMismatch } from "./errors.js";
 import type { History } from "./history.js";
-import { described, type UntakenSignal } from "./inbox.js";
+import type { Listing, UntakenSignal } from "./inbox.js";
 import { Recorder } from "./recorder.js";
 import { mayHaveInput } from "./starting.js";
+import { current, replaceIfRestored, withCurrent } from "./successors.js";
 
 const READS_AT_ONCE = 64;
 
@@ -38,20 +31,27 @@ export interface Status {
 }
 
 /** Undefined if the workflow hasn't begun. */
-export async function show(client: Client, workflow: string): Promise<Status | undefined> {
-  const recorder = new Recorder(client, workflow);
-  await recorder.open();
-  return recorder.history.get("input") && fold(recorder.history);
+export function show(client: Client, workflow: string): Promise<Status | undefined> {
+  return withCurrent(client, async (client) => {
+    const recorder = new Recorder(client, workflow);
+    await recorder.open();
+    return recorder.history.get("input") && fold(recorder.history);
+  });
 }
 
 /** The workflows with this prefix that haven't ended, in no useful order. It reads each one's history. */
 export async function* unfinished(client: Client, prefix = ""): AsyncGenerator<Status> {
-  const tags: string[] = [];
+  const [used, tags] = [current(client), [] as string[]];
   const take = async (): Promise<Status[]> =>
-    (await Promise.all(tags.splice(0).map((tag) => ifUnfinished(client, tag)))).flat();
-  // A workflow holds its tag until it ends, so the held tags are the candidates.
-  for await (const { tag } of client.held(prefix)) if (tags.push(tag) === READS_AT_ONCE) yield* await take();
-  yield* await take();
+    (await Promise.all(tags.splice(0).map((tag) => ifUnfinished(used, tag)))).flat();
+  try {
+    // A workflow holds its tag until it ends, so the held tags are the candidates.
+    for await (const { tag } of used.held(prefix)) if (tags.push(tag) === READS_AT_ONCE) yield* await take();
+    yield* await take();
+  } catch (error) {
+    await replaceIfRestored(client, used, error);
+    throw error;
+  }
 }
 
 async function ifUnfinished(client: Client, tag: string): Promise<Status[]> {
@@ -78,7 +78,7 @@ function fold(history: History): Status {
   };
   const result = history.get("result");
   if (result) {
-    Object.assign(status, untakenOf(history, own, result));
+    Object.assign(status, untakenOf(history, result));
     const { error, classes, value } = history.content(result) as Recorded;
     if (error === undefined) return { ...status, state: "completed", result: value };
     return { ...status, state: classes?.includes(Cancelled.name) ? "cancelled" : "failed", error };
@@ -92,17 +92,12 @@ function fold(history: History): Status {
   return { ...status, state: "waiting", events, until };
 }
 
-function untakenOf(history: History, own: Entry[], result: Entry): Partial<Status> {
+function untakenOf(history: History, result: Entry): Partial<Status> {
   const record = history.get("untaken");
   if (!record) return {};
-  const { count, signals, seen } = history.content(record) as {
-    count: number;
-    signals: UntakenSignal[];
-    seen: JsonSeq;
-  };
-  const missed = own.filter(({ seq, id }) => seq > seen && seq < result.seq && id.startsWith(SIGNAL_PREFIX));
-  const untaken = [...signals, ...missed.map((it) => described(it, textOf(it, "event") ?? ""))];
-  return { untaken, untakenCount: count + missed.length };
+  const known = history.content(record) as Listing & { seen: JsonSeq };
+  const later = history.inbox?.listing(known.seen, result.seq) ?? { count: 0, signals: [] };
+  return { untaken: [...known.signals, ...later.signals], untakenCount: known.count + later.count };
 }
 
 type Recorded = { value?: unknown; error?: string; classes?: string[] };

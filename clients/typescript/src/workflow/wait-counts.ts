@@ -41,7 +41,7 @@ export class WaitCounts {
   record(alone: Operation): void {
     if (this.#sinceStep.size === 0) return;
     if (alone instanceof Step) {
-      alone.waits = Object.fromEntries(this.#sinceStep);
+      alone.fields = { waits: Object.fromEntries(this.#sinceStep) };
       this.#sinceStep.clear();
     } else {
       // A wait's own number already says how many there were for its event.

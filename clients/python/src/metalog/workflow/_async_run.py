@@ -307,8 +307,7 @@ class AsyncRun:
     async def _flush(self) -> None:
         if self._writer:
             await self._writer
-        if self._result or self._recorder.has_queued():
-            self._replay.check_code(at_end=True)
+        self._replay.check_code(at_end=True)
         await self._recorder.flush()
 
     async def _keep_progress(self) -> None:

@@ -34,9 +34,10 @@ class Start(Step):
 
     def begin(self, code: CodeCheck) -> None:
         super().begin(code)
-        self._began_after = code.horizon
         recorded = self._history.get(self.id)
-        if not recorded or recorded.content().get("value"):
+        outcome = recorded.content() if recorded else {"value": True}
+        self._began_after = outcome.get("seq", code.horizon + 1) - 1
+        if outcome.get("value"):
             self._has_record()  # A signal to the child must not take the start's tombstone for its own.
 
     def _has_record(self) -> bool:
@@ -50,6 +51,8 @@ class Start(Step):
             await append_start(io, self._child, self._records)
             await self._recorder.catch_up()
         start = self._history.get(START, self._child)
+        if start:
+            self.fields["seq"] = start.seq
         started = start.content().get("nonce") == self._nonce if start else self._has_record()
         if self._awaited and not started:
             raise TerminalError(f"{self._child} had already been started, so it can't be a child")

@@ -22,6 +22,7 @@ class CodeCheck:
         self._turn = 0  # How many it has been given.
         self._reached: dict[tuple[str, str], int] = {}  # With the turn.
         self._checked = 0
+        self._warned_of: set[str] = set()
         self._patches: dict[str, bool] = {}
 
     def reach(self, id: str, tag: str | None = None) -> None:
@@ -38,19 +39,28 @@ class CodeCheck:
 
     def check(self) -> None:
         """Call it only when the history has no further outcome for the workflow."""
-        history = self._history
-        for entry in history.entries[self._checked :]:
-            if (entry.tag, entry.id) not in self._reached and self._is_operation(entry):
-                # A replay skips what a step's function begins. Older releases didn't say what that was.
-                if entry.data.find(b'"in_step"') >= 0 and not entry.content().get("in_step", True):
-                    what = repr(entry.id) if entry.tag == history.tag else f"a signal to {entry.tag}"
-                    raise HistoryMismatch(
-                        f"the history of {history.tag} has {what}, and this code doesn't get there: "
-                        "run it with the code that began it, or put the change under context.patched"
-                    )
-            elif entry in history.tombstones.get(entry.tag, ()):
-                log.warning("%r has no operation for an erased record of %r", history.tag, entry.tag)
-        self._checked = len(history.entries)
+        tag = self._history.tag
+        if entry := self.first_unreached():
+            what = repr(entry.id) if entry.tag == tag else f"a signal to {entry.tag}"
+            raise HistoryMismatch(
+                f"the history of {tag} has {what}, and this code doesn't get there: "
+                "run it with the code that began it, or put the change under context.patched"
+            )
+        for erased, tombstones in self._history.tombstones.items():
+            if tombstones and erased not in self._warned_of:
+                self._warned_of.add(erased)
+                log.warning("%r has no operation for an erased record of %r", tag, erased)
+
+    def first_unreached(self) -> Entry | None:
+        """A replay skips what a step's function begins. Older releases didn't say what that was."""
+        entries = self._history.entries
+        while self._checked < len(entries):
+            entry = entries[self._checked]
+            is_unreached = (entry.tag, entry.id) not in self._reached and self._is_operation(entry)
+            if is_unreached and b'"in_step"' in entry.data and not entry.content().get("in_step", True):
+                return entry
+            self._checked += 1
+        return None
 
     def patched(self, id: str) -> bool:
         """The record goes with the run's next. By itself it would bind a workflow that the new code has done

@@ -10,6 +10,7 @@ async def end_round(recorder: Recorder, result: Content, knows_of_cancel: bool) 
     """A twin's end will do too. Nothing may be queued."""
     history, value = recorder.history, result.get("value")
     if isinstance(value, Checkpoint):
+        await recorder.check_kept()
         for id, data in history.inbox.copies():
             recorder.put(id, data)
         await recorder.flush()

@@ -5,6 +5,7 @@ them. That keeps the history from there on, so once most of that is dead, they a
 """
 
 import heapq
+import math
 from collections import deque
 from collections.abc import Iterator
 from itertools import chain
@@ -15,6 +16,7 @@ from ._values import Content, decode, encode
 COPY_PREFIX = "kept/"
 _REMEMBERED_SIGNALS = 10_000
 _LISTED_SIGNALS = 100
+_UNREADABLE = "(unreadable)"  # In place of an event, so that such a signal is listed too.
 _MAX_NAME_BYTES = 80
 _MAX_BACKLOG_BYTES = 128 << 10
 _RECORD_OVERHEAD_BYTES = 100
@@ -66,8 +68,10 @@ class Inbox:
         """It is given each record from the checkpoint's first place up to the checkpoint."""
         self._weigh(entry)
         signal = entry if entry.id.startswith(SIGNAL_PREFIX) else _copied(entry)
-        if entry.tag != self._tag or not signal or (event := signal.text("event")) is None:
+        if entry.tag != self._tag or not signal:
             return
+        if (event := signal.text("event")) is None:
+            event = _UNREADABLE
         if not self._backlog:
             is_untaken = signal.seq in self._listed
         else:
@@ -102,10 +106,15 @@ class Inbox:
             {"backlog": backlog, "workflow_format": NEWEST_FORMAT} if backlog else {}
         )
 
-    def listing(self) -> Content:
-        signals = ((signal, event) for event, queue in self._queues.items() for signal in queue)
+    def listing(self, after: int = 0, before: float = math.inf) -> Content:
+        signals = [
+            (it, event) for event, queue in self._queues.items() for it in queue if after < it.seq < before
+        ]
         oldest = heapq.nsmallest(_LISTED_SIGNALS, signals)
-        return {"count": len(self), "signals": [described(*it) for it in oldest]}
+        names = [
+            {"id": it.id.removeprefix(SIGNAL_PREFIX), "event": _shortened(event)} for it, event in oldest
+        ]
+        return {"count": len(signals), "signals": names}
 
     def _summary(self) -> Content:
         if not self._places:
@@ -137,9 +146,9 @@ class Inbox:
             if not isinstance(event, str):
                 raise ValueError('it has no "event"')
         except ValueError as problem:
-            log.warning("%r ignores the record %r: %s", self._tag, signal.id, problem)
-        else:
-            self._enqueue(event, signal, signal.seq)
+            log.warning("%r can't read the signal %r: %s", self._tag, signal.id, problem)
+            event = _UNREADABLE
+        self._enqueue(event, signal, signal.seq)
 
     def _enqueue(self, event: str, signal: Entry, place: int) -> None:
         self._queues.setdefault(event, deque()).append(signal)
@@ -153,10 +162,6 @@ class Inbox:
     def _weigh(self, entry: Entry) -> None:
         self._span.append((entry.seq, _size_of(entry)))
         self._span_bytes += _size_of(entry)
-
-
-def described(signal: Entry, event: str) -> Content:
-    return {"id": signal.id.removeprefix(SIGNAL_PREFIX), "event": _shortened(event)}
 
 
 def _shortened(name: str) -> str:

@@ -38,7 +38,7 @@ class Operation:
         """Where in the log it ended, if it has."""
         raise NotImplementedError
 
-    def is_certain(self) -> bool:
+    def is_certain(self, code: CodeCheck) -> bool:
         """Whether every run will agree on the position. If not, it queues the record that settles it."""
         return True
 
@@ -77,7 +77,7 @@ class Step(Recorded):
             raise ValueError(f"`attempts` must be a whole number from 1 on, not {attempts!r}")
         super().__init__(recorder, recorder.history.tag, id)
         self.variables = contextvars.copy_context()
-        self.waits: dict[str, int] = {}  # See WaitCounts.
+        self.fields: Content = {}  # Its record has them beside the outcome.
         self._fn = fn
         self._retries = retries if retries is not None else attempts or _DEFAULT_RETRIES
         self._attempts = attempts
@@ -105,8 +105,7 @@ class Step(Recorded):
             retries, pause = retries - 1, min(2 * pause, _LONGEST_RETRY_SECONDS)
 
     def _put(self, outcome: Content) -> None:
-        waits = {"waits": self.waits} if self.waits else {}
-        self._recorder.put(self.id, outcome | {"in_step": self.in_step} | waits)
+        self._recorder.put(self.id, outcome | {"in_step": self.in_step} | self.fields)
 
     async def _outcome_of(self, error: Exception) -> Content | None:
         if content := recorded_form(error):
@@ -145,8 +144,11 @@ class Send(Recorded):
 
     def begin(self, code: CodeCheck) -> None:
         code.reach(self.id, self.tag)
+
+    def send(self, after: int) -> None:
+        """If an earlier run has sent it, that record lies past `after`."""
         if not self._history.get(self.id, self.tag):
-            self._tombstone = self._history.take_tombstone(self.tag, after=code.horizon)
+            self._tombstone = self._history.take_tombstone(self.tag, after)
         if not self._tombstone:
             # Format 2 compares every field with its own, and takes null for a missing one.
             self._recorder.put(self.id, self._content | {"in_step": None}, self.tag)
@@ -204,9 +206,10 @@ class Wait(Operation):
         verdict = self._history.get(self.id)
         return min(filter(None, (expiry, verdict and position_of(verdict))), default=None)
 
-    def is_certain(self) -> bool:
+    def is_certain(self, code: CodeCheck) -> bool:
         # A twin of format 1 goes by its own clock, and agrees with this run only through the verdict.
-        if self._timeout is None and not self._history.get(self.timer.id):
+        # An earlier run may have gone on without one, if its code gave no timeout.
+        if not self._history.get(self.timer.id) and (self._timeout is None or code.first_unreached()):
             return True
         self._recorder.put(self.id, {"value": self._came()})
         return self._history.get(self.id) is not None

@@ -102,6 +102,12 @@ class Recorder:
         if self.history.round and not self.history.has_ended and not self.history.was_suspended:
             await self._io.call(request.release(self.history.tag, before=self.history.first))
 
+    async def check_kept(self) -> None:
+        """A condition holds though the tag was erased. A checkpoint would then bring the workflow back."""
+        start = self.history.get("input")
+        assert start
+        await self._io.call(request.read(start.tag, after=start.seq - 1, limit=1))
+
     async def checkpoint(self, data: bytes) -> None:
         """It sums up all that precedes it, so it has a condition. If that holds, the next round begins."""
         history, last = self.history, self.history.last

@@ -39,6 +39,7 @@ class Replay:
         self._watched: dict[Operation, None] = {}
         self._seen = len(self._history.entries)
         self._uncalled: list[Step] = []
+        self._unsent: list[Send] = []
         self._sent: Counter[tuple[str, str]] = Counter()
         self._last_wait: dict[str, Wait] = {}
         self._code = CodeCheck(recorder)
@@ -75,7 +76,9 @@ class Replay:
         self._refuse_inside_step("signal")
         request.by_id(workflow, "signal")  # This refuses what is no tag.
         self._sent[workflow, check_event(event)] += 1
-        return self._begin(Send(self._recorder, workflow, event, value, self._sent[workflow, event]))
+        send = Send(self._recorder, workflow, event, value, self._sent[workflow, event])
+        self._unsent.append(self._begin(send))
+        return send
 
     def sleep(self, name: str, seconds: float) -> Sleep:
         check_seconds(seconds)
@@ -101,7 +104,8 @@ class Replay:
 
     def check_code(self, at_end: bool = False) -> None:
         """Call it before the run does anything: when `next` gives nothing, and at the workflow's end."""
-        if (at_end or (self._pending and not self._ended)) and not self._history.has_ended:
+        self._send()
+        if (at_end or self._pending) and not self._history.has_ended:
             self._code.check()
 
     def drop(self, operation: Operation) -> None:
@@ -112,6 +116,7 @@ class Replay:
 
     def next(self) -> tuple[Operation, Content] | None:
         """The next outcome, if the history has it. Call it only when the workflow can go no further."""
+        self._send()
         if self._to_cancel and (cancelled := self._next_to_cancel()):
             return cancelled
         if self._seen < len(self._history.entries):
@@ -119,7 +124,7 @@ class Replay:
         while self._ended:
             position, _, operation = self._ended[0]
             stopped = self._history.cancel and self._is_after_cancel(operation, position)
-            if operation in self._pending and not stopped and not operation.is_certain():
+            if operation in self._pending and not stopped and not operation.is_certain(self._code):
                 return None
             heapq.heappop(self._ended)
             if operation not in self._pending:
@@ -178,6 +183,16 @@ class Replay:
         for times in (it.timer.wake_times() for it in self._watched if it.timer):
             content |= {field: min(at, content.get(field, at)) for field, at in times.items()}
         return content
+
+    def _send(self) -> None:
+        """Tombstones have no IDs, so signals are sent in an order that is the same in both languages."""
+        if self._unsent:
+            sends, self._unsent = sorted(self._unsent, key=lambda it: it.id), []
+            for send in sends:
+                was_located = send.position()
+                send.send(after=self._code.horizon)
+                if send in self._pending and not was_located:
+                    self._locate(send)
 
     def _next_to_cancel(self) -> tuple[Operation, Content] | None:
         """The steps that were under way end first. Then all that is pending gets the cancel together, so

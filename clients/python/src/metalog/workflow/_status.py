@@ -6,10 +6,9 @@ from typing import Any, Literal, NamedTuple
 
 from .. import request
 from ..errors import Trimmed
-from ._entries import FAILURE_PREFIX, NOTE_PREFIXES, SIGNAL_PREFIX, SUSPEND_PREFIX
+from ._entries import FAILURE_PREFIX, NOTE_PREFIXES, SUSPEND_PREFIX
 from ._errors import Cancelled, HistoryMismatch
 from ._history import History
-from ._inbox import described
 from ._io import Io
 from ._recorder import Recorder
 from ._starting import may_have_input
@@ -66,13 +65,10 @@ def _fold(history: History) -> Status:
     status = Status(history.tag, "running", history.start.get("value"), steps, [])
     if result := history.get("result"):
         if record := history.get("untaken"):
-            listing = record.content()
-            later = [it for it in own if listing["seen"] < it.seq < result.seq]
-            missed = [
-                described(it, it.text("event") or "") for it in later if it.id.startswith(SIGNAL_PREFIX)
-            ]
+            known = record.content()
+            later = history.inbox.listing(after=known["seen"], before=result.seq)
             status = status._replace(
-                untaken=listing["signals"] + missed, untaken_count=listing["count"] + len(missed)
+                untaken=known["signals"] + later["signals"], untaken_count=known["count"] + later["count"]
             )
         content = result.content()
         if "error" not in content:

@@ -33,7 +33,8 @@ class WaitCounts:
 
     def record(self, alone: Operation) -> None:
         if isinstance(alone, Step):
-            alone.waits, self._since_step, self._since_any = self._since_step, {}, {}
+            if self._since_step:
+                alone.fields["waits"], self._since_step, self._since_any = self._since_step, {}, {}
         # A wait's own number already says how many there were for its event.
         elif len(self._since_any) > isinstance(alone, Wait):
             self._code.reach(self._id_for(alone))
