@@ -71,6 +71,19 @@ backup passed the piece over, so the erased data came back with a later restore.
 That doesn't mend a folder which has already been passed over, and nothing in it shows whether it was. So the format's version rose: of a version 1 folder, the next backup checks
 every piece again, and a restore purges at its first start.
 
+## The data that a restore sets aside
+`erase --wait` said that no disk had the data, while each node kept its old folder in `replaced-N`.
+
+| option | verdict |
+| --- | --- |
+| delete those folders at the first erasure | They have the only copy of what was acknowledged after the backup. |
+| purge them too | They may be of another cluster or an older format, or damaged, which is often why there was a restore. A refusal would still be needed for those. |
+| hold back the node's count of purges | Erasures would never be compacted, and after 100,000 all would be refused. A wait would hang with no reason given. |
+| **refuse to call it purged, and name the node** | Chosen. The error is `unavailable`, which every client already retries until its timeout, so deleting the folder ends a wait that is under way. |
+
+We looked for every other place where a node writes a user's bytes. Segments, drafts, held files and a sweep's unfinished file are purged. The index, the metalog and dispatchers'
+tables have only tags, IDs and their hashes. A node doesn't start beside an unfinished restore. That left the engine's own log, which quoted a failing function's answer.
+
 ## A full disk
 Pieces went only when a backup finished, so one that had filled the disk kept all later ones from finishing, even after a trim. Dropping its work at once would throw away a first backup of
 terabytes that only needs a larger disk. So the next one goes on from it, and drops it only if it finds no room either. Pieces that no manifest names go at each start, and each saving of the

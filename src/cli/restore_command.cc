@@ -157,7 +157,9 @@ class RestoreCommand {
     if (Status status = before_start(); !status) return status;
     if (Status status = folders.finish(); !status) return status;
     std::cout << "Restored " << describe_cut() << " to " << nodes.size() << " nodes.\n";
-    if (!old->empty()) std::cout << "Their earlier data is kept. Delete it when you no longer need it:\n";
+    if (!old->empty())
+      std::cout
+          << "Their earlier data is kept. No erasure reaches it, so delete it when you no longer need it:\n";
     for (const std::string& folder : *old) std::cout << "  " << folder << '\n';
     return {};
   }

@@ -12,7 +12,7 @@ from base64 import b64decode
 from pathlib import Path
 from typing import Any
 
-from local_cluster import METALOG
+from local_cluster import METALOG, files_with
 from operator_case import OperatorCase
 from secure_cluster import SecureCluster
 from watching import PATIENCE_S, eventually, pause
@@ -103,6 +103,21 @@ class Backup(OperatorCase):
             [b"kept", b"new"],
         )
         self.assertEqual(self.back_up(), 3)
+
+    def test_an_erasure_is_not_called_purged_while_a_node_keeps_its_data_from_before_a_restore(self) -> None:
+        self.start_cluster()
+        self.do("append", "person", "1 High Street")
+        self.back_up()
+        for command in (["down"], ["restore", str(self.folder)], ["up"], ["erase", "person"]):
+            self.do(*command)
+        *others, last = self.cluster.dir.glob("storage*/replaced-1")
+        for folder in others:
+            shutil.rmtree(folder)
+        self.assertIn("replaced-", self.refusal("erase", "person", "--wait", "--timeout", "1"))
+        self.assertTrue(files_with(last, b"1 High Street"))
+        shutil.rmtree(last)
+        self.do("erase", "person", "--wait")
+        self.assertEqual(files_with(self.cluster.dir, b"1 High Street"), [])
 
     def test_held_records_that_the_log_has_freed_are_restored(self) -> None:
         self.start_cluster()

@@ -50,6 +50,7 @@ struct Report {
   MetaIndex applied;     // Its State's index. A loop that trails the metalog is a poor primary.
   bool leaving = false;  // It is about to stop, so its shards should get other primaries now.
   bool disk_full = false;
+  bool has_replaced_data = false;  // Its node keeps data from before a restore, which no erasure reaches.
   bool busy = false;  // It has lately made progress, so its next report follows within kBusyReportInterval.
   uint64_t stored_bytes = 0;
   // Only with all the shards, and empty unless the retention has a size. `before` rises and `bytes` falls.

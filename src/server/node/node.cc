@@ -1,5 +1,6 @@
 #include "server/node/node.h"
 
+#include <atomic>
 #include <filesystem>
 
 #include "server/http/server.h"
@@ -19,19 +20,20 @@ namespace {
 constexpr Duration kPatience = 3s;
 constexpr Duration kHandOverTime = 2s;
 constexpr Duration kJoinTimeout = 30s;
-constexpr Duration kSecretInterval = 1s;
+constexpr Duration kFileInterval = 1s;  // Between looks at what an operator may change.
 // An engine takes one client for each of these in engine.memory.
 constexpr size_t kBytesForAClient = 4 * kKiB;
 constexpr size_t kLeastClients = 16'384;
 
 ActorFactory factory_for(const Config& config, const NodeConfig& node, const std::vector<Member>& members,
-                         Mailbox<bool>& trims) {
+                         Mailbox<bool>& trims, const std::atomic<bool>& has_replaced_data) {
   switch (node.role) {
     case Role::kSequencer:
       return [options = config.sequencer_options()](Env& env) { return make_sequencer(env, options); };
     case Role::kStorage: {
       StorageOptions options = config.storage;
       options.seeds = members;
+      options.has_replaced_data = [&has_replaced_data] { return has_replaced_data.load(); };
       return [options](Env& env) { return make_storage(env, options); };
     }
     case Role::kEngine: {
@@ -110,6 +112,7 @@ class Node {
     std::error_code ignored;
     if (std::filesystem::exists(restoring_folder(dir_), ignored))
       return Failure{"a restore into " + dir_ + " is unfinished: run `metalog restore` again"};
+    has_replaced_data_ = has_replaced_data(dir_);
     // A start with too many loops leaves folders that have never held anything. A loop in use has an anchor.
     if (std::filesystem::exists(loop_folder(dir_, node_.loops) + "/anchor", ignored)) {
       return Failure{text(dir_, " holds data of more than ", int{node_.loops},
@@ -176,7 +179,7 @@ class Node {
          .own_host = config_.local_transport == LocalTransport::kUnix ? std::optional(node_.address.host)
                                                                       : std::nullopt,
          .security = security_ ? &*security_ : nullptr,
-         .make_actor = factory_for(config_, node_, members_, trims_),
+         .make_actor = factory_for(config_, node_, members_, trims_, has_replaced_data_),
          .on_loop_end = [this](Status end) { ended_loops_.post(std::move(end)); },
          .max_clients = std::max(config_.engine.memory_bytes / kBytesForAClient, kLeastClients)},
         std::move(*listeners));
@@ -234,8 +237,9 @@ class Node {
           poller.watch(trims_.fd(), 0));
 
     for (size_t running = node_.loops; running > 0;) {
-      poller.wait(secret_watch_ ? monotonic_now() + kSecretInterval : kNever);
+      poller.wait(secret_watch_ || has_replaced_data_ ? monotonic_now() + kFileInterval : kNever);
       if (secret_watch_) secret_watch_->look();
+      if (has_replaced_data_) has_replaced_data_ = has_replaced_data(dir_);
       if (!trims_.take().empty()) {
         server_->look_at_sockets();
         if (http_) http_->look_at_sockets();
@@ -271,6 +275,7 @@ class Node {
   std::optional<SecretWatch> secret_watch_;
   Mailbox<Status> ended_loops_;
   Mailbox<bool> trims_;
+  std::atomic<bool> has_replaced_data_ = false;
   std::unique_ptr<Server> server_;
   std::unique_ptr<DispatcherThread> dispatcher_;
   std::unique_ptr<http::Server> http_;

@@ -16,6 +16,7 @@ namespace fs = std::filesystem;
 
 // Each takes as much memory as a running loop.
 constexpr size_t kLoopsAtOnce = 4;
+constexpr Bytes kReplacedPrefix = "replaced-";
 
 Status remove_folder(const std::string& path) {
   std::error_code error;
@@ -58,7 +59,8 @@ Status make_owned_folders(const fs::path& path) {
 // Moves all of the node's loops into a new folder, and returns that. Empty if it has none.
 Result<std::string> set_aside(const std::string& dir) {
   std::string aside;
-  for (int number = 1; aside.empty() || fs::exists(aside); ++number) aside = text(dir, "/replaced-", number);
+  for (int number = 1; aside.empty() || fs::exists(aside); ++number)
+    aside = text(dir, '/', kReplacedPrefix, number);
   for (size_t loop = 0; loop < kMaxLoops; ++loop) {
     if (!fs::exists(loop_folder(dir, loop))) continue;
     if (Status made = make_owned_folders(aside); !made) return made.failure();
@@ -77,6 +79,15 @@ uint64_t share_of(Address loop, const backup::Manifest& manifest, const State& s
 }
 
 }  // namespace
+
+bool has_replaced_data(const std::string& dir) {
+  std::error_code error;
+  for (fs::directory_iterator entry(dir, error); !error && entry != fs::directory_iterator();
+       entry.increment(error)) {
+    if (entry->path().filename().string().starts_with(kReplacedPrefix)) return true;
+  }
+  return static_cast<bool>(error);
+}
 
 Status FolderRestore::build(Disk& folder, const backup::Manifest& manifest, const Progress& progress) {
   CHECK(config_.cluster == manifest.cluster);

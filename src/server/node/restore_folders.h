@@ -13,6 +13,9 @@ namespace metalog {
 // While a node's folder has this, a restore is under way or was interrupted, and the node must not start.
 inline std::string restoring_folder(const std::string& dir) { return dir + "/restoring"; }
 
+// Whether the node's folder has data that a restore has set aside. No erasure reaches that.
+bool has_replaced_data(const std::string& dir);
+
 class FolderRestore {
  public:
   // Bytes read from the backup so far, and in all. It runs on other threads, one at a time.

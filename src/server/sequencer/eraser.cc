@@ -90,6 +90,13 @@ void Eraser::propose(const Slowest& slowest) {
 // An erasure that is no longer listed has the number zero, and every loop had purged it.
 void Eraser::answer(const Call& call, const Slowest& slowest) {
   wire::Completion completion{slowest.purged >= raft_.log().committed().erasures().newest_of(call.tag)};
+  // Only an operator can end this wait. Clients try again until their timeout, and then show why.
+  if (completion.done && !slowest.with_replaced_data.empty()) {
+    return refuse(call.commander, ErrorCode::kUnavailable,
+                  text("the tag is erased and purged, but ", slowest.with_replaced_data,
+                       " keeps its data from before a restore, which no erasure reaches. Delete replaced-* "
+                       "in each storage node's folder"));
+  }
   if (!completion.done) completion.waiting_for = text(slowest.name, " to purge the erased data");
   env_.send(call.commander.engine,
             wire::AdminReply{.token = call.commander.token, .result = encoded(completion)});
@@ -107,7 +114,8 @@ Eraser::Slowest Eraser::slowest() const {
     for (uint8_t loop = 0; member.role == Role::kStorage && loop < member.loops; ++loop) {
       const LoopProgress& heard = progress_.loop(member.address(loop));
       const uint64_t purged = heard.boot == tip.boot_of(member.address(loop)) ? heard.purged : 0;
-      if (purged < slowest.purged) slowest = {purged, member.name};
+      if (purged < slowest.purged) std::tie(slowest.purged, slowest.name) = std::pair(purged, member.name);
+      if (heard.has_replaced_data) slowest.with_replaced_data = member.name;
     }
   }
   return slowest;

@@ -32,6 +32,7 @@ class Eraser {
   struct Slowest {
     uint64_t purged = 0;
     std::string name;
+    std::string with_replaced_data;  // A node that keeps data from before a restore, if any does.
   };
 
   Slowest slowest() const;

@@ -56,6 +56,7 @@ void Progress::on_report(const wire::Report& report, bool relayed) {
   loop.stored_bytes = report.stored_bytes;
   loop.untrimmable = report.untrimmable.value_or(loop.untrimmable);
   loop.purged = std::max(loop.purged, report.purged.value_or(0));
+  loop.has_replaced_data = report.has_replaced_data;
   if (report.kept) loop.kept = *report.kept;
   for (const wire::ShardReport& shard : report.shards) on_shard_report(report, shard);
 }

@@ -22,6 +22,7 @@ struct LoopProgress {
   bool disk_full = false;
   uint64_t stored_bytes = 0;
   uint64_t purged = 0;
+  bool has_replaced_data = false;
   wire::Untrimmable untrimmable;
   std::vector<wire::KeptBytes> kept;
 };

@@ -27,6 +27,7 @@ class Storage final : public Actor, private Feed::Listener {
           std::unique_ptr<Index> index)
       : env_(env),
         configured_(options.seeds),
+        has_replaced_data_(options.has_replaced_data),
         owner_(owner),
         log_(std::move(log)),
         index_(std::move(index)),
@@ -354,6 +355,7 @@ class Storage final : public Actor, private Feed::Listener {
     report_.applied = feed_.state().index();
     report_.leaving = leaving_;
     report_.disk_full = log_->full();
+    report_.has_replaced_data = has_replaced_data_();
     report_.stored_bytes = log_->stored_bytes();
     report_.kept = all ? std::optional(footprint_.kept()) : std::nullopt;
     report_.untrimmable =
@@ -367,6 +369,7 @@ class Storage final : public Actor, private Feed::Listener {
 
   Env& env_;
   const std::vector<Member> configured_;
+  const std::function<bool()> has_replaced_data_;
   FolderOwner owner_;
   const std::unique_ptr<Log> log_;
   const std::unique_ptr<Index> index_;

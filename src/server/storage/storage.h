@@ -1,6 +1,7 @@
 // The storage role: one loop's replicas, which share one log and one index.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <vector>
 
@@ -19,6 +20,8 @@ struct StorageOptions {
   // The IDs of trimmed records stay in the index while the log grows by at least this much, or is idle
   // briefly.
   uint64_t id_grace_records = 20'000;
+  // Whether the node keeps data from before a restore, outside its loops' folders. It doesn't block.
+  std::function<bool()> has_replaced_data = [] { return false; };
 };
 
 std::unique_ptr<Actor> make_storage(Env& env, const StorageOptions& options);
