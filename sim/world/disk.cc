@@ -57,6 +57,13 @@ class SimDisk::OpenFile final : public File {
 
   Status allocate(uint64_t size_bytes) override { return resize(std::max(size_bytes, inode_->size())); }
 
+  Status discard_below(uint64_t offset) override {
+    CHECK(offset > 0 && offset % kBlockBytes == 0);
+    Status status = usable() ? disk_.admit_change() : io_error();
+    if (status) inode_->discard_below(offset);
+    return status;
+  }
+
   Result<uint64_t> size() override { return inode_->size(); }
 
   void start_read(uint64_t offset, std::span<char> into, Callback done) override {

@@ -20,7 +20,7 @@ std::string Folder::file_with(Bytes bytes) const {
 
 uint64_t Folder::used_bytes() const {
   uint64_t total = 0;
-  for (const auto& [name, inode] : visible_) total += inode->size();
+  for (const auto& [name, inode] : visible_) total += inode->used_bytes();
   return total;
 }
 

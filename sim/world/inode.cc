@@ -60,6 +60,14 @@ void Inode::resize(uint64_t size_bytes) {
   unsynced_.push_back({Change::kResize, nullptr, size_bytes});
 }
 
+void Inode::discard_below(uint64_t offset) {
+  const size_t count = offset / kBlockBytes;
+  for (Image* image : {&visible_, &durable_})
+    std::fill_n(image->blocks.begin(), std::min(count, image->blocks.size()), nullptr);
+  std::erase_if(unsynced_, [&](const Change& change) { return change.index < count; });
+  discarded_bytes_ = std::max(discarded_bytes_, offset);
+}
+
 void Inode::sync() {
   for (Change& change : unsynced_) {
     if (change.index == Change::kResize) {

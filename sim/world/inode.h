@@ -18,6 +18,9 @@ class Inode {
   void read(uint64_t offset, std::span<char> into) const;
   void write(uint64_t offset, Bytes bytes);
   void resize(uint64_t size_bytes);
+  // It is durable at once, which is the worst that can happen to a caller that does it too early.
+  void discard_below(uint64_t offset);
+  uint64_t used_bytes() const { return size() - std::min(size(), discarded_bytes_); }
 
   void sync();
   void sync_range(uint64_t offset, size_t size_bytes);
@@ -56,6 +59,7 @@ class Inode {
   Image visible_;
   Image durable_;
   std::vector<Change> unsynced_;
+  uint64_t discarded_bytes_ = 0;
 };
 
 }  // namespace metalog::sim

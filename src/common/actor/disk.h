@@ -34,6 +34,9 @@ class File {
   virtual Status resize(uint64_t size_bytes) = 0;
   // Grows it to at least this size, which isn't zero. Unlike `resize`, that takes room on the disk.
   virtual Status allocate(uint64_t size_bytes) = 0;
+  // Gives back the room below `offset`, which is one or more whole blocks. They then read as zeros, and
+  // aren't written again. The size stays.
+  virtual Status discard_below(uint64_t offset) = 0;
   virtual Result<uint64_t> size() = 0;
 
   // Not blocking. The file and the memory must stay until `done` runs. Several may be in flight, and

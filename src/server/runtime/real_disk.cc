@@ -40,6 +40,12 @@ class RealFile final : public File {
     return {};
   }
 
+  Status discard_below(uint64_t offset) override {
+    if (fallocate(fd_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, static_cast<off_t>(offset)) != 0)
+      return system_failure("can't free the front of " + path_);
+    return {};
+  }
+
   Result<uint64_t> size() override {
     struct stat facts {};
     if (fstat(fd_.get(), &facts) != 0) return system_failure("can't find the size of " + path_);

@@ -98,6 +98,12 @@ TYPED_TEST(DiskContract, AllocateGrowsAFileAndNeverShrinksIt) {
   EXPECT_EQ(this->content(*file), "abc" + std::string(2, '\0'));
 }
 
+TYPED_TEST(DiskContract, ADiscardedFrontReadsAsZerosAndTheRestStays) {
+  const auto file = this->make("a", std::string(3 * kBlockBytes, 'a'));
+  ASSERT_TRUE(file->discard_below(2 * kBlockBytes));
+  EXPECT_EQ(this->content(*file), std::string(2 * kBlockBytes, '\0') + std::string(kBlockBytes, 'a'));
+}
+
 TYPED_TEST(DiskContract, AReadPastTheEndFails) {
   const auto file = this->make("a", "abc");
   std::string into(3, '?');
