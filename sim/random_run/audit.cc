@@ -18,7 +18,8 @@ class Audit {
          {&Audit::settle, &Audit::finish_calls, &Audit::retry_abandoned, &Audit::append_to_every_shard,
           &Audit::meet_conditions, &Audit::cross_conditions, &Audit::work_around_a_fault,
           &Audit::trim_beside_a_dead_shard, &Audit::close_links, &Audit::settle, &Audit::erase_for_good,
-          &Audit::lose_nodes, &Audit::read_back, &Audit::read_held, &Audit::outlast_a_forgetting}) {
+          &Audit::lose_nodes, &Audit::read_back, &Audit::read_held, &Audit::outlast_a_forgetting,
+          &Audit::outlast_a_release}) {
       if (!cluster_.evidence().problems().empty()) return;
       (this->*step)();
     }
@@ -194,6 +195,33 @@ class Audit {
                           !workload_.mark_of(held.tag).empty();
       if (sound() && !erased && page.seqs() != std::vector{held.first})
         cluster_.evidence().problem(held.tag, " is listed as held from ", held.first, ", but reads: ", page);
+    }
+  }
+
+  // The disks are over half full, so held records are copied forward in steps. The call has found one.
+  void outlast_a_release() {
+    if (random_.chance(0.95)) return;
+    const std::string tag = cluster_.tag_on(0, "released");
+    Append call = append_of(tag, "hold", {.hold = wire::HoldChange::kHold});
+    insist(Trim{insist(call).seq + 1});
+    call.since = cluster_.state().trims().before;
+    if (!insist(call).duplicate) return;
+    random_.chance(0.7) ? insist(append_of(tag, "end", {.hold = wire::HoldChange::kRelease}))
+                        : insist(Release{tag});
+    const auto fill = [&](size_t count, size_t size_bytes) {
+      for (size_t i = 0; i < count && sound(); ++i)
+        insist(append_of(cluster_.tag_on(0, "audit"), text("filler", ++rounds_),
+                         {.data = std::string(size_bytes, 'f'), .hold = wire::HoldChange::kHold}));
+    };
+    fill(20, 100'000);
+    for (Host* host : cluster_.hosts(Role::kStorage))
+      host->disk().options.capacity_bytes = host->disk().folder().used_bytes() + 1'500'000;
+    cluster_.run_for(1s);
+    insist(Trim{cluster_.state().tail() + 1});
+    fill(cluster_.options().id_grace_records, 1);
+    for (size_t i = 0; i < 50 && sound(); ++i, cluster_.run_for(10ms)) {
+      if (const Answer answer = any_engine().call(call); answer.ok())
+        cluster_.evidence().problem("a late attempt is taken: ", call, " -> ", answer);
     }
   }
 

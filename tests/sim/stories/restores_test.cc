@@ -167,12 +167,11 @@ TEST_F(Restores, AStorageNodeThatWasLeftOutHaltsThoughTheLogHasPassedItsTail) {
 struct RestoresPastAPurge : Restores {
   // The sequencers lose an erasure that one storage node has purged.
   void SetUp() override {
-    back_up();
-    ASSERT_TRUE(cluster.settle());
-    cluster.run_for(2s);
+    cluster.run_for(3s);
     // A loop saves its anchor at the first change, and then waits.
     cluster.engine(0).insist(Trim{SeqNum(2)});
-    cluster.run_for(100ms);
+    cluster.run_for(20ms);
+    back_up(false);
     cluster.engine(0).erase_and_wait({"other", SeqNum(3)});
     cluster.engine(1).host().crash();
     restore(&left_out);
