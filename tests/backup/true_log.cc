@@ -43,7 +43,7 @@ SeqNum expect_tag(Client& client, const std::string& tag, const std::vector<SeqN
   const std::vector<SeqNum> kept(std::ranges::lower_bound(seqs, hold.kept_from(trims.before)), seqs.end());
   SeqNum marker = kept.size() < seqs.size() ? seqs[seqs.size() - kept.size() - 1] : SeqNum();
   const SeqNum first = kept.empty() ? SeqNum::max() : kept.front();
-  if (hold.keeps(trims.before) ? marker < hold.forgotten_before : trims.forgotten(marker, first)) marker = {};
+  if (hold.keeps_records() ? marker < hold.forgotten_before() : trims.forgotten(marker, first)) marker = {};
   if (marker != SeqNum()) {
     EXPECT_EQ(client.read(tag, marker - 1).error, ErrorCode::kTrimmed);
   }
@@ -135,19 +135,20 @@ std::map<TagKey, storage::Hold> TrueLog::holds(const State& cut) const {
       if (entry.kind != storage::EntryKind::kHold) continue;
       const auto& [change, tag, last, point, known_forgetting] = entry.hold;
       storage::Hold& hold = holds[tag];
-      if (change == wire::HoldChange::kEnd) hold.release(last);
+      if (change == wire::HoldChange::kEnd) hold.on_release(last);
       if (change == wire::HoldChange::kGiveUp) given_up[tag] = std::max(given_up[tag], last);
-      if (change == wire::HoldChange::kRelease) hold.release(seqs[next.value]);
+      if (change == wire::HoldChange::kRelease) hold.on_release(seqs[next.value]);
       if (change != wire::HoldChange::kHold) continue;
       const Trims& then = cluster_.watcher().trims_at(seqs[next.value]);
       const std::set<SeqNum>& own = copying_forward.at(tag);
       const auto kept = own.lower_bound(then.before);
       const bool forgotten = kept != own.begin() && then.forgotten(*std::prev(kept), *kept);
-      hold.hold(seqs[next.value], then.before, forgotten ? then.before : SeqNum());
+      hold.on_hold(seqs[next.value], then.before, forgotten ? then.before : SeqNum());
     }
   }
   // A later hold doesn't take back what was given up.
-  for (const auto& [tag, before] : given_up) holds[tag].give_up(before);
+  for (const auto& [tag, before] : given_up) holds[tag].on_give_up(before);
+  for (auto& [tag, hold] : holds) hold.on_trim(cut.trims().before);
   return holds;
 }
 

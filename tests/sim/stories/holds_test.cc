@@ -246,6 +246,18 @@ TEST_F(Holding, ALateAttemptOfACallThatFoundAHeldRecordMakesNoSecondOne) {
   }
 }
 
+TEST_F(Holding, ACommandThatTookNoRecordRefusesNoSlowAppend) {
+  append(other_tag, "trimmed");
+  append(cluster.tag_on(0, "stays"), "hold", {.hold = kHold});
+  const SeqNum held = hold();
+  release(held);
+  trim(held);
+  cluster.run_for(17s);
+  Append slow = append_of(tag, "slow");
+  slow.since = SeqNum(1);
+  EXPECT_TRUE(engine(1).call(slow).ok());
+}
+
 // A disk that is over half full copies forward in steps, and an early one drops the release.
 TEST_F(Holding, ALateAttemptMakesNoSecondRecordBetweenTheStepsOfATrim) {
   for (int i = 0; i < 300; ++i) append(cluster.tag_on(0, text("idle", i, "/")), "start", {.hold = kHold});

@@ -67,12 +67,15 @@ bool PeerService::serve(Address from, const PullHeld& pull) {
   if (!keep_base(pull.base)) return true;
   HeldFile& file = replica_log_.holds().file();
   // A restart cuts the file back to its checkpoint, and other chunks follow. So it has another name in each
-  // boot.
+  // boot, and whenever it loses its front.
   SavedHolds holds = replica_log_.holds().save();
-  holds.file.number ^= static_cast<uint64_t>(context_.env.boot);
-  const bool same_file = pull.file == holds.file.number && pull.from <= file.info().size_bytes;
+  holds.file.number ^= static_cast<uint64_t>(context_.env.boot) ^ file.begin();
+  holds.file.size_bytes -= file.begin();
+  const bool same_file = pull.file == holds.file.number && pull.from <= holds.file.size_bytes;
   PulledHeld page{pull.shard, pull.base, holds, same_file ? pull.from : 0};
-  const Lookup lookup = file.read_chunks(page.from, page.chunks);
+  std::string chunks;
+  const Lookup lookup = file.read_for_copy(page.from, chunks);
+  page.chunks = chunks;
   if (lookup == Lookup::kReady) {
     if (page.is_last()) page.outcomes = replica_log_.outcomes().below(reclaimer_.base());
     context_.send(from, page);
@@ -95,8 +98,8 @@ bool PeerService::serve(Address from, const PullCopy& pull) {
   if (pull.seq == SeqNum()) {
     Hold hold;
     lookup = history_.hold(pull.tag, hold);
-    if (lookup == Lookup::kReady && hold.keeps(context_.state().trims().before))
-      lookup = history_.name_of(pull.tag, hold, copy.content);
+    if (lookup == Lookup::kReady && hold.keeps_records())
+      lookup = history_.name_of(pull.tag, hold.newest(), copy.content);
   } else {
     std::vector<Posting> found;
     lookup = history_.find_held(pull.tag, {pull.seq - 1, pull.seq, 1}, found);

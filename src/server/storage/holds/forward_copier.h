@@ -1,118 +1,72 @@
-// Copies what is still held out of the log before that is freed, and rewrites the held file once most of it
-// is released, or some of it is damaged or erased. Either is one *pass* over the held tags.
+// Decides when a replica makes which pass over its held tags: to copy what is still held out of the log
+// before that is freed, or to rid the held file of what is released, damaged or erased.
 #pragma once
 
-#include <deque>
-#include <map>
-
-#include "server/storage/holds/borrower.h"
-#include "server/storage/reads/tag_history.h"
+#include "server/storage/holds/pass.h"
+#include "server/storage/replica/messages.h"
 
 namespace metalog::storage {
 
 class ForwardCopier {
  public:
-  ForwardCopier(Context& context, ReplicaLog& replica_log)
-      : context_(context),
-        replica_log_(replica_log),
-        holds_(replica_log.holds()),
-        history_(context, replica_log) {}
+  // It goes by the log's truncation points as they are at each call.
+  ForwardCopier(Context& context, ReplicaLog& replica_log,
+                const std::vector<TruncationPoint>& truncation_points);
+  ForwardCopier(const ForwardCopier&) = delete;
+  ~ForwardCopier();
 
   // Whether the log below this trim point may go. If not, it works toward that. Every entry that was ordered
   // when the trim was must be settled, and every link among them closed.
-  bool copy_forward_to(SeqNum before, const std::vector<TruncationPoint>& truncation_points);
-  bool is_busy() const { return stage_ != Stage::kResting; }
+  bool copy_forward_to(SeqNum before);
+  bool is_busy() const { return pass_.has_value(); }
   void on_copy(const PulledCopy& copy);
   void poll();
 
  private:
-  enum class Stage : uint8_t {
-    kResting,
-    kListing,  // The index is slow to list while it is added to, so the two take turns.
-    kCopying,
-    kFlushing,
-    kAbandoning,  // It lacks a record, and only finishes its writes.
+  enum class Kind : uint8_t {
+    kForward,  // From the log to the file.
+    kRewrite,  // From the file to a new one, which takes room for all that is live.
+    kShift,    // From the file's front to its end, which takes as little room as there is.
   };
 
-  struct Work : ListedTag {
-    // A record below the floor stays only for its ID's hash, which its posting has.
-    bool keeps_data(SeqNum seq) const { return next->floor != SeqNum() && seq >= next->floor; }
-    bool must_read(SeqNum seq) const { return seq >= copy_from && keeps_data(seq); }
-
-    // The page has records that the log must give, and that haven't been asked for.
-    bool needs_gathering() const { return gather_at != UINT64_MAX; }
-    size_t memory_bytes() const { return sizeof(Work) + page.size() * sizeof(Posting); }
-
-    std::optional<StoredHold> next;  // What the file will say, once the tag has been looked at.
-    bool changed = false;
-    SeqNum cursor;              // Records from here on have yet to be counted,
-    SeqNum copy_from;           // and from here on copied.
-    std::vector<Posting> page;  // The next ones.
-    size_t loaded = 0;          // So many of them have been in memory.
-    bool is_last_page = false;
-    uint64_t gather_at = UINT64_MAX;  // The first one's position.
-    std::string name;                 // Once a record has shown it.
-  };
-
-  HeldFile& output() { return next_file_ ? *next_file_ : holds_.file(); }
-  void begin_pass(SeqNum before);
-  void list();
-  void copy();
-  bool turn_is_over() const;
-  bool is_gathering();
-  bool fill_window();
-  void begin_gathering();
-  bool advance_window();
-  void end_pass();
+  HeldFile& file() const { return holds_.file(); }
+  SeqNum next_step(SeqNum before) const;
+  bool is_ahead_of_others() const;
   bool has_commands() const { return holds_.points().newest_command >= holds_.copied_forward(); }
-  bool only_a_rewrite_helps() const;
+  bool only_the_file_can_give_room() const;
+  bool has_waste(uint64_t size_bytes) const;
   bool has_room_to_rewrite() const;
-  void begin_rewrite();
-  void give_up(const Failure& failure);
-  void stop_pass(Duration rest);
+  void tend_file();
+  void discard_front();
   void scrub();
-  Lookup advance(Work& work);
-  Lookup plan(Work& work);
-  Lookup find_page(Work& work);
-  Lookup copy_page(Work& work);
-  Lookup read(const Work& work, const Posting& posting, Bytes& entry);
+
+  void begin_pass(Kind kind, Pass::Goal goal);
+  void end_pass();
+  void give_up(const Failure& failure);
+  void abandon_pass(Duration rest);
+  void drop_pass();
 
   Context& context_;
   ReplicaLog& replica_log_;
   Holds& holds_;
-  TagHistory history_;
-  Borrower borrower_{context_, replica_log_.shard()};
-  Stage stage_ = Stage::kResting;
-  Time rest_until_{};
-  Offset rewritten_at_;   // The log's settled length when the last whole rewrite began.
-  bool starved_ = false;  // The last pass found no room.
+  const std::vector<TruncationPoint>& truncation_points_;
   SeqNum settled_trim_;   // The newest trim point that no unsettled hold reaches below.
+  bool starved_ = false;  // The last forward pass found no room.
+  Time forward_at_{};     // No forward pass begins before this,
+  Time move_at_{};        // and no other before this.
+  Offset counted_at_;     // The log's settled length when the last finished move began.
+  // Shifts end once the file's front has got here, so that they don't chase their own copies.
+  uint64_t shift_until_ = UINT64_MAX;
+  // The file's front still takes room. Whether it does after a boot is unknown.
+  std::optional<uint64_t> discard_after_checkpoint_ = 0;
 
-  // The pass.
-  SeqNum before_;
-  Offset length_;
-  size_t loop_shards_ = 1;  // A trim starts all their passes, so each gets a share of the loop's limits.
-  std::unique_ptr<HeldFile> next_file_;  // If it rewrites.
-  std::optional<TagKey> cursor_;
-  // A tag goes from `listed_` to `window_`. For each page of the log's records it then goes through
-  // `parked_`, which is in the log's order, and `gathered_` back to `window_`.
-  std::deque<ListedTag> listed_;
-  std::vector<Work> window_;
-  std::multimap<uint64_t, Work> parked_;
-  size_t parked_bytes_ = 0;
-  std::deque<Work> gathered_;
-  std::shared_ptr<const BulkReader::Request> records_;  // Theirs. No listed tag begins while there are any.
-  std::optional<uint64_t> awaited_loads_;
-  uint64_t live_bytes_ = 0;
-  uint64_t unchanged_tags_ = 0;
-  size_t turn_bytes_ = 0;
-  Time began_at_{};
+  Kind kind_{};
+  Offset length_;                        // The log's settled length when the pass began.
+  std::unique_ptr<HeldFile> next_file_;  // A rewrite's.
+  std::optional<Pass> pass_;
 
   uint64_t scrubbed_bytes_ = 0;
   Time scrub_at_{};
-  Time mend_at_{};  // No rewrite of a damaged file begins before this.
-  std::vector<Bytes> entries_;
-  Buffer entry_;
 };
 
 }  // namespace metalog::storage

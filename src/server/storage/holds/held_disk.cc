@@ -18,6 +18,7 @@ constexpr size_t kMaxLoading = 64;
 constexpr size_t kCacheBytes = 16 * kMiB;
 constexpr Duration kCrowdedLoadLifetime = 100ms;
 constexpr Duration kMeasureInterval = 1s;
+constexpr Duration kDiscardRetryDelay = 10s;
 
 // Nothing if the bytes are lost. A file that is there and can't be opened may well be sound, so that fails.
 using Loaded = Result<std::optional<std::string>>;
@@ -62,7 +63,7 @@ HeldDisk::HeldDisk(Env& env, uint64_t capacity_bytes) : env_(env), capacity_byte
   }
 }
 
-void HeldDisk::track(const std::shared_ptr<const HeldFileInfo>& file) { files_[file->number] = file; }
+void HeldDisk::track(const std::shared_ptr<const HeldFileState>& file) { files_[file->number] = file; }
 
 void HeldDisk::track_uncopied(const std::shared_ptr<const uint64_t>& bytes) {
   std::erase_if(uncopied_, [](const auto& tracked) { return tracked.expired(); });
@@ -136,6 +137,27 @@ HeldDisk::Outcome HeldDisk::start_write(const std::shared_ptr<const HeldFileInfo
   return outcome;
 }
 
+// A block that also has bytes which are in use is never written to.
+bool HeldDisk::discard_front(const std::shared_ptr<HeldFileState>& file) {
+  const uint64_t end = file->begin_bytes / kBlockBytes * kBlockBytes;
+  if (file->discarded_bytes == end) return true;
+  if (env_.now < file->discard_at) return false;
+  file->discard_at = kNever;
+  start_job(
+      env_.disk(),
+      [disk = &env_.disk(), number = file->number, end] {
+        const auto opened = disk->open(held_file_name(number), {});
+        return opened ? (*opened)->discard_below(end) : opened.failure();
+      },
+      [this, file, end](const Status& status) {
+        file->discard_at = status ? env_.now : env_.now + kDiscardRetryDelay;
+        if (!status) return env_.log(Severity::kWarning, status.failure().message);
+        file->discarded_bytes = end;
+        measure_at_ = {};
+      });
+  return false;
+}
+
 bool HeldDisk::has_unused() const {
   return std::ranges::any_of(files_, [](const auto& file) { return file.second.expired(); });
 }
@@ -168,7 +190,7 @@ void HeldDisk::mark_all_stale() {
   for (const auto& [number, file] : files_) stale_.insert(number);
 }
 
-uint64_t HeldDisk::sum(uint64_t HeldFileInfo::*field) const {
+uint64_t HeldDisk::sum(uint64_t HeldFileState::*field) const {
   uint64_t total = 0;
   for (const auto& [number, tracked] : files_) {
     if (const auto file = tracked.lock()) total += (*file).*field;
@@ -176,10 +198,10 @@ uint64_t HeldDisk::sum(uint64_t HeldFileInfo::*field) const {
   return total;
 }
 
-uint64_t HeldDisk::live_bytes() const { return sum(&HeldFileInfo::live_bytes); }
+uint64_t HeldDisk::live_bytes() const { return sum(&HeldFileState::live_bytes); }
 
 bool HeldDisk::is_crowded(uint64_t log_bytes) const {
-  const uint64_t room = free_bytes_ + log_bytes + sum(&HeldFileInfo::size_bytes);
+  const uint64_t room = free_bytes_ + log_bytes + used_bytes();
   return live_bytes() + uncopied_bytes() >
          (capacity_bytes_ == 0 ? room : std::min(room, capacity_bytes_)) / 2;
 }
@@ -214,7 +236,7 @@ Time HeldDisk::poll() {
 void HeldDisk::describe(Health& health) const {
   health.gauge("storage_held_bytes", "Held records that trims have passed.", live_bytes());
   health.gauge("storage_held_file_bytes", "Size of the files with those, and with released ones.",
-               sum(&HeldFileInfo::size_bytes));
+               used_bytes());
   health.counter("storage_held_written_bytes_total", "Bytes written to those files.", written_bytes_);
 }
 

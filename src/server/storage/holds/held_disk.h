@@ -20,6 +20,12 @@ struct HeldFileInfo {
   uint64_t live_bytes = 0;  // That were still needed when that was last counted.
 };
 
+struct HeldFileState : HeldFileInfo {
+  uint64_t begin_bytes = 0;      // What lies below this is of no use,
+  uint64_t discarded_bytes = 0;  // and below this takes no room.
+  Time discard_at{};             // The next try. It is kNever during one.
+};
+
 std::string held_file_name(uint64_t number);
 
 class HeldDisk {
@@ -33,7 +39,7 @@ class HeldDisk {
   HeldDisk(Env& env, uint64_t capacity_bytes);
 
   // A file isn't removed while its info is alive.
-  void track(const std::shared_ptr<const HeldFileInfo>& file);
+  void track(const std::shared_ptr<const HeldFileState>& file);
   // A replica's estimate of the held bytes that are still in its log. It counts while it is alive.
   void track_uncopied(const std::shared_ptr<const uint64_t>& bytes);
   // The bytes aren't checked, and stay until the next `poll`.
@@ -42,6 +48,9 @@ class HeldDisk {
   // They are durable once the outcome is a success. It is ENOSPC if less than `spare_bytes` would stay free.
   Outcome start_write(const std::shared_ptr<const HeldFileInfo>& file,
                       std::shared_ptr<const std::string> bytes, uint64_t spare_bytes);
+
+  // True once all below the file's `begin_bytes` takes no room. Until then, call it now and then.
+  bool discard_front(const std::shared_ptr<HeldFileState>& file);
 
   bool has_unused() const;
   // Call it while no checkpoint is running, with the files that the last one names.
@@ -68,7 +77,10 @@ class HeldDisk {
   };
   using Range = std::tuple<uint64_t, uint64_t, uint64_t>;  // A file's number, a position and a size.
 
-  uint64_t sum(uint64_t HeldFileInfo::*field) const;
+  uint64_t sum(uint64_t HeldFileState::*field) const;
+  uint64_t used_bytes() const {
+    return sum(&HeldFileState::size_bytes) - sum(&HeldFileState::discarded_bytes);
+  }
   void start_removal(uint64_t number);
   void start_load(const Range& range);
   void drop_loads();
@@ -77,7 +89,7 @@ class HeldDisk {
 
   Env& env_;
   const uint64_t capacity_bytes_;
-  std::map<uint64_t, std::weak_ptr<const HeldFileInfo>> files_;
+  std::map<uint64_t, std::weak_ptr<const HeldFileState>> files_;
   std::set<uint64_t> removing_;
   std::set<uint64_t> stale_;
   std::vector<std::weak_ptr<const uint64_t>> uncopied_;

@@ -43,7 +43,7 @@ void HeldEstimate::poll() {
   for (const auto& [tag, seq, size_bytes] : samples) {
     Hold hold;
     lookup = std::max(lookup, history_.hold(tag, hold));
-    bytes += hold.is_held() && seq >= hold.floor ? size_bytes : 0;
+    bytes += hold.state() == HoldState::kHeld && seq >= hold.floor() ? size_bytes : 0;
   }
   if (lookup != Lookup::kReady) return;
   *bytes_ = bytes;

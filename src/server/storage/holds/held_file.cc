@@ -39,6 +39,11 @@ bool take_chunk(Bytes& in, uint64_t position, Chunk& chunk) {
   return take(body, chunk) && body.empty();
 }
 
+void sign(char* chunk, uint64_t position) {
+  const size_t checked_bytes = load<uint32_t>(chunk) - sizeof(uint64_t);
+  store(chunk + checked_bytes, hash64({chunk, checked_bytes}, position));
+}
+
 // The size of the sound chunks that `bytes` begins with.
 size_t sound_prefix(Bytes bytes, uint64_t position) {
   size_t sound = 0;
@@ -62,7 +67,7 @@ void edit_copies(std::string& chunks, uint64_t position,
     if (copy == nullptr) continue;
     const size_t checked_end = chunks.size() - rest.size() - sizeof(uint64_t);
     edit(copy->seq, {&chunks[checked_end - chunk.content.size()], chunk.content.size()});
-    store(&chunks[checked_end], hash64({&chunks[begin], checked_end - begin}, position + begin));
+    sign(&chunks[begin], position + begin);
   }
 }
 
@@ -74,7 +79,7 @@ HeldFile::HeldFile(Env& env, Index& index, HeldDisk& disk, ShardId shard, uint8_
       generation_(generation),
       roster_(space_of(shard, generation == 0 ? HoldSpace::kRoster0 : HoldSpace::kRoster1)),
       copies_(space_of(shard, generation == 0 ? HoldSpace::kCopies0 : HoldSpace::kCopies1)),
-      info_(std::make_shared<HeldFileInfo>(info)) {
+      info_(std::make_shared<HeldFileState>(HeldFileState{info})) {
   if (info.number != 0) disk.track(info_);
   if (empty()) drop_postings();
 }
@@ -82,6 +87,11 @@ HeldFile::HeldFile(Env& env, Index& index, HeldDisk& disk, ShardId shard, uint8_
 void HeldFile::drop_postings() {
   index_.drop(roster_);
   index_.drop(copies_);
+}
+
+void HeldFile::set_begin(uint64_t position) {
+  CHECK(begin() <= position && position <= info_->size_bytes);
+  info_->begin_bytes = position;
 }
 
 Lookup HeldFile::find_hold(const TagKey& tag, StoredHold& hold, Location& chunk) {
@@ -103,7 +113,9 @@ Lookup HeldFile::find_copies(const TagKey& tag, const PostingRange& range, std::
 }
 
 Lookup HeldFile::find_id(const TagKey& tag, uint32_t id_hash, std::vector<Posting>& found) {
-  return index_.find_id(copies_, tag, id_hash, found);
+  const Lookup lookup = index_.find_id(copies_, tag, id_hash, found);
+  std::erase_if(found, [&](const Posting& copy) { return position_of(copy.location) < begin(); });
+  return lookup;
 }
 
 Lookup HeldFile::tags(std::optional<TagKey>& cursor, std::vector<Marker>& found) {
@@ -117,7 +129,8 @@ Lookup HeldFile::note(Lookup lookup) {
 
 Lookup HeldFile::read(Location chunk, Bytes& content) {
   CHECK(is_copy(chunk));
-  chunk.position -= kCopyBit;
+  chunk.position = position_of(chunk);
+  if (chunk.position < begin()) return Lookup::kDamaged;  // Only a peer that lags asks for it.
   Bytes bytes;
   if (const Lookup lookup = disk_.read(*info_, chunk, bytes); lookup != Lookup::kReady) return note(lookup);
   Chunk taken;
@@ -128,7 +141,7 @@ Lookup HeldFile::read(Location chunk, Bytes& content) {
 
 Lookup HeldFile::read_chunks(uint64_t position, Bytes& chunks) {
   chunks = {};
-  CHECK(position <= info_->size_bytes);
+  CHECK(begin() <= position && position <= info_->size_bytes);
   const uint64_t left = info_->size_bytes - position;
   if (left == 0) return Lookup::kReady;
   // The second size is for a chunk that is larger than a page.
@@ -142,6 +155,16 @@ Lookup HeldFile::read_chunks(uint64_t position, Bytes& chunks) {
   return note(Lookup::kDamaged);
 }
 
+Lookup HeldFile::read_for_copy(uint64_t position, std::string& chunks) {
+  Bytes own;
+  const Lookup lookup = read_chunks(begin() + position, own);
+  if (lookup != Lookup::kReady) return lookup;
+  chunks = own;
+  for (size_t at = 0; begin() > 0 && at < chunks.size(); at += load<uint32_t>(&chunks[at]))
+    sign(&chunks[at], position + at);
+  return lookup;
+}
+
 // A number that is never used again keeps a late write or removal away from a newer file. It is taken with
 // the first bytes, so that a purge knows of those even before they are written.
 void HeldFile::take_number() {
@@ -150,27 +173,27 @@ void HeldFile::take_number() {
   disk_.track(info_);
 }
 
-void HeldFile::add_chunk(const TagKey& tag, const auto& header, Bytes content) {
+Location HeldFile::add_chunk(const TagKey& tag, const auto& header, Bytes content) {
   take_number();
   const Chunk chunk{tag, header, content};
-  const size_t checked_bytes = kSizeBytes + encoded_size(chunk);
-  const size_t size_bytes = checked_bytes + sizeof(uint64_t);
+  const size_t size_bytes = kSizeBytes + encoded_size(chunk) + sizeof(uint64_t);
   CHECK(size_bytes <= kMaxChunkBytes);
   const uint64_t position = end();
   unwritten_.resize(unwritten_.size() + size_bytes);
   char* at = unwritten_.data() + unwritten_.size() - size_bytes;
   store(at, static_cast<uint32_t>(size_bytes));
-  char* checksum = encode_at(at + kSizeBytes, chunk);
-  store(checksum, hash64({at, checked_bytes}, position));
+  encode_at(at + kSizeBytes, chunk);
+  sign(at, position);
+  return {kCopyBit + position, static_cast<uint32_t>(size_bytes)};
 }
 
-uint64_t HeldFile::add_copy(const TagKey& tag, const Posting& posting, Bytes entry) {
-  const uint64_t position = end();
-  add_chunk(tag, CopyHeader{posting.seq, posting.time_ms, posting.id_hash}, entry);
-  return end() - position;
+Location HeldFile::add_copy(const TagKey& tag, const Posting& posting, Bytes entry) {
+  return add_chunk(tag, CopyHeader{posting.seq, posting.time_ms, posting.id_hash}, entry);
 }
 
-void HeldFile::add_hold(const TagKey& tag, const StoredHold& hold, Bytes name) { add_chunk(tag, hold, name); }
+Location HeldFile::add_hold(const TagKey& tag, const StoredHold& hold, Bytes name) {
+  return add_chunk(tag, hold, name);
+}
 
 bool HeldFile::add_chunks(Bytes chunks) {
   if (!are_sound_chunks(chunks, end())) return false;

@@ -1,5 +1,5 @@
-// One replica's copies of the held records that trims have passed, and those tags' holds: a file that only
-// grows, and its postings. See docs/formats/holds.md.
+// One replica's copies of the held records that trims have passed, and those tags' holds: a file that grows
+// at its end and can be cut off at its front, and its postings. See docs/formats/holds.md.
 #pragma once
 
 #include "server/storage/holds/held_disk.h"
@@ -11,6 +11,7 @@ namespace metalog::storage {
 // Tells a copy's location from one in the log.
 inline constexpr uint64_t kCopyBit = uint64_t{1} << 62;
 inline bool is_copy(Location location) { return (location.position & kCopyBit) != 0; }
+inline uint64_t position_of(Location copy) { return copy.position - kCopyBit; }
 
 // Whether these are whole, sound chunks that belong at this position of a held file.
 bool are_sound_chunks(Bytes chunks, uint64_t position);
@@ -20,8 +21,7 @@ void edit_copies(std::string& chunks, uint64_t position,
 
 class HeldFile {
  public:
-  static constexpr uint64_t kHoldChunkBytes = 128;  // With a name of usual length.
-  static constexpr uint64_t kIdChunkBytes = 53;     // A copy without its entry.
+  static constexpr uint64_t kIdChunkBytes = 53;  // A copy without its entry.
 
   // `generation` is 0 or 1, and chooses the spaces. They must have exactly the postings of `info`.
   HeldFile(Env& env, Index& index, HeldDisk& disk, ShardId shard, uint8_t generation,
@@ -39,6 +39,12 @@ class HeldFile {
   // It is of no use afterwards.
   void drop_postings();
 
+  // The chunks below this are of no use, though the index may still have postings of them.
+  uint64_t begin() const { return info_->begin_bytes; }
+  void set_begin(uint64_t position);
+  // Gives their room back to the disk. Call it until it is true.
+  bool discard_front() { return disk_.discard_front(info_); }
+
   // `chunk` is where the tag's name is. Both are zero if the file doesn't have the tag.
   Lookup find_hold(const TagKey& tag, StoredHold& hold, Location& chunk);
   // Announces that `find_hold` will follow shortly.
@@ -51,10 +57,12 @@ class HeldFile {
   Lookup read(Location chunk, Bytes& content);
   // Some whole chunks from `position` on, which must be where one begins.
   Lookup read_chunks(uint64_t position, Bytes& chunks);
+  // The same for a file that has only the chunks from `begin` on. Peers and backups copy that one.
+  Lookup read_for_copy(uint64_t position, std::string& chunks);
 
-  // What is added can be found once it is durable. The first returns the size of its chunk.
-  uint64_t add_copy(const TagKey& tag, const Posting& posting, Bytes entry);
-  void add_hold(const TagKey& tag, const StoredHold& hold, Bytes name);
+  // What is added can be found once it is durable. These return where it is.
+  Location add_copy(const TagKey& tag, const Posting& posting, Bytes entry);
+  Location add_hold(const TagKey& tag, const StoredHold& hold, Bytes name);
   // Another replica's, which belong at `end`. False if they aren't sound.
   [[nodiscard]] bool add_chunks(Bytes chunks);
   uint64_t end() const { return info_->size_bytes + (writing_ ? writing_->size() : 0) + unwritten_.size(); }
@@ -65,7 +73,7 @@ class HeldFile {
   Status poll(uint64_t spare_bytes, size_t least_bytes = 1);
 
  private:
-  void add_chunk(const TagKey& tag, const auto& header, Bytes content);
+  Location add_chunk(const TagKey& tag, const auto& header, Bytes content);
   void take_number();
   void index_chunks(Bytes chunks);
   Lookup note(Lookup lookup);
@@ -76,7 +84,7 @@ class HeldFile {
   const uint8_t generation_;
   const ShardId roster_;
   const ShardId copies_;
-  const std::shared_ptr<HeldFileInfo> info_;
+  const std::shared_ptr<HeldFileState> info_;
   std::string unwritten_;
   std::shared_ptr<const std::string> writing_;
   HeldDisk::Outcome outcome_;

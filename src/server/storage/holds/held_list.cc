@@ -26,11 +26,11 @@ Lookup add_if_held(TagHistory& history, const TagKey& tag, Bytes prefix, wire::H
   Hold hold;
   Bytes name;
   Lookup lookup = history.hold(tag, hold);
-  if (lookup == Lookup::kReady && !hold.is_held()) return lookup;
+  if (lookup == Lookup::kReady && hold.state() != HoldState::kHeld) return lookup;
   ++held;
-  if (lookup == Lookup::kReady) lookup = history.name_of(tag, hold, name);
+  if (lookup == Lookup::kReady) lookup = history.name_of(tag, hold.newest(), name);
   if (lookup != Lookup::kReady || !name.starts_with(prefix)) return lookup;
-  return measure(history, tag, hold.floor, page.tags.emplace_back(wire::HeldTag{std::string(name)}));
+  return measure(history, tag, hold.floor(), page.tags.emplace_back(wire::HeldTag{std::string(name)}));
 }
 
 }  // namespace

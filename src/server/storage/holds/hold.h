@@ -3,64 +3,123 @@
 
 #include <algorithm>
 
+#include "common/base/check.h"
 #include "common/base/types.h"
 
 namespace metalog::storage {
 
+//            hold          release              a trim passes        a pass drops
+//  kUnheld ───────▶ kHeld ─────────▶ kReleased ───────────────▶ kEnded ──────────▶ kUnheld
+//                     ▲      hold        │       the release      │     the IDs
+//                     └──────────────────┴────────────────────────┘
+enum class HoldState : uint8_t {
+  kUnheld,
+  kHeld,      // No trim takes the records from the floor on.
+  kReleased,  // They stay until a trim passes the release.
+  kEnded,     // They are trimmed, and the held file may still have their IDs.
+};
+
 // What the held file says of a tag. It reflects all events up to some point, but no release that a trim has
-// yet to pass.
+// yet to pass. So it is never kReleased.
 struct StoredHold {
   bool operator==(const StoredHold&) const = default;
-  // Whether the file keeps anything for the tag.
-  bool in_use() const { return copied_from != SeqNum(); }
+  HoldState state() const {
+    if (floor != SeqNum()) return HoldState::kHeld;
+    return copied_from != SeqNum() ? HoldState::kEnded : HoldState::kUnheld;
+  }
 
   SeqNum newest;            // The newest record that asked for a hold.
-  SeqNum floor;             // Records from here on are held. Zero if none is.
+  SeqNum floor;             // Zero unless it is held or released.
   SeqNum forgotten_before;  // The tag's records below this were forgotten when the hold began.
   SeqNum marker;            // Its newest record below `copied_from`.
   // A release without a record takes effect at once. Appends dated up to here may be attempts of calls that
   // had found its records, so those stay for their IDs.
   SeqNum commanded;
-  SeqNum copied_from;
+  SeqNum copied_from;  // The file has the records from the floor on, and their IDs from here on.
   SeqNum copied_before;
   uint64_t bytes = 0;  // Of its chunks.
 };
 
-struct Hold : StoredHold {
-  // Whether it still keeps records, with the log trimmed at this point.
-  bool keeps(SeqNum trimmed_before) const { return floor != SeqNum() && released >= trimmed_before; }
-  bool is_held() const { return floor != SeqNum() && released == SeqNum::max(); }
-  // The tag's own trim point.
+// A stored hold with its later events applied, as of one trim point.
+class Hold {
+ public:
+  Hold() = default;
+  explicit Hold(const StoredHold& stored) : stored_(stored), state_(stored.state()) {}
+
+  HoldState state() const { return state_; }
+  bool keeps_records() const { return state_ == HoldState::kHeld || state_ == HoldState::kReleased; }
+  SeqNum floor() const {
+    CHECK(keeps_records());
+    return stored_.floor;
+  }
+  // The tag's own trim point, given the log's.
   SeqNum kept_from(SeqNum trimmed_before) const {
-    return keeps(trimmed_before) ? std::min(floor, trimmed_before) : trimmed_before;
+    return keeps_records() ? std::min(stored_.floor, trimmed_before) : trimmed_before;
+  }
+  SeqNum newest() const { return stored_.newest; }
+  SeqNum marker() const { return stored_.marker; }
+  SeqNum forgotten_before() const { return stored_.forgotten_before; }
+  // `forgotten_before` is right if the tag's records are known up to here.
+  SeqNum assumes_through() const { return assumes_through_; }
+
+  // Whether a call with this date may have found a record that the tag has lost since: this one, to a
+  // command, or any, to a releasing record.
+  bool command_took(SeqNum record, SeqNum since) const {
+    return state_ != HoldState::kUnheld && record >= stored_.copied_from && since <= stored_.commanded;
+  }
+  bool release_took_some(SeqNum since) const { return since <= passed_release_; }
+
+  // What the held file should say, once appends that are dated below this point need no IDs.
+  StoredHold to_store(SeqNum ids_lost_before) const {
+    StoredHold next = stored_;
+    if (next.commanded < ids_lost_before) next.copied_from = next.floor;
+    return next.state() == HoldState::kUnheld ? StoredHold{.newest = next.newest} : next;
   }
 
-  // Events come by rising number, and a release after a hold of the same number. Those that the stored part
-  // reflects change nothing. The points are those of the cut that ordered the record. True if it sets the
-  // floor.
-  bool hold(SeqNum seq, SeqNum trimmed_before, SeqNum forgotten) {
-    if (seq <= newest) return false;
-    const bool begins = !keeps(trimmed_before);
+  // Holds and releases come by rising number, and a release after a hold of the same number. Those that the
+  // stored part reflects change nothing. A hold's points are those of the cut that ordered it. True if it
+  // sets the floor.
+  bool on_hold(SeqNum seq, SeqNum trimmed_before, SeqNum forgotten_before) {
+    if (seq <= stored_.newest) return false;
+    on_trim(trimmed_before);
+    const bool begins = !keeps_records();
     if (begins) {
-      floor = trimmed_before;
-      forgotten_before = forgotten;
+      stored_.floor = trimmed_before;
+      stored_.forgotten_before = forgotten_before;
     }
-    if (!in_use()) copied_from = floor;
-    newest = seq;
-    released = SeqNum::max();
+    if (state_ == HoldState::kUnheld) stored_.copied_from = stored_.floor;
+    stored_.newest = seq;
+    state_ = HoldState::kHeld;
     return begins;
   }
-  void release(SeqNum seq) {
-    if (seq >= newest) released = std::min(released, seq);
+  void on_release(SeqNum seq) {
+    if (state_ != HoldState::kHeld || seq < stored_.newest) return;
+    state_ = HoldState::kReleased;
+    released_ = seq;
   }
-  // It comes after all the others.
-  void give_up(SeqNum before) {
-    if (floor != SeqNum()) floor = std::max(floor, before);
+  // The rest come after those.
+  void on_trim(SeqNum before) {
+    if (state_ != HoldState::kReleased || released_ >= before) return;
+    state_ = HoldState::kEnded;
+    stored_.floor = {};
+  }
+  void on_give_up(SeqNum before) {
+    if (keeps_records()) stored_.floor = std::max(stored_.floor, before);
+  }
+  void on_command(SeqNum point) { stored_.commanded = std::max(stored_.commanded, point); }
+  void on_trimmed_release(SeqNum seq) { passed_release_ = std::max(passed_release_, seq); }
+  // One that made the tag new while the hold was on its way.
+  void on_forgetting(SeqNum at, SeqNum before) {
+    stored_.forgotten_before = std::max(stored_.forgotten_before, before);
+    assumes_through_ = std::max(assumes_through_, at);
   }
 
-  SeqNum released = SeqNum::max();  // The hold ends with the trim that passes this.
-  SeqNum passed_release;            // The newest releasing record that is trimmed.
-  SeqNum assumes_through;           // `forgotten_before` is right if the tag's records are known up to here.
+ private:
+  StoredHold stored_;
+  HoldState state_ = HoldState::kUnheld;
+  SeqNum released_;        // While it is kReleased.
+  SeqNum passed_release_;  // The newest releasing record that is trimmed.
+  SeqNum assumes_through_;
 };
 
 }  // namespace metalog::storage

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "server/storage/holds/held_file.h"
+#include "server/storage/holds/hold_events.h"
 
 namespace metalog::storage {
 
@@ -38,13 +39,6 @@ struct ListedTag {
   bool is_stored = false;  // The file has a hold for it, in use or not.
 };
 
-// A tag of one record, which stands for so many bytes of the log.
-struct Sample {
-  TagKey tag;
-  SeqNum seq;
-  uint64_t size_bytes = 0;
-};
-
 class Holds {
  public:
   Holds(Env& env, Index& index, HeldDisk& disk, ShardId shard, const SavedHolds& saved);
@@ -65,20 +59,20 @@ class Holds {
   void add_end(const TagKey& tag, SeqNum last, SeqNum trimmed_before);
   void add_give_up(const TagKey& tag, SeqNum before, SeqNum trimmed_before);
 
-  void add_sample(const Sample& sample);
+  void add_sample(const Sample& sample) { events_.add(sample); }
   // Those from the copied forward point on.
-  Lookup samples(std::vector<Sample>& found) const;
+  Lookup samples(std::vector<Sample>& found) const { return events_.find(copied_forward(), found); }
 
   // Brings `hold`, which is what the file has, up to date, except for what `crossing` then says.
   Lookup add_events(const TagKey& tag, SeqNum trimmed_before, Hold& hold, Crossing& crossing) const;
   // Announces that `add_events` will follow shortly.
-  void prefetch_events(const TagKey& tag) const;
+  void prefetch_events(const TagKey& tag) const { events_.prefetch(tag, copied_forward()); }
   // A page of the tags that the file has, or that have an event below `before`. Advances `cursor`, or resets
   // it after the last page.
   Lookup tags(SeqNum before, std::optional<TagKey>& cursor, std::vector<ListedTag>& found) const;
 
-  // Whether the tag has had a command at or after this trim point. Nothing if that is no longer known.
-  Lookup has_command_since(const TagKey& tag, SeqNum since, std::optional<bool>& found) const;
+  // `maybe` is false if the tag has surely had no command at or after this trim point.
+  Lookup find_command_since(const TagKey& tag, SeqNum since, bool& maybe) const;
   // Lets the index drop the commands below this point, which a pass has reached.
   void reclaim_commands(SeqNum before);
 
@@ -95,9 +89,10 @@ class Holds {
   void replace_file(std::unique_ptr<HeldFile> next);
 
  private:
-  void add_command(const TagKey& key, SeqNum value, SeqNum trimmed_before);
-  Lookup find_crossing(const TagKey& tag, const Posting& hold, Crossing& crossing) const;
-  Lookup find_events(HoldSpace space, const TagKey& key, std::vector<Posting>& found) const;
+  void add_command(const TagKey& tag, HoldCommand::Kind kind, SeqNum value, SeqNum trimmed_before);
+  // These fill `changes_`, and `ends_` and `give_ups_`.
+  Lookup find_changes(const TagKey& tag) const;
+  Lookup find_commands(const TagKey& tag, SeqNum from) const;
 
   Env& env_;
   Index& index_;
@@ -107,9 +102,10 @@ class Holds {
   SeqNum copying_forward_;       // Where a pass under way will put the copied forward point.
   SeqNum commands_lost_before_;  // The index may lack the commands below this.
   std::unique_ptr<HeldFile> file_;
-  mutable std::vector<Posting> events_;
-  mutable std::vector<Posting> ends_;
-  mutable std::vector<Posting> give_ups_;
+  HoldEvents events_;
+  mutable std::vector<HoldEvent> changes_;
+  mutable std::vector<HoldCommand> ends_;
+  mutable std::vector<HoldCommand> give_ups_;
 };
 
 }  // namespace metalog::storage

@@ -77,11 +77,12 @@ Lookup TagHistory::hold(const TagKey& tag, Hold& hold) { return find_hold(tag, t
 
 Lookup TagHistory::find_hold(const TagKey& tag, bool always, Hold& hold) {
   const SeqNum trimmed_before = context_.state().trims().before;
-  hold = {};
+  StoredHold stored;
   Location chunk;
-  Lookup lookup = holds().file().find_hold(tag, hold, chunk);
+  Lookup lookup = holds().file().find_hold(tag, stored, chunk);
+  hold = Hold(stored);
   if (lookup != Lookup::kReady) return lookup;
-  if (!always && !hold.in_use()) {
+  if (!always && hold.state() == HoldState::kUnheld) {
     SeqNum trimmed;
     lookup = newest_in(tag, {}, trimmed_before, trimmed);
     if (trimmed == SeqNum()) return lookup;
@@ -101,23 +102,22 @@ Lookup TagHistory::add_events(const TagKey& tag, SeqNum trimmed_before, Hold& ho
         lookup != Lookup::kReady)
       return lookup;
     if (kept != SeqNum()) continue;
-    hold.forgotten_before = std::max(hold.forgotten_before, forgetting.before);
-    hold.assumes_through = std::max(hold.assumes_through, forgetting.at);
+    hold.on_forgetting(forgetting.at, forgetting.before);
   }
   return Lookup::kReady;
 }
 
 // A hold rides on a record whose home tag this is. Until the file has the tag, the log has that record.
-Lookup TagHistory::name_of(const TagKey& tag, const StoredHold& hold, Bytes& name) {
+Lookup TagHistory::name_of(const TagKey& tag, SeqNum newest_hold, Bytes& name) {
   StoredHold stored;
   Location chunk;
   Lookup lookup = holds().file().find_hold(tag, stored, chunk);
   if (lookup != Lookup::kReady) return lookup;
-  if (stored.floor != SeqNum()) return holds().file().read(chunk, name);
-  lookup = find(tag, {hold.newest - 1, hold.newest, 1}, scratch_);
+  if (stored.state() == HoldState::kHeld) return holds().file().read(chunk, name);
+  lookup = find(tag, {newest_hold - 1, newest_hold, 1}, scratch_);
   if (lookup != Lookup::kReady) return lookup;
   // The hold may come from a peer's bytes, or the disk's.
-  if (hold.newest < holds().copied_forward() || scratch_.empty()) {
+  if (newest_hold < holds().copied_forward() || scratch_.empty()) {
     context_.env.halt(text("shard ", replica_log_.shard(), "'s log has a hold without its record"));
     return Lookup::kDamaged;
   }
@@ -133,14 +133,14 @@ Lookup TagHistory::newest_below(const TagKey& tag, const Hold& hold, SeqNum end,
   const Lookup lookup = std::max(newest_in(tag, {}, end, seq),
                                  holds().file().find_copies(tag, {{}, end - 1, 1, true}, copies_));
   if (!copies_.empty()) seq = std::max(seq, copies_.front().seq);
-  if (hold.marker < end) seq = std::max(seq, hold.marker);
-  if (seq < hold.forgotten_before) seq = {};
+  if (hold.marker() < end) seq = std::max(seq, hold.marker());
+  if (seq < hold.forgotten_before()) seq = {};
   return lookup;
 }
 
 Lookup TagHistory::marker(const TagKey& tag, const Hold& hold, SeqNum after, SeqNum& marker) {
   const Trims& trims = context_.state().trims();
-  if (hold.keeps(trims.before)) {
+  if (hold.keeps_records()) {
     const Lookup lookup = newest_below(tag, hold, hold.kept_from(trims.before), marker);
     if (lookup != Lookup::kReady || marker <= after) marker = {};
     return lookup;
@@ -154,7 +154,7 @@ Lookup TagHistory::marker(const TagKey& tag, const Hold& hold, SeqNum after, Seq
 }
 
 Lookup TagHistory::last(const TagKey& tag, const Hold& hold, SeqNum& last) {
-  if (hold.keeps(context_.state().trims().before)) return newest_below(tag, hold, SeqNum::max(), last);
+  if (hold.keeps_records()) return newest_below(tag, hold, SeqNum::max(), last);
   const Lookup lookup = find_one(tag, {{}, SeqNum::max(), 1, true}, last);
   if (context_.state().trims().forgotten(last, SeqNum::max())) last = {};
   return lookup;

@@ -40,7 +40,7 @@ class TagHistory {
   // Brings `hold`, which is what the held file has, up to date.
   Lookup add_events(const TagKey& tag, SeqNum trimmed_before, Hold& hold);
   // The name of a tag whose hold keeps records.
-  Lookup name_of(const TagKey& tag, const StoredHold& hold, Bytes& name);
+  Lookup name_of(const TagKey& tag, SeqNum newest_hold, Bytes& name);
   // Its newest record below `end`. Zero if there is none, or it was forgotten when the hold began.
   Lookup newest_below(const TagKey& tag, const Hold& hold, SeqNum end, SeqNum& seq);
 

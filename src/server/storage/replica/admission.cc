@@ -45,6 +45,10 @@ Ruling Admission::rule(const Proposal& proposal) {
 
 Ruling Admission::rule_on_records(const Proposal& proposal) {
   const auto& [since, forgotten_before, id_was_quoted, if_last, change] = proposal.conditions;
+  const Trims& trims = context_.state().trims();
+  CHECK(!proposal.records.empty() && !is_command(change));
+  CHECK(since <= trims.before && forgotten_before <= trims.forgotten_before() &&
+        replica_log_.through() >= trims.at);
   Ruling ruling = rule_on_ids(proposal);
   if (ruling.kind == Ruling::Kind::kAdmit && if_last)
     ruling = rule_on_condition(proposal.tag, *if_last, forgotten_before);
@@ -55,6 +59,7 @@ Ruling Admission::rule_on_records(const Proposal& proposal) {
 }
 
 Ruling Admission::wait_for(Lookup lookup) {
+  CHECK(lookup != Lookup::kReady);
   if (lookup == Lookup::kWait && loads_at_wait_ != context_.loads_finished()) {
     loads_at_wait_ = context_.loads_finished();
     waiting_since_ = context_.env.now;
@@ -97,6 +102,9 @@ Ruling Admission::rule_on_ids(const Proposal& proposal) {
     if (const auto refusal = rule_on_lost_holds(proposal.tag, since, trimmed)) return *refusal;
     return rule_on_age(proposal.tag, since);
   }
+  // An answer names a record that is kept, or one that has no number yet.
+  CHECK(first->seq == SeqNum() ? first->claim.length <= replica_log_.end().length
+                               : first->seq >= kept_from());
   // A trim may cut through a batch, and its retry must not be told that it has other content.
   met_trimmed_ |= first_index > 0;
   if (unchanged && first_index > 0 && first->seq.value > first_index && first->seq == kept_from()) {
@@ -114,6 +122,7 @@ Ruling Admission::rule_on_ids(const Proposal& proposal) {
 Ruling Admission::rule_on_age(const TagKey& tag, SeqNum since) {
   const Trims& reclaimed = context_.index.reclaimed(replica_log_.shard());
   const SeqNum lost_before = std::max(reclaimed.before, replica_log_.holds().points().ids_lost_before);
+  CHECK(lost_before <= context_.state().trims().before);  // No ID of a kept record is dropped.
   if (std::min(lost_before, kept_from()) <= since) return {Ruling::Kind::kAdmit};
   if (reclaimed.forgotten_before() > since) return refuse_for_trim(AppendStatus::kTooOld, {});
   SeqNum lost;
@@ -123,6 +132,8 @@ Ruling Admission::rule_on_age(const TagKey& tag, SeqNum since) {
 }
 
 Ruling Admission::refuse_for_trim(AppendStatus status, SeqNum seq) const {
+  CHECK(status == AppendStatus::kTooOld ? seq == SeqNum()
+                                        : status == AppendStatus::kTrimmed && seq != SeqNum());
   return {Ruling::Kind::kAnswer,
           {.status = status, .seq = seq, .trimmed_before = context_.state().trims().before}};
 }
@@ -155,6 +166,7 @@ Lookup Admission::find_id(const TagKey& tag, Bytes id, const RecordView& record,
     earlier = {.status = found->entry.erased ? AppendStatus::kErased : status_of(found->entry),
                .seq = found->posting.seq};
   trimmed = std::max(trimmed, history_.newest_passed_over());
+  CHECK(trimmed < kept_from());
   met_trimmed_ |= trimmed != SeqNum();
   return lookup;
 }

@@ -9,16 +9,15 @@ using wire::HoldChange;
 // A call may have been told `duplicate` for a held record that lies below its date. Once that record is gone,
 // the date alone would let a late attempt of that call in.
 std::optional<Ruling> Admission::rule_on_lost_holds(const TagKey& tag, SeqNum since, SeqNum trimmed_id) {
-  if (hold_.in_use() && trimmed_id >= hold_.copied_from && since <= hold_.commanded)
-    return refuse_for_trim(AppendStatus::kTrimmed, trimmed_id);
+  if (hold_.command_took(trimmed_id, since)) return refuse_for_trim(AppendStatus::kTrimmed, trimmed_id);
   const Ruling too_old = refuse_for_trim(AppendStatus::kTooOld, {});
-  if (since <= hold_.passed_release) return too_old;
+  if (hold_.release_took_some(since)) return too_old;
   if (since >= replica_log_.holds().points().ids_lost_before) return std::nullopt;
-  std::optional<bool> commanded;
-  Lookup lookup = replica_log_.holds().has_command_since(tag, since, commanded);
+  bool commanded = false;
+  Lookup lookup = replica_log_.holds().find_command_since(tag, since, commanded);
   if (lookup != Lookup::kReady) return wait_for(lookup);
-  if (commanded) return *commanded ? std::optional(too_old) : std::nullopt;
-  // Any tag that has lost a record may have lost it to a command, and a forgotten one doesn't show that.
+  if (!commanded) return std::nullopt;
+  // The command took no ID if the tag has lost no record, which a forgotten one doesn't show.
   const Trims& trims = context_.state().trims();
   SeqNum trimmed;
   lookup = history_.newest_in(tag, {}, trims.before, trimmed);
@@ -32,6 +31,7 @@ bool Admission::may_gain_records(const TagKey& tag) const {
 }
 
 Ruling Admission::rule_on_hold(const TagKey& tag, HoldChange change) {
+  CHECK(change != HoldChange::kNone && !is_command(change));
   if (change == HoldChange::kRelease) return {.hold = {change, tag}};
   // Whether the tag is forgotten depends on all its records up to the newest trim, those of open links too.
   if (history_.coverage(tag).through < context_.state().trims().at) return {Ruling::Kind::kWait};
@@ -50,8 +50,10 @@ Ruling Admission::rule_on_hold(const TagKey& tag, HoldChange change) {
   if (context_.held_disk.is_crowded(context_.log.stored_bytes())) {
     Hold hold;
     if (lookup = history_.hold(tag, hold); lookup != Lookup::kReady) return wait_for(lookup);
-    if (!hold.is_held()) return {Ruling::Kind::kAnswer, {.status = AppendStatus::kTooMuchHeld}};
+    if (hold.state() != HoldState::kHeld)
+      return {Ruling::Kind::kAnswer, {.status = AppendStatus::kTooMuchHeld}};
   }
+  CHECK(marker <= last && marker < kept_from());
   // The metalog drops old forgettings, so the hold must remember whether one has made the tag new.
   const SeqNum forgotten = marker == SeqNum() ? hold_.kept_from(context_.state().trims().before) : SeqNum();
   return {.hold = {HoldChange::kHold, tag, may_gain_records(tag) ? SeqNum::max() : last, forgotten,
@@ -78,11 +80,12 @@ Ruling Admission::rule_on_command(const Proposal& proposal) {
   const Ruling nothing{Ruling::Kind::kAnswer, {.status = AppendStatus::kAppended, .claim = writer_.claim()}};
   if (proposal.conditions.hold == HoldChange::kEnd) {
     // A hold that is younger than the call comes after it, and so stays.
-    if (!hold.is_held() || hold.newest > upto) return nothing;
+    if (hold.state() != HoldState::kHeld || hold.newest() > upto) return nothing;
+    CHECK(last >= hold.newest());  // Otherwise it would release nothing.
     return {.hold = {HoldChange::kEnd, tag, last, trims.before}};
   }
   const SeqNum before = std::min(decode<SeqNum>(proposal.records[0].data).value_or(SeqNum()), last + 1);
-  if (!hold.keeps(trims.before) || before <= hold.floor) return nothing;
+  if (!hold.keeps_records() || before <= hold.floor()) return nothing;
   return {.hold = {HoldChange::kGiveUp, tag, before, trims.before}};
 }
 

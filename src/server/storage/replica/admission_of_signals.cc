@@ -23,7 +23,7 @@ Ruling Admission::rule_on_signal(const Proposal& proposal) {
 
   // A checkpoint lets trims take the earlier rounds, but its tag is held. Any other history is of no use
   // without its beginning, and its result may have been trimmed too.
-  if (!hold_.is_held()) {
+  if (hold_.state() != HoldState::kHeld) {
     if (history_.coverage(tag).through < context_.state().trims().at) return {Ruling::Kind::kWait};
     if (lookup = history_.marker(tag, hold_, {}, trimmed); lookup != Lookup::kReady) return wait_for(lookup);
     if (trimmed != SeqNum()) return ended({});

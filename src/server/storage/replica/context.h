@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "server/ordering/feed.h"
@@ -82,6 +83,9 @@ struct Context {
   Time next_turn = kNever;
   // These shards can free space once they have logged some outcomes, or copied their held records.
   std::set<ShardId> trims_awaiting_writes;
+  // How far each shard must copy its held records forward before any more of its log can go.
+  std::map<ShardId, SeqNum> next_steps;
+  size_t moving_passes = 0;  // That rewrite or shift a held file.
   uint64_t checkpoints_wanted = 0;
   uint64_t checkpoints_begun = 0;
   uint64_t checkpoints_done = 0;

@@ -21,7 +21,9 @@ struct Replica::Parts {
         puller(context, replica_log, reclaimer),
         fetcher(context, replica_log),
         peers(context, replica_log, reclaimer),
-        held_estimate(context, replica_log) {}
+        held_estimate(context, replica_log) {
+    replica_log.holds().file().set_begin(saved.held_begin_bytes);
+  }
 
   ReplicaLog replica_log;
   Reclaimer reclaimer;
@@ -80,7 +82,8 @@ std::optional<SavedReplica> Replica::save() const {
   return SavedReplica{{shard_, replica_log.save(), parts_->reclaimer.truncation_points(),
                        context_.log.stamp(shard_, replica_log.settled().length - 1)},
                       replica_log.holds().save(),
-                      replica_log.outcomes().save()};
+                      replica_log.outcomes().save(),
+                      replica_log.holds().file().begin()};
 }
 
 wire::ShardReport Replica::report() const {

@@ -15,12 +15,14 @@ struct SavedLog {
 struct SavedReplica : SavedLog {
   SavedHolds holds;
   SavedOutcomes outcomes;
+  uint64_t held_begin_bytes = 0;  // Where the held file now begins.
 };
 
-// The holds and outcomes follow all the rest, since versions up to 0.2.0 end there.
+// Each later version's fields follow all the rest, since the earlier ones end there.
 inline std::string encode_replicas(const std::vector<SavedReplica>& replicas) {
   std::string state = encoded(std::vector<SavedLog>(replicas.begin(), replicas.end()));
   for (const SavedReplica& replica : replicas) state += encoded(replica.holds) + encoded(replica.outcomes);
+  for (const SavedReplica& replica : replicas) state += encoded(replica.held_begin_bytes);
   return state;
 }
 
@@ -43,6 +45,9 @@ inline std::vector<SavedReplica> decode_replicas(Bytes state) {
     const TruncationPoint& base = replica.truncation_points.front();
     replica.holds = no_holds_below(base);
     replica.outcomes = {.dropped = {.through = base.max_seq}, .lacking_through = replica.replica_log.through};
+  }
+  for (SavedReplica& replica : replicas) {
+    if (!state.empty() && !take(state, replica.held_begin_bytes)) return {};
   }
   return replicas;
 }

@@ -21,8 +21,8 @@ Reclaimer::Reclaimer(Context& context, ReplicaLog& replica_log,
                      std::vector<TruncationPoint> truncation_points)
     : context_(context),
       replica_log_(replica_log),
-      forward_copier_(context, replica_log),
       truncation_points_(std::move(truncation_points)),
+      forward_copier_(context, replica_log, truncation_points_),
       release_after_checkpoint_(0) {
   CHECK(!truncation_points_.empty());
 }
@@ -79,7 +79,7 @@ void Reclaimer::reclaim(const TruncationPoint& closed) {
     awaited_ = {state.trims(), replica_log_.ordering().ordered.length, context_.env.now, state.tail()};
   const bool is_due = grace_is_over(*awaited_);
   if (closed.extent.length < awaited_->ordered ||
-      (is_due && !forward_copier_.copy_forward_to(awaited_->trims.before, truncation_points_))) {
+      (is_due && !forward_copier_.copy_forward_to(awaited_->trims.before))) {
     context_.trims_awaiting_writes.insert(replica_log_.shard());
     return;
   }

@@ -62,10 +62,10 @@ class Reclaimer {
 
   Context& context_;
   ReplicaLog& replica_log_;
-  ForwardCopier forward_copier_;
   Offset next_length_;
   uint64_t next_logged_bytes_ = 0;
   std::vector<TruncationPoint> truncation_points_;
+  ForwardCopier forward_copier_;
   uint64_t spaced_at_ = 0;  // The loop's log position when a truncation point was last kept for good.
   std::optional<Awaited> awaited_;
   std::deque<Aging> aging_;

@@ -1,0 +1,81 @@
+// What the index has of one shard's holds. Only this class knows how that is packed into postings, which
+// docs/formats/holds.md describes.
+#pragma once
+
+#include <span>
+
+#include "server/storage/holds/spaces.h"
+
+namespace metalog::storage {
+
+// A change that rides on a record.
+struct HoldEvent {
+  enum class Kind : uint8_t {
+    kReminder,  // Stands at a hold's floor, so that the pass that reaches the tag's older records lists it.
+    kHold,
+    kRelease,
+    kCrossedHold,  // Forgettings were ordered while it was on its way.
+  };
+
+  bool holds() const { return kind == Kind::kHold || kind == Kind::kCrossedHold; }
+
+  Kind kind{};
+  SeqNum seq;
+  SeqNum floor;             // A hold's: the trim point at its cut,
+  SeqNum forgotten_before;  // and how far its tag was forgotten.
+};
+
+// A change without a record. Of two of one kind at one point only the higher value stays, which says all that
+// the other does.
+struct HoldCommand {
+  enum class Kind : uint8_t { kEnd, kGiveUp };
+
+  SeqNum point;  // Where it stands among the trims.
+  SeqNum value;  // An end's is the tag's last record, and a give-up's the first to keep.
+};
+
+// A tag of one record, which stands for so many bytes of the log.
+struct Sample {
+  TagKey tag;
+  SeqNum seq;
+  uint64_t size_bytes = 0;
+};
+
+class HoldEvents {
+ public:
+  HoldEvents(Index& index, ShardId shard)
+      : index_(index),
+        events_(space_of(shard, HoldSpace::kEvents)),
+        commands_(space_of(shard, HoldSpace::kCommands)) {}
+
+  void add(const TagKey& tag, const HoldEvent& event);
+  void add(const TagKey& tag, HoldCommand::Kind kind, const HoldCommand& command);
+  void add(const Sample& sample);
+  void add_crossed(const TagKey& tag, SeqNum hold, std::span<const Forgetting> forgettings);
+
+  // These replace the content of `found` with all that stand at `from` or higher, rising.
+  Lookup find(const TagKey& tag, SeqNum from, std::vector<HoldEvent>& found) const;
+  Lookup find(const TagKey& tag, HoldCommand::Kind kind, SeqNum from, std::vector<HoldCommand>& found) const;
+  Lookup find(SeqNum from, std::vector<Sample>& found) const;
+  Lookup find_crossed(const TagKey& tag, SeqNum hold, std::vector<Forgetting>& found) const;
+  // Announces that a tag's events will be looked for shortly.
+  void prefetch(const TagKey& tag, SeqNum from) const;
+  // As Index::markers, of the events.
+  Lookup tags(SeqNum before, std::optional<TagKey>& cursor, std::vector<Marker>& found) const;
+
+  // These let the index drop what stands below the point. Samples and crossed forgettings go with commands.
+  void reclaim_events(SeqNum before);
+  void reclaim_commands(SeqNum before);
+
+ private:
+  template <class T>
+  Lookup find(ShardId space, const TagKey& key, SeqNum from, T (*unpack)(const Posting&),
+              std::vector<T>& found) const;
+
+  Index& index_;
+  const ShardId events_;
+  const ShardId commands_;
+  mutable std::vector<Posting> postings_;
+};
+
+}  // namespace metalog::storage

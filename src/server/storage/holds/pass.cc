@@ -1,0 +1,297 @@
+#include "server/storage/holds/pass.h"
+
+namespace metalog::storage {
+namespace {
+
+constexpr size_t kMaxListedTags = 1 << 18;
+constexpr size_t kListedPagesPerTurn = 2;
+// The tags whose reads are in flight together.
+constexpr size_t kWindowTags = 32;
+constexpr size_t kPagePostings = 256;
+constexpr size_t kPageBytes = 256 * kKiB;
+// The more tags are sorted by their place in the log, the more of their records share a read.
+constexpr size_t kMaxParkedBytes = 4 * kMiB;
+constexpr size_t kLoopGatheredBytes = 32 * kMiB;
+// Appends and fetches wait while a turn copies.
+constexpr size_t kLoopTurnBytes = 128 * kKiB;
+constexpr size_t kCostOfATagBytes = 512;
+constexpr Duration kRetryDelay = 200ms;
+// Each write is synced, which costs as much as the bytes of a large one.
+constexpr size_t kLeastWriteBytes = 512 * kKiB;
+
+}  // namespace
+
+Pass::Pass(Context& context, ReplicaLog& replica_log, Goal goal, HeldFile& output)
+    : context_(context),
+      holds_(replica_log.holds()),
+      goal_(goal),
+      output_(output),
+      began_at_(context.env.now),
+      loop_shards_(std::max<size_t>(context.log.shards().size(), 1)),
+      history_(context, replica_log),
+      borrower_(context, replica_log.shard()),
+      first_live_position_(output.end()) {
+  CHECK(output.flushed() && (&output == &holds_.file() || goal.move_below >= holds_.file().end()));
+  CHECK(is_moving() ? goal.before == holds_.copied_forward() : goal.before > holds_.copied_forward());
+  context.wake_at(context.env.now);
+}
+
+Result<Pass::Stage> Pass::poll(uint64_t spare_bytes) {
+  CHECK(stage_ != Stage::kDone && stage_ != Stage::kAbandoned);
+  if (stage_ == Stage::kListing) list();
+  if (stage_ == Stage::kCopying) copy();
+  const bool was_congested = output_.congested();
+  const bool adds_more = stage_ == Stage::kListing || stage_ == Stage::kCopying;
+  if (const Status status = output_.poll(spare_bytes, adds_more ? kLeastWriteBytes : 1); !status)
+    return status.failure();
+  if (was_congested && !output_.congested()) context_.wake_at(context_.env.now);
+  if (adds_more || !output_.flushed()) return stage_;
+  if (stage_ == Stage::kAbandoning) return stage_ = Stage::kAbandoned;
+  CHECK(!cursor_ && listed_.empty() && window_.empty() && parked_.empty() && gathered_.empty());
+  return stage_ = Stage::kDone;
+}
+
+void Pass::on_copy(const PulledCopy& copy) {
+  if (borrower_.on_copy(copy)) awaited_loads_.reset();
+}
+
+void Pass::list() {
+  std::vector<ListedTag> page;
+  for (size_t pages = 0; cursor_ && listed_.size() < kMaxListedTags; ++pages) {
+    if (pages == kListedPagesPerTurn) return context_.wake_at(context_.env.now);
+    if (holds_.tags(goal_.before, cursor_, page) != Lookup::kReady) return;
+    listed_.insert(listed_.end(), page.begin(), page.end());
+  }
+  stage_ = Stage::kCopying;
+}
+
+void Pass::copy() {
+  // A damaged batch is repaired without a load, so that is waited for by the clock.
+  if (is_gathering() || output_.congested() ||
+      (awaited_loads_ == context_.loads_finished() && !context_.due(look_at_))) {
+    return;
+  }
+  turn_bytes_ = 0;
+  bool goes_on = true;
+  while (goes_on && !turn_is_over() && fill_window()) goes_on = advance_window();
+  // The next pass may go by a later trim, which the peers have followed already.
+  if (borrower_.has_timed_out()) stage_ = Stage::kAbandoning;
+  if (window_.empty() && gathered_.empty()) {
+    const bool was_gathering = std::exchange(records_, nullptr) != nullptr;
+    if (!parked_.empty() && (was_gathering || listed_.empty() || parked_bytes_ >= kMaxParkedBytes))
+      begin_gathering();
+    if (!records_ && listed_.empty()) stage_ = cursor_ ? Stage::kListing : Stage::kFlushing;
+  }
+  goes_on |= turn_is_over();
+  awaited_loads_ = goes_on ? std::nullopt : std::optional(context_.loads_finished());
+  context_.wake_at(look_at_ = context_.env.now + (goes_on ? 0ms : kRetryDelay));
+}
+
+bool Pass::turn_is_over() const { return turn_bytes_ * loop_shards_ >= kLoopTurnBytes; }
+
+bool Pass::is_gathering() {
+  if (!records_ || records_->done()) return false;
+  if (context_.bulk_reader.poll()) context_.wake_at(context_.env.now);
+  return !records_->done();
+}
+
+// False if it stays empty.
+bool Pass::fill_window() {
+  for (; window_.size() < kWindowTags && !gathered_.empty(); gathered_.pop_front()) {
+    window_.push_back(std::move(gathered_.front()));
+  }
+  if (records_ || parked_bytes_ >= kMaxParkedBytes) return !window_.empty();
+  for (; window_.size() < kWindowTags && !listed_.empty(); listed_.pop_front()) {
+    window_.push_back({listed_.front()});
+    holds_.prefetch_events(listed_.front().tag);
+    if (listed_.front().is_stored) holds_.file().prefetch_hold(listed_.front().tag);
+  }
+  return !window_.empty();
+}
+
+// False if no tag has left it.
+bool Pass::advance_window() {
+  std::vector<Work> waiting;
+  for (Work& work : window_) {
+    if (advance(work) == Lookup::kReady) continue;
+    if (!work.needs_gathering()) {
+      waiting.push_back(std::move(work));
+      continue;
+    }
+    parked_bytes_ += work.memory_bytes();
+    parked_.emplace(std::exchange(work.gather_at, UINT64_MAX), std::move(work));
+  }
+  const bool progressed = waiting.size() < window_.size();
+  window_.clear();
+  std::ranges::move(waiting, std::back_inserter(window_));
+  return progressed;
+}
+
+// Tags that began at about one time have their records in one stretch of the log.
+void Pass::begin_gathering() {
+  CHECK(!records_ && gathered_.empty() && !is_moving());
+  const size_t most_bytes = kLoopGatheredBytes / loop_shards_;
+  std::vector<Location> locations;
+  for (size_t size_bytes = 0; !parked_.empty() && size_bytes < most_bytes; parked_.erase(parked_.begin())) {
+    const Work& work = gathered_.emplace_back(std::move(parked_.begin()->second));
+    parked_bytes_ -= work.memory_bytes();
+    for (const Posting& posting : work.page) {
+      if (!must_read(work, posting) || is_copy(posting.location)) continue;
+      locations.push_back(posting.location);
+      size_bytes += posting.location.size_bytes;
+    }
+  }
+  records_ = context_.bulk_reader.start(std::move(locations));
+}
+
+Lookup Pass::advance(Work& work) {
+  if (turn_is_over()) return Lookup::kWait;
+  if (!work.next) {
+    if (const Lookup lookup = plan(work); lookup != Lookup::kReady) return lookup;
+    turn_bytes_ += kCostOfATagBytes;
+  }
+  const bool stays = work.next->state() != HoldState::kUnheld;
+  while (stays && work.cursor < goal_.before) {
+    if (turn_is_over()) return Lookup::kWait;
+    if (const Lookup lookup = copy_page(work); lookup != Lookup::kReady) return lookup;
+  }
+  if (const Lookup lookup = work.changed ? store_hold(work) : Lookup::kReady; lookup != Lookup::kReady)
+    return lookup;
+  borrower_.forget(work.tag);
+  if (!stays) return Lookup::kReady;
+  note_staying(work.chunk);
+  unchanged_tags_ += work.changed ? 0 : 1;
+  live_bytes_ += work.next->bytes + work.chunk.size_bytes;
+  return Lookup::kReady;
+}
+
+Lookup Pass::plan(Work& work) {
+  StoredHold stored;
+  Lookup lookup = work.is_stored ? holds_.file().find_hold(work.tag, stored, work.chunk) : Lookup::kReady;
+  Hold hold(stored);
+  if (lookup == Lookup::kReady) lookup = history_.add_events(work.tag, holds_.points().decided, hold);
+  if (lookup != Lookup::kReady) return lookup;
+  // A link that is still open may show that the tag was not forgotten, and the file's word is final.
+  if (hold.assumes_through() != SeqNum() && history_.coverage(work.tag).through < hold.assumes_through())
+    return Lookup::kWait;
+
+  StoredHold next = hold.to_store(holds_.points().ids_lost_before);
+  if (next.state() == HoldState::kUnheld) {
+    work.next = next;
+    work.changed = stored.state() != HoldState::kUnheld && &output_ == &holds_.file();
+    return lookup;
+  }
+  CHECK(next.copied_from >= stored.copied_from);  // What the file has dropped never comes back.
+  const bool gave_up = next.copied_from != stored.copied_from;
+  if (gave_up || next.copied_from >= holds_.copied_forward()) {
+    lookup = history_.newest_below(work.tag, hold, std::min(next.copied_from, goal_.before), next.marker);
+    if (lookup != Lookup::kReady) return lookup;
+  }
+  // A pass that was given up has left copies past the copied forward point. A move leaves those out.
+  const SeqNum copied_before =
+      is_moving() ? std::min(stored.copied_before, goal_.before) : stored.copied_before;
+  work.copy_from = std::max({next.copied_from, copied_before, holds_.copied_forward()});
+  const bool recounts = gave_up || next.floor != stored.floor || is_moving();
+  work.cursor = recounts ? next.copied_from : work.copy_from;
+  work.changed = next != stored || copied_before != stored.copied_before || must_move(work.chunk);
+  if (recounts) next.bytes = 0;
+  work.next = next;
+  return lookup;
+}
+
+// It follows the copies, so a restart that has it has them too.
+Lookup Pass::store_hold(Work& work) {
+  StoredHold& next = *work.next;
+  Bytes name = next.state() == HoldState::kHeld ? work.name : Bytes();
+  if (next.state() == HoldState::kHeld && name.empty()) {
+    Lookup lookup = history_.name_of(work.tag, next.newest, name);
+    if (lookup == Lookup::kDamaged) lookup = borrower_.get(work.tag, SeqNum(), name);
+    if (lookup != Lookup::kReady) return lookup;
+  }
+  if (next.state() != HoldState::kUnheld) next.copied_before = std::max(work.copy_from, goal_.before);
+  work.chunk = output_.add_hold(work.tag, next, name);
+  return Lookup::kReady;
+}
+
+void Pass::note_staying(Location chunk) {
+  if (!is_moving()) return;
+  CHECK(is_copy(chunk));  // The log below the copied forward point may be gone.
+  first_live_position_ = std::min(first_live_position_, position_of(chunk));
+}
+
+// Starts the loads of the page's copies, so that they overlap.
+Lookup Pass::find_page(Work& work) {
+  std::vector<Posting>& page = work.page;
+  const Lookup lookup =
+      history_.find_held(work.tag, {work.cursor - 1, goal_.before - 1, kPagePostings}, page);
+  if (lookup != Lookup::kReady) page.clear();
+  work.loaded = 0;
+  work.is_last_page = page.size() < kPagePostings;
+  size_t count = 0;
+  for (size_t size_bytes = 0; count < page.size() && size_bytes < kPageBytes; ++count) {
+    const Location location = page[count].location;
+    if (!must_read(work, page[count])) continue;
+    size_bytes += location.size_bytes;
+    if (Bytes bytes; is_copy(location)) {
+      history_.read(location, bytes);
+    } else {
+      work.gather_at = std::min(work.gather_at, location.position);
+    }
+  }
+  work.is_last_page &= count == page.size();
+  page.resize(count);
+  return work.needs_gathering() ? Lookup::kWait : lookup;
+}
+
+Lookup Pass::read(const Work& work, const Posting& posting, Bytes& entry) {
+  if (!must_read(work, posting)) return Lookup::kReady;
+  if (const auto gathered = records_ ? records_->find(posting.location) : std::nullopt) {
+    entry = *gathered;
+    return Lookup::kReady;
+  }
+  const Lookup lookup = history_.read(posting.location, entry);
+  return lookup == Lookup::kDamaged ? borrower_.get(work.tag, posting.seq, entry) : lookup;
+}
+
+Lookup Pass::copy_page(Work& work) {
+  const std::vector<Posting>& page = work.page;
+  Lookup lookup = page.empty() ? find_page(work) : Lookup::kReady;
+  // This is called after every load of the loop, so it asks only for the first copy that was missing.
+  for (Bytes bytes; lookup == Lookup::kReady && work.loaded < page.size();) {
+    if (is_copy(page[work.loaded].location)) lookup = read(work, page[work.loaded], bytes);
+    work.loaded += lookup == Lookup::kReady ? 1 : 0;
+  }
+  if (lookup != Lookup::kReady) return lookup;
+  entries_.clear();
+  for (const Posting& posting : page) lookup = std::max(lookup, read(work, posting, entries_.emplace_back()));
+  if (lookup != Lookup::kReady) return lookup;
+
+  for (size_t i = 0; i < page.size(); ++i) {
+    if (page[i].seq < work.cursor) continue;
+    const bool keeps_data = work.keeps_data(page[i].seq);
+    uint64_t size_bytes = keeps_data ? page[i].location.size_bytes : HeldFile::kIdChunkBytes;
+    if (must_copy(work, page[i])) {
+      entry_.clear();
+      if (Entry entry; keeps_data) {
+        if (!take_entry(entries_[i], entry)) return Lookup::kDamaged;
+        // Only a record's home tag has its ID's hash.
+        if (page[i].id_hash != 0 && work.name.empty()) work.name = entry.record.tag;
+        append_copy(entry_, entry.record, context_.redactor().is_erased(entry, page[i].seq));
+      }
+      size_bytes = output_.add_copy(work.tag, page[i], entry_.view()).size_bytes;
+      turn_bytes_ += size_bytes;
+      work.changed |= page[i].seq >= work.copy_from;
+    } else {
+      note_staying(page[i].location);
+    }
+    work.next->bytes += size_bytes;
+    work.cursor = page[i].seq + 1;
+  }
+  turn_bytes_ += page.size();
+  if (work.is_last_page) work.cursor = goal_.before;
+  work.page.clear();
+  borrower_.forget(work.tag);
+  return lookup;
+}
+
+}  // namespace metalog::storage

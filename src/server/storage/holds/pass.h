@@ -1,0 +1,120 @@
+// One walk over a replica's held tags, which leaves a held file with all that they keep below one point.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "server/storage/holds/borrower.h"
+#include "server/storage/reads/tag_history.h"
+
+namespace metalog::storage {
+
+class Pass {
+ public:
+  struct Goal {
+    SeqNum before;  // What is held below this is copied from the log, unless the file has it.
+    // What the present file has below this position is copied again, so that it can go. Then `before` is the
+    // copied forward point.
+    uint64_t move_below = 0;
+  };
+
+  enum class Stage : uint8_t {
+    kListing,  // The index is slow to list while it is added to, so the two take turns.
+    kCopying,
+    kFlushing,
+    kDone,
+    kAbandoning,  // It lacks a record, and only finishes its writes.
+    kAbandoned,
+  };
+
+  // `output` is the present file or an empty one. What has reached it stays valid if the pass is given up.
+  Pass(Context& context, ReplicaLog& replica_log, Goal goal, HeldFile& output);
+
+  const Goal& goal() const { return goal_; }
+  Time began_at() const { return began_at_; }
+  void on_copy(const PulledCopy& copy);
+  // Call it in every turn until it fails, or is done or abandoned. Its writes leave `spare_bytes` free.
+  Result<Stage> poll(uint64_t spare_bytes);
+
+  // These are known once it is done. The first is the size of the chunks that are still needed.
+  uint64_t live_bytes() const { return live_bytes_; }
+  uint64_t unchanged_tags() const { return unchanged_tags_; }
+  // After a move, none of those chunks lies below this, and one begins here or the file ends.
+  uint64_t first_live_position() const { return first_live_position_; }
+
+ private:
+  struct Work : ListedTag {
+    // A record below the floor stays only for its ID's hash, which its posting has.
+    bool keeps_data(SeqNum seq) const { return next->state() == HoldState::kHeld && seq >= next->floor; }
+
+    // The page has records that the log must give, and that haven't been asked for.
+    bool needs_gathering() const { return gather_at != UINT64_MAX; }
+    size_t memory_bytes() const { return sizeof(Work) + page.size() * sizeof(Posting); }
+
+    std::optional<StoredHold> next;  // What the file will say, once the tag has been looked at.
+    Location chunk;                  // Where it says what it does now.
+    bool changed = false;
+    SeqNum cursor;              // Records from here on have yet to be counted,
+    SeqNum copy_from;           // and from here on the file lacks them.
+    std::vector<Posting> page;  // The next ones.
+    size_t loaded = 0;          // So many of them have been in memory.
+    bool is_last_page = false;
+    uint64_t gather_at = UINT64_MAX;  // The first one's position.
+    std::string name;                 // Once a record has shown it.
+  };
+
+  bool is_moving() const { return goal_.move_below > 0; }
+  bool must_move(Location chunk) const { return is_copy(chunk) && position_of(chunk) < goal_.move_below; }
+  bool must_copy(const Work& work, const Posting& posting) const {
+    return posting.seq >= work.copy_from || must_move(posting.location);
+  }
+  bool must_read(const Work& work, const Posting& posting) const {
+    return must_copy(work, posting) && work.keeps_data(posting.seq);
+  }
+  void note_staying(Location chunk);
+
+  void list();
+  void copy();
+  bool turn_is_over() const;
+  bool is_gathering();
+  bool fill_window();
+  void begin_gathering();
+  bool advance_window();
+  Lookup advance(Work& work);
+  Lookup plan(Work& work);
+  Lookup find_page(Work& work);
+  Lookup copy_page(Work& work);
+  Lookup read(const Work& work, const Posting& posting, Bytes& entry);
+  Lookup store_hold(Work& work);
+
+  Context& context_;
+  const Holds& holds_;
+  const Goal goal_;
+  HeldFile& output_;
+  const Time began_at_;
+  const size_t loop_shards_;  // A trim starts all their passes, so each gets a share of the loop's limits.
+  TagHistory history_;
+  Borrower borrower_;
+  Stage stage_ = Stage::kListing;
+
+  std::optional<TagKey> cursor_ = TagKey{};
+  // A tag goes from `listed_` to `window_`. For each page of the log's records it then goes through
+  // `parked_`, which is in the log's order, and `gathered_` back to `window_`.
+  std::deque<ListedTag> listed_;
+  std::vector<Work> window_;
+  std::multimap<uint64_t, Work> parked_;
+  size_t parked_bytes_ = 0;
+  std::deque<Work> gathered_;
+  std::shared_ptr<const BulkReader::Request> records_;  // Theirs. No listed tag begins while there are any.
+  std::optional<uint64_t> awaited_loads_;
+  Time look_at_{};  // It tries again then, though no load has finished.
+  size_t turn_bytes_ = 0;
+
+  uint64_t live_bytes_ = 0;
+  uint64_t unchanged_tags_ = 0;
+  uint64_t first_live_position_;
+  std::vector<Bytes> entries_;
+  Buffer entry_;
+};
+
+}  // namespace metalog::storage

@@ -1,0 +1,102 @@
+// Disks that held records have filled work again once some of those are released, however that is paced.
+#include "sim/stories/story.h"
+#include "support/seeds.h"
+
+namespace metalog::sim {
+namespace {
+
+constexpr size_t kTags = 40;
+
+// Any twelve seeds in a row have every kind. METALOG_SEEDS=FIRST,COUNT runs others.
+struct Shape {
+  explicit Shape(uint64_t seed)
+      : shards(std::array<ShardId, 3>{1, 3, 16}[seed % 3]),
+        is_copied(seed / 3 % 2 == 0),
+        loses_power(seed / 6 % 2 == 0),
+        released_tags(seed % 5 == 0 ? kTags / 4 : kTags / 2) {}
+
+  ShardId shards;
+  bool is_copied;  // Trims come while the disks fill, so the records end up in the held files.
+  bool loses_power;
+  size_t released_tags;
+};
+
+class HeldRoom : public Story, public testing::WithParamInterface<uint64_t> {
+ protected:
+  HeldRoom()
+      : Story({.seed = GetParam(),
+               .shards = Shape(GetParam()).shards,
+               .log = {.segment_bytes = kMiB},
+               .index = {.table_postings = 1024},
+               .id_grace_records = 0}) {
+    for (Host* host : cluster.hosts(Role::kStorage)) host->disk().options.capacity_bytes = 16 * kMiB;
+  }
+
+  static std::string name_of(size_t index) { return text("held/", index % kTags); }
+  static Append large_append(size_t index) {
+    return append_of(name_of(index), text(index), {.data = std::string(20'000, static_cast<char>(index))});
+  }
+  void trim_all() { trim(cluster.state().tail() + 1); }
+
+  void fill() {
+    for (size_t i = 0; i < kTags; ++i)
+      seqs[name_of(i)].push_back(append(name_of(i), "hold", {.hold = wire::HoldChange::kHold}));
+    for (size_t i = 0, refusals = 0; refusals < 3;) {
+      const Answer answer = engine(0).call(large_append(i), 2s);
+      refusals = answer.ok() ? 0 : refusals + 1;
+      if (answer.ok()) seqs[name_of(i++)].push_back(answer.seq);
+      if (!shape.is_copied || (answer.ok() && i % 20 != 0)) continue;
+      trim_all();
+      cluster.run_for(answer.ok() ? 300ms : 2s);
+    }
+    ASSERT_FALSE(has_room());
+  }
+
+  // The power goes at any moment of the passes.
+  void pass_time(Duration duration) {
+    if (shape.loses_power) {
+      cluster.run_for(random.between(0ms, 150ms));
+      cluster.storage(random.below(3)).power_loss();
+      for (const Node* node : cluster.nodes(Role::kStorage)) node->boot();
+    }
+    cluster.run_for(duration);
+  }
+
+  bool has_room() {
+    return std::ranges::all_of(cluster.hosts(Role::kStorage),
+                               [](Host* host) { return host->health().problem.empty(); });
+  }
+
+  const Shape shape{GetParam()};
+  Random random{GetParam()};
+  std::map<std::string, std::vector<SeqNum>> seqs;
+};
+
+TEST_P(HeldRoom, ComesBackWhenTagsAreReleasedOneByOne) {
+  ASSERT_NO_FATAL_FAILURE(fill());
+  const size_t released = shape.released_tags;
+  for (size_t i = 0; i < released; ++i, pass_time(500ms)) {
+    ASSERT_TRUE(engine(0).insist(Release{name_of(i)}).ok());
+    trim_all();
+  }
+  cluster.run_for(10s);
+  ASSERT_TRUE(has_room());
+  for (size_t i = released; i < kTags; ++i)
+    seqs[name_of(i)].push_back(append(name_of(i), "again", {.data = std::string(30'000, 'd')}));
+
+  // A new replica gets the files from one that may have lost their fronts.
+  cluster.storage(0).wipe();
+  cluster.storage(0).disk().options = {};
+  cluster.storage(0).boot();
+  ASSERT_TRUE(cluster.settle());
+  for (size_t i = released; i < kTags; ++i) {
+    EXPECT_TRUE(engine(1).insist(large_append(i)).duplicate) << i;
+    if (i % 5 == 0) expect_on_every_replica(name_of(i), seqs[name_of(i)]);
+  }
+}
+
+const Seeds kSeeds = chosen_seeds({.count = 12});
+INSTANTIATE_TEST_SUITE_P(Seeds, HeldRoom, testing::Range(kSeeds.first, kSeeds.end()));
+
+}  // namespace
+}  // namespace metalog::sim
