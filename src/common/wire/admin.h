@@ -128,6 +128,8 @@ struct AdminRequest {
   static constexpr uint8_t kType = 97;
   uint64_t token = 0;
   Bytes command;  // An encoded Command.
+  // The entry that had last changed the members before the command arrived. It undoes no later change.
+  MetaIndex members_index = MetaIndex::max();
 };
 
 // Sent once the command's entry is committed. A sequencer that doesn't lead stays silent.

@@ -23,11 +23,18 @@ Commands::Commands(const Context& context)
       fencing_(context.feed) {}
 
 void Commands::start(const Caller& caller, const wire::Command& command) {
+  follow_members();
   Command& slot = slots_.acquire();
-  slot = {slot.token, caller, command};
+  slot = {slot.token, caller, command,
+          members_learned_at_ < context_.env.arrived_after ? members_index_ : MetaIndex()};
   context_.clients.track(slot.caller, slot.token);
   slots_.set_timer(slot, caller.deadline);
   reach_of(command) <= context_.state().tail() ? enqueue(slot) : fencing_.add(slot.token);
+}
+
+void Commands::follow_members() {
+  const MetaIndex index = context_.state().members_index();
+  if (std::exchange(members_index_, index) != index) members_learned_at_ = context_.env.read_clock();
 }
 
 // What reaches past the tail is never sent: one copy could be refused, and a later one meet a longer log.
@@ -53,7 +60,7 @@ void Commands::send(Command& command) {
   set_stage(command, paced ? Stage::kPaced : Stage::kSent);
   const std::string bytes = encoded(command.body);
   for (const Address sequencer : context_.feed.upstream().sequencers())
-    context_.env.send(sequencer, wire::AdminRequest{command.token, bytes});
+    context_.env.send(sequencer, wire::AdminRequest{command.token, bytes, command.members_index});
   slots_.set_timer(command, std::min(context_.env.now + kResendInterval, command.caller.deadline));
 }
 
@@ -99,6 +106,7 @@ void Commands::abandon(Token first_token, const std::optional<Refusal>& refusal)
 }
 
 void Commands::poll() {
+  follow_members();
   fencing_.drain(slots_, [&](Command& command) { on_fence(command); });
   slots_.fire_timers(context_.env.now, [&](Command& command) {
     if (context_.env.now < command.caller.deadline) return send(command);

@@ -14,6 +14,7 @@ class Commands {
  public:
   explicit Commands(const Context& context);
 
+  // Call it while the request is being received, since it goes by when that arrived.
   void start(const Caller& caller, const wire::Command& command);
   void on_reply(const wire::AdminReply& reply);
   // There may be a new leader.
@@ -33,9 +34,11 @@ class Commands {
     Token token = 0;
     Caller caller;
     wire::Command body;
+    MetaIndex members_index;  // As in wire::AdminRequest.
     Stage stage{};
   };
 
+  void follow_members();
   void on_fence(Command& command);
   void enqueue(Command& command);
   void send(Command& command);
@@ -48,6 +51,8 @@ class Commands {
   FenceQueue fencing_;
   std::deque<Token> unsent_erasures_;
   size_t paced_ = 0;
+  MetaIndex members_index_;
+  Time members_learned_at_{};
 };
 
 }  // namespace metalog::engine

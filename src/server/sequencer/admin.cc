@@ -25,6 +25,12 @@ std::optional<std::string> flaw_of(const Member& member) {
   return std::nullopt;
 }
 
+bool changes_members(const wire::Command& command) {
+  return std::holds_alternative<wire::AddCommand>(command) ||
+         std::holds_alternative<wire::DrainCommand>(command) ||
+         std::holds_alternative<wire::RemoveCommand>(command);
+}
+
 size_t replicas_on(const State& state, Address node) {
   size_t count = 0;
   for (ShardId shard = 0; shard < state.shard_count(); ++shard) {
@@ -47,6 +53,8 @@ Admin::Admin(Env& env, const AwakeClock& clock, raft::Raft& raft, const Progress
 void Admin::on_request(Address from, const wire::AdminRequest& request) {
   const std::optional<wire::Command> command = decode<wire::Command>(request.command);
   if (!command) return send(from, request.token, refusal("the command is malformed or unknown"));
+  if (changes_members(*command) && request.members_index < raft_.tip().members_index())
+    return send(from, request.token, waiting_for("the last change of members to take effect"));
   std::visit([&](const auto& body) { serve({from, request.token}, body); }, *command);
 }
 

@@ -1,0 +1,101 @@
+// A call whose attempt comes late touches nothing that came after it began.
+#include "common/wire/workflow.h"
+#include "sim/stories/story.h"
+
+namespace metalog::sim {
+namespace {
+
+using enum wire::HoldChange;
+
+class LateCalls : public Story {
+ protected:
+  LateCalls() : Story({.storage_nodes = 4, .id_grace_records = 10}) {}
+
+  // Has the replicas drop what is trimmed, with its IDs.
+  void lap() {
+    append_many(cluster.tag_on(0, "filler"), 60, 4000);
+    trim(cluster.state().tail() + 1, true);
+    cluster.run_for(17s);
+  }
+
+  void see_through(const wire::Command& command) {
+    for (int i = 0; i < 100; ++i, cluster.run_for(100ms)) {
+      if (decode<wire::Completion>(engine(1).insist(command).text).value().done) return;
+    }
+    ADD_FAILURE() << "the command never ends";
+  }
+};
+
+TEST_F(LateCalls, ACancelOrASignalDoesNotReachTheNextWorkflowWithThatId) {
+  append(tag, "input", {.hold = kHold});
+  std::vector<Append> calls;
+  for (const std::string& id : {std::string("cancel"), text(wire::kSignalPrefix, "paid")}) {
+    calls.push_back(append_of(tag, id, {.hold = kHoldIfNew}));
+    calls.back().since = cluster.state().trims().before;
+  }
+  append(tag, std::string(wire::kResultId), {.hold = kRelease});
+  trim(cluster.state().tail() + 1, true);
+  const SeqNum again = append(tag, "input", {.if_last = SeqNum(), .hold = kHold});
+  for (int laps = 0; laps < 4; ++laps, lap()) {
+    for (const Append& call : calls) EXPECT_EQ(engine(0).call(call).error, ErrorCode::kTrimmed) << laps;
+  }
+  EXPECT_THAT(engine(1).read(tag).seqs(), ElementsAre(again));
+}
+
+// Its retry was told that the workflow had started, by a history that no longer had the input.
+TEST_F(LateCalls, AStartDoesNotRunAWorkflowAgainThatHadACheckpoint) {
+  append(tag, "input", {.hold = kHold});
+  const SeqNum checkpoint = append(tag, "checkpoint");
+  ASSERT_TRUE(engine(0).call(Release{tag, checkpoint}).ok());
+  for (int laps = 0; laps < 3; ++laps) lap();
+  Append call = append_of(tag, "input", {.if_last = SeqNum(), .hold = kHold});
+  call.since = cluster.state().trims().before;
+  ASSERT_EQ(engine(1).call(call).error, ErrorCode::kConflict);
+  append(tag, std::string(wire::kResultId), {.hold = kRelease});
+  trim(cluster.state().tail() + 1, true);
+  for (int laps = 0; laps < 4; ++laps, lap())
+    EXPECT_EQ(engine(0).call(call).error, ErrorCode::kTrimmed) << laps;
+}
+
+TEST_F(LateCalls, AnErasureSparesALaterRecordThatIsHeldAndCopiedForwardAfterwards) {
+  append(other_tag, "hold", {.hold = kHold});
+  append(tag, "old", {.data = "old address", .also = {other_tag}, .hold = kHold});
+  lap();
+  const wire::EraseCommand call{tag, engine(0).tail()};
+  const SeqNum later = append(tag, "new", {.data = "new address", .also = {other_tag}});
+  engine(1).erase_and_wait(call);
+  EXPECT_EQ(cluster.find_on_disks("old address"), "");
+  for (int laps = 0; laps < 2; ++laps) lap();
+  EXPECT_THAT(engine(1).read(tag, call.upto).seqs(), ElementsAre(later));
+  EXPECT_EQ(engine(1).read(other_tag).records.back().id, "new");
+}
+
+TEST_F(LateCalls, AnErasureLeavesATagAloneThatWasForgottenAndIsNew) {
+  append(tag, "record", {.data = "old address"});
+  const wire::EraseCommand call{tag, engine(0).tail()};
+  trim(call.upto + 1, true);
+  const SeqNum later = append(tag, "record", {.data = "new address", .if_last = SeqNum()});
+  engine(1).erase_and_wait(call);
+  EXPECT_EQ(cluster.find_on_disks("old address"), "");
+  EXPECT_THAT(engine(1).read(tag).seqs(), ElementsAre(later));
+  EXPECT_TRUE(engine(1).append(tag, "record", {.data = "new address"}).duplicate);
+}
+
+TEST_F(LateCalls, ADrainOrARemovalDoesNotUndoALaterAdd) {
+  const Member member = cluster.storage(3).member;
+  cluster.run_for(100ms);
+  engine(0).host().pause();
+  const std::vector<Pending> late{engine(0).start(wire::DrainCommand{member.name}, 60s),
+                                  engine(0).start(wire::RemoveCommand{member.name}, 60s)};
+  cluster.run_for(10ms);
+  see_through(wire::DrainCommand{member.name});
+  see_through(wire::AddCommand{member});
+  const MetaIndex added = cluster.state().members_index();
+  engine(0).host().resume();
+  for (const Pending& call : late)
+    EXPECT_FALSE(decode<wire::Completion>(engine(0).await(call).text).value().done);
+  EXPECT_EQ(cluster.state().members_index(), added);
+}
+
+}  // namespace
+}  // namespace metalog::sim
