@@ -221,7 +221,13 @@ void Appends::on_reply(const wire::ShardAppendReply& reply) {
 
 void Appends::on_refusal(Append& append, const wire::ShardAppendReply& reply) {
   const AppendStatus status = reply.status;
-  if (status == AppendStatus::kTrimmed) return refuse_as_trimmed(append, reply.seq, reply.trimmed_before);
+  if (status == AppendStatus::kTrimmed || status == AppendStatus::kTooOld) {
+    // That primary may have been replaced, and the next may have given the ID to a new record.
+    append.answer = reply;
+    append.stage = Stage::kConfirmingTrim;
+    set_timer(append, kNever);
+    return reads_.check(append.token, append.tag, first_of(append.records.view()).id, append.caller.deadline);
+  }
   if (status == AppendStatus::kErased) return refuse_as_erased(append, reply.seq);
   const bool maybe_applied = has_other_copies(append);
   if (status == AppendStatus::kOverloaded) {
@@ -240,13 +246,19 @@ void Appends::on_refusal(Append& append, const wire::ShardAppendReply& reply) {
                  "'s disk, so it holds no further tag; release tags and trim the log, or add storage"),
             {},
             maybe_applied});
-  } else if (status == AppendStatus::kTooOld) {
-    ++met_trim_;
-    // Sent again it has a new date, which is safe unless a copy may have made a record.
-    refuse(append, {ErrorCode::kTrimmed,
-                    "so much was trimmed while the append was on its way that it can't be told from a repeat",
-                    reply.trimmed_before, maybe_applied, !maybe_applied});
   }
+}
+
+void Appends::confirm_trim(Append& append) {
+  const wire::ShardAppendReply& reply = append.answer;
+  if (reply.status == AppendStatus::kTrimmed)
+    return refuse_as_trimmed(append, reply.seq, reply.trimmed_before);
+  ++met_trim_;
+  // Sent again it has a new date, which is safe unless a copy may have made a record.
+  const bool maybe_applied = has_other_copies(append);
+  refuse(append, {ErrorCode::kTrimmed,
+                  "so much was trimmed while the append was on its way that it can't be told from a repeat",
+                  reply.trimmed_before, maybe_applied, !maybe_applied});
 }
 
 bool Appends::may_have_made(const Append& append, SeqNum record) const {
@@ -322,6 +334,8 @@ void Appends::on_check(const Check& check) {
     // Another attempt may have begun after that trim, and would then be taken as new.
     return refuse_as_trimmed(*append, append->answer.seq, check.trimmed_before);
   }
+  if (append != nullptr && append->stage == Stage::kConfirmingTrim)
+    return check.has_id ? back_off(*append) : confirm_trim(*append);
   if (append == nullptr || append->stage != Stage::kChecking) return;
   if (check.has_id) return back_off(*append);
   if (!append->if_last || check.last == append->if_last) {

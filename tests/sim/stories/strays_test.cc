@@ -68,6 +68,27 @@ class Strays : public Story {
   }
 };
 
+TEST_F(Strays, AReplacedPrimaryCallsNoIdTrimmedThatANewRecordHas) {
+  const Append call = dated(append_of(tag, "charge"), SeqNum(1));
+  trim(engine(0).insist(call).seq + 1);
+  cluster.settle();
+  const Node& replaced = cluster.primary(0);
+  std::vector<Host*> island = replaced.loops;
+  island.push_back(&engine(1).host());
+  std::vector<Host*> rest = cluster.hosts(Role::kSequencer);
+  for (const Node* node : cluster.followers(0)) rest.push_back(&node->host());
+  const std::array cuts{cluster.drop({.from = island, .to = rest}),
+                        cluster.drop({.from = rest, .to = island})};
+  cluster.run_until("another primary", [&] { return &cluster.primary(0) != &replaced; });
+  const SeqNum kept = append(tag, "charge");
+
+  const Pending late = engine(1).start(call);
+  cluster.run_for(50ms);
+  for (const size_t cut : cuts) network().remove_filter(cut);
+  const Answer answer = engine(1).await(late);
+  EXPECT_TRUE(answer.duplicate && answer.seq == kept) << answer;
+}
+
 TEST_F(Strays, ARefusedIdDoesNotLandOnceItsRecordIsTrimmed) {
   const SeqNum first = append(tag, "charge", {.data = "first"});
   const Answer answer = call_with_a_stray(append_of(tag, "charge", {.data = "other"}));
