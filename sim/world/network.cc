@@ -70,6 +70,7 @@ bool Network::disconnect(const Host& one, const Host& other) {
     path = {.blocked = path.blocked,
             .refuses_dials = path.refuses_dials,
             .connection = path.connection + 1,
+            .window_packets = path.window_packets,
             .last_arrival = path.last_arrival,
             .usage = path.usage};
   }
@@ -238,7 +239,8 @@ Time Network::cross(const Host& end, const Packet& packet) {
   const LinkOptions& link = end.machine().options.link;
   Time& busy_until = links_busy_until_[end.machine().index()][&end == packet.from ? 1 : 0];
   const Time start = std::max(world_.now(), busy_until);
-  busy_until = start + share(1, link.packets_per_second) + share(packet.bytes.size(), link.bytes_per_second);
+  busy_until = start + share(packet.in_window ? 1 : 0, link.packets_per_second) +
+               share(packet.bytes.size(), link.bytes_per_second);
   for (Time part = start + kPartInterval; part < busy_until; part += kPartInterval) {
     world_.scheduler().at(part, [to = packet.to, from = packet.from_address, age = part - start] {
       to->arrive_in_part(from, age);
@@ -254,6 +256,8 @@ void Network::launch(Packet packet, bool late) {
       are_together(packet) ? options.local_delay : random_.between(options.min_delay, options.max_delay);
   Time arrival = world_.now() + delay;
   if (takes_links(packet)) {
+    packet.in_window = way.window_packets < options.window_packets;
+    way.window_packets += packet.in_window ? 1 : 0;
     ++way.usage.packets;
     way.usage.bytes += packet.bytes.size();
     arrival = cross(*packet.from, packet) + delay;
@@ -277,6 +281,7 @@ void Network::reach_link(Packet& packet) {
 
 void Network::arrive(Packet& packet) {
   Host& to = *packet.to;
+  if (packet.in_window) --path(*packet.from, to).window_packets;
   if (to.up() && to.address() == packet.to_address) return to.arrive(std::move(packet));
   Path& way = path(*packet.from, to);
   if (packet.connection == way.connection) way.untaken_bytes -= packet.bytes.size();

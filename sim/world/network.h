@@ -30,10 +30,13 @@ struct NetworkOptions {
   double duplication = 0;
   double lateness = 0;  // Of arriving up to `max_lateness` late, and so out of order.
   Duration max_lateness = 20ms;
-  double garbling = 0;              // Of a damaged copy of a message arriving too, as from a faulty peer.
-  double missing_hints = 0;         // Of Actor::lost not being called for a broken connection between nodes.
-  double spurious_hints = 0;        // Of it being called for a sound one.
-  size_t socket_bytes = 64 * kKiB;  // So much can be under way without counting as backlog.
+  double garbling = 0;        // Of a damaged copy of a message arriving too, as from a faulty peer.
+  double missing_hints = 0;   // Of Actor::lost not being called for a broken connection between nodes.
+  double spurious_hints = 0;  // Of it being called for a sound one.
+  // A connection has so many packets under way. Further writes join them, as in TCP, and cost only their
+  // bytes.
+  size_t window_packets = 10;
+  size_t socket_bytes = 64 * kKiB;       // So much can be under way without counting as backlog.
   size_t max_backlog_bytes = 64 * kMiB;  // Past this, what is sent to a node is dropped.
   // As on a real network, a host can reach only members that it was introduced to and peers that it has
   // heard from in this boot.
@@ -61,6 +64,7 @@ struct Packet {
   uint64_t from_boot = 0;
   uint64_t connection = 0;
   std::string bytes;
+  bool in_window = false;
   Time arrived_at{};  // By the receiver's clock.
 };
 
@@ -136,6 +140,7 @@ class Network {
     bool heard = false;       // The receiver has had a packet over it.
     uint64_t connection = 0;  // Rises when either end goes down.
     size_t untaken_bytes = 0;
+    size_t window_packets = 0;
     Time last_arrival{};
     Usage usage;
   };

@@ -48,6 +48,7 @@ TEST(SimNetwork, AMachinesBudgetOfPacketsIsSharedByItsHostsAndKeepsTheirOrder) {
   Pair pair;
   Host& neighbour = pair.world.add_host("c", address_of(Role::kEngine, "c"), nullptr, {.beside = &pair.b});
   pair.b.options.link.packets_per_second = 1000;
+  pair.network.options.window_packets = 50;
   for (int number = 0; number < 50; ++number) {
     pair.a.send(pair.b.address(), Note{number});
     pair.a.send(neighbour.address(), Note{});
@@ -70,6 +71,17 @@ TEST(SimNetwork, AMachinesBudgetOfPacketsIsSharedByItsHostsAndKeepsTheirOrder) {
   EXPECT_EQ(usage[pair.b.index()].packets, 51);
   EXPECT_EQ(usage[pair.b.index()].peers, 1);
   EXPECT_EQ(pair.network.take_usage()[pair.a.index()].packets, 0);
+}
+
+TEST(SimNetwork, WritesBeyondAConnectionsWindowShareItsPackets) {
+  Pair pair;
+  pair.b.options.link.packets_per_second = 1000;
+  for (int number = 0; number < 50; ++number) {
+    pair.a.send(pair.b.address(), Note{number});
+    pair.world.run_for(100us);
+  }
+  pair.world.run_for(11ms);
+  EXPECT_EQ(pair.got.size(), 50);
 }
 
 TEST(SimNetwork, APacketThatItsSenderHoldsUpDelaysNoOtherAtTheReceiver) {
