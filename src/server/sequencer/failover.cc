@@ -215,6 +215,9 @@ std::optional<entry::Boot> Failover::remedy(ShardId shard, Fault fault) {
       relieved_at = clock_.now();
       return other;
     }
+    // A sound follower's report often lags the newest cut, so a lighter one gets some more chances.
+    if (fault == Fault::kSlow && !lighter.empty() && clock_.now() - relieved_at > 2 * Delays::kMemory)
+      relieved_at = clock_.now();
     if (clock_.now() - relieved_at < Delays::kMemory) return std::nullopt;
   }
   const std::optional<entry::Boot> other = replace(shard, fault);

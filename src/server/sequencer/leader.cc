@@ -68,7 +68,8 @@ void Leader::on_report(const wire::Report& report, bool relayed) {
     // A late report from a boot that has ended can't name the boot that came after it.
     if (report.replaces != registered || raft_.tip().member_at(report.replica) == nullptr) return;
     // A second process is refused when it connects, but only by nodes that the first is connected to.
-    if (progress_.live(report.replica) && progress_.loop(report.replica).relayed) return;
+    const bool goes_by_relay = clock_.now() - progress_.loop(report.replica).relayed_at < Progress::kSilence;
+    if (progress_.live(report.replica) && goes_by_relay) return;
     raft_.propose(entry::Registration{{report.replica, report.boot}});
   }
   progress_.on_report(report, relayed);

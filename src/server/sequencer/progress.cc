@@ -50,7 +50,7 @@ void Progress::on_report(const wire::Report& report, bool relayed) {
   const Time due = std::exchange(
       loop.next_report, loop.heard + (report.busy ? wire::kBusyReportInterval : wire::kReportInterval));
   delays_.note(report.replica, std::max(loop.heard - std::min(due, loop.heard), absence(report.replica)));
-  loop.relayed = relayed;
+  if (relayed) loop.relayed_at = loop.heard;
   loop.leaving |= report.leaving;
   loop.disk_full = report.disk_full;
   loop.stored_bytes = report.stored_bytes;

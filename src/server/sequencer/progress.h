@@ -17,7 +17,7 @@ struct LoopProgress {
   Time steady_since{};        // It has been live without a break since then.
   Time next_report = kNever;  // When that is due.
   MetaIndex applied;
-  bool relayed = false;  // Its last report came through a relay.
+  Time relayed_at;  // When a report last came through a relay.
   bool leaving = false;
   bool disk_full = false;
   uint64_t stored_bytes = 0;
