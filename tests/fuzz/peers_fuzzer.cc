@@ -75,7 +75,7 @@ class Spoiler {
   }
 
   sim::SimCluster& cluster_;
-  const std::string stamp_ = encoded(wire::Stamp{.echo = wire::Timestamp(), .crowd = 1});
+  const std::string stamp_ = encoded(wire::Stamp{.echo = wire::Timestamp(), .gap_us = 1});
   std::multimap<std::pair<uint8_t, uint8_t>, Spoil> spoils_;
   std::array<uint8_t, 256> seen_{};
 };

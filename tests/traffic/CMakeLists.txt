@@ -1,1 +1,1 @@
-metalog_test(traffic metalog_engine metalog_sim)
+metalog_test(traffic metalog_engine metalog_simscale)

@@ -97,6 +97,60 @@ TEST_F(FramesTest, ManyPeersShareWhatTheirReceiverTakes) {
   EXPECT_GT(each * kRelays, Tuning().frames_per_role * 0.7);
 }
 
+class FramesInACrowd : public FramesTest, public testing::WithParamInterface<bool> {};
+
+// They all begin at once, with 25 times the frames that it can take. It answers them, or says nothing.
+TEST_P(FramesInACrowd, AMachineThatIsShortOfPacketsDoesNotDrown) {
+  constexpr size_t kRelays = 200;
+  constexpr size_t kRounds = 1500;
+  storage.options.link.packets_per_second = 4000;
+  std::vector<sim::Host*> relays;
+  while (relays.size() < kRelays) relays.push_back(&add(Role::kRelay));
+  for (size_t i = 0; i < kRounds; ++i) {
+    for (sim::Host* relay : relays) relay->send(storage.address(), Ping{GetParam()});
+    world.run_for(2ms);
+  }
+  world.run_for(300ms);
+  EXPECT_EQ(talker(storage).arrived, kRounds * kRelays);
+}
+
+INSTANTIATE_TEST_SUITE_P(Answered, FramesInACrowd, testing::Bool());
+
+TEST_F(FramesTest, OneFarPeerTakesNoFramesFromTheOthersAndWaitsNoLongerForThem) {
+  sim::Host& far = add(Role::kRelay);
+  far.options.link.delay = 20ms;
+  constexpr size_t kRelays = 72;
+  const double all =
+      kRelays * keep_asking(kRelays, [&](sim::Host& /*relay*/) { far.send(storage.address(), Ping{true}); });
+  EXPECT_GT(all, Tuning().frames_per_role * 0.7);
+  EXPECT_LT(far.env().frames.ready_at(storage.address()) - far.env().now, 20ms);
+}
+
+TEST_F(FramesTest, ATimeoutOutlastsTheSlowestAnswerAndDoubles) {
+  sim::Host& relay = add(Role::kRelay);
+  const Frames& frames = relay.env().frames;
+  EXPECT_EQ(frames.timeout(storage.address(), 1), 2 * Tuning().least_timeout);
+  EXPECT_EQ(frames.timeout(storage.address(), 20), Tuning().longest_timeout);
+  storage.options.link.delay = 200ms;
+  for (int i = 0; i < 10'000; ++i) {
+    relay.send(storage.address(), Ping{true});
+    world.run_for(1ms);
+  }
+  EXPECT_GT(frames.timeout(storage.address()), 500ms);
+}
+
+TEST_F(FramesTest, AFalseStampDelaysAConnectionOnlyUntilTheNext) {
+  sim::Host& relay = add(Role::kRelay);
+  const std::string stamp = encoded(wire::Stamp{.gap_us = UINT32_MAX});
+  ASSERT_TRUE(relay.env().frames.take(storage.address(), {wire::Stamp::kType, stamp}, relay.env().now));
+  for (int i = 0; i < 10; ++i) {
+    relay.send(storage.address(), Ping{true});
+    world.run_for(100us);
+  }
+  world.run_for(3 * kRoundTrip);
+  EXPECT_EQ(talker(relay).arrived, 10);
+}
+
 TEST_F(FramesTest, ManyPeersWithLittleToSayTakeFewFramesFromABusyOne) {
   std::vector<sim::Host*> quiet;
   while (quiet.size() < 20) quiet.push_back(&add(Role::kRelay));

@@ -88,6 +88,15 @@ TEST_F(PeerHealthTest, TimeoutsFollowTheRoundTripAndOneLateBatchMovesThemLittle)
   EXPECT_LE(health.timeout(Role::kStorage), 40ms);
 }
 
+TEST_F(PeerHealthTest, ATimeoutIsLongOnlyWhileAnswersAreSlow) {
+  for (int i = 0; i < 200; ++i) answer_in(one, 500ms);
+  EXPECT_GE(health.timeout(Role::kStorage), 950ms);
+  for (int i = 0; i < 200; ++i) answer_in(one, 1min);
+  EXPECT_EQ(health.timeout(Role::kStorage), tuning.surely_lost);
+  answer_in(one, 1ms);
+  EXPECT_EQ(health.timeout(Role::kStorage), tuning.longest_timeout);
+}
+
 TEST_F(PeerHealthTest, LateRequestsAreRepeatedForATenthOfTheNewOnesAndOldOnesAlways) {
   while (health.may_repeat(now)) {
   }

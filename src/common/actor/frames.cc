@@ -8,9 +8,11 @@ namespace {
 
 // Beyond this, the bytes cost more than the write.
 constexpr size_t kFullFrameBytes = 60 * kKiB;
-// A peer that is sent nothing still needs its round trip, so it gets a bare stamp after so many frames.
 constexpr uint32_t kMostUnanswered = 16;
-constexpr Duration kCountPeriod = 50ms;
+constexpr int kRoundTripsToRise = 2;
+constexpr int kRoundTripsToFall = 16;
+constexpr Duration kLongestMemory = 100ms;
+constexpr Duration kFadePeriod = 50ms;
 constexpr Duration kForgetAfter = 10s;
 constexpr Duration kMessageMemory = 2ms;
 
@@ -44,7 +46,28 @@ Duration Frames::timeout(Address peer, unsigned failures) const {
   const auto found = lanes_.find(peer);
   if (found == lanes_.end()) return tuning_.timeout(2 * totals_of(peer).round_trip, failures);
   const Lane& lane = *found->second;
-  return tuning_.timeout(2 * (lane.round_trip + gap(lane, crowd(lane))), failures);
+  return tuning_.timeout(2 * (lane.round_trip + std::max(lane.told_gap, lane.peers_gap)), failures);
+}
+
+void Frames::measure(Lane& lane, Duration sample, Time now) {
+  // A pause at either end says nothing of the frames after it, so one sample can do little.
+  const auto error_of = [&](Duration mean) { return std::min(sample, 2 * mean + 1ms) - mean; };
+  // A long queue that has gone leaves few frames, and must not need many to be forgotten.
+  lane.round_trip = std::min(lane.round_trip + error_of(lane.round_trip) / 8, 4 * sample + 1ms);
+  // The role's figure has many samples in a round trip, so it goes by time. Peers learn of a shorter gap only
+  // with their next frames. If it fell as quickly as it rises, they would all return at once.
+  Totals& totals = totals_of(lane.peer);
+  const Duration error = error_of(totals.round_trip);
+  const Duration memory =
+      std::min((error > 0s ? kRoundTripsToRise : kRoundTripsToFall) * totals.round_trip, kLongestMemory);
+  const double gain = (now - std::exchange(totals.sampled_at, now)) / (1.0 * memory + 1ns);
+  totals.round_trip += std::chrono::round<Duration>(std::min(gain, error > 0s ? 0.25 : 1) * error);
+}
+
+// Messages wait least in all when each connection's frames go by the square root of its messages.
+void Frames::add_messages(Lane& lane, uint32_t count) {
+  totals_of(lane.peer).weight += std::sqrt(lane.messages + count) - std::sqrt(lane.messages);
+  lane.messages += count;
 }
 
 void Frames::on_stamp(Address from, const Message& message, Time now) {
@@ -53,34 +76,31 @@ void Frames::on_stamp(Address from, const Message& message, Time now) {
   Lane& lane = lane_to(from);
   lane.heard_at = now;
   lane.heard = stamp->sent;
-  lane.crowd = stamp->crowd;
-  lane.messages += std::exchange(unstamped_messages_, 0);
-  if (++lane.unanswered >= kMostUnanswered) list(lane);
-  if (!stamp->echo) return;
-  // A pause at either end says nothing of the frames after it, so one sample can do little.
-  const Duration sample = std::min(stamp->echo->age(now), 2 * lane.round_trip + 1ms);
-  lane.round_trip += (sample - lane.round_trip) / 8;
+  lane.peers_gap = std::min<Duration>(stamp->gap_us * 1us, tuning_.longest_timeout);
+  add_messages(lane, std::exchange(unstamped_messages_, 0));
+  if (stamp->echo) measure(lane, stamp->echo->age(now), now);
+  const Duration gap = own_gap(lane);
+  lane.ready_at = std::min(lane.ready_at, now + std::max(gap, lane.peers_gap) * 3 / 2);
+  // A peer that is sent nothing still needs its round trip and its gap, so it gets a bare stamp.
+  const bool misled = gap >= 2 * lane.told_gap || lane.told_gap > 2 * gap;
+  if (++lane.unanswered >= (misled ? 2 : kMostUnanswered)) list(lane);
 }
 
 void Frames::list(Lane& lane) {
   if (!std::exchange(lane.listed, true)) waiting_.push_back(&lane);
 }
 
-// Messages wait least in all when each connection's frames go by the square root of its messages. One that
-// has just become busy needn't wait for the period's end.
-uint16_t Frames::crowd(const Lane& lane) const {
-  const double weight = std::max({lane.weight, std::sqrt(lane.messages), 1.0});
-  const double others = totals_of(lane.peer).weight - lane.weight;
-  return static_cast<uint16_t>(std::lround(std::min(1 + others / weight, 1.0 * UINT16_MAX)));
-}
-
-Duration Frames::gap(const Lane& lane, uint16_t crowd) const {
-  const int peers = std::max(lane.crowd, crowd);
+// The share goes by the round trips of all the role's connections. Those grow when this machine is short of
+// packets, and not when one peer is slow or far.
+Duration Frames::own_gap(const Lane& lane) const {
+  const Totals& totals = totals_of(lane.peer);
   const bool reports =
       std::minmax({role_of(self_), role_of(lane.peer)}) == std::pair(Role::kSequencer, Role::kStorage);
-  const Duration share =
-      lane.round_trip * peers / (reports ? tuning_.frames_of_reports : tuning_.frames_per_role);
-  return std::min(std::max(lane.round_trip / tuning_.frames_per_peer, share), tuning_.longest_gap);
+  const double frames = std::sqrt(std::max(lane.messages, 1U)) *
+                        (reports ? tuning_.frames_of_reports : tuning_.frames_per_role);
+  const auto share = std::chrono::round<Duration>(totals.round_trip * (totals.weight / frames));
+  // Any longer silence would pass for a failure.
+  return std::min(std::max(lane.round_trip / tuning_.frames_per_peer, share), tuning_.longest_timeout);
 }
 
 bool Frames::is_due(const Lane& lane, size_t size_bytes, Time now) const {
@@ -89,24 +109,24 @@ bool Frames::is_due(const Lane& lane, size_t size_bytes, Time now) const {
 }
 
 void Frames::send(Lane& lane, Buffer& frame, Time now, const Write& write) {
-  Totals& totals = totals_of(lane.peer);
-  wire::Stamp stamp{.sent = wire::Timestamp::of(now), .crowd = crowd(lane)};
+  lane.told_gap = own_gap(lane);
+  wire::Stamp stamp{.sent = wire::Timestamp::of(now), .gap_us = static_cast<uint32_t>(lane.told_gap / 1us)};
   if (lane.heard) stamp.echo = *lane.heard + (now - lane.heard_at);
   append_message(frame, stamp);
   write(lane.peer, frame.view());
   // After a quiet time two frames may leave in a row. Answers may run half a gap into debt, so that what
   // rides with them doesn't leave just before the next one.
-  const Duration gap = this->gap(lane, stamp.crowd);
+  const Duration gap = std::max(lane.told_gap, lane.peers_gap);
   lane.ready_at = std::min(std::max(lane.ready_at + gap, now), now + gap * 3 / 2);
   lane.unanswered = 0;
-  ++totals.frames;
+  ++totals_of(lane.peer).frames;
 }
 
 Time Frames::flush(Outbox& outbox, Time now, const Write& write, bool all) {
   outbox.drain([&](Address to, Buffer& messages, uint32_t count) {
     if (role_of(to) == Role::kClient || to == self_) return write(to, messages.view());
     Lane& lane = lane_to(to);
-    lane.messages += count;
+    add_messages(lane, count);
     if (!lane.listed && is_due(lane, messages.size(), now)) return send(lane, messages, now, write);
     lane.gathered.append(messages.view());
     list(lane);
@@ -123,22 +143,16 @@ Time Frames::flush(Outbox& outbox, Time now, const Write& write, bool all) {
     lane->listed = false;
     return true;
   });
-  if (now >= count_at_) weigh_lanes(now);
+  if (now >= fade_at_) fade(now);
   return next;
 }
 
-void Frames::weigh_lanes(Time now) {
-  const int64_t periods = 1 + (now - std::exchange(count_at_, now + kCountPeriod)) / kCountPeriod;
-  for (Totals& totals : totals_) totals = {.frames = totals.frames};
+void Frames::fade(Time now) {
+  const int64_t periods = 1 + (now - std::exchange(fade_at_, now + kFadePeriod)) / kFadePeriod;
+  for (Totals& totals : totals_) totals.weight = 0;
   erase_if(lanes_, [&](const auto& item) {
     Lane& lane = *item.second;
-    Totals& totals = totals_of(lane.peer);
-    lane.weight = std::sqrt(std::exchange(lane.messages, 0) / periods);
-    totals.weight += lane.weight;
-    if (lane.weight > 0) {
-      totals.round_trip +=
-          std::chrono::round<Duration>((lane.round_trip - totals.round_trip) * (lane.weight / totals.weight));
-    }
+    add_messages(lane, std::exchange(lane.messages, 0) / (4 * periods));
     return !lane.listed && now - std::max(lane.heard_at, lane.ready_at) > kForgetAfter;
   });
 }
@@ -146,8 +160,10 @@ void Frames::weigh_lanes(Time now) {
 Duration Frames::period(Time now) {
   recent_messages_ /= 1 + (now - std::exchange(faded_at_, now)) / (1.0 * kMessageMemory);
   // Far peers' messages have gathered already.
-  const Duration round_trip = std::ranges::max(totals_, {}, &Totals::round_trip).round_trip;
-  if (round_trip / tuning_.frames_per_peer > tuning_.longest_period) return {};
+  const auto is_far = [&](const Totals& totals) {
+    return totals.weight > 0 && totals.round_trip / tuning_.frames_per_peer > tuning_.longest_period;
+  };
+  if (std::ranges::any_of(totals_, is_far)) return {};
   return std::min(static_cast<int64_t>(recent_messages_) * tuning_.period_for_each_message,
                   tuning_.longest_period);
 }
@@ -167,7 +183,7 @@ void Frames::describe(Health& health) const {
     health.counter(names.frames, "Writes to loops of that role.", totals.frames);
     health.gauge(names.round_trip,
                  "The mean over the connections in use to that role, with queueing. 0 if there are none.",
-                 totals.round_trip);
+                 totals.weight > 0 ? totals.round_trip : 0s);
   }
 }
 

@@ -29,8 +29,7 @@ struct Stamp {
   static constexpr uint8_t kType = 245;
   Timestamp sent;
   std::optional<Timestamp> echo;  // That of the receiver's newest frame, plus how long ago it came.
-  // The sender's connections to the receiver's role are worth so many like this one.
-  uint16_t crowd = 0;
+  uint32_t gap_us = 0;            // The sender can take no more than a frame in this time.
 };
 
 }  // namespace wire
@@ -78,26 +77,28 @@ class Frames {
     Time heard_at;
     std::optional<wire::Timestamp> heard;  // Of the peer's newest frame.
     uint32_t unanswered = 0;               // The peer's frames since this side's last.
-    uint32_t messages = 0;                 // In this period, both ways.
-    double weight = 0;                     // From the last period.
-    uint16_t crowd = 0;                    // The peer's.
-    bool listed = false;                   // In `waiting_`.
+    uint32_t messages = 0;                 // Lately, both ways.
+    Duration told_gap{};                   // This side's, in its last stamp.
+    Duration peers_gap{};
+    bool listed = false;  // In `waiting_`.
   };
 
   struct Totals {
     double weight = 0;
-    Duration round_trip{};  // The mean, by weight.
+    Duration round_trip{};
+    Time sampled_at;
     uint64_t frames = 0;
   };
 
   Lane& lane_to(Address peer);
+  void add_messages(Lane& lane, uint32_t count);
+  void measure(Lane& lane, Duration sample, Time now);
   void on_stamp(Address from, const Message& message, Time now);
   void list(Lane& lane);
   bool is_due(const Lane& lane, size_t size_bytes, Time now) const;
-  uint16_t crowd(const Lane& lane) const;
-  Duration gap(const Lane& lane, uint16_t crowd) const;
+  Duration own_gap(const Lane& lane) const;
   void send(Lane& lane, Buffer& frame, Time now, const Write& write);
-  void weigh_lanes(Time now);
+  void fade(Time now);
   Totals& totals_of(Address peer) { return totals_[static_cast<size_t>(role_of(peer)) % kRoles]; }
   const Totals& totals_of(Address peer) const { return totals_[static_cast<size_t>(role_of(peer)) % kRoles]; }
 
@@ -106,7 +107,7 @@ class Frames {
   boost::unordered_flat_map<Address, std::unique_ptr<Lane>> lanes_;
   std::vector<Lane*> waiting_;
   std::array<Totals, kRoles> totals_{};
-  Time count_at_;
+  Time fade_at_;
   uint32_t unstamped_messages_ = 0;  // Of the frame that is being read.
   double recent_messages_ = 0;
   Time faded_at_;

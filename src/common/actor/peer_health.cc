@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "common/base/backoff.h"
-
 namespace metalog {
 namespace {
 
@@ -110,8 +108,10 @@ size_t PeerHealth::suspects() const {
 
 Duration PeerHealth::timeout(Role role, unsigned failures) const {
   const Answers& answers = answers_of(role);
-  const Duration first = std::max(2 * answers.mean + 4 * answers.deviation, tuning_.least_timeout);
-  return std::min(doubled(first, failures, 10), tuning_.longest_timeout);
+  // An idle loop has few answers by which to forget a stall, so a long timeout needs the newest to be slow
+  // too.
+  const Duration most = std::clamp(4 * answers.newest_took, tuning_.longest_timeout, tuning_.surely_lost);
+  return tuning_.timeout(std::min(2 * answers.mean + 4 * answers.deviation, most), failures);
 }
 
 bool PeerHealth::may_repeat(Time sent_at) {

@@ -17,8 +17,6 @@ struct Tuning {
   uint32_t frames_per_role = 36;
   // The same for reports. The leader's frames are the scarcest, and fences need them more.
   uint32_t frames_of_reports = 12;
-  // However slow the peer, a message waits no longer than this for its frame.
-  Duration longest_gap = 8ms;
   // The time from one turn to the next grows with the messages of the last 2 ms, up to a limit.
   Duration period_for_each_message = 1us;
   Duration longest_period = 400us;
@@ -26,7 +24,7 @@ struct Tuning {
   // A peer is suspected when it is so many of another's round trips behind that one, and the least timeout.
   uint32_t round_trips_behind = 4;
   Duration probation = 100ms;  // After a failure, and between a suspect's chances.
-  // Timeouts follow the measured round trips, within these bounds.
+  // Timeouts follow the measured round trips. They are at least the first, and double up to the second.
   Duration least_timeout = 3ms;
   Duration longest_timeout = 200ms;
   // Requests that are merely late are repeated from a budget, until they are this old.

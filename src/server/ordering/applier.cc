@@ -1,13 +1,8 @@
 #include "server/ordering/applier.h"
 
-#include "common/base/backoff.h"
-
 namespace metalog {
 namespace {
 
-// An entry that another node has is most likely on its way here.
-constexpr Duration kGrace = 3ms;
-constexpr Duration kFirstRetry = 10ms;
 constexpr unsigned kTriesForEachSource = 5;
 constexpr size_t kMaxEarlyBytes = kMiB;
 constexpr size_t kMaxSnapshotBytes = 1024 * kMiB;
@@ -97,7 +92,7 @@ void Applier::want(MetaIndex index, Address source) {
   if (index <= state_.index()) return;
   if (wanted_ <= state_.index()) {
     source_ = source;
-    ask_at_ = env_.now + kGrace;
+    ask_at_ = env_.now + env_.frames.timeout(source);  // The entry is most likely on its way here.
     unanswered_ = 0;
     wanted_ = index;
   } else if (source == source_ || (unanswered_ > 1 && download_.bytes.empty())) {
@@ -127,14 +122,17 @@ SeqNum Applier::tail_at(MetaIndex index) const {
 Time Applier::poll() {
   if (wanted_ <= state_.index()) return kNever;
   if (env_.now < ask_at_) return ask_at_;
-  if (unanswered_ == kTriesForEachSource) {  // The next update from anyone starts over.
+  // An answer can be large, and another would only queue behind it.
+  const Time again = env_.now + env_.frames.timeout(source_, unanswered_ + 2);
+  if (unanswered_ > 0 && env_.peers.is_in_transit(source_, env_.now)) return ask_at_ = again;
+  if (unanswered_++ == kTriesForEachSource) {  // The next update from anyone starts over.
     wanted_ = MetaIndex();
     download_ = {};
     return kNever;
   }
   if (download_.from != source_) download_ = {};
   env_.send(source_, wire::CatchUp{state_.index(), download_.index, download_.bytes.size()});
-  return ask_at_ = env_.now + doubled(kFirstRetry, unanswered_++, kTriesForEachSource);
+  return ask_at_ = again;
 }
 
 }  // namespace metalog

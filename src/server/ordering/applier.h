@@ -29,7 +29,7 @@ class Applier {
   // `streaming`: the sender is the publisher whose stream this node takes.
   void on_update(Address from, const wire::Update& update, bool streaming);
   void on_piece(Address from, const wire::SnapshotPiece& piece);
-  // `source` has this entry. It is asked, unless the entry comes by itself very soon.
+  // `source` has this entry. It is asked, unless the entry comes by itself in a round trip or two.
   void want(MetaIndex index, Address source);
   // Halts, and is false, if it has applied that entry in another incarnation. A later entry is checked when
   // it comes.

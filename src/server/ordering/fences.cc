@@ -9,7 +9,6 @@ using wire::Standing;
 
 // A sequencer that has become slow would stay in the quickest majority if no other were ever asked.
 constexpr uint64_t kRoundsForEachWideOne = 64;
-constexpr Duration kLongestTimeout = 50ms;
 constexpr size_t kMaxOpenRounds = 64;
 
 }  // namespace
@@ -66,8 +65,10 @@ std::optional<Fence> Fences::on_reply(Address from, wire::FenceReply reply) {
   return fence;
 }
 
+// Frames show a queue at the next node sooner, and only fences show the way beyond it.
 Duration Fences::timeout(unsigned failures) const {
-  return std::min(env_.peers.timeout(role_of(upstream_.current()), failures), kLongestTimeout);
+  const Address next = upstream_.current();
+  return std::max(env_.peers.timeout(role_of(next), failures), env_.frames.timeout(next, failures));
 }
 
 void Fences::ask(const Round& round) {

@@ -43,7 +43,7 @@ Time Leftovers::poll() {
   for (const Address sequencer : feed_.upstream().sequencers()) {
     env_.send(sequencer, wire::AdminRequest{static_cast<uint64_t>(env_.boot), command});
   }
-  return ask_at_ = env_.now + kAskInterval;
+  return ask_at_ = env_.now + kAskInterval + env_.frames.timeout(feed_.upstream().leader());
 }
 
 std::string Leftovers::problem() const {

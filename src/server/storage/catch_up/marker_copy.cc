@@ -60,7 +60,8 @@ MarkerCopy::Stage MarkerCopy::poll() {
     return Stage::kDone;
   }
   if (file.congested()) heard_at_ = context_.env.now;
-  if (context_.due(heard_at_ + kPatience)) return Stage::kFailed;
+  const Duration way = context_.env.frames.timeout(source_);
+  if (context_.due(heard_at_ + kPatience + way)) return Stage::kFailed;
   if (context_.due(ask_at_) && !file.congested()) {
     if (cursor_) {
       context_.env.send(source_, PullMarkers{shard_, base_.extent.length, *cursor_});
@@ -68,7 +69,7 @@ MarkerCopy::Stage MarkerCopy::poll() {
       context_.env.send(source_,
                         PullHeld{shard_, base_.extent.length, source_holds_.file.number, file.end()});
     }
-    ask_at_ = context_.env.now + kResendTime;
+    ask_at_ = context_.env.now + kResendTime + way;
     context_.wake_at(ask_at_);
   }
   return Stage::kRunning;

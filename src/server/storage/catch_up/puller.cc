@@ -6,9 +6,7 @@ namespace metalog::storage {
 namespace {
 
 constexpr uint32_t kPullBytes = 512 * kKiB;
-// A cut often overtakes the batch that it orders.
-constexpr Duration kOvertakeTime = 5ms;
-constexpr Duration kFirstTimeout = 40ms;
+constexpr Duration kReadTime = 40ms;  // For the peer's disk.
 constexpr uint32_t kMaxDoublings = 5;
 constexpr Duration kNoRoomPause = 20ms;
 // Twice what a primary holds. A follower that hears no cuts would otherwise hold entries without end.
@@ -111,11 +109,9 @@ bool Puller::behind() {
   if (end >= shard.ordered.length) return false;
   if (source_ != Address{}) return true;
   stalled_at_ = std::min(stalled_at_, context_.env.now);
-  return context_.due(stalled_at_ + kOvertakeTime + allowance_for(shard.primary));
+  // A cut often overtakes the batch that it orders, and a copy would wait in the same queue.
+  return context_.due(stalled_at_ + context_.env.frames.timeout(shard.primary, 1));
 }
-
-// What this peer has sent may be in a queue, and a copy would wait behind it.
-Duration Puller::allowance_for(Address peer) const { return 2 * context_.env.frames.round_trip(peer); }
 
 void Puller::rest() {
   source_ = {};
@@ -151,7 +147,8 @@ void Puller::pull(Offset from, uint32_t limit_bytes) {
     source_ = next_peer(context_, replica_log_.shard(), source_);
   context_.send(source_, Pull{replica_log_.shard(), from, limit_bytes});
   asked_ = from;
-  ask_at_ = context_.env.now + doubled(kFirstTimeout, failures_ / 2, kMaxDoublings) + allowance_for(source_);
+  ask_at_ = context_.env.now + doubled(kReadTime, failures_ / 2, kMaxDoublings) +
+            context_.env.frames.timeout(source_);
   context_.wake_at(ask_at_);
 }
 

@@ -26,7 +26,6 @@ class Puller {
   bool must_pause() const;
   bool has_room(const Batch& batch) const;
   bool behind();
-  Duration allowance_for(Address peer) const;
   void rest();
   void repair(const Batch& batch, Offset vouched);
   void pull(Offset from, uint32_t limit_bytes);

@@ -16,7 +16,9 @@ Lookup Borrower::get(const TagKey& tag, SeqNum seq, Bytes& content) {
   if (now < borrowing.ask_at) return Lookup::kDamaged;
   borrowing.ask_at = now + kResendTime;
   for (const Address peer : context_.state().shard(shard_).replicas) {
-    if (peer != context_.env.self) context_.send(peer, PullCopy{shard_, tag, seq});
+    if (peer == context_.env.self) continue;
+    context_.send(peer, PullCopy{shard_, tag, seq});
+    borrowing.ask_at = std::max(borrowing.ask_at, now + context_.env.frames.timeout(peer));
   }
   return Lookup::kDamaged;
 }

@@ -100,7 +100,7 @@ void Linking::send(Link& link) {
   // A new primary drops the link if it is still reading its log.
   if (link.sent_in != Epoch() && link.sent_in != shard.epoch) link.sending = Backoff(kNewPrimaryPause, 1s);
   link.sent_in = shard.epoch;
-  link.sending.tried(context_.env.now);
+  link.sending.tried(context_.env.now + context_.env.frames.timeout(shard.primary));
   context_.wake_at(link.sending.next());
 }
 

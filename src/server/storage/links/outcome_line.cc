@@ -31,8 +31,8 @@ void OutcomeLine::poll(Context& context) {
       peer.unanswered.push_back(peer.waiting.front());
     }
     // The links that wait for a silent peer go on to other replicas.
-    const bool done =
-        peer.unanswered.empty() || context.due(peer.silent_since + context.env.tuning.longest_timeout);
+    const Duration patience = context.env.tuning.longest_timeout + context.env.frames.timeout(address);
+    const bool done = peer.unanswered.empty() || context.due(peer.silent_since + patience);
     next = done ? peers_.erase(next) : std::next(next);
   }
 }

@@ -98,7 +98,10 @@ void BatchWriter::remind_followers() {
     replicate({replica_log_.shard(), epoch_, replica_log_.end().length});
     remind_at_ = kNever;
   }
-  remind_at_ = std::min(remind_at_, context_.env.now + kReminderInterval);
+  if (remind_at_ == kNever) {
+    const Duration cuts_way = context_.env.frames.timeout(context_.feed.upstream().current());
+    remind_at_ = context_.env.now + std::max(kReminderInterval, cuts_way);
+  }
   context_.wake_at(remind_at_);
 }
 
