@@ -106,7 +106,7 @@ std::string describe_message(const World& world, const Message& message) {
           message) ||
       printer.print_as_one_of<raft::AppendEntriesReply, raft::Resign>(message) ||
       printer.print_as_one_of<Subscribe, CatchUp, Update, SnapshotPiece, HintsUp, HintsDown>(message) ||
-      printer.print_as_one_of<Probe, ProbeReply, Presence, NotLeading>(message) ||
+      printer.print_as_one_of<Probe, ProbeReply, Presence, NotLeading, Disconnected>(message) ||
       printer.print_as_one_of<FenceRequest, FenceReply, RelayLoad, Report, AdminRequest, AdminReply>(message);
   return known ? printer.result() : text("type ", int{message.type}, ", ", message.body.size(), " bytes");
 }

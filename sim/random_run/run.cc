@@ -57,6 +57,10 @@ ClusterOptions draw_cluster(Random& random) {
   options.live_bytes = options.seed / 4 % 2 * 32 * kKiB;
   options.id_grace_records = options.seed / 8 % 2 * 20;
   options.tuning = draw_tuning(random);
+  if (options.relays > 1 && options.seed / 16 % 2 == 0) {
+    options.relays += options.seed / 32 % 4;
+    options.tuning.fan_out = 1 + options.seed / 128 % 3;
+  }
   return options;
 }
 

@@ -60,8 +60,13 @@ bool Feed::believes(Address publisher, IncarnationId incarnation) const {
 void Feed::on_update(Address from, const wire::Update& update) {
   if (!believes(from, update.incarnation)) return upstream_.to_test().push_back(from);
   upstream_.on_update(from, update);
-  if (from != upstream_.current() && update.newest > state().index()) upstream_.expect_entry();
-  applier_.on_update(from, update, from == upstream_.current());
+  const bool streaming = from == upstream_.current();
+  if (!streaming && update.newest > state().index()) upstream_.expect_entry();
+  // Others are often a little ahead, and asking them for the entries would pass a slow relay's load to a
+  // leader that is busier still. A fence will show whether the spare does better.
+  if (streaming || !update.entries.empty() || !connected() || upstream_.spare() == Address()) {
+    applier_.on_update(from, update, streaming);
+  }
   notice_upstream();
 }
 
@@ -127,7 +132,8 @@ bool Feed::notice_upstream() {
 void Feed::send_report(const wire::Report& report, Address way, bool heartbeat) {
   env_.send(way, report);
   if (!upstream_.through_relay()) return;
-  if (heartbeat) env_.send(upstream_.current(), report);
+  const Address other_way = way == upstream_.current() ? upstream_.spare() : upstream_.current();
+  if (heartbeat && other_way != Address()) env_.send(other_way, report);
   const auto awaits_cut = [&](const wire::ShardReport& shard) {
     return shard.shard < state().shard_count() &&
            shard.durable.length > state().shard(shard.shard).ordered.length;

@@ -20,7 +20,7 @@ namespace metalog {
 struct FeedOptions {
   std::vector<Member> seeds;  // Sequencers to ask first. One that is up is enough.
   HintLevel hints = HintLevel::kAll;
-  Upstream::IsNear is_near;      // Without it, the feed uses no relay.
+  Upstream::IsNear is_near;      // Without it, the feed uses no relay, but for a relay's hubs.
   Member engine;                 // What status shows of this node, if it is an engine.
   bool keeps_seq_ranges = true;  // See State::stop_keeping_streaks.
 };
@@ -68,8 +68,8 @@ class Feed : Applier::Listener {
   uint64_t fence_rounds() const { return fences_.rounds_begun(); }
 
   // Toward the leading sequencer. Any of these may be lost.
-  // The `way` is the leader or a relay. A `heartbeat` also goes through the relay, in case only that can
-  // reach the leader.
+  // The `way` is the leader or a relay. A `heartbeat` also takes a second way, so that a lost relay or hub
+  // doesn't make the loop look dead.
   void send_report(const wire::Report& report, Address way, bool heartbeat);
   void send_hints(const HintBatch& hint_batch) { hint_batch.append_to(unsent_hints_); }
   void pass_up(const Message& message);

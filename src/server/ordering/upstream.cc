@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/base/backoff.h"
+#include "common/wire/report.h"
 
 namespace metalog {
 namespace {
@@ -13,6 +14,7 @@ constexpr Duration kEntryTimeout = 15ms;
 // Relays that answer but have no leader are most likely waiting for an election, which is better left alone.
 constexpr Duration kElectionTime = 1s;
 constexpr uint32_t kCrowd = 8;  // Fewer engines at a relay aren't worth a move.
+constexpr size_t kMostCompared = 4;
 
 }  // namespace
 
@@ -20,7 +22,7 @@ Upstream::Upstream(Env& env, const std::vector<Member>& seeds, HintLevel hints, 
     : env_(env),
       hints_(hints),
       is_near_(std::move(is_near)),
-      restraint_for_each_engine_(role_of(env.self) == Role::kEngine ? env.random.between(2ms, 6ms) : 0s),
+      restraint_for_each_node_(env.random.between(2ms, 6ms)),
       served_at_(env.now) {
   for (const Member& seed : seeds) {
     env_.introduce(seed);
@@ -28,6 +30,11 @@ Upstream::Upstream(Env& env, const std::vector<Member>& seeds, HintLevel hints, 
   }
   sequencers_ = seeds_;
   configured_seeds_ = seeds_.size();
+  // When a zone comes back, hundreds of nodes need a snapshot at once. Their relays have one too.
+  if (!Tree(seeds, env_.tuning.fan_out).has_hubs()) return;
+  set_members(seeds);
+  current_ = last_relay_;
+  take_spare_from(0);
 }
 
 void Upstream::set_rumoured(const std::vector<Member>& sequencers) {
@@ -38,24 +45,35 @@ void Upstream::set_rumoured(const std::vector<Member>& sequencers) {
   }
 }
 
-void Upstream::set_members(const std::vector<Member>& members) {
+void Upstream::list_relays(const Tree& tree) {
   const auto hash_of = [&](Address relay) {
     return hash64(encoded(relay), static_cast<uint64_t>(env_.self));
   };
-  sequencers_.clear();
   relays_.clear();
   near_relays_ = 0;
-  for (const Member& member : members) {
-    env_.introduce(member);
-    if (member.role == Role::kSequencer) sequencers_.push_back(member.address());
-    if (member.role != Role::kRelay || !is_near_) continue;
+  const std::vector<const Member*> usable = is_near_ ? tree.relays() : tree.hubs_of(env_.self);
+  for (const Member* relay : usable) {
     // One loop of each, so that the spare is always another node.
-    const Address loop = member.address(hash_of(member.address()) % std::max<uint8_t>(member.loops, 1));
+    const Address loop = relay->address(hash_of(relay->address()) % std::max<uint8_t>(relay->loops, 1));
     relays_.push_back(loop);
-    if (is_near_(member, loop)) std::swap(relays_[near_relays_++], relays_.back());
+    if (is_near_ ? is_near_(*relay, loop) : relay == usable.front())
+      std::swap(relays_[near_relays_++], relays_.back());
   }
   std::ranges::sort(std::span(relays_).first(near_relays_), {}, hash_of);
   std::ranges::sort(std::span(relays_).subspan(near_relays_), {}, hash_of);
+}
+
+void Upstream::set_members(const std::vector<Member>& members) {
+  sequencers_.clear();
+  loops_of_its_role_ = 0;
+  for (const Member& member : members) {
+    env_.introduce(member);
+    if (member.role == Role::kSequencer) sequencers_.push_back(member.address());
+    if (member.role == role_of(env_.self)) loops_of_its_role_ += member.loops;
+  }
+  const Tree tree(members, env_.tuning.fan_out);
+  has_hubs_ = tree.has_hubs();
+  list_relays(tree);
   relays_asked_at_ = kNever;
   last_relay_ = relays_.empty() ? Address() : relays_.front();
   if (through_relay() && rank_of(current_) == relays_.size()) serving_ = false;
@@ -72,13 +90,21 @@ size_t Upstream::rank_of(Address publisher) const {
   return std::ranges::find(relays_, publisher) - relays_.begin();
 }
 
-// What is harmless for ten engines swamps the sequencers and replicas when hundreds do it at once. So an
-// engine holds back before it goes past its relays, for a time that grows with their number and is its own.
+// What is harmless for ten nodes swamps the sequencers and replicas when hundreds do it at once. So a node
+// holds back before it goes past its relays, for a time that grows with the number of its kind and is its
+// own. Without hubs, the members all talk to the leader anyway.
 Duration Upstream::restraint() const {
   constexpr size_t kFew = 16;
   constexpr size_t kMost = 1000;
-  return restraint_for_each_engine_ *
-         (std::clamp(relays_.size() * std::max(engines_at_relay_, kCrowd), kFew, kMost) - kFew);
+  size_t crowd = has_hubs_ ? loops_of_its_role_ : 0;
+  if (role_of(env_.self) == Role::kEngine) crowd = relays_.size() * std::max(engines_at_relay_, kCrowd);
+  return restraint_for_each_node_ * (std::clamp(crowd, kFew, kMost) - kFew);
+}
+
+Duration Upstream::entry_timeout() const { return std::max(kEntryTimeout, timeout_); }
+
+Time Upstream::silent_at() const {
+  return served_at_ + std::max(kSilence, wire::kHeartbeatInterval + 2 * timeout_);
 }
 
 // Requests need a connection to every storage loop, so they leave the relays only after a second wait.
@@ -87,7 +113,7 @@ Address Upstream::gateway() const {
   return env_.now - last_relay_at_ < restraint() ? last_relay_ : Address();
 }
 
-bool Upstream::connected() const { return serving_ && env_.now - served_at_ < kSilence; }
+bool Upstream::connected() const { return serving_ && env_.now < silent_at(); }
 
 void Upstream::on_update(Address from, const wire::Update& update) {
   const bool serves = update.term != Term();
@@ -125,6 +151,10 @@ void Upstream::on_update(Address from, const wire::Update& update) {
 }
 
 void Upstream::on_fence_from(Address relay) {
+  if (relay == current_ && next_test() != kNever) {
+    expecting_since_ = kNever;
+    overdue_probes_ = 0;
+  }
   if (relay == current_ || rank_of(relay) == relays_.size()) return;
   const bool better = rank_of(relay) < rank_of(current_) && !env_.peers.suspects(relay);
   if (better || !connected() || !through_relay() || env_.peers.suspects(current_)) switch_to(relay);
@@ -168,13 +198,12 @@ void Upstream::take_spare_from(size_t rank) {
   }
 }
 
-void Upstream::drop_spare() {
-  env_.peers.failed(spare_);
-  take_spare_from(rank_of(spare_) + 1);
-}
-
 void Upstream::lost(Address peer) {
   if (peer != current_ || !serving_) return;
+  // A relay that looked for another hub first would stop serving meanwhile, and scatter its engines.
+  if (through_relay() && connected() && spare_ != Address() && spare_asked_at_ == kNever &&
+      !env_.peers.suspects(spare_))
+    return switch_to(spare_);
   serving_ = false;
   probe_now_ = true;
 }
@@ -183,7 +212,8 @@ bool Upstream::wants_sequencers() const {
   if (relays_.empty() || !through_relay()) return true;
   if (connected()) return false;
   const Time then = env_.now - restraint();
-  return served_at_ <= then - kElectionTime || relays_asked_at_ <= then - 2 * kSearchInterval;
+  return served_at_ <= then - kElectionTime ||
+         relays_asked_at_ <= then - 2 * std::max(kSearchInterval, timeout_);
 }
 
 // Every sequencer is told, not only the leader, so that the next leader can announce itself at once.
@@ -201,8 +231,10 @@ void Upstream::probe_relays() {
   relays_asked_at_ = std::min(relays_asked_at_, env_.now);
   if (through_relay()) subscribe(current_, true);
   // If handshakes are what is slow, hurrying on would have every node dial every relay.
-  if (spare_asked_at_ <= env_.now - doubled(kSearchInterval + restraint() / 32, silent_spares_, 6)) {
-    drop_spare();
+  const Duration patience = std::max(kSearchInterval + restraint() / 32, timeout_of(spare_));
+  if (spare_asked_at_ <= env_.now - doubled(patience, silent_spares_, 6)) {
+    env_.peers.failed(spare_);
+    take_spare_from(rank_of(spare_) + 1);
     ++silent_spares_;
   }
   if (spare_ == Address()) return;
@@ -213,17 +245,18 @@ void Upstream::probe_relays() {
 void Upstream::compare_relays() {
   if (spare_ != Address()) to_test_.push_back(spare_);
   if (!through_relay()) return;
-  for (const Address relay : std::span(relays_).first(rank_of(current_))) {
+  for (const Address relay : std::span(relays_).first(std::min(rank_of(current_), kMostCompared))) {
     if (env_.peers.admits(relay)) to_test_.push_back(relay);
   }
 }
 
 void Upstream::probe() {
-  const bool overdue = expecting_since_ <= env_.now - kEntryTimeout;
+  const bool overdue = expecting_since_ <= env_.now - entry_timeout();
   const bool moved = std::exchange(newest_at_probe_, newest_) != newest_;
   if (wants_sequencers()) tell_sequencers(true);
   if (overdue && through_relay() && connected() && env_.now < renew_at_ && !probe_now_) {
-    to_test_.push_back(current_);  // If that fence is late too, the spare is asked.
+    to_test_.push_back(current_);   // If that fence is late too, the spare is asked.
+    if (has_hubs_) probe_relays();  // No leader steps in if the spare is gone too.
   } else {
     // Most moves are for a hiccup, and the way through another rack's relay is longer.
     const Duration displaced_for =
@@ -238,16 +271,32 @@ void Upstream::probe() {
 }
 
 Time Upstream::next_probe() const {
-  if (!connected()) return probed_at_ + kSearchInterval + (subscribed_to_sequencers_ ? restraint() / 16 : 0s);
+  if (!connected()) {
+    return probed_at_ + std::max(kSearchInterval, timeout_) +
+           (subscribed_to_sequencers_ ? restraint() / 16 : 0s);
+  }
   if (expecting_since_ == kNever) return renew_at_;
   return std::min(renew_at_,
-                  std::max(expecting_since_, probed_at_) + doubled(kEntryTimeout, overdue_probes_, 7));
+                  std::max(expecting_since_, probed_at_) + doubled(entry_timeout(), overdue_probes_, 7));
+}
+
+// Under hubs, the leader hears a storage loop only through relays, and can't tell it that those have stalled.
+// So the loop tests its way as often as it reports, and has moved on before its silence is held against it.
+Time Upstream::next_test() const {
+  const bool tests = has_hubs_ && role_of(env_.self) == Role::kStorage && through_relay() && connected();
+  return tests ? tested_at_ + std::max(wire::kReportInterval, timeout_) : kNever;
 }
 
 Time Upstream::poll() {
+  timeout_ = timeout_of(current_);
+  if (env_.now >= next_test()) {
+    tested_at_ = env_.now;
+    to_test_.push_back(current_);
+    expect_entry();
+  }
   if (subscribed_to_sequencers_ && !wants_sequencers()) tell_sequencers(false);
   if (probe_now_ || env_.now >= next_probe()) probe();
-  return std::min(next_probe(), connected() ? served_at_ + kSilence : kNever);
+  return std::min({next_probe(), next_test(), connected() ? silent_at() : kNever});
 }
 
 }  // namespace metalog

@@ -1,5 +1,5 @@
 // Chooses whom a Feed listens to and asks for fences: the leading sequencer or, if the cluster has any, a
-// relay. A wrong choice only costs time.
+// relay. A relay chooses among its hubs in the Tree, if it has any. A wrong choice only costs time.
 //
 // A fence tests the whole way to the sequencers, so relays are judged by their fences alone. The node moves
 // when another relay has just given one, and either ranks higher or has left the present one behind.
@@ -10,6 +10,7 @@
 
 #include "common/actor/env.h"
 #include "common/wire/feed.h"
+#include "server/ordering/tree.h"
 
 namespace metalog {
 
@@ -18,7 +19,7 @@ class Upstream {
   // Whether the node should take this loop of this relay before those for which that isn't so.
   using IsNear = std::function<bool(const Member& relay, Address loop)>;
 
-  // Without `is_near` it uses no relay.
+  // Without `is_near`, a node that isn't a relay itself uses none.
   Upstream(Env& env, const std::vector<Member>& seeds, HintLevel hints, IsNear is_near);
 
   void set_members(const std::vector<Member>& members);
@@ -34,14 +35,18 @@ class Upstream {
   void expect_entry() { expecting_since_ = std::min(expecting_since_, env_.now); }
   Time poll();
 
-  // Zero until a publisher has been heard to serve.
+  // Zero until a publisher has been heard to serve, unless there are hubs.
   Address current() const { return current_; }
+  // Whether the cluster has any. Only they should then talk to the sequencers.
+  bool has_hubs() const { return has_hubs_; }
   bool has_relays() const { return !relays_.empty(); }
   bool through_relay() const { return role_of(current_) == Role::kRelay; }
   bool connected() const;
   // As last heard.
   Term term() const { return term_; }
   Address leader() const { return leader_; }
+  // Where a report goes, unless it finds a frame to ride on.
+  Address toward_leader() const { return has_hubs_ ? current_ : leader_; }
   // The relay that carries requests to replicas, or zero if they go directly.
   Address gateway() const;
   // The relay to try when the present one fails, or zero.
@@ -61,7 +66,7 @@ class Upstream {
   size_t rank_of(Address publisher) const;
   void switch_to(Address publisher);
   void take_spare_from(size_t rank);
-  void drop_spare();
+  void list_relays(const Tree& tree);
   void probe();
   void probe_relays();
   void compare_relays();
@@ -69,24 +74,31 @@ class Upstream {
   void tell_sequencers(bool stream);
   void subscribe(Address publisher, bool stream) { env_.send(publisher, wire::Subscribe{hints_, stream}); }
   Duration restraint() const;
+  Duration entry_timeout() const;
+  Duration timeout_of(Address peer) const { return 2 * env_.frames.round_trip(peer); }
+  Time silent_at() const;
+  Time next_test() const;
   Time next_probe() const;
 
   Env& env_;
   HintLevel hints_;
   const IsNear is_near_;
-  const Duration restraint_for_each_engine_;
+  const Duration restraint_for_each_node_;
   std::vector<Address> seeds_;  // The configured sequencers, and then the rumoured ones.
   size_t configured_seeds_ = 0;
   std::vector<Address> sequencers_;
   std::vector<Address> relays_;  // In this node's order of preference.
   size_t near_relays_ = 0;
   uint32_t engines_at_relay_ = 0;
+  bool has_hubs_ = false;
+  size_t loops_of_its_role_ = 0;
 
   Address current_{};
   Time moved_at_;
   bool serving_ = false;  // As it last said.
   Time served_at_;
-  MetaIndex newest_;  // How far it has been heard to be.
+  Duration timeout_{};  // For an answer that it gives at once.
+  MetaIndex newest_;    // How far it has been heard to be.
   Term term_;
   Address leader_{};
   bool changed_ = false;
@@ -102,6 +114,7 @@ class Upstream {
 
   Time probed_at_;
   Time renew_at_;
+  Time tested_at_;
   MetaIndex newest_at_probe_;
   bool probe_now_ = true;
   Time expecting_since_ = kNever;

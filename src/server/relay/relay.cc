@@ -1,5 +1,6 @@
 #include "server/relay/relay.h"
 
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <deque>
 
 #include "server/ordering/feed.h"
@@ -29,9 +30,12 @@ class Relay final : public Actor, Feed::Listener {
       case wire::ShardAppendReply::kType:
       case wire::FetchReply::kType:
         return pass_reply(from, message);
-      case wire::HintsUp::kType:
       case wire::Report::kType:
-        if (role_of(from) == Role::kStorage) feed_.pass_up(message);
+        if (role_of(from) == Role::kStorage) reporters_.insert(from);
+        [[fallthrough]];
+      case wire::HintsUp::kType:
+      case wire::Disconnected::kType:
+        if (role_of(from) == Role::kStorage || role_of(from) == Role::kRelay) feed_.pass_up(message);
         return;
       case wire::Presence::kType:
         return feed_.pass_up(message);
@@ -53,7 +57,8 @@ class Relay final : public Actor, Feed::Listener {
   Time poll() override {
     release_fetches();
     merger_.end_turn();
-    if (feed_.connected()) {
+    // A hub's fence may come before the update that names the leader.
+    if (feed_.connected() && feed_.upstream().term() != Term()) {
       publisher_.serve(feed_.upstream().term(), feed_.upstream().leader());
     } else {
       publisher_.pause();
@@ -67,14 +72,19 @@ class Relay final : public Actor, Feed::Listener {
   void lost(Address peer) override {
     feed_.lost(peer);
     publisher_.lost(peer);
+    // It follows the last report that took this way, so no such report can make the loop look alive again.
+    if (reporters_.erase(peer) > 0 && feed_.upstream().has_hubs())
+      env_.send(feed_.upstream().current(), wire::Disconnected{peer});
   }
 
   Tenure tenure(Address loop) const override { return feed_.state().tenure(loop); }
 
   void describe(Health& health) const override {
     if (!feed_.connected()) health.problem = feed_.outage();
-    health.gauge("relay_subscribers", "Engines and storage loops that follow the metalog here.",
+    health.gauge("relay_subscribers", "Engines, storage loops and other relays that follow the metalog here.",
                  publisher_.subscribers());
+    health.gauge("relay_follows_sequencers", "0 while it follows the metalog through a hub.",
+                 feed_.upstream().through_relay() ? 0 : 1);
     health.gauge("relay_engines", "The engines among them.", publisher_.subscribed_engines());
     health.gauge("relay_metalog_index", "The last metalog entry that it has applied.",
                  feed_.state().index().value);
@@ -171,6 +181,7 @@ class Relay final : public Actor, Feed::Listener {
   FetchMerger merger_;
   std::deque<WaitingFence> fences_;
   std::deque<WaitingFetch> fetches_;
+  boost::unordered_flat_set<Address> reporters_;
   uint64_t passed_ = 0;
   uint64_t merged_ = 0;
   uint64_t fence_requests_ = 0;

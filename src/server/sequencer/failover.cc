@@ -126,7 +126,7 @@ Failover::Fault Failover::diagnose(ShardId shard) const {
   if (unfit(shard, state.primary) && progress_.live(state.primary)) return Fault::kUnfit;
   const Duration base = timeout_after(watch.doublings);
   if (clock_.now() - watch.since < base - Progress::kSilence) return Fault::kNone;
-  const Duration timeout = base + allowance_for_load(state);
+  const Duration timeout = std::max(base, progress_.patience()) + allowance_for_load(state);
   if (progress_.absence(state.primary) >= timeout) return Fault::kSilent;
   // Followers hide this from the cuts, until the primary needs to read its disk or runs out of memory.
   if (clock_.now() - watch.owed_at >= timeout + kDiskGrace) return Fault::kSlowDisk;

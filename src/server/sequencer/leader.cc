@@ -53,6 +53,8 @@ void Leader::receive(Address from, const Message& message) {
     progress_.note_twin(twin->loop, twin->host);
   } else if (auto presence = message.as<wire::Presence>()) {
     progress_.attendance().on_presence(std::move(*presence));
+  } else if (const auto broken = message.as<wire::Disconnected>()) {
+    progress_.lost(broken->loop);
   } else if (const auto reply = message.as<PolicyReply>()) {
     declarations_.on_reply(from, *reply);
   } else if (auto seekers = message.as<Seekers>(); seekers && raft_.followers().find(from) != nullptr) {
@@ -74,7 +76,7 @@ void Leader::on_report(const wire::Report& report, bool relayed) {
   }
   progress_.on_report(report, relayed);
   // A loop whose relay has stalled can't tell that from a quiet log, and would soon lose its primaries.
-  if (progress_.absence(report.replica) > kTrailing) {
+  if (!relayed && progress_.absence(report.replica) > kTrailing + progress_.usual_absence()) {
     const State& committed = raft_.log().committed();
     env_.send(report.replica, wire::Update{.term = raft_.log().term(),
                                            .newest = committed.index(),

@@ -12,6 +12,8 @@ constexpr Duration kNewLeaderGrace = 50ms;
 constexpr Duration kReconnectGrace = 40ms;
 // Shorter than kSilence, so that replicas that fall silent together don't replace each other.
 constexpr Duration kLiveWithin = 100ms;
+// A loop that is away for longer is down, and says nothing of how late the others may be.
+constexpr Duration kLongestUsualAbsence = 1s;
 constexpr Duration kSampleInterval = 250ms;
 constexpr Duration kCommitGrain = 5ms;
 constexpr Duration kTwinShownFor = 10min;
@@ -111,6 +113,7 @@ void Progress::observe(MetaIndex commit) {
     if (commits_.size() > kMaxCommits) commits_.pop_front();
   }
   delays_.advance();
+  if (now - weighed_at_ >= 2 * kCommitGrain) weigh_absences();
   if (now < sample_at_) return;
   sample_at_ = now + kSampleInterval;
   attendance_.expire();
@@ -118,6 +121,24 @@ void Progress::observe(MetaIndex commit) {
     auto& samples = shards_[id].lately_ordered;
     samples[0] = std::exchange(samples[1], tip_.shard(id).ordered.length);
   }
+}
+
+// After a stall that all have shared, the loops are heard again one by one. So the figure falls only
+// gradually.
+void Progress::weigh_absences() {
+  usual_absence_ =
+      std::max(usual_absence_ - (clock_.now() - std::exchange(weighed_at_, clock_.now())), Duration());
+  std::vector<Duration> absences;
+  for (const Member& member : tip_.members()) {
+    for (uint8_t loop = 0; member.role == Role::kStorage && loop < member.loops; ++loop) {
+      if (const Duration away = absence(member.address(loop)); away < kLongestUsualAbsence)
+        absences.push_back(away);
+    }
+  }
+  if (absences.empty()) return;
+  const auto median = absences.begin() + (std::ssize(absences) - 1) / 2;
+  std::ranges::nth_element(absences, median);
+  usual_absence_ = std::max(usual_absence_, *median);
 }
 
 Extent Progress::durable_on_quorum(ShardId shard) const {
@@ -175,8 +196,10 @@ std::optional<Duration> Progress::lag(Address address) const {
 }
 
 bool Progress::live(Address address) const {
-  const BootId boot = loop(address).boot;
-  return boot != BootId{} && boot == tip_.boot_of(address) && absence(address) < kLiveWithin;
+  const LoopProgress& progress = loop(address);
+  return progress.boot != BootId{} && progress.boot == tip_.boot_of(address) &&
+         clock_.now() - progress.heard < kLiveWithin &&
+         absence(address) < patience() - (kSilence - kLiveWithin);
 }
 
 Time Progress::away_since(Address address) const {

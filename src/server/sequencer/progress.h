@@ -59,6 +59,11 @@ class Progress {
   const LoopProgress& loop(Address address) const;
   // For how long it has been silent, or has trailed the metalog.
   Duration absence(Address loop) const;
+  // The absence of the median loop, or a longer one of a moment ago. It is long when the leader, the network
+  // or the whole cluster is slow.
+  Duration usual_absence() const { return usual_absence_; }
+  // The absence that is held against a loop: kSilence, unless the others are late too.
+  Duration patience() const { return std::max(kSilence, 3 * usual_absence_); }
   // How far it trailed the metalog when it last reported. Nothing if it has been silent for kSilence.
   std::optional<Duration> lag(Address loop) const;
   bool live(Address loop) const;
@@ -99,6 +104,7 @@ class Progress {
   };
 
   void on_shard_report(const wire::Report& sender, const wire::ShardReport& report);
+  void weigh_absences();
 
   const AwakeClock& clock_;
   const State& tip_;
@@ -112,6 +118,8 @@ class Progress {
   std::vector<ShardId> advanced_;
   std::deque<Commit> commits_;
   Time sample_at_{};
+  Duration usual_absence_{};
+  Time weighed_at_{};
   uint64_t news_ = 0;
 };
 

@@ -318,10 +318,11 @@ class Storage final : public Actor, private Feed::Listener {
   // A report takes the first frame that leaves toward the leader. In a large cluster the leader can take few
   // of them, so under load that is mostly an answer to a relay. Zero if none leaves in this turn.
   Address way_to_leader() {
-    const Address leader = feed_.upstream().leader();
+    const Address usual = feed_.upstream().toward_leader();
     const Address asker = std::exchange(asking_relay_, Address());
-    if (asker != Address() && env_.now < env_.frames.ready_at(leader)) return asker;
-    return context_.due(env_.frames.ready_at(leader)) ? leader : Address();
+    if (asker != Address() && (role_of(usual) == Role::kRelay || env_.now < env_.frames.ready_at(usual)))
+      return asker;
+    return context_.due(env_.frames.ready_at(usual)) ? usual : Address();
   }
 
   void report() {
@@ -329,7 +330,7 @@ class Storage final : public Actor, private Feed::Listener {
     // A loop that hears no cuts is no use as a primary, and its silence says so.
     if (!replaces_ || leftovers_ || !feed_.connected()) return;
     const bool all = context_.due(report_at_);
-    const Address way = all ? feed_.upstream().leader() : way_to_leader();
+    const Address way = all ? feed_.upstream().toward_leader() : way_to_leader();
     if (way == Address()) return;
     report_.shards.clear();
     // The turn of a heartbeat has polled every replica, so it finds them all among these.
