@@ -122,6 +122,19 @@ TEST(Hints, WithoutTagsTheyJoinButNeverOverAGap) {
   EXPECT_EQ(shard.hints.find({0, Epoch(1), 9}, Offset(104)).kind, Kind::kNotOrdered);
 }
 
+TEST(Hints, AnAttemptAddsAFewBytesToTheHintsOfACut) {
+  Shard shard;
+  std::string sent;
+  for (uint64_t i = 0; i < 50; ++i)
+    sent += shard.write({{.tags = {1}}, {.tags = {1, 2}, .attempt = 1000 + i}});
+  const std::string joined = only_attempts(sent);
+  EXPECT_LT(joined.size(), 50 * 5);
+  shard.hints.add(joined);
+  shard.order(100);
+  for (uint64_t i = 0; i < 50; ++i)
+    EXPECT_EQ(shard.hints.find({0, Epoch(1), 1000 + i}, Offset(0)).record, Ordinal(2 * i + 1));
+}
+
 TEST(Hints, TheyDoNotDenyAnAttemptOfAForgottenEpoch) {
   Shard shard;
   for (int i = 0; i < 3; ++i) {

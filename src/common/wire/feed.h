@@ -40,8 +40,9 @@ struct Update {
   MetaIndex newest;             // The sender's.
   IncarnationId incarnation{};  // Of that entry, or zero if it has none.
   MetaIndex first;
-  Bytes entries;     // (u32 size, entry)...
-  Address leader{};  // Of `term`.
+  Bytes entries;               // (u32 size, entry)...
+  Address leader{};            // Of `term`.
+  bool tags_unwanted = false;  // Nobody subscribes to tags' fingerprints, so primaries leave them out.
 };
 
 // From a relay that serves to an engine, just before its answer to a Subscribe.

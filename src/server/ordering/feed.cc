@@ -61,6 +61,7 @@ void Feed::on_update(Address from, const wire::Update& update) {
   if (!believes(from, update.incarnation)) return upstream_.to_test().push_back(from);
   upstream_.on_update(from, update);
   const bool streaming = from == upstream_.current();
+  if (streaming) tags_wanted_ = !update.tags_unwanted;
   if (!streaming && update.newest > state().index()) upstream_.expect_entry();
   // Others are often a little ahead, and asking them for the entries would pass a slow relay's load to a
   // leader that is busier still. A fence will show whether the spare does better.

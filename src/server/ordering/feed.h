@@ -71,7 +71,9 @@ class Feed : Applier::Listener {
   // The `way` is the leader or a relay. A `heartbeat` also takes a second way, so that a lost relay or hub
   // doesn't make the loop look dead.
   void send_report(const wire::Report& report, Address way, bool heartbeat);
-  void send_hints(const HintBatch& hint_batch) { hint_batch.append_to(unsent_hints_); }
+  void send_hints(const HintBatch& hint_batch) { hint_batch.append_to(unsent_hints_, tags_wanted_); }
+  // Whether any node of the cluster takes tags' fingerprints, as last heard.
+  bool tags_wanted() const { return tags_wanted_; }
   void pass_up(const Message& message);
 
  private:
@@ -98,6 +100,7 @@ class Feed : Applier::Listener {
   SeqNum fenced_tail_;
 
   Buffer unsent_hints_;
+  bool tags_wanted_ = true;
 };
 
 }  // namespace metalog

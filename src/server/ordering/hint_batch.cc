@@ -1,5 +1,7 @@
 #include "server/ordering/hint_batch.h"
 
+#include <array>
+
 #include "common/base/check.h"
 #include "common/base/varint.h"
 #include "common/wire/codec.h"
@@ -37,34 +39,57 @@ bool names_rising_entries(Bytes items, uint32_t count) {
   return true;
 }
 
+bool take_sized_part(Bytes& in, Bytes& part) {
+  size_t size = 0;
+  return take_number(in, size) && take_part(in, size, part);
+}
+
+void append_attempt(std::string& out, const AttemptRecord& attempt) {
+  std::array<char, 3 * kMaxVarintBytes> bytes;
+  char* end = bytes.data();
+  for (const uint64_t number : {uint64_t{attempt.entry}, attempt.counter, attempt.record.value})
+    end = write_varint(end, number);
+  out.append(bytes.data(), end);
+}
+
 void append_hint_batch(Buffer& out, const HintBatchView& hint_batch) {
-  const uint64_t header[] = {
-      hint_batch.shard,          hint_batch.epoch.value,         hint_batch.first.value,
-      hint_batch.count,          hint_batch.fingerprints.size(), hint_batch.extras.size(),
-      hint_batch.attempts.size()};
+  const uint64_t header[] = {hint_batch.shard, hint_batch.epoch.value, hint_batch.first.value,
+                             2 * uint64_t{hint_batch.count} + (hint_batch.has_tags() ? 1 : 0),
+                             hint_batch.attempts.size()};
   char* end = out.extend(std::size(header) * kMaxVarintBytes);
   for (const uint64_t number : header) end = write_varint(end, number);
   out.shrink_to(end - out.data());
-  out.append(hint_batch.fingerprints);
-  out.append(hint_batch.extras);
   out.append(hint_batch.attempts);
+  if (!hint_batch.has_tags()) return;
+  out.append(hint_batch.fingerprints);
+  append_varint(out, hint_batch.extras.size());
+  out.append(hint_batch.extras);
 }
 
 }  // namespace
 
+bool take(Bytes& in, AttemptRecord& attempt) {
+  return take_number(in, attempt.entry) && take_number(in, attempt.counter) &&
+         take_number(in, attempt.record.value);
+}
+
 bool take_hint_batch(Bytes& in, HintBatchView& hint_batch) {
   const Bytes whole = in;
-  size_t sizes[3] = {};
+  uint64_t count_and_tags = 0;
   if (!take_number(in, hint_batch.shard) || !take_number(in, hint_batch.epoch.value) ||
-      !take_number(in, hint_batch.first.value) || !take_number(in, hint_batch.count) ||
-      !take_number(in, sizes[0]) || !take_number(in, sizes[1]) || !take_number(in, sizes[2]) ||
-      !take_part(in, sizes[0], hint_batch.fingerprints) || !take_part(in, sizes[1], hint_batch.extras) ||
-      !take_part(in, sizes[2], hint_batch.attempts)) {
+      !take_number(in, hint_batch.first.value) || !take_number(in, count_and_tags) ||
+      count_and_tags / 2 > UINT32_MAX || !take_sized_part(in, hint_batch.attempts)) {
+    return false;
+  }
+  hint_batch.count = static_cast<uint32_t>(count_and_tags / 2);
+  hint_batch.fingerprints = hint_batch.extras = {};
+  if (count_and_tags % 2 == 1 &&
+      (!take_part(in, size_t{hint_batch.count} * sizeof(Fingerprint), hint_batch.fingerprints) ||
+       !take_sized_part(in, hint_batch.extras))) {
     return false;
   }
   hint_batch.bytes = whole.substr(0, whole.size() - in.size());
   return hint_batch.count > 0 && hint_batch.count <= Offset::max() - hint_batch.first &&
-         (sizes[0] == 0 || sizes[0] == size_t{hint_batch.count} * sizeof(Fingerprint)) &&
          names_rising_entries<ExtraTag>(hint_batch.extras, hint_batch.count) &&
          names_rising_entries<AttemptRecord>(hint_batch.attempts, hint_batch.count);
 }
@@ -74,34 +99,37 @@ void AttemptHintBatches::add(const HintBatchView& hint_batch) {
   Pending& pending = pending_[hint_batch.shard];
   if (pending.epoch != hint_batch.epoch || pending.first + pending.count != hint_batch.first ||
       hint_batch.count > UINT32_MAX - pending.count) {
-    flush(hint_batch.shard, {});
-    pending = {hint_batch.first, hint_batch.epoch};
+    flush(hint_batch.shard);
+    pending.first = hint_batch.first;
+    pending.epoch = hint_batch.epoch;
   }
   const uint32_t before = std::exchange(pending.count, pending.count + hint_batch.count);
-  if (hint_batch.attempts.empty()) return;
-  attempts_.clear();
   Bytes rest = hint_batch.attempts;
   for (AttemptRecord attempt; take(rest, attempt);) {
     attempt.entry += before;
-    encode(attempts_, attempt);
+    append_attempt(pending.attempts, attempt);
   }
-  flush(hint_batch.shard, attempts_.view());
 }
 
-void AttemptHintBatches::flush(ShardId shard, Bytes attempts) {
+void AttemptHintBatches::flush(ShardId shard) {
   Pending& pending = pending_[shard];
   if (pending.count == 0) return;
-  append_hint_batch(joined_, {{}, shard, pending.epoch, pending.first, pending.count, {}, {}, attempts});
+  append_hint_batch(joined_,
+                    {{}, shard, pending.epoch, pending.first, pending.count, {}, {}, pending.attempts});
   pending.first += std::exchange(pending.count, 0);
+  pending.attempts.clear();
 }
 
 Bytes AttemptHintBatches::finish() {
-  for (size_t shard = 0; shard < pending_.size(); ++shard) flush(static_cast<ShardId>(shard), {});
+  for (size_t shard = 0; shard < pending_.size(); ++shard) flush(static_cast<ShardId>(shard));
   return joined_.view();
 }
 
 void AttemptHintBatches::clear() {
-  for (Pending& pending : pending_) pending.count = 0;
+  for (Pending& pending : pending_) {
+    pending.count = 0;
+    pending.attempts.clear();
+  }
   joined_.clear();
 }
 
@@ -126,13 +154,13 @@ void HintBatch::add_tag(Fingerprint fingerprint) {
 
 void HintBatch::add_attempt(uint64_t counter, Ordinal record) {
   CHECK(count() > 0);
-  encode(attempts_, AttemptRecord{count() - 1, counter, record});
+  append_attempt(attempts_, {count() - 1, counter, record});
 }
 
-void HintBatch::append_to(Buffer& out) const {
+void HintBatch::append_to(Buffer& out, bool with_tags) const {
   if (count() == 0) return;
-  append_hint_batch(
-      out, {{}, shard_, epoch_, first_, count(), fingerprints_.view(), extras_.view(), attempts_.view()});
+  const Bytes fingerprints = with_tags ? fingerprints_.view() : Bytes();
+  append_hint_batch(out, {{}, shard_, epoch_, first_, count(), fingerprints, extras_.view(), attempts_});
 }
 
 }  // namespace metalog

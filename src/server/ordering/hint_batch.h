@@ -1,10 +1,14 @@
 // The hints for one batch of a shard's entries, and their bytes:
-//   varints: shard, epoch, first offset, entry count, and the sizes of the three parts that follow
-//   fingerprints  a u16 for each entry (zero if it has no tag), or nothing if the tags were left out
-//   extras        (u32 entry, u16 fingerprint) for each further tag of an entry, by rising entry
-//   attempts      (u32 entry, u64 counter, u64 ordinal) for each record that has links, by rising entry
+//   varints       shard, epoch, first offset, and twice the entry count, plus one if the tags are there
+//   attempts      their size as a varint, then varints (entry, counter, ordinal) for each record that has
+//   links
+// and unless the tags were left out:
+//   fingerprints  a u16 for each entry (zero if it has no tag)
+//   extras        their size as a varint, then (u32 entry, u16 fingerprint) for each further tag of an entry
+// Attempts and extras go by rising entry.
 #pragma once
 
+#include <string>
 #include <vector>
 
 #include "common/base/buffer.h"
@@ -23,6 +27,9 @@ struct AttemptRecord {
   uint64_t counter = 0;
   Ordinal record;
 };
+
+// Takes one off the front of a hint batch's attempts.
+[[nodiscard]] bool take(Bytes& in, AttemptRecord& attempt);
 
 struct HintBatchView {
   bool has_tags() const { return !fingerprints.empty(); }
@@ -50,17 +57,17 @@ class AttemptHintBatches {
   void clear();
 
  private:
-  // Entries without attempts that the next hint batch may continue.
+  // Entries that the next hint batch may continue.
   struct Pending {
     Offset first;
     Epoch epoch;
     uint32_t count = 0;
+    std::string attempts;
   };
 
-  void flush(ShardId shard, Bytes attempts);
+  void flush(ShardId shard);
 
   std::vector<Pending> pending_;  // By shard.
-  Buffer attempts_;
   Buffer joined_;
 };
 
@@ -79,7 +86,7 @@ class HintBatch {
   void add_attempt(uint64_t counter, Ordinal record);
 
   // Adds nothing if it has no entries.
-  void append_to(Buffer& out) const;
+  void append_to(Buffer& out, bool with_tags = true) const;
 
  private:
   uint32_t count() const { return static_cast<uint32_t>(fingerprints_.size() / sizeof(Fingerprint)); }
@@ -90,7 +97,7 @@ class HintBatch {
   bool tagged_ = false;
   Buffer fingerprints_;
   Buffer extras_;
-  Buffer attempts_;
+  std::string attempts_;
 };
 
 }  // namespace metalog

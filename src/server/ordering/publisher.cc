@@ -51,11 +51,13 @@ void Publisher::subscribe(Address from, const wire::Subscribe& request) {
   } else {
     subscribers_.erase(from);
   }
-  if (!vouches()) return env_.send(from, wire::Update{});
-  env_.send(from, wire::Update{.term = term_,
-                               .newest = state_.index(),
-                               .incarnation = state_.incarnations().current(),
-                               .leader = leader_});
+  forget_entries_before_a_jump(state_.index());
+  env_.send(from, vouches() ? update({}, {}) : wire::Update{});
+}
+
+wire::Update Publisher::update(MetaIndex first, Bytes entries) const {
+  const IncarnationId incarnation = state_.incarnations().at(newest_).value_or(IncarnationId{});
+  return {term_, newest_, incarnation, first, entries, leader_, !asks_for_tags_};
 }
 
 // A learner may be the only sequencer that was restored, and its history would halt whoever has the real one.
@@ -75,8 +77,7 @@ void Publisher::catch_up(Address from, const wire::CatchUp& request) {
        ++i) {
     encode(entries, recent_[i]);
   }
-  env_.send(from, wire::Update{term_, newest_, state_.incarnations().at(newest_).value_or(IncarnationId{}),
-                               request.have + 1, entries.view(), leader_});
+  env_.send(from, update(request.have + 1, entries.view()));
 }
 
 void Publisher::send_snapshot(Address to, const wire::CatchUp& request) {
@@ -141,6 +142,10 @@ void Publisher::serve(Term term, Address leader) {
   quiet_ = kFirstHeartbeat;
 }
 
+void Publisher::ask_for_tags(bool wanted) {
+  if (std::exchange(asks_for_tags_, wanted) != wanted && serving()) broadcast_at_ = env_.now;
+}
+
 void Publisher::pause() {
   if (!serving()) return;
   term_ = Term();
@@ -150,12 +155,6 @@ void Publisher::pause() {
 
 void Publisher::broadcast() {
   CHECK(unsent_count_ <= newest_.value && newest_ <= state_.index());
-  const wire::Update update{term_,
-                            newest_,
-                            state_.incarnations().at(newest_).value_or(IncarnationId{}),
-                            newest_ + 1 - unsent_count_,
-                            unsent_entries_.view(),
-                            leader_};
   for (Buffer& frame : frames_) frame.clear();
   for (const auto& [address, subscriber] : subscribers_) {
     if (env_.backlog_bytes(address) > kMaxBacklogBytes) continue;
@@ -165,7 +164,7 @@ void Publisher::broadcast() {
         const bool all = subscriber.hints == HintLevel::kAll;
         append_message(frame, wire::HintsDown{all ? all_hints_.view() : attempt_hints_.finish()});
       }
-      append_message(frame, update);
+      append_message(frame, update(newest_ + 1 - unsent_count_, unsent_entries_.view()));
     }
     env_.outbox.stream_to(address).append(frame.view());
   }

@@ -36,6 +36,8 @@ class Publisher {
   // Streams from now on, and tells every subscriber so at once. A leader calls it once it has committed in
   // its own term. Calling it again with the same term does nothing.
   void serve(Term term, Address leader);
+  // Tells primaries, by way of the subscribers, whether anyone in the cluster takes tags' fingerprints.
+  void ask_for_tags(bool wanted);
   // The state at first. A paused publisher only answers.
   void pause();
 
@@ -55,6 +57,7 @@ class Publisher {
   bool serving() const { return term_ != Term(); }
   void subscribe(Address from, const wire::Subscribe& request);
   bool vouches() const;
+  wire::Update update(MetaIndex first, Bytes entries) const;
   void catch_up(Address from, const wire::CatchUp& request);
   void send_snapshot(Address to, const wire::CatchUp& request);
   void forget_entries_before_a_jump(MetaIndex expected_newest);
@@ -68,6 +71,7 @@ class Publisher {
   Time tags_wanted_until_;
   Term term_;
   Address leader_{};
+  bool asks_for_tags_ = true;
 
   std::deque<std::string> recent_;  // Ends with the entry at newest_.
   size_t recent_bytes_ = 0;

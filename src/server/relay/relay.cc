@@ -63,6 +63,7 @@ class Relay final : public Actor, Feed::Listener {
     } else {
       publisher_.pause();
     }
+    publisher_.ask_for_tags(feed_.tags_wanted());
     const Time next = publisher_.poll();
     answer_fences();
     feed_.want_hints(publisher_.tags_wanted() ? HintLevel::kAll : HintLevel::kAttempts);

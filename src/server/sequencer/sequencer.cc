@@ -63,6 +63,7 @@ class Sequencer final : public Actor {
     const Time raft_due = raft_.flush();
     follow_role();
     env_.awaits_answer = raft_.leading() && log_.last() > log_.commit();
+    publisher_.ask_for_tags(publisher_.tags_wanted());
     return std::min(publisher_.poll(), clock_.wake_for(std::min({leader_due, watch_due, raft_due})));
   }
 

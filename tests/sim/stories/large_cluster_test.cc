@@ -1,4 +1,5 @@
 // What engines and relays do differently when there are many engines, far from the shards.
+#include "server/ordering/hint_batch.h"
 #include "sim/stories/story.h"
 
 namespace metalog::sim {
@@ -90,6 +91,31 @@ TEST_F(LargeCluster, ABlockingReadIsWokenWhileHintsAreStillOnTheirWay) {
   const Answer appended = engine(1).append(tag, "first");
   EXPECT_THAT(engine(0).await(read).seqs(), ElementsAre(appended.seq));
   EXPECT_EQ(metric("engine_takes_hints"), 1);
+}
+
+TEST_F(LargeCluster, PrimariesSendFingerprintsOnlyWhileSomeoneTakesThem) {
+  const auto sends_tags = [&] {
+    bool tags = false;
+    const size_t filter = network().add_filter([&](const Host&, const Host&, const Message& message) {
+      if (auto hints = message.as<wire::HintsUp>()) {
+        for (HintBatchView batch; take_hint_batch(hints->hint_batches, batch);) tags |= batch.has_tags();
+      }
+      return Treatment::kDeliver;
+    });
+    keep_appending(20, other_tag, {tag});
+    network().remove_filter(filter);
+    return tags;
+  };
+  cluster.run_for(5s);
+  EXPECT_FALSE(sends_tags());
+  const std::string quiet = cluster.tag_on(1, "quiet");
+  const Pending read = engine(0).start(Read{.tag = quiet, .wait = 3s});
+  cluster.run_for(10ms);
+  EXPECT_TRUE(sends_tags());
+  const SeqNum seq = append(quiet, "first");
+  EXPECT_THAT(engine(0).await(read).seqs(), ElementsAre(seq));
+  cluster.run_for(6s);
+  EXPECT_FALSE(sends_tags());
 }
 
 TEST_F(LargeCluster, ATagThatAlwaysHasOpenLinksIsFetchedOnceForAllOfARelaysEngines) {
