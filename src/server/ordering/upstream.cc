@@ -231,7 +231,7 @@ void Upstream::probe_relays() {
   relays_asked_at_ = std::min(relays_asked_at_, env_.now);
   if (through_relay()) subscribe(current_, true);
   // If handshakes are what is slow, hurrying on would have every node dial every relay.
-  const Duration patience = std::max(kSearchInterval + restraint() / 32, timeout_of(spare_));
+  const Duration patience = std::max(kSearchInterval + restraint() / 32, env_.frames.timeout(spare_));
   if (spare_asked_at_ <= env_.now - doubled(patience, silent_spares_, 6)) {
     env_.peers.failed(spare_);
     take_spare_from(rank_of(spare_) + 1);
@@ -288,7 +288,7 @@ Time Upstream::next_test() const {
 }
 
 Time Upstream::poll() {
-  timeout_ = timeout_of(current_);
+  timeout_ = env_.frames.timeout(current_);
   if (env_.now >= next_test()) {
     tested_at_ = env_.now;
     to_test_.push_back(current_);

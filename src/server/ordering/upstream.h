@@ -75,7 +75,6 @@ class Upstream {
   void subscribe(Address publisher, bool stream) { env_.send(publisher, wire::Subscribe{hints_, stream}); }
   Duration restraint() const;
   Duration entry_timeout() const;
-  Duration timeout_of(Address peer) const { return 2 * env_.frames.round_trip(peer); }
   Time silent_at() const;
   Time next_test() const;
   Time next_probe() const;
