@@ -88,6 +88,8 @@ std::vector<Node*> victims_of(ScaleRun& run, const std::string& name) {
   if (name == "third") return run.a_third();
   if (name == "sequencers") return cluster.nodes(Role::kSequencer);
   if (name == "relay") return {&cluster.relay(0)};
+  if (name == "hub") return {run.hubs().front()};
+  if (name == "hubs") return run.hubs();
   if (name == "storage") return {&cluster.primary(0)};
   return {cluster.leader() != nullptr ? cluster.leader() : &cluster.sequencer(0)};
 }
@@ -151,12 +153,14 @@ int main(int argc, char** argv) {
   app.add_option("--bytes", options.link.bytes_per_second, "The same");
   app.add_option("--fault", plan.fault)->check(CLI::IsMember({"none", "slow", "paused", "lost"}));
   app.add_option("--of", plan.victims)
-      ->check(CLI::IsMember({"leader", "sequencers", "relay", "storage", "third"}));
+      ->check(CLI::IsMember({"leader", "sequencers", "relay", "hub", "hubs", "storage", "third"}));
   app.add_option("--slowness", plan.slowness, "Divides a slow machine's budgets")->check(CLI::PositiveNumber);
   app.add_option("--window-ms", plan.window_ms, "The time that one row covers")->check(CLI::PositiveNumber);
   app.add_option("--calm-windows", plan.calm_windows);
   app.add_option("--fault-windows", plan.fault_windows, "During the fault, and again after it");
   app.add_flag("--messages", plan.messages, "Also counts each kind of message");
+  app.add_option("--fan-out", options.tuning.fan_out, "More relays than this have hubs")
+      ->check(CLI::PositiveNumber);
   app.add_option("--gateways-from-relays", options.tuning.gateways_from_relays);
   app.add_option("--hinted-records-per-read", options.tuning.hinted_records_per_read);
   CLI11_PARSE(app, argc, argv);

@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "server/ordering/tree.h"
+
 namespace metalog::sim {
 namespace {
 
@@ -52,6 +54,13 @@ std::vector<Node*> ScaleRun::a_third() {
   }
   for (size_t i = 0; i < options_.racks; i += 3) nodes.push_back(&cluster_.relay(i));
   return nodes;
+}
+
+std::vector<Node*> ScaleRun::hubs() {
+  const Tree tree(cluster_.state().members(), options_.tuning.fan_out);
+  std::vector<Node*> relays = cluster_.nodes(Role::kRelay);
+  std::erase_if(relays, [&](const Node* relay) { return !tree.hubs_of(relay->member.address()).empty(); });
+  return relays;
 }
 
 Window ScaleRun::run_for(Duration duration) {

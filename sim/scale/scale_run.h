@@ -50,6 +50,8 @@ class ScaleRun {
   SimCluster& cluster() { return cluster_; }
   // One replica of each shard, and every third relay.
   std::vector<Node*> a_third();
+  // The relays that the tree puts next to the sequencers.
+  std::vector<Node*> hubs();
   Window run_for(Duration duration);
 
  private:
