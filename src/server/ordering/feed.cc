@@ -6,6 +6,7 @@ namespace metalog {
 namespace {
 
 constexpr size_t kMaxUnappliedFences = 1024;
+constexpr int kReportsInAFenceTimeout = 32;
 
 }  // namespace
 
@@ -133,6 +134,10 @@ bool Feed::notice_upstream() {
 void Feed::send_report(const wire::Report& report, Address way, bool heartbeat) {
   env_.send(way, report);
   if (!upstream_.through_relay()) return;
+  // A report rides on any frame, so no connection's round trip holds it back. A fence takes the same way to
+  // the leader, and as that slows, fewer reports say more each.
+  if (upstream_.has_hubs())
+    next_report_ = env_.now + env_.peers.timeout(Role::kRelay) / kReportsInAFenceTimeout;
   const Address other_way = way == upstream_.current() ? upstream_.spare() : upstream_.current();
   if (heartbeat && other_way != Address()) env_.send(other_way, report);
   const auto awaits_cut = [&](const wire::ShardReport& shard) {

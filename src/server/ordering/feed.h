@@ -71,6 +71,8 @@ class Feed : Applier::Listener {
   // The `way` is the leader or a relay. A `heartbeat` also takes a second way, so that a lost relay or hub
   // doesn't make the loop look dead.
   void send_report(const wire::Report& report, Address way, bool heartbeat);
+  // Until then, only a heartbeat should be sent.
+  Time next_report() const { return next_report_; }
   void send_hints(const HintBatch& hint_batch) { hint_batch.append_to(unsent_hints_, tags_wanted_); }
   // Whether any node of the cluster takes tags' fingerprints, as last heard.
   bool tags_wanted() const { return tags_wanted_; }
@@ -99,6 +101,7 @@ class Feed : Applier::Listener {
   FenceTicket fenced_;
   SeqNum fenced_tail_;
 
+  Time next_report_;
   Buffer unsent_hints_;
   bool tags_wanted_ = true;
 };

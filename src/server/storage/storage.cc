@@ -320,6 +320,7 @@ class Storage final : public Actor, private Feed::Listener {
   Address way_to_leader() {
     const Address usual = feed_.upstream().toward_leader();
     const Address asker = std::exchange(asking_relay_, Address());
+    if (!context_.due(feed_.next_report())) return {};
     if (asker != Address() && (role_of(usual) == Role::kRelay || env_.now < env_.frames.ready_at(usual)))
       return asker;
     return context_.due(env_.frames.ready_at(usual)) ? usual : Address();
