@@ -76,7 +76,7 @@ void Fences::ask(const Round& round) {
   std::vector<Address>& relays = upstream_.to_test();
   if (upstream_.through_relay()) {
     relays.push_back(upstream_.current());
-    if (failures_ > 0 && upstream_.spare() != Address()) relays.push_back(upstream_.spare());
+    if (failures_ > 0) upstream_.on_late_fence();
   } else {
     const bool widely = failures_ > 0 || round.ticket.value % kRoundsForEachWideOne == 0 ||
                         std::ranges::find(quickest_, upstream_.current()) == quickest_.end();

@@ -122,7 +122,7 @@ void Upstream::on_update(Address from, const wire::Update& update) {
     relays_asked_at_ = kNever;
     // A spare that has no leader is of no use, unless the present relay has none either.
     if (from == spare_ && (serves || !connected())) {
-      spare_asked_at_ = kNever;
+      spare_silent_at_ = kNever;
       silent_spares_ = 0;
     }
     if (serves) {
@@ -151,10 +151,6 @@ void Upstream::on_update(Address from, const wire::Update& update) {
 }
 
 void Upstream::on_fence_from(Address relay) {
-  if (relay == current_ && next_test() != kNever) {
-    expecting_since_ = kNever;
-    overdue_probes_ = 0;
-  }
   if (relay == current_ || rank_of(relay) == relays_.size()) return;
   const bool better = rank_of(relay) < rank_of(current_) && !env_.peers.suspects(relay);
   if (better || !connected() || !through_relay() || env_.peers.suspects(current_)) switch_to(relay);
@@ -192,16 +188,22 @@ void Upstream::switch_to(Address publisher) {
 // Each new spare costs a handshake, so one is kept until it is of no use.
 void Upstream::take_spare_from(size_t rank) {
   spare_ = {};
-  spare_asked_at_ = kNever;
+  spare_silent_at_ = kNever;
   for (size_t i = 0; i < relays_.size() && spare_ == Address(); ++i) {
     if (const Address relay = relays_[(rank + i) % relays_.size()]; relay != current_) spare_ = relay;
   }
 }
 
+void Upstream::on_late_fence() {
+  if (spare_ == Address()) return;
+  to_test_.push_back(spare_);
+  if (spare_silent_at_ == kNever) probe_spare();  // It may be gone too, as when a zone is lost.
+}
+
 void Upstream::lost(Address peer) {
   if (peer != current_ || !serving_) return;
   // A relay that looked for another hub first would stop serving meanwhile, and scatter its engines.
-  if (through_relay() && connected() && spare_ != Address() && spare_asked_at_ == kNever &&
+  if (through_relay() && connected() && spare_ != Address() && spare_silent_at_ == kNever &&
       !env_.peers.suspects(spare_))
     return switch_to(spare_);
   serving_ = false;
@@ -230,16 +232,22 @@ void Upstream::tell_sequencers(bool stream) {
 void Upstream::probe_relays() {
   relays_asked_at_ = std::min(relays_asked_at_, env_.now);
   if (through_relay()) subscribe(current_, true);
+  probe_spare();
+}
+
+void Upstream::probe_spare() {
+  if (spare_ == Address()) return;
   // If handshakes are what is slow, hurrying on would have every node dial every relay.
   const Duration patience = std::max(kSearchInterval + restraint() / 32, env_.frames.timeout(spare_));
-  if (spare_asked_at_ <= env_.now - doubled(patience, silent_spares_, 6)) {
-    env_.peers.failed(spare_);
-    take_spare_from(rank_of(spare_) + 1);
-    ++silent_spares_;
-  }
-  if (spare_ == Address()) return;
-  spare_asked_at_ = std::min(spare_asked_at_, env_.now);
+  spare_silent_at_ = std::min(spare_silent_at_, env_.now + doubled(patience, silent_spares_, 6));
   subscribe(spare_, false);
+}
+
+void Upstream::replace_spare() {
+  env_.peers.failed(spare_);
+  take_spare_from(rank_of(spare_) + 1);
+  ++silent_spares_;
+  probe_spare();
 }
 
 void Upstream::compare_relays() {
@@ -255,12 +263,10 @@ void Upstream::probe() {
   const bool moved = std::exchange(newest_at_probe_, newest_) != newest_;
   if (wants_sequencers()) tell_sequencers(true);
   if (overdue && through_relay() && connected() && env_.now < renew_at_ && !probe_now_) {
-    to_test_.push_back(current_);   // If that fence is late too, the spare is asked.
-    if (has_hubs_) probe_relays();  // No leader steps in if the spare is gone too.
+    to_test_.push_back(current_);  // If that fence is late too, the spare is asked.
   } else {
     // Most moves are for a hiccup, and the way through another rack's relay is longer.
-    const Duration displaced_for =
-        through_relay() && rank_of(current_) > 0 ? env_.now - moved_at_ : wire::kKeepaliveInterval;
+    const Duration displaced_for = rank_of(current_) > 0 ? env_.now - moved_at_ : wire::kKeepaliveInterval;
     renew_at_ = env_.now + std::clamp(displaced_for, env_.tuning.probation, wire::kKeepaliveInterval);
     if (!relays_.empty()) probe_relays();
     if (connected() && (moved || rank_of(current_) > 0)) compare_relays();
@@ -292,11 +298,11 @@ Time Upstream::poll() {
   if (env_.now >= next_test()) {
     tested_at_ = env_.now;
     to_test_.push_back(current_);
-    expect_entry();
   }
+  if (env_.now >= spare_silent_at_) replace_spare();
   if (subscribed_to_sequencers_ && !wants_sequencers()) tell_sequencers(false);
   if (probe_now_ || env_.now >= next_probe()) probe();
-  return std::min({next_probe(), next_test(), connected() ? silent_at() : kNever});
+  return std::min({next_probe(), next_test(), spare_silent_at_, connected() ? silent_at() : kNever});
 }
 
 }  // namespace metalog

@@ -30,6 +30,7 @@ class Upstream {
   void on_update(Address from, const wire::Update& update);
   void on_load(Address relay, uint32_t engines);
   void on_fence_from(Address relay);
+  void on_late_fence();
   void lost(Address peer);
   // An entry should come soon. If none does, the other publishers are asked.
   void expect_entry() { expecting_since_ = std::min(expecting_since_, env_.now); }
@@ -69,6 +70,8 @@ class Upstream {
   void list_relays(const Tree& tree);
   void probe();
   void probe_relays();
+  void probe_spare();
+  void replace_spare();
   void compare_relays();
   bool wants_sequencers() const;
   void tell_sequencers(bool stream);
@@ -104,8 +107,8 @@ class Upstream {
   bool subscribed_to_sequencers_ = false;
 
   Address spare_{};
-  Time spare_asked_at_ = kNever;  // kNever once it has said anything.
-  unsigned silent_spares_ = 0;    // In a row.
+  Time spare_silent_at_ = kNever;  // When its answer is overdue. kNever once it has said anything.
+  unsigned silent_spares_ = 0;     // In a row.
   std::vector<Address> to_test_;
   Address last_relay_{};  // The last that was heard to serve.
   Time last_relay_at_;

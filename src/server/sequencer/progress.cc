@@ -136,9 +136,9 @@ void Progress::weigh_absences() {
     }
   }
   if (absences.empty()) return;
-  const auto median = absences.begin() + (std::ssize(absences) - 1) / 2;
-  std::ranges::nth_element(absences, median);
-  usual_absence_ = std::max(usual_absence_, *median);
+  const auto quartile = absences.begin() + std::ssize(absences) / 4;
+  std::ranges::nth_element(absences, quartile);
+  usual_absence_ = std::max(usual_absence_, *quartile);
 }
 
 Extent Progress::durable_on_quorum(ShardId shard) const {

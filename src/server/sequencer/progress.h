@@ -59,8 +59,8 @@ class Progress {
   const LoopProgress& loop(Address address) const;
   // For how long it has been silent, or has trailed the metalog.
   Duration absence(Address loop) const;
-  // The absence of the median loop, or a longer one of a moment ago. It is long when the leader, the network
-  // or the whole cluster is slow.
+  // The absence that three loops in four have at least, or a longer one of a moment ago. It is long when the
+  // leader, the network or the whole cluster is slow.
   Duration usual_absence() const { return usual_absence_; }
   // The absence that is held against a loop: kSilence, unless the others are late too.
   Duration patience() const { return std::max(kSilence, 3 * usual_absence_); }
