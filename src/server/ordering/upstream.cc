@@ -152,8 +152,12 @@ void Upstream::on_update(Address from, const wire::Update& update) {
 
 void Upstream::on_fence_from(Address relay) {
   if (relay == current_ || rank_of(relay) == relays_.size()) return;
-  const bool better = rank_of(relay) < rank_of(current_) && !env_.peers.suspects(relay);
-  if (better || !connected() || !through_relay() || env_.peers.suspects(current_)) switch_to(relay);
+  const bool trusted = !env_.peers.suspects(relay);
+  // Between two suspects, it would otherwise move with every fence.
+  const bool may_move = trusted || env_.now - moved_at_ >= env_.tuning.probation;
+  if (!connected() || !through_relay() || (may_move && env_.peers.suspects(current_)) ||
+      (trusted && rank_of(relay) < rank_of(current_)))
+    switch_to(relay);
 }
 
 // Hashing alone gives the busiest of 30 relays half as many engines again as the mean, and it sets the p99.
@@ -243,9 +247,10 @@ void Upstream::probe_spare() {
   subscribe(spare_, false);
 }
 
+// Relays that rank together may fail together, so it skips some.
 void Upstream::replace_spare() {
   env_.peers.failed(spare_);
-  take_spare_from(rank_of(spare_) + 1);
+  take_spare_from(rank_of(spare_) + 1 + env_.random.below(std::max<size_t>(relays_.size(), 3) - 2));
   ++silent_spares_;
   probe_spare();
 }
