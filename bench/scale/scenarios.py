@@ -222,6 +222,12 @@ def lost_relay(run: Run) -> None:
     run.destroy(run.machine.hosts_with("relay")[-1], 4, "relay machine destroyed", 10)
 
 
+def lost_hub(run: Run) -> None:
+    """The same, for a relay that talks to the sequencers on behalf of others."""
+    run.start_steps("--window", str(_OUTAGE_S))
+    run.destroy(run.choose("relay", "relay_follows_sequencers", 4).host, 4, "hub's machine destroyed", 10)
+
+
 def joining(run: Run) -> None:
     """On each machine an engine leaves, and a new one joins from a seed."""
     run.start_steps("--window", str(_OUTAGE_S))
@@ -291,6 +297,7 @@ SCENARIOS: dict[str, Callable[[Run], None]] = {
         lost_storage,
         partition,
         lost_relay,
+        lost_hub,
         joining,
         scan,
     )
