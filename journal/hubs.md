@@ -1,0 +1,60 @@
+# Hubs between the relays and the sequencers
+
+## The problem
+With 72 relays and 144 storage nodes, the cluster did no more than with a third of them: 1.65M steps/s against 2.29M (measured, 1,190 and 420 cores). All 216 wrote to the
+leader, whose round trip passed 100 ms. A throwaway in which 12 relays spoke for the rest cut what the sequencers sent from 184 to 56 MB/s, and with longer timers did 5.47M
+(measured, one run). It had met no fault: a storage loop still sent its heartbeats to the leader, which alone kept a lost relay from making it look dead.
+
+## Who is a hub
+| option | verdict |
+| --- | --- |
+| a role of its own, or a setting | Someone must know when to add it. |
+| an entry in the metalog, chosen by the leader from who is up | A new stored format, and a node that starts couldn't know its hub before it had the metalog. Nodes must leave a dead hub by themselves anyway. |
+| every sixth relay in the list of members | The list is often in the order of zones, so all hubs could be in one. When it changes, two relays that disagree on it can follow each other. |
+| **the lowest addresses** | Chosen. An address is a hash of the name. A relay only follows a lower one, so there is no cycle whatever each believes, and the lower end of a connection knows that it is the server. |
+
+There are √(2n) hubs, and at most 24. A hub has a rack to serve too, and the leader doesn't, so the leader gets twice the followers. The tiers cost five lines more than a single
+one, and the random runs use up to six of them.
+
+Storage loops follow any relay, and not only hubs. That is a hop more. But each follower costs its publisher every cut and every hint of an attempt, about 4 MB/s at 5M steps/s,
+and a hub with 12 loops more would have sent 50 MB/s beside its rack's work (extrapolated).
+
+## A lost hub must not make a replica look dead
+The leader used to do three things over its own connection to each loop.
+
+| it did | options | chosen |
+| --- | --- | --- |
+| hear heartbeats that no relay could lose | send each to two more hubs, or choose a spare under another hub, which needs every update to name its hub | a copy through the spare |
+| tell a loop that it trails, so that it leaves a stalled relay | let hubs do that | **The loop asks for a fence with each heartbeat.** That tests the whole way, and the code that leaves a relay on a late fence was there already. It also makes an idle relay find out about its hub. |
+| see the connection break, and fail over in 40 ms | wait for 150 ms of silence | Every relay that has passed on the loop's reports says so. If only the loop's own relay did, a report still on its way through another would undo that. |
+
+The options in the middle were argued, not built. The leader's reminder was part of the collapse: under load every loop trails by 20 ms, and each then asked the leader for the entries.
+A node that has a working relay and a spare now asks nobody else for entries.
+
+## Silence against the others' silence
+A primary gets three times the absence that three loops in four have reached, or 150 ms if that is more. The first version used the median. When a third of the cluster was lost,
+hubs among it, the median loop was itself late, and no shard failed over in the first 250 ms (simulated). A loop that trails is now live if the others trail as much, so a dead primary
+is replaced under a slow leader too.
+
+## What the simulator found
+All at 36 racks, with a third of the relays and storage nodes losing power.
+
+- **Relays that rank together fail together.** A storage loop prefers the relays whose gateway it is, which is every third one, and so is a zone. Its spare went down that list, found
+  only dead relays, and after 0.3 to 0.7 s it went to the sequencers. The next spare is now a random number of places on, and a late fence tests the spare at once. The leader's
+  peers during the fault fell from 26 to 9 or 10, and the appends' p99 in its third quarter of a second from 600 ms to 46.
+- **Between two suspects, an engine moved with every fence**, 60 times in 100 ms. It now moves to a suspect at most once in a probation.
+- A relay whose hub crashed stopped serving for a round trip, which sent all its engines to other racks. It now moves to a spare that has answered without stopping.
+
+When a cluster is founded, nodes still go to the sequencers once. A node without a metalog believes a relay only after a fence, and there are none before the first shard has begun.
+
+## Reports
+A report rides on any answer to a relay, so nothing held it back: the leader got one for nearly every sync. They are now paced by the time that the loop's fences take. Simulated, 30 racks, 120,000 steps/s:
+
+| reports in a fence's timeout | reports/s | MB/s | median append, ms |
+| --- | --- | --- | --- |
+| any number | 82,600 | 14.2 | 14.0 |
+| 16 | 38,300 | 9.4 | 14.5 |
+| 8 | 21,700 | 6.1 | 15.2 |
+
+We took 32, for the bound more than for the saving. One reporter for each group gained the skeleton a third, where every loop wrote to the leader. Here no loop does, and it would put a hop between
+replicas into every append, and make a primary's word count for its followers' disks. It wasn't built.
