@@ -56,5 +56,14 @@ A report rides on any answer to a relay, so nothing held it back: the leader got
 | 16 | 38,300 | 9.4 | 14.5 |
 | 8 | 21,700 | 6.1 | 15.2 |
 
-We took 32, for the bound more than for the saving. One reporter for each group gained the skeleton a third, where every loop wrote to the leader. Here no loop does, and it would put a hop between
+Storage loops also leave the leader alone where there are no hubs, once there are more than 24 of them. We had expected that to cost a hop at light load, and meant to keep it for hubs.
+But the leader's frames are so scarce that a report waited longer for its own than the hop takes. Simulated, 24 racks and 48 storage nodes, mean step in ms:
+
+| load; packets a second of each machine | to the leader when its frame is ready | only through relays |
+| --- | --- | --- |
+| 480 steps/s; 25,000 | 18.9 | 18.1 |
+| 72,000; 25,000 | 25.3 | 23.3 |
+| 72,000; 15,000 | 47.6 | 35.2 |
+
+For the pace we took 32, for the bound more than for the saving. One reporter for each group gained the skeleton a third, where every loop wrote to the leader. Here no loop does, and it would put a hop between
 replicas into every append, and make a primary's word count for its followers' disks. It wasn't built.

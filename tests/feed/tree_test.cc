@@ -31,6 +31,18 @@ TEST(Tree, FewRelaysAllFollowTheSequencers) {
   EXPECT_EQ(count_followers(Tree(members, 24)), (std::map<Address, size_t>{{Address(), 24}}));
 }
 
+TEST(Tree, ManyStorageLoopsMakeAClusterLargeOnlyIfEachCanHaveASpareRelay) {
+  const auto is_large = [](size_t relay_count, uint8_t loops) {
+    std::vector<Member> members = relays(relay_count);
+    members[1].loops = loops;
+    return Tree(members, 24).is_large();
+  };
+  EXPECT_FALSE(is_large(24, 24));
+  EXPECT_FALSE(is_large(1, 25));
+  EXPECT_TRUE(is_large(2, 25));
+  EXPECT_TRUE(is_large(25, 1));
+}
+
 TEST(Tree, SeventyTwoRelaysShareTwelveHubsEvenly) {
   const std::vector<Member> members = relays(72);
   const auto followers = count_followers(Tree(members, 24));

@@ -37,7 +37,7 @@ struct Tuning {
   Duration tolerable_delay = 100ms;
   size_t most_credit_bytes = 4 * kMiB;
 
-  // The most relays that follow the sequencers, or any one hub. See Tree.
+  // The most relays that follow the sequencers or any one hub, and storage loops that write to the leader.
   uint32_t fan_out = 24;
   // Fewer relay loops would load the members of a group unevenly, so they write to the primaries.
   uint32_t gateways_from_relays = 6;

@@ -34,8 +34,8 @@ struct Presence {
   std::string mistake;  // In its configuration, for a person. A sequencer sends this only while it has one.
 };
 
-// From a relay toward the leading sequencer, in a cluster with hubs: its connection to a storage loop, whose
-// reports it has passed on, broke. Without hubs, the leader has such a connection itself.
+// From a relay toward the leading sequencer, in a large cluster: its connection to a storage loop, whose
+// reports it has passed on, broke. In a small one, the leader has such a connection itself.
 struct Disconnected {
   static constexpr uint8_t kType = 84;
   Address loop{};

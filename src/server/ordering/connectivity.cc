@@ -75,9 +75,9 @@ void Connectivity::on_reply(Address from, const wire::ProbeReply& reply) {
 }
 
 void Connectivity::lost(Address peer) {
-  // Under hubs, such a connection is left over from a search.
+  // In a large cluster, such a connection is left over from a search.
   const bool unneeded =
-      upstream_.has_hubs() && role_of(peer) == Role::kSequencer && !upstream_.asks_sequencers();
+      upstream_.in_large_cluster() && role_of(peer) == Role::kSequencer && !upstream_.asks_sequencers();
   if (unneeded || state_.member_at(peer) == nullptr) return;
   const auto [found, fresh] = doubts_.try_emplace(peer, Doubt{env_.now + kFirstProbeInterval});
   Doubt& doubt = found->second;
@@ -89,8 +89,8 @@ void Connectivity::on_new_members() {
   add_guides(guides_, state_.members(), env_.self);
   std::erase_if(doubts_, [&](const auto& item) { return state_.member_at(item.first) == nullptr; });
   // Whoever sends requests straight to replicas tries them all now, so that the first request isn't the test.
-  // A cluster with hubs has too many for that.
-  if (role_of(env_.self) == Role::kStorage || upstream_.has_relays() || upstream_.has_hubs()) return;
+  // A large cluster has too many for that.
+  if (role_of(env_.self) == Role::kStorage || upstream_.has_relays() || upstream_.in_large_cluster()) return;
   for (const Member& member : state_.members()) {
     if (member.role != Role::kStorage) continue;
     for (uint8_t loop = 0; loop < member.loops; ++loop) doubts_.try_emplace(member.address(loop));

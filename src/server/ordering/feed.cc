@@ -136,7 +136,7 @@ void Feed::send_report(const wire::Report& report, Address way, bool heartbeat) 
   if (!upstream_.through_relay()) return;
   // A report rides on any frame, so no connection's round trip holds it back. A fence takes the same way to
   // the leader, and as that slows, fewer reports say more each.
-  if (upstream_.has_hubs())
+  if (upstream_.in_large_cluster())
     next_report_ = env_.now + env_.peers.timeout(Role::kRelay) / kReportsInAFenceTimeout;
   const Address other_way = way == upstream_.current() ? upstream_.spare() : upstream_.current();
   if (heartbeat && other_way != Address()) env_.send(other_way, report);

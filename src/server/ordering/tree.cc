@@ -16,12 +16,13 @@ Tree::Tree(const std::vector<Member>& members, size_t fan_out) : fan_out_(fan_ou
   CHECK(fan_out > 0);
   for (const Member& member : members) {
     if (member.role == Role::kRelay) relays_.push_back(&member);
+    if (member.role == Role::kStorage) storage_loops_ += member.loops;
   }
   std::ranges::sort(relays_, {}, node_of);
 }
 
 std::vector<const Member*> Tree::hubs_of(Address relay) const {
-  if (!has_hubs() || role_of(relay) != Role::kRelay) return {};
+  if (relays_.size() <= fan_out_ || role_of(relay) != Role::kRelay) return {};
   const size_t place = std::ranges::lower_bound(relays_, with_loop(relay, 0), {}, node_of) - relays_.begin();
   // A hub has a rack of its own to serve, so it gets half as many followers as the leader does.
   size_t size = 1;

@@ -6,6 +6,7 @@
 // while they disagree on the members.
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "common/wire/member.h"
@@ -17,7 +18,9 @@ class Tree {
   // It points into `members`.
   Tree(const std::vector<Member>& members, size_t fan_out);
 
-  bool has_hubs() const { return relays_.size() > fan_out_; }
+  // There are too many relays or storage loops for the leader, so only the first tier talks to the
+  // sequencers. That takes two relays, since a storage loop must have a spare.
+  bool is_large() const { return relays_.size() > 1 && std::max(relays_.size(), storage_loops_) > fan_out_; }
   const std::vector<const Member*>& relays() const { return relays_; }
   // The hubs that this relay may follow, with its own first. Empty if it follows the sequencers, or is no
   // relay.
@@ -25,6 +28,7 @@ class Tree {
 
  private:
   const size_t fan_out_;
+  size_t storage_loops_ = 0;
   std::vector<const Member*> relays_;  // By address.
 };
 

@@ -31,7 +31,7 @@ Upstream::Upstream(Env& env, const std::vector<Member>& seeds, HintLevel hints, 
   sequencers_ = seeds_;
   configured_seeds_ = seeds_.size();
   // When a zone comes back, hundreds of nodes need a snapshot at once. Their relays have one too.
-  if (!Tree(seeds, env_.tuning.fan_out).has_hubs()) return;
+  if (!Tree(seeds, env_.tuning.fan_out).is_large()) return;
   set_members(seeds);
   current_ = last_relay_;
   take_spare_from(0);
@@ -72,7 +72,7 @@ void Upstream::set_members(const std::vector<Member>& members) {
     if (member.role == role_of(env_.self)) loops_of_its_role_ += member.loops;
   }
   const Tree tree(members, env_.tuning.fan_out);
-  has_hubs_ = tree.has_hubs();
+  large_cluster_ = tree.is_large();
   list_relays(tree);
   relays_asked_at_ = kNever;
   last_relay_ = relays_.empty() ? Address() : relays_.front();
@@ -92,11 +92,11 @@ size_t Upstream::rank_of(Address publisher) const {
 
 // What is harmless for ten nodes swamps the sequencers and replicas when hundreds do it at once. So a node
 // holds back before it goes past its relays, for a time that grows with the number of its kind and is its
-// own. Without hubs, the members all talk to the leader anyway.
+// own. In a small cluster, the members all talk to the leader anyway.
 Duration Upstream::restraint() const {
   constexpr size_t kFew = 16;
   constexpr size_t kMost = 1000;
-  size_t crowd = has_hubs_ ? loops_of_its_role_ : 0;
+  size_t crowd = large_cluster_ ? loops_of_its_role_ : 0;
   if (role_of(env_.self) == Role::kEngine) crowd = relays_.size() * std::max(engines_at_relay_, kCrowd);
   return restraint_for_each_node_ * (std::clamp(crowd, kFew, kMost) - kFew);
 }
@@ -291,10 +291,11 @@ Time Upstream::next_probe() const {
                   std::max(expecting_since_, probed_at_) + doubled(entry_timeout(), overdue_probes_, 7));
 }
 
-// Under hubs, the leader hears a storage loop only through relays, and can't tell it that those have stalled.
-// So the loop tests its way as often as it reports, and has moved on before its silence is held against it.
+// In a large cluster, the leader hears a storage loop only through relays, and can't tell it that those have
+// stalled. So the loop tests its way as often as it reports, and has moved on before its silence is held
+// against it.
 Time Upstream::next_test() const {
-  const bool tests = has_hubs_ && role_of(env_.self) == Role::kStorage && through_relay() && connected();
+  const bool tests = large_cluster_ && role_of(env_.self) == Role::kStorage && through_relay() && connected();
   return tests ? tested_at_ + std::max(wire::kReportInterval, timeout_) : kNever;
 }
 

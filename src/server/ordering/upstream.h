@@ -36,10 +36,10 @@ class Upstream {
   void expect_entry() { expecting_since_ = std::min(expecting_since_, env_.now); }
   Time poll();
 
-  // Zero until a publisher has been heard to serve, unless there are hubs.
+  // Zero until a publisher has been heard to serve, unless the cluster is large.
   Address current() const { return current_; }
-  // Whether the cluster has any. Only they should then talk to the sequencers.
-  bool has_hubs() const { return has_hubs_; }
+  // See Tree::is_large.
+  bool in_large_cluster() const { return large_cluster_; }
   bool has_relays() const { return !relays_.empty(); }
   bool through_relay() const { return role_of(current_) == Role::kRelay; }
   bool connected() const;
@@ -47,7 +47,7 @@ class Upstream {
   Term term() const { return term_; }
   Address leader() const { return leader_; }
   // Where a report goes, unless it finds a frame to ride on.
-  Address toward_leader() const { return has_hubs_ ? current_ : leader_; }
+  Address toward_leader() const { return large_cluster_ ? current_ : leader_; }
   // The relay that carries requests to replicas, or zero if they go directly.
   Address gateway() const;
   // The relay to try when the present one fails, or zero.
@@ -92,7 +92,7 @@ class Upstream {
   std::vector<Address> relays_;  // In this node's order of preference.
   size_t near_relays_ = 0;
   uint32_t engines_at_relay_ = 0;
-  bool has_hubs_ = false;
+  bool large_cluster_ = false;
   size_t loops_of_its_role_ = 0;
 
   Address current_{};

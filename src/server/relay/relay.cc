@@ -74,7 +74,7 @@ class Relay final : public Actor, Feed::Listener {
     feed_.lost(peer);
     publisher_.lost(peer);
     // It follows the last report that took this way, so no such report can make the loop look alive again.
-    if (reporters_.erase(peer) > 0 && feed_.upstream().has_hubs())
+    if (reporters_.erase(peer) > 0 && feed_.upstream().in_large_cluster())
       env_.send(feed_.upstream().current(), wire::Disconnected{peer});
   }
 

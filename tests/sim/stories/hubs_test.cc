@@ -189,5 +189,30 @@ TEST_F(Hubs, ARemovedOneIsReplacedByAnotherRelay) {
   EXPECT_EQ(failovers(), 0);
 }
 
+// Three relays need no hubs, but the storage loops are too many for the leader.
+class ManyStorageLoops : public Story {
+ protected:
+  ManyStorageLoops() : Story({.storage_nodes = 6, .shards = 6, .relays = 3, .tuning = {.fan_out = 3}}) {
+    cluster.run_for(2s);
+  }
+};
+
+TEST_F(ManyStorageLoops, ReportOnlyThroughRelaysUnlessAllOfThoseAreLost) {
+  const auto direct = [&] { return network().traffic(Role::kStorage, Role::kSequencer).messages; };
+  const uint64_t before = direct();
+  for (const Node* relay : cluster.nodes(Role::kRelay)) {
+    relay->pause();
+    append_many(tag, 10);
+    cluster.run_for(500ms);
+    relay->resume();
+    cluster.run_for(1500ms);
+  }
+  EXPECT_EQ(direct(), before);
+  for (const Node* relay : cluster.nodes(Role::kRelay)) relay->power_loss();
+  append_many(tag, 10);
+  EXPECT_GT(direct(), before);
+  EXPECT_EQ(cluster.leader()->host().metric("shard_failovers_total"), 0);
+}
+
 }  // namespace
 }  // namespace metalog::sim
