@@ -40,7 +40,7 @@ is replaced under a slow leader too.
 All at 36 racks, with a third of the relays and storage nodes losing power.
 
 - **Relays that rank together fail together.** A storage loop prefers the relays whose gateway it is, which is every third one, and so is a zone. Its spare went down that list, found
-  only dead relays, and after 0.3 to 0.7 s it went to the sequencers. The next spare is now a random number of places on, and a late fence tests the spare at once. The leader's
+  only dead relays, and after 0.3 to 0.7 s it went to the sequencers. The next spare is now drawn from those that haven't failed, and a late fence tests the spare at once. The leader's
   peers during the fault fell from 26 to 9 or 10, and the appends' p99 in its third quarter of a second from 600 ms to 46.
 - **Between two suspects, an engine moved with every fence**, 60 times in 100 ms. It now moves to a suspect at most once in a probation.
 - A relay whose hub crashed stopped serving for a round trip, which sent all its engines to other racks. It now moves to a spare that has answered without stopping.

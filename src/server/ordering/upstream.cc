@@ -247,10 +247,13 @@ void Upstream::probe_spare() {
   subscribe(spare_, false);
 }
 
-// Relays that rank together may fail together, so it skips some.
+// Relays that rank together may fail together, so the next is any that hasn't failed yet.
 void Upstream::replace_spare() {
   env_.peers.failed(spare_);
-  take_spare_from(rank_of(spare_) + 1 + env_.random.below(std::max<size_t>(relays_.size(), 3) - 2));
+  std::vector<Address> untried = relays_;
+  std::erase_if(untried, [&](Address relay) { return relay == current_ || env_.peers.suspects(relay); });
+  take_spare_from(untried.empty() ? rank_of(spare_) + 1
+                                  : rank_of(untried[env_.random.below(untried.size())]));
   ++silent_spares_;
   probe_spare();
 }
