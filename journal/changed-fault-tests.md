@@ -145,3 +145,9 @@ verdicts are model-made. Most changes follow a renamed field or add cases, and b
 `TheNewcomerWaitsWhileTheIncumbentReports` failed when built with clang. The twin gets the name's messages for only half of the time, so whether it
 had heard a heartbeat lately was luck, and that complaint comes before "yet to register". Uneven turns didn't help. The story now waits for the
 same complaint, and only then asks that the incumbent still has the name.
+
+## A reader whose first record was forgotten
+The random runs' audit waits for a record, and excuses the reader if retention took that record first. With four of five relays slow and 300 ms of retention, the first
+attempt was ordered, trimmed and forgotten before either client heard of it. The reader was rightly told `trimmed`, and the append's retry made a later record, which the audit
+then expected. It now also accepts `trimmed`, but only for a record that was appended after the reader began and before the one that was acknowledged. The history's checker
+still judges that answer.

@@ -54,13 +54,17 @@ class Audit {
       const std::string awaited = cluster_.tag_on((shard + 1) % shards, text("awaited", ++rounds_));
       Client& reader = any_engine();
       const Pending waiter = reader.start(Read{.tag = awaited, .wait = 50s});
+      const SeqNum tail_before = cluster_.state().tail();
       const Answer appended =
           insist(append_of(cluster_.tag_on(shard, "audit"), awaited, {.also = {awaited}}));
       // Retention may take the record first.
       const auto trimmed = [&] { return appended.seq < cluster_.state().trims().before; };
       cluster_.run_until(
           "a blocking read to wake", [&] { return waiter->arrived || trimmed(); }, 10s);
-      if (sound() && !trimmed() && waiter->seqs() != std::vector{appended.seq}) {
+      // It may also have taken and forgotten an earlier attempt's record, which the reader is then told of.
+      const bool told_trimmed = waiter->error == wire::ErrorCode::kTrimmed && waiter->seq > tail_before + 1 &&
+                                waiter->seq <= appended.seq;
+      if (sound() && !trimmed() && !told_trimmed && waiter->seqs() != std::vector{appended.seq}) {
         cluster_.evidence().problem("a reader that waited for ", appended.seq, " got: ", *waiter);
       }
     }
