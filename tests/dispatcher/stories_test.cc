@@ -1,6 +1,7 @@
 #include "dispatcher/rig.h"
 #include "server/workflows/notes.h"
 #include "server/workflows/requests.h"
+#include "server/workflows/retirement.h"
 
 namespace metalog::sim {
 namespace {
@@ -584,6 +585,28 @@ TEST_F(Dispatched, BeatsThatATrimHasTakenAreRepeated) {
         [](WireLog& log, auto done) { log.read(client::Read::latest(dispatcher::kRosterTag), done); });
     EXPECT_THAT(dispatcher::Overview::of(*last).value().dispatchers, SizeIs(2));
   }
+}
+
+TEST_F(Dispatched, TheLastToRetireReleasesTheirTagsAndALaterOneFindsTheWorkflows) {
+  const auto retire = [&](const char* name) {
+    return *await<size_t>([&](WireLog& log, auto done) { dispatcher::retire(log, name, done); });
+  };
+  start("ship/1", {.signals = 1});
+  ASSERT_TRUE(await_waiting(1));
+  cluster.run_for(10s);
+  EXPECT_EQ(retire("an engine that never had functions"), 0);
+  dispatchers[0].crash();
+  EXPECT_EQ(retire("dispatcher0"), 0);
+  cluster.run_for(10s);
+  dispatchers[1].crash();
+  EXPECT_EQ(retire("dispatcher0"), 0);
+  EXPECT_EQ(retire("dispatcher1"), 8);
+  EXPECT_THAT(cluster.engine(0).held("$workflows/"), IsEmpty());
+  signal("ship/1");
+  await_acknowledgements();
+  trim_all(true);
+  boot_all();
+  EXPECT_TRUE(await_end("ship/1"));
 }
 
 // The parameter is the bound of calls. With one, the second dispatcher stands by.

@@ -360,6 +360,17 @@ class Calls(FunctionCase):
         self.await_state("ship/1", "ended")
         self.assertIsNone(self.show("ship/1")["last_error"])
 
+    def test_removing_the_last_function_releases_the_dispatchers_tags(self):
+        self.begin(SecureCluster, "--function", "ship/=http://127.0.0.1:1")
+        eventually("they hold their tags", lambda: len(self.do("held", "$workflows/").splitlines()) == 8)
+        self.cluster.run("down")
+        file = self.cluster.dir / "cluster.toml"
+        file.write_text(
+            file.read_text().replace('[[function]]\nprefix = "ship/"\nurl = "http://127.0.0.1:1"\n', "")
+        )
+        self.cluster.run("up")
+        eventually("they are released", lambda: not self.do("held", "$workflows/"))
+
     def test_config_takes_functions_as_up_does(self):
         with tempfile.TemporaryDirectory() as folder:
             hosts, out = Path(folder, "hosts"), Path(folder, "cluster.toml")

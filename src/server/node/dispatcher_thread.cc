@@ -13,6 +13,7 @@
 #include "server/runtime/logging.h"
 #include "server/runtime/system.h"
 #include "server/workflows/dispatcher.h"
+#include "server/workflows/retirement.h"
 
 namespace metalog {
 namespace {
@@ -177,9 +178,53 @@ class Driver final : public DispatcherThread {
   std::thread thread_;
 };
 
+// For an engine that has no functions. Its thread ends soon.
+class Retiree final : public DispatcherThread {
+ public:
+  explicit Retiree(Options options) : options_(std::move(options)) {}
+  ~Retiree() override {
+    context_.stop();
+    thread_.join();
+  }
+
+  void hand_over() override {}
+  std::vector<Metric> metrics() override { return {}; }
+
+ private:
+  void run() {
+    name_this_thread("dispatcher");
+    {
+      OwnEngine log(context_, options_);
+      attempt(log);
+      while (!done_ && context_.run_one() > 0) continue;
+    }
+    context_.poll();
+  }
+
+  void attempt(OwnEngine& log) {
+    dispatcher::retire(log, options_.dispatcher.name, [this, &log](const client::Reply<size_t>& released) {
+      if (released && *released > 0)
+        log_line(Severity::kInfo, options_.dispatcher.name,
+                 "no function is left, so the dispatchers' tags are released");
+      done_ = released || !released.error().retry;
+      if (done_) return;
+      pause_.expires_after(kPatience);
+      pause_.async_wait([this, &log](const boost::system::error_code& /*cancelled*/) { attempt(log); });
+    });
+  }
+
+  const Options options_;
+  asio::io_context context_{1};
+  asio::steady_timer pause_{context_};
+  bool done_ = false;
+  std::thread thread_{[this] { run(); }};
+};
+
 }  // namespace
 
 Result<std::unique_ptr<DispatcherThread>> DispatcherThread::start(Options options) {
+  if (options.dispatcher.functions.empty())
+    return std::unique_ptr<DispatcherThread>(std::make_unique<Retiree>(std::move(options)));
   auto driver = std::make_unique<Driver>(std::move(options));
   if (const Status begun = driver->begin(); !begun) return begun.failure();
   return std::unique_ptr<DispatcherThread>(std::move(driver));

@@ -1,4 +1,4 @@
-// Runs an engine node's dispatcher, as a client of that engine.
+// Runs an engine node's dispatcher, as a client of that engine. One that has no functions only retires.
 #pragma once
 
 #include "common/actor/actor.h"

@@ -190,7 +190,7 @@ class Node {
 
   bool serves_api() const { return node_.role == Role::kEngine && node_.http; }
 
-  bool dispatches() const { return node_.role == Role::kEngine && !config_.functions.empty(); }
+  bool dispatches() const { return node_.role == Role::kEngine && !config_.file.empty(); }
 
   Status dispatch() {
     if (!dispatches()) return {};

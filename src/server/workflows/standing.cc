@@ -30,7 +30,8 @@ class Search : public std::enable_shared_from_this<Search> {
       standing_.last = std::max(standing_.last, record.seq);
       if (record.tag != id_) continue;
       if (record.id == wire::kResultId) return finish(State::kEnded);
-      standing_.dispatched |= record.id == kStartId || record.id.starts_with(kSuspendPrefix);
+      standing_.dispatched |= record.id == kStartId || record.id.starts_with(kSuspendPrefix) ||
+                              record.id.starts_with(kFailurePrefix);
       if (begins_round(record.id)) take_round(record);
       if (standing_.checkpointed) return finish(State::kLive);
     }

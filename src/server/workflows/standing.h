@@ -25,7 +25,7 @@ struct Standing {
   // The rest is of a live one.
   uint64_t round = 0;  // The record that begins its round.
   bool checkpointed = false;
-  bool dispatched = false;  // Its round has a start or a suspension, so the cluster runs it.
+  bool dispatched = false;  // Its round has a start, a suspension or a failure, so the cluster runs it.
   std::string parent;       // If that awaits it,
   std::string parent_note;  // under this request ID.
 };

@@ -1,0 +1,83 @@
+#include "server/workflows/retirement.h"
+
+#include "common/wire/workflow.h"
+#include "server/workflows/roster.h"
+#include "server/workflows/saved_table.h"
+
+namespace metalog::dispatcher {
+namespace {
+
+class Retirement : public std::enable_shared_from_this<Retirement> {
+ public:
+  Retirement(Log& log, std::string name, Callback<size_t> done)
+      : log_(log), name_(std::move(name)), done_(std::move(done)) {}
+
+  void begin() {
+    log_.read(client::Read::latest(kRosterTag), [self = shared_from_this()](const Reply<client::Page>& page) {
+      if (!page && page.error().code != ErrorCode::kTrimmed) return self->done_(page.error());
+      const std::optional<client::Record> last = page ? page->first() : std::nullopt;
+      const std::optional<Beat> beat = last ? Beat::parse(last->data) : std::nullopt;
+      beat ? self->on_last_beat(*beat, last->seq) : self->done_(0);
+    });
+  }
+
+ private:
+  // A callback that goes on with `next`, unless the request has failed.
+  auto then(auto next) {
+    return [self = shared_from_this(), next](const auto& reply) {
+      reply ? next(*reply) : self->done_(reply.error());
+    };
+  }
+
+  void on_last_beat(Beat beat, uint64_t seq) {
+    if (beat.members.empty() && beat.name == name_) {
+      last_beat_ = seq;
+      return list("");
+    }
+    if (std::erase(beat.members, name_) == 0) return done_(0);
+    log_.append_one({.tag = kRosterTag,
+                     .data = Beat{name_, beat.members}.data(),
+                     .id = text("beat/after/", seq),
+                     .if_last = seq},
+                    [self = shared_from_this()](const Reply<client::Appended>& reply) {
+                      // If another engine's came first, it may still name this one.
+                      const bool settled = reply || reply.error().code == ErrorCode::kConflict ||
+                                           reply.error().code == ErrorCode::kIdReused;
+                      settled ? self->begin() : self->done_(reply.error());
+                    });
+  }
+
+  void list(const std::string& cursor) {
+    log_.held({wire::kDispatchersPrefix, cursor}, then([this](const client::HeldPage& page) {
+                for (const client::HeldTag& held : page.tags) tags_.push_back(held.tag);
+                page.cursor.empty() ? release(0) : list(page.cursor);
+              }));
+  }
+
+  // A released tag goes with the trim that passes its last record. Notes must not go before their table,
+  // which would then look whole, so they get a last one. `upto` spares the hold of a dispatcher that has just
+  // come.
+  void release(size_t index) {
+    if (index == tags_.size()) return done_(index);
+    const auto end_hold = [this, index](const auto&... /*appended*/) {
+      log_.release({.tag = tags_[index], .upto = last_beat_},
+                   then([this, index](const std::string& /*done*/) { release(index + 1); }));
+    };
+    if (tags_[index].ends_with(table_tag_for(""))) return end_hold();
+    log_.append_one({.tag = tags_[index], .id = text("retired/", last_beat_)}, then(end_hold));
+  }
+
+  Log& log_;
+  const std::string name_;
+  const Callback<size_t> done_;
+  uint64_t last_beat_ = 0;
+  std::vector<std::string> tags_;
+};
+
+}  // namespace
+
+void retire(Log& log, const std::string& name, const Callback<size_t>& done) {
+  std::make_shared<Retirement>(log, name, done)->begin();
+}
+
+}  // namespace metalog::dispatcher
