@@ -103,6 +103,20 @@ class Crowds(unittest.TestCase):
         self.doCleanups()
         self.await_reads(lambda count: count == 0)
 
+    def test_many_tokens_blocking_reads_give_way_to_another_tokens_call(self):
+        read = "/v1/records?tag=never&wait=3600"
+        crowd = [self.send("GET", read, self.theirs) for _ in range(560)]
+        self.assertEqual(self.answer(crowd[-1])[0], 429)
+        for number in range(40):
+            token = self.cluster.token("--read", "*", "--append", f"{number}/")
+            for _ in range(3):
+                self.send("GET", read, token)
+        self.assert_others_are_served()
+        status, error = self.answer(crowd[0])
+        self.assertEqual((status, error["error"], error["retry"]), (429, "overloaded", True))
+        self.doCleanups()
+        self.await_reads(lambda count: count == 0)
+
     def test_idle_connections_make_room_for_newcomers_and_end_no_call(self):
         waiting = self.send("GET", "/v1/records?tag=awaited&wait=3600", self.ours)
         self.await_reads(lambda count: count == 1)

@@ -56,5 +56,23 @@ TEST(HttpBudgets, ThirtyTenantsThatTakeAllTheyCanLeaveRoomForAnother) {
   EXPECT_TRUE(take(30));
 }
 
+TEST(HttpBudgets, HoweverManyTenantsHaveFilledItAnotherTakesItsFewFromTheLargest) {
+  Budget calls({.limit = 11'000, .held_for_each_free = 16, .patience = 2s, .assured = 40});
+  std::deque<Budget::Claim> claims;
+  std::vector<uint64_t> losers;
+  const auto take_all = [&](uint64_t tenant) {
+    size_t taken = 0;
+    for (;
+         claims.emplace_back([&, tenant] { losers.push_back(tenant); }).take(calls, TenantId{tenant}, 1, {});
+         ++taken)
+      claims.back().offer();
+    return taken;
+  };
+  for (uint64_t tenant = 0; tenant < 200; ++tenant) EXPECT_GE(take_all(tenant), 40);
+  EXPECT_EQ(std::ranges::count(losers, 0), losers.size());
+  for (uint64_t tenant = 200; tenant < 1000; ++tenant) EXPECT_GT(take_all(tenant), 0);
+  EXPECT_LE(calls.held(), 11'000);
+}
+
 }  // namespace
 }  // namespace metalog::http

@@ -11,8 +11,9 @@
 
 namespace metalog::http {
 
-// Nobody loses anything to another tenant. A tenant must leave some of the budget free, and past that can
-// only take from its own callers that have held theirs for long.
+// A tenant must leave some of the budget free, and past that can take from its own callers that have held
+// theirs for long. Enough tenants would still fill it, so one that has next to nothing may take from the
+// largest.
 class Budget {
   using Hook = boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
 
@@ -21,6 +22,7 @@ class Budget {
     size_t limit = 0;
     double held_for_each_free = INFINITY;  // As in `leaves_enough`.
     Duration patience{};                   // How long a claim is safe from eviction.
+    size_t assured = 0;  // Up to this much, a tenant may take from one that has over twice as much.
   };
 
   // One caller's part of a budget, which must outlive it.
@@ -37,6 +39,8 @@ class Budget {
     void release();
     // It can't be evicted until it is renewed.
     void pin() { unlink(); }
+    // Until it is renewed, only another tenant can evict it, and at any age.
+    void offer();
     // Its age counts from now.
     void renew(Time now);
 
@@ -60,10 +64,14 @@ class Budget {
  private:
   struct Account {
     size_t held = 0;
-    boost::intrusive::list<Claim, boost::intrusive::constant_time_size<false>> evictable;  // Oldest first.
+    // Oldest first.
+    boost::intrusive::list<Claim, boost::intrusive::constant_time_size<false>> evictable, offered;
   };
 
+  size_t held_by(TenantId tenant) const;
   bool has_room(TenantId tenant, size_t size) const;
+  // Frees `size` at others' cost, if the tenant is assured of that much more.
+  bool take_back(TenantId tenant, size_t size, Time now);
 
   const Options options_;
   std::map<TenantId, Account> accounts_;  // Each holds something.

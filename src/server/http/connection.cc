@@ -66,6 +66,10 @@ Response refusal_for(Error error) {
   return refusal(400, "invalid", "malformed HTTP: " + error.message());
 }
 
+Response too_many_calls() {
+  return refusal(429, "overloaded", "the engine has too many HTTP calls in progress");
+}
+
 Response out_of_memory() {
   return refusal(429, "overloaded",
                  "the engine holds too many bodies and answers that are still on their way");
@@ -210,7 +214,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     if (tenant == nullptr) return std::nullopt;
     if (uses_reserved_file() || !slot_.take(budgets_.calls, *tenant, 1, monotonic_now())) {
       closing_ = true;
-      return refusal(429, "overloaded", "the engine has too many HTTP calls in progress");
+      return too_many_calls();
     }
     tenant_ = *tenant;
     place_.pin();
@@ -234,7 +238,15 @@ class Connection : public std::enable_shared_from_this<Connection> {
     });
     if (stage_ != Stage::kServing) return;
     call_ = std::move(call);
-    if (call_.blocking) await_input();
+    if (!call_.blocking) return;
+    slot_.offer();
+    await_input();
+  }
+
+  // Only a blocking read loses its place while it is served.
+  void on_evicted() {
+    closing_ = true;
+    stage_ == Stage::kServing ? respond(too_many_calls()) : close();
   }
 
   void respond(Response response) {
@@ -332,7 +344,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   ListenerWatch& listener_;
   bool has_answered_ = false;
   Budget::Claim place_{[this] { close(); }};
-  Budget::Claim slot_{[this] { close(); }};
+  Budget::Claim slot_{[this] { on_evicted(); }};
   Budget::Claim memory_{[this] { close(); }};
   std::unique_ptr<TlsChannel> tls_;
 
@@ -356,7 +368,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
 Budgets::Budgets(size_t max_connections, size_t memory_bytes)
     : connections({.limit = max_connections}),
-      calls({.limit = max_connections / 12 * 11, .held_for_each_free = 16, .patience = kPatienceWhenFull}),
+      calls({.limit = max_connections / 12 * 11,
+             .held_for_each_free = 16,
+             .patience = kPatienceWhenFull,
+             .assured = max_connections / 256 + 1}),
       call_bytes({.limit = memory_bytes, .held_for_each_free = 4, .patience = kPatienceWhenFull}),
       stranger_bytes({.limit = memory_bytes / 2}),
       first_reserved_file(files_for_clients()) {}
