@@ -111,6 +111,7 @@ void AppendChecks::check_origins() {
       take_maker(record);
       continue;
     }
+    if (record.by_dispatcher) continue;
     if (const auto found = objections_.find(record.seq); found != objections_.end()) {
       report(record.seq, found->second);
     } else {

@@ -28,7 +28,9 @@ class Checker {
     verdict_.tail = log_.tail_before(kNoBound).value;
     check_records();
     if (const Status checked = check_answers(); !checked) return checked.failure();
-    if (!options_.partial) check_density();
+    // A trim may have taken further records of the dispatchers before anyone read them.
+    if (!options_.partial && std::ranges::none_of(log_.records(), &KnownRecord::by_dispatcher))
+      check_density();
     return std::move(verdict_);
   }
 

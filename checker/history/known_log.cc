@@ -62,7 +62,11 @@ KnownRecord* KnownLog::sight(const Operation& op, const Sighting& sighting, uint
   }
   const auto [slot, is_new] = index_of_seq_.try_emplace(seq, records_.size());
   if (is_new) {
-    records_.push_back({.seq = seq, .tag = sighting.tag, .place = op.place, .only_tombstone = true});
+    records_.push_back({.seq = seq,
+                        .tag = sighting.tag,
+                        .place = op.place,
+                        .only_tombstone = true,
+                        .by_dispatcher = sighting.by_dispatcher});
     by_tag_.add(sighting.tag, seq);
     hash_also(sighting.also, also_);
     for (const uint64_t tag : also_) {

@@ -24,7 +24,8 @@ struct KnownRecord {
   bool acknowledged = false;
   bool made = false;            // Acknowledged as no duplicate.
   bool only_tombstone = false;  // Then its key and its content are unknown.
-  bool batch_goes_on = false;   // The next record is of the same atomic batch.
+  bool by_dispatcher = false;
+  bool batch_goes_on = false;  // The next record is of the same atomic batch.
 };
 
 // A hole is a sequence number whose record the history doesn't show. It may carry any tag.

@@ -7,6 +7,7 @@
 #include "checker/history/recorder.h"
 #include "common/base/hash.h"
 #include "common/base/text.h"
+#include "common/wire/workflow.h"
 
 namespace metalog::history {
 namespace {
@@ -203,6 +204,7 @@ class Parser {
       record.time_ms = number(take_until(fields, ','));
       record.tag_name = take_until(fields, ',');
       record.tag = hash64(record.tag_name);
+      record.by_dispatcher = record.tag_name.starts_with(wire::kDispatchersPrefix);
       record.erased = fields.starts_with(kErasedId) && fields.substr(kErasedId.size()).starts_with(',');
       parse_record(record, fields);
     }

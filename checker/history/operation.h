@@ -45,7 +45,8 @@ struct Sighting {
   std::string_view also;  // Separated by commas.
   std::string_view tag_name;
   bool batch_continues = false;
-  bool erased = false;  // A tombstone has neither key nor content.
+  bool by_dispatcher = false;  // The cluster has appended it itself.
+  bool erased = false;         // A tombstone has neither key nor content.
 };
 
 // The further tags, sorted and without repeats.

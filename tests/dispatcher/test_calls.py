@@ -371,6 +371,17 @@ class Calls(FunctionCase):
         self.cluster.run("up")
         eventually("they are released", lambda: not self.do("held", "$workflows/"))
 
+    def test_the_checker_takes_the_dispatchers_records_for_no_breach_but_a_strangers(self):
+        self.begin(LocalCluster, "--function", "ship/=http://127.0.0.1:1")
+        eventually("they hold their tags", lambda: self.do("held", "$workflows/"))
+        history = self.cluster.dir / "history"
+        self.do("record", str(history), "--seconds", "1")
+        self.assertIn("$workflows/", history.read_text())
+        check = [METALOG, "check", history]
+        self.assertIn(b"No breach", subprocess.run(check, capture_output=True, check=True).stdout)
+        history.write_text(history.read_text().replace("$workflows/dispatchers", "stranger"))
+        self.assertIn(b"no one appended", subprocess.run(check, capture_output=True, check=False).stdout)
+
     def test_config_takes_functions_as_up_does(self):
         with tempfile.TemporaryDirectory() as folder:
             hosts, out = Path(folder, "hosts"), Path(folder, "cluster.toml")
