@@ -55,6 +55,6 @@ One engine then met each of these in turn. After each, `/healthz` and another te
 | 11,000 blocking reads whose callers die, twice; 15,000 unfinished headers of 30 KB; 19,900 silent connections | 746 |
 
 ## What is left
-- Dozens of tokens together can still fill a budget. Only taking back from the largest would stop any number.
+- Dozens of tokens together can still fill a budget. Only taking back from the largest would stop any number, as [HTTP calls now do](workflows-that-lose-nothing.md#smaller-things).
 - Held-back requests take turns by connection, so a tenant with many connections gets more turns.
 - A TLS handshake counts as some 64 KiB. By OpenSSL's limit on a first message it can be about three times that (not measured).
