@@ -98,5 +98,54 @@ TEST_P(HeldRoom, ComesBackWhenTagsAreReleasedOneByOne) {
 const Seeds kSeeds = chosen_seeds({.count = 12});
 INSTANTIATE_TEST_SUITE_P(Seeds, HeldRoom, testing::Range(kSeeds.first, kSeeds.end()));
 
+// No peer can make up for what a shift loses.
+class OnlyHeldCopy : public Story {
+ protected:
+  OnlyHeldCopy()
+      : Story({.f = 0,
+               .storage_nodes = 1,
+               .shards = 1,
+               .log = {.segment_bytes = 4 * kMiB},
+               .id_grace_records = 0}) {}
+
+  SeqNum hold(const std::string& name, size_t size_bytes) {
+    return append(name, text(++ids_),
+                  {.data = std::string(size_bytes, 'd'), .hold = wire::HoldChange::kHold});
+  }
+  void copy_forward() {
+    trim(cluster.state().tail() + 1);
+    cluster.run_for(15s);
+  }
+  void leave_room(uint64_t size_bytes) { node.disk().options.capacity_bytes = used_bytes() + size_bytes; }
+  uint64_t used_bytes() { return node.disk().folder().used_bytes(); }
+
+  const Node& node = cluster.storage(0);
+
+ private:
+  size_t ids_ = 0;
+};
+
+TEST_F(OnlyHeldCopy, OutlastsAPowerCutWheneverItsFileHasLostItsFront) {
+  std::vector<SeqNum> kept;
+  for (int i = 0; i < 40; ++i) {
+    kept.push_back(hold("stays", 100'000));
+    hold("goes", 100'000);
+    if (i % 4 == 3) copy_forward();
+  }
+  // It gives its spare files back first.
+  for (int i = 0; i < 3; ++i, cluster.run_for(2s)) leave_room(kMiB);
+  EXPECT_TRUE(engine(0).insist(Release{"goes"}).ok());
+  for (int cuts = 0; cuts < 3; ++cuts) {
+    uint64_t before = used_bytes();
+    ASSERT_TRUE(cluster.run_until(
+        "room", [&] { return std::exchange(before, used_bytes()) > used_bytes() + 100'000; }));
+    node.power_loss();
+    node.boot();
+  }
+  for (const SeqNum seq : kept)
+    EXPECT_THAT(engine(0).insist(Read{.tag = "stays", .after = seq - 1, .limit = 1}).seqs(),
+                ElementsAre(seq));
+}
+
 }  // namespace
 }  // namespace metalog::sim
