@@ -39,7 +39,7 @@ class OwnEngine final : public dispatcher::Log {
     });
   }
   void release(const client::Release& release, client::Callback<std::string> done) override {
-    session().release(release, std::move(done));
+    session().release(release, done);
   }
   void held(const client::ListHeld& list, client::Callback<client::HeldPage> done) override {
     session().held(list, std::move(done));

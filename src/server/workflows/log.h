@@ -42,7 +42,7 @@ class SessionLog final : public Log {
     session_.read(read, std::move(done));
   }
   void release(const client::Release& release, Callback<std::string> done) override {
-    session_.release(release, std::move(done));
+    session_.release(release, done);
   }
   void held(const client::ListHeld& list, Callback<client::HeldPage> done) override {
     session_.held(list, std::move(done));
