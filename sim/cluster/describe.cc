@@ -34,6 +34,12 @@ class Printer {
     return ((message.as<Types>() && (print_named(*message.as<Types>()), true)) || ...);
   }
 
+  template <class... Types>
+  bool print_as_bundle_of(const Message& message) {
+    (message.for_each<Types>([&](const Types& item) { print_named(item); }), ...);
+    return is_bundle(message.type);
+  }
+
  private:
   void print(Address address) {
     const auto host = std::ranges::find(world_.hosts(), address, &Host::address);
@@ -99,7 +105,7 @@ std::string describe_message(const World& world, const Message& message) {
   Printer printer(world);
   const bool known =
       printer.print_as_one_of<Append, Appended, Read, Scan, Page, Trim, Admin, Done, Error>(message) ||
-      printer.print_as_one_of<ShardAppend, ShardAppendReply, Fetch, FetchReply>(message) ||
+      printer.print_as_bundle_of<ShardAppend, ShardAppendReply, Fetch, FetchReply>(message) ||
       printer.print_as_one_of<Replicate, Pull, Pulled, PullMarkers, PulledMarkers>(message) ||
       printer.print_as_one_of<AddLink, LinkAdded, AskOutcome, TellOutcome, AskClosed, TellClosed>(message) ||
       printer.print_as_one_of<raft::VoteRequest, raft::VoteReply, raft::AppendEntries, raft::Snapshot>(

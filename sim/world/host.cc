@@ -274,7 +274,8 @@ void Host::receive(const Packet& packet) {
       continue;
     }
     const auto cost = options.cost_by_type.find(message.type);
-    busy_until_ += cost != options.cost_by_type.end() ? cost->second : options.message_cost;
+    busy_until_ += static_cast<int64_t>(message.count()) *
+                   (cost != options.cost_by_type.end() ? cost->second : options.message_cost);
     world_.trace_message(*packet.from, *this, message, "<-");
     if (actor_) actor_->receive(packet.from_address, message);
     if (on_receive) on_receive(packet.from_address, message);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "common/wire/shard.h"
 #include "sim/world/world.h"
 
 namespace metalog::sim {
@@ -16,6 +17,16 @@ bool are_together(const Packet& packet) {
 
 bool takes_links(const Packet& packet) {
   return !is_client(packet.from_address) && !is_client(packet.to_address) && !are_together(packet);
+}
+
+template <class... Items>
+Buffer with_bundles_of_one(Bytes stream) {
+  Buffer apart;
+  for (Message message; take_message(stream, message) == Framing::kWhole;) {
+    if (!is_bundle(message.type)) append_message(apart, message);
+    (message.for_each<Items>([&](const Items& item) { append_message(apart, item); }), ...);
+  }
+  return apart;
 }
 
 }  // namespace
@@ -168,6 +179,12 @@ void Network::send(Host& from, Address to_address, Bytes stream) {
   const bool cut =
       path(from, to).blocked || (!reliable && backlog_bytes(from, to_address) > options.max_backlog_bytes);
   const double trouble = reliable ? 0 : options.loss + options.duplication + options.lateness;
+  Buffer apart;
+  if (!filters_.empty() && !reliable) {  // They judge each request by itself.
+    using namespace wire;
+    apart = with_bundles_of_one<ShardAppend, ShardAppendReply, Fetch, FetchReply>(stream);
+    stream = apart.view();
+  }
   Packet together = packet(from, to, to_address, {});
   together.bytes.reserve(stream.size());
   for (Bytes rest = stream; !rest.empty();) {
@@ -180,7 +197,7 @@ void Network::send(Host& from, Address to_address, Bytes stream) {
       if (!cut && (!together.bytes.empty() || before.size() == stream.size())) together.bytes += whole;
       continue;
     }
-    ++traffic.messages;
+    traffic.messages += message.count();
     const Treatment treatment = judge(from, to, message);
     if ((treatment == Treatment::kHold || treatment == Treatment::kEcho) && !cut)
       held_.push_back(packet(from, to, to_address, whole));

@@ -1,1 +1,1 @@
-metalog_test(wire metalog_wire)
+metalog_test(wire metalog_actor)

@@ -53,8 +53,8 @@ class Frames {
   // returns true.
   [[nodiscard]] bool take(Address from, const Message& message, Time now) {
     if (message.type == wire::Stamp::kType) return on_stamp(from, message, now), true;
-    count_message();
-    ++unstamped_messages_;
+    recent_messages_ += static_cast<double>(message.count());
+    unstamped_messages_ += message.count();
     return false;
   }
   void count_message() { ++recent_messages_; }

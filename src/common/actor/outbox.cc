@@ -2,15 +2,23 @@
 
 namespace metalog {
 
-void Outbox::find(Address to) {
+Outbox::Lane& Outbox::find(Address to) {
   const auto [found, fresh] = used_.try_emplace(to);
   if (fresh) {
     if (lanes_.size() < used_.size()) lanes_.emplace_back();
     found->second = &lanes_[used_.size() - 1];
     found->second->to = to;
-    found->second->uses = 0;
   }
-  last_ = found->second;
+  return *found->second;
+}
+
+void Outbox::close_bundles(Lane& lane) {
+  for (uint8_t kind = 0; lane.bundles && kind < kBundleTypes; ++kind) {
+    BundleWriter& bundle = (*lane.bundles)[kind];
+    if (bundle.empty()) continue;
+    append_message(lane.stream, Message{static_cast<uint8_t>(kFirstBundleType + kind), bundle.body()});
+    bundle.clear();
+  }
 }
 
 void Outbox::recycle(Lane& lane) {
@@ -23,6 +31,7 @@ void Outbox::recycle(Lane& lane) {
   const bool too_roomy = stream.capacity() > kKeptBytes && stream.size() < stream.capacity() / 64;
   if (too_roomy || kept_bytes_ + stream.capacity() > kKeptBytesInAll) stream = Buffer();
   stream.clear();
+  lane.uses = 0;
   lane.kept_bytes = stream.capacity();
   kept_bytes_ += lane.kept_bytes;
 }

@@ -17,12 +17,22 @@ class Outbox {
     append_message(stream_to(to), message);
   }
 
-  // For building messages in place. The reference holds until the turn ends.
-  Buffer& stream_to(Address to) {
-    if (last_ == nullptr || last_->to != to) find(to);
-    ++last_->uses;
-    return last_->stream;
+  // Small items join the turn's bundle of their kind, which may leave after later messages of other kinds.
+  template <Bundled T>
+  void send(Address to, const T& item) {
+    Lane& lane = use(to);
+    if (bundle::most_bytes(item) > kLargestBundledBytes) {
+      close_bundles(lane);
+      return append_message(lane.stream, item);
+    }
+    if (!lane.bundles) lane.bundles = std::make_unique<Bundles>();
+    BundleWriter& bundle = (*lane.bundles)[T::kType - kFirstBundleType];
+    bundle.add(item);
+    if (bundle.full()) close_bundles(lane);
   }
+
+  // For building messages in place. The reference holds until the turn ends.
+  Buffer& stream_to(Address to) { return use(to).stream; }
 
   // For drivers: calls `deliver(Address, Buffer&, uint32_t)` for each destination, in the order of first use,
   // with about the number of its messages. It may swap the buffer for another.
@@ -30,27 +40,44 @@ class Outbox {
   void drain(Deliver deliver) {
     for (size_t i = 0; i < used_.size(); ++i) {
       Lane& lane = lanes_[i];
+      close_bundles(lane);
       if (!lane.stream.empty()) deliver(lane.to, lane.stream, lane.uses);
       recycle(lane);
     }
     used_.clear();
-    last_ = nullptr;
   }
 
  private:
+  // Beyond this, copying an item out of a bundle costs more than a message of its own.
+  static constexpr size_t kLargestBundledBytes = 4 * kKiB;
+
+  static constexpr int kGuessBits = 8;
+  static constexpr uint64_t kSpread = 0x9e3779b97f4a7c15;
+
+  using Bundles = std::array<BundleWriter, kBundleTypes>;
+
   struct Lane {
     Address to{};
     Buffer stream;
+    std::unique_ptr<Bundles> bundles;
     size_t kept_bytes = 0;
-    uint32_t uses = 0;
+    uint32_t uses = 0;  // In this turn.
   };
 
-  void find(Address to);
+  Lane& use(Address to) {
+    // An actor often sends to a few in turn, so a guess saves most searches.
+    Lane*& guess = guesses_[static_cast<uint64_t>(to) * kSpread >> (64 - kGuessBits)];
+    if (guess == nullptr || guess->to != to || guess->uses == 0) guess = &find(to);
+    ++guess->uses;
+    return *guess;
+  }
+  Lane& find(Address to);
+  static void close_bundles(Lane& lane);
   void recycle(Lane& lane);
 
   std::deque<Lane> lanes_;
   boost::unordered_flat_map<Address, Lane*> used_;
-  Lane* last_ = nullptr;
+  std::array<Lane*, 1 << kGuessBits> guesses_{};
   size_t kept_bytes_ = 0;  // The room in all lanes, between turns.
 };
 

@@ -4,6 +4,7 @@
 //   96-111 reports and administration, 112-143 between sequencers, 240-255 connection set-up.
 #pragma once
 
+#include "common/wire/bundle.h"
 #include "common/wire/codec.h"
 
 namespace metalog {
@@ -16,6 +17,28 @@ struct Message {
   template <class T>
   std::optional<T> as() const {
     return type == T::kType ? decode<T>(body) : std::nullopt;
+  }
+
+  // Only for a bundle of one.
+  template <Bundled T>
+  std::optional<T> as() const {
+    std::optional<T> only;
+    if (count() == 1) for_each<T>([&](const T& item) { only = item; });
+    return only;
+  }
+
+  // Visits the items of a bundle of this type, up to the first that is malformed.
+  template <Bundled T, class Visit>
+  void for_each(Visit visit) const {
+    Bytes rest = body;
+    bundle::Count left = 0;
+    if (type != T::kType || !take(rest, left)) return;
+    for (T item; left-- > 0 && bundle::read(rest, item);) visit(std::as_const(item));
+  }
+
+  // How many messages it stands for, as its sender says.
+  size_t count() const {
+    return is_bundle(type) && body.size() >= sizeof(bundle::Count) ? load<bundle::Count>(body.data()) : 1;
   }
 
   uint8_t type = 0;
@@ -33,6 +56,18 @@ inline char* extend_with_message(Buffer& out, uint8_t type, size_t body_bytes) {
 template <class T>
 void append_message(Buffer& out, const T& message) {
   encode_at(extend_with_message(out, T::kType, encoded_size(message)), message);
+}
+
+// A bundle of one.
+template <Bundled T>
+void append_message(Buffer& out, const T& item) {
+  const size_t begin = out.size();
+  char* const body = extend_with_message(out, T::kType, sizeof(bundle::Count) + bundle::most_bytes(item));
+  store(body, bundle::Count{1});
+  T defaults;
+  const size_t body_bytes = bundle::write(body + sizeof(bundle::Count), item, defaults) - body;
+  out.shrink_to(begin);
+  extend_with_message(out, T::kType, body_bytes);  // The body stays where it is.
 }
 
 inline void append_message(Buffer& out, const Message& message) {

@@ -1,4 +1,5 @@
 // What engines ask of a shard's replicas, directly or through a relay. Every request is idempotent.
+// These four messages travel in bundles.
 #pragma once
 
 #include "common/wire/address.h"
@@ -20,7 +21,7 @@ struct Claim {
 
 namespace metalog::wire {
 
-// Opens each of these messages, so a relay can pass it on unread. A replica echoes it to the sender.
+// A relay passes each item on by this, and a replica echoes it to the sender.
 struct Route {
   Address engine{};
   Address replica{};
@@ -48,8 +49,8 @@ struct ShardAppend {
   // SeqNum::max() is a condition that can't hold, so only the request ID is looked up.
   std::optional<SeqNum> if_last;
   Bytes records;  // Within the limits.
-  uint32_t incarnation =
-      0;  // The engine's, in short. A replica in another incarnation of the log refuses the request.
+  // The engine's, in short. A replica in another incarnation of the log refuses the request.
+  uint32_t incarnation = 0;
   // A command has one record that is never appended, whose data is a kGiveUp's point. Its `if_last` is the
   // tail when the call began, and it is answered with kAppended and a claim.
   HoldChange hold{};

@@ -1,1 +1,1 @@
-metalog_library(engine metalog_ordering)
+metalog_library(engine metalog_routing)

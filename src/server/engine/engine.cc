@@ -53,7 +53,7 @@ class Engine final : public Actor, Feed::Listener {
 
   void receive(Address from, const Message& message) override {
     const Arrival arrival{from, env_.arrived_after, message};
-    if (!Staging::takes(message)) {
+    if (role_of(from) != Role::kClient || !Staging::takes(message)) {
       handle_staged();
       return handle(arrival);
     }
@@ -156,26 +156,43 @@ class Engine final : public Actor, Feed::Listener {
   }
 
   void prefetch_for(const Message& message) {
-    Bytes body = message.body;
-    wire::Route route;
-    if (message.type == wire::FetchReply::kType && take(body, route)) {
-      reads_.prefetch_slot(route.token);
-    } else if (message.type == wire::ShardAppendReply::kType && take(body, route)) {
-      appends_.prefetch_slot(route.token);
-    } else if (const auto read = context_.hinted() ? message.as<wire::Read>() : std::nullopt) {
+    if (const auto read = context_.hinted() ? message.as<wire::Read>() : std::nullopt)
       reads_.prefetch_tag(read->tag);
-    }
   }
 
   void handle_staged() {
-    // The slots have come by now, and name the tags.
-    for (const Arrival& arrival : staging_.arrivals()) {
-      Bytes body = arrival.message.body;
-      if (wire::Route route; arrival.message.type == wire::FetchReply::kType && take(body, route))
-        reads_.prefetch_tag_of(route.token);
-    }
     for (const Arrival& arrival : staging_.arrivals()) handle(arrival);
     staging_.clear();
+  }
+
+  template <class Reply>
+  void on_replies(const Message& message) {
+    // Its slot is fetched into the processor's cache while the ones before it are handled.
+    constexpr size_t kAhead = 4;
+    std::array<Reply, kAhead> ahead;
+    size_t count = 0;
+    message.for_each<Reply>([&](const Reply& reply) {
+      if (reply.route.engine != env_.self) return;
+      prefetch_for(reply);
+      if (count >= kAhead) on_reply(ahead[count % kAhead]);
+      ahead[count++ % kAhead] = reply;
+    });
+    for (size_t i = count - std::min(count, kAhead); i < count; ++i) on_reply(ahead[i % kAhead]);
+  }
+
+  void prefetch_for(const wire::FetchReply& reply) const { reads_.prefetch_slot(reply.route.token); }
+  void prefetch_for(const wire::ShardAppendReply& reply) const { appends_.prefetch_slot(reply.route.token); }
+
+  void on_reply(const wire::FetchReply& reply) {
+    if (pool_of(reply.route.token) == Pool::kHeldLists) return held_lists_.on_reply(reply);
+    if (pool_of(reply.route.token) != Pool::kReads) return scans_.on_reply(reply);
+    if (!reply.from_disk) router_.note_answer(reply.route);
+    reads_.on_reply(reply);
+  }
+
+  void on_reply(const wire::ShardAppendReply& reply) {
+    router_.note_answer(reply.route);
+    appends_.on_reply(reply);
   }
 
   void handle(const Arrival& arrival) {
@@ -184,20 +201,9 @@ class Engine final : public Actor, Feed::Listener {
       return on_request(from, arrived_after.time_since_epoch().count(), message);
     switch (message.type) {
       case wire::FetchReply::kType:
-        if (const auto reply = message.as<wire::FetchReply>(); reply && reply->route.engine == env_.self) {
-          if (pool_of(reply->route.token) == Pool::kHeldLists) return held_lists_.on_reply(*reply);
-          if (pool_of(reply->route.token) != Pool::kReads) return scans_.on_reply(*reply);
-          if (!reply->from_disk) env_.peers.answered(reply->route.replica, reply->route.sent);
-          reads_.on_reply(*reply);
-        }
-        return;
+        return on_replies<wire::FetchReply>(message);
       case wire::ShardAppendReply::kType:
-        if (const auto reply = message.as<wire::ShardAppendReply>();
-            reply && reply->route.engine == env_.self) {
-          env_.peers.answered(reply->route.replica, reply->route.sent);
-          appends_.on_reply(*reply);
-        }
-        return;
+        return on_replies<wire::ShardAppendReply>(message);
       case wire::AdminReply::kType:
         if (const auto reply = message.as<wire::AdminReply>()) commands_.on_reply(*reply);
         return;

@@ -34,9 +34,6 @@ class Reads {
   std::vector<Check>& checks() { return checks_; }
 
   void prefetch_tag(Bytes tag) { cache_.prefetch_entry(tag_key(context_.env.cluster, tag)); }
-  void prefetch_tag_of(Token token) {
-    if (const Read* read = context_.hinted() ? slots_.find(token) : nullptr) cache_.prefetch_entry(read->tag);
-  }
   void prefetch_slot(Token token) const { slots_.prefetch_slot(token); }
   bool has_waiters() const { return !waiters_.empty(); }
   void on_reply(const wire::FetchReply& reply);

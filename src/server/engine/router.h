@@ -1,10 +1,12 @@
 // Decides which replica a request goes to, by which path, and whether a late one is sent again.
 #pragma once
 
+#include <tuple>
+
 #include "common/actor/actor.h"
 #include "server/engine/slots.h"
 #include "server/ordering/feed.h"
-#include "server/ordering/gateways.h"
+#include "server/routing/gateways.h"
 
 namespace metalog::engine {
 
@@ -46,6 +48,11 @@ class Router {
 
   // Fills in the route and sends. Returns when to try again. A `hot` tag is spread over the replicas.
   Time fetch(wire::Fetch& request, Token token, Tries& tries, bool hot = false);
+  // For an answer that a sound replica gives at once. A bundle's are mostly from one, and of one turn.
+  void note_answer(const wire::Route& route) {
+    const std::tuple answer{route.replica, route.sent.micros, env_.now};
+    if (std::exchange(noted_answer_, answer) != answer) peers_.answered(route.replica, route.sent);
+  }
   // False if the reply only says that the answer will follow.
   [[nodiscard]] bool on_reply(const wire::FetchReply& reply, Tries& tries);
   // Whether a fetch that has timed out should be sent again now.
@@ -74,6 +81,7 @@ class Router {
   Gateways gateways_;
   Time left_relay_at_;
   Time hang_up_at_ = kNever;
+  std::tuple<Address, uint32_t, Time> noted_answer_;
   uint64_t fetches_ = 0;
   uint64_t hedges_ = 0;
 };

@@ -1,1 +1,1 @@
-metalog_library(relay metalog_ordering)
+metalog_library(relay metalog_routing)

@@ -8,22 +8,20 @@ constexpr Duration kIdleAfter = 10s;
 
 }  // namespace
 
-void Gateway::pass_append(Address from, const wire::ShardAppend& append, const Message& message) {
+void Gateway::pass_append(Address from, const wire::ShardAppend& append) {
   if (role_of(from) != Role::kRelay || role_of(append.primary) != Role::kStorage) return;
   // Engines come and go. An answer that finds no way back is only a lost message.
   if (relay_of_.size() == kMaxEngines) relay_of_.clear();
   relay_of_[append.route.engine] = from;
-  env_.send(append.primary, message);
+  env_.send(append.primary, append);
   env_.trace.request("door", append.route.engine, append.route.token, env_.now);
   ++passed_;
   in_use_until_ = env_.now + kIdleAfter;
 }
 
-void Gateway::pass_reply(const Message& message) {
-  wire::Route route;
-  Bytes body = message.body;
-  const auto relay = take(body, route) ? relay_of_.find(route.engine) : relay_of_.end();
-  if (relay != relay_of_.end()) env_.send(relay->second, message);
+void Gateway::pass_reply(const wire::ShardAppendReply& reply) {
+  const auto relay = relay_of_.find(reply.route.engine);
+  if (relay != relay_of_.end()) env_.send(relay->second, reply);
 }
 
 }  // namespace metalog::storage

@@ -1,4 +1,4 @@
-// Passes relays' appends on to their primaries, and the answers back (see server/ordering/gateways.h). It
+// Passes relays' appends on to their primaries, and the answers back (see server/routing/gateways.h). It
 // judges nothing.
 #pragma once
 
@@ -13,8 +13,8 @@ class Gateway {
  public:
   explicit Gateway(Env& env) : env_(env) {}
 
-  void pass_append(Address from, const wire::ShardAppend& append, const Message& message);
-  void pass_reply(const Message& message);
+  void pass_append(Address from, const wire::ShardAppend& append);
+  void pass_reply(const wire::ShardAppendReply& reply);
 
   // While it is, fetches come to followers as much as to primaries.
   bool in_use() const { return env_.now < in_use_until_; }

@@ -3,7 +3,7 @@
 #include <cerrno>
 
 #include "common/actor/folder_owner.h"
-#include "server/ordering/gateways.h"
+#include "server/routing/gateways.h"
 #include "server/storage/anchor.h"
 #include "server/storage/checkpointer.h"
 #include "server/storage/congestion.h"
@@ -42,17 +42,7 @@ class Storage final : public Actor, private Feed::Listener {
   }
 
   void receive(Address from, const Message& message) override {
-    if (auto fetch = message.as<wire::Fetch>()) {
-      fetch->route.congested |= env_.is_congested();
-      if (role_of(from) == Role::kRelay) asking_relay_ = from;
-      Replica* replica = find_for(*fetch);
-      return replica != nullptr ? replica->on_fetch(from, *fetch) : Fetcher::refuse(context_, from, *fetch);
-    }
-    if (const auto append = message.as<wire::ShardAppend>()) {
-      if (append->primary != env_.self) return gateway_.pass_append(from, *append, message);
-      if (Replica* replica = find_for(*append)) return replica->on_append(from, *append);
-      return env_.send(from, wire::ShardAppendReply{append->route, wire::AppendStatus::kNotPrimary});
-    }
+    if (is_bundle(message.type)) return on_bundle(from, message);
     if (const auto reply = message.as<wire::AdminReply>()) {
       if (leftovers_ && leftovers_->are_spare(*reply)) take_over_disk();
       return;
@@ -66,7 +56,6 @@ class Storage final : public Actor, private Feed::Listener {
       return;
     }
     if (feed_.receive(from, message) || role_of(from) != Role::kStorage) return;
-    if (message.type == wire::ShardAppendReply::kType) return gateway_.pass_reply(message);
     ShardId shard = 0;
     if (Bytes body = message.body; take(body, shard) && find(shard) != nullptr)
       wake(shard)->receive(from, message);
@@ -156,6 +145,21 @@ class Storage final : public Actor, private Feed::Listener {
   Replica* wake(ShardId shard) {
     scheduler_.wake(shard);
     return find(shard);
+  }
+
+  void on_bundle(Address from, const Message& message) {
+    if (role_of(from) == Role::kRelay && message.type == wire::Fetch::kType) asking_relay_ = from;
+    message.for_each<wire::Fetch>([&](const wire::Fetch& fetch) {
+      Replica* replica = find_for(fetch);
+      replica != nullptr ? replica->on_fetch(from, fetch) : Fetcher::refuse(context_, from, fetch);
+    });
+    message.for_each<wire::ShardAppend>([&](const wire::ShardAppend& append) {
+      if (append.primary != env_.self) return gateway_.pass_append(from, append);
+      if (Replica* replica = find_for(append)) return replica->on_append(from, append);
+      env_.send(from, wire::ShardAppendReply{append.route, wire::AppendStatus::kNotPrimary});
+    });
+    if (role_of(from) == Role::kStorage)
+      message.for_each<wire::ShardAppendReply>([&](const auto& reply) { gateway_.pass_reply(reply); });
   }
 
   // An engine that has outlived a restore would read the answer against a history that is gone.

@@ -49,6 +49,7 @@ void Fetcher::add(Address from, const wire::Fetch& fetch) {
   }
   Request& request = fresh_.emplace_back(Request{from, fetch, std::string(fetch.id), context_.env.now});
   request.fetch.id = {};
+  request.fetch.route.congested |= context_.env.is_congested();
   request.fetch.limit = std::min(fetch.limit, wire::kMaxPageRecords);
   request.fetch.limit_bytes = std::min(fetch.limit_bytes, kMaxAnswerBytes);
 }

@@ -1,4 +1,4 @@
-#include "server/ordering/gateways.h"
+#include "server/routing/gateways.h"
 
 #include <algorithm>
 

@@ -1,0 +1,74 @@
+#include "server/relay/forwarder.h"
+
+namespace metalog::relay {
+namespace {
+
+constexpr size_t kMaxWaitingFetches = 1 << 16;
+
+}  // namespace
+
+template <class Request>
+void Forwarder::pass_request(Request request) {
+  request.route.congested = env_.is_congested();
+  ++passed_;
+  env_.trace.request("relay out", request.route.engine, request.route.token, env_.now);
+  env_.send(request.route.replica, request);
+}
+
+template <class Reply>
+void Forwarder::pass_reply(const Reply& reply) {
+  if (role_of(reply.route.engine) != Role::kEngine) return;
+  env_.trace.request("relay back", reply.route.engine, reply.route.token, env_.now);
+  env_.send(reply.route.engine, reply);
+}
+
+bool Forwarder::receive(Address from, const Message& message) {
+  if (!is_bundle(message.type)) return false;
+  if (role_of(from) == Role::kStorage) {
+    message.for_each<wire::ShardAppendReply>([&](const auto& reply) { pass_reply(reply); });
+    message.for_each<wire::FetchReply>([&](const auto& reply) {
+      pass_reply(reply);
+      merger_.on_reply(reply, [&](const auto& copy) { pass_reply(copy); });
+    });
+    return true;
+  }
+  const auto is_sound = [&](const wire::Route& route) {
+    return route.engine == from && role_of(route.replica) == Role::kStorage;
+  };
+  message.for_each<wire::ShardAppend>([&](const auto& append) {
+    if (is_sound(append.route)) pass_request(append);
+  });
+  message.for_each<wire::Fetch>([&](const auto& fetch) {
+    if (is_sound(fetch.route)) on_fetch(fetch);
+  });
+  return true;
+}
+
+void Forwarder::on_fetch(const wire::Fetch& fetch) {
+  if (fetch.min_through == wire::kThroughNextFence) {
+    if (waiting_.size() == kMaxWaitingFetches) waiting_.pop_front();
+    waiting_.push_back({feed_.request_fence(), fetch, std::string(fetch.id)});
+  } else if (merger_.join(fetch, env_.now)) {
+    ++merged_;
+  } else {
+    pass_request(fetch);
+  }
+}
+
+// The tail is the one that the relay's fences give the engines in this turn.
+void Forwarder::poll() {
+  for (; !waiting_.empty() && waiting_.front().ticket <= feed_.fenced(); waiting_.pop_front()) {
+    wire::Fetch& fetch = waiting_.front().fetch;
+    fetch.id = Bytes(waiting_.front().id);
+    fetch.min_through = feed_.state().tail();
+    on_fetch(fetch);
+  }
+  merger_.end_turn(env_.now);
+}
+
+void Forwarder::describe(Health& health) const {
+  health.counter("relay_requests_total", "Appends and fetches passed on to replicas.", passed_);
+  health.counter("relay_merged_fetches_total", "Fetches that shared another's answer.", merged_);
+}
+
+}  // namespace metalog::relay

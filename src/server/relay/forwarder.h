@@ -1,0 +1,42 @@
+// A relay's part in appends and fetches. It sorts its engines' requests into a bundle for each storage loop,
+// and the answers into one for each engine. It keeps nothing of a request that has passed.
+#pragma once
+
+#include <deque>
+
+#include "server/ordering/feed.h"
+#include "server/routing/fetch_merger.h"
+
+namespace metalog::relay {
+
+class Forwarder {
+ public:
+  Forwarder(Env& env, Feed& feed) : env_(env), feed_(feed) {}
+
+  // False if the message is none of these.
+  bool receive(Address from, const Message& message);
+  void poll();
+  void describe(Health& health) const;
+
+ private:
+  struct WaitingFetch {
+    FenceTicket ticket;
+    wire::Fetch fetch;
+    std::string id;
+  };
+
+  void on_fetch(const wire::Fetch& fetch);
+  template <class Request>
+  void pass_request(Request request);
+  template <class Reply>
+  void pass_reply(const Reply& reply);
+
+  Env& env_;
+  Feed& feed_;
+  FetchMerger merger_;
+  std::deque<WaitingFetch> waiting_;  // For a fence.
+  uint64_t passed_ = 0;
+  uint64_t merged_ = 0;
+};
+
+}  // namespace metalog::relay

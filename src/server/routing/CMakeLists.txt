@@ -1,0 +1,1 @@
+metalog_library(routing metalog_ordering)
