@@ -9,11 +9,16 @@
 namespace metalog {
 namespace {
 
+bool is_ascii(Bytes bytes) {
+  uint64_t bits = 0;
+  for (; bytes.size() > sizeof bits; bytes.remove_prefix(std::min(sizeof bits, bytes.size() - sizeof bits)))
+    bits |= load<uint64_t>(bytes.data());
+  if (bytes.size() == sizeof bits) return ((bits | load<uint64_t>(bytes.data())) & 0x8080808080808080) == 0;
+  return std::ranges::all_of(bytes, [](char byte) { return (byte & 0x80) == 0; });
+}
+
 bool is_utf8(Bytes bytes) {
   namespace utf = boost::locale::utf;
-  char high_bits = 0;
-  for (const char byte : bytes) high_bits |= byte;
-  if ((high_bits & 0x80) == 0) return true;
   for (const char* at = bytes.begin(); at != bytes.end();) {
     const utf::code_point point = utf::utf_traits<char>::decode(at, bytes.end());
     if (point == utf::illegal || point == utf::incomplete) return false;
@@ -25,11 +30,16 @@ BrokenLimit too_large(const char* what, size_t size, size_t limit) {
   return {true, text(what, " has ", size, " bytes; the limit is ", limit)};
 }
 
-std::optional<BrokenLimit> broken_name_limit(const char* what, Bytes name, size_t limit) {
+[[gnu::cold]] std::optional<BrokenLimit> examine_name(const char* what, Bytes name, size_t limit) {
   if (name.empty()) return BrokenLimit{false, text(what, " is empty")};
   if (name.size() > limit) return too_large(what, name.size(), limit);
   if (!is_utf8(name)) return BrokenLimit{false, text(what, " is not valid UTF-8")};
   return std::nullopt;
+}
+
+std::optional<BrokenLimit> broken_name_limit(const char* what, Bytes name, size_t limit) {
+  if (!name.empty() && name.size() <= limit && is_ascii(name)) return std::nullopt;
+  return examine_name(what, name, limit);
 }
 
 std::vector<Bytes> also_tags(const RecordView& record) {

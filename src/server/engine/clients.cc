@@ -30,45 +30,52 @@ constexpr size_t kTinyPageBytes = 2 * kKiB;
 }  // namespace
 
 bool Clients::admit(Caller& caller, size_t request_bytes) {
-  if (std::exchange(latest_client_, caller.client) != caller.client)
+  if (std::exchange(latest_client_, caller.client) != caller.client) {
     earlier_company_until_ = latest_company_until_;
+    latest_account_ = nullptr;
+  }
+  if (latest_account_ == nullptr) latest_account_ = &account_of(caller.client);
+  caller.account = latest_account_;
   latest_company_until_ = env_.now + kCompany;
   if (reserve(caller, request_bytes + kRequestOverheadBytes)) return true;
   refuse(caller, too_busy());
   return false;
 }
 
-Clients::Account& Clients::account_of(Address client) {
-  Account& account = accounts_[client];
-  if (account.tenant == nullptr) {
+Account& Clients::account_of(Address client) {
+  std::unique_ptr<Account>& account = accounts_[client];
+  if (!account) {
     const TenantId id = env_.tenant_of(client);
-    account.tenant = &tenants_[id];
-    account.tenant->id = id;
-    ++account.tenant->clients;
+    account = std::make_unique<Account>(Account{.tenant = &tenants_[id]});
+    account->tenant->id = id;
+    ++account->tenant->clients;
   }
-  return account;
+  return *account;
 }
 
 bool Clients::reserve(Caller& caller, size_t size_bytes) {
-  Account& account = account_of(caller.client);
+  Account& account = *caller.account;
   size_t& own_bytes = account.held_by(caller);
   size_t& tenant_bytes = account.tenant->held_by(caller);
   size_t& all_bytes = total_.held_by(caller);
-  // An engine with nothing else in flight takes any request, however little memory it was given.
-  const bool alone = all_bytes == caller.held_bytes;
+  // An engine with nothing else in flight takes any request, however little memory it was given. And no
+  // share binds while half of the budget is free.
+  const bool ample = all_bytes == caller.held_bytes || all_bytes + size_bytes <= budget_bytes_ / 2;
   const size_t left_free_bytes = own_bytes + (tenant_bytes - own_bytes) / kBytesForAFreeOne;
-  if (!alone && (all_bytes + size_bytes + left_free_bytes > budget_bytes_ ||
+  if (!ample && (all_bytes + size_bytes + left_free_bytes > budget_bytes_ ||
                  !leaves_enough(tenant_bytes, budget_bytes_ - all_bytes - size_bytes, budget_bytes_,
                                 kBytesForAFreeOne)))
     return false;
   caller.held_bytes += static_cast<uint32_t>(size_bytes);
-  for (size_t* bytes : {&own_bytes, &tenant_bytes, &all_bytes}) *bytes += size_bytes;
+  own_bytes += size_bytes;
+  tenant_bytes += size_bytes;
+  all_bytes += size_bytes;
   return true;
 }
 
 void Clients::track(Caller& caller, Token token) {
   CHECK(caller.link == 0 && caller.held_bytes > 0);
-  caller.link = requests_.add(account_of(caller.client).requests, token);
+  caller.link = requests_.add(caller.account->requests, token);
 }
 
 bool Clients::has_neighbours(Address client) const {
@@ -77,7 +84,7 @@ bool Clients::has_neighbours(Address client) const {
 
 bool Clients::is_greedy(Address client) const {
   const auto found = accounts_.find(client);
-  return found != accounts_.end() && env_.now < found->second.greedy_until && has_neighbours(client);
+  return found != accounts_.end() && env_.now < found->second->greedy_until && has_neighbours(client);
 }
 
 size_t Clients::scan_page_bytes(Address client, size_t record_bytes) const {
@@ -92,7 +99,7 @@ size_t Clients::unread_bytes(Address client) const {
 
 bool Clients::permit_large_page(Caller& caller) {
   if (caller.large_page) return true;
-  Account& account = account_of(caller.client);
+  Account& account = *caller.account;
   if (account.large_pages >= (is_greedy(caller.client) ? kMaxLargePagesIfGreedy : kMaxLargePagesEach)) {
     account.greedy_until = env_.now + kGreedyFor;
     return false;
@@ -110,7 +117,7 @@ bool Clients::permit_large_page(Caller& caller) {
 
 void Clients::return_permit(Caller& caller) {
   if (!std::exchange(caller.large_page, false)) return;
-  Account& own = account_of(caller.client);
+  Account& own = *caller.account;
   for (Usage* usage : std::initializer_list<Usage*>{&own, own.tenant, &total_}) --usage->large_pages;
 }
 
@@ -122,7 +129,7 @@ Time Clients::next_permit_try(Caller& caller) {
 
 // As with memory for requests, a tenant must leave a quarter as much as it takes.
 bool Clients::fits_in_turn(const Caller& caller, size_t page_bytes) {
-  Tenant& tenant = *account_of(caller.client).tenant;
+  Tenant& tenant = *caller.account->tenant;
   if (std::exchange(tenant.turn, turn_) != turn_) tenant.page_bytes = 0;
   if (page_bytes_ + page_bytes + tenant.page_bytes / 4 > kMaxPageBytesInATurn) return false;
   tenant.page_bytes += page_bytes;
@@ -133,7 +140,7 @@ bool Clients::fits_in_turn(const Caller& caller, size_t page_bytes) {
 void Clients::end_turn() {
   ++turn_;
   page_bytes_ = 0;
-  env_.awaits_answer = total_.other_bytes > 0;
+  env_.awaits_answer = total_.bytes[0] > 0;
 }
 
 void Clients::answer_page(const Caller& caller, const wire::Page& page) {
@@ -159,13 +166,16 @@ void Clients::refuse(const Caller& caller, const Refusal& refusal) {
 
 void Clients::release(const Caller& caller) {
   if (caller.held_bytes == 0) return;
-  Account& own = account_of(caller.client);
+  Account& own = *caller.account;
   CHECK(own.held_by(caller) >= caller.held_bytes);
   if (caller.link != 0) requests_.remove(own.requests, caller.link);
-  for (Usage* usage : std::initializer_list<Usage*>{&own, own.tenant, &total_}) {
-    usage->held_by(caller) -= caller.held_bytes;
-    usage->large_pages -= caller.large_page ? 1 : 0;
-  }
+  const auto give_back = [&](Usage& usage) {
+    usage.held_by(caller) -= caller.held_bytes;
+    usage.large_pages -= caller.large_page ? 1 : 0;
+  };
+  give_back(own);
+  give_back(*own.tenant);
+  give_back(total_);
 }
 
 void Clients::abandon(const Caller& caller, const std::optional<Refusal>& refusal, bool maybe_applied) {
@@ -175,22 +185,23 @@ void Clients::abandon(const Caller& caller, const std::optional<Refusal>& refusa
 
 Token Clients::any_request_of(Address client) const {
   const auto found = accounts_.find(client);
-  return found == accounts_.end() ? 0 : requests_.first(found->second.requests);
+  return found == accounts_.end() ? 0 : requests_.first(found->second->requests);
 }
 
 void Clients::forget(Address client) {
   const auto found = accounts_.find(client);
   if (found == accounts_.end()) return;
-  const Account& account = found->second;
-  CHECK(account.blocking_bytes == 0 && account.other_bytes == 0 && account.requests == 0);
+  const Account& account = *found->second;
+  CHECK(account.bytes[0] == 0 && account.bytes[1] == 0 && account.requests == 0);
   if (--account.tenant->clients == 0) tenants_.erase(TenantId{account.tenant->id});
   accounts_.erase(found);
+  latest_account_ = nullptr;
 }
 
 void Clients::describe(Health& health) const {
   health.gauge("engine_clients", "Connections that have sent a request.", accounts_.size());
   health.gauge("engine_request_bytes", "Memory held by requests in flight.",
-               total_.blocking_bytes + total_.other_bytes);
+               total_.bytes[0] + total_.bytes[1]);
   health.counter("engine_overloaded_total", "Requests refused because of overload.", overloaded_);
   health.counter("engine_unavailable_total", "Requests that reached their deadline.", unavailable_);
 }

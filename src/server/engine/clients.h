@@ -13,12 +13,15 @@
 
 namespace metalog::engine {
 
+struct Account;
+
 // Whom a request came from, and what it holds until it is answered.
 struct Caller {
   Address client{};
   uint64_t request = 0;
   Time deadline;
   Time began;
+  Account* account = nullptr;  // Its client's, once it is admitted.
   uint32_t held_bytes = 0;
   RequestLists::Link link = 0;  // Set once it has a slot.
   bool blocking = false;
@@ -44,6 +47,27 @@ inline Refusal too_busy() {
 
 // A read that fits this needs no permit.
 inline constexpr uint32_t kSmallPageBytes = 128 * kKiB;
+
+// What requests hold: those of a client, of a tenant, or all.
+struct Usage {
+  size_t& held_by(const Caller& caller) { return bytes[caller.blocking ? 1 : 0]; }
+
+  std::array<size_t, 2> bytes{};  // Of other requests, and of blocking reads.
+  size_t large_pages = 0;
+};
+
+struct Tenant : Usage {
+  TenantId id{};
+  size_t clients = 0;
+  uint64_t turn = 0;
+  size_t page_bytes = 0;  // Sent in that turn.
+};
+
+struct Account : Usage {
+  Tenant* tenant = nullptr;
+  RequestLists::Link requests = 0;
+  Time greedy_until;
+};
 
 class Clients {
  public:
@@ -87,27 +111,6 @@ class Clients {
   void describe(Health& health) const;
 
  private:
-  struct Usage {
-    size_t& held_by(const Caller& caller) { return caller.blocking ? blocking_bytes : other_bytes; }
-
-    size_t blocking_bytes = 0;
-    size_t other_bytes = 0;
-    size_t large_pages = 0;
-  };
-
-  struct Tenant : Usage {
-    TenantId id{};
-    size_t clients = 0;
-    uint64_t turn = 0;
-    size_t page_bytes = 0;  // Sent in that turn.
-  };
-
-  struct Account : Usage {
-    Tenant* tenant = nullptr;
-    RequestLists::Link requests = 0;
-    Time greedy_until;
-  };
-
   Account& account_of(Address client);
   bool fits_in_turn(const Caller& caller, size_t page_bytes);
   bool has_neighbours(Address client) const;
@@ -121,10 +124,11 @@ class Clients {
   RequestLists requests_;
   uint64_t turn_ = 0;
   size_t page_bytes_ = 0;  // Sent in this turn.
-  boost::unordered_flat_map<Address, Account> accounts_;
+  boost::unordered_flat_map<Address, std::unique_ptr<Account>> accounts_;
   Address latest_client_{};
-  Time latest_company_until_;   // For all but `latest_client_`, who last sent a request.
-  Time earlier_company_until_;  // For that one.
+  Account* latest_account_ = nullptr;  // Null once that client is gone.
+  Time latest_company_until_;          // For all but `latest_client_`, who last sent a request.
+  Time earlier_company_until_;         // For that one.
   uint64_t overloaded_ = 0;
   uint64_t unavailable_ = 0;
 };

@@ -155,7 +155,8 @@ void Reads::fetch(Read& read) {
                       .limit_bytes = large ? uint32_t{wire::kPageBytes} : kSmallPageBytes,
                       .backward = query.backward,
                       .id = Bytes(read.id)};
-  set_timer(read, context_.router.fetch(request, read.token, read.tries, read.hot));
+  set_timer(read, context_.router.aim(request, read.token, read.tries, read.hot));
+  context_.router.send(request, read.tries);
 }
 
 void Reads::on_reply(const wire::FetchReply& reply) {

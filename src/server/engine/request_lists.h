@@ -17,7 +17,7 @@ class RequestLists {
 
   Link add(Link& list, Token token) {
     const Link link = static_cast<Link>(pool_of(token)) << kIndexBits | index_of(token);
-    std::vector<Item>& items = items_.at(link >> kIndexBits);
+    std::vector<Item>& items = items_[(link >> kIndexBits) % kMostPools];
     if (index_of(token) >= items.size()) items.resize(index_of(token) + 1);
     CHECK(at(link).token == 0);
     at(link) = {.token = token, .next = list};

@@ -97,27 +97,39 @@ Address Router::next_choice(const ShardState& shard, const Tries& tries) {
   return shard.replicas[(last + 1) % count];
 }
 
-Time Router::fetch(wire::Fetch& request, Token token, Tries& tries, bool hot) {
+Time Router::aim(wire::Fetch& request, Token token, Tries& tries, bool hot) {
   const ShardState& shard = feed_.state().shard(request.shard);
-  if (shard.replicas.empty()) return env_.now + env_.tuning.longest_timeout;
-  if (tries.count == 0) peers_.earn();
+  if (request.shard >= choices_.size()) choices_.resize(feed_.state().shard_count());
+  const Choice& choice = choices_[request.shard];
+  if (tries.count == 0 && !hot && choice.turn == env_.now && choice.replica != Address()) {
+    tries.replica = choice.replica;
+  } else if (shard.replicas.empty()) {
+    return env_.now + env_.tuning.longest_timeout;
+  } else {
+    tries.replica = tries.count == 0 ? first_choice(shard, hot) : next_choice(shard, tries);
+    if (tries.count == 0 && !hot && !peers_.suspects(tries.replica))
+      choices_[request.shard] = {env_.now, tries.replica};
+    peers_.asked(tries.replica);
+  }
+  if (tries.count++ == 0) peers_.earn();
   tries.shard = request.shard;
-  tries.replica = tries.count == 0 ? first_choice(shard, hot) : next_choice(shard, tries);
   tries.sent_at = env_.now;
   tries.answer = Tries::Answer::kNone;
-  ++tries.count;
   // A hot tag gains a record between its fetch and its fence. The relay can put them in turn, a hop sooner.
   const bool before_fence = request.min_through == SeqNum() && request.upto == SeqNum::max();
   const bool fenced = hot && before_fence && tries.count == 1 && relay() != Address();
   if (fenced) request.min_through = wire::kThroughNextFence;
-  peers_.asked(tries.replica);
   request.route = route(tries.replica, token);
   request.incarnation = feed_.state().incarnations().current_in_short();
-  env_.trace.request("fetch sent", env_.self, token, env_.now);
-  env_.send(path_to(tries.replica, tries.timeouts), request);
-  ++fetches_;
   const Duration transfer = request.limit_bytes > kLargeAnswerBytes ? kLargeAnswerTime : 0s;
   return retry_time(tries) + transfer + (fenced ? peers_.timeout(Role::kRelay) / 2 : 0s);
+}
+
+void Router::send(const wire::Fetch& request, const Tries& tries) {
+  if (request.route.replica == Address()) return;  // The shard has no replicas yet.
+  env_.trace.request("fetch sent", env_.self, request.route.token, env_.now);
+  env_.send(path_to(tries.replica, tries.timeouts), request);
+  ++fetches_;
 }
 
 bool Router::on_reply(const wire::FetchReply& reply, Tries& tries) {

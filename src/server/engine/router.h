@@ -46,8 +46,15 @@ class Router {
     return {env_.self, replica, token, wire::Timestamp::of(env_.now)};
   }
 
-  // Fills in the route and sends. Returns when to try again. A `hot` tag is spread over the replicas.
-  Time fetch(wire::Fetch& request, Token token, Tries& tries, bool hot = false);
+  // Fills in the route and sends. Returns when to try again.
+  Time fetch(wire::Fetch& request, Token token, Tries& tries) {
+    const Time retry_at = aim(request, token, tries, false);
+    send(request, tries);
+    return retry_at;
+  }
+  // The same in two steps. A `hot` tag is spread over the replicas.
+  Time aim(wire::Fetch& request, Token token, Tries& tries, bool hot);
+  void send(const wire::Fetch& request, const Tries& tries);
   // For an answer that a sound replica gives at once. A bundle's are mostly from one, and of one turn.
   void note_answer(const wire::Route& route) {
     const std::tuple answer{route.replica, route.sent.micros, env_.now};
@@ -68,6 +75,12 @@ class Router {
  private:
   static constexpr int kQuickTries = 3;
 
+  // A trusted replica that a shard's first tries go to, and that is noted as asked, in this turn.
+  struct Choice {
+    Time turn;
+    Address replica{};
+  };
+
   Address first_choice(const ShardState& shard, bool hot);
   Address next_choice(const ShardState& shard, const Tries& tries);
   void hang_up_on_replicas();
@@ -79,6 +92,7 @@ class Router {
   Address relay_{};  // As of the last poll.
   MetaIndex members_index_;
   Gateways gateways_;
+  std::vector<Choice> choices_;  // By shard.
   Time left_relay_at_;
   Time hang_up_at_ = kNever;
   std::tuple<Address, uint32_t, Time> noted_answer_;
