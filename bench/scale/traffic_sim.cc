@@ -162,7 +162,6 @@ int main(int argc, char** argv) {
   app.add_option("--fan-out", options.tuning.fan_out, "More relays than this have hubs")
       ->check(CLI::PositiveNumber);
   app.add_option("--gateways-from-relays", options.tuning.gateways_from_relays);
-  app.add_option("--hinted-records-per-read", options.tuning.hinted_records_per_read);
   CLI11_PARSE(app, argc, argv);
   options.round_trip = round_trip_us * 1us;
   return sim::simulate(options, plan);

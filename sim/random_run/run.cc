@@ -10,7 +10,6 @@ namespace {
 Tuning draw_tuning(Random& random) {
   Tuning tuning;
   if (random.chance(0.5)) tuning.gateways_from_relays = 1;
-  if (random.chance(0.3)) tuning.hinted_records_per_read = 0;
   if (random.chance(0.5)) return tuning;
   tuning.frames_per_peer = 1 + random.below(8);
   tuning.frames_per_role = any_scale(random, 1, 64);

@@ -41,8 +41,6 @@ struct Tuning {
   uint32_t fan_out = 24;
   // Fewer relay loops would load the members of a group unevenly, so they write to the primaries.
   uint32_t gateways_from_relays = 6;
-  // An engine takes hints while the log gains fewer records than this for each of its own reads.
-  uint32_t hinted_records_per_read = 16;
   uint32_t cuts_in_flight = 6;
   // An append whose claim comes more sequence ranges late than this is sent again, to learn its number.
   uint32_t recent_seq_ranges = 8192;

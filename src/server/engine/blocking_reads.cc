@@ -4,8 +4,15 @@
 
 namespace metalog::engine {
 
-void Reads::sleep(Read& read, Validity& validity, SeqNum snapshot) {
-  release_riders(read);
+bool Reads::wants_hints() {
+  constexpr Duration kKeptFor = 10s;
+  const Time now = context_.env.now;
+  if (blocked_at_ != Time::min() && now - blocked_at_ >= kKeptFor)
+    blocked_at_ = waiters_.empty() && watching_.empty() ? Time::min() : now;
+  return blocked_at_ != Time::min();
+}
+
+void Reads::sleep(Read& read, const Validity& validity, SeqNum snapshot) {
   slots_.rename(read);
   recycle(read.early);
   read.query.after = snapshot;
@@ -13,7 +20,10 @@ void Reads::sleep(Read& read, Validity& validity, SeqNum snapshot) {
   read.waited = true;
   credits_.cancel(read.shard, read.loan);
   set_timer(read, read.query.wait_until);
-  if (is_current(read, validity)) {
+  blocked_at_ = context_.env.now;
+  const Offset length = context_.state().shard(read.shard).ordered.length;
+  if (!validity.open_links &&
+      !context_.feed.hints().may_have_tag(read.shard, validity.clear, length, read.tag.fingerprint())) {
     read.stage = Stage::kSleeping;
     read.waiter_place = waiters_.add(read.shard, read.tag.fingerprint(), read.token);
     return;
@@ -31,7 +41,6 @@ void Reads::stop_sleeping(const Read& read) {
 }
 
 void Reads::on_entry(const Change& change) {
-  cache_.follow_erasures(context_.state().erasures().count());
   const size_t before = woken_.size();
   waiters_.on_entry(change, woken_);
   // They have seen that nothing came before this entry. Starting there, they can all share one answer.
@@ -46,7 +55,6 @@ void Reads::on_entry(const Change& change) {
 }
 
 void Reads::on_snapshot() {
-  cache_.follow_erasures(context_.state().erasures().count());
   waiters_.wake_all(woken_);
   woken_.insert(woken_.end(), watching_.begin(), watching_.end());
   watching_.clear();
@@ -57,38 +65,16 @@ void Reads::on_snapshot() {
   }
 }
 
+// Those of one tag ask the same, so their fetches merge.
 void Reads::wake() {
-  Token leader = 0;
-  // Riders that are released meanwhile join the end.
-  for (size_t i = 0; i < woken_.size(); ++i) {  // NOLINT(modernize-loop-convert)
-    Read* read = slots_.find(woken_[i]);
-    if (read == nullptr || (read->stage != Stage::kWatching && read->stage != Stage::kRiding)) continue;
-    if (read->stage == Stage::kRiding) {
-      resume(*read);
-      continue;
-    }
+  for (const Token token : woken_) {
+    Read* read = slots_.find(token);
+    if (read == nullptr || read->stage != Stage::kWatching) continue;
     read->query.least = std::max(read->query.after, context_.state().tail());
-    Read* ahead = slots_.find(leader);
-    if (ahead != nullptr && ahead->tag == read->tag && read->id.empty()) {
-      read->stage = Stage::kRiding;
-      ahead->riders.push_back(read->token);
-      set_timer(*read, kNever);  // If the shard is slow, a fetch for each rider would make it slower.
-    } else {
-      leader = read->token;
-      resume(*read);
-    }
+    read->stage = Stage::kFetching;
+    fetch(*read);
   }
   woken_.clear();
-}
-
-void Reads::resume(Read& read) {
-  read.stage = Stage::kFetching;
-  if (!answer_from_cache(read)) fetch(read);
-}
-
-void Reads::release_riders(Read& read) {
-  woken_.insert(woken_.end(), read.riders.begin(), read.riders.end());
-  read.riders = std::vector<Token>();  // A slot would otherwise keep room for its largest crowd.
 }
 
 void Reads::end_wait(Read& read) {

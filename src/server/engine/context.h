@@ -12,8 +12,6 @@ namespace metalog::engine {
 struct Context {
   const State& state() const { return feed.state(); }
   bool founded() const { return state().index() != MetaIndex(); }
-  // Without hints, what the cache holds is out of date by the next cut.
-  bool hinted() const { return feed.upstream().hints() == HintLevel::kAll; }
   // Names the likeliest reason why a request reached its deadline.
   Refusal timed_out(const std::string& waiting_for) const {
     return {wire::ErrorCode::kUnavailable, feed.connected() ? text("timed out waiting for ", waiting_for)

@@ -5,10 +5,8 @@
 #include "server/engine/commands.h"
 #include "server/engine/dates.h"
 #include "server/engine/held_lists.h"
-#include "server/engine/hint_demand.h"
 #include "server/engine/reads.h"
 #include "server/engine/scans.h"
-#include "server/engine/staging.h"
 #include "server/engine/validate.h"
 #include "server/engine/watermarks.h"
 #include "server/ordering/note_tags.h"
@@ -29,8 +27,8 @@ Upstream::IsNear in_domain_of(const Member& engine) {
   return [domain = engine.domain](const Member& relay, Address /*loop*/) { return relay.domain == domain; };
 }
 
-// Up to a quarter of the memory goes to the cache, a quarter to blocking reads and a quarter to other
-// requests. The rest is for hints, large pages and what scans read ahead.
+// A quarter of the memory goes to blocking reads, and a quarter to other requests. The rest is for hints,
+// large pages and what scans read ahead.
 class Engine final : public Actor, Feed::Listener {
  public:
   Engine(Env& env, const EngineOptions& options)
@@ -44,26 +42,28 @@ class Engine final : public Actor, Feed::Listener {
         clients_(env, options.memory_bytes / 4),
         router_(env, feed_, env.peers),
         context_{env, feed_, clients_, router_, seq_ranges_},
-        reads_(context_, options.memory_bytes / 4),
         appends_(context_, reads_, options.network_repeats),
         scans_(context_, options.memory_bytes / 8),
         commands_(context_),
-        hint_demand_(env.tuning.hinted_records_per_read),
         on_trim_(options.on_trim) {}
 
   void receive(Address from, const Message& message) override {
-    const Arrival arrival{from, env_.arrived_after, message};
-    if (role_of(from) != Role::kClient || !Staging::takes(message)) {
-      handle_staged();
-      return handle(arrival);
+    if (role_of(from) == Role::kClient)
+      return on_request(from, env_.arrived_after.time_since_epoch().count(), message);
+    switch (message.type) {
+      case wire::FetchReply::kType:
+        return on_replies<wire::FetchReply>(message);
+      case wire::ShardAppendReply::kType:
+        return on_replies<wire::ShardAppendReply>(message);
+      case wire::AdminReply::kType:
+        if (const auto reply = message.as<wire::AdminReply>()) commands_.on_reply(*reply);
+        return;
+      default:
+        feed_.receive(from, message);
     }
-    prefetch_for(message);
-    staging_.add(arrival);
-    if (staging_.full()) handle_staged();
   }
 
   Time poll() override {
-    handle_staged();
     watermarks_.poll();
     if (router_.poll()) appends_.resend_unanswered();
     reads_.poll();
@@ -75,9 +75,7 @@ class Engine final : public Actor, Feed::Listener {
     commands_.poll();
     held_lists_.poll();
     dates_.poll();
-    if (hint_demand_.is_due(env_.now))
-      hint_demand_.review(env_.now, feed_.state().tail(), reads_.has_waiters());
-    feed_.want_hints(hint_demand_.gains() ? HintLevel::kAll : HintLevel::kNone);
+    feed_.want_hints(reads_.wants_hints() ? HintLevel::kAll : HintLevel::kNone);
     const Time next = feed_.poll();
     clients_.end_turn();
     if (std::exchange(wants_turn_, false)) return env_.now;
@@ -86,7 +84,6 @@ class Engine final : public Actor, Feed::Listener {
   }
 
   void lost(Address peer) override {
-    handle_staged();
     if (role_of(peer) != Role::kClient) return feed_.lost(peer);
     abandon_requests(peer, std::nullopt);
     clients_.forget(peer);
@@ -94,13 +91,11 @@ class Engine final : public Actor, Feed::Listener {
   }
 
   void revoke(Address client, const std::string& reason) override {
-    handle_staged();
     abandon_requests(client, Refusal{wire::ErrorCode::kUnauthenticated, reason});
   }
 
   // Appends finish, so that their clients learn the outcome. A read is simply asked again elsewhere.
   bool hand_over() override {
-    handle_staged();
     stopping_ = true;
     return appends_.active() == 0;
   }
@@ -119,8 +114,8 @@ class Engine final : public Actor, Feed::Listener {
     health.counter("engine_fence_rounds_total", "Fence rounds begun.", feed_.fence_rounds());
     health.gauge("engine_backlog", "Requests that wait for credit, because their shards are slow or flooded.",
                  reads_.backlog() + appends_.backlog());
-    health.gauge("engine_takes_hints", "1 while hints save more than they cost.",
-                 hint_demand_.gains() ? 1 : 0);
+    health.gauge("engine_takes_hints", "1 while blocking reads need hints.",
+                 feed_.upstream().hints() == HintLevel::kAll ? 1 : 0);
     clients_.describe(health);
     router_.describe(health);
     appends_.describe(health);
@@ -155,16 +150,6 @@ class Engine final : public Actor, Feed::Listener {
     }
   }
 
-  void prefetch_for(const Message& message) {
-    if (const auto read = context_.hinted() ? message.as<wire::Read>() : std::nullopt)
-      reads_.prefetch_tag(read->tag);
-  }
-
-  void handle_staged() {
-    for (const Arrival& arrival : staging_.arrivals()) handle(arrival);
-    staging_.clear();
-  }
-
   template <class Reply>
   void on_replies(const Message& message) {
     // Its slot is fetched into the processor's cache while the ones before it are handled.
@@ -193,23 +178,6 @@ class Engine final : public Actor, Feed::Listener {
   void on_reply(const wire::ShardAppendReply& reply) {
     router_.note_answer(reply.route);
     appends_.on_reply(reply);
-  }
-
-  void handle(const Arrival& arrival) {
-    const auto& [from, arrived_after, message] = arrival;
-    if (role_of(from) == Role::kClient)
-      return on_request(from, arrived_after.time_since_epoch().count(), message);
-    switch (message.type) {
-      case wire::FetchReply::kType:
-        return on_replies<wire::FetchReply>(message);
-      case wire::ShardAppendReply::kType:
-        return on_replies<wire::ShardAppendReply>(message);
-      case wire::AdminReply::kType:
-        if (const auto reply = message.as<wire::AdminReply>()) commands_.on_reply(*reply);
-        return;
-      default:
-        feed_.receive(from, message);
-    }
   }
 
   void on_entry(const Change& change) override {
@@ -313,7 +281,6 @@ class Engine final : public Actor, Feed::Listener {
     if (!admit_read(caller, request, 0)) return;
     if (request.tag.empty() || (request.limit == 0 && request.id.empty()))
       return scans_.start(caller, {request});
-    hint_demand_.note_read(request.wait_ms > 0);
     reads_.start(caller, request);
   }
 
@@ -381,19 +348,17 @@ class Engine final : public Actor, Feed::Listener {
   Router router_;
   RecentSeqRanges seq_ranges_{env_.tuning.recent_seq_ranges};
   Context context_;
-  Reads reads_;
+  Reads reads_{context_};
   Appends appends_;
   Scans scans_;
   Commands commands_;
   HeldLists held_lists_{context_};
-  HintDemand hint_demand_;
   Watermarks watermarks_{env_, feed_,
                          [this](Address client, const Refusal& why) { abandon_requests(client, why); }};
   Dates dates_{context_, reads_};
   std::string partitions_;  // Encoded, once someone has asked.
   const std::function<void()> on_trim_;
   bool wants_turn_ = false;
-  Staging staging_;
   bool stopping_ = false;
 };
 

@@ -1,4 +1,4 @@
-// Requests that wait for a fence, in the order of their tickets.
+// Requests that wait for a fence.
 #pragma once
 
 #include <algorithm>
@@ -13,37 +13,33 @@ class FenceQueue {
  public:
   explicit FenceQueue(Feed& feed) : feed_(feed) {}
 
-  void add(Token token) {
-    const FenceTicket ticket = feed_.request_fence();
+  void add(Token token) { add(token, feed_.request_fence()); }
+  // For one that has its ticket already.
+  void add(Token token, FenceTicket ticket) {
     CHECK(ticket > feed_.fenced());  // A fence that has passed may predate the request.
     waiting_.push_back({ticket, token});
   }
-  // Calls `pass` for each request whose fence has come. It may add. Each of `prepare` sees a request a little
-  // earlier than the next does, to prefetch for it.
-  template <class T, class Pass, class... Prepare>
-  void drain(Slots<T>& slots, Pass pass, Prepare... prepare) {
-    const auto is_due = [&](const Waiting& waiting) { return waiting.ticket <= feed_.fenced(); };
-    const auto due = static_cast<size_t>(std::ranges::partition_point(waiting_, is_due) - waiting_.begin());
-    for (size_t begin = 0; begin < due; begin += kGroup) {
-      const size_t end = std::min(begin + kGroup, due);
-      const auto for_group = [&](auto visit) {
-        for (size_t i = begin; i < end; ++i) {
-          if (T* request = slots.find(waiting_[i].token)) visit(*request);
-        }
-      };
-      for (size_t i = end; i < std::min(end + kGroup, due); ++i) slots.prefetch_slot(waiting_[i].token);
-      (for_group(prepare), ...);
-      for_group(pass);
-    }
-    waiting_.erase(waiting_.begin(), waiting_.begin() + static_cast<ptrdiff_t>(due));
+
+  // Calls `pass` for each request whose fence has come. It may add.
+  template <class T, class Pass>
+  void drain(Slots<T>& slots, Pass pass) {
     // While no fence comes, requests time out and leave their tokens behind.
-    if (waiting_.size() > 2 * slots.size() + 1024) {
+    if (waiting_.size() > 2 * slots.size() + 1024)
       std::erase_if(waiting_, [&](const Waiting& waiting) { return slots.find(waiting.token) == nullptr; });
+    if (std::exchange(drained_, feed_.fenced()) == feed_.fenced()) return;
+    due_.clear();
+    std::erase_if(waiting_, [&](const Waiting& waiting) {
+      if (waiting.ticket <= drained_) due_.push_back(waiting.token);
+      return waiting.ticket <= drained_;
+    });
+    for (size_t i = 0; i < due_.size(); ++i) {
+      if (i + kAhead < due_.size()) slots.prefetch_slot(due_[i + kAhead]);
+      if (T* request = slots.find(due_[i])) pass(*request);
     }
   }
 
  private:
-  static constexpr size_t kGroup = 16;
+  static constexpr size_t kAhead = 4;
 
   struct Waiting {
     FenceTicket ticket;
@@ -51,7 +47,9 @@ class FenceQueue {
   };
 
   Feed& feed_;
+  FenceTicket drained_;
   std::vector<Waiting> waiting_;
+  std::vector<Token> due_;
 };
 
 }  // namespace metalog::engine

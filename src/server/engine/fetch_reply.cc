@@ -16,7 +16,7 @@ std::optional<Excerpt> usable_excerpt(const wire::FetchReply& reply, const Query
 
   Excerpt excerpt{.items = reply.items, .more = reply.more && !by_id};
   const SeqNum upto = std::min(query.upto.value_or(SeqNum::max()), reply.through);
-  size_t count = 0;
+  size_t& count = excerpt.count;
   for (Bytes rest = reply.items; !rest.empty(); ++count) {
     Item item;
     if (!take_item(rest, item) || is_trimmed(item.seq)) return std::nullopt;
@@ -24,6 +24,7 @@ std::optional<Excerpt> usable_excerpt(const wire::FetchReply& reply, const Query
     const bool in_order = query.backward ? item.seq < excerpt.last : item.seq > excerpt.last;
     if (count > 0 && !in_order) return std::nullopt;
     excerpt.last = item.seq;
+    excerpt.newest = std::max(excerpt.newest, item.seq);
   }
   if (count > query.limit || (count == 0 && excerpt.more)) return std::nullopt;
   return excerpt;
@@ -40,10 +41,14 @@ bool has_erased_data(const wire::FetchReply& reply, const Erasures& erasures, Cl
   return false;
 }
 
-Validity validity_of(const wire::FetchReply& reply, const ShardState& shard) {
+Validity validity_of(const wire::FetchReply& reply, ShardId id, const Context& context) {
+  const ShardState& shard = context.state().shard(id);
   Offset clear = std::min(reply.clear.length, shard.ordered.length);
   if (reply.clear.epoch < shard.epoch) clear = std::min(clear, shard.end_of(reply.clear.epoch));
-  return {reply.through, clear, reply.open_links};
+  if (reply.open_links) return {reply.through, clear, true};
+  const SeqNum unchanged =
+      clear == shard.ordered.length ? context.state().tail() : context.seq_ranges.last_before(id, clear);
+  return {std::max(reply.through, unchanged), clear, false};
 }
 
 }  // namespace metalog::engine

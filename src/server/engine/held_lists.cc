@@ -49,7 +49,7 @@ void HeldLists::on_reply(const wire::FetchReply& reply) {
   if (list == nullptr || list->tries.count == 0 || !context_.router.on_reply(reply, list->tries)) return;
   const State& state = context_.state();
   std::optional<wire::HeldPage> page = decode<wire::HeldPage>(reply.items);
-  if (!page || validity_of(reply, state.shard(list->place.shard)).clear < list->fenced_length) {
+  if (!page || validity_of(reply, list->place.shard, context_).clear < list->fenced_length) {
     return slots_.set_timer(*list, std::min(context_.router.retry_time(list->tries), list->caller.deadline));
   }
   const std::optional<TagKey> tag = decode<TagKey>(page->cursor);

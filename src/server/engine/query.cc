@@ -20,7 +20,7 @@ bool Query::needs_fence(const Context& context) const {
   return !upto || !context.founded() || std::max(after, *upto) > context.state().tail();
 }
 
-std::optional<Refusal> Query::pin(const Context& context, bool fenced) {
+std::optional<Refusal> Query::pin(const Context& context, bool fenced, SeqNum fenced_tail) {
   const SeqNum tail = context.state().tail();
   const SeqNum furthest = std::max(after, upto.value_or(after));
   if (fenced && furthest > tail) {
@@ -29,7 +29,7 @@ std::optional<Refusal> Query::pin(const Context& context, bool fenced) {
         text(furthest == after ? "`after`" : "`upto`", " is ", furthest, ", but the log ends at ", tail),
         tail};
   }
-  least = upto ? *upto : std::max(after, context.feed.fenced_tail());
+  least = upto ? *upto : std::max(after, fenced_tail);
   return std::nullopt;
 }
 

@@ -13,7 +13,7 @@ struct Query {
   // A read within what is ordered already is true without one.
   bool needs_fence(const Context& context) const;
   // After the fence, if it needed one: sets `least`, or says why the range can't be read.
-  std::optional<Refusal> pin(const Context& context, bool fenced);
+  std::optional<Refusal> pin(const Context& context, bool fenced, SeqNum fenced_tail);
   bool waits(Time now) const { return now < wait_until; }
   // `last` is that of the last of the items.
   wire::Page page(const Caller& caller, SeqNum snapshot, Bytes items, SeqNum last, bool more) const;

@@ -1,5 +1,6 @@
 // Reads by tag. The fence and the fetch travel side by side, and the answer is released once it is known to
-// hold at a snapshot that the fence allows.
+// hold at a snapshot that the fence allows. A read is looked at twice: when it comes, and when its answer
+// does.
 #pragma once
 
 #include <string>
@@ -8,10 +9,10 @@
 #include "server/engine/busy_tags.h"
 #include "server/engine/credits.h"
 #include "server/engine/fence_queue.h"
+#include "server/engine/fetch_reply.h"
 #include "server/engine/latencies.h"
-#include "server/engine/query.h"
-#include "server/engine/tag_cache.h"
 #include "server/engine/waiters.h"
+#include "server/routing/fetch_merger.h"
 
 namespace metalog::engine {
 
@@ -26,16 +27,16 @@ struct Check {
 
 class Reads {
  public:
-  Reads(const Context& context, size_t cache_bytes);
+  explicit Reads(const Context& context);
 
   void start(const Caller& caller, const wire::Read& request);
   // The outcome appears in checks(), unless the deadline comes first.
   void check(Token append, const TagKey& tag, Bytes id, Time deadline);
   std::vector<Check>& checks() { return checks_; }
 
-  void prefetch_tag(Bytes tag) { cache_.prefetch_entry(tag_key(context_.env.cluster, tag)); }
   void prefetch_slot(Token token) const { slots_.prefetch_slot(token); }
-  bool has_waiters() const { return !waiters_.empty(); }
+  // Without hints, every cut of its shard would wake a blocking read.
+  bool wants_hints();
   void on_reply(const wire::FetchReply& reply);
   void on_entry(const Change& change);
   void on_snapshot();
@@ -47,81 +48,75 @@ class Reads {
 
  private:
   enum class Stage : uint8_t {
-    kFencing,   // Perhaps fetching too.
+    kFencing,   // Perhaps fetching too. Its fence may have passed unnoticed.
     kFetching,  // `query.least` is set from here on.
     kWantsPermit,
     kSleeping,  // Until a fingerprint matches.
     kWatching,  // Until the tail moves: with a link open, no fingerprint will tell.
-    kRiding,    // Until another waiter's fetch of the same tag has fed the cache.
   };
 
-  struct ReadState {
+  struct Read {
+    Token token = 0;
     Caller caller;
-    Token append = 0;  // Set for a check, which has no client.
     Query query;
     TagKey tag;
-    ShardId shard = 0;
-    Stage stage{};
-    SeqNum tail_at_start = SeqNum::max();  // Only for a read with a fence.
-    Offset fenced_length;                  // Its shard's, once it has a fence.
-    bool hot = false;
-    bool waited = false;
-    uint32_t waiter_place = 0;  // While it sleeps.
     Tries tries;
     Loan loan;
-    bool fetched = false;  // Its answer came before the fence, and is best looked for in the cache.
-  };
-
-  struct Read : ReadState {
-    Token token = 0;
+    FenceTicket ticket;
+    SeqNum tail_at_start;  // SeqNum::max() for a read without a fence.
+    Offset fenced_length;  // Its shard's, once it has a fence.
+    Token append = 0;      // Set for a check, which has no client.
+    ShardId shard = 0;
+    Stage stage{};
+    bool hot = false;
+    bool waited = false;
+    bool answered = false;      // Before its fence.
+    uint32_t waiter_place = 0;  // While it sleeps.
     std::string id;
-    Buffer early;  // Such an answer, encoded, if the cache couldn't take it.
-    std::vector<Token> riders;
+    Buffer early;  // That answer, encoded, if there was room for it.
   };
 
   // reads.cc
-  Read& open(const Caller& caller, const Query& query, const TagKey& tag, Bytes id);
+  Read& open(const Caller& caller, const Query& query, const TagKey& tag, Bytes id, Token append);
   void begin(Read& read);
-  void pin(Read& read, bool fenced);
-  std::optional<SeqNum> snapshot_for(const Read& read, Validity& validity, SeqNum least) const;
-  bool is_current(const Read& read, Validity& validity) const;
-  bool cache_may_answer(Read& read);
-  bool answer_from_cache(Read& read);
+  bool is_fenced(const Read& read) const { return read.ticket <= context_.feed.fenced(); }
+  // False if that has ended the read.
+  [[nodiscard]] bool pin(Read& read, bool fenced);
+  void on_fence(Read& read);
   void fetch(Read& read);
+  void take_reply(const wire::FetchReply& reply);
   void keep_for_fence(Read& read, const wire::FetchReply& reply);
   void judge(Read& read, const wire::FetchReply& reply);
-  void accept(Read& read, const wire::FetchReply& reply, const Excerpt& excerpt, Validity& validity,
+  void accept(Read& read, const wire::FetchReply& reply, const Excerpt& excerpt, const Validity& validity,
               SeqNum snapshot);
   void fetch_again(Read& read);
   void fetch_large_page(Read& read);
-  void deliver(Read& read, const Excerpt& excerpt, Validity& validity, SeqNum snapshot);
   void on_timer(Read& read);
   void set_timer(const Read& read, Time due);
   void refuse(Read& read, const Refusal& refusal);
   void close(Read& read);
 
   // blocking_reads.cc
-  void sleep(Read& read, Validity& validity, SeqNum snapshot);
+  void sleep(Read& read, const Validity& validity, SeqNum snapshot);
   void stop_sleeping(const Read& read);
   void wake();
-  void resume(Read& read);
-  void release_riders(Read& read);
   void end_wait(Read& read);
 
   Context context_;
   Slots<Read> slots_;
-  FenceQueue fencing_;
+  FenceQueue fencing_;  // Only those that have nothing else to wait for.
   Credits credits_;
-  TagCache cache_;
+  FetchMerger merger_;
   BusyTags busy_;
   Waiters waiters_;
   std::vector<Token> watching_;
   std::vector<Token> woken_;
   std::vector<Check> checks_;
+  Time blocked_at_ = Time::min();  // When it last knew of a blocking read.
 
   Latencies latencies_;
   uint64_t started_ = 0;
-  uint64_t local_ = 0;
+  uint64_t merged_ = 0;
   uint64_t refetched_ = 0;
 };
 

@@ -19,12 +19,14 @@ class RecentSeqRanges {
     shards_.resize(state.shard_count());
     SeqNum tail = change.tail_before;
     for (const entry::Advance& advance : change.advances) {
-      if (advance.records == 0) continue;
       Shard& shard = shards_[advance.shard];
-      const Ordinal first = state.shard(advance.shard).ordered.records - advance.records;
-      ring_[++added_ & (ring_.size() - 1)] = {{first, advance.records, tail + 1, state.time_ms()},
-                                              shard.newest};
-      shard = {added_, tail += advance.records};
+      const Extent& end = state.shard(advance.shard).ordered;
+      ring_[++added_ & (ring_.size() - 1)] = {
+          {end.records - advance.records, advance.records, tail + 1, state.time_ms()},
+          end.length - advance.length,
+          shard.newest};
+      shard.newest = added_;
+      if (advance.records > 0) shard.last_seq = tail += advance.records;
     }
   }
 
@@ -37,13 +39,16 @@ class RecentSeqRanges {
 
   // Null if the record isn't ordered, or was ordered too long ago.
   const SeqRange* find(ShardId shard, Ordinal record) const {
-    for (uint64_t number = shards_[shard].newest; number != 0 && added_ - number < ring_.size();) {
-      const Item& item = ring_[number & (ring_.size() - 1)];
-      if (record >= item.seq_range.first)
-        return record - item.seq_range.first < item.seq_range.count ? &item.seq_range : nullptr;
-      number = item.previous;
-    }
-    return nullptr;
+    const Item* item = newest(shard, [&](const Item& one) { return one.seq_range.first <= record; });
+    return item != nullptr && record - item->seq_range.first < item->seq_range.count ? &item->seq_range
+                                                                                     : nullptr;
+  }
+
+  // The last sequence number that was given before this entry, which must be ordered. Zero if that was too
+  // long ago.
+  SeqNum last_before(ShardId shard, Offset entry) const {
+    const Item* item = newest(shard, [&](const Item& one) { return one.first_entry <= entry; });
+    return item != nullptr ? item->seq_range.first_seq - 1 : SeqNum();
   }
 
   // The shard has no record above this.
@@ -51,13 +56,23 @@ class RecentSeqRanges {
 
  private:
   struct Item {
-    SeqRange seq_range;
+    SeqRange seq_range;  // It may be empty.
+    Offset first_entry;
     uint64_t previous = 0;  // Of the same shard. Items are numbered from 1.
   };
   struct Shard {
     uint64_t newest = 0;
     SeqNum last_seq;
   };
+
+  const Item* newest(ShardId shard, auto matches) const {
+    for (uint64_t number = shards_[shard].newest; number != 0 && added_ - number < ring_.size();) {
+      const Item& item = ring_[number & (ring_.size() - 1)];
+      if (matches(item)) return &item;
+      number = item.previous;
+    }
+    return nullptr;
+  }
 
   std::vector<Item> ring_;
   uint64_t added_ = 0;

@@ -27,7 +27,8 @@ void Scans::start(const Caller& caller, const wire::Scan& request) {
 }
 
 void Scans::pin(Scan& scan, bool fenced) {
-  if (const auto refusal = scan.query.pin(context_, fenced)) return refuse(scan, *refusal);
+  if (const auto refusal = scan.query.pin(context_, fenced, context_.feed.fenced_tail()))
+    return refuse(scan, *refusal);
   begin_or_wait(scan);
 }
 

@@ -95,8 +95,9 @@ void Feed::pass_fences() {
   while (!unapplied_.empty() && unapplied_.front().index <= state().index()) {
     if (!applier_.check_incarnation(unapplied_.front().index, unapplied_.front().incarnation)) return;
     CHECK(unapplied_.front().ticket > fenced_);
-    fenced_ = unapplied_.front().ticket;
     fenced_tail_ = std::max(fenced_tail_, applier_.tail_at(unapplied_.front().index));
+    while (fenced_ < unapplied_.front().ticket)
+      fenced_tails_[(++fenced_).value % fenced_tails_.size()] = fenced_tail_;
     CHECK(fenced_tail_ <= state().tail());
     unapplied_.pop_front();
   }

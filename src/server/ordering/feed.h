@@ -65,6 +65,8 @@ class Feed : Applier::Listener {
   FenceTicket fenced() const { return fenced_; }
   // No one had seen a later sequence number when fenced() was requested. At most the State's tail.
   SeqNum fenced_tail() const { return fenced_tail_; }
+  // The same for a ticket that has passed, or if that was long ago for a later one.
+  SeqNum fenced_tail(FenceTicket ticket) const { return fenced_tails_[ticket.value % fenced_tails_.size()]; }
   uint64_t fence_rounds() const { return fences_.rounds_begun(); }
 
   // Toward the leading sequencer. Any of these may be lost.
@@ -100,6 +102,7 @@ class Feed : Applier::Listener {
   std::deque<Fence> unapplied_;  // By ticket. They wait for their entries.
   FenceTicket fenced_;
   SeqNum fenced_tail_;
+  std::array<SeqNum, 64> fenced_tails_{};
 
   Time next_report_;
   Buffer unsent_hints_;

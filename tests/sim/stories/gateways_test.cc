@@ -15,7 +15,7 @@ class Gateways : public Story {
                .shards = kShards,
                .engines = 12,
                .relays = 3,
-               .tuning = {.gateways_from_relays = 3, .hinted_records_per_read = 0}}) {
+               .tuning = {.gateways_from_relays = 3}}) {
     cluster.run_for(3s);
   }
 

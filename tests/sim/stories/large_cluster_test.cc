@@ -7,7 +7,7 @@ namespace {
 
 class LargeCluster : public Story {
  protected:
-  LargeCluster() : Story({.engines = 3, .relays = 1, .tuning = {.hinted_records_per_read = 0}}) {
+  LargeCluster() : Story({.engines = 3, .relays = 1}) {
     network().options.min_delay = network().options.max_delay = 500us;
     cluster.run_for(1s);
   }
