@@ -14,7 +14,6 @@ bool Reads::wants_hints() {
 
 void Reads::sleep(Read& read, const Validity& validity, SeqNum snapshot) {
   slots_.rename(read);
-  recycle(read.early);
   read.query.after = snapshot;
   read.tries = {};
   read.waited = true;

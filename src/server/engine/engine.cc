@@ -42,6 +42,7 @@ class Engine final : public Actor, Feed::Listener {
         clients_(env, options.memory_bytes / 4),
         router_(env, feed_, env.peers),
         context_{env, feed_, clients_, router_, seq_ranges_},
+        reads_(context_, options.memory_bytes / 4),
         appends_(context_, reads_, options.network_repeats),
         scans_(context_, options.memory_bytes / 8),
         commands_(context_),
@@ -348,7 +349,7 @@ class Engine final : public Actor, Feed::Listener {
   Router router_;
   RecentSeqRanges seq_ranges_{env_.tuning.recent_seq_ranges};
   Context context_;
-  Reads reads_{context_};
+  Reads reads_;
   Appends appends_;
   Scans scans_;
   Commands commands_;

@@ -9,17 +9,18 @@ Refusal erased(SeqNum last) {
 
 }  // namespace
 
-Reads::Reads(const Context& context)
+Reads::Reads(const Context& context, size_t early_answer_bytes)
     : context_(context),
       slots_(Pool::kReads, static_cast<uint32_t>(context.env.random.next())),
       fencing_(context.feed),
+      early_(early_answer_bytes),
       credits_(context.env),
       waiters_(context.feed) {}
 
 Reads::Read& Reads::open(const Caller& caller, const Query& query, const TagKey& tag, Bytes id,
                          Token append) {
   Read& read = slots_.acquire();
-  CHECK(read.loan.state == Loan::State::kNone && read.early.empty());
+  CHECK(read.loan.state == Loan::State::kNone);
   read.caller = caller;
   read.query = query;
   read.tag = tag;
@@ -80,8 +81,7 @@ bool Reads::pin(Read& read, bool fenced) {
 
 void Reads::on_fence(Read& read) {
   if (read.stage != Stage::kFencing || !pin(read, true)) return;
-  if (!read.early.empty()) return judge(read, *decode<wire::FetchReply>(read.early.view()));
-  refetched_ += read.answered ? 1 : 0;
+  refetched_ += read.answered ? 1 : 0;  // There was no room to keep that answer.
   if (read.answered || read.tries.count == 0) fetch(read);
 }
 
@@ -108,7 +108,7 @@ void Reads::fetch(Read& read) {
                       .backward = query.backward,
                       .id = Bytes(read.id)};
   const Time retry_at = context_.router.aim(request, read.token, read.tries, read.hot);
-  if (!merger_.join(request, context_.env.now)) {
+  if (large || !merger_.join(request, context_.env.now)) {
     context_.router.send(request, read.tries);
     return set_timer(read, retry_at);
   }
@@ -146,7 +146,7 @@ void Reads::keep_for_fence(Read& read, const wire::FetchReply& reply) {
   // Without room for it, it is fetched again after the fence.
   const size_t size_bytes = reply.items.size();
   if (size_bytes <= kKiB || (read.append == 0 && context_.clients.reserve(read.caller, size_bytes)))
-    encode(read.early, reply);
+    early_.add(read.ticket, reply);
 }
 
 void Reads::judge(Read& read, const wire::FetchReply& reply) {
@@ -202,7 +202,6 @@ void Reads::fetch_again(Read& read) {
 void Reads::fetch_large_page(Read& read) {
   if (!context_.clients.permit_large_page(read.caller)) {
     read.stage = Stage::kWantsPermit;
-    recycle(read.early);
     return set_timer(read, context_.clients.next_permit_try(read.caller));
   }
   slots_.rename(read);
@@ -238,7 +237,6 @@ void Reads::refuse(Read& read, const Refusal& refusal) {
 void Reads::close(Read& read) {
   if (read.stage == Stage::kSleeping) stop_sleeping(read);
   credits_.cancel(read.shard, read.loan);
-  recycle(read.early);
   slots_.release(read);
 }
 
@@ -249,6 +247,10 @@ void Reads::abandon(Token first_token, const std::optional<Refusal>& refusal) {
 }
 
 void Reads::poll() {
+  early_.drain(context_.feed.fenced(), [&](const wire::FetchReply& reply) {
+    Read* read = slots_.find(reply.route.token);
+    if (read != nullptr && read->stage == Stage::kFencing && pin(*read, true)) judge(*read, reply);
+  });
   fencing_.drain(slots_, [&](Read& read) { on_fence(read); });
   slots_.fire_timers(context_.env.now, [&](Read& read) { on_timer(read); });
   wake();

@@ -8,6 +8,7 @@
 
 #include "server/engine/busy_tags.h"
 #include "server/engine/credits.h"
+#include "server/engine/early_answers.h"
 #include "server/engine/fence_queue.h"
 #include "server/engine/fetch_reply.h"
 #include "server/engine/latencies.h"
@@ -27,7 +28,7 @@ struct Check {
 
 class Reads {
  public:
-  explicit Reads(const Context& context);
+  Reads(const Context& context, size_t early_answer_bytes);
 
   void start(const Caller& caller, const wire::Read& request);
   // The outcome appears in checks(), unless the deadline comes first.
@@ -73,7 +74,6 @@ class Reads {
     bool answered = false;      // Before its fence.
     uint32_t waiter_place = 0;  // While it sleeps.
     std::string id;
-    Buffer early;  // That answer, encoded, if there was room for it.
   };
 
   // reads.cc
@@ -105,6 +105,7 @@ class Reads {
   Context context_;
   Slots<Read> slots_;
   FenceQueue fencing_;  // Only those that have nothing else to wait for.
+  EarlyAnswers early_;
   Credits credits_;
   FetchMerger merger_;
   BusyTags busy_;

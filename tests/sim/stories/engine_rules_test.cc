@@ -71,14 +71,33 @@ TEST_F(Engines, AConditionOnARecordThatTheEngineHasNotSeenHolds) {
   EXPECT_TRUE(engine(1).await(pending).ok());
 }
 
-TEST_F(Engines, ATagThatHasNotChangedIsReadLocally) {
+TEST_F(Engines, EqualReadsOfOneTurnShareAFetch) {
   const SeqNum seq = append(tag, "first");
   engine(1).latest(tag);
   const double fetches = metric(1, "engine_fetches_total");
-  append(cluster.tag_on(0, "neighbour"), "first");
-  EXPECT_THAT(engine(1).latest(tag).seqs(), ElementsAre(seq));
-  EXPECT_THAT(engine(1).read(tag, seq).seqs(), IsEmpty());
-  EXPECT_EQ(metric(1, "engine_fetches_total"), fetches);
+  host_of(1).front()->pause();
+  std::vector<Pending> reads(20);
+  for (Pending& read : reads) read = engine(1).start(Read{.tag = tag, .limit = 1, .backward = true});
+  const Pending later = engine(1).start(Read{.tag = tag, .after = seq});
+  cluster.run_for(1ms);
+  host_of(1).front()->resume();
+  for (const Pending& read : reads) EXPECT_THAT(engine(1).await(read).seqs(), ElementsAre(seq));
+  EXPECT_THAT(engine(1).await(later).seqs(), IsEmpty());
+  EXPECT_EQ(metric(1, "engine_fetches_total"), fetches + 2);
+}
+
+TEST_F(Engines, AReadThatSharesAFetchOutlivesTheReadThatSentIt) {
+  const SeqNum seq = append(tag, "first");
+  const size_t filter = cluster.drop({.types = {wire::FetchReply::kType}});
+  host_of(1).front()->pause();
+  const Pending hasty = engine(1).start(Read{.tag = tag}, 20ms);
+  const Pending patient = engine(1).start(Read{.tag = tag});
+  cluster.run_for(1ms);
+  host_of(1).front()->resume();
+  EXPECT_EQ(engine(1).await(hasty).error, ErrorCode::kUnavailable);
+  EXPECT_EQ(metric(1, "engine_local_reads_total"), 1);
+  network().remove_filter(filter);
+  EXPECT_THAT(engine(1).await(patient).seqs(), ElementsAre(seq));
 }
 
 TEST_F(Engines, AMissingHintCostsAFetchAndNoRecord) {
@@ -109,7 +128,7 @@ TEST_F(Engines, HintsCoverARecordsFurtherTagsOnItsShard) {
   EXPECT_THAT(engine(1).latest(further).seqs(), ElementsAre(seq));
 }
 
-TEST_F(Engines, TheCacheDoesNotVouchForOffsetsThatDie) {
+TEST_F(Engines, AnEarlierAnswerDoesNotVouchForOffsetsThatDie) {
   const Node& primary = cluster.primary(0);
   const size_t filter = cluster.drop({.types = kEntries, .from = primary.loops});
   for (int i = 0; i < 5; ++i) engine(0).start(append_of(cluster.tag_on(0, "neighbour"), text(i)));

@@ -324,7 +324,7 @@ TEST_F(Erasing, AReplicaThatHasNotHeardOfItIsNotBelieved) {
   network().remove_filter(no_news);
 }
 
-TEST_F(Erasing, AnEnginesCacheAndReadAheadForgetIt) {
+TEST_F(Erasing, AnEnginesReadAheadForgetsIt) {
   append_many(cluster.tag_on(0, "filler"), 30);
   const SeqNum erased = append_secret();
   append_many(cluster.tag_on(0, "filler"), 30);
@@ -332,7 +332,6 @@ TEST_F(Erasing, AnEnginesCacheAndReadAheadForgetIt) {
   for (int page = 0; page < 3; ++page) scan.after = engine(1).call(scan).next;
   ASSERT_EQ(scan.after + 1, erased);
   for (int i = 0; i < 5; ++i) EXPECT_TRUE(engine(1).latest(tag).ok() && engine(1).latest(other_tag).ok());
-  ASSERT_GT(engine(1).host().metric("engine_local_reads_total"), 0);
   erase();
   EXPECT_EQ(engine(1).latest(tag).error, ErrorCode::kTrimmed);
   EXPECT_THAT(ids_of(engine(1).latest(other_tag)), ElementsAre(kErasedId));
