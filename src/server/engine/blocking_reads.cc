@@ -5,7 +5,7 @@
 namespace metalog::engine {
 
 bool Reads::wants_hints() {
-  constexpr Duration kKeptFor = 10s;
+  constexpr Duration kKeptFor = 500ms;
   const Time now = context_.env.now;
   if (blocked_at_ != Time::min() && now - blocked_at_ >= kKeptFor)
     blocked_at_ = waiters_.empty() && watching_.empty() ? Time::min() : now;
