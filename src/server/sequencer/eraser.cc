@@ -30,7 +30,9 @@ void Eraser::on_command(const wire::Commander& commander, const wire::EraseComma
   if (is_erased(committed.erasures(), tag, command.upto)) return committed_.push_back({commander, tag});
   const ShardId home = tip.home_of(tag);
   const ShardState& shard = tip.shard(home);
-  if (shard.primary == Address()) return;
+  const Member* primary = tip.member_at(shard.primary);
+  if (primary == nullptr) return;
+  env_.introduce(*primary);  // In a large cluster, it has opened no connection to this node.
   env_.send(shard.primary, wire::AskBoundary{home, tip.incarnations().current_in_short(), shard.epoch,
                                              commander, tag, command.upto});
 }

@@ -177,6 +177,15 @@ TEST_F(Hubs, NodesThatComeBackLearnTheMetalogFromThem) {
   EXPECT_THAT(past_the_hubs, IsEmpty());
 }
 
+TEST_F(Hubs, ATagIsErasedThoughItsPrimaryHasNeverDialledTheLeader) {
+  const SeqNum seq = append(tag, "secret");
+  for (const Node* node : cluster.nodes(Role::kStorage)) node->restart();
+  cluster.settle();
+  ASSERT_THAT(past_the_hubs, IsEmpty());
+  const Answer erased = engine(0).insist(wire::EraseCommand{.tag = tag, .upto = seq});
+  EXPECT_TRUE(erased.ok()) << erased;
+}
+
 TEST_F(Hubs, ARemovedOneIsReplacedByAnotherRelay) {
   ASSERT_TRUE(engine(0).insist(wire::RemoveCommand{hubs[0]->member.name}).ok());
   load.run_for(500ms, 1);
