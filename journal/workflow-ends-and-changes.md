@@ -1,6 +1,6 @@
 # Changed code, ended workflows and backlogs of signals
 
-Figures are measured, once each, on three cores of a machine with a load average near 90. An option without one was weighed on paper.
+Figures are measured on a machine with a load average near 90, once each unless they say otherwise. An option without one was weighed on paper.
 
 ## Changed code
 Steps were matched by name alone. A renamed charge ran again under a new key, and a check that was put before a recorded charge ran after it.
@@ -11,14 +11,17 @@ Steps were matched by name alone. A renamed charge ran again under a new key, an
 | a version in the input | People forget to raise it, and it would stop workflows that the change doesn't touch. |
 | a run with no outcome left to give must have begun every operation that has a record | Chosen. It needs no order, since such a run has gone as far as any other. |
 
-A replay skips the steps inside a step, and in old histories those look just like removed ones. So only a record that says it is outside a step can stop a run.
-The last release compares a sent signal's fields with its own, and takes null for a missing one, which is why a signal says it with null.
+A replay skips the steps inside a step, and in old histories those look just like removed ones. So only a record that says it is outside a step can stop a run by itself.
+That left every workflow unguarded that was waiting during the upgrade. But a suspension shows that a run had nothing to do at that point, so code that now has a step there has changed.
+The last release compares a sent signal's fields with its own, and takes null for a missing one, which is why a signal says it in a field's name. The name has the round, or a slow twin's signal could stop the next one for good.
 
 The first version skipped the check while a wait's verdict was still to be recorded, so that adding a timeout to a past wait would stop nothing. The property test then
 showed changed code recording that verdict, in 3 seeds of 80. Now the check always runs, and a wait that some run has passed without a deadline needs no verdict.
 
 Two recorded steps that merely swap places stop nothing, since neither runs again. A step that is renamed while its function runs has no record. Recording each step's
 beginning would show that, and would double every step's appends.
+
+A workflow of five steps takes 389 to 436 µs of CPU in Node, against 377 to 454 before, and 833 to 1,034 under asyncio, against 1,045 to 1,076 (three runs each by turns, on cores of their own).
 
 ## Patches
 | where the answer is kept | verdict |
@@ -27,7 +30,7 @@ beginning would show that, and would double every step's appends.
 | the same, which old code ignores | The new step fails, the deploy is rolled back, and the old step runs. The next deploy finds the patch and the old step, and is stuck. |
 | a record that goes with the run's next | Chosen. It costs no round trip, and binds only a workflow that new code has done something to. |
 
-A plain wait has no record, so a suspension also counts as having passed the point.
+A plain wait has no record, so a suspension also counts as having passed the point. At first one of the next round did too, if a slow twin read it with the checkpoint. One seed in 125 showed that.
 
 Under asyncio, every other method is awaited. A coroutine is true, so a forgotten `await` would patch every workflow. The answer is an object that is right either way.
 
@@ -72,5 +75,5 @@ A mount redirects a URL without its last slash before any of our code runs. A ro
 A body that a framework has parsed is written out again. That is safe, since the signature shows whether the bytes are the same.
 
 ## The property test
-It now has checkpoints, patches, attempts, changed code, trims, repeated signals, and erased children, senders and receivers. Within its 20 seeds it caught each of seven planted bugs: no check of the code, a patch that ignores branches,
+It now has checkpoints, patches, attempts, changed code, trims, repeated signals, and erased children, senders and receivers. Within 12 seeds it caught each of seven planted bugs: no check of the code, a patch that ignores branches,
 a checkpoint without its repeats or without what was taken, a child's cancel passed on, signals in the order of their beginning, and an erased child ignored. It missed the last until children were made to live longer.

@@ -8,7 +8,7 @@ A program is a list of lines, and each line takes the last value and gives the n
 | `step` with `attempts` | The same, but what it throws is no TerminalError. |
 | `wait`, `sleep`, `signal` | That operation. A signal goes to the tag `ID/out`, with the last value. |
 | `child` | Starts the workflow `ID/NAME` with the last value, and awaits its result. |
-| `patched` | Asks for a patch, which a workflow that has had no other code always has. |
+| `patched` | Runs `body` under a patch. Only changed code, which says `may_lack`, may lack it. |
 | `checkpoint` | Only at the top. The next round goes on with the next line. |
 | `try` | Runs `catch` if `body` throws a TerminalError. |
 | `choose` | Runs one of two `ways`, by the last value. |
@@ -49,8 +49,10 @@ def draw_program(
             return drawn | {"event": branch + draw.choice("aab")}
         if do == "sleep":
             return drawn | {"ms": draw.choice([0, 10, 10, 40])}
-        if do in ("child", "patched"):
+        if do == "child":
             return drawn
+        if do == "patched":
+            return drawn | {"body": block(depth + 1, branch, 1, may_fail)}
         if do == "try":
             body = block(depth + 1, branch, draw.randint(1, 3), True)
             return drawn | {"body": body, "catch": block(depth + 1, branch, 1, may_fail)}

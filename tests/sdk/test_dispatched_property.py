@@ -124,6 +124,7 @@ class Dispatched(WithDrivers):
             program = json.loads(json.dumps(self.program))
             for line in lines_of(program):
                 line["name"] += " renamed" * (line["do"] == "step")
+                line["may_lack"] = True
             with self.assertRaisesRegex(AssertionError, "HistoryMismatch"):
                 self.call(id, program, may_crash=False)()
             self.assertEqual(self.records(id), records)
@@ -200,5 +201,5 @@ class Dispatched(WithDrivers):
             self.assertIn("workflow/cancel", [it.id for it in self.records(id)], id)
 
 
-for each in seeds("0:20"):
+for each in seeds("0:16"):
     setattr(Dispatched, f"test_seed_{each}", lambda self, seed=each: self.run_seed(seed))

@@ -94,7 +94,8 @@ export async function runProgram(client, { id, program, crashAt, call, signature
           block(context, line.catch, signal, kindOf(error)),
         );
       } else if (line.do === "patched") {
-        assert.ok(context.patched(line.name));
+        assert.ok(context.patched(line.name) || line.may_lack);
+        last = await block(context, line.body, signal, last);
       } else if (line.do === "choose") {
         const sum = Buffer.from(last ?? "").reduce((total, byte) => total + byte, 0);
         last = await block(context, line.ways[sum % 2], signal, last);

@@ -134,8 +134,8 @@ class Run:
                 except workflow.TerminalError as error:
                     return await self.block(context, line["catch"], scopes, self.kind_of(error))
             case "patched":
-                assert await resolved(context.patched(line["name"]))
-                return last
+                assert await resolved(context.patched(line["name"])) or "may_lack" in line
+                return await self.block(context, line["body"], scopes, last)
             case "choose":
                 return await self.block(context, line["ways"][sum(map(ord, last or "")) % 2], scopes, last)
             case "gather" | "group" | "race":

@@ -6,6 +6,7 @@ import { type Entry, firstIndex, SIGNAL_PREFIX, SUSPEND_PREFIX, warn } from "./e
 import { HistoryMismatch } from "./errors.js";
 import type { History } from "./history.js";
 import type { Recorder } from "./recorder.js";
+import { decode } from "./values.js";
 
 const OPERATIONS = /^(step|start|sleep|deadline|waits?)\//;
 const KEY_DIGITS = 32;
@@ -43,9 +44,10 @@ export class CodeCheck {
     this.#turn++;
   }
 
-  /** Call it only when the history has no further outcome for the workflow. */
-  check(): void {
-    const [{ tag, tombstones }, entry] = [this.#history, this.firstUnreached()];
+  /** Call it only when the history has no further outcome. `hasWork` says whether a step or a signal is pending. */
+  check(hasWork: () => boolean): void {
+    const { tag, tombstones } = this.#history;
+    const entry = this.firstUnreached() ?? this.#unreachedBeforeIdling(hasWork);
     if (entry) {
       const what = entry.tag === tag ? `'${entry.id}'` : `a signal to ${entry.tag}`;
       throw new HistoryMismatch(
@@ -60,12 +62,10 @@ export class CodeCheck {
     }
   }
 
-  /** A replay skips what a step's function begins. Older releases didn't say what that was. */
   firstUnreached(): Entry | undefined {
     for (let entry; (entry = this.#history.entries[this.#checked]); this.#checked++) {
-      if (this.#turnOf(entry) !== undefined || !this.#isOperation(entry)) continue;
-      const inStep = entry.data.includes('"in_step"') ? this.#history.content(entry).in_step : undefined;
-      if (inStep === false || inStep === null) return entry;
+      if (this.#turnOf(entry) === undefined && this.#isOperation(entry) && this.#mustBeReached(entry))
+        return entry;
     }
     return undefined;
   }
@@ -82,10 +82,24 @@ export class CodeCheck {
     return isPatched;
   }
 
+  /** This also catches older releases' records: a run had nothing to do here, and this one has. */
+  #unreachedBeforeIdling(hasWork: () => boolean): Entry | undefined {
+    const idle = this.#history.suspension;
+    if (!idle || idle.seq <= this.horizon || this.#history.content(idle).until === 0 || !hasWork())
+      return undefined;
+    return this.#pastHorizon().find(
+      (it) => it.seq < idle.seq && this.#turnOf(it) === undefined && this.#isOperation(it),
+    );
+  }
+
   #wasPassed(): boolean {
+    return this.#pastHorizon().some((entry) => this.#showsProgress(entry));
+  }
+
+  #pastHorizon(): Entry[] {
     const { entries } = this.#history;
-    const first = firstIndex(entries, ({ seq }) => seq > this.horizon);
-    return entries.slice(first).some((entry) => this.#showsProgress(entry));
+    const end = this.#history.get("checkpoint")?.seq ?? Infinity;
+    return entries.slice(firstIndex(entries, ({ seq }) => seq > this.horizon)).filter(({ seq }) => seq < end);
   }
 
   /** Whether its run had been given the same outcomes as this one, and had gone on. */
@@ -94,6 +108,16 @@ export class CodeCheck {
     if (isOwn && entry.id.startsWith(SUSPEND_PREFIX)) return !this.#history.content(entry).between_rounds;
     if (!this.#isOperation(entry) || (this.#turnOf(entry) ?? this.#turn) < this.#turn) return false;
     return !(isOwn && this.#history.content(entry).in_step);
+  }
+
+  /** A replay skips what a step's function begins. Older releases didn't say what that was. */
+  #mustBeReached({ data }: Entry): boolean {
+    try {
+      const content = decode(data);
+      return content.in_step === false || this.#history.roundField() in content;
+    } catch {
+      return false;
+    }
   }
 
   #turnOf({ tag, id }: Entry): number | undefined {

@@ -51,7 +51,8 @@ export class History {
   /** The input's content. */
   start: { value?: unknown; name?: string; parent?: Parent } = {};
   cancel: Entry | undefined;
-  wasSuspended = false;
+  /** The last. */
+  suspension: Entry | undefined;
   hasEnded = false;
   readonly #byId = new Map<string, Entry>();
   // Many runs need none of the next six, and each costs the garbage collector as much as a record.
@@ -105,6 +106,11 @@ export class History {
     if (seq < this.#began) return id.replace(/^[0-9]+\/(?=kept\/)/, "");
     const local = id.startsWith(this.#prefix) ? id.slice(this.#prefix.length) : id;
     return this.storedId(local) === id ? local : `stale/${seq}`;
+  }
+
+  /** It marks the signals that this round sends. */
+  roundField(): string {
+    return `round_${this.round}`;
   }
 
   keyOf(id: string): string {
@@ -226,7 +232,7 @@ export class History {
     if (id.startsWith("step/")) return;
     if (isTimer(id)) (this.#openTimers ??= new Map()).set(id, this.due(entry));
     else if (id.startsWith("wait/")) this.#openTimers?.delete(id.replace("wait/", "deadline/"));
-    else if (id.startsWith(SUSPEND_PREFIX)) this.wasSuspended = true;
+    else if (id.startsWith(SUSPEND_PREFIX)) this.suspension = entry;
     else if (id === "result" || id === "checkpoint") this.hasEnded = true;
     else if (id === CANCEL) this.cancel ??= entry;
     else if (id.startsWith("attempt/"))

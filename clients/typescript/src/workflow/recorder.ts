@@ -129,7 +129,7 @@ export class Recorder {
 
   async releaseEarlierRounds(): Promise<void> {
     const { history } = this;
-    if (!history.hasEnded && !history.wasSuspended)
+    if (!history.hasEnded && !history.suspension)
       await this.client.release(history.tag, { before: history.first });
   }
 

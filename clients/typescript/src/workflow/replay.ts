@@ -120,7 +120,8 @@ export class Replay {
   /** Call it before the run does anything: when `next` gives nothing, and at the workflow's end. */
   checkCode(atEnd = false): void {
     this.#send();
-    if ((atEnd || this.#pending.size > 0) && !this.#history.hasEnded) this.#code.check();
+    if ((atEnd || this.#pending.size > 0) && !this.#history.hasEnded)
+      this.#code.check(() => [...this.#byRecord.values()].some((it) => this.#pending.has(it)));
   }
 
   /** A dropped wait takes no event. A signal is still sent, since another run may have sent it. */

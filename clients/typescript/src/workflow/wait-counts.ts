@@ -39,15 +39,15 @@ export class WaitCounts {
   }
 
   record(alone: Operation): void {
-    if (this.#sinceStep.size === 0) return;
     if (alone instanceof Step) {
+      if (this.#sinceStep.size === 0) return;
       alone.fields = { waits: Object.fromEntries(this.#sinceStep) };
       this.#sinceStep.clear();
     } else {
-      // A wait's own number already says how many there were for its event.
-      if (this.#sinceAny.size <= (alone instanceof Wait ? 1 : 0)) return;
       const id = this.#idFor(alone);
       this.code.reach(id);
+      // A wait's own number already says how many there were for its event.
+      if (this.#sinceAny.size <= (alone instanceof Wait ? 1 : 0)) return;
       if (!alone.position()) this.#recorder.put(id, { waits: Object.fromEntries(this.#sinceAny) });
       else if (!this.#history.get(id)) return;
     }

@@ -5,10 +5,14 @@ unchanged, it has begun each operation that has a record, whatever its branches.
 """
 
 import bisect
+import contextlib
+from collections.abc import Callable, Iterator
+from itertools import takewhile
 
 from ._entries import SIGNAL_PREFIX, SUSPEND_PREFIX, Entry, log
 from ._errors import HistoryMismatch
 from ._recorder import Recorder
+from ._values import decode
 
 _OPERATIONS = ("step/", "start/", "sleep/", "deadline/", "wait/", "waits/")
 _KEY_DIGITS = 32
@@ -37,10 +41,11 @@ class CodeCheck:
         self.horizon = max(self.horizon, seq)
         self._turn += 1
 
-    def check(self) -> None:
-        """Call it only when the history has no further outcome for the workflow."""
+    def check(self, has_work: Callable[[], bool]) -> None:
+        """Call it only when the history has no further outcome for the workflow. `has_work` says whether a
+        step or a signal is pending."""
         tag = self._history.tag
-        if entry := self.first_unreached():
+        if entry := self.first_unreached() or self._unreached_before_idling(has_work):
             what = repr(entry.id) if entry.tag == tag else f"a signal to {entry.tag}"
             raise HistoryMismatch(
                 f"the history of {tag} has {what}, and this code doesn't get there: "
@@ -52,12 +57,11 @@ class CodeCheck:
                 log.warning("%r has no operation for an erased record of %r", tag, erased)
 
     def first_unreached(self) -> Entry | None:
-        """A replay skips what a step's function begins. Older releases didn't say what that was."""
         entries = self._history.entries
         while self._checked < len(entries):
             entry = entries[self._checked]
             is_unreached = (entry.tag, entry.id) not in self._reached and self._is_operation(entry)
-            if is_unreached and b'"in_step"' in entry.data and not entry.content().get("in_step", True):
+            if is_unreached and self._must_be_reached(entry):
                 return entry
             self._checked += 1
         return None
@@ -66,15 +70,25 @@ class CodeCheck:
         """The record goes with the run's next. By itself it would bind a workflow that the new code has done
         nothing to, and that old code may yet take further."""
         if id not in self._patches:
-            self._patches[id] = self._history.get(id) is not None or not self._was_passed()
+            was_passed = any(map(self._shows_progress, self._past_horizon()))
+            self._patches[id] = self._history.get(id) is not None or not was_passed
             if self._patches[id]:
                 self._recorder.put_with_next(id)
         return self._patches[id]
 
-    def _was_passed(self) -> bool:
+    def _unreached_before_idling(self, has_work: Callable[[], bool]) -> Entry | None:
+        """This also catches older releases' records: a run had nothing to do here, and this one has."""
+        idle = self._history.suspension
+        if not idle or idle.seq <= self.horizon or idle.content().get("until") == 0 or not has_work():
+            return None
+        unreached = (it for it in self._past_horizon() if (it.tag, it.id) not in self._reached)
+        return next((it for it in unreached if it.seq < idle.seq and self._is_operation(it)), None)
+
+    def _past_horizon(self) -> Iterator[Entry]:
         entries = self._history.entries
         first = bisect.bisect_right(entries, self.horizon, key=lambda it: it.seq)
-        return any(self._shows_progress(entries[index]) for index in range(first, len(entries)))
+        later = (entries[index] for index in range(first, len(entries)))
+        return takewhile(lambda it: it is not self._history.get("checkpoint"), later)
 
     def _shows_progress(self, entry: Entry) -> bool:
         """Whether its run had been given the same outcomes as this one, and had gone on."""
@@ -84,6 +98,13 @@ class CodeCheck:
         if not self._is_operation(entry) or self._reached.get((entry.tag, entry.id), self._turn) < self._turn:
             return False
         return not (is_own and entry.content().get("in_step"))
+
+    def _must_be_reached(self, entry: Entry) -> bool:
+        """A replay skips what a step's function begins. Older releases didn't say what that was."""
+        with contextlib.suppress(ValueError):
+            content = decode(entry.data)
+            return content.get("in_step") is False or self._history.round_field in content
+        return False
 
     def _is_operation(self, entry: Entry) -> bool:
         if entry.tag == self._history.tag:

@@ -35,7 +35,7 @@ class History:
         self.time = 0  # The log has reached this time.
         self.start: Content = {}  # The input's.
         self.cancel: Entry | None = None
-        self.was_suspended = False
+        self.suspension: Entry | None = None  # The last.
         self.has_ended = False
         # Erasing another workflow takes the IDs of what this one has sent it, and leaves their order.
         self.tombstones: dict[str, list[Entry]] = {}  # By their home tag.
@@ -48,6 +48,7 @@ class History:
         self.inbox = Inbox(tag, carried) if inbox is None else inbox
         self.round: int = carried.get("round", 0)
         self._prefix = f"{self.round}/" if self.round else ""
+        self.round_field = f"round_{self.round}"  # It marks the signals that this round sends.
         self._began = checkpoint.seq if checkpoint else 0
         # It needs no earlier record.
         self.first: int = carried.get("backlog", {}).get("first") or min(
@@ -154,7 +155,7 @@ class History:
         elif id.startswith("wait/"):
             self._open_timers.pop("deadline/" + id.removeprefix("wait/"), None)
         elif id.startswith(SUSPEND_PREFIX):
-            self.was_suspended = True
+            self.suspension = entry
         elif id in ("result", "checkpoint"):
             self.has_ended = True
         elif id == CANCEL:

@@ -99,7 +99,7 @@ class Recorder:
             await self.extend({"hold": b"{}"})
 
     async def release_earlier_rounds(self) -> None:
-        if self.history.round and not self.history.has_ended and not self.history.was_suspended:
+        if self.history.round and not self.history.has_ended and not self.history.suspension:
             await self._io.call(request.release(self.history.tag, before=self.history.first))
 
     async def check_kept(self) -> None:

@@ -106,7 +106,7 @@ class Replay:
         """Call it before the run does anything: when `next` gives nothing, and at the workflow's end."""
         self._send()
         if (at_end or self._pending) and not self._history.has_ended:
-            self._code.check()
+            self._code.check(lambda: any(it in self._pending for it in self._by_record.values()))
 
     def drop(self, operation: Operation) -> None:
         """A dropped wait takes no event. A signal is still sent, since another run may have sent it."""

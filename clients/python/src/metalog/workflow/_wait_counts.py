@@ -35,9 +35,11 @@ class WaitCounts:
         if isinstance(alone, Step):
             if self._since_step:
                 alone.fields["waits"], self._since_step, self._since_any = self._since_step, {}, {}
-        # A wait's own number already says how many there were for its event.
-        elif len(self._since_any) > isinstance(alone, Wait):
+        elif self._made:
             self._code.reach(self._id_for(alone))
+            # A wait's own number already says how many there were for its event.
+            if len(self._since_any) <= isinstance(alone, Wait):
+                return
             if not alone.position():
                 self._recorder.put(self._id_for(alone), {"waits": self._since_any})
             elif not self._history.get(self._id_for(alone)):
