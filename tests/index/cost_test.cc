@@ -29,6 +29,19 @@ TEST(IndexCost, ALiveTagNeverWaitsForTheDisk) {
   EXPECT_LE(rig.waits, 1);  // Both filters of a file may be wrong at once.
 }
 
+TEST(IndexCost, AStalledShardKeepsNoOtherPostingsInMemory) {
+  IndexRig rig({.table_postings = 256});
+  for (uint64_t i = 0; i < 1000; ++i)
+    rig.index->add_pending(1, tag_number(0), {Offset(i), Ordinal(i), {i, 1}});
+  rig.fill(10'000, shipment);
+  EXPECT_LE(rig.metric("index_tables"), 3);
+  EXPECT_LE(rig.metric("index_checkpoints_total"), 10'000 / 256);
+  EXPECT_EQ(rig.index->first_pending(1, tag_number(0)), Offset(0));
+  std::vector<TaggedPosting> ordered;
+  rig.index->order_pending(1, Offset(1000), {Ordinal(0), 1000, SeqNum(20'000)}, ordered);
+  EXPECT_EQ(rig.find(tag_number(0), kEverything, 1).size(), 1000);
+}
+
 TEST(IndexCost, NewTagsAndNewIdsRarelyReadTheDisk) {
   for (const auto tag_of : {shipment, own_tag, one_tag}) {
     IndexRig rig(kOptions);

@@ -1,6 +1,7 @@
-// Seeded runs against a naive map, with trims, crashes, a full disk, failed syncs and flipped bits.
-// METALOG_INDEX_SEEDS=N runs N seeds of each instead of a few.
+// Seeded runs against a naive map, with rollbacks, trims, crashes, a full disk, failed syncs and flipped
+// bits. METALOG_INDEX_SEEDS=N runs N seeds of each instead of a few.
 #include <cstdlib>
+#include <deque>
 #include <map>
 
 #include "index/rig.h"
@@ -27,6 +28,17 @@ struct Late {
   ShardId shard;
   TagKey tag;
   Posting posting;
+};
+
+struct Pending : PendingPosting {
+  TagKey tag;
+};
+
+struct ShardLog {
+  std::deque<Pending> pending;
+  Offset end;
+  Ordinal records;
+  bool stalled = false;
 };
 
 std::vector<Posting> select(const History& history, const PostingRange& range) {
@@ -63,7 +75,8 @@ class Scenario {
 
   void run() {
     for (int step = 0; step < 400 && !testing::Test::HasFailure(); ++step) {
-      for (uint64_t n = random_.below(40); n > 0; --n) add();
+      for (uint64_t n = random_.below(most_added_); n > 0; --n) add();
+      for (ShardId shard = 0; shard < kShards; ++shard) grow_log(shard);
       if (random_.chance(trim_chance_)) trim();
       if (random_.chance(0.004)) drop();
       checkpoint();
@@ -92,6 +105,10 @@ class Scenario {
   void put(ShardId shard, const TagKey& tag, const Posting& posting) {
     rig_.index->prefetch(shard, tag, 1);
     rig_.index->add(shard, tag, posting);
+    note(shard, tag, posting);
+  }
+
+  void note(ShardId shard, const TagKey& tag, const Posting& posting) {
     Posting& held = model_.shards[shard].tags[tag].try_emplace(posting.seq, posting).first->second;
     if (posting.location.position > held.location.position) held = posting;
   }
@@ -111,6 +128,48 @@ class Scenario {
       late_.push_back(next);
     }
     if (late_.size() > random_.below(200)) add_late();
+  }
+
+  // As a replica's log does: a batch comes, and older ones are ordered or roll back.
+  void grow_log(ShardId shard) {
+    ShardLog& log = logs_[shard];
+    const Offset first = log.end;
+    const size_t before = log.pending.size();
+    for (uint64_t n = random_.below(most_in_batch_); n > 0; --n, ++added_, ++log.end, ++log.records) {
+      const Pending posting{{log.end, log.records, {random_.below(1000), 300}, random_id()}, random_tag()};
+      rig_.index->add_pending(shard, posting.tag, posting);
+      log.pending.push_back(posting);
+    }
+    rig_.index->place_pending(shard, first, position_ += 1000);
+    for (size_t i = before; i < log.pending.size(); ++i) log.pending[i].location.position += position_;
+
+    if (random_.chance(0.02)) log.stalled = !log.stalled;
+    if (log.pending.empty()) return;
+    const Pending some = log.pending[random_.below(log.pending.size())];
+    if (random_.chance(0.03)) {
+      rig_.index->drop_pending(shard, log.end = some.offset);
+      log.records = some.ordinal;
+      std::erase_if(log.pending, [&](const Pending& posting) { return posting.offset >= some.offset; });
+    } else if (!log.stalled) {
+      order(shard, some.offset + 1);
+    }
+  }
+
+  void order(ShardId shard, Offset end) {
+    std::deque<Pending>& pending = logs_[shard].pending;
+    const SeqRange numbers{pending.front().ordinal, end - pending.front().offset, model_.tail + 1,
+                           random_.next()};
+    model_.tail += numbers.count;
+    std::vector<TaggedPosting> ordered;
+    rig_.index->order_pending(shard, end, numbers, ordered);
+    ASSERT_EQ(ordered.size(), numbers.count);
+    for (const auto& [tag, posting] : ordered) {
+      const Pending& was = pending.front();
+      const Posting expected{numbers.seq_of(was.ordinal), numbers.time_ms, was.location, was.id_hash};
+      EXPECT_TRUE(tag == was.tag && posting == expected);
+      note(shard, was.tag, expected);
+      pending.pop_front();
+    }
   }
 
   void add_late() {
@@ -141,6 +200,7 @@ class Scenario {
     const ShardId shard = random_shard();
     rig_.index->drop(shard);
     model_.shards[shard] = {};
+    logs_[shard] = {};
     std::erase_if(late_, [&](const Late& late) { return late.shard == shard; });
     for (int i = 0; i < 30 && model_.trims.before > SeqNum(1); ++i) {
       put(shard, random_tag(), {SeqNum(1 + random_.below(model_.trims.before.value - 1))});
@@ -192,6 +252,7 @@ class Scenario {
     durable_ = frozen_ = state;
     model_ = checkpoints_.at(state);
     late_.clear();
+    logs_ = {};
   }
 
   // False if there is no answer to check.
@@ -203,7 +264,26 @@ class Scenario {
     return lookup == Lookup::kReady;
   }
 
+  void check_pending(ShardId shard, const TagKey& tag) {
+    const std::deque<Pending>& pending = logs_[shard].pending;
+    const auto first = std::ranges::find(pending, tag, &Pending::tag);
+    EXPECT_EQ(rig_.index->first_pending(shard, tag), first != pending.end() ? first->offset : Offset::max());
+    if (tag == kWholeShard) return;
+    const uint32_t id_hash = first != pending.end() && random_.chance(0.5) ? first->id_hash : random_id();
+    std::vector<PendingPosting> found;
+    rig_.index->find_pending(shard, tag, id_hash, found);
+    for (const Pending& posting : pending) {
+      if (posting.tag != tag || posting.id_hash != id_hash || id_hash == 0) continue;
+      ASSERT_FALSE(found.empty());
+      EXPECT_TRUE(found.back().offset == posting.offset && found.back().ordinal == posting.ordinal &&
+                  found.back().location.position == posting.location.position);
+      found.pop_back();
+    }
+    EXPECT_TRUE(found.empty());
+  }
+
   void check_tag(ShardId shard, const TagKey& tag) {
+    if (random_.chance(0.5)) check_pending(shard, tag);
     const History& history = model_.shards[shard].tags[tag];
     const Trims& trims = model_.shards[shard].trims;
     std::vector<Posting> found;
@@ -271,6 +351,7 @@ class Scenario {
     rig_.world.run_for(20s);
     EXPECT_EQ(rig_.files().size(), rig_.metric("index_files") + 1);
     rig_.restart();
+    logs_ = {};
     boots_ = rig_.host.boots();
     for (ShardId shard = 0; shard < kShards; ++shard) {
       for (const auto& [tag, history] : model_.shards[shard].tags) check_tag(shard, tag);
@@ -285,7 +366,11 @@ class Scenario {
   const double forget_chance_ = random_.below(3) * 0.5;
   const double late_chance_ = random_.below(3) * 0.4;
   const double checkpoint_chance_ = random_.below(3) * 0.2;
+  // Without the one kind of posting, the other's chains stay sorted.
+  const uint64_t most_added_ = random_.chance(0.7) ? 40 : 1;
+  const uint64_t most_in_batch_ = most_added_ == 1 || random_.chance(0.6) ? 16 : 1;
   Model model_;
+  std::array<ShardLog, kShards> logs_;
   std::vector<Late> late_;
   uint64_t added_ = 0;
   uint64_t position_ = 0;

@@ -67,7 +67,7 @@ void Scheduler::poll() {
   for (const Slot* slot : awake_) slot->replica->prefetch();
   for (const Stage stage : {Stage::kSettle, Stage::kAppend, Stage::kFetch}) {
     for (Slot* slot : awake_) run(*slot, [&](Replica& replica) { replica.prepare(stage); });
-    run_in_groups(stage);
+    if (stage != Stage::kSettle) run_in_groups(stage);
   }
   for (Slot* slot : awake_) {
     run(*slot, [&](Replica& replica) { replica.end_turn(all, slot->wait); });

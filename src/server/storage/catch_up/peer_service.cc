@@ -160,10 +160,9 @@ bool PeerService::has_given_up(const AskOutcome& ask) const {
     return true;
   if (primary_ == nullptr || primary_->epoch() != ask.attempt.epoch || primary_->is_trying(ask.attempt))
     return false;
-  bool maybe_held = false;
-  replica_log_.pending_postings().for_each_with_id(ask.home_tag, ask.id_hash,
-                                                   [&](const PendingPosting&) { maybe_held = true; });
-  return !maybe_held;
+  std::vector<PendingPosting> pending;
+  context_.index.find_pending(replica_log_.shard(), ask.home_tag, ask.id_hash, pending);
+  return pending.empty();
 }
 
 }  // namespace metalog::storage

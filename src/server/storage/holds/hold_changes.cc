@@ -7,7 +7,6 @@ using wire::HoldChange;
 bool HoldChanges::add(const HoldEntry& entry, const Extent& at) {
   const bool has_record = entry.change == HoldChange::kHold || entry.change == HoldChange::kRelease;
   if (!has_record && !is_command(entry.change)) return false;
-  if (has_record) context_.index.prefetch(space_of(shard_, HoldSpace::kEvents), entry.tag, 0);
   (has_record ? with_records_ : commands_).push_back({entry, at.length, at.records});
   return true;
 }

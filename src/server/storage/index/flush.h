@@ -6,7 +6,7 @@
 
 namespace metalog::tag_index {
 
-// Sorts a slice of a table into a run, without the dropped shards. It blocks. Null if nothing is left.
+// Sorts a slice of the ring into a run, without the dropped shards. It blocks. Null if nothing is left.
 Result<std::shared_ptr<Run>> flush(const Slice& slice, const Checkpoint& checkpoint, const RunTarget& target);
 
 }  // namespace metalog::tag_index

@@ -1,6 +1,5 @@
 #include "server/storage/index/index.h"
 
-#include "server/storage/index/prefetcher.h"
 #include "server/storage/index/run_set.h"
 #include "server/storage/index/search.h"
 
@@ -14,7 +13,7 @@ struct Shard : ShardView {
 
 struct Frozen {
   Checkpoint checkpoint;
-  std::vector<Slice> slices;
+  Slice slice;
 };
 
 class FileIndex final : public Index {
@@ -31,11 +30,40 @@ class FileIndex final : public Index {
   void add(ShardId id, const TagKey& tag, const Posting& posting) override {
     Shard& shard = enter(id);
     shard.min_unfrozen = std::min(shard.min_unfrozen, posting.seq);
-    prefetcher_.before_add();
     recent_.add(shard.space, tag, posting);
   }
 
+  void add_pending(ShardId id, const TagKey& tag, const PendingPosting& posting) override {
+    recent_.add_pending(enter(id), tag, posting);
+  }
+
+  void place_pending(ShardId id, Offset from, uint64_t position) override {
+    if (known(id)) recent_.place_pending(shards_[id], from, position);
+  }
+
+  void drop_pending(ShardId id, Offset from) override {
+    if (known(id)) recent_.drop_pending(shards_[id], from);
+  }
+
+  void order_pending(ShardId id, Offset end, const SeqRange& numbers,
+                     std::vector<TaggedPosting>& ordered) override {
+    Shard& shard = enter(id);
+    recent_.order_pending(shard, end, numbers, ordered);
+    if (!ordered.empty()) shard.min_unfrozen = std::min(shard.min_unfrozen, ordered.front().posting.seq);
+  }
+
+  Offset first_pending(ShardId id, const TagKey& tag) override {
+    return known(id) ? recent_.first_pending(shards_[id], tag) : Offset::max();
+  }
+
+  void find_pending(ShardId id, const TagKey& tag, uint32_t id_hash,
+                    std::vector<PendingPosting>& found) override {
+    found.clear();
+    if (known(id)) recent_.find_pending(shards_[id].space, tag, id_hash, found);
+  }
+
   void drop(ShardId id) override {
+    drop_pending(id, Offset());
     if (known(id)) shards_[id] = {};
   }
 
@@ -51,12 +79,10 @@ class FileIndex final : public Index {
 
   Lookup find(ShardId id, const TagKey& tag, const PostingRange& range,
               std::vector<Posting>& found) override {
-    prefetcher_.before_find();
     return look_up(id, found, [&](const Shard& shard) { return search_.find(shard, tag, range, found); });
   }
 
   Lookup find_id(ShardId id, const TagKey& tag, uint32_t id_hash, std::vector<Posting>& found) override {
-    prefetcher_.before_find_id();
     return look_up(id, found,
                    [&](const Shard& shard) { return search_.find_id(shard, tag, id_hash, found); });
   }
@@ -65,22 +91,22 @@ class FileIndex final : public Index {
                  std::vector<Marker>& found) override {
     if (!known(id)) cursor.reset();
     return look_up(id, found, [&](const Shard& shard) {
-      // Until these postings are in a run, every page has to go through the tables.
+      // Until these postings are in a run, every page has to go through the ring.
       if (cursor && shard.min_unfrozen < before) markers_unsorted_ = true;
       return search_.markers(shard, before, cursor, found);
     });
   }
 
-  void prefetch(ShardId id, const TagKey& tag, uint32_t id_hash) const override {
-    if (known(id)) prefetcher_.wish_tag(shards_[id].space, tag, id_hash);
+  void prefetch(ShardId id, const TagKey& tag, uint32_t id_hash) override {
+    if (known(id)) recent_.chains().announce(shards_[id].space, tag, id_hash, {});
   }
 
-  void prefetch(ShardId id, const TagKey& tag, const PostingRange& range) const override {
-    if (known(id)) prefetcher_.wish_range(shards_[id].space, tag, range);
+  void prefetch(ShardId id, const TagKey& tag, const PostingRange& range) override {
+    if (known(id)) recent_.chains().announce(shards_[id].space, tag, 0, range);
   }
 
   void on_upcoming(std::function<void(Location)> upcoming) override {
-    prefetcher_.on_upcoming(std::move(upcoming));
+    recent_.chains().on_upcoming(std::move(upcoming));
   }
 
   uint64_t loads_finished() const override { return cache_.loads_finished(); }
@@ -108,7 +134,11 @@ class FileIndex final : public Index {
   void freeze(std::string state) override {
     CHECK(!checkpoint_running());
     follow_files();  // The last checkpoint must be accounted for before the next is marked.
-    frozen_ = {snapshot(std::move(state)), recent_.freeze()};
+    std::vector<RecentShard*> with_pending;
+    for (Shard& shard : shards_) {
+      if (!shard.pending.empty()) with_pending.push_back(&shard);
+    }
+    frozen_ = {snapshot(std::move(state)), recent_.freeze(with_pending)};
     for (Shard& shard : shards_) shard.min_unwritten = std::exchange(shard.min_unfrozen, SeqNum::max());
     markers_unsorted_ = false;
   }
@@ -116,7 +146,7 @@ class FileIndex final : public Index {
   // Later calls for the same checkpoint do nothing.
   void persist() override {
     if (!frozen_) return;
-    files_.write(std::move(frozen_->checkpoint), std::move(frozen_->slices));
+    files_.write(std::move(frozen_->checkpoint), std::move(frozen_->slice));
     frozen_.reset();
   }
 
@@ -128,7 +158,7 @@ class FileIndex final : public Index {
     cache_.poll();
     // Once the views have moved on, more runs can be removed or merged.
     for (;;) {
-      const Time next = files_.poll(oldest_table());
+      const Time next = files_.poll(oldest_generation());
       if (!follow_files()) return next;
     }
   }
@@ -136,12 +166,13 @@ class FileIndex final : public Index {
   void describe(Health& health) const override {
     files_.describe(health);
     cache_.describe(health);
-    health.gauge("index_tables", "Tables of recent postings in memory.", recent_.tables().size());
+    health.gauge("index_tables", "Generations of recent postings in memory.",
+                 recent_.generations().newest() + 1 - oldest_generation());
   }
 
  private:
   bool known(ShardId id) const { return id < shards_.size() && shards_[id].space != 0; }
-  uint64_t oldest_table() const { return recent_.tables().back().generation; }
+  uint64_t oldest_generation() const { return recent_.generations().oldest(); }
 
   Shard& enter(ShardId id) {
     if (!known(id)) [[unlikely]] {
@@ -192,21 +223,22 @@ class FileIndex final : public Index {
     return checkpoint;
   }
 
-  // Tables and views change together, so a lookup never sees a posting leave one before it is in the other.
+  // The ring and the views change together, so a lookup never sees a posting leave one before it is in the
+  // other.
   bool follow_files() {
     if (std::exchange(seen_flushes_, files_.flushes()) != files_.flushes()) {
       recent_.mark_written();
       for (Shard& shard : shards_) shard.min_unwritten = SeqNum::max();
     }
     recent_.poll();
-    if (seen_version_ == files_.version() && seen_oldest_table_ == oldest_table()) return false;
+    if (seen_version_ == files_.version() && seen_oldest_generation_ == oldest_generation()) return false;
     rebuild_views();
     return true;
   }
 
   void rebuild_views() {
     seen_version_ = files_.version();
-    seen_oldest_table_ = oldest_table();
+    seen_oldest_generation_ = oldest_generation();
     viewed_ = files_.runs();
     for (Shard& shard : shards_) {
       if (shard.space != 0) rebuild_view(shard);
@@ -216,7 +248,7 @@ class FileIndex final : public Index {
   void rebuild_view(Shard& shard) const {
     shard.parts = parts_of(viewed_, shard.space);
     shard.cold = shard.parts;
-    std::erase_if(shard.cold, [&](const Part* part) { return part->run->generation >= oldest_table(); });
+    std::erase_if(shard.cold, [&](const Part* part) { return part->run->generation >= oldest_generation(); });
     std::ranges::stable_sort(shard.cold, std::greater(),
                              [](const Part* part) { return part->stats.max_seq; });
     shard.cold_max_seq = shard.cold.empty() ? SeqNum() : shard.cold.front()->stats.max_seq;
@@ -226,7 +258,6 @@ class FileIndex final : public Index {
   RunSet files_;
   BlockCache cache_;
   Search search_;
-  mutable Prefetcher prefetcher_{recent_};
 
   std::vector<Shard> shards_;  // By ID.
   Space last_space_ = 0;
@@ -238,7 +269,7 @@ class FileIndex final : public Index {
   Runs viewed_;  // Keeps alive what the views point to.
   uint64_t seen_version_ = 0;
   uint64_t seen_flushes_ = 0;
-  uint64_t seen_oldest_table_ = 0;
+  uint64_t seen_oldest_generation_ = 0;
 };
 
 }  // namespace

@@ -1,5 +1,6 @@
-// One loop's index of tags and request IDs. It holds only ordered records, by sequence number, so it never
-// rolls back. It lives on disk, with the newest postings and small summaries in memory.
+// One loop's index of tags and request IDs. It lives on disk, with the newest postings and small summaries in
+// memory. A record's postings come in as soon as it is in the log. They are *pending*, and can roll back,
+// until it is ordered. Checkpoints, and lookups that don't say otherwise, see only ordered postings.
 #pragma once
 
 #include <memory>
@@ -9,6 +10,7 @@
 #include "common/actor/actor.h"
 #include "common/actor/env.h"
 #include "common/wire/tag.h"
+#include "server/ordering/seq_range.h"
 #include "server/ordering/trims.h"
 #include "server/storage/lookup.h"
 
@@ -25,6 +27,18 @@ struct Posting {
   uint64_t time_ms = 0;
   Location location;
   uint32_t id_hash = 0;  // Zero unless this is the record's home tag.
+};
+
+struct TaggedPosting {
+  TagKey tag;
+  Posting posting;
+};
+
+struct PendingPosting {
+  Offset offset;
+  Ordinal ordinal;
+  Location location;
+  uint32_t id_hash = 0;
 };
 
 // At most `limit` postings in (after, upto]: rising from the low end, or falling from the high.
@@ -52,6 +66,21 @@ class Index {
   // The same sequence number may be added twice, and then counts once, with the later location.
   // A posting with an empty location is a marker, and keeps no time.
   virtual void add(ShardId shard, const TagKey& tag, const Posting& posting) = 0;
+  // These come in the order of the shard's log.
+  virtual void add_pending(ShardId shard, const TagKey& tag, const PendingPosting& posting) = 0;
+  // For those from this offset on: adds `position` to their locations, or rolls them back.
+  virtual void place_pending(ShardId shard, Offset from, uint64_t position) = 0;
+  virtual void drop_pending(ShardId shard, Offset from) = 0;
+  // Gives those below `end` their numbers, which rise from call to call. They replace the content of
+  // `ordered`.
+  virtual void order_pending(ShardId shard, Offset end, const SeqRange& numbers,
+                             std::vector<TaggedPosting>& ordered) = 0;
+  // The lowest offset among the tag's, or Offset::max().
+  virtual Offset first_pending(ShardId shard, const TagKey& tag) = 0;
+  // The tag's with this hash, newest first. They replace the content of `found`.
+  virtual void find_pending(ShardId shard, const TagKey& tag, uint32_t id_hash,
+                            std::vector<PendingPosting>& found) = 0;
+
   // Forgets all that was added for the shard so far, and what `reclaim` said of it.
   virtual void drop(ShardId shard) = 0;
   // Allows dropping each tag's postings below `trims.before`, except the newest, which is its marker, and
@@ -69,14 +98,15 @@ class Index {
   // `before`, if it has one. Advances `cursor`, or resets it after the last page. A page may be empty.
   virtual Lookup markers(ShardId shard, SeqNum before, std::optional<TagKey>& cursor,
                          std::vector<Marker>& found) = 0;
-  // Announces that `add` or `find_id`, and that `find`, will follow shortly. They pay when given in batches.
-  virtual void prefetch(ShardId shard, const TagKey& tag, uint32_t id_hash) const = 0;
-  virtual void prefetch(ShardId shard, const TagKey& tag, const PostingRange& range) const = 0;
+  // Announces that lookups of a request ID, or of a range, will follow shortly. They pay when given in
+  // batches.
+  virtual void prefetch(ShardId shard, const TagKey& tag, uint32_t id_hash) = 0;
+  virtual void prefetch(ShardId shard, const TagKey& tag, const PostingRange& range) = 0;
   // Before an announced `find`, this is told of the records that it will probably lead to.
   virtual void on_upcoming(std::function<void(Location)> upcoming) = 0;
   virtual uint64_t loads_finished() const = 0;
 
-  // A checkpoint makes all that was added so far durable, together with the caller's own state. One runs
+  // A checkpoint makes all ordered postings so far durable, together with the caller's own state. One runs
   // at a time: `freeze` fixes its content, and `persist` lets it go to disk, once the log has what it
   // points to.
   virtual bool wants_checkpoint() const = 0;

@@ -71,7 +71,7 @@ void Merge::next_part() {
   }
   std::vector<Part*> others = parts_of(others_, space);
   std::erase_if(others, [&](const Part* part) { return !may_keep_markers(*part, trims); });
-  admission_ = MarkerJudge(trims, std::move(others));
+  judge_ = MarkerJudge(trims, std::move(others));
   writer_.begin_part(space, trims.forgotten_before());
   phase_ = Phase::kNextTag;
 }
@@ -119,7 +119,7 @@ bool Merge::take_least(Posting& least) {
 void Merge::copy_postings() {
   for (Posting posting; budget_ > 0; --budget_) {
     if (!take_least<BySeq>(posting)) return end_postings();
-    if (posting.seq < admission_.before()) {
+    if (posting.seq < judge_.before()) {
       marker_ = posting.seq;
     } else {
       settle_marker(posting.seq);
@@ -130,7 +130,7 @@ void Merge::copy_postings() {
 
 void Merge::settle_marker(SeqNum next) {
   if (marker_ == SeqNum()) return;
-  if (!admission_.may_drop(tag_, marker_, next)) writer_.add_marker(marker_);
+  if (!judge_.may_drop(tag_, marker_, next)) writer_.add_marker(marker_);
   marker_ = {};
 }
 
@@ -150,7 +150,7 @@ void Merge::copy_ids() {
       phase_ = Phase::kNextTag;
       return;
     }
-    if (ids_wanted_ && posting.seq >= admission_.before()) writer_.add_id(posting);
+    if (ids_wanted_ && posting.seq >= judge_.before()) writer_.add_id(posting);
   }
 }
 

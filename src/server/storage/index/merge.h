@@ -49,7 +49,7 @@ class Merge {
   size_t budget_ = 0;
 
   size_t next_shard_ = 0;
-  MarkerJudge admission_;
+  MarkerJudge judge_;
   std::vector<PartScanner> scanners_;
 
   TagKey tag_;

@@ -12,7 +12,7 @@ constexpr size_t kFanIn = 6;
 constexpr size_t kMaxFanIn = 16;
 // Until a merge ends, its postings take twice the memory and disk. So runs this large merge no further.
 constexpr uint64_t kFinalPostings = uint64_t{1} << 27;
-// A merge that only saves probes leaves room for a few tables' files.
+// A merge that only saves probes leaves room for a few generations' files.
 constexpr uint64_t kReserveBytesPerPosting = 64;
 
 size_t tier_of(uint64_t postings, uint64_t smallest) {
@@ -33,7 +33,7 @@ MergePlan plan_for(const Runs& inputs, const Checkpoint& checkpoint, uint64_t re
 
 }  // namespace
 
-MergePlan plan_merge(const Runs& idle, const Checkpoint& checkpoint, uint64_t oldest_table,
+MergePlan plan_merge(const Runs& idle, const Checkpoint& checkpoint, uint64_t oldest_generation,
                      size_t table_postings) {
   MergePlan best;
   const auto consider = [&](MergePlan plan) {
@@ -45,7 +45,7 @@ MergePlan plan_merge(const Runs& idle, const Checkpoint& checkpoint, uint64_t ol
     if (3 * reclaimable_postings(*run, checkpoint) > 2 * run->postings)
       consider(plan_for({run}, checkpoint, 0));
     if (run->postings >= kFinalPostings) continue;
-    const bool in_memory = run->generation >= oldest_table;
+    const bool in_memory = run->generation >= oldest_generation;
     const size_t tier = tier_of(run->postings, in_memory ? table_postings / 256 : 2 * table_postings);
     Runs& alike = peers[{in_memory ? run->generation : 0, tier}];
     if (alike.size() < kMaxFanIn) alike.push_back(run);

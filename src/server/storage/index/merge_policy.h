@@ -12,9 +12,9 @@ struct MergePlan {
   uint64_t room_bytes = 0;  // How much of the disk must be free.
 };
 
-// Of `idle`, the smallest merge that is due. A run whose table is still in memory (from generation
-// `oldest_table` on) merges only with that table's runs, so that lookups can pass over it altogether.
-MergePlan plan_merge(const Runs& idle, const Checkpoint& checkpoint, uint64_t oldest_table,
+// Of `idle`, the smallest merge that is due. A run whose generation is still in memory merges only with that
+// generation's runs, so that lookups can pass over it altogether.
+MergePlan plan_merge(const Runs& idle, const Checkpoint& checkpoint, uint64_t oldest_generation,
                      size_t table_postings);
 
 }  // namespace metalog::tag_index

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <span>
 #include <tuple>
 #include <vector>
 
@@ -33,10 +34,10 @@ inline bool supersedes(const Posting& a, const Posting& b) {
 }
 
 // Leaves one of each stretch of postings with the same sequence number.
-inline void drop_repeats(std::vector<Posting>& postings) {
-  size_t kept = 0;
-  for (const Posting& posting : postings) {
-    if (kept == 0 || postings[kept - 1].seq != posting.seq) {
+inline void drop_repeats(std::vector<Posting>& postings, size_t first = 0) {
+  size_t kept = first;
+  for (const Posting& posting : std::span(postings).subspan(first)) {
+    if (kept == first || postings[kept - 1].seq != posting.seq) {
       postings[kept++] = posting;
     } else if (supersedes(posting, postings[kept - 1])) {
       postings[kept - 1] = posting;
@@ -45,11 +46,11 @@ inline void drop_repeats(std::vector<Posting>& postings) {
   postings.resize(kept);
 }
 
-inline void sort_by_seq(std::vector<Posting>& postings) {
-  if (!std::is_sorted(postings.begin(), postings.end(), BySeq{})) {
-    std::sort(postings.begin(), postings.end(), BySeq{});
-  }
-  drop_repeats(postings);
+// Those from `first` on.
+inline void sort_by_seq(std::vector<Posting>& postings, size_t first = 0) {
+  const std::span sorted = std::span(postings).subspan(first);
+  if (!std::ranges::is_sorted(sorted, BySeq{})) std::ranges::sort(sorted, BySeq{});
+  drop_repeats(postings, first);
 }
 
 inline void sort_by_id(const TagKey& tag, std::vector<Posting>& postings) {

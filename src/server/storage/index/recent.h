@@ -1,62 +1,92 @@
-// The tables in memory: the one that takes postings, and the last few. A table stays for a while after it
-// is on disk, so that a tag that is still in use needs no disk read.
+// The index in memory: the newest postings, pending or ordered. A posting stays for a while after it is on
+// disk, so that a tag that is still in use needs no disk read.
+//
+// Invariants:
+// - A node is written once. A pending one later gets its place in the log, and then is ordered or rolled
+// back.
+// - No pending node is frozen. So a checkpoint is a range of the ring, and a stalled shard pins no memory.
+// - Only nodes that are in a run leave the ring.
 #pragma once
 
-#include <memory>
-#include <vector>
+#include <boost/unordered/unordered_flat_map.hpp>
 
-#include "common/actor/disk.h"
-#include "server/storage/index/table.h"
+#include "server/storage/index/chains.h"
+#include "server/storage/index/listing.h"
 
 namespace metalog::tag_index {
 
-// The postings numbered (after, upto] in one table, which had `tags` tags by then.
+// What a checkpoint writes: the ordered nodes in [begin, end). They stay in the ring until it has.
 struct Slice {
-  std::shared_ptr<const Table> table;
+  RingView nodes;
+  Number begin = 0;
+  Number end = 0;
   uint64_t generation = 0;
-  uint32_t after = 0;
-  uint32_t upto = 0;
-  uint32_t tags = 0;
+};
+
+// One shard's part of it.
+struct RecentShard {
+  Space space = 0;
+  NumberQueue pending;  // Oldest first.
 };
 
 class Recent {
  public:
-  struct Kept {
-    std::shared_ptr<Table> table;
-    uint64_t generation = 0;  // Counts tables from 1, in this boot.
-    uint32_t frozen = 0;      // How many of its postings belong to a checkpoint,
-    uint32_t written = 0;     // and how many are in files.
-  };
+  Recent(Disk& disk, size_t generation_postings);
 
-  Recent(Disk& disk, size_t table_postings);
+  // These are as in Index.
+  void add(Space space, const TagKey& tag, const Posting& posting);
+  void add_pending(RecentShard& shard, const TagKey& tag, const PendingPosting& posting);
+  void place_pending(RecentShard& shard, Offset from, uint64_t position);
+  void drop_pending(RecentShard& shard, Offset from);
+  void order_pending(RecentShard& shard, Offset end, const SeqRange& seq_range,
+                     std::vector<TaggedPosting>& ordered);
+  Offset first_pending(const RecentShard& shard, const TagKey& tag);
+  void find_pending(Space space, const TagKey& tag, uint32_t id_hash, std::vector<PendingPosting>& found);
 
-  void add(Space space, const TagKey& tag, const Posting& posting) {
-    if (tables_.front().table->full()) open_table();
-    tables_.front().table->add(space, tag, posting);
+  Chains& chains() { return chains_; }
+  // Zero if the tag has no node.
+  Number newest(Space space, const TagKey& tag) {
+    chains_.catch_up();
+    return chains_.newest(space, tag);
   }
-  const Table& active() const { return *tables_.front().table; }
-  // Newest first. Never empty.
-  const std::vector<Kept>& tables() const { return tables_; }
+  // These append ordered postings to `found`: the first in the range's order, the second in any.
+  void collect(Number newest, const PostingRange& range, std::vector<Posting>& found);
+  void collect_id(Number newest, uint32_t id_hash, std::vector<Posting>& found) const;
+  // Visits the ordered nodes that are in no run yet.
+  template <class Visit>
+  void for_each_unwritten(Visit visit) const {
+    for (Number number = written_; number < ring_.end(); ++number) {
+      if (ring_[number].is_ordered()) visit(ring_[number]);
+    }
+  }
 
+  const Generations& generations() const { return generations_; }
   bool wants_checkpoint() const;
   bool congested() const;
-  uint64_t unwritten_postings() const;
-  // All that was added since the last call.
-  std::vector<Slice> freeze();
-  // What was frozen is in files now.
+  uint64_t unwritten_postings() const { return ordered_count_ - ordered_when_written_; }
+  // All that was ordered since the last call. It is given every shard that has pending postings.
+  Slice freeze(std::span<RecentShard* const> shards);
+  // What was frozen is in a run now.
   void mark_written();
-  // Lets go of old tables, and has the next one made ready off the loop.
+  // Lets go of old generations.
   void poll();
 
  private:
-  void open_table();
-  void prepare_spare(const std::shared_ptr<Table>& table);
+  // False if the chain is too long, and then what it appended means nothing.
+  bool walk(Number newest, const PostingRange& range, std::vector<Posting>& found) const;
+  const Listing& listing_of(Number newest);
 
-  Disk& disk_;
-  const size_t table_postings_;
-  std::vector<Kept> tables_;
-  std::shared_ptr<Table> spare_;
-  bool preparing_ = false;
+  const size_t generation_postings_;
+  Ring ring_;
+  Generations generations_;
+  Chains chains_;
+  boost::unordered_flat_map<std::pair<Space, TagKey>, Listing> listings_;
+  Number frozen_ = 1;   // The nodes before this belong to a checkpoint,
+  Number written_ = 1;  // and those before this are in runs.
+  uint64_t pending_count_ = 0;
+  uint64_t ordered_count_ = 0;  // In this boot.
+  uint64_t ordered_when_frozen_ = 0;
+  uint64_t ordered_when_written_ = 0;
 };
 
 }  // namespace metalog::tag_index

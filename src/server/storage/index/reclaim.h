@@ -8,7 +8,6 @@
 
 namespace metalog::tag_index {
 
-// Markers from here up can't be forgotten yet.
 // Nothing in it matters any more, whatever the other runs hold.
 bool expired(const Part& part, const Checkpoint& checkpoint);
 // A guess at how many postings a rewrite would drop. Right after one, it is zero.
@@ -20,7 +19,7 @@ bool may_keep_markers(const Part& part, const Trims& trims);
 class MarkerJudge {
  public:
   MarkerJudge() = default;
-  // `others` are all the shard's parts outside the merge that may keep markers. Tables don't matter: the
+  // `others` are all the shard's parts outside the merge that may keep markers. The ring doesn't matter: the
   // checkpoint that brought these trims wrote every posting up to `trims.at`.
   MarkerJudge(const Trims& trims, std::vector<Part*> others) : trims_(&trims), others_(std::move(others)) {}
 

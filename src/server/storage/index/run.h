@@ -121,7 +121,7 @@ struct Run : std::enable_shared_from_this<Run> {
   uint64_t postings = 0;
 
   // The rest belongs to the loop.
-  uint64_t generation = 0;  // Of the newest table that it has postings from. Zero after a restart.
+  uint64_t generation = 0;  // The newest that it has postings from. Zero after a restart.
   size_t summary_bytes = 0;
   bool merging = false;
   Time merge_after{};

@@ -24,10 +24,10 @@ RunSet::RunSet(Env& env, size_t table_postings, Recovered recovered)
       durable_(current_),
       loader_(runs_) {}
 
-void RunSet::write(Checkpoint checkpoint, std::vector<Slice> slices) {
+void RunSet::write(Checkpoint checkpoint, Slice slice) {
   CHECK(!writing());
   flush_ =
-      std::make_unique<Flush>(Flush{std::make_shared<Checkpoint>(std::move(checkpoint)), std::move(slices)});
+      std::make_unique<Flush>(Flush{std::make_shared<Checkpoint>(std::move(checkpoint)), std::move(slice)});
   start_jobs();
 }
 
@@ -35,8 +35,8 @@ void RunSet::fail(const Failure& damage) {
   if (!failed()) damage_ = text("the index is damaged, and will be rebuilt: ", damage.message);
 }
 
-Time RunSet::poll(uint64_t oldest_table) {
-  if (std::exchange(oldest_table_, oldest_table) != oldest_table) plan_at_ = {};
+Time RunSet::poll(uint64_t oldest_generation) {
+  if (std::exchange(oldest_generation_, oldest_generation) != oldest_generation) plan_at_ = {};
   const Time next = start_jobs();
   return loading_ || failed() ? next : std::min(next, scrubber_.poll(runs_));
 }
@@ -46,7 +46,7 @@ Time RunSet::start_jobs() {
     if (!committing_) start_discard();
     return kNever;
   }
-  if (flush_ && flush_->slices.empty()) adopt_flush();
+  if (flush_ && flush_->slice.begin == flush_->slice.end) adopt_flush(nullptr);
   // Merges read summaries off the loop, so they wait until none will change.
   if (!loading_ && !loader_.done()) start_loading();
   if (!loading_ && !stepping_ && env_.now >= plan_at_) plan();
@@ -74,28 +74,25 @@ RunTarget RunSet::new_target() {
 }
 
 void RunSet::start_flush() {
-  CHECK(!flushing_ && !flush_->slices.empty());
+  CHECK(!flushing_);
   flushing_ = true;
   start_job(
       env_.disk(),
-      [work = flush_.get(), target = new_target()] {
-        return flush(work->slices.front(), *work->checkpoint, target);
-      },
+      [work = flush_.get(), target = new_target()] { return flush(work->slice, *work->checkpoint, target); },
       [this](Result<std::shared_ptr<Run>> run) {
         flushing_ = false;
         if (!run) return retry_later("write a file", run.failure());
-        if (*run) {
-          (*run)->generation = flush_->slices.front().generation;
-          flushed_bytes_ += (*run)->size_bytes();
-          flush_->runs.push_back(*run);
-        }
-        flush_->slices.erase(flush_->slices.begin());
+        adopt_flush(std::move(*run));
       });
 }
 
-void RunSet::adopt_flush() {
+void RunSet::adopt_flush(std::shared_ptr<Run> run) {
   CHECK(!flushing_);
-  runs_.insert(runs_.end(), flush_->runs.begin(), flush_->runs.end());
+  if (run) {
+    run->generation = flush_->slice.generation;
+    flushed_bytes_ += run->size_bytes();
+    runs_.push_back(std::move(run));
+  }
   current_ = flush_->checkpoint;
   flush_.reset();
   ++flushes_;
@@ -173,7 +170,7 @@ void RunSet::plan() {
       idle.push_back(run);
     }
   }
-  const MergePlan plan = plan_merge(idle, *current_, oldest_table_, table_postings_);
+  const MergePlan plan = plan_merge(idle, *current_, oldest_generation_, table_postings_);
   if (plan.inputs.empty() || (!merges_.empty() && 2 * plan.postings > merges_.back().postings)) return;
   for (const auto& run : plan.inputs) run->merging = true;
   merges_.push_back(

@@ -23,7 +23,7 @@ class RunSet {
   uint64_t flushes() const { return flushes_; }
 
   // Makes a checkpoint durable, however many attempts that takes. One at a time.
-  void write(Checkpoint checkpoint, std::vector<Slice> slices);
+  void write(Checkpoint checkpoint, Slice slice);
   bool writing() const { return flush_ != nullptr || current_ != durable_; }
   const Checkpoint& durable() const { return *durable_; }
 
@@ -31,15 +31,14 @@ class RunSet {
   void fail(const Failure& damage);
   bool failed() const { return !damage_.empty(); }
 
-  // `oldest_table` is the generation from which tables are still in memory.
-  Time poll(uint64_t oldest_table);
+  // `oldest_generation` is the oldest that is still in memory.
+  Time poll(uint64_t oldest_generation);
   void describe(Health& health) const;
 
  private:
   struct Flush {
     std::shared_ptr<const Checkpoint> checkpoint;
-    std::vector<Slice> slices;  // Those still to write.
-    Runs runs;
+    Slice slice;
   };
   struct Merging {
     std::shared_ptr<Merge> merge;
@@ -49,7 +48,7 @@ class RunSet {
   Time start_jobs();
   void start_loading();
   void start_flush();
-  void adopt_flush();
+  void adopt_flush(std::shared_ptr<Run> run);
   void start_manifest();
   void start_removal();
   void start_discard();
@@ -76,7 +75,7 @@ class RunSet {
   std::vector<Merging> merges_;  // Each is smaller than the one before. Only the last runs.
   Runs replaced_;                // A manifest may still name these,
   Runs unnamed_;                 // and a lookup or a merge may still use these.
-  uint64_t oldest_table_ = 1;
+  uint64_t oldest_generation_ = 1;
   Time plan_at_{};
   Time retry_at_{};  // For flushes and manifests.
   std::string trouble_;

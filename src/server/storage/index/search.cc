@@ -40,67 +40,50 @@ void keep_newest(std::vector<Marker>& markers) {
 
 }  // namespace
 
-// Fills `sources_` with those that may have postings of the tag above `after`.
-void Search::locate(const ShardView& shard, const TagKey& tag, SeqNum after) {
-  sources_.clear();
-  for (const Recent::Kept& held : recent_.tables()) {
-    if (held.table->max_seq() <= after) continue;
-    const Table::Entry* entry = held.table->find(shard.space, tag);
-    if (entry == nullptr) continue;
-    sources_.push_back({held.table.get(), entry});
-    if (entry->born_here) return;
-  }
-  if (shard.cold_max_seq > after) locate_cold(shard, tag, after);
-  if (after == SeqNum() && !sources_.empty() && sources_.back().entry != nullptr) {
-    sources_.back().entry->born_here = 1;
-  }
-}
-
-// In two passes, so that the filters' cache misses overlap.
-void Search::locate_cold(const ShardView& shard, const TagKey& tag, SeqNum after) {
+// Fills `candidates_` with the cold parts that may have postings of the tag above `after`.
+void Search::locate_cold(const ShardView& shard, const TagKey& tag, Number newest, SeqNum after) {
+  candidates_.clear();
+  if (shard.cold_max_seq <= after || !recent_.chains().may_be_cold(shard.space, tag, newest)) return;
+  // A tag that isn't in memory is mostly new, and asking all the parts now spares its later lookups.
+  if (newest == 0) after = {};
+  // In two passes, so that the filters' cache misses overlap.
   const uint64_t hash = tag_hash(tag);
   for (Part* part : shard.cold) {
     const Section* section = part->stats.max_seq > after ? part->section_with(tag) : nullptr;
     if (section == nullptr) continue;
     section->summary.tags.prefetch(hash);
-    sources_.push_back({.part = part, .filter = &section->summary.tags});
+    candidates_.push_back({part, &section->summary.tags});
   }
-  std::erase_if(sources_,
-                [&](const Source& source) { return source.filter && !source.filter->may_hold(hash); });
+  std::erase_if(candidates_, [&](const Candidate& candidate) { return !candidate.filter->may_hold(hash); });
+  if (candidates_.empty() && after == SeqNum()) recent_.chains().mark_not_cold(shard.space, tag, newest);
 }
 
-// The usual way to a tag's last posting: the newest table with the tag has it, and all else is older.
-bool Search::find_latest(const ShardView& shard, const TagKey& tag, const PostingRange& range,
-                         std::vector<Posting>& found) const {
-  SeqNum rival = shard.cold_max_seq;
-  const Table::Entry* entry = nullptr;
-  for (const Recent::Kept& held : recent_.tables()) {
-    if (entry != nullptr) {
-      rival = std::max(rival, held.table->max_seq());
-    } else if (entry = held.table->find(shard.space, tag); entry != nullptr) {
-      held.table->collect(*entry, range, found);
-    }
-  }
-  if (entry != nullptr && (entry->born_here || (!found.empty() && found.front().seq > rival))) return true;
-  found.clear();
-  return false;
-}
-
+// The source that the page begins in comes first, since it may leave nothing for the others.
 bool Search::find(const ShardView& shard, const TagKey& tag, PostingRange range,
                   std::vector<Posting>& found) {
   if (range.limit == 0 || range.after >= range.upto) return true;
-  if (range.backward && range.limit == 1 && find_latest(shard, tag, range, found)) return true;
-  locate(shard, tag, range.after);
-  if (!range.backward) std::ranges::reverse(sources_);
-
-  bool ready = true;
-  for (const Source& source : sources_) {
+  const Number newest = recent_.newest(shard.space, tag);
+  if (range.backward) {
+    recent_.collect(newest, range, found);
+    absorb(found, 0, range);
+  }
+  locate_cold(shard, tag, newest, range.after);
+  if (!candidates_.empty() && !find_cold(tag, range, found)) return false;
+  if (!range.backward) {
     const size_t middle = found.size();
-    if (source.table != nullptr) {
-      if (ready) source.table->collect(*source.entry, range, found);
-    } else if (source.part->stats.max_seq <= range.after || source.part->stats.min_seq > range.upto) {
-      continue;
-    } else if (!parts_.find(*source.part, tag, range, found)) {
+    recent_.collect(newest, range, found);
+    absorb(found, middle, range);
+  }
+  return true;
+}
+
+bool Search::find_cold(const TagKey& tag, PostingRange& range, std::vector<Posting>& found) {
+  if (!range.backward) std::ranges::reverse(candidates_);
+  bool ready = true;
+  for (const auto& [part, filter] : candidates_) {
+    if (part->stats.max_seq <= range.after || part->stats.min_seq > range.upto) continue;
+    const size_t middle = found.size();
+    if (!parts_.find(*part, tag, range, found)) {
       // A single posting is most likely in this part. For more, the other parts load meanwhile.
       if (range.limit == 1) return false;
       ready = false;
@@ -114,20 +97,16 @@ bool Search::find(const ShardView& shard, const TagKey& tag, PostingRange range,
 bool Search::find_id(const ShardView& shard, const TagKey& tag, uint32_t id_hash,
                      std::vector<Posting>& found) {
   if (!has_id(tag, {.id_hash = id_hash})) return true;
-  locate(shard, tag, {});
+  const Number newest = recent_.newest(shard.space, tag);
+  recent_.collect_id(newest, id_hash, found);
+  locate_cold(shard, tag, newest, {});
   bool ready = true;
-  for (const Source& source : sources_) {
-    if (source.table != nullptr) {
-      source.table->collect_id(*source.entry, id_hash, found);
-    } else if (!parts_.find_id(*source.part, tag, id_hash, found)) {
-      ready = false;
-    }
-  }
+  for (const auto& [part, filter] : candidates_) ready = parts_.find_id(*part, tag, id_hash, found) && ready;
   if (found.size() > 1) sort_by_seq(found);
   return ready;
 }
 
-// Tables aren't in key order, so this goes by the runs, also those whose table is still in memory.
+// The ring isn't in key order, so this goes by the runs, also those that aren't cold.
 bool Search::markers(const ShardView& shard, SeqNum before, std::optional<TagKey>& cursor,
                      std::vector<Marker>& found) {
   const TagKey from = std::max(cursor.value_or(kWholeShard), *successor(kWholeShard));
@@ -170,18 +149,10 @@ bool Search::lone_marker(const ShardView& shard, SeqNum before, std::optional<Ta
 
 void Search::unwritten_markers(Space space, const TagKey& from, const std::optional<TagKey>& end,
                                SeqNum before, std::vector<Marker>& found) const {
-  std::vector<Posting> newest;
-  for (const Recent::Kept& held : recent_.tables()) {
-    const Table& table = *held.table;
-    if (held.written == table.size()) continue;
-    for (uint32_t number = 1; number <= table.tags(); ++number) {
-      const Table::Entry& entry = table.entry(number);
-      if (entry.space != space || entry.tag < from || (end && entry.tag >= *end)) continue;
-      newest.clear();
-      table.collect(entry, {.upto = before - 1, .limit = 1, .backward = true}, newest);
-      if (!newest.empty()) found.push_back({entry.tag, newest.front().seq});
-    }
-  }
+  recent_.for_each_unwritten([&](const Node& node) {
+    if (node.space == space && node.seq < before && node.tag >= from && (!end || node.tag < *end))
+      found.push_back({node.tag, node.seq});
+  });
 }
 
 }  // namespace metalog::tag_index

@@ -20,17 +20,30 @@ struct InRunOrder {
 }  // namespace
 
 // Only the tags are sorted. Their postings are then dealt out by counting.
-SortedSlice::SortedSlice(const Slice& slice)
-    : table_(*slice.table), ends_(slice.tags + 1), postings_(slice.upto - slice.after) {
-  for (uint32_t at = slice.after + 1; at <= slice.upto; ++at) ++ends_[table_.tag_of(at)];
-  for (uint32_t number = 1; number <= slice.tags; ++number) {
-    if (ends_[number] != 0) tags_.push_back({table_.entry(number).tag, table_.entry(number).space, number});
+SortedSlice::SortedSlice(const Slice& slice) : slice_(slice) {
+  constexpr uint32_t kRolledBack = 1U << 31;
+  const auto size = static_cast<uint32_t>(slice.end - slice.begin);
+  std::vector<uint32_t> tag_of(size);
+  for (uint32_t at = 0; at < size; ++at) {
+    const Node& posting = node(at);
+    CHECK(!posting.is_pending());
+    const bool is_first = posting.previous == 0 || posting.previous > at;
+    const uint32_t number = is_first ? tags_.size() : tag_of[at - posting.previous] & ~kRolledBack;
+    if (is_first) {
+      tags_.push_back({posting.tag, posting.space, number});
+      ends_.push_back(0);
+    }
+    tag_of[at] = posting.is_ordered() ? number : number | kRolledBack;
+    ends_[number] += posting.is_ordered() ? 1 : 0;
   }
+  std::erase_if(tags_, [&](const Tag& tag) { return ends_[tag.number] == 0; });
   boost::sort::pdqsort_branchless(tags_.begin(), tags_.end(), InRunOrder{});
   uint32_t total = 0;
   for (const Tag& tag : tags_) total += std::exchange(ends_[tag.number], total);
-  CHECK(total == postings_.size());  // Every posting's tag was there when the slice was frozen.
-  for (uint32_t at = slice.after + 1; at <= slice.upto; ++at) postings_[ends_[table_.tag_of(at)]++] = at;
+  postings_.resize(total);
+  for (uint32_t at = 0; at < size; ++at) {
+    if (tag_of[at] < kRolledBack) postings_[ends_[tag_of[at]]++] = at;
+  }
 }
 
 const SortedSlice::Tag* SortedSlice::next(std::vector<Posting>& postings) {
@@ -38,8 +51,8 @@ const SortedSlice::Tag* SortedSlice::next(std::vector<Posting>& postings) {
   const Tag& tag = tags_[next_tag_++];
   postings.clear();
   for (; next_posting_ < ends_[tag.number]; ++next_posting_) {
-    table_.prefetch_posting(postings_[std::min(next_posting_ + kPrefetchDistance, postings_.size() - 1)]);
-    postings.push_back(table_.posting(postings_[next_posting_]));
+    prefetch_memory(&node(postings_[std::min(next_posting_ + kPrefetchDistance, postings_.size() - 1)]));
+    postings.push_back(node(postings_[next_posting_]).posting());
   }
   sort_by_seq(postings);
   return &tag;

@@ -73,7 +73,6 @@ size_t Fetcher::announce(size_t limit) {
     const wire::Fetch& fetch = fresh_[announced_].fetch;
     context_.index.prefetch(replica_log_.shard(), fetch.tag,
                             {fetch.after, fetch.upto, fetch.limit, fetch.backward});
-    replica_log_.pending_postings().prefetch_chain(fetch.tag);
     // A read that begins below the trim point looks for a hold.
     if (!fetch.backward && fetch.after < context_.state().trims().before)
       replica_log_.holds().file().prefetch_hold(fetch.tag);

@@ -19,7 +19,6 @@ class LiveRecords {
   // A record has been settled. It makes its tag live only where the shard's reads go. Another replica still
   // notes the place, for when it takes over.
   void on_settled(const TagKey& tag, Location location, bool read_here);
-  void prefetch(const TagKey& tag) const { prefetch_memory(&touched_at_[owner_of(tag)]); }
   // A tag's history is being read from here on. Nothing is copied unless old records are in demand.
   void on_replay(Location oldest);
 

@@ -5,7 +5,7 @@ namespace metalog::storage {
 Coverage TagHistory::coverage(const TagKey& tag) const {
   Coverage coverage{replica_log_.through(), replica_log_.end().length};
   if (tag == kWholeShard) return {coverage.through, replica_log_.settled().length};
-  coverage.clear = replica_log_.pending_postings().none_below(tag, coverage.clear);
+  coverage.clear = std::min(coverage.clear, replica_log_.first_pending(tag));
   coverage.clear = replica_log_.hold_changes().first_command(tag, coverage.clear);
 
   SeqNum newest = replica_log_.max_seq();

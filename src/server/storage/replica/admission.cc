@@ -145,21 +145,23 @@ Lookup Admission::find_id(const TagKey& tag, Bytes id, const RecordView& record,
     return same_content(entry.record, record) ? AppendStatus::kDuplicate : AppendStatus::kIdReused;
   };
 
-  Lookup lookup = Lookup::kReady;
-  replica_log_.pending_postings().for_each_with_id(tag, hash, [&](const PendingPosting& pending_posting) {
-    if (earlier || lookup != Lookup::kReady) return;
-    if (replica_log_.staged(pending_posting.offset)) writer_.flush();
+  context_.index.find_pending(replica_log_.shard(), tag, hash, pending_);
+  if (!pending_.empty() && replica_log_.staged(pending_.front().offset)) {
+    writer_.flush();  // That gives it a location.
+    context_.index.find_pending(replica_log_.shard(), tag, hash, pending_);
+  }
+  for (const PendingPosting& posting : pending_) {
     Entry entry;
-    lookup = history_.read(pending_posting.location, entry);
-    if (lookup != Lookup::kReady || entry.record.id != id) return;
+    if (const Lookup lookup = history_.read(posting.location, entry); lookup != Lookup::kReady) return lookup;
+    if (entry.record.id != id) continue;
     earlier = {.status = status_of(entry),
-               .claim = {writer_.epoch(), pending_posting.offset + 1},
-               .ordinal = pending_posting.ordinal};
-  });
-  if (earlier || lookup != Lookup::kReady) return lookup;
+               .claim = {writer_.epoch(), posting.offset + 1},
+               .ordinal = posting.ordinal};
+    return Lookup::kReady;
+  }
 
   std::optional<Identified> found;
-  lookup = history_.identify(
+  const Lookup lookup = history_.identify(
       tag, hash, kept_from(), [&](const Entry& entry) { return entry.record.id == id; }, found);
   // The engine finds out about a record that is erased and not yet marked, when it confirms the answer.
   if (found)
@@ -178,7 +180,7 @@ Ruling Admission::rule_on_condition(const TagKey& tag, SeqNum if_last, SeqNum fo
   // The caller may have seen a cut that is still on its way here.
   if (replica_log_.through() < if_last) return {Ruling::Kind::kWait};
 
-  if (replica_log_.pending_postings().has(tag)) return conflict;
+  if (replica_log_.has_pending(tag)) return conflict;
   SeqNum last;
   if (const Lookup lookup = history_.last(tag, hold_, last); lookup != Lookup::kReady)
     return wait_for(lookup);

@@ -81,6 +81,7 @@ class Admission {
   const ReplicaLog& replica_log_;
   BatchWriter& writer_;
   TagHistory history_;
+  std::vector<PendingPosting> pending_;
   // Of the tag that is being ruled on. Most rulings meet nothing below the trim point, and so go without it.
   Hold hold_;
   bool met_trimmed_ = false;

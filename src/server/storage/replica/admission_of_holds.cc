@@ -27,7 +27,7 @@ std::optional<Ruling> Admission::rule_on_lost_holds(const TagKey& tag, SeqNum si
 
 bool Admission::may_gain_records(const TagKey& tag) const {
   const LinkSummary* links = replica_log_.links().summary(tag);
-  return (links != nullptr && links->undecided) || replica_log_.pending_postings().has(tag);
+  return (links != nullptr && links->undecided) || replica_log_.has_pending(tag);
 }
 
 Ruling Admission::rule_on_hold(const TagKey& tag, HoldChange change) {
@@ -41,7 +41,7 @@ Ruling Admission::rule_on_hold(const TagKey& tag, HoldChange change) {
   if (lookup == Lookup::kReady && last != SeqNum()) lookup = history_.marker(tag, hold_, {}, marker);
   if (lookup != Lookup::kReady) return wait_for(lookup);
   if (change == HoldChange::kHoldIfNew) {
-    if (last != SeqNum() || replica_log_.pending_postings().has(tag)) return {};
+    if (last != SeqNum() || replica_log_.has_pending(tag)) return {};
     // An open link's record may have been acknowledged already, so this waits as a condition does.
     const LinkSummary* links = replica_log_.links().summary(tag);
     if (links != nullptr && links->undecided) return {Ruling::Kind::kWait, {}, links->oldest_condition};
@@ -75,7 +75,7 @@ Ruling Admission::rule_on_command(const Proposal& proposal) {
   if (lookup != Lookup::kReady) return wait_for(lookup);
   // If its older records went while a newer one is on its way, a forgetting could make that look like its
   // first.
-  if (last < trims.before && replica_log_.pending_postings().has(tag)) return {Ruling::Kind::kWait};
+  if (last < trims.before && replica_log_.has_pending(tag)) return {Ruling::Kind::kWait};
 
   const Ruling nothing{Ruling::Kind::kAnswer, {.status = AppendStatus::kAppended, .claim = writer_.claim()}};
   if (proposal.conditions.hold == HoldChange::kEnd) {

@@ -80,6 +80,7 @@ struct Context {
   Counters counters;
   bool followers_are_read = false;  // As much as primaries, since relays use this loop as a gateway.
   Buffer to_self;                   // Messages between shards of this loop.
+  std::vector<TaggedPosting> settled_postings;  // Room for those of one batch.
   Time next_turn = kNever;
   // These shards can free space once they have logged some outcomes, or copied their held records.
   std::set<ShardId> trims_awaiting_writes;

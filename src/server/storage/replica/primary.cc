@@ -36,8 +36,6 @@ size_t Primary::announce(size_t limit) {
     if (!proposal.parse(context_, replica_log_.shard(), records, arrival.conditions)) continue;
     const uint32_t id = id_hash(context_.env.cluster, proposal.records.front().id);
     context_.index.prefetch(replica_log_.shard(), proposal.tag, id);
-    replica_log_.pending_postings().prefetch_chain(proposal.tag);
-    replica_log_.pending_postings().prefetch_id_chain(proposal.tag, id);
     arrivals_[announced_++] = arrival;
   }
   return announced_;

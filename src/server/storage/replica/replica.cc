@@ -308,7 +308,6 @@ void Replica::prepare(Stage stage) {
 size_t Replica::announce(Stage stage, size_t limit) {
   if (!is_running()) return 0;
   Parts& parts = *parts_;
-  if (stage == Stage::kSettle) return parts.replica_log.announce(limit);
   if (stage == Stage::kFetch) return parts.fetcher.announce(limit);
   return parts.primary ? parts.primary->announce(limit) : 0;
 }
@@ -316,7 +315,6 @@ size_t Replica::announce(Stage stage, size_t limit) {
 void Replica::serve(Stage stage) {
   if (!is_running()) return;
   Parts& parts = *parts_;
-  if (stage == Stage::kSettle) return parts.replica_log.settle_announced();
   if (stage == Stage::kFetch) return parts.fetcher.serve_announced();
   if (parts.primary) parts.primary->admit_announced();
 }

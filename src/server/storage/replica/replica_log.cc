@@ -5,12 +5,6 @@
 #include "server/storage/holds/held_estimate.h"
 
 namespace metalog::storage {
-namespace {
-
-// The processor prefetches a longer row by itself.
-constexpr uint64_t kFirstPendingPostings = 8;
-
-}  // namespace
 
 ReplicaLog::ReplicaLog(Context& context, ShardId shard, SavedReplicaLog saved, const SavedHolds& holds,
                        const SavedOutcomes& outcomes)
@@ -125,19 +119,19 @@ bool ReplicaLog::note(const Entry& entry, Location at, HintBatch* hints) {
 
 void ReplicaLog::note_record(const Entry& entry, Location at, HintBatch* hints) {
   const RecordView& record = entry.record;
-  const auto pending_posting = [&](const TagKey& tag, uint32_t id) {
-    pending_postings_.push({tag, end_.length, end_.records, at, id});
+  const auto post = [&](const TagKey& tag, uint32_t id) {
+    context_.index.add_pending(shard_, tag, {end_.length, end_.records, at, id});
     if (hints != nullptr) hints->add_tag(tag.fingerprint());
   };
-  pending_posting(context_.key_of(record.tag), id_hash(context_.env.cluster, record.id));
+  post(context_.key_of(record.tag), id_hash(context_.env.cluster, record.id));
   record.for_each_also([&](Bytes also) {
     const TagKey tag = context_.key_of(also);
     const ShardId home = context_.state().home_of(tag);
-    if (home == shard_ && also != record.tag) pending_posting(tag, 0);
+    if (home == shard_ && also != record.tag) post(tag, 0);
     if (home != shard_ && entry.kind == EntryKind::kLinkedRecord)
       outcomes_.add(end_.records, entry.link.attempt, home);
   });
-  if (wire::is_note(record.id) && !carries_note_tag(record)) pending_posting(note_key_, 0);
+  if (wire::is_note(record.id) && !carries_note_tag(record)) post(note_key_, 0);
   ++end_.records;
 }
 
@@ -171,15 +165,13 @@ bool ReplicaLog::note_link(const Entry& entry, Location at, HintBatch* hints) {
 
 void ReplicaLog::add_pending(const Batch& batch, uint64_t position) {
   CHECK(batch.first == closed().length && batch.end() == end_.length);
-  for (uint64_t number = closed_pending_postings(); number < pending_postings_.end(); ++number) {
-    pending_postings_[number].location.position += position;
-  }
+  context_.index.place_pending(shard_, batch.first, position);
   for (auto link = links_.all().rbegin(); link != links_.all().rend() && link->first >= batch.first; ++link) {
     link->second.location.position += position;
   }
   const Location location{position, static_cast<uint32_t>(batch.entries.size())};
-  pending_.push_back({batch.epoch, end_, location, pending_postings_.end(),
-                      std::exchange(staged_outcomes_, {}), end_.length <= ordering().ordered.length});
+  pending_.push_back({batch.epoch, end_, location, std::exchange(staged_outcomes_, {}),
+                      end_.length <= ordering().ordered.length});
   pending_bytes_ += location.size_bytes;
   Env& env = context_.env;
   env.trace.entries(ordering().primary == env.self ? "written" : "copied", shard_, batch.first, batch.end(),
@@ -190,7 +182,7 @@ void ReplicaLog::add_pending(const Batch& batch, uint64_t position) {
 
 void ReplicaLog::drop_staged() {
   end_ = closed();
-  pending_postings_.drop_from(closed_pending_postings());
+  context_.index.drop_pending(shard_, end_.length);
   links_.truncate(end_.length);
   outcomes_.truncate(end_.records);
   hold_changes_.truncate(end_.length);
@@ -205,7 +197,6 @@ void ReplicaLog::drop_dead() {
     pending_bytes_ -= pending_.back().location.size_bytes;
     pending_.pop_back();
   }
-  announced_ = std::min(announced_, pending_.size());
   drop_staged();
   CHECK(settled_.length <= end_.length && end_.length <= logged);
   if (end_.length == logged) return;
@@ -220,36 +211,6 @@ void ReplicaLog::prefetch() const {
   if (pending_.empty() || settled_.length >= shard.ordered.length) return;
   prefetch_memory(&pending_.front(), sizeof(PendingBatch) + kCacheLineBytes);
   if (!shard.seq_ranges.empty()) prefetch_memory(&shard.seq_ranges.back());
-  const uint64_t end =
-      pending_postings_.begin() + std::min(shard.ordered.records - settled_.records, kFirstPendingPostings);
-  for (uint64_t number = pending_postings_.begin(); number < end; ++number)
-    prefetch_memory(&pending_postings_[number]);
-}
-
-size_t ReplicaLog::announce(size_t limit) {
-  const Offset ordered = ordering().ordered.length;
-  size_t postings = 0;
-  for (; postings < limit && announced_ < pending_.size() && pending_[announced_].end.length <= ordered;
-       ++announced_) {
-    const uint64_t begin =
-        announced_ == 0 ? pending_postings_.begin() : pending_[announced_ - 1].pending_postings_end;
-    const uint64_t end = pending_[announced_].pending_postings_end;
-    if (postings == 0) context_.index.prefetch(shard_, kWholeShard, 0);
-    const bool read_here = is_read_here();
-    for (uint64_t number = begin; number < end; ++number) {
-      const PendingPosting& pending_posting = pending_postings_[number];
-      context_.index.prefetch(shard_, pending_posting.tag, pending_posting.id_hash);
-      if (read_here) context_.live.prefetch(pending_posting.tag);
-    }
-    postings += 1 + end - begin;
-  }
-  return postings;
-}
-
-void ReplicaLog::settle_announced() {
-  for (; announced_ > 0 && settle(pending_.front()); --announced_, pending_.pop_front()) {
-    pending_bytes_ -= pending_.front().location.size_bytes;
-  }
 }
 
 void ReplicaLog::poll() {
@@ -261,7 +222,11 @@ void ReplicaLog::poll() {
       durable_ = unsynced_.front().end;
     }
   }
-  settle_announced();  // An earlier turn may have lacked their numbers.
+  const Offset ordered = ordering().ordered.length;
+  for (; !pending_.empty() && pending_.front().end.length <= ordered && settle(pending_.front());
+       pending_.pop_front()) {
+    pending_bytes_ -= pending_.front().location.size_bytes;
+  }
   CHECK(durable_.length <= end_.length);
   CHECK(!pending_.empty() || pending_bytes_ == 0);
   if (complete()) through_ = std::max(through_, context_.state().tail());
@@ -269,31 +234,22 @@ void ReplicaLog::poll() {
 
 bool ReplicaLog::settle(const PendingBatch& batch) {
   CHECK(batch.end.length > settled_.length && batch.end.records >= settled_.records);
-  Index& index = context_.index;
   const SeqRange* seq_range = nullptr;
   if (const uint64_t count = batch.end.records - settled_.records; count > 0) {
     // No cut splits a batch, so one sequence range numbers all of it.
     seq_range = seq_range_of(settled_.records);
     if (seq_range == nullptr) return false;
     // The sequence range may come from a peer's bytes, or the disk's.
+    const SeqNum first = seq_range->seq_of(settled_.records);
     const SeqNum last = seq_range->seq_of(batch.end.records - 1);
-    if (batch.end.records > seq_range->first + seq_range->count || last > context_.state().tail()) {
+    if (batch.end.records > seq_range->first + seq_range->count || first == SeqNum() || first > last ||
+        last > context_.state().tail()) {
       context_.env.halt(text("shard ", shard_, "'s log and the metalog disagree on how many records it has"));
       return false;
     }
-    const bool read_here = is_read_here();
-    for (uint64_t number = pending_postings_.begin(); number < batch.pending_postings_end; ++number) {
-      const PendingPosting& pending_posting = pending_postings_[number];
-      if (pending_posting.id_hash != 0)
-        context_.live.on_settled(pending_posting.tag, pending_posting.location, read_here);
-      index.add(shard_, pending_posting.tag,
-                {seq_range->seq_of(pending_posting.ordinal), seq_range->time_ms, pending_posting.location,
-                 pending_posting.id_hash});
-      if (holds_.any())
-        sample_for_holds(context_.log, holds_, pending_posting.tag,
-                         seq_range->seq_of(pending_posting.ordinal), pending_posting.location);
-    }
-    index.add(shard_, kWholeShard, {last, seq_range->time_ms, batch.location, static_cast<uint32_t>(count)});
+    settle_postings(batch.end.length, *seq_range);
+    context_.index.add(shard_, kWholeShard,
+                       {last, seq_range->time_ms, batch.location, static_cast<uint32_t>(count)});
     outcomes_.settle(batch.end.records, *seq_range);
     // Whatever follows in this log, a link's record too, gets a higher number.
     through_ = std::max(through_, last);
@@ -302,9 +258,18 @@ bool ReplicaLog::settle(const PendingBatch& batch) {
   hold_changes_.settle(batch.end, seq_range);
   for (const Offset link : batch.outcome_entries) max_seq_ = std::max(max_seq_, links_.close(link));
 
-  pending_postings_.drop_before(batch.pending_postings_end);
   settled_ = batch.end;
   return true;
+}
+
+void ReplicaLog::settle_postings(Offset end, const SeqRange& numbers) {
+  std::vector<TaggedPosting>& settled = context_.settled_postings;
+  context_.index.order_pending(shard_, end, numbers, settled);
+  const bool read_here = is_read_here();
+  for (const auto& [tag, posting] : settled) {
+    if (posting.id_hash != 0) context_.live.on_settled(tag, posting.location, read_here);
+    if (holds_.any()) sample_for_holds(context_.log, holds_, tag, posting.seq, posting.location);
+  }
 }
 
 const SeqRange* ReplicaLog::seq_range_of(Ordinal record) {

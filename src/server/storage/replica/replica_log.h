@@ -1,6 +1,5 @@
 // A replica's copy of its shard's log. An entry is *pending* when it arrives, and *settled* once it is
-// ordered and its records' numbers are known. Settling moves it into the index, so only pending entries can
-// roll back.
+// ordered and its records' numbers are known. Only pending entries can roll back.
 #pragma once
 
 #include <deque>
@@ -8,7 +7,6 @@
 #include "server/storage/holds/hold_changes.h"
 #include "server/storage/links/kept_outcomes.h"
 #include "server/storage/links/open_links.h"
-#include "server/storage/replica/pending_postings.h"
 
 namespace metalog::storage {
 
@@ -38,7 +36,9 @@ class ReplicaLog {
   bool complete() const { return settled_.length >= ordering().ordered.length; }
   // The newest point that the log could be cut off at.
   TruncationPoint truncation_point() const;
-  const PendingPostings& pending_postings() const { return pending_postings_; }
+  // The offset of the tag's first pending record, or Offset::max().
+  Offset first_pending(const TagKey& tag) const { return context_.index.first_pending(shard_, tag); }
+  bool has_pending(const TagKey& tag) const { return first_pending(tag) != Offset::max(); }
   OpenLinks& links() { return links_; }
   const OpenLinks& links() const { return links_; }
   KeptOutcomes& outcomes() { return outcomes_; }
@@ -64,12 +64,9 @@ class ReplicaLog {
 
   // Call it when the shard has a new epoch. Staged entries go too.
   void drop_dead();
-  // Prefetches what `announce` reads.
+  // Prefetches what `poll` reads.
   void prefetch() const;
-  // Prefetches for ordered batches, until they have `limit` postings or more, and returns how many.
-  size_t announce(size_t limit);
-  void settle_announced();
-  // Notes what is durable, and how far the settled part reaches.
+  // Notes what is durable, and settles what is ordered.
   void poll();
   // No more is durable until the loop's log is up to this position.
   uint64_t next_sync_position() const { return unsynced_.empty() ? UINT64_MAX : unsynced_.front().position; }
@@ -79,7 +76,6 @@ class ReplicaLog {
     Epoch epoch;
     Extent end;
     Location location;
-    uint64_t pending_postings_end = 0;
     std::vector<Offset> outcome_entries;  // The links that it closes.
     bool came_ordered = false;            // Then it stays, even if its epoch is compacted.
   };
@@ -90,9 +86,6 @@ class ReplicaLog {
   };
 
   const Extent& closed() const { return pending_.empty() ? settled_ : pending_.back().end; }
-  uint64_t closed_pending_postings() const {
-    return pending_.empty() ? pending_postings_.begin() : pending_.back().pending_postings_end;
-  }
   bool note(const Entry& entry, Location at, HintBatch* hints);
   void note_record(const Entry& entry, Location at, HintBatch* hints);
   bool carries_note_tag(const RecordView& record);
@@ -101,6 +94,7 @@ class ReplicaLog {
   void drop_staged();
   bool is_read_here() const { return context_.followers_are_read || ordering().primary == context_.env.self; }
   bool settle(const PendingBatch& batch);
+  void settle_postings(Offset end, const SeqRange& numbers);
   const SeqRange* seq_range_of(Ordinal record);
 
   Context& context_;
@@ -112,12 +106,10 @@ class ReplicaLog {
   SeqNum max_seq_;
   std::deque<PendingBatch> pending_;
   size_t pending_bytes_ = 0;
-  size_t announced_ = 0;  // So many of the oldest in `pending_`.
   std::deque<Unsynced> unsynced_;
   std::vector<Offset> staged_outcomes_;
   std::deque<SeqRange>
       logged_seq_ranges_;  // For records that were ordered too long ago for the metalog to tell.
-  PendingPostings pending_postings_;
   OpenLinks links_;
   KeptOutcomes outcomes_;
   Holds holds_;

@@ -1,0 +1,126 @@
+#include "server/storage/index/chains.h"
+
+namespace metalog::tag_index {
+namespace {
+
+// More would leave the processor's cache before they were used.
+constexpr size_t kMaxAnnounced = 2048;
+
+uint64_t distance(Number from, Number to) { return to != 0 ? from - to : 0; }
+
+}  // namespace
+
+Chains::Chains(Ring& ring, const Generations& generations, size_t generation_postings)
+    : ring_(ring),
+      generations_(generations),
+      tags_(ring, generation_postings),
+      ids_(ring, 2 * generation_postings) {}
+
+void Chains::link_new() {
+  for (Number number = linked_; number < ring_.end(); ++number) {
+    prefetch_node(tags_.head_for(hash_of(ring_[number].space, ring_[number].tag)));
+  }
+  for (; linked_ < ring_.end(); ++linked_) link(linked_);
+}
+
+void Chains::link(Number number) {
+  Node& node = ring_[number];
+  const uint64_t hash = hash_of(node.space, node.tag);
+  Number head = tags_.head(hash);
+  const Number previous = tags_.head_for(hash) != 0 ? unlink_newest(node, head) : 0;
+  node.previous = distance(number, previous);
+  node.next_tag = distance(number, head);
+  tags_.set_head(hash, number);
+
+  if (previous == 0) {
+    node.birth = birth_of_absent(node.space, node.tag);
+  } else {
+    // Pending postings are ordered in the order in which they came. Others may fall anywhere among them.
+    const Node& before = ring_[previous];
+    node.unsorted = before.unsorted || before.was_pending != node.was_pending ||
+                    (!node.was_pending && before.seq >= node.seq);
+    node.listed = before.listed;
+    node.birth = generations_.is_in_memory(before.birth) ? before.birth : 0;
+  }
+
+  if (!has_id(node)) return;
+  const uint64_t id = request_hash(hash, node.id_hash);
+  node.next_id = distance(number, ids_.head(id));
+  ids_.set_head(id, number);
+}
+
+Number Chains::unlink_newest(const Node& of_tag, Number& head) {
+  for (Number at = head, before = 0; at != 0;) {
+    const Number next = ring_.back(at, ring_[at].next_tag);
+    if (!ring_[at].is_of(of_tag.space, of_tag.tag)) {
+      before = std::exchange(at, next);
+      continue;
+    }
+    if (before == 0) {
+      head = next;
+    } else {
+      ring_[before].next_tag = distance(before, next);
+    }
+    return at;
+  }
+  return 0;
+}
+
+void Chains::announce(Space space, const TagKey& tag, uint32_t id_hash, const PostingRange& range) {
+  if (announced_.size() == kMaxAnnounced) return;
+  const uint64_t hash = hash_of(space, tag);
+  tags_.prefetch(hash);
+  if (id_hash != 0) ids_.prefetch(request_hash(hash, id_hash));
+  // A page that goes forward begins at the far end of the walk.
+  const size_t postings = range.backward || range.limit == 0 ? range.limit : SIZE_MAX;
+  announced_.push_back({tag, space, id_hash, range.after, postings});
+}
+
+void Chains::prefetch_announced() {
+  for (const Announced& lookup : announced_) {
+    const uint64_t hash = hash_of(lookup.space, lookup.tag);
+    prefetch_node(tags_.head_for(hash));
+    if (lookup.id_hash != 0) prefetch_node(ids_.head_for(request_hash(hash, lookup.id_hash)));
+  }
+  for (const Announced& lookup : announced_) {
+    const Number at = lookup.postings > 0 ? newest(lookup.space, lookup.tag) : 0;
+    if (at != 0) walks_.push_back({at, lookup.after, lookup.postings, longest_walk(ring_[at])});
+  }
+  announced_.clear();
+  while (!walks_.empty()) {
+    size_t kept = 0;
+    for (Walk walk : walks_) {
+      const Node& node = ring_[walk.at];
+      if (node.is_ordered()) {
+        if (node.seq <= walk.after) continue;
+        upcoming_({node.position, node.size_bytes});
+        if (--walk.postings == 0) continue;
+      }
+      walk.at = ring_.back(walk.at, node.previous);
+      if (walk.at == 0 || --walk.steps == 0) continue;
+      prefetch_node(walk.at);
+      walks_[kept++] = walk;
+    }
+    walks_.resize(kept);
+  }
+}
+
+uint8_t Chains::birth_of_absent(Space space, const TagKey& tag) const {
+  const Unborn& unborn = unborn_[hash_of(space, tag) % kUnbornTags];
+  const bool known = unborn.tag == tag && unborn.space == space && unborn.generation >= generations_.oldest();
+  return known ? Generations::stamp(unborn.generation) : 0;
+}
+
+bool Chains::may_be_cold(Space space, const TagKey& tag, Number newest) const {
+  return !generations_.is_in_memory(newest != 0 ? ring_[newest].birth : birth_of_absent(space, tag));
+}
+
+void Chains::mark_not_cold(Space space, const TagKey& tag, Number newest) {
+  if (newest != 0) {
+    ring_[newest].birth = Generations::stamp(generations_.oldest());
+  } else {
+    unborn_[hash_of(space, tag) % kUnbornTags] = {tag, space, generations_.newest()};
+  }
+}
+
+}  // namespace metalog::tag_index
