@@ -1,5 +1,7 @@
 #include "server/storage/scheduler.h"
 
+#include "common/base/memory.h"
+
 namespace metalog::storage {
 namespace {
 

@@ -38,7 +38,7 @@ class Storage final : public Actor, private Feed::Listener {
         context_{env, feed_, *log_, *index_, live_, held_disk_, options.id_grace_records},
         checkpointer_(context_, kSegmentsPerCheckpoint * options.log.segment_bytes,
                       [this] { return save(); }) {
-    index_->on_upcoming([&log = *log_](Location record) { log.prefetch(record); });
+    index_->on_upcoming([&log = *log_](std::span<const Location> records) { log.prefetch(records); });
   }
 
   void receive(Address from, const Message& message) override {

@@ -17,15 +17,20 @@ Chains::Chains(Ring& ring, const Generations& generations, size_t generation_pos
       ids_(ring, 2 * generation_postings) {}
 
 void Chains::link_new() {
-  for (Number number = linked_; number < ring_.end(); ++number) {
-    prefetch_node(tags_.head_for(hash_of(ring_[number].space, ring_[number].tag)));
+  std::array<uint64_t, kLinkedAtOnce> hashes;
+  const size_t count = ring_.end() - linked_;
+  CHECK(count <= hashes.size());
+  for (size_t i = 0; i < count; ++i) {
+    const Node& node = ring_[linked_ + i];
+    hashes[i] = hash_of(node.space, node.tag);
+    prefetch_buckets(hashes[i], has_id(node) ? node.id_hash : 0);
   }
-  for (; linked_ < ring_.end(); ++linked_) link(linked_);
+  for (size_t i = 0; i < count; ++i) prefetch_newest(hashes[i]);
+  for (size_t i = 0; i < count; ++i) link(linked_++, hashes[i]);
 }
 
-void Chains::link(Number number) {
+void Chains::link(Number number, uint64_t hash) {
   Node& node = ring_[number];
-  const uint64_t hash = hash_of(node.space, node.tag);
   Number head = tags_.head(hash);
   const Number previous = tags_.head_for(hash) != 0 ? unlink_newest(node, head) : 0;
   node.previous = distance(number, previous);
@@ -68,19 +73,16 @@ Number Chains::unlink_newest(const Node& of_tag, Number& head) {
 
 void Chains::announce(Space space, const TagKey& tag, uint32_t id_hash, const PostingRange& range) {
   if (announced_.size() == kMaxAnnounced) return;
-  const uint64_t hash = hash_of(space, tag);
-  tags_.prefetch(hash);
-  if (id_hash != 0) ids_.prefetch(request_hash(hash, id_hash));
   // A page that goes forward begins at the far end of the walk.
   const size_t postings = range.backward || range.limit == 0 ? range.limit : SIZE_MAX;
-  announced_.push_back({tag, space, id_hash, range.after, postings});
+  announced_.push_back({tag, space, id_hash, hash_of(space, tag), range.after, postings});
 }
 
 void Chains::prefetch_announced() {
+  for (const Announced& lookup : announced_) prefetch_buckets(lookup.hash, lookup.id_hash);
   for (const Announced& lookup : announced_) {
-    const uint64_t hash = hash_of(lookup.space, lookup.tag);
-    prefetch_node(tags_.head_for(hash));
-    if (lookup.id_hash != 0) prefetch_node(ids_.head_for(request_hash(hash, lookup.id_hash)));
+    prefetch_newest(lookup.hash);
+    if (lookup.id_hash != 0) prefetch_node(ids_.head_for(request_hash(lookup.hash, lookup.id_hash)));
   }
   for (const Announced& lookup : announced_) {
     const Number at = lookup.postings > 0 ? newest(lookup.space, lookup.tag) : 0;
@@ -93,7 +95,7 @@ void Chains::prefetch_announced() {
       const Node& node = ring_[walk.at];
       if (node.is_ordered()) {
         if (node.seq <= walk.after) continue;
-        upcoming_({node.position, node.size_bytes});
+        records_.push_back({node.position, node.size_bytes});
         if (--walk.postings == 0) continue;
       }
       walk.at = ring_.back(walk.at, node.previous);
@@ -103,6 +105,8 @@ void Chains::prefetch_announced() {
     }
     walks_.resize(kept);
   }
+  if (!records_.empty()) upcoming_(records_);
+  records_.clear();
 }
 
 uint8_t Chains::birth_of_absent(Space space, const TagKey& tag) const {

@@ -2,11 +2,11 @@
 // begins the *chain* of all its nodes, which runs back in the order in which they came.
 //
 // Every step is a cache miss, so work is saved up and done a step at a time for many: the linking of new
-// nodes, and the prefetches for lookups that have been announced.
+// nodes, and the prefetches for lookups that have been announced. Prefetches stand in tight loops. One that
+// misses the TLB holds up the processor as a load does, so they overlap only with their close neighbours.
 #pragma once
 
 #include <array>
-#include <functional>
 
 #include "server/storage/index/buckets.h"
 #include "server/storage/index/filter.h"
@@ -27,8 +27,6 @@ class Chains {
 
   // Adds it to the ring, and returns its number.
   Number push(const Node& node) {
-    tags_.prefetch(hash_of(node.space, node.tag));
-    if (has_id(node)) ids_.prefetch(hash_of_id(node));
     const Number number = ring_.push(node);
     if (ring_.end() - linked_ >= kLinkedAtOnce) link_new();
     return number;
@@ -36,7 +34,7 @@ class Chains {
 
   // As Index::prefetch and Index::on_upcoming.
   void announce(Space space, const TagKey& tag, uint32_t id_hash, const PostingRange& range);
-  void on_upcoming(std::function<void(Location)> upcoming) { upcoming_ = std::move(upcoming); }
+  void on_upcoming(Index::Upcoming upcoming) { upcoming_ = std::move(upcoming); }
 
   // The calls below see only the nodes that were pushed before this one.
   void catch_up() {
@@ -72,6 +70,7 @@ class Chains {
     TagKey tag;
     Space space;
     uint32_t id_hash;
+    uint64_t hash;  // Of the tag.
     SeqNum after;
     size_t postings;  // About how many the lookup will take.
   };
@@ -89,16 +88,22 @@ class Chains {
   };
 
   static uint64_t hash_of(Space space, const TagKey& tag) { return mix(tag.high + space, tag.low); }
-  static uint64_t hash_of_id(const Node& node) {
-    return request_hash(hash_of(node.space, node.tag), node.id_hash);
-  }
   static bool has_id(const Node& node) { return tag_index::has_id(node.tag, {.id_hash = node.id_hash}); }
 
+  // What a tag's lookup reads first, and second.
+  void prefetch_buckets(uint64_t hash, uint32_t id_hash) const {
+    tags_.prefetch(hash);
+    if (id_hash != 0) ids_.prefetch(request_hash(hash, id_hash));
+  }
+  void prefetch_newest(uint64_t hash) const {
+    const Number head = tags_.head_for(hash);
+    prefetch_memory(head != 0 ? static_cast<const void*>(&ring_[head]) : &unborn_[hash % kUnbornTags]);
+  }
   void prefetch_node(Number number) const {
     if (number != 0) prefetch_memory(&ring_[number]);
   }
   void link_new();
-  void link(Number number);
+  void link(Number number, uint64_t hash);
   // Takes the tag's newest node out of its list, whose `head` it may be, and returns it, or zero.
   Number unlink_newest(const Node& of_tag, Number& head);
   void prefetch_announced();
@@ -113,7 +118,8 @@ class Chains {
   LazyArray<Unborn> unborn_{kUnbornTags};
   std::vector<Announced> announced_;
   std::vector<Walk> walks_;
-  std::function<void(Location)> upcoming_ = [](Location) {};
+  std::vector<Location> records_;
+  Index::Upcoming upcoming_ = [](std::span<const Location>) {};
 };
 
 }  // namespace metalog::tag_index

@@ -105,9 +105,7 @@ class FileIndex final : public Index {
     if (known(id)) recent_.chains().announce(shards_[id].space, tag, 0, range);
   }
 
-  void on_upcoming(std::function<void(Location)> upcoming) override {
-    recent_.chains().on_upcoming(std::move(upcoming));
-  }
+  void on_upcoming(Upcoming upcoming) override { recent_.chains().on_upcoming(std::move(upcoming)); }
 
   uint64_t loads_finished() const override { return cache_.loads_finished(); }
 

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <memory>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -103,7 +104,8 @@ class Index {
   virtual void prefetch(ShardId shard, const TagKey& tag, uint32_t id_hash) = 0;
   virtual void prefetch(ShardId shard, const TagKey& tag, const PostingRange& range) = 0;
   // Before an announced `find`, this is told of the records that it will probably lead to.
-  virtual void on_upcoming(std::function<void(Location)> upcoming) = 0;
+  using Upcoming = std::function<void(std::span<const Location>)>;
+  virtual void on_upcoming(Upcoming upcoming) = 0;
   virtual uint64_t loads_finished() const = 0;
 
   // A checkpoint makes all ordered postings so far durable, together with the caller's own state. One runs

@@ -5,8 +5,6 @@
 namespace metalog::tag_index {
 namespace {
 
-constexpr size_t kPrefetchDistance = 48;
-
 struct InRunOrder {
   bool operator()(const SortedSlice::Tag& a, const SortedSlice::Tag& b) const {
     const auto top = [](const SortedSlice::Tag& tag) { return __uint128_t{tag.space} << 64 | tag.key.high; };
@@ -46,13 +44,20 @@ SortedSlice::SortedSlice(const Slice& slice) : slice_(slice) {
   }
 }
 
+// In a tight loop their cache misses overlap.
+void SortedSlice::gather() {
+  const size_t count = std::min(gathered_.size(), postings_.size() - next_posting_);
+  for (size_t i = 0; i < count; ++i) prefetch_memory(&node(postings_[next_posting_ + i]));
+  for (size_t i = 0; i < count; ++i) gathered_[i] = node(postings_[next_posting_ + i]).posting();
+}
+
 const SortedSlice::Tag* SortedSlice::next(std::vector<Posting>& postings) {
   if (next_tag_ == tags_.size()) return nullptr;
   const Tag& tag = tags_[next_tag_++];
   postings.clear();
   for (; next_posting_ < ends_[tag.number]; ++next_posting_) {
-    prefetch_memory(&node(postings_[std::min(next_posting_ + kPrefetchDistance, postings_.size() - 1)]));
-    postings.push_back(node(postings_[next_posting_]).posting());
+    if (next_posting_ % gathered_.size() == 0) gather();
+    postings.push_back(gathered_[next_posting_ % gathered_.size()]);
   }
   sort_by_seq(postings);
   return &tag;

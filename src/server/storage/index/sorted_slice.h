@@ -1,6 +1,8 @@
 // A slice of the ring, tag by tag, in the order of a run.
 #pragma once
 
+#include <array>
+
 #include "server/storage/index/recent.h"
 
 namespace metalog::tag_index {
@@ -21,10 +23,13 @@ class SortedSlice {
  private:
   const Node& node(uint32_t index) const { return slice_.nodes[slice_.begin + index]; }
 
+  void gather();
+
   const Slice& slice_;
   std::vector<Tag> tags_;
-  std::vector<uint32_t> ends_;      // By tag number: where its postings end.
-  std::vector<uint32_t> postings_;  // Their indexes in the slice, in the order of `tags_`.
+  std::vector<uint32_t> ends_;         // By tag number: where its postings end.
+  std::vector<uint32_t> postings_;     // Their indexes in the slice, in the order of `tags_`.
+  std::array<Posting, 256> gathered_;  // Those around `next_posting_`.
   size_t next_tag_ = 0;
   size_t next_posting_ = 0;
 };

@@ -11,6 +11,8 @@ namespace metalog::wal {
 namespace {
 
 constexpr size_t kMaxReadAheadBytes = 2 * kMiB;
+// The processor prefetches the rest of a longer entry by itself.
+constexpr size_t kMostPrefetchedBytes = 512;
 // While nothing is being loaded, rounds pass with time.
 constexpr Duration kIdleRound = 100ms;
 
@@ -101,6 +103,15 @@ class SegmentedLog final : public Log {
     return result;
   }
 
+  Bytes read_recent(Location location) override {
+    const char* block = recent_block(block_of(location.position));
+    const size_t begin = location.position % kPayloadBytes;
+    if (block == nullptr) return {};
+    if (begin + location.size_bytes <= kPayloadBytes) return {block + begin, location.size_bytes};
+    Bytes joined;
+    return in_memory(location) && read(location, joined) == Lookup::kReady ? joined : Bytes();
+  }
+
   Lookup read_batch(ShardId shard, Offset first, Batch& batch, uint64_t& position) override {
     const Portion* portion = shared_.layout.find(shard, first);
     if (portion == nullptr) return Lookup::kDamaged;
@@ -132,12 +143,16 @@ class SegmentedLog final : public Log {
   }
 
   void prefetch(Location location) const override {
-    const char* block = recent_block(block_of(location.position));
-    if (block == nullptr) return;
-    const size_t begin = location.position % kPayloadBytes;
-    const size_t end = std::min(kPayloadBytes, begin + std::min<size_t>(location.size_bytes, 512));
-    const size_t line = begin / kCacheLineBytes * kCacheLineBytes;
-    prefetch_memory(block + line, end - line);
+    const Bytes lines = first_lines(location);
+    prefetch_memory(lines.data(), lines.size());
+  }
+
+  // Finding the blocks comes first, since prefetches overlap only in a tight loop.
+  void prefetch(std::span<const Location> locations) const override {
+    wanted_.clear();
+    for (const Location& location : locations) wanted_.push_back(first_lines(location));
+    for (const Bytes bytes : wanted_) prefetch_memory(bytes.data());
+    for (const Bytes bytes : wanted_) prefetch_memory(bytes.data(), bytes.size());
   }
 
   uint64_t loads_finished() const override { return shared_.rounds.loads_finished; }
@@ -203,6 +218,17 @@ class SegmentedLog final : public Log {
   const char* recent_block(uint64_t block) const {
     const char* payload = writer_.recent_block(block);
     return payload != nullptr ? payload : warm_tail_.find(block);
+  }
+
+  // Empty unless they are in the newest part.
+  Bytes first_lines(Location location) const {
+    const char* block = recent_block(block_of(location.position));
+    if (block == nullptr) return {};
+    const size_t begin = location.position % kPayloadBytes;
+    const size_t end =
+        std::min(kPayloadBytes, begin + std::min<size_t>(location.size_bytes, kMostPrefetchedBytes));
+    const size_t line = begin / kCacheLineBytes * kCacheLineBytes;
+    return {block + line, end - line};
   }
 
   void start_loading_block(uint64_t block) {
@@ -273,6 +299,7 @@ class SegmentedLog final : public Log {
   Maintenance maintenance_;
   Scratch scratch_;
   std::vector<const char*> payloads_;
+  mutable std::vector<Bytes> wanted_;
   boost::container::flat_map<ShardId, Offset> read_ahead_marks_;
   uint64_t awaited_block_ = 0;
   uint64_t loads_at_round_ = 0;

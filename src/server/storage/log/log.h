@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "common/actor/actor.h"
@@ -79,6 +80,8 @@ class Log {
   // stay valid until the turn ends. A caller that was told to wait asks again whenever `loads_finished`
   // changes: that is what keeps its other blocks in the cache.
   virtual Lookup read(Location location, Bytes& bytes) = 0;
+  // The same for the newest part of the log, and cheaper. Empty if it isn't all there.
+  virtual Bytes read_recent(Location location) = 0;
   // The batch that begins at `first`, which is inside the span. kDamaged also if none begins there.
   // It reads ahead. Once the batch is found, all but its entries are filled in, whatever the result.
   virtual Lookup read_batch(ShardId shard, Offset first, Batch& batch, uint64_t& position) = 0;
@@ -86,8 +89,9 @@ class Log {
   virtual bool in_memory(Location location) const = 0;
   // Starts the loads that `read` would need.
   virtual void start_loading(Location location) = 0;
-  // A hint that `read` will follow shortly.
+  // A hint that `read` will follow shortly. It pays most for many at once.
   virtual void prefetch(Location location) const = 0;
+  virtual void prefetch(std::span<const Location> locations) const = 0;
   virtual uint64_t loads_finished() const = 0;
   // The last of the blocks that lookups have been told to wait for since the previous call, or zero. A caller
   // need not ask again while that one is loading, but its other blocks may then leave a small cache.

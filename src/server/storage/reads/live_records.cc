@@ -4,6 +4,8 @@
 #include <bit>
 #include <utility>
 
+#include "common/base/memory.h"
+
 namespace metalog::storage {
 namespace {
 
@@ -18,7 +20,7 @@ constexpr size_t kRenewalsPerRecord = 6;
 constexpr size_t kMaxRenewalsSaved = 4096;
 constexpr size_t kBytesPerNote = 128;
 constexpr size_t kBytesPerOwner = 256;
-constexpr size_t kCarriedAtOnce = 32;
+constexpr size_t kCarriedAtOnce = 128;
 
 }  // namespace
 
@@ -36,12 +38,18 @@ bool LiveRecords::touch(const TagKey& tag) {
   return ticks_since(std::exchange(touched_at_[owner_of(tag)], tick_)) <= kLiveTicks;
 }
 
-void LiveRecords::on_settled(const TagKey& tag, Location location, bool read_here) {
+void LiveRecords::on_settled(std::span<const TaggedPosting> postings, bool read_here) {
   if (!enabled_) return;
-  if (read_here) touch(tag);
-  if (location.size_bytes > RecordRing::kMaxEntryBytes || notes_.size() > recent_bytes_ / kBytesPerNote)
-    return;
-  notes_.push_back({location.position, location.size_bytes, owner_of(tag)});
+  for (const auto& [tag, posting] : read_here ? postings : postings.first(0)) {
+    if (posting.id_hash != 0) touch(tag);
+  }
+  for (const auto& [tag, posting] : postings) {
+    const Location location = posting.location;
+    const bool fits =
+        location.size_bytes <= RecordRing::kMaxEntryBytes && notes_.size() <= recent_bytes_ / kBytesPerNote;
+    if (posting.id_hash != 0 && fits)
+      notes_.push_back({location.position, location.size_bytes, owner_of(tag)});
+  }
 }
 
 void LiveRecords::on_replay(Location oldest) {
@@ -59,21 +67,21 @@ void LiveRecords::poll() {
   tick_ = static_cast<uint16_t>(end / (recent_bytes_ / kTicksPerWindow));
   old_before_ = end - std::min<uint64_t>(end, recent_bytes_);
   for (; !notes_.empty() && notes_.front().position < old_before_; notes_.pop_front()) {
-    const Note& note = notes_.front();
-    if (end >= demand_ends_ || !is_live(note.owner)) continue;
-    log_.prefetch({note.position, note.size_bytes});
-    ring_.prefetch(note.position);
-    leaving_.push_back(note);
+    if (end < demand_ends_) leaving_.push_back(notes_.front());
     if (leaving_.size() == kCarriedAtOnce) carry_leaving();
   }
   carry_leaving();
 }
 
+// Each loop is tight, so that its cache misses overlap.
 void LiveRecords::carry_leaving() {
+  for (const Note& note : leaving_) prefetch_memory(&touched_at_[note.owner]);
+  std::erase_if(leaving_, [&](const Note& note) { return !is_live(note.owner); });
+  for (const Note& note : leaving_) ring_.prefetch(note.position);
+  for (const Note& note : leaving_) log_.prefetch(Location{note.position, note.size_bytes});
   for (const Note& note : leaving_) {
-    const Location location{note.position, note.size_bytes};
-    Bytes entry;
-    if (log_.in_memory(location) && log_.read(location, entry) == Lookup::kReady) store(note, entry);
+    if (const Bytes entry = log_.read_recent({note.position, note.size_bytes}); !entry.empty())
+      store(note, entry);
   }
   leaving_.clear();
 }

@@ -4,8 +4,8 @@
 
 #include <deque>
 
-#include "common/base/memory.h"
 #include "common/wire/tag.h"
+#include "server/storage/index/index.h"
 #include "server/storage/log/log.h"
 #include "server/storage/reads/record_ring.h"
 
@@ -16,9 +16,9 @@ class LiveRecords {
   // `recent_bytes` is the log's own. With no memory it keeps nothing.
   LiveRecords(Log& log, size_t recent_bytes, size_t memory_bytes);
 
-  // A record has been settled. It makes its tag live only where the shard's reads go. Another replica still
-  // notes the place, for when it takes over.
-  void on_settled(const TagKey& tag, Location location, bool read_here);
+  // Records have been settled. They make their tags live only where the shard's reads go. Another replica
+  // still notes their places, for when it takes over.
+  void on_settled(std::span<const TaggedPosting> postings, bool read_here);
   // A tag's history is being read from here on. Nothing is copied unless old records are in demand.
   void on_replay(Location oldest);
 

@@ -1,5 +1,6 @@
 #include "server/storage/replica/replica.h"
 
+#include "common/base/memory.h"
 #include "server/storage/catch_up/peer_service.h"
 #include "server/storage/catch_up/puller.h"
 #include "server/storage/holds/held_estimate.h"

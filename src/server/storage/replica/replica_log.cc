@@ -1,5 +1,6 @@
 #include "server/storage/replica/replica_log.h"
 
+#include "common/base/memory.h"
 #include "common/wire/workflow.h"
 #include "server/ordering/note_tags.h"
 #include "server/storage/holds/held_estimate.h"
@@ -265,11 +266,10 @@ bool ReplicaLog::settle(const PendingBatch& batch) {
 void ReplicaLog::settle_postings(Offset end, const SeqRange& numbers) {
   std::vector<TaggedPosting>& settled = context_.settled_postings;
   context_.index.order_pending(shard_, end, numbers, settled);
-  const bool read_here = is_read_here();
-  for (const auto& [tag, posting] : settled) {
-    if (posting.id_hash != 0) context_.live.on_settled(tag, posting.location, read_here);
-    if (holds_.any()) sample_for_holds(context_.log, holds_, tag, posting.seq, posting.location);
-  }
+  context_.live.on_settled(settled, is_read_here());
+  if (!holds_.any()) return;
+  for (const auto& [tag, posting] : settled)
+    sample_for_holds(context_.log, holds_, tag, posting.seq, posting.location);
 }
 
 const SeqRange* ReplicaLog::seq_range_of(Ordinal record) {
