@@ -159,6 +159,13 @@ Status SimDisk::rename(const std::string& from, const std::string& to) {
   return status;
 }
 
+Status SimDisk::exchange(const std::string& from, const std::string& to) {
+  if (!folder_.find(from) || !folder_.find(to)) return rename(from, to);
+  Status status = admit_change();
+  if (status) folder_.exchange(from, to);
+  return status;
+}
+
 Status SimDisk::remove(const std::string& name) {
   if (!folder_.find(name)) return missing(name);
   Status status = admit_change();

@@ -48,6 +48,7 @@ class SimDisk final : public Disk {
   Result<std::shared_ptr<File>> open(const std::string& name, OpenMode mode) override;
   Result<std::vector<std::string>> list() override;
   Status rename(const std::string& from, const std::string& to) override;
+  Status exchange(const std::string& from, const std::string& to) override;
   Status remove(const std::string& name) override;
   Status sync_folder() override;
   Result<uint64_t> free_bytes() override;

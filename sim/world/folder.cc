@@ -24,24 +24,30 @@ uint64_t Folder::used_bytes() const {
   return total;
 }
 
-void Folder::apply(const Naming& naming, Files& files) {
-  std::erase_if(files, [&](const auto& file) { return file.second == naming.inode; });
-  if (!naming.name.empty()) files[naming.name] = naming.inode;
+void Folder::apply(const Change& change, Files& files) {
+  for (const Naming& naming : change) {
+    std::erase_if(files, [&](const auto& file) { return file.second == naming.inode; });
+    if (!naming.name.empty()) files[naming.name] = naming.inode;
+  }
 }
 
-void Folder::change(Naming naming) {
-  apply(naming, visible_);
-  unsynced_.push_back(std::move(naming));
+void Folder::make(Change change) {
+  apply(change, visible_);
+  unsynced_.push_back(std::move(change));
 }
 
 std::shared_ptr<Inode> Folder::create(const std::string& name) {
-  change({std::make_shared<Inode>(), name});
+  make({{std::make_shared<Inode>(), name}});
   return find(name);
 }
 
-void Folder::rename(const std::string& from, const std::string& to) { change({find(from), to}); }
+void Folder::rename(const std::string& from, const std::string& to) { make({{find(from), to}}); }
 
-void Folder::remove(const std::string& name) { change({find(name), ""}); }
+void Folder::exchange(const std::string& one, const std::string& other) {
+  make({{find(one), other}, {find(other), one}});
+}
+
+void Folder::remove(const std::string& name) { make({{find(name), ""}}); }
 
 void Folder::sync() {
   durable_ = visible_;
@@ -49,8 +55,8 @@ void Folder::sync() {
 }
 
 void Folder::lose_power(Random& random) {
-  for (const Naming& naming : unsynced_) {
-    if (random.chance(0.5)) apply(naming, durable_);
+  for (const Change& change : unsynced_) {
+    if (random.chance(0.5)) apply(change, durable_);
   }
   unsynced_.clear();
   visible_ = durable_;

@@ -31,6 +31,7 @@ class Folder {
 
   std::shared_ptr<Inode> create(const std::string& name);
   void rename(const std::string& from, const std::string& to);
+  void exchange(const std::string& one, const std::string& other);
   void remove(const std::string& name);
   void sync();
 
@@ -50,12 +51,15 @@ class Folder {
     std::string name;
   };
 
-  static void apply(const Naming& naming, Files& files);
-  void change(Naming naming);
+  // A power loss keeps all of it or none.
+  using Change = std::vector<Naming>;
+
+  static void apply(const Change& change, Files& files);
+  void make(Change change);
 
   Files visible_;
   Files durable_;
-  std::vector<Naming> unsynced_;
+  std::vector<Change> unsynced_;
 };
 
 }  // namespace metalog::sim

@@ -59,6 +59,8 @@ class Disk {
   virtual Result<std::shared_ptr<File>> open(const std::string& name, OpenMode mode) = 0;
   virtual Result<std::vector<std::string>> list() = 0;  // Sorted.
   virtual Status rename(const std::string& from, const std::string& to) = 0;
+  // The same, but a file that was named `to` may be named `from` afterwards, so that no block is freed.
+  virtual Status exchange(const std::string& from, const std::string& to) { return rename(from, to); }
   virtual Status remove(const std::string& name) = 0;
   virtual Status sync_folder() = 0;
   // Very large if the file system has no size.

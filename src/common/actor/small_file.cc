@@ -5,6 +5,19 @@
 #include "common/base/text.h"
 
 namespace metalog {
+namespace {
+
+std::string unfinished_name(const std::string& name) { return name + ".new"; }
+
+Status write_unfinished(Disk& disk, const std::string& name, const std::string& bytes) {
+  auto file = disk.open(unfinished_name(name), {.create = true});
+  if (!file) return file.failure();
+  if (Status status = (*file)->write(0, bytes); !status) return status;
+  if (Status status = (*file)->resize(bytes.size()); !status) return status;
+  return (*file)->sync();
+}
+
+}  // namespace
 
 Result<std::string> read_whole_file(Disk& disk, const std::string& name) {
   auto file = disk.open(name, {});
@@ -17,14 +30,17 @@ Result<std::string> read_whole_file(Disk& disk, const std::string& name) {
 }
 
 Status replace_small_file(Disk& disk, const std::string& name, const FileFormat& format, Bytes content) {
-  const std::string bytes = with_checksum({format, content});
-  const std::string unfinished = name + ".new";
-  auto file = disk.open(unfinished, {.create = true});
-  if (!file) return file.failure();
-  if (Status status = (*file)->resize(0); !status) return status;
-  if (Status status = (*file)->write(0, bytes); !status) return status;
-  if (Status status = (*file)->sync(); !status) return status;
-  if (Status status = disk.rename(unfinished, name); !status) return status;
+  if (Status status = write_unfinished(disk, name, with_checksum({format, content})); !status) return status;
+  if (Status status = disk.rename(unfinished_name(name), name); !status) return status;
+  return disk.sync_folder();
+}
+
+Status rewrite_small_file(Disk& disk, const std::string& name, const FileFormat& format, Bytes content) {
+  // If the last exchange isn't durable, a power loss would give the name back to the file that is written
+  // now.
+  if (Status status = disk.sync_folder(); !status) return status;
+  if (Status status = write_unfinished(disk, name, with_checksum({format, content})); !status) return status;
+  if (Status status = disk.exchange(unfinished_name(name), name); !status) return status;
   return disk.sync_folder();
 }
 

@@ -13,6 +13,10 @@ Result<std::string> read_whole_file(Disk& disk, const std::string& name);
 // Durable on success. A crash leaves the old content or the new.
 Status replace_small_file(Disk& disk, const std::string& name, const FileFormat& format, Bytes content);
 
+// The same for a file that changes often. Freeing a block makes some disks stop for milliseconds, so the old
+// content may stay in NAME.new, for the next call to write over. It begins by syncing the folder.
+Status rewrite_small_file(Disk& disk, const std::string& name, const FileFormat& format, Bytes content);
+
 // Fails with ENOENT if it is missing, EBADMSG if it is damaged, and otherwise as `check_format` does.
 Result<std::string> read_small_file(Disk& disk, const std::string& name, const FileFormat& format);
 

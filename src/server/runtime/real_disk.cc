@@ -122,6 +122,12 @@ Status RealDisk::rename(const std::string& from, const std::string& to) {
   return {};
 }
 
+// It fails if there is no `to`.
+Status RealDisk::exchange(const std::string& from, const std::string& to) {
+  if (renameat2(folder_.get(), from.c_str(), folder_.get(), to.c_str(), RENAME_EXCHANGE) == 0) return {};
+  return rename(from, to);
+}
+
 Status RealDisk::remove(const std::string& name) {
   if (unlinkat(folder_.get(), name.c_str(), 0) != 0) return system_failure("can't remove " + path_of(name));
   return {};

@@ -57,7 +57,7 @@ Time Anchor::poll(const State& state) {
   save_at_ = env_.now + kSaveInterval;
   auto status = std::make_shared<Status>();
   env_.disk().start_job([&disk = env_.disk(), format = format_of(env_), point,
-                         status] { *status = replace_small_file(disk, kName, format, encoded(point)); },
+                         status] { *status = rewrite_small_file(disk, kName, format, encoded(point)); },
                         [this, point, status] {
                           saving_ = false;
                           if (*status) saved_ = point;

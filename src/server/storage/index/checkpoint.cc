@@ -89,9 +89,8 @@ Result<Recovered> recover(Env& env) {
 
 Status write_manifest(Disk& disk, ClusterId cluster, const Checkpoint& checkpoint,
                       const std::vector<RunInfo>& runs) {
-  // Otherwise a power loss could keep the manifest and lose the name of a new run.
-  if (Status status = disk.sync_folder(); !status) return status;
-  return replace_small_file(disk, kManifestName, manifest_format(cluster),
+  // It syncs the folder first, or a power loss could keep the manifest and lose the name of a new run.
+  return rewrite_small_file(disk, kManifestName, manifest_format(cluster),
                             encoded(checkpoint) + encoded(runs));
 }
 

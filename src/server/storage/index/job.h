@@ -10,7 +10,7 @@ namespace metalog::tag_index {
 template <class Job, class Done>
 void start_job(Disk& disk, Job job, Done done) {
   auto result = std::make_shared<std::invoke_result_t<Job>>();
-  disk.start_job([job = std::move(job), result] { *result = job(); },
+  disk.start_job([job = std::move(job), result]() mutable { *result = job(); },
                  [done = std::move(done), result] { done(std::move(*result)); });
 }
 

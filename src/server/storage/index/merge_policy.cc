@@ -22,11 +22,11 @@ size_t tier_of(uint64_t postings, uint64_t smallest) {
 }
 
 MergePlan plan_for(const Runs& inputs, const Checkpoint& checkpoint, uint64_t reserve_bytes) {
-  MergePlan plan{inputs, 0, reserve_bytes};
+  MergePlan plan{inputs, 0, 0, reserve_bytes};
   for (const auto& run : inputs) {
     const uint64_t kept = run->postings - reclaimable_postings(*run, checkpoint);
     plan.postings += run->postings;
-    plan.room_bytes += static_cast<uint64_t>(__uint128_t{run->size_bytes()} * kept / run->postings);
+    plan.size_bytes += static_cast<uint64_t>(__uint128_t{run->size_bytes()} * kept / run->postings);
   }
   return plan;
 }

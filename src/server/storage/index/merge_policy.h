@@ -9,7 +9,8 @@ namespace metalog::tag_index {
 struct MergePlan {
   Runs inputs;  // Empty if there is nothing to do.
   uint64_t postings = 0;
-  uint64_t room_bytes = 0;  // How much of the disk must be free.
+  uint64_t size_bytes = 0;     // About that of its run.
+  uint64_t reserve_bytes = 0;  // So much more of the disk must be free.
 };
 
 // Of `idle`, the smallest merge that is due. A run whose generation is still in memory merges only with that

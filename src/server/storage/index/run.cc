@@ -78,7 +78,7 @@ Result<std::shared_ptr<Run>> Run::open(Disk& disk, ClusterId cluster, const RunI
   if (!size) return size.failure();
   if (*size < kBlockBytes) return run->damaged({});
   if (Status status = check_header(*run, cluster); !status) return status.failure();
-  if (*size != run->size_bytes() || info.directory.size_bytes > *size) return run->damaged(info.directory);
+  if (*size < run->size_bytes() || info.directory.size_bytes > *size) return run->damaged(info.directory);
 
   Mirror mirror;
   if (Status status = mirror.read(*run->file, info.directory); !status) return status.failure();

@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kRetryDelay = 200ms;
 constexpr Duration kMergeRetryDelay = 5s;
 constexpr size_t kLeastStepPostings = 256;
+constexpr uint64_t kUsualPostingBytes = 22;
 
 }  // namespace
 
@@ -37,7 +38,8 @@ void RunSet::fail(const Failure& damage) {
 
 Time RunSet::poll(uint64_t oldest_generation) {
   if (std::exchange(oldest_generation_, oldest_generation) != oldest_generation) plan_at_ = {};
-  const Time next = start_jobs();
+  const Time jobs = start_jobs();
+  const Time next = std::min(jobs, spares_.poll());
   return loading_ || failed() ? next : std::min(next, scrubber_.poll(runs_));
 }
 
@@ -69,16 +71,24 @@ void RunSet::start_loading() {
                         });
 }
 
-RunTarget RunSet::new_target() {
-  return {env_.disk(), env_.cluster, Geometry(table_postings_), {++last_number_, env_.random.next()}};
+RunTarget RunSet::new_target(uint64_t expected_bytes) {
+  return {env_.disk(),
+          env_.cluster,
+          Geometry(table_postings_),
+          {++last_number_, env_.random.next()},
+          spares_.take(expected_bytes)};
 }
 
 void RunSet::start_flush() {
   CHECK(!flushing_);
   flushing_ = true;
+  const uint64_t postings = flush_->slice.end - flush_->slice.begin;
+  spares_.on_flush(postings);
   start_job(
       env_.disk(),
-      [work = flush_.get(), target = new_target()] { return flush(work->slice, *work->checkpoint, target); },
+      [work = flush_.get(), target = new_target(postings * kUsualPostingBytes)] {
+        return flush(work->slice, *work->checkpoint, target);
+      },
       [this](Result<std::shared_ptr<Run>> run) {
         flushing_ = false;
         if (!run) return retry_later("write a file", run.failure());
@@ -128,9 +138,9 @@ void RunSet::retry_later(const char* work, const Failure& failure) {
     env_.log(Severity::kWarning, trouble_);
   }
   retry_at_ = env_.now + kRetryDelay;
+  spares_.clear();
 }
 
-// Closing a large file and freeing its summaries takes a while, so the job holds the last reference.
 void RunSet::start_removal() {
   Runs unused;
   for (auto& run : unnamed_) {
@@ -138,13 +148,7 @@ void RunSet::start_removal() {
   }
   if (unused.empty()) return;
   std::erase(unnamed_, nullptr);
-  env_.disk().start_job(
-      [disk = &env_.disk(), unused = std::move(unused)]() mutable {
-        // The next start removes whatever is left.
-        for (const auto& run : unused) static_cast<void>(disk->remove(run_name(run->info.number)));
-        unused.clear();
-      },
-      [] {});
+  spares_.retire(std::move(unused));
 }
 
 // Without a manifest, the next start removes the runs.
@@ -173,8 +177,9 @@ void RunSet::plan() {
   const MergePlan plan = plan_merge(idle, *current_, oldest_generation_, table_postings_);
   if (plan.inputs.empty() || (!merges_.empty() && 2 * plan.postings > merges_.back().postings)) return;
   for (const auto& run : plan.inputs) run->merging = true;
-  merges_.push_back(
-      {std::make_shared<Merge>(plan.inputs, runs_, current_, new_target(), plan.room_bytes), plan.postings});
+  merges_.push_back({std::make_shared<Merge>(plan.inputs, runs_, current_, new_target(plan.size_bytes),
+                                             plan.size_bytes + plan.reserve_bytes),
+                     plan.postings});
 }
 
 void RunSet::start_merge_step() {

@@ -9,6 +9,7 @@
 #include "server/storage/index/merge.h"
 #include "server/storage/index/recent.h"
 #include "server/storage/index/scrubber.h"
+#include "server/storage/index/spare_files.h"
 #include "server/storage/index/summary_loader.h"
 
 namespace metalog::tag_index {
@@ -57,7 +58,7 @@ class RunSet {
   void end_merge();
   void replace(const Runs& old, std::shared_ptr<Run> merged);
   void retry_later(const char* work, const Failure& failure);
-  RunTarget new_target();
+  RunTarget new_target(uint64_t expected_bytes);
 
   Env& env_;
   const size_t table_postings_;
@@ -70,6 +71,7 @@ class RunSet {
   uint64_t durable_version_ = 0;
 
   SummaryLoader loader_;
+  SpareFiles spares_{env_, table_postings_};
   Scrubber scrubber_{env_, [this](const Failure& damage) { fail(damage); }};
   std::unique_ptr<Flush> flush_;
   std::vector<Merging> merges_;  // Each is smaller than the one before. Only the last runs.

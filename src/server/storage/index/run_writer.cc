@@ -143,6 +143,9 @@ Region RunWriter::seal_from(uint64_t offset) {
 }
 
 Status RunWriter::open_file() {
+  // If that fails, a new file does as well.
+  if (target_.spare != 0)
+    static_cast<void>(target_.disk.rename(run_name(target_.spare), run_name(run_->info.number)));
   auto file = target_.disk.open(run_name(run_->info.number), {.create = true, .direct = true});
   if (!file) return file.failure();
   run_->file = *file;
@@ -163,7 +166,10 @@ void RunWriter::write_out(size_t size_bytes) {
 
 Result<std::shared_ptr<Run>> RunWriter::finish() {
   CHECK(!block_.open() && signposts_.empty());
-  if (directory_.empty()) return std::shared_ptr<Run>();
+  if (directory_.empty()) {
+    abandon();
+    return std::shared_ptr<Run>();
+  }
   const uint64_t offset = position();
   encode(out_, directory_);
   run_->info.directory = seal_from(offset);
@@ -178,6 +184,7 @@ Result<std::shared_ptr<Run>> RunWriter::finish() {
 void RunWriter::abandon() {
   // If this fails, the next start finds a file that the manifest doesn't name, and removes it.
   if (run_) static_cast<void>(target_.disk.remove(run_name(run_->info.number)));
+  if (target_.spare != 0) static_cast<void>(target_.disk.remove(run_name(target_.spare)));
   run_.reset();
 }
 

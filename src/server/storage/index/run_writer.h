@@ -22,7 +22,8 @@ struct RunTarget {
   Disk& disk;
   ClusterId cluster;
   Geometry geometry;
-  RunInfo info;  // Its directory is filled in at the end.
+  RunInfo info;        // Its directory is filled in at the end.
+  uint64_t spare = 0;  // The number of a run whose file it takes over, or zero.
 };
 
 // Parts come by rising space, tags by rising key, and a tag's postings by rising sequence number.
