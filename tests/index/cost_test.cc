@@ -124,6 +124,28 @@ TEST(IndexCost, ManyWaitingLookupsAllEndThoughTheCacheIsTiny) {
   EXPECT_LT(most_cached, rig.metric("index_disk_bytes") / 5);
 }
 
+TEST(IndexCost, ABusyIndexWritesOverOldFilesAndAQuietOneKeepsNone) {
+  IndexRig rig(kOptions);
+  std::vector<std::shared_ptr<File>> opened;  // An open file still reads as it was when it was removed.
+  rig.fill(5 * kOptions.table_postings, shipment);
+  for (const std::string& name : rig.files()) {
+    if (name.starts_with("index-")) opened.push_back(*rig.host.disk().open(name, {}));
+  }
+  const auto first_block = [](File& file) {
+    std::string block(kBlockBytes, ' ');
+    CHECK(file.read(0, block).ok());
+    return block;
+  };
+  std::vector<std::string> blocks;
+  for (const auto& file : opened) blocks.push_back(first_block(*file));
+  rig.fill(12 * kOptions.table_postings, shipment);
+  ASSERT_EQ(opened.size(), 5);
+  for (size_t i = 0; i < opened.size(); ++i) EXPECT_NE(first_block(*opened[i]), blocks[i]);
+  EXPECT_GT(rig.files().size(), rig.metric("index_files") + 1);
+  rig.world.run_for(10s);
+  EXPECT_EQ(rig.files().size(), rig.metric("index_files") + 1);
+}
+
 TEST(IndexCost, SteadyForgettingKeepsItFlat) {
   for (const auto tag_of : {shipment, own_tag, one_tag}) {
     constexpr uint64_t kKept = 20'000;

@@ -117,7 +117,12 @@ class IndexRig {
   }
 
   double metric(Bytes name) const { return metric_of(*index, name); }
-  std::vector<std::string> files() { return *host.disk().list(); }
+  // Without the manifest's last copy.
+  std::vector<std::string> files() {
+    std::vector<std::string> names = *host.disk().list();
+    std::erase(names, "index.manifest.new");
+    return names;
+  }
 
   sim::World world;
   sim::Host& host;

@@ -132,6 +132,16 @@ TYPED_TEST(DiskContract, AnOpenFileOutlivesItsName) {
   EXPECT_EQ(this->content(*replaced), "replaced");
 }
 
+TYPED_TEST(DiskContract, AnExchangeKeepsTheFileThatItReplaces) {
+  this->make("a", "first");
+  ASSERT_TRUE(this->disk().exchange("a", "b"));
+  EXPECT_EQ(this->disk().exchange("a", "b").failure().error_number, ENOENT);
+  this->make("a", "second");
+  ASSERT_TRUE(this->disk().exchange("a", "b"));
+  EXPECT_EQ(this->content(**this->disk().open("a", {})), "first");
+  EXPECT_EQ(this->content(**this->disk().open("b", {})), "second");
+}
+
 TYPED_TEST(DiskContract, DirectWritesInFlightAllLand) {
   alignas(kBlockBytes) std::array<char, 4 * kBlockBytes> written{};
   alignas(kBlockBytes) std::array<char, 4 * kBlockBytes> read{};

@@ -25,7 +25,12 @@ void Chains::link_new() {
     hashes[i] = hash_of(node.space, node.tag);
     prefetch_buckets(hashes[i], has_id(node) ? node.id_hash : 0);
   }
-  for (size_t i = 0; i < count; ++i) prefetch_newest(hashes[i]);
+  std::array<Number, kLinkedAtOnce> heads;
+  for (size_t i = 0; i < count; ++i) heads[i] = prefetch_head(hashes[i]);
+  for (size_t i = 0; i < count; ++i) {
+    if (heads[i] != 0 && ring_[heads[i]].tag != ring_[linked_ + i].tag)
+      prefetch_node(ring_.back(heads[i], ring_[heads[i]].next_tag));
+  }
   for (size_t i = 0; i < count; ++i) link(linked_++, hashes[i]);
 }
 
@@ -81,32 +86,50 @@ void Chains::announce(Space space, const TagKey& tag, uint32_t id_hash, const Po
 void Chains::prefetch_announced() {
   for (const Announced& lookup : announced_) prefetch_buckets(lookup.hash, lookup.id_hash);
   for (const Announced& lookup : announced_) {
-    prefetch_newest(lookup.hash);
-    if (lookup.id_hash != 0) prefetch_node(ids_.head_for(request_hash(lookup.hash, lookup.id_hash)));
+    if (const Number head = prefetch_head(lookup.hash)) probes_.push_back({head, &lookup});
+    const Number with_id = lookup.id_hash != 0 ? ids_.head_for(request_hash(lookup.hash, lookup.id_hash)) : 0;
+    if (prefetch_node(with_id)) id_probes_.push_back(with_id);
   }
-  for (const Announced& lookup : announced_) {
-    const Number at = lookup.postings > 0 ? newest(lookup.space, lookup.tag) : 0;
-    if (at != 0) walks_.push_back({at, lookup.after, lookup.postings, longest_walk(ring_[at])});
+  while (!probes_.empty() || !walks_.empty()) {
+    step_probes();
+    step_walks();
   }
   announced_.clear();
-  while (!walks_.empty()) {
-    size_t kept = 0;
-    for (Walk walk : walks_) {
-      const Node& node = ring_[walk.at];
-      if (node.is_ordered()) {
-        if (node.seq <= walk.after) continue;
-        records_.push_back({node.position, node.size_bytes});
-        if (--walk.postings == 0) continue;
-      }
-      walk.at = ring_.back(walk.at, node.previous);
-      if (walk.at == 0 || --walk.steps == 0) continue;
-      prefetch_node(walk.at);
-      walks_[kept++] = walk;
-    }
-    walks_.resize(kept);
-  }
+  id_probes_.clear();
   if (!records_.empty()) upcoming_(records_);
   records_.clear();
+}
+
+void Chains::step_probes() {
+  for (Number& at : id_probes_) {
+    if (at != 0) prefetch_node(at = ring_.back(at, ring_[at].next_id));
+  }
+  size_t kept = 0;
+  for (const auto [at, lookup] : probes_) {
+    const Node& node = ring_[at];
+    if (!node.is_of(lookup->space, lookup->tag)) {
+      const Number next = ring_.back(at, node.next_tag);
+      if (prefetch_node(next)) probes_[kept++] = {next, lookup};
+    } else if (lookup->postings > 0) {
+      walks_.push_back({at, lookup->after, lookup->postings, longest_walk(node)});
+    }
+  }
+  probes_.resize(kept);
+}
+
+void Chains::step_walks() {
+  size_t kept = 0;
+  for (Walk walk : walks_) {
+    const Node& node = ring_[walk.at];
+    if (node.is_ordered()) {
+      if (node.seq <= walk.after) continue;
+      records_.push_back({node.position, node.size_bytes});
+      if (--walk.postings == 0) continue;
+    }
+    walk.at = ring_.back(walk.at, node.previous);
+    if (--walk.steps > 0 && prefetch_node(walk.at)) walks_[kept++] = walk;
+  }
+  walks_.resize(kept);
 }
 
 uint8_t Chains::birth_of_absent(Space space, const TagKey& tag) const {

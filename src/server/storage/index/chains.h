@@ -74,6 +74,12 @@ class Chains {
     SeqNum after;
     size_t postings;  // About how many the lookup will take.
   };
+  // Along a bucket's list.
+  struct Probe {
+    Number at;
+    const Announced* lookup;
+  };
+  // Along a chain.
   struct Walk {
     Number at;
     SeqNum after;
@@ -95,18 +101,24 @@ class Chains {
     tags_.prefetch(hash);
     if (id_hash != 0) ids_.prefetch(request_hash(hash, id_hash));
   }
-  void prefetch_newest(uint64_t hash) const {
+  Number prefetch_head(uint64_t hash) const {
     const Number head = tags_.head_for(hash);
     prefetch_memory(head != 0 ? static_cast<const void*>(&ring_[head]) : &unborn_[hash % kUnbornTags]);
+    return head;
   }
-  void prefetch_node(Number number) const {
+  // False for zero.
+  bool prefetch_node(Number number) const {
     if (number != 0) prefetch_memory(&ring_[number]);
+    return number != 0;
   }
   void link_new();
   void link(Number number, uint64_t hash);
   // Takes the tag's newest node out of its list, whose `head` it may be, and returns it, or zero.
   Number unlink_newest(const Node& of_tag, Number& head);
   void prefetch_announced();
+  // Each takes one step, and keeps those that go on.
+  void step_probes();
+  void step_walks();
   // A stamp, or zero.
   uint8_t birth_of_absent(Space space, const TagKey& tag) const;
 
@@ -117,6 +129,8 @@ class Chains {
   Number linked_ = 1;  // The first node that isn't.
   LazyArray<Unborn> unborn_{kUnbornTags};
   std::vector<Announced> announced_;
+  std::vector<Probe> probes_;
+  std::vector<Number> id_probes_;
   std::vector<Walk> walks_;
   std::vector<Location> records_;
   Index::Upcoming upcoming_ = [](std::span<const Location>) {};

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <functional>
 #include <span>
 #include <tuple>
 #include <vector>
@@ -33,24 +34,29 @@ inline bool supersedes(const Posting& a, const Posting& b) {
   return a.location.position > b.location.position;
 }
 
-// Leaves one of each stretch of postings with the same sequence number.
-inline void drop_repeats(std::vector<Posting>& postings, size_t first = 0) {
-  size_t kept = first;
-  for (const Posting& posting : std::span(postings).subspan(first)) {
-    if (kept == first || postings[kept - 1].seq != posting.seq) {
+// Keeps one of the postings that stand together with the same sequence number, and returns how many are left.
+inline size_t drop_repeats(std::span<Posting> postings) {
+  size_t kept = 0;
+  for (const Posting& posting : postings) {
+    if (kept == 0 || postings[kept - 1].seq != posting.seq) {
       postings[kept++] = posting;
     } else if (supersedes(posting, postings[kept - 1])) {
       postings[kept - 1] = posting;
     }
   }
-  postings.resize(kept);
+  return kept;
+}
+
+// It drops repeats too, so the result may be shorter.
+inline std::span<Posting> sorted_by_seq(std::span<Posting> postings) {
+  if (std::ranges::adjacent_find(postings, std::not_fn(BySeq{})) == postings.end()) return postings;
+  std::ranges::sort(postings, BySeq{});
+  return postings.first(drop_repeats(postings));
 }
 
 // Those from `first` on.
 inline void sort_by_seq(std::vector<Posting>& postings, size_t first = 0) {
-  const std::span sorted = std::span(postings).subspan(first);
-  if (!std::ranges::is_sorted(sorted, BySeq{})) std::ranges::sort(sorted, BySeq{});
-  drop_repeats(postings, first);
+  postings.resize(first + sorted_by_seq(std::span(postings).subspan(first)).size());
 }
 
 inline void sort_by_id(const TagKey& tag, std::vector<Posting>& postings) {

@@ -32,6 +32,19 @@ void RunWriter::begin_part(Space space, SeqNum forgotten_before) {
   part_ = {space, {.forgotten_before = forgotten_before}};
 }
 
+void RunWriter::add_tag(const TagKey& tag, std::span<Posting> postings) {
+  begin_tag(tag);
+  part_.stats.min_kept = std::min(part_.stats.min_kept, postings.front().seq);
+  if (postings.size() <= target_.geometry.group_postings) return write(postings);
+  for (const Posting& posting : postings) buffer(posting);
+  if (!end_postings()) return;
+  std::ranges::sort(postings, ById{});
+  for (const Posting& posting : postings) {
+    if (has_id(tag, posting)) add_id(posting);
+  }
+  end_ids();
+}
+
 void RunWriter::begin_tag(const TagKey& tag) {
   CHECK(group_.empty());
   tag_ = tag;
@@ -59,45 +72,47 @@ void RunWriter::write_full_group() {
 }
 
 void RunWriter::write_group() {
-  if (group_.empty()) return;
+  if (!group_.empty()) write(group_);
+  group_.clear();
+}
+
+void RunWriter::write(std::span<const Posting> group) {
   if (!block_.open()) {
     block_offset_ = position();
     if (signposts_.empty()) section_offset_ = block_offset_;
-    signposts_.push_back({group_place()});
+    signposts_.push_back({place_of(group.front())});
   }
-  block_.add(out_, tag_, kind_, group_);
-  note_group();
-  group_.clear();
+  block_.add(out_, tag_, kind_, group);
+  note(group);
   if (position() - block_offset_ < target_.geometry.block_bytes) return;
   end_block();
   if (signposts_.size() == target_.geometry.section_blocks) end_section();
 }
 
-Place RunWriter::group_place() const {
-  const Posting& first = group_.front();
+Place RunWriter::place_of(const Posting& first) const {
   if (kind_ == GroupKind::kById) return Place::of_id(tag_, first.id_hash, first.id_hash == last_id_);
   return tag_begun_ ? Place::of_seq(tag_, first.seq) : Place::start_of(tag_);
 }
 
-void RunWriter::note_group() {
+void RunWriter::note(std::span<const Posting> group) {
   const uint64_t hash = tag_hash(tag_);
   if (!std::exchange(tag_begun_, true) || tag_hashes_.empty()) tag_hashes_.push_back(hash);
-  signposts_.back().postings += group_.size();
+  signposts_.back().postings += group.size();
   // An ID goes in the filter of the section where a search for it will look.
   if (kind_ != GroupKind::kBySeq) {
-    budget_postings_ += group_.size();
-    for (const Posting& posting : group_) {
+    budget_postings_ += group.size();
+    for (const Posting& posting : group) {
       if (has_id(tag_, posting)) id_hashes_.push_back(request_hash(hash, posting.id_hash));
     }
   }
   if (kind_ == GroupKind::kById) {
-    last_id_ = group_.back().id_hash;
+    last_id_ = group.back().id_hash;
     return;
   }
   PartStats& stats = part_.stats;
-  stats.postings += group_.size();
-  stats.min_seq = std::min(stats.min_seq, group_.front().seq);
-  stats.max_seq = std::max(stats.max_seq, group_.back().seq);
+  stats.postings += group.size();
+  stats.min_seq = std::min(stats.min_seq, group.front().seq);
+  stats.max_seq = std::max(stats.max_seq, group.back().seq);
 }
 
 void RunWriter::end_block() {

@@ -33,6 +33,8 @@ class RunWriter {
   explicit RunWriter(const RunTarget& target);
 
   void begin_part(Space space, SeqNum forgotten_before);
+  // All of a tag, which it may reorder. The calls that follow do the same a posting at a time.
+  void add_tag(const TagKey& tag, std::span<Posting> postings);
   void begin_tag(const TagKey& tag);
   void add_marker(SeqNum seq);
   void add(const Posting& posting) {
@@ -59,8 +61,9 @@ class RunWriter {
   }
   void write_full_group();
   void write_group();
-  Place group_place() const;
-  void note_group();
+  void write(std::span<const Posting> group);
+  Place place_of(const Posting& first) const;
+  void note(std::span<const Posting> group);
   void end_block();
   void end_section();
   Region seal_from(uint64_t offset);

@@ -13,7 +13,7 @@ void absorb(std::vector<Posting>& found, size_t middle, PostingRange& range) {
   };
   if (middle > 0 && middle < found.size() && !precedes(found[middle - 1], found[middle])) {
     std::inplace_merge(found.begin(), found.begin() + static_cast<ptrdiff_t>(middle), found.end(), precedes);
-    drop_repeats(found);
+    found.resize(drop_repeats(found));
   }
   if (found.size() < range.limit) return;
   found.resize(range.limit);

@@ -5,6 +5,10 @@
 namespace metalog::tag_index {
 namespace {
 
+constexpr uint32_t kNodesAhead = 32;
+constexpr size_t kGatheredAtOnce = 256;
+constexpr uint32_t kRolledBack = 1U << 31;
+
 struct InRunOrder {
   bool operator()(const SortedSlice::Tag& a, const SortedSlice::Tag& b) const {
     const auto top = [](const SortedSlice::Tag& tag) { return __uint128_t{tag.space} << 64 | tag.key.high; };
@@ -19,47 +23,55 @@ struct InRunOrder {
 
 // Only the tags are sorted. Their postings are then dealt out by counting.
 SortedSlice::SortedSlice(const Slice& slice) : slice_(slice) {
-  constexpr uint32_t kRolledBack = 1U << 31;
   const auto size = static_cast<uint32_t>(slice.end - slice.begin);
+  // Whether a node is its tag's first can't be predicted, and each wrong guess would expose a cache miss. So
+  // every node is taken for a new tag, which then counts or not.
   std::vector<uint32_t> tag_of(size);
+  uint32_t tags = 0;
   for (uint32_t at = 0; at < size; ++at) {
+    prefetch_memory(&node(std::min(at + kNodesAhead, size - 1)));
     const Node& posting = node(at);
     CHECK(!posting.is_pending());
-    const bool is_first = posting.previous == 0 || posting.previous > at;
-    const uint32_t number = is_first ? tags_.size() : tag_of[at - posting.previous] & ~kRolledBack;
-    if (is_first) {
-      tags_.push_back({posting.tag, posting.space, number});
-      ends_.push_back(0);
-    }
-    tag_of[at] = posting.is_ordered() ? number : number | kRolledBack;
-    ends_[number] += posting.is_ordered() ? 1 : 0;
+    if (tags == tags_.size()) tags_.resize(tags_.size() + kGatheredAtOnce);
+    tags_[tags] = {posting.tag, posting.space, tags};
+    tag_of[at] = tags;
+    const uint32_t back = posting.previous * (posting.previous <= at);
+    tag_of[at] = (tag_of[at - back] & ~kRolledBack) | (posting.is_ordered() ? 0 : kRolledBack);
+    tags += back == 0;
   }
-  std::erase_if(tags_, [&](const Tag& tag) { return ends_[tag.number] == 0; });
+  tags_.resize(tags);
+
+  std::vector<uint32_t> places(tags);
+  for (const uint32_t tag : tag_of) places[tag & ~kRolledBack] += tag < kRolledBack;
+  std::erase_if(tags_, [&](const Tag& tag) { return places[tag.end] == 0; });
   boost::sort::pdqsort_branchless(tags_.begin(), tags_.end(), InRunOrder{});
   uint32_t total = 0;
-  for (const Tag& tag : tags_) total += std::exchange(ends_[tag.number], total);
-  postings_.resize(total);
+  for (Tag& tag : tags_) {
+    total += std::exchange(places[tag.end], total);
+    tag.end = total;
+  }
+  order_.resize(total);
   for (uint32_t at = 0; at < size; ++at) {
-    if (tag_of[at] < kRolledBack) postings_[ends_[tag_of[at]]++] = at;
+    if (tag_of[at] < kRolledBack) order_[places[tag_of[at]]++] = at;
   }
 }
 
 // In a tight loop their cache misses overlap.
 void SortedSlice::gather() {
-  const size_t count = std::min(gathered_.size(), postings_.size() - next_posting_);
-  for (size_t i = 0; i < count; ++i) prefetch_memory(&node(postings_[next_posting_ + i]));
-  for (size_t i = 0; i < count; ++i) gathered_[i] = node(postings_[next_posting_ + i]).posting();
+  first_gathered_ = next_posting_;
+  size_t last = next_tag_;
+  while (last + 1 < tags_.size() && tags_[last].end < first_gathered_ + kGatheredAtOnce) ++last;
+  gathered_.resize(tags_[last].end - first_gathered_);
+  for (size_t i = 0; i < gathered_.size(); ++i) gathered_[i] = node(order_[first_gathered_ + i]).posting();
 }
 
-const SortedSlice::Tag* SortedSlice::next(std::vector<Posting>& postings) {
+const SortedSlice::Tag* SortedSlice::next(std::span<Posting>& postings) {
   if (next_tag_ == tags_.size()) return nullptr;
+  if (next_posting_ == first_gathered_ + gathered_.size()) gather();
   const Tag& tag = tags_[next_tag_++];
-  postings.clear();
-  for (; next_posting_ < ends_[tag.number]; ++next_posting_) {
-    if (next_posting_ % gathered_.size() == 0) gather();
-    postings.push_back(gathered_[next_posting_ % gathered_.size()]);
-  }
-  sort_by_seq(postings);
+  postings = std::span(gathered_).subspan(next_posting_ - first_gathered_, tag.end - next_posting_);
+  postings = sorted_by_seq(postings);
+  next_posting_ = tag.end;
   return &tag;
 }
 
