@@ -17,6 +17,10 @@ constexpr uint64_t kMaxInFlight = 4096;
 constexpr Duration kCutOffTimeout = 1s;
 constexpr int kMaxDoublings = 3;
 constexpr Duration kTrailing = 20ms;
+// Each cut is a sync on every sequencer, and work for every node. So under load they keep apart, which delays
+// a record by less than the syncs that it spares. A small cut is followed by next to no pause.
+constexpr Duration kCutPauseForRecord = 4us;
+constexpr Duration kLongestCutPause = 800us;
 
 }  // namespace
 
@@ -104,12 +108,16 @@ Time Leader::cut() {
     if (raft_.followers().responsive(follower))
       frame_at = std::min(frame_at, env_.frames.ready_at(follower.address));
   }
-  if (env_.now < frame_at && frame_at != kNever) return clock_.now() + (frame_at - env_.now);
+  const Time cut_at = frame_at == kNever ? next_cut_at_ : std::max(frame_at, next_cut_at_);
+  if (env_.now < cut_at) return clock_.now() + (cut_at - env_.now);
   auto& cut = std::get<entry::Cut>(cut_);
   progress_.fill_cut(cut);
   if (cut.advances.empty()) return kNever;
   cut.time_ms = timekeeper_.time_ms();
+  const SeqNum tail = raft_.tip().tail();
   raft_.propose(cut_);
+  next_cut_at_ =
+      env_.now + std::min<Duration>(kLongestCutPause, kCutPauseForRecord * (raft_.tip().tail() - tail));
   trace_cut(env_.trace, "cut", raft_.tip(), cut.advances, env_.now);
   return kNever;
 }

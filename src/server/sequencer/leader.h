@@ -59,6 +59,7 @@ class Leader {
 
   wire::Report report_;  // These two are kept for their memory.
   Entry cut_ = entry::Cut{};
+  Time next_cut_at_{};
   Time review_at_{};
   Time chores_at_{};
   Time moves_at_{};
