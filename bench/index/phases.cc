@@ -135,8 +135,9 @@ class Loader {
         },
         kLatest);
     aim(first);
-    add_ns_ += time_batch(first, [&](uint64_t seq, const Target& target) {
-      index_.add(target.shard, target.key, Workload::posting(seq));
+    add_ns_ += cpu_ns_of([&] {
+      for (uint64_t i = 0; i < kBatch; ++i)
+        index_.add(targets_[i].shard, targets_[i].key, Workload::posting(first + i));
     });
     const uint64_t last = first + kBatch - 1;
     extend_long_tag(last);
