@@ -34,7 +34,7 @@ class Generations {
   }
 
  private:
-  static constexpr uint64_t kStamps = 128;
+  static constexpr uint64_t kStamps = 64;
 
   uint64_t oldest_ = 1;
   std::vector<Number> begins_{1};

@@ -15,7 +15,7 @@ namespace metalog::tag_index {
 // A posting's place in the ring. Zero stands for none.
 using Number = uint64_t;
 
-inline constexpr int kDistanceBits = 26;
+inline constexpr int kDistanceBits = 27;
 
 struct alignas(kCacheLineBytes) Node {
   // A pending posting has this bit and its offset in place of `seq`, and its ordinal in place of `time_ms`.
@@ -46,7 +46,7 @@ struct alignas(kCacheLineBytes) Node {
   // These describe the tag, and each posting passes them on to the next.
   uint64_t unsorted : 1;  // Its sequence numbers may not rise along the chain.
   uint64_t listed : 1;    // Its chain has been too long to walk.
-  uint64_t birth : 8;     // See Generations::stamp.
+  uint64_t birth : 7;     // See Generations::stamp.
 };
 static_assert(sizeof(Node) == kCacheLineBytes);
 
