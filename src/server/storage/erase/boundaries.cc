@@ -39,8 +39,7 @@ Boundaries::Progress Boundaries::advance(Search& search) {
   Erasure& erasure = search.erasure;
   if (!search.last) {
     // If they die instead, this primary ends with them, and the next one's boundary covers their bytes.
-    if (replica_log_.settled().length < erasure.boundary.offset &&
-        replica_log_.pending_postings().has(erasure.tag))
+    if (replica_log_.settled().length < erasure.boundary.offset && replica_log_.has_pending(erasure.tag))
       return Progress::kWaiting;
     search.last = replica_log_.max_seq();
   }
