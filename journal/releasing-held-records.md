@@ -29,6 +29,8 @@ The index's own record of what it may have dropped still decides, so the clock c
 A tag whose hold reaches below the date has lost nothing, and is no longer refused for its old records either.
 
 Measured once, with 14 s kept, 6,000 steps a second, and a client's two engines paused for 8 s: 13 of 100 first records were refused before, and none afterwards.
+Runs of the index that were removed unread are now merged down to their markers first. At 30,000 steps a second with 5 s kept, on three busy cores, storage had 49.0 and 50.5% of the
+servers' CPU without the delay, and 49.0 and 49.9% with it. It wasn't measured at the peak.
 
 My first rule refused any tag that had had a command since the date. A random run showed a tag that gave up records which it never had, and was told `trimmed`. Another showed a
 primary that had been replaced: it called an ID trimmed which its successor had given to a new record. So the engine now confirms such a refusal with a strong read, as it does a conflict.

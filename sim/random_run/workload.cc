@@ -133,7 +133,7 @@ void Workload::outlast_a_hold() {
     last.hold = wire::HoldChange::kRelease;
     const Request release = random_.chance(0.5) ? Request(last) : Release{append.tag};
     const auto other = [this] { return new_append(any_tag()); };
-    send_in_turn({other, [release] { return release; }, other, trim_all}, [this, attempt] {
+    send_in_turn({other, [release] { return Request(release); }, other, trim_all}, [this, attempt] {
       for (size_t left = 4; left > 0; --left)
         cluster_.world().scheduler().after(any_scale(random_, 1ms, 2s), attempt);
     });

@@ -135,10 +135,13 @@ TEST_F(OnlyHeldCopy, OutlastsAPowerCutWheneverItsFileHasLostItsFront) {
   // It gives its spare files back first.
   for (int i = 0; i < 3; ++i, cluster.run_for(2s)) leave_room(kMiB);
   EXPECT_TRUE(engine(0).insist(Release{"goes"}).ok());
+  // A checkpoint then takes longer than a heartbeat.
+  node.disk().options.min_latency = node.disk().options.max_latency = 40ms;
   for (int cuts = 0; cuts < 3; ++cuts) {
-    uint64_t before = used_bytes();
-    ASSERT_TRUE(cluster.run_until(
-        "room", [&] { return std::exchange(before, used_bytes()) > used_bytes() + 100'000; }));
+    const auto held_bytes = [&] { return node.host().metric("storage_held_file_bytes"); };
+    auto before = held_bytes();
+    ASSERT_TRUE(
+        cluster.run_until("room", [&] { return std::exchange(before, held_bytes()) > held_bytes(); }));
     node.power_loss();
     node.boot();
   }
