@@ -20,6 +20,12 @@ constexpr Duration kWallTimerPeriod = 1s;
 constexpr Duration kLongestPause = 1h;
 constexpr uint8_t kMostNewErrors = 3;
 
+// An answer's body may quote the workflow's data, and no erasure reaches a node's log.
+std::string without_body(const std::string& error) {
+  if (!error.starts_with("HTTP ")) return error;
+  return error.substr(0, Bytes("HTTP 500").size()) + ". `metalog workflows show` has the answer";
+}
+
 // Error pages have request IDs and times, so words with digits don't count, apart from the status.
 uint16_t hash_of_error(Bytes error) {
   uint64_t hash = hash64(error.substr(0, Bytes("HTTP 500").size()));
@@ -211,8 +217,8 @@ void Calls::on_answer(size_t function, uint64_t number, const Answer& answer) {
     lane.paused_until = std::max(lane.paused_until, now + std::min(answer.retry_after, kLongestPause));
     if (now >= lane.quiet_until) {
       lane.quiet_until = now + kReportPeriod;
-      context_.report(Severity::kWarning,
-                      text("the call for the workflow ", open.target.id, " failed: ", answer.error));
+      context_.report(Severity::kWarning, text("the call for the workflow ", open.target.id,
+                                               " failed: ", without_body(answer.error)));
     }
     return on_failure(open.target, answer.error, [this, &lane, began = open.began, is_retry = open.is_retry] {
       context_.after(began + kLeastFailureTime - context_.now(),
