@@ -141,6 +141,10 @@ verdicts are model-made. Most changes follow a renamed field or add cases, and b
 | `ANewLeaderDoesNotTakeItsFirstRecordsForTypical` went with the estimate that it tested. | Yes. `RetentionBySize` and `OneBusyShard` vary sizes and restart leaders on real logs. | Unchanged. |
 | The list of mutations. | No. Two no longer matched the source, and `a-primary-rules-before-it-knows-the-engines-trim` was dropped though its rule stayed. | All apply, and a story catches the third. |
 
+## A release with an old date
+The checker now lets a release without a record stand at the tag's last record up to its `upto`, and no longer at `upto` itself. That accepts a few
+more histories. [Seed 43417](judging-erasures.md#three-old-failures) showed that the product does so rightly.
+
 ## A storage twin's complaint
 `TheNewcomerWaitsWhileTheIncumbentReports` failed when built with clang. The twin gets the name's messages for only half of the time, so whether it
 had heard a heartbeat lately was luck, and that complaint comes before "yet to register". Uneven turns didn't help. The story now waits for the

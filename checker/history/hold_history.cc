@@ -29,7 +29,7 @@ void HoldHistory::finish() {
 void HoldHistory::narrow(uint64_t tag, Change& change) const {
   const uint64_t tail = log_.tail_before(change.start).value;
   if (change.kind == HoldKind::kEnd) {
-    change.low = std::min(log_.with_tag(tag).last_upto(tail), change.high);
+    change.low = log_.with_tag(tag).last_upto(std::min(tail, change.high));
   } else if (change.kind != HoldKind::kGiveUp) {
     change.low = std::max(change.low, tail + 1);
   }
