@@ -1,4 +1,4 @@
-"""Two readings of the whole log, the trims behind them, and the last look after the faults."""
+"""Two readings of the whole log, the trims and erasures behind them, and the last look after the faults."""
 
 import collections
 import dataclasses
@@ -41,7 +41,10 @@ class Auditor:
             time.sleep(0.1)
         records = [record for record in self.first.records if record.seq <= end]
         self.site.save_calls("audit", self.calls)
-        for archive in (Archive(self.first.digests[:end], records, self.first.flaws), self.second):
+        for archive in (
+            dataclasses.replace(self.first, digests=self.first.digests[:end], records=records),
+            self.second,
+        ):
             save(self.site.folder / "archives", archive)
 
     def follow(self) -> None:
@@ -67,7 +70,17 @@ class Auditor:
             if upto:
                 self.reread(upto)
                 self.trim(upto + 1)
+            self.erase()
             time.sleep(0.5)
+
+    def erase(self) -> None:
+        """A busy account, a deposit or an old account. The first reading must keep every record's data."""
+        upto, records = len(self.first.digests), self.first.records
+        deposits = [record for record in records[-3000:] if record.tag.startswith(DEPOSITS)]
+        if choices := self.random.choice([records[-50:], records[-50:], deposits, records]):
+            tag = self.random.choice(choices).tag
+            self.calls.append(call := Call("erase", tag, before=upto + 1, timeout=0.3))
+            self.random.choice(self.engines).perform(call, self.random.choice(WAYS))
 
     def trim(self, before: int) -> None:
         """Most trims leave markers. Some forget too, and some forget what an earlier one trimmed."""

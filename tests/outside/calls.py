@@ -16,6 +16,7 @@ from clocks import Moment
 PREFIX = "bank/"
 DEPOSITS = PREFIX + "deposit/"
 OPENING_BALANCE = 100
+TOMBSTONE_ID = "$erased"
 REFUSALS = ("unavailable", "overloaded", "disk_full")
 NEVER_ANSWERED = "never answered"  # The auditor's own error, once it has tried for minutes.
 LAST_CALL = "last call"  # The ID of the auditor's look at the tail, where its readings end.
@@ -25,7 +26,7 @@ Entry = tuple[str, list[str], str]  # ID, further tags and data.
 
 @dataclasses.dataclass(slots=True)
 class Call:
-    kind: str  # append, read, latest, by_id, by_seq, tail, release or trim
+    kind: str  # append, read, latest, by_id, by_seq, tail, release, erase or trim
     tag: str | None = None
     entries: list[Entry] = dataclasses.field(default_factory=list)
     if_last: int | None = None
@@ -40,7 +41,7 @@ class Call:
     batches: bool = False
     hold: bool = False
     release: bool = False
-    before: int = 0
+    before: int = 0  # A trim, a release or an erasure touches only the records below this.
     forget: bool = False
     timeout: float = 120
     deserves: str = ""  # The error that a bad request must get. It also selects the bad token.
@@ -57,6 +58,7 @@ class Call:
     duplicate: bool = False
     seen: list[int] = dataclasses.field(default_factory=list)
     marked: list[int] = dataclasses.field(default_factory=list)  # Those whose batch continues.
+    erased: list[int] = dataclasses.field(default_factory=list)  # Those that are tombstones.
     digest: int = 0  # The sum for the records seen.
     snapshot: int | None = None  # The SDK's calls for one record don't name it.
     next: int = 0
@@ -88,8 +90,13 @@ def digest(record: metalog.Record) -> int:
     return zlib.crc32(record.data, zlib.crc32(repr(fields).encode()))
 
 
+def tombstone_of(record: metalog.Record) -> metalog.Record:
+    return record._replace(id=TOMBSTONE_ID, data=b"")
+
+
 def gain(account: str, record: metalog.Record) -> int:
-    amount = int(record.data.partition(b" ")[0])
+    """A payment whose payer was erased can't be spent any more."""
+    amount = int(record.data.partition(b" ")[0] or 0)
     return -amount if record.tag == account else amount
 
 
@@ -100,12 +107,15 @@ class Archive:
     digests: "array.array[int]" = dataclasses.field(default_factory=lambda: array.array("I"))
     records: list[metalog.Record] = dataclasses.field(default_factory=list)
     flaws: list[str] = dataclasses.field(default_factory=list)
+    tombstones: set[int] = dataclasses.field(default_factory=set)
     time: int = 0
 
     def add(self, record: metalog.Record) -> None:
         if record.seq != len(self.digests) + 1 or record.time < self.time:
             self.flaws.append(f"{record} follows {len(self.digests)}, of time {self.time}")
         self.time = record.time
+        if record.id == TOMBSTONE_ID:
+            self.tombstones.add(record.seq)
         if record.tag.startswith(PREFIX):
             self.records.append(record)
         self.digests.append(digest(record))  # Last, since another thread takes this for the progress.

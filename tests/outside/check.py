@@ -7,6 +7,7 @@ from collections.abc import Iterator
 import metalog
 from calls import NEVER_ANSWERED, OPENING_BALANCE, REFUSALS, Call, gain
 from clocks import DRIFT
+from erasures import EraseChecker
 from facts import Evidence, Facts, has_content
 from scans import ScanChecker
 
@@ -21,6 +22,7 @@ class Checker:
         # Where a forget raced a tag's next record, whether the first reader afterwards found the tag new.
         self.found_new: dict[tuple[str | None, int], bool] = {}
         self.scans = ScanChecker(self.facts)
+        self.erasures = EraseChecker(self.facts, evidence.calls)
 
     def breaches(self) -> Breaches:
         yield from self.check_log()
@@ -33,7 +35,14 @@ class Checker:
     def check_log(self) -> Breaches:
         first, second = self.evidence.first, self.evidence.second
         yield from (("dense numbers, rising time", flaw) for flaw in first.flaws + second.flaws)
-        if first.digests != second.digests:
+        for seq in first.tombstones | {
+            it for it in second.tombstones if not self.erasures.may_be_erased(it, None)
+        }:
+            yield "erased only by an erasure", seq
+        expected = first.digests[:]
+        for seq in second.tombstones:
+            expected[seq - 1] = self.erasures.digest(seq, erased=True)
+        if expected != second.digests:
             yield "2: one order", "the two readings of the log differ"
         for key, seqs in self.facts.by_id.items():
             for earlier, later in itertools.pairwise(seqs):
@@ -116,6 +125,8 @@ class Checker:
             yield "1: kept"
         elif call.kind == "append":
             yield from self.check_append(call)
+        elif call.error == "trimmed" and self.erasures.explains_read(call):
+            self.met["a read of an erased tag"] += 1
         elif call.error == "trimmed":
             yield from self.check_trimmed(call)
         elif call.error == "beyond_tail":
@@ -123,7 +134,7 @@ class Checker:
                 yield "beyond the tail"
         elif call.error:
             yield "no other error"
-        elif call.kind not in ("trim", "release"):
+        elif call.kind not in ("trim", "release", "erase"):
             yield from self.check_read(call)
 
     def check_append(self, call: Call) -> Iterator[str]:
@@ -131,11 +142,15 @@ class Checker:
             yield "a trim holds"
         elif call.duplicate and call.seq < self.facts.trims.acknowledged(call):
             self.met["a duplicate of a held record"] += 1
+        if (call.duplicate or call.error == "id_reused") and self.erasures.is_erased(call.seq, call):
+            yield "an erasure holds"
         if not call.error:
             if not self.is_stored(call, call.seq):
                 yield "1: kept"
         elif call.error == "conflict":
             yield from self.check_conflict(call)
+        elif call.error == "trimmed" and self.erasures.explains_append(call):
+            self.met["a retry of an erased record"] += 1
         elif call.error == "trimmed":
             yield from self.check_trimmed_append(call)
         elif call.error != "id_reused":
@@ -216,8 +231,9 @@ class Checker:
 
     def check_read(self, call: Call) -> Iterator[str]:
         facts = self.facts
-        if sum(facts.digests[seq - 1] for seq in call.seen) != call.digest:
+        if sum(self.erasures.digest(seq, seq in call.erased) for seq in call.seen) != call.digest:
             yield "2: one order"
+        yield from self.erasures.check_seen(call, self.met)
         if call.upto is None:
             if call.snapshot is not None and call.snapshot < facts.floor(call):
                 yield "3: fresh"

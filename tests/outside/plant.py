@@ -11,7 +11,7 @@ from check import Checker
 # The breach that must be reported, and those that were. None if the run had no answer to spoil that way.
 Trial = tuple[str, list[str] | None]
 
-# These need an outage, a trim, a forget or a lucky scan. Every run must have answers for the others.
+# These need an outage, a trim, a forget, an erasure or a lucky scan. Any run must have the others.
 NEED_LUCK = {
     "5: no answer without a quorum",
     "a trim holds",
@@ -19,6 +19,7 @@ NEED_LUCK = {
     "forget makes a tag new",
     "a hold keeps",
     "exact scans",
+    "an erasure holds",
 }
 
 
@@ -38,11 +39,18 @@ def spoil_answers(checker: Checker) -> Iterator[Trial]:
         return promise, list(checker.check_call(dataclasses.replace(call, **values)))
 
     def is_plain(call: Call) -> bool:
-        return not call.prefix and call.tag not in facts.holds
+        return not call.prefix and call.tag not in facts.holds and call.tag not in checker.erasures.by_tag
 
     def held(call: Call) -> bool:
         passed = call.kind == "read" and bool(call.seen) and call.seen[0] < facts.trims.acknowledged(call)
-        return passed and not call.backward and not facts.may_lose(call.tag, call.seen[0], call)
+        kept = passed and not call.backward and not facts.may_lose(call.tag, call.seen[0], call)
+        return kept and call.tag not in checker.erasures.by_tag
+
+    def knew_erasure(call: Call) -> bool:
+        return call.upto is None and any(checker.erasures.is_erased(seq, call) for seq in call.erased)
+
+    def whole(call: Call) -> bool:
+        return page(call) and not checker.erasures.may_be_erased(call.seen[0], call)
 
     def scanned(call: Call) -> bool:
         return bool(call.prefix) and call.share == (0, 1) and len(call.seen) > 1
@@ -85,6 +93,8 @@ def spoil_answers(checker: Checker) -> Iterator[Trial]:
     yield spoil("forget makes a tag new", forgotten, error="trimmed", seq=facts.trims.acknowledged)
     yield spoil("a trim holds", since_trimmed, **at_the_end(checker))
     yield spoil("a hold keeps", held, error="trimmed", seq=lambda call: call.seen[0] + 1)
+    yield spoil("an erasure holds", knew_erasure, erased=[])
+    yield spoil("erased only by an erasure", whole, erased=lambda call: call.seen[:1])
     yield spoil("exact scans", scanned, seen=lambda call: call.seen[1:])
     yield spoil("a blocking read waits", waited, end=lambda call: call.start + 0.99 * call.wait)
 

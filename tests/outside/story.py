@@ -3,7 +3,7 @@
 from typing import Any
 
 import metalog
-from calls import PREFIX, Archive, Call, Entry
+from calls import PREFIX, Archive, Call, Entry, digest, tombstone_of
 from check import Checker
 from facts import Evidence
 
@@ -45,12 +45,16 @@ class Story:
 
     def read(self, tag: str | None, seen: list[int], kind: str = "read", **fields: Any) -> Call:
         snapshot = fields.get("upto", fields.get("snapshot", self.tail))
-        digest = sum(self.log.digests[seq - 1] for seq in seen)
-        usual = {"seen": seen, "digest": digest, "snapshot": snapshot, "next": snapshot}
+        erased = {seq: digest(tombstone_of(self.log.records[seq - 1])) for seq in fields.get("erased", ())}
+        total = sum(erased.get(seq, self.log.digests[seq - 1]) for seq in seen)
+        usual = {"seen": seen, "digest": total, "snapshot": snapshot, "next": snapshot}
         return self.call(kind, tag, **usual | fields)
 
     def trim(self, before: int, **fields: Any) -> Call:
         return self.call("trim", before=before, **fields)
+
+    def erase(self, tag: str, **fields: Any) -> Call:
+        return self.call("erase", tag, before=self.tail + 1, **fields)
 
     def trimmed(self, tag: str | None, before: int, kind: str = "read", **fields: Any) -> Call:
         return self.call(kind, tag, error="trimmed", seq=before, **fields)

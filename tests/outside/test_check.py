@@ -6,7 +6,7 @@ import unittest
 from collections.abc import Iterator
 
 import plant
-from calls import NEVER_ANSWERED, PREFIX, Entry
+from calls import NEVER_ANSWERED, PREFIX, Archive, Entry, tombstone_of
 from check import Checker
 from clocks import DRIFT, Moment
 from facts import Outage
@@ -352,6 +352,65 @@ class Holds(Case):
             story.read(A, [1, 3, 4])
         with self.breach("a trimmed history never looks whole") as story:
             story.read(A, [3, 4])
+
+
+class Erasures(Case):
+    def test_the_data_goes_for_all_strong_reads_that_begin_afterwards(self) -> None:
+        self.story.erase(A)
+        self.story.read(B, [2, 3], erased=[3])
+        self.story.read(B, [2, 3], upto=3)
+        self.story.read(B, [2, 3], start=4.05)
+        with self.breach("an erasure holds") as story:
+            story.read(B, [2, 3])
+        with self.breach("an erased tag reads as trimmed") as story:
+            story.read(A, [1, 3], erased=[1, 3])
+        with self.breach("exact reads") as story:
+            story.read(A, [])
+
+    def test_it_takes_no_later_record_and_no_other_tags(self) -> None:
+        self.story.erase(A, error="unavailable", outcome="unknown")
+        self.story.erase(B, error="unavailable")
+        self.story.append(A)
+        self.story.read(None, [1, 2, 3, 4], erased=[1, 3])
+        for seq in (2, 4):
+            with self.breach("erased only by an erasure") as story:
+                story.read(None, [1, 2, 3, 4], erased=[1, 3, seq])
+        with self.breach("trimmed only by a trim") as story:
+            story.trimmed(A, 5)
+
+    def test_the_second_reading_has_tombstones_only_for_it(self) -> None:
+        def read_again(story: Story, erased: int) -> None:
+            story.evidence.second = Archive()
+            for record in story.log.records:
+                story.evidence.second.add(tombstone_of(record) if record.seq == erased else record)
+
+        self.story.erase(A)
+        read_again(self.story, 3)
+        with self.breach("erased only by an erasure") as story:
+            read_again(story, 2)
+
+    def test_only_a_retry_is_refused_and_it_makes_no_record(self) -> None:
+        self.story.erase(A)
+        self.story.attempt(A, "id1", error="trimmed", seq=1)
+        self.story.append(A, if_last=3)
+        with self.breach("trimmed only by a trim") as story:
+            story.attempt(A, error="trimmed", seq=1)
+        with self.breach("an erasure holds") as story:
+            story.attempt(A, "id1", seq=1, duplicate=True)
+        with self.breach("4: one record") as story:
+            story.append(A, id="id1")
+
+    def test_a_reader_of_the_tag_misses_no_live_record(self) -> None:
+        self.story.append(B)
+        self.story.erase(B)
+        self.story.append(B)
+        self.story.trimmed(B, 3)
+        self.story.trimmed(B, 5, after=3)
+        self.story.trimmed(B, 5, limit=2, backward=True)
+        self.story.trimmed(B, 3, "by_id", id="id2")
+        for kind in ("read", "latest", "by_id"):
+            with self.breach("trimmed only by a trim") as story:
+                story.trimmed(B, 5, kind, id="id5" * (kind == "by_id"))
 
 
 class Scans(Case):

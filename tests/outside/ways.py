@@ -10,7 +10,7 @@ import urllib.parse
 from typing import Any
 
 import metalog
-from calls import Call, digest
+from calls import TOMBSTONE_ID, Call, digest
 from clocks import now
 
 
@@ -59,6 +59,7 @@ class Engine:
             call.error, call.outcome, call.seq = error.code, error.outcome, error.seq
         call.end = now()
         call.seen, call.digest = [record.seq for record in records], sum(map(digest, records))
+        call.erased = [record.seq for record in records if record.id == TOMBSTONE_ID]
         return records
 
 
@@ -107,6 +108,8 @@ def by_sdk(client: metalog.Client, call: Call) -> list[metalog.Record]:
         call.snapshot = client.tail(timeout=timeout)
     elif call.kind == "release":
         client.release(tag, before=call.before or None, timeout=timeout)
+    elif call.kind == "erase":
+        client.call(metalog.request.erase(tag, call.before - 1, timeout=timeout))
     else:
         client.trim(call.before, forget=call.forget, timeout=timeout)
     return [record] if record else []
@@ -141,6 +144,9 @@ class Web:
             return []
         if call.kind == "release":
             ask("release", "", before=call.before or None)
+            return []
+        if call.kind == "erase":
+            ask("erase", "", upto=call.before - 1)
             return []
         if call.kind == "tail":
             call.snapshot = ask("tail")["seq"]
