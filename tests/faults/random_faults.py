@@ -139,14 +139,16 @@ def parse_arguments() -> argparse.Namespace:
         "--wide", type=float, default=0.2, help="the share of rounds that hit all nodes, or half"
     )
     parser.add_argument("--restores", type=int, default=2, help="how many of the run's backups to restore")
+    parser.add_argument(
+        "--erase", action=argparse.BooleanOptionalAction, default=True, help="whether tags are erased too"
+    )
     parser.add_argument("--only", nargs="+", choices=names, help="draw only these faults")
     return parser.parse_args()
 
 
 def run_faults(cluster: Cluster, arguments: argparse.Namespace) -> None:
     rounds = Rounds(cluster, allowed_faults(cluster, arguments.only), arguments)
-    # Each erasure starts an epoch, which could cure a stall that the run should show.
-    erasing = ["--erase"] if arguments.seed % 2 else []
+    erasing = ["--erase"] if arguments.erase else []
     recorders = [
         Recorder(cluster.client, 2 * arguments.seed + index, arguments.rate // 2, *flags)
         for index, flags in enumerate([["--keep", str(arguments.keep)], erasing])
