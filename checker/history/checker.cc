@@ -19,6 +19,7 @@ class Checker {
     const Status parsed = for_each_operation(sources_, options_, [&](const Operation& op) { learn(op); });
     if (!parsed) return parsed.failure();
     log_.finish();
+    erasures_.finish(options_.partial);
     if (scans_.has_prefixes()) {
       const Status again =
           for_each_operation(sources_, options_, [&](const Operation& op) { scans_.learn_tags(op); });

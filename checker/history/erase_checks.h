@@ -1,4 +1,4 @@
-// Holds answers against the history's erasures. Learn everything first.
+// Holds answers against the history's erasures. Learn everything, then `finish`, then check.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -13,26 +13,33 @@ class EraseChecks {
 
   // These take any operation.
   void learn(const Operation& op);
+  // A partial history may lack the append that an erased record came from.
+  void finish(bool partial);
   void check(const Operation& op);
   // Whether an erasure, and so no trim, may be why the call was told `trimmed`.
   bool explains_trimmed(const Operation& op) const;
 
  private:
-  struct Erasure {
-    uint64_t start = 0;
-    uint64_t end = kNoBound;  // It had taken effect by then.
-    uint64_t upto = 0;        // It covers at least the records up to here.
-    LinePosition place;
+  // Up to which number a home tag's records are erased, over time.
+  struct Erased {
+    Watermark at_most;
+    Watermark at_least;
   };
 
-  std::span<const Erasure> of(uint64_t tag) const;
+  uint64_t erased_at_most(uint64_t tag, uint64_t time) const;
   // Whether the record may have this home tag, and have been erased by `time`.
   bool may_be_erased(uint64_t tag, uint64_t seq, uint64_t time) const;
+  Watermark::Mark erased_at_least(uint64_t tag, uint64_t time) const;
   void check_not_erased(const Operation& op, uint64_t tag, uint64_t seq);
+  bool explains_read(const Operation& op) const;
+  bool may_repeat_erased(const Operation& op, uint64_t key) const;
 
   const KnownLog& log_;
   Findings& findings_;
-  boost::unordered_flat_map<uint64_t, std::vector<Erasure>> by_tag_;
+  boost::unordered_flat_map<uint64_t, Erased> by_tag_;
+  // By key, the start of the first append of unknown outcome.
+  boost::unordered_flat_map<uint64_t, uint64_t> first_unknown_;
+  bool partial_ = false;
 };
 
 }  // namespace metalog::history

@@ -1,5 +1,7 @@
 #include "checker/history/known_log.h"
 
+#include <numeric>
+
 namespace metalog::history {
 namespace {
 
@@ -61,26 +63,31 @@ KnownRecord* KnownLog::sight(const Operation& op, const Sighting& sighting, uint
     return nullptr;
   }
   const auto [slot, is_new] = index_of_seq_.try_emplace(seq, records_.size());
+  // The content covers the further tags, but a tombstone has none.
+  const bool needs_also = is_new || sighting.erased || records_[slot->second].only_tombstone;
+  if (needs_also) hash_also(sighting.also, also_);
+  const auto also = static_cast<uint32_t>(std::reduce(also_.begin(), also_.end()));
   if (is_new) {
     records_.push_back({.seq = seq,
                         .tag = sighting.tag,
                         .place = op.place,
+                        .also = also,
                         .only_tombstone = true,
                         .by_dispatcher = sighting.by_dispatcher});
     by_tag_.add(sighting.tag, seq);
-    hash_also(sighting.also, also_);
     for (const uint64_t tag : also_) {
       if (tag != sighting.tag) by_tag_.add(tag, seq);
     }
   }
   KnownRecord& record = records_[slot->second];
-  if (record.tag == sighting.tag && sighting.erased) return &record;
-  if (record.tag == sighting.tag && std::exchange(record.only_tombstone, false)) {
+  const bool same_tags = record.tag == sighting.tag && (!needs_also || record.also == also);
+  if (same_tags && sighting.erased) return &record;
+  if (same_tags && std::exchange(record.only_tombstone, false)) {
     record.key = sighting.key;
     record.content = sighting.content;
     by_key_.add(sighting.key, seq);
   }
-  if (record.key == sighting.key && record.content == sighting.content) return &record;
+  if (same_tags && record.key == sighting.key && record.content == sighting.content) return &record;
   if (record.key == sighting.key && op.answer == Answer::kDuplicate) {
     findings_.add(Promise::kExactlyOnce, {record.place, op.place},
                   "an append with other content than record ", seq, " was called its duplicate");

@@ -21,6 +21,7 @@ struct KnownRecord {
   uint64_t not_after = kNoBound;  // and its end.
   LinePosition place;             // An acknowledgement if there is one, or else a read.
   LinePosition read_at;
+  uint32_t also = 0;  // A hash of its further tags, which a tombstone keeps.
   bool acknowledged = false;
   bool made = false;            // Acknowledged as no duplicate.
   bool only_tombstone = false;  // Then its key and its content are unknown.
