@@ -36,7 +36,9 @@ def _check(results: list[Any]) -> None:
 
 def _gathered(cluster: Cluster, tags: list[str]) -> None:
     with Client(_engines(cluster)) as client:
+        began = time.monotonic()
         _check(client.gather(request.erase(tag) for tag in tags[:-1]))
+        print(f"erased after {time.monotonic() - began:.1f} s")
         client.erase(tags[-1], wait=True)
 
 
@@ -55,6 +57,7 @@ def _each_waiting(cluster: Cluster, tags: list[str]) -> None:
 
 
 _JOBS: dict[str, Callable[[Cluster, list[str]], None]] = {
+    "none": lambda *_: time.sleep(_CALM_S),  # The p99 also moves as the log grows.
     "gathered": _gathered,
     "one-by-one": _one_by_one,
     "each-waiting": _each_waiting,
