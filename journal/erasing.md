@@ -15,6 +15,7 @@ One person's data couldn't be removed. After a trim of everything it was still o
 "Up to sequence number N" was my first guess. A link has no number until its outcome comes, perhaps segments later, and an append in flight has
 links on both sides of the erasure. Going by the home shard's length fails in the same case: the model shows a later record losing its data under its further
 tags. Ending the epoch makes the rule exact and local to one entry, for the price of resending that shard's appends in flight.
+That was [replaced later](late-calls.md), by a boundary that ends no epoch.
 
 ## Finding the bytes
 The index finds a tag's records, but not its given-up links, dead batches, or trimmed records that still lie in a segment. A posting for each link under its home tag
@@ -41,8 +42,6 @@ One random seed found a loop that served erased data from memory after its purge
 A second reader found that a replica which hadn't heard of an erasure could pull its zeros, and pass them on in a repair. It now pulls nothing from a peer that knows more.
 
 ## What remains
-- Erasures aren't paced, and each ends its shard's epoch. By reading, many a second on one shard make its appends start again and again, and keep resetting the watch for a stalled primary or a slow disk.
-  The leader should gather them into one epoch for each interval.
 - The checker excuses any `trimmed` append to an erased tag once the history has a hole, so it seldom checks that new appends work.
 - A purge's time grows with the whole log, and a restart loses its progress.
 - Every purge rewrites every held file, whether or not it has the data, and waits while there is no room for that.

@@ -11,6 +11,8 @@ constexpr size_t kMaxGathered = 16'384;
 constexpr uint64_t kMaxEntryWeight = 1024;
 // Every node keeps them in memory, and every snapshot has them.
 constexpr uint64_t kMaxListedWeight = 100'000;
+// A call that still waits for its purge would erase again once its erasure is no longer listed.
+constexpr Duration kQuietBeforeCompacting = 10s;
 
 bool is_erased(const Erasures& erasures, const TagKey& tag, SeqNum upto) {
   const Erasure* newest = erasures.find(tag);
@@ -20,6 +22,7 @@ bool is_erased(const Erasures& erasures, const TagKey& tag, SeqNum upto) {
 }  // namespace
 
 void Eraser::on_command(const wire::Commander& commander, const wire::EraseCommand& command) {
+  compact_at_ = env_.now + kQuietBeforeCompacting;
   if (const auto broken = broken_tag_limit(command.tag))
     return refuse(commander, ErrorCode::kInvalid, broken->message);
   const State& tip = raft_.tip();
@@ -51,7 +54,9 @@ void Eraser::on_boundary(wire::TellBoundary told) {
 void Eraser::poll() {
   const bool in_flight = proposed_at_ > raft_.log().commit();
   if (!in_flight) std::ranges::move(std::exchange(proposed_, {}), std::back_inserter(committed_));
-  const bool may_propose = !in_flight && !gathered_.empty();
+  // After a large job, every snapshot would otherwise have its whole list until the next erasure.
+  const bool may_compact = env_.now >= compact_at_ && raft_.tip().erasures().weight() > kept_erasures_;
+  const bool may_propose = !in_flight && (!gathered_.empty() || may_compact);
   if (committed_.empty() && !may_propose) return;
   const Slowest behind = slowest();
   for (const Call& call : std::exchange(committed_, {})) answer(call, behind);
@@ -60,6 +65,7 @@ void Eraser::poll() {
 
 void Eraser::propose(const Slowest& slowest) {
   CHECK(proposed_.empty());
+  compact_at_ = env_.now + kQuietBeforeCompacting;
   const Erasures& erasures = raft_.tip().erasures();
   entry::Erase entry{erasures.compacted()};
   uint64_t listed = erasures.weight();
@@ -83,7 +89,7 @@ void Eraser::propose(const Slowest& slowest) {
     proposed_.push_back({commander, tag});
   }
   for (auto& [tag, erasure] : furthest) entry.erasures.push_back(std::move(erasure));
-  if (proposed_.empty()) return;
+  if (proposed_.empty() && entry.compacted == erasures.compacted()) return;
   // Even an empty entry is needed: an erasure that is only in the tip may yet be lost.
   raft_.propose(entry);
   proposed_at_ = raft_.tip().index();

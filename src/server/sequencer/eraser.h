@@ -49,6 +49,7 @@ class Eraser {
   std::vector<Call> proposed_;
   std::vector<Call> committed_;
   MetaIndex proposed_at_;
+  Time compact_at_{};
 };
 
 }  // namespace metalog

@@ -465,6 +465,16 @@ TEST_P(ErasingMany, AnOldCopyOfADiskBringsNothingBack) {
   EXPECT_EQ(leak(), "");
 }
 
+TEST_P(ErasingMany, TheListShrinksAfterAJobWithoutAFurtherErasure) {
+  const SeqNum date = append(tag, "first");
+  std::vector<Pending> calls;
+  calls.reserve(150);
+  for (int i = 0; i < 150; ++i) calls.push_back(engine(0).start(wire::EraseCommand{text(i), date}));
+  for (const Pending& call : calls) ASSERT_TRUE(engine(0).await(call).ok());
+  cluster.run_for(11s);
+  EXPECT_EQ(cluster.state().erasures().weight(), GetParam() ? 1 : 100);
+}
+
 TEST_P(ErasingMany, ARepeatTakesNoLaterRecord) {
   append_secret();
   const wire::EraseCommand call = command();
