@@ -1,7 +1,8 @@
+#include "server/engine/recent_seq_ranges.h"
+
 #include <gtest/gtest.h>
 
 #include "common/base/random.h"
-#include "server/engine/recent_seq_ranges.h"
 
 namespace metalog::engine {
 namespace {
