@@ -34,3 +34,18 @@ bytes cost latency. Relays ask for fingerprints only while one of their engines 
 
 An engine with blocking reads always takes hints, since every cut would otherwise wake them all. So a large
 cluster in which every engine has waiters still pays in full. Filtering at the relay would cure that, and isn't built.
+
+## By shard, and none while nobody waits
+Once engines had no tag cache, only blocking reads used fingerprints. But one such read brought its engine those of the whole log, and with it its relay and its hub. Sixteen
+dispatchers wait all the time, so most hubs of a cluster with workflows would have taken them all: about 25 MB/s each at 10M steps/s, or more than the leader's machine can send
+(extrapolated). Primaries also sent them to the leader when nobody took any.
+
+| option | verdict |
+| --- | --- |
+| the relay filters by the fingerprints that its engines wait for | The least traffic. But an engine moves a sleeping reader past each cut on the strength of the hints, so the filter would have to say exactly what it had tested, across lost messages and moves between relays. Not built. |
+| **a subscription lists shards** | Chosen. A shard's hints are whole or known to be missing, as before, so nothing new can be wrong. A dispatcher waits on its own partitions' shards, a sixteenth of them, and on the roster's. |
+
+A wish is a lease, which a relay renews for whatever its subscribers list, so nobody counts references. The leader's updates say whether anyone lists any shard, and primaries leave the tags out
+otherwise. An engine whose waiters cover most shards still pays in full.
+
+An attempt took 20 bytes, and ended its shard's joined batch, so that the next needed another header of 11. It is now three varints, about 8 bytes, in one batch with a header of 9 (counted, not measured).

@@ -45,7 +45,38 @@ All at 36 racks, with a third of the relays and storage nodes losing power.
 - **Between two suspects, an engine moved with every fence**, 60 times in 100 ms. It now moves to a suspect at most once in a probation.
 - A relay whose hub crashed stopped serving for a round trip, which sent all its engines to other racks. It now moves to a spare that has answered without stopping.
 
+The random runs found that the leader couldn't ask a primary about an erasure, since it had relied on the connection that the primary opens. It now dials.
+
 When a cluster is founded, nodes still go to the sequencers once. A node without a metalog believes a relay only after a fence, and there are none before the first shard has begun.
+
+## From 24 to 240 relays
+Simulated, with one seed: `traffic_sim --racks N --engines 1 --rate 200 --fault F --of W --fault-windows 1 --window-ms 400 --slowness 8`. The figures are the busiest sequencer's, both ways,
+in the worse of the 400 ms of the fault and the 400 ms after it. A slow machine has an eighth of its budgets.
+
+| frames/s; peers; MB/s | 24 racks | 72 | 240 |
+| --- | --- | --- | --- |
+| calm | 41,100; 28; 11 | 41,800; 16; 15 | 38,600; 26; 48 |
+| the leader lost | 41,000; 28; 11 | 41,800; 16; 15 | 37,800; 26; 47 |
+| the leader slow | 18,700; 28; 9 | 25,200; 16; 13 | 10,200; 26; 50 |
+| a hub lost | 41,000; 28; 11 | 41,600; 16; 16 | 38,300; 26; 49 |
+| a hub slow | 40,900; 28; 11 | 41,600; 16; 16 | 38,400; 26; 49 |
+| a third lost | 41,200; 29; 11 | 41,200; 16; 16 | 34,600; 26; 53 |
+| a third slow | 39,400; 28; 11 | 35,700; 16; 15 | 35,200; 26; 49 |
+| the busiest relay, calm | 12,900; 23; 2.4 | 29,000; 63; 6.3 | 29,800; 112; 16 |
+| a calm step, ms | 20.6 | 27.3 | 31.3 |
+
+Ten times the shards and the load gave the leader 4.3 times the bytes. Only the loss of a third caused failovers. The longest step was 174 to 207 ms when the leader was lost, and 92 to 147 when a hub was.
+
+What isn't bounded yet:
+- A relay's peers grow with the groups of replicas, one gateway each, and a storage loop's with those and with links. Neither is the tree's traffic.
+- After more than a second without any leader, nodes can't tell that from hubs that are cut off, and ask the sequencers after their random waits. At 36 racks that was 112 peers,
+  but only 1,900 frames a second, and all were back under the hubs within 0.6 s of the leader's return.
+- A leader with an eighth of its budgets carried a quarter of the load at 24 racks, four fifths at 72, and 6% at 240, where its bytes ran out. It lost no primary.
+
+On 1,190 real cores, together with the other changes to traffic, the peak was 5.4M steps/s with no failed call, and 2M offered were all done (measured, single runs). The price is a hop: there a fence took
+20 ms at the median, with round trips of 5 to 6 ms on each of the two legs. Relays that asked the sequencers for fences themselves would each wait about as long for their share of the leader's frames (argued).
+
+The code that judges peers didn't shrink. `Upstream` gained the tree, the test of the way and the quicker spare, and the leader gained the usual absence. The leader's reminder stays for small clusters, which would otherwise pay for a fence with every heartbeat.
 
 ## Reports
 A report rides on any answer to a relay, so nothing held it back: the leader got one for nearly every sync. They are now paced by the time that the loop's fences take. Simulated, 30 racks, 120,000 steps/s:

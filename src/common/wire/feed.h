@@ -5,13 +5,6 @@
 #include "common/wire/message.h"
 #include "common/wire/timestamp.h"
 
-namespace metalog {
-
-// Which hints a subscriber is sent.
-enum class HintLevel : uint8_t { kNone, kAttempts, kAll };
-
-}  // namespace metalog
-
 namespace metalog::wire {
 
 inline constexpr Duration kKeepaliveInterval = 1s;
@@ -21,8 +14,9 @@ inline constexpr Duration kHeartbeatInterval = 100ms;
 // Starts or renews a subscription, and is answered by an Update with no entries.
 struct Subscribe {
   static constexpr uint8_t kType = 64;
-  HintLevel hints{};
-  bool stream = true;  // False ends the subscription. It is still answered.
+  bool stream = true;            // False ends the subscription. It is still answered.
+  bool attempts = false;         // It wants the hints of all shards' attempts,
+  std::vector<ShardId> tags_of;  // and the fingerprints of these shards' tags, in rising order.
 };
 
 // Asks for the entries after `have`. The answer is an Update or, if they are gone, a SnapshotPiece.

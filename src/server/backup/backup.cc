@@ -20,7 +20,7 @@ class Backup final : public Actor, private Feed::Listener {
   Backup(Env& env, BackupOptions options)
       : env_(env),
         options_(std::move(options)),
-        feed_(env, {options_.seeds, HintLevel::kNone}, *this),
+        feed_(env, {options_.seeds}, *this),
         folder_(env.disk(), env.random.next()) {
     // The fence follows the claim, so the cut is no older than that of any backup which has finished here.
     if (const Status claimed = folder_.claim(); !claimed) {

@@ -4,14 +4,6 @@
 
 namespace metalog::engine {
 
-bool Reads::wants_hints() {
-  constexpr Duration kKeptFor = 500ms;
-  const Time now = context_.env.now;
-  if (blocked_at_ != Time::min() && now - blocked_at_ >= kKeptFor)
-    blocked_at_ = waiters_.empty() && watching_.empty() ? Time::min() : now;
-  return blocked_at_ != Time::min();
-}
-
 void Reads::sleep(Read& read, const Validity& validity, SeqNum snapshot) {
   slots_.rename(read);
   read.query.after = snapshot;
@@ -19,7 +11,7 @@ void Reads::sleep(Read& read, const Validity& validity, SeqNum snapshot) {
   read.waited = true;
   credits_.cancel(read.shard, read.loan);
   set_timer(read, read.query.wait_until);
-  blocked_at_ = context_.env.now;
+  waiters_.expect(read.shard);
   const Offset length = context_.state().shard(read.shard).ordered.length;
   if (!validity.open_links &&
       !context_.feed.hints().may_have_tag(read.shard, validity.clear, length, read.tag.fingerprint())) {

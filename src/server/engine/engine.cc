@@ -76,7 +76,6 @@ class Engine final : public Actor, Feed::Listener {
     commands_.poll();
     held_lists_.poll();
     dates_.poll();
-    feed_.want_hints(reads_.wants_hints() ? HintLevel::kAll : HintLevel::kNone);
     const Time next = feed_.poll();
     clients_.end_turn();
     if (std::exchange(wants_turn_, false)) return env_.now;
@@ -116,7 +115,7 @@ class Engine final : public Actor, Feed::Listener {
     health.gauge("engine_backlog", "Requests that wait for credit, because their shards are slow or flooded.",
                  reads_.backlog() + appends_.backlog());
     health.gauge("engine_takes_hints", "1 while blocking reads need hints.",
-                 feed_.upstream().hints() == HintLevel::kAll ? 1 : 0);
+                 feed_.upstream().wanted_tags().empty() ? 0 : 1);
     clients_.describe(health);
     router_.describe(health);
     appends_.describe(health);

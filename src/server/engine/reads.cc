@@ -36,10 +36,10 @@ Reads::Read& Reads::open(const Caller& caller, const Query& query, const TagKey&
 
 void Reads::start(const Caller& caller, const wire::Read& request) {
   ++started_;
-  if (request.wait_ms > 0) blocked_at_ = context_.env.now;
   Read& read = open(caller, Query::from(request, context_.env), tag_key(context_.env.cluster, request.tag),
                     request.id, 0);
   if (!request.id.empty()) read.query.limit = 1;
+  if (request.wait_ms > 0 && context_.founded()) waiters_.expect(context_.state().home_of(read.tag));
   context_.clients.track(read.caller, read.token);
   begin(read);
 }
@@ -247,6 +247,7 @@ void Reads::abandon(Token first_token, const std::optional<Refusal>& refusal) {
 }
 
 void Reads::poll() {
+  waiters_.renew(context_.env.now);
   early_.drain(context_.feed.fenced(), [&](const wire::FetchReply& reply) {
     Read* read = slots_.find(reply.route.token);
     if (read != nullptr && read->stage == Stage::kFencing && pin(*read, true)) judge(*read, reply);

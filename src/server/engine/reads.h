@@ -36,8 +36,6 @@ class Reads {
   std::vector<Check>& checks() { return checks_; }
 
   void prefetch_slot(Token token) const { slots_.prefetch_slot(token); }
-  // Without hints, every cut of its shard would wake a blocking read.
-  bool wants_hints();
   void on_reply(const wire::FetchReply& reply);
   void on_entry(const Change& change);
   void on_snapshot();
@@ -113,7 +111,6 @@ class Reads {
   std::vector<Token> watching_;
   std::vector<Token> woken_;
   std::vector<Check> checks_;
-  Time blocked_at_ = Time::min();  // When it last knew of a blocking read.
 
   Latencies latencies_;
   uint64_t started_ = 0;

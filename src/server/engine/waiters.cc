@@ -1,6 +1,22 @@
 #include "server/engine/waiters.h"
 
 namespace metalog::engine {
+namespace {
+
+// Each new subscription costs its first reader a few fetches, so it outlasts the gaps between readers.
+constexpr Duration kHintLease = 10s;
+
+}  // namespace
+
+void Waiters::expect(ShardId shard) { feed_.want_tags(shard, kHintLease); }
+
+void Waiters::renew(Time now) {
+  if (now < renew_at_) return;
+  renew_at_ = now + kHintLease / 4;
+  for (size_t shard = 0; shard < shards_.size(); ++shard) {
+    if (!shards_[shard].tokens.empty()) expect(static_cast<ShardId>(shard));
+  }
+}
 
 uint32_t Waiters::add(ShardId shard, Fingerprint fingerprint, Token token) {
   if (shard >= shards_.size()) shards_.resize(shard + 1);
@@ -23,10 +39,6 @@ Token Waiters::remove(ShardId shard, Fingerprint fingerprint, uint32_t place, To
     group.shrink_to_fit();
   }
   return moved;
-}
-
-bool Waiters::empty() const {
-  return std::ranges::all_of(shards_, [](const Shard& shard) { return shard.tokens.empty(); });
 }
 
 void Waiters::on_entry(const Change& change, std::vector<Token>& woken) {

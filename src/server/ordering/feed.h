@@ -19,10 +19,10 @@ namespace metalog {
 
 struct FeedOptions {
   std::vector<Member> seeds;  // Sequencers to ask first. One that is up is enough.
-  HintLevel hints = HintLevel::kAll;
+  bool wants_attempts = false;
   Upstream::IsNear is_near;      // Without it, the feed uses no relay, but for a relay's hubs.
   Member engine;                 // What status shows of this node, if it is an engine.
-  bool keeps_seq_ranges = true;  // See State::stop_keeping_streaks.
+  bool keeps_seq_ranges = true;  // See State::stop_keeping_seq_ranges.
 };
 
 class Feed : Applier::Listener {
@@ -58,7 +58,8 @@ class Feed : Applier::Listener {
   std::string outage() const { return connectivity_.outage(); }
   // Says that the caller waits for an entry, so that a silent publisher is found out sooner.
   void expect_entry() { upstream_.expect_entry(); }
-  void want_hints(HintLevel level) { upstream_.set_hints(level); }
+  // Subscribes to the shard's fingerprints, for so long from now.
+  void want_tags(ShardId shard, Duration lease) { upstream_.want_tags(shard, lease); }
 
   // Once fenced() reaches the ticket, the State has every entry that anyone had applied at this call.
   FenceTicket request_fence() { return fences_.request(); }

@@ -97,6 +97,8 @@ bool take_hint_batch(Bytes& in, HintBatchView& hint_batch) {
 void AttemptHintBatches::add(const HintBatchView& hint_batch) {
   if (hint_batch.shard >= pending_.size()) pending_.resize(hint_batch.shard + 1);
   Pending& pending = pending_[hint_batch.shard];
+  // A relay gets some entries' hints twice, with tags and without.
+  if (pending.epoch == hint_batch.epoch && hint_batch.first < pending.first + pending.count) return;
   if (pending.epoch != hint_batch.epoch || pending.first + pending.count != hint_batch.first ||
       hint_batch.count > UINT32_MAX - pending.count) {
     flush(hint_batch.shard);

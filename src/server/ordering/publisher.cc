@@ -44,10 +44,11 @@ uint32_t Publisher::subscribed_engines() const {
 }
 
 void Publisher::subscribe(Address from, const wire::Subscribe& request) {
-  if (request.hints > HintLevel::kAll) return;
+  // A shard that was listed twice would be sent twice.
+  if (std::ranges::adjacent_find(request.tags_of, std::greater_equal()) != request.tags_of.end()) return;
   if (request.stream) {
-    subscribers_[from] = {request.hints, env_.now};
-    if (request.hints == HintLevel::kAll) tags_wanted_until_ = env_.now + 2 * wire::kKeepaliveInterval;
+    subscribers_[from] = {request, env_.now};
+    if (!request.tags_of.empty()) tags_wanted_until_ = env_.now + 2 * wire::kKeepaliveInterval;
   } else {
     subscribers_.erase(from);
   }
@@ -123,13 +124,14 @@ void Publisher::publish(Bytes entry) {
 }
 
 void Publisher::add_hints(Bytes hint_batches) {
-  if (!serving() || all_hints_.size() + hint_batches.size() > kMaxUnsentBytes) return;
-  size_t sound_bytes = 0;
-  Bytes rest = hint_batches;
-  for (HintBatchView hint_batch; take_hint_batch(rest, hint_batch); sound_bytes += hint_batch.bytes.size()) {
-    if (hint_batch.shard < state_.shard_count()) attempt_hints_.add(hint_batch);
+  if (!serving() || unsent_hint_bytes_ + hint_batches.size() > kMaxUnsentBytes) return;
+  unsent_hint_bytes_ += hint_batches.size();
+  tag_hints_.resize(state_.shard_count());
+  for (HintBatchView hint_batch; take_hint_batch(hint_batches, hint_batch);) {
+    if (hint_batch.shard >= tag_hints_.size()) continue;
+    attempt_hints_.add(hint_batch);
+    if (hint_batch.has_tags()) tag_hints_[hint_batch.shard] += hint_batch.bytes;
   }
-  all_hints_.append(hint_batches.substr(0, sound_bytes));
   broadcast_at_ = std::min(broadcast_at_, env_.now + kHintDelay);
 }
 
@@ -153,24 +155,30 @@ void Publisher::pause() {
   broadcast_at_ = kNever;
 }
 
+// Hints with tags come first, since a receiver keeps only the first that it gets for an entry.
+void Publisher::send_hints(Address to, const wire::Subscribe& request, Bytes attempts) {
+  scratch_.clear();
+  for (const ShardId shard : request.tags_of) {
+    if (shard < tag_hints_.size()) scratch_.append(tag_hints_[shard]);
+  }
+  if (!scratch_.empty()) env_.send(to, wire::HintsDown{scratch_.view()});
+  if (request.attempts && !attempts.empty()) env_.send(to, wire::HintsDown{attempts});
+}
+
 void Publisher::broadcast() {
   CHECK(unsent_count_ <= newest_.value && newest_ <= state_.index());
-  for (Buffer& frame : frames_) frame.clear();
+  const bool has_hints = std::exchange(unsent_hint_bytes_, 0) > 0;
+  const Bytes attempts = has_hints ? attempt_hints_.finish() : Bytes();
+  const wire::Update entries = update(newest_ + 1 - unsent_count_, unsent_entries_.view());
   for (const auto& [address, subscriber] : subscribers_) {
     if (env_.backlog_bytes(address) > kMaxBacklogBytes) continue;
-    Buffer& frame = frames_[static_cast<size_t>(subscriber.hints)];
-    if (frame.empty()) {
-      if (subscriber.hints != HintLevel::kNone && !all_hints_.empty()) {
-        const bool all = subscriber.hints == HintLevel::kAll;
-        append_message(frame, wire::HintsDown{all ? all_hints_.view() : attempt_hints_.finish()});
-      }
-      append_message(frame, update(newest_ + 1 - unsent_count_, unsent_entries_.view()));
-    }
-    env_.outbox.stream_to(address).append(frame.view());
+    send_hints(address, subscriber.request, attempts);
+    env_.send(address, entries);
   }
   unsent_entries_.clear();
   unsent_count_ = 0;
-  all_hints_.clear();
+  if (!has_hints) return;
+  for (std::string& hints : tag_hints_) hints.clear();
   attempt_hints_.clear();
 }
 

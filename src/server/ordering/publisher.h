@@ -50,7 +50,7 @@ class Publisher {
 
  private:
   struct Subscriber {
-    HintLevel hints{};
+    wire::Subscribe request;
     Time renewed;
   };
 
@@ -61,6 +61,7 @@ class Publisher {
   void catch_up(Address from, const wire::CatchUp& request);
   void send_snapshot(Address to, const wire::CatchUp& request);
   void forget_entries_before_a_jump(MetaIndex expected_newest);
+  void send_hints(Address to, const wire::Subscribe& request, Bytes attempts);
   void broadcast();
   void expire();
 
@@ -82,9 +83,10 @@ class Publisher {
   // What the next broadcast carries.
   Buffer unsent_entries_;
   size_t unsent_count_ = 0;
-  Buffer all_hints_;
+  size_t unsent_hint_bytes_ = 0;
+  std::vector<std::string> tag_hints_;  // By shard.
   AttemptHintBatches attempt_hints_;
-  Buffer frames_[3];  // By HintLevel.
+  Buffer scratch_;
 
   Time broadcast_at_ = kNever;
   Duration quiet_{};  // The wait before the next heartbeat.

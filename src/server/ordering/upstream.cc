@@ -18,9 +18,9 @@ constexpr size_t kMostCompared = 4;
 
 }  // namespace
 
-Upstream::Upstream(Env& env, const std::vector<Member>& seeds, HintLevel hints, IsNear is_near)
+Upstream::Upstream(Env& env, const std::vector<Member>& seeds, bool wants_attempts, IsNear is_near)
     : env_(env),
-      hints_(hints),
+      wants_attempts_(wants_attempts),
       is_near_(std::move(is_near)),
       restraint_for_each_node_(env.random.between(2ms, 6ms)),
       served_at_(env.now) {
@@ -81,8 +81,22 @@ void Upstream::set_members(const std::vector<Member>& members) {
   probe_now_ = true;
 }
 
-void Upstream::set_hints(HintLevel hints) {
-  if (std::exchange(hints_, hints) != hints) probe_now_ = true;
+void Upstream::want_tags(ShardId shard, Duration lease) {
+  if (shard >= tags_wanted_until_.size()) tags_wanted_until_.resize(shard + 1);
+  wants_more_ |= std::exchange(tags_wanted_until_[shard], env_.now + lease) <= env_.now;
+}
+
+std::vector<ShardId> Upstream::wanted_tags() const {
+  std::vector<ShardId> shards;
+  for (size_t shard = 0; shard < tags_wanted_until_.size(); ++shard) {
+    if (env_.now < tags_wanted_until_[shard]) shards.push_back(static_cast<ShardId>(shard));
+  }
+  return shards;
+}
+
+void Upstream::subscribe(Address publisher, bool stream) {
+  env_.send(publisher,
+            stream ? wire::Subscribe{true, wants_attempts_, wanted_tags()} : wire::Subscribe{false});
 }
 
 // The sequencers come after all relays.
@@ -308,6 +322,7 @@ Time Upstream::poll() {
     tested_at_ = env_.now;
     to_test_.push_back(current_);
   }
+  if (std::exchange(wants_more_, false) && connected()) subscribe(current_, true);
   if (env_.now >= spare_silent_at_) replace_spare();
   if (subscribed_to_sequencers_ && !wants_sequencers()) tell_sequencers(false);
   if (probe_now_ || env_.now >= next_probe()) probe();

@@ -20,13 +20,13 @@ class Upstream {
   using IsNear = std::function<bool(const Member& relay, Address loop)>;
 
   // Without `is_near`, a node that isn't a relay itself uses none.
-  Upstream(Env& env, const std::vector<Member>& seeds, HintLevel hints, IsNear is_near);
+  Upstream(Env& env, const std::vector<Member>& seeds, bool wants_attempts, IsNear is_near);
 
   void set_members(const std::vector<Member>& members);
   // Sequencers that another node knows of. They are asked too, while no one serves.
   void set_rumoured(const std::vector<Member>& sequencers);
-  void set_hints(HintLevel hints);
-  HintLevel hints() const { return hints_; }
+  void want_tags(ShardId shard, Duration lease);
+  std::vector<ShardId> wanted_tags() const;
   void on_update(Address from, const wire::Update& update);
   void on_load(Address relay, uint32_t engines);
   void on_fence_from(Address relay);
@@ -75,7 +75,7 @@ class Upstream {
   void compare_relays();
   bool wants_sequencers() const;
   void tell_sequencers(bool stream);
-  void subscribe(Address publisher, bool stream) { env_.send(publisher, wire::Subscribe{hints_, stream}); }
+  void subscribe(Address publisher, bool stream);
   Duration restraint() const;
   Duration entry_timeout() const;
   Time silent_at() const;
@@ -83,7 +83,9 @@ class Upstream {
   Time next_probe() const;
 
   Env& env_;
-  HintLevel hints_;
+  const bool wants_attempts_;
+  std::vector<Time> tags_wanted_until_;  // By shard.
+  bool wants_more_ = false;              // Than the present publisher has been told.
   const IsNear is_near_;
   const Duration restraint_for_each_node_;
   std::vector<Address> seeds_;  // The configured sequencers, and then the rumoured ones.

@@ -15,7 +15,9 @@ constexpr size_t kMaxWaitingFences = 1 << 16;
 class Relay final : public Actor, Feed::Listener {
  public:
   Relay(Env& env, const RelayOptions& options)
-      : env_(env), feed_(env, {options.seeds, HintLevel::kAll}, *this), publisher_(env, feed_.state()) {}
+      : env_(env),
+        feed_(env, {.seeds = options.seeds, .wants_attempts = true}, *this),
+        publisher_(env, feed_.state()) {}
 
   void receive(Address from, const Message& message) override {
     if (forwarder_.receive(from, message)) return;
@@ -36,8 +38,7 @@ class Relay final : public Actor, Feed::Listener {
         if (const auto request = message.as<wire::FenceRequest>()) await_fence(from, *request);
         return;
       case wire::Subscribe::kType:
-        if (role_of(from) == Role::kEngine && feed_.connected())
-          env_.send(from, wire::RelayLoad{publisher_.subscribed_engines()});
+        if (const auto request = message.as<wire::Subscribe>()) on_subscribe(from, *request);
         [[fallthrough]];
       default:
         if (!feed_.receive(from, message)) publisher_.receive(from, message);
@@ -55,7 +56,6 @@ class Relay final : public Actor, Feed::Listener {
     publisher_.ask_for_tags(feed_.tags_wanted());
     const Time next = publisher_.poll();
     answer_fences();
-    feed_.want_hints(publisher_.tags_wanted() ? HintLevel::kAll : HintLevel::kAttempts);
     return std::min(next, feed_.poll());
   }
 
@@ -95,6 +95,12 @@ class Relay final : public Actor, Feed::Listener {
     trace_cut(env_.trace, "at relay", feed_.state(), change.advances, env_.now);
   }
   void on_snapshot() override {}
+
+  void on_subscribe(Address from, const wire::Subscribe& request) {
+    for (const ShardId shard : request.tags_of) feed_.want_tags(shard, 2 * wire::kKeepaliveInterval);
+    if (role_of(from) == Role::kEngine && feed_.connected())
+      env_.send(from, wire::RelayLoad{publisher_.subscribed_engines()});
+  }
 
   // The ticket is of a round that begins after this request arrived, and so after the engine's reads began.
   void await_fence(Address engine, const wire::FenceRequest& request) {

@@ -114,8 +114,32 @@ TEST_F(LargeCluster, PrimariesSendFingerprintsOnlyWhileSomeoneTakesThem) {
   EXPECT_TRUE(sends_tags());
   const SeqNum seq = append(quiet, "first");
   EXPECT_THAT(engine(0).await(read).seqs(), ElementsAre(seq));
-  cluster.run_for(6s);
+  cluster.run_for(17s);
   EXPECT_FALSE(sends_tags());
+}
+
+TEST_F(LargeCluster, AnEngineAndItsRelayGetTheFingerprintsOfOnlyTheShardsThatReadersWaitOn) {
+  std::set<std::pair<const Host*, ShardId>> tagged;
+  network().add_filter([&](const Host& /*from*/, const Host& to, const Message& message) {
+    if (auto hints = message.as<wire::HintsDown>()) {
+      for (HintBatchView batch; take_hint_batch(hints->hint_batches, batch);) {
+        if (batch.has_tags()) tagged.emplace(&to, batch.shard);
+      }
+    }
+    return Treatment::kDeliver;
+  });
+  const std::string quiet = cluster.tag_on(1, "quiet");
+  const Pending read = engine(0).start(Read{.tag = quiet, .wait = 30s}, 40s);
+  // The read outlasts any lease, and other tags' records cost it nothing.
+  cluster.run_for(20s);
+  const double fetches = metric("engine_fetches_total");
+  keep_appending(40, tag);
+  keep_appending(40, other_tag);
+  const SeqNum seq = append(quiet, "first");
+  EXPECT_THAT(engine(0).await(read).seqs(), ElementsAre(seq));
+  EXPECT_EQ(metric("engine_fetches_total"), fetches + 1);
+  EXPECT_THAT(tagged, testing::UnorderedElementsAre(testing::Pair(&engine(0).host(), 1),
+                                                    testing::Pair(&cluster.relay(0).host(), 1)));
 }
 
 TEST_F(LargeCluster, ATagThatAlwaysHasOpenLinksIsFetchedOnceForAllOfARelaysEngines) {
