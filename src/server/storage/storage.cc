@@ -36,7 +36,7 @@ class Storage final : public Actor, private Feed::Listener {
                .wants_attempts = true,
                .is_near = std::bind_front(&Storage::is_gateway_of, this)},
               *this),
-        live_(*log_, options.log.recent_bytes, options.live_bytes),
+        live_(env.disk(), *log_, options.log.recent_bytes, options.live_bytes),
         held_disk_(env, options.log.capacity_bytes),
         context_{env, feed_, *log_, *index_, live_, held_disk_, options.id_grace_records},
         checkpointer_(context_, kSegmentsPerCheckpoint * options.log.segment_bytes,

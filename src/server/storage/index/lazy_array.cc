@@ -42,6 +42,17 @@ void LazyMemory::populate(size_t size_bytes) {
   populate_huge_pages(data_, std::min(size_bytes, size_bytes_));
 }
 
+// In steps, since each keeps the process's other threads from mapping memory.
+void LazyMemory::fault_in(size_t offset, size_t size_bytes) const {
+  constexpr size_t kStepBytes = 2 * kMiB;
+  if (size_bytes_ < kLeastMappedBytes) return;
+  const size_t end = std::min(offset + size_bytes, size_bytes_);
+  if (offset < end) advise_huge_pages(static_cast<char*>(data_) + offset, end - offset);
+  for (; offset < end; offset += kStepBytes) {
+    madvise(static_cast<char*>(data_) + offset, std::min(kStepBytes, end - offset), MADV_POPULATE_WRITE);
+  }
+}
+
 void LazyMemory::zero() { std::memset(data_, 0, size_bytes_); }
 
 }  // namespace metalog::tag_index

@@ -16,6 +16,8 @@ class LazyMemory {
   void* data() const { return data_; }
   // Faults the first bytes in now, as huge pages if it can. It may zero some of them.
   void populate(size_t size_bytes = SIZE_MAX);
+  // The same for a part that may be in use meanwhile, so it changes no byte. It is only advice.
+  void fault_in(size_t offset, size_t size_bytes) const;
   void zero();
 
  private:

@@ -24,8 +24,9 @@ constexpr size_t kCarriedAtOnce = 128;
 
 }  // namespace
 
-LiveRecords::LiveRecords(Log& log, size_t recent_bytes, size_t memory_bytes)
-    : log_(log),
+LiveRecords::LiveRecords(Disk& disk, Log& log, size_t recent_bytes, size_t memory_bytes)
+    : disk_(disk),
+      log_(log),
       recent_bytes_(std::max<size_t>(recent_bytes, kTicksPerWindow)),
       enabled_(memory_bytes > 0),
       owner_mask_(std::bit_floor(std::clamp<size_t>(memory_bytes / kBytesPerOwner, 1, 1 << 24)) - 1),
@@ -66,6 +67,9 @@ void LiveRecords::poll() {
   const uint64_t end = log_.end_position();
   tick_ = static_cast<uint16_t>(end / (recent_bytes_ / kTicksPerWindow));
   old_before_ = end - std::min<uint64_t>(end, recent_bytes_);
+  if (enabled_ && end < demand_ends_) {
+    if (std::function<void()> touch = ring_.next_touch()) disk_.start_job(std::move(touch), [] {});
+  }
   for (; !notes_.empty() && notes_.front().position < old_before_; notes_.pop_front()) {
     if (end < demand_ends_) leaving_.push_back(notes_.front());
     if (leaving_.size() == kCarriedAtOnce) carry_leaving();

@@ -14,7 +14,7 @@ namespace metalog::storage {
 class LiveRecords {
  public:
   // `recent_bytes` is the log's own. With no memory it keeps nothing.
-  LiveRecords(Log& log, size_t recent_bytes, size_t memory_bytes);
+  LiveRecords(Disk& disk, Log& log, size_t recent_bytes, size_t memory_bytes);
 
   // Records have been settled. They make their tags live only where the shard's reads go. Another replica
   // still notes their places, for when it takes over.
@@ -50,6 +50,7 @@ class LiveRecords {
   void carry_leaving();
   void store(const Note& note, Bytes entry);
 
+  Disk& disk_;
   Log& log_;
   const size_t recent_bytes_;
   const bool enabled_;

@@ -16,6 +16,7 @@ constexpr size_t kLeastMemoryBytes = 2 * RecordRing::kMaxEntryBytes;
 // A cell can name no later word.
 constexpr size_t kMostMemoryBytes = kWordBytes * UINT32_MAX;
 constexpr size_t kLookAheadBytes = 4 * kKiB;
+constexpr size_t kTouchedAtOnceBytes = 8 * kMiB;
 
 size_t usable(size_t memory_bytes) { return std::clamp(memory_bytes, kLeastMemoryBytes, kMostMemoryBytes); }
 
@@ -34,6 +35,14 @@ RecordRing::RecordRing(size_t memory_bytes)
 
 RecordRing::Cell RecordRing::cell_for(uint64_t offset) {
   return {hash_of(label_at(offset).position), static_cast<uint32_t>(offset % capacity_ / kWordBytes + 1)};
+}
+
+std::function<void()> RecordRing::next_touch() {
+  if (touched_bytes_ >= std::min<uint64_t>(capacity_, end_ + kTouchedAtOnceBytes)) return nullptr;
+  return [this, offset = std::exchange(touched_bytes_, touched_bytes_ + kTouchedAtOnceBytes)] {
+    if (offset == 0) table_.fault_in(0, table_size_ * sizeof(Cell));
+    ring_.fault_in(offset, kTouchedAtOnceBytes);
+  };
 }
 
 void RecordRing::clear() {

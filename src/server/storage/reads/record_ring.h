@@ -2,6 +2,8 @@
 // so only an erasure makes a copy stale. It loses none but the oldest, and only when told to.
 #pragma once
 
+#include <functional>
+
 #include "common/base/buffer.h"
 #include "common/base/types.h"
 #include "server/storage/index/lazy_array.h"
@@ -38,6 +40,9 @@ class RecordRing {
 
   size_t size_bytes() const { return end_ - begin_; }
 
+  // A first touch of memory is slow. This gives a job that touches what will be used next, or none.
+  std::function<void()> next_touch();
+
  private:
   struct Cell {
     uint32_t hash = 0;
@@ -59,6 +64,7 @@ class RecordRing {
   uint64_t begin_ = 0;  // Offsets only grow.
   uint64_t end_ = 0;
   size_t copies_ = 0;
+  size_t touched_bytes_ = 0;
 };
 
 }  // namespace metalog::storage
