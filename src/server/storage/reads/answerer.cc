@@ -6,6 +6,7 @@ namespace metalog::storage {
 namespace {
 
 constexpr size_t kSamplePostings = 256;
+constexpr size_t kPrefetchedPostings = 3;
 // A longer page would push many workflows' records out of memory.
 constexpr size_t kMaxKeptRecords = 4096;
 // A page that lacks so many comes from the disk anyway, and looking for the rest would only slow it.
@@ -144,14 +145,16 @@ Lookup Answerer::read_postings(const wire::Fetch& fetch) {
     if (total_bytes > fetch.limit_bytes) break;
     const Location location = posting.location;
     total_bytes += location.size_bytes;
-    const bool may_be_live = from_log_.size() < kMaxLiveMisses && context_.live.is_old(location);
-    if (!stored_.emplace_back(may_be_live ? context_.live.find(location) : Bytes()).empty()) continue;
+    const bool is_old = context_.live.is_old(location);
+    Bytes& stored = stored_.emplace_back();
+    if (is_old && from_log_.size() < kMaxLiveMisses) stored = context_.live.find(location);
     if (!is_copy(location)) {
-      if (!may_load_ && !context_.log.in_memory(location)) return Lookup::kWait;
-      context_.log.prefetch(location);
-    } else if (!may_load_) {
-      return Lookup::kWait;
+      // The index has seen to the first few.
+      if (stored.empty() && stored_.size() > kPrefetchedPostings) context_.log.prefetch(location);
+      if (!is_old) stored = context_.log.read_recent(location);
     }
+    if (!stored.empty()) continue;
+    if (!may_load_ && (is_copy(location) || !context_.log.in_memory(location))) return Lookup::kWait;
     from_log_.push_back(stored_.size() - 1);
   }
   Lookup all = Lookup::kReady;
