@@ -136,8 +136,8 @@ TEST(IndexCost, ABusyIndexWritesOverOldFilesAndAQuietOneKeepsNone) {
     CHECK(file.read(0, block).ok());
     return block;
   };
-  std::vector<std::string> blocks;
-  for (const auto& file : opened) blocks.push_back(first_block(*file));
+  std::vector<std::string> blocks(opened.size());
+  for (size_t i = 0; i < opened.size(); ++i) blocks[i] = first_block(*opened[i]);
   rig.fill(12 * kOptions.table_postings, shipment);
   ASSERT_EQ(opened.size(), 5);
   for (size_t i = 0; i < opened.size(); ++i) EXPECT_NE(first_block(*opened[i]), blocks[i]);

@@ -137,8 +137,11 @@ class Scenario {
     const size_t before = log.pending.size();
     for (uint64_t n = random_.below(most_in_batch_); n > 0; --n, ++added_, ++log.end, ++log.records) {
       const Pending posting{{log.end, log.records, {random_.below(1000), 300}, random_id()}, random_tag()};
-      rig_.index->add_pending(shard, posting.tag, posting);
-      log.pending.push_back(posting);
+      // A record may name a tag twice.
+      for (int copies = random_.chance(0.05) ? 2 : 1; copies > 0; --copies) {
+        rig_.index->add_pending(shard, posting.tag, posting);
+        log.pending.push_back(posting);
+      }
     }
     rig_.index->place_pending(shard, first, position_ += 1000);
     for (size_t i = before; i < log.pending.size(); ++i) log.pending[i].location.position += position_;
@@ -162,7 +165,7 @@ class Scenario {
     model_.tail += numbers.count;
     std::vector<TaggedPosting> ordered;
     rig_.index->order_pending(shard, end, numbers, ordered);
-    ASSERT_EQ(ordered.size(), numbers.count);
+    ASSERT_EQ(ordered.size(), std::ranges::lower_bound(pending, end, {}, &Pending::offset) - pending.begin());
     for (const auto& [tag, posting] : ordered) {
       const Pending& was = pending.front();
       const Posting expected{numbers.seq_of(was.ordinal), numbers.time_ms, was.location, was.id_hash};

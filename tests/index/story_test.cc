@@ -23,6 +23,14 @@ void reclaim_and_restart(IndexRig& rig, const Trims& trims) {
   rig.restart();
 }
 
+TEST(IndexPending, ARecordThatNamesATagTwiceIsFoundOnce) {
+  IndexRig rig(kOptions);
+  for (int i = 0; i < 2; ++i) rig.index->add_pending(0, tag_number(0), {Offset(0), Ordinal(0), {10, 20}});
+  std::vector<TaggedPosting> ordered;
+  rig.index->order_pending(0, Offset(1), {Ordinal(0), 1, SeqNum(5)}, ordered);
+  EXPECT_THAT(rig.find(tag_number(0), kEverything), ElementsAre(Posting{SeqNum(5), 0, {10, 20}}));
+}
+
 TEST(IndexTrim, ATrimmedTagKeepsItsLastNumber) {
   IndexRig rig(kOptions);
   rig.fill(100, ten_tags);

@@ -116,7 +116,9 @@ bool Recent::walk(Number newest, const PostingRange& range, std::vector<Posting>
     if (steps-- == 0) return false;
     const Node& node = ring_[at];
     if (!node.is_ordered()) continue;
-    if (node.seq > range.after && node.seq <= range.upto) found.push_back(node.posting());
+    // A record that names a tag twice has two equal postings in a row.
+    const bool repeats = sorted && found.size() > before && found.back().seq == node.seq;
+    if (node.seq > range.after && node.seq <= range.upto && !repeats) found.push_back(node.posting());
     if (sorted && (node.seq <= range.after || (range.backward && found.size() - before == range.limit)))
       break;
   }
