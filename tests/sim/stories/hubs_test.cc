@@ -1,4 +1,5 @@
 // Twelve racks, of whose relays three are hubs.
+#include "common/wire/connectivity.h"
 #include "server/ordering/tree.h"
 #include "sim/stories/load.h"
 #include "sim/stories/story.h"
@@ -90,6 +91,25 @@ TEST_F(Hubs, ALostRelayOrHubMakesNoIdleReplicaLookDead) {
     relay->resume();
     cluster.run_for(1500ms);
   }
+  EXPECT_EQ(failovers(), 0);
+}
+
+TEST_F(Hubs, ABrokenConnectionToARelayMakesNoIdleReplicaLookDead) {
+  network().options.max_delay = 5ms;
+  int told = 0;
+  const size_t filter =
+      network().add_filter([&](const Host& /*from*/, const Host& to, const Message& message) {
+        told +=
+            message.type == wire::Disconnected::kType && role_of(to.address()) == Role::kSequencer ? 1 : 0;
+        return Treatment::kDeliver;
+      });
+  for (int round = 0; round < 40; ++round) {
+    for (const Node* node : cluster.nodes(Role::kStorage))
+      network().hang_up(node->host(), leaves[round % leaves.size()]->host().address());
+    cluster.run_for(201ms);
+  }
+  network().remove_filter(filter);
+  EXPECT_GT(told, 40);
   EXPECT_EQ(failovers(), 0);
 }
 
