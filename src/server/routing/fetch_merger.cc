@@ -19,8 +19,9 @@ auto question_of(const wire::Fetch& fetch) {
 bool FetchMerger::join(const wire::Fetch& fetch, Time now) {
   if (!fetch.id.empty() || fetch.lists_held || fetch.scan) return false;
   uint32_t& place = places_[(fetch.tag.high + fetch.after.value + fetch.limit) % places_.size()];
+  // One that others have joined is sent again for them, and they would get no copy of a copy.
   if (place >= sent_.size() || question_of(sent_[place]) != question_of(fetch) ||
-      joined_.size() >= kMaxMergedFetches) {
+      joined_.size() >= kMaxMergedFetches || joined_.contains({fetch.route.engine, fetch.route.token})) {
     place = static_cast<uint32_t>(sent_.size());
     sent_.push_back(fetch);
     return false;

@@ -19,6 +19,17 @@ class Engines : public Story {
     network().remove_filter(filter);
     return engine(index).await(pending);
   }
+  // A blocking read has its fence and finds nothing, but that answer comes only after `meanwhile`.
+  Answer wait_around(const std::string& awaited, const std::function<void()>& meanwhile) {
+    const size_t filter = cluster.hold({.types = {wire::FetchReply::kType}, .to = host_of(1)});
+    const Pending pending = engine(1).start(Read{.tag = awaited, .wait = 1s});
+    cluster.run_for(10ms);
+    meanwhile();
+    cluster.run_for(1ms);
+    network().remove_filter(filter);
+    network().release_held();
+    return engine(1).await(pending);
+  }
   // From now on the node takes entries from its peers, but hears of no cut or trim.
   size_t deafen(const Node& node) { return cluster.drop({.types = {wire::Update::kType}, .to = node.loops}); }
 };
@@ -100,13 +111,38 @@ TEST_F(Engines, AReadThatSharesAFetchOutlivesTheReadThatSentIt) {
   EXPECT_THAT(engine(1).await(patient).seqs(), ElementsAre(seq));
 }
 
+TEST_F(Engines, ReadsThatShareALostFetchDoNotWaitLongerThanItsSender) {
+  const SeqNum seq = append(tag, "first");
+  for (int i = 0; i < 10; ++i) engine(1).latest(tag);
+  cluster.primary(0).pause();
+  Host& host = engine(1).host();
+  std::vector<Pending> reads;
+  for (int turn = 0; turn < 2; ++turn) {
+    host.pause();
+    for (int i = 0; i < 2; ++i) reads.push_back(engine(1).start(Read{.tag = tag}));
+    cluster.run_for(200us);
+    host.resume();
+    cluster.run_for(200us);
+  }
+  ASSERT_EQ(metric(1, "engine_local_reads_total"), 2);
+  host.pause();  // Both fetches time out in one turn.
+  cluster.run_for(10ms);
+  host.resume();
+  const Time began = cluster.world().now();
+  for (const Pending& read : reads) EXPECT_THAT(engine(1).await(read).seqs(), ElementsAre(seq));
+  EXPECT_LT(cluster.world().now() - began, 20ms);
+}
+
 TEST_F(Engines, AMissingHintCostsAFetchAndNoRecord) {
-  engine(1).latest(tag);
   const size_t filter = cluster.drop({.types = {wire::HintsDown::kType}, .to = host_of(1)});
-  const SeqNum seq = append(tag, "unannounced");
-  network().remove_filter(filter);
-  append(cluster.tag_on(0, "neighbour"), "announced");
-  EXPECT_THAT(engine(1).latest(tag).seqs(), ElementsAre(seq));
+  SeqNum seq;
+  const Answer answer = wait_around(tag, [&] {
+    seq = append(tag, "unannounced");
+    cluster.run_for(1ms);
+    network().remove_filter(filter);
+    append(cluster.tag_on(0, "neighbour"), "announced");
+  });
+  EXPECT_THAT(answer.seqs(), ElementsAre(seq));
 }
 
 TEST_F(Engines, ItsOwnAppendDoesNotHideALaterOne) {
@@ -123,9 +159,14 @@ TEST_F(Engines, ItsOwnAppendDoesNotHideALaterOne) {
 
 TEST_F(Engines, HintsCoverARecordsFurtherTagsOnItsShard) {
   const std::string further = cluster.tag_on(0, "further");
-  engine(1).latest(further);
-  const SeqNum seq = append(tag, "both", {.also = {further}});
-  EXPECT_THAT(engine(1).latest(further).seqs(), ElementsAre(seq));
+  SeqNum seq;
+  const Answer answer = wait_around(further, [&] { seq = append(tag, "both", {.also = {further}}); });
+  EXPECT_THAT(answer.seqs(), ElementsAre(seq));
+
+  const Pending asleep = engine(1).start(Read{.tag = further, .after = seq, .wait = 1s});
+  cluster.run_for(10ms);
+  seq = append(tag, "both again", {.also = {further}});
+  EXPECT_THAT(engine(1).await(asleep).seqs(), ElementsAre(seq));
 }
 
 TEST_F(Engines, AnEarlierAnswerDoesNotVouchForOffsetsThatDie) {
@@ -213,7 +254,7 @@ TEST_F(Engines, AnAppendIsNoDuplicateOfItselfThoughItsRunIsGone) {
   EXPECT_FALSE(pending->duplicate);
 }
 
-TEST_F(Engines, ATagWithAnOpenLinkIsNotAnsweredFromTheCache) {
+TEST_F(Engines, ATagWithAnOpenLinkGainsItsRecordWithNoCutOfItsShard) {
   const size_t filter = cluster.drop({.types = kEntries, .from = cluster.primary(0).loops});
   const Pending linked = engine(0).start(append_of(tag, "linked", {.also = {other_tag}}));
   const Pending waiter = engine(0).start(Read{.tag = other_tag, .wait = 5s});
@@ -245,7 +286,7 @@ TEST_F(Engines, OneThatMissedATrimDoesNotServeAShortHistory) {
   }
 }
 
-TEST_F(Engines, NeitherTheCacheNorAReplicaThatMissedATrimServesWhatIsGone) {
+TEST_F(Engines, AReplicaThatMissedATrimDoesNotServeWhatIsGone) {
   const SeqNum seq = append(tag, "gone");
   engine(1).latest(tag);
   deafen(cluster.primary(0));
