@@ -23,8 +23,13 @@ void Forwarder::pass_reply(const Reply& reply) {
 }
 
 bool Forwarder::receive(Address from, const Message& message) {
+  if (const auto forward = message.as<wire::Forward>()) {
+    pass_forward(from, *forward);
+    return true;
+  }
   if (!is_bundle(message.type)) return false;
   if (role_of(from) == Role::kStorage) {
+    answered_at_[from] = env_.now;
     message.for_each<wire::ShardAppendReply>([&](const auto& reply) { pass_reply(reply); });
     message.for_each<wire::FetchReply>([&](const auto& reply) {
       pass_reply(reply);
@@ -55,6 +60,23 @@ void Forwarder::on_fetch(const wire::Fetch& fetch) {
   }
 }
 
+// The member of the group that answered last is the one that engines' frames go to: the gateway, or whoever
+// they have taken in place of a failed one.
+void Forwarder::pass_forward(Address from, const wire::Forward& forward) {
+  const State& state = feed_.state();
+  if (forward.from != from || role_of(from) != Role::kStorage || role_of(forward.to) != Role::kStorage ||
+      forward.shard >= state.shard_count())
+    return;
+  Address next = forward.to;
+  Time latest = Time::min();
+  for (const Address replica : state.shard(forward.shard).replicas) {
+    const auto found = answered_at_.find(replica);
+    if (found != answered_at_.end() && found->second > latest) std::tie(next, latest) = *found;
+  }
+  ++forwarded_;
+  env_.send(next, forward);
+}
+
 // The tail is the one that the relay's fences give the engines in this turn.
 void Forwarder::poll() {
   for (; !waiting_.empty() && waiting_.front().ticket <= feed_.fenced(); waiting_.pop_front()) {
@@ -69,6 +91,8 @@ void Forwarder::poll() {
 void Forwarder::describe(Health& health) const {
   health.counter("relay_requests_total", "Appends and fetches passed on to replicas.", passed_);
   health.counter("relay_merged_fetches_total", "Fetches that shared another's answer.", merged_);
+  health.counter("relay_link_messages_total", "Messages about links passed on between storage loops.",
+                 forwarded_);
 }
 
 }  // namespace metalog::relay

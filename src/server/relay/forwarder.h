@@ -1,11 +1,14 @@
 // A relay's part in appends and fetches. It sorts its engines' requests into a bundle for each storage loop,
-// and the answers into one for each engine. It keeps nothing of a request that has passed.
+// and the answers into one for each engine. It keeps nothing of a request that has passed. Storage loops'
+// messages about links ride with those bundles.
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 
 #include "server/ordering/feed.h"
 #include "server/routing/fetch_merger.h"
+#include "server/routing/forward.h"
 
 namespace metalog::relay {
 
@@ -15,6 +18,7 @@ class Forwarder {
 
   // False if the message is none of these.
   bool receive(Address from, const Message& message);
+  void lost(Address peer) { answered_at_.erase(peer); }
   void poll();
   void describe(Health& health) const;
 
@@ -26,6 +30,7 @@ class Forwarder {
   };
 
   void on_fetch(const wire::Fetch& fetch);
+  void pass_forward(Address from, const wire::Forward& forward);
   template <class Request>
   void pass_request(Request request);
   template <class Reply>
@@ -34,8 +39,10 @@ class Forwarder {
   Env& env_;
   Feed& feed_;
   FetchMerger merger_;
-  std::deque<WaitingFetch> waiting_;  // For a fence.
+  std::deque<WaitingFetch> waiting_;                      // For a fence.
+  boost::unordered_flat_map<Address, Time> answered_at_;  // By storage loop.
   uint64_t passed_ = 0;
+  uint64_t forwarded_ = 0;
   uint64_t merged_ = 0;
 };
 

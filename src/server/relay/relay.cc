@@ -62,6 +62,7 @@ class Relay final : public Actor, Feed::Listener {
   void lost(Address peer) override {
     feed_.lost(peer);
     publisher_.lost(peer);
+    forwarder_.lost(peer);
     // It follows the last report that took this way, so no such report can make the loop look alive again.
     if (reporters_.erase(peer) > 0 && feed_.upstream().in_large_cluster())
       env_.send(feed_.upstream().current(), wire::Disconnected{peer});

@@ -24,4 +24,8 @@ void Gateway::pass_reply(const wire::ShardAppendReply& reply) {
   if (relay != relay_of_.end()) env_.send(relay->second, reply);
 }
 
+void Gateway::pass_forward(Address from, const wire::Forward& forward) {
+  if (role_of(from) == Role::kRelay && role_of(forward.to) == Role::kStorage) env_.send(forward.to, forward);
+}
+
 }  // namespace metalog::storage

@@ -1,11 +1,12 @@
-// Passes relays' appends on to their primaries, and the answers back (see server/routing/gateways.h). It
-// judges nothing.
+// Passes relays' appends on to their primaries, and the answers back (see server/routing/gateways.h), and
+// other groups' messages about links. It judges nothing.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "common/actor/env.h"
 #include "common/wire/shard.h"
+#include "server/routing/forward.h"
 
 namespace metalog::storage {
 
@@ -15,6 +16,7 @@ class Gateway {
 
   void pass_append(Address from, const wire::ShardAppend& append);
   void pass_reply(const wire::ShardAppendReply& reply);
+  void pass_forward(Address from, const wire::Forward& forward);
 
   // While it is, fetches come to followers as much as to primaries.
   bool in_use() const { return env_.now < in_use_until_; }

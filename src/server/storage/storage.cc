@@ -46,6 +46,7 @@ class Storage final : public Actor, private Feed::Listener {
 
   void receive(Address from, const Message& message) override {
     if (is_bundle(message.type)) return on_bundle(from, message);
+    if (const auto forward = message.as<wire::Forward>()) return on_forward(from, *forward);
     if (const auto reply = message.as<wire::AdminReply>()) {
       if (leftovers_ && leftovers_->are_spare(*reply)) take_over_disk();
       return;
@@ -58,10 +59,7 @@ class Storage final : public Actor, private Feed::Listener {
       if (Replica* replica = find_for(*pull)) replica->on_backup_pull(from, *pull);
       return;
     }
-    if (feed_.receive(from, message) || role_of(from) != Role::kStorage) return;
-    ShardId shard = 0;
-    if (Bytes body = message.body; take(body, shard) && find(shard) != nullptr)
-      wake(shard)->receive(from, message);
+    if (!feed_.receive(from, message)) pass_to_replica(from, message);
   }
 
   void lost(Address peer) override { feed_.lost(peer); }
@@ -150,8 +148,24 @@ class Storage final : public Actor, private Feed::Listener {
     return find(shard);
   }
 
+  void pass_to_replica(Address from, const Message& message) {
+    ShardId shard = 0;
+    Bytes body = message.body;
+    if (role_of(from) == Role::kStorage && take(body, shard) && find(shard) != nullptr)
+      wake(shard)->receive(from, message);
+  }
+
+  void on_forward(Address from, const wire::Forward& forward) {
+    if (forward.to != env_.self) return gateway_.pass_forward(from, forward);
+    if (role_of(from) == Role::kRelay || role_of(from) == Role::kStorage)
+      pass_to_replica(forward.from, {forward.type, forward.body});
+  }
+
   void on_bundle(Address from, const Message& message) {
-    if (role_of(from) == Role::kRelay && message.type == wire::Fetch::kType) asking_relay_ = from;
+    if (role_of(from) == Role::kRelay && message.type == wire::Fetch::kType) {
+      asking_relay_ = from;
+      context_.link_router.note_asker(from);
+    }
     message.for_each<wire::Fetch>([&](const wire::Fetch& fetch) {
       Replica* replica = find_for(fetch);
       replica != nullptr ? replica->on_fetch(from, fetch) : Fetcher::refuse(context_, from, fetch);

@@ -149,7 +149,8 @@ Lookup PeerService::find_in_log(const AskOutcome& ask, std::optional<Outcome>& o
 bool PeerService::serve(Address from, const AskClosed& ask) {
   const SeqNum through = std::min(replica_log_.through(), replica_log_.links().closed_through(ask.home));
   const SeqNum of_all = std::min(through, replica_log_.links().closed_through());
-  context_.send(from, TellClosed{ask.home, ask.shard, through, of_all, context_.state().index()});
+  context_.send(from, ask.home, ask.way,
+                TellClosed{ask.home, ask.shard, through, of_all, context_.state().index()});
   return true;
 }
 

@@ -109,11 +109,13 @@ void KeptOutcomes::ask(size_t questions) {
     const auto next = runs_.upper_bound(asked_);
     asked_ = (next != runs_.end() ? next : runs_.begin())->first;
     const Address primary = context_.state().shard(asked_).primary;
-    if (primary != Address{}) context_.send(primary, AskClosed{asked_, home_});
+    const Way way = unanswered_.insert(asked_).second ? Way::kRiding : Way::kDirect;
+    if (primary != Address{}) context_.send(primary, asked_, way, AskClosed{asked_, home_, way});
   }
 }
 
 void KeptOutcomes::on_closed(const TellClosed& told) {
+  unanswered_.erase(told.shard);
   const auto found = runs_.find(told.shard);
   if (found == runs_.end()) return;
   drop(found->second, {told.through, told.index});

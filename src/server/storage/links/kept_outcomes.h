@@ -4,6 +4,7 @@
 #pragma once
 
 #include <boost/container/flat_map.hpp>
+#include <boost/container/flat_set.hpp>
 #include <deque>
 
 #include "server/storage/replica/context.h"
@@ -55,6 +56,7 @@ class KeptOutcomes {
   size_t added_ = 0;  // Runs, since it last asked.
   Time asked_at_;
   ShardId asked_ = home_;
+  boost::container::flat_set<ShardId> unanswered_;
 };
 
 }  // namespace metalog::storage

@@ -96,11 +96,13 @@ void Linking::send(Link& link) {
   const ShardState& shard = context_.state().shard(link.shard);
   LinkHeader header = first_;
   header.attempt = attempt(link.record);
-  if (shard.primary != Address{}) context_.send(shard.primary, AddLink{link.shard, header, link.bytes});
+  const Way way = link.sent_in == Epoch() ? first_way() : Way::kDirect;
+  if (shard.primary != Address{})
+    context_.send(shard.primary, link.shard, way, AddLink{link.shard, header, link.bytes, way});
   // A new primary drops the link if it is still reading its log.
   if (link.sent_in != Epoch() && link.sent_in != shard.epoch) link.sending = Backoff(kNewPrimaryPause, 1s);
   link.sent_in = shard.epoch;
-  link.sending.tried(context_.env.now + context_.env.frames.timeout(shard.primary));
+  link.sending.tried(context_.env.now + context_.link_router.timeout(shard.primary, way));
   context_.wake_at(link.sending.next());
 }
 
@@ -108,7 +110,7 @@ void Linking::give_up() {
   ++context_.counters.attempts_given_up;
   for (const Link& link : links_) {
     if (!link.claim) continue;
-    context_.send(context_.state().shard(link.shard).primary,
+    context_.send(context_.state().shard(link.shard).primary, link.shard, first_way(),
                   TellOutcome{link.shard, link.claim->length - 1, attempt(link.record), Outcome{}});
   }
 }

@@ -42,6 +42,8 @@ class Linking {
     Backoff sending{200ms, 1s};
   };
 
+  // A large batch's links fill frames of their own.
+  Way first_way() const { return links_.size() <= kMaxAlsoTags ? Way::kRiding : Way::kDirect; }
   void send(Link& link);
 
   Context& context_;

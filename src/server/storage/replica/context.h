@@ -11,6 +11,7 @@
 #include "server/storage/holds/held_disk.h"
 #include "server/storage/index/index.h"
 #include "server/storage/links/link_line.h"
+#include "server/storage/links/link_router.h"
 #include "server/storage/links/outcome_line.h"
 #include "server/storage/log/log.h"
 #include "server/storage/reads/disk_line.h"
@@ -53,6 +54,11 @@ struct Context {
   void send(Address to, const T& message) {
     append_message(to == env.self ? to_self : env.outbox.stream_to(to), message);
   }
+  // For a message about links, to a replica of `shard`.
+  template <class T>
+  void send(Address to, ShardId shard, Way way, const T& message) {
+    if (way == Way::kDirect || !link_router.ride(to, shard, message)) send(to, message);
+  }
 
   // Asks for a turn no later than `time`. It holds for one turn.
   void wake_at(Time time) { next_turn = std::min(next_turn, time); }
@@ -74,6 +80,7 @@ struct Context {
   uint64_t id_grace_records = 0;  // As in StorageOptions.
   DiskLine disk_line{log};
   BulkReader bulk_reader{log};
+  LinkRouter link_router{env, feed};
   LinkLine link_line;
   OutcomeLine outcome_line;
   boost::unordered_flat_map<ShardId, Closed> closed_links;

@@ -3,6 +3,7 @@
 
 #include "common/wire/batch.h"
 #include "server/storage/holds/holds.h"
+#include "server/storage/links/link_router.h"
 #include "server/storage/replica/entry.h"
 
 namespace metalog::storage {
@@ -121,6 +122,7 @@ struct AddLink {
   ShardId shard = 0;
   LinkHeader header;
   Bytes record;
+  Way way = Way::kDirect;
 };
 
 struct LinkAdded {
@@ -157,6 +159,7 @@ struct AskClosed {
   static constexpr uint8_t kType = 61;
   ShardId shard = 0;
   ShardId home = 0;
+  Way way = Way::kDirect;
 };
 
 // By this entry of the metalog, the shard's links to the home's records up to `through` had ordered outcomes.

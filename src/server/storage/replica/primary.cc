@@ -221,7 +221,7 @@ void Primary::on_link(Address from, const AddLink& request) {
     writer_.add(entry);
     added.claim = writer_.claim();
   }
-  context_.send(from, added);
+  context_.send(from, attempt.home, request.way, added);
 }
 
 void Primary::on_link_added(const LinkAdded& added) {

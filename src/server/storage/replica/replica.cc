@@ -124,7 +124,8 @@ void Replica::receive(Address from, const Message& message) {
   } else if (const auto link = message.as<AddLink>()) {
     if (parts.primary) return parts.primary->on_link(from, *link);
     const Attempt& attempt = link->header.attempt;
-    context_.send(from, LinkAdded{attempt.home, shard_, attempt, wire::AppendStatus::kNotPrimary});
+    context_.send(from, attempt.home, link->way,
+                  LinkAdded{attempt.home, shard_, attempt, wire::AppendStatus::kNotPrimary});
   } else if (const auto added = message.as<LinkAdded>()) {
     if (parts.primary) parts.primary->on_link_added(*added);
   } else if (const auto told = message.as<TellOutcome>()) {

@@ -1,0 +1,39 @@
+// Any shard may have links in any other. If their loops wrote to each other, each would have all the others
+// as peers, for a trickle of messages. So in a large cluster those messages go through a relay and a gateway.
+#pragma once
+
+#include "server/ordering/feed.h"
+#include "server/routing/forward.h"
+
+namespace metalog::storage {
+
+// A request says which way it took, and its answer takes the same. A repeat goes directly, so it needs
+// nothing but its two ends.
+enum class Way : uint8_t { kRiding, kDirect };
+
+class LinkRouter {
+ public:
+  LinkRouter(Env& env, const Feed& feed) : env_(env), feed_(feed) {}
+
+  // Sends the message to `to`, a replica of `shard`, through a relay. False if it should go directly.
+  template <class T>
+  [[nodiscard]] bool ride(Address to, ShardId shard, const T& message) {
+    const Address relay = relay_for(shard, encoded_size(message));
+    if (relay != Address()) env_.send(relay, wire::Forward{env_.self, to, shard, T::kType, encoded(message)});
+    return relay != Address();
+  }
+  // This relay's requests are answered in this turn, so a frame leaves for it.
+  void note_asker(Address relay);
+  // After this long, the answer to a request that took this way is overdue.
+  Duration timeout(Address to, Way way) const;
+
+ private:
+  Address relay_for(ShardId shard, size_t size_bytes) const;
+
+  Env& env_;
+  const Feed& feed_;
+  Address asker_{};
+  Time asked_at_ = kNever;
+};
+
+}  // namespace metalog::storage
