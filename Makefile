@@ -7,7 +7,7 @@ CTEST = ctest --output-on-failure --no-tests=error -j$$(( ($(JOBS) + 1) / 2 ))
 # Without this, ccache leaves alone whatever uses a precompiled header.
 export CCACHE_SLOPPINESS = pch_defines,time_macros
 
-.PHONY: fuzz deb typescript peers build demo test sanitize lint format clean packages test-packages
+.PHONY: new-openssl fuzz deb typescript peers build demo test sanitize lint format clean packages test-packages
 
 build: build/build.ninja
 	ninja -C build -j$(JOBS) metalog
@@ -32,6 +32,19 @@ fuzz: build-sanitize/build.ninja
 # Makes build/metalog_*.deb and build/libmetalog-dev_*.deb.
 deb: build
 	cd build && cpack
+
+# From here on, `build` links conda-forge's OpenSSL, whose 512-bit AES makes TLS 1.5 to 2.7 times as cheap. It is not the
+# default, because Debian has no micromamba. Use it for nodes on several machines (journal/faster-tls.md).
+# The headers stay Debian's, so the installed C++ client still links with Debian's library.
+new-openssl: build/build.ninja .tools/openssl/lib/libssl.a
+	$(CONFIGURE) -B build -DOPENSSL_SSL_LIBRARY=$(CURDIR)/.tools/openssl/lib/libssl.a \
+	  -DOPENSSL_CRYPTO_LIBRARY=$(CURDIR)/.tools/openssl/lib/libcrypto.a
+	ninja -C build -j$(JOBS) metalog
+
+# With this prefix it reads the machine's own configuration, as Debian's does, and not a file in this folder.
+.tools/openssl/lib/libssl.a:
+	micromamba create -q -y -p $(CURDIR)/.tools/openssl --relocate-prefix /usr/lib --no-deps -c conda-forge \
+	  libopenssl-static=3
 
 lint: build/build.ninja .tools/ruff typescript
 	tools/install-packages tools/lint-packages.txt
