@@ -64,8 +64,8 @@ class MessageCounts {
 void print_heading() {
   std::printf("%63s", "times in ms; the busiest node's frames/s both ways, peers, MB/s:");
   for (const Role role : kServerRoles) std::printf("%20s", kRoleNames[static_cast<size_t>(role)]);
-  std::printf("\n%-8s%8s%7s%14s%12s%8s%7s%60s  terms epochs\n", "", "steps/s", "step", "append 50;99",
-              "read 50;99", "longest", "errors", "");
+  std::printf("\n%-8s%8s%7s%14s%12s%8s%7s%60s  terms epochs suspects\n", "", "steps/s", "step",
+              "append 50;99", "read 50;99", "longest", "errors", "");
 }
 
 void print(const char* phase, const Window& window) {
@@ -79,7 +79,7 @@ void print(const char* phase, const Window& window) {
     std::printf("%9.0f%5lu%6.1f", window.per_second(usage.packets), usage.peers,
                 window.per_second(usage.bytes) / 1e6);
   }
-  std::printf("%7lu%7lu\n", window.new_terms, window.new_epochs);
+  std::printf("%7lu%7lu%9.1f\n", window.new_terms, window.new_epochs, window.suspects);
   std::ignore = std::fflush(stdout);
 }
 
@@ -151,6 +151,7 @@ int main(int argc, char** argv) {
   app.add_option("--round-trip-us", round_trip_us);
   app.add_option("--packets", options.link.packets_per_second, "A second, each way, of a machine; 0 is any");
   app.add_option("--bytes", options.link.bytes_per_second, "The same");
+  app.add_option("--stalls", options.stalls_per_second, "Of 2 to 20 ms, a second, on each machine");
   app.add_option("--fault", plan.fault)->check(CLI::IsMember({"none", "slow", "paused", "lost"}));
   app.add_option("--of", plan.victims)
       ->check(CLI::IsMember({"leader", "sequencers", "relay", "hub", "hubs", "storage", "third"}));

@@ -39,7 +39,19 @@ ScaleRun::ScaleRun(const ScaleOptions& options) : options_(options), cluster_(sh
   cluster_.network().options.max_delay = options.round_trip * 3 / 4;
   cluster_.settle();
   for (const Node& node : cluster_.nodes()) node.host().options.link = options.link;
+  for (const Node& node : cluster_.nodes()) {
+    if (options.stalls_per_second > 0 && node.role() != Role::kEngine) stall_now_and_then(node.host());
+  }
   functions_.emplace(cluster_);
+}
+
+void ScaleRun::stall_now_and_then(const Host& machine) {
+  World& world = cluster_.world();
+  const auto longest_calm = std::chrono::round<Duration>(2.0s / options_.stalls_per_second);
+  world.scheduler().after(world.random().between(0s, longest_calm), [this, &world, &machine] {
+    world.network().stall(machine, world.random().between(2ms, 20ms));
+    stall_now_and_then(machine);
+  });
 }
 
 std::vector<Node*> ScaleRun::a_third() {
@@ -74,6 +86,9 @@ Window ScaleRun::run_for(Duration duration) {
                 .new_terms = cluster_.state().term() - term,
                 .new_epochs = count_epochs(cluster_.state()) - epochs};
   window.longest_wait = std::max(functions_->longest_wait(), Duration(window.steps.whole.max_ns));
+  const std::vector<Host*> engines = cluster_.hosts(Role::kEngine);
+  for (const Host* engine : engines)
+    window.suspects += engine->metric("engine_slow_replicas") / static_cast<double>(engines.size());
   const std::vector<Usage> usage = cluster_.network().take_usage();
   for (const Host* host : cluster_.world().hosts()) {
     const Usage& own = usage[host->index()];

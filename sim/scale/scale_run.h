@@ -22,6 +22,8 @@ struct ScaleOptions {
   Duration round_trip = 2ms;  // Between idle machines, on average.
   // About what virtual machines behind tunnels carry.
   LinkOptions link{.bytes_per_second = 190'000'000, .packets_per_second = 25'000};
+  // Each machine stalls for 2 to 20 ms so many times a second. Shared virtual machines do about 2.
+  double stalls_per_second = 0;
   Tuning tuning;
 };
 
@@ -35,6 +37,7 @@ struct Window {
   Duration longest_wait{};  // Of any step, those that haven't ended included.
   // Each figure is the largest among the nodes of a role.
   std::array<Usage, kRoles> busiest{};
+  double suspects = 0;  // At its end, for each engine.
   uint64_t new_terms = 0;
   uint64_t new_epochs = 0;
 };
@@ -55,6 +58,8 @@ class ScaleRun {
   Window run_for(Duration duration);
 
  private:
+  void stall_now_and_then(const Host& machine);
+
   const ScaleOptions options_;
   SimCluster cluster_;
   std::optional<Functions> functions_;

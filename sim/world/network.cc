@@ -52,6 +52,10 @@ void Network::isolate(const std::vector<Host*>& side) {
   partition(side, others);
 }
 
+void Network::stall(const Host& machine, Duration duration) {
+  for (Time& until : links_busy_until_[machine.index()]) until = std::max(until, world_.now()) + duration;
+}
+
 void Network::heal() {
   for (auto& [key, path] : paths_) path.blocked = path.refuses_dials = false;
 }

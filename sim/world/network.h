@@ -103,6 +103,8 @@ class Network {
   // `from` can't open a connection to `to`, as if it had a stale address. One that `to` opens works both
   // ways.
   void refuse_dials(const Host& from, const Host& to) { path(from, to).refuses_dials = true; }
+  // Nothing crosses this machine's link for so long, and then it all does.
+  void stall(const Host& machine, Duration duration);
   // Ends all blocks and refusals. Filters stay.
   void heal();
 
