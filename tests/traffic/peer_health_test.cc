@@ -62,6 +62,23 @@ TEST_F(PeerHealthTest, AHiccupIsHeldAgainstAPeerOnlyBriefly) {
   EXPECT_FALSE(health.suspects(one));
 }
 
+TEST_F(PeerHealthTest, AnAnswerThatHadToWaitIsNotHeldAgainstAPeerThatAnsweredOthersMeanwhile) {
+  const wire::Timestamp with_links = ask(one);
+  for (int i = 0; i < 20; ++i) answer_in(i % 2 == 0 ? one : other, 1ms);
+  health.answered(one, with_links);
+  EXPECT_FALSE(health.suspects(one));
+}
+
+TEST_F(PeerHealthTest, AmongManyOneLuckyAnswerMakesNoSuspectAndAPeerThatHasStoppedIsStillFound) {
+  for (int i = 0; i < 100; ++i) answer_in(make_address(Role::kStorage, 1 + i % 20), 10ms);
+  ask(one);
+  now += 20ms;
+  answer_in(other, 3ms);
+  EXPECT_FALSE(health.suspects(one));
+  for (int i = 0; i < 3; ++i) answer_in(other, 10ms);
+  EXPECT_TRUE(health.suspects(one));
+}
+
 TEST_F(PeerHealthTest, PeersOfAnotherRoleAreNoMeasure) {
   ask(one);
   now += 1s;

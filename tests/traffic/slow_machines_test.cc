@@ -28,6 +28,20 @@ TEST(SlowMachines, SequencersThatAreShortOfPacketsCostTimeAndNoSteps) {
   EXPECT_THAT(run.cluster().evidence().problems(), testing::IsEmpty());
 }
 
+TEST(SlowMachines, StallsAllOverTheClusterSendFewRequestsPastTheirGateways) {
+  ScaleRun run({.racks = 6,
+                .engines_in_rack = 1,
+                .storage_for_rack = 8,
+                .shards_for_rack = 8,
+                .steps_per_second_in_rack = 1500,
+                .stalls_per_second = 6});
+  run.run_for(200ms);
+  double suspects = 0;
+  for (int i = 0; i < 10; ++i) suspects += run.run_for(30ms).suspects / 10;
+  EXPECT_LT(suspects, 2);
+  EXPECT_THAT(run.cluster().evidence().problems(), testing::IsEmpty());
+}
+
 // Its round trip is 80 ms.
 class FarEngine : public testing::Test {
  protected:

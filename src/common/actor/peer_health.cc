@@ -17,8 +17,14 @@ void PeerHealth::asked(Address address) {
   peer.newest_asked = now_;
 }
 
-Duration PeerHealth::tolerable_lag(Duration round_trip) const {
-  return std::max(tuning_.least_timeout, tuning_.round_trips_behind * round_trip);
+// Among many replicas, the answer that overtakes is the luckiest, and by it most would look slow. Their
+// requests would then take other connections, whose frames would be rarer still. So there the mean is the
+// measure. Among a few, as with a relay and its spare, the mean may be that of the slow one.
+Duration PeerHealth::tolerable_lag(Role role) const {
+  const Answers& answers = answers_of(role);
+  const int64_t most_luck = role == Role::kStorage ? std::clamp<int64_t>(std::ssize(peers_) / 5, 1, 4) : 1;
+  const Duration usual = std::clamp(answers.mean, answers.newest_took, most_luck * answers.newest_took);
+  return std::max(tuning_.least_timeout, tuning_.round_trips_behind * usual);
 }
 
 void PeerHealth::answered(Address address, wire::Timestamp asked_at) {
@@ -28,15 +34,17 @@ void PeerHealth::answered(Address address, wire::Timestamp asked_at) {
   if (answers.turn != now_) note_turn(role_of(address));
   answers.slowest = std::max(answers.slowest, took);
   const bool overtaken = sent <= answers.newest_asked + wire::Timestamp::kGrain;
-  const Duration lag = overtaken ? took - answers.newest_took - tolerable_lag(answers.newest_took) : 0s;
+  const Duration lag = overtaken ? took - answers.newest_took - tolerable_lag(role_of(address)) : 0s;
   if (!overtaken) {
     answers.newest_asked = sent;
     answers.newest_took = took;
-    answers.overtaken_before = std::max(answers.overtaken_before, sent - tolerable_lag(took));
+    answers.overtaken_before = std::max(answers.overtaken_before, sent - tolerable_lag(role_of(address)));
   }
 
   const auto found = peers_.find(address);
-  if (found == peers_.end()) return;
+  // If the peer has answered a later question, this one has waited for something else, such as links or a
+  // cut.
+  if (found == peers_.end() || sent + wire::Timestamp::kGrain < found->second.newest_answered) return;
   Peer& peer = found->second;
   peer.newest_answered = std::max(peer.newest_answered, sent);
   const bool all = sent + wire::Timestamp::kGrain >= peer.newest_asked;

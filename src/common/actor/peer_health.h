@@ -81,7 +81,7 @@ class PeerHealth {
   Answers& answers_of(Role role) { return answers_[static_cast<size_t>(role) % answers_.size()]; }
   const Answers& answers_of(Role role) const { return answers_[static_cast<size_t>(role) % answers_.size()]; }
   void note_turn(Role role);
-  Duration tolerable_lag(Duration round_trip) const;
+  Duration tolerable_lag(Role role) const;
   bool suspects(Address address, const Peer& peer) const;
 
   const Time& now_;

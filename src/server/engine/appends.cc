@@ -13,6 +13,7 @@ constexpr size_t kMaxBacklogBytes = 8 * kMiB;
 constexpr Duration kTimeForEachKiB = 20us;
 // A record with links gets its claim only after a cut has ordered those.
 constexpr Duration kLinkingTime = 16ms;
+constexpr int kWaysWithLinks = 3;
 
 RecordView first_of(Bytes valid_records) {
   RecordView first;
@@ -134,8 +135,9 @@ void Appends::await_answer(Append& append) {
   append.stage = Stage::kSent;
   append.resting = false;
   const auto transfer = kTimeForEachKiB * static_cast<int64_t>(append.records.size() / kKiB);
-  const Duration timeout = context_.env.peers.timeout(Role::kStorage, append.timeouts) + kLinkingTime;
-  set_timer(append, append.sent_at + timeout + transfer);
+  const Duration timeout = context_.env.peers.timeout(Role::kStorage, append.timeouts);
+  const int ways = append.further_tags > 0 ? kWaysWithLinks : 1;
+  set_timer(append, append.sent_at + ways * timeout + kLinkingTime + transfer);
 }
 
 void Appends::send(Append& append) {
@@ -199,7 +201,8 @@ void Appends::on_reply(const wire::ShardAppendReply& reply) {
   // While it holds a claim, another answer could only say the same, or call its own record a duplicate.
   if (append == nullptr || append->stage != Stage::kSent || append->sends == 0) return;
   context_.env.trace.request("claimed", context_.env.self, append->token, context_.env.now);
-  if (append->gateway != Address() && reply.route.replica != append->gateway)
+  // One with links may be late through no fault of its gateway.
+  if (append->gateway != Address() && reply.route.replica != append->gateway && append->further_tags == 0)
     context_.env.peers.failed(append->gateway);
   const bool ended = reply.status == AppendStatus::kEnded;
   if (reply.status > AppendStatus::kConflict && !ended) return on_refusal(*append, reply);

@@ -144,10 +144,14 @@ TEST_F(LargeCluster, AnEngineAndItsRelayGetTheFingerprintsOfOnlyTheShardsThatRea
 
 TEST_F(LargeCluster, ATagThatAlwaysHasOpenLinksIsFetchedOnceForAllOfARelaysEngines) {
   const auto read_on_two_engines = [&] {
+    // A fetch that comes after the other's fence round has begun needs a later one, so both come in one turn.
+    cluster.relay(0).pause();
     engine(0).start(latest);
     engine(0).start(latest);
     engine(1).start(latest);
-    keep_appending(40, other_tag, {tag});
+    keep_appending(6, other_tag, {tag});
+    cluster.relay(0).resume();
+    keep_appending(34, other_tag, {tag});
   };
   for (int i = 0; i < 3; ++i) read_on_two_engines();
   const double refetches = metric("engine_refetches_total");
