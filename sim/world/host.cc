@@ -122,6 +122,7 @@ void Host::end(Ending ending) {
     paused_ = fuse_blown_ = quitting_ = false;
     turn_at_ = kNever;
     busy_until_ = {};
+    pause_ = {};
     stop_by_.reset();
     introduced_.clear();
     world_.network().detach(*this);
@@ -171,6 +172,7 @@ void Host::set_clock_rate(double rate) {
 
 void Host::arrive(Packet packet) {
   packet.arrived_at = clock();
+  if (packet.from_address == pause_.ended_by) pause_ = {};
   inbox_.emplace_back(std::move(packet));
   wake();
 }
@@ -200,7 +202,7 @@ void Host::wake() {
 
 void Host::schedule_turn(Time time) {
   const Time due = time + random_.between(options.min_turn_delay, options.max_turn_delay);
-  turn_at_ = std::min(turn_at_, std::max(due, busy_until_));
+  turn_at_ = std::min(turn_at_, std::max({due, busy_until_, pause_.until}));
   // An earlier alarm sets the next one when it rings, so a timer that keeps moving costs no events.
   if (!alarms_.empty() && alarms_.back() <= turn_at_) return;
   set_alarm();
@@ -239,8 +241,8 @@ void Host::turn() {
   if (actor_) {
     next = std::min(next, env.frames.flush(env.outbox, env.now, send, stop_by_.has_value()));
     env.queue_delay.end_turn(env.now, env.now + (busy_until_ - world_.now()), inbox_.empty(), next);
-    const Duration period = env.frames.period(env.now);
-    if (next > env.now && inbox_.empty()) busy_until_ = std::max(busy_until_, world_.now() + period);
+    const Frames::Pause pause = env.frames.pause(env.now);
+    if (next > env.now && inbox_.empty()) pause_ = {world_.now() + (pause.until - env.now), pause.ended_by};
   } else {
     env.outbox.drain([&](Address to, Buffer& stream, uint32_t /*count*/) { send(to, stream.view()); });
   }

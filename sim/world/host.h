@@ -145,6 +145,7 @@ class Host final : private SimDisk::Owner {
   std::deque<Arrival> inbox_;
   Time turn_at_ = kNever;
   Time busy_until_{};
+  Frames::Pause pause_;       // By the simulated time.
   std::vector<Time> alarms_;  // The times of its events in the scheduler, falling.
   boost::unordered_flat_set<Address> introduced_;
 

@@ -16,10 +16,10 @@ constexpr Duration kFadePeriod = 50ms;
 constexpr Duration kForgetAfter = 10s;
 constexpr Duration kMessageMemory = 2ms;
 
-// Requests flow from engines through relays and storage to the sequencers, and among relays to lower
-// addresses.
+// Requests flow from relays through storage to the sequencers, and among relays to lower addresses. An engine
+// hands its own in when its relay calls.
 bool serves(Address server, Address asker) {
-  constexpr std::array kOrder{Role::kEngine, Role::kRelay, Role::kStorage, Role::kSequencer};
+  constexpr std::array kOrder{Role::kRelay, Role::kEngine, Role::kStorage, Role::kSequencer};
   if (role_of(server) == Role::kRelay && role_of(asker) == Role::kRelay) return server < asker;
   return std::ranges::find(kOrder, role_of(asker)) < std::ranges::find(kOrder, role_of(server));
 }
@@ -34,7 +34,7 @@ Frames::Lane& Frames::lane_to(Address peer) {
 
 Time Frames::ready_at(Address peer) const {
   const auto found = lanes_.find(peer);
-  return found == lanes_.end() ? Time() : found->second->ready_at;
+  return found == lanes_.end() || owes_answer(*found->second) ? Time() : found->second->ready_at;
 }
 
 Duration Frames::round_trip(Address peer) const {
@@ -98,14 +98,21 @@ Duration Frames::own_gap(const Lane& lane) const {
       std::minmax({role_of(self_), role_of(lane.peer)}) == std::pair(Role::kSequencer, Role::kStorage);
   const double frames = std::sqrt(std::max(lane.messages, 1U)) *
                         (reports ? tuning_.frames_of_reports : tuning_.frames_per_role);
-  const auto share = std::chrono::round<Duration>(totals.round_trip * (totals.weight / frames));
+  const double crowding = totals.weight / frames;
+  auto share = std::chrono::round<Duration>(totals.round_trip * crowding);
+  if (role_of(self_) == Role::kRelay && role_of(lane.peer) == Role::kEngine) {
+    const Duration to_storage =
+        totals_[static_cast<size_t>(Role::kStorage)].round_trip / tuning_.frames_per_peer;
+    share = std::max(share, std::chrono::round<Duration>(to_storage * std::min(crowding, 1.0)));
+  }
   // Any longer silence would pass for a failure.
   return std::min(std::max(lane.round_trip / tuning_.frames_per_peer, share), tuning_.longest_timeout);
 }
 
+bool Frames::owes_answer(const Lane& lane) const { return lane.unanswered > 0 && serves(self_, lane.peer); }
+
 bool Frames::is_due(const Lane& lane, size_t size_bytes, Time now) const {
-  return now >= lane.ready_at || size_bytes >= kFullFrameBytes ||
-         (lane.unanswered > 0 && serves(self_, lane.peer));
+  return now >= lane.ready_at || size_bytes >= kFullFrameBytes || owes_answer(lane);
 }
 
 void Frames::send(Lane& lane, Buffer& frame, Time now, const Write& write) {
@@ -119,6 +126,7 @@ void Frames::send(Lane& lane, Buffer& frame, Time now, const Write& write) {
   const Duration gap = std::max(lane.told_gap, lane.peers_gap);
   lane.ready_at = std::min(std::max(lane.ready_at + gap, now), now + gap * 3 / 2);
   lane.unanswered = 0;
+  if (role_of(self_) == Role::kEngine && role_of(lane.peer) == Role::kRelay) relay_ = lane.peer;
   ++totals_of(lane.peer).frames;
 }
 
@@ -157,15 +165,18 @@ void Frames::fade(Time now) {
   });
 }
 
-Duration Frames::period(Time now) {
+Frames::Pause Frames::pause(Time now) {
   recent_messages_ /= 1 + (now - std::exchange(faded_at_, now)) / (1.0 * kMessageMemory);
   // Far peers' messages have gathered already.
   const auto is_far = [&](const Totals& totals) {
     return totals.weight > 0 && totals.round_trip / tuning_.frames_per_peer > tuning_.longest_period;
   };
-  if (std::ranges::any_of(totals_, is_far)) return {};
-  return std::min(static_cast<int64_t>(recent_messages_) * tuning_.period_for_each_message,
-                  tuning_.longest_period);
+  const Duration period = std::min(static_cast<int64_t>(recent_messages_) * tuning_.period_for_each_message,
+                                   tuning_.longest_period);
+  const Time until = std::ranges::any_of(totals_, is_far) ? now : now + period;
+  // Whatever an engine took in sooner would only wait for its frame.
+  const Time step = relay_ == Address() ? now : std::min(ready_at(relay_), now + tuning_.longest_step);
+  return step > until ? Pause{step, relay_} : Pause{until};
 }
 
 void Frames::describe(Health& health) const {

@@ -8,6 +8,10 @@
 //
 // A node answers a frame of a role that it serves at once. What it sends there unasked rides with the next
 // answer, or leaves by itself if that is overdue.
+//
+// An engine keeps step with its relay. A rack's round trip is so short that both would take as many turns as
+// their cores allow. So the relay sets the pace, by its way to storage, and the engine sleeps between its
+// frames.
 #pragma once
 
 #include <array>
@@ -38,6 +42,11 @@ class Frames {
  public:
   using Write = std::function<void(Address to, Bytes frame)>;
 
+  struct Pause {
+    Time until;          // No turn begins before this,
+    Address ended_by{};  // unless a frame comes from this peer.
+  };
+
   Frames(Address self, const Tuning& tuning) : self_(self), tuning_(tuning) {}
 
   // The earliest time at which a message to this peer would leave. Work that only makes sense once for each
@@ -60,9 +69,8 @@ class Frames {
   void count_message() { ++recent_messages_; }
   // Empties the outbox, and writes the frames that are due, or all. Returns when the next one is.
   Time flush(Outbox& outbox, Time now, const Write& write, bool all = false);
-  // The least time from the start of this turn to that of the next. Call it once in each turn. Waking costs
-  // as much as tens of messages, so a loop that gets many lets them gather.
-  Duration period(Time now);
+  // Call it once in each turn. Waking costs as much as tens of messages, so a loop lets them gather.
+  Pause pause(Time now);
 
   void describe(Health& health) const;
 
@@ -95,6 +103,7 @@ class Frames {
   void measure(Lane& lane, Duration sample, Time now);
   void on_stamp(Address from, const Message& message, Time now);
   void list(Lane& lane);
+  bool owes_answer(const Lane& lane) const;
   bool is_due(const Lane& lane, size_t size_bytes, Time now) const;
   Duration own_gap(const Lane& lane) const;
   void send(Lane& lane, Buffer& frame, Time now, const Write& write);
@@ -108,6 +117,7 @@ class Frames {
   std::vector<Lane*> waiting_;
   std::array<Totals, kRoles> totals_{};
   Time fade_at_;
+  Address relay_{};                  // The last that an engine wrote to.
   uint32_t unstamped_messages_ = 0;  // Of the frame that is being read.
   double recent_messages_ = 0;
   Time faded_at_;

@@ -20,6 +20,8 @@ struct Tuning {
   // The time from one turn to the next grows with the messages of the last 2 ms, up to a limit.
   Duration period_for_each_message = 1us;
   Duration longest_period = 400us;
+  // An engine that waits for its relay's next frame looks at its other sockets and its timers this often.
+  Duration longest_step = 2ms;
 
   // A peer is suspected when it is so many of another's round trips behind that one, and the least timeout.
   uint32_t round_trips_behind = 4;

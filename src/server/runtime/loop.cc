@@ -201,11 +201,11 @@ class Loop::Boot final : public Env {
     busy_ += ended - now;
     slow_turns_ += ended - now > kSlowTurn ? 1 : 0;
     queue_delay.end_turn(now, ended, !space_.input_left, due);
-    const Time until = now + frames.period(now);
+    const auto [until, ended_by] = frames.pause(now);
     clients_.set_busy(std::max(until, ended) - now >= kBusyPeriod);
     if (space_.input_left || space_.output_left || due <= now || until - ended < kShortestPause) return;
     ++pauses_;
-    sleep_until(until);
+    sleep_until(until, peers_.socket_of(ended_by));
   }
 
   Health health() const {

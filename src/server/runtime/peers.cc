@@ -246,6 +246,12 @@ size_t Peers::backlog_bytes(Address peer) const {
   return found == peers_.end() ? 0 : found->second->backlog_bytes();
 }
 
+int Peers::socket_of(Address address) const {
+  const auto found = peers_.find(address);
+  if (found == peers_.end() || !found->second->connected()) return -1;
+  return found->second->lines[found->second->sending_line()].connection->socket().get();
+}
+
 std::string Peers::name_of(Address peer) const {
   const auto found = nodes_.find(with_loop(peer, 0));
   return found == nodes_.end() ? text(peer) : text(found->second.name, '/', int{loop_of(peer)});

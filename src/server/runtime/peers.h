@@ -33,6 +33,8 @@ class Peers {
   void review_secret();
 
   size_t backlog_bytes(Address peer) const;
+  // Negative if it isn't connected.
+  int socket_of(Address peer) const;
   void describe(Health& health) const;
 
  private:

@@ -36,9 +36,10 @@ timespec to_timespec(Duration duration) {
           .tv_nsec = (duration % std::chrono::seconds(1)).count()};
 }
 
-void sleep_until(Time deadline) {
-  const timespec wake = to_timespec(deadline.time_since_epoch());
-  clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &wake, nullptr);
+void sleep_until(Time deadline, int descriptor) {
+  pollfd watched{.fd = descriptor, .events = POLLIN};
+  const timespec timeout = to_timespec(std::max(deadline - monotonic_now(), Duration()));
+  ppoll(&watched, 1, &timeout, nullptr);
 }
 
 uint64_t unix_time_ms() {

@@ -35,7 +35,8 @@ Failure system_failure(const std::string& what, int error_number = errno);
 
 timespec to_timespec(Duration duration);
 inline Time monotonic_now() { return std::chrono::steady_clock::now(); }
-void sleep_until(Time deadline);
+// Or until the descriptor, if there is one, can be read.
+void sleep_until(Time deadline, int descriptor);
 uint64_t unix_time_ms();
 // From the operating system's randomness, and never zero.
 uint64_t random_id();
