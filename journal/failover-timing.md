@@ -39,3 +39,26 @@ nodes and 3 sequencers on one 32-core machine, whose load average from other wor
 | storage node paused | 158 to 170 |
 
 The logs of those 100 s show no election and no failover but the ones that the faults called for.
+
+## Measured stalls
+From `tests/faults/stalls.py --rate 50000 --repeats 1 --calm 5`, three runs on a 32-core VM that ran nothing else: 4 storage
+nodes, 3 sequencers, 3 engines and 8 shards with TLS, at 50,000 steps a second. Each fault lasted 1.5 s. Waits are in
+milliseconds, for appends and strong reads together.
+
+| fault | its work: longest | other work: p99 | longest |
+| --- | --- | --- | --- |
+| none | | 5.4–6.2 | 10–12 |
+| storage node killed | 66–72 | 5.1–5.4 | 7–8 |
+| storage node paused | 160–168 | 4.8–5.1 | 8–12 |
+| storage node stopped 90% of the time | 161–165 | 5.1–5.8 | 9–11 |
+| a killed storage node comes back | 26–74 | 11–31 | 25–79 |
+| leading sequencer killed | 12–27 | | |
+| leading sequencer paused | 134–172 | | |
+| leading sequencer stopped 90% of the time | 63–141 | | |
+| following sequencer killed, paused or slow | | 4.4–6.6 | 6–13 |
+
+A storage node's work is that of the shards whose primary it is. For the others it is a follower, or nothing. A node
+that catches up is noticed here, where all share one disk.
+
+The calm seconds had no failover. A machine that starves its nodes does fail over: with a load average of 137, and more
+load than it could then carry, ten seconds had 9 failovers and elections.

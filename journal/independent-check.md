@@ -307,3 +307,7 @@ Seen and left:
 - If the oldest part of the log is mostly held and another file has the reserve, a trim alone doesn't help. A release then does.
 - A replica that lacks room for a peer's held file begins the copy again every few milliseconds, and logs each time.
 - A storage node that was left out of a restore doesn't halt if it had seen under a second more, since its anchor is that old. The log is then exactly the backup's.
+
+## How large a history `metalog check` takes
+A history of 100 million operations (12.7 GB) took 163 s on one core of a busy 32-core VM, and 5 GB of memory beside the text (measured once, after
+`ninja -C build history_test`: `build/bin/history_test --gtest_also_run_disabled_tests --gtest_filter='Scale.*'`).

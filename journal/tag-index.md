@@ -72,3 +72,35 @@ one at a time: a missing sync (three places), a missing checksum (two), removing
 forgetting a marker without looking at other runs, expiring a run too soon, merging across tables, evicting
 blocks that a lookup waits on, a wrong "born here" flag, and a repeated ID across blocks. The tests caught eleven.
 The twelfth, no folder sync at a start, got a story of its own, which catches it.
+
+## Figures from `index_bench`
+The command is `build/bin/index_bench /tmp/index-bench --millions 100`, with [its options](../docs/tag-index.md#benchmark). These figures are from before the index got its ring.
+
+Measured on a 32-core AMD EPYC VM that other work kept at a load of 30 to 60, where a cache miss took 190 ns.
+Each column is one run. Where runs were repeated, CPU figures differed by about 20%, and disk times by up to 4 times.
+
+| | 1M | 10M | 100M | singles, 20M | one tag, 20M |
+| --- | --- | --- | --- | --- | --- |
+| add, ns | 112 | 63 | 62 | 72 | 210 |
+| look up a new ID, ns | 81 | 151 | 257 | 672 | 1,236 |
+| find a tag's last record, ns | 108 | 113 | 162 | 690 | 52 |
+| of those two, waited for the disk | 0 | 0.005% | 0.015% | 0.23% | 0.28% |
+| flushes and merges, ns a posting | 414 | 186 | 216 | 654 | 307 |
+| disk, bytes a posting | 24 | 21 | 20 | 39 | 23 |
+| written, bytes a posting | 24 | 34 | 56 | 110 | 37 |
+| memory after a restart, MiB | 6 | 26 | 218 | 48 | not measured |
+| restart, ms | 3 | 5 | 9 | 7 | 10 |
+| then all summaries loaded, s | 0.01 | 0.1 | 2.2 | 0.4 | 2.8 |
+| cold replay of a tag, median ms | 0.12 | 0.10 | 0.23 | 0.18 | 0.19 |
+| 40,000 cold replays, s | 0.4 | 1.4 | 1.3 | 0.8 | 1.6 |
+| list 100,000 postings, cold and warm, ms | 7, 0.9 | 6, 0.5 | 6, 0.6 | 6, 1.0 | 12, 1.0 |
+
+The first three rows are for calls in batches of 250, after their prefetches. Without those they took 250 to
+450 ns at 10M. The flush figure at 1M includes the first touch of the tables' memory.
+
+With `--millions 120 --keep 4000000 --rate 2000000`, which trims and forgets every 400,000 postings, the files
+ended at 90 MiB (99 MiB in a run of 20M), and flushes and merges took 287 ns a posting. The process held 281, 280
+and 299 MiB after each of the first three quarters, and 401 MiB at its peak.
+
+Extrapolated to a billion postings a loop: 20 GB of disk, 2.2 GB of memory, a restart well under a second, and
+about 20 s until all summaries are loaded.

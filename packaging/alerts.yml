@@ -1,4 +1,4 @@
-# Prometheus rules for one cluster, scraped as the job "metalog". docs/operations.md says what to do about each.
+# Prometheus rules for one cluster, scraped as the job "metalog". docs/monitoring.md says what to do about each.
 groups:
   - name: metalog
     rules:

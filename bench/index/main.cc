@@ -1,4 +1,4 @@
-// Measures one loop's index on a real disk. docs/tag-index.md explains the figures.
+// Measures one loop's index on a real disk. docs/tag-index.md explains its options.
 #include <CLI/CLI.hpp>
 #include <filesystem>
 #include <iostream>

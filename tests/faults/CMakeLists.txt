@@ -1,4 +1,4 @@
-# Short runs of the fault tests. docs/promises.md describes the long ones.
+# Short runs of the fault tests. docs/testing/checking.md describes the long ones.
 function(fault_test name script)
   add_test(NAME Faults.${name}
     COMMAND ${METALOG_NETWORK_LAUNCHER} /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/${script}

@@ -22,13 +22,14 @@ class Docs(unittest.TestCase):
         reserved.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         reserved.bind(("127.0.0.1", 0))
         self.port = str(reserved.getsockname()[1])
-        up, self.commands = self.programs("sh")[:2]
+        up, *self.commands = self.programs("sh")[:3]
         cluster = ConformanceCluster(False, *shlex.split(up)[2:])
         self.addCleanup(cluster.close)
         self.environment = {**os.environ, "METALOG_ENDPOINT": cluster.names["engine0"]}
 
     def programs(self, language):
-        pages = ((ROOT / f"docs/{page}.md").read_text() for page in ("workflows", "python", "typescript"))
+        names = ("first-workflow", "workflows", "python", "typescript")
+        pages = ((ROOT / f"docs/{name}.md").read_text() for name in names)
         return re.findall(rf"```{language}\n(.*?)```", "".join(pages).replace("8000", self.port), re.DOTALL)
 
     def output(self, *command):
@@ -39,7 +40,7 @@ class Docs(unittest.TestCase):
     def check(self, server, *others):
         process = self.enterContext(subprocess.Popen(server, env=self.environment))
         self.addCleanup(process.kill)
-        for line in self.commands.splitlines():
+        for line in "".join(self.commands).splitlines():
             self.output(METALOG, *shlex.split(line)[1:])
         with metalog.Client(self.environment["METALOG_ENDPOINT"], timeout=60) as client:
             result = metalog.workflow.result(client, "shipment/42", timeout=240)
@@ -51,6 +52,11 @@ class Docs(unittest.TestCase):
     def test_python(self):
         outputs = self.check(*([sys.executable, "-c", program] for program in self.programs("python")))
         self.assertIn("Hello, Ada", outputs)
+
+    def test_appending_and_reading(self):
+        page = (ROOT / "docs/appending-and-reading.md").read_text()
+        program = "".join(re.findall(r"```python\n(.*?)```", page, re.DOTALL))
+        self.assertRegex(self.output(sys.executable, "-c", program), r"\d+ b'packed'\n\d+ b'sent'\n")
 
     def test_typescript(self):
         app = Path(self.enterContext(tempfile.TemporaryDirectory()))

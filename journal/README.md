@@ -1,0 +1,114 @@
+# The journal
+
+Each entry records one design decision: the problem, the options that were tried, what failed, and why one was chosen. An entry describes the code and
+the figures of its own time, and later entries may replace it. For today's product, read [the manual](../README.md#documentation). Older entries use
+[some words that have since changed](layout-and-names.md#old-words-and-new).
+
+## Start here
+- [prior-art](prior-art.md): What limits Scalog, Boki and IndiLog, and how this design answers each.
+- [own-consensus](own-consensus.md): Why the sequencers don't use a Raft library: a disk may come back old or empty.
+- [way-of-a-step](way-of-a-step.md): Where a step's time goes on many machines.
+- [final-figures](final-figures.md): The figures of 0.2.0 on one machine, its missed targets, and what most held it back.
+- [layout-and-names](layout-and-names.md): The source layout, and a table from old words to new ones.
+
+## Ordering and failover
+- [cut-timing](cut-timing.md): Whether cuts follow a fixed interval or each other.
+- [freed-blocks-and-cuts](freed-blocks-and-cuts.md): Append latency from freed disk blocks, the pace of cuts, and shared cores.
+- [failover-timing](failover-timing.md): When to suspect a primary or a leader, and the stalls that clients see.
+- [slow-nodes](slow-nodes.md): Taking duties from a node that is slow but alive.
+- [suspicion-among-many](suspicion-among-many.md): Avoiding false suspicion when a node has many peers.
+- [who-can-reach-whom](who-can-reach-whom.md): Finding a node that is up but can't be connected to.
+- [forgetting-epochs](forgetting-epochs.md): Keeping the metalog's table of epochs bounded.
+- [folders-names-and-lives](folders-names-and-lives.md): Detecting a swapped folder, a name in use twice, and a restored history.
+
+## Storage
+- [log-block-checksums](log-block-checksums.md): Why the log checksums blocks and not batches.
+- [log-group-commit](log-group-commit.md): When the log writes, and what its memory costs.
+- [log-drafts](log-drafts.md): Syncing a quiet log without padding every block.
+- [what-delays-a-sync](what-delays-a-sync.md): The causes of slow syncs.
+- [tag-index](tag-index.md): Why the index has its own files and not RocksDB's, with measurements.
+- [one-index-in-memory](one-index-in-memory.md): One structure in memory for pending and ordered records.
+- [storage-turns](storage-turns.md): Making a storage loop's turn cost only what changed.
+- [ordered-only-answers](ordered-only-answers.md): Why replicas answer with ordered records only.
+- [cold-reads](cold-reads.md): Serving a flood of reads from disk after a power cut.
+- [large-records-and-pages](large-records-and-pages.md): Reading large records within a page's limits.
+- [whole-log-scans](whole-log-scans.md): Merging the shards into one scan.
+- [hot-tag-backlog](hot-tag-backlog.md): Keeping a backlog on one tag cheap.
+- [links-that-ride](links-that-ride.md): Carrying the messages for records with several tags through relays.
+
+## Trims, holds, erasing and backups
+- [retention](retention.md): Who decides what is deleted, and by which clock.
+- [room-for-a-trim](room-for-a-trim.md): Trimming on a disk that has no space left.
+- [dead-shards](dead-shards.md): Freeing space while a shard is down.
+- [strays-and-trims](strays-and-trims.md): The first rule that kept refusals true through a trim, since replaced by dates.
+- [dating-appends](dating-appends.md): Stopping a delayed append from landing twice after a trim.
+- [late-calls](late-calls.md): The same for erasures, trims, releases and workflows' calls, and erasing in bulk.
+- [holds](holds.md): Keeping a tag past the retention.
+- [releasing-held-records](releasing-held-records.md): Faults where a release meets a late attempt, forgetting or a full disk.
+- [erasing](erasing.md): Removing one tag's data from every disk.
+- [backup](backup.md): Copying a running cluster, and restoring it onto other nodes.
+
+## Engines
+- [engine-index](engine-index.md): How an engine learns that a tag has changed.
+- [engine-cache-misses](engine-cache-misses.md): Why an engine's time went on cache misses.
+- [bundles-and-no-cache](bundles-and-no-cache.md): Sending requests in bundles, and removing the engine's tag cache.
+- [hints-at-scale](hints-at-scale.md): Sending hints of new records only where they help.
+- [engine-hedging](engine-hedging.md): When an engine asks a second replica.
+- [engine-overload](engine-overload.md): Holding requests back under overload.
+- [flooding-clients](flooding-clients.md): Keeping one client's flood from slowing the others.
+- [tenants](tenants.md): Bounding what one token can take of an engine.
+
+## Traffic and large clusters
+- [pacing-turns](pacing-turns.md): How a busy loop batches its work.
+- [frames](frames.md): Pacing writes to a peer by the measured round trip.
+- [peer-health-and-credits](peer-health-and-credits.md): One table of peers' health, and flow control by credits.
+- [slow-receivers](slow-receivers.md): Why repeats drowned a slow leader, and the rule that prevents it.
+- [keeping-step](keeping-step.md): Where a read waits in a large cluster.
+- [relay-shapes](relay-shapes.md): What limited 0.1.0 on separate machines.
+- [full-size](full-size.md): The bottlenecks on the way to 600 engines.
+- [doors](doors.md): Gateways, which thin the mesh between relays and storage.
+- [hubs](hubs.md): A tree between the relays and the sequencers.
+- [hot-fetches-at-relays](hot-fetches-at-relays.md): Merging the reads of a hot tag at a relay.
+- [going-past-relays](going-past-relays.md): When engines may bypass a silent relay.
+- [searching-for-collapses](searching-for-collapses.md): Finding states in which a cluster keeps itself overloaded.
+
+## Hosts, connections and security
+- [disk-and-socket-plumbing](disk-and-socket-plumbing.md): io_uring or threads, and Unix sockets or TCP.
+- [shared-memory](shared-memory.md): Shared memory between a client and its engine.
+- [busy-polling](busy-polling.md): Staying awake for a lone request.
+- [healing-connections](healing-connections.md): Recovering connections quickly after a partition.
+- [faster-tls](faster-tls.md): What TLS costs, and what lowers that.
+- [changing-the-secret](changing-the-secret.md): Changing the secret of a running cluster.
+- [real-hosts](real-hosts.md): Keeping a node going when its host stalls, and packaging it.
+- [assumptions](assumptions.md): What the code assumes of the system and its libraries.
+
+## Clients and workflows
+- [client-outcomes](client-outcomes.md): When a client may say that an append had no effect.
+- [clients-on-real-hosts](clients-on-real-hosts.md): Clients under forks, stalls, slow names and slow links.
+- [sdks-and-workflows](sdks-and-workflows.md): The design of the SDKs and the workflow library.
+- [workflow-replay](workflow-replay.md): Replaying concurrent operations in the log's order.
+- [waking-workflows](waking-workflows.md): How the cluster learns that a workflow can go on.
+- [workflow-handlers](workflow-handlers.md): Runs that the cluster calls, and the comparison with Restate.
+- [workflow-ends-and-changes](workflow-ends-and-changes.md): Changed code, signals to ended workflows, and backlogs of signals.
+- [workflows-that-lose-nothing](workflows-that-lose-nothing.md): The cluster's handling of late signals, erased children and failing workflows.
+
+## Measuring
+- [benchmark-generator](benchmark-generator.md): A load generator that checks every answer cheaply.
+- [baseline](baseline.md): The figures of the first working version.
+- [cpu-of-a-step](cpu-of-a-step.md): Where a step's CPU and its slowest requests went.
+- [threads-and-load](threads-and-load.md): Why loops aren't merged at a light load.
+- [shapes-from-cores](shapes-from-cores.md): Choosing loops and shards from a number of cores.
+- [other-paths](other-paths.md): The slowest paths outside the main job.
+- [strain-on-one-machine](strain-on-one-machine.md): Faults and floods near the peak.
+
+## Testing
+- [bugs-found-by-simulation](bugs-found-by-simulation.md): What the simulator found, and what it missed.
+- [bugs-found-by-fault-runs](bugs-found-by-fault-runs.md): What faults on real processes found.
+- [bugs-found-by-operating](bugs-found-by-operating.md): What doing an operator's tasks found.
+- [bugs-found-by-reading](bugs-found-by-reading.md): What reading the code found.
+- [bugs-found-by-fuzzing](bugs-found-by-fuzzing.md): The fuzzers' runs, and whether they see planted bugs.
+- [independent-check](independent-check.md): A second checker of the promises, and its results.
+- [faults-on-separate-machines](faults-on-separate-machines.md): Both checks under real power loss.
+- [judging-erasures](judging-erasures.md): Making both checkers strict about erasures.
+- [changed-fault-tests](changed-fault-tests.md): A second reading of each fault test that was changed after it failed.
+- [tests-under-stalls](tests-under-stalls.md): Making tests independent of the machine's speed.
