@@ -6,6 +6,7 @@
 #include "common/base/memory.h"
 #include "server/storage/log/maintenance.h"
 #include "server/storage/log/scratch.h"
+#include "server/storage/touch.h"
 
 namespace metalog::wal {
 namespace {
@@ -147,12 +148,18 @@ class SegmentedLog final : public Log {
     prefetch_memory(lines.data(), lines.size());
   }
 
-  // Finding the blocks comes first, since prefetches overlap only in a tight loop.
+  // Finding the blocks comes first, so that the misses stand close together.
   void prefetch(std::span<const Location> locations) const override {
     wanted_.clear();
-    for (const Location& location : locations) wanted_.push_back(first_lines(location));
-    for (const Bytes bytes : wanted_) prefetch_memory(bytes.data());
-    for (const Bytes bytes : wanted_) prefetch_memory(bytes.data(), bytes.size());
+    for (const Location& location : locations) {
+      const Location first = part_in(block_of(location.position), location);
+      wanted_.push_back(first_lines(first));
+      if (first.size_bytes < std::min<size_t>(location.size_bytes, kMostPrefetchedBytes))
+        wanted_.push_back(first_lines({end_of(first), location.size_bytes - first.size_bytes}));
+    }
+    for (const Bytes lines : wanted_) {
+      for (size_t at = 0; at < lines.size(); at += kCacheLineBytes) touch_memory(&lines[at]);
+    }
   }
 
   uint64_t loads_finished() const override { return shared_.rounds.loads_finished; }

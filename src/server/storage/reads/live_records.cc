@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <boost/container/static_vector.hpp>
 #include <utility>
 
 #include "common/base/memory.h"
@@ -82,7 +83,9 @@ void LiveRecords::carry_leaving() {
   for (const Note& note : leaving_) prefetch_memory(&touched_at_[note.owner]);
   std::erase_if(leaving_, [&](const Note& note) { return !is_live(note.owner); });
   for (const Note& note : leaving_) ring_.prefetch(note.position);
-  for (const Note& note : leaving_) log_.prefetch(Location{note.position, note.size_bytes});
+  boost::container::static_vector<Location, kCarriedAtOnce> locations;
+  for (const Note& note : leaving_) locations.push_back({note.position, note.size_bytes});
+  log_.prefetch(std::span(locations.data(), locations.size()));
   for (const Note& note : leaving_) {
     if (const Bytes entry = log_.read_recent({note.position, note.size_bytes}); !entry.empty())
       store(note, entry);
