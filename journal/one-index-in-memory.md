@@ -60,12 +60,42 @@ Shares of storage's CPU are steadier than its total:
 
 A whole cluster wasn't run beside 500M records.
 
+## Figures from index_bench
+Measured on 8 cores of a 32-core AMD EPYC VM whose other cores and disk were busy, where a cache miss took 190 to 400 ns.
+Each column is one run. CPU figures differ by about 20% between runs, and disk times by up to 4 times.
+
+| | 1M | 10M | 100M | singles, 20M | one tag, 20M |
+| --- | --- | --- | --- | --- | --- |
+| add, ns | 69 | 70 | 69 | 121 | 50 |
+| look up a new ID, ns | 82 | 142 | 199 | 516 | 1,082 |
+| find a tag's last record, ns | 77 | 101 | 134 | 446 | 48 |
+| of those two, waited for the disk | 0 | 0.005% | 0.015% | 0.15% | 0.28% |
+| flushes and merges, ns a posting | 145 | 162 | 226 | 412 | 340 |
+| disk, with spare files, bytes a posting | 24 | 31 | 21 | 40 | 24 |
+| written, bytes a posting | 24 | 34 | 56 | 61 | 37 |
+| memory after a restart, MiB | 26 | 44 | 238 | 56 | 57 |
+| restart, ms | 3 | 19 | 68 | 16 | 25 |
+| then all summaries loaded, s | 0.01 | 0.05 | 1.5 | 2.1 | 1.7 |
+| cold replay of a tag, median ms | 0.07 | 0.06 | 0.12 | 0.09 | 0.15 |
+| 40,000 cold replays, s | 0.3 | 1.5 | 1.2 | 1.3 | 1.7 |
+| list 100,000 postings, cold and warm, ms | 6, 0.5 | 6, 0.8 | 7, 0.7 | 8, 1.6 | 9, 1.3 |
+
+The first three rows are for calls in batches of 250, and the lookups were announced. At 500M, on a VM of its own, they took 70, 238 and 160 ns.
+
+With `--millions 40 --keep 4000000`, which trims and forgets every 400,000 postings, the files ended at 206 MiB with the spare ones, and flushes and merges took
+326 ns a posting. The process held 262, 282 and 290 MiB after each of the first three quarters, and 357 MiB at its peak.
+
+Extrapolated to a billion postings a loop: 20 GB of disk, 2.2 GB of memory, a restart well under a second, and
+about 20 s until all summaries are loaded.
+
 ## Wrong guesses
 - **Fewer structures would be much cheaper.** The first version cost exactly what the old index did: 21% of storage in both. A posting still misses the cache for its bucket, for
   its tag's posting before, and in the flush, on three replicas. The old ring of pending postings had been small, and mostly in the cache.
 - **A prefetch is free.** The function that only issued two of them took 3% of storage, and the old one 2%. On this VM a miss that depends on the one before takes 190 to 400 ns,
   in 16 to 256 MiB of huge pages, and one of 64 prefetches in a row takes 7 to 16. Prefetches that stand hundreds of instructions apart cost nearly as much as misses, presumably since
   the processor waits for the page walk. Moving them into tight loops brought most of the gain.
+- **A prefetch always arrives.** Copying records into answers still took 3% of storage after a turn's records had been prefetched, some 600 lines in a row. With plain loads in their place, all work on
+  records fell from 12.7 and 13.9% to 11.2 and 12.8%, on a busy machine. So the processor seems to drop prefetches. For buckets and postings, loads were worse: 22% against 18 to 19.
 - **The flush was slow for its branches.** Without them, and without a copy of each group, it went from 7.7% to 6.9%. That is still more than the old one's 6.3: it reads 64 bytes for each
   posting, not 40, and the gather is bound by memory.
 
