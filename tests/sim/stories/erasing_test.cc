@@ -465,6 +465,25 @@ TEST_P(ErasingMany, AnOldCopyOfADiskBringsNothingBack) {
   EXPECT_EQ(leak(), "");
 }
 
+// A link may wait in a paused relay, which no purge waits for.
+TEST_P(ErasingMany, ALateCopyOfALinkBringsNothingBack) {
+  if (&cluster.primary(0) == &cluster.primary(1)) fail_over(1);
+  const size_t twice = cluster.filter({.types = {storage::AddLink::kType}}, Treatment::kEcho);
+  const SeqNum seq = append_secret();
+  network().remove_filter(twice);
+  ASSERT_GT(network().held(), 0);
+  cluster.run_for(10ms);
+  erase_and_wait();
+  for (int i = 0; i < 3; ++i) engine(0).erase_and_wait({text("another", i), seq});
+  ASSERT_EQ(cluster.state().erasures().compacted() > 0, GetParam());
+
+  network().release_held();
+  cluster.run_for(1s);
+  EXPECT_EQ(leak(), "");
+  expect_erased_on_every_replica();
+  append(tag, "later", {.also = {other_tag}});
+}
+
 TEST_P(ErasingMany, TheListShrinksAfterAJobWithoutAFurtherErasure) {
   const SeqNum date = append(tag, "first");
   std::vector<Pending> calls;

@@ -97,8 +97,8 @@ void Linking::send(Link& link) {
   LinkHeader header = first_;
   header.attempt = attempt(link.record);
   const Way way = link.sent_in == Epoch() ? first_way() : Way::kDirect;
-  if (shard.primary != Address{})
-    context_.send(shard.primary, link.shard, way, AddLink{link.shard, header, link.bytes, way});
+  const AddLink request{link.shard, header, link.bytes, way, context_.state().erasures().count()};
+  if (shard.primary != Address{}) context_.send(shard.primary, link.shard, way, request);
   // A new primary drops the link if it is still reading its log.
   if (link.sent_in != Epoch() && link.sent_in != shard.epoch) link.sending = Backoff(kNewPrimaryPause, 1s);
   link.sent_in = shard.epoch;

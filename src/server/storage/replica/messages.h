@@ -123,6 +123,7 @@ struct AddLink {
   LinkHeader header;
   Bytes record;
   Way way = Way::kDirect;
+  uint64_t erasures = 0;  // How many its sender knew of. None of those covers it.
 };
 
 struct LinkAdded {
