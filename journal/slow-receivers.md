@@ -51,6 +51,7 @@ The receiver's figure is a loop with a delay in it, and the first version swung.
 | repeating a fetch or an append | within 200 ms, from a budget | the same budget, after twice what answers take, up to 2 s |
 | a follower's pull | 5 ms, then 40, and two round trips | the connection's timeout, and 40 ms for the disk |
 | markers' pages, a borrowed record, a link, a link's outcome, a starting loop's status | 50 to 200 ms | the same for the peer's work, and the connection's timeout |
+| a replica's refusal of a fetch that waits for a cut | 100 ms | the same, and the timeout of the way to the leader |
 | a primary's reminder to followers | 15 ms | at least the timeout of the way to the leader |
 | searches, silence, expected entries, and the leader's patience | constants | changed with the tree of relays |
 

@@ -187,5 +187,49 @@ TEST_F(FramesTest, APauseOfThePeerDoesNotLengthenTheGapsAfterIt) {
   EXPECT_GT(each, Tuning().frames_per_peer * 0.7);
 }
 
+// A relay that is busy with storage, and engines on its machine that have something to send all the time.
+class FramesInARack : public FramesTest {
+ protected:
+  static constexpr int kRoundTrips = 20;
+
+  FramesInARack() {
+    while (engines.size() < 36) engines.emplace_back(&add(Role::kEngine))->options.beside = &relay;
+    keep_busy();
+  }
+
+  void keep_busy() {
+    for (Duration left = kRoundTrips * kRoundTrip; left > 0s; left -= 50us) {
+      relay.send(storage.address(), Ping{true});
+      for (sim::Host* engine : engines) engine->send(relay.address(), Ping{true});
+      world.run_for(50us);
+    }
+  }
+
+  sim::Host& relay = add(Role::kRelay);
+  std::vector<sim::Host*> engines;
+};
+
+TEST_F(FramesInARack, EnginesTakeATurnOnlyForEachOfTheirRelaysFrames) {
+  const uint64_t frames_before = frames(Role::kRelay, Role::kEngine);
+  const uint64_t turns_before = world.turns(Role::kEngine);
+  keep_busy();
+  const auto each = [&](uint64_t count) { return static_cast<double>(count) / kRoundTrips / 36; };
+  EXPECT_NEAR(each(frames(Role::kRelay, Role::kEngine) - frames_before), Tuning().frames_per_peer, 1);
+  EXPECT_NEAR(each(world.turns(Role::kEngine) - turns_before), Tuning().frames_per_peer, 1);
+  world.run_for(2 * kRoundTrip);
+  EXPECT_EQ(talker(*engines[0]).arrived, 2 * kRoundTrips * (kRoundTrip / 50us));
+}
+
+TEST_F(FramesInARack, AnEngineWhoseRelayHasBecomeSlowAndThenStoppedHearsOthersSoon) {
+  storage.options.link.delay = 30ms;
+  for (int i = 0; i < 10; ++i) keep_busy();
+  relay.pause();
+  world.run_for(100us);
+  const size_t before = talker(*engines[0]).arrived;
+  add(Role::kRelay).send(engines[0]->address(), Ping{});
+  world.run_for(kRoundTrip / 2 + Tuning().longest_step + 100us);
+  EXPECT_EQ(talker(*engines[0]).arrived, before + 1);
+}
+
 }  // namespace
 }  // namespace metalog

@@ -100,6 +100,7 @@ Duration Frames::own_gap(const Lane& lane) const {
                         (reports ? tuning_.frames_of_reports : tuning_.frames_per_role);
   const double crowding = totals.weight / frames;
   auto share = std::chrono::round<Duration>(totals.round_trip * crowding);
+  // A relay writes to each of many engines no more often than to a storage loop.
   if (role_of(self_) == Role::kRelay && role_of(lane.peer) == Role::kEngine) {
     const Duration to_storage =
         totals_[static_cast<size_t>(Role::kStorage)].round_trip / tuning_.frames_per_peer;

@@ -28,6 +28,11 @@ size_t unsent_bytes(Env& env, Address peer) {
   return env.backlog_bytes(peer) + env.outbox.stream_to(peer).size();
 }
 
+// When cuts are slow everywhere, a refusal would only send the fetch round the replicas.
+Duration cut_patience(const Context& context) {
+  return kCutPatience + context.env.frames.timeout(context.feed.upstream().current());
+}
+
 }  // namespace
 
 Fetcher::~Fetcher() {
@@ -106,7 +111,8 @@ void Fetcher::begin(Request& request) {
 }
 
 void Fetcher::wait_for_cut(Request& request) {
-  if (context_.due(request.arrived + kCutPatience)) return refuse(context_, request.from, request.fetch);
+  if (context_.due(request.arrived + cut_patience(context_)))
+    return refuse(context_, request.from, request.fetch);
   waiting_.push_back(std::move(request));
 }
 
@@ -117,7 +123,7 @@ void Fetcher::resume_held(bool advanced) {
     return waiting_.clear();
   }
   std::erase_if(waiting_, [&](const Request& request) {
-    const bool due = context_.due(request.arrived + kCutPatience);
+    const bool due = context_.due(request.arrived + cut_patience(context_));
     if (due) refuse(context_, request.from, request.fetch);
     return due;
   });
