@@ -63,7 +63,7 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [frames](frames.md): Pacing writes to a peer by the measured round trip.
 - [peer-health-and-credits](peer-health-and-credits.md): One table of peers' health, and flow control by credits.
 - [slow-receivers](slow-receivers.md): Why repeats drowned a slow leader, and the rule that prevents it.
-- [keeping-step](keeping-step.md): Where a read waits in a large cluster.
+- [keeping-step](keeping-step.md): Where a read waits in a large cluster, and engines that take their turns from their relay.
 - [relay-shapes](relay-shapes.md): What limited 0.1.0 on separate machines.
 - [full-size](full-size.md): The bottlenecks on the way to 600 engines.
 - [doors](doors.md): Gateways, which thin the mesh between relays and storage.

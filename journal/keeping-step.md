@@ -34,3 +34,28 @@ misses a turn waits a whole one, so the gain is shown only for a fast network.
 - **That hints pay at 180 engines.** Through a relay a fetch returns with the fence, so a hint saves no time. With hints an engine cost 70 µs
   a step and without them 49 to 52, while storage cost about the same (slowed clocks, two runs each, a busy machine). `metalog config` now has
   engines behind relays drop hints from about 40 engines on.
+
+## Keeping step by frames
+Frames later replaced those periods, and a rack's round trip is so short that frames then followed each other as fast as its cores allowed. On real machines 45% of a relay's time went on waking its engines,
+and an engine cost 28 to 72 µs a step.
+
+Now a relay with many engines writes to each no more often than to one storage loop, and the engine answers that frame with what it has gathered. It then sleeps on the relay's socket alone, until its own next frame may leave,
+and for 2 ms at most. That needs no test for a steady relay: whatever the engine took in sooner would only have waited for that frame, and a lone caller's frames never wait.
+
+| instead of | why not |
+| --- | --- |
+| an engine that sleeps for a fixed time | It [lost before](way-of-a-step.md#inside-the-rack-12-ms-of-a-step): the relay's answers then wait half a period more. |
+| an engine that keeps its inboxes open and waits on all sockets, as a throwaway did | Clients without an inbox still wake it, and it must estimate the relay's pace. |
+
+Measured on one rack of 25 engines and a generator on five cores, 3 ms from its storage, with TLS. Other work loaded the machine. Runs of 4 s in turn, two of each, and three at the peak:
+
+| load | before | in step |
+| --- | --- | --- |
+| 40,000 steps/s: an engine's wakings for each step | 2.0 | 0.9 |
+| the same: µs a step in engines; in the relay | 72–77; 17–18 | 57–62; 20–21 |
+| the same: mean step, ms | 24–30 | 26–27 |
+| 1,700 functions: steps/s | 60k, 49k | 51k, 63k |
+| 10,000 functions: steps/s | 119k, 83k, 79k | 148k, 91k, 55k |
+| one function: mean step, ms | 20.0, 21.5 | 22.8, 20.6 |
+
+So engines cost a fifth less at the same latency, and the relay a little more. No gain in the rate was shown. Two earlier pairs with 1,700 functions, on a far busier machine, both lost: 19k against 35k, and 11k against 15k.
