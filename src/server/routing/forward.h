@@ -12,7 +12,8 @@ struct Forward {
   static constexpr uint8_t kType = 36;
   Address from{};
   Address to{};
-  ShardId shard = 0;  // One that `to` has a replica of. Any of its replicas can pass the message on.
+  ShardId shard = 0;         // One that `to` has a replica of. Any of its replicas can pass the message on.
+  uint32_t incarnation = 0;  // The sender's, in short. A relay may sleep through a restore with this.
   uint8_t type = 0;
   Bytes body;
 };

@@ -268,5 +268,48 @@ TEST_F(RestoresWithRelays, AnEngineThatHearsOnlyRelaysFollowsThemIntoANewIncarna
   EXPECT_TRUE(cluster.engine(1).call(append_of("tag", "soon"), 200ms).ok());
 }
 
+// A small fan-out stands in for a large cluster, whose links go through relays.
+class RestoresWithRidingLinks : public Restores {
+ protected:
+  RestoresWithRidingLinks()
+      : Restores({.storage_nodes = 6, .shards = 6, .relays = 3, .tuning = {.fan_out = 3}}) {}
+};
+
+// The restore gives the link's attempt out again too.
+TEST_F(RestoresWithRidingLinks, OneThatSleptThroughARestoreInARelayIsDropped) {
+  ShardId far = 0;
+  while (cluster.state().shard(far).has_replica(cluster.state().shard(0).primary)) ++far;
+  const auto linked = [&](const std::string& data) {
+    return append_of(cluster.tag_on(0), data, {.data = data, .also = {cluster.tag_on(far)}});
+  };
+  back_up();
+  cluster.run_for(3s);
+  Host* sleeper = nullptr;
+  const size_t trap = cluster.network().add_filter([&](const Host&, const Host& to, const Message& message) {
+    for (Host* relay : cluster.hosts(Role::kRelay)) {
+      if (relay == &to && message.type == wire::Forward::kType) (sleeper = relay)->pause();
+    }
+    return Treatment::kDeliver;
+  });
+  cluster.engine(0).start(linked("lost"));
+  cluster.run_until("a link for a relay", [&] { return sleeper != nullptr; });
+  cluster.network().remove_filter(trap);
+  cluster.run_for(10ms);
+
+  for (Host* relay : cluster.hosts(Role::kRelay)) {
+    if (relay != sleeper) relay->crash();
+  }
+  cluster.engine(1).host().crash();
+  restore();
+  for (Host* relay : cluster.hosts(Role::kRelay)) relay->boot();
+  cluster.run_for(3s);
+  sleeper->resume();
+  cluster.run_for(100ms);
+  ASSERT_TRUE(cluster.engine(0).insist(linked("new")).ok());
+  const Answer page = cluster.engine(0).insist(Read{.tag = cluster.tag_on(far)});
+  EXPECT_THAT(page.records, ElementsAre(testing::Field(&ReadRecord::id, "new")));
+  EXPECT_EQ(cluster.find_on_disks("lost"), "");
+}
+
 }  // namespace
 }  // namespace metalog::sim

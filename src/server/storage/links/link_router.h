@@ -19,8 +19,10 @@ class LinkRouter {
   template <class T>
   [[nodiscard]] bool ride(Address to, ShardId shard, const T& message) {
     const Address relay = relay_for(shard, encoded_size(message));
-    if (relay != Address()) env_.send(relay, wire::Forward{env_.self, to, shard, T::kType, encoded(message)});
-    return relay != Address();
+    if (relay == Address()) return false;
+    const uint32_t incarnation = feed_.state().incarnations().current_in_short();
+    env_.send(relay, wire::Forward{env_.self, to, shard, incarnation, T::kType, encoded(message)});
+    return true;
   }
   // This relay's requests are answered in this turn, so a frame leaves for it.
   void note_asker(Address relay);
