@@ -21,6 +21,15 @@ So the timeouts matter where an answer is large or costs work: missing entries, 
 | the leader lost: the longest step at 24 racks; at 72 | 218; no calm to return to | 189; 282 |
 | a third of the relays and storage nodes lost, at 24 racks: the longest step | 696 | 701 |
 
+With hubs too, 240 racks have a mean step of 30 ms, and their longest takes 200 when the leader is lost.
+
+Measured with real processes:
+
+- On 1,182 cores, together with hubs and bundles, all of 2M steps a second were done, and the peak was 5.4M (one run each).
+- On one machine at 30,000 steps a second, the median append took 2.2 to 2.6 ms, and 2.0 to 2.8 at the commit before (five pairs). So small clusters neither gain nor lose.
+- 24 relays and 48 storage nodes on eight busy cores, with sequencers held to 6,000 packets a second, did 28,700 to 30,300 of 30,000 steps a second. 2cda94a did 23,500 to 25,500.
+  Read p99 was 107 to 250 ms, and no better without the limit on packets, so those cores set it.
+
 ## Options for frames
 | option | verdict |
 | --- | --- |
