@@ -108,8 +108,22 @@ TEST_F(LinkWays, AnAppendWithALinkTakesAboutTwiceAsLongAsAPlainOne) {
 
 TEST_F(LinkWays, RepeatsNeedNoRelayOrGateway) {
   cluster.drop({.types = {wire::Forward::kType}});
-  EXPECT_LT(append_to(0, far), 300ms);
+  EXPECT_LT(append_to(0, far), 200ms);
   expect_outcomes_to_be_dropped();
+}
+
+TEST_F(LinkWays, ALinkThatARelayHeldUntilItsRepeatWasClosedIsReadOnce) {
+  const size_t slow = cluster.hold({.types = {wire::Forward::kType}});
+  append_to(0, far);
+  const std::vector<SeqNum> seqs = engine(0).read(cluster.tag_on(far)).seqs();
+  cluster.run_for(50ms);
+  network().remove_filter(slow);
+  network().release_held();
+  for (const Duration wait : {5ms, 5ms, 50ms, 3000ms}) {
+    cluster.run_for(wait);
+    EXPECT_EQ(engine(1).read(cluster.tag_on(far)).seqs(), seqs);
+  }
+  EXPECT_EQ(total(Role::kStorage, "storage_links_total"), 2);
 }
 
 TEST_F(LinkWays, APausedGatewayIsPassedByOnceEnginesPassItBy) {
@@ -125,7 +139,7 @@ TEST_F(LinkWays, APausedGatewayIsPassedByOnceEnginesPassItBy) {
 
 TEST_F(LinkWays, ALostRelayIsPassedBy) {
   cluster.relay(2).power_loss();
-  EXPECT_LT(link_all_pairs(), 300ms);
+  EXPECT_LT(link_all_pairs(), 250ms);
   between_groups = 0;
   EXPECT_LT(link_all_pairs(), 100ms);
   EXPECT_EQ(between_groups, 0);

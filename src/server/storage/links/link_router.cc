@@ -25,9 +25,8 @@ Address LinkRouter::relay_for(ShardId shard, size_t size_bytes) const {
 
 // The relay's hop to its gateway takes about as long as this loop's hop to a relay.
 Duration LinkRouter::timeout(Address to, Way way) const {
-  const Upstream& upstream = feed_.upstream();
-  const bool rides = way == Way::kRiding && upstream.in_large_cluster();
-  return env_.frames.timeout(to) + (rides ? 2 * env_.frames.timeout(upstream.current()) : 0s);
+  const Duration to_relay = way == Way::kRiding ? env_.frames.timeout(feed_.upstream().current()) : 0s;
+  return env_.frames.timeout(to) + 2 * to_relay;
 }
 
 }  // namespace metalog::storage

@@ -4,6 +4,8 @@ namespace metalog::storage {
 namespace {
 
 constexpr Duration kNewPrimaryPause = 20ms;
+// A link that rides is small, and is lost with any of four more nodes, so it is repeated sooner.
+constexpr Duration kRidingPatience = 100ms;
 // An open link keeps its shard from freeing space, and a client may wait for a dead shard for ever.
 constexpr Duration kLongestStandstill = 5s;
 
@@ -96,9 +98,10 @@ void Linking::send(Link& link) {
   const ShardState& shard = context_.state().shard(link.shard);
   LinkHeader header = first_;
   header.attempt = attempt(link.record);
-  const Way way = link.sent_in == Epoch() ? first_way() : Way::kDirect;
+  Way way = link.sent_in == Epoch() ? first_way() : Way::kDirect;
   const AddLink request{link.shard, header, link.bytes, way, context_.state().erasures().count()};
-  if (shard.primary != Address{}) context_.send(shard.primary, link.shard, way, request);
+  if (shard.primary != Address{}) way = context_.send(shard.primary, link.shard, way, request);
+  if (way == Way::kRiding) link.sending = Backoff(kRidingPatience, 1s);
   // A new primary drops the link if it is still reading its log.
   if (link.sent_in != Epoch() && link.sent_in != shard.epoch) link.sending = Backoff(kNewPrimaryPause, 1s);
   link.sent_in = shard.epoch;

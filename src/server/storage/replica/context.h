@@ -54,10 +54,12 @@ struct Context {
   void send(Address to, const T& message) {
     append_message(to == env.self ? to_self : env.outbox.stream_to(to), message);
   }
-  // For a message about links, to a replica of `shard`.
+  // For a message about links, to a replica of `shard`. Returns the way that it took.
   template <class T>
-  void send(Address to, ShardId shard, Way way, const T& message) {
-    if (way == Way::kDirect || !link_router.ride(to, shard, message)) send(to, message);
+  Way send(Address to, ShardId shard, Way way, const T& message) {
+    if (way == Way::kRiding && link_router.ride(to, shard, message)) return Way::kRiding;
+    send(to, message);
+    return Way::kDirect;
   }
 
   // Asks for a turn no later than `time`. It holds for one turn.
