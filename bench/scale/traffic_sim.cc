@@ -62,18 +62,18 @@ class MessageCounts {
 };
 
 void print_heading() {
-  std::printf("%63s", "times in ms; the busiest node's frames/s both ways, peers, MB/s:");
+  std::printf("%72s", "times in ms; the busiest node's frames/s both ways, peers, MB/s:");
   for (const Role role : kServerRoles) std::printf("%20s", kRoleNames[static_cast<size_t>(role)]);
-  std::printf("\n%-8s%8s%7s%14s%12s%8s%7s%60s  terms epochs suspects\n", "", "steps/s", "step",
-              "append 50;99", "read 50;99", "longest", "errors", "");
+  std::printf("\n%-8s%8s%7s%14s%9s%12s%8s%7s%60s  terms epochs suspects\n", "", "steps/s", "step",
+              "append 50;99", "spanning", "read 50;99", "longest", "errors", "");
 }
 
 void print(const char* phase, const Window& window) {
   const Steps& steps = window.steps;
-  std::printf("%-8s%8.0f%7.1f%8.1f%6.0f%7.1f%5.0f%8.0f%7lu", phase, window.per_second(steps.finished),
+  std::printf("%-8s%8.0f%7.1f%8.1f%6.0f%9.1f%7.1f%5.0f%8.0f%7lu", phase, window.per_second(steps.finished),
               steps.whole.mean_ms(), steps.appends.quantile_ms(0.5), steps.appends.quantile_ms(0.99),
-              steps.reads.quantile_ms(0.5), steps.reads.quantile_ms(0.99),
-              static_cast<double>(window.longest_wait / 1.0ms), steps.errors);
+              steps.spanning_appends.quantile_ms(0.5), steps.reads.quantile_ms(0.5),
+              steps.reads.quantile_ms(0.99), static_cast<double>(window.longest_wait / 1.0ms), steps.errors);
   for (const Role role : kServerRoles) {
     const Usage& usage = window.busiest_of(role);
     std::printf("%9.0f%5lu%6.1f", window.per_second(usage.packets), usage.peers,

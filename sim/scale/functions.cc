@@ -77,6 +77,7 @@ void Functions::receive(const Message& message) {
   CHECK(message.type == wire::Appended::kType);
   ++steps_.finished;
   steps_.appends.add(took);
+  if (step.has_depot) steps_.spanning_appends.add(took);
   steps_.whole.add(world_.now() - step.began);
   under_way_.erase(number);
 }

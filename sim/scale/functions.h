@@ -13,6 +13,7 @@ struct Steps {
   uint64_t errors = 0;  // Each call that fails is made again.
   bench::Histogram whole;
   bench::Histogram appends;
+  bench::Histogram spanning_appends;  // Those of them that have a further tag.
   bench::Histogram reads;
 };
 
