@@ -36,4 +36,8 @@ The peers that are left are its group and relays. Those still grow with the clus
 I expected the frames to fall more. At this load the mesh was a twentieth of them, and a loop writes to its relays as often as its share allows. The real load has 14 times the links
 for each loop, and there the throwaway saved a third of the frames between storage nodes (measured, with slowed clocks).
 
-An append with a link has two more hops, which is the 2 to 3 ms in the p99. In an idle cluster of nine loops it takes 1.86 times a plain one (simulated).
+An append with a link has two more hops, which is the 2 to 3 ms in the p99. In an idle cluster of nine loops it takes 1.86 times a plain one. Under this load its median is 2.17 times that of all appends at 24 racks, and 2.20 at 72 (simulated).
+**That leaves no slack** under the limit of 2.2.
+
+With a relay lost at 24 racks, the longest step took 135 ms before the change, and 260 after it: a link that was in the relay waited 200 ms for its repeat. A link that rode is now
+repeated after 100 ms and its way's timeout, and the longest step takes 159 ms (simulated, one seed).

@@ -65,7 +65,7 @@ which fails without that rule.
 | a home's primary | It logs its *floor*: every attempt below it has its record earlier in the log, or never will. The extent carries the floor to the state. A new epoch ends all attempts. | `THE_FLOOR`, `LOGGING_THE_FLOOR` |
 | a link's primary | It gives a link up if its attempt is below the floor and the queue doesn't have it. That also closes a copy that arrives after the first link was closed. | `LOOKING_FIRST` |
 
-A read then needs only its own shard and the metalog. The model has two attempts, two links, a new epoch in each shard and a restart, in 2.2M states. It checks that reads
+A read then needs only its own shard and the metalog. The model has two attempts, two links, a new epoch in each shard and a restart, in 2.2M states, or 20M with three links. It checks that reads
 are exact with no message from the home, and that at rest every link is closed and every queue is empty. It leaves out trims, erasures, conditions, batches and the upgrade.
 
 I first meant reports to name the attempts that were given up, as they name records. But a link may arrive after any such news has been dropped, so the floor is needed anyway.
@@ -77,6 +77,7 @@ I first meant reports to name the attempts that were given up, as they name reco
 - **A conditional append still waits** for a paused home's open link on its tag, until that home's epoch ends. Its record might yet be ordered first.
 - **Bytes.** At about 6 bytes each, completions add 0.25 MB/s to the cuts at 2M steps a second, and 1.2 at 10M (computed). Engines have no use for them, so an entry's hash should cover
   only a digest of that part, and relays should leave it out.
+- **Late copies.** A link must still be refused if it is older than an erasure or a restore, and ordered in an earlier cut than its record.
 - **The queues are bounded.** A paused shard takes no new links, so its queue grows only by those that it had ordered.
 - **Old data.** Released versions' logs may have open links whose records were ordered without completions. So an entry of the metalog makes the switch, with a new epoch for every shard. Links of earlier
   epochs ask their homes as today, and their outcomes have the old kind of entry, which isn't counted. The questions and the kept outcomes therefore stay, for those links alone. Fixtures must have such a link first.
