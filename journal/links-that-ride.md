@@ -41,3 +41,12 @@ An append with a link has two more hops, which is the 2 to 3 ms in the p99. In a
 
 With a relay lost at 24 racks, the longest step took 135 ms before the change, and 260 after it: a link that was in the relay waited 200 ms for its repeat. A link that rode is now
 repeated after 100 ms and its way's timeout, and the longest step takes 159 ms (simulated, one seed).
+
+## What went wrong
+I took a message in a relay for any other late message. But a paused relay keeps it for far longer than a connection does, and outlives both of its ends. A second reading found two wrong answers,
+which the random runs had missed:
+
+| a link waited in a paused relay | what it did | now |
+| --- | --- | --- |
+| until its record's erasure was compacted | Erased data could be read again. | It says how many erasures its home knew of. |
+| through a restore | Its attempt had been given out again, and the tag showed the lost record's data. | It names its incarnation. |
