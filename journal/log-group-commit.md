@@ -45,3 +45,17 @@ Steps are now 32 KiB. They had the lower p99 in four of six pairs of runs, on a 
 ## Read-ahead
 Loading 2 MiB at each miss scanned 1.4M to 2.0M entries a second. Starting the next window from the middle of the
 last, reusing read buffers, and keeping the small gaps that are read anyway, made it 2.1M to 3.8M.
+
+## The log alone
+`build/bin/log_bench /tmp/log-bench --seconds 3 --batch 10` drives one loop with 500,000 entries of 300 bytes a second, in four shards.
+These are single runs on a 32-core VM with ext4 on a virtual disk, shared with other work. With all its cores
+busy, p99 reached 40 ms.
+
+| entries in a batch | p50 / p99 / p99.9 to durable | bytes written for an entry | restart | cold scan |
+| --- | --- | --- | --- | --- |
+| 1 | 0.57 / 1.7 / 3.7 ms | 320 | 42 ms | 2.1M entries/s |
+| 10 | 0.62 / 1.3 / 2.7 ms | 309 | 168 ms | 3.8M entries/s |
+| 100 | 0.73 / 5.2 / 9.0 ms | 310 | 179 ms | 2.8M entries/s |
+
+Reading 100,000 scattered entries from disk took 0.4 s in a log of 443 MiB. In one of 5.7 GiB
+(`--seconds 20 --rate 1000000`), where each costs its own disk read, it took 1.5 s. That log restarted in 192 ms.
