@@ -57,12 +57,15 @@ struct SnapshotPiece {
 struct HintsUp {
   static constexpr uint8_t kType = 68;
   Bytes hint_batches;
+  // The sender's, in short. A relay may sleep through a restore with this, which gives offsets out again.
+  uint32_t incarnation = 0;
 };
 
 // From a publisher, just before the Update that orders them.
 struct HintsDown {
   static constexpr uint8_t kType = 69;
   Bytes hint_batches;
+  uint32_t incarnation = 0;  // As in HintsUp.
 };
 
 // Every sequencer answers at once, whatever its role. A relay answers after a round of its own.

@@ -30,7 +30,9 @@ bool Feed::receive(Address from, const Message& message) {
       if (const auto piece = message.as<wire::SnapshotPiece>()) applier_.on_piece(from, *piece);
       return true;
     case wire::HintsDown::kType:
-      if (const auto hints = message.as<wire::HintsDown>()) hints_.add(hints->hint_batches);
+      if (const auto hints = message.as<wire::HintsDown>();
+          hints && hints->incarnation == state().incarnations().current_in_short())
+        hints_.add(hints->hint_batches);
       return true;
     case wire::RelayLoad::kType:
       if (const auto load = message.as<wire::RelayLoad>()) upstream_.on_load(from, load->engines);
@@ -154,7 +156,8 @@ void Feed::pass_up(const Message& message) {
 
 Time Feed::poll() {
   if (!unsent_hints_.empty() && upstream_.current() != Address()) {
-    env_.send(upstream_.current(), wire::HintsUp{unsent_hints_.view()});
+    env_.send(upstream_.current(),
+              wire::HintsUp{unsent_hints_.view(), state().incarnations().current_in_short()});
   }
   unsent_hints_.clear();
   const Time next = upstream_.poll();

@@ -29,7 +29,9 @@ bool Publisher::receive(Address from, const Message& message) {
       if (const auto request = message.as<wire::CatchUp>()) catch_up(from, *request);
       return true;
     case wire::HintsUp::kType:
-      if (const auto hints = message.as<wire::HintsUp>()) add_hints(hints->hint_batches);
+      if (const auto hints = message.as<wire::HintsUp>();
+          hints && hints->incarnation == state_.incarnations().current_in_short())
+        add_hints(hints->hint_batches);
       return true;
     default:
       return false;
@@ -161,8 +163,9 @@ void Publisher::send_hints(Address to, const wire::Subscribe& request, Bytes att
   for (const ShardId shard : request.tags_of) {
     if (shard < tag_hints_.size()) scratch_.append(tag_hints_[shard]);
   }
-  if (!scratch_.empty()) env_.send(to, wire::HintsDown{scratch_.view()});
-  if (request.attempts && !attempts.empty()) env_.send(to, wire::HintsDown{attempts});
+  const uint32_t incarnation = state_.incarnations().current_in_short();
+  if (!scratch_.empty()) env_.send(to, wire::HintsDown{scratch_.view(), incarnation});
+  if (request.attempts && !attempts.empty()) env_.send(to, wire::HintsDown{attempts, incarnation});
 }
 
 void Publisher::broadcast() {

@@ -268,47 +268,70 @@ TEST_F(RestoresWithRelays, AnEngineThatHearsOnlyRelaysFollowsThemIntoANewIncarna
   EXPECT_TRUE(cluster.engine(1).call(append_of("tag", "soon"), 200ms).ok());
 }
 
-// A small fan-out stands in for a large cluster, whose links go through relays.
+// A small fan-out stands in for a large cluster, whose links go through relays. A restore gives epochs,
+// offsets and attempts out again, so an old message may pass for a new one.
 class RestoresWithRidingLinks : public Restores {
  protected:
   RestoresWithRidingLinks()
-      : Restores({.storage_nodes = 6, .shards = 6, .relays = 3, .tuning = {.fan_out = 3}}) {}
+      : Restores({.storage_nodes = 6, .shards = 6, .relays = 3, .tuning = {.fan_out = 3}}) {
+    while (cluster.state().shard(far).has_replica(cluster.state().shard(0).primary)) ++far;
+    back_up();
+    cluster.run_for(3s);
+  }
+
+  Append linked(const std::string& data) {
+    return append_of(cluster.tag_on(0), data, {.data = data, .also = {cluster.tag_on(far)}});
+  }
+
+  // A relay is paused with the call's first message of this type unread, and wakes after a restore.
+  void sleep_through_a_restore(const Append& call, uint8_t type) {
+    Host* sleeper = nullptr;
+    const size_t trap =
+        cluster.network().add_filter([&](const Host&, const Host& to, const Message& message) {
+          for (Host* relay : cluster.hosts(Role::kRelay)) {
+            if (sleeper == nullptr && relay == &to && message.type == type) (sleeper = relay)->pause();
+          }
+          return Treatment::kDeliver;
+        });
+    cluster.engine(0).start(call);
+    cluster.run_until("a message for a relay", [&] { return sleeper != nullptr; });
+    cluster.network().remove_filter(trap);
+    cluster.run_for(10ms);
+
+    for (Host* relay : cluster.hosts(Role::kRelay)) {
+      if (relay != sleeper) relay->crash();
+    }
+    cluster.engine(1).host().crash();
+    restore();
+    for (Host* relay : cluster.hosts(Role::kRelay)) relay->boot();
+    cluster.run_for(3s);
+    sleeper->resume();
+    cluster.run_for(100ms);
+  }
+
+  void expect_a_new_link_to_work() {
+    ASSERT_TRUE(cluster.engine(0).insist(linked("new")).ok());
+    const Answer page = cluster.engine(0).insist(Read{.tag = cluster.tag_on(far)});
+    EXPECT_THAT(page.records, ElementsAre(testing::Field(&ReadRecord::id, "new")));
+  }
+
+  ShardId far = 0;  // In another group than shard 0.
 };
 
-// The restore gives the link's attempt out again too.
 TEST_F(RestoresWithRidingLinks, OneThatSleptThroughARestoreInARelayIsDropped) {
-  ShardId far = 0;
-  while (cluster.state().shard(far).has_replica(cluster.state().shard(0).primary)) ++far;
-  const auto linked = [&](const std::string& data) {
-    return append_of(cluster.tag_on(0), data, {.data = data, .also = {cluster.tag_on(far)}});
-  };
-  back_up();
-  cluster.run_for(3s);
-  Host* sleeper = nullptr;
-  const size_t trap = cluster.network().add_filter([&](const Host&, const Host& to, const Message& message) {
-    for (Host* relay : cluster.hosts(Role::kRelay)) {
-      if (relay == &to && message.type == wire::Forward::kType) (sleeper = relay)->pause();
-    }
-    return Treatment::kDeliver;
-  });
-  cluster.engine(0).start(linked("lost"));
-  cluster.run_until("a link for a relay", [&] { return sleeper != nullptr; });
-  cluster.network().remove_filter(trap);
-  cluster.run_for(10ms);
-
-  for (Host* relay : cluster.hosts(Role::kRelay)) {
-    if (relay != sleeper) relay->crash();
-  }
-  cluster.engine(1).host().crash();
-  restore();
-  for (Host* relay : cluster.hosts(Role::kRelay)) relay->boot();
-  cluster.run_for(3s);
-  sleeper->resume();
-  cluster.run_for(100ms);
-  ASSERT_TRUE(cluster.engine(0).insist(linked("new")).ok());
-  const Answer page = cluster.engine(0).insist(Read{.tag = cluster.tag_on(far)});
-  EXPECT_THAT(page.records, ElementsAre(testing::Field(&ReadRecord::id, "new")));
+  sleep_through_a_restore(linked("lost"), wire::Forward::kType);
+  expect_a_new_link_to_work();
   EXPECT_EQ(cluster.find_on_disks("lost"), "");
+}
+
+TEST_F(RestoresWithRidingLinks, HintsOnTheirWayUpDoNotDenyALaterRecord) {
+  sleep_through_a_restore(append_of(cluster.tag_on(0), "lost"), wire::HintsUp::kType);
+  expect_a_new_link_to_work();
+}
+
+TEST_F(RestoresWithRidingLinks, HintsOnTheirWayDownDoNotDenyALaterRecord) {
+  sleep_through_a_restore(append_of(cluster.tag_on(0), "lost"), wire::HintsDown::kType);
+  expect_a_new_link_to_work();
 }
 
 }  // namespace
