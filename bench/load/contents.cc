@@ -8,6 +8,26 @@
 #include "common/base/hash.h"
 
 namespace metalog::bench {
+namespace {
+
+using Words = uint64_t __attribute__((vector_size(64)));
+
+// The numbers that `Random(seed)` gives, eight at a time.
+#if defined(__x86_64__) && !defined(__clang__)
+[[gnu::target_clones("arch=x86-64-v4", "avx2", "default")]]
+#endif
+void fill_with_random(char* out, uint64_t seed, size_t size) {
+  constexpr uint64_t kStep = 0x9e3779b97f4a7c15;
+  Words state = Words{1, 2, 3, 4, 5, 6, 7, 8} * kStep + seed;
+  for (size_t done = 0; done < size; done += sizeof state, state += 8 * kStep) {
+    Words words = (state ^ (state >> 30)) * 0xbf58476d1ce4e5b9;
+    words = (words ^ (words >> 27)) * 0x94d049bb133111eb;
+    words ^= words >> 31;
+    std::memcpy(out + done, &words, sizeof words);
+  }
+}
+
+}  // namespace
 
 Name::Name(Bytes prefix, uint64_t number) {
   CHECK(prefix.size() <= kMaxPrefixBytes);
@@ -18,10 +38,8 @@ Name::Name(Bytes prefix, uint64_t number) {
 uint64_t seed_of(Bytes tag, Bytes id) { return hash64(id, hash64(tag)); }
 
 Bytes make_data(Buffer& out, uint64_t seed, size_t size) {
-  Random random(seed + size);
   out.clear();
-  char* at = out.extend(size + sizeof(uint64_t));
-  for (size_t done = 0; done < size; done += sizeof(uint64_t)) store(at + done, random.next());
+  fill_with_random(out.extend(size + sizeof(Words)), seed + size, size);
   out.shrink_to(size);
   return out.view();
 }
