@@ -44,10 +44,8 @@ Bytes make_data(Buffer& out, uint64_t seed, size_t size) {
   return out.view();
 }
 
-bool has_right_data(const client::Record& record) {
-  thread_local Buffer expected;
-  const size_t size = std::max(record.data.size(), kLeastDataBytes);
-  return record.data == make_data(expected, seed_of(record.tag, record.id), size);
+bool is_data_of(uint64_t seed, Bytes data, Buffer& scratch) {
+  return data == make_data(scratch, seed, std::max(data.size(), kLeastDataBytes));
 }
 
 Zipf::Zipf(size_t count) {

@@ -33,7 +33,7 @@ uint64_t seed_of(Bytes tag, Bytes id);
 // Overwrites `out` with incompressible bytes.
 Bytes make_data(Buffer& out, uint64_t seed, size_t size);
 // For any size. The bytes depend on the size too, so data that is cut short doesn't pass.
-bool has_right_data(const client::Record& record);
+bool is_data_of(uint64_t seed, Bytes data, Buffer& scratch);
 
 // Ranks from 0, the commonest, with exponent 0.99.
 class Zipf {

@@ -1,22 +1,6 @@
 #include "bench/load/function.h"
 
 namespace metalog::bench {
-namespace {
-
-Flaw flaw_in_records(const client::Page& page) {
-  uint64_t previous = 0;
-  for (const client::Record& record : page) {
-    if (record.seq <= previous) return "records are out of order";
-    if (record.seq > page.upto) return "a record lies beyond the snapshot";
-    if (record.tag.starts_with(kTagPrefix) && !has_right_data(record)) {
-      return "a record has the wrong data";
-    }
-    previous = record.seq;
-  }
-  return nullptr;
-}
-
-}  // namespace
 
 void Function::enlist(size_t number) {
   number_ = number;
@@ -36,7 +20,7 @@ void Function::complete_step(Time now) {
 }
 
 Function::Call Function::send(Channel& channel, client::Read read, Time began,
-                              client::Callback<client::Page> done) {
+                              client::Callback<client::Page>&& done) {
   const Call call{began, plan_.in_focus(read.tag), Work::kRead, generator_.known_tail()};
   step_.in_focus |= call.in_focus;
   read.timeout = generator_.patience(began);
@@ -44,28 +28,18 @@ Function::Call Function::send(Channel& channel, client::Read read, Time began,
   return call;
 }
 
-Function::Call Function::send(Channel& channel, client::Append append, Time began,
-                              client::Callback<client::Appended> done) {
+Function::Call Function::send(Channel& channel, client::Append append, uint64_t seed, Time began,
+                              client::Callback<client::Appended>&& done) {
   Call call{began, plan_.in_focus(append.tag), Work::kAppend, generator_.known_tail()};
   for (const Bytes tag : append.also) {
     call.in_focus |= plan_.in_focus(tag);
     if (plan_.shard_of(tag) != plan_.shard_of(append.tag)) call.work = Work::kSpanningAppend;
   }
   step_.in_focus |= call.in_focus;
-  append.data = make_data(generator_.scratch(), seed_of(append.tag, append.id), plan_.settings.record_bytes);
+  append.data = make_data(generator_.scratch(), seed, plan_.settings.record_bytes);
   append.timeout = generator_.patience(began);
   channel.append(append, std::move(done));
   return call;
-}
-
-Flaw Function::receive(const Call& call, const PageReply& reply, Time now, bool strong) {
-  generator_.meter().note_operation(call.work, {call.began, now, call.in_focus});
-  if (!reply) return receive(reply.error(), now);
-  generator_.meter().note_records(reply->size(), now);
-  if (strong && reply->upto < call.known_tail) return "the snapshot is older than an earlier answer";
-  if (const Flaw flaw = flaw_in_records(*reply)) return flaw;
-  generator_.note_ordered(reply->upto);
-  return nullptr;
 }
 
 Flaw Function::receive(const Call& call, const AppendReply& reply, Time now) {

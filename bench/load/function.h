@@ -36,11 +36,21 @@ class Function {
   // Sends the step's first operations. It must not end the step.
   virtual bool begin_step(Time due) = 0;
 
-  Call send(Channel& channel, client::Read read, Time began, client::Callback<client::Page> done);
-  // Makes the data, which follows from the tag and the ID.
-  Call send(Channel& channel, client::Append append, Time began, client::Callback<client::Appended> done);
+  Call send(Channel& channel, client::Read read, Time began, client::Callback<client::Page>&& done);
+  // Makes the data from `seed`, which is `seed_of` the tag and the ID.
+  Call send(Channel& channel, client::Append append, uint64_t seed, Time began,
+            client::Callback<client::Appended>&& done);
+  Call send(Channel& channel, const client::Append& append, Time began,
+            client::Callback<client::Appended>&& done) {
+    return send(channel, append, seed_of(append.tag, append.id), began, std::move(done));
+  }
   // These note the latency, and check what holds for any answer. An error that no fault explains is a flaw.
-  Flaw receive(const Call& call, const PageReply& reply, Time now, bool strong = true);
+  // `check` gives a job's own flaw in each record, which comes with its seed.
+  Flaw receive(const Call& call, const PageReply& reply, Time now, bool strong,
+               std::invocable<const client::Record&, uint64_t> auto check);
+  Flaw receive(const Call& call, const PageReply& reply, Time now, bool strong = true) {
+    return receive(call, reply, now, strong, [](const client::Record&, uint64_t) { return nullptr; });
+  }
   Flaw receive(const Call& call, const AppendReply& reply, Time now);
   Flaw receive(const client::Error& error, Time now);
 
@@ -65,5 +75,25 @@ class Function {
   size_t number_ = 0;
   Timing step_;
 };
+
+Flaw Function::receive(const Call& call, const PageReply& reply, Time now, bool strong,
+                       std::invocable<const client::Record&, uint64_t> auto check) {
+  generator_.meter().note_operation(call.work, {call.began, now, call.in_focus});
+  if (!reply) return receive(reply.error(), now);
+  const client::Page& page = *reply;
+  generator_.meter().note_records(page.size(), now);
+  if (strong && page.upto < call.known_tail) return "the snapshot is older than an earlier answer";
+  uint64_t previous = 0;
+  for (const client::Record& record : page) {
+    if (record.seq <= std::exchange(previous, record.seq)) return "records are out of order";
+    if (record.seq > page.upto) return "a record lies beyond the snapshot";
+    const uint64_t seed = seed_of(record.tag, record.id);
+    if (record.tag.starts_with(kTagPrefix) && !is_data_of(seed, record.data, generator_.scratch()))
+      return "a record has the wrong data";
+    if (const Flaw flaw = check(record, seed)) return flaw;
+  }
+  generator_.note_ordered(page.upto);
+  return nullptr;
+}
 
 }  // namespace metalog::bench

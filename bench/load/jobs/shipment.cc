@@ -30,35 +30,37 @@ Shipment ShipmentRules::give_birth(Random& random) const {
   return {.id = random.next() ^ salt_, .length = draw_length(random)};
 }
 
-std::optional<size_t> ShipmentRules::depot_of(Bytes tag, Bytes id) const {
-  Random random(~seed_of(tag, id));
-  if (!random.chance(plan_.settings.several_tag_share)) return std::nullopt;
-  return depots_.draw(random);
-}
-
-Flaw ShipmentRules::check_record(Bytes tag, uint32_t index, const client::Record& record) const {
+Flaw ShipmentRules::check_record(Bytes tag, uint32_t index, const client::Record& record,
+                                 uint64_t seed) const {
   if (record.tag != tag) return "a record has another tag";
   if (record.id != id_of(index).view()) return "a record is missing, repeated or out of place";
-  const auto depot = depot_of(tag, record.id);
-  const Name further = depot ? depots_.name(*depot) : Name();
-  return has_only_further_tag(record, further.view()) ? nullptr : "a record has the wrong further tags";
+  const auto depot = depot_of(seed);
+  const bool right =
+      depot ? has_only_further_tag(record, depots_.name(*depot).view()) : record.packed_also.empty();
+  return right ? nullptr : "a record has the wrong further tags";
 }
 
-Flaw ShipmentRules::check_latest(const Shipment& shipment, Bytes tag, const client::Page& page) const {
-  if (shipment.written.count == 0) return page.empty() ? nullptr : "a new tag has a record";
-  if (page.size() != 1) return "latest didn't give one record";
-  const client::Record record = *page.begin();
+Flaw ShipmentRules::check_latest(const Shipment& shipment, Bytes tag, const client::Record& record,
+                                 uint64_t seed) const {
+  if (shipment.written.count == 0) return "a new tag has a record";
   if (record.seq != shipment.last_seq) return "latest isn't the last acknowledged record";
-  return check_record(tag, shipment.written.count - 1, record);
+  return check_record(tag, shipment.written.count - 1, record, seed);
 }
 
-Flaw ShipmentRules::check_range(const Shipment& shipment, Bytes tag, const client::Page& page,
-                                Prefix& read) const {
-  for (const client::Record& record : page) {
-    if (const Flaw flaw = check_record(tag, read.count, record)) return flaw;
-    if (record.seq > page.next) return "the cursor would repeat a record";
-    read = read.with(record.seq);
-  }
+Flaw ShipmentRules::check_latest(const Shipment& shipment, const client::Page& page) {
+  return shipment.written.count == 0 || page.size() == 1 ? nullptr : "latest didn't give one record";
+}
+
+Flaw ShipmentRules::check_range(Shipment& shipment, Bytes tag, const client::Page& page,
+                                const client::Record& record, uint64_t seed) const {
+  if (const Flaw flaw = check_record(tag, shipment.seen.count, record, seed)) return flaw;
+  if (record.seq > page.next) return "the cursor would repeat a record";
+  shipment.seen = shipment.seen.with(record.seq);
+  return nullptr;
+}
+
+Flaw ShipmentRules::check_range(const Shipment& shipment, const client::Page& page) {
+  const Prefix& read = shipment.seen;
   if (page.next > page.upto) return "the cursor lies beyond the snapshot";
   if (read.count > shipment.written.count) return "the tag has a record that was never appended";
   if (page.more) return nullptr;
@@ -68,9 +70,8 @@ Flaw ShipmentRules::check_range(const Shipment& shipment, Bytes tag, const clien
 
 void ShipmentRules::note_last_record(const Shipment& shipment) {
   if (shipment.written.count == 0) return;
-  if (const auto depot = depot_of(tag_of(shipment).view(), id_of(shipment.written.count - 1).view())) {
-    depots_.note(*depot, {shipment.last_seq, shipment.last_sent_unix_ms});
-  }
+  note_last_record(shipment,
+                   depot_of(seed_of(tag_of(shipment).view(), id_of(shipment.written.count - 1).view())));
 }
 
 }  // namespace metalog::bench

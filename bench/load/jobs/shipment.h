@@ -32,18 +32,29 @@ class ShipmentRules {
   Shipment give_birth(Random& random) const;
   Name tag_of(const Shipment& shipment) const { return {prefix_, shipment.id}; }
   static Name id_of(uint32_t record) { return {"step-", record}; }
-  // The depot whose tag a record carries too, if any.
-  std::optional<size_t> depot_of(Bytes tag, Bytes id) const;
+  // The depot whose tag the record with this seed carries too, if any.
+  std::optional<size_t> depot_of(uint64_t seed) const {
+    Random random(~seed);
+    if (!random.chance(plan_.settings.several_tag_share)) return std::nullopt;
+    return depots_.draw(random);
+  }
   SharedTags& depots() { return depots_; }
 
-  Flaw check_latest(const Shipment& shipment, Bytes tag, const client::Page& page) const;
-  // Checks that the page goes on from `read`, and adds it to that.
-  Flaw check_range(const Shipment& shipment, Bytes tag, const client::Page& page, Prefix& read) const;
+  // Of each pair, the first checks each record of a page, and the second then checks the page.
+  Flaw check_latest(const Shipment& shipment, Bytes tag, const client::Record& record, uint64_t seed) const;
+  static Flaw check_latest(const Shipment& shipment, const client::Page& page);
+  // The records must go on from what the shipment has seen, and are added to that.
+  Flaw check_range(Shipment& shipment, Bytes tag, const client::Page& page, const client::Record& record,
+                   uint64_t seed) const;
+  static Flaw check_range(const Shipment& shipment, const client::Page& page);
   // Tells `depots` of the shipment's last record.
   void note_last_record(const Shipment& shipment);
+  void note_last_record(const Shipment& shipment, std::optional<size_t> its_depot) {
+    if (its_depot) depots_.note(*its_depot, {shipment.last_seq, shipment.last_sent_unix_ms});
+  }
 
  private:
-  Flaw check_record(Bytes tag, uint32_t index, const client::Record& record) const;
+  Flaw check_record(Bytes tag, uint32_t index, const client::Record& record, uint64_t seed) const;
 
   const Plan& plan_;
   std::string prefix_;

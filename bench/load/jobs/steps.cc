@@ -95,23 +95,29 @@ class StepFunction final : public Function {
   void read_latest(Time began) {
     call_ = send(*outlet_.channel, client::Read::latest(tag_.view()), began, [this](const PageReply& reply) {
       const Time now = clock_now();
-      Flaw flaw = receive(call_, reply, now);
-      if (reply && flaw == nullptr) flaw = rules_.check_latest(shipment_, tag_.view(), *reply);
+      Flaw flaw = receive(call_, reply, now, true, [&](const client::Record& record, uint64_t seed) {
+        return rules_.check_latest(shipment_, tag_.view(), record, seed);
+      });
+      if (reply && flaw == nullptr) flaw = ShipmentRules::check_latest(shipment_, *reply);
       if (passes(flaw, tag_.view(), reply, now)) go_on(now);
     });
   }
 
   void read_news(Time began) {
-    const client::Read read{.tag = tag_.view(), .after = shipment_.cursor};
-    call_ = send(*outlet_.channel, read, began, [this](const PageReply& reply) {
-      const Time now = clock_now();
-      Flaw flaw = receive(call_, reply, now);
-      if (reply && flaw == nullptr) flaw = rules_.check_range(shipment_, tag_.view(), *reply, shipment_.seen);
-      if (reply && reply->more && reply->next <= shipment_.cursor) flaw = "the cursor doesn't advance";
-      if (!passes(flaw, tag_.view(), reply, now)) return;
-      shipment_.cursor = reply->next;
-      reply->more ? read_news(now) : go_on(now);
-    });
+    call_ = send(*outlet_.channel, client::Read{.tag = tag_.view(), .after = shipment_.cursor}, began,
+                 [this](const PageReply& reply) {
+                   const Time now = clock_now();
+                   Flaw flaw =
+                       receive(call_, reply, now, true, [&](const client::Record& record, uint64_t seed) {
+                         return rules_.check_range(shipment_, tag_.view(), *reply, record, seed);
+                       });
+                   if (reply && flaw == nullptr) flaw = ShipmentRules::check_range(shipment_, *reply);
+                   if (reply && reply->more && reply->next <= shipment_.cursor)
+                     flaw = "the cursor doesn't advance";
+                   if (!passes(flaw, tag_.view(), reply, now)) return;
+                   shipment_.cursor = reply->next;
+                   reply->more ? read_news(now) : go_on(now);
+                 });
   }
 
   void read_depot(Time began) {
@@ -141,17 +147,20 @@ class StepFunction final : public Function {
     return ends ? client::Hold::kRelease : client::Hold::kUnchanged;
   }
 
-  Call send_record(Channel& channel, uint32_t index, Time began, client::Callback<client::Appended> done) {
+  Call send_record(Channel& channel, uint32_t index, Time began, client::Callback<client::Appended>&& done) {
     const Name id = ShipmentRules::id_of(index);
-    const auto depot = rules_.depot_of(tag_.view(), id.view());
-    const Name depot_name = depot ? rules_.depots().name(*depot) : Name();
+    const uint64_t seed = seed_of(tag_.view(), id.view());
+    record_depot_ = rules_.depot_of(seed);
+    Name depot_name;
+    if (record_depot_) depot_name = rules_.depots().name(*record_depot_);
     const Bytes also = depot_name.view();
-    const client::Append append{.tag = tag_.view(),
-                                .id = id.view(),
-                                .also = {&also, depot ? 1U : 0U},
-                                .if_last = condition_,
-                                .hold = hold_of(index)};
-    return send(channel, append, began, std::move(done));
+    return send(channel,
+                client::Append{.tag = tag_.view(),
+                               .id = id.view(),
+                               .also = {&also, record_depot_ ? 1U : 0U},
+                               .if_last = condition_,
+                               .hold = hold_of(index)},
+                seed, began, std::move(done));
   }
 
   void append(Time began) {
@@ -168,7 +177,7 @@ class StepFunction final : public Function {
     shipment_.written = shipment_.written.with(reply->seq);
     shipment_.last_seq = reply->seq;
     shipment_.last_sent_unix_ms = plan_.unix_ms(call_.began);
-    rules_.note_last_record(shipment_);
+    rules_.note_last_record(shipment_, record_depot_);
     complete_step(now);
     const double draw = random().fraction();
     if (draw < plan_.settings.resend_share) return resend(now);
@@ -230,6 +239,7 @@ class StepFunction final : public Function {
   bool replays_ = false;
   size_t depot_ = 0;
   SharedTags::Newest depot_newest_;
+  std::optional<size_t> record_depot_;  // Of the record that was last sent.
   uint64_t previous_seq_ = 0;
   std::optional<uint64_t> condition_;
 };
