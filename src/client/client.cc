@@ -59,7 +59,7 @@ class Client::Worker {
     }
     Callback<T> done = [promise](const Reply<T>& reply) { promise->set_value(keepable(reply)); };
     boost::asio::post(context_, [this, request = std::move(request), done = std::move(done)]() mutable {
-      multiplexer_->submit(request, std::move(done));
+      multiplexer_->submit(std::move(request), std::move(done));
     });
     return future;
   }

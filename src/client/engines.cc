@@ -83,7 +83,7 @@ void Engines::close() {
   }
 }
 
-std::optional<size_t> Engines::choose(size_t first, Time now) {
+std::optional<size_t> Engines::choose_past_suspects(size_t first, Time now) {
   std::optional<size_t> fallback;
   for (size_t step = 0; step < engines_.size(); ++step) {
     const size_t index = (first + step) % engines_.size();
@@ -130,6 +130,8 @@ Buffer& Engines::output_for_request(size_t index, Time now, size_t size_bytes) {
 void Engines::ask_trim_point(size_t index, Time now) {
   append_message(output_for_request(index, now, 0), wire::DatedAppend{.request = kPing});
 }
+
+void Engines::note_reach(size_t index, const Message& answer) { note_reach(index, reach_of(answer)); }
 
 void Engines::note_served(size_t index) {
   Engine& engine = engines_[index];
@@ -190,11 +192,11 @@ void Engines::on_message(size_t label, const Message& message) {
   if (!engine.welcomed) return on_greeting(label, message);
   if (message.type == wire::Progress::kType) return;
   if (const auto news = message.as<wire::Incarnation>()) return on_incarnation(engine, *news);
-  if (const SeqNum seq = reach_of(message); seq.value > mark_.seq) mark_ = {engine.life, seq.value};
   uint64_t request = 0;
   Bytes body = message.body;
   if (!take(body, request) || engine.answers_owed == 0) return on_lost(label, "it sent an answer to nothing");
   --engine.answers_owed;
+  if (request < kFirstRequest) note_reach(label, message);
   if (request >= kFirstRequest) {
     if (!owner_.on_answer(label, request, message)) on_lost(label, "it sent a malformed answer");
   } else if (request == kTrial) {

@@ -30,7 +30,7 @@ class Engines final : public Connection::Listener {
    public:
     virtual ~Owner() = default;
     virtual void expect(std::span<const Message> answers) = 0;
-    // False if the answer is malformed.
+    // False if the answer is malformed. It must call `note_reach` before it passes the answer on.
     virtual bool on_answer(size_t engine, uint64_t request, const Message& answer) = 0;
     virtual void note_trim_point(SeqNum trimmed_before) = 0;
     // Nothing that was sent to this engine will be answered. The owner must withdraw what is unsent.
@@ -52,11 +52,19 @@ class Engines final : public Connection::Listener {
 
   size_t size() const { return engines_.size(); }
   // The best engine from `first` on, going round. None if each has only just failed.
-  std::optional<size_t> choose(size_t first, Time now);
+  std::optional<size_t> choose(size_t first, Time now) {
+    if (first < engines_.size() && !engines_[first].suspect) return first;
+    return choose_past_suspects(first, now);
+  }
   // Where to write one request. It connects if need be.
   Buffer& output_for_request(size_t engine, Time now, size_t size_bytes = 0);
   // The answer goes to `Owner::note_trim_point`.
   void ask_trim_point(size_t engine, Time now);
+  // An answer of this engine has shown that the log has reached `seq`.
+  void note_reach(size_t engine, SeqNum seq) {
+    if (seq.value > mark_.seq) mark_ = {engines_[engine].life, seq.value};
+  }
+  void note_reach(size_t engine, const Message& answer);
   void note_served(size_t engine);
   void note_refused(size_t engine, Time asked_at);
 
@@ -97,6 +105,7 @@ class Engines final : public Connection::Listener {
   void on_lost(size_t label, const std::string& reason) override;
   void on_greeting(size_t index, const Message& message);
   void on_incarnation(Engine& engine, const wire::Incarnation& news);
+  std::optional<size_t> choose_past_suspects(size_t first, Time now);
   void start_trial(size_t index, Time now);
   void suspect(Engine& engine);
   void drop(size_t index, const Error& error);

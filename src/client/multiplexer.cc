@@ -8,7 +8,6 @@
 #include "client/answers.h"
 #include "common/base/backoff.h"
 #include "common/base/check.h"
-#include "common/base/memory.h"
 #include "common/base/text.h"
 #include "common/wire/client.h"
 
@@ -25,6 +24,10 @@ constexpr Duration kExpiryGrain = 5ms;
 constexpr Duration kDateLifetime = 1s;
 
 constexpr size_t kCallerStateBytes = 6 * kCacheLineBytes;
+
+SeqNum reach_of(const Page& page) { return SeqNum(page.upto); }
+SeqNum reach_of(const Appended& appended) { return SeqNum(appended.seq); }
+SeqNum reach_of(const auto& /*other*/) { return {}; }
 
 void call(const AnyCallback& done, const Error& error) {
   std::visit([&](const auto& callback) { callback(error); }, done);
@@ -72,18 +75,23 @@ void Multiplexer::refuse(Error error, AnyCallback done) {
   });
 }
 
-void Multiplexer::submit(Request& request, AnyCallback done) {
-  if (!engines_) return refuse({.code = ErrorCode::kInvalid, .message = bad_options_}, std::move(done));
-  if (pending() >= options_.max_pending || pending_bytes_ >= options_.max_pending_bytes) {
-    return refuse(
-        {.code = ErrorCode::kOverloaded, .retry = true, .message = "the client has too much pending"},
-        std::move(done));
-  }
-  const Time now = clock_.read();
-  Operation& operation = allocate();
-  std::swap(operation.request, request);
+void Multiplexer::add_slot() {
+  operations_.push_back(std::make_unique<Operation>());
+  operations_.back()->number = operations_.size() - 1;
+  free_slots_.push_back(operations_.back().get());
+}
+
+Error Multiplexer::refusal_of(Operation& spare) {
+  spare.request = {};
+  if (!engines_) return {.code = ErrorCode::kInvalid, .message = bad_options_};
+  return {.code = ErrorCode::kOverloaded, .retry = true, .message = "the client has too much pending"};
+}
+
+void Multiplexer::admit(Operation& operation) {
+  CHECK(&operation == free_slots_.back());
+  free_slots_.pop_back();
   pending_bytes_ += operation.request.message.size();
-  operation.done = std::move(done);
+  const Time now = clock_.read();
   operation.wait_until = clock_.real() + operation.request.wait;
   operation.deadline = now + operation.request.wait + operation.request.timeout.value_or(options_.timeout);
   if (operation.deadline < first_deadline_) {
@@ -93,18 +101,7 @@ void Multiplexer::submit(Request& request, AnyCallback done) {
   attempt(operation, 0, now);
 }
 
-Multiplexer::Operation& Multiplexer::allocate() {
-  if (free_slots_.empty()) {
-    operations_.push_back(std::make_unique<Operation>());
-    operations_.back()->number = operations_.size() - 1;
-    return *operations_.back();
-  }
-  Operation& operation = *operations_[free_slots_.back()];
-  free_slots_.pop_back();
-  return operation;
-}
-
-AnyCallback Multiplexer::release(Operation& operation) {
+void Multiplexer::release(Operation& operation) {
   pending_bytes_ -= operation.request.message.size();
   if (operation.request.message.capacity() > kKeptBufferBytes) operation.request.message = {};
   operation.stage = Stage::kFree;
@@ -112,8 +109,7 @@ AnyCallback Multiplexer::release(Operation& operation) {
   operation.since = {};
   operation.failures = 0;
   operation.last_error.reset();
-  free_slots_.push_back(static_cast<uint32_t>(operation.number));
-  return std::move(operation.done);
+  free_slots_.push_back(&operation);
 }
 
 Multiplexer::Operation* Multiplexer::find(uint64_t number, Stage stage) {
@@ -194,8 +190,12 @@ void Multiplexer::expect(std::span<const Message> answers) {
 
 bool Multiplexer::on_answer(size_t engine, uint64_t request, const Message& answer) {
   Operation* operation = find(request, Stage::kInFlight);
-  if (operation == nullptr || operation->engine != engine) return true;
+  if (operation == nullptr || operation->engine != engine) {
+    engines_->note_reach(engine, answer);
+    return true;
+  }
   if (const auto message = answer.as<wire::Error>()) {
+    engines_->note_reach(engine, answer);
     const Error error = error_of(*message);
     if (error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kOverloaded) {
       engines_->note_refused(engine, operation->sent_at);
@@ -226,10 +226,13 @@ bool Multiplexer::on_answer(size_t engine, uint64_t request, const Message& answ
 }
 
 template <class T>
-bool Multiplexer::succeed(Operation& operation, std::optional<T> value) {
+bool Multiplexer::succeed(Operation& operation, std::optional<T>&& value) {
   if (!value) return false;
+  engines_->note_reach(operation.engine, reach_of(*value));
   if (operation.request.needs_quorum) engines_->note_served(operation.engine);
-  std::get<Callback<T>>(release(operation))(std::move(*value));
+  const Callback<T> done = std::get<Callback<T>>(std::move(operation.done));
+  release(operation);
+  done(std::move(*value));
   fork_watch_.check();
   return true;
 }
@@ -279,7 +282,8 @@ void Multiplexer::on_fork() {
     if (operation->stage == Stage::kFree) continue;
     const Outcome outcome = operation->request.changes_log ? Outcome::kUnknown : Outcome::kNotApplied;
     refuse({.outcome = outcome, .retry = true, .message = "the call began before a fork"},
-           release(*operation));
+           std::move(operation->done));
+    release(*operation);
   }
 }
 
@@ -325,7 +329,9 @@ void Multiplexer::fail(Operation& operation, Error error) {
   error.outcome = operation.in_doubt() ? Outcome::kUnknown : Outcome::kNotApplied;
   // A new call could make a second record.
   if (error.code == ErrorCode::kTrimmed && operation.in_doubt()) error.retry = false;
-  call(release(operation), error);
+  const AnyCallback done = std::move(operation.done);
+  release(operation);
+  call(done, error);
   fork_watch_.check();
 }
 

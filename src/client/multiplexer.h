@@ -6,6 +6,7 @@
 #include "client/engines.h"
 #include "client/fork_watch.h"
 #include "client/request.h"
+#include "common/base/memory.h"
 #include "metalog/session.h"
 
 namespace metalog::client {
@@ -18,14 +19,24 @@ class Multiplexer final : public Engines::Owner, public std::enable_shared_from_
   static std::shared_ptr<Multiplexer> make(boost::asio::io_context& context, Options options);
   Multiplexer(boost::asio::io_context& context, Options options);
 
-  template <class Operation>
-  void start(const Operation& operation, AnyCallback done) {
+  // Encodes the call in the slot that will carry it.
+  template <class Call, class T>
+  void start(const Call& call, Callback<T>&& done) {
     fork_watch_.check();
-    if (auto error = prepare(operation, scratch_)) return refuse(std::move(*error), std::move(done));
-    submit(scratch_, std::move(done));
+    Operation& operation = spare_slot();
+    if (auto error = prepare(call, operation.request)) return refuse(std::move(*error), std::move(done));
+    submit(operation, std::move(done));
   }
-  // Leaves a spare buffer in `request`.
-  void submit(Request& request, AnyCallback done);
+  template <class Call, class T>
+  void start(const Call& call, const Callback<T>& done) {
+    start(call, Callback<T>(done));
+  }
+  template <class T>
+  void submit(Request request, Callback<T>&& done) {
+    Operation& operation = spare_slot();
+    operation.request = std::move(request);
+    submit(operation, std::move(done));
+  }
   // Fails an operation that was never sent, in a later turn.
   void refuse(Error error, AnyCallback done);
   void flush() {
@@ -47,7 +58,7 @@ class Multiplexer final : public Engines::Owner, public std::enable_shared_from_
  private:
   enum class Stage : uint8_t { kFree, kInFlight, kResting };
 
-  struct Operation {
+  struct alignas(kCacheLineBytes) Operation {
     bool in_doubt() const {
       return maybe_applied && request.changes_log && (!request.needs_date || since != SeqNum());
     }
@@ -82,7 +93,23 @@ class Multiplexer final : public Engines::Owner, public std::enable_shared_from_
   void on_alarm();
   void on_fork();
 
-  Operation& allocate();
+  // The free slot that is taken next. It is the one that was freed last, whose memory is still in the cache.
+  Operation& spare_slot() {
+    if (free_slots_.empty()) add_slot();
+    return *free_slots_.back();
+  }
+  template <class T>
+  void submit(Operation& spare, Callback<T>&& done) {
+    if (!has_room()) return refuse(refusal_of(spare), std::move(done));
+    spare.done = std::move(done);
+    admit(spare);
+  }
+  bool has_room() const {
+    return engines_ && pending() < options_.max_pending && pending_bytes_ < options_.max_pending_bytes;
+  }
+  void add_slot();
+  Error refusal_of(Operation& spare);
+  void admit(Operation& operation);
   Operation* find(uint64_t number, Stage stage);
   void attempt(Operation& operation, size_t first_engine, Time now);
   void set_date(Operation& operation, SeqNum since);
@@ -95,8 +122,9 @@ class Multiplexer final : public Engines::Owner, public std::enable_shared_from_
   void withdraw_given_up();
   void fail(Operation& operation, Error error);
   template <class T>
-  bool succeed(Operation& operation, std::optional<T> value);
-  AnyCallback release(Operation& operation);
+  bool succeed(Operation& operation, std::optional<T>&& value);
+  // The callback must have been taken out.
+  void release(Operation& operation);
 
   boost::asio::io_context& context_;
   Options options_;
@@ -105,9 +133,8 @@ class Multiplexer final : public Engines::Owner, public std::enable_shared_from_
   Random random_;
   AwakeClock clock_;
   ForkWatch fork_watch_;
-  Request scratch_;
   std::vector<std::unique_ptr<Operation>> operations_;
-  std::vector<uint32_t> free_slots_;
+  std::vector<Operation*> free_slots_;
   std::priority_queue<Retry, std::vector<Retry>, std::greater<>> retry_queue_;
   Time first_deadline_ = kNever;  // No pending operation's is earlier.
   SeqNum trimmed_before_;  // As an engine last said. It dates appends until the time below, in real time.
