@@ -23,6 +23,8 @@ constexpr Duration kExpiryGrain = 5ms;
 // answer to an append brings a date, and a read asks for one in passing.
 constexpr Duration kDateLifetime = 1s;
 
+// Few enough that their requests are still in the cache when they are launched.
+constexpr size_t kMostQueued = 16;
 constexpr size_t kCallerStateBytes = 6 * kCacheLineBytes;
 
 SeqNum reach_of(const Page& page) { return SeqNum(page.upto); }
@@ -91,14 +93,36 @@ void Multiplexer::admit(Operation& operation) {
   CHECK(&operation == free_slots_.back());
   free_slots_.pop_back();
   pending_bytes_ += operation.request.message.size();
+  operation.stage = Stage::kQueued;
+  operation.deadline = kNever;
+  queued_.push_back(&operation);
+  if (queued_.size() >= kMostQueued) return launch_queued();
+  if (std::exchange(launch_is_posted_, true)) return;
+  boost::asio::post(context_, [weak = weak_from_this()] {
+    const auto self = weak.lock();
+    if (!self) return;
+    self->launch_is_posted_ = false;
+    self->launch_queued();
+  });
+}
+
+// The clock is read after the calls, so that no timeout ends early, whatever the caller did between them.
+void Multiplexer::launch_queued() {
+  if (queued_.empty() || closed_) return;
   const Time now = clock_.read();
-  operation.wait_until = clock_.real() + operation.request.wait;
-  operation.deadline = now + operation.request.wait + operation.request.timeout.value_or(options_.timeout);
-  if (operation.deadline < first_deadline_) {
-    first_deadline_ = operation.deadline;
-    clock_.ring_towards(first_deadline_);
+  for (Operation* operation : queued_) {
+    // An abort or a fork has ended it.
+    if (operation->stage != Stage::kQueued) continue;
+    const Request& request = operation->request;
+    operation->wait_until = clock_.real() + request.wait;
+    operation->deadline = now + request.wait + request.timeout.value_or(options_.timeout);
+    if (operation->deadline < first_deadline_) {
+      first_deadline_ = operation->deadline;
+      clock_.ring_towards(first_deadline_);
+    }
+    attempt(*operation, 0, now);
   }
-  attempt(operation, 0, now);
+  queued_.clear();
 }
 
 void Multiplexer::release(Operation& operation) {

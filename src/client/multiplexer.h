@@ -41,6 +41,7 @@ class Multiplexer final : public Engines::Owner, public std::enable_shared_from_
   void refuse(Error error, AnyCallback done);
   void flush() {
     fork_watch_.check();
+    launch_queued();
     if (engines_) engines_->flush();
   }
   // Fails every pending operation now.
@@ -56,7 +57,7 @@ class Multiplexer final : public Engines::Owner, public std::enable_shared_from_
   uint64_t retries() const { return retries_; }
 
  private:
-  enum class Stage : uint8_t { kFree, kInFlight, kResting };
+  enum class Stage : uint8_t { kFree, kQueued, kInFlight, kResting };
 
   struct alignas(kCacheLineBytes) Operation {
     bool in_doubt() const {
@@ -110,6 +111,7 @@ class Multiplexer final : public Engines::Owner, public std::enable_shared_from_
   void add_slot();
   Error refusal_of(Operation& spare);
   void admit(Operation& operation);
+  void launch_queued();
   Operation* find(uint64_t number, Stage stage);
   void attempt(Operation& operation, size_t first_engine, Time now);
   void set_date(Operation& operation, SeqNum since);
@@ -135,6 +137,8 @@ class Multiplexer final : public Engines::Owner, public std::enable_shared_from_
   ForkWatch fork_watch_;
   std::vector<std::unique_ptr<Operation>> operations_;
   std::vector<Operation*> free_slots_;
+  std::vector<Operation*> queued_;  // Admitted, and waiting to share one reading of the clock.
+  bool launch_is_posted_ = false;
   std::priority_queue<Retry, std::vector<Retry>, std::greater<>> retry_queue_;
   Time first_deadline_ = kNever;  // No pending operation's is earlier.
   SeqNum trimmed_before_;  // As an engine last said. It dates appends until the time below, in real time.
