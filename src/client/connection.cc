@@ -211,8 +211,7 @@ class SocketConnection final : public Connection, public std::enable_shared_from
     if (!listener) return close();
     listener->on_activity(label_);
     Bytes rest = input_.view();
-    Framing framing = Framing::kWhole;
-    while (framing == Framing::kWhole && !closed_) framing = deliver_some(rest, *listener);
+    const Framing framing = deliver(rest, *listener);
     if (closed_) return;
     if (framing == Framing::kMalformed) return fail("the peer doesn't speak Metalog's binary protocol");
     receiving_ = !rest.empty();
@@ -224,14 +223,18 @@ class SocketConnection final : public Connection, public std::enable_shared_from
     read();
   }
 
-  Framing deliver_some(Bytes& stream, Listener& listener) {
-    std::array<Message, 16> messages;
-    size_t count = 0;
+  Framing deliver(Bytes& stream, Listener& listener) {
+    Bytes ahead = stream;
+    const auto look_ahead = [&] {
+      if (Message later; take_message(ahead, later) == Framing::kWhole) listener.expect(later);
+    };
+    for (size_t i = 0; i < kLookAhead; ++i) look_ahead();
+    Message message;
     Framing framing = Framing::kWhole;
-    while (count < messages.size() && (framing = take_message(stream, messages[count])) == Framing::kWhole)
-      count += answers_ask_for_inbox(messages[count]) ? 0 : 1;
-    listener.expect({messages.data(), count});
-    for (size_t i = 0; i < count && !closed_; ++i) listener.on_message(label_, messages[i]);
+    while (!closed_ && (framing = take_message(stream, message)) == Framing::kWhole) {
+      look_ahead();
+      if (!answers_ask_for_inbox(message)) listener.on_message(label_, message);
+    }
     return framing;
   }
 

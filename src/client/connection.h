@@ -2,7 +2,6 @@
 #pragma once
 
 #include <memory>
-#include <span>
 
 #include "client/dialer.h"
 #include "client/endpoint.h"
@@ -22,14 +21,16 @@ Result<std::shared_ptr<boost::asio::ssl::context>> load_trust(const std::string&
 
 class Connection {
  public:
+  static constexpr size_t kLookAhead = 4;
+
   // Is called by the loop, never from within a call to the connection. `label` tells its connections apart.
   class Listener {
    public:
     virtual ~Listener() = default;
     // Connecting has come a step further, or the peer sent bytes or took part of a long write.
     virtual void on_activity(size_t /*label*/) {}
-    // These are the next few messages. It is a chance to prefetch.
-    virtual void expect(std::span<const Message> /*messages*/) {}
+    // This message comes after at most kLookAhead others. It is a chance to prefetch.
+    virtual void expect(const Message& /*message*/) {}
     virtual void on_message(size_t label, const Message& message) = 0;
     // The connection has closed itself.
     virtual void on_lost(size_t label, const std::string& reason) = 0;

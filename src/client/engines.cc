@@ -183,9 +183,7 @@ void Engines::on_activity(size_t label) {
   engines_[label].pinged_at = kNever;
 }
 
-void Engines::expect(std::span<const Message> messages) {
-  if (messages.size() > 1) owner_.expect(messages);
-}
+void Engines::expect(const Message& message) { owner_.expect(message); }
 
 void Engines::on_message(size_t label, const Message& message) {
   Engine& engine = engines_[label];

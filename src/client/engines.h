@@ -29,7 +29,7 @@ class Engines final : public Connection::Listener {
   class Owner {
    public:
     virtual ~Owner() = default;
-    virtual void expect(std::span<const Message> answers) = 0;
+    virtual void expect(const Message& answer) = 0;
     // False if the answer is malformed. It must call `note_reach` before it passes the answer on.
     virtual bool on_answer(size_t engine, uint64_t request, const Message& answer) = 0;
     virtual void note_trim_point(SeqNum trimmed_before) = 0;
@@ -100,7 +100,7 @@ class Engines final : public Connection::Listener {
   };
 
   void on_activity(size_t label) override;
-  void expect(std::span<const Message> messages) override;
+  void expect(const Message& message) override;
   void on_message(size_t label, const Message& message) override;
   void on_lost(size_t label, const std::string& reason) override;
   void on_greeting(size_t index, const Message& message);

@@ -196,20 +196,18 @@ void Multiplexer::rest(Operation& operation, const Error& error) {
   clock_.ring_by(at);
 }
 
-// With thousands of operations pending, cache misses are most of an answer's cost. These overlap them.
-void Multiplexer::expect(std::span<const Message> answers) {
-  const auto for_each_operation = [&](auto visit) {
-    for (const Message& answer : answers) {
-      uint32_t slot = 0;
-      if (Bytes body = answer.body; take(body, slot) && slot < operations_.size()) visit(*operations_[slot]);
-    }
-  };
-  for_each_operation([](const Operation& operation) { prefetch_memory(&operation, sizeof operation); });
-  for_each_operation([](const Operation& operation) {
-    prefetch_memory(operation.request.message.view().data(), 2 * kCacheLineBytes);
-    // A callback's first word is usually the caller's `this`. If it isn't, the prefetch does no harm.
-    prefetch_memory(load<const void*>(reinterpret_cast<const char*>(&operation.done)), kCallerStateBytes);
-  });
+// With thousands of operations pending, cache misses are most of an answer's cost. So while earlier answers
+// are handled, this fetches an answer's slot, and a few answers later what the slot points to.
+void Multiplexer::expect(const Message& answer) {
+  uint32_t slot = 0;
+  if (Bytes body = answer.body; !take(body, slot) || slot >= operations_.size()) return;
+  prefetch_memory(operations_[slot].get(), sizeof(Operation));
+  const Operation* fetched =
+      std::exchange(expected_[expected_count_++ % expected_.size()], operations_[slot].get());
+  if (fetched == nullptr) return;
+  prefetch_memory(fetched->request.message.view().data(), 2 * kCacheLineBytes);
+  // A callback's first word is usually the caller's `this`. If it isn't, the prefetch does no harm.
+  prefetch_memory(load<const void*>(reinterpret_cast<const char*>(&fetched->done)), kCallerStateBytes);
 }
 
 bool Multiplexer::on_answer(size_t engine, uint64_t request, const Message& answer) {

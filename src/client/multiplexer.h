@@ -1,6 +1,7 @@
 // Carries a session's operations through their attempts, to an answer or to their deadline.
 #pragma once
 
+#include <array>
 #include <queue>
 
 #include "client/engines.h"
@@ -87,7 +88,7 @@ class Multiplexer final : public Engines::Owner, public std::enable_shared_from_
     uint64_t number = 0;
   };
 
-  void expect(std::span<const Message> answers) override;
+  void expect(const Message& answer) override;
   bool on_answer(size_t engine, uint64_t request, const Message& answer) override;
   void on_lost(size_t engine, const Error& error) override;
   void note_trim_point(SeqNum trimmed_before) override;
@@ -139,6 +140,8 @@ class Multiplexer final : public Engines::Owner, public std::enable_shared_from_
   std::vector<Operation*> free_slots_;
   std::vector<Operation*> queued_;  // Admitted, and waiting to share one reading of the clock.
   bool launch_is_posted_ = false;
+  std::array<const Operation*, Connection::kLookAhead / 2> expected_{};
+  size_t expected_count_ = 0;
   std::priority_queue<Retry, std::vector<Retry>, std::greater<>> retry_queue_;
   Time first_deadline_ = kNever;  // No pending operation's is earlier.
   SeqNum trimmed_before_;  // As an engine last said. It dates appends until the time below, in real time.
