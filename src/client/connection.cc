@@ -24,6 +24,9 @@ using Socket = asio::basic_stream_socket<Protocol, asio::io_context::executor_ty
 constexpr const char* kServerName = "metalog";
 // Reads start small, since a process may have tens of thousands of quiet connections.
 constexpr size_t kLeastReadBytes = 2 * kKiB;
+// A larger read would push the pending operations out of the processor's cache. Only a large message gets
+// one.
+constexpr size_t kUsualReadBytes = 64 * kKiB;
 constexpr size_t kMostReadBytes = 512 * kKiB;
 // An inbox costs about as much to set up as it saves on ten requests.
 constexpr uint32_t kReadsBeforeInbox = 32;
@@ -206,7 +209,7 @@ class SocketConnection final : public Connection, public std::enable_shared_from
 
   void on_read(size_t count) {
     input_.shrink_to(input_.size() - read_bytes_ + count);
-    if (count == read_bytes_) read_bytes_ = std::min(2 * read_bytes_, kMostReadBytes);
+    if (count == read_bytes_) read_bytes_ *= 2;
     const auto listener = listener_.lock();
     if (!listener) return close();
     listener->on_activity(label_);
@@ -216,6 +219,7 @@ class SocketConnection final : public Connection, public std::enable_shared_from
     if (framing == Framing::kMalformed) return fail("the peer doesn't speak Metalog's binary protocol");
     receiving_ = !rest.empty();
     input_.drop_front(input_.size() - rest.size());
+    read_bytes_ = std::min(read_bytes_, std::clamp(input_.size(), kUsualReadBytes, kMostReadBytes));
     if (std::exchange(shrinking_, false) && input_.empty()) {
       input_ = Buffer();
       read_bytes_ = kLeastReadBytes;
