@@ -5,6 +5,7 @@
 
 #include <future>
 
+#include "bench/load/contents.h"
 #include "bench/load/report.h"
 #include "client/fake/fake_cluster.h"
 
@@ -42,6 +43,17 @@ Results run_steps(const Settings& settings, uint64_t steps) {
 void expect_flawless(const Results& results) {
   EXPECT_GT(results.totals.steps, 0U);
   EXPECT_EQ(results.totals.wrong_answers + results.error_count(), 0U) << text_report(results);
+}
+
+// A data set that an earlier release wrote must still pass.
+TEST(Data, IsTheRandomNumbersOfItsSeedAndSize) {
+  Buffer data;
+  for (size_t size = kLeastDataBytes; size < 300; ++size) {
+    Random random(7 + size);
+    std::string expected;
+    while (expected.size() < size) expected += encoded(random.next());
+    EXPECT_EQ(make_data(data, 7, size), expected.substr(0, size));
+  }
 }
 
 TEST(MainJob, HasTheStatedMix) {

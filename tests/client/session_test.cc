@@ -66,6 +66,31 @@ TEST(Session, BoundsWhatIsPending) {
   EXPECT_THAT(results, ElementsAre("overloaded", "ok", "ok"));
 }
 
+TEST(Session, HasMarkedEachAnswerBeforeItsCallback) {
+  const FakeCluster cluster(1);
+  Loop loop;
+  Session writer(loop, {.endpoints = cluster.endpoints()});
+  // More than are launched at once, and no multiple of that.
+  constexpr uint64_t kAppends = 37;
+  for (uint64_t i = 0; i < kAppends; ++i) {
+    writer.append(Append{.tag = "t"},
+                  [&](const Reply<Appended>& reply) { EXPECT_GE(writer.mark().seq, reply->seq); });
+  }
+  while (writer.pending() > 0) loop.poll(1s);
+  EXPECT_EQ(writer.mark().seq, kAppends);
+
+  Session reader(loop, {.endpoints = cluster.endpoints()});
+  reader.read(Read::tail(), [&](const Reply<Page>&) { EXPECT_EQ(reader.mark().seq, kAppends); });
+  while (reader.pending() > 0) loop.poll(1s);
+
+  Session refused(loop, {.endpoints = cluster.endpoints()});
+  refused.append(Append{.tag = "t", .if_last = 1}, [&](const Reply<Appended>& reply) {
+    EXPECT_EQ(reply.error().code, ErrorCode::kConflict);
+    EXPECT_EQ(refused.mark().seq, kAppends);
+  });
+  while (refused.pending() > 0) loop.poll(1s);
+}
+
 TEST(Session, MayBeDestroyedByItsOwnCallback) {
   const FakeCluster cluster(1);
   Loop loop;
