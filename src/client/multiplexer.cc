@@ -96,13 +96,14 @@ void Multiplexer::admit(Operation& operation) {
   operation.stage = Stage::kQueued;
   operation.deadline = kNever;
   queued_.push_back(&operation);
-  if (queued_.size() >= kMostQueued) return launch_queued();
+  // With few operations pending, another round of the loop would cost more than the readings that it saves.
+  if (queued_.size() >= kMostQueued || pending() <= kMostQueued) return launch_queued();
   if (std::exchange(launch_is_posted_, true)) return;
   boost::asio::post(context_, [weak = weak_from_this()] {
     const auto self = weak.lock();
     if (!self) return;
     self->launch_is_posted_ = false;
-    self->launch_queued();
+    self->flush();
   });
 }
 
