@@ -97,6 +97,7 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [benchmark-generator](benchmark-generator.md): A load generator that checks every answer cheaply.
 - [baseline](baseline.md): The figures of the first working version.
 - [cpu-of-a-step](cpu-of-a-step.md): Where a step's CPU and its slowest requests went.
+- [cpu-of-the-client](cpu-of-the-client.md): What the C++ client and the load generator spend, and how to measure it on a noisy host.
 - [threads-and-load](threads-and-load.md): Why loops aren't merged at a light load.
 - [shapes-from-cores](shapes-from-cores.md): Choosing loops and shards from a number of cores.
 - [other-paths](other-paths.md): The slowest paths outside the main job.
