@@ -56,6 +56,9 @@ class Engine final : public Actor, Feed::Listener {
         return on_replies<wire::FetchReply>(message);
       case wire::ShardAppendReply::kType:
         return on_replies<wire::ShardAppendReply>(message);
+      case wire::AvoidGateways::kType:
+        if (auto avoid = message.as<wire::AvoidGateways>()) router_.on_avoid(from, std::move(*avoid));
+        return;
       case wire::AdminReply::kType:
         if (const auto reply = message.as<wire::AdminReply>()) commands_.on_reply(*reply);
         return;

@@ -22,6 +22,7 @@ bool Router::poll() {
   if (std::exchange(members_index_, state.members_index()) != members_index_ || before != relay_) {
     gateways_ = Gateways(state, relay_, env_.tuning.gateways_from_relays);
   }
+  if (before != relay_) avoided_.clear();
   if (relay_ == Address()) {
     hang_up_at_ = kNever;
   } else if (before == Address()) {
@@ -57,7 +58,7 @@ Address Router::path_to(Address replica, unsigned timeouts) const {
 
 Address Router::entrance(ShardId id, bool may_probe) {
   const ShardState& shard = feed_.state().shard(id);
-  const Address gateway = gateways_.to(shard);
+  const Address gateway = gateways_.to(shard, avoided_);
   if (gateway == Address()) return shard.primary;
   return (may_probe ? peers_.admits(gateway) : !peers_.suspects(gateway)) ? gateway : shard.primary;
 }
@@ -66,7 +67,7 @@ Address Router::entrance(ShardId id, bool may_probe) {
 // primaries are spread over the nodes already. For a hot tag the engines of one relay agree on a replica, so
 // that it can merge their fetches.
 Address Router::first_choice(const ShardState& shard, bool hot) {
-  Address usual = gateways_.to(shard);
+  Address usual = gateways_.to(shard, avoided_);
   if (usual == Address() && hot) {
     const uint64_t choice = relay_ == Address() ? env_.random.next() : hash64(encoded(relay_));
     usual = shard.replicas[choice % shard.replicas.size()];

@@ -39,6 +39,10 @@ class Router {
   void keep_direct_connections();
   bool sent_by_old_relay(Time sent) const { return sent < left_relay_at_; }
 
+  void on_avoid(Address from, wire::AvoidGateways message) {
+    if (from == relay_) avoided_ = std::move(message.loops);
+  }
+
   // The replica that the first copy of an append goes to: the primary, or a gateway to it.
   // A request that is late already shouldn't `probe` a suspect.
   Address entrance(ShardId shard, bool may_probe);
@@ -92,7 +96,8 @@ class Router {
   Address relay_{};  // As of the last poll.
   MetaIndex members_index_;
   Gateways gateways_;
-  std::vector<Choice> choices_;  // By shard.
+  std::vector<Address> avoided_;  // By `relay_`.
+  std::vector<Choice> choices_;   // By shard.
   Time left_relay_at_;
   Time hang_up_at_ = kNever;
   std::tuple<Address, uint32_t, Time> noted_answer_;

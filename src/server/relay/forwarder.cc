@@ -31,12 +31,16 @@ bool Forwarder::receive(Address from, const Message& message) {
   if (role_of(from) == Role::kStorage) {
     answered_at_[from] = env_.now;
     message.for_each<wire::ShardAppendReply>([&](const auto& reply) { pass_reply(reply); });
+    size_t congested = 0;
     message.for_each<wire::FetchReply>([&](const auto& reply) {
+      congested += reply.route.congested || reply.status == wire::FetchStatus::kUnavailable ? 1 : 0;
       pass_reply(reply);
       merger_.on_reply(reply, [&](const auto& copy) { pass_reply(copy); });
     });
+    if (message.type == wire::FetchReply::kType) gateways_.note_answers(from, message.count(), congested);
     return true;
   }
+  if (role_of(from) == Role::kEngine) gateways_.inform(from);
   const auto is_sound = [&](const wire::Route& route) {
     return route.engine == from && role_of(route.replica) == Role::kStorage;
   };
@@ -86,9 +90,12 @@ void Forwarder::poll() {
     on_fetch(fetch);
   }
   merger_.end_turn(env_.now);
+  gateways_.poll(feed_.state());
 }
 
 void Forwarder::describe(Health& health) const {
+  health.gauge("relay_avoided_gateways", "Storage loops that it has left for lack of room.",
+               gateways_.avoided());
   health.counter("relay_requests_total", "Appends and fetches passed on to replicas.", passed_);
   health.counter("relay_merged_fetches_total", "Fetches that shared another's answer.", merged_);
   health.counter("relay_link_messages_total", "Messages about links passed on between storage loops.",

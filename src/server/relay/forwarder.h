@@ -7,6 +7,7 @@
 #include <deque>
 
 #include "server/ordering/feed.h"
+#include "server/relay/gateway_watch.h"
 #include "server/routing/fetch_merger.h"
 #include "server/routing/forward.h"
 
@@ -18,7 +19,12 @@ class Forwarder {
 
   // False if the message is none of these.
   bool receive(Address from, const Message& message);
-  void lost(Address peer) { answered_at_.erase(peer); }
+  void lost(Address peer) {
+    answered_at_.erase(peer);
+    gateways_.doubt(peer);
+  }
+  // A message to it may have been lost, so it is told again.
+  void on_subscribe(Address engine) { gateways_.doubt(engine); }
   void poll();
   void describe(Health& health) const;
 
@@ -39,6 +45,7 @@ class Forwarder {
   Env& env_;
   Feed& feed_;
   FetchMerger merger_;
+  GatewayWatch gateways_{env_};
   std::deque<WaitingFetch> waiting_;                      // For a fence.
   boost::unordered_flat_map<Address, Time> answered_at_;  // By storage loop.
   uint64_t passed_ = 0;

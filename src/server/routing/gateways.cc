@@ -15,14 +15,25 @@ Gateways::Gateways(const State& state, Address relay, uint32_t from_relays) {
 }
 
 // A group's shards list its members in different orders, and must all get the same gateway.
-Address Gateways::to(const ShardState& shard) const {
+Address Gateways::to(const ShardState& shard, std::span<const Address> avoided) const {
   const std::vector<Address>& replicas = shard.replicas;
   if (!rank_ || replicas.empty()) return {};
-  const auto place = static_cast<ptrdiff_t>(*rank_ % replicas.size());
-  const auto gateway = std::ranges::find_if(replicas, [&](Address replica) {
-    return std::ranges::count_if(replicas, [&](Address other) { return other < replica; }) == place;
-  });
-  return gateway == replicas.end() ? Address() : *gateway;
+  const size_t count = replicas.size();
+  const auto member = [&](size_t place) {
+    const auto found = std::ranges::find_if(replicas, [&](Address replica) {
+      return std::cmp_equal(std::ranges::count_if(replicas, [&](Address other) { return other < replica; }),
+                            place % count);
+    });
+    return found == replicas.end() ? Address() : *found;
+  };
+  const auto is_avoided = [&](Address loop) { return std::ranges::find(avoided, loop) != avoided.end(); };
+  const Address usual = member(*rank_);
+  // The relays that leave one member spread over the others.
+  for (size_t tries = 0; tries + 1 < count && is_avoided(usual); ++tries) {
+    const Address other = member(*rank_ + 1 + (*rank_ / count + tries) % (count - 1));
+    if (!is_avoided(other)) return other;
+  }
+  return usual;
 }
 
 }  // namespace metalog

@@ -7,6 +7,16 @@
 
 namespace metalog {
 
+namespace wire {
+
+// From a relay to its engines. It replaces the last one.
+struct AvoidGateways {
+  static constexpr uint8_t kType = 79;
+  std::vector<Address> loops;
+};
+
+}  // namespace wire
+
 // The gateways of one relay loop.
 class Gateways {
  public:
@@ -14,7 +24,8 @@ class Gateways {
   Gateways(const State& state, Address relay, uint32_t from_relays);
 
   // Zero if the cluster has too few relays to load a group's members evenly.
-  Address to(const ShardState& shard) const;
+  // It passes over the `avoided` ones, unless they are the whole group.
+  Address to(const ShardState& shard, std::span<const Address> avoided = {}) const;
 
  private:
   std::optional<size_t> rank_;  // The relay's, among the relay loops.
