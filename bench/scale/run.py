@@ -65,7 +65,10 @@ def bring_up(machine: Machine, meeting: Meeting) -> None:
     wait_until("the nodes are healthy", lambda: all(map(machine.is_healthy, machine.nodes)))
     if meeting.is_chair:
         status = ["status", "--check", "--endpoint", machine.endpoint_of(machine.of_role("engine")[0])]
-        wait_until("all is well", lambda: machine.ask(*status).returncode == 0)
+        try:
+            wait_until("all is well", lambda: machine.ask(*status).returncode == 0)
+        except TimeoutError as error:
+            raise TimeoutError(f"{error}: {machine.ask(*status).stderr.strip()}") from None
 
 
 class Usage(threading.Thread):
