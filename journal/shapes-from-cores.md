@@ -64,3 +64,18 @@ The two columns also show the price of a shape that is made for the peak: at thi
 ## Without the flag
 `up` could take the machine's cores. But its documented nodes are what scripts name, and a developer's large machine would start
 dozens of processes for a demonstration. So the default stays.
+
+## After engines lost their cache
+Measured on 32 cores, in closed loops of 24,000 functions for 3 s, three runs each by turns. Storage's six loops had become the limit, with 42% of the machine idle.
+
+| engines; storage loops | steps/s | µs a step, of which engines |
+| --- | --- | --- |
+| 8; 6 (`--cores 32` before) | 0.88M–1.06M | 13.7–17.1; 5.8–6.7 |
+| 6; 9 | 1.10M–1.27M | 12.8–15.5; 4.3–4.9 |
+| 6; 12 | 1.09M–1.18M | 13.3–15.4; 3.9–4.4 |
+| 4; 9 | 1.13M–1.17M | 11.3–12.1; 3.3–3.4 |
+
+An engine takes most of a core whatever it carries, so `--cores 32` now gives five, and nine storage loops. Huge pages for the heap (`glibc.malloc.hugetlb=1`) gained nothing.
+With 64,000 functions, six engines and nine loops did 1.34M to 1.42M, and a RAM disk no more. All loops were then full. About a third of a storage loop was in the kernel's sockets.
+
+On separate machines of 4 cores, two storage loops now beat one: 759,000 against 570,000 steps/s on six nodes, and 4.04M against 3.50M on 48 (single runs). That is what `cores=4` chooses.
