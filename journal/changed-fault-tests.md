@@ -155,3 +155,7 @@ The random runs' audit waits for a record, and excuses the reader if retention t
 attempt was ordered, trimmed and forgotten before either client heard of it. The reader was rightly told `trimmed`, and the append's retry made a later record, which the audit
 then expected. It now also accepts `trimmed`, but only for a record that was appended after the reader began and before the one that was acknowledged. The history's checker
 still judges that answer.
+
+## A release that landed twice
+The second checker took a hold to end at its tag's last record. In one run a releasing append got no answer, a trim passed its record, and the teller's retry then rightly made another. The checker reported six breaches.
+It now lets the hold end at the first releasing record. Where there is only one, nothing changes, and the planted breaches are still found.

@@ -62,7 +62,9 @@ class Facts:
         holds: dict[str | None, Hold] = {}
         for tag, own in changes.items():
             if seqs := [seq for call in own if call.hold for seq in self.by_id[tag, call.entries[0][0]]]:
-                holds[tag] = Hold(self.clocks, self.trims, min(seqs), self.by_tag[tag][-1], own)
+                last = self.by_tag[tag][-1]
+                ends = [seq for call in own if call.release for seq in self.by_id[tag, call.entries[-1][0]]]
+                holds[tag] = Hold(self.clocks, self.trims, min(seqs), last, min(ends, default=last), own)
         return holds
 
     def may_lose(self, tag: str | None, seq: int, call: Call | None) -> bool:

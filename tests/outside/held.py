@@ -19,6 +19,7 @@ class Hold:
     trims: TrimFacts
     seq: int  # Of the record that asked for it.
     last: int  # The tag's last record.
+    end: int  # Where a release stands. Only its own retry, after a trim has passed this, adds a later record.
     calls: list[Call]  # All attempts to hold, to release and to give up.
 
     def attempts(self, before: Call | None) -> list[Call]:
@@ -32,7 +33,7 @@ class Hold:
         ]
 
     def may_have_ended(self, call: Call | None) -> bool:
-        return any(not it.before for it in self.attempts(call)) and self.trims.may_reach(self.last, call)
+        return any(not it.before for it in self.attempts(call)) and self.trims.may_reach(self.end, call)
 
     def may_miss(self, seq: int) -> bool:
         """Whether a trim can have taken the record before the hold was ordered."""
