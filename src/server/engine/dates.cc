@@ -28,14 +28,26 @@ bool Dates::follow_log() {
   return true;
 }
 
+Refusal Dates::date_for_appends() const {
+  return {wire::ErrorCode::kTrimmed, "the append has no date yet", context_.state().trims().before, false,
+          true};
+}
+
+void Dates::await_date_for_appends(const Caller& caller) { fencing_.add(add(caller, std::nullopt)); }
+
 void Dates::start(const Caller& caller, const wire::AskDate& request) {
+  const Token token = add(caller, tails_.at(Time(Duration(request.arrived_after_ns))));
+  if (request.tag.empty()) return fencing_.add(token);
+  // A check also looks for a request ID, and any will do.
+  reads_.check(token, tag_key(context_.env.cluster, request.tag), "-", caller.deadline);
+}
+
+Token Dates::add(const Caller& caller, std::optional<SeqNum> date) {
   Question& question = slots_.acquire();
-  question = {question.token, caller, tails_.at(Time(Duration(request.arrived_after_ns)))};
+  question = {question.token, caller, date};
   context_.clients.track(question.caller, question.token);
   slots_.set_timer(question, caller.deadline);
-  if (request.tag.empty()) return fencing_.add(question.token);
-  // A check also looks for a request ID, and any will do.
-  reads_.check(question.token, tag_key(context_.env.cluster, request.tag), "-", caller.deadline);
+  return question.token;
 }
 
 void Dates::on_check(const Check& check) {
@@ -43,8 +55,12 @@ void Dates::on_check(const Check& check) {
 }
 
 void Dates::answer(Question& question, SeqNum last) {
-  context_.clients.answer(question.caller,
-                          wire::Done{question.caller.request, encoded(wire::Date{question.date, last})});
+  if (question.date) {
+    context_.clients.answer(question.caller,
+                            wire::Done{question.caller.request, encoded(wire::Date{*question.date, last})});
+  } else {
+    context_.clients.refuse(question.caller, date_for_appends());
+  }
   slots_.release(question);
 }
 

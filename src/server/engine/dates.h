@@ -19,6 +19,11 @@ class Dates {
   bool follow_log();
   SeqNum trim_point_at(Time time) const { return std::max(trim_points_.at(time), SeqNum(1)); }
 
+  // The answer to an append that only asks for a date.
+  Refusal date_for_appends() const;
+  // Gives that answer once the engine has the metalog. A date from before would get the appends refused.
+  void await_date_for_appends(const Caller& caller);
+
   void start(const Caller& caller, const wire::AskDate& request);
   void on_check(const Check& check);
   void abandon(Token first_token, const std::optional<Refusal>& refusal);
@@ -46,9 +51,10 @@ class Dates {
   struct Question {
     Token token = 0;
     Caller caller;
-    SeqNum date;
+    std::optional<SeqNum> date;  // Empty if it asks for that of appends.
   };
 
+  Token add(const Caller& caller, std::optional<SeqNum> date);
   void answer(Question& question, SeqNum last);
 
   Context context_;

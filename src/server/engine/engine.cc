@@ -246,8 +246,8 @@ class Engine final : public Actor, Feed::Listener {
 
   void start(Caller caller, const wire::DatedAppend& request) {
     if (request.since == SeqNum()) {
-      return clients_.refuse(caller, {wire::ErrorCode::kTrimmed, "the append has no date yet",
-                                      feed_.state().trims().before, false, true});
+      if (context_.founded()) return clients_.refuse(caller, dates_.date_for_appends());
+      return admit(caller, 0) ? dates_.await_date_for_appends(caller) : void();
     }
     caller.since = request.since;
     caller.dated = true;

@@ -42,6 +42,41 @@ TEST_F(LateCalls, ACancelOrASignalDoesNotReachTheNextWorkflowWithThatId) {
   EXPECT_THAT(engine(1).read(tag).seqs(), ElementsAre(again));
 }
 
+// Its engine had sent it twice, and one copy was still on its way.
+TEST_F(LateCalls, ASignalThatWasToldEndedDoesNotReachTheNextWorkflowWithThatId) {
+  append(tag, "input", {.hold = kHold});
+  const SeqNum result = append(tag, std::string(wire::kResultId), {.hold = kRelease});
+  trim(result + 1);
+  const size_t slow = network().add_filter([this](const Host&, const Host&, const Message& message) {
+    const bool is_first = network().held() == 0 && message.body.find("signal/paid") != Bytes::npos;
+    return is_first && message.type != wire::DatedAppend::kType ? Treatment::kHold : Treatment::kDeliver;
+  });
+  const Answer told = engine(0).append(tag, text(wire::kSignalPrefix, "paid"), {.hold = kHoldIfNew});
+  ASSERT_TRUE(told.error == ErrorCode::kEnded && !told.maybe_applied) << told;
+  ASSERT_EQ(network().held(), 1);
+  network().remove_filter(slow);
+  trim(result + 1, true);
+  const SeqNum again = append(tag, "input", {.if_last = SeqNum(), .hold = kHold});
+  network().release_held();
+  cluster.run_for(1s);
+  EXPECT_THAT(engine(1).read(tag).seqs(), ElementsAre(again));
+  EXPECT_TRUE(engine(0).append(tag, text(wire::kSignalPrefix, "paid"), {.hold = kHoldIfNew}).ok());
+}
+
+// With the date 1, a shard that has forgotten anything would refuse all of the client's appends.
+TEST_F(LateCalls, AnEngineThatHasJustStartedGivesNoDateUntilItKnowsOne) {
+  lap();
+  restart_engine(0);
+  network().isolate({&engine(0).host()});
+  Append question = append_of(tag, "question");
+  question.since = SeqNum();
+  const Pending date = engine(0).start(question);
+  cluster.run_for(100ms);
+  network().heal();
+  const Answer answer = engine(0).await(date);
+  EXPECT_TRUE(answer.error == ErrorCode::kTrimmed && answer.seq == cluster.state().trims().before) << answer;
+}
+
 // Its retry was told that the workflow had started, by a history that no longer had the input.
 TEST_F(LateCalls, AStartDoesNotRunAWorkflowAgainThatHadACheckpoint) {
   append(tag, "input", {.hold = kHold});
