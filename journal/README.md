@@ -46,6 +46,7 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [late-calls](late-calls.md): The same for erasures, trims, releases and workflows' calls, and erasing in bulk.
 - [holds](holds.md): Keeping a tag past the retention.
 - [releasing-held-records](releasing-held-records.md): Faults where a release meets a late attempt, forgetting or a full disk.
+- [pairs-of-features](pairs-of-features.md): Trims, holds, erasures, backups and late calls, each read against the others.
 - [erasing](erasing.md): Removing one tag's data from every disk.
 - [backup](backup.md): Copying a running cluster, and restoring it onto other nodes.
 
