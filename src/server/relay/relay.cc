@@ -32,7 +32,9 @@ class Relay final : public Actor, Feed::Listener {
       case wire::Presence::kType:
         return feed_.pass_up(message);
       case wire::HintsDown::kType:
-        if (const auto hints = message.as<wire::HintsDown>()) publisher_.add_hints(hints->hint_batches);
+        if (const auto hints = message.as<wire::HintsDown>();
+            hints && hints->incarnation == feed_.state().incarnations().current_in_short())
+          publisher_.add_hints(hints->hint_batches);
         return;
       case wire::FenceRequest::kType:
         if (const auto request = message.as<wire::FenceRequest>()) await_fence(from, *request);
