@@ -86,9 +86,13 @@ void Reads::on_fence(Read& read) {
 }
 
 void Reads::fetch(Read& read) {
+  // A relay merges a hot tag's fetches over a whole fence round, so each costs the shard next to nothing.
+  constexpr size_t kUsuallyMerged = 64;
+  const bool merged = read.hot && context_.router.relay() != Address();
+  const size_t cost = Credits::kRequestCost / (merged ? kUsuallyMerged : 1);
   // Work that is under way comes first, so only a first fetch waits for credit.
   if (read.tries.count == 0 &&
-      !credits_.borrow(read.shard, read.loan, Credits::kRequestCost, read.caller.client, read.token)) {
+      !credits_.borrow(read.shard, read.loan, cost, read.caller.client, read.token)) {
     return set_timer(read, kNever);
   }
   if (read.stage == Stage::kFencing && is_fenced(read) && !pin(read, true)) return;
