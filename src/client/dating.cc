@@ -33,7 +33,8 @@ void start_dated(Multiplexer& multiplexer, const Trim& trim, const Callback<std:
 }
 
 void start_dated(Multiplexer& multiplexer, const Release& release, const Callback<std::string>& done) {
-  with_date(multiplexer, release, release.before, done,
+  // A caller's own `upto` may be long past, and says nothing of where the log ends.
+  with_date(multiplexer, release, release.upto ? std::nullopt : release.before, done,
             [&multiplexer, tag = std::string(release.tag), release, done](uint64_t upto) {
               multiplexer.start(Release{tag, release.before, upto, release.timeout}, done);
             });

@@ -170,7 +170,8 @@ def release(
     """It ends no hold that is younger than `upto`, which is by default the tail at its first call."""
     name, point = _sized(_tag(tag)), _optional("before", before)
     request = Request(_wire.RELEASE, b"", _wire.done_of, timeout)
-    return _dated(request, lambda date: name + _optional("upto", date) + point, upto, before)
+    ahead = before if upto is None else None  # A given `upto` says nothing of where the log ends.
+    return _dated(request, lambda date: name + _optional("upto", date) + point, upto, ahead)
 
 
 def held(prefix: str = "", *, cursor: str | None = None, timeout: float | None = None) -> Request[HeldPage]:
