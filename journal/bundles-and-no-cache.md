@@ -28,7 +28,7 @@ each tag, it took about 3,000 instructions a step. The floor had found a tie. Th
 
 - Hints extended an answer to the fence when the shard had moved on meanwhile. Without them 5.4% of fetches were repeated. The engine's ring of recent cuts now says up to which
   number an answer's claim holds, and a read is judged by its own fence's tail, not the newest. That left 0.14%.
-- Waiters of one tag rode on a leader's answer through the cache. Equal fetches of one turn now merge, with the class that the relay uses. That also replaced the special cost of a hot tag's fetch.
+- Waiters of one tag rode on a leader's answer through the cache. Equal fetches of one turn now merge, with the class that the relay uses. I guessed that this also replaced the special cost of a hot tag's fetch. [That was wrong](growth-on-real-machines.md).
 - An answer that came before its fence lay in the cache, or in a buffer of the read's own, which was cold at each use. They now lie together, by fence.
 
 The last commit with the cache is the parent of "Read without a tag cache, and look at a read only twice". It should still win for a few large engines on a slow
