@@ -80,7 +80,7 @@ void Channel::read(const client::Read& read, client::Callback<client::Page> done
 
 void Channel::release(const client::Release& release, client::Callback<std::string> done) {
   if (records(release.tag)) done = recorded<wire::Release>(*history_, via_, release, std::move(done));
-  session_.release(release, std::move(done));
+  session_.release(release, done);
 }
 
 void Channel::erase(const client::Erase& erase) {
@@ -95,7 +95,7 @@ void Channel::erase(const client::Erase& erase) {
 
 void Channel::trim(const client::Trim& trim, client::Callback<std::string> done) {
   if (history_ != nullptr) done = recorded<wire::Trim>(*history_, via_, trim, std::move(done));
-  session_.trim(trim, std::move(done));
+  session_.trim(trim, done);
 }
 
 }  // namespace metalog::recording
