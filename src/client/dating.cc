@@ -10,12 +10,14 @@ namespace {
 template <class Call, class T>
 void with_date(Multiplexer& multiplexer, const Call& call, std::optional<uint64_t> before,
                const Callback<T>& done, auto start) {
-  const auto go_on = [&multiplexer, before, done, start](uint64_t upto) {
+  const auto go_on = [&multiplexer, before, done, start, is_given = call.upto.has_value()](uint64_t upto) {
     if (!before || *before == 0 || *before - 1 <= upto) return start(upto);
+    // A caller's own `upto` may be long past, and says nothing of where the log ends.
     multiplexer.refuse(
-        {.code = ErrorCode::kBeyondTail,
-         .seq = upto,
-         .message = text("`before` is ", *before, ", but the log ends at ", upto)},
+        {.code = is_given ? ErrorCode::kInvalid : ErrorCode::kBeyondTail,
+         .seq = is_given ? 0 : upto,
+         .message =
+             text("`before` is ", *before, is_given ? ", but `upto` is " : ", but the log ends at ", upto)},
         Callback<std::string>([done](const Reply<std::string>& reply) { done(reply.error()); }));
   };
   if (call.upto) return go_on(*call.upto);
@@ -33,8 +35,7 @@ void start_dated(Multiplexer& multiplexer, const Trim& trim, const Callback<std:
 }
 
 void start_dated(Multiplexer& multiplexer, const Release& release, const Callback<std::string>& done) {
-  // A caller's own `upto` may be long past, and says nothing of where the log ends.
-  with_date(multiplexer, release, release.upto ? std::nullopt : release.before, done,
+  with_date(multiplexer, release, release.before, done,
             [&multiplexer, tag = std::string(release.tag), release, done](uint64_t upto) {
               multiplexer.start(Release{tag, release.before, upto, release.timeout}, done);
             });

@@ -56,6 +56,14 @@ class Records(unittest.TestCase):
         self.assertEqual(self.api.call("POST", "/v1/release", b"{}", None, {"tag": "snapshotted"}), (200, {}))
         self.assertEqual(self.held("snapshotted"), [])
 
+    def test_a_late_release_gives_up_nothing_past_its_upto(self):
+        seq = self.api.append(b"old", tag="late", hold="true")[1]["seq"]
+        later = [self.api.append(b"new", tag="late")[1]["seq"] for _ in range(3)]
+        query = {"tag": "late", "upto": seq, "before": later[-1]}
+        self.assert_refused(self.api.call("POST", "/v1/release", None, None, query), 400, "invalid")
+        query = {"tag": "late", "before": later[-1] + 10**6}
+        self.assertEqual(self.api.call("POST", "/v1/release", None, None, query)[1]["error"], "beyond_tail")
+
     def test_erasing_until_it_is_purged(self):
         self.api.append(b"address", tag="person")
         status, first = self.api.call("POST", "/v1/erase", None, None, {"tag": "person"})

@@ -217,15 +217,21 @@ struct Api::Exchange {
 
   // Calls `start` with the session, the call's date and the callback that answers. The date is the caller's
   // `upto`, or else what `choose` makes of the engine's, and then the request may be gone.
-  void begin_dated(std::string_view tag, auto choose, auto render, auto start) {
+  void begin_dated(std::string_view tag, auto choose, auto render, auto start, uint64_t before = 0) {
     const std::optional<uint64_t> upto = query.take_number("upto");
     if (begin() == nullptr) return;
     if (upto) return start(*session, *upto, answer(render));
     session->date({{request.arrived_after}, tag, timeout},
-                  [&session = *session, fail = answer(answer_when_done), done = answer(render), choose,
-                   start](const client::Reply<std::string>& reply) {
+                  [&session = *session, fail = answer(answer_when_done), done = answer(render), choose, start,
+                   before](const client::Reply<std::string>& reply) {
                     if (!reply) return fail(reply);
                     const std::optional<uint64_t> date = choose(decode<wire::Date>(*reply).value());
+                    if (date && before > *date + 1) {
+                      return fail(client::Reply<std::string>(client::Error{
+                          .code = client::ErrorCode::kBeyondTail,
+                          .seq = *date,
+                          .message = text("`before` is ", before, ", but the log ends at ", *date)}));
+                    }
                     date ? start(session, *date, done) : fail(client::Reply<std::string>(may_be_late()));
                   });
   }
@@ -378,10 +384,12 @@ void Api::trim(Exchange& exchange) {
   const std::optional<uint64_t> before = exchange.query.take_number("before");
   exchange.query.require(before.has_value(), "before");
   const client::Trim trim{before.value_or(0), exchange.query.take_flag("forget"), exchange.timeout};
-  exchange.begin_dated({}, if_old_enough(trim.before), answer_when_done,
-                       [trim](client::Session& session, uint64_t upto, const auto& done) {
-                         session.trim({trim.before, trim.forget, trim.timeout, upto}, done);
-                       });
+  exchange.begin_dated(
+      {}, if_old_enough(trim.before), answer_when_done,
+      [trim](client::Session& session, uint64_t upto, const auto& done) {
+        session.trim({trim.before, trim.forget, trim.timeout, upto}, done);
+      },
+      trim.before);
 }
 
 void Api::release(Exchange& exchange) {
@@ -391,7 +399,7 @@ void Api::release(Exchange& exchange) {
                                                      const auto& done) {
     session.release({tag, before, upto, timeout}, done);
   };
-  before ? exchange.begin_dated({}, if_old_enough(*before), answer_when_done, start)
+  before ? exchange.begin_dated({}, if_old_enough(*before), answer_when_done, start, *before)
          : exchange.begin_dated(tag, if_tag_unchanged, answer_when_done, start);
 }
 
