@@ -47,3 +47,20 @@ Polling off and on. The host's speed drifted, so the pairs say more than the ran
 
 So it costs about a quarter of a core in the whole cluster at 200 steps/s, and nothing that shows from 1,000 on. With no requests the leader takes 1.1 to 1.3% of a core, against 1.0 to 1.3.
 The read meets its target, and the append is at its edge. The wake-ups that remain are of loops that can't know that anything is coming.
+
+## The rules in detail
+As they stood shortly before 0.3.0. The manual gives the outline.
+
+### A turn
+1. Wait for a socket, the disk or the role's timer, and read the clock. If the wait ended over 2 ms late, as after a
+   pause of the process, look at the sockets again, so that the role hears from its peers before it suspects them.
+2. Read each ready connection once, and each open inbox, and deliver their messages from the read buffer. Deliver finished disk work.
+3. Call the role's `poll`, submit its disk work with one system call, and write each frame that is due with one.
+4. If many messages have come lately, sleep a little, unless work is left over or a stream fills its socket.
+
+Waking up takes time, so a lightly loaded loop busy-polls in step 1, for up to 1.5 ms, while it awaits a sync or a peer's answer. Its budget for that grows only during long sleeps, so it
+polls for under half of the time, and not at all under load or with nothing in flight. `loop_polling_seconds_total` counts it.
+
+A request may have been sent after step 1, so a blocking read's wait counts from a fresh reading of the clock.
+
+Disk transfers go through io_uring, or through threads where the kernel refuses it. A durable write is `RWF_DSYNC`.

@@ -34,3 +34,11 @@ of two loops, three storage nodes of four, 2 s a run. Medians of three runs, wit
 Self-clocked. It is the quickest when idle, and needs no period that fits the disks. A higher
 `sequencer.cuts_in_flight` and a `sequencer.cut_interval` make it behave as a timer under load, without the idle
 wait, so the timer was removed.
+
+## The rules in detail
+As they stood shortly before 0.3.0. The manual gives the outline.
+
+### Cuts
+A storage loop reports after each sync, and in any case every 40 ms, or every 10 ms while it has work. Its first report registers its boot, by
+naming the boot that it replaces. If that one reports through a relay, it must first be silent for 100 ms. A boot that is replaced while it runs halts. The leader proposes a cut as soon as a shard has advanced and a
+frame can leave for its followers, unless several entries await their commit. A large cut is followed by a pause of up to 0.8 ms. An idle cluster makes only ticks.

@@ -52,3 +52,40 @@ follows the specification. The primary looks both up instead, for one more probe
 - The retry of a partly trimmed batch was told `id_reused`, that is, "other content". The checker's own model said the same.
 - Answering `overloaded` to every link kept the largest append out for good: its own first links overloaded the shard. The rest of an
   append that has begun is now taken.
+
+## The rules in detail
+As they stood shortly before 0.3.0. The manual gives the outline.
+
+### Appends
+The engine sends the records to the home shard's primary, and waits for the verdict on its claim.
+
+| the primary says | once the claim is ordered | if it dies |
+| --- | --- | --- |
+| appended | answers, with the number from the cut | sends again |
+| duplicate, ID reused | answers after a fence, so a cut-off engine doesn't | sends again |
+| conflict | checks, as below | checks, as below |
+| overloaded, disk full | refuses at once | |
+| trimmed, too old | refuses at once, as `trimmed` | |
+
+It also sends again when the shard gets a new epoch, when its relay changes, and after a timeout,
+within a budget.
+An engine keeps only the last few cuts' numbers. If a claim comes later than that, it sends again and takes the number from the
+duplicate answer. It doesn't call that a duplicate, unless a trim may have taken its own record meanwhile.
+
+**Conflicts.** The primary may have judged by an entry that then died. So the engine reads the tag's last
+record and the request ID at one strong snapshot. If the ID is there, or the last record is `if_last` after all,
+it sends the append again. Otherwise it answers `conflict` with that record's number. If that is below
+`if_last`, as after a forgetting, the primary must have found the same in an ordered log: an earlier copy of the
+append could be pending there.
+
+An `if_last` beyond the engine's tail waits for a fence. If it is still beyond, the engine sends a condition that
+can't hold, so that only the request ID is looked up.
+
+**Outcomes.** An append that was never sent is `not_applied`. So is one that was sent once and refused. Any
+other that fails without a verdict is `unknown`.
+
+**Trims.** Every copy carries the call's date, so the primary takes none whose ID a trim has
+freed since. An append that brings no date gets the trim point that the engine knew when the driver last saw the socket empty.
+A client that asks for a date waits until the engine has the metalog. A duplicate
+whose record is trimmed by the time of its fence is told `trimmed`. If more than one copy may be alive, a refusal is `unknown` where one of them may
+have made a record that is now trimmed.

@@ -62,3 +62,50 @@ that catches up is noticed here, where all share one disk.
 
 The calm seconds had no failover. A machine that starves its nodes does fail over: with a load average of 137, and more
 load than it could then carry, ten seconds had 9 failovers and elections.
+
+## The rules in detail
+As they stood shortly before 0.3.0. The manual gives the outline.
+
+### Failover
+| the primary | noticed after |
+| --- | --- |
+| has restarted, is stopping, is draining or reports damage | the next review, within 20 ms |
+| has a broken connection to the leader or, in a large cluster, to a relay | 40 ms |
+| is silent, or trails the metalog | 150 ms |
+| has entries that f+1 able replicas haven't received | 150 ms |
+| hasn't synced what its followers have got ordered | 200 ms |
+| is slower than f+1 of its followers | 1.2 s |
+| has refused entries while its disk finished nothing | 2 s |
+| has entries that are stuck for any other reason | 2.4 s |
+| can't be connected to by some loops, and another replica by fewer | two failed dials, if it has been live for 2 s |
+| has a full disk, while f+1 replicas have room | the next review |
+| has room, while fewer than f+1 do | the next review. A full primary refuses records, so trims get through. |
+| is full, and has a record that its full followers refuse | 150 ms |
+
+The new primary is a live replica that holds the ordered length, and has the fewest primaries. Without one the
+shard waits, and `metalog status` says why. A shard's timeouts double, up to 32 times, with each failover until an
+epoch makes progress. Replicas that only wait for their disks cause no failover. Nor does overload that all of them share: a
+primary that still reports gets four times as much longer as its followers trail the metalog, up to 2 s.
+
+A slow leader or network makes every loop late. So the 150 ms grow to three times the silence or lag that three storage loops in four have reached, if that is more.
+One loop that is late by itself is still replaced as quickly.
+
+A loop that was replaced for being slow or silent is on probation for 2 s, and up to 64 s if that repeats. After
+that, primaries move back to it, one every 100 ms at most, until they are even.
+
+| the leader | a new one is elected after |
+| --- | --- |
+| is stopped | one sync and one round trip: it names a successor |
+| has broken connections | the first follower's turn, 0 to 5 ms |
+| is silent | 120 ms, and 15 ms more for each follower that lets its turn pass |
+| is slower than a majority | 1.2 s, when it passes the lead to one of them |
+| hears no majority | 150 ms, when it resigns |
+| hears too few replicas of most shards | 1 s, when it passes the lead to the next in turn. That doubles, up to 8 s, each time the lead comes back. |
+| hears too few replicas of some shard, and another sequencer hears enough | 1 s, when it passes the lead to that one |
+
+Silence is measured on a clock that stands still while the sequencer isn't running. So a leader that was paused
+blames no one. Election timeouts double while elections fail, which lets slow disks finish one.
+
+A storage loop without a leader asks every sequencer for one, and the others tell the leader who asks. So a shard
+that is down moves the lead nowhere, unless most are, and nor do loops that are heard but overloaded. While the lead then goes round, each sequencer remembers since when
+loops have been away, so `rebuild_after` still elapses.

@@ -54,3 +54,39 @@ So on one machine it is no gain at high load, and at moderate load it buys a thi
 - **That relays should write to their engines once for each fence.** It cut a relay's local writes from 29,000 a second to 17,000, and throughput by 3% (725k to 704k
   steps/s, one run each). The relay stayed as busy, since its turns only got shorter. It was dropped.
 - **That the leader should send to only two followers.** It saves an eighth of its packets, but a commit then waits for the slower of those two: 3.8 ms against 3.2.
+
+## The rules in detail
+As they stood shortly before 0.3.0. The manual gives the outline.
+
+### Frames
+A *frame* is one write to another loop. It ends with a stamp, from which both ends learn the round trip, queues included.
+
+```
+relay    ──■───────■───────■───────■──▶   a few frames in each round trip; requests gather between them
+            ╲       ╲       ╲
+storage  ────●───────●───────●────────▶   each is answered at once, and claims and reports ride along
+```
+
+- A connection has a few frames in flight. A message leaves at once unless that many are, and otherwise gathers for the next.
+- All of a loop's connections to one role share a bound too, at either end, each by the square root of its messages. So a leader with 30
+  relays gets fewer frames from each than one with 3, and a trickle of links doesn't slow replication.
+- A frame from a role that this node serves is answered in the same turn. What is sent there unasked, such as a claim or a cut, rides with
+  the next answer, and leaves by itself if nobody asks.
+- Work that is needed once for each frame waits for it: a fence round, a cut, a report.
+- A loop that receives many messages also sleeps between turns, for under half a millisecond. One that serves a single caller doesn't,
+  nor one whose peers are so far that their frames gather for longer.
+- An engine keeps step with its relay. A relay with many engines writes to each no more often than to a storage loop. A busy engine answers
+  that frame with its requests, and sleeps until the next.
+
+When a machine runs short of packets or CPU, all its round trips grow. Each stamp tells the peer how often the sender can take a frame, so they all send fewer and larger ones,
+down to five a second. One peer that is slow or far changes only its own connection.
+
+### Timeouts
+A message that may have been lost is repeated only once its answer is overdue, and then at doubling intervals.
+
+| an answer from | is overdue after |
+| --- | --- |
+| a neighbour: missing entries, a page of another replica's log, a link | twice the connection's round trip and gap between frames, and the time for the peer's own work |
+| further away: a fence, a fetch, an append's claim | about twice what that role's answers have lately taken |
+
+So a repeat comes within a few milliseconds where answers are quick, and not at all where they are only slow. A repeat waits for its frame like any other message.

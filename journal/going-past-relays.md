@@ -30,3 +30,36 @@ without relays at all is not known.
 ## Not done
 An engine with blocking reads still takes all hints. Sending it only those of the shards that it waits on would need a frame for each subscriber,
 where a relay now builds one for all, and gains nothing once its waiters cover most shards.
+
+## The rules in detail
+As they stood shortly before 0.3.0. The manual gives the outline.
+
+### Choosing and leaving a relay
+An engine ranks the relays of its own failure domain first, a storage loop those whose gateway it is, and a relay its own hub. Within that, a hash of the two addresses
+decides. A node uses the first, and keeps a connection to another as its spare.
+
+A fence tests the whole way to the sequencers, so relays are judged by their fences. The spare is asked for one when a fence or an expected entry
+is late, and once a second under load.
+
+| event | what the node does |
+| --- | --- |
+| another relay gives a fence, and its own is suspected or ranks lower | moves there |
+| its relay's connection breaks | moves to the spare |
+| its relay is silent for 250 ms, or for longer if their round trip is long, or has lost the leader | moves to the first relay that serves |
+| the spare is silent, or has no leader while its own relay has | takes another as its spare |
+| no relay answers, or none has had a leader for a second | goes to the sequencers and replicas directly, but see below |
+| its relay has many engines, and an equally near one has fewer | may move there, by chance, so that a few of them go |
+
+### Going past the relays
+Hundreds of engines that all did so at once would swamp the leader, and shake hands with every storage loop. So each holds back for a random
+time that grows with their number. It waits that long twice, and returns to a relay as soon as one gives a fence.
+
+| engines | further wait before it follows a sequencer | and then before its requests go to the replicas |
+| --- | --- | --- |
+| up to 16, on one or two relays | none | none |
+| 60 | 0.09 to 0.26 s | the same again |
+| 600 | 1.2 to 3.5 s | the same again |
+
+So a cluster of 600 engines that loses all its relays serves again after 2 to 8 s. Two seconds after it is back with a relay, an engine closes its
+connections to the replicas. In a large cluster, relays and storage loops hold back too, each by the number of its own role:
+0.1 to 0.3 s for 72 relays that have lost every hub.

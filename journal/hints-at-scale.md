@@ -49,3 +49,48 @@ A wish is a lease, which a relay renews for whatever its subscribers list, so no
 otherwise. An engine whose waiters cover most shards still pays in full.
 
 An attempt took 20 bytes, and ended its shard's joined batch, so that the next needed another header of 11. It is now three varints, about 8 bytes, in one batch with a header of 9 (counted, not measured).
+
+## The rules in detail
+As they stood shortly before 0.3.0. The manual gives the outline.
+
+### Following the metalog
+A node subscribes to every sequencer once a second, so a new leader announces itself at once. The leader
+streams committed entries, with the hints just before them. It sends heartbeats 5 ms after its last entry, and
+then at growing intervals up to 100 ms.
+
+| event | what the node does |
+| --- | --- |
+| an update skips an entry, or a fence names one that doesn't come in two round trips | asks for the missing entries |
+| they are older than the publisher's last 32 MiB, or the node is new | fetches a snapshot, in pieces of 512 KiB |
+| 250 ms of silence, or a broken connection | asks every sequencer, every 40 ms |
+| an entry or snapshot of another hash chain, or a fence below what it had applied | halts, and says why |
+
+### Hints
+For each shard a node keeps the last 32,768 fingerprints (64 KiB), and which offsets of which epoch it has
+hints for. A range with a gap, or with hints from an epoch that had ended there, matches every tag.
+Storage loops need only the attempts. For them a publisher leaves out the tags, and joins each shard's hint batches into one for each cut.
+
+Fingerprints cost in proportion to their shard's rate. So an engine takes those of a shard only while it has blocking reads there, and for ten seconds after. A relay asks for
+the shards that its subscribers do, and primaries leave them out while the leader's updates say that nobody takes any.
+
+### Reads by tag
+1. The engine requests a fence, unless `upto` is given and already ordered.
+2. It fetches at once. Equal reads of one turn share a fetch.
+3. After the fence, an answer is accepted if either holds:
+   - it is exact at a cut (`through`) that reaches the fence;
+   - the tag has no open link, and the replica's claim covers all that the shard had ordered at the fence.
+4. Otherwise it fetches again, and the replica holds that fetch until it has reached the fence.
+
+An answer from a replica that has missed a trim is used only if none of its records is trimmed. A replica that
+has trimmed further than the engine knows says so, and the read fails with `trimmed`.
+
+**Replicas.** A fetch goes to the primary, or to a relay's gateway, unless that is suspected. After a
+timeout the next replica may be asked. One that has put the fetch in line for its disk says so at once, and keeps it.
+
+**Hot tags.** A tag is hot if it had open links or gained a record during two reads on this engine, and goes on doing so
+during a third of them. Its fetches are spread over the replicas, and a relay holds them for its fence and merges
+them. Without a relay, it is fetched only after the fence.
+
+**Blocking reads** sleep until a cut brings their tag's fingerprint, or hints are missing. Those that wake
+together share one fetch. A tag with an open link gets no fingerprint when the link's record is ordered, so its
+waiters fetch again whenever the tail moves.

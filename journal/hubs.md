@@ -98,3 +98,33 @@ But the leader's frames are so scarce that a report waited longer for its own th
 
 For the pace we took 32, for the bound more than for the saving. One reporter for each group gained the skeleton a third, where every loop wrote to the leader. Here no loop does, and it would put a hop between
 replicas into every append, and make a primary's word count for its followers' disks. It wasn't built.
+
+## The rules in detail
+As they stood shortly before 0.3.0. The manual gives the outline.
+
+### Large clusters
+The leader can serve a few dozen peers. So where there are more than 24 storage loops or relays, and at least two relays, only relays talk to the sequencers.
+
+| in a small cluster | in a large one |
+| --- | --- |
+| A heartbeat goes to the leader and through the loop's relay. | It goes through the loop's relay and through its spare. |
+| The leader tells a storage loop that it trails the metalog. | The loop asks for a fence with each heartbeat, and so finds out by itself that its way has stalled. It also reports less often as those fences slow down. |
+| The leader sees a storage loop's connection break. | Each relay that has passed on its reports says so. |
+| Storage loops write to each other about links. | Those messages ride through relays and gateways. |
+| A node that starts gets the metalog from a sequencer. | It asks its relay, if its configuration lists the relays. |
+
+### Hubs
+Past 24 relays, some are *hubs*, and talk to the sequencers for the rest.
+
+```
+ engines, storage loops ─ relay ─┐
+ engines, storage loops ─ relay ─┼─ hub ─┐             cuts and hints come down
+ engines, storage loops ─ relay ─┘       ├─ sequencers
+                             ... ── hub ─┘             reports, fences and presences go up
+```
+
+Nobody configures this. Every node works the tree out from the members (`src/server/ordering/tree.h`): the relays with the lowest addresses are
+the hubs, and the others are dealt out among them. There are 12 hubs for 72 relays, and 22 for 240. Past 600 relays the tree gets another tier.
+A hub also serves its own rack, and it treats a relay as a relay treats an engine. Appends and fetches never take this way.
+
+A hub costs each fence, report and cut one more hop. The metric `relay_follows_sequencers` is 1 on hubs, and on a relay that has lost them all.

@@ -41,3 +41,49 @@ The price: with three sequencers, one down and another restarted stops ordering 
 | 17 safeguards removed from the code, one at a time | the tests caught 14. One story passed for the wrong reason and two were missing. Now each of the 17 is caught. |
 
 The model has three nodes, one lost disk and no change of members. Those are covered only by the simulator.
+
+## The rules in detail
+As they stood shortly before 0.3.0. The manual gives the outline.
+
+### Learners
+A node can't tell that its disk is old. So after every boot a sequencer is a *learner*: it takes entries, but
+its votes, acknowledgements and fence replies count toward no majority, and it publishes nothing. It becomes a voter once it holds a committed
+entry that names its boot.
+
+| way | when | the entry |
+| --- | --- | --- |
+| admission | a majority of the sequencers are voters | They commit it without the learner. The learner names the boot that it replaces, so a late message from a dead boot displaces no one. |
+| election by all | too few are voters, as after a power cut | The winner's first, which names every boot that voted. It is committed when all of them have synced it. |
+
+An election by all needs every sequencer, and each vote must come from the boot that gave the pre-vote. An empty
+disk is enough to take part. So with three sequencers, one down and another restarted stops ordering until the
+first is back, or an empty node with its name is started. Five sequencers tolerate that.
+
+### Two processes under one name
+A boot that was displaced may not know it. So a candidate or a leader counts a voter only if, in its own log, a committed entry
+names that boot and no later entry names another. A voter that sees another boot committed in its place halts.
+
+### Fences
+Every sequencer answers a fence request at once with its term and standing. A leader adds its commit index and
+the boots that count, once it has committed in its own term and some shard has had an epoch. The asker needs
+that reply, and a majority of those boots as voters with no higher term.
+
+### Snapshots
+A sequencer that lacks entries that the leader has dropped gets the state, in pieces. The state keeps each shard's newest
+256 to 512 epochs that ordered something, at 12 bytes each. Shards do without the older ones.
+
+### Beyond the limits
+| what happened | what follows |
+| --- | --- |
+| a sequencer meets a committed entry that differs from its own | it halts, and says so. A leader that can do without the learner that has it goes on, and the learner halts. |
+| its files are of another cluster or format version | it halts, and leaves them alone |
+| a write or sync fails | it reboots, as a learner |
+| its disk is full | nothing: its files are written beforehand and reused |
+| every sequencer's disk is empty | they found a second metalog. Storage nodes refuse it, so no shard begins and no fence is given. Putting the old disks back ends the outage. |
+
+### Members
+Commands are idempotent, and are repeated until they say that they are done. A new sequencer catches up and is
+admitted before it joins, so one that never starts can't raise the majority. A leader that is to be removed passes
+the lead on first. A drain is refused if it would leave a shard with fewer replicas.
+
+A node is *safe to stop* if a majority of voters, or f+1 healthy replicas of each of its shards, would be left.

@@ -63,3 +63,33 @@ Behind a link of 1.5 Mbit/s, an engine sent an append of 1 MiB six times, and as
 nothing of a link's rate. The sender could ask its kernel what has been acknowledged, but that stops at the first proxy or tunnel. So the receiver says that it is in the middle of a
 message, and only once that has taken 10 ms, which costs a fast network nothing. Either now takes 6.0 s, with 1.2 MB on the link (measured once, with `tc tbf`).
 A slow link between a relay and a replica is not covered: the engine sees only its own connection.
+
+## The rules in detail
+As they stood shortly before 0.3.0. The manual gives the outline.
+
+### Peers' health
+Each loop keeps one table: for each peer that it asks, the oldest question without an answer, and for each role, the usual round trip.
+
+**Suspicion is relative.** A peer is suspected when another of its role has answered a question that was put several usual round trips after its own
+oldest one. So when all peers are slow, or the network is, none is suspected. One late answer doesn't count if the same peer has answered later questions:
+it has waited for links, a fence or a cut. A suspect is trusted again soon after it has caught up. Until then it
+gets only an occasional question. A broken connection or a refusal makes a suspect too.
+
+| a request that has timed out | is sent again |
+| --- | --- |
+| whose relay or primary has changed | at once |
+| that may be in or behind a large message on a slow link | not while that message's bytes move, which its receiver reports |
+| whose replica or gateway is suspected, while another isn't | at once |
+| any other | from one budget, which earns a tenth of a repeat with each new request, or after 2 s |
+
+### Credits
+An engine has a credit with each shard for fetches, and another for appends, which count until they are ordered. A request costs its bytes,
+and a fixed amount for each record and link. A hot tag's fetch costs less where a relay merges it. A relay or a replica marks a request when its own loop has a queue, and a primary
+also when its log is falling behind. The credit shrinks after each round trip in which nearly all answers were marked, and grows back otherwise. Delay alone shrinks it only when it is gross,
+since sending less doesn't speed up a slow network. The number of requests under way at most doubles in a round trip, so a burst after a quiet time waits in the engine too.
+
+- What has no credit waits in the engine, where clients take turns, until its deadline. `engine_backlog` counts those requests. When the
+  engine's memory for requests is full, new ones are refused as `overloaded`.
+- Other shards' work passes it, so a shard that is down or flooded holds up only its own. Appends with further tags wait for other shards
+  too, so they have a separate credit with their home. They can hold up each other, but not appends with one tag.
+- Work under way needs no new credit. A fetch that waits for a disk gives its credit back, so reads from memory pass it.

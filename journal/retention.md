@@ -63,3 +63,40 @@ showed no open link now counts as having said so for every later trim. That cove
 The rest is not built. It needs three things: the home shards copy the numbers of the records that were linked to the dead shard into their checkpoints before
 they free them; live shards keep their open links to its records below their bases; and a rebuilt replica copies both with the markers. Request IDs can't stand
 in for those numbers, since another attempt with the same ID may have had other tags. Guessing is no option either: the outcome decides a tag's last number.
+
+## The rules in detail
+As they stood shortly before 0.3.0. The manual gives the outline.
+
+### Trim and retention
+A trim takes effect with its entry. Each replica then frees its own space.
+
+| retention | trims | keeps too much |
+| --- | --- | --- |
+| by age | up to 64 times in each age, by the served time | up to 7% of the age and 0.3 s |
+| by size | to the highest point after which the disks surely still hold the size | about two segments on each loop |
+
+For the size, each storage loop reports how many bytes of segments it would still need after a trim, at a few trim points. That
+counts padding and links. The leader divides each loop's bytes by the live copies of its shards, and adds them up.
+
+### Policy
+The settings that delete or move data are `retention.*`, `sequencer.rebuild_after` and `pinned_shards`. The leader asks each
+new boot of a sequencer for those of its file, and puts this *declaration* into the metalog. It trims nothing while it waits for one.
+
+| setting | what applies |
+| --- | --- |
+| each limit of the retention | The longest that a member has declared, also one that is down. None while a member has declared nothing. |
+| `rebuild_after` | The longest. |
+| pins | The last on which all agreed. |
+
+### Time
+| clock | is | used for |
+| --- | --- | --- |
+| served time | The leaders' monotonic time, while they ran, heard of an engine, and heard f+1 replicas of at least half of the shards. | retention |
+| a record's time | The time that a majority of the sequencers' wall clocks have reached, or the leader's own if that is within a second of it. | clients |
+
+A *tick* puts both into the metalog, 64 times in each age, and between 0.1 and 10 s apart. A new leader goes on from there, so it
+can only make records younger.
+
+A minority of wrong wall clocks changes nothing. If most were ahead while records were appended, later records' times are ahead too,
+since they never decrease. They keep running at 99.9% of the monotonic clock until the wall clock has caught up, so their differences
+are still durations. Until then they leave outages out.

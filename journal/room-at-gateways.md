@@ -35,3 +35,19 @@ So I guessed wrong about whom it helps. A loop that is grossly slow is suspected
 ## What it can't do
 Work moves only within a group of three. One with a machine at half speed has five sixths of the room, and one with the busiest shared tag has a fifth more work. Evening those out needs
 replicas to move by load, or groups that overlap.
+
+## The rules in detail
+As they stood shortly before 0.3.0. The manual gives the outline.
+
+### Gateways
+If every relay wrote to every storage loop, that traffic would grow with the square of the cluster's size. So from six relay loops on, a relay
+reaches each group of replicas through one member, its *gateway*. The relays take the members in turn, so a multiple of three loads them evenly.
+
+The gateway answers fetches itself, as any replica may. It passes an append to the primary, in the frame that it sends there anyway, and the claim
+comes back the same way. That costs two appends in three a hop.
+
+A relay leaves a gateway that has no room: one that refuses many fetches or marks them as congested, or is twice as far away as the others. It tells its engines, which take another member of that group.
+Each relay does so by chance, and comes back after some seconds, so a slow machine sheds as much as it must. While most gateways are full, none moves.
+
+Engines choose the gateway, and the relay only follows the route. They go to the primary while they suspect the gateway.
+One that refuses a fetch is suspected too, and so is one whose append was overtaken by a repeat that went straight to the primary.

@@ -44,3 +44,18 @@ start keeps the duty until it has once kept up. That needs no timer, and a load 
 
 Before it lost the lead, the leader with the narrow network also replaced eight primaries that seemed to trail.
 A second run, with a calm p99 of 17.3, gave 16.2, 26.1 and 12.9 for the stops, and 31.7, 31.4 and 15.6 for the network.
+
+## The rules in detail
+As they stood shortly before 0.3.0. The manual gives the outline.
+
+### Slow nodes
+The leader notes how late each storage loop's reports come, and how far they trail the metalog. While the log is busy, the sequencers also time
+one another, and followers tell a leader that is slow. Each keeps a peer's shortest and longest delay in each of the last six periods of 200 ms.
+A node is *slower* than another if five of its six are over twice the other's third worst, and more by 10 ms for the shortest or 25 ms for the
+longest. So a hiccup moves nothing, and nor does noise or load that all share. A newcomer is judged only after six periods.
+
+A loop that is behind, and has two primaries more than another replica, first sheds only that surplus. Probation doesn't prevent that.
+While it is heard, no replica gets more than an even share of the group's primaries from it.
+
+If the successor is slow too from the start, the cause is the work and not the node. The duty then stays where it is, until that node has kept up
+for six periods.

@@ -58,3 +58,27 @@ One engine then met each of these in turn. After each, `/healthz` and another te
 - Dozens of tokens together can still fill a budget. Only taking back from the largest would stop any number, as [HTTP calls now do](workflows-that-lose-nothing.md#smaller-things).
 - Held-back requests take turns by connection, so a tenant with many connections gets more turns.
 - A TLS handshake counts as some 64 KiB. By OpenSSL's limit on a first message it can be about three times that (not measured).
+
+## The rules in detail
+As they stood shortly before 0.3.0. The manual gives the outline.
+
+### Neighbours
+Credits keep a flood of appends or reads in the engine, where other clients pass it. A client that asks for more than its 4
+large pages at once, while others use the engine, gets 2 at once and whole-log pages of 512 KiB, until it has stopped for 100 ms.
+
+The driver also takes at most 256 KiB from a connection in one turn, and less, down to 32 KiB, where that would be over 1,024 requests.
+
+### Bounds
+`engine.memory` (256 MiB) sets the first two. A *tenant* is all the connections that show one token.
+
+| what | bound | past it |
+| --- | --- | --- |
+| requests in flight, at 768 bytes each plus the records that they hold | a quarter of the memory. A client must leave free as much as it holds, and a quarter of what its tenant's others hold. | `overloaded` |
+| blocking reads, likewise | another quarter, so they never keep out other requests | `overloaded` |
+| pages or single records over 128 KiB being fetched | 8: 4 for a client, and 6 for a tenant that isn't alone | the read waits |
+| a client's unread answers | 24 MiB | large reads wait, others get `overloaded` |
+| smaller pages sent in one turn | 128 MiB, and four fifths of that for a tenant | `overloaded` |
+| a request's time | its timeout, 5 s by default | `unavailable`, naming what it waited for |
+
+An engine that is told to stop refuses new requests and finishes its appends. `/healthz` fails while it can't
+reach a leading sequencer. That, and a request that times out meanwhile, names the sequencers that don't answer or can't vote.

@@ -33,3 +33,15 @@ still checked by their hash chain, and fences by the members in the metalog.
 ## What is left
 Slow is still taken for dead above the sockets. Behind a link of 1.5 Mbit/s, an engine's append of 1 MiB succeeded in 5.9 s, but 6.6 MB
 were sent, since a role can't see what waits in the kernel's buffer. The next append timed out behind those copies (measured once).
+
+## The rules in detail
+As they stood shortly before 0.3.0. The manual gives the outline.
+
+### Who can reach whom
+The leader hears a node over a connection that the node opened, so it can't tell that others can't dial it. So a loop probes
+a member whose connection broke until it answers, and after two failed dials names it in the *presence* that it sends the
+leader every second. Relays, and engines without relays, also probe every storage loop once. Primaries avoid the replicas that
+most loops complain of, and `metalog status` names them. Presences also tell it which engines and relays are up.
+
+A loop that has heard of no leader for 2 s, and from no relay, asks the storage nodes and relays in turn who the sequencers
+are. So it rejoins even if all were replaced meanwhile.

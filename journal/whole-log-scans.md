@@ -91,3 +91,14 @@ on 3 cores of a VM at a load of 20 to 40, in millions of records a second. Each 
 ## The end of a range
 A story took 12 round trips under some draws and 22 under others. The horizon moved only by a quarter of the most that it reads ahead, so a shorter rest was read page by page, with a fetch from every
 shard for each. The step is now a quarter of what is left. Simulated.
+
+## The rules in detail
+As they stood shortly before 0.3.0. The manual gives the outline.
+
+### Reads of the whole log
+A scan asks the shards for their records in a range of numbers, and merges the answers. Numbers are dense, so it goes on while it has
+the next one, even if a shard that has none of them is down. A shard whose answer is cut short is asked for the rest.
+
+The engine keeps a scan's *stream* between its pages, and reads ahead by twice what has been read so far, up to 32 MiB with many shards. So a slow shard
+holds the reader up only when all of that is used, and the size of a page doesn't matter. All streams share an eighth of `engine.memory`.
+Large fetches go straight to the replicas, past the relay, and have their own table of peers' health.
