@@ -159,3 +159,10 @@ still judges that answer.
 ## A release that landed twice
 The second checker took a hold to end at its tag's last record. In one run a releasing append got no answer, a trim passed its record, and the teller's retry then rightly made another. The checker reported six breaches.
 It now lets the hold end at the first releasing record. Where there is only one, nothing changes, and the planted breaches are still found.
+
+## The scenarios of many machines
+They report by the second, and still judge only answers and histories. Three things changed.
+
+- The fallback engine of a machine that a fault spares is now on another such machine. Some appends go through it on purpose, and met the paused engines there.
+- Without `nft`, a destroyed machine stays frozen and a cut is left out. The `Scale` tests always have it.
+- `partition`, like the others, now takes `--bench`.

@@ -36,9 +36,14 @@ class Cluster:
         result: dict[str, Any] = json.loads(self.run(f"bench {flags} --json", check))
         return result
 
+    def _nodes(self) -> list[dict[str, str]]:
+        return list(tomllib.loads((self.folder / "cluster.toml").read_text())["node"])
+
     def urls(self, role: str) -> list[str]:
-        nodes = tomllib.loads((self.folder / "cluster.toml").read_text())["node"]
-        return [f"http://{node['http']}" for node in nodes if node["role"] == role]
+        return [f"http://{node['http']}" for node in self._nodes() if node["role"] == role]
+
+    def data_of(self, name: str) -> Path:
+        return next(self.folder / node["dir"] for node in self._nodes() if node["name"] == name)
 
     def metrics(self, role: str) -> dict[str, float]:
         return watching.metrics(self.urls(role))

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""Strains a fresh local cluster near its peak, and prints how each second went.
+"""Strains a fresh local cluster near its peak, and prints how each second went and which bounds it kept.
 
 The peak is the rate of a closed loop. Each scenario then offers a share of it in an open loop, and begins its
-trouble after three seconds. Latencies are in ms, by the second in which the operation began. "Its work" is
+trouble after four seconds. Latencies are in ms, by the second in which the operation began. "Its work" is
 that of the shards whose primaries the trouble hits, and the other figures leave it out. For example:
 
     strain.py --up "--cores 32" killed-storage flood
@@ -11,22 +11,25 @@ that of the shards whose primaries the trouble hits, and the other figures leave
 import argparse
 import json
 import os
+import shutil
 import signal
+import subprocess
+import sys
 import time
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Any
 
 from cluster import ROLES, ROOT, Cluster, fresh_cluster
 
-Json = dict[str, Any]
+sys.path.append(str(ROOT / "bench/scale"))
+from bounds import FLOOD_TIMES_PEAK, UNMOVED, Json, Trouble, Verdict
 
-_WARMUP_S = 3
-_CALM_S = 3
+_WARMUP_S = 10  # Longer than the log is kept, so that memory has settled.
+_CALM_S = 4
 _DOWN_S = 1.5
 _STUTTER_S = 6
-_FLOOD = 3
+_MEMORY_BACK_S = 60
 
 
 def _signal(nodes: list[Json], number: signal.Signals) -> None:
@@ -37,6 +40,14 @@ def _signal(nodes: list[Json], number: signal.Signals) -> None:
 def _kill(cluster: Cluster, nodes: list[Json]) -> None:
     _signal(nodes, signal.SIGKILL)
     time.sleep(_DOWN_S)
+    cluster.run("up")
+
+
+def _wipe(cluster: Cluster, nodes: list[Json]) -> None:
+    _signal(nodes, signal.SIGKILL)
+    time.sleep(_DOWN_S)
+    for node in nodes:
+        shutil.rmtree(cluster.data_of(node["name"]))
     cluster.run("up")
 
 
@@ -69,11 +80,11 @@ _SCENARIOS = {
     f"{name}-{victim}": (fault, victim)
     for name, fault in _FAULTS.items()
     for victim in ("storage", "shard", "relay", "follower", "leader")
-}
+} | {"wiped-storage": (_wipe, "storage")}
 
 
-def _memory_mb(cluster: Cluster) -> str:
-    return "+".join(f"{cluster.metrics(role)['process_resident_memory_bytes'] / 1e6:.0f}" for role in ROLES)
+def _memory_mb(cluster: Cluster) -> dict[str, float]:
+    return {role: cluster.metrics(role)["process_resident_memory_bytes"] / 1e6 for role in ROLES}
 
 
 def _status(cluster: Cluster) -> Json:
@@ -85,31 +96,83 @@ def _epochs(status: Json) -> int:
     return sum(shard["epoch"] for shard in status["shards"])
 
 
-def _strain(cluster: Cluster, scenario: str, flags: str) -> None:
+def _is_whole(cluster: Cluster) -> bool:
+    try:
+        cluster.run("status --check")
+    except subprocess.CalledProcessError:
+        return False
+    return True
+
+
+def _judge(scenario: str, result: Json, length: float, peak: float) -> list[Verdict]:
+    trouble = Trouble(result, _CALM_S, _CALM_S, _CALM_S + length)
+    match scenario.split("-"):
+        case ["flood"]:
+            return trouble.flood(peak)
+        case ["calm"]:
+            return trouble.near_calm("with no fault", "p99", "p999")
+        case ["stuttering", _]:
+            return trouble.slow_node()
+        case [_, "shard"]:
+            return trouble.paused_shard()
+        case [_, "leader"]:
+            return trouble.lost_leader()
+    return trouble.lost_node()
+
+
+def _strain(cluster: Cluster, scenario: str, options: argparse.Namespace) -> None:
     before = _status(cluster)
     fault, kind = _SCENARIOS.get(scenario, (None, ""))
     victims = _victims(before, kind)
     names = [node["name"] for node in victims]
+    floods = scenario == "flood"
+    length = options.flood_seconds if floods else _DOWN_S
+    seconds = int(_CALM_S + length + (options.after or (_MEMORY_BACK_S if floods else 10)))
+    start = time.time() + 1
+    flags = f"{options.bench} --rate {options.share * options.peak} --seconds {seconds} --window 1"
+    flags += f" --start-at {start} --warmup {_WARMUP_S}"
     flags += "".join(
         f" --focus-shard {shard['id']}" for shard in before["shards"] if shard["primary"] in names
     )
+    if floods:
+        flags += (
+            f" --burst-rate {FLOOD_TIMES_PEAK * options.peak} --burst-at {_CALM_S} --burst-seconds {length}"
+        )
+
+    def now() -> float:
+        return time.time() - start - _WARMUP_S
+
+    verdicts = []
     with ThreadPoolExecutor() as pool:
-        load = pool.submit(cluster.bench, f"{flags} --warmup {_WARMUP_S} --window 1", check=False)
-        time.sleep(_WARMUP_S + _CALM_S - 0.1)
+        load = pool.submit(cluster.bench, flags, check=False)
+        time.sleep(_CALM_S - 0.5 - now())
         memory = _memory_mb(cluster)
+        time.sleep(max(0, _CALM_S - now()))
         if fault is not None:
             fault(cluster, victims)
+        if kind == "storage":
+            while not _is_whole(cluster) and now() < seconds:
+                time.sleep(0.2)
+            ended = f"it is whole again under load, by {seconds} s: at {now():.1f}"
+            verdicts.append(Verdict(now() < seconds, ended))
+        if floods:
+            time.sleep(max(0, seconds - 0.5 - now()))
+            for role, mb in _memory_mb(cluster).items():
+                back = f"{role} memory is back within {UNMOVED} times {memory[role]:.0f} MB: {mb:.0f}"
+                verdicts.append(Verdict(mb <= UNMOVED * memory[role], back))
         result = load.result()
     after = _status(cluster)
     print(
         f"{scenario}: {result['wrong_answers']} wrong, {result['errors']} errors, {result['shed']} shed, "
         f"{result['retries']} retries, {_epochs(after) - _epochs(before)} epochs, "
-        f"{after['term'] - before['term']} terms; MB by role from {memory} to {_memory_mb(cluster)}"
+        f"{after['term'] - before['term']} terms, {result['functions']} functions"
     )
     for trouble in [*result["wrong_examples"][:1], result["first_error"]]:
         if trouble:
             print(" ", trouble)
     _print_seconds(result)
+    for verdict in _judge(scenario, result, length, options.peak) + verdicts:
+        print(" ", verdict, flush=True)
 
 
 def _print_seconds(result: Json) -> None:
@@ -138,24 +201,20 @@ def main() -> None:
     parser.add_argument("--peak", type=float, help="steps a second, if they are known")
     parser.add_argument("--share", type=float, default=0.7, help="of the peak that is offered")
     parser.add_argument("--flood-seconds", type=int, default=30)
-    parser.add_argument("--after", type=int, default=10, help="seconds to go on for after the trouble")
+    parser.add_argument(
+        "--after", type=int, help="seconds to go on for after the trouble (10, and 60 after a flood)"
+    )
     parser.add_argument("--metalog", type=Path, default=ROOT / "build/bin/metalog")
     parser.add_argument("--data", type=Path, default=Path("/var/tmp"), help="a folder on the disk to use")
     options = parser.parse_args()
-    peak = options.peak
-    if peak is None:
+    if options.peak is None:
         with fresh_cluster(options.metalog, options.data, options.up) as cluster:
-            peak = cluster.bench(f"{options.bench} --functions {options.functions} --warmup 3 --seconds 4")[
-                "steps_per_s"
-            ]
-        print(f"peak: {peak:.0f} steps/s", flush=True)
+            closed_loop = f"{options.bench} --functions {options.functions} --warmup 3 --seconds 4"
+            options.peak = cluster.bench(closed_loop)["steps_per_s"]
+        print(f"peak: {options.peak:.0f} steps/s", flush=True)
     for scenario in options.scenarios:
-        flooded = options.flood_seconds if scenario == "flood" else 0
-        flags = f"{options.bench} --rate {options.share * peak} --seconds {_CALM_S + flooded + options.after}"
-        if flooded:
-            flags += f" --burst-rate {_FLOOD * peak} --burst-at {_CALM_S} --burst-seconds {flooded}"
         with fresh_cluster(options.metalog, options.data, options.up) as cluster:
-            _strain(cluster, scenario, flags)
+            _strain(cluster, scenario, options)
 
 
 if __name__ == "__main__":

@@ -156,6 +156,10 @@ class Machine:
     def wipe(self, node: Node) -> None:
         shutil.rmtree(self.folder / "data" / node.name)
 
+    def can_cut_off(self) -> bool:
+        listing = ["nft", "list", "tables"]
+        return bool(shutil.which("nft")) and subprocess.run(listing, capture_output=True).returncode == 0
+
     def cut_off_from(self, hosts: Iterable[str]) -> None:
         """Silently drops what they send here, until `heal`."""
         rules = f"type filter hook input priority 0; ip saddr {{ {', '.join(hosts)} }} drop;"

@@ -1,15 +1,16 @@
 """Turns what the machines of a run measured into one report."""
 
 import json
+import math
 import statistics
 from collections import defaultdict
+from dataclasses import replace
 from pathlib import Path
-from typing import Any
 
+from bounds import FLOOD_TIMES_PEAK, UNMOVED, Json, Trouble, Verdict
 from machine import SLOWED_BY, Machine
 from ways import Passings, add_events, describe_ways
 
-Json = dict[str, Any]
 _TRACED_S = 4  # The busiest nodes keep little more.
 
 
@@ -52,6 +53,45 @@ def _trace_ways(gathered: Path) -> list[str]:
     return describe_ways(passings)
 
 
+def _judge(report: Json, what: str, steps: Trouble) -> list[Verdict]:
+    arguments = report["arguments"]
+    match what:
+        case "whole shard paused":
+            return steps.paused_shard()
+        case "engines paused":
+            hot = replace(steps, load=report["loads"]["hot"])
+            verdicts = hot.near_calm("the hot tag, by other tags' calm", "p99", yardstick=steps)
+            return verdicts + steps.near_calm("other tags", "p99", times=UNMOVED)
+        case "leader killed" | "leader paused" | "leader cut off":
+            return steps.lost_leader()
+        case "leader stutters":
+            return steps.slow_node()
+        case "flood":
+            return steps.flood(arguments["flood_rate"] / FLOOD_TIMES_PEAK)
+        case "storage machine destroyed":
+            rebuilt, load_ends = report["notes"]["rebuilt_at_s"], arguments["seconds"]
+            ended = f"the rebuild ends under load, by {load_ends:.0f} s: at {rebuilt:.1f}"
+            return [*steps.lost_node(), Verdict(rebuilt < load_ends, ended)]
+        case "its primary paused" | "relay machine destroyed" | "hub's machine destroyed":
+            return steps.lost_node()
+    return []
+
+
+def _bounds(report: Json) -> list[Json]:
+    """Each kind of fault is judged from its first time until the next kind begins."""
+    if "steps" not in report["loads"]:
+        return []
+    firsts: dict[str, tuple[float, float]] = {}
+    for begin, end, what in report["events"]:
+        firsts.setdefault(what, (begin, end))
+    begins = [begin for begin, _ in firsts.values()] + [math.inf]
+    return [
+        {"fault": what, **vars(verdict)}
+        for (what, (begin, end)), until in zip(firsts.items(), begins[1:], strict=True)
+        for verdict in _judge(report, what, Trouble(report["loads"]["steps"], begins[0], begin, end, until))
+    ]
+
+
 def make_report(machine: Machine, gathered: Path) -> Json:
     parts = [json.loads(path.read_text()) for path in sorted(gathered.glob("*/part.json"))]
     notes = {
@@ -68,6 +108,7 @@ def make_report(machine: Machine, gathered: Path) -> Json:
         "loaded_round_trip_ms": _round_trips_under_load([part["machine"] for part in parts]),
         "clock_error_ms": round(1000 * max(part["clock_error_s"] for part in parts), 2),
         "events": parts[0]["events"],
+        "left_out": parts[0]["left_out"],
         "notes": notes,
         "failures": [failure for part in parts for failure in part["failures"]],
         "ways": _trace_ways(gathered),
@@ -75,6 +116,7 @@ def make_report(machine: Machine, gathered: Path) -> Json:
         "roles": _sum_by([usage for part in parts for usage in part["nodes"]], "role"),
         "machines": _sum_by([part["machine"] for part in parts], "roles"),
     }
+    report["bounds"] = _bounds(report)
     if histories := [str(path) for path in gathered.glob("*/*.history.*")]:
         checked = machine.ask("check", "--partial", *histories)
         verdict = (checked.stdout + checked.stderr).strip()
@@ -164,4 +206,6 @@ def describe(report: Json) -> str:
     lines.append(f"round trips under load, in ms, from: {report['loaded_round_trip_ms']}")
     lines.append(_traffic_line(report))
     lines += [f"{name}: {value:.2f}" for name, value in report["notes"].items()]
+    lines += [str(Verdict(b["kept"], f"{b['fault']}: {b['what']}")) for b in report["bounds"]]
+    lines += [f"LEFT OUT {fault}" for fault in report["left_out"]]
     return "\n".join([*lines, report.get("history", "no history"), *report["failures"][:10]])

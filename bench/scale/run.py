@@ -18,10 +18,11 @@ import threading
 import time
 from pathlib import Path
 
+from bounds import Json
 from echo import answer_echoes, round_trips_ms
 from machine import SLOWED_BY, Machine, wait_until, whole_machine_counters
 from meeting import Clock, Meeting
-from report import Json, describe, make_report
+from report import describe, make_report
 from scenarios import SCENARIOS, Run
 
 _MEETING_PORT = 7299
@@ -46,7 +47,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--set", action="append", default=[], metavar="[ROLE:]KEY=VALUE", help="a setting of the nodes")
     add("--rate", type=float, default=2e6, help="steps a second in all; 0 for a closed loop")
     add("--hot-rate", type=float, default=2e5, help="reads a second of the hot tag, in its scenario")
-    add("--flood-rate", type=float, default=6e6, help="steps a second during the flood, in its scenario")
+    add("--flood-rate", type=float, default=6e6, help="steps a second in the flood: three times the peak")
     add("--functions", type=int, default=40_000, help="in all")
     add("--seconds", type=float, default=20, help="to measure; scenarios with faults need 20")
     add("--warmup", type=float, default=12, help="longer than --trim, so that segments are being reused")
@@ -158,9 +159,9 @@ def perform(machine: Machine, meeting: Meeting) -> None:
     meeting.share(None)
     clock = meeting.compare_clocks()
     round_trip_ms = round(1000 * statistics.median(meeting.share(clock.round_trip_s)), 2)
-    run = Run(
-        machine, meeting, meeting.share(time.time())[0] + _LEAD_TIME_S + arguments.warmup, round_trip_ms
-    )
+    can_cut_off = all(meeting.share(machine.can_cut_off()))
+    begin = meeting.share(time.time())[0] + _LEAD_TIME_S + arguments.warmup
+    run = Run(machine, meeting, begin, round_trip_ms, can_cut_off)
     usage = Usage(run)
     usage.start()
     try:
@@ -179,7 +180,8 @@ def perform(machine: Machine, meeting: Meeting) -> None:
     (machine.out / "trace").write_text(usage.trace)
     part: Json = {"cores": os.cpu_count(), "round_trip_s": clock.round_trip_s, "clock_error_s": clock_error_s}
     part |= {"behind_s": clock_after.behind_s, "end_s": run.begin + arguments.seconds - 0.5}
-    part |= {"events": run.events, "notes": run.notes, "nodes": usage.nodes, "machine": usage.machine}
+    part |= {"events": run.events, "left_out": run.left_out, "notes": run.notes}
+    part |= {"nodes": usage.nodes, "machine": usage.machine}
     (machine.out / "part.json").write_text(json.dumps({**part, "failures": failures}))
 
 

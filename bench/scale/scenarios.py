@@ -4,7 +4,7 @@ import json
 import signal
 import subprocess
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
 from random import Random
 
@@ -25,22 +25,27 @@ class Run:
     meeting: Meeting
     begin: float  # The Unix time at which measuring starts.
     round_trip_ms: float
+    can_cut_off: bool  # Every machine has a firewall that it may change.
     events: list[tuple[float, float, str]] = field(default_factory=list)  # From, to and what, in seconds.
     notes: dict[str, float] = field(default_factory=dict)
     failures: list[str] = field(default_factory=list)
+    left_out: list[str] = field(default_factory=list)
     loads: dict[str, subprocess.Popen[bytes]] = field(default_factory=dict)
 
     def at(self, second: float) -> None:
         time.sleep(max(0, self.begin + second - time.time()))
 
-    def start_load(self, name: str, rate: float, *words: str, group: str = "") -> None:
-        """Starts this machine's share. The results of one `name` and `group` are merged."""
+    def start_load(self, name: str, rate: float, *words: str, hit: Collection[str] = ()) -> None:
+        """Starts this machine's share. The hosts that the fault will `hit` are reported apart."""
         machine, arguments = self.machine, self.machine.arguments
         hosts = machine.hosts_with("engine")
         if machine.host not in hosts:
             return
         index = hosts.index(machine.host)
-        neighbours = [node for node in machine.all_nodes if node.host == hosts[(index + 1) % len(hosts)]]
+        # Some appends go through the fallback, and those of other work must not meet a paused engine there.
+        onward = hosts[index + 1 :] + hosts[: index + 1]
+        neighbour = next((host for host in onward if host not in hit), onward[0])
+        neighbours = [node for node in machine.all_nodes if node.host == neighbour]
         options = {
             "endpoint": ",".join(map(machine.endpoint_of, machine.of_role("engine"))),
             "fallback": next(machine.endpoint_of(node) for node in neighbours if node.role == "engine"),
@@ -53,7 +58,8 @@ class Run:
             "functions": max(arguments.functions // len(hosts), 1),
             "trim": arguments.trim,
             "rtt-ms": self.round_trip_ms,
-            "out": f"out/{name}{group}.result",
+            "window": 1 if arguments.scenario != "calm" else 10,
+            "out": f"out/{name}{'-hit' if machine.host in hit else ''}.result",
         }
         if rate > 0:
             options["rate"] = rate / len(hosts)
@@ -63,9 +69,13 @@ class Run:
         flags = [word for key, value in options.items() for word in (f"--{key}", str(value))]
         self.loads[name] = machine.spawn(name, ["bench", *flags, *words])
 
-    def start_steps(self, *words: str) -> None:
+    def start_steps(self, *words: str, hit: Collection[str] = ()) -> None:
         arguments = self.machine.arguments
-        self.start_load("steps", arguments.rate, *words, *arguments.bench.split())
+        self.start_load("steps", arguments.rate, *words, *arguments.bench.split(), hit=hit)
+
+    def ask_status(self, *words: str) -> subprocess.CompletedProcess[str]:
+        endpoint = self.machine.endpoint_of(self.machine.of_role("engine")[0])
+        return self.machine.ask("status", *words, "--endpoint", endpoint)
 
     def choose(self, role: str, metric: str, second: float) -> Node:
         """The node that has the metric above zero, shortly before `second`."""
@@ -95,6 +105,8 @@ class Run:
         send(signal.SIGCONT)
 
     def split(self, side: list[str], second: float, what: str, length: float = _OUTAGE_S) -> None:
+        if not self.can_cut_off:
+            return self.left_out.append(f"{what}: it needs nft, and the right to use it")
         machine = self.machine
         rest = {node.host for node in machine.all_nodes} - set(side)
         self.during(
@@ -103,16 +115,19 @@ class Run:
         machine.heal()
 
     def destroy(self, host: str, second: float, what: str, length: float) -> None:
-        """No one is told: its connections just fall silent. It comes back with empty disks."""
+        """No one is told: its connections just fall silent. It comes back with empty disks.
+
+        Without a firewall its kernel still takes packets, until the sockets are full.
+        """
         machine = self.machine
 
         def lose_everything() -> None:
             if host != machine.host:
-                return machine.cut_off_from([host])
+                return machine.cut_off_from([host]) if self.can_cut_off else None
             for node in machine.nodes:
                 node.signal(signal.SIGSTOP)
             self.at(second + 0.5)
-            for node in machine.nodes:
+            for node in machine.nodes if self.can_cut_off else []:
                 node.kill()
             for node in machine.of_role("storage") + machine.of_role("sequencer"):
                 machine.wipe(node)
@@ -120,6 +135,7 @@ class Run:
         self.during(second, length, what, lose_everything)
         machine.heal()
         for node in machine.nodes if host == machine.host else []:
+            node.kill()
             machine.start(node)
 
 
@@ -130,7 +146,7 @@ def calm(run: Run) -> None:
 
 def paused_shard(run: Run) -> None:
     """All of one shard's replicas are paused, and later only its primary."""
-    run.start_steps("--focus-shard", str(OWN_SHARD), "--window", str(_OUTAGE_S))
+    run.start_steps("--focus-shard", str(OWN_SHARD))
     run.pause([node for node in run.machine.nodes if node.pinned], 4, "whole shard paused")
     run.pause([run.choose("storage", "storage_primaries", 12)], 12, "its primary paused")
 
@@ -138,16 +154,15 @@ def paused_shard(run: Run) -> None:
 def hot_tag(run: Run) -> None:
     """All engines read a long tag that is being written, while a sixth of them are paused again and again."""
     machine, arguments = run.machine, run.machine.arguments
-    pausing = machine.host in machine.hosts_with("engine")[1::6]
+    pausing = machine.hosts_with("engine")[1::6]
     # Trimming keeps only the last seconds, so the tag is written fast enough to have its length in them.
     writes = min(_HOT_TAG_RECORDS / arguments.trim / arguments.hot_rate, 0.5)
-    group = "-paused" if pausing else ""
-    run.start_load("steps", arguments.rate, *arguments.bench.split(), group=group)
-    run.start_load("hot", arguments.hot_rate, "hot", "--writes", str(writes), group=group)
+    run.start_steps(hit=pausing)
+    run.start_load("hot", arguments.hot_rate, "hot", "--writes", str(writes), hit=pausing)
     random = Random(machine.host)
     for second in range(4, int(arguments.seconds) - 4, 3):
         run.events.append((second, second + _OUTAGE_S, "engines paused"))
-        engines = machine.of_role("engine") if pausing else []
+        engines = machine.of_role("engine") if machine.host in pausing else []
         run.at(second)
         for engine in engines:
             engine.signal(signal.SIGSTOP)
@@ -160,7 +175,7 @@ def hot_tag(run: Run) -> None:
 
 def lost_leader(run: Run) -> None:
     """The leading sequencer is killed, paused and cut off in turn."""
-    run.start_steps("--window", str(_OUTAGE_S))
+    run.start_steps()
     leader = run.choose("sequencer", "sequencer_leader", 4)
     run.during(4, _OUTAGE_S, "leader killed", leader.kill)
     if leader.host == run.machine.host:
@@ -171,7 +186,7 @@ def lost_leader(run: Run) -> None:
 
 def slow_leader(run: Run) -> None:
     """The leading sequencer stops for 60 ms in every 100."""
-    run.start_steps("--window", str(_OUTAGE_S))
+    run.start_steps()
     leader = run.choose("sequencer", "sequencer_leader", 4)
 
     def stutter() -> None:
@@ -184,24 +199,25 @@ def slow_leader(run: Run) -> None:
 
 
 def flood(run: Run) -> None:
-    """For a while, far more is offered than the cluster can carry."""
+    """Until 10 s before the end, far more is offered than the cluster can carry."""
+    length = run.machine.arguments.seconds - 14
     rate = run.machine.arguments.flood_rate / len(run.machine.hosts_with("engine"))
-    burst = ["--burst-rate", str(rate), "--burst-at", "4", "--burst-seconds", str(_STRAIN_S)]
-    run.start_steps("--window", str(_OUTAGE_S), *burst)
-    run.events.append((4, 4 + _STRAIN_S, "flood"))
+    burst = ["--burst-rate", str(rate), "--burst-at", "4", "--burst-seconds", str(length)]
+    run.start_steps(*burst)
+    run.events.append((4, 4 + length, "flood"))
 
 
 def lost_storage(run: Run) -> None:
     """A storage machine is destroyed, and an empty one takes its place."""
-    run.start_steps("--window", str(_OUTAGE_S))
     machine = run.machine
     host = machine.hosts_with("storage")[-1]
+    names = [node.name for node in machine.all_nodes if node.host == host]
+    shards = json.loads(run.ask_status("--json").stdout)["shards"] if run.meeting.is_chair else []
+    led = run.meeting.share([str(shard["id"]) for shard in shards if shard["primary"] in names])[0]
+    run.start_steps(*(["--focus-shard", ",".join(led)] if led else []))
     run.destroy(host, 4, "storage machine destroyed", 6)
     if run.meeting.is_chair:
-        endpoint = machine.endpoint_of(machine.of_role("engine")[0])
-        wait_until(
-            "it is rebuilt", lambda: machine.ask("status", "--check", "--endpoint", endpoint).returncode == 0
-        )
+        wait_until("it is rebuilt", lambda: run.ask_status("--check").returncode == 0)
         run.notes["rebuilt_at_s"] = time.time() - run.begin
 
 
@@ -211,26 +227,27 @@ def partition(run: Run) -> None:
     leader = run.choose("sequencer", "sequencer_leader", -machine.arguments.warmup - 2)
     third = {host for role in ("storage", "relay", "engine") for host in machine.hosts_with(role)[2::3]}
     side = sorted(third - set(machine.hosts_with("sequencer")) | {leader.host})
-    group = "-cut-off" if machine.host in side else ""
-    run.start_load("steps", machine.arguments.rate, "--window", str(_OUTAGE_S), group=group)
+    run.start_steps(hit=side)
     run.split(side, 6, "a third cut off")
 
 
 def lost_relay(run: Run) -> None:
     """A relay's machine is lost for most of the run."""
-    run.start_steps("--window", str(_OUTAGE_S))
-    run.destroy(run.machine.hosts_with("relay")[-1], 4, "relay machine destroyed", 10)
+    host = run.machine.hosts_with("relay")[-1]
+    run.start_steps(hit=[host])
+    run.destroy(host, 4, "relay machine destroyed", 10)
 
 
 def lost_hub(run: Run) -> None:
     """The same, for a relay that talks to the sequencers on behalf of others."""
-    run.start_steps("--window", str(_OUTAGE_S))
-    run.destroy(run.choose("relay", "relay_follows_sequencers", 4).host, 4, "hub's machine destroyed", 10)
+    host = run.choose("relay", "relay_follows_sequencers", -run.machine.arguments.warmup - 2).host
+    run.start_steps(hit=[host])
+    run.destroy(host, 4, "hub's machine destroyed", 10)
 
 
 def joining(run: Run) -> None:
     """On each machine an engine leaves, and a new one joins from a seed."""
-    run.start_steps("--window", str(_OUTAGE_S))
+    run.start_steps()
     machine = run.machine
     engines = machine.of_role("engine")[-1:]
     run.during(4, _OUTAGE_S, "engines gone", lambda: engines[0].signal(signal.SIGTERM) if engines else None)
@@ -245,7 +262,7 @@ def joining(run: Run) -> None:
 
 def scan(run: Run) -> None:
     """Beside the main load, one reader scans the log's last seconds, and then several share that work."""
-    run.start_steps("--window", str(_OUTAGE_S))
+    run.start_steps()
     hosts = run.machine.hosts_with("engine")
     for second, readers in ((4, 1), (8, 1), (12, _READERS), (16, _READERS)):
         _scan_last_seconds(run, second, hosts[:readers])
