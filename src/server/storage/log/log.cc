@@ -130,6 +130,18 @@ class SegmentedLog final : public Log {
     return result;
   }
 
+  Lookup find_batch(uint64_t position, Batch& batch) override {
+    const Segment* segment = shared_.catalog.find(block_of(position));
+    const BatchTable* table = segment != nullptr ? maintenance_.table(segment->id) : nullptr;
+    if (table == nullptr) return Lookup::kWait;
+    for (const StoredBatch& found : table->touching(block_of(position))) {
+      if (position < found.position || position >= end_of(found.location())) continue;
+      batch = {.shard = found.shard, .epoch = found.epoch, .first = found.first, .count = found.count};
+      return Lookup::kReady;
+    }
+    return Lookup::kDamaged;
+  }
+
   bool in_memory(Location location) const override {
     for (uint64_t block = block_of(location.position); block < blocks_for(end_of(location)); ++block) {
       if (recent_block(block) == nullptr && !cache_.has(block)) return false;
