@@ -1,13 +1,11 @@
 // An erasure, and how the leading sequencer gets one from the tag's primary. See docs/protocol/erasing.md.
 #pragma once
 
-#include <algorithm>
 #include <tuple>
 #include <vector>
 
 #include "common/wire/address.h"
 #include "common/wire/message.h"
-#include "common/wire/record.h"
 #include "common/wire/tag.h"
 
 namespace metalog {
@@ -29,10 +27,6 @@ struct Boundary {
 // It covers the records up to `upto` that have this home tag. A log's entries don't show their numbers, and
 // failed attempts have none. So there it covers the tag's entries before the boundary, except the spared.
 struct Erasure {
-  static uint64_t digest_of(const RecordView& record) { return hash64(record.bytes); }
-  bool spares(const RecordView& record) const {
-    return !spared.empty() && std::ranges::binary_search(spared, digest_of(record));
-  }
   // About how much it adds to a snapshot, where most erasures count as one.
   uint64_t weight() const { return 1 + spared.size() / 3; }
 

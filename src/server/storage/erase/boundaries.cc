@@ -54,9 +54,12 @@ Boundaries::Progress Boundaries::advance(Search& search) {
     if (read_bytes > kBytesInATurn) break;
     if (posting.id_hash != 0) {
       Entry entry;
-      if (history_.read(posting.location, entry) != Lookup::kReady) return Progress::kWaiting;
+      Batch batch;
+      if (history_.read(posting.location, entry) != Lookup::kReady ||
+          context_.log.find_batch(posting.location.position, batch) != Lookup::kReady)
+        return Progress::kWaiting;
       if (erasure.spared.size() == kMaxSpared) return Progress::kTooOld;
-      erasure.spared.push_back(Erasure::digest_of(entry.record));
+      erasure.spared.push_back(digest_of(entry, batch));
       read_bytes += posting.location.size_bytes;
     }
     search.searched = posting.seq;

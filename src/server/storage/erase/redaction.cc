@@ -10,19 +10,30 @@ bool is_redacted(const Entry& entry) {
   return entry.erased && entry.record.data.find_first_not_of('\0') == Bytes::npos;
 }
 
+bool spares(const Erasure& erasure, const Entry& entry, const Batch& batch = {}) {
+  return !erasure.spared.empty() && std::ranges::binary_search(erasure.spared, digest_of(entry, batch));
+}
+
 }  // namespace
 
-bool Redactor::covers_record(const RecordView& record, Epoch epoch, Offset offset) const {
-  const Erasure* erasure = erasures_.find(tag_key(cluster_, record.tag));
-  return erasure != nullptr && erasure->boundary.follows_entry(epoch, offset) && !erasure->spares(record);
+uint64_t digest_of(const Entry& entry, const Batch& batch) {
+  const Attempt& attempt = entry.link.attempt;
+  const auto [epoch, place] = entry.kind == EntryKind::kRecord ? std::pair(batch.epoch, ~batch.first.value)
+                                                               : std::pair(attempt.epoch, attempt.counter);
+  return hash64(entry.record.id, hash64(encoded(epoch), place));
+}
+
+bool Redactor::covers_record(const Entry& record, const Batch& batch, Offset offset) const {
+  const Erasure* erasure = erasures_.find(tag_key(cluster_, record.record.tag));
+  return erasure != nullptr && erasure->boundary.follows_entry(batch.epoch, offset) &&
+         !spares(*erasure, record, batch);
 }
 
 bool Redactor::covers_link(const Entry& link) const {
   const auto& [home, epoch, counter] = link.link.attempt;
   if (!erasures_.boundary_of(home).follows_attempt(epoch, counter)) return false;
   const Erasure* erasure = erasures_.find(tag_key(cluster_, link.record.tag));
-  return erasure != nullptr && erasure->boundary.follows_attempt(epoch, counter) &&
-         !erasure->spares(link.record);
+  return erasure != nullptr && erasure->boundary.follows_attempt(epoch, counter) && !spares(*erasure, link);
 }
 
 bool Redactor::operator()(const Batch& batch, std::string& redacted) const {
@@ -33,8 +44,7 @@ bool Redactor::operator()(const Batch& batch, std::string& redacted) const {
     const size_t begin = batch.entries.size() - rest.size();
     if (!take_entry(rest, entry)) return false;
     if ((!entry.is_record() && entry.kind != EntryKind::kLink) || is_redacted(entry)) continue;
-    if (!entry.erased &&
-        !(entry.is_record() ? covers_record(entry.record, batch.epoch, offset) : covers_link(entry)))
+    if (!entry.erased && !(entry.is_record() ? covers_record(entry, batch, offset) : covers_link(entry)))
       continue;
     if (redacted.empty()) redacted = batch.entries;
     erase_entry({&redacted[begin], batch.entries.size() - rest.size() - begin});

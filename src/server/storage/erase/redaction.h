@@ -10,6 +10,10 @@
 
 namespace metalog::storage {
 
+// Names a record and its links among all entries of its home tag, even beside an earlier one with the same
+// bytes. Only a record without links needs its batch.
+uint64_t digest_of(const Entry& entry, const Batch& batch = {});
+
 // A view of the erasures, which must outlive it.
 class Redactor {
  public:
@@ -31,7 +35,7 @@ class Redactor {
   Bytes clean_chunks(Bytes chunks, uint64_t position, std::string& storage) const;
 
  private:
-  bool covers_record(const RecordView& record, Epoch epoch, Offset offset) const;
+  bool covers_record(const Entry& record, const Batch& batch, Offset offset) const;
 
   const Erasures& erasures_;
   const ClusterId cluster_;
