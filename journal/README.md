@@ -99,6 +99,7 @@ the figures of its own time, and later entries may replace it. For today's produ
 ## Measuring
 - [benchmark-generator](benchmark-generator.md): A load generator that checks every answer cheaply.
 - [baseline](baseline.md): The figures of the first working version.
+- [capacity-figures](capacity-figures.md): Memory, disk, restarts, long reads and overload, as measured before 0.3.0.
 - [cpu-of-a-step](cpu-of-a-step.md): Where a step's CPU and its slowest requests went.
 - [cpu-of-the-client](cpu-of-the-client.md): What the C++ client and the load generator spend, and how to measure it on a noisy host.
 - [threads-and-load](threads-and-load.md): Why loops aren't merged at a light load.

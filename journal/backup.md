@@ -95,3 +95,38 @@ source, and its story now has only one.
 
 Some 6,000 random runs showed no fault of a backup or a restore. Two showed faults of the test's own model. About one in 150 shows one of holds: if a forgetting is ordered
 between a hold's ruling and its cut, while another record of the tag is on its way, the forgotten tag may read as `trimmed`. The cluster that was copied says the same (seed 213).
+
+## The rules in detail
+As they stood shortly before 0.3.0. The manual gives the outline.
+
+### Invariants
+- The folder has only ordered batches: a replica has settled them, and the backup's own state has ordered them.
+- The cut is from a fence that was asked for after the last page of markers. So it has every trim and forgetting that they show,
+  and every append that was acknowledged before the backup began.
+- A manifest names only durable pieces, and is replaced in one step. Pieces are deleted only after that.
+- A piece never says that it reflects an erasure later than its manifest's state, because a restore gives those erasures' numbers out again.
+- A folder is added to only if the cluster's incarnations reach its manifest's. Replicas answer only a backup of their own incarnation.
+- A backup writes nothing to the metalog. No node knows of it two seconds after its last request.
+
+### Taking one
+The backup follows the metalog as an engine does, and pulls all shards at once, from followers first. After each answer it leaves that
+storage loop alone for a while, to keep to the rate.
+
+| what happens | what follows |
+| --- | --- |
+| a replica is silent, or lags | The next replica is asked, and the copying of markers begins again. |
+| a trim passes what the backup has yet to copy | The replica that it asks keeps that part, until its disk is full or its log has grown by an eighth (at least 128 MiB). |
+| the part is deleted all the same | The shard gets new markers, for the new base, and twice the rate. The cut is void, and a later one is taken. Other shards keep what they have. |
+| most of a shard's copy is trimmed | It gets new markers too, and the pieces below the new base go. If the same boot of the same replica still has the same held file, only its new end is copied. |
+| the backup is interrupted | The next goes on from the unfinished manifest, which is saved every few seconds with the state of a fresh fence. |
+| an earlier piece is damaged | The shard is copied again from there. |
+| the folder has no room | It fails. If it had gone on from an unfinished backup, it first drops that one and begins again from the finished one. |
+
+### Sharing the folder
+A lock on a file tells a second backup that the folder is in use. Safety doesn't rest on it, since a network file system may ignore
+locks, or take one from a host that has paused.
+
+- A backup first makes a *claim*, an empty file, and deletes all other claims. Only then does it read the manifests, and ask for a fence.
+- It writes a manifest into its claim, makes its next claim, and renames the first. So once it has lost its claim, it changes no manifest.
+- It deletes a piece only if neither manifest names it, and if its claim was still there after it had listed that piece.
+- A restore takes no lock. If a piece is missing and the manifest has changed, it says that a newer backup has replaced this one.

@@ -41,3 +41,56 @@ machine was too noisy to show a gain: 90 to 129 ms before, 123 ms after.
 ## Trimming by default
 A long run needs trimming, but a trim deletes the whole log's prefix, the user's records too. So it is the default only where
 nothing can be lost: a local cluster whose log is empty at the start.
+
+## The generator in detail
+As it stood shortly before 0.3.0.
+
+### Holds
+With `--hold`, each shipment holds its tag from its first record to its last. A fraction of them (`--waiting`, 0.1) is never released, so trims overtake
+those, and they stay on the cluster after the run. Any other shipment takes one last step to release its tag.
+
+### Trimming
+`--trim SECONDS` **deletes every record of the log** that is older than that, the benchmark's or not, and forgets the tags.
+A run of more than 60 s keeps 30 s by default, but only on a local cluster whose log is empty when it starts.
+
+On a cluster with a `retention.age`, give `--retention SECONDS` instead: the benchmark then trims nothing itself, but expects the cluster to.
+
+A shipment retires when its age reaches 70% of that time (`shipments_retired`), so that no trim takes a live shipment's records.
+If a step is stuck until 90% of it, an unexpected answer is counted in `unchecked_steps`, and not as wrong.
+
+### What is checked
+| answer | must |
+| --- | --- |
+| any record | have the data that follows from its tag and ID |
+| any strong read | have a snapshot no older than any answer that the thread had before |
+| any append | be numbered above every such answer |
+| a shipment's read | give exactly the acknowledged records, in order, with their numbers, IDs and further tags |
+| a shared tag's latest | be no older than any record of it that the process had seen, or been handed with a shipment |
+| a conditional append | succeed; or with a stale condition, conflict and name the last record |
+| an append sent again | be a duplicate, with the first number |
+
+`--history FILE` also writes every operation to `FILE.PROCESS.THREAD`, at about 500 bytes a step.
+`metalog check FILE.*` then tests all threads and processes against each other. `--history-sample N` keeps only the
+operations of one tag in N, the same ones in every process. Such a history is partial, so it can't show a gap in the numbers.
+
+### On several machines
+Run one process beside each machine's engines. `--functions` and `--rate` are for that process alone.
+
+```sh
+metalog bench --endpoint 127.0.0.1:7000,127.0.0.1:7001 --fallback host2:7000 \
+  --generators host1:7900,host2:7900,host3:7900 --index 0 --start-at 1800000000 \
+  --functions 400 --rate 20000 --seconds 60 --trim 20 --rtt-ms 1.2 --config cluster.toml --out part0
+metalog bench merge part0 part1 part2 --json
+```
+
+| option | meaning |
+| --- | --- |
+| `--generators`, `--index` | Every process's address, and this one's place in the list. It listens there, or at `--listen`. The port has no authentication: keep it on a private network. |
+| `--start-at` | The Unix time at which the warm-up starts. The machines' clocks must agree to within a tenth of `--trim`. |
+| `--fallback` | Engines elsewhere, for failover, and for appends that the last local engine's functions send again. |
+| `--config` | Measures the CPU of that file's nodes from their `/metrics`. Give it to one process only. |
+| `--out` | Saves the results. Histograms merge exactly. |
+
+Give all processes the same seed, times and workload options. Process 0 does the trimming. Every 5 ms a process sends the
+shipments that finished a step, with their expected state, to one of the processes, which it takes in shuffled order. It skips one that is
+down or has too many shipments.

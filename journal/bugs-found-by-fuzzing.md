@@ -1,6 +1,6 @@
 # Bugs found by fuzzing
 
-None so far. [The targets](../docs/testing/fuzzing.md) ran on one core each of a busy machine, under ASan and UBSan (measured):
+None so far. [The targets](#the-targets) ran on one core each of a busy machine, under ASan and UBSan (measured):
 
 | target | seconds | inputs | edges covered |
 | --- | --- | --- | --- |
@@ -36,3 +36,32 @@ Four checks of a shard number from a peer were removed, and `peers` was run unde
 
 So CI's ten seconds catch only shallow mistakes in this target. After a change to a message, run it for some minutes.
 The other targets have had no bug planted.
+
+## The targets
+As they stood shortly before 0.3.0.
+
+### Fuzzing
+```sh
+make fuzz                       # builds with clang, libFuzzer, ASan and UBSan, and runs each target for 60 s
+make fuzz FUZZ_SECONDS=10       # as CI does
+tests/fuzz/run 3600 peers       # one target, for longer
+```
+
+| target | input | demands, beyond no crash, hang or leak |
+| --- | --- | --- |
+| `requests` | A client's messages, to a simulated cluster of the real roles. | No node reboots or halts, and the next client is served. |
+| `peers` | Which of a working simulated cluster's messages are also delivered overwritten, cut, extended, as another type or to another node. Its seeds cover each type that this cluster sends. | Nothing more: a well-formed lie may halt a node. |
+| `handshake` | A connection's first bytes, to a real acceptor with and without a secret. | Nobody gets in as a node, or with more rights than the token gave. |
+| `http` | A connection's bytes, through the parser, the routes and the client, to a fake engine. | Every answer of the API is JSON. |
+| `metalog` | A snapshot, entries and hints. | A refused entry changes nothing, and what entries build can be saved and loaded. |
+| `entries` | A shard's entries and their records. | They encode again. |
+| `segment` | The log's batches, tables, manifest and headers. | What a scan accepts can be replayed. |
+| `index` | A run's blocks, summary and directory, and the manifest. | Blocks lie inside their section. |
+
+The targets for files add the checksums themselves, so the decoders behind them are reached. Each target makes its own
+seeds, and `make test` replays those without libFuzzer.
+
+A failing input is saved in `build-sanitize/fuzz/NAME/`, and `build-sanitize/bin/NAME_fuzzer FILE` runs it again. After the fix, copy it
+to `tests/fuzz/found/NAME/`, where both `make test` and `make fuzz` pick it up.
+
+Not fuzzed: TLS records, which are OpenSSL's; the sequencers' own files; the clients' decoding of answers; the configuration.

@@ -121,3 +121,53 @@ replica waited 30 s for a peer's copy, to the end of the run, and never cured th
 ## A damaged claim
 Seed 23 of the garbled mode, in the sanitized build, stopped an engine at a `CHECK` in the hints. By the stack, a damaged answer claimed a
 length of 0, and the engine took the wrapped offset for its record's. The cache now learns nothing from an offset that isn't ordered.
+
+## The simulator in detail
+As it stood shortly before 0.3.0.
+
+### A random run
+**The cluster** has f = 1 or 2, 3 or 5 sequencers, 1 to 5 shards, 1 or 2 loops on each storage node, up to 2
+spare storage nodes, 2 or 3 engines and up to 6 relays, at times with hubs. Segments, caches, index tables and metalog files are
+tiny, so a run of two simulated seconds rolls, merges, evicts and compacts. Some runs have a retention, and in
+some an operator adds, drains and replaces members.
+
+**The clients** work in bursts on a few tags: plain, several-tag and batched appends, large records, retries
+and twins through other engines, reused and regrouped IDs, racing and crossing conditions, every kind of read,
+late attempts of dated calls, paging, followers, scans, and trims with and without forgetting.
+
+**The faults** mostly strike during a burst, and overlap. Each run leaves a random part of the operations and
+of the faults out, so that the rest reach deeper states.
+
+| what | faults |
+| --- | --- |
+| nodes | crash, power loss (one, many or all), death in the middle of a disk job or of recovery, orderly stop, pause, slowness, clocks that jump or run at another rate |
+| network | loss, repeats and reordering of messages and of whole turns; full, one-way and partial partitions that drop or hold; one kind of message lost; messages from or for an earlier boot; missing and false reports of a broken connection |
+| disks | slowness, failed syncs, failed reads, a full disk, flipped bits, an empty disk, an old copy |
+
+A wiped, rolled-back or corrupted loop counts against f until its bad bytes are gone and it has reported the
+ordered length again.
+
+**The checks.** The clients' history goes to the checker of the promises. A watcher reads
+every message, and checks what no client can see:
+
+- no two committed metalog entries share an index, and no two batches share a shard, epoch and offset;
+- a cut orders only what f+1 replicas have synced in their registered boots;
+- no node halts, and each request gets one answer, of the right kind.
+
+Then all faults end. Every member must catch up and report itself healthy, abandoned appends must get final
+answers, each shard must take a linked append that wakes a blocked reader, and conditions must neither block
+nor deadlock. Half of the runs repeat the appends under a **lasting fault**: as many nodes of one role as may
+fail stay dead, paused, deaf, mute or slow, or their disks stay hung or full. Last, the log and the tags are
+read back, often after a power cut or with f storage nodes down.
+
+### The simulated disk
+After a power loss, any 512-byte sector of an unsynced write may be missing, and so may any unsynced create,
+rename, remove or resize. A killed process loses nothing that it had written. What a failed sync dropped still
+reads back until the power fails, and a later sync doesn't save it. Direct files check alignment. One contract
+suite, in `tests/sim/world`, runs against this disk and the real one.
+
+### What it doesn't cover
+- Sockets, threads, TLS, HTTP and the client libraries. The tests on real processes cover those.
+- Races between a disk job and its loop: a job runs in one step, though it can die between any two changes.
+- CPU time. A turn takes none, unless a story sets costs, so simulated latencies say nothing of speed.
+- The loss of most sequencers' disks, which only stories cover.

@@ -130,3 +130,34 @@ Replays a second are about as before, since the disk sets them.
 
 A large read now counts as several, so a replica that catches up has less of its peers' disks. That wasn't measured by itself. Before it, in one run of `measure.py catch_up`,
 append p99 went from 5.5 ms to 12.6 for the second in which a node came back.
+
+## The rules in detail
+As they stood shortly before 0.3.0. The manual gives the outline.
+
+### Fetches
+A fetch whose records are in memory is answered at the end of the turn, up to 4 MiB a turn for each shard. A record
+that alone exceeds the fetch's byte limit is not sent: the answer says so, and the engine asks again with a permit.
+
+Fetches that need the disk wait in one queue for each loop, and are served oldest first. Those that read a tag from the same
+point share a place, so a read keeps its place when it is sent again, through any engine.
+
+| fetches that need the disk | |
+| --- | --- |
+| the first 128 places, while the disk has few blocks left to read | They load their blocks. |
+| the next 8,192, at the primary | They wait. A place that nobody has asked for in 10 s is dropped. |
+| further ones | They are refused. |
+| at a follower whose disk has a queue | They are refused, so that busy disks do each read once. |
+
+A tag's page that had to wait in the queue ends after 1,024 records. The tag's later pages wait in a queue of their own, which gets about half of the disk.
+
+When a scan of the whole log has read a window from the disk, the replica loads the window after the next, unless fetches are queued.
+
+### Live records
+A long workflow outlives the newest part of the log, which is in memory (`storage.recent`), and its records lie a block apart.
+So as a record leaves that part, the primary copies it into a ring (`storage.live`) if its tag is *live*: appended to, or
+read from an old record on, while the log grew by half of `storage.recent`. A live tag's records that a fetch took from the disk go there too.
+When the ring is full its oldest record goes round again if its tag is still live, but
+not once the log has grown by 8 times `storage.recent` since it was last read.
+
+Nothing is copied on a loop where nobody replays old records. A new primary's ring starts empty, so after a failover each long
+workflow's first replay comes from the disk.

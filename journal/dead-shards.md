@@ -36,3 +36,25 @@ number, which reads, holds and landmarks all assume never happens. That wasn't b
 ## Checks
 `models/links.pml` has 1.9M states, and fails without each of six rules. The `DeadShard` stories cover each case above. Three random runs in ten with several shards now kill a whole
 shard amid linked appends and trim, and every run requires that all kept fates are dropped in the end.
+
+## The rules in detail
+As they stood shortly before 0.3.0. The manual gives the outline.
+
+### Trim
+A trim hides records at once. A replica waits until its own links from before the trim are closed.
+Then it copies what is held, moves its log's base up to the newest *truncation point* that has only trimmed records
+below it, and frees those segments after its next checkpoint. Truncation points lie at most 1/64 of the log apart.
+
+So a shard that is down keeps no other from freeing space:
+
+| a link | |
+| --- | --- |
+| in the dead shard | Its home keeps the outcome. The dead shard takes no new links, so those don't grow. |
+| whose home is the dead shard | A shard that has lacked f+1 replicas for 3 s gets a new epoch, which gives up its attempts. |
+| whose append waits for a link in the dead shard | An attempt that stands still for 5 s is given up, and the engine sends the append again. |
+
+One case must wait: a link whose home has no replica left, in a shard that lacks the hints of that home's last entries, as after a power cut of both.
+Only the home's disks have its outcome, so the link's loops free nothing newer until one of them is back.
+
+The index keeps each tag's newest trimmed number as its marker. A *forgetting* names the tail at that moment
+and a trim point, and voids the markers of the tags that then had no record at or above that point.

@@ -25,7 +25,7 @@ Simulated, at 2M steps/s with a turn each millisecond and a round trip of 2 ms (
 | without doors | 2.22 | 1.45 | 4,290 | 41.6 ms |
 | with doors | 1.30 | 0.52 | 4,550 | 42.3 ms |
 
-The runs with real processes are in [docs/scale.md](../docs/scale.md#the-shapes). With slowed clocks at full size, doors save
+The runs with real processes are in [full-size](full-size.md#the-shapes). With slowed clocks at full size, doors save
 a quarter of the relays' CPU and 4.5% in all (138–146 µs against 148–155, three runs each). On separate machines they were compared only at 180 engines,
 in one run each, while the throttle spoiled both: relays wrote 20% less, and the total was 54.5 µs against 52.7. So their gain on real machines is not
 shown. `engine.doors_from_relays=0` still gives the old shape.

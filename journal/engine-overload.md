@@ -68,4 +68,4 @@ begins a shipment, and so the burst leaves eight to forty times as many alive. T
 
 With 80,000 functions, [keeping live tags' records in memory](cold-reads.md) cured it. With 400,000 it didn't. A profile of a storage loop was flat,
 with a third in fetches. Two checks showed that it is capacity: with `storage.recent` at 3 GiB the rise was gone in both runs, and a closed loop
-with 400,000 live shipments fell from 340,000 steps/s to under 150,000 within 10 s, with no burst at all. The figures are in [capacity](../docs/capacity.md).
+with 400,000 live shipments fell from 340,000 steps/s to under 150,000 within 10 s, with no burst at all. The figures are in [capacity-figures](capacity-figures.md#overload-overload-rude).

@@ -26,3 +26,25 @@ far, so those that came ordered now stay. And hints would have called an attempt
 that they don't know. To an engine a forgotten claim is dead, which only makes it ask again.
 
 Two thirds of the simulator's seeds keep only 2 to 4 epochs. The stories are `OldEpochs.*`.
+
+## The rules in detail
+As they stood shortly before 0.3.0. The manual gives the outline.
+
+### Failover and catching up
+When an epoch ends, each replica drops the batches beyond the end of their own epoch. A replica that lacks
+entries, for whatever reason, pulls them from a peer, 512 KiB at a time, and from a follower if it has far to
+go. It stops once the primary's stream is whole again, and waits longer for a peer whose round trip is long. A damaged batch is pulled the same way and rewritten in place. Until then, fetches that need it are sent
+elsewhere.
+
+The metalog compacts a shard's oldest epochs, and then can't tell which of their batches were ordered. A replica takes those from a peer that has
+settled them. It trusts those of its own log if that also has the first batch of the oldest known epoch, since a log
+takes a batch only on top of live ones. Otherwise it drops them: the replicas that hold that batch have all before it.
+
+A loop deletes a shard that the metalog places elsewhere only if its folder names it as the owner, and its
+anchor fits the metalog. A folder that lacks either file is adopted if all its shards are placed here. Otherwise the loop stays silent until
+the leader says that those shards have all their replicas elsewhere.
+
+At boot a loop registers with the metalog, starts from its last checkpoint, and reads the log from there.
+If the index is lost and the log is whole, it indexes the log again. If its peers have deleted what it lacks,
+it copies one peer's markers and held file, and then that peer's log. It does the same if the index is lost after a trim, since
+only the index has the markers. A shard's only replica can't, so it halts and leaves its log alone.

@@ -50,3 +50,75 @@ First, let doors hold claims at any pace that can be set, and measure again. The
 ## Missed targets
 2M steps/s, and 4M; the latency limits at every size; the growth of CPU (62%, or 31% with slowed clocks); and the limits on the longest wait during a failure, which the network's own stalls exceed.
 [The other targets](final-figures.md) are for one machine.
+
+## Shapes, failures and limits before 0.3.0
+These figures come from several commits. [Performance](../docs/performance.md) has the current ones.
+
+### Sizing
+| for each | have | why |
+| --- | --- | --- |
+| 25 to 35 engines | a relay in their rack, and a multiple of three in all | At 80,000 steps/s it sends about 150 MB/s. |
+| 40,000 steps/s | a storage node with one loop | A loop is full at 53,000 to 67,000 in a cluster of 600 engines. A second loop on each node gave 48 nodes a fifth more, and halved the peak of 144. |
+
+Fewer and fuller machines give a quicker step, until a loop is full.
+
+### The whole shape on one machine
+`bench/scale/slowed.py` runs all 695 processes in network namespaces, with TLS and real disk writes, and slows every clock by one factor. By those clocks
+the cluster carries 2M steps/s, with as many messages in each turn and write as at full speed. **These are not real rates.** The network has no delay, and work
+takes a sixteenth of its time, so latencies are floors: they show only what the protocol waits for. Caches are colder, so CPU is overstated: a tenth
+of the size costs 71 µs a step in real time on this machine, and 110 slowed.
+
+```sh
+ninja -C build metalog slow_clock
+bench/scale/slowed.py calm --size 10 --seconds 2 --warmup 2.5 --history-sample 0     # as root; 32 cores and 80 GB
+```
+
+### The shapes
+At commit 3c5de08, before 0.2.0, with 3,333 steps/s for each engine and clocks slowed 16 to 40 times. The default shape's figures, and that without gateways at 600 engines, are medians of
+three runs or more. The others are single runs. Small clusters ran side by side, to fill the machine about as much as a large one.
+
+| server CPU, µs a step | 60 engines | 180 | 600 | at 600: append p99; read p99, ms | the busiest node would need |
+| --- | --- | --- | --- | --- | --- |
+| no relays | 204 | 258 | 330 | 8.4; 4.0 | 18 cores, for the leader |
+| relays for reports, cuts and fences | 255 | 322 | 410 | 7.1; 6.4 | 12 cores, for a storage loop |
+| relays for everything, without gateways | 110 | 120 | 151 | 10.2; 8.7 | 2.3 cores |
+| **relays for everything** (the default) | 110 | 115 | 144 | 10.0; 8.3 | 2.2 cores |
+| the default at 4M steps/s | | | 85 | 8.3; 8.1 | 3.1 cores, for a storage loop |
+
+A loop has one core, so the first two shapes are out of reach. The default's cost grows by 31%. Even with no delay in the network, its
+reads miss the limit of 5 ms, since they wait for two turns of a relay.
+
+### Failures
+At 2M steps/s by the slowed clocks, in one run each, with the code of 0.2.0 or just before it. No history had a breach. In calm, p99 is 8 to 10 ms.
+
+| failure | longest wait |
+| --- | --- |
+| a whole shard paused for 2 s | Other work: 27 ms, with p99 at 8 ms. |
+| its primary paused | Its appends: 183 ms, across shards too. |
+| a hot tag read from all engines, some of them paused | Its reads on the others: 17 ms, with p99 at 9.4 ms. |
+| the leader killed, paused and cut off | Appends: 37, 158 and 149 ms. |
+| a storage machine destroyed | Reads: 44 ms. Appends: 174 ms, and 335 ms across shards, before links were repeated sooner. |
+| a relay destroyed | Reads: 61 ms. Appends: 45 ms. No p99 moved. |
+| a third of the cluster cut off | The majority's work: 1.0 s. |
+
+### What saturates next
+1. **The network**, on the machines that were measured. A rack receives about 1.2 kB for each step, and a hop takes 3 to 4 ms under load.
+2. **Storage loops**, and first those with the shard of the busiest shared tag. Its credits then shrink, and its requests can wait in their engines for seconds.
+   With 144 storage nodes this comes first: that group's loops are full at 7.6M steps/s.
+3. **Relays and the leader**, whose work depends on the number of their peers more than on the load.
+
+Further weaknesses:
+
+- From 25 storage loops on, reports go only through relays. If all relays are starved of CPU, healthy storage nodes look down.
+- A group of replicas that is overloaded fails over in circles, and its operations time out until the load falls.
+- An engine takes the fingerprints of every shard on which it has blocking reads. If that is all of them, they are about 7 MB/s at 2M steps/s.
+- A scan at full speed takes most of an engine's core, and its pages delay that engine's other clients. Give such a reader its own engine.
+
+At ten times the size (6,000 engines, 2,000 shards, 20M steps/s), extrapolated from the simulator's counts at up to 1,800 engines
+(`traffic_sim`):
+
+| what breaks | why | what it would take |
+| --- | --- | --- |
+| gathering | Writes between relays and gateways grow with the square of the size: 0.5 a step at 600 engines. A relay would have under two messages for each gateway in a turn. | A second tier of relays, each in front of some groups. |
+| the leading sequencer | It has at most 24 hubs, but each gets every cut and attempt, so its bytes grow with the shards and the rate. | Links' outcomes in the metalog, or a narrower tree. |
+| cuts | Each engine applies 2,000 shards' advances each millisecond, and receives twice as many bytes of cuts as of answers. | Fewer cuts, or engines that follow only the shards they wait for. |

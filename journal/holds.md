@@ -125,7 +125,7 @@ All measured, on busy cores.
 
 | run | result |
 | --- | --- |
-| `bench/size/soak.py --hold --rate 8000 --age 15` | [Flat for 30 minutes](../docs/capacity.md#holds). A first run was stopped after 7: the script that ends waiting shipments fell behind, and held up the sampling. |
+| `bench/size/soak.py --hold --rate 8000 --age 15` | [Flat for 30 minutes](capacity-figures.md#holds). A first run was stopped after 7: the script that ends waiting shipments fell behind, and held up the sampling. |
 | `examples/parcelwise/run.py --retention 2` | Three runs of three billed each shipment once. Each killed 9 or 10 nodes and about 40 functions. |
 | `tests/faults/random_faults.py --seed 7101 --seconds 150 --rate 2500 --keep 6000 --longest 3 --restores 8` | 76 faults of 17 kinds, and 117 backups. Eight were restored, with up to 2,137 held tags. No breach in 637,622 calls. Two earlier runs ended when a backup began while all nodes were down: it says so and exits, and the script now starts another. |
 | the same, with a backup dated 0.1 s late and a record taken from another | Both were reported. |
@@ -146,3 +146,59 @@ that gets a signal in every round trip can starve.
 - A replica that lags on a full disk, in a shard with holds, frees nothing until its peers' base passes it.
 - Damage to a held file costs a rewrite of it, which needs room, and can't end while a record is lost on every replica.
 - An SDK up to 0.2.0 neither holds nor releases. A workflow that a newer one has held, and that it finishes, stays held until `metalog release`.
+
+## The rules in detail
+As they stood shortly before 0.3.0. The manual gives the outline.
+
+### The floor
+A change of a hold is an entry of the home shard's log, in its record's batch. So every replica derives the same floor.
+
+| change | effect |
+| --- | --- |
+| hold | The floor is the trim point at the cut that orders the record. If the tag is still kept, its floor stays. |
+| release | The floor holds until a trim passes the record. |
+| `release TAG`, a *command*, which has no record | A release by the tag's last record. The primary drops it if a hold is younger than the call. |
+| `release TAG --before N`, the other command | The floor rises to N. |
+
+| state | means | ends with |
+| --- | --- | --- |
+| unheld | Trims apply as usual. | a hold |
+| held | No trim takes the records from the floor on. | a release |
+| released | The same. | the trim that passes the release, or a hold |
+| ended | The records are trimmed. The held file may still have their IDs, for late attempts. | a pass that drops those, or a hold |
+
+The metalog keeps the trim point of each cut until the shard's numbering entries have it. No forgetting applies to a tag while it is kept.
+
+### Copying forward
+The index has the changes of each tag's hold, so a held record costs nothing extra until a trim reaches it. Before a replica frees its log up to a trim point, it makes one
+*pass* over the tags that it has copies of, or that have a change below that point. It *copies forward* what is still held into its
+held file. Each replica does that alone, from what its own log has.
+
+A pass waits as long as the index keeps trimmed IDs, and leaves out what later trims have taken
+meanwhile. So a tag that is soon released is never copied. A loop reads all its passes' records together, in the log's order.
+Passes are about 100 µs apart for each tag of the loop that they find unchanged, and closer on a disk that is short of room. When
+more than half of the file is released, a further pass *rewrites* the rest to a new one. A disk with little room does that sooner.
+
+A rewrite needs room for all that is live. Without that, passes *shift* the file: each copies what is live in its front to its end, and the
+front is given back after the next checkpoint. Peers and backups then copy it as a new file, without the front.
+
+### Rules
+| race | rule |
+| --- | --- |
+| A hold crosses a trim that a reader has seen. | The floor is the trim point at its cut. |
+| A lagging replica hears of a trim before it hears of a hold. | It answers, copies and frees only once it has settled all that was ordered before the trim, or a peer has told it that the shard has no holds. |
+| A link's posting comes after the pass. | The pass waits until those links are closed. |
+| Power fails while copies are written. | They are indexed once durable, and the log is freed after the next checkpoint. |
+| A new replica gets only the markers and the log's rest. | It copies the held file too. |
+| A retry's record lies below the trim point. | IDs are searched from the floor. The engine confirms such a duplicate with a strong read. |
+| That call's other attempt comes after the release. | An append that is dated before a trimmed release of its tag is refused. A command keeps the IDs' hashes until the next trim, even on a full disk. |
+| A pass has dropped that release. | It notes how far IDs are lost before it begins. Below that date the tag's marker decides, and its commands, which stay for 30 s. A replica that skips a peer's passes takes that date too. |
+| A command is late, or a replica hasn't got it. | It names the tail at its start. An answer with held records must reach the shard's length at the fence. |
+| The metalog drops the forgetting that had made a held tag new. | The hold remembers it. |
+| A forgetting is ordered while a hold and earlier records or links are on their way. | The hold remembers each such forgetting, and the records' numbers decide. The metalog keeps forgettings until the shards' logs have them. |
+| A full disk can't copy, so can't free. | Passes go one truncation point at a time, and may use the disk space that the loop has set aside. New holds are refused once held records take half of the room. Samples of the log tell how many are yet to be copied. |
+| One shard's copies take the room that another needs to pass a segment that they share. | On a disk with little room, no shard goes beyond the next step of the shard that is furthest behind. Only one file is rewritten or shifted at a time. |
+| A full disk takes no record, so no trim follows a command. | The file is rewritten or shifted without one. |
+
+A scrub reads the held file at 1 MiB/s. A damaged file is rewritten, and stays in use until the new one is whole. What a pass can't read, there
+or in the log, it asks its peers for, by tag and number.

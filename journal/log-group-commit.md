@@ -59,3 +59,44 @@ busy, p99 reached 40 ms.
 
 Reading 100,000 scattered entries from disk took 0.4 s in a log of 443 MiB. In one of 5.7 GiB
 (`--seconds 20 --rate 1000000`), where each costs its own disk read, it took 1.5 s. That log restarted in 192 ms.
+
+## The rules in detail
+As they stood shortly before 0.3.0. The manual gives the outline.
+
+### Writing
+- Writes are direct and durable, and up to two groups of them run at a time.
+- The last block is padded while padding stays within a twelfth of the bytes. Otherwise it gets a draft: at once below
+  1.5 MiB/s, and in a busier log if it hasn't filled in 1 ms.
+- Segments start at 1 MiB and double to 64 MiB, and are at most a sixteenth of the room. Past 1 MiB they are also at most a
+  sixteenth of the loop's share of `retention.size`. A larger batch gets its own.
+- Below 16 MiB/s two spares are filled with zeros beforehand. Up to 16 recycled files are kept, until no
+  segment has begun for 10 s or the disk is nearly full.
+- The log is *full* at its configured capacity, or when free space falls below a reserve: an eighth of the room
+  (free space plus the log), at least 4 MiB, and at most the larger of 512 MiB and a 64th of the room.
+  A write that meets `ENOSPC` is retried. Any other failed write reboots the loop. A file system that reports no size is full only then.
+- A trim frees nothing until the index has written a checkpoint, and another program may take the reserve. So `ballast` holds the
+  room for one, up to about 150 MiB, and is emptied while a trim waits on a full disk. The index writes a checkpoint before it needs half of the reserve.
+
+### Damage
+Reads check the blocks that they load. The scrub reads all sealed segments, at 4 MiB/s.
+A block is bad if its checksum is, or after four failed reads. Until it is repaired it is read again, at one block a second.
+
+| damage | cure |
+| --- | --- |
+| a data block | Its live batches are fetched from peers, and it is rewritten as a patch, with zeros for all else. |
+| a table | It is rebuilt from the data. |
+| one manifest | The other is used. |
+| a listed segment's header | None is needed: the manifest has its fields. |
+| a block of the open segment or its draft, found at boot | The log ends there, or at the segment's start if the manifest reaches further. |
+| a missing file, or a table and a data block together | The loop reboots, and each span that entered the segment ends before it. |
+| both manifests | All segments are scanned. A shard whose oldest batches had been recycled starts empty. |
+
+In the last three cases the replicas fetch the rest from their peers.
+
+### Memory
+| what | size |
+| --- | --- |
+| recent segments | 256 MiB, and up to three segments more, with 40 bytes for each of their batches |
+| older blocks and tables | 64 MiB, or more while waiting requests need more at once |
+| read buffers | up to 16 MiB, and 256 open files |
+| for each segment | 40 bytes, and 16 for each shard in it |

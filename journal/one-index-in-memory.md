@@ -8,7 +8,7 @@ programs' profiles had suggested that one index would save 1.4 µs.
 **It saved about 0.3.** All figures are measured, on a 32-core VM that ran nothing else, unless they say otherwise.
 
 ## What was built
-[The tag index](../docs/tag-index.md#the-ring) describes it. It differs from the floor's in four ways, each because of something that the floor leaves out.
+[The last section](#the-ring) describes it. It differs from the floor's in four ways, each because of something that the floor leaves out.
 
 | the floor | here | why |
 | --- | --- | --- |
@@ -116,3 +116,67 @@ further tag twice has two pending postings with one number, and a walk gave both
 
 Then nine bugs were planted, one at a time, and the tests caught them all: that one, a mixed chain taken for sorted, three ways to take an old tag for new, postings that leave before they are written,
 a moved posting's old copy left alive, a listing that isn't merged, and no sync of the folder before the manifest.
+
+## The rules in detail
+As they stood shortly before 0.3.0. The manual gives the outline.
+
+### The ring
+```
+tag's hash ─▶ bucket ─▶ newest of tag A ─▶ newest of tag B ─▶ …      each arrow points back in the ring
+                              └─▶ A's posting before ─▶ …            A's chain
+ID's hash ──▶ bucket ─▶ posting ─▶ posting ─▶ …
+```
+A posting enters the ring when its record enters the log. It is *pending* until a cut orders the record, and then gets its number in place. If the
+record dies with its epoch, the posting is marked as rolled back, and lookups pass over it. Each posting is one cache line, with its tag's key.
+Lists end where they leave the ring, so nothing is ever deleted from them, and no table fills up or grows.
+
+A lookup walks the tag's chain. If that is long, or links have put it out of order, the lookup makes a sorted *listing* of it, which later ones bring up to date.
+
+A checkpoint is a range of the ring, which a job sorts into a run. Pending postings first move past that range, so a stalled shard pins no memory.
+
+Postings leave memory a *generation* at a time, which is about `storage.index_postings` of them. Until then their runs merge only with each other, and
+lookups pass over those. That is why a workflow that is still running costs no disk read, however often checkpoints come.
+
+### Runs
+Six runs of about one size merge into one. Merges run off the loop in short steps, the smallest first, and wait
+if the disk lacks room. A run of 134M postings or more merges no further. A billion postings make at most about
+25 runs.
+
+A busy index keeps up to 12 files of runs that are gone, and writes new runs over them, since freeing blocks makes some disks pause. They are removed
+5 s after its last large checkpoint. None is kept while the disk has less than 4 GiB free.
+
+### Lookups
+| lookup | disk reads |
+| --- | --- |
+| anything about a tag that began within the ring's time | none |
+| the last or the newest records of an older tag, if they are in the ring | none |
+| a new tag | none, but for a filter's mistake: 0.1% for each run. Only its first lookup asks the filters. |
+| a new request ID on an old tag | none, but for a filter's mistake: 0.1% for each run that has the tag |
+| an old tag's records | one for each run that has some, all at once |
+| a page or a known request ID in a tag with millions of records | one or two for each run that has the tag |
+
+A lookup that needs the disk starts the reads and says "wait", and the replica asks again when they are done.
+Blocks that a waiting lookup has touched are not evicted, so it ends even if it needs more than the cache holds.
+
+### Trimming
+After a trim, a merge keeps only a tag's newest trimmed posting, as its *marker*. It drops the marker too if the tag
+is forgotten and no other run may hold a record that says otherwise. A run is rewritten when two thirds of it can
+go, and removed unread when all of it is forgotten. Merges use only the trims of the checkpoint that they work
+on, so a crash never leaves an index that has dropped more than its checkpoint allows.
+
+### Faults
+| event | what happens |
+| --- | --- |
+| crash or power loss | The last durable checkpoint is exact. The replicas add the rest again from the log. |
+| restart | It reads the manifest and each run's directory. Summaries load in the background, or when a lookup needs one. |
+| full disk, failed write or sync | The postings stay in memory, and it tries again five times a second. `/healthz` says so. Past three unwritten generations the replicas hold back. |
+| a bad checksum, or a read that fails four times | Lookups fail and never say "not there". The index is discarded, the loop reboots, and it is rebuilt from the log, or from a peer if the log is trimmed. |
+
+A scrub reads the runs at about 1 MiB a second, so damage is found without a lookup.
+
+### Limits
+- While runs merge, their postings take twice the memory and disk.
+- The two filters share 17 bits for each posting. Where nearly every tag has a single record, the tag filter
+  takes them all, and a second record on such a tag costs one read once the first has left the ring.
+- Damage to any run discards the whole loop's index.
+- The first lookup of a long tag on a replica walks all of its chain, as after a failover: some milliseconds for 100,000 postings.

@@ -66,3 +66,30 @@ linearly, and the ring erases a cell when it drops the copy (c875527). That cost
 Counters showed that 85% of the walks along a tag's postings were retries, which went on for 11 postings on average, though they had found
 their ID. Now a tag notes whether its filter ever held an ID before it was added. If not, no two are alike, and the walk stops at the first.
 The function's share was 0.3 to 0.45% before. Afterwards it was too small to list in two runs, and 0.6% in a third, so the gain is not proven.
+
+## The rules in detail
+As they stood shortly before 0.3.0. The manual gives the outline.
+
+### A turn
+A loop polls only the replicas that have a message, a cut, a finished sync or a timer, and all of them before each heartbeat. It settles what
+is ordered, then admits or refuses appends, and then answers fetches. Appends and fetches go in small groups that span shards, and each group's memory is prefetched
+before it is served (`src/server/storage/scheduler.cc`).
+
+### Appending
+The primary looks for the request ID in the index, also among pending records, and compares the whole ID. Then it
+checks the condition. It answers with a claim at once, and ends the turn by sending one batch to the
+followers and its hints toward the sequencers. Followers don't acknowledge: they report to the sequencers.
+
+A conflict from the primary is only provisional, and so is a refusal for a trim. The engine decides both with a strong read.
+
+An append has a date, `since`. If its ID isn't kept, the primary admits it only if no trimmed record from
+`since` on has that ID's hash. The index keeps trimmed IDs for a while for this. Once it has dropped some from `since` on, the
+tag's marker must show that none was the tag's, and the index may have dropped no marker there. So it hears of a forgetting 30 s after readers do.
+`if_last=0` must also hold without the forgettings that came after the engine sent this copy.
+
+| bound | past it |
+| --- | --- |
+| 50,000 entries or 64 MiB pending, or the disk or index too far behind | `overloaded` |
+| 10,000 appends or 64 MiB waiting aside | `overloaded` |
+| 100,000 entries on a follower that it doesn't know to be ordered | it takes no more, and pulls them later |
+| the disk nearly full | `disk_full`; reads, duplicates and trims still work |

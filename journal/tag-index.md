@@ -74,7 +74,7 @@ blocks that a lookup waits on, a wrong "born here" flag, and a repeated ID acros
 The twelfth, no folder sync at a start, got a story of its own, which catches it.
 
 ## Figures from `index_bench`
-The command is `build/bin/index_bench /tmp/index-bench --millions 100`, with [its options](../docs/tag-index.md#benchmark). These figures are from before the index got its ring.
+The command is `build/bin/index_bench /tmp/index-bench --millions 100`. These figures are from before the index got its ring.
 
 Measured on a 32-core AMD EPYC VM that other work kept at a load of 30 to 60, where a cache miss took 190 ns.
 Each column is one run. Where runs were repeated, CPU figures differed by about 20%, and disk times by up to 4 times.

@@ -61,3 +61,69 @@ a retry's timer lost in a saved table, a table that claims one record more than 
 without their condition, since twins seldom save at one moment. That has a story now. Without the bugs, 3,600 further seeds pass.
 
 One story changed after it failed. It counts calls, and its function gave up when a shard said `overloaded`, which no real client does. It now backs off, and the count is as strict.
+
+## The rules in detail
+As they stood shortly before 0.3.0. The manual gives the outline.
+
+### Calls
+```
+POST /ship HTTP/1.1
+Content-Type: application/json
+Metalog-Signature: v1=9f2c…
+
+{"id":"shipment/42","attempt":1,"time":1767225600000,"timeout_ms":60000,"prefix":"shipment/"}
+```
+
+`prefix` is the longest configured one that the ID has. `time` is an estimate of the log's time: if a timer has ended by it, the run appends a `clock/` record, and goes by that.
+
+| answer | means |
+| --- | --- |
+| 2xx | The run has appended a new suspension, or the history has a result. If the log shows neither, the call has failed. |
+| 410, with `Metalog-Workflow: gone` | The history is trimmed or erased. The dispatcher reads it too: if it is whole, the function uses another cluster, and the call has failed. |
+| any other, or none within the timeout | A failure. Its error is the status and the first 1,000 bytes of the body. A redirect isn't followed, and the error names its target. |
+| 429 or 503, with `Retry-After` | A failure, and this dispatcher makes no call of that function until then, or for an hour. `metalog workflows retry` ends the pause. |
+
+- Retries go on for ever, after 0.1 s, 0.2 s and so on up to 60 s. A new note ends the wait.
+- The first failure after a note is recorded, and attempts 2, 4, 8 and so on. So are up to three between those whose error is new, apart from words with digits.
+- A workflow isn't called while a call for it is open. After a timeout or a takeover, two runs may overlap until the older one suspends.
+- Each function has its own bound, which the dispatchers divide evenly. A failed call keeps its place for 100 ms, so a function that is down gets few.
+- Retries have a queue of their own, which takes turns with the other and gets at most three quarters of the places.
+- Calls use HTTP/1.1. A connection takes new calls for a minute, and each new one looks the name up again.
+
+### Lost workflows
+A workflow is *lost* once its history is erased or trimmed. An erasure makes no note, so each dispatcher asks its engine for the metalog's newest erasures twice a second.
+A lost workflow isn't listed, and stays in the table until its dispatcher has appended these, so a successor can finish the job:
+
+| to | record | why |
+| --- | --- | --- |
+| its parent | `workflow/lost/ID`, with `child` | It wakes the parent, whose run records the error. The table has the parent from the further tag of the child's start. |
+| itself | `result`, with an error | It stops a run that is under way, and ends the hold. |
+| the tag of notes | `gone/ID` | It drops the workflow from the table. |
+
+If the start was erased before anyone read it, each live workflow that a tombstone names is told, and the hold stays.
+
+### Partitions
+A *partition* is the workflows of one shard. Its dispatcher holds its notes, follows them, and keeps a *table* of those that haven't ended.
+Each takes about 38 bytes of memory beside its ID, and a child some 100 more.
+
+| tag under `$workflows/` | has |
+| --- | --- |
+| `notes/N` | A partition's notes. Those that a saved table reflects are released. |
+| `notes/N/table` | Its saved table, in pieces. One is written when the newer notes are as large as it is, and at least 1 MiB, or are 10 minutes old. |
+| `dispatchers` | Two *beats* a second from each dispatcher, while any has work. |
+
+The first 16 dispatchers by name share the partitions, or fewer if there are fewer shards or a function's bound is lower. The others stand by. One is dropped when another has
+had five beats since its last, or when it says that it is stopping. Its successor reads the saved table and the later notes, and calls whatever isn't waiting.
+
+A beat says which notes and erasures its writer has applied, and when its first timer is due. While no beat is behind or due, nobody beats, and an idle cluster's log doesn't grow.
+Each dispatcher then watches the newest note of every partition. So one that has died meanwhile is dropped once it has work.
+
+| race | rule |
+| --- | --- |
+| Two dispatchers think that a partition is theirs. | Both call. Each piece is conditional on the one before, and an older table is never saved over a newer. |
+| The table changes while it is saved. | It names the position at which saving began, and the notes from there on are applied again. |
+| A dispatcher falls behind what another has released. | It reads the newer table. |
+| A trim takes notes before any dispatcher has held them. | A dispatcher that finds no table, or a gap after it, looks for `workflow/start` in each held tag, or after a checkpoint for a suspension, and calls those workflows. |
+| The metalog has compacted erasures that a table missed. | All of its workflows are called. |
+| The last function is removed. | An engine that starts without functions takes its name out of the last beat's members. The last to do so releases the tags, apart from holds that are newer than its beat. |
+| A dispatcher is cut off from the log. | It makes no new call after 2.5 s. |

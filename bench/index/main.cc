@@ -1,4 +1,4 @@
-// Measures one loop's index on a real disk. docs/tag-index.md explains its options.
+// Measures one loop's index on a real disk. --help lists its options.
 #include <CLI/CLI.hpp>
 #include <filesystem>
 #include <iostream>
