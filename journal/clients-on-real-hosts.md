@@ -77,3 +77,19 @@ timeout, since its caller chose both the size and the time.
 ## Pasted endpoints
 The stricter parser first refused a zero byte in a socket's path, and so failed every HTTP request: the HTTP server reaches its
 engine through an abstract socket. The clients' own tests had no such path, and now have one.
+
+## The rules in detail
+As they stood shortly before 0.3.0. The manual gives the outline.
+
+### Failover
+A client connects on first use, to the first endpoint that works. Each retry keeps the request ID, and follows a random backoff of up to 500 ms.
+
+| what happens | what the client does |
+| --- | --- |
+| A connection fails or closes. | It sends that connection's operations to the next engine. |
+| An engine has work and is silent. | It sends a ping after half of `silence_limit`, and leaves the engine if that isn't answered in the other half. An engine that is still receiving a request doesn't count as silent. |
+| An engine answers with a retryable error. | It retries that operation on the next engine. Other operations stay, unless the engine has served nothing meanwhile. |
+| An engine is cut off from the cluster. | If there are other endpoints, an attempt gets one to four times `silence_limit`. The engine then refuses it, and the client moves on. |
+| A name has several addresses. | It dials one more every quarter of `silence_limit`, and keeps the first that answers. |
+| A name's lookup is slow. | After `silence_limit` it tries other engines meanwhile. |
+| A nearer engine works again. | It goes back. It checks a few times a second while there is traffic. |

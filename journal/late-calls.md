@@ -73,3 +73,34 @@ So the starvation is gone, and twice calm is met on 32 cores and not reliably on
 - While 100,000 erasures are listed, each checkpoint of the metalog has 3 MB more. The list shrinks once they are purged and the calls have stopped. That and the sweeps are the likely rest of the p99, but neither is profiled.
 - A binary `Release` without `upto`, which none of our clients sends for a whole hold, is dated when the engine takes it.
 - An append's own `release` ends whatever hold its record meets.
+
+## The rules in detail
+As they stood shortly before 0.3.0. The manual gives the outline.
+
+### Late appends
+An append's date is the trim point when it began. The append is never accepted if a record at or after that point has had its ID, even one that has since been trimmed.
+
+| caller | when the date is taken | what can still make a second record |
+| --- | --- | --- |
+| the C++, Python and TypeScript clients | before the call's first attempt | Nothing. A new call after the trim is a new append. |
+| HTTP, and clients up to 0.2.0 | when the engine last saw the socket empty | An attempt that reaches the engine's machine only after the trim. |
+
+Such a late append fails with `trimmed`. So does the retry of a batch that is partly trimmed, and an append so old that the shard can no longer
+tell whether it is a repeat:
+
+| what happened after the append's date | it is refused |
+| --- | --- |
+| Its own tag lost a record to a trim. | Once the shard has dropped the trimmed IDs: after 15 s, or when the log has grown by a quarter and by 20,000 records. A replica that was rebuilt after the trim never had them. |
+| Other tags were forgotten, or released without a record. | Once the shard has dropped those tags' names, after 30 s. A replica that restarts drops the released ones at once. |
+
+A full disk drops both at once. If no attempt's outcome is in doubt, the clients begin the call again by themselves.
+
+### Other late calls
+An erase, a release, a trim and a workflow's cancellation are dated by the tail when they began, and touch no later record, hold or workflow.
+The clients read the tail first. Over HTTP, pass it as `upto`.
+
+Without `upto`, the date is the engine's tail just before the request arrived, so a delay on the way to the engine's machine goes unseen. That tail may also
+lack a record that was acknowledged a few milliseconds earlier. If the call would touch anything past it, it does nothing, gets a 503, and may be sent again.
+
+A command that adds, drains or removes a node is dated by its arrival, and undoes no later one. An append's own `hold` or `release` takes effect
+with its record, wherever that lands.

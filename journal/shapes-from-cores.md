@@ -79,3 +79,22 @@ An engine takes most of a core whatever it carries, so `--cores 32` now gives fi
 With 64,000 functions, six engines and nine loops did 1.34M to 1.42M, and a RAM disk no more. All loops were then full. About a third of a storage loop was in the kernel's sockets.
 
 On separate machines of 4 cores, two storage loops now beat one: 759,000 against 570,000 steps/s on six nodes, and 4.04M against 3.50M on 48 (single runs). That is what `cores=4` chooses.
+
+## The rule in detail
+As it stood shortly before 0.3.0.
+
+### Cores
+```sh
+metalog up --cores "$(nproc)"
+printf '%s cores=16\n' db1.example.com db2.example.com db3.example.com | metalog config -
+```
+
+Given a number of cores, these commands choose the loops and shards that other flags leave open. Without it, each node has one loop. About half of the cores get a loop, since
+the kernel, helper threads and functions need the rest. Nothing is pinned or capped: use `taskset` or a cgroup for that.
+
+| | loops | shards |
+| --- | --- | --- |
+| `up --cores N` | N/6 engines of one loop, and at least 2. The storage nodes share 2N/7 loops. | 2 for each storage loop |
+| `cores=N` after a host, or `config --cores N` for hosts without it | The host's nodes share N/2 loops evenly, after one for each sequencer. | the same, and at least 16 |
+
+A cluster can't add shards later, so give `--shards` if it will grow.

@@ -82,3 +82,18 @@ The driver also takes at most 256 KiB from a connection in one turn, and less, d
 
 An engine that is told to stop refuses new requests and finishes its appends. `/healthz` fails while it can't
 reach a leading sequencer. That, and a request that times out meanwhile, names the sequencers that don't answer or can't vote.
+
+## The bounds of HTTP
+As they stood shortly before 0.3.0.
+
+### Limits
+These are for one engine, whose HTTP threads divide them. A token is checked before the body is read.
+
+| what | bound | past it |
+| --- | --- | --- |
+| connections | 12,000, or 5/8 of the limit on open files | The oldest that has no call is closed, so `/healthz` still answers. |
+| calls in progress | about 10,300 for one token, or fewer with fewer connections | 429. A token with under 47 calls still gets in, and a blocking read of the token with the most calls ends with 429 instead. |
+| large bodies and answers on their way | `engine.memory`, and four fifths of it for one token. A body counts twice. | 429 |
+| time to send a request, or to take an answer | 120 s, or 2 s while the same token's other calls need the room | The connection is closed. |
+
+A read with `wait` is given up when its caller closes the connection, or even just its sending side.
