@@ -46,3 +46,52 @@ A second reader found that a replica which hadn't heard of an erasure could pull
 - A purge's time grows with the whole log, and a restart loses its progress.
 - Every purge rewrites every held file, whether or not it has the data, and waits while there is no room for that.
 - Tags and request IDs stay. Replicas index their logs again by them.
+
+## The rules in detail
+As they stood shortly before 0.3.0. The manual gives the outline.
+
+### What it covers
+An erasure covers exactly the records up to the call's `upto` that have the home tag. Reads filter by that number. But a log's entries don't store their sequence numbers, and
+given-up links and dead batches have none. So the leader first asks the tag's primary for a *boundary*: its epoch, its log's length and its count of attempts.
+
+1. The primary gives up the tag's attempts that are still linking. Their engines send them again, past the boundary.
+2. It waits until the tag's entries before the boundary have their numbers.
+3. It lists the records among them that lie past `upto`, by a digest of the ID and of the attempt or batch. These are *spared*. Usually there are none.
+
+In a log, the erasure covers every record and link with the home tag that lies before the boundary and isn't spared. None of this ends an epoch, or holds up another tag.
+
+The leader has one erase entry in flight, and gathers what comes meanwhile into the next. An engine has 64 new erasures on their way at a time, and queues the rest.
+
+To *redact* an entry is to zero its data and set a mark in its kind. It keeps its size, so positions, the index and repairs stay valid.
+The mark travels with the entry, into held files, peers and backups.
+
+### Purging
+Once a loop knows of an erasure, nothing that it covers enters the loop's files. What is there already goes like this:
+
+| place | how |
+| --- | --- |
+| segments | The open one is closed, and a *sweep* reads them all. One that changes is written to a new file, which takes its name. Superseded batches are zeroed. |
+| recycled files | Spare files that once held a segment are deleted, and segments' files are cut off at their end. |
+| drafts | Zeroed, once the closed segment is durable. A boot that has no room to zero them deletes their file. |
+| held files | Each is rewritten, and the old one goes after a checkpoint. |
+| caches | The newest segments in memory are changed too. The block cache and the live records are emptied. |
+
+The loop then saves how many erasures it has purged, and reports that. A restart begins an unfinished purge again.
+
+### Rules
+| race | rule |
+| --- | --- |
+| An append is in flight, and its links are written. | Its attempt is given up, or else its record is spared. |
+| A link comes late, as from a relay that was paused. | Its shard drops it if an erasure covers it, or if its sender didn't know of one that is no longer listed. |
+| An attempt of the call comes late. | It does just what it would have done in time. It is refused if it would spare more than 16,384 records, or a trimmed one, which the primary can't read. |
+| A replica hasn't purged yet. | It hides the records that the metalog lists, and redacts what it sends to its peers. |
+| A replica hasn't heard of it. | If an answer reaches no further than the newest erasure, the engine looks for erased records in it, and asks again. |
+| A batch, a repair or a held file comes after the purge. | It is redacted as it arrives. |
+| A repair brings zeros without their mark, which lies in another block. | A replica pulls, for a repair or not, only from peers that know no more erasures than it does. |
+| A block is bad. | The sweep waits for its repair. |
+| A retry finds the record. | The primary sees the mark, or the engine sees the erasure when it confirms the duplicate. |
+| The sequencers are restored to before an erasure, and give its number out again. | A loop saves its count only once its anchor has the erasure, so it halts. If it has lost the anchor, it drops a count that is too high. |
+| A disk is an old copy. | Its count is old too, so it is purged again. |
+| The metalog has compacted erasures that such a disk lacks. | It keeps the newest 16,384, and all that some loop has yet to purge. A loop that is further behind stays silent until f+1 other replicas of its shards are healthy, or all where there are fewer. Then it copies theirs. A shard's only replica is kept. |
+| A node keeps data from before a restore. | Its reports say so, and the leader refuses to call any erasure purged. |
+| A backup has older pieces. | Each piece notes the erasures that it reflects. Older ones are redacted before the manifest is written. |

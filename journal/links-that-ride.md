@@ -50,3 +50,48 @@ which the random runs had missed:
 | --- | --- | --- |
 | until its record's erasure was compacted | Erased data could be read again. | It says how many erasures its home knew of. |
 | through a restore | Its attempt had been given out again, and the tag showed the lost record's data. | It names its incarnation. |
+
+## The rules in detail
+As they stood when links began to ride through relays.
+
+### Records with tags on other shards
+1. The home primary sets the record aside, and starts an *attempt*: it has a link put in each other shard. It asks again after 200 ms,
+   and at once when that shard has a new primary. A repeat gets the claim of the open link, and writes nothing. A shard that
+   is overloaded or full says so, and the append is refused for that reason.
+2. When all links are ordered, it checks the request ID and the condition again, and appends the record.
+   Its hints name the attempt.
+3. Each replica with a link learns from those hints, cut by cut, that the record is not ordered yet, or what
+   its number is. If hints are missing, the primary asks the home shard's replicas in turn, with only a few questions open at each. Followers ask much later.
+4. The link's primary logs the *outcome*: the number, or that the attempt was given up.
+
+A loop's primaries have only about a thousand links of batches under way, a share for each shard that they go to. Further batches wait their turn, and
+`storage_queued_batches` counts them. An append with no more links than one record can have passes them.
+
+Only the attempt's own primary, or a replica that holds all of its ended epoch, says that it was given up.
+A link stands at its record's number. A paused home shard orders nothing, so its links delay no read, unless the hints of its last ordered entries
+are missing. Then reads of those links' tags wait until one of its replicas answers.
+
+A home's replicas answer from their *kept outcomes*: the numbers of their records that have links. Checkpoints, new replicas and backups get them, so
+they outlast the records. Now and then a replica asks the other shards up to which record their links are closed, and drops those. A link's replica
+trusts a "no" from one that has dropped some only once it has caught up with that moment itself. `models/links.pml` models this.
+
+A condition waits for its tag's undecided links, and a hold of only a new tag counts as one. When two conditional appends wait for each other's links,
+the younger gives its links up and tries again. It keeps its age, so it can't starve.
+
+### The way between shards
+Any shard may have links in any other. So that a storage loop doesn't have every other as a peer, a large cluster sends these
+messages in frames that flow anyway:
+
+```
+ home's primary ──▶ a relay ──▶ its gateway to the other group ──▶ link's primary
+```
+
+The loop takes a relay that it is answering in that turn, or else its own. The relay takes the member of the group that last answered it, so it
+passes a failed gateway by as soon as its engines do. An answer goes the same kind of way as its request.
+
+| message | way |
+| --- | --- |
+| a link, the news that its attempt was given up, a question about closed links | through a relay |
+| a repeat, and a question about an outcome | directly, so a lost relay or gateway costs one timeout |
+| the links of a large batch, and a record of over 16 KiB | directly, since they fill frames of their own |
+| within a group, or in a small cluster | directly |

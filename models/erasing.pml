@@ -1,4 +1,4 @@
-// The erasing of one tag, as a shard with its links sees it. docs/protocol/erasing.md has the rules.
+// The erasing of one tag, as a shard with its links sees it. journal/erasing.md has the rules.
 //
 // Each record has a link, which is written before the record is ordered, and so has no number. Two replicas and
 // an engine follow the metalog, each at its own pace. Once the call has returned, no strong read gives an erased

@@ -1,4 +1,4 @@
-// One tag's hold on one replica, which may lag, crash and be rebuilt. docs/protocol/holds.md has the rules.
+// One tag's hold on one replica, which may lag, crash and be rebuilt. journal/holds.md has the rules.
 //
 // The shard's log and the metalog are one agreed history, which the sequencers' model covers. `truth` applies
 // each change at its cut. The replica applies them later, copies what is held, and frees its log. Whenever it

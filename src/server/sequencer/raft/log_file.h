@@ -1,5 +1,5 @@
 // A sequencer's disk: two files, written beforehand and used in turn. Each begins with a checkpoint, which
-// replaces all that came before it, and goes on with chunks. docs/protocol/sequencers.md has the layout.
+// replaces all that came before it, and goes on with chunks. docs/formats/metalog.md has the layout.
 #pragma once
 
 #include <array>
