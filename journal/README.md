@@ -10,6 +10,7 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [way-of-a-step](way-of-a-step.md): Where a step's time goes on many machines.
 - [final-figures](final-figures.md): The figures of 0.2.0 on one machine, its missed targets, and what most held it back.
 - [layout-and-names](layout-and-names.md): The source layout, and a table from old words to new ones.
+- [the-manual](the-manual.md): What belongs in the manual, and where its detailed rules went.
 
 ## Ordering and failover
 - [cut-timing](cut-timing.md): Whether cuts follow a fixed interval or each other.
