@@ -28,6 +28,7 @@ class AwakeClock {
     real_ = real;
     return now_;
   }
+  Time last_read() const { return now_; }
   // The real time of the last reading.
   Time real() const { return real_; }
 

@@ -121,12 +121,39 @@ void Multiplexer::launch_queued() {
       first_deadline_ = operation->deadline;
       clock_.ring_towards(first_deadline_);
     }
-    attempt(*operation, 0, now);
+    const bool goes = backlog_.has_room() || request.wait > Duration::zero();
+    goes ? send(*operation, Backlog::Place::kNew, now) : hold_back(*operation, now);
   }
   queued_.clear();
 }
 
+// New calls may leave no room for long, and so may those that wait for a dead shard. So a call goes anyway
+// when about half of its remaining time has passed.
+void Multiplexer::hold_back(Operation& operation, Time now) {
+  const Duration left = operation.deadline - now;
+  const Time at = now + random_.between(left / 4, left * 3 / 4);
+  operation.stage = Stage::kInBacklog;
+  backlog_.add(operation.number);
+  retry_queue_.push({at, operation.number});
+  clock_.ring_by(at);
+}
+
+void Multiplexer::send(Operation& operation, Backlog::Place place, Time now) {
+  CHECK(operation.place == Backlog::Place::kNone);
+  if (operation.request.wait == Duration::zero()) backlog_.occupy(operation.place = place);
+  const bool again = operation.failures > 0;
+  retries_ += again ? 1 : 0;
+  attempt(operation, again ? operation.engine + 1 : 0, now);
+}
+
+// The backlog moves in a later turn, so the call that follows from this one's answer gets its place first.
+void Multiplexer::vacate(Operation& operation) {
+  backlog_.vacate(std::exchange(operation.place, Backlog::Place::kNone));
+  if (backlog_.has_next()) clock_.ring_by(clock_.last_read());
+}
+
 void Multiplexer::release(Operation& operation) {
+  vacate(operation);
   pending_bytes_ -= operation.request.message.size();
   if (operation.request.message.capacity() > kKeptBufferBytes) operation.request.message = {};
   operation.stage = Stage::kFree;
@@ -189,6 +216,8 @@ Milliseconds Multiplexer::attempt_timeout(const Operation& operation, Time from)
 }
 
 void Multiplexer::rest(Operation& operation, const Error& error) {
+  if (error.code == ErrorCode::kOverloaded) backlog_.note_overload();
+  vacate(operation);
   const Duration first = error.code == ErrorCode::kUnavailable ? 5ms : 20ms;
   const Time at = clock_.read() + backoff(random_, first, operation.failures++);
   operation.stage = Stage::kResting;
@@ -253,6 +282,7 @@ bool Multiplexer::succeed(Operation& operation, std::optional<T>&& value) {
   if (!value) return false;
   engines_->note_reach(operation.engine, reach_of(*value));
   if (operation.request.needs_quorum) engines_->note_served(operation.engine);
+  backlog_.note_answer(operation.place, clock_.last_read() - operation.sent_at);
   const Callback<T> done = std::get<Callback<T>>(std::move(operation.done));
   release(operation);
   done(std::move(*value));
@@ -285,11 +315,17 @@ void Multiplexer::on_alarm() {
   const Time now = clock_.read();
   if (now >= first_deadline_) expire(now);
   while (!retry_queue_.empty() && retry_queue_.top().at <= now) {
-    Operation* operation = find(retry_queue_.top().number, Stage::kResting);
+    const uint64_t number = retry_queue_.top().number;
     retry_queue_.pop();
+    Operation* rested = find(number, Stage::kResting);
+    Operation* operation = rested != nullptr ? rested : find(number, Stage::kInBacklog);
     if (operation == nullptr || now >= operation->deadline) continue;
-    ++retries_;
-    attempt(*operation, operation->engine + 1, now);
+    const bool was_refused = rested != nullptr && rested->last_error->code == ErrorCode::kOverloaded;
+    was_refused ? hold_back(*operation, now) : send(*operation, Backlog::Place::kNew, now);
+  }
+  while (backlog_.has_next()) {
+    Operation* operation = find(backlog_.take_next(), Stage::kInBacklog);
+    if (operation != nullptr && now < operation->deadline) send(*operation, Backlog::Place::kOld, now);
   }
   if (closed_) return;
   engines_->watch();

@@ -4,6 +4,7 @@
 #include <array>
 #include <queue>
 
+#include "client/backlog.h"
 #include "client/engines.h"
 #include "client/fork_watch.h"
 #include "client/request.h"
@@ -58,7 +59,7 @@ class Multiplexer final : public Engines::Owner, public std::enable_shared_from_
   uint64_t retries() const { return retries_; }
 
  private:
-  enum class Stage : uint8_t { kFree, kQueued, kInFlight, kResting };
+  enum class Stage : uint8_t { kFree, kQueued, kInFlight, kResting, kInBacklog };
 
   struct alignas(kCacheLineBytes) Operation {
     bool in_doubt() const {
@@ -70,6 +71,7 @@ class Multiplexer final : public Engines::Owner, public std::enable_shared_from_
     uint64_t number = 0;
     Stage stage = Stage::kFree;
     bool maybe_applied = false;
+    Backlog::Place place{};
     uint32_t failures = 0;
     size_t engine = 0;
     Time wait_until;  // In real time, unlike the others.
@@ -118,6 +120,9 @@ class Multiplexer final : public Engines::Owner, public std::enable_shared_from_
   void set_date(Operation& operation, SeqNum since);
   Milliseconds attempt_timeout(const Operation& operation, Time from) const;
   void rest(Operation& operation, const Error& error);
+  void hold_back(Operation& operation, Time now);
+  void send(Operation& operation, Backlog::Place place, Time now);
+  void vacate(Operation& operation);
   void on_failed_attempt(Operation& operation, const Error& error);
   void expire(Time now);
   // `withdraw_given_up` must follow before the loop runs again.
@@ -143,6 +148,7 @@ class Multiplexer final : public Engines::Owner, public std::enable_shared_from_
   std::array<const Operation*, Connection::kLookAhead / 2> expected_{};
   size_t expected_count_ = 0;
   std::priority_queue<Retry, std::vector<Retry>, std::greater<>> retry_queue_;
+  Backlog backlog_;
   Time first_deadline_ = kNever;  // No pending operation's is earlier.
   SeqNum trimmed_before_;  // As an engine last said. It dates appends until the time below, in real time.
   Time date_is_fresh_until_{};

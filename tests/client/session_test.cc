@@ -66,6 +66,28 @@ TEST(Session, BoundsWhatIsPending) {
   EXPECT_THAT(results, ElementsAre("overloaded", "ok", "ok"));
 }
 
+TEST(Session, CallsThatWereRefusedAsOverloadedEndOnceEach) {
+  constexpr size_t kCalls = 3000;
+  FakeCluster cluster(1);
+  cluster.set_mood(0, fake::Mood::kIsOverloaded);
+  Loop loop;
+  Session session(loop, {.endpoints = cluster.endpoints(), .timeout = 1h});
+  std::map<std::string_view, size_t> results;
+  const auto count = [&](const Reply<Appended>& reply) {
+    ++results[reply ? "ok" : name_of(reply.error().code)];
+  };
+  for (size_t i = 0; i < kCalls; ++i) session.append(Append{.tag = "t"}, count);
+  while (cluster.appends_at(0) < 2 * kCalls) loop.poll(10ms);
+  session.append(Append{.tag = "t", .timeout = 100ms}, count);
+  while (results.empty()) loop.poll(1s);
+  EXPECT_EQ(results.count("ok"), 0);
+
+  cluster.set_mood(0, fake::Mood::kServes);
+  while (session.pending() > 0) loop.poll(1s);
+  EXPECT_EQ(results["ok"], cluster.tail());
+  EXPECT_GE(results["ok"], kCalls);
+}
+
 TEST(Session, HasMarkedEachAnswerBeforeItsCallback) {
   const FakeCluster cluster(1);
   Loop loop;

@@ -102,7 +102,8 @@ class FakeCluster::Server final : public client::Connection::Listener,
       append_message(out, Message{wire::Appended::kType, message.body.substr(0, 9)});
     } else if (mood != Mood::kRejectsToken) {
       append_message(out, wire::Error{.request = load<uint64_t>(message.body.data()),
-                                      .code = wire::ErrorCode::kUnavailable,
+                                      .code = mood == Mood::kIsOverloaded ? wire::ErrorCode::kOverloaded
+                                                                          : wire::ErrorCode::kUnavailable,
                                       .maybe_applied = applies,
                                       .retry = true,
                                       .message = "no quorum"});

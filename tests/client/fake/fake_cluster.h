@@ -14,6 +14,7 @@ enum class Mood : uint8_t {
   kFrozen,             // Accepts connections and does nothing.
   kFreezesAtAnAppend,  // So a client has its date, however old its last one is.
   kRefuses,            // Retryable, and not applied.
+  kIsOverloaded,
   kAppliesAndHangsUp,
   kAppliesAndDoubts,  // Answers that the outcome is unknown.
   kRejectsToken,
