@@ -49,5 +49,25 @@ TEST(Slots, AfterAFloodOnlyAFewAreInUse) {
   }
 }
 
+TEST(Slots, GiveBackWhatAFloodTookOnceItsLastRequestHasEnded) {
+  Slots<Request> slots(Pool::kReads, 0);
+  const auto run_timers = [&] { slots.fire_timers(slots.next_timer(), [](Request&) { FAIL(); }); };
+  const Token first = slots.acquire().token;
+  Token last = 0;
+  for (int i = 0; i < 50'000; ++i) last = slots.acquire().token;
+  slots.for_each([&](Request& request) {
+    if (request.token != first && request.token != last) slots.release(request);
+  });
+  run_timers();
+  ASSERT_NE(slots.find(last), nullptr);
+  slots.release(*slots.find(last));
+  run_timers();
+  EXPECT_LT(slots.capacity(), 3000);
+  EXPECT_EQ(slots.next_timer(), kNever);
+  EXPECT_NE(slots.find(first), nullptr);
+  EXPECT_EQ(slots.find(last), nullptr);
+  for (int i = 0; i < 50'000; ++i) ASSERT_NE(slots.acquire().token, last);
+}
+
 }  // namespace
 }  // namespace metalog::engine

@@ -1,4 +1,4 @@
-// Most of a busy loop's time goes on cache and TLB misses. These two spare it some.
+// Advice about memory. Most of a busy loop's time goes on cache and TLB misses.
 #pragma once
 
 #include <cstddef>
@@ -22,5 +22,9 @@ inline void prefetch_memory(const void* memory, size_t size_bytes = 1) {
 void advise_huge_pages(void* memory, size_t size_bytes);
 // The same, and then touches every page, which may zero some bytes. It is slow, so it is for a job.
 void populate_huge_pages(void* memory, size_t size_bytes);
+
+// The allocator keeps what is freed in the middle of its heap. This hands that to the system, in some
+// milliseconds.
+void return_free_memory();
 
 }  // namespace metalog

@@ -99,6 +99,7 @@ class Slots {
   template <class Fire>
   void fire_timers(Time now, Fire fire) {
     if (now < next_timer()) return;
+    if (now >= shrink_at_) shrink(now);
     swept_at_ = now;
     earliest_ = kNever;
     for (size_t i = 0; i < due_.size(); ++i) {
@@ -109,10 +110,15 @@ class Slots {
       earliest_ = std::min(earliest_, due_[i]);
     }
   }
-  Time next_timer() const { return size() == 0 ? kNever : std::max(earliest_, swept_at_ + kSweepGap); }
+  Time next_timer() const {
+    const Time due = std::min(size() == 0 ? kNever : earliest_, is_oversized() ? shrink_at_ : kNever);
+    return std::max(due, swept_at_ + kSweepGap);
+  }
+  size_t capacity() const { return due_.size(); }
 
  private:
   static constexpr Duration kSweepGap = 1ms;
+  static constexpr Duration kShrinkGap = 10s;
   static constexpr uint32_t kSlotsAhead = 4;
   static constexpr uint32_t kChunkSlots = 64;
   // The search for a free slot begins again at the front once it has passed this many more than are taken.
@@ -138,6 +144,22 @@ class Slots {
     due_.resize(due_.size() + kChunkSlots, kNever);
   }
 
+  size_t ample_slots() const { return 2 * size_t{size_} + 2 * size_t{kMostSpare}; }
+  bool is_oversized() const { return capacity() > 2 * ample_slots(); }
+
+  // Gives back what a flood has left. A request that waits for long keeps the slots before its own.
+  void shrink(Time now) {
+    shrink_at_ = now + kShrinkGap;
+    if (!is_oversized() || taken_.back() != 0) return;
+    for (; capacity() > ample_slots() && taken_.back() == 0; taken_.pop_back()) {
+      chunks_.pop_back();
+      due_.resize(due_.size() - kChunkSlots);
+    }
+    due_.shrink_to_fit();
+    next_ = 0;
+    return_free_memory();
+  }
+
   const Pool pool_;
   uint32_t uses_;
   uint32_t size_ = 0;
@@ -147,6 +169,7 @@ class Slots {
   std::vector<Time> due_;
   Time earliest_ = kNever;
   Time swept_at_;
+  Time shrink_at_;
 };
 
 }  // namespace metalog::engine
