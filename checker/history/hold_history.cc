@@ -12,7 +12,7 @@ void HoldHistory::add(const Operation& op) {
   Change change{op.hold, sure, op.start, op.answer == Answer::kUnknown ? kNoBound : op.end};
   if (op.acknowledged()) change.high = op.seq + (op.hold == HoldKind::kRelease ? op.records.size() - 1 : 0);
   if (op.answer == Answer::kOk) change.low = change.high;
-  if (op.hold == HoldKind::kGiveUp) change.low = op.before;
+  if (op.hold == HoldKind::kGiveUp) change.low = std::min(op.before, op.upto.value_or(op.before) + 1);
   // It ends no hold that is younger than `upto`.
   if (op.hold == HoldKind::kEnd) change.high = op.upto.value_or(kNoBound);
   by_tag_[*op.tag].push_back(change);

@@ -8,41 +8,36 @@ namespace {
 
 // Calls `start` with the date, or `done` with an error. The multiplexer outlives its callbacks.
 template <class Call, class T>
-void with_date(Multiplexer& multiplexer, const Call& call, std::optional<uint64_t> before,
-               const Callback<T>& done, auto start) {
-  const auto go_on = [&multiplexer, before, done, start, is_given = call.upto.has_value()](uint64_t upto) {
-    if (!before || *before == 0 || *before - 1 <= upto) return start(upto);
-    // A caller's own `upto` may be long past, and says nothing of where the log ends.
-    multiplexer.refuse(
-        {.code = is_given ? ErrorCode::kInvalid : ErrorCode::kBeyondTail,
-         .seq = is_given ? 0 : upto,
-         .message =
-             text("`before` is ", *before, is_given ? ", but `upto` is " : ", but the log ends at ", upto)},
-        Callback<std::string>([done](const Reply<std::string>& reply) { done(reply.error()); }));
-  };
-  if (call.upto) return go_on(*call.upto);
+void with_date(Multiplexer& multiplexer, const Call& call, const Callback<T>& done, auto start) {
+  if (call.upto) return start(*call.upto);
   multiplexer.start(Read{.limit = 0, .timeout = call.timeout},
-                    Callback<Page>([go_on, done](const Reply<Page>& page) {
-                      page ? go_on(page->upto) : done(page.error());
+                    Callback<Page>([start, done](const Reply<Page>& page) {
+                      page ? start(page->upto) : done(page.error());
                     }));
 }
 
 }  // namespace
 
+// A trim's point is its own date, once that is known not to lie past the tail.
 void start_dated(Multiplexer& multiplexer, const Trim& trim, const Callback<std::string>& done) {
-  with_date(multiplexer, trim, trim.before, done,
-            [&multiplexer, trim, done](uint64_t /*upto*/) { multiplexer.start(trim, done); });
+  with_date(multiplexer, trim, done, [&multiplexer, trim, done](uint64_t upto) {
+    if (trim.before == 0 || trim.before - 1 <= upto) return multiplexer.start(trim, done);
+    multiplexer.refuse({.code = ErrorCode::kBeyondTail,
+                        .seq = upto,
+                        .message = text("`before` is ", trim.before, ", but the log ends at ", upto)},
+                       done);
+  });
 }
 
 void start_dated(Multiplexer& multiplexer, const Release& release, const Callback<std::string>& done) {
-  with_date(multiplexer, release, release.before, done,
+  with_date(multiplexer, release, done,
             [&multiplexer, tag = std::string(release.tag), release, done](uint64_t upto) {
               multiplexer.start(Release{tag, release.before, upto, release.timeout}, done);
             });
 }
 
 void start_dated(Multiplexer& multiplexer, const Erase& erase, const Callback<Erased>& done) {
-  with_date(multiplexer, erase, std::nullopt, done,
+  with_date(multiplexer, erase, done,
             [&multiplexer, tag = std::string(erase.tag), timeout = erase.timeout, done](uint64_t upto) {
               multiplexer.start(Erase{tag, upto, timeout},
                                 Callback<std::string>([done, upto](const Reply<std::string>& result) {

@@ -305,8 +305,10 @@ void Multiplexer::on_lost(size_t engine, const Error& error) {
 
 void Multiplexer::on_failed_attempt(Operation& operation, const Error& error) {
   operation.maybe_applied |= error.outcome == Outcome::kUnknown;
-  // With the same date, a retry would meet the same trim.
-  if (error.retry && options_.retry && error.code != ErrorCode::kTrimmed) return rest(operation, error);
+  // With the same date, a retry would meet the same trim, or the same record.
+  const bool is_outdated =
+      error.code == ErrorCode::kTrimmed || (operation.request.is_passed && error.seq != 0);
+  if (error.retry && options_.retry && !is_outdated) return rest(operation, error);
   fail(operation, error);
 }
 

@@ -72,6 +72,7 @@ void fill(Request& request, const WireMessage& message, std::optional<Millisecon
   request.wait = {};
   request.paged = false;
   request.needs_date = WireMessage::kType == wire::DatedAppend::kType;
+  request.is_passed = WireMessage::kType == wire::PassedAppend::kType;
   request.changes_log = WireMessage::kType != wire::Read::kType && WireMessage::kType != wire::Scan::kType &&
                         WireMessage::kType != wire::ListHeld::kType;
   request.needs_quorum = true;

@@ -19,6 +19,7 @@ struct Request {
   bool needs_quorum = false;  // An engine that is cut off can't answer it.
   bool paged = false;
   bool needs_date = false;  // The message is a wire::DatedAppend, whose date each attempt fills in.
+  bool is_passed = false;   // It is a wire::PassedAppend, which keeps its date.
 };
 
 struct Command {

@@ -132,6 +132,7 @@ class LateRequests(unittest.TestCase):
             "/v1/erase?tag=t",
             "/v1/release?tag=t",
             "/v1/release?tag=t&before=3",
+            "/v1/records?tag=t&release=true",
             "/v1/trim?before=3",
             "/v1/workflows/cancel?id=w",
             "/v1/workflows/cancel?id=w&force=true",
@@ -161,6 +162,13 @@ class LateRequests(unittest.TestCase):
             seq = self.other.append(b"", tag=str(number), hold="true")[1]["seq"]
             verb = (f"erase?tag={number}", f"release?tag={number}", f"trim?before={seq + 1}")[number % 3]
             self.assertEqual(self.post(f"/v1/{verb}"), 200)
+
+    def test_a_release_reaches_the_hold_that_its_engine_has_just_acknowledged(self) -> None:
+        for number in range(20):
+            seq = self.other.append(b"", tag=str(number), hold="true")[1]["seq"]
+            self.assertEqual(self.post(f"/v1/release?tag={number}&before={seq + 1}"), 200)
+            self.other.append(b"", tag=str(number), hold="true")
+            self.assertEqual(self.post(f"/v1/records?tag={number}&release=true"), 201)
 
     def test_an_idle_socket_does_not_make_a_request_old(self) -> None:
         idle = HttpCaller(self.engine)

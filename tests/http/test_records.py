@@ -60,7 +60,8 @@ class Records(unittest.TestCase):
         seq = self.api.append(b"old", tag="late", hold="true")[1]["seq"]
         later = [self.api.append(b"new", tag="late")[1]["seq"] for _ in range(3)]
         query = {"tag": "late", "upto": seq, "before": later[-1]}
-        self.assert_refused(self.api.call("POST", "/v1/release", None, None, query), 400, "invalid")
+        self.assert_refused(self.api.call("POST", "/v1/release", None, None, query), 409, "conflict")
+        self.assertEqual(len(self.api.get("/v1/records", tag="late")[1]["records"]), 4)
         query = {"tag": "late", "before": later[-1] + 10**6}
         self.assertEqual(self.api.call("POST", "/v1/release", None, None, query)[1]["error"], "beyond_tail")
 

@@ -5,6 +5,7 @@ import shutil
 import signal
 import subprocess
 import unittest
+import urllib.error
 import urllib.request
 
 from local_cluster import METALOG, LocalCluster
@@ -112,6 +113,12 @@ class Restore(unittest.TestCase):
         self.restore()
         status, body = fetch(f"{url}/v1/records?tag=parcel&after=6&mark={mark}")
         self.assertEqual((status, json.loads(body)["error"]), (412, "restored"))
-        self.assertEqual(fetch(f"{url}/v1/tail")[0], 200)
+        self.append("new", 5)
+        for call in ("erase?tag=parcel", "release?tag=parcel", "trim?before=7", "workflows/cancel?id=parcel"):
+            with self.assertRaises(urllib.error.HTTPError, msg=call) as refused:
+                opener.open(f"{url}/v1/{call}&upto=6&mark={mark}", b"")
+            with refused.exception as error:
+                self.assertEqual(error.code, 412, call)
+        self.assertEqual(fetch(f"{url}/v1/records?tag=parcel")[0], 200)
         for malformed in ("7", "0-0", "7-", "-7", "7-7-7", "x", "7-99999999999999999999"):
             self.assertEqual(fetch(f"{url}/v1/tail?mark={malformed}")[0], 400, malformed)

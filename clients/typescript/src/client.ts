@@ -98,7 +98,7 @@ export class Client {
 
   /** Ends the tag's hold, or gives up its older records. */
   async release(tag: string, options: ReleaseOptions = {}): Promise<void> {
-    const upto = await this.#date(options, options.before);
+    const upto = await this.#date(options);
     return this.#call(() => request.release(tag, upto, options.before), options);
   }
 

@@ -51,9 +51,10 @@ struct ShardAppend {
   Bytes records;  // Within the limits.
   // The engine's, in short. A replica in another incarnation of the log refuses the request.
   uint32_t incarnation = 0;
-  // A command has one record that is never appended, whose data is a kGiveUp's point. Its `if_last` is the
-  // tail when the call began, and it is answered with kAppended and a claim.
+  // A command has one record that is never appended, whose data is a kGiveUp's point. It is answered with
+  // kAppended and a claim.
   HoldChange hold{};
+  SeqNum upto;  // For a command, or a release without a condition: the tail at some moment before it began.
 };
 
 enum class AppendStatus : uint8_t {
@@ -72,6 +73,7 @@ enum class AppendStatus : uint8_t {
   kTooMuchHeld,
   kErased,  // `seq` is the erased record that had one of the IDs.
   kEnded,   // As ErrorCode::kEnded. The claim only names the primary's epoch.
+  kLate,    // The release would touch a hold or a record past `upto`. `seq` is such a record.
 };
 
 struct ShardAppendReply {

@@ -66,19 +66,17 @@ void Appends::start(Caller caller, const wire::Release& request) {
   caller.since = SeqNum(1);
   Buffer stand_in;
   append_record(stand_in, request.tag, "-", {}, encoded(request.before.value_or(SeqNum())));
-  start(caller, wire::Append{.if_last = request.upto, .records = stand_in.view()});
+  start(caller, wire::Append{.records = stand_in.view()});
 }
 
-// A point past the tail would reach records that are younger than the call.
 void Appends::send_command(Append& append) {
   const SeqNum tail = context_.state().tail();
   const SeqNum before = decode<SeqNum>(first_of(append.records.view()).data).value_or(SeqNum());
-  if (before > tail + 1 || append.if_last > tail) {
+  if (before > tail + 1 || append.caller.upto > tail) {
     const std::string what =
-        before > tail + 1 ? text("`before` is ", before) : text("`upto` is ", *append.if_last);
+        before > tail + 1 ? text("`before` is ", before) : text("`upto` is ", append.caller.upto);
     return refuse(append, {ErrorCode::kBeyondTail, text(what, ", but the log ends at ", tail), tail});
   }
-  append.if_last = append.if_last.value_or(tail);
   send(append);
 }
 
@@ -171,7 +169,8 @@ void Appends::send(Append& append) {
                                    .if_last = append.impossible ? SeqNum::max() : append.if_last,
                                    .records = append.records.view(),
                                    .incarnation = context_.state().incarnations().current_in_short(),
-                                   .hold = append.caller.hold});
+                                   .hold = append.caller.hold,
+                                   .upto = append.caller.upto});
   resent_ += append.sends > 0 ? 1 : 0;
   if (append.further_tags == 0) env.peers.asked(entrance);
   env.trace.request("append sent", env.self, append.token, env.now);
@@ -224,14 +223,15 @@ void Appends::on_reply(const wire::ShardAppendReply& reply) {
 
 void Appends::on_refusal(Append& append, const wire::ShardAppendReply& reply) {
   const AppendStatus status = reply.status;
-  if (status == AppendStatus::kTrimmed || status == AppendStatus::kTooOld) {
+  if (status == AppendStatus::kTrimmed || status == AppendStatus::kTooOld ||
+      status == AppendStatus::kErased) {
     // That primary may have been replaced, and the next may have given the ID to a new record.
     append.answer = reply;
     append.stage = Stage::kConfirmingTrim;
     set_timer(append, kNever);
     return reads_.check(append.token, append.tag, first_of(append.records.view()).id, append.caller.deadline);
   }
-  if (status == AppendStatus::kErased) return refuse_as_erased(append, reply.seq);
+  if (status == AppendStatus::kLate) return on_late_release(append, reply.seq);
   const bool maybe_applied = has_other_copies(append);
   if (status == AppendStatus::kOverloaded) {
     credits_for(append).repay(append.shard, append.loan, true);
@@ -252,8 +252,28 @@ void Appends::on_refusal(Append& append, const wire::ShardAppendReply& reply) {
   }
 }
 
-void Appends::confirm_trim(Append& append) {
+// The engine's own date may be too early, so only the caller's shows that the hold came after the call.
+void Appends::on_late_release(Append& append, SeqNum later) {
+  const Caller& caller = append.caller;
+  const bool has_own_date = caller.dated && is_command(caller.hold);
+  if (has_own_date && caller.hold == wire::HoldChange::kEnd) return acknowledge_command(append);
+  refuse(append, {has_own_date ? ErrorCode::kConflict : ErrorCode::kUnavailable,
+                  has_own_date ? text("the release would touch a record or a hold after ", caller.upto)
+                               : "the tag changed just as the release arrived; send it again",
+                  later, has_other_copies(append)});
+}
+
+void Appends::confirm_trim(Append& append, const Check& check) {
   const wire::ShardAppendReply& reply = append.answer;
+  const bool is_erased = reply.status == AppendStatus::kErased;
+  // An erased record keeps its ID until it is trimmed.
+  if (check.has_id && !(is_erased && reply.seq >= check.kept_from)) return back_off(append);
+  if (is_erased) return refuse_as_erased(append, reply.seq);
+  if (append.caller.came_early) {
+    return refuse(append,
+                  {ErrorCode::kUnavailable, "the append arrived while the engine was starting; send it again",
+                   context_.state().tail(), has_other_copies(append)});
+  }
   if (reply.status == AppendStatus::kTrimmed)
     return refuse_as_trimmed(append, reply.seq, reply.trimmed_before);
   ++met_trim_;
@@ -301,9 +321,7 @@ bool Appends::settle(Append& append) {
     return true;
   }
   if (is_command(append.caller.hold)) {
-    credits_for(append).repay(append.shard, append.loan, append.answer.route.congested);
-    context_.clients.answer(append.caller, wire::Done{append.caller.request});
-    close(append);
+    acknowledge_command(append);
     return true;
   }
   append.appended = append.appended || answer.status == AppendStatus::kAppended;
@@ -337,8 +355,7 @@ void Appends::on_check(const Check& check) {
     // Another attempt may have begun after that trim, and would then be taken as new.
     return refuse_as_trimmed(*append, append->answer.seq, check.trimmed_before);
   }
-  if (append != nullptr && append->stage == Stage::kConfirmingTrim)
-    return check.has_id ? back_off(*append) : confirm_trim(*append);
+  if (append != nullptr && append->stage == Stage::kConfirmingTrim) return confirm_trim(*append, check);
   if (append == nullptr || append->stage != Stage::kChecking) return;
   if (check.has_id) return back_off(*append);
   if (!append->if_last || check.last == append->if_last) {
@@ -445,6 +462,12 @@ void Appends::acknowledge(Append& append, bool duplicate) {
   } else {
     context_.clients.answer(caller, wire::Appended{caller.request, seq, duplicate});
   }
+  close(append);
+}
+
+void Appends::acknowledge_command(Append& append) {
+  credits_for(append).repay(append.shard, append.loan, append.answer.route.congested);
+  context_.clients.answer(append.caller, wire::Done{append.caller.request});
   close(append);
 }
 

@@ -43,7 +43,7 @@ class Appends {
     kChecking,    // A strong read decides whether it conflicts.
     kConfirming,  // The ID is taken, or its workflow has ended. A fence shows that this engine may say so.
     kConfirmingHeld,  // Its record lies below the trim point. A strong read shows whether it is still held.
-    kConfirmingTrim,  // A primary has refused it for a trim. A strong read shows whether its ID is kept.
+    kConfirmingTrim,  // A primary has refused it as trimmed or erased. A strong read shows who has its ID.
   };
 
   struct AppendState {
@@ -96,7 +96,8 @@ class Appends {
   void on_refusal(Append& append, const wire::ShardAppendReply& reply);
   bool may_have_made(const Append& append, SeqNum record) const;
   void refuse_as_erased(Append& append, SeqNum record);
-  void confirm_trim(Append& append);
+  void on_late_release(Append& append, SeqNum later);
+  void confirm_trim(Append& append, const Check& check);
   void refuse_as_trimmed(Append& append, SeqNum record, SeqNum trimmed_before);
   // An answer is proof only for the copy that met it. Any other may have been taken, or may still be.
   bool has_other_copies(const Append& append) const { return append.sends > 1 || network_repeats_; }
@@ -112,6 +113,7 @@ class Appends {
   void on_timer(Append& append);
   void set_timer(const Append& append, Time due);
   void acknowledge(Append& append, bool duplicate);
+  void acknowledge_command(Append& append);
   void refuse(Append& append, const Refusal& refusal);
   void close(Append& append);
 

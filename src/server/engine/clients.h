@@ -31,6 +31,8 @@ struct Caller {
   bool dated = false;  // and whether the client gave it.
   bool id_was_quoted = false;
   wire::HoldChange hold{};
+  bool came_early = false;  // Before the engine had the metalog, so `since` is only the lowest there is.
+  SeqNum upto;              // For a release: as in wire::ShardAppend.
 };
 
 struct Refusal {

@@ -22,6 +22,7 @@ Dates::Dates(const Context& context, Reads& reads)
 // The turn's own time may be from before a pause, and so from before the entry was even made.
 bool Dates::follow_log() {
   const State& state = context_.state();
+  if (founded_at_ == kNever) founded_at_ = context_.env.read_clock();
   if (state.tail() > tails_.newest()) tails_.add(context_.env.read_clock(), state.tail());
   if (state.trims().before <= trim_point_at(kNever)) return false;
   trim_points_.add(context_.env.read_clock(), state.trims().before);
@@ -36,7 +37,7 @@ Refusal Dates::date_for_appends() const {
 void Dates::await_date_for_appends(const Caller& caller) { fencing_.add(add(caller, std::nullopt)); }
 
 void Dates::start(const Caller& caller, const wire::AskDate& request) {
-  const Token token = add(caller, tails_.at(Time(Duration(request.arrived_after_ns))));
+  const Token token = add(caller, tail_at(Time(Duration(request.arrived_after_ns))));
   if (request.tag.empty()) return fencing_.add(token);
   // A check also looks for a request ID, and any will do.
   reads_.check(token, tag_key(context_.env.cluster, request.tag), "-", caller.deadline);

@@ -18,6 +18,8 @@ class Dates {
   // Call it after each entry and each snapshot. True if the trim point has moved.
   bool follow_log();
   SeqNum trim_point_at(Time time) const { return std::max(trim_points_.at(time), SeqNum(1)); }
+  SeqNum tail_at(Time time) const { return tails_.at(time); }
+  bool had_metalog_at(Time time) const { return founded_at_ < time; }
 
   // The answer to an append that only asks for a date.
   Refusal date_for_appends() const;
@@ -61,6 +63,7 @@ class Dates {
   Reads& reads_;
   Rising trim_points_;
   Rising tails_;
+  Time founded_at_ = kNever;
   Slots<Question> slots_;
   FenceQueue fencing_;
 };

@@ -252,7 +252,7 @@ class Engine final : public Actor, Feed::Listener {
     caller.since = request.since;
     caller.dated = true;
     caller.hold = request.hold;
-    admit_append(caller, {.if_last = request.if_last, .records = request.records});
+    admit_append(caller, {.if_last = request.if_last, .records = request.records}, env_.arrived_after);
   }
 
   void start(Caller caller, const wire::PassedAppend& request) {
@@ -263,11 +263,15 @@ class Engine final : public Actor, Feed::Listener {
   }
 
   void start(Caller caller, const wire::Append& request, Duration::rep arrived_after_ns) {
-    caller.since = dates_.trim_point_at(Time(Duration(arrived_after_ns)));
-    admit_append(caller, request);
+    const Time arrived_after{Duration(arrived_after_ns)};
+    caller.since = dates_.trim_point_at(arrived_after);
+    caller.came_early = !dates_.had_metalog_at(arrived_after);
+    admit_append(caller, request, arrived_after);
   }
 
-  void admit_append(Caller caller, const wire::Append& request) {
+  void admit_append(Caller caller, const wire::Append& request, Time arrived_after) {
+    if (caller.hold == wire::HoldChange::kRelease && !request.if_last)
+      caller.upto = dates_.tail_at(arrived_after);
     if (const auto fault = fault_in(request)) return clients_.refuse(caller, *fault);
     if (caller.hold > wire::HoldChange::kHoldIfNew)
       return clients_.refuse(caller,
@@ -289,6 +293,8 @@ class Engine final : public Actor, Feed::Listener {
 
   void start(Caller caller, const wire::Release& request) {
     if (const auto fault = fault_in(request)) return clients_.refuse(caller, *fault);
+    caller.dated = request.upto.has_value();
+    caller.upto = request.upto.value_or(dates_.tail_at(env_.arrived_after));
     if (admit(caller, request.tag.size())) appends_.start(caller, request);
   }
 

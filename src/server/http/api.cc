@@ -208,30 +208,28 @@ struct Api::Exchange {
   // it.
   template <class Render>
   auto answer(Render render) const {
-    return [marker = has_marks ? session : nullptr, respond = respond, render](const auto& reply) {
+    return [session = session, respond = respond, render](const auto& reply) {
       Response response = reply ? render(*reply) : failure(reply.error());
-      if (marker != nullptr && marker->mark().life != 0) response.mark = text_of(marker->mark());
+      if (session->mark().life != 0) response.mark = text_of(session->mark());
       respond(std::move(response));
     };
   }
 
   // Calls `start` with the session, the call's date and the callback that answers. The date is the caller's
   // `upto`, or else what `choose` makes of the engine's, and then the request may be gone.
-  void begin_dated(std::string_view tag, auto choose, auto render, auto start, uint64_t before = 0) {
+  void begin_dated(std::string_view tag, auto choose, auto render, auto start) {
     const std::optional<uint64_t> upto = query.take_number("upto");
     if (begin() == nullptr) return;
     if (upto) return start(*session, *upto, answer(render));
+    // That date may be too early, so what lies past it may still be older than the call.
+    const auto done = [respond = answer(render)]<class T>(const client::Reply<T>& reply) {
+      respond(!reply && reply.error().code == ErrorCode::kConflict ? client::Reply<T>(may_be_late()) : reply);
+    };
     session->date({{request.arrived_after}, tag, timeout},
-                  [&session = *session, fail = answer(answer_when_done), done = answer(render), choose, start,
-                   before](const client::Reply<std::string>& reply) {
+                  [&session = *session, fail = answer(answer_when_done), done, choose,
+                   start](const client::Reply<std::string>& reply) {
                     if (!reply) return fail(reply);
                     const std::optional<uint64_t> date = choose(decode<wire::Date>(*reply).value());
-                    if (date && before > *date + 1) {
-                      return fail(client::Reply<std::string>(client::Error{
-                          .code = client::ErrorCode::kBeyondTail,
-                          .seq = *date,
-                          .message = text("`before` is ", before, ", but the log ends at ", *date)}));
-                    }
                     date ? start(session, *date, done) : fail(client::Reply<std::string>(may_be_late()));
                   });
   }
@@ -244,9 +242,8 @@ struct Api::Exchange {
   const Respond& respond;
   Sessions& sessions;
   const std::string& token;
-  const bool has_marks;
   QueryString query{request.query};
-  const std::optional<client::Mark> mark = has_marks ? query.take_mark("mark") : std::nullopt;
+  const std::optional<client::Mark> mark = query.take_mark("mark");
   const std::optional<client::Milliseconds> timeout = query.take_seconds("timeout");
   client::Session* session = nullptr;
   Call call;
@@ -267,8 +264,7 @@ Call Api::serve(const Request& request, const Respond& respond) {
   }
   static const std::string kNoToken;
   // Answering may end the request's life, so a handler doesn't touch it after that.
-  Exchange exchange{request, respond, sessions_, security_ == nullptr ? kNoToken : request.token.value(),
-                    !request.path.starts_with("/v1/workflows/")};
+  Exchange exchange{request, respond, sessions_, security_ == nullptr ? kNoToken : request.token.value()};
   handler(exchange);
   return std::move(exchange.call);
 }
@@ -384,12 +380,10 @@ void Api::trim(Exchange& exchange) {
   const std::optional<uint64_t> before = exchange.query.take_number("before");
   exchange.query.require(before.has_value(), "before");
   const client::Trim trim{before.value_or(0), exchange.query.take_flag("forget"), exchange.timeout};
-  exchange.begin_dated(
-      {}, if_old_enough(trim.before), answer_when_done,
-      [trim](client::Session& session, uint64_t upto, const auto& done) {
-        session.trim({trim.before, trim.forget, trim.timeout, upto}, done);
-      },
-      trim.before);
+  exchange.begin_dated({}, if_old_enough(trim.before), answer_when_done,
+                       [trim](client::Session& session, uint64_t upto, const auto& done) {
+                         session.trim({trim.before, trim.forget, trim.timeout, upto}, done);
+                       });
 }
 
 void Api::release(Exchange& exchange) {
@@ -399,7 +393,7 @@ void Api::release(Exchange& exchange) {
                                                      const auto& done) {
     session.release({tag, before, upto, timeout}, done);
   };
-  before ? exchange.begin_dated({}, if_old_enough(*before), answer_when_done, start, *before)
+  before ? exchange.begin_dated({}, as_it_is, answer_when_done, start)
          : exchange.begin_dated(tag, if_tag_unchanged, answer_when_done, start);
 }
 

@@ -116,6 +116,76 @@ TEST_F(LateCalls, AnErasureLeavesATagAloneThatWasForgottenAndIsNew) {
   EXPECT_TRUE(engine(1).append(tag, "record", {.data = "new address"}).duplicate);
 }
 
+// None of them has an `upto`, so each is dated by its arrival.
+TEST_F(LateCalls, AReleaseInAPausedEngineLeavesALaterHoldAlone) {
+  const SeqNum first = append(tag, "first", {.hold = kHold});
+  cluster.run_for(100ms);
+  engine(1).host().pause();
+  const std::vector<Pending> late{engine(1).start(Release{tag}, 60s),
+                                  engine(1).start(Release{tag, first + 2}, 60s),
+                                  engine(1).start(append_of(tag, "end", {.hold = kRelease}), 60s)};
+  cluster.run_for(10ms);
+  const SeqNum again = append(tag, "again", {.hold = kHold});
+  engine(1).host().resume();
+  for (const Pending& call : late) EXPECT_TRUE(engine(1).await(call).retryable()) << engine(1).await(call);
+  lap();
+  EXPECT_THAT(engine(0).read(tag).seqs(), ElementsAre(first, again));
+  EXPECT_TRUE(engine(1).append(tag, "end", {.hold = kRelease}).ok());
+  lap();
+  EXPECT_THAT(engine(0).held(), IsEmpty());
+}
+
+TEST_F(LateCalls, AReleaseGivesUpNoRecordPastItsDate) {
+  const SeqNum date = append(tag, "first", {.hold = kHold});
+  const SeqNum later = append(tag, "later", {.hold = kHold});
+  trim(later + 1);
+  EXPECT_EQ(engine(0).call(Release{tag, later + 1, date}).error, ErrorCode::kConflict);
+  EXPECT_THAT(engine(0).read(tag).seqs(), ElementsAre(date, later));
+}
+
+// The tag wasn't held when the call began, so in time it would have done nothing.
+TEST_F(LateCalls, AReleaseGivesUpNothingOfAHoldThatBeganLater) {
+  const SeqNum date = append(tag, "first");
+  const SeqNum held = append(tag, "hold", {.hold = kHold});
+  for (int laps = 0; laps < 3; ++laps, lap()) {
+    EXPECT_EQ(engine(0).call(Release{tag, date + 1, date}).error, ErrorCode::kConflict);
+    EXPECT_THAT(engine(0).read(tag).seqs(), ElementsAre(date, held));
+  }
+  const SeqNum prolonged = append(tag, "hold again", {.hold = kHold});
+  EXPECT_TRUE(engine(0).call(Release{tag, date + 1, held}).ok());
+  EXPECT_EQ(engine(0).read(tag).error, ErrorCode::kTrimmed);
+  EXPECT_THAT(engine(0).read(tag, date).seqs(), ElementsAre(held, prolonged));
+}
+
+// It can only be given the date 1, and `trimmed` would tell its caller not to try again.
+TEST_F(LateCalls, AnUndatedAppendThatMeetsAStartingEngineMayBeSentAgain) {
+  append(tag, "record");
+  for (int laps = 0; laps < 3; ++laps) lap();
+  restart_engine(0);
+  network().isolate({&engine(0).host()});
+  const Pending early = engine(0).start(append_of(tag, "record"));
+  cluster.run_for(100ms);
+  network().heal();
+  EXPECT_EQ(engine(0).await(early).error, ErrorCode::kUnavailable);
+  EXPECT_TRUE(engine(0).append(tag, "record").ok());
+}
+
+// The refusal is older than the trim and the new record, as that of a replaced primary may be.
+TEST_F(LateCalls, AnIdThatWasErasedIsNotRefusedOnceANewRecordHasIt) {
+  const SeqNum erased = append(tag, "record");
+  engine(0).erase_and_wait({tag, erased});
+  const size_t slow = cluster.hold({.types = {wire::ShardAppendReply::kType}, .to = {&engine(1).host()}});
+  const Pending retry = engine(1).start(append_of(tag, "record"));
+  cluster.run_for(2ms);
+  ASSERT_GT(network().held(), 0);
+  trim(erased + 1);
+  const SeqNum again = append(tag, "record");
+  network().remove_filter(slow);
+  network().release_held();
+  const Answer answer = engine(1).await(retry);
+  EXPECT_TRUE(answer.duplicate && answer.seq == again) << answer;
+}
+
 TEST_F(LateCalls, ADrainOrARemovalDoesNotUndoALaterAdd) {
   const Member member = cluster.storage(3).member;
   cluster.run_for(100ms);

@@ -170,7 +170,7 @@ def release(
     """It ends no hold that is younger than `upto`, which is by default the tail at its first call."""
     name, point = _sized(_tag(tag)), _optional("before", before)
     request = Request(_wire.RELEASE, b"", _wire.done_of, timeout)
-    return _dated(request, lambda date: name + _optional("upto", date) + point, upto, before)
+    return _dated(request, lambda date: name + _optional("upto", date) + point, upto)
 
 
 def held(prefix: str = "", *, cursor: str | None = None, timeout: float | None = None) -> Request[HeldPage]:
@@ -229,8 +229,6 @@ def _dated(
 ) -> Request[T]:
     def checked_body_at(date: int) -> bytes:
         if before is not None and before > date + 1:
-            if upto is not None:
-                raise invalid(f"`before` is {before}, but `upto` is {upto}")
             raise BeyondTail("beyond_tail", f"`before` is {before}, but the log ends at {date}", seq=date)
         return body_at(date)
 

@@ -44,7 +44,8 @@ struct StoredHold {
 class Hold {
  public:
   Hold() = default;
-  explicit Hold(const StoredHold& stored) : stored_(stored), state_(stored.state()) {}
+  explicit Hold(const StoredHold& stored)
+      : stored_(stored), state_(stored.state()), began_by_(stored.newest) {}
 
   HoldState state() const { return state_; }
   bool keeps_records() const { return state_ == HoldState::kHeld || state_ == HoldState::kReleased; }
@@ -57,6 +58,8 @@ class Hold {
     return keeps_records() ? std::min(stored_.floor, trimmed_before) : trimmed_before;
   }
   SeqNum newest() const { return stored_.newest; }
+  // The record that set the floor. The held file doesn't say which, so there it is the newest.
+  SeqNum began_by() const { return began_by_; }
   SeqNum marker() const { return stored_.marker; }
   SeqNum forgotten_before() const { return stored_.forgotten_before; }
   // `forgotten_before` is right if the tag's records are known up to here.
@@ -84,6 +87,7 @@ class Hold {
     on_trim(trimmed_before);
     const bool begins = !keeps_records();
     if (begins) {
+      began_by_ = seq;
       stored_.floor = trimmed_before;
       stored_.forgotten_before = forgotten_before;
     }
@@ -117,6 +121,7 @@ class Hold {
  private:
   StoredHold stored_;
   HoldState state_ = HoldState::kUnheld;
+  SeqNum began_by_;
   SeqNum released_;        // While it is kReleased.
   SeqNum passed_release_;  // The newest releasing record that is trimmed.
   SeqNum assumes_through_;

@@ -24,7 +24,7 @@ bool Proposal::parse(const Context& context, ShardId shard, Bytes packed, const 
 }
 
 Ruling Admission::rule(const Proposal& proposal) {
-  const auto& [since, forgotten_before, id_was_quoted, if_last, change] = proposal.conditions;
+  const auto& [since, forgotten_before, id_was_quoted, if_last, change, upto] = proposal.conditions;
   const Trims& trims = context_.state().trims();
   if (trims.before < since || trims.forgotten_before() < forgotten_before) return {Ruling::Kind::kWait};
   if (is_command(change)) return rule_on_command(proposal);
@@ -44,7 +44,7 @@ Ruling Admission::rule(const Proposal& proposal) {
 }
 
 Ruling Admission::rule_on_records(const Proposal& proposal) {
-  const auto& [since, forgotten_before, id_was_quoted, if_last, change] = proposal.conditions;
+  const auto& [since, forgotten_before, id_was_quoted, if_last, change, upto] = proposal.conditions;
   const Trims& trims = context_.state().trims();
   CHECK(!proposal.records.empty() && !is_command(change));
   CHECK(since <= trims.before && forgotten_before <= trims.forgotten_before() &&
@@ -55,7 +55,8 @@ Ruling Admission::rule_on_records(const Proposal& proposal) {
   if (ruling.kind != Ruling::Kind::kAdmit || change == wire::HoldChange::kNone) return ruling;
   if (change == wire::HoldChange::kHoldIfNew && wire::is_signal(proposal.records[0].id))
     return rule_on_signal(proposal);
-  return rule_on_hold(proposal.tag, change);
+  return change == wire::HoldChange::kRelease ? rule_on_release(proposal)
+                                              : rule_on_hold(proposal.tag, change);
 }
 
 Ruling Admission::wait_for(Lookup lookup) {

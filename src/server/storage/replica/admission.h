@@ -16,6 +16,7 @@ struct Conditions {
   bool id_was_quoted = false;
   std::optional<SeqNum> if_last;
   wire::HoldChange hold{};
+  SeqNum upto;
 };
 
 // Views of a request's records, which share a home tag.
@@ -73,6 +74,7 @@ class Admission {
   Ruling rule_on_hold(const TagKey& tag, wire::HoldChange change);
   // The same, for one that is meant for a workflow which goes on.
   Ruling rule_on_signal(const Proposal& proposal);
+  Ruling rule_on_release(const Proposal& proposal);
   Ruling rule_on_command(const Proposal& proposal);
   bool may_gain_records(const TagKey& tag) const;
   SeqNum kept_from() const { return hold_.kept_from(context_.state().trims().before); }

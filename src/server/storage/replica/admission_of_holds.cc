@@ -6,6 +6,14 @@ namespace metalog::storage {
 using wire::AppendStatus;
 using wire::HoldChange;
 
+namespace {
+
+Ruling refuse_as_late(SeqNum last) {
+  return {Ruling::Kind::kAnswer, {.status = AppendStatus::kLate, .seq = last}};
+}
+
+}  // namespace
+
 // A call may have been told `duplicate` for a held record that lies below its date. Once that record is gone,
 // the date alone would let a late attempt of that call in.
 std::optional<Ruling> Admission::rule_on_lost_holds(const TagKey& tag, SeqNum since, SeqNum trimmed_id) {
@@ -31,8 +39,7 @@ bool Admission::may_gain_records(const TagKey& tag) const {
 }
 
 Ruling Admission::rule_on_hold(const TagKey& tag, HoldChange change) {
-  CHECK(change != HoldChange::kNone && !is_command(change));
-  if (change == HoldChange::kRelease) return {.hold = {change, tag}};
+  CHECK(change == HoldChange::kHold || change == HoldChange::kHoldIfNew);
   // Whether the tag is forgotten depends on all its records up to the newest trim, those of open links too.
   if (history_.coverage(tag).through < context_.state().trims().at) return {Ruling::Kind::kWait};
   SeqNum last;
@@ -60,11 +67,24 @@ Ruling Admission::rule_on_hold(const TagKey& tag, HoldChange change) {
                    context_.state().trims().forgotten_before()}};
 }
 
-// `if_last` is the tail when the call began, and a give-up has its point as the data.
+// A condition names the tag's newest record, so no hold can be younger than the call.
+Ruling Admission::rule_on_release(const Proposal& proposal) {
+  const TagKey& tag = proposal.tag;
+  const Ruling admit{.hold = {HoldChange::kRelease, tag}};
+  if (proposal.conditions.if_last) return admit;
+  if (replica_log_.has_pending(tag) && replica_log_.hold_changes().has_change(tag))
+    return {Ruling::Kind::kWait};
+  Hold hold;
+  if (const Lookup lookup = history_.hold(tag, hold); lookup != Lookup::kReady) return wait_for(lookup);
+  const bool is_late = hold.state() == HoldState::kHeld && hold.newest() > proposal.conditions.upto;
+  return is_late ? refuse_as_late(hold.newest()) : admit;
+}
+
+// A give-up has its point as the data.
 Ruling Admission::rule_on_command(const Proposal& proposal) {
   const TagKey& tag = proposal.tag;
   const Trims& trims = context_.state().trims();
-  const SeqNum upto = proposal.conditions.if_last.value_or(SeqNum());
+  const SeqNum upto = proposal.conditions.upto;
   if (history_.coverage(tag).through < std::max(upto, trims.at) ||
       replica_log_.hold_changes().has_change(tag))
     return {Ruling::Kind::kWait};
@@ -79,13 +99,15 @@ Ruling Admission::rule_on_command(const Proposal& proposal) {
 
   const Ruling nothing{Ruling::Kind::kAnswer, {.status = AppendStatus::kAppended, .claim = writer_.claim()}};
   if (proposal.conditions.hold == HoldChange::kEnd) {
-    // A hold that is younger than the call comes after it, and so stays.
-    if (hold.state() != HoldState::kHeld || hold.newest() > upto) return nothing;
+    if (hold.state() != HoldState::kHeld) return nothing;
+    if (hold.newest() > upto) return refuse_as_late(last);
     CHECK(last >= hold.newest());  // Otherwise it would release nothing.
     return {.hold = {HoldChange::kEnd, tag, last, trims.before}};
   }
   const SeqNum before = std::min(decode<SeqNum>(proposal.records[0].data).value_or(SeqNum()), last + 1);
   if (!hold.keeps_records() || before <= hold.floor()) return nothing;
+  // A later hold that only prolongs this one keeps the floor, so there the order doesn't matter.
+  if (before > upto + 1 || hold.began_by() > upto) return refuse_as_late(last);
   return {.hold = {HoldChange::kGiveUp, tag, before, trims.before}};
 }
 
