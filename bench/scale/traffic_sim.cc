@@ -1,5 +1,5 @@
 // Runs a large cluster in the simulator, through a fault and its end, and prints the rate, the latencies and
-// what each role's busiest node carries. Machines have budgets of packets and bytes, but no limit on CPU.
+// what each role's busiest node carries. Machines have budgets of packets and bytes, and may pay for CPU.
 #include <CLI/CLI.hpp>
 #include <cstdio>
 
@@ -117,10 +117,14 @@ int simulate(const ScaleOptions& options, const Plan& plan) {
   measure("calm", plan.calm_windows);
   if (plan.fault != "none") {
     const std::vector<Node*> victims = victims_of(run, plan.victims);
-    for (const Node* node : victims) strike(*node, plan);
+    std::map<const Node*, LinkOptions> links;
+    for (const Node* node : victims) {
+      links[node] = node->host().options.link;
+      strike(*node, plan);
+    }
     measure(plan.fault.c_str(), plan.fault_windows);
     for (const Node* node : victims) {
-      node->host().options.link = options.link;
+      node->host().options.link = links.at(node);
       node->boot();
       node->resume();
     }
@@ -139,6 +143,8 @@ int main(int argc, char** argv) {
   sim::ScaleOptions options;
   sim::Plan plan;
   unsigned round_trip_us = options.round_trip / 1us;
+  unsigned frame_ns = 0;
+  unsigned request_ns = 0;
   CLI::App app("Runs a large simulated cluster under load. A rack is a machine with a relay and engines");
   app.option_defaults()->always_capture_default();
   app.add_option("--seed", options.seed);
@@ -152,6 +158,10 @@ int main(int argc, char** argv) {
   app.add_option("--packets", options.link.packets_per_second, "A second, each way, of a machine; 0 is any");
   app.add_option("--bytes", options.link.bytes_per_second, "The same");
   app.add_option("--stalls", options.stalls_per_second, "Of 2 to 20 ms, a second, on each machine");
+  app.add_option("--frame-ns", frame_ns, "A relay's or a storage loop's CPU for each frame, either way");
+  app.add_option("--request-ns", request_ns, "A storage loop's for each request. A relay takes a quarter");
+  app.add_option("--uneven", options.unevenness, "Relays and storage nodes are up to so many times slower")
+      ->check(CLI::Range(1.0, 100.0));
   app.add_option("--fault", plan.fault)->check(CLI::IsMember({"none", "slow", "paused", "lost"}));
   app.add_option("--of", plan.victims)
       ->check(CLI::IsMember({"leader", "sequencers", "relay", "hub", "hubs", "storage", "third"}));
@@ -165,5 +175,7 @@ int main(int argc, char** argv) {
   app.add_option("--gateways-from-relays", options.tuning.gateways_from_relays);
   CLI11_PARSE(app, argc, argv);
   options.round_trip = round_trip_us * 1us;
+  options.frame_cost = frame_ns * 1ns;
+  options.request_cost = request_ns * 1ns;
   return sim::simulate(options, plan);
 }

@@ -1,5 +1,6 @@
 #include "sim/scale/scale_run.h"
 
+#include <cmath>
 #include <set>
 
 #include "server/ordering/tree.h"
@@ -38,11 +39,25 @@ ScaleRun::ScaleRun(const ScaleOptions& options) : options_(options), cluster_(sh
   cluster_.network().options.min_delay = options.round_trip / 4;
   cluster_.network().options.max_delay = options.round_trip * 3 / 4;
   cluster_.settle();
-  for (const Node& node : cluster_.nodes()) node.host().options.link = options.link;
+  for (const Node& node : cluster_.nodes()) equip(node);
   for (const Node& node : cluster_.nodes()) {
     if (options.stalls_per_second > 0 && node.role() != Role::kEngine) stall_now_and_then(node.host());
   }
   functions_.emplace(cluster_);
+}
+
+void ScaleRun::equip(const Node& node) {
+  HostOptions& host = node.host().options;
+  host.link = options_.link;
+  if (node.role() != Role::kStorage && node.role() != Role::kRelay) return;
+  const double slowness =
+      options_.unevenness > 1 ? std::lerp(1, options_.unevenness, cluster_.world().random().fraction()) : 1;
+  for (uint64_t* budget : {&host.link.bytes_per_second, &host.link.packets_per_second})
+    *budget = std::llround(static_cast<double>(*budget) / slowness);
+  host.packet_cost = std::chrono::round<Duration>(options_.frame_cost * slowness);
+  const auto cost = std::chrono::round<Duration>(options_.request_cost * slowness);
+  for (uint8_t kind = 0; kind < kBundleTypes; ++kind)
+    host.cost_by_type[kFirstBundleType + kind] = node.role() == Role::kRelay ? cost / 4 : cost;
 }
 
 void ScaleRun::stall_now_and_then(const Host& machine) {

@@ -24,6 +24,12 @@ struct ScaleOptions {
   LinkOptions link{.bytes_per_second = 190'000'000, .packets_per_second = 25'000};
   // Each machine stalls for 2 to 20 ms so many times a second. Shared virtual machines do about 2.
   double stalls_per_second = 0;
+  // The CPU that a storage loop spends on each frame that it reads or writes, and on each request. A relay
+  // spends the same on a frame, and a quarter on a request or an answer.
+  Duration frame_cost{};
+  Duration request_cost{};
+  // Each machine is slower than its budgets and costs say, by a factor between 1 and this.
+  double unevenness = 1;
   Tuning tuning;
 };
 
@@ -58,6 +64,7 @@ class ScaleRun {
   Window run_for(Duration duration);
 
  private:
+  void equip(const Node& node);
   void stall_now_and_then(const Host& machine);
 
   const ScaleOptions options_;
