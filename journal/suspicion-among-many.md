@@ -30,3 +30,24 @@ message, and also covers a fetch that a relay keeps for a fence, and one that wa
 ## A wrong guess
 That the mean would do for every role. An engine compares just two relays, and nearly all answers are from the present one. When that became slow, so did the mean, and nodes stayed with a hub that was 20 ms away.
 A story found it. The same would happen among three replicas, so the mean counts only from ten storage loops on, and in full from twenty.
+
+## Twice the gateways
+With two loops on each storage node, 72 racks fell from 7.1M steps a second to 3.8M, and engines had many suspects again (measured). The cause was the "four times" above. A frame to one of 96 gateways
+leaves every 2.7 round trips, so the luckiest answer is far more than four times quicker than the mean, and the same state kept itself up.
+
+Simulated, one run each: `traffic_sim --racks 9 --storage 32 --shards 32 --rate 10000 --stalls 4`.
+
+| option | suspects for each engine | mean step, ms |
+| --- | --- | --- |
+| up to 4 times | 27 to 40 | 91 to 99 |
+| the same, and a late answer shuns nobody | 5 | 72 to 78 |
+| the same as the first, and an overtaken append blames nobody | 13 to 17 | 73 to 78 |
+| the same as the first, and a quiet connection's gap is at most twice the usual | 10 to 14 | 73 to 78 |
+| up to 6 times; 8; 12 | 7; 1.2; 1.2 | 76 to 81; 70 to 76; 76 |
+| the mean, with no limit | 0.9 | 73 |
+| **up to 4 times, or a 24th of the storage loops that it has asked** | **0.8 to 2.4** | **65 to 75** |
+
+The mean alone lost 4% of the peak on 72 racks of uneven machines (two seeds, `--racks 72 --engines 1 --rate 4000 --functions 400 --stalls 2 --uneven 2 --frame-ns 20000 --request-ns 70000`).
+There the few suspects are the slow loops, and suspicion unloads them sooner than the [relay's watch](room-at-gateways.md) does. The chosen limit leaves clusters of up to 119 loops as they were.
+
+I also guessed that repeats of fetches that were only waiting for their frames added to the relays' peers. They were under a thousandth of the fetches.

@@ -79,6 +79,16 @@ TEST_F(PeerHealthTest, AmongManyOneLuckyAnswerMakesNoSuspectAndAPeerThatHasStopp
   EXPECT_TRUE(health.suspects(one));
 }
 
+TEST_F(PeerHealthTest, AmongHundredsAnAnswerMayBeLuckierStill) {
+  for (int i = 0; i < 288; ++i) answer_in(make_address(Role::kStorage, 1 + i), 24ms);
+  ask(one);
+  now += 60ms;
+  answer_in(other, 2ms);
+  EXPECT_FALSE(health.suspects(one));
+  for (int i = 0; i < 3; ++i) answer_in(other, 24ms);
+  EXPECT_TRUE(health.suspects(one));
+}
+
 TEST_F(PeerHealthTest, PeersOfAnotherRoleAreNoMeasure) {
   ask(one);
   now += 1s;

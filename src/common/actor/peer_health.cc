@@ -22,7 +22,9 @@ void PeerHealth::asked(Address address) {
 // measure. Among a few, as with a relay and its spare, the mean may be that of the slow one.
 Duration PeerHealth::tolerable_lag(Role role) const {
   const Answers& answers = answers_of(role);
-  const int64_t most_luck = role == Role::kStorage ? std::clamp<int64_t>(std::ssize(peers_) / 5, 1, 4) : 1;
+  const int64_t count = role == Role::kStorage ? std::ssize(peers_) : 0;
+  // The wait for a frame, which the luckiest answer was spared, grows with the peers that share the frames.
+  const int64_t most_luck = std::max(std::clamp<int64_t>(count / 5, 1, 4), count / 24);
   const Duration usual = std::clamp(answers.mean, answers.newest_took, most_luck * answers.newest_took);
   return std::max(tuning_.least_timeout, tuning_.round_trips_behind * usual);
 }
