@@ -29,6 +29,28 @@ With the tag cache I had also removed the low price in credits of a fetch that a
 
 Two loops on each storage node gave 3.96M at 1×, but only 3.81M at 3× (at the full price). With 96 gateways, engines had many suspects again. I didn't find why.
 
+## Links are the whole gap
+I had blamed the busiest tag's group alone, and the number of gateways. A run without links showed otherwise. Commit a22e0c9 at 3×, with 1.2M functions:
+
+| | one loop on each storage node | two |
+| --- | --- | --- |
+| the main job | 6.82M | 4.08M |
+| no append with a second tag, so the shared tags stay empty | 10.86M | 9.61M |
+
+| with one loop | with links | without |
+| --- | --- | --- |
+| steps a second of the median storage loop, at 80% busy | 47,000 | 75,000 |
+| its connections | 215 | 74 |
+| fetches that it holds, a second; the most of any loop | 8,900; 82,000 | 1,500; 29,000 |
+| an engine's suspects | 14 | 1 |
+| fetches a second that were repeated as too old; as late | 1.42M; 281,000 | 0.47M; 17,000 |
+
+So 2% of the appends cost every loop over a third of its capacity. Each loop read every shard's attempts, and looked at each open link and held fetch in each turn. Late links were repeated directly, which rebuilt
+the mesh. Held fetches made engines suspect healthy replicas, and that is what two loops collapsed from: 60 suspects for each engine.
+
+A cluster of 12 racks and 24 storage nodes didn't show this, even with four times the share of links (1.91M, then 1.58M, with 1% of fetches repeated). There every storage loop was full at 12.5 µs a step.
+A second loop gave 2.28M, and then the relays were full, at 190,000 steps a second each. 24 shards in place of 96 changed nothing (1.90M).
+
 ## What is left
 - At 3× the group with the busiest shared tag is the limit. It takes about 20,000 links a second, its loops are 98 to 100% busy, and 1.6M fetches a second are repeated in the cluster.
 - An append that spans shards takes 2.2 times a plain one's median at 2M, and 2.6 to 3 times at the peak. [Outcomes in the metalog](outcomes-in-the-metalog.md) are modelled, and not built.

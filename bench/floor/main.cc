@@ -8,6 +8,7 @@
 
 #include <array>
 #include <csignal>
+#include <filesystem>
 #include <functional>
 #include <map>
 #include <thread>
@@ -58,6 +59,7 @@ void parse_options(int count, char** words) {
 
 int run(int count, char** words) {
   parse_options(count, words);
+  std::filesystem::create_directories(opt.dir);
   cpu_set_t allowed;
   sched_getaffinity(0, sizeof allowed, &allowed);
   for (int core = 0; core < CPU_SETSIZE; ++core) {
