@@ -95,6 +95,21 @@ TEST_P(HeldRoom, ComesBackWhenTagsAreReleasedOneByOne) {
   }
 }
 
+// Nothing is released, so a file may never have the room for a copy of itself.
+TEST_P(HeldRoom, IsNotNeededForAPurge) {
+  constexpr const char* kSecret = "a person's address";
+  append("person", "address", {.data = kSecret, .hold = wire::HoldChange::kHold});
+  ASSERT_NO_FATAL_FAILURE(fill());
+  ASSERT_NE(cluster.find_on_disks(kSecret), "");
+  const wire::EraseCommand call{"person", cluster.state().tail()};
+  for (int cuts = 0; cuts < 3 && !engine(0).erase(call); ++cuts) pass_time(500ms);
+  for (int seconds = 0; !engine(0).erase(call); cluster.run_for(1s)) ASSERT_LT(++seconds, 60);
+  cluster.power_cycle_all();
+  EXPECT_EQ(cluster.find_on_disks(kSecret), "");
+  for (Host* host : cluster.hosts(Role::kStorage)) host->disk().options.capacity_bytes *= 2;
+  for (size_t i = 0; i < kTags; i += 5) expect_on_every_replica(name_of(i), seqs[name_of(i)]);
+}
+
 const Seeds kSeeds = chosen_seeds({.count = 12});
 INSTANTIATE_TEST_SUITE_P(Seeds, HeldRoom, testing::Range(kSeeds.first, kSeeds.end()));
 

@@ -66,7 +66,8 @@ void Purger::begin() {
   stage_ = Stage::kPurging;
 }
 
-// The replicas rewrite their stale files, and a file is removed after a checkpoint that doesn't name it.
+// The replicas rewrite or shift their stale files. An old one is removed after a checkpoint that doesn't name
+// it.
 bool Purger::held_files_are_purged() {
   if (!context_.held_disk.has_stale()) return true;
   if (context_.held_disk.has_unused() && context_.checkpoints_done >= context_.checkpoints_wanted)

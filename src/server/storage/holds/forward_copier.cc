@@ -99,7 +99,16 @@ void ForwardCopier::on_copy(const PulledCopy& copy) {
   if (pass_) pass_->on_copy(copy);
 }
 
+// A file that has no room to be rewritten is purged by shifting it past its old end.
+void ForwardCopier::follow_purge() {
+  CHECK(!pass_);
+  if (stale_below_ && file().begin() >= *stale_below_ && !discard_after_checkpoint_) file().mark_fresh();
+  if (!file().is_stale()) return stale_below_.reset();
+  if (!stale_below_) stale_below_ = (file().end() / kBlockBytes + 1) * kBlockBytes;
+}
+
 void ForwardCopier::tend_file() {
+  follow_purge();
   const bool unfit = file().damaged() || file().is_stale();
   if (file().empty() && !unfit) return;
   shift_until_ = std::min(shift_until_, file().end());
@@ -109,8 +118,9 @@ void ForwardCopier::tend_file() {
   const bool may_have_waste = file().begin() < shift_until_;
   const bool rewrites =
       has_room_to_rewrite() && (unfit || uncounted || (may_have_waste && has_waste(file().end())));
-  const bool shifts = !has_room_to_rewrite() && !discard_after_checkpoint_ && file().begin() < file().end() &&
-                      (uncounted || (may_have_waste && has_waste(file().end() - file().begin())));
+  const bool shifts =
+      !has_room_to_rewrite() && !discard_after_checkpoint_ && file().begin() < file().end() &&
+      (stale_below_ || uncounted || (may_have_waste && has_waste(file().end() - file().begin())));
   // Each counts on all the room that is free.
   const bool must_wait = context_.moving_passes > 0 && (shifts || is_tight(context_));
   if ((!rewrites && !shifts) || must_wait || !context_.due(move_at_)) return scrub();
@@ -187,6 +197,7 @@ void ForwardCopier::end_pass() {
       counted_at_ = length_;
       shift_until_ = scrubbed_bytes_ = 0;
       discard_after_checkpoint_.reset();
+      stale_below_.reset();
       context_.request_checkpoint();  // The old file goes after it.
       break;
     case Kind::kShift:

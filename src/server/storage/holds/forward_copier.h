@@ -36,6 +36,7 @@ class ForwardCopier {
   bool only_the_file_can_give_room() const;
   bool has_waste(uint64_t size_bytes) const;
   bool has_room_to_rewrite() const;
+  void follow_purge();
   void tend_file();
   void discard_front();
   void scrub();
@@ -57,6 +58,8 @@ class ForwardCopier {
   Offset counted_at_;     // The log's settled length when the last finished move began.
   // Shifts end once the file's front has got here, so that they don't chase their own copies.
   uint64_t shift_until_ = UINT64_MAX;
+  // While the file is stale: it has no erased data from this block on.
+  std::optional<uint64_t> stale_below_;
   // The file's front still takes room. Whether it does after a boot is unknown.
   std::optional<uint64_t> discard_after_checkpoint_ = 0;
 

@@ -40,6 +40,8 @@ Status write_range(Disk& disk, const HeldFileInfo& info, Bytes bytes, uint64_t s
   const auto file = disk.open(held_file_name(info.number), {.create = first});
   if (!file) return file.failure();
   if (Status status = (*file)->write(info.size_bytes, bytes); !status) return status;
+  // An earlier boot may have written further, and no purge would find that.
+  if (Status status = (*file)->resize(info.size_bytes + bytes.size()); !status) return status;
   if (Status status = (*file)->sync(); !status) return status;
   return first ? disk.sync_folder() : Status();
 }
@@ -147,7 +149,8 @@ bool HeldDisk::discard_front(const std::shared_ptr<HeldFileState>& file) {
       env_.disk(),
       [disk = &env_.disk(), number = file->number, end] {
         const auto opened = disk->open(held_file_name(number), {});
-        return opened ? (*opened)->discard_below(end) : opened.failure();
+        const Status status = opened ? (*opened)->discard_below(end) : opened.failure();
+        return status ? (*opened)->sync() : status;
       },
       [this, file, end](const Status& status) {
         file->discard_at = status ? env_.now : env_.now + kDiscardRetryDelay;

@@ -49,14 +49,15 @@ class HeldDisk {
   Outcome start_write(const std::shared_ptr<const HeldFileInfo>& file,
                       std::shared_ptr<const std::string> bytes, uint64_t spare_bytes);
 
-  // True once all below the file's `begin_bytes` takes no room. Until then, call it now and then.
+  // True once all below the file's `begin_bytes` takes no room, for good. Until then, call it now and then.
   bool discard_front(const std::shared_ptr<HeldFileState>& file);
 
   bool has_unused() const;
   // Call it while no checkpoint is running, with the files that the last one names.
   void remove_unused(std::span<const uint64_t> checkpointed);
-  // Every file that it has now stays stale until it has been removed.
+  // Every file that it has now stays stale until it has been removed, or has lost all that it had.
   void mark_all_stale();
+  void mark_fresh(uint64_t number) { stale_.erase(number); }
   bool is_stale(uint64_t number) const { return stale_.contains(number); }
   bool has_stale() const { return !stale_.empty(); }
 

@@ -35,6 +35,7 @@ class HeldFile {
   bool damaged() const { return damaged_; }
   // It may have data that has since been erased.
   bool is_stale() const { return disk_.is_stale(info_->number); }
+  void mark_fresh() { disk_.mark_fresh(info_->number); }
   void note_lost() { damaged_ = true; }
   // It is of no use afterwards.
   void drop_postings();
