@@ -214,6 +214,39 @@ TEST_F(BackupsAfterManyErasures, AFolderThatHasMissedSomeIsFilledAnew) {
   EXPECT_EQ(target.engine(0).read("").seqs(), (std::vector{erased, kept}));
 }
 
+// One that is cut off meanwhile gets a snapshot, which no longer has them, and so copies again.
+TEST_F(BackupsAfterManyErasures, OneThatRunsWhileSomeAreCompactedSucceeds) {
+  Client& client = cluster.engine(0);
+  for (const bool is_cut_off : {false, true}) {
+    const std::string person = cluster.tag_on(0, text("person", is_cut_off));
+    client.append(person, "address", {.data = "secret"});
+    const size_t no_probe =
+        cluster.network().add_filter([](const Host&, const Host&, const Message& message) {
+          const auto pull = message.as<BackupPull>();
+          return pull && pull->shard == 1 ? Treatment::kDrop : Treatment::kDeliver;
+        });
+    start_backup();
+    cluster.run_until("a copy", [&] { return !folder().folder().file_with("secret").empty(); });
+    if (is_cut_off) cluster.network().isolate({machine});
+    for (const std::string& name : {person, person + "2", person + "3"})
+      client.erase_and_wait({name, client.tail()});
+    for (const Node* node : cluster.nodes(Role::kSequencer)) {
+      if (is_cut_off) node->crash();  // It forgets the newest entries.
+      node->boot();
+    }
+    ASSERT_GT(cluster.state().erasures().compacted(), cluster.state().erasures().count() - 3);
+    cluster.network().heal();
+    cluster.network().remove_filter(no_probe);
+    expect_success();
+    EXPECT_EQ(folder().folder().file_with("secret"), "");
+
+    SimCluster target(same_shape());
+    ASSERT_TRUE(restore(target));
+    EXPECT_EQ(target.engine(0).read(person).error, wire::ErrorCode::kTrimmed);
+    EXPECT_EQ(target.engine(0).tail(), client.tail());
+  }
+}
+
 TEST_F(Backups, ATrimPassesTheEndOfTheLastBackup) {
   append("gone", 3);
   back_up();

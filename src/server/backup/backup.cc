@@ -41,9 +41,7 @@ class Backup final : public Actor, private Feed::Listener {
     } else if (const auto held = message.as<storage::PulledHeld>(); held && held->shard < shards_.size()) {
       shards_[held->shard].on_held(from, *held, message.body.size());
     }
-    // The markers that a shard is about to copy will be newer than the cut.
-    if (stage_ > Stage::kCopyingMarkers && stage_ < Stage::kFinishing && !all_have_markers())
-      stage_ = Stage::kCopyingMarkers;
+    void_cut_unless_all_have_markers();
   }
 
   void lost(Address peer) override { feed_.lost(peer); }
@@ -77,19 +75,38 @@ class Backup final : public Actor, private Feed::Listener {
     std::vector<ShardManifest> shards;
   };
 
-  void on_entry(const Change& /*change*/) override {}
-  void on_snapshot() override {}
+  void on_entry(const Change& /*change*/) override { follow_erasures(); }
+  void on_snapshot() override { follow_erasures(); }
+
+  // The metalog drops an erasure once the storage loops have purged it, which the folder has yet to do.
+  void follow_erasures() {
+    const State& state = feed_.state();
+    const Erasures& listed = state.erasures();
+    Erasures& followed = shared_.erasures;
+    if (followed.count() < listed.compacted() || followed.count() > listed.count()) followed = listed;
+    while (followed.count() < listed.count()) {
+      const Erasure& next = listed.at(followed.count() + 1);
+      followed.add(next, state.home_of(next.tag), listed.upto());
+    }
+  }
+
+  // The markers that a shard is about to copy will be newer than the cut.
+  void void_cut_unless_all_have_markers() {
+    if (stage_ > Stage::kCopyingMarkers && stage_ < Stage::kFinishing && !all_have_markers())
+      stage_ = Stage::kCopyingMarkers;
+  }
 
   Time step() {
     if (stage_ == Stage::kJoining && feed_.fenced() >= ticket_) open_folder();
     if (stage_ == Stage::kFencing && feed_.fenced() >= ticket_) {
       cut_ = feed_.state();
-      shared_.at_cut = std::make_shared<const Erasures>(cut_.erasures());
+      shared_.at_cut = std::make_shared<const Erasures>(shared_.erasures);
       stage_ = Stage::kCopyingToCut;
     }
     Time next = kNever;
     if (stage_ != Stage::kFinishing) {
       for (size_t id = 0; id < shards_.size(); ++id) next = std::min(next, shards_[id].poll(target_of(id)));
+      void_cut_unless_all_have_markers();
       if (stage_ >= Stage::kCopyingMarkers) go_on();
     }
     if (env_.now >= report_at_) report();

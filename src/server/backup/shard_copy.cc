@@ -40,7 +40,7 @@ Time ShardCopy::poll(Offset target) {
   if (stage_ == Stage::kLog && manifest_.end() >= target_) {
     asked_ = false;
     if (const auto number = first_unredacted()) redact(*number);
-    return kNever;
+    if (stage_ == Stage::kLog) return kNever;
   }
   if (shared_.env.now >= ask_at_) ask();
   return ask_at_;
@@ -52,10 +52,8 @@ void ShardCopy::check_next_piece() {
   const Piece piece = manifest_.piece(checked_);
   const size_t base_pieces = manifest_.piece_count() - manifest_.log.size();
   // What it has of erasures that the metalog has compacted can't be found any more.
-  if (checked_ >= manifest_.markers.size() && piece.erasures < shared_.state.erasures().compacted()) {
-    manifest_ = {};
-    return enter(Stage::kProbing);
-  }
+  if (checked_ >= manifest_.markers.size() && piece.erasures < shared_.erasures.compacted())
+    return begin_anew();
   const auto check = shared_.options.reread ? check_piece : check_piece_size;
   job_.start(
       [&folder = shared_.env.disk(), check, shard = shard_, piece] { return check(folder, shard, piece); },
@@ -85,8 +83,10 @@ std::optional<size_t> ShardCopy::first_unredacted() const {
 
 void ShardCopy::redact(size_t number) {
   const auto piece = std::make_shared<Piece>(manifest_.piece(number));
-  if (piece->erasures < shared_.at_cut->compacted())
-    return shared_.fail({"too many tags were erased while the backup was being taken"});
+  if (piece->erasures < shared_.at_cut->compacted()) {
+    count_overtaking();  // The backup was cut off from the sequencers for so long.
+    return begin_anew();
+  }
   const size_t among_held = number - manifest_.markers.size();
   const bool is_held = among_held < manifest_.held.size();
   const uint64_t begin = is_held && among_held > 0 ? manifest_.held[among_held - 1].end.value : 0;
@@ -106,6 +106,16 @@ void ShardCopy::redact(size_t number) {
                manifest_.piece(number) = *piece;
                shared_.progressed_at = shared_.env.now;
              });
+}
+
+void ShardCopy::count_overtaking() {
+  if (++overtaken_ > kMaxOvertaken)
+    shared_.fail({text("shard ", shard_, " is trimmed or erased faster than it is copied")});
+}
+
+void ShardCopy::begin_anew() {
+  manifest_ = {};
+  enter(Stage::kProbing);
 }
 
 void ShardCopy::enter(Stage stage) {
@@ -193,13 +203,11 @@ void ShardCopy::take_batches(const storage::Pulled& pulled) {
   }
   failures_ = 0;
   shared_.progress.copied_entries += end - manifest_.end();
-  write(manifest_.log, encode_redacted(batches, {shared_.state.erasures(), shared_.env.cluster}), end);
+  write(manifest_.log, encode_redacted(batches, {shared_.erasures, shared_.env.cluster}), end);
 }
 
 void ShardCopy::begin_markers(Address source, const storage::TruncationPoint& base) {
-  if (stage_ == Stage::kLog && ++overtaken_ > kMaxOvertaken) {
-    shared_.fail({text("shard ", shard_, " is trimmed faster than it is copied")});
-  }
+  if (stage_ == Stage::kLog) count_overtaking();
   // A held file only grows, so the folder's copy serves again if it is of this replica's present file.
   markers_ = {.next = {.base = base, .holds = manifest_.holds, .held = manifest_.held}};
   source_ = source;
@@ -238,8 +246,8 @@ void ShardCopy::on_held(Address from, const storage::PulledHeld& page, size_t si
   next.holds.file.size_bytes = page.from + page.chunks.size();
   markers_.has_held = page.is_last();
   std::string redacted;
-  const Bytes chunks = storage::Redactor(shared_.state.erasures(), shared_.env.cluster)
-                           .clean_chunks(page.chunks, page.from, redacted);
+  const Bytes chunks =
+      storage::Redactor(shared_.erasures, shared_.env.cluster).clean_chunks(page.chunks, page.from, redacted);
   if (!chunks.empty()) write(next.held, std::string(chunks), Offset(next.holds.file.size_bytes));
 }
 
@@ -257,7 +265,7 @@ void ShardCopy::write(std::vector<Piece>& pieces, std::string body, Offset end) 
                      pieces.back().size_bytes >= shared_.options.piece_bytes;
   const auto piece = std::make_shared<Piece>(fresh ? Piece{shared_.env.random.next()} : pieces.back());
   piece->end = end;
-  if (fresh) piece->erasures = shared_.state.erasures().count();
+  if (fresh) piece->erasures = shared_.erasures.count();
   const uint64_t size_before = piece->size_bytes;
   job_.start([&folder = shared_.env.disk(), shard = shard_, piece,
               body = std::move(body)] { return append_chunk(folder, shard, *piece, body); },

@@ -19,7 +19,9 @@ struct Shared {
   std::map<Address, Time> rested_at;        // When a storage loop has made up for what it has sent.
   std::map<Address, size_t> first_sources;  // For how many shards a loop was asked first.
   bool quiet = false;                       // Few records are being appended.
-  std::shared_ptr<const Erasures> at_cut;   // Null until there is a cut.
+  // Those of `state`, with the ones that it has compacted since the copying began.
+  Erasures erasures;
+  std::shared_ptr<const Erasures> at_cut;  // Null until there is a cut.
   BackupProgress progress;
   Time progressed_at = env.now;
   std::optional<Failure> failure;
@@ -66,6 +68,8 @@ class ShardCopy {
   // The number of the first piece that may have data which is erased as of the cut.
   std::optional<size_t> first_unredacted() const;
   void redact(size_t number);
+  void count_overtaking();
+  void begin_anew();
   void enter(Stage stage);
   void begin_markers(Address source, const storage::TruncationPoint& base);
   void end_markers();
