@@ -29,9 +29,7 @@ class Checker {
     verdict_.tail = log_.tail_before(kNoBound).value;
     check_records();
     if (const Status checked = check_answers(); !checked) return checked.failure();
-    // A trim may have taken further records of the dispatchers before anyone read them.
-    if (!options_.partial && std::ranges::none_of(log_.records(), &KnownRecord::by_dispatcher))
-      check_density();
+    if (!options_.partial) check_density();
     return std::move(verdict_);
   }
 
@@ -89,9 +87,11 @@ class Checker {
 
   void check_density() {
     const uint64_t upto = verdict_.tail;
-    const uint64_t holes = log_.holes(0, upto);
+    // A trim may have taken further records of the dispatchers before anyone read them.
+    const bool has_dispatchers = std::ranges::any_of(log_.records(), &KnownRecord::by_dispatcher);
+    uint64_t first = has_dispatchers ? std::clamp<uint64_t>(log_.trims().highest_point(), 1, upto + 1) : 1;
+    const uint64_t holes = log_.holes(first - 1, upto);
     if (holes <= unknown_records_) return;
-    uint64_t first = 1;
     while (log_.find(first) != nullptr) ++first;
     findings_.add(Promise::kDense, {log_.tail_before(kNoBound).place}, holes, " numbers up to ", upto,
                   " have no record, the first being ", first,

@@ -36,6 +36,8 @@ class TrimHistory {
 
   // Every record below the mark's value was trimmed before `time`.
   Watermark::Mark surely_trimmed(uint64_t time) const { return done_.before(time); }
+  // No record from here on was ever trimmed.
+  uint64_t highest_point() const { return trims_.empty() ? 0 : trims_.back().before; }
   // Whether `seq` may have been trimmed by `time`, and while the tail was below `next`.
   bool may_be_trimmed(uint64_t seq, uint64_t time, uint64_t next = kNoBound) const;
   // The same for a trim that forgets: whether a tag whose records run ..., seq, next may be new from `next`
