@@ -8,6 +8,7 @@
 #include "cli/validators.h"
 #include "client/json/answers.h"
 #include "common/wire/client.h"
+#include "common/wire/workflow.h"
 #include "server/runtime/system.h"
 
 namespace metalog::cli {
@@ -127,7 +128,7 @@ Status erase(const Arguments& arguments, Client& client) {
   if (!erased) return failure_of(erased.error());
   if (!arguments.wait) return {};
   return see_through(client, wire::EraseCommand{arguments.tag, SeqNum(erased->upto)},
-                     "No storage node's disk has the data any more.");
+                     "No storage node's disk has the data any more.", 1);
 }
 
 std::string line_of(const client::HeldTag& held, bool as_json) {
@@ -144,7 +145,10 @@ Status held(const Arguments& arguments, Client& client) {
     const auto page = client.held({.prefix = arguments.tag, .cursor = cursor});
     if (!page) return failure_of(page.error());
     std::string out;
-    for (const client::HeldTag& held : page->tags) out += line_of(held, arguments.json);
+    for (const client::HeldTag& held : page->tags) {
+      if (!arguments.tag.empty() || !held.tag.starts_with(wire::kDispatchersPrefix))
+        out += line_of(held, arguments.json);
+    }
     cursor = page->cursor;
     if (Status status = print(out); !status || cursor.empty()) return status;
   }

@@ -7,13 +7,13 @@
 
 namespace metalog::cli {
 
-Status see_through(client::Client& client, const wire::Command& command, const std::string& outcome) {
-  constexpr int kMaxFailuresInARow = 3;
+Status see_through(client::Client& client, const wire::Command& command, const std::string& outcome,
+                   int most_timeouts) {
   std::string shown;
   for (int failures = 0;; std::this_thread::sleep_for(200ms)) {
     const Result<wire::Completion> progress = ask_sequencer<wire::Completion>(client, command);
     failures = progress ? 0 : failures + 1;
-    if (!progress && (progress.failure().error_number != EAGAIN || failures == kMaxFailuresInARow)) {
+    if (!progress && (progress.failure().error_number != EAGAIN || failures == most_timeouts)) {
       return progress.failure();
     }
     if (progress && progress->done) break;

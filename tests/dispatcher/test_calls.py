@@ -363,6 +363,7 @@ class Calls(FunctionCase):
     def test_removing_the_last_function_releases_the_dispatchers_tags(self):
         self.begin(SecureCluster, "--function", "ship/=http://127.0.0.1:1")
         eventually("they hold their tags", lambda: len(self.do("held", "$workflows/").splitlines()) == 8)
+        self.assertNotIn("$workflows/", self.do("held"))
         self.cluster.run("down")
         file = self.cluster.dir / "cluster.toml"
         file.write_text(

@@ -9,17 +9,21 @@ namespace {
 
 using Row = std::vector<std::string>;
 
-// Empty unless there is a row besides the heading.
+// Empty unless there is a row besides the heading. It leaves out the columns that no such row fills.
 std::string format_table(const std::vector<Row>& rows) {
   if (rows.size() < 2) return {};
   std::vector<size_t> widths(rows[0].size());
-  for (const Row& row : rows) {
-    for (size_t i = 0; i < row.size(); ++i) widths[i] = std::max(widths[i], row[i].size());
+  for (const Row& row : std::span(rows).subspan(1)) {
+    for (size_t i = 0; i < row.size(); ++i) {
+      if (!row[i].empty()) widths[i] = std::max({widths[i], row[i].size(), rows[0][i].size()});
+    }
   }
   std::string table = "\n";
   for (const Row& row : rows) {
     std::string line;
-    for (size_t i = 0; i < row.size(); ++i) line += row[i] + std::string(widths[i] + 2 - row[i].size(), ' ');
+    for (size_t i = 0; i < row.size(); ++i) {
+      if (widths[i] > 0) line += row[i] + std::string(widths[i] + 2 - row[i].size(), ' ');
+    }
     table += boost::trim_right_copy(line) + '\n';
   }
   return table;
