@@ -132,7 +132,6 @@ class LateRequests(unittest.TestCase):
             "/v1/erase?tag=t",
             "/v1/release?tag=t",
             "/v1/release?tag=t&before=3",
-            "/v1/records?tag=t&release=true",
             "/v1/trim?before=3",
             "/v1/workflows/cancel?id=w",
             "/v1/workflows/cancel?id=w&force=true",
@@ -145,6 +144,14 @@ class LateRequests(unittest.TestCase):
         self.assertEqual([caller.answer() for caller in callers], ["unavailable"] * len(targets))
         self.assertEqual(len(self.other.get("/v1/records")[1]["records"]), tail)
         self.assertEqual(len(self.other.get("/v1/records", tag="t")[1]["records"]), 2)
+        self.assertRegex(self.cluster.run("held", "t"), r"^t\t")
+
+    def test_an_append_in_a_paused_engine_releases_no_later_hold(self) -> None:
+        with self.paused_engine():
+            caller = self.send_late("/v1/records?tag=t&release=true")
+            time.sleep(0.1)  # Its caller gives up.
+            self.other.append(b"new", tag="t", hold="true")
+        self.assertEqual(caller.answer(), "unavailable")
         self.assertRegex(self.cluster.run("held", "t"), r"^t\t")
 
     def test_a_request_with_a_date_works_however_late_it_comes(self) -> None:

@@ -17,6 +17,10 @@ namespace {
 using std::chrono::milliseconds;
 
 constexpr Duration kDefaultTimeout = 5s;
+// A socket was mostly last seen empty before its client's hold was ordered, so the release that follows at
+// once would be refused. Its retries are duplicates, so this admits only a caller that gives up within that
+// time.
+constexpr Duration kSlackForReleases = 20ms;
 constexpr size_t kMaxCommandBytes = 64 * kKiB;
 
 // What has the request's number and its timeout.
@@ -271,7 +275,7 @@ class Engine final : public Actor, Feed::Listener {
 
   void admit_append(Caller caller, const wire::Append& request, Time arrived_after) {
     if (caller.hold == wire::HoldChange::kRelease && !request.if_last)
-      caller.upto = dates_.tail_at(arrived_after);
+      caller.upto = dates_.tail_at(arrived_after + kSlackForReleases);
     if (const auto fault = fault_in(request)) return clients_.refuse(caller, *fault);
     if (caller.hold > wire::HoldChange::kHoldIfNew)
       return clients_.refuse(caller,
