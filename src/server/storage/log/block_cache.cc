@@ -14,6 +14,9 @@ constexpr size_t kMaxRunningBesideWrites = 12;
 // A log that has just written will write again before a deep queue has drained.
 constexpr Duration kWriteMemory = 50ms;
 constexpr size_t kMaxLoadingBlocks = 16384;
+// Reading ahead begins a wave when the disk has no more than the first left, and fills it up to the second.
+constexpr size_t kFewUnreadBlocks = 192;
+constexpr size_t kEnoughUnreadBlocks = 320;
 constexpr uint64_t kMaxLoadBlocks = 32;
 // A full cache drops a block for each that it loads, and the allocator is slow for this size.
 constexpr size_t kMaxFreePayloads = 256;
@@ -78,9 +81,18 @@ void BlockCache::poll(bool writing) {
     if (line.payload && free_payloads_.size() < kMaxFreePayloads)
       free_payloads_.push_back(std::move(line.payload));
   }
+  admit_ahead();
   if (!missed_.empty()) form_wave();
   if (writing) wrote_at_ = shared_.env.now;
   start_loads(shared_.env.now < wrote_at_ + kWriteMemory ? kMaxRunningBesideWrites : kMaxRunning);
+}
+
+// On a disk that others keep busy it still gets as many blocks as they do.
+void BlockCache::admit_ahead() {
+  const size_t most =
+      unread_blocks_ <= kFewUnreadBlocks ? kEnoughUnreadBlocks : unread_blocks_ + missed_.size();
+  const char* payload = nullptr;
+  while (!ahead_.empty() && unread_blocks_ < most) get(ahead_.extract(ahead_.begin()).value(), payload);
 }
 
 void BlockCache::form_wave() {

@@ -5,6 +5,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 #include <list>
+#include <set>
 
 #include "server/storage/log/shared.h"
 
@@ -19,6 +20,8 @@ class BlockCache {
 
   // The payload stays until two polls have passed.
   Lookup get(uint64_t block, const char*& payload);
+  // Loads it when the disk has room, so that blocks which someone waits for never queue behind many such.
+  void load_ahead(uint64_t block) { ahead_.insert(block); }
   // Or is loading it.
   bool has(uint64_t block) const { return lines_.contains(block); }
   // Lets go of a block that `get` found damaged.
@@ -73,6 +76,7 @@ class BlockCache {
   };
 
   void drop(Frames& frames);
+  void admit_ahead();
   void form_wave();
   void start_loads(size_t most_running);
   void open_files();
@@ -85,6 +89,7 @@ class BlockCache {
   Shared& shared_;
   size_t capacity_blocks_;
   boost::unordered_flat_map<uint64_t, Frames::iterator> lines_;
+  std::set<uint64_t> ahead_;
   Frames missed_;
   std::list<Wave> waves_;
   Frames settled_;  // The least recently used first.

@@ -282,7 +282,7 @@ class SegmentedLog final : public Log {
       for (; block < blocks_for(end_of(batch->location())); ++block) {
         if (++blocks > window_blocks) return;
         if (blocks == window_blocks / 2) read_ahead_marks_[shard] = batch->first;
-        start_loading_block(block);
+        if (recent_block(block) == nullptr) cache_.load_ahead(block);
       }
     }
     read_ahead_marks_.erase(shard);
