@@ -27,6 +27,7 @@ bool PeerService::serve(Address from, const Pull& pull) {
   if (!replica_log_.holds().any()) pulled.unheld_before = replica_log_.holds().copied_forward();
   pulled.ids_lost_before = replica_log_.holds().points().ids_lost_before;
   pulled.erasures = context_.state().erasures().count();
+  pulled.busy = context_.env.queue_delay.is_busy();
   Offset next = pull.from;
   if (next < context_.log.span(pull.shard).begin) {
     // The asker would give up its own held records for a copy that can't be finished.

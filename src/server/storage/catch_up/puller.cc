@@ -5,7 +5,11 @@
 namespace metalog::storage {
 namespace {
 
-constexpr uint32_t kPullBytes = 512 * kKiB;
+constexpr uint32_t kFirstPageBytes = 64 * kKiB;
+constexpr uint32_t kPageBytes = 512 * kKiB;
+constexpr size_t kMostEarnedBytes = 2 * kMiB;
+constexpr size_t kTimesTheLogsGrowth = 2;
+constexpr Duration kBusyPeerPause = 20ms;
 constexpr Duration kReadTime = 40ms;  // For the peer's disk.
 constexpr uint32_t kMaxDoublings = 5;
 constexpr Duration kNoRoomPause = 20ms;
@@ -47,13 +51,18 @@ void Puller::on_replicate(const Batch& batch) {
     announced_ = {batch.epoch, batch.end()};
   }
   // The stream is whole, however late it is. What was pulled now would only come twice.
-  if (has_room(batch) && replica_log_.add_batch(batch, Offset()) && !damage()) rest();
+  if (has_room(batch) && replica_log_.add_batch(batch, Offset()) && !damage()) return rest();
+  earned_bytes_ = std::min(earned_bytes_ + kTimesTheLogsGrowth * batch.entries.size(), kMostEarnedBytes);
 }
 
 std::optional<TruncationPoint> Puller::on_pulled(Address from, const Pulled& pulled) {
   // A late answer is as good as any, but only the awaited one decides whom to ask next.
   const bool awaited = from == source_ && asked_ == pulled.from;
-  if (awaited) asked_.reset();
+  if (awaited) {
+    asked_.reset();
+    const bool busy = pulled.busy || context_.env.is_congested();
+    context_.pull_line.free_place(replica_log_.shard(), context_.env.now + (busy ? kBusyPeerPause : 0ms));
+  }
   if (pulled.base && pulled.base->extent.length > replica_log_.end().length) return pulled.base;
   if (pulled.base) reclaimer_.adopt(*pulled.base);
   // A replica that lags can't tell what is held, and on a full disk it can't catch up before it frees space.
@@ -70,10 +79,12 @@ std::optional<TruncationPoint> Puller::on_pulled(Address from, const Pulled& pul
     if (!knows_erasures || batch.shard != replica_log_.shard()) break;
     if (batch.end() > replica_log_.end().length && !has_room(batch)) break;
     context_.counters.pulled_bytes += batch.entries.size();
+    earned_bytes_ -= std::min(earned_bytes_, batch.entries.size());
     if (batch.first == damage()) repair(batch, pulled.settled);
     useful |= replica_log_.add_batch(batch, pulled.settled);
   }
   if (!awaited) return std::nullopt;
+  more_ = useful && pulled.more;
   failures_ = useful ? 0 : failures_ + 1;
   ask_at_ = context_.env.now + (useful ? 0ms : doubled(1ms, failures_, kMaxDoublings + 2));
   if (!useful) {
@@ -118,6 +129,13 @@ void Puller::rest() {
   asked_.reset();
   ask_at_ = {};
   failures_ = 0;
+  more_ = false;
+  earned_bytes_ = 0;
+  leave_line();
+}
+
+void Puller::leave_line() {
+  if (std::exchange(in_line_, false)) context_.pull_line.leave(replica_log_.shard());
 }
 
 void Puller::poll() {
@@ -127,17 +145,36 @@ void Puller::poll() {
   if (!context_.due(ask_at_)) return;
   if (asked_) {
     ++failures_;
+    more_ = false;
     source_ = next_peer(context_, replica_log_.shard(), source_);
     asked_.reset();
   }
   // Damage that no peer can cure must not stop the log from growing, so the two take turns.
   if (damaged && (!lacks_end || context_.env.random.chance(0.5))) return pull(*damaged, 0);
-  if (must_pause()) return context_.wake_at(context_.env.now + kNoRoomPause);
-  pull(replica_log_.end().length, context_.log.full() ? 0 : kPullBytes);
+  if (!must_pause()) return pull_page();
+  leave_line();
+  context_.wake_at(context_.env.now + kNoRoomPause);
+}
+
+void Puller::pull_page() {
+  const Offset end = replica_log_.end().length;
+  if (context_.log.full()) return pull(end, 0);
+  if (!more_) return pull(end, kFirstPageBytes);
+  if (earned_bytes_ >= kPageBytes) return pull(end, earned_bytes_);
+  const std::optional<Time> later =
+      context_.pull_line.take_place(replica_log_.shard(), context_.env.now, answer_due());
+  in_line_ = later.has_value();
+  later ? context_.wake_at(*later) : pull(end, kPageBytes);
+}
+
+Time Puller::answer_due() const {
+  return context_.env.now + doubled(kReadTime, failures_ / 2, kMaxDoublings) +
+         context_.env.frames.timeout(source_);
 }
 
 void Puller::pull(Offset from, uint32_t limit_bytes) {
   CHECK(!asked_);  // One request is awaited at a time.
+  leave_line();
   const ShardState& shard = replica_log_.ordering();
   if (source_ == Address{}) {
     const bool long_way = from + kLongWayEntries < shard.ordered.length;
@@ -147,9 +184,7 @@ void Puller::pull(Offset from, uint32_t limit_bytes) {
     source_ = next_peer(context_, replica_log_.shard(), source_);
   context_.send(source_, Pull{replica_log_.shard(), from, limit_bytes});
   asked_ = from;
-  ask_at_ = context_.env.now + doubled(kReadTime, failures_ / 2, kMaxDoublings) +
-            context_.env.frames.timeout(source_);
-  context_.wake_at(ask_at_);
+  context_.wake_at(ask_at_ = answer_due());
 }
 
 }  // namespace metalog::storage

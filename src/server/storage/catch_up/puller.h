@@ -1,5 +1,8 @@
-// Gets what a replica lacks from its peers: the end of the log, and batches that are damaged. One request
-// is in flight at a time, which paces the work to what both ends can spare.
+// Gets what a replica lacks from its peers: the end of the log, and batches that are damaged.
+//
+// One request is in flight at a time. The first is small and goes at once, since a quorum may wait for it.
+// Further pages wait in the loop's line, which moves as fast as the peers can spare. But a replica must gain
+// on a growing log however busy they are, so it may always pull a multiple of what its primary writes.
 #pragma once
 
 #include "server/storage/trim/reclaimer.h"
@@ -13,11 +16,16 @@ class Puller {
  public:
   Puller(Context& context, ReplicaLog& replica_log, Reclaimer& reclaimer)
       : context_(context), replica_log_(replica_log), reclaimer_(reclaimer) {}
+  Puller(const Puller&) = delete;
+  Puller& operator=(const Puller&) = delete;
+  ~Puller() { leave_line(); }
 
   void on_replicate(const Batch& batch);
   // Returns the peer's base if this log ends below it, and so must start again from there.
   std::optional<TruncationPoint> on_pulled(Address from, const Pulled& pulled);
   void poll();
+  // If so, it needs a poll in every turn.
+  bool is_in_line() const { return in_line_; }
 
   // The first batch that awaits repair.
   std::optional<Offset> damage() const;
@@ -27,6 +35,9 @@ class Puller {
   bool has_room(const Batch& batch) const;
   bool behind();
   void rest();
+  void leave_line();
+  void pull_page();
+  Time answer_due() const;
   void repair(const Batch& batch, Offset vouched);
   void pull(Offset from, uint32_t limit_bytes);
 
@@ -40,6 +51,9 @@ class Puller {
   std::optional<Offset> asked_;
   Time ask_at_{};
   uint32_t failures_ = 0;
+  bool more_ = false;  // The last answer was useful, and its sender has more.
+  bool in_line_ = false;
+  size_t earned_bytes_ = 0;
 };
 
 }  // namespace metalog::storage

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "server/ordering/feed.h"
+#include "server/storage/catch_up/pull_line.h"
 #include "server/storage/erase/redaction.h"
 #include "server/storage/holds/bulk_reader.h"
 #include "server/storage/holds/held_disk.h"
@@ -84,6 +85,7 @@ struct Context {
   BulkReader bulk_reader{log};
   LinkRouter link_router{env, feed};
   LinkLine link_line;
+  PullLine pull_line;
   OutcomeLine outcome_line;
   boost::unordered_flat_map<ShardId, Closed> closed_links;
   Counters counters;

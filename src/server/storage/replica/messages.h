@@ -59,6 +59,7 @@ struct Pulled {
   SeqNum unheld_before;    // No hold keeps a record below this.
   SeqNum ids_lost_before;  // As in the sender's HoldPoints.
   uint64_t erasures = 0;   // How many the sender knows of.
+  bool busy = false;       // The sender has little time to spare.
 };
 
 // Markers stand in for the deleted part of a log.

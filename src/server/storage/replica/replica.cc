@@ -335,7 +335,8 @@ void Replica::end_turn(bool thorough, Wait& wait) {
 
   wait.position = parts.replica_log.next_sync_position();
   const bool idle = early_appends_.empty() && parts.fetcher.is_idle() && parts.peers.is_idle() &&
-                    !parts.reclaimer.is_copying_forward() && (!parts.primary || parts.primary->is_idle());
+                    !parts.puller.is_in_line() && !parts.reclaimer.is_copying_forward() &&
+                    (!parts.primary || parts.primary->is_idle());
   if (idle) wait.event = parts.replica_log.links().follows_cuts() ? Wait::Event::kCut : Wait::Event::kNone;
 }
 

@@ -1,0 +1,79 @@
+// A replica that lacks much gains on its log, and takes no more than its peers can spare.
+#include "sim/stories/load.h"
+#include "sim/stories/story.h"
+
+namespace metalog::sim {
+namespace {
+
+constexpr ShardId kShards = 12;
+
+class CatchingUp : public Story {
+ protected:
+  CatchingUp()
+      : Story({.shards = kShards,
+               .log = {.segment_bytes = 4 * kMiB, .recent_bytes = 4 * kMiB, .cache_bytes = 64 * kMiB},
+               .index = {.table_postings = 1 << 16, .cache_bytes = 4 * kMiB},
+               .engine_memory_bytes = 256 * kMiB}) {
+    load.shape = [](size_t step) {
+      return append_of(text("step/", step), "only", {.data = std::string(8 * kKiB, 'd')});
+    };
+    load.run_for(1s, 4);
+    load.finish();
+    lost.crash();
+    lost.wipe();
+    load.run_for(300ms, 4);
+  }
+
+  bool is_rebuilt() {
+    return lost.host().metric("storage_pulled_bytes_total") > 0 && cluster.unsettled().empty();
+  }
+
+  Load load{cluster};
+  const Node& lost = cluster.storage(2);
+};
+
+TEST_F(CatchingUp, ALoopsShardsTakeTurns) {
+  load.finish();
+  std::set<ShardId> pulling;
+  size_t most = 0;
+  const size_t filter = network().add_filter([&](const Host&, const Host&, const Message& message) {
+    if (const auto pull = message.as<storage::Pull>(); pull && pull->limit_bytes > 64 * kKiB)
+      pulling.insert(pull->shard);
+    if (const auto pulled = message.as<storage::Pulled>()) pulling.erase(pulled->shard);
+    most = std::max(most, pulling.size());
+    return Treatment::kDeliver;
+  });
+  lost.boot();
+  EXPECT_TRUE(cluster.run_until(
+      "the rebuild", [&] { return is_rebuilt(); }, 3s));
+  EXPECT_THAT(most, testing::AllOf(testing::Ge(1), testing::Le(2)));
+  network().remove_filter(filter);
+}
+
+// Taking turns, the pages would come more slowly than the log grows.
+TEST_F(CatchingUp, EndsUnderALoadThatKeepsThePeersBusy) {
+  for (Host* host : cluster.hosts(Role::kStorage)) host->options.cost_by_type = {{wire::Fetch::kType, 300us}};
+  lost.host().options.link.delay = 25ms;
+  lost.boot();
+  load.run_for(3s, 4);
+  EXPECT_GT(lost.host().metric("storage_pulled_bytes_total"), 40 * kMiB);
+  EXPECT_LT(lost.host().metric("storage_lag_entries"), 400) << "100 ms of the log";
+  load.finish();
+}
+
+TEST_F(CatchingUp, AReadOfThePeersDisksDoesNotWaitForIt) {
+  load.finish();
+  for (const size_t peer : {0, 1}) cluster.storage(peer).disk().options.cost = 2ms;
+  lost.boot();
+  Duration longest{};
+  for (size_t step = 3000; !is_rebuilt() && step > 0; step -= 10) {
+    const Time began = cluster.world().now();
+    EXPECT_EQ(engine(0).call(Read{.tag = text("step/", step)}).records.size(), 1);
+    longest = std::max(longest, cluster.world().now() - began);
+    cluster.run_for(10ms);
+  }
+  EXPECT_THAT(longest / 1ms, testing::AllOf(testing::Ge(2), testing::Lt(250))) << "one wave of reading ahead";
+}
+
+}  // namespace
+}  // namespace metalog::sim
