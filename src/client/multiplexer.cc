@@ -376,10 +376,13 @@ void Multiplexer::withdraw_given_up() {
 void Multiplexer::give_up(Operation& operation, const std::string& why) {
   if (operation.stage == Stage::kInFlight)
     operation.maybe_applied |= engines_->may_have_received(operation.engine);
-  Error error =
-      operation.last_error
-          ? *operation.last_error
-          : Error{.retry = true, .message = text("no answer from ", engines_->name(operation.engine))};
+  Error error{
+      .code = ErrorCode::kOverloaded, .retry = true, .message = "it waited behind the client's other calls"};
+  if (operation.last_error) {
+    error = *operation.last_error;
+  } else if (operation.stage != Stage::kInBacklog) {
+    error = {.retry = true, .message = text("no answer from ", engines_->name(operation.engine))};
+  }
   // The engine's own deadline may have passed first, and then its message says so already.
   if (!error.message.starts_with(why)) error.message = text(why, ": ", error.message);
   fail(operation, std::move(error));
