@@ -86,7 +86,12 @@ void Watcher::see(const Host& from, const wire::Update& update) {
     if (hashes_.try_emplace(index, hash).first->second != hash) {
       return evidence_.problem(from.name(), " published a second metalog entry ", index);
     }
-    if (index > state_.index()) unapplied_.try_emplace(index, entry);
+    if (index <= state_.index()) continue;
+    if (!is_abridged(entry)) {
+      unapplied_.try_emplace(index, entry);
+    } else if (const auto whole = proposals_.find({index, hash}); whole != proposals_.end()) {
+      unapplied_.try_emplace(index, whole->second.second);
+    }
   }
   apply_in_order();
 }

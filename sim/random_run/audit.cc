@@ -140,7 +140,7 @@ class Audit {
 
   void close_links() {
     const auto keeps_none = [](const Host* host) {
-      return !host->up() || host->metric("storage_kept_fates") == 0;
+      return !host->up() || host->metric("storage_open_links") + host->metric("storage_completions") == 0;
     };
     for (int i = 0; !std::ranges::all_of(cluster_.hosts(Role::kStorage), keeps_none); ++i) {
       if (i == 300) return cluster_.evidence().problem("some links never close");

@@ -1,6 +1,7 @@
 // One story for each race of a backup, and for each way in which a restore could go wrong.
 #include "backup/rig.h"
 #include "common/actor/file_format.h"
+#include "support/old_snapshot.h"
 
 namespace metalog::sim {
 namespace {
@@ -39,6 +40,23 @@ class Backups : public testing::Test, public Rig {
     const SeqNum half = append(tag, 1).front();
     for (size_t i = 0; i < 40; ++i) append(text("new", i), 5, 1000);
     trim(half);
+  }
+
+  // Shard 1's followers get no more entries.
+  void keep_outcomes_unordered() {
+    cluster.network().add_filter([](const Host&, const Host& to, const Message& message) {
+      const bool is_entries = message.type == storage::Replicate::kType || message.type == Pulled::kType;
+      const bool stays =
+          is_entries && load<ShardId>(message.body.data()) == 1 && role_of(to.address()) == Role::kStorage;
+      return stays ? Treatment::kDrop : Treatment::kDeliver;
+    });
+  }
+
+  void append_with_open_link() {
+    const Pending pending = cluster.engine(1).start(append_of(tag, "linked", {.also = {other_tag}}));
+    cluster.run_until("the link", [&] { return cluster.state().shard(1).ordered.length > Offset(); });
+    keep_outcomes_unordered();
+    EXPECT_TRUE(cluster.engine(1).await(pending).ok());
   }
 
   void expect_success() {
@@ -304,8 +322,7 @@ TEST_F(Backups, ALinkWhoseRecordIsPastTheCutIsGivenUp) {
 }
 
 TEST_F(Backups, ALinkWhoseOutcomeIsPastTheCutFindsItsRecord) {
-  cluster.drop({.types = {wire::HintsDown::kType, storage::TellOutcome::kType}});
-  EXPECT_TRUE(cluster.engine(1).append(tag, "linked", {.also = {other_tag}}).ok());
+  append_with_open_link();
   back_up();
   EXPECT_EQ(manifest()->state.shard(1).ordered.length, Offset(1));
   expect_exact_restore();
@@ -317,15 +334,102 @@ class BackupsOfSeparateShards : public Backups {
 };
 
 TEST_F(BackupsOfSeparateShards, ALinkThatIsOpenAtTheCutLearnsTheNumberOfItsDeletedRecord) {
-  cluster.drop({.types = {wire::HintsDown::kType, storage::TellOutcome::kType}});
-  EXPECT_TRUE(cluster.engine(1).append(tag, "linked", {.also = {other_tag}}).ok());
+  append_with_open_link();
   append(tag, 300, 1000);
   EXPECT_TRUE(cluster.engine(0).insist(Trim{cluster.state().tail() + 1}).ok());
   cluster.run_for(1s);
   back_up();
   EXPECT_GT(manifest()->shards[0].base.extent.length, Offset());
-  EXPECT_EQ(manifest()->shards[0].outcomes.runs.size(), 1);
+  EXPECT_EQ(manifest()->state.shard(1).links.completions.size(), 1);
   expect_exact_restore();
+}
+
+// The backup's cut has no completions, as if a version up to 0.3.0 had made it. Shard 1 has two open links:
+// one whose record is ordered, and one whose record never will be.
+class OldBackups : public BackupsOfSeparateShards {
+ protected:
+  OldBackups() {
+    const size_t stalled = cluster.drop({.types = {storage::LinkAdded::kType}});
+    const Pending pending = cluster.engine(1).start(append_of(tag, "linked", {.also = {other_tag}}));
+    cluster.run_for(10ms);
+    cluster.engine(1).start(append_of(tag, "unfinished", {.also = {other_tag}}));
+    cluster.run_for(10ms);
+    keep_outcomes_unordered();
+    cluster.network().remove_filter(stalled);
+    cluster.network().add_filter([](const Host&, const Host&, const Message& message) {
+      const auto added = message.as<storage::LinkAdded>();
+      return added && added->claim.length > Offset(1) ? Treatment::kDrop : Treatment::kDeliver;
+    });
+    linked = cluster.engine(1).await(pending).seq;
+    back_up();
+    backup::Manifest old = *manifest();
+    EXPECT_EQ(old.state.shard(1).ordered.length, Offset(2));
+    old.state = from_old_snapshot(old.state);
+    put_file(backup::kManifestName, backup::encode_manifest(old));
+  }
+
+  static double total(SimCluster& restored, Bytes metric) {
+    double sum = 0;
+    for (const Host* host : restored.hosts(Role::kStorage)) sum += host->metric(metric);
+    return sum;
+  }
+
+  SeqNum linked;
+};
+
+TEST_F(OldBackups, TheirOpenLinksAskTheirHomes) { expect_exact_restore(); }
+
+TEST_F(OldBackups, AHomeKeepsTheNumberPastATrimAndNewDisksUntilTheLinkIsClosed) {
+  SimCluster restored(same_shape());
+  const size_t no_answers = restored.drop({.types = {storage::TellOutcome::kType}});
+  ASSERT_TRUE(restore(restored));
+  restored.settle();
+  Client& client = restored.engine(0);
+  EXPECT_FALSE(client.call(Read{.tag = other_tag}, 200ms).ok());
+  // Newer links don't wait, and neither does the dropping of their completions.
+  const std::string third = restored.tag_on(1, "third");
+  const SeqNum newer = client.insist(append_of(tag, "newer", {.also = {third}})).seq;
+  EXPECT_THAT(client.read(third).seqs(), testing::ElementsAre(newer));
+  for (size_t i = 0; i < 300; ++i) client.insist(append_of(tag, text(i), {.data = std::string(1000, 'd')}));
+  EXPECT_TRUE(client.insist(Trim{restored.state().tail() + 1}).ok());
+  restored.run_for(1s);
+  EXPECT_EQ(total(restored, "storage_completions"), 0);
+  for (const Address replica : std::vector(restored.state().shard(0).replicas)) {
+    restored.node_at(replica).wipe();
+    restored.node_at(replica).boot();
+    restored.run_for(3s);
+  }
+  EXPECT_EQ(total(restored, "storage_kept_fates"), 3);
+
+  restored.network().remove_filter(no_answers);
+  EXPECT_EQ(client.insist(append_of(other_tag, "again", {.if_last = SeqNum()})).seq, linked);
+  restored.run_for(1s);
+  EXPECT_EQ(total(restored, "storage_kept_fates") + total(restored, "storage_open_links"), 0);
+}
+
+TEST_F(OldBackups, APrimaryThatWasReplacedDoesNotTrustAHomeThatHasDroppedTheNumber) {
+  SimCluster restored(same_shape());
+  const size_t no_answers = restored.drop({.types = {storage::TellOutcome::kType}});
+  ASSERT_TRUE(restore(restored));
+  restored.settle();
+  const Node& replaced = restored.primary(1);
+  replaced.pause();
+  restored.run_until("a new primary", [&] { return &restored.primary(1) != &replaced; });
+  const size_t deaf = restored.drop({.to = replaced.loops});
+  restored.network().remove_filter(no_answers);
+  restored.run_until("the drop", [&] { return total(restored, "storage_kept_fates") == 0; });
+
+  // It hears only the home and the reader, and only it hears the reader.
+  restored.network().remove_filter(deaf);
+  restored.network().add_filter([&](const Host&, const Host& to, const Message& message) {
+    const bool for_it = &to == &replaced.host();
+    const bool passes =
+        message.type == wire::Fetch::kType ? for_it : !for_it || message.type == storage::TellOutcome::kType;
+    return passes ? Treatment::kDeliver : Treatment::kDrop;
+  });
+  replaced.resume();
+  restored.run_for(500ms);
+  EXPECT_FALSE(restored.engine(0).call(Read{.tag = other_tag, .upto = linked}, 500ms).ok());
 }
 
 TEST_F(Backups, TheCutHasTheTrimAndTheForgettingThatTheMarkersShow) {

@@ -21,7 +21,6 @@ void query(const State& state, const Hints& hints) {
     std::vector<Fingerprint> tags;
     (void)hints.list_tags(id, from, end, tags);
     (void)hints.may_have_tag(id, from, end, 1);
-    (void)hints.find({id, shard.epoch, 1}, from);
   }
 }
 
@@ -37,6 +36,8 @@ std::vector<std::string> seeds() {
       entry::ShardChanges{{{0, boot}, {1, boot, {boot.address}}}},
       entry::Cut{1000, {{0, 5, 4, 0}, {1, 1, 1, 0}}},
       entry::Cut{9000, {{0, 3, 2, 4}}},
+      entry::Cut{9100, {{0, 2, 2, 0}, {1, 1, 1, 0}}, {{0, 7, 2, 1}, {2, 3, 1, 0}}},
+      entry::LinksClosed{{{1, SeqNum(9)}}},
       entry::Trim{SeqNum(3), SeqNum(3)},
       entry::Reclaim{},
       entry::Tick{5000, 9500},
@@ -49,7 +50,6 @@ std::vector<std::string> seeds() {
     hint_batch.add_entry();
     hint_batch.add_tag(tag);
     hint_batch.add_tag(9);
-    hint_batch.add_attempt(tag, Ordinal(tag));
   }
   Buffer hints;
   hint_batch.append_to(hints);
@@ -70,12 +70,13 @@ void run(Bytes input) {
   const Bytes image = take_piece(input);
   Result<State> loaded = State::from_snapshot(std::string(image) + encoded(hash64(image)));
   State state = loaded ? std::move(*loaded) : State();
-  Hints hints(state, {.fingerprints = 64, .extras = 8, .attempts = 8, .spans = 4});
+  Hints hints(state, {.fingerprints = 64, .extras = 8, .spans = 4});
   while (!input.empty()) {
     const Bytes piece = take_piece(input);
     const std::string before = state.snapshot();
-    if (!state.apply(encoded(hash64(piece, state.hash())) + std::string(piece)))
-      CHECK(state.snapshot() == before);
+    std::string entry = std::string(kHashBytes, '\0') + std::string(piece);
+    store(entry.data(), hash64(abridged(entry).substr(kHashBytes), state.hash()));
+    if (!state.apply(entry)) CHECK(state.snapshot() == before);
     hints.add(piece);
     query(state, hints);
   }

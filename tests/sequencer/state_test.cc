@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "common/base/random.h"
+#include "support/old_snapshot.h"
 
 namespace metalog {
 namespace {
@@ -103,7 +104,8 @@ TEST(State, TakesOrRefusesAnyBodyWholeAndSurvivesSnapshots) {
   State state = founded();
   for (int i = 0; i < 30'000; ++i) {
     std::string entry(kEntryHeaderBytes, '\0');
-    entry += static_cast<char>(random.below(std::variant_size_v<Entry>));
+    entry += static_cast<char>(random.chance(0.1) ? 128 + random.below(2)
+                                                  : random.below(std::variant_size_v<Entry>));
     for (size_t left = random.below(18); left > 0; --left)
       entry += static_cast<char>(random.chance(0.9) ? random.below(3) : random.next());
     store(entry.data(), hash64(Bytes(entry).substr(8), state.hash()));
@@ -144,21 +146,72 @@ TEST(State, ASnapshotKeepsWhatAnErasureSpares) {
   EXPECT_EQ(restored.boundary_of(0), erasure.boundary);
 }
 
+// Shard 0 orders 2 records and shard 2 orders 3. The second, and the last two, have links in shard 1.
+entry::Cut linked_cut() { return {7, {{0, 2, 2}, {1, 1, 0}, {2, 3, 3}}, {{1, 90, 1, 1}, {3, 4, 2, 1}}}; }
+
+TEST(Completions, StayUntilTheShardHasClosedAllTheirLinks) {
+  State state = founded();
+  ASSERT_TRUE(add(state, next_epoch(2)) && add(state, entry::Cut{1, {{0, 10, 10}}}) &&
+              add(state, linked_cut()));
+  const std::vector<Completion> expected{{90, SeqNum(12), 7, Epoch(0), 0, 1},
+                                         {4, SeqNum(14), 7, Epoch(1), 2, 2}};
+  EXPECT_EQ(encoded(State::from_snapshot(state.snapshot())->shard(1).links.completions), encoded(expected));
+  EXPECT_FALSE(add(state, entry::LinksClosed{{{1, SeqNum(16)}}}));
+  ASSERT_TRUE(add(state, entry::LinksClosed{{{1, SeqNum(14)}}}));
+  EXPECT_EQ(encoded(state.shard(1).links.completions), encoded(std::vector{expected[1]}));
+  ASSERT_TRUE(add(state, entry::LinksClosed{{{1, SeqNum(15)}}}));
+  EXPECT_TRUE(state.shard(1).links.completions.empty());
+}
+
+TEST(Completions, MustLieWithinOneAdvanceAndNameAShard) {
+  for (const LinkedRecords linked : {LinkedRecords{1, 0, 2, 1}, {5, 0, 1, 1}, {0, 0, 1, 3}, {0, 0, 0, 1}}) {
+    State state = founded();
+    EXPECT_FALSE(add(state, entry::Cut{7, linked_cut().advances, {linked}}));
+  }
+}
+
+TEST(Completions, CanBeLeftOffOnlyForAStateThatKeepsNone) {
+  State whole = founded();
+  State engine = founded();
+  engine.stop_keeping_seq_ranges();
+  const std::string entry = encode_entry(whole.hash(), linked_cut());
+  entry::Cut larger = linked_cut();
+  larger.linked.resize(500, larger.linked.back());
+  EXPECT_EQ(abridged(encode_entry(whole.hash(), larger)).size(), abridged(entry).size());
+
+  for (size_t at = 0; at < entry.size(); ++at) {
+    std::string damaged = entry;
+    damaged[at] ^= 1;
+    EXPECT_FALSE(whole.apply(damaged).ok() || whole.apply(Bytes(entry).substr(0, at)).ok()) << at;
+  }
+  ASSERT_TRUE(whole.apply(entry).ok() && engine.apply(abridged(entry)).ok());
+  EXPECT_EQ(engine.hash(), whole.hash());
+  EXPECT_EQ(engine.tail(), whole.tail());
+}
+
+TEST(Completions, AreKnownToBeMissingForWhatOlderVersionsOrdered) {
+  State state = founded();
+  ASSERT_TRUE(add(state, entry::Cut{1, {{0, 2, 2}}}));
+  EXPECT_EQ(state.unlisted_through(), SeqNum());
+  state = from_old_snapshot(state);
+  EXPECT_EQ(state.unlisted_through(), SeqNum(2));
+  ASSERT_TRUE(add(state, entry::Cut{1, {{0, 3, 3}}, {}, false}) && add(state, entry::Cut{1, {{0, 1, 1}}}));
+  EXPECT_EQ(State::from_snapshot(state.snapshot())->unlisted_through(), SeqNum(5));
+}
+
 // The formats 1 and 2 have no ticks, and their snapshots end before the served time and the policies.
-State from_old_snapshot(const State& state) {
-  const std::string snapshot = state.snapshot();
+State from_oldest_snapshot(const State& state) {
   const size_t additions_bytes = encoded_size(state.served_ms()) + encoded_size(state.policies()) +
                                  encoded_size(state.incarnations()) + encoded_size(state.erasures().image()) +
                                  encoded_size(state.erasures().packed()) +
                                  encoded_size(std::vector<std::vector<TrimPoint>>(state.shard_count()));
-  const std::string content = snapshot.substr(0, snapshot.size() - sizeof(uint64_t) - additions_bytes);
-  return *State::from_snapshot(content + encoded(hash64(content)));
+  return from_old_snapshot(state, additions_bytes);
 }
 
 TEST(Timeline, OfAnOldMetalogKeepsItsAgesExceptThoseInTheFuture) {
   State state = founded(1);
   for (const uint64_t time_ms : {1000, 2000}) ASSERT_TRUE(add(state, entry::Cut{time_ms, {{0, 1, 1}}}));
-  state = from_old_snapshot(state);
+  state = from_oldest_snapshot(state);
   for (const uint64_t time_ms : {3000, 900'000, 901'000})
     ASSERT_TRUE(add(state, entry::Cut{time_ms, {{0, 1, 1}}}));
   EXPECT_EQ(state.served_ms(), std::nullopt);

@@ -15,8 +15,8 @@ inline constexpr Duration kHeartbeatInterval = 100ms;
 struct Subscribe {
   static constexpr uint8_t kType = 64;
   bool stream = true;            // False ends the subscription. It is still answered.
-  bool attempts = false;         // It wants the hints of all shards' attempts,
-  std::vector<ShardId> tags_of;  // and the fingerprints of these shards' tags, in rising order.
+  bool abridged = false;         // It has no use for the cuts' linked records.
+  std::vector<ShardId> tags_of;  // It wants the fingerprints of these shards' tags, in rising order.
 };
 
 // Asks for the entries after `have`. The answer is an Update or, if they are gone, a SnapshotPiece.
@@ -25,6 +25,7 @@ struct CatchUp {
   MetaIndex have;
   MetaIndex snapshot;           // The snapshot that is partly here, or zero,
   uint64_t snapshot_bytes = 0;  // and how much of it.
+  bool abridged = false;        // As in Subscribe.
 };
 
 // Only ever holds committed entries, so it is true whoever sends it, and however late.

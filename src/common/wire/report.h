@@ -27,6 +27,16 @@ struct ShardReport {
   Extent durable;  // Below the ordered length while it catches up.
   Offset written;  // The log's length, synced or not. Beyond the ordered length, something waits.
   bool damaged = false;  // Its log awaits repair, or its disk hangs: a poor primary, and no full copy.
+  // The records that have links, from the ordered length that it knows up to `durable`. So any one report is
+  // enough for a cut. See server/ordering/completions.h for the bytes.
+  std::string linked;
+};
+
+// How far a shard's own log has the outcomes of its links, in entries that are ordered.
+struct ClosedLinks {
+  ShardId shard = 0;
+  SeqNum through;         // Those of the records up to this one that cuts have listed,
+  bool unlisted = false;  // and all that no cut has listed. Never set in a log that has no such records.
 };
 
 // Were the log trimmed before this record, the loop would still need this many bytes of segments.
@@ -58,6 +68,7 @@ struct Report {
   std::vector<ShardReport> shards;
   std::optional<Untrimmable> untrimmable;  // Only with all the shards.
   std::optional<uint64_t> purged;          // Likewise. The disk has no data of so many erasures.
+  std::vector<ClosedLinks> closed;         // Likewise, and only what the metalog should hear of.
 };
 
 inline constexpr Duration kReportInterval = 40ms;

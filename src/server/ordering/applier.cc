@@ -34,6 +34,7 @@ bool Applier::check_incarnation(MetaIndex index, IncarnationId incarnation) {
 }
 
 void Applier::take_entry(MetaIndex index, Bytes entry) {
+  if (keeps_seq_ranges_ && is_abridged(entry)) return;  // It was meant for an earlier user of this address.
   if (index == state_.index() + 1) {
     apply(entry);
     apply_early_entries();
@@ -131,7 +132,8 @@ Time Applier::poll() {
     return kNever;
   }
   if (download_.from != source_) download_ = {};
-  env_.send(source_, wire::CatchUp{state_.index(), download_.index, download_.bytes.size()});
+  env_.send(source_,
+            wire::CatchUp{state_.index(), download_.index, download_.bytes.size(), !keeps_seq_ranges_});
   return ask_at_ = again;
 }
 

@@ -1,5 +1,6 @@
 // The metalog's entries: u64 hash, u64 term, u8 kind, body. The hash covers the rest of the entry and is
 // seeded with the hash of the entry before, so two logs that share a hash share everything up to it.
+// Of a cut's linked records it covers only a digest, so they can be left off for those who don't need them.
 #pragma once
 
 #include <optional>
@@ -12,6 +13,7 @@
 #include "common/wire/member.h"
 #include "common/wire/policy.h"
 #include "common/wire/tag.h"
+#include "server/ordering/completions.h"
 #include "server/ordering/trims.h"
 
 namespace metalog::entry {
@@ -38,6 +40,8 @@ struct Advance {
 struct Cut {
   uint64_t time_ms = 0;           // An earlier time than the last cut's counts as that cut's.
   std::vector<Advance> advances;  // By rising shard.
+  std::vector<LinkedRecords> linked;
+  bool lists_linked = true;  // The cuts of versions up to 0.3.0 don't.
 };
 
 // One boot of a storage loop or a sequencer.
@@ -118,15 +122,20 @@ struct Erase {
   std::vector<Erasure> erasures;
 };
 
+// The State drops these shards' completions up to there.
+struct LinksClosed {
+  std::vector<wire::ClosedLinks> shards;
+};
+
 }  // namespace metalog::entry
 
 namespace metalog {
 
-// An entry's kind is its place in this list.
-using Entry =
-    std::variant<entry::Cut, entry::Founding, entry::Registration, entry::ShardChanges, entry::Membership,
-                 entry::Trim, entry::Reclaim, entry::TermStart, entry::EpochLimit, entry::Tick,
-                 entry::Declaration, entry::NewIncarnation, entry::OldErase, entry::Erase>;
+// An entry's kind is its place in this list, but a cut has two more.
+using Entry = std::variant<entry::Cut, entry::Founding, entry::Registration, entry::ShardChanges,
+                           entry::Membership, entry::Trim, entry::Reclaim, entry::TermStart,
+                           entry::EpochLimit, entry::Tick, entry::Declaration, entry::NewIncarnation,
+                           entry::OldErase, entry::Erase, entry::LinksClosed>;
 
 struct EntryHeader {
   uint64_t hash = 0;
@@ -142,7 +151,11 @@ std::optional<EntryHeader> verify_entry(Bytes encoded, uint64_t previous_hash);
 inline EntryHeader header_of(Bytes encoded) {
   return {load<uint64_t>(encoded.data()), load<Term>(encoded.data() + 8)};
 }
-inline bool is_cut(Bytes encoded) { return encoded[kEntryHeaderBytes] == 0; }
+bool is_cut(Bytes encoded);
+// These two take any bytes. The same entry, less the linked records of a cut. It has the same hash.
+Bytes abridged(Bytes encoded);
+// Whether some were left off.
+bool is_abridged(Bytes encoded);
 // Reuses the memory of `cut`.
 [[nodiscard]] bool decode_cut(Bytes encoded, entry::Cut& cut);
 std::optional<Entry> decode_entry(Bytes encoded);

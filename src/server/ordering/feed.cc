@@ -15,7 +15,7 @@ Feed::Feed(Env& env, const FeedOptions& options, Listener& listener)
       listener_(listener),
       applier_(env, *this, options.keeps_seq_ranges),
       hints_(applier_.state()),
-      upstream_(env, options.seeds, options.wants_attempts, options.is_near),
+      upstream_(env, options.seeds, !options.keeps_seq_ranges, options.is_near),
       fences_(env, applier_.state(), upstream_),
       connectivity_(env, applier_.state(), upstream_, options.seeds, options.engine) {}
 

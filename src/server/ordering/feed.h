@@ -18,8 +18,7 @@
 namespace metalog {
 
 struct FeedOptions {
-  std::vector<Member> seeds;  // Sequencers to ask first. One that is up is enough.
-  bool wants_attempts = false;
+  std::vector<Member> seeds;     // Sequencers to ask first. One that is up is enough.
   Upstream::IsNear is_near;      // Without it, the feed uses no relay, but for a relay's hubs.
   Member engine;                 // What status shows of this node, if it is an engine.
   bool keeps_seq_ranges = true;  // See State::stop_keeping_seq_ranges.
@@ -76,7 +75,9 @@ class Feed : Applier::Listener {
   void send_report(const wire::Report& report, Address way, bool heartbeat);
   // Until then, only a heartbeat should be sent.
   Time next_report() const { return next_report_; }
-  void send_hints(const HintBatch& hint_batch) { hint_batch.append_to(unsent_hints_, tags_wanted_); }
+  void send_hints(const HintBatch& hint_batch) {
+    if (tags_wanted_) hint_batch.append_to(unsent_hints_);
+  }
   // Whether any node of the cluster takes tags' fingerprints, as last heard.
   bool tags_wanted() const { return tags_wanted_; }
   void pass_up(const Message& message);

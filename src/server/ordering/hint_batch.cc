@@ -1,7 +1,5 @@
 #include "server/ordering/hint_batch.h"
 
-#include <array>
-
 #include "common/base/check.h"
 #include "common/base/varint.h"
 #include "common/wire/codec.h"
@@ -30,10 +28,9 @@ bool take_part(Bytes& in, size_t size, Bytes& part) {
   return true;
 }
 
-template <class Item>
 bool names_rising_entries(Bytes items, uint32_t count) {
   uint32_t previous = 0;
-  for (Item item; !items.empty(); previous = item.entry) {
+  for (ExtraTag item; !items.empty(); previous = item.entry) {
     if (!take(items, item) || item.entry < previous || item.entry >= count) return false;
   }
   return true;
@@ -44,95 +41,19 @@ bool take_sized_part(Bytes& in, Bytes& part) {
   return take_number(in, size) && take_part(in, size, part);
 }
 
-void append_attempt(std::string& out, const AttemptRecord& attempt) {
-  std::array<char, 3 * kMaxVarintBytes> bytes;
-  char* end = bytes.data();
-  for (const uint64_t number : {uint64_t{attempt.entry}, attempt.counter, attempt.record.value})
-    end = write_varint(end, number);
-  out.append(bytes.data(), end);
-}
-
-void append_hint_batch(Buffer& out, const HintBatchView& hint_batch) {
-  const uint64_t header[] = {hint_batch.shard, hint_batch.epoch.value, hint_batch.first.value,
-                             2 * uint64_t{hint_batch.count} + (hint_batch.has_tags() ? 1 : 0),
-                             hint_batch.attempts.size()};
-  char* end = out.extend(std::size(header) * kMaxVarintBytes);
-  for (const uint64_t number : header) end = write_varint(end, number);
-  out.shrink_to(end - out.data());
-  out.append(hint_batch.attempts);
-  if (!hint_batch.has_tags()) return;
-  out.append(hint_batch.fingerprints);
-  append_varint(out, hint_batch.extras.size());
-  out.append(hint_batch.extras);
-}
-
 }  // namespace
-
-bool take(Bytes& in, AttemptRecord& attempt) {
-  return take_number(in, attempt.entry) && take_number(in, attempt.counter) &&
-         take_number(in, attempt.record.value);
-}
 
 bool take_hint_batch(Bytes& in, HintBatchView& hint_batch) {
   const Bytes whole = in;
-  uint64_t count_and_tags = 0;
   if (!take_number(in, hint_batch.shard) || !take_number(in, hint_batch.epoch.value) ||
-      !take_number(in, hint_batch.first.value) || !take_number(in, count_and_tags) ||
-      count_and_tags / 2 > UINT32_MAX || !take_sized_part(in, hint_batch.attempts)) {
-    return false;
-  }
-  hint_batch.count = static_cast<uint32_t>(count_and_tags / 2);
-  hint_batch.fingerprints = hint_batch.extras = {};
-  if (count_and_tags % 2 == 1 &&
-      (!take_part(in, size_t{hint_batch.count} * sizeof(Fingerprint), hint_batch.fingerprints) ||
-       !take_sized_part(in, hint_batch.extras))) {
+      !take_number(in, hint_batch.first.value) || !take_number(in, hint_batch.count) ||
+      !take_part(in, size_t{hint_batch.count} * sizeof(Fingerprint), hint_batch.fingerprints) ||
+      !take_sized_part(in, hint_batch.extras)) {
     return false;
   }
   hint_batch.bytes = whole.substr(0, whole.size() - in.size());
   return hint_batch.count > 0 && hint_batch.count <= Offset::max() - hint_batch.first &&
-         names_rising_entries<ExtraTag>(hint_batch.extras, hint_batch.count) &&
-         names_rising_entries<AttemptRecord>(hint_batch.attempts, hint_batch.count);
-}
-
-void AttemptHintBatches::add(const HintBatchView& hint_batch) {
-  if (hint_batch.shard >= pending_.size()) pending_.resize(hint_batch.shard + 1);
-  Pending& pending = pending_[hint_batch.shard];
-  // A relay gets some entries' hints twice, with tags and without.
-  if (pending.epoch == hint_batch.epoch && hint_batch.first < pending.first + pending.count) return;
-  if (pending.epoch != hint_batch.epoch || pending.first + pending.count != hint_batch.first ||
-      hint_batch.count > UINT32_MAX - pending.count) {
-    flush(hint_batch.shard);
-    pending.first = hint_batch.first;
-    pending.epoch = hint_batch.epoch;
-  }
-  const uint32_t before = std::exchange(pending.count, pending.count + hint_batch.count);
-  Bytes rest = hint_batch.attempts;
-  for (AttemptRecord attempt; take(rest, attempt);) {
-    attempt.entry += before;
-    append_attempt(pending.attempts, attempt);
-  }
-}
-
-void AttemptHintBatches::flush(ShardId shard) {
-  Pending& pending = pending_[shard];
-  if (pending.count == 0) return;
-  append_hint_batch(joined_,
-                    {{}, shard, pending.epoch, pending.first, pending.count, {}, {}, pending.attempts});
-  pending.first += std::exchange(pending.count, 0);
-  pending.attempts.clear();
-}
-
-Bytes AttemptHintBatches::finish() {
-  for (size_t shard = 0; shard < pending_.size(); ++shard) flush(static_cast<ShardId>(shard));
-  return joined_.view();
-}
-
-void AttemptHintBatches::clear() {
-  for (Pending& pending : pending_) {
-    pending.count = 0;
-    pending.attempts.clear();
-  }
-  joined_.clear();
+         names_rising_entries(hint_batch.extras, hint_batch.count);
 }
 
 void HintBatch::begin(ShardId shard, Epoch epoch, Offset first) {
@@ -141,7 +62,6 @@ void HintBatch::begin(ShardId shard, Epoch epoch, Offset first) {
   first_ = first;
   fingerprints_.clear();
   extras_.clear();
-  attempts_.clear();
 }
 
 void HintBatch::add_tag(Fingerprint fingerprint) {
@@ -154,15 +74,13 @@ void HintBatch::add_tag(Fingerprint fingerprint) {
   }
 }
 
-void HintBatch::add_attempt(uint64_t counter, Ordinal record) {
-  CHECK(count() > 0);
-  append_attempt(attempts_, {count() - 1, counter, record});
-}
-
-void HintBatch::append_to(Buffer& out, bool with_tags) const {
+void HintBatch::append_to(Buffer& out) const {
   if (count() == 0) return;
-  const Bytes fingerprints = with_tags ? fingerprints_.view() : Bytes();
-  append_hint_batch(out, {{}, shard_, epoch_, first_, count(), fingerprints, extras_.view(), attempts_});
+  for (const uint64_t number : {uint64_t{shard_}, uint64_t{epoch_.value}, first_.value, uint64_t{count()}})
+    append_varint(out, number);
+  out.append(fingerprints_.view());
+  append_varint(out, extras_.size());
+  out.append(extras_.view());
 }
 
 }  // namespace metalog

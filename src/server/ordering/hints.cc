@@ -2,12 +2,10 @@
 
 #include <algorithm>
 
-#include "common/base/memory.h"
+#include "common/base/check.h"
 
 namespace metalog {
 namespace {
-
-constexpr size_t kHeadBytesPerHintByte = 32;
 
 // Works in blocks with no early exit, which compilers turn into vector code. The newest come first, since
 // a tag that is in use has most likely been written lately.
@@ -39,56 +37,38 @@ Offset keep_newest(Items& items, size_t limit, Offset whole_from) {
   return whole_from;
 }
 
-Offset start_of(const ShardState& shard, Epoch epoch) {
-  const auto found = std::partition_point(shard.epochs.begin(), shard.epochs.end(),
-                                          [&](const EpochStart& start) { return start.epoch < epoch; });
-  return found != shard.epochs.end() ? found->start : Offset();
-}
-
 }  // namespace
 
 void Hints::add(Bytes hint_batches) {
-  heads_.resize(state_.shard_count());
   rings_.resize(state_.shard_count());
-  // A small message touches few heads, and a large one nearly all.
-  const size_t heads_bytes = heads_.size() * sizeof(Head);
-  if (hint_batches.size() >= heads_bytes / kHeadBytesPerHintByte) prefetch_memory(heads_.data(), heads_bytes);
   for (HintBatchView hint_batch; take_hint_batch(hint_batches, hint_batch);) {
     if (hint_batch.shard < rings_.size()) add(hint_batch);
   }
 }
 
 void Hints::add(const HintBatchView& hint_batch) {
-  Span& newest = heads_[hint_batch.shard].newest;
+  Span& newest = rings_[hint_batch.shard].newest;
   if (std::tie(hint_batch.epoch, hint_batch.first) < std::tie(newest.epoch, newest.end)) return;
   if (hint_batch.epoch != newest.epoch || hint_batch.first != newest.end) begin_span(hint_batch);
   newest.end += hint_batch.count;
-  if (hint_batch.has_tags()) {
-    add_tags(hint_batch);
-  } else {
-    heads_[hint_batch.shard].tags_from = newest.end;
-  }
-  if (!hint_batch.attempts.empty()) add_completions(rings_[hint_batch.shard], hint_batch);
+  add_tags(hint_batch);
 }
 
 void Hints::begin_span(const HintBatchView& hint_batch) {
-  Head& head = heads_[hint_batch.shard];
   Ring& ring = rings_[hint_batch.shard];
   const Offset first = hint_batch.first;
-  ring.spans.push_back(std::exchange(head.newest, {hint_batch.epoch, first, first}));
+  ring.spans.push_back(std::exchange(ring.newest, {hint_batch.epoch, first, first}));
   // If a later epoch has an entry at this offset, the earlier ones ended at or below it.
   while (!ring.spans.empty() && ring.spans.back().begin >= first) ring.spans.pop_back();
   if (!ring.spans.empty()) ring.spans.back().end = std::min(ring.spans.back().end, first);
   ring.extras.erase(first_at_or_after(ring.extras, first), ring.extras.end());
-  ring.completions.erase(first_at_or_after(ring.completions, first), ring.completions.end());
-  head.tags_from = std::min(head.tags_from, first);
-  ring.completions_from = std::min(ring.completions_from, first);
+  ring.tags_from = std::min(ring.tags_from, first);
   if (ring.spans.size() == limits_.spans) ring.spans.erase(ring.spans.begin());
 }
 
 void Hints::add_tags(const HintBatchView& hint_batch) {
   Ring& ring = rings_[hint_batch.shard];
-  Offset& tags_from = heads_[hint_batch.shard].tags_from;
+  Offset& tags_from = rings_[hint_batch.shard].tags_from;
   const Offset end = hint_batch.first + hint_batch.count;
   const size_t size = limits_.fingerprints;
   ring.fingerprints.resize(size);
@@ -109,21 +89,12 @@ void Hints::add_tags(const HintBatchView& hint_batch) {
   tags_from = keep_newest(ring.extras, limits_.extras, tags_from);
 }
 
-void Hints::add_completions(Ring& ring, const HintBatchView& hint_batch) const {
-  Bytes attempts = hint_batch.attempts;
-  for (AttemptRecord attempt; take(attempts, attempt);) {
-    ring.completions.push_back(
-        {hint_batch.first + attempt.entry, hint_batch.epoch, attempt.counter, attempt.record});
-  }
-  ring.completions_from = keep_newest(ring.completions, limits_.attempts, ring.completions_from);
-}
-
 // Whether hints arrived for every entry of the ordered range, from the epoch that really wrote it.
 bool Hints::covers(ShardId shard, Offset from, Offset to) const {
   const std::vector<Span>& spans = rings_[shard].spans;
   const ShardState& ordered = state_.shard(shard);
   for (size_t back = 0; back <= spans.size(); ++back) {
-    const Span& span = back == 0 ? heads_[shard].newest : spans[spans.size() - back];
+    const Span& span = back == 0 ? rings_[shard].newest : spans[spans.size() - back];
     if (span.begin >= to) continue;
     const Offset live_end =
         span.epoch == ordered.epoch ? span.end : std::min(span.end, ordered.end_of(span.epoch));
@@ -136,7 +107,7 @@ bool Hints::covers(ShardId shard, Offset from, Offset to) const {
 
 bool Hints::has_tags(ShardId shard, Offset from, Offset to) const {
   CHECK(to <= state_.shard(shard).ordered.length);  // Hints for later offsets may be of entries that die.
-  return shard < rings_.size() && from >= heads_[shard].tags_from && covers(shard, from, to);
+  return shard < rings_.size() && from >= rings_[shard].tags_from && covers(shard, from, to);
 }
 
 bool Hints::list_tags(ShardId shard, Offset from, Offset to, std::vector<Fingerprint>& out) const {
@@ -168,27 +139,6 @@ bool Hints::may_have_tag(ShardId shard, Offset from, Offset to, Fingerprint fing
     if (extra->fingerprint == fingerprint) return true;
   }
   return false;
-}
-
-AttemptHint Hints::find(const Attempt& attempt, Offset from) const {
-  using Kind = AttemptHint::Kind;
-  if (attempt.home >= state_.shard_count()) return {};
-  const ShardState& home = state_.shard(attempt.home);
-  if (attempt.epoch > home.epoch) return {Kind::kNotOrdered};
-  if (home.has_compacted(attempt.epoch)) return {};
-  // Only the attempt's own epoch can hold its record.
-  from = std::max(from, start_of(home, attempt.epoch));
-  const Offset to = std::min(home.ordered.length, home.end_of(attempt.epoch));
-  if (from >= to) return {Kind::kNotOrdered};
-  if (attempt.home >= rings_.size()) return {};
-
-  const Ring& ring = rings_[attempt.home];
-  for (auto at = first_at_or_after(ring.completions, from); at != ring.completions.end(); ++at) {
-    if (at->counter != attempt.counter || at->epoch != attempt.epoch) continue;
-    return at->offset < to ? AttemptHint{Kind::kOrdered, at->record} : AttemptHint{Kind::kNotOrdered};
-  }
-  const bool whole = from >= ring.completions_from && covers(attempt.home, from, to);
-  return {whole ? Kind::kNotOrdered : Kind::kUnknown};
 }
 
 }  // namespace metalog

@@ -1,6 +1,6 @@
-// Hints tell every node a little about each new entry of each shard: its tags' fingerprints, and which
-// attempt it completes. A primary sends them once. They are neither durable nor agreed, but they are keyed
-// by (epoch, offset), so those that arrive are true, and a missing hint batch is known to be missing.
+// Hints tell those who wait for a tag the fingerprints of each new entry's tags. A primary sends them once.
+// They are neither durable nor agreed, but they are keyed by (epoch, offset), so those that arrive are true,
+// and a missing hint batch is known to be missing.
 #pragma once
 
 #include <deque>
@@ -11,26 +11,10 @@
 
 namespace metalog {
 
-// One try at appending a record that has links. Its home shard's primary counts them within its epoch.
-struct Attempt {
-  auto operator<=>(const Attempt&) const = default;
-
-  ShardId home = 0;
-  Epoch epoch;
-  uint64_t counter = 0;
-};
-
-struct AttemptHint {
-  enum class Kind { kUnknown, kOrdered, kNotOrdered };
-  Kind kind = Kind::kUnknown;
-  Ordinal record;  // If kOrdered.
-};
-
 // For each shard. Hints go by size and never by age, so those of a paused shard stay.
 struct HintLimits {
   size_t fingerprints = 1 << 15;  // A power of two. Further back, a false match is as likely as not.
   size_t extras = 2048;
-  size_t attempts = 4096;
   size_t spans = 64;
 };
 
@@ -46,8 +30,6 @@ class Hints {
   bool may_have_tag(ShardId shard, Offset from, Offset to, Fingerprint fingerprint) const;
   // Lists the fingerprints in [from, to), which is ordered. False if some are missing.
   [[nodiscard]] bool list_tags(ShardId shard, Offset from, Offset to, std::vector<Fingerprint>& out) const;
-  // Whether the attempt's record, which can't lie below `from`, is ordered as of the State.
-  AttemptHint find(const Attempt& attempt, Offset from) const;
 
  private:
   // Entries of one epoch whose hints all arrived.
@@ -60,36 +42,23 @@ class Hints {
     Offset offset;
     Fingerprint fingerprint = 0;
   };
-  struct Completion {
-    Offset offset;
-    Epoch epoch;
-    uint64_t counter = 0;
-    Ordinal record;
-  };
-  // All that the usual hint batch without tags changes. It is apart from the rest, to stay in the cache.
-  struct Head {
-    Span newest;       // Empty at first.
-    Offset tags_from;  // Below this, some were dropped.
-  };
   // Each sequence rises by offset.
   struct Ring {
     std::vector<Span> spans;                // Those before the newest.
     std::vector<Fingerprint> fingerprints;  // By offset, modulo its size.
     std::deque<Extra> extras;
-    std::deque<Completion> completions;
-    Offset completions_from;  // Below this, some were dropped.
+    Span newest;       // Empty at first.
+    Offset tags_from;  // Below this, some were dropped.
   };
 
   void add(const HintBatchView& hint_batch);
   void begin_span(const HintBatchView& hint_batch);
   void add_tags(const HintBatchView& hint_batch);
-  void add_completions(Ring& ring, const HintBatchView& hint_batch) const;
   bool has_tags(ShardId shard, Offset from, Offset to) const;
   bool covers(ShardId shard, Offset from, Offset to) const;
 
   const State& state_;
   const HintLimits limits_;
-  std::vector<Head> heads_;
   std::vector<Ring> rings_;
 };
 

@@ -78,7 +78,7 @@ void Publisher::catch_up(Address from, const wire::CatchUp& request) {
   Buffer entries;
   for (size_t i = recent_.size() - missing; i < recent_.size() && entries.size() < options_.piece_bytes;
        ++i) {
-    encode(entries, recent_[i]);
+    encode(entries, request.abridged ? abridged(recent_[i]) : Bytes(recent_[i]));
   }
   env_.send(from, update(request.have + 1, entries.view()));
 }
@@ -102,8 +102,7 @@ void Publisher::forget_entries_before_a_jump(MetaIndex expected_newest) {
   newest_ = expected_newest;
   recent_.clear();
   recent_bytes_ = 0;
-  unsent_entries_.clear();
-  unsent_count_ = 0;
+  clear_unsent_entries();
   if (serving()) broadcast_at_ = env_.now;
 }
 
@@ -120,6 +119,7 @@ void Publisher::publish(Bytes entry) {
   }
   if (!serving()) return;
   encode(unsent_entries_, entry);
+  encode(unsent_abridged_, abridged(entry));
   ++unsent_count_;
   broadcast_at_ = env_.now;
   quiet_ = kFirstHeartbeat;
@@ -130,9 +130,7 @@ void Publisher::add_hints(Bytes hint_batches) {
   unsent_hint_bytes_ += hint_batches.size();
   tag_hints_.resize(state_.shard_count());
   for (HintBatchView hint_batch; take_hint_batch(hint_batches, hint_batch);) {
-    if (hint_batch.shard >= tag_hints_.size()) continue;
-    attempt_hints_.add(hint_batch);
-    if (hint_batch.has_tags()) tag_hints_[hint_batch.shard] += hint_batch.bytes;
+    if (hint_batch.shard < tag_hints_.size()) tag_hints_[hint_batch.shard] += hint_batch.bytes;
   }
   broadcast_at_ = std::min(broadcast_at_, env_.now + kHintDelay);
 }
@@ -157,32 +155,34 @@ void Publisher::pause() {
   broadcast_at_ = kNever;
 }
 
-// Hints with tags come first, since a receiver keeps only the first that it gets for an entry.
-void Publisher::send_hints(Address to, const wire::Subscribe& request, Bytes attempts) {
+void Publisher::send_hints(Address to, const wire::Subscribe& request) {
   scratch_.clear();
   for (const ShardId shard : request.tags_of) {
     if (shard < tag_hints_.size()) scratch_.append(tag_hints_[shard]);
   }
   const uint32_t incarnation = state_.incarnations().current_in_short();
   if (!scratch_.empty()) env_.send(to, wire::HintsDown{scratch_.view(), incarnation});
-  if (request.attempts && !attempts.empty()) env_.send(to, wire::HintsDown{attempts, incarnation});
+}
+
+void Publisher::clear_unsent_entries() {
+  unsent_entries_.clear();
+  unsent_abridged_.clear();
+  unsent_count_ = 0;
 }
 
 void Publisher::broadcast() {
   CHECK(unsent_count_ <= newest_.value && newest_ <= state_.index());
   const bool has_hints = std::exchange(unsent_hint_bytes_, 0) > 0;
-  const Bytes attempts = has_hints ? attempt_hints_.finish() : Bytes();
-  const wire::Update entries = update(newest_ + 1 - unsent_count_, unsent_entries_.view());
+  wire::Update entries = update(newest_ + 1 - unsent_count_, {});
   for (const auto& [address, subscriber] : subscribers_) {
     if (env_.backlog_bytes(address) > kMaxBacklogBytes) continue;
-    send_hints(address, subscriber.request, attempts);
+    send_hints(address, subscriber.request);
+    entries.entries = (subscriber.request.abridged ? unsent_abridged_ : unsent_entries_).view();
     env_.send(address, entries);
   }
-  unsent_entries_.clear();
-  unsent_count_ = 0;
+  clear_unsent_entries();
   if (!has_hints) return;
   for (std::string& hints : tag_hints_) hints.clear();
-  attempt_hints_.clear();
 }
 
 void Publisher::expire() {

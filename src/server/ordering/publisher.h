@@ -61,7 +61,8 @@ class Publisher {
   void catch_up(Address from, const wire::CatchUp& request);
   void send_snapshot(Address to, const wire::CatchUp& request);
   void forget_entries_before_a_jump(MetaIndex expected_newest);
-  void send_hints(Address to, const wire::Subscribe& request, Bytes attempts);
+  void send_hints(Address to, const wire::Subscribe& request);
+  void clear_unsent_entries();
   void broadcast();
   void expire();
 
@@ -82,10 +83,10 @@ class Publisher {
 
   // What the next broadcast carries.
   Buffer unsent_entries_;
+  Buffer unsent_abridged_;  // The same entries.
   size_t unsent_count_ = 0;
   size_t unsent_hint_bytes_ = 0;
   std::vector<std::string> tag_hints_;  // By shard.
-  AttemptHintBatches attempt_hints_;
   Buffer scratch_;
 
   Time broadcast_at_ = kNever;

@@ -61,13 +61,16 @@ Result<Change> State::apply(Bytes entry) {
   bool only_cut = is_cut(entry);
   const bool first = index_ == MetaIndex(0);
   cut_.advances.clear();
+  cut_.linked.clear();
   bool taken = false;
   if (only_cut) {
-    taken = !first && decode_cut(entry, cut_) && take_in(cut_);
+    taken = !first && !(keeps_seq_ranges_ && is_abridged(entry)) &&
+            decode_cut(keeps_seq_ranges_ ? entry : abridged(entry), cut_) && take_in(cut_);
   } else if (const std::optional<Entry> decoded = decode_entry(entry)) {
     taken = first == std::holds_alternative<entry::Founding>(*decoded) &&
             std::visit([this](const auto& body) { return this->take_in(body); }, *decoded);
-    only_cut = std::holds_alternative<entry::Erase>(*decoded);
+    only_cut = std::holds_alternative<entry::Erase>(*decoded) ||
+               std::holds_alternative<entry::LinksClosed>(*decoded);
   }
   if (!taken) return Failure{text("metalog entry ", index_ + 1, " is malformed")};
 
@@ -79,25 +82,46 @@ Result<Change> State::apply(Bytes entry) {
     incarnations_.begin({IncarnationId{origin_}, index_, tail_});
   }
   term_ = header->term;
-  return Change{cut_.advances, tail_before, only_cut};
+  return Change{cut_.advances, cut_.linked, tail_before, only_cut};
 }
 
 void State::stop_keeping_seq_ranges() {
   keeps_seq_ranges_ = false;
-  for (ShardState& shard : shards_) shard.seq_ranges.clear();
+  for (ShardState& shard : shards_) {
+    shard.seq_ranges.clear();
+    shard.links = {};
+  }
 }
 
 // Nothing is trimmed before it is ordered.
 bool State::trims_are_in_order() const { return trims_.before <= tail_ + 1; }
 
 bool State::fits(const entry::Cut& cut) const {
-  return std::ranges::all_of(cut.advances, [this](const entry::Advance& advance) {
+  auto linked = cut.linked.begin();
+  uint64_t records = 0;
+  const bool advances_fit = std::ranges::all_of(cut.advances, [&](const entry::Advance& advance) {
     if (advance.shard >= shards_.size()) return false;
+    for (records += advance.records; linked != cut.linked.end() && linked->first < records; ++linked) {
+      if (linked->first + linked->count > records || linked->shard >= shards_.size()) return false;
+    }
     const Extent& ordered = shards_[advance.shard].ordered;
     return advance.length > 0 && advance.length <= kMaxLength - ordered.length.value &&
            advance.records <= advance.length &&
            advance.numbered <= ordered.records + advance.records - ordered.numbered;
   });
+  return advances_fit && linked == cut.linked.end();
+}
+
+// An attempt is of the epoch that orders its record, and a cut orders only entries of the current one.
+void State::add_completions(const entry::Cut& cut) {
+  auto advance = cut.advances.begin();
+  uint64_t records_before = 0;
+  for (const LinkedRecords& linked : cut.linked) {
+    for (; linked.first >= records_before + advance->records; ++advance) records_before += advance->records;
+    shards_[linked.shard].links.completions.push_back({linked.attempt, tail_ + 1 + linked.first, time_ms_,
+                                                       shards_[advance->shard].epoch, advance->shard,
+                                                       linked.count});
+  }
 }
 
 bool State::take_in(const entry::Cut& cut) {
@@ -107,6 +131,7 @@ bool State::take_in(const entry::Cut& cut) {
   if (!served_ms_ && cut.time_ms / kDatingGrainMs > time_ms_ / kDatingGrainMs)
     timeline_.add({time_ms_, tail_});
   time_ms_ = std::max(time_ms_, cut.time_ms);
+  add_completions(cut);
   for (const entry::Advance& advance : cut.advances) {
     ShardState& shard = shards_[advance.shard];
     if (keeps_seq_ranges_ && advance.numbered > 0) drop_numbered_seq_ranges(shard);
@@ -118,6 +143,16 @@ bool State::take_in(const entry::Cut& cut) {
     shard.ordered.numbered += advance.numbered;
     CHECK(shard.ordered.numbered <= shard.ordered.records);
   }
+  if (!cut.lists_linked) unlisted_through_ = tail_;
+  return true;
+}
+
+bool State::take_in(const entry::LinksClosed& entry) {
+  const auto fits = [this](const wire::ClosedLinks& closed) {
+    return closed.shard < shards_.size() && closed.through <= tail_;
+  };
+  if (!std::ranges::all_of(entry.shards, fits)) return false;
+  for (const wire::ClosedLinks& closed : entry.shards) shards_[closed.shard].links.close(closed);
   return true;
 }
 

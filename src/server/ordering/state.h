@@ -67,13 +67,16 @@ struct ShardState {
   // For those of the sequence ranges that a later trim has followed. A hold begins at the trim point of its
   // cut.
   std::vector<TrimPoint> trim_points;
+  ShardLinks links;
 };
 
 // What one entry did, for those who react to it.
 struct Change {
   std::span<const entry::Advance> advances;
+  std::span<const LinkedRecords> linked;  // Empty unless the State keeps completions.
   SeqNum tail_before;
-  // No epoch, replica, boot, member or trim changed. Erasures count as cuts, since they may come as often.
+  // No epoch, replica, boot, member or trim changed. Erasures and closed links count as cuts, since they
+  // come often too.
   bool only_cut = false;
 };
 
@@ -82,8 +85,8 @@ class State {
   // Applies the encoded entry at index() + 1. Fails, changing nothing, if it is malformed or doesn't
   // continue the hash chain. The Change is valid until the next call.
   Result<Change> apply(Bytes entry);
-  // Makes cuts much cheaper, for a node that takes what it needs from each Change. It can make no snapshot
-  // then.
+  // Makes cuts much cheaper, for a node that takes what it needs from each Change. It has no completions
+  // then, takes abridged entries too, and can make no snapshot.
   void stop_keeping_seq_ranges();
   std::string snapshot() const;
   static Result<State> from_snapshot(Bytes snapshot);
@@ -97,6 +100,8 @@ class State {
   const Incarnations& incarnations() const { return incarnations_; }
   Term term() const { return term_; }
   SeqNum tail() const { return tail_; }
+  // Versions up to 0.3.0 ordered the records up to this one, in cuts that had no completions.
+  SeqNum unlisted_through() const { return unlisted_through_; }
   // No later record has an earlier time.
   uint64_t time_ms() const { return time_ms_; }
   // A clock that runs only while the cluster serves, as of the newest tick. Empty before the first.
@@ -153,9 +158,11 @@ class State {
   bool take_in(const entry::NewIncarnation& incarnation);
   bool take_in(const entry::OldErase& erase);
   bool take_in(const entry::Erase& erase);
+  bool take_in(const entry::LinksClosed& entry);
 
   bool trims_are_in_order() const;
   bool fits(const entry::Cut& cut) const;
+  void add_completions(const entry::Cut& cut);
   bool set_slots(const std::vector<ShardId>& pattern, size_t shard_count);
   void set_boot(const entry::Boot& boot);
 
@@ -165,6 +172,7 @@ class State {
   Incarnations incarnations_;
   Term term_;
   SeqNum tail_;
+  SeqNum unlisted_through_;
   uint64_t time_ms_ = 0;
   std::optional<uint64_t> served_ms_;
   Timeline timeline_;

@@ -1,5 +1,5 @@
-// A snapshot is a State::Image, State::Additions and the packed erasures in the common encoding, and then a
-// u64 checksum.
+// A snapshot is a State::Image, State::Additions, the packed erasures and a LinksImage in the common
+// encoding, and then a u64 checksum.
 #include <algorithm>
 
 #include "server/ordering/state.h"
@@ -15,6 +15,12 @@ struct ShardImage {
   Extent ordered;
   std::vector<EpochStart> epochs;
   std::string seq_ranges;  // As `append_seq_range` writes them.
+};
+
+// Snapshots of the formats up to 3 lack it.
+struct LinksImage {
+  SeqNum unlisted_through;
+  std::vector<ShardLinks> shards;
 };
 
 std::string pack_seq_ranges(const std::deque<SeqRange>& seq_ranges) {
@@ -74,12 +80,15 @@ std::string State::snapshot() const {
               f_,     slot_pattern_, members_, members_index_, draining_, boots_,   trims_};
   Additions additions{served_ms_, policies_, incarnations_};
   additions.erasures = erasures_.image();
+  LinksImage links{unlisted_through_};
   for (const ShardState& shard : shards_) {
+    links.shards.push_back(shard.links);
     additions.trim_points.push_back(shard.trim_points);
     image.shards.push_back({shard.primary, shard.primary_boot, shard.replicas, shard.last_removal,
                             shard.ordered, shard.epochs, pack_seq_ranges(shard.seq_ranges)});
   }
-  const std::string content = encoded(image) + encoded(additions) + encoded(erasures_.packed());
+  const std::string content =
+      encoded(image) + encoded(additions) + encoded(erasures_.packed()) + encoded(links);
   return content + encoded(hash64(content));
 }
 
@@ -93,8 +102,10 @@ Result<State> State::from_snapshot(Bytes snapshot) {
   if (!take(rest, *image)) return damaged;
   std::optional<Additions> additions(std::in_place);
   if (!rest.empty() && !take(rest, *additions)) return damaged;
-  const std::optional<Bytes> packed_erasures = rest.empty() ? Bytes() : decode<Bytes>(rest);
-  if (!packed_erasures) return damaged;
+  Bytes packed_erasures;
+  if (!rest.empty() && !take(rest, packed_erasures)) return damaged;
+  std::optional<LinksImage> links = rest.empty() ? LinksImage{image->tail} : decode<LinksImage>(rest);
+  if (!links) return damaged;
 
   State state;
   if (image->index == MetaIndex(0)) return state;
@@ -104,6 +115,7 @@ Result<State> State::from_snapshot(Bytes snapshot) {
   state.origin_ = image->origin;
   state.term_ = image->term;
   state.tail_ = image->tail;
+  state.unlisted_through_ = links->unlisted_through;
   state.time_ms_ = image->time_ms;
   state.timeline_ = std::move(image->timeline);
   state.served_ms_ = additions->served_ms;
@@ -111,7 +123,7 @@ Result<State> State::from_snapshot(Bytes snapshot) {
   state.incarnations_ = std::move(additions->incarnations);
   if (state.incarnations_.kept.empty())
     state.incarnations_.begin({IncarnationId{state.origin_}, MetaIndex(1), SeqNum()});
-  auto erasures = Erasures::from(additions->erasures, *packed_erasures,
+  auto erasures = Erasures::from(additions->erasures, packed_erasures,
                                  [&](const TagKey& tag) { return state.home_of(tag); });
   if (!erasures) return damaged;
   state.erasures_ = std::move(*erasures);
@@ -123,6 +135,7 @@ Result<State> State::from_snapshot(Bytes snapshot) {
   state.trims_ = std::move(image->trims);
   if (!state.trims_are_in_order() || state.tail_ > SeqNum(uint64_t{1} << 63)) return damaged;
   additions->trim_points.resize(image->shards.size());
+  links->shards.resize(image->shards.size());
   for (ShardImage& shard : image->shards) {
     if (shard.ordered.numbered > shard.ordered.records) return damaged;
     state.shards_.push_back({.primary = shard.primary,
@@ -130,7 +143,8 @@ Result<State> State::from_snapshot(Bytes snapshot) {
                              .replicas = std::move(shard.replicas),
                              .last_removal = shard.last_removal,
                              .ordered = shard.ordered,
-                             .trim_points = std::move(additions->trim_points[state.shards_.size()])});
+                             .trim_points = std::move(additions->trim_points[state.shards_.size()]),
+                             .links = std::move(links->shards[state.shards_.size()])});
     for (const EpochStart& start : shard.epochs) state.shards_.back().add_epoch(start);
     if (!unpack_seq_ranges(shard.seq_ranges, state.shards_.back())) return damaged;
   }

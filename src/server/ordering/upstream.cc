@@ -18,9 +18,9 @@ constexpr size_t kMostCompared = 4;
 
 }  // namespace
 
-Upstream::Upstream(Env& env, const std::vector<Member>& seeds, bool wants_attempts, IsNear is_near)
+Upstream::Upstream(Env& env, const std::vector<Member>& seeds, bool abridged, IsNear is_near)
     : env_(env),
-      wants_attempts_(wants_attempts),
+      abridged_(abridged),
       is_near_(std::move(is_near)),
       restraint_for_each_node_(env.random.between(2ms, 6ms)),
       served_at_(env.now) {
@@ -95,8 +95,7 @@ std::vector<ShardId> Upstream::wanted_tags() const {
 }
 
 void Upstream::subscribe(Address publisher, bool stream) {
-  env_.send(publisher,
-            stream ? wire::Subscribe{true, wants_attempts_, wanted_tags()} : wire::Subscribe{false});
+  env_.send(publisher, stream ? wire::Subscribe{true, abridged_, wanted_tags()} : wire::Subscribe{false});
 }
 
 // The sequencers come after all relays.

@@ -20,7 +20,7 @@ class Upstream {
   using IsNear = std::function<bool(const Member& relay, Address loop)>;
 
   // Without `is_near`, a node that isn't a relay itself uses none.
-  Upstream(Env& env, const std::vector<Member>& seeds, bool wants_attempts, IsNear is_near);
+  Upstream(Env& env, const std::vector<Member>& seeds, bool abridged, IsNear is_near);
 
   void set_members(const std::vector<Member>& members);
   // Sequencers that another node knows of. They are asked too, while no one serves.
@@ -83,7 +83,7 @@ class Upstream {
   Time next_probe() const;
 
   Env& env_;
-  const bool wants_attempts_;
+  const bool abridged_;
   std::vector<Time> tags_wanted_until_;  // By shard.
   bool wants_more_ = false;              // Than the present publisher has been told.
   const IsNear is_near_;

@@ -15,9 +15,7 @@ constexpr size_t kMaxWaitingFences = 1 << 16;
 class Relay final : public Actor, Feed::Listener {
  public:
   Relay(Env& env, const RelayOptions& options)
-      : env_(env),
-        feed_(env, {.seeds = options.seeds, .wants_attempts = true}, *this),
-        publisher_(env, feed_.state()) {}
+      : env_(env), feed_(env, {.seeds = options.seeds}, *this), publisher_(env, feed_.state()) {}
 
   void receive(Address from, const Message& message) override {
     if (forwarder_.receive(from, message)) return;

@@ -138,6 +138,8 @@ void Leader::do_chores() {
   if (declarations_.up_to_date()) {
     if (const auto trim = trimmer_.trim()) raft_.propose(*trim);
   }
+  if (const entry::LinksClosed closed = progress_.closed_links(); !closed.shards.empty())
+    raft_.propose(closed);
   if (clock_.now() >= moves_at_) move_replicas();
   if (clock_.now() - in_touch_at_ >= kCutOffTimeout / 4) resign_if_cut_off();
 }

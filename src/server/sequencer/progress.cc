@@ -18,6 +18,8 @@ constexpr Duration kSampleInterval = 250ms;
 constexpr Duration kCommitGrain = 5ms;
 constexpr Duration kTwinShownFor = 10min;
 constexpr size_t kMaxCommits = 2000;
+// Once their reports' lists have this size, further shards wait for the next cut.
+constexpr size_t kEnoughLinkedBytes = 256 * kKiB;
 
 // Whether a log could have both points, in this order.
 bool leads_to(const Extent& from, const Extent& to) {
@@ -61,6 +63,12 @@ void Progress::on_report(const wire::Report& report, bool relayed) {
   loop.has_replaced_data = report.has_replaced_data;
   if (report.kept) loop.kept = *report.kept;
   for (const wire::ShardReport& shard : report.shards) on_shard_report(report, shard);
+  // That holds for good, whichever replica says it.
+  for (const wire::ClosedLinks& closed : report.closed) {
+    if (closed.shard >= shards_.size() || closed.through > tip_.tail()) continue;
+    wire::ClosedLinks& known = shards_[closed.shard].closed;
+    known = {closed.shard, std::max(known.through, closed.through), known.unlisted || closed.unlisted};
+  }
 }
 
 void Progress::on_shard_report(const wire::Report& sender, const wire::ShardReport& report) {
@@ -85,8 +93,9 @@ void Progress::on_shard_report(const wire::Report& sender, const wire::ShardRepo
       return;
     }
   }
-  *replica = {sender.replica, sender.boot, report};
-  if (!shard.advanced && durable_on_quorum(report.shard) != state.ordered) {
+  replica->boot = sender.boot;
+  replica->report = report;
+  if (!shard.advanced && report_of_quorum(report.shard) != nullptr) {
     shard.advanced = true;
     advanced_.push_back(report.shard);
   }
@@ -141,37 +150,77 @@ void Progress::weigh_absences() {
   usual_absence_ = std::max(usual_absence_, *quartile);
 }
 
-Extent Progress::durable_on_quorum(ShardId shard) const {
+const wire::ShardReport* Progress::report_of_quorum(ShardId shard) const {
   const ShardState& state = tip_.shard(shard);
-  Extent best = state.ordered;
-  if (state.epoch == Epoch()) return best;
+  if (state.epoch == Epoch()) return nullptr;
+  const wire::ShardReport* best = nullptr;
   const std::vector<Replica>& replicas = shards_[shard].replicas;
   for (const Replica& candidate : replicas) {
     const Extent& durable = candidate.report.durable;
-    if (candidate.report.epoch != state.epoch || !leads_to(best, durable)) continue;
+    if (candidate.report.epoch != state.epoch ||
+        !leads_to(best != nullptr ? best->durable : state.ordered, durable))
+      continue;
     const size_t copies = std::ranges::count_if(replicas, [&](const Replica& replica) {
       return replica.report.epoch == state.epoch && replica.report.durable.length >= durable.length &&
              replica.boot == tip_.boot_of(replica.address) && state.has_replica(replica.address);
     });
-    if (copies > tip_.f()) best = durable;
+    if (copies > tip_.f()) best = &candidate.report;
   }
   return best;
 }
 
+Extent Progress::durable_on_quorum(ShardId shard) const {
+  const wire::ShardReport* report = report_of_quorum(shard);
+  return report != nullptr ? report->durable : tip_.shard(shard).ordered;
+}
+
 void Progress::fill_cut(entry::Cut& cut) {
   cut.advances.clear();
-  std::ranges::sort(advanced_);
-  for (const ShardId id : advanced_) {
-    CHECK(shards_[id].advanced);  // So no shard is in the cut twice.
-    shards_[id].advanced = false;
-    const Extent& from = tip_.shard(id).ordered;
-    const Extent to = durable_on_quorum(id);
-    if (to == from) continue;
-    CHECK(tip_.shard(id).epoch != Epoch() && to.length > from.length && to.numbered <= to.records);
-    cut.advances.push_back(
-        {id, to.length - from.length, to.records - from.records, to.numbered - from.numbered});
+  cut.linked.clear();
+  std::vector<const wire::ShardReport*> reports;
+  reports.reserve(advanced_.size());
+  auto next = advanced_.begin();
+  for (size_t linked_bytes = 0; next != advanced_.end() && linked_bytes < kEnoughLinkedBytes; ++next) {
+    CHECK(shards_[*next].advanced);  // So no shard is in the cut twice.
+    shards_[*next].advanced = false;
+    if (const wire::ShardReport* report = report_of_quorum(*next))
+      linked_bytes += reports.emplace_back(report)->linked.size();
   }
-  advanced_.clear();
+  advanced_.erase(advanced_.begin(), next);
+  std::ranges::sort(reports, {}, &wire::ShardReport::shard);
+  uint64_t records = 0;
+  for (const wire::ShardReport* report : reports) {
+    const Extent& from = tip_.shard(report->shard).ordered;
+    const Extent& to = report->durable;
+    CHECK(to.length > from.length && to.numbered <= to.records);
+    if (!list_linked(*report, records, cut)) continue;
+    cut.advances.push_back(
+        {report->shard, to.length - from.length, to.records - from.records, to.numbered - from.numbered});
+    records += to.records - from.records;
+  }
+}
+
+bool Progress::list_linked(const wire::ShardReport& report, uint64_t records_before, entry::Cut& cut) {
+  linked_.clear();
+  const auto fits = [&](const LinkedRecords& linked) {
+    return linked.first + linked.count <= report.durable.records.value && linked.shard < tip_.shard_count();
+  };
+  if (!take_linked_records(report.linked, linked_) || !std::ranges::all_of(linked_, fits)) return false;
+  // The replica may not have known of the last cuts, which have listed the earlier ones.
+  const uint64_t ordered = tip_.shard(report.shard).ordered.records.value;
+  for (const LinkedRecords& linked : linked_) {
+    if (linked.first >= ordered)
+      cut.linked.emplace_back(linked).first = records_before + (linked.first - ordered);
+  }
+  return true;
+}
+
+entry::LinksClosed Progress::closed_links() const {
+  entry::LinksClosed entry;
+  for (ShardId id = 0; id < tip_.shard_count(); ++id) {
+    if (tip_.shard(id).links.is_advanced_by(shards_[id].closed)) entry.shards.push_back(shards_[id].closed);
+  }
+  return entry;
 }
 
 const LoopProgress& Progress::loop(Address address) const {

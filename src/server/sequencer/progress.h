@@ -49,6 +49,8 @@ class Progress {
   // Moves each shard that f+1 replicas have got further with into the cut.
   void fill_cut(entry::Cut& cut);
   bool may_cut() const { return !advanced_.empty(); }
+  // What replicas have said of their closed links, as far as the metalog lacks it.
+  entry::LinksClosed closed_links() const;
   // The longest that f+1 replicas hold of the current epoch, or the ordered extent.
   Extent durable_on_quorum(ShardId shard) const;
 
@@ -92,6 +94,7 @@ class Progress {
   struct Shard {
     std::vector<Replica> replicas;
     bool advanced = false;
+    wire::ClosedLinks closed;
     Offset lately_ordered[2];  // At the last two samples, the older first.
   };
   struct Twin {
@@ -104,6 +107,11 @@ class Progress {
   };
 
   void on_shard_report(const wire::Report& sender, const wire::ShardReport& report);
+  // The report whose `durable` that is. Null if it is the ordered extent.
+  const wire::ShardReport* report_of_quorum(ShardId shard) const;
+  // For an advance up to the report, which follows so many records in the cut. False if the list is
+  // malformed.
+  bool list_linked(const wire::ShardReport& report, uint64_t records_before, entry::Cut& cut);
   void weigh_absences();
 
   const AwakeClock& clock_;
@@ -116,6 +124,7 @@ class Progress {
   std::map<Address, Twin> twins_;
   std::vector<Shard> shards_;
   std::vector<ShardId> advanced_;
+  std::vector<LinkedRecords> linked_;  // Kept for its memory.
   std::deque<Commit> commits_;
   Time sample_at_{};
   Duration usual_absence_{};

@@ -152,7 +152,7 @@ class Sequencer final : public Actor {
       ++cuts_;
       leader_watch_.on_cut();
     }
-    if (leader_ && is_cut(entry) && decode_cut(entry, cut_)) {
+    if (leader_ && is_cut(entry) && decode_cut(abridged(entry), cut_)) {
       trace_cut(env_.trace, "committed", log_.committed(), cut_.advances, env_.now);
     }
     publisher_.publish(entry);

@@ -25,13 +25,12 @@ void Scheduler::choose_awake() {
   using Event = Replica::Wait::Event;
   all_ |= std::exchange(seen_checkpoints_, context_.checkpoints_done) != context_.checkpoints_done;
   all_ |= !context_.log.damage().empty();
-  const bool cut = std::exchange(seen_index_, context_.state().index()) != context_.state().index();
   const uint64_t durable = context_.log.durable_position();
   awake_.clear();
   for (Slot& slot : slots_) {
     const Replica::Wait& wait = slot.wait;
     const bool may_change = all_ || wait.position <= durable || wait.event == Event::kTurn;
-    if (!may_change && !(cut && wait.event == Event::kCut) && !context_.due(wait.time)) continue;
+    if (!may_change && !context_.due(wait.time)) continue;
     slot.changed |= may_change;
     slot.wait = {};
     prefetch_memory(slot.replica);

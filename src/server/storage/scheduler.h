@@ -53,7 +53,6 @@ class Scheduler {
   std::vector<uint16_t> places_;  // In `slots_`, by shard.
   std::vector<Slot*> awake_;
   bool all_ = false;
-  MetaIndex seen_index_;
   uint64_t seen_checkpoints_ = 0;
 };
 

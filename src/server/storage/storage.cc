@@ -31,10 +31,7 @@ class Storage final : public Actor, private Feed::Listener {
         owner_(owner),
         log_(std::move(log)),
         index_(std::move(index)),
-        feed_(env,
-              {.seeds = options.seeds,
-               .wants_attempts = true,
-               .is_near = std::bind_front(&Storage::is_gateway_of, this)},
+        feed_(env, {.seeds = options.seeds, .is_near = std::bind_front(&Storage::is_gateway_of, this)},
               *this),
         live_(env.disk(), *log_, options.log.recent_bytes, options.live_bytes),
         held_disk_(env, options.log.capacity_bytes),
@@ -97,10 +94,14 @@ class Storage final : public Actor, private Feed::Listener {
     uint64_t primaries = 0;
     uint64_t lag = 0;
     uint64_t kept_outcomes = 0;
+    uint64_t open_links = 0;
+    uint64_t completions = 0;
     for (const Hosted& hosted : hosted_) {
       primaries += hosted.replica->is_primary() ? 1 : 0;
       lag += hosted.replica->lag();
       kept_outcomes += hosted.replica->kept_outcomes();
+      open_links += hosted.replica->open_links();
+      completions += feed_.state().shard(hosted.shard).links.completions.size();
     }
     const Counters& counters = context_.counters;
     health.gauge("storage_replicas", "Shards that have a replica here.", hosted_.size());
@@ -116,7 +117,10 @@ class Storage final : public Actor, private Feed::Listener {
     health.counter("storage_pulled_bytes_total", "Bytes copied from peers to catch up.",
                    counters.pulled_bytes);
     health.counter("storage_links_total", "Links given an offset.", counters.links);
-    health.gauge("storage_kept_fates", "Appends whose numbers other shards' links may still ask for.",
+    health.gauge("storage_open_links", "Links whose outcomes aren't ordered yet.", open_links);
+    health.gauge("storage_completions", "Appends whose numbers the metalog keeps for links here.",
+                 completions);
+    health.gauge("storage_kept_fates", "Appends whose numbers an older version's links may still ask for.",
                  kept_outcomes);
     health.counter("storage_given_up_attempts_total", "Attempts whose links were given up.",
                    counters.attempts_given_up);
@@ -198,6 +202,7 @@ class Storage final : public Actor, private Feed::Listener {
 
   void on_entry(const Change& change) override {
     for (const entry::Advance& advance : change.advances) scheduler_.wake(advance.shard);
+    for (const LinkedRecords& linked : change.linked) scheduler_.wake(linked.shard);
     if (!change.only_cut || !replaces_) follow_metalog();
   }
   void on_snapshot() override { follow_metalog(); }
@@ -332,7 +337,6 @@ class Storage final : public Actor, private Feed::Listener {
     from_self_.clear();
     if (report_at_ <= env_.now) scheduler_.wake_all();
     scheduler_.poll();
-    context_.outcome_line.poll(context_);
     if (context_.link_line.advance()) context_.wake_at(env_.now);
     if (!context_.disk_line.advance() || !context_.to_self.empty()) context_.wake_at(env_.now);
   }
@@ -356,6 +360,7 @@ class Storage final : public Actor, private Feed::Listener {
     const Address way = all ? feed_.upstream().toward_leader() : way_to_leader();
     if (way == Address()) return;
     report_.shards.clear();
+    report_.closed.clear();
     // The turn of a heartbeat has polled every replica, so it finds them all among these.
     scheduler_.take_changed([&](size_t place) {
       Hosted& hosted = hosted_[place];
@@ -365,6 +370,8 @@ class Storage final : public Actor, private Feed::Listener {
       const bool moved = now.epoch != hosted.reported.epoch || now.durable != hosted.reported.durable;
       if (moved) busy_until_ = env_.now + kBusyFor;
       if (all || moved) report_.shards.push_back(hosted.reported = now);
+      if (const auto closed = all ? hosted.replica->closed_links() : std::nullopt)
+        report_.closed.push_back(*closed);
     });
     CHECK(!all || report_.shards.size() == hosted_.size());
     if (!all && report_.shards.empty() && env_.now < busy_report_at_)

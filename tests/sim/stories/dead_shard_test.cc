@@ -29,8 +29,7 @@ class DeadShard : public Story {
 
   // The shard dies before it hears what became of its links.
   Answer append_and_kill(const Append& linked) {
-    const size_t deaf = cluster.drop(
-        {.types = {wire::HintsDown::kType, storage::TellOutcome::kType}, .to = replicas_of(kDead)});
+    const size_t deaf = cluster.drop({.types = {wire::Update::kType}, .to = replicas_of(kDead)});
     Answer answer = engine(0).insist(linked);
     EXPECT_TRUE(answer.ok()) << answer;
     cluster.run_for(300ms);
@@ -52,21 +51,17 @@ class DeadShard : public Story {
     EXPECT_EQ(again.seq, seq);
   }
 
-  double kept_outcomes() {
-    double kept = 0;
-    for (const Host* host : replicas_of(0)) kept += host->metric("storage_kept_fates");
-    return kept;
-  }
+  size_t completions() { return shard(kDead).links.completions.size(); }
 };
 
 TEST_F(DeadShard, ItsOpenLinkLearnsTheNumberOfADeletedRecord) {
   const SeqNum linked = link_and_kill();
   expect_to_free_space(0);
-  EXPECT_EQ(kept_outcomes(), 3);
+  EXPECT_EQ(completions(), 1);
   revive();
   expect_last(other_tag, linked);
   cluster.run_for(1s);
-  EXPECT_EQ(kept_outcomes(), 0);
+  EXPECT_EQ(completions(), 0);
 }
 
 TEST_F(DeadShard, SoDoesEachLinkOfABatch) {
@@ -78,7 +73,7 @@ TEST_F(DeadShard, SoDoesEachLinkOfABatch) {
   append_and_kill(batch);
   const SeqNum first = cluster.state().tail() - 4;
   expect_to_free_space(0);
-  EXPECT_EQ(kept_outcomes(), 3);
+  EXPECT_EQ(completions(), 1);
   revive();
   for (const int i : {0, 2, 4}) expect_last(batch.records[i].also[0], first + i);
 }
@@ -107,17 +102,17 @@ TEST_F(DeadShard, TheNumberOutlastsPowerCutsAndEveryReplicaOfTheHome) {
   expect_last(other_tag, linked);
 }
 
-TEST_F(DeadShard, ALaggingReplicaTakesTheNumberFromItsLogOnceTheHomeHasDroppedIt) {
+TEST_F(DeadShard, ALaggingReplicaTakesTheNumberFromItsLogOnceTheMetalogHasDroppedIt) {
   Host& lagging = cluster.followers(kDead).front()->host();
-  const size_t deaf = cluster.drop(
-      {.types = {wire::HintsDown::kType, storage::TellOutcome::kType}, .to = replicas_of(kDead)});
-  const SeqNum linked = append(tag, "linked", {.also = {other_tag}});
-  cluster.run_for(100ms);
+  const size_t stall = cluster.drop({.types = {storage::LinkAdded::kType}});
+  const Pending pending = engine(0).start(append_of(tag, "linked", {.also = {other_tag}}));
+  cluster.run_for(50ms);
   const size_t behind = cluster.drop({.types = kEntries, .to = {&lagging}});
-  const size_t uninformed = cluster.drop({.types = {storage::TellOutcome::kType}, .to = {&lagging}});
-  network().remove_filter(deaf);
+  const size_t uninformed = cluster.drop({.types = {wire::Update::kType}, .to = {&lagging}});
+  network().remove_filter(stall);
+  const SeqNum linked = engine(0).await(pending).seq;
   cluster.run_for(2s);
-  ASSERT_EQ(kept_outcomes(), 0);
+  ASSERT_EQ(completions(), 0);
   network().remove_filter(uninformed);
   cluster.run_for(1s);
   EXPECT_THAT(read_from(cluster.node_at(lagging.address()), other_tag).seqs(),

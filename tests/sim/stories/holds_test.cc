@@ -422,12 +422,18 @@ TEST_F(HoldingBehindALink, AForgettingAfterTheLinksRecordDoesNot) {
 
 TEST_F(Holding, AHoldDoesNotTakeATagForForgottenWhileItsKeptRecordIsAnOpenLink) {
   const SeqNum trimmed = append(tag, "trimmed");
-  const size_t no_hints = cluster.drop({.types = {wire::HintsDown::kType, storage::TellOutcome::kType}});
-  append(other_tag, "kept", {.also = {tag}});
+  const Pending kept = engine(1).start(append_of(other_tag, "kept", {.also = {tag}}));
+  const Offset length = shard(0).ordered.length;
+  cluster.run_until("the link", [&] { return shard(0).ordered.length > length; });
+  const size_t no_outcome = network().add_filter([](const Host&, const Host&, const Message& message) {
+    const bool is_entries = std::ranges::count(kEntries, message.type) > 0;
+    return is_entries && load<ShardId>(message.body.data()) == 0 ? Treatment::kDrop : Treatment::kDeliver;
+  });
+  ASSERT_TRUE(engine(1).await(kept).ok());
   trim(trimmed + 1, true);
   const Pending holding = engine(0).start(append_of(tag, "hold", {.hold = kHold}));
   cluster.run_for(20ms);
-  network().remove_filter(no_hints);
+  network().remove_filter(no_outcome);
   EXPECT_TRUE(engine(0).await(holding).ok());
   EXPECT_EQ(engine(1).read(tag).error, ErrorCode::kTrimmed);
 }

@@ -97,9 +97,7 @@ TEST_F(LargeCluster, PrimariesSendFingerprintsOnlyWhileSomeoneTakesThem) {
   const auto sends_tags = [&] {
     bool tags = false;
     const size_t filter = network().add_filter([&](const Host&, const Host&, const Message& message) {
-      if (auto hints = message.as<wire::HintsUp>()) {
-        for (HintBatchView batch; take_hint_batch(hints->hint_batches, batch);) tags |= batch.has_tags();
-      }
+      tags |= message.type == wire::HintsUp::kType;
       return Treatment::kDeliver;
     });
     keep_appending(20, other_tag, {tag});
@@ -123,7 +121,7 @@ TEST_F(LargeCluster, AnEngineAndItsRelayGetTheFingerprintsOfOnlyTheShardsThatRea
   network().add_filter([&](const Host& /*from*/, const Host& to, const Message& message) {
     if (auto hints = message.as<wire::HintsDown>()) {
       for (HintBatchView batch; take_hint_batch(hints->hint_batches, batch);) {
-        if (batch.has_tags()) tagged.emplace(&to, batch.shard);
+        tagged.emplace(&to, batch.shard);
       }
     }
     return Treatment::kDeliver;

@@ -27,6 +27,8 @@ class LinkFlood : public Story {
     for (const Host* host : cluster.hosts(Role::kStorage)) sum += host->metric(metric);
     return sum;
   }
+
+  bool stalled = true;
 };
 
 TEST_F(LinkFlood, BatchesTakeTurnsAndASingleRecordPassesThem) {
@@ -57,6 +59,32 @@ TEST_F(LinkFlood, BatchesThatWaitForAPausedShardHoldUpNoOthers) {
   for (const Pending& batch : stuck) EXPECT_TRUE(engine(0).await(batch).ok());
 }
 
+TEST_F(LinkFlood, AShardWithManyPendingLinkedRecordsIsOrderedInParts) {
+  for (Host* host : cluster.hosts(Role::kStorage)) host->options.message_cost = {};
+  size_t longest_bytes = 0;
+  network().add_filter([&](const Host&, const Host&, const Message& message) {
+    for (const wire::ShardReport& report : message.as<wire::Report>().value_or(wire::Report{}).shards)
+      longest_bytes = std::max(longest_bytes, report.linked.size());
+    // Shard 0's records wait for a cut, while their links get theirs.
+    const bool is_entries = std::ranges::count(kEntries, message.type) > 0;
+    return stalled && is_entries && metalog::load<ShardId>(message.body.data()) == 0 ? Treatment::kDrop
+                                                                                     : Treatment::kDeliver;
+  });
+  std::vector<std::string> also;
+  for (ShardId id = 1; id < 6; ++id) also.push_back(cluster.tag_on(id));
+  std::vector<Pending> appends;
+  for (size_t i = 0; i < 2400; ++i) {
+    appends.push_back(engine(i % 6).start(append_of(tag, text(i), {.also = also})));
+    if (i % 24 == 0) cluster.run_for(1ms);
+  }
+  cluster.run_for(10ms);
+  stalled = false;
+  for (const Pending& pending : appends) ASSERT_TRUE(engine(0).await(pending).ok());
+  EXPECT_EQ(engine(0).read(also.back()).records.size(), appends.size());
+  EXPECT_GT(longest_bytes, 4096 * 4);
+  EXPECT_LT(longest_bytes, 8192 * 4);  // All 12,000 links would take 48,000.
+}
+
 TEST_F(LinkFlood, LostHintsBringNoLastingStormOfQuestions) {
   for (Host* host : cluster.hosts(Role::kStorage)) host->options.message_cost = 100us;
   Load steps(cluster);
@@ -71,10 +99,10 @@ TEST_F(LinkFlood, LostHintsBringNoLastingStormOfQuestions) {
   steps.finish();
 }
 
-TEST_F(LinkFlood, ALeaderThatRebootsAndLeadsAgainSendsHintsAtOnce) {
+TEST_F(LinkFlood, ALeaderThatRebootsAndLeadsAgainLeavesNoLinkAsking) {
   size_t questions = 0;
   network().add_filter([&](const Host&, const Host&, const Message& message) {
-    questions += message.type == storage::AskOutcome::kType ? 1 : 0;
+    questions += message.type == storage::AskEnded::kType ? 1 : 0;
     return Treatment::kDeliver;
   });
   for (int i = 0; i < 20; ++i) {

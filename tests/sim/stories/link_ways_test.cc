@@ -59,7 +59,9 @@ class LinkWays : public Story {
     return sum;
   }
   void expect_outcomes_to_be_dropped() {
-    cluster.run_until("no outcome is kept", [&] { return total(Role::kStorage, "storage_kept_fates") == 0; });
+    cluster.run_until("no outcome is kept", [&] {
+      return total(Role::kStorage, "storage_open_links") + total(Role::kStorage, "storage_completions") == 0;
+    });
   }
 
   ShardId far = 0;  // In another group than shard 0.

@@ -25,7 +25,9 @@ class Links : public Story {
     return hosts;
   }
 
-  size_t lose_hints() { return cluster.drop({.types = {wire::HintsDown::kType}}); }
+  // Shard 1's replicas hear nothing of the metalog.
+  size_t deafen() { return cluster.drop({.types = {wire::Update::kType}, .to = replicas_of(1)}); }
+  size_t completions() { return shard(1).links.completions.size(); }
 
  private:
   size_t stall_ = 0;
@@ -102,22 +104,100 @@ TEST_F(Links, OneThatReachesANewPrimaryTooEarlyIsSoonSentAgain) {
   EXPECT_LT(cluster.world().now() - began, 50ms);
 }
 
-TEST_F(Links, HintsThatComeJustAfterTheirCutCauseNoQuestions) {
-  size_t questions = 0;
-  network().add_filter([&](const Host&, const Host&, const Message& message) {
-    questions += message.type == storage::AskOutcome::kType ? 1 : 0;
-    return message.type == wire::HintsDown::kType ? Treatment::kHold : Treatment::kDeliver;
+TEST_F(Links, OneLearnsItsNumberWithNoWordFromItsHome) {
+  const Pending pending = start_with_open_link("charge");
+  cluster.drop({.types = {wire::HintsUp::kType}});
+  cluster.drop({.types = {storage::TellEnded::kType, storage::TellOutcome::kType}});
+  let_it_go_on();
+  const SeqNum seq = engine(0).await(pending).seq;
+  EXPECT_EQ(completions(), 1);
+  for (Host* replica : replicas_of(0)) replica->pause();
+  EXPECT_THAT(engine(1).call(Read{.tag = other_tag}, 5ms).seqs(), ElementsAre(seq));
+  cluster.run_for(300ms);
+  EXPECT_EQ(completions(), 0);
+  for (const Host* replica : replicas_of(1)) EXPECT_EQ(replica->metric("storage_open_links"), 0);
+  for (Host* replica : replicas_of(0)) replica->resume();
+  expect_on_every_replica(other_tag, {seq});
+}
+
+TEST_F(Links, OnlyThoseWhoNeedThemGetTheLinkedRecordsOfACut) {
+  std::map<Role, std::set<bool>> abridged;
+  network().add_filter([&](const Host&, const Host& to, const Message& message) {
+    Bytes entries = message.as<wire::Update>().value_or(wire::Update{}).entries;
+    for (Bytes entry; take(entries, entry);) {
+      if (is_abridged(entry) || metalog::abridged(entry) != entry)
+        abridged[role_of(to.address())].insert(is_abridged(entry));
+    }
+    return Treatment::kDeliver;
   });
+  // This one has to ask for what it missed.
+  const size_t deaf = cluster.drop({.types = {wire::Update::kType}, .to = {&engine(1).host()}});
   const SeqNum seq = append(tag, "charge", {.also = {other_tag}});
-  cluster.run_for(3ms);
-  network().release_held();
-  cluster.run_for(20ms);
-  EXPECT_EQ(questions, 0);
+  network().remove_filter(deaf);
+  EXPECT_THAT(engine(1).read(other_tag).seqs(), ElementsAre(seq));
+  EXPECT_THAT(abridged[Role::kEngine], ElementsAre(true));
+  EXPECT_THAT(abridged[Role::kStorage], ElementsAre(false));
+}
+
+TEST_F(Links, OneIsGivenUpThoughTheNewsIsLostAndAnotherAttemptGoesOn) {
+  const std::string third = cluster.tag_on(1, "third");
+  const size_t stall = cluster.drop({.types = {storage::LinkAdded::kType}});
+  const Pending refused =
+      engine(0).start(append_of(tag, "refused", {.also = {other_tag}, .if_last = SeqNum()}));
+  cluster.run_for(10ms);
+  append(tag, "rival");
+  const size_t no_news = cluster.drop({.types = {storage::TellEnded::kType}});
+  network().remove_filter(stall);
+  EXPECT_EQ(engine(0).await(refused).error, ErrorCode::kConflict);
+  cluster.run_until("its end",
+                    [&] { return cluster.primary(0).host().metric("storage_given_up_attempts_total") > 0; });
+  cluster.drop({.types = {storage::LinkAdded::kType}});
+  engine(0).start(append_of(tag, "goes on", {.also = {third}}));
+  cluster.run_for(10ms);
+  network().remove_filter(no_news);
+  EXPECT_TRUE(engine(1).call(append_of(other_tag, "seal", {.if_last = SeqNum()}), 700ms).ok());
+  cluster.run_for(1s);
+  EXPECT_EQ(cluster.primary(1).host().metric("storage_open_links"), 1);
+}
+
+TEST_F(Links, AHomeDoesNotSayThatAnAttemptHasEndedWhileItsRecordIsPending) {
+  const size_t no_copies = cluster.drop({.types = kEntries, .to = replicas_of(0)});
+  const Pending pending = engine(0).start(append_of(tag, "charge", {.also = {other_tag}}));
+  size_t answers = 0;
+  network().add_filter([&](const Host&, const Host&, const Message& message) {
+    answers += message.type == storage::TellEnded::kType ? 1 : 0;
+    return Treatment::kDeliver;
+  });
+  // No cut comes, and so no new epoch.
+  cluster.run_until("the link", [&] { return shard(1).ordered.length > Offset(); });
+  cluster.run_for(5ms);
+  for (const Node* node : cluster.nodes(Role::kSequencer)) node->pause();
+  cluster.run_until("an answer", [&] { return answers > 0; });
+  cluster.run_for(200ms);
+  network().remove_filter(no_copies);
+  cluster.run_for(200ms);
+  for (const Node* node : cluster.nodes(Role::kSequencer)) node->resume();
+  expect_on_every_replica(other_tag, {engine(0).await(pending).seq});
+}
+
+TEST_F(Links, APrimaryThatTrailsTheMetalogDoesNotTakeAnEndedAttemptForGivenUp) {
+  const Pending pending = start_with_open_link("charge");
+  cluster.run_for(450ms);
+  const size_t deaf = deafen();
+  let_it_go_on();
+  const SeqNum seq = engine(0).await(pending).seq;
+  bool answered = false;
+  network().add_filter([&](const Host&, const Host&, const Message& message) {
+    answered |= message.type == storage::TellEnded::kType && !message.as<storage::TellEnded>()->ended.empty();
+    return Treatment::kDeliver;
+  });
+  cluster.run_until("an answer", [&] { return answered; });
+  cluster.run_for(10ms);
+  network().remove_filter(deaf);
   expect_on_every_replica(other_tag, {seq});
 }
 
 TEST_F(Links, ALinkOfAnEarlierAttemptDoesNotShareTheRetrysRecord) {
-  lose_hints();
   const Pending pending = start_with_open_link("charge");
   fail_over(0);
   let_it_go_on();
@@ -127,8 +207,7 @@ TEST_F(Links, ALinkOfAnEarlierAttemptDoesNotShareTheRetrysRecord) {
 }
 
 TEST_F(Links, ALinkDoesNotTakeAnotherAttemptsRecordWithItsId) {
-  lose_hints();
-  const size_t no_news = cluster.drop({.types = {storage::AskOutcome::kType}});
+  const size_t no_news = cluster.drop({.types = {storage::AskEnded::kType}});
   append(tag, "first");
   start_with_open_link("charge");
   append(tag, "unhinted");
@@ -141,19 +220,14 @@ TEST_F(Links, ALinkDoesNotTakeAnotherAttemptsRecordWithItsId) {
   expect_on_every_replica(other_tag, {});
 }
 
-TEST_F(Links, AFollowerThatLacksTheRecordDoesNotSayItWasGivenUp) {
-  lose_hints();
+TEST_F(Links, TheEndOfItsEpochDoesNotGiveUpARecordThatWasOrdered) {
   const Node& unaware = *cluster.followers(0)[0];
   const size_t no_copies = cluster.drop({.types = kEntries, .to = unaware.loops});
-  const size_t only_it_answers =
-      network().add_filter([&](const Host& from, const Host&, const Message& message) {
-        return message.type == storage::TellOutcome::kType && &from != &unaware.host() ? Treatment::kDrop
-                                                                                       : Treatment::kDeliver;
-      });
+  const size_t deaf = deafen();
   const SeqNum seq = append(tag, "charge", {.also = {other_tag}});
   fail_over(0);
   cluster.run_for(1s);
-  network().remove_filter(only_it_answers);
+  network().remove_filter(deaf);
   network().remove_filter(no_copies);
   expect_on_every_replica(other_tag, {seq});
 }
@@ -263,6 +337,18 @@ TEST_F(Links, APausedHomeShardHoldsUpNoReadOfALinkedTag) {
   EXPECT_THAT(engine(1).call(Read{.tag = other_tag, .limit = 1}, 50ms).seqs(), ElementsAre(first));
 }
 
+// A cut needs only the followers' reports, so the primary may never have told anyone of its last entries.
+TEST_F(Links, NorDoesOneWhosePrimaryWasSilentAboutItsLastRecord) {
+  const SeqNum first = append(other_tag, "first");
+  start_with_open_link("stuck");
+  cluster.drop({.types = {wire::HintsUp::kType, storage::TellOutcome::kType, storage::TellEnded::kType}});
+  append(tag, "plain");
+  for (Host* replica : replicas_of(0)) replica->pause();
+  append(cluster.tag_on(1, "third"), "meanwhile");
+  EXPECT_THAT(engine(1).call(Read{.tag = other_tag, .limit = 1, .backward = true}, 5ms).seqs(),
+              ElementsAre(first));
+}
+
 TEST_F(Links, ALaggingReplicaDoesNotHideALinkThatItHasClosed) {
   const Node& lagging = *cluster.followers(1)[0];
   const SeqNum seq = append(tag, "charge", {.also = {other_tag}});
@@ -318,8 +404,7 @@ TEST_F(Links, ALinkOutlivesATrimThatSparesItsRecord) {
 }
 
 TEST_F(Links, ALinkLearnsOfARecordThatWasTrimmedMeanwhile) {
-  lose_hints();
-  const size_t no_news = cluster.drop({.types = {storage::TellOutcome::kType}});
+  const size_t no_news = deafen();
   const SeqNum seq = append(tag, "charge", {.also = {other_tag}});
   trim(append_many(tag, 200, 2000).back() + 1);
   cluster.run_for(1s);

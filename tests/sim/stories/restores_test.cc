@@ -284,7 +284,8 @@ class RestoresWithRidingLinks : public Restores {
   }
 
   // A relay is paused with the call's first message of this type unread, and wakes after a restore.
-  void sleep_through_a_restore(const Append& call, uint8_t type) {
+  void sleep_through_a_restore(
+      const Append& call, uint8_t type, const std::function<void()>& before_it_wakes = [] {}) {
     Host* sleeper = nullptr;
     const size_t trap =
         cluster.network().add_filter([&](const Host&, const Host& to, const Message& message) {
@@ -305,6 +306,7 @@ class RestoresWithRidingLinks : public Restores {
     restore();
     for (Host* relay : cluster.hosts(Role::kRelay)) relay->boot();
     cluster.run_for(3s);
+    before_it_wakes();
     sleeper->resume();
     cluster.run_for(100ms);
   }
@@ -313,6 +315,22 @@ class RestoresWithRidingLinks : public Restores {
     ASSERT_TRUE(cluster.engine(0).insist(linked("new")).ok());
     const Answer page = cluster.engine(0).insist(Read{.tag = cluster.tag_on(far)});
     EXPECT_THAT(page.records, ElementsAre(testing::Field(&ReadRecord::id, "new")));
+  }
+
+  // Hints flow only while a reader waits. The restore gives their offsets out again, to another tag's record.
+  void expect_a_reader_to_wake_despite(uint8_t hints) {
+    const auto wait_for = [&](const std::string& tag) {
+      Pending read = cluster.engine(0).start(Read{.tag = tag, .wait = 30s}, 40s);
+      cluster.run_for(100ms);
+      return read;
+    };
+    wait_for(cluster.tag_on(0, "other"));
+    const std::string awaited = cluster.tag_on(0, "awaited");
+    Pending read;
+    sleep_through_a_restore(append_of(cluster.tag_on(0), "lost"), hints, [&] { read = wait_for(awaited); });
+    const Answer appended = cluster.engine(0).insist(append_of(awaited, "new"));
+    cluster.run_for(100ms);
+    EXPECT_THAT(read->seqs(), ElementsAre(appended.seq));
   }
 
   ShardId far = 0;  // In another group than shard 0.
@@ -325,13 +343,11 @@ TEST_F(RestoresWithRidingLinks, OneThatSleptThroughARestoreInARelayIsDropped) {
 }
 
 TEST_F(RestoresWithRidingLinks, HintsOnTheirWayUpDoNotDenyALaterRecord) {
-  sleep_through_a_restore(append_of(cluster.tag_on(0), "lost"), wire::HintsUp::kType);
-  expect_a_new_link_to_work();
+  expect_a_reader_to_wake_despite(wire::HintsUp::kType);
 }
 
 TEST_F(RestoresWithRidingLinks, HintsOnTheirWayDownDoNotDenyALaterRecord) {
-  sleep_through_a_restore(append_of(cluster.tag_on(0), "lost"), wire::HintsDown::kType);
-  expect_a_new_link_to_work();
+  expect_a_reader_to_wake_despite(wire::HintsDown::kType);
 }
 
 }  // namespace

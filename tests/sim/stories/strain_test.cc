@@ -9,7 +9,7 @@ namespace metalog::sim {
 namespace {
 
 constexpr std::array kRequests{wire::ShardAppend::kType, wire::Fetch::kType, storage::AddLink::kType,
-                               storage::AskOutcome::kType};
+                               storage::AskEnded::kType};
 constexpr Duration kRow = 200ms;
 
 ClusterOptions draw_cluster(uint64_t seed) {

@@ -90,7 +90,7 @@ bool Log::admits(const entry::Boot& voter, MetaIndex its_commit) const {
 
 bool Log::put(MetaIndex index, Bytes entry) {
   CHECK(index > commit() && index <= last() + 1);
-  if (!verify_entry(entry, hash_at(index - 1))) return false;
+  if (!verify_entry(entry, hash_at(index - 1)) || is_abridged(entry)) return false;
   if (index <= last()) {
     if (at(index) == entry) return true;
     for (; last() >= index; entries_.pop_back()) entry_bytes_ -= entries_.back().size();

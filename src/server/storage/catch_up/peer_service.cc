@@ -14,8 +14,7 @@ void PeerService::add(Address from, const Request& request) {
   if (waiting_.size() < kMaxWaiting) waiting_.push_back({from, request, context_.env.now + kPatience});
 }
 
-void PeerService::poll(const Primary* primary) {
-  primary_ = primary;
+void PeerService::poll() {
   std::erase_if(waiting_, [&](const Waiting& waiting) {
     return std::visit([&](const auto& request) { return serve(waiting.from, request); }, waiting.request) ||
            context_.due(waiting.expires);
@@ -118,20 +117,15 @@ bool PeerService::serve(Address from, const PullCopy& pull) {
 }
 
 bool PeerService::serve(Address from, const AskOutcome& ask) {
-  const KeptOutcomes& outcomes = replica_log_.outcomes();
-  TellOutcome told{.shard = ask.shard,
-                   .link = ask.link,
-                   .attempt = ask.attempt,
-                   .outcome = outcomes.find(ask.shard, ask.attempt),
-                   .not_through = replica_log_.through(),
-                   .searched = replica_log_.settled().length,
-                   .dropped = outcomes.dropped()};
-  if (!told.outcome && outcomes.lacks_some()) {
-    if (const Lookup lookup = find_in_log(ask, told.outcome); lookup != Lookup::kReady)
+  if (replica_log_.through() < context_.state().unlisted_through()) return true;
+  const UnlistedOutcomes& outcomes = replica_log_.outcomes();
+  std::optional<Outcome> outcome = outcomes.find(ask.shard, ask.attempt);
+  if (!outcome && outcomes.lacks_some()) {
+    if (const Lookup lookup = find_in_log(ask, outcome); lookup != Lookup::kReady)
       return lookup == Lookup::kDamaged;
   }
-  if (!told.outcome && has_given_up(ask)) told.outcome = Outcome{};
-  context_.send(from, told);
+  context_.send(from, TellOutcome{ask.shard, ask.link, ask.attempt, outcome.value_or(Outcome{}),
+                                  outcomes.dropped_by()});
   return true;
 }
 
@@ -144,27 +138,6 @@ Lookup PeerService::find_in_log(const AskOutcome& ask, std::optional<Outcome>& o
       history_.identify(ask.home_tag, ask.id_hash, replica_log_.holds().copied_forward(), is_attempt, found);
   if (found) outcome = {found->posting.seq, found->posting.time_ms};
   return lookup;
-}
-
-// A record is ordered after its links, so this replica has had the links of all records up to `through`.
-bool PeerService::serve(Address from, const AskClosed& ask) {
-  const SeqNum through = std::min(replica_log_.through(), replica_log_.links().closed_through(ask.home));
-  const SeqNum of_all = std::min(through, replica_log_.links().closed_through());
-  context_.send(from, ask.home, ask.way,
-                TellClosed{ask.home, ask.shard, through, of_all, context_.state().index()});
-  return true;
-}
-
-// Given that no settled record is the attempt's. Only its own primary knows, until its epoch has ended.
-bool PeerService::has_given_up(const AskOutcome& ask) const {
-  const ShardState& shard = replica_log_.ordering();
-  if (replica_log_.settled().length >= std::max(shard.end_of(ask.attempt.epoch), shard.known_from()))
-    return true;
-  if (primary_ == nullptr || primary_->epoch() != ask.attempt.epoch || primary_->is_trying(ask.attempt))
-    return false;
-  std::vector<PendingPosting> pending;
-  context_.index.find_pending(replica_log_.shard(), ask.home_tag, ask.id_hash, pending);
-  return pending.empty();
 }
 
 }  // namespace metalog::storage

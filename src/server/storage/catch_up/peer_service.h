@@ -1,24 +1,24 @@
-// Answers what other storage loops ask of a replica: batches, markers, held records, and the outcome of a
-// link's record.
+// Answers what other storage loops ask of a replica: batches, markers, held records, and the outcome of an
+// older version's link.
 #pragma once
 
 #include <variant>
 
-#include "server/storage/replica/primary.h"
+#include "server/storage/reads/tag_history.h"
 #include "server/storage/trim/reclaimer.h"
 
 namespace metalog::storage {
 
 class PeerService {
  public:
-  using Request = std::variant<Pull, PullMarkers, PullHeld, PullCopy, AskOutcome, AskClosed>;
+  using Request = std::variant<Pull, PullMarkers, PullHeld, PullCopy, AskOutcome>;
 
   PeerService(Context& context, const ReplicaLog& replica_log, Reclaimer& reclaimer)
       : context_(context), replica_log_(replica_log), reclaimer_(reclaimer), history_(context, replica_log) {}
 
   void add(Address from, const Request& request);
   // Call it when the primary, if this replica is one, has no staged entries.
-  void poll(const Primary* primary);
+  void poll();
   bool is_idle() const { return waiting_.empty(); }
 
  private:
@@ -34,9 +34,7 @@ class PeerService {
   bool serve(Address from, const PullHeld& pull);
   bool serve(Address from, const PullCopy& pull);
   bool serve(Address from, const AskOutcome& ask);
-  bool serve(Address from, const AskClosed& ask);
   Lookup find_in_log(const AskOutcome& ask, std::optional<Outcome>& outcome);
-  bool has_given_up(const AskOutcome& ask) const;
   // Whether this replica can serve a copy that begins at `base`. If so, it stays able to for a while.
   bool keep_base(Offset base);
 
@@ -44,7 +42,6 @@ class PeerService {
   const ReplicaLog& replica_log_;
   Reclaimer& reclaimer_;
   TagHistory history_;
-  const Primary* primary_ = nullptr;
   std::vector<Waiting> waiting_;
 };
 

@@ -17,8 +17,8 @@ bool needs_links(const Context& context, ShardId home, const RecordView& record)
   return elsewhere;
 }
 
-Linking::Linking(Context& context, const ReplicaLog& home, const Proposal& proposal, const LinkHeader& first)
-    : context_(context), home_(home), first_(first), records_(proposal.records.size()) {
+Linking::Linking(Context& context, const Proposal& proposal, const LinkHeader& first)
+    : context_(context), first_(first), records_(proposal.records.size()) {
   for (size_t i = 0; i < records_; ++i) {
     const auto own_links = static_cast<ptrdiff_t>(links_.size());
     proposal.records[i].for_each_also([&](Bytes tag) {
@@ -64,7 +64,6 @@ void Linking::on_added(const LinkAdded& added) {
 
 bool Linking::poll() {
   if (place_.waiting()) return false;
-  if (!std::exchange(begun_, true)) first_.home_from = home_.end().length;
   bool ordered = true;
   for (Link& link : links_) {
     if (link.ordered) continue;
@@ -111,10 +110,11 @@ void Linking::send(Link& link) {
 
 void Linking::give_up() {
   ++context_.counters.attempts_given_up;
+  std::set<ShardId> told;
   for (const Link& link : links_) {
-    if (!link.claim) continue;
+    if (!link.claim || !told.insert(link.shard).second) continue;
     context_.send(context_.state().shard(link.shard).primary, link.shard, first_way(),
-                  TellOutcome{link.shard, link.claim->length - 1, attempt(link.record), Outcome{}});
+                  TellEnded{link.shard, first_.attempt.home, first_.attempt.epoch, {attempts()}});
   }
 }
 

@@ -12,11 +12,15 @@ bool needs_links(const Context& context, ShardId home, const RecordView& record)
 
 class Linking {
  public:
-  // The proposal's bytes must outlive this. The header's `home_from` is set when the first link is sent.
-  Linking(Context& context, const ReplicaLog& home, const Proposal& proposal, const LinkHeader& first);
+  // The proposal's bytes must outlive this.
+  Linking(Context& context, const Proposal& proposal, const LinkHeader& first);
 
   Attempt attempt(size_t record) const;
   bool covers(const Attempt& attempt) const;
+  AttemptRange attempts() const { return {first_.attempt.counter, first_.attempt.counter + records_}; }
+  bool has_link_in(ShardId shard) const {
+    return std::ranges::find(links_, shard, &Link::shard) != links_.end();
+  }
 
   // It must cover the attempt.
   void on_added(const LinkAdded& added);
@@ -47,10 +51,8 @@ class Linking {
   void send(Link& link);
 
   Context& context_;
-  const ReplicaLog& home_;
-  LinkHeader first_;
+  const LinkHeader first_;
   LinkLine::Place place_{context_.link_line};
-  bool begun_ = false;
   const size_t records_;
   std::vector<Link> links_;         // By rising record.
   std::optional<Time> ordered_at_;  // When a link last was.

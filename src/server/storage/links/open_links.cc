@@ -1,20 +1,13 @@
 #include "server/storage/links/open_links.h"
 
-#include "server/storage/index/order.h"
-
 namespace metalog::storage {
 namespace {
 
-// A home shard announces that it gave up, and hints show the rest, so asking is for when those got lost.
-// It must come later than a record does under load, or the questions would keep that load up.
-constexpr Duration kPrimaryPatience = 500ms;
-constexpr Duration kFollowerPatience = 2s;
-
-void take_question_back(const OpenLink& link) {
-  if (const auto question = link.question.lock()) question->reset();
-}
-// Hints and reports take different ways to the leader, so a cut may overtake its hints.
-constexpr Duration kLateHints = 10ms;
+constexpr Duration kReviewInterval = 100ms;
+// A home announces that it gave up, so asking is for when that got lost. It must come later than a record
+// does under load, or the questions would keep that load up.
+constexpr Duration kPatience = 500ms;
+constexpr size_t kUnlistedQuestionsForHome = 256;  // In one review.
 
 }  // namespace
 
@@ -22,72 +15,67 @@ void OpenLinks::add(StoredLink stored) {
   CHECK(links_.empty() || links_.rbegin()->first < stored.offset);
   OpenLink& link = links_.try_emplace(links_.end(), stored.offset)->second;
   static_cast<StoredLink&>(link) = std::move(stored);
-  const State& state = context_.state();
-  // A record enters its home shard only after its links are ordered.
-  const bool is_ordered = link.offset < ordered();
-  link.not_through = is_ordered ? link.header.age.tail : state.tail();
-  if (is_ordered) next_ask_ = {};
-  link.home_searched = link.header.home_from;
-  link.place = undecided_.size();
-  undecided_.push_back(&link);
+  link.maybe_unlisted = link.header.age.tail < context_.state().unlisted_through();
+  link.ask_at = context_.env.now + kPatience;
+  by_attempt_.emplace(link.header.attempt, &link);
+  count(link);
+}
+
+void OpenLinks::place(Offset first, uint64_t position) {
+  for (auto next = links_.rbegin(); next != links_.rend() && next->first >= first; ++next) {
+    OpenLink& link = next->second;
+    if (link.has_number()) uncount(link);
+    link.location.position += position;
+    if (link.has_number()) count(link);
+  }
+}
+
+void OpenLinks::count(const OpenLink& link) {
+  undecided_ += link.outcome ? 0 : 1;
+  if (link.outcome && link.outcome->given_up()) return;
+  for (const TagKey& tag : link.tags) by_tag_[tag].add(link);
+}
+
+void OpenLinks::uncount(const OpenLink& link) {
+  undecided_ -= link.outcome ? 0 : 1;
+  if (link.outcome && link.outcome->given_up()) return;
   for (const TagKey& tag : link.tags) {
-    TagLinks& of_tag = by_tag_[tag];
-    of_tag.links.push_back(&link);
-    count_undecided(link, of_tag.summary);
+    const auto found = by_tag_.find(tag);
+    CHECK(found != by_tag_.end());
+    found->second.remove(link);
+    if (found->second.empty()) by_tag_.erase(found);
   }
-  by_attempt_.try_emplace(link.header.attempt, &link);
 }
 
-void OpenLinks::count_undecided(const OpenLink& link, LinkSummary& summary) const {
-  summary.undecided = true;
-  if (link.offset >= ordered()) {
-    summary.first_unordered = std::min(summary.first_unordered, link.offset);
-  } else {
-    summary.not_through = std::min(summary.not_through, link.not_through);
-  }
-  const Age& age = link.header.age;
-  if (link.header.conditional)
-    summary.oldest_condition = std::min(age, summary.oldest_condition.value_or(age));
+void OpenLinks::set_outcome(OpenLink& link, const Outcome& outcome) {
+  if (link.outcome && link.outcome->seq == outcome.seq) return;
+  uncount(link);
+  link.outcome = outcome;
+  count(link);
+  ++news_;
 }
 
-const LinkSummary* OpenLinks::summarize(const TagKey& tag) const {
+void OpenLinks::decide(OpenLink& link, const Outcome& outcome) {
+  CHECK(!link.outcome);
+  set_outcome(link, outcome);
+  unlogged_.push_back(link.offset);
+}
+
+const TagLinks* OpenLinks::find(const TagKey& tag) const {
   const auto found = by_tag_.find(tag);
-  if (found == by_tag_.end()) return nullptr;
-  auto& [links, summary, summarized_at] = found->second;
-  if (std::exchange(summarized_at, version()) == version()) return &summary;
-  summary = {.postings = std::move(summary.postings)};
-  summary.postings.clear();
-  for (const OpenLink* link : links) {
-    if (!link->outcome) {
-      count_undecided(*link, summary);
-    } else if (!link->outcome->given_up()) {
-      summary.postings.push_back({link->outcome->seq, link->outcome->time_ms, link->location});
-    }
-  }
-  tag_index::sort_by_seq(summary.postings);
-  return &summary;
+  return found == by_tag_.end() ? nullptr : &found->second;
 }
 
 const OpenLink* OpenLinks::find(const Attempt& attempt) const {
-  const auto found = by_attempt_.find(attempt);
-  return found == by_attempt_.end() ? nullptr : found->second;
-}
-
-SeqNum OpenLinks::closed_through(std::optional<ShardId> home) const {
-  SeqNum through = SeqNum::max();
-  for (const auto& [offset, link] : links_) {
-    if ((home && link.header.attempt.home != *home) || (link.outcome && link.outcome->given_up())) continue;
-    through = std::min(through, link.outcome ? link.outcome->seq - 1 : link.not_through);
-  }
-  return through;
+  const auto found = by_attempt_.lower_bound(attempt);
+  return found == by_attempt_.end() || found->first != attempt ? nullptr : found->second;
 }
 
 void OpenLinks::add_outcome(const OutcomeEntry& outcome_entry, Offset offset) {
   const auto found = links_.find(outcome_entry.link);
   if (found == links_.end()) return;
-  found->second.outcome = outcome_entry.outcome;
+  set_outcome(found->second, outcome_entry.outcome);
   found->second.outcome_at = offset;
-  ++news_;
 }
 
 void OpenLinks::truncate(Offset end) {
@@ -95,15 +83,77 @@ void OpenLinks::truncate(Offset end) {
   for (auto& [offset, link] : links_) {
     if (link.outcome_at >= end) link.outcome_at = Offset::max();
   }
-  recall_outcomes();
   ++news_;
 }
 
-void OpenLinks::recall_outcomes() {
+SeqNum OpenLinks::close(Offset offset) {
+  const auto found = links_.find(offset);
+  if (found == links_.end()) return {};
+  const OpenLink& link = found->second;
+  CHECK(link.outcome);  // Its outcome was noted when the batch arrived.
+  const SeqNum seq = link.outcome->seq;
+  if (link.has_number()) {
+    for (const TagKey& tag : link.tags) context_.index.add(shard_, tag, link.posting());
+  }
+  erase(found);
+  return seq;
+}
+
+void OpenLinks::erase(std::map<Offset, OpenLink>::iterator link) {
+  uncount(link->second);
+  auto place = by_attempt_.lower_bound(link->second.header.attempt);
+  while (place->second != &link->second) ++place;
+  by_attempt_.erase(place);
+  links_.erase(link);
+}
+
+void OpenLinks::learn(SeqNum through, bool complete) {
+  CHECK(through >= known_through_);
+  if (undecided_ > 0) {
+    const ShardLinks& listed = context_.state().shard(shard_).links;
+    // The State may have dropped a completion for an outcome that this log has yet to settle.
+    if (through == known_through_ || (!complete && known_through_ < listed.closed_through)) return;
+    for (const Completion& completion : listed.completions_after(known_through_)) {
+      if (completion.seq > through) break;
+      take(completion);
+    }
+    ++news_;
+  }
+  known_through_ = through;
+}
+
+void OpenLinks::take(const Completion& completion) {
+  Attempt end = completion.attempt();
+  end.counter += completion.count;
+  for (auto next = by_attempt_.lower_bound(completion.attempt());
+       next != by_attempt_.end() && next->first < end;) {
+    const auto& [attempt, link] = *next;
+    if (!link->outcome)
+      decide(*link, {completion.seq + (attempt.counter - completion.counter), completion.time_ms});
+    while (next != by_attempt_.end() && next->first == attempt) ++next;  // Later copies will be given up.
+  }
+}
+
+std::optional<wire::ClosedLinks> OpenLinks::closed() const {
+  const SeqNum unlisted_through = context_.state().unlisted_through();
+  wire::ClosedLinks closed{shard_, known_through_,
+                           unlisted_through != SeqNum() && known_through_ >= unlisted_through};
+  const ShardLinks& listed = context_.state().shard(shard_).links;
+  if (!listed.is_advanced_by(closed)) return std::nullopt;
+  for (const auto& [offset, link] : links_) {
+    closed.unlisted &= link.header.age.tail >= unlisted_through;
+    if (link.has_number() && link.outcome->seq > unlisted_through)
+      closed.through = std::min(closed.through, link.outcome->seq - 1);
+  }
+  return listed.is_advanced_by(closed) ? std::optional(closed) : std::nullopt;
+}
+
+void OpenLinks::take_over() {
   unlogged_.clear();
   for (const auto& [offset, link] : links_) {
     if (link.outcome) unlogged_.push_back(offset);
   }
+  review_soon();
 }
 
 std::vector<OutcomeEntry> OpenLinks::take_outcomes() {
@@ -118,130 +168,65 @@ std::vector<OutcomeEntry> OpenLinks::take_outcomes() {
   return outcome_entries;
 }
 
-SeqNum OpenLinks::close(Offset link) {
-  const auto found = links_.find(link);
-  if (found == links_.end()) return {};
-  CHECK(found->second.outcome);  // Its outcome was noted when the batch arrived.
-  const Outcome outcome = *found->second.outcome;
-  if (!outcome.given_up()) {
-    for (const TagKey& tag : found->second.tags) {
-      context_.index.add(shard_, tag, {outcome.seq, outcome.time_ms, found->second.location});
+void OpenLinks::give_up_if_ended(OpenLink& link) {
+  if (!link.outcome && !link.maybe_unlisted && link.latest <= known_through_) decide(link, Outcome{});
+}
+
+void OpenLinks::review() {
+  if (undecided_ == 0 || !context_.due(review_at_)) return;
+  ++reviews_;
+  for (auto begin = by_attempt_.begin(); begin != by_attempt_.end();) {
+    const auto end = by_attempt_.upper_bound({begin->first.home, Epoch::max(), UINT64_MAX});
+    review(std::exchange(begin, end), end);
+  }
+  context_.wake_at(review_at_ = context_.env.now + kReviewInterval);
+}
+
+void OpenLinks::review(ByAttempt::iterator begin, ByAttempt::iterator end) {
+  const ShardId home_id = begin->first.home;
+  const ShardState& home = context_.state().shard(home_id);
+  const Time now = context_.env.now;
+  size_t questions = 0;
+  bool overdue = false;
+  for (auto next = begin; next != end; ++next) {
+    const auto& [attempt, link] = *next;
+    if (attempt.epoch < home.epoch) link->latest = std::min(link->latest, context_.state().tail());
+    give_up_if_ended(*link);
+    if (link->outcome) continue;
+    overdue |= attempt.epoch == home.epoch && link->ask_at <= now;
+    if (!link->maybe_unlisted || home.replicas.empty() || ++questions > kUnlistedQuestionsForHome) continue;
+    context_.send(home.replicas[reviews_ % home.replicas.size()],
+                  AskOutcome{home_id, shard_, link->offset, attempt, link->home_tag, link->id_hash});
+  }
+  if (!overdue || home.primary == Address()) return;
+  context_.send(home.primary, AskEnded{home_id, shard_});
+  for (auto next = begin; next != end; ++next) next->second->ask_at = now + kPatience;
+}
+
+void OpenLinks::on_ended(const TellEnded& told) {
+  for (const AttemptRange& range : told.ended) {
+    const Attempt end{told.home, told.epoch, range.end};
+    for (auto next = by_attempt_.lower_bound({told.home, told.epoch, range.begin});
+         next != by_attempt_.end() && next->first < end; ++next) {
+      next->second->latest = std::min(next->second->latest, told.latest);
+      give_up_if_ended(*next->second);
     }
   }
-  erase(found);
-  return outcome.seq;
 }
 
-void OpenLinks::erase(std::map<Offset, OpenLink>::iterator link) {
-  take_question_back(link->second);
-  for (const TagKey& tag : link->second.tags) {
-    const auto found = by_tag_.find(tag);
-    CHECK(found != by_tag_.end());
-    found->second.summarized_at.reset();
-    auto& links = found->second.links;
-    links.erase(std::find(links.begin(), links.end(), &link->second));
-    if (links.empty()) by_tag_.erase(found);
-  }
-  if (find(link->second.header.attempt) == &link->second) by_attempt_.erase(link->second.header.attempt);
-  if (link->second.place != SIZE_MAX) {
-    CHECK(undecided_[link->second.place] == &link->second);
-    undecided_[link->second.place] = nullptr;
-  }
-  links_.erase(link);
-  if (links_.empty()) undecided_.clear();
-}
-
-void OpenLinks::poll(bool primary) {
-  if (!primary) unlogged_.clear();
-  if (undecided_.empty()) return;
-  if (learned_at_ == context_.state().index() && !context_.due(next_ask_)) return;
-  learned_at_ = context_.state().index();
-  next_ask_ = kNever;
-  asking_.clear();
-  size_t kept = 0;
-  for (OpenLink* link : undecided_) {
-    if (link == nullptr) continue;
-    if (!link->outcome) learn(*link, primary);
-    if (link->outcome) take_question_back(*link);
-    link->place = link->outcome ? SIZE_MAX : kept;
-    if (!link->outcome) undecided_[kept++] = link;
-  }
-  undecided_.resize(kept);
-  context_.wake_at(next_ask_);
-  ++news_;
-}
-
-void OpenLinks::learn(OpenLink& link, bool primary) {
-  const State& state = context_.state();
-  if (link.offset >= ordered()) {
-    link.not_through = state.tail();
-    return;
-  }
-  const bool known = read_hints(link);
-  if (link.outcome) return unlogged_.push_back(link.offset);
-  const Time now = context_.env.now;
-  link.quiet_since = std::min(link.quiet_since, now);
-  // A batch waits for its slowest link, and a question for each of the others would be most of the load. They
-  // are given up together, so one asks for all until that has happened.
-  const Age& age = link.header.age;
-  if (known && age != given_up_ && !asking_.insert(age.first_attempt).second) return;
-  const Duration patience = primary ? kPrimaryPatience : kFollowerPatience;
-  link.unknown_since = known ? kNever : std::min(link.unknown_since, now);
-  // Every link lacks hints at once, and a follower soon has the outcome from its primary.
-  const Time earliest = known || !primary ? link.quiet_since + patience : link.unknown_since + kLateHints;
-  const Time due = std::max(earliest, link.asking.next());
-  if (due <= now) ask(link);
-  next_ask_ = std::min(next_ask_, due <= now ? link.asking.next() : due);
-}
-
-bool OpenLinks::read_hints(OpenLink& link) {
-  const Attempt& attempt = link.header.attempt;
-  const ShardState& home = context_.state().shard(attempt.home);
-  const AttemptHint hint = context_.feed.hints().find(attempt, link.home_searched);
-  if (hint.kind == AttemptHint::Kind::kNotOrdered) {
-    link.not_through = context_.state().tail();
-    link.home_searched = std::max(link.home_searched, home.ordered.length);
-    if (home.epoch > attempt.epoch) link.outcome = Outcome{};
-    return true;
-  }
-  const SeqRange* seq_range =
-      hint.kind == AttemptHint::Kind::kOrdered ? home.seq_range_of(hint.record) : nullptr;
-  if (seq_range != nullptr) link.outcome = Outcome{seq_range->seq_of(hint.record), seq_range->time_ms};
-  return seq_range != nullptr;
-}
-
-void OpenLinks::ask(OpenLink& link) {
-  const Attempt& attempt = link.header.attempt;
-  link.asking.tried(link.quiet_since = context_.env.now);
-  const ShardState& home = context_.state().shard(attempt.home);
-  if (!link.question.expired() || home.replicas.empty()) return;
-  // The primary knows most, so it is asked first.
-  const size_t first = std::ranges::find(home.replicas, home.primary) - home.replicas.begin();
-  link.question =
-      context_.outcome_line.add(home.replicas[(first + link.questions++) % home.replicas.size()],
-                                {attempt.home, shard_, link.offset, attempt, link.home_tag, link.id_hash});
-}
-
-void OpenLinks::on_outcome(const TellOutcome& told, bool complete) {
+void OpenLinks::on_outcome(const TellOutcome& told) {
   const auto found = links_.find(told.link);
   if (found == links_.end() || found->second.header.attempt != told.attempt || found->second.outcome) return;
   OpenLink& link = found->second;
+  if (!told.outcome.given_up()) return decide(link, told.outcome);
   // The sender may have missed the record because it has dropped its outcome. Then this link's outcome was
-  // ordered before that, and a replica that lags must take it from the log.
-  const bool found_record = told.outcome && !told.outcome->given_up();
-  const bool maybe_dropped = told.dropped.through > link.not_through;
-  const bool up_to_date = complete && context_.state().index() >= told.dropped.closed_by;
-  if (!found_record && maybe_dropped && !up_to_date) return;
-  link.outcome = told.outcome;
-  if (link.outcome) unlogged_.push_back(link.offset);
-  if (link.outcome && link.outcome->given_up()) {
-    given_up_ = link.header.age;
-    next_ask_ = {};
-  }
-  link.not_through = std::max(link.not_through, told.not_through);
-  // Past the gap, the hints can take over again.
-  link.home_searched = std::max(link.home_searched, told.searched);
+  // ordered before that, under a primary that this one has yet to hear of.
+  if (context_.state().index() < told.dropped_by) return;
+  uncount(link);
+  link.maybe_unlisted = false;
+  count(link);
   ++news_;
+  give_up_if_ended(link);
 }
 
 }  // namespace metalog::storage

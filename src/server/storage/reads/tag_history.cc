@@ -9,11 +9,14 @@ Coverage TagHistory::coverage(const TagKey& tag) const {
   coverage.clear = replica_log_.hold_changes().first_command(tag, coverage.clear);
 
   SeqNum newest = replica_log_.max_seq();
-  if (const LinkSummary* links = replica_log_.links().summary(tag)) {
-    if (!links->postings.empty()) newest = std::max(newest, links->postings.back().seq);
-    coverage.clear = std::min(coverage.clear, links->first_unordered);
-    coverage.through = std::min(coverage.through, links->not_through);
-    coverage.open_links = links->not_through != SeqNum::max();
+  if (const TagLinks* links = replica_log_.links().of_tag(tag)) {
+    const Offset ordered = replica_log_.ordering().ordered.length;
+    if (!links->postings().empty()) newest = std::max(newest, links->postings().back().seq);
+    coverage.clear = std::min(coverage.clear, links->first_undecided(ordered));
+    // A record enters its home shard only after its links are ordered.
+    coverage.open_links = links->first_undecided() < ordered;
+    const SeqNum known = links->maybe_unlisted() ? SeqNum() : replica_log_.links().known_through();
+    if (coverage.open_links) coverage.through = std::min(coverage.through, known);
   }
   if (newest > coverage.through) coverage.open_links = true;
   return coverage;
@@ -25,12 +28,12 @@ Lookup TagHistory::find(const TagKey& tag, const PostingRange& range, std::vecto
     return Lookup::kReady;
   }
   const Lookup lookup = context_.index.find(replica_log_.shard(), tag, range, found);
-  const LinkSummary* links = replica_log_.links().summary(tag);
+  const TagLinks* links = replica_log_.links().of_tag(tag);
   if (lookup != Lookup::kReady || links == nullptr) return lookup;
 
   // A link stands at its record's number, wherever it lies in this log.
-  const auto low = std::ranges::upper_bound(links->postings, range.after, {}, &Posting::seq);
-  const auto high = std::ranges::upper_bound(links->postings, range.upto, {}, &Posting::seq);
+  const auto low = std::ranges::upper_bound(links->postings(), range.after, {}, &Posting::seq);
+  const auto high = std::ranges::upper_bound(links->postings(), range.upto, {}, &Posting::seq);
   const auto count = static_cast<ptrdiff_t>(std::min<size_t>(high - low, range.limit));
   if (count == 0) return Lookup::kReady;
   found.insert(found.end(), range.backward ? high - count : low, range.backward ? high : low + count);

@@ -196,8 +196,8 @@ Ruling Admission::rule_on_condition(const TagKey& tag, SeqNum if_last, SeqNum fo
     if (last != SeqNum()) return conflict;
   }
 
-  const LinkSummary* links = replica_log_.links().summary(tag);
-  if (links != nullptr && links->undecided) return {Ruling::Kind::kWait, {}, links->oldest_condition};
+  const TagLinks* links = replica_log_.links().of_tag(tag);
+  if (links != nullptr && links->has_undecided()) return {Ruling::Kind::kWait, {}, links->oldest_condition()};
   return last == if_last ? Ruling() : conflict;
 }
 

@@ -1,6 +1,8 @@
 // Decides whether an append may enter the log: by its request IDs first, and then by its condition.
 #pragma once
 
+#include <boost/container/small_vector.hpp>
+
 #include "common/wire/shard.h"
 #include "server/storage/reads/tag_history.h"
 #include "server/storage/replica/batch_writer.h"

@@ -34,8 +34,8 @@ std::optional<Ruling> Admission::rule_on_lost_holds(const TagKey& tag, SeqNum si
 }
 
 bool Admission::may_gain_records(const TagKey& tag) const {
-  const LinkSummary* links = replica_log_.links().summary(tag);
-  return (links != nullptr && links->undecided) || replica_log_.has_pending(tag);
+  const TagLinks* links = replica_log_.links().of_tag(tag);
+  return (links != nullptr && links->has_undecided()) || replica_log_.has_pending(tag);
 }
 
 Ruling Admission::rule_on_hold(const TagKey& tag, HoldChange change) {
@@ -50,8 +50,9 @@ Ruling Admission::rule_on_hold(const TagKey& tag, HoldChange change) {
   if (change == HoldChange::kHoldIfNew) {
     if (last != SeqNum() || replica_log_.has_pending(tag)) return {};
     // An open link's record may have been acknowledged already, so this waits as a condition does.
-    const LinkSummary* links = replica_log_.links().summary(tag);
-    if (links != nullptr && links->undecided) return {Ruling::Kind::kWait, {}, links->oldest_condition};
+    const TagLinks* links = replica_log_.links().of_tag(tag);
+    if (links != nullptr && links->has_undecided())
+      return {Ruling::Kind::kWait, {}, links->oldest_condition()};
   }
 
   if (context_.held_disk.is_crowded(context_.log.stored_bytes())) {

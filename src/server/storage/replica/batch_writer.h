@@ -10,7 +10,7 @@ class BatchWriter {
  public:
   BatchWriter(Context& context, ReplicaLog& replica_log)
       : context_(context), replica_log_(replica_log), epoch_(replica_log.ordering().epoch) {
-    replica_log.links().recall_outcomes();
+    replica_log.links().take_over();
   }
 
   Epoch epoch() const { return epoch_; }

@@ -13,7 +13,6 @@
 #include "server/storage/index/index.h"
 #include "server/storage/links/link_line.h"
 #include "server/storage/links/link_router.h"
-#include "server/storage/links/outcome_line.h"
 #include "server/storage/log/log.h"
 #include "server/storage/reads/disk_line.h"
 #include "server/storage/reads/live_records.h"
@@ -29,12 +28,6 @@ struct Counters {
   uint64_t pulled_bytes = 0;
   uint64_t links = 0;
   uint64_t attempts_given_up = 0;
-};
-
-// By this entry of the metalog, a shard's links to the records up to this number had ordered outcomes.
-struct Closed {
-  SeqNum through;
-  MetaIndex index;
 };
 
 struct Context {
@@ -86,8 +79,6 @@ struct Context {
   LinkRouter link_router{env, feed};
   LinkLine link_line;
   PullLine pull_line;
-  OutcomeLine outcome_line;
-  boost::unordered_flat_map<ShardId, Closed> closed_links;
   Counters counters;
   bool followers_are_read = false;  // As much as primaries, since relays use this loop as a gateway.
   Buffer to_self;                   // Messages between shards of this loop.

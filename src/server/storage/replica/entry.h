@@ -6,7 +6,9 @@
 
 #include "common/wire/hold_change.h"
 #include "common/wire/record.h"
-#include "server/ordering/hints.h"
+#include "common/wire/tag.h"
+#include "server/ordering/completions.h"
+#include "server/ordering/seq_range.h"
 #include "server/ordering/trims.h"
 
 namespace metalog::storage {
@@ -32,7 +34,7 @@ struct Age {
 
 struct LinkHeader {
   Attempt attempt;
-  Offset home_from;  // The home shard's length when the attempt began.
+  Offset home_from;  // The home shard's length when the attempt began. Only older versions used it.
   Age age;
   bool conditional = false;
 };

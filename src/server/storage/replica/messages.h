@@ -29,6 +29,7 @@ struct Dropped {
   MetaIndex closed_by;  // Their links' outcomes were ordered by this entry.
 };
 
+// See links/unlisted_outcomes.h.
 struct SavedOutcomes {
   Dropped dropped;
   SeqNum lacking_through;  // Versions up to 0.2.0 kept none. This is how far they settled.
@@ -136,6 +137,29 @@ struct LinkAdded {
   Claim claim;                  // If it was appended. The link is the last entry that this covers.
 };
 
+// To a home's primary, from a shard with links that have been open for long.
+struct AskEnded {
+  static constexpr uint8_t kType = 61;
+  ShardId home = 0;
+  ShardId shard = 0;
+};
+
+struct AttemptRange {
+  uint64_t begin = 0;
+  uint64_t end = 0;
+};
+
+// Those of these attempts that have a link in the shard were given up, or have a record up to `latest`.
+struct TellEnded {
+  static constexpr uint8_t kType = 62;
+  ShardId shard = 0;
+  ShardId home = 0;
+  Epoch epoch;
+  std::vector<AttemptRange> ended;
+  SeqNum latest;
+};
+
+// For a link that a version up to 0.3.0 left open: whether its record is among those that no cut has listed.
 struct AskOutcome {
   static constexpr uint8_t kType = 55;
   ShardId home = 0;
@@ -151,27 +175,8 @@ struct TellOutcome {
   ShardId shard = 0;
   Offset link;
   Attempt attempt;
-  std::optional<Outcome> outcome;
-  SeqNum not_through;  // Without an outcome: the record has no number up to this one.
-  Offset searched;     // Nor does it lie below this in its home shard.
-  Dropped dropped;     // The sender could not have found these.
-};
-
-struct AskClosed {
-  static constexpr uint8_t kType = 61;
-  ShardId shard = 0;
-  ShardId home = 0;
-  Way way = Way::kDirect;
-};
-
-// By this entry of the metalog, the shard's links to the home's records up to `through` had ordered outcomes.
-struct TellClosed {
-  static constexpr uint8_t kType = 62;
-  ShardId home = 0;
-  ShardId shard = 0;
-  SeqNum through;
-  SeqNum through_of_all;  // The same for every home, which spares the loop's other replicas their questions.
-  MetaIndex index;
+  Outcome outcome;       // Without a number if it isn't,
+  MetaIndex dropped_by;  // or if the link was closed by this entry of the metalog.
 };
 
 // From a backup, which copies a shard as a new replica would. It is no member, so it may have outlived a

@@ -176,7 +176,7 @@ void Primary::start_attempt(PendingAppend& pending) {
   const bool waits_for_links = conditions.if_last || conditions.hold == wire::HoldChange::kHoldIfNew;
   const LinkHeader header{first, {}, pending.age, waits_for_links};
   attempts_[first] = &pending;
-  pending.linking.emplace(context_, replica_log_, pending.proposal, header);
+  pending.linking.emplace(context_, pending.proposal, header);
   pending.linking->poll();
 }
 
@@ -234,6 +234,24 @@ void Primary::on_link_added(const LinkAdded& added) {
   waitlist_.remove(pending->id());
   active_.insert(pending->id());
   advance_at_ = {};
+}
+
+void Primary::on_ask_ended(Address from, const AskEnded& ask) {
+  std::vector<AttemptRange> open{{next_attempt_, next_attempt_}};
+  for (const auto& [attempt, pending] : attempts_) {
+    if (pending->linking->has_link_in(ask.shard)) open.push_back(pending->linking->attempts());
+  }
+  for (const LinkedRecords& linked : replica_log_.pending_linked().all()) {
+    if (linked.shard == ask.shard) open.push_back({linked.attempt, linked.attempt + linked.count});
+  }
+  std::ranges::sort(open, {}, &AttemptRange::begin);
+  TellEnded told{ask.shard, ask.home, epoch(), {}, replica_log_.through()};
+  uint64_t begin = 0;
+  for (const AttemptRange& range : open) {
+    if (begin < range.begin && range.begin <= next_attempt_) told.ended.push_back({begin, range.begin});
+    begin = std::max(begin, range.end);
+  }
+  context_.send(from, told);
 }
 
 // An attempt that went on would have links before the boundary, and its record after. Its engine sends it
@@ -299,6 +317,7 @@ void Primary::poll() {
   arrivals_.clear();
   arrived_bytes_.clear();
   next_arrival_ = next_byte_ = 0;
+  replica_log_.links().review();
   if (!pending_appends_.empty()) advance_all();
   CHECK(attempts_.size() <= pending_appends_.size());
   boundaries_.poll();

@@ -19,8 +19,6 @@ class Primary {
         admission_(context, replica_log, writer_) {}
 
   Epoch epoch() const { return writer_.epoch(); }
-  // Whether an attempt of this epoch is still waiting aside. If not, it never will be again.
-  bool is_trying(const Attempt& attempt) const { return find(attempt) != nullptr; }
 
   // Appends wait for its disk. They aren't in the log, so the sequencers can't see that by themselves.
   bool stuck() const { return admission_.stuck(); }
@@ -33,6 +31,7 @@ class Primary {
   // While a link is open, a repeat gets the first one's claim and writes nothing.
   void on_link(Address from, const AddLink& request);
   void on_link_added(const LinkAdded& added);
+  void on_ask_ended(Address from, const AskEnded& ask);
   void on_ask_boundary(Address leader, const wire::AskBoundary& ask);
   // Call it once all arrivals are admitted.
   void poll();

@@ -5,6 +5,7 @@
 #include "server/storage/catch_up/puller.h"
 #include "server/storage/holds/held_estimate.h"
 #include "server/storage/reads/fetcher.h"
+#include "server/storage/replica/primary.h"
 
 namespace metalog::storage {
 namespace {
@@ -88,14 +89,15 @@ std::optional<SavedReplica> Replica::save() const {
 }
 
 wire::ShardReport Replica::report() const {
+  wire::ShardReport report{.shard = shard_,
+                           .epoch = epoch_,
+                           .written = parts_->replica_log.end().length,
+                           .damaged = parts_->replica_log.holds().file().damaged() ||
+                                      parts_->puller.damage().has_value() ||
+                                      (parts_->primary && parts_->primary->stuck())};
   // Copied markers are in memory only, and the log that follows them is of no use without them.
-  const bool saved = context_.checkpoints_done >= markers_checkpoint_;
-  return {.shard = shard_,
-          .epoch = epoch_,
-          .durable = saved ? parts_->replica_log.durable() : Extent{},
-          .written = parts_->replica_log.end().length,
-          .damaged = parts_->replica_log.holds().file().damaged() || parts_->puller.damage().has_value() ||
-                     (parts_->primary && parts_->primary->stuck())};
+  if (context_.checkpoints_done >= markers_checkpoint_) parts_->replica_log.report_durable(report);
+  return report;
 }
 
 bool Replica::is_primary() const {
@@ -109,6 +111,12 @@ uint64_t Replica::lag() const {
 }
 
 size_t Replica::kept_outcomes() const { return parts_->replica_log.outcomes().size(); }
+
+size_t Replica::open_links() const { return parts_->replica_log.links().all().size(); }
+
+std::optional<wire::ClosedLinks> Replica::closed_links() const {
+  return parts_->replica_log.links().closed();
+}
 
 SeqNum Replica::needed_until(Offset end) const { return parts_->reclaimer.needed_until(end); }
 
@@ -129,8 +137,11 @@ void Replica::receive(Address from, const Message& message) {
   } else if (const auto added = message.as<LinkAdded>()) {
     if (parts.primary) parts.primary->on_link_added(*added);
   } else if (const auto told = message.as<TellOutcome>()) {
-    context_.outcome_line.on_answer(from, context_.env.now);
-    parts.replica_log.links().on_outcome(*told, parts.replica_log.complete());
+    if (parts.primary && parts.replica_log.complete()) parts.replica_log.links().on_outcome(*told);
+  } else if (const auto ask_ended = message.as<AskEnded>()) {
+    if (parts.primary) parts.primary->on_ask_ended(from, *ask_ended);
+  } else if (const auto ended = message.as<TellEnded>()) {
+    if (parts.primary) parts.replica_log.links().on_ended(*ended);
   } else if (const auto pulled = message.as<Pulled>()) {
     on_pulled(from, *pulled);
   } else if (const auto pull = message.as<Pull>()) {
@@ -145,10 +156,6 @@ void Replica::receive(Address from, const Message& message) {
     parts.reclaimer.on_copy(*copy);
   } else if (const auto ask = message.as<AskOutcome>()) {
     parts.peers.add(from, *ask);
-  } else if (const auto ask_closed = message.as<AskClosed>()) {
-    parts.peers.add(from, *ask_closed);
-  } else if (const auto closed = message.as<TellClosed>()) {
-    parts.replica_log.outcomes().on_closed(*closed);
   }
 }
 
@@ -214,6 +221,7 @@ void Replica::on_backup_pull(Address from, const BackupPull& pull) {
 void Replica::follow_epoch() {
   const Epoch epoch = context_.state().shard(shard_).epoch;
   CHECK(epoch >= epoch_);
+  parts_->replica_log.links().review_soon();
   if (std::exchange(epoch_, epoch) == epoch) return;
   parts_->primary.reset();
   parts_->replica_log.drop_dead();
@@ -299,7 +307,7 @@ void Replica::prepare(Stage stage) {
     case Stage::kAppend:
       parts.replica_log.poll();
       take_over();
-      if (loaded_) parts.replica_log.links().poll(parts.primary.has_value());
+      if (!parts.primary) parts.replica_log.links().forget_unlogged();
       return retry_early_appends();
     case Stage::kFetch:
       if (parts.primary) parts.primary->poll();
@@ -326,9 +334,9 @@ void Replica::end_turn(bool thorough, Wait& wait) {
   if (!is_running() || !loaded_) return;
   Parts& parts = *parts_;
   parts.fetcher.end_turn();
-  parts.peers.poll(parts.primary ? &*parts.primary : nullptr);
+  parts.peers.poll();
   parts.puller.poll();
-  if (thorough) parts.replica_log.outcomes().poll();
+  if (thorough) parts.replica_log.outcomes().drop_closed();
   if (thorough || parts.reclaimer.needs_truncation_point()) parts.held_estimate.poll();
   if (thorough || parts.reclaimer.needs_truncation_point() || parts.reclaimer.is_copying_forward())
     parts.reclaimer.poll();
@@ -337,7 +345,7 @@ void Replica::end_turn(bool thorough, Wait& wait) {
   const bool idle = early_appends_.empty() && parts.fetcher.is_idle() && parts.peers.is_idle() &&
                     !parts.puller.is_in_line() && !parts.reclaimer.is_copying_forward() &&
                     (!parts.primary || parts.primary->is_idle());
-  if (idle) wait.event = parts.replica_log.links().follows_cuts() ? Wait::Event::kCut : Wait::Event::kNone;
+  if (idle) wait.event = Wait::Event::kNone;
 }
 
 }  // namespace metalog::storage

@@ -20,9 +20,10 @@ class Replica {
   // A turn's lookups, in their order.
   enum class Stage : uint8_t { kSettle, kAppend, kFetch };
 
-  // What a replica needs its next turn for, apart from a message, a cut of its own shard and any other entry.
+  // What a replica needs its next turn for, apart from a message, a cut of its own shard or of a record that
+  // has a link here, and any other entry.
   struct Wait {
-    enum class Event : uint8_t { kNone, kCut, kTurn };
+    enum class Event : uint8_t { kNone, kTurn };
 
     Time time = kNever;
     uint64_t position = UINT64_MAX;  // The log is durable up to here.
@@ -40,6 +41,9 @@ class Replica {
   // How many ordered entries it has yet to settle.
   uint64_t lag() const;
   size_t kept_outcomes() const;
+  size_t open_links() const;
+  // As OpenLinks::closed.
+  std::optional<wire::ClosedLinks> closed_links() const;
   // The lowest trim point that lets its log below `end` go.
   SeqNum needed_until(Offset end) const;
 

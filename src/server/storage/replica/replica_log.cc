@@ -30,6 +30,20 @@ SavedReplicaLog ReplicaLog::save() const {
   return saved;
 }
 
+void ReplicaLog::report_durable(wire::ShardReport& report) const {
+  constexpr size_t kEnoughLinked = 4096;
+  report.durable = durable_;
+  std::span<const LinkedRecords> linked =
+      pending_linked_.between(ordering().ordered.records, durable_.records);
+  if (linked.size() > kEnoughLinked) {
+    const auto end_of = [](const PendingBatch& batch) { return batch.end.records.value; };
+    report.durable = std::ranges::upper_bound(pending_, linked[kEnoughLinked].first, {}, end_of)->end;
+    CHECK(report.durable.length <= durable_.length);
+    linked = pending_linked_.between(ordering().ordered.records, report.durable.records);
+  }
+  append_linked_records(report.linked, linked);
+}
+
 TruncationPoint ReplicaLog::truncation_point() const {
   const auto oldest = links_.all().begin();
   const bool open = oldest != links_.all().end() && oldest->first < settled_.length;
@@ -77,7 +91,6 @@ bool ReplicaLog::add_batch(const Batch& batch, Offset vouched, std::optional<uin
 
 void ReplicaLog::add_entry(const Entry& entry, Location at, HintBatch& hints) {
   hints.add_entry();
-  if (entry.kind == EntryKind::kLinkedRecord) hints.add_attempt(entry.link.attempt.counter, end_.records);
   CHECK(note(entry, at, &hints));
 }
 
@@ -125,12 +138,13 @@ void ReplicaLog::note_record(const Entry& entry, Location at, HintBatch* hints) 
     if (hints != nullptr) hints->add_tag(tag.fingerprint());
   };
   post(context_.key_of(record.tag), id_hash(context_.env.cluster, record.id));
+  const bool is_linked = entry.kind == EntryKind::kLinkedRecord;
+  if (is_linked) pending_linked_.add_record(end_.records, entry.link.attempt, entry.continues);
   record.for_each_also([&](Bytes also) {
     const TagKey tag = context_.key_of(also);
     const ShardId home = context_.state().home_of(tag);
     if (home == shard_ && also != record.tag) post(tag, 0);
-    if (home != shard_ && entry.kind == EntryKind::kLinkedRecord)
-      outcomes_.add(end_.records, entry.link.attempt, home);
+    if (home != shard_ && is_linked) pending_linked_.add_link(home);
   });
   if (wire::is_note(record.id) && !carries_note_tag(record)) post(note_key_, 0);
   ++end_.records;
@@ -167,9 +181,7 @@ bool ReplicaLog::note_link(const Entry& entry, Location at, HintBatch* hints) {
 void ReplicaLog::add_pending(const Batch& batch, uint64_t position) {
   CHECK(batch.first == closed().length && batch.end() == end_.length);
   context_.index.place_pending(shard_, batch.first, position);
-  for (auto link = links_.all().rbegin(); link != links_.all().rend() && link->first >= batch.first; ++link) {
-    link->second.location.position += position;
-  }
+  links_.place(batch.first, position);
   const Location location{position, static_cast<uint32_t>(batch.entries.size())};
   pending_.push_back({batch.epoch, end_, location, std::exchange(staged_outcomes_, {}),
                       end_.length <= ordering().ordered.length});
@@ -185,7 +197,7 @@ void ReplicaLog::drop_staged() {
   end_ = closed();
   context_.index.drop_pending(shard_, end_.length);
   links_.truncate(end_.length);
-  outcomes_.truncate(end_.records);
+  pending_linked_.truncate(end_.records);
   hold_changes_.truncate(end_.length);
   staged_outcomes_.clear();
 }
@@ -231,6 +243,7 @@ void ReplicaLog::poll() {
   CHECK(durable_.length <= end_.length);
   CHECK(!pending_.empty() || pending_bytes_ == 0);
   if (complete()) through_ = std::max(through_, context_.state().tail());
+  links_.learn(through_, complete());
 }
 
 bool ReplicaLog::settle(const PendingBatch& batch) {
@@ -251,7 +264,7 @@ bool ReplicaLog::settle(const PendingBatch& batch) {
     settle_postings(batch.end.length, *seq_range);
     context_.index.add(shard_, kWholeShard,
                        {last, seq_range->time_ms, batch.location, static_cast<uint32_t>(count)});
-    outcomes_.settle(batch.end.records, *seq_range);
+    settle_linked(batch, *seq_range);
     // Whatever follows in this log, a link's record too, gets a higher number.
     through_ = std::max(through_, last);
     max_seq_ = std::max(max_seq_, last);
@@ -261,6 +274,16 @@ bool ReplicaLog::settle(const PendingBatch& batch) {
 
   settled_ = batch.end;
   return true;
+}
+
+void ReplicaLog::settle_linked(const PendingBatch& batch, const SeqRange& numbers) {
+  for (const LinkedRecords& linked : pending_linked_.between({}, batch.end.records)) {
+    outcomes_.add({linked.shard,
+                   {shard_, batch.epoch, linked.attempt},
+                   linked.count,
+                   {numbers.seq_of(Ordinal(linked.first)), numbers.time_ms}});
+  }
+  pending_linked_.drop_below(batch.end.records);
 }
 
 void ReplicaLog::settle_postings(Offset end, const SeqRange& numbers) {

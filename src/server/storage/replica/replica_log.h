@@ -5,8 +5,9 @@
 #include <deque>
 
 #include "server/storage/holds/hold_changes.h"
-#include "server/storage/links/kept_outcomes.h"
 #include "server/storage/links/open_links.h"
+#include "server/storage/links/pending_linked.h"
+#include "server/storage/links/unlisted_outcomes.h"
 
 namespace metalog::storage {
 
@@ -28,6 +29,8 @@ class ReplicaLog {
   const ShardState& ordering() const { return context_.state().shard(shard_); }
   const Extent& end() const { return end_; }
   const Extent& durable() const { return durable_; }
+  // Fills in `durable` and `linked`. The first falls short if the second would be very long.
+  void report_durable(wire::ShardReport& report) const;
   const Extent& settled() const { return settled_; }
   // Of the records up to this number, all that are at home here are indexed, and all links are pending.
   SeqNum through() const { return through_; }
@@ -41,8 +44,9 @@ class ReplicaLog {
   bool has_pending(const TagKey& tag) const { return first_pending(tag) != Offset::max(); }
   OpenLinks& links() { return links_; }
   const OpenLinks& links() const { return links_; }
-  KeptOutcomes& outcomes() { return outcomes_; }
-  const KeptOutcomes& outcomes() const { return outcomes_; }
+  const PendingLinked& pending_linked() const { return pending_linked_; }
+  UnlistedOutcomes& outcomes() { return outcomes_; }
+  const UnlistedOutcomes& outcomes() const { return outcomes_; }
   Holds& holds() { return holds_; }
   const Holds& holds() const { return holds_; }
   const HoldChanges& hold_changes() const { return hold_changes_; }
@@ -94,6 +98,7 @@ class ReplicaLog {
   void drop_staged();
   bool is_read_here() const { return context_.followers_are_read || ordering().primary == context_.env.self; }
   bool settle(const PendingBatch& batch);
+  void settle_linked(const PendingBatch& batch, const SeqRange& numbers);
   void settle_postings(Offset end, const SeqRange& numbers);
   const SeqRange* seq_range_of(Ordinal record);
 
@@ -111,7 +116,8 @@ class ReplicaLog {
   std::deque<SeqRange>
       logged_seq_ranges_;  // For records that were ordered too long ago for the metalog to tell.
   OpenLinks links_;
-  KeptOutcomes outcomes_;
+  PendingLinked pending_linked_;
+  UnlistedOutcomes outcomes_;
   Holds holds_;
   HoldChanges hold_changes_{context_, shard_, holds_};
   // A workflow's notes are indexed under this tag too, for its dispatcher. Empty until the first.

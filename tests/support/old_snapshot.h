@@ -1,0 +1,18 @@
+// Makes the snapshots that older versions wrote, which end sooner than today's.
+#pragma once
+
+#include "server/ordering/state.h"
+
+namespace metalog {
+
+// The state as a version up to 0.3.0 saved it: with no completions. It leaves off `more_bytes` before those,
+// too.
+inline State from_old_snapshot(const State& state, size_t more_bytes = 0) {
+  std::vector<ShardLinks> links;
+  for (ShardId id = 0; id < state.shard_count(); ++id) links.push_back(state.shard(id).links);
+  std::string content = state.snapshot();
+  content.resize(content.size() - sizeof(uint64_t) - encoded_size(links) - sizeof(SeqNum) - more_bytes);
+  return *State::from_snapshot(content + encoded(hash64(content)));
+}
+
+}  // namespace metalog
