@@ -24,15 +24,17 @@ wire::PeerHello hello_to(const TestNode& node) {
           .to = node.member().address()};
 }
 
-class Peers : public testing::TestWithParam<bool> {
+// With TLS or without, and through TCP or through rings.
+class Peers : public testing::TestWithParam<std::tuple<bool, bool>> {
  protected:
   const Security security_ = fresh_security();
-  const Security* const used_ = GetParam() ? &security_ : nullptr;
-  TestNode engine_{{.name = "a", .role = Role::kEngine, .security = used_}};
-  TestNode relay_{{.name = "b", .loops = 3, .security = used_}};
+  const Security* const used_ = std::get<0>(GetParam()) ? &security_ : nullptr;
+  const bool local_ = std::get<1>(GetParam());
+  TestNode engine_{{.name = "a", .role = Role::kEngine, .security = used_, .unix_twin = local_}};
+  TestNode relay_{{.name = "b", .loops = 3, .security = used_, .unix_twin = local_}};
 };
 
-INSTANTIATE_TEST_SUITE_P(Tls, Peers, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(Transports, Peers, testing::Combine(testing::Bool(), testing::Bool()));
 
 TEST_P(Peers, AMessageReachesItsLoopAndTheReplyComesBack) {
   engine_.send(relay_.member(), "ping", 2);

@@ -71,6 +71,7 @@ void TestNode::start() {
        .self = member_,
        .seeds = {member_},
        .dir = options_.dir,
+       .own_host = options_.unix_twin ? std::optional<std::string>("") : std::nullopt,
        .security = options_.security,
        .make_actor = [this](Env& env) { return std::make_unique<Puppet>(*this, env); },
        .on_loop_end = [this](const Status& end) { note(end ? "end" : "halt: " + end.failure().message); },

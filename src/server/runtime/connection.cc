@@ -11,6 +11,15 @@ bool is_passing(int error_number) { return error_number == EAGAIN || error_numbe
 
 }  // namespace
 
+void Workspace::wake_readers() {
+  for (const auto& rings : written_rings) writes += rings->wake_reader() ? 1 : 0;
+  written_rings.clear();
+}
+
+Connection::~Connection() {
+  if (rings_) rings_->close();
+}
+
 // A short leftover moves to the shared buffer. A long one stays put, or it would be copied at every read.
 Buffer& Connection::gather_in(Workspace& space) {
   if (unread_.size() > 64 * kKiB) return unread_;
@@ -26,26 +35,62 @@ void Connection::keep(const Buffer& input, Bytes rest) {
   unread_ = std::move(kept);
 }
 
-Status Connection::read(Workspace& space, Buffer& input, size_t limit_bytes) {
+Status Connection::read(Workspace& space, Buffer& input, size_t limit_bytes, uint32_t events) {
   if (inbox_) inbox_->close(input);
   if (limit_bytes == 0) return {};
-  if (!tls_) return read_socket(space, input, limit_bytes);
+  if (!tls_) return read_stream(space, input, limit_bytes, events);
   space.sealed.clear();
-  if (Status status = read_socket(space, space.sealed, limit_bytes); !status) return status;
+  if (Status status = read_stream(space, space.sealed, limit_bytes, events); !status) return status;
   Buffer reply;
   const Status opened = tls_->open(space.sealed.view(), input, reply);
   const Status replied = write_or_queue(space, reply.view());
   return opened ? replied : opened;
 }
 
+Status Connection::read_stream(Workspace& space, Buffer& into, size_t limit_bytes, uint32_t events) {
+  const size_t before = into.size();
+  const Status status = events == Poller::kRingEvent ? Status() : read_socket(space, into, limit_bytes);
+  if (reads_ring_) {
+    into.shrink_to(before);  // Those were bells.
+  } else if (rings_) {
+    follow_move(into, before);
+  }
+  if (reads_ring_) {
+    rings_->read(into, limit_bytes);
+    heard_in_ring_ = true;
+    space.input_left |= into.size() - before >= std::min(limit_bytes, wire::Rings::kCapacityBytes);
+  }
+  space.received_bytes += into.size() - before;
+  // A closed socket is reported again, once the ring has given all that was sent before.
+  if (!status && into.size() == before) return status;
+  return uses_rings() ? flush(space) : Status();
+}
+
+// The maker moves as soon as the taker has, and so before it reads the ring.
+void Connection::follow_move(Buffer& input, size_t before) {
+  const std::optional<uint64_t> moved_after = rings_->peer_moved_after();
+  if (!moved_after) return;
+  if (!rings_->has_moved()) rings_->move_after(written_socket_bytes_);
+  if (socket_bytes_ < *moved_after) return;
+  input.shrink_to(input.size() - std::min<uint64_t>(socket_bytes_ - *moved_after, input.size() - before));
+  reads_ring_ = true;
+}
+
 Status Connection::read_socket(Workspace& space, Buffer& into, size_t limit_bytes) {
   const size_t before = into.size();
-  const ssize_t count = recv(socket_.get(), into.extend(limit_bytes), limit_bytes, 0);
+  const std::span room(into.extend(limit_bytes), limit_bytes);
+  Fd file;
+  const ssize_t count = awaits_rings_ == wire::Rings::Side::kTaker
+                            ? receive_with_file(socket_, room, file)
+                            : recv(socket_.get(), room.data(), room.size(), 0);
   into.shrink_to(before + std::max<ssize_t>(count, 0));
+  if (file) {
+    rings_ = wire::Rings::map(file.get(), *std::exchange(awaits_rings_, std::nullopt), socket_.get());
+    if (rings_) rings_->move_after(written_socket_bytes_);
+  }
   ++space.reads;
   if (count == 0) return Failure{"the connection was closed", ECONNRESET};
   if (count < 0) return is_passing(errno) ? Status() : system_failure("can't receive");
-  space.received_bytes += count;
   socket_bytes_ += count;
   read_to_limit_ = static_cast<size_t>(count) == limit_bytes;
   space.input_left |= read_to_limit_;
@@ -67,6 +112,7 @@ bool Connection::grant_inbox(Workspace& space, Bytes messages) {
   if (count == 0) return false;
   ++space.writes;
   space.sent_bytes += count;
+  written_socket_bytes_ += count;
   queued_.append(messages.substr(count));
   inbox_ = std::move(inbox);
   return true;
@@ -74,7 +120,7 @@ bool Connection::grant_inbox(Workspace& space, Bytes messages) {
 
 Status Connection::write_or_queue(Workspace& space, Bytes bytes) {
   if (queued_.empty() && !bytes.empty()) {
-    const Result<size_t> count = write_socket(space, bytes);
+    const Result<size_t> count = write_stream(space, bytes);
     if (!count) return count.failure();
     bytes.remove_prefix(*count);
   }
@@ -84,25 +130,52 @@ Status Connection::write_or_queue(Workspace& space, Bytes bytes) {
 
 Status Connection::flush(Workspace& space) {
   if (queued_.empty()) return {};
-  const Result<size_t> count = write_socket(space, queued_.view().substr(flushed_bytes_));
+  const Result<size_t> count = write_stream(space, queued_.view().substr(flushed_bytes_));
   if (!count) return count.failure();
-  space.output_left = true;
+  space.output_left |= *count > 0;
   flushed_bytes_ += *count;
   if (flushed_bytes_ >= backlog_bytes()) queued_.drop_front(std::exchange(flushed_bytes_, 0));
   if (queued_.empty()) queued_ = Buffer();
   return {};
 }
 
-Result<size_t> Connection::write_socket(Workspace& space, Bytes bytes) {
-  const ssize_t count = ::send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
+Result<size_t> Connection::write_stream(Workspace& space, Bytes bytes) {
+  if (uses_rings()) {
+    const size_t size_bytes = rings_->write(bytes);
+    space.written_rings.push_back(rings_);
+    space.sent_bytes += size_bytes;
+    return size_bytes;
+  }
+  auto count = static_cast<ssize_t>(awaits_rings_ == wire::Rings::Side::kMaker ? offer_rings(bytes) : 0);
+  if (count == 0) count = ::send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
   ++space.writes;
   if (count < 0) return is_passing(errno) ? Result<size_t>(0) : system_failure("can't send");
   space.sent_bytes += count;
+  written_socket_bytes_ += count;
   return static_cast<size_t>(count);
 }
 
+void Connection::allow_rings(wire::Rings::Side side) {
+  CHECK(!rings_ && !inbox_);
+  if (is_unix(socket_)) awaits_rings_ = side;
+}
+
+size_t Connection::offer_rings(Bytes bytes) {
+  const wire::Rings::Side side = *std::exchange(awaits_rings_, std::nullopt);
+  const Fd file = memory_file(wire::Rings::kFileBytes);
+  auto rings = file ? wire::Rings::map(file.get(), side, socket_.get()) : nullptr;
+  const size_t count = rings ? send_with_file(socket_, bytes, file) : 0;
+  if (count > 0) rings_ = std::move(rings);
+  return count;
+}
+
+bool Connection::ask_for_bell() { return !reads_ring_ || rings_->may_await_bell(); }
+
 Status Connection::watch(Workspace& space, uint64_t key, bool reading) {
-  const uint32_t events = EPOLLERR | (reading ? EPOLLIN : 0U) | (queued_.empty() ? 0U : EPOLLOUT);
+  // A bell is used up, so after a read the rings must be followed, or no later write would be noticed.
+  if (std::exchange(heard_in_ring_, false)) space.poller.follow(rings_, key);
+  const uint32_t events =
+      EPOLLERR | (reading ? EPOLLIN : 0U) | (queued_.empty() || uses_rings() ? 0U : EPOLLOUT);
   if (std::exchange(watched_events_, events) == events) return {};
   return space.poller.watch(socket_.get(), key, events);
 }

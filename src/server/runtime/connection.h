@@ -11,6 +11,10 @@ namespace metalog {
 
 // What a thread's connections share, so that an idle connection holds no buffer.
 struct Workspace {
+  // It must follow the sends of a turn.
+  void wake_readers();
+
+  std::vector<std::shared_ptr<wire::Rings>> written_rings;
   Poller poller;
   Buffer plain;
   Buffer sealed;
@@ -27,6 +31,8 @@ struct Workspace {
 class Connection {
  public:
   explicit Connection(Fd socket) : socket_(std::move(socket)) {}
+  Connection(const Connection&) = delete;
+  ~Connection();
 
   void secure(std::unique_ptr<TlsChannel> tls) { tls_ = std::move(tls); }
   const TlsChannel* tls() const { return tls_.get(); }
@@ -35,10 +41,11 @@ class Connection {
 
   // Reads once, and calls `deliver(const Message&)` for each whole message, until that returns false. The
   // rest is kept for the next call. The inbox is emptied and closed first, and a limit of zero ends there.
+  // `events` are the poller's.
   template <class Deliver>
-  Status receive(Workspace& space, size_t limit_bytes, Deliver deliver) {
+  Status receive(Workspace& space, size_t limit_bytes, Deliver deliver, uint32_t events = EPOLLIN) {
     Buffer& input = gather_in(space);
-    Status status = read(space, input, limit_bytes);
+    Status status = read(space, input, limit_bytes, events);
     Bytes rest = input.view();
     Message message;
     Framing framing = Framing::kWhole;
@@ -68,6 +75,14 @@ class Connection {
   const std::shared_ptr<wire::Inbox>& inbox() const { return inbox_; }
   void open_inbox() { inbox_->open(socket_bytes_); }
 
+  // Between loops, lets a Unix socket's streams move to rings. The maker's next write offers them. If
+  // anything fails on either side, the socket stays in use. From now on the connection stays with this
+  // thread.
+  void allow_rings(wire::Rings::Side side);
+  bool uses_rings() const { return rings_ && rings_->has_moved(); }
+  // Before a sleep on the socket alone. False if there is input already.
+  [[nodiscard]] bool ask_for_bell();
+
   // Has the poller report it as writable while bytes are queued, and as readable if `reading`.
   Status watch(Workspace& space, uint64_t key, bool reading = true);
   // Before it moves to another thread.
@@ -80,16 +95,24 @@ class Connection {
 
  private:
   Buffer& gather_in(Workspace& space);
-  Status read(Workspace& space, Buffer& input, size_t limit_bytes);
+  Status read(Workspace& space, Buffer& input, size_t limit_bytes, uint32_t events);
+  Status read_stream(Workspace& space, Buffer& into, size_t limit_bytes, uint32_t events);
   Status read_socket(Workspace& space, Buffer& into, size_t limit_bytes);
   void keep(const Buffer& input, Bytes rest);
   Status write_or_queue(Workspace& space, Bytes bytes);
-  Result<size_t> write_socket(Workspace& space, Bytes bytes);
+  Result<size_t> write_stream(Workspace& space, Bytes bytes);
+  size_t offer_rings(Bytes bytes);
+  void follow_move(Buffer& input, size_t before);
 
   Fd socket_;
   std::unique_ptr<TlsChannel> tls_;
   std::shared_ptr<wire::Inbox> inbox_;
-  uint64_t socket_bytes_ = 0;  // All that has been read from it.
+  std::optional<wire::Rings::Side> awaits_rings_;  // Until they are offered, or taken.
+  std::shared_ptr<wire::Rings> rings_;
+  bool reads_ring_ = false;
+  bool heard_in_ring_ = false;         // Since the last `watch`.
+  uint64_t socket_bytes_ = 0;          // All that has been read from it,
+  uint64_t written_socket_bytes_ = 0;  // and written to it, without bells.
   Buffer unread_;
   Buffer queued_;
   size_t flushed_bytes_ = 0;  // Of `queued_`.

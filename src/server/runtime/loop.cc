@@ -176,6 +176,7 @@ class Loop::Boot final : public Env {
     if (loop_.disk_) loop_.disk_->queue().submit();
     const Time frame_due = frames.flush(
         outbox, now, [this](Address to, Bytes frame) { transmit(to, frame); }, stopping);
+    space_.wake_readers();
     clients_.shed();
     loop_.clients_.store(clients_.size(), std::memory_order_relaxed);
     for (std::promise<Health>& asker : health_askers_) asker.set_value(health());
@@ -205,7 +206,7 @@ class Loop::Boot final : public Env {
     clients_.set_busy(std::max(until, ended) - now >= kBusyPeriod);
     if (space_.input_left || space_.output_left || due <= now || until - ended < kShortestPause) return;
     ++pauses_;
-    sleep_until(until, peers_.socket_of(ended_by));
+    peers_.sleep_until(until, ended_by);
   }
 
   Health health() const {

@@ -152,12 +152,14 @@ void Peers::adopt(Address address, Address opener, Line line, Actor& actor) {
   peer.failed_dials = 0;
   peer.name_check = {};
   peer.lines[index] = std::move(line);
+  using enum wire::Rings::Side;
+  peer.lines[index].connection->allow_rings(opener == env_.self ? kMaker : kTaker);
   const Buffer waiting = std::exchange(peer.waiting, {});
   Status sent = prove_secret(*peer.lines[index].connection);
   if (sent && !waiting.empty()) sent = peer.lines[index].connection->send(space_, waiting.view());
   if (!sent) return settle(address, peer, index, sent);
   // Messages may have come in with the handshake.
-  receive(address, peer, index, actor);
+  receive(address, peer, index, EPOLLIN, actor);
 }
 
 void Peers::review_secret() {
@@ -195,13 +197,13 @@ void Peers::on_event(const epoll_event& event, Actor& actor) {
   const Status flushed =
       (event.events & EPOLLOUT) != 0 ? peer.lines[line].connection->flush(space_) : Status();
   if (!flushed || event.events == EPOLLOUT) return settle(address, peer, line, flushed);
-  receive(address, peer, line, actor);
+  receive(address, peer, line, event.events, actor);
 }
 
-void Peers::receive(Address from, Peer& peer, size_t line, Actor& actor) {
+void Peers::receive(Address from, Peer& peer, size_t line, uint32_t events, Actor& actor) {
   const uint64_t bytes_before = space_.received_bytes;
   bool whole = false;
-  const Status status = peer.lines[line].connection->receive(space_, kReadBytes, [&](const Message& message) {
+  const auto deliver = [&](const Message& message) {
     whole = true;
     if (env_.frames.take(from, message, env_.now)) return true;
     ++messages_;
@@ -215,7 +217,8 @@ void Peers::receive(Address from, Peer& peer, size_t line, Actor& actor) {
       on_name_check(from, peer, message, actor);
     }
     return true;
-  });
+  };
+  const Status status = peer.lines[line].connection->receive(space_, kReadBytes, deliver, events);
   Time& part_since = peer.lines[line].part_since;
   if (whole) {
     part_since = kNever;
@@ -246,10 +249,11 @@ size_t Peers::backlog_bytes(Address peer) const {
   return found == peers_.end() ? 0 : found->second->backlog_bytes();
 }
 
-int Peers::socket_of(Address address) const {
-  const auto found = peers_.find(address);
-  if (found == peers_.end() || !found->second->connected()) return -1;
-  return found->second->lines[found->second->sending_line()].connection->socket().get();
+void Peers::sleep_until(Time deadline, Address ended_by) {
+  const auto found = peers_.find(ended_by);
+  if (found == peers_.end() || !found->second->connected()) return metalog::sleep_until(deadline, -1);
+  Connection& connection = *found->second->lines[found->second->sending_line()].connection;
+  if (connection.ask_for_bell()) metalog::sleep_until(deadline, connection.socket().get());
 }
 
 std::string Peers::name_of(Address peer) const {

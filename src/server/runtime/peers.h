@@ -33,8 +33,8 @@ class Peers {
   void review_secret();
 
   size_t backlog_bytes(Address peer) const;
-  // Negative if it isn't connected.
-  int socket_of(Address peer) const;
+  // A frame from that peer ends the sleep, and nothing else does.
+  void sleep_until(Time deadline, Address ended_by);
   void describe(Health& health) const;
 
  private:
@@ -76,7 +76,7 @@ class Peers {
   void adopt(Address address, Address opener, Line line, Actor& actor);
   Status prove_secret(Connection& connection);
   void on_key_proof(Connection& connection, const wire::KeyProof& message);
-  void receive(Address from, Peer& peer, size_t line, Actor& actor);
+  void receive(Address from, Peer& peer, size_t line, uint32_t events, Actor& actor);
   // Watches the line, or if anything failed, closes it. That may erase `peer`.
   void settle(Address address, Peer& peer, size_t line, Status status);
   std::string name_of(Address peer) const;

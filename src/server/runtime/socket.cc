@@ -175,6 +175,21 @@ size_t send_with_file(const Fd& socket, Bytes bytes, const Fd& file) {
   return std::max<ssize_t>(sendmsg(socket.get(), &message, MSG_NOSIGNAL), 0);
 }
 
+ssize_t receive_with_file(const Fd& socket, std::span<char> into, Fd& file) {
+  iovec part{into.data(), into.size()};
+  // The kernel closes the files that don't fit.
+  alignas(cmsghdr) std::array<char, CMSG_LEN(sizeof(int))> control{};
+  msghdr message{
+      .msg_iov = &part, .msg_iovlen = 1, .msg_control = control.data(), .msg_controllen = control.size()};
+  const ssize_t count = recvmsg(socket.get(), &message, MSG_CMSG_CLOEXEC);
+  const cmsghdr* header = count > 0 ? CMSG_FIRSTHDR(&message) : nullptr;
+  if (header != nullptr && header->cmsg_level == SOL_SOCKET && header->cmsg_type == SCM_RIGHTS &&
+      header->cmsg_len == control.size()) {
+    file = Fd(load<int>(reinterpret_cast<const char*>(CMSG_DATA(header))));
+  }
+  return count;
+}
+
 bool stays_on_machine(const Fd& socket) {
   if (is_unix(socket)) return true;
   const std::string host = far_end(socket).host;

@@ -1,6 +1,8 @@
 // Making sockets. All are non-blocking.
 #pragma once
 
+#include <span>
+
 #include "common/base/buffer.h"
 #include "server/runtime/endpoint.h"
 #include "server/runtime/system.h"
@@ -27,6 +29,8 @@ Endpoint far_end(const Fd& socket);
 bool is_unix(const Fd& socket);
 // For Unix sockets. Returns how many bytes it took. The file goes with the first.
 size_t send_with_file(const Fd& socket, Bytes bytes, const Fd& file);
+// As `recv`, for Unix sockets. It sets `file` if one came with the bytes.
+ssize_t receive_with_file(const Fd& socket, std::span<char> into, Fd& file);
 // Whether a connected socket's traffic stays on this machine.
 bool stays_on_machine(const Fd& socket);
 
