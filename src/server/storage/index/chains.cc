@@ -123,7 +123,9 @@ void Chains::step_walks() {
     const Node& node = ring_[walk.at];
     if (node.is_ordered()) {
       if (node.seq <= walk.after) continue;
-      records_.push_back({node.position, node.size_bytes});
+      Location& record = records_.emplace_back();
+      record.position = node.position;
+      record.size_bytes = node.size_bytes;
       if (--walk.postings == 0) continue;
     }
     walk.at = ring_.back(walk.at, node.previous);

@@ -25,11 +25,17 @@ class Chains {
  public:
   Chains(Ring& ring, const Generations& generations, size_t generation_postings);
 
-  // Adds it to the ring, and returns its number.
-  Number push(const Node& node) {
-    const Number number = ring_.push(node);
+  // Adds a node to the ring, and returns its number. A pending one's `posting` is as in Node.
+  Number push(Space space, const TagKey& tag, const Posting& posting) {
+    Node& node = ring_.push(space, tag);
+    node.seq = posting.seq;
+    node.time_ms = posting.time_ms;
+    node.position = posting.location.position;
+    node.size_bytes = posting.location.size_bytes;
+    node.id_hash = posting.id_hash;
+    node.was_pending = posting.seq.value >= Node::kPendingBit;
     if (ring_.end() - linked_ >= kLinkedAtOnce) link_new();
-    return number;
+    return ring_.end() - 1;
   }
 
   // As Index::prefetch and Index::on_upcoming.

@@ -13,11 +13,6 @@ constexpr uint64_t kMostUnwrittenGenerations = 3;
 constexpr size_t kChunksPerGeneration = 8;
 constexpr size_t kLeastChunkNodes = 16;
 
-Node node_of(Space space, const TagKey& tag, const Posting& posting) {
-  const Location& location = posting.location;
-  return {tag, posting.seq, posting.time_ms, location.position, location.size_bytes, posting.id_hash, space};
-}
-
 }  // namespace
 
 Recent::Recent(Disk& disk, size_t generation_postings)
@@ -27,19 +22,18 @@ Recent::Recent(Disk& disk, size_t generation_postings)
       chains_(ring_, generations_, generation_postings_) {}
 
 void Recent::add(Space space, const TagKey& tag, const Posting& posting) {
-  const Node node = node_of(space, tag, posting);
   // No record has such a number, but a peer's bytes may say so.
-  if (!node.is_ordered()) return;
-  chains_.push(node);
+  if (posting.seq == SeqNum() || posting.seq.value >= Node::kPendingBit) return;
+  chains_.push(space, tag, posting);
   ++ordered_count_;
 }
 
 void Recent::add_pending(RecentShard& shard, const TagKey& tag, const PendingPosting& posting) {
   CHECK(shard.pending.empty() || ring_[shard.pending.back()].offset() <= posting.offset);
   const SeqNum offset(Node::kPendingBit | posting.offset.value);
-  Node node = node_of(shard.space, tag, {offset, posting.ordinal.value, posting.location, posting.id_hash});
-  node.was_pending = 1;
-  shard.pending.push_back(chains_.push(node));
+  const Location location{posting.location.position, posting.location.size_bytes};
+  shard.pending.push_back(
+      chains_.push(shard.space, tag, {offset, posting.ordinal.value, location, posting.id_hash}));
   ++pending_count_;
 }
 
@@ -67,10 +61,12 @@ void Recent::order_pending(RecentShard& shard, Offset end, const SeqRange& seq_r
     Node& node = ring_[shard.pending.front()];
     CHECK(node.is_pending() && shard.pending.front() >= frozen_);
     if (node.offset() >= end) break;
-    node.seq = seq_range.seq_of(node.pending().ordinal);
+    node.seq = seq_range.seq_of(Ordinal(node.time_ms));
     node.time_ms = seq_range.time_ms;
     CHECK(node.is_ordered());
-    ordered.push_back({node.tag, node.posting()});
+    TaggedPosting& added = ordered.emplace_back();
+    added.tag = node.tag;
+    node.copy_to(added.posting);
   }
   pending_count_ -= ordered.size();
   ordered_count_ += ordered.size();
@@ -163,10 +159,8 @@ Slice Recent::freeze(std::span<RecentShard* const> shards) {
   for (RecentShard* shard : shards) {
     for (Number& number : shard->pending) {
       Node& old = ring_[number];
-      Node moved = node_of(old.space, old.tag, old.posting());
-      moved.was_pending = 1;
+      number = chains_.push(old.space, old.tag, old.posting());
       old.seq = {};
-      number = chains_.push(moved);
     }
   }
   CHECK(ring_.end() - end == pending_count_);

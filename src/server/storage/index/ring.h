@@ -26,7 +26,19 @@ struct alignas(kCacheLineBytes) Node {
   bool is_ordered() const { return seq != SeqNum() && !is_pending(); }
   bool is_of(Space in_space, const TagKey& key) const { return tag == key && space == in_space; }
   Offset offset() const { return Offset(seq.value - kPendingBit); }
-  Posting posting() const { return {seq, time_ms, {position, size_bytes}, id_hash}; }
+  Posting posting() const {
+    Posting posting;
+    copy_to(posting);
+    return posting;
+  }
+  // Field by field. A copy of a struct that was only just filled waits for all earlier stores, which miss.
+  void copy_to(Posting& posting) const {
+    posting.seq = seq;
+    posting.time_ms = time_ms;
+    posting.location.position = position;
+    posting.location.size_bytes = size_bytes;
+    posting.id_hash = id_hash;
+  }
   PendingPosting pending() const { return {offset(), Ordinal(time_ms), {position, size_bytes}, id_hash}; }
 
   // Once it is frozen these never change, so a job may read them.
@@ -80,12 +92,15 @@ class Ring : public RingView {
   }
   Number previous(Number number) const { return back(number, (*this)[number].previous); }
 
-  // Returns its number.
-  Number push(const Node& node) {
+  // Adds a node of the tag that is zero otherwise. The caller fills it in place.
+  Node& push(Space space, const TagKey& tag) {
     if ((end_ & (chunk_nodes() - 1)) == 0) add_chunk();
-    Node& pushed = (*this)[end_] = node;
+    Node& pushed = (*this)[end_] = {};
+    pushed.tag = tag;
+    pushed.space = space;
     if ((end_ & (chunk_nodes() - 1)) + kNodesAhead < chunk_nodes()) prefetch_memory(&pushed + kNodesAhead);
-    return end_++;
+    ++end_;
+    return pushed;
   }
   void drop_before(Number number);
   // Has the next chunk made ready off the loop.

@@ -169,9 +169,11 @@ class SegmentedLog final : public Log {
       if (first.size_bytes < std::min<size_t>(location.size_bytes, kMostPrefetchedBytes))
         wanted_.push_back(first_lines({end_of(first), location.size_bytes - first.size_bytes}));
     }
+    // Each record's first line also misses the TLB, and those misses overlap only if they stand alone.
     for (const Bytes lines : wanted_) {
-      for (size_t at = 0; at < lines.size(); at += kCacheLineBytes) touch_memory(&lines[at]);
+      if (!lines.empty()) touch_memory(lines.data());
     }
+    for (const Bytes lines : wanted_) prefetch_memory(lines.data(), lines.size());
   }
 
   uint64_t loads_finished() const override { return shared_.rounds.loads_finished; }

@@ -45,12 +45,13 @@ void LiveRecords::on_settled(std::span<const TaggedPosting> postings, bool read_
   for (const auto& [tag, posting] : read_here ? postings : postings.first(0)) {
     if (posting.id_hash != 0) touch(tag);
   }
+  if (notes_.size() > recent_bytes_ / kBytesPerNote) return;
   for (const auto& [tag, posting] : postings) {
-    const Location location = posting.location;
-    const bool fits =
-        location.size_bytes <= RecordRing::kMaxEntryBytes && notes_.size() <= recent_bytes_ / kBytesPerNote;
-    if (posting.id_hash != 0 && fits)
-      notes_.push_back({location.position, location.size_bytes, owner_of(tag)});
+    if (posting.id_hash == 0 || posting.location.size_bytes > RecordRing::kMaxEntryBytes) continue;
+    Note& note = notes_.emplace_back();
+    note.position = posting.location.position;
+    note.size_bytes = posting.location.size_bytes;
+    note.owner = owner_of(tag);
   }
 }
 
@@ -83,6 +84,7 @@ void LiveRecords::carry_leaving() {
   for (const Note& note : leaving_) prefetch_memory(&touched_at_[note.owner]);
   std::erase_if(leaving_, [&](const Note& note) { return !is_live(note.owner); });
   for (const Note& note : leaving_) ring_.prefetch(note.position);
+  ring_.prefetch_oldest(leaving_.size(), [this](uint32_t owner) { prefetch_memory(&touched_at_[owner]); });
   boost::container::static_vector<Location, kCarriedAtOnce> locations;
   for (const Note& note : leaving_) locations.push_back({note.position, note.size_bytes});
   log_.prefetch(std::span(locations.data(), locations.size()));

@@ -2,7 +2,7 @@
 // A long workflow's records lie far apart, so each of its replays would otherwise read a block for each.
 #pragma once
 
-#include <deque>
+#include <boost/container/deque.hpp>
 
 #include "common/wire/tag.h"
 #include "server/storage/index/index.h"
@@ -57,7 +57,10 @@ class LiveRecords {
   const uint32_t owner_mask_;
   RecordRing ring_;
   tag_index::LazyArray<uint16_t> touched_at_;  // Tags that share a hash share their outcome.
-  std::deque<Note> notes_;                     // The records in the newest part, roughly in its order.
+  // Small blocks would each be a cache miss, and a cold call of the allocator.
+  using LargeBlocks = boost::container::deque_options_t<boost::container::block_bytes<64 * kKiB>>;
+  boost::container::deque<Note, void, LargeBlocks>
+      notes_;  // The records in the newest part, roughly in its order.
   std::vector<Note> leaving_;
   uint16_t tick_ = 0;  // Time is measured by the log's growth.
   size_t renewals_allowed_ = 0;

@@ -97,7 +97,7 @@ void RecordRing::drop_oldest() {
   prefetch_memory(&label_at(begin_ + kLookAheadBytes), std::min(size_bytes, kLookAheadBytes));
   const Cell cell = cell_for(begin_);
   begin_ += size_bytes;
-  if (--copies_ > 0) prefetch(oldest().position);
+  --copies_;
   erase(cell);
 }
 

@@ -27,6 +27,15 @@ class RecordRing {
   Bytes find(uint64_t position, uint16_t now);
   void prefetch(uint64_t position) const;
 
+  // Before about so many of the oldest are dropped. It visits their owners.
+  template <class Visit>
+  void prefetch_oldest(size_t count, Visit visit) {
+    if (has_room(kMaxEntryBytes)) return;
+    for (uint64_t at = begin_; count-- > 0 && at < end_; at += slot_bytes(label_at(at).size_bytes)) {
+      prefetch(label_at(at).position);
+      visit(label_at(at).owner);
+    }
+  }
   // An empty ring has room for any entry within the limit.
   bool has_room(size_t size_bytes) const {
     return end_ + slot_bytes(size_bytes) - begin_ <= capacity_ && copies_ < table_size_ / 4 * 3;
