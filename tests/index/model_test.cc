@@ -304,6 +304,7 @@ class Scenario {
         random_.chance(0.2) ? SIZE_MAX : size_t{1} << random_.below(3) * 3, random_.chance(0.5)};
     if (find(range)) {
       EXPECT_EQ(found, select(history, range));
+      check_glance(shard, tag, range);
     }
     if (tag == kWholeShard) return;
 
@@ -320,7 +321,20 @@ class Scenario {
       std::erase_if(expected,
                     [&](const Posting& posting) { return posting.id_hash != id_hash || id_hash == 0; });
       EXPECT_EQ(found, expected);
+      std::vector<PendingPosting> pending;
+      rig_.index->find_pending(shard, tag, id_hash, pending);
+      EXPECT_TRUE(id_hash == 0 || (found.empty() && pending.empty()) ||
+                  !rig_.index->lacks_id(shard, tag, id_hash));
     }
+  }
+
+  void check_glance(ShardId shard, const TagKey& tag, PostingRange range) {
+    Glance glance;
+    if (!rig_.index->glance(shard, tag, range, glance)) return;
+    EXPECT_EQ(glance.first_pending, rig_.index->first_pending(shard, tag));
+    if (!std::exchange(range.backward, true)) range.limit = SIZE_MAX;
+    EXPECT_EQ(std::vector(glance.postings.begin(), glance.postings.begin() + glance.count),
+              select(model_.shards[shard].tags[tag], range));
   }
 
   void check_markers(ShardId shard) {

@@ -82,6 +82,12 @@ class FileIndex final : public Index {
     return look_up(id, found, [&](const Shard& shard) { return search_.find(shard, tag, range, found); });
   }
 
+  bool glance(ShardId id, const TagKey& tag, const PostingRange& range, Glance& glance) override {
+    return known(id) && !files_.failed() && search_.glance(shards_[id], tag, range, glance);
+  }
+  bool lacks_id(ShardId id, const TagKey& tag, uint32_t id_hash) override {
+    return known(id) && !files_.failed() && search_.lacks_id(shards_[id], tag, id_hash);
+  }
   Lookup find_id(ShardId id, const TagKey& tag, uint32_t id_hash, std::vector<Posting>& found) override {
     return look_up(id, found,
                    [&](const Shard& shard) { return search_.find_id(shard, tag, id_hash, found); });

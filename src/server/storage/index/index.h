@@ -3,6 +3,7 @@
 // until it is ordered. Checkpoints, and lookups that don't say otherwise, see only ordered postings.
 #pragma once
 
+#include <array>
 #include <memory>
 #include <span>
 #include <string>
@@ -50,6 +51,15 @@ struct PostingRange {
   bool backward = false;
 };
 
+// What one walk along a tag's postings in memory has found.
+struct Glance {
+  static constexpr size_t kMaxPostings = 64;
+
+  Offset first_pending;  // As Index::first_pending.
+  size_t count = 0;
+  std::array<Posting, kMaxPostings> postings;  // Newest first.
+};
+
 struct Marker {
   TagKey tag;
   SeqNum seq;
@@ -93,6 +103,11 @@ class Index {
   // These replace the content of `found`. A new tag or a new request ID almost never waits.
   virtual Lookup find(ShardId shard, const TagKey& tag, const PostingRange& range,
                       std::vector<Posting>& found) = 0;
+  // The same, and much cheaper, for the usual tag: its postings came in order, and those in the range are few
+  // and in memory. False for any other. Going forward, it ignores the limit.
+  virtual bool glance(ShardId shard, const TagKey& tag, const PostingRange& range, Glance& glance) = 0;
+  // Whether the tag surely has no posting with this hash, pending or not. That is cheap to tell of a new ID.
+  virtual bool lacks_id(ShardId shard, const TagKey& tag, uint32_t id_hash) = 0;
   // The tag's postings with this hash, rising. A hash of zero finds nothing.
   virtual Lookup find_id(ShardId shard, const TagKey& tag, uint32_t id_hash, std::vector<Posting>& found) = 0;
   // A page of the shard's tags from `cursor` on, in key order, each with its newest posting below

@@ -52,6 +52,28 @@ class Recent {
   // These append ordered postings to `found`: the first in the range's order, the second in any.
   void collect(Number newest, const PostingRange& range, std::vector<Posting>& found);
   void collect_id(Number newest, uint32_t id_hash, std::vector<Posting>& found) const;
+  // As Index::glance, for the ring alone. In a sorted chain the pending nodes come first.
+  bool glance(Number newest, const PostingRange& range, Glance& glance) const {
+    glance.first_pending = Offset::max();
+    glance.count = 0;
+    if (newest != 0 && (ring_[newest].unsorted || ring_[newest].listed)) return false;
+    size_t count = 0;
+    SeqNum upto = range.upto;
+    for (Number at = newest, steps = 0; at != 0; ++steps) {
+      if (steps == Glance::kMaxPostings) return false;
+      const Node& node = ring_[at];
+      at = ring_.back(at, node.previous);
+      if (node.is_pending()) glance.first_pending = node.offset();
+      if (!node.is_ordered()) continue;
+      if (node.seq <= range.after) break;
+      if (node.seq > upto) continue;
+      upto = node.seq - 1;  // A record that names a tag twice has two equal postings in a row.
+      node.copy_to(glance.postings[count++]);
+      if (range.backward && count == range.limit) break;
+    }
+    glance.count = count;
+    return true;
+  }
   // Visits the ordered nodes that are in no run yet.
   template <class Visit>
   void for_each_unwritten(Visit visit) const {

@@ -40,10 +40,8 @@ void keep_newest(std::vector<Marker>& markers) {
 
 }  // namespace
 
-// Fills `candidates_` with the cold parts that may have postings of the tag above `after`.
-void Search::locate_cold(const ShardView& shard, const TagKey& tag, Number newest, SeqNum after) {
+bool Search::ask_filters(const ShardView& shard, const TagKey& tag, Number newest, SeqNum after) {
   candidates_.clear();
-  if (shard.cold_max_seq <= after || !recent_.chains().may_be_cold(shard.space, tag, newest)) return;
   // A tag that isn't in memory is mostly new, and asking all the parts now spares its later lookups.
   if (newest == 0) after = {};
   // In two passes, so that the filters' cache misses overlap.
@@ -56,6 +54,7 @@ void Search::locate_cold(const ShardView& shard, const TagKey& tag, Number newes
   }
   std::erase_if(candidates_, [&](const Candidate& candidate) { return !candidate.filter->may_hold(hash); });
   if (candidates_.empty() && after == SeqNum()) recent_.chains().mark_not_cold(shard.space, tag, newest);
+  return !candidates_.empty();
 }
 
 // The source that the page begins in comes first, since it may leave nothing for the others.
@@ -67,8 +66,7 @@ bool Search::find(const ShardView& shard, const TagKey& tag, PostingRange range,
     recent_.collect(newest, range, found);
     absorb(found, 0, range);
   }
-  locate_cold(shard, tag, newest, range.after);
-  if (!candidates_.empty() && !find_cold(tag, range, found)) return false;
+  if (locate_cold(shard, tag, newest, range.after) && !find_cold(tag, range, found)) return false;
   if (!range.backward) {
     const size_t middle = found.size();
     recent_.collect(newest, range, found);
@@ -99,7 +97,7 @@ bool Search::find_id(const ShardView& shard, const TagKey& tag, uint32_t id_hash
   if (!has_id(tag, {.id_hash = id_hash})) return true;
   const Number newest = recent_.newest(shard.space, tag);
   recent_.collect_id(newest, id_hash, found);
-  locate_cold(shard, tag, newest, {});
+  if (!locate_cold(shard, tag, newest, {})) candidates_.clear();
   bool ready = true;
   for (const auto& [part, filter] : candidates_) ready = parts_.find_id(*part, tag, id_hash, found) && ready;
   if (found.size() > 1) sort_by_seq(found);

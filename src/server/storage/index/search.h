@@ -21,6 +21,19 @@ class Search {
 
   bool find(const ShardView& shard, const TagKey& tag, PostingRange range, std::vector<Posting>& found);
   bool find_id(const ShardView& shard, const TagKey& tag, uint32_t id_hash, std::vector<Posting>& found);
+  // These two never wait.
+  bool glance(const ShardView& shard, const TagKey& tag, const PostingRange& range, Glance& glance) {
+    const Number newest = recent_.newest(shard.space, tag);
+    if (!recent_.glance(newest, range, glance)) return false;
+    const bool full = range.backward && glance.count > 0 && glance.count == range.limit;
+    return !locate_cold(shard, tag, newest, full ? glance.postings[glance.count - 1].seq - 1 : range.after);
+  }
+  bool lacks_id(const ShardView& shard, const TagKey& tag, uint32_t id_hash) {
+    const Number newest = recent_.newest(shard.space, tag);
+    bool found = false;
+    recent_.chains().for_each_with_id(shard.space, tag, id_hash, [&](const Node&) { found = true; });
+    return !found && !locate_cold(shard, tag, newest, {});
+  }
   bool markers(const ShardView& shard, SeqNum before, std::optional<TagKey>& cursor,
                std::vector<Marker>& found);
 
@@ -30,7 +43,12 @@ class Search {
     const Filter* filter;
   };
 
-  void locate_cold(const ShardView& shard, const TagKey& tag, Number newest, SeqNum after);
+  // Whether cold parts may have postings of the tag above `after`. If so, they are in `candidates_`.
+  bool locate_cold(const ShardView& shard, const TagKey& tag, Number newest, SeqNum after) {
+    return shard.cold_max_seq > after && recent_.chains().may_be_cold(shard.space, tag, newest) &&
+           ask_filters(shard, tag, newest, after);
+  }
+  bool ask_filters(const ShardView& shard, const TagKey& tag, Number newest, SeqNum after);
   bool find_cold(const TagKey& tag, PostingRange& range, std::vector<Posting>& found);
   bool lone_marker(const ShardView& shard, SeqNum before, std::optional<TagKey>& cursor,
                    std::vector<Marker>& found);

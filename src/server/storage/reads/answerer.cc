@@ -6,6 +6,7 @@ namespace metalog::storage {
 namespace {
 
 constexpr size_t kSamplePostings = 256;
+constexpr size_t kMaxUsualBytes = 32 * kKiB;
 constexpr size_t kPrefetchedPostings = 3;
 // A longer page would push many workflows' records out of memory.
 constexpr size_t kMaxKeptRecords = 4096;
@@ -29,6 +30,38 @@ Lookup Answerer::answer(const wire::Fetch& fetch, bool may_load, wire::FetchRepl
                                                    : answer_tag(fetch, snapshot, reply);
   if (reply.status == wire::FetchStatus::kOk) reply.items = items_.view();
   return lookup;
+}
+
+bool Answerer::answer_usual(const wire::Fetch& fetch, const Glance& glance, wire::FetchReply& reply) {
+  const SeqNum trimmed_before = context_.state().trims().before;
+  const size_t count = glance.count;
+  if (count > fetch.limit || context_.is_purging() || std::min(fetch.upto, reply.through) < trimmed_before ||
+      (count > 0 && glance.postings[count - 1].seq < trimmed_before)) {
+    return false;
+  }
+  reply.more = fetch.backward && count == fetch.limit;
+  if (history_.holds().copied_forward() > trimmed_before) return false;
+  if (history_.holds().any() && !reply.more && fetch.after + 1 < trimmed_before &&
+      (history_.hold_at_trim(fetch.tag, hold_) != Lookup::kReady || hold_.keeps_records())) {
+    return false;
+  }
+  items_.clear();
+  const auto posting_at = [&](size_t i) -> const Posting& {
+    return glance.postings[fetch.backward ? i : count - 1 - i];
+  };
+  for (size_t i = 0, size_bytes = 0; i < count; ++i) {
+    const auto& [seq, time_ms, location, id_hash] = posting_at(i);
+    size_bytes += location.size_bytes;
+    if (size_bytes > std::min<size_t>(fetch.limit_bytes, kMaxUsualBytes)) return false;
+    const Bytes record = intact_record_in(
+        context_.live.is_old(location) ? context_.live.find(location) : context_.log.read_recent(location));
+    if (record.empty()) return false;
+    append_item(items_, seq, time_ms, record);
+  }
+  if (count > 0) note_use(fetch, posting_at(0).location, count);
+  reply.kept_from = trimmed_before;
+  reply.items = items_.view();
+  return true;
 }
 
 // Most fetches end above the trim point, and so need not look for a hold.
@@ -166,12 +199,16 @@ Lookup Answerer::read_postings(const wire::Fetch& fetch) {
   return all;
 }
 
+bool Answerer::note_use(const wire::Fetch& fetch, Location first, size_t count) {
+  if (!fetch.backward && count > 1) context_.live.on_replay(first);
+  // A flood of replays that are never repeated would only push out what is in use.
+  return context_.live.is_old(first) && context_.live.touch(fetch.tag);
+}
+
 void Answerer::keep_live(const wire::Fetch& fetch) {
   if (stored_.empty() || stored_.size() > kMaxKeptRecords) return;
+  if (!note_use(fetch, postings_[0].location, stored_.size())) return;
   LiveRecords& live = context_.live;
-  if (!fetch.backward && stored_.size() > 1) live.on_replay(postings_[0].location);
-  // A flood of replays that are never repeated would only push out what is in use.
-  if (!live.is_old(postings_[0].location) || !live.touch(fetch.tag)) return;
   for (const size_t i : from_log_) {
     if (live.is_old(postings_[i].location)) live.keep(fetch.tag, postings_[i].location, stored_[i]);
   }

@@ -14,6 +14,9 @@ class Answerer {
   // Fills in a reply whose `through` is set. Its items stay until the next call. Without `may_load` it
   // waits for a page's records instead of starting to read them.
   Lookup answer(const wire::Fetch& fetch, bool may_load, wire::FetchReply& reply);
+  // Gives the same answer for far less, if nothing about the tag's page is unusual: it is short and in
+  // memory, and no trim, hold or erasure touches it. `glance` is of the fetch's range, up to the snapshot.
+  [[nodiscard]] bool answer_usual(const wire::Fetch& fetch, const Glance& glance, wire::FetchReply& reply);
 
  private:
   Lookup answer_tag(const wire::Fetch& fetch, SeqNum snapshot, wire::FetchReply& reply);
@@ -28,6 +31,8 @@ class Answerer {
   SeqNum kept_from() const { return hold_.kept_from(context_.state().trims().before); }
   // Reads the postings into `stored_`. All the reads start before any is waited for.
   Lookup read_postings(const wire::Fetch& fetch);
+  // Tells the live records of a page. Returns whether its old ones are worth keeping.
+  bool note_use(const wire::Fetch& fetch, Location first, size_t count);
   // Call it once the bytes in `stored_` have been used.
   void keep_live(const wire::Fetch& fetch);
 
@@ -39,7 +44,7 @@ class Answerer {
   std::vector<Posting> postings_;
   std::vector<Bytes> stored_;
   std::vector<size_t> from_log_;  // The places in `stored_` that no live record filled.
-  Buffer items_;
+  Buffer& items_ = context_.items;
 };
 
 }  // namespace metalog::storage

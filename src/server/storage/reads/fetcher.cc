@@ -52,7 +52,8 @@ void Fetcher::add(Address from, const wire::Fetch& fetch) {
       (far_behind && fetch.upto > replica_log_.through())) {
     return refuse(context_, from, fetch);
   }
-  Request& request = fresh_.emplace_back(Request{from, fetch, std::string(fetch.id), context_.env.now});
+  Request& request = fresh_.emplace_back(from, fetch, context_.env.now);
+  if (!fetch.id.empty()) request.id = fetch.id;
   request.fetch.id = {};
   request.fetch.route.congested |= context_.env.is_congested();
   request.fetch.limit = std::min(fetch.limit, wire::kMaxPageRecords);
@@ -86,7 +87,49 @@ size_t Fetcher::announce(size_t limit) {
 }
 
 void Fetcher::serve_announced() {
-  for (; served_ < announced_ && turn_bytes_ < kMaxTurnBytes; ++served_) begin(fresh_[served_]);
+  for (; served_ < announced_ && turn_bytes_ < kMaxTurnBytes; ++served_) {
+    if (!serve_usual(fresh_[served_])) begin(fresh_[served_]);
+  }
+}
+
+bool Fetcher::serve_usual(const Request& request) {
+  const wire::Fetch& fetch = request.fetch;
+  const PostingRange range{fetch.after, std::min(fetch.upto, replica_log_.through()), fetch.limit,
+                           fetch.backward};
+  Glance& glance = context_.glance;
+  if (fetch.lists_held || fetch.tag == kWholeShard || !request.id.empty() || fetch.limit == 0 ||
+      request.waited_for_disk || replica_log_.through() < least_through(fetch) ||
+      replica_log_.links().summary(fetch.tag) != nullptr ||
+      !context_.index.glance(replica_log_.shard(), fetch.tag, range, glance)) {
+    return false;
+  }
+  wire::FetchReply reply = reply_to(request, history_.unlinked_coverage(fetch.tag, glance.first_pending));
+  if (!answerer_.answer_usual(fetch, glance, reply)) return false;
+  turn_bytes_ += reply.items.size();
+  send(request, reply);
+  return true;
+}
+
+// Whether a tag is forgotten depends on all its records up to the newest trim.
+SeqNum Fetcher::least_through(const wire::Fetch& fetch) const {
+  return std::max(fetch.min_through, context_.state().trims().at);
+}
+
+wire::FetchReply Fetcher::reply_to(const Request& request, const Coverage& coverage) const {
+  CHECK(coverage.through <= replica_log_.through() && coverage.clear <= replica_log_.end().length);
+  const Trims& trims = context_.state().trims();
+  return {.route = request.fetch.route,
+          .through = coverage.through,
+          .clear = {replica_log_.ordering().epoch, coverage.clear},
+          .open_links = coverage.open_links,
+          .trim_index = trims.index,
+          .trimmed_before = trims.before,
+          .from_disk = request.waited_for_disk};
+}
+
+void Fetcher::send(const Request& request, const wire::FetchReply& reply) {
+  context_.env.trace.request("replica", reply.route.engine, reply.route.token, context_.env.now);
+  context_.env.send(request.from, reply);
 }
 
 void Fetcher::end_turn() {
@@ -162,8 +205,12 @@ void Fetcher::wait_for_disk(Request& request, bool may_load) {
   const auto twin = std::ranges::find_if(requests, [&](const Request& earlier) {
     return earlier.fetch.route.token == route.token && earlier.fetch.route.engine == route.engine;
   });
-  placed_requests_ += twin == requests.end() ? 1 : 0;
-  (twin == requests.end() ? requests.emplace_back() : *twin) = std::move(request);
+  if (twin != requests.end()) {
+    *twin = std::move(request);
+  } else {
+    ++placed_requests_;
+    requests.push_back(std::move(request));
+  }
 }
 
 bool Fetcher::take_turn(DiskLine::Lane lane) {
@@ -215,19 +262,9 @@ bool Fetcher::resume(Places::iterator place, bool look) {
 Fetcher::Awaits Fetcher::serve(Request& request, bool may_load) {
   wire::Fetch fetch = request.fetch;
   fetch.id = Bytes(request.id);
-  const Trims& trims = context_.state().trims();
   const Coverage coverage = history_.coverage(fetch.lists_held ? kWholeShard : fetch.tag);
-  // Whether a tag is forgotten depends on all its records up to the newest trim.
-  if (coverage.through < std::max(fetch.min_through, trims.at)) return Awaits::kCut;
-
-  CHECK(coverage.through <= replica_log_.through() && coverage.clear <= replica_log_.end().length);
-  wire::FetchReply reply{.route = fetch.route,
-                         .through = coverage.through,
-                         .clear = {replica_log_.ordering().epoch, coverage.clear},
-                         .open_links = coverage.open_links,
-                         .trim_index = trims.index,
-                         .trimmed_before = trims.before,
-                         .from_disk = request.waited_for_disk};
+  if (coverage.through < least_through(fetch)) return Awaits::kCut;
+  wire::FetchReply reply = reply_to(request, coverage);
   if (may_load) context_.log.take_awaited_block();
   const Lookup lookup = answerer_.answer(fetch, may_load, reply);
   if (lookup == Lookup::kWait) {
@@ -242,8 +279,7 @@ Fetcher::Awaits Fetcher::serve(Request& request, bool may_load) {
   if (lookup != Lookup::kReady || (large && unsent_bytes(context_.env, request.from) > kMaxBacklogBytes)) {
     refuse(context_, request.from, fetch);
   } else {
-    context_.env.trace.request("replica", fetch.route.engine, fetch.route.token, context_.env.now);
-    context_.env.send(request.from, reply);
+    send(request, reply);
   }
   return Awaits::kNothing;
 }

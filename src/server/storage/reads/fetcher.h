@@ -36,6 +36,8 @@ class Fetcher final : private DiskLine::Member {
   enum class Awaits : uint8_t { kNothing, kCut, kDisk };
 
   struct Request {
+    Request(Address asker, const wire::Fetch& asked, Time now) : from(asker), fetch(asked), arrived(now) {}
+
     Address from{};
     wire::Fetch fetch;
     std::string id;
@@ -55,7 +57,12 @@ class Fetcher final : private DiskLine::Member {
   };
   using Places = std::map<Question, Place>;
 
+  bool serve_usual(const Request& request);
   void begin(Request& request);
+  // An answer must reach this far.
+  SeqNum least_through(const wire::Fetch& fetch) const;
+  wire::FetchReply reply_to(const Request& request, const Coverage& coverage) const;
+  void send(const Request& request, const wire::FetchReply& reply);
   bool may_load_at_once(const wire::Fetch& fetch) const;
   Awaits serve(Request& request, bool may_load);
   void wait_for_cut(Request& request);

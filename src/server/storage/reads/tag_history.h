@@ -24,6 +24,12 @@ class TagHistory {
       : context_(context), replica_log_(replica_log) {}
 
   Coverage coverage(const TagKey& tag) const;
+  // The same, for a tag that has no open link.
+  Coverage unlinked_coverage(const TagKey& tag, Offset first_pending) const {
+    const Offset clear = std::min(replica_log_.end().length, first_pending);
+    return {replica_log_.through(), replica_log_.hold_changes().first_command(tag, clear),
+            replica_log_.max_seq() > replica_log_.through()};
+  }
   // Trimmed postings are not left out.
   Lookup find(const TagKey& tag, const PostingRange& range, std::vector<Posting>& found);
   // The same with the held copies, for a range that the tag's hold keeps.

@@ -142,6 +142,8 @@ Ruling Admission::refuse_for_trim(AppendStatus status, SeqNum seq) const {
 Lookup Admission::find_id(const TagKey& tag, Bytes id, const RecordView& record,
                           std::optional<wire::ShardAppendReply>& earlier, SeqNum& trimmed) {
   const uint32_t hash = id_hash(context_.env.cluster, id);
+  if (replica_log_.holds().file().empty() && context_.index.lacks_id(replica_log_.shard(), tag, hash))
+    return Lookup::kReady;
   const auto status_of = [&](const Entry& entry) {
     return same_content(entry.record, record) ? AppendStatus::kDuplicate : AppendStatus::kIdReused;
   };

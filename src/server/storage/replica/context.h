@@ -82,6 +82,8 @@ struct Context {
   Counters counters;
   bool followers_are_read = false;  // As much as primaries, since relays use this loop as a gateway.
   Buffer to_self;                   // Messages between shards of this loop.
+  Glance glance;                    // Room for one,
+  Buffer items;                     // and for the records of one answer.
   std::vector<TaggedPosting> settled_postings;  // Room for those of one batch.
   Time next_turn = kNever;
   // These shards can free space once they have logged some outcomes, or copied their held records.

@@ -43,6 +43,21 @@ bool take_entry(Bytes& in, Entry& entry) {
   return false;
 }
 
+Bytes intact_record_in(Bytes entry) {
+  uint8_t kind = 0;
+  if (!take(entry, kind)) return {};
+  const auto is = [&](EntryKind wanted) { return (kind & ~kContinues) == static_cast<uint8_t>(wanted); };
+  if (!is(EntryKind::kRecord)) {
+    LinkHeader link;
+    const bool has_record = is(EntryKind::kLinkedRecord)
+                                ? take(entry, link.attempt)
+                                : kind == static_cast<uint8_t>(EntryKind::kLink) && take(entry, link);
+    if (!has_record) return {};
+  }
+  RecordView record;
+  return take_record(entry, record) ? record.bytes : Bytes();
+}
+
 void append_entry(Buffer& out, const Entry& entry) {
   encode(out, static_cast<uint8_t>(static_cast<uint8_t>(entry.kind) | (entry.continues ? kContinues : 0) |
                                    (entry.erased ? kErased : 0)));

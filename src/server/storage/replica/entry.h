@@ -89,6 +89,8 @@ struct Entry {
 };
 
 [[nodiscard]] bool take_entry(Bytes& in, Entry& entry);
+// The record in a whole entry. Empty if it has none, or is erased or malformed.
+Bytes intact_record_in(Bytes entry);
 void append_entry(Buffer& out, const Entry& entry);
 // The entry that a held file keeps of a record.
 void append_copy(Buffer& out, const RecordView& record, bool erased);
