@@ -99,7 +99,7 @@ bool Fetcher::serve_usual(const Request& request) {
   Glance& glance = context_.glance;
   if (fetch.lists_held || fetch.tag == kWholeShard || !request.id.empty() || fetch.limit == 0 ||
       request.waited_for_disk || replica_log_.through() < least_through(fetch) ||
-      replica_log_.links().summary(fetch.tag) != nullptr ||
+      replica_log_.links().of_tag(fetch.tag) != nullptr ||
       !context_.index.glance(replica_log_.shard(), fetch.tag, range, glance)) {
     return false;
   }
