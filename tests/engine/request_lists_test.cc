@@ -2,32 +2,44 @@
 
 #include <gtest/gtest.h>
 
+#include <map>
+
 #include "common/base/random.h"
 
 namespace metalog::engine {
 namespace {
 
-TEST(RequestLists, AgreeWithAVectorForEachClient) {
+TEST(RequestLists, AgreeWithAMapForEachClient) {
   struct Client {
-    RequestLists::Link list = 0;
-    std::vector<std::pair<Token, RequestLists::Link>> requests;
+    RequestLists::List list{};
+    std::map<Token, RequestLists::Link> requests;
   };
   Random random(1);
   RequestLists lists;
   std::vector<Client> clients(5);
-  for (Token step = 0; step < 20'000; ++step) {
-    const Token token = (1 + step % 2) << 56 | step / 2;  // Two pools use the same places.
+  for (uint32_t step = 0; step < 20'000; ++step) {
+    // Two pools use the same places.
+    const Token token = token_of(step % 2 == 0 ? Pool::kAppends : Pool::kReads, step / 2);
     auto& [list, requests] = clients[random.below(clients.size())];
-    if (requests.empty() || random.chance(0.48)) {
-      requests.emplace_back(token, lists.add(list, token));
+    if (requests.empty() || random.chance(0.55)) {
+      requests[token] = lists.add(list, token);
     } else {
-      const auto gone = requests.begin() + static_cast<ptrdiff_t>(random.below(requests.size()));
+      const auto gone = std::next(requests.begin(), static_cast<ptrdiff_t>(random.below(requests.size())));
       lists.remove(list, gone->second);
       requests.erase(gone);
     }
     for (const Client& client : clients) {
-      ASSERT_EQ(lists.first(client.list), client.requests.empty() ? 0 : client.requests.back().first);
+      const Token any = lists.any_of(client.list);
+      ASSERT_TRUE(client.requests.empty() ? any == 0 : client.requests.contains(any));
     }
+  }
+  for (auto& [list, requests] : clients) {
+    EXPECT_FALSE(requests.empty());
+    while (const Token token = lists.any_of(list)) {
+      lists.remove(list, requests.at(token));
+      requests.erase(token);
+    }
+    EXPECT_TRUE(requests.empty());
   }
 }
 

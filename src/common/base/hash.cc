@@ -9,7 +9,7 @@ uint64_t hash64(Bytes bytes, uint64_t seed) { return XXH3_64bits_withSeed(bytes.
 
 Hash128 hash128(Bytes bytes, uint64_t seed) {
   const XXH128_hash_t hash = XXH3_128bits_withSeed(bytes.data(), bytes.size(), seed);
-  return {hash.low64, hash.high64};
+  return {.high = hash.high64, .low = hash.low64};
 }
 
 }  // namespace metalog

@@ -8,8 +8,8 @@
 namespace metalog {
 
 struct Hash128 {
-  uint64_t low = 0;
   uint64_t high = 0;
+  uint64_t low = 0;
 };
 
 uint64_t hash64(Bytes bytes, uint64_t seed = 0);

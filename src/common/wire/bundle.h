@@ -58,7 +58,7 @@ template <int kBit = 0, size_t kAt = 0, class A, class B, class Visit>
 }
 
 template <class T>
-size_t most_bytes(const T& item) {
+[[gnu::flatten]] size_t most_bytes(const T& item) {
   return sizeof(Mask) + encoded_size(item);
 }
 
@@ -88,24 +88,28 @@ template <class T>
   return at;
 }
 
-// Turns the item before into the next.
+// The two may be one object.
 template <class T>
-[[nodiscard, gnu::flatten]] bool read(Bytes& stream, T& item) {
+[[nodiscard, gnu::always_inline]] inline bool read(Bytes& stream, T& item, const T& previous) {
   Bytes in = stream;
   Mask mask = 0;
   bool whole = take(in, mask);
-  auto visit = [&]<class F>(Mask bit, F& field, F& /*same*/) {
+  auto visit = [&]<class F>(Mask bit, F & field, const F& before) __attribute__((always_inline)) {
     if constexpr (std::is_same_v<F, bool>) {
       field = (mask & bit) != 0;
     } else if ((mask & bit) == 0) {
-      if constexpr (!codec::Scalar<F>) field = F();
+      if constexpr (codec::Scalar<F>) {
+        field = before;
+      } else {
+        field = F();
+      }
     } else if constexpr (codec::kIs<F, std::optional>) {
       whole &= take(in, field.emplace());
     } else {
       whole &= take(in, field);
     }
   };
-  zip(item, item, visit);
+  zip(item, previous, visit);
   stream = in;
   return whole;
 }

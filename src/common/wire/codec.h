@@ -89,7 +89,7 @@ size_t encoded_size(const T& value) {
 
 // Writes encoded_size(value) bytes, and returns the byte after them.
 template <class T>
-char* encode_at(char* to, const T& value) {
+[[gnu::flatten]] char* encode_at(char* to, const T& value) {
   auto copy = [&](const void* from, size_t size) {
     std::memcpy(to, from, size);
     to += size;

@@ -16,7 +16,8 @@ inline constexpr size_t kMessageHeaderBytes = 5;
 struct Message {
   template <class T>
   std::optional<T> as() const {
-    return type == T::kType ? decode<T>(body) : std::nullopt;
+    if (type != T::kType) return std::nullopt;
+    return decode<T>(body);
   }
 
   // Only for a bundle of one.
@@ -33,7 +34,29 @@ struct Message {
     Bytes rest = body;
     bundle::Count left = 0;
     if (type != T::kType || !take(rest, left)) return;
-    for (T item; left-- > 0 && bundle::read(rest, item);) visit(std::as_const(item));
+    for (T item; left-- > 0 && bundle::read(rest, item, item);) visit(std::as_const(item));
+  }
+
+  // The same, but `expect` sees each item a few items sooner, and can prefetch what `visit` will need.
+  template <Bundled T, class Expect, class Visit>
+  void for_each(Expect expect, Visit visit) const {
+    constexpr size_t kKept = 6;
+    Bytes rest = body;
+    bundle::Count left = 0;
+    if (type != T::kType || !take(rest, left)) return;
+    std::array<T, kKept> items;
+    const auto after = [&](T* item) { return item == &items.back() ? items.data() : item + 1; };
+    T* newest = items.data();
+    for (T* visited = newest; left > 0 || visited != newest;) {
+      if (left == 0 || after(newest) == visited) {
+        visit(std::as_const(*(visited = after(visited))));
+      } else if (bundle::read(rest, *after(newest), *newest)) {
+        --left;
+        expect(std::as_const(*(newest = after(newest))));
+      } else {
+        left = 0;
+      }
+    }
   }
 
   // How many messages it stands for, as its sender says.

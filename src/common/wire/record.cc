@@ -9,14 +9,6 @@
 namespace metalog {
 namespace {
 
-bool is_ascii(Bytes bytes) {
-  uint64_t bits = 0;
-  for (; bytes.size() > sizeof bits; bytes.remove_prefix(std::min(sizeof bits, bytes.size() - sizeof bits)))
-    bits |= load<uint64_t>(bytes.data());
-  if (bytes.size() == sizeof bits) return ((bits | load<uint64_t>(bytes.data())) & 0x8080808080808080) == 0;
-  return std::ranges::all_of(bytes, [](char byte) { return (byte & 0x80) == 0; });
-}
-
 bool is_utf8(Bytes bytes) {
   namespace utf = boost::locale::utf;
   for (const char* at = bytes.begin(); at != bytes.end();) {
@@ -28,18 +20,6 @@ bool is_utf8(Bytes bytes) {
 
 BrokenLimit too_large(const char* what, size_t size, size_t limit) {
   return {true, text(what, " has ", size, " bytes; the limit is ", limit)};
-}
-
-[[gnu::cold]] std::optional<BrokenLimit> examine_name(const char* what, Bytes name, size_t limit) {
-  if (name.empty()) return BrokenLimit{false, text(what, " is empty")};
-  if (name.size() > limit) return too_large(what, name.size(), limit);
-  if (!is_utf8(name)) return BrokenLimit{false, text(what, " is not valid UTF-8")};
-  return std::nullopt;
-}
-
-std::optional<BrokenLimit> broken_name_limit(const char* what, Bytes name, size_t limit) {
-  if (!name.empty() && name.size() <= limit && is_ascii(name)) return std::nullopt;
-  return examine_name(what, name, limit);
 }
 
 std::vector<Bytes> also_tags(const RecordView& record) {
@@ -57,12 +37,11 @@ std::vector<Bytes> also_set(const RecordView& record) {
 
 }  // namespace
 
-std::optional<BrokenLimit> broken_tag_limit(Bytes tag) {
-  return broken_name_limit("a tag", tag, kMaxTagBytes);
-}
-
-std::optional<BrokenLimit> broken_id_limit(Bytes id) {
-  return broken_name_limit("the request ID", id, kMaxIdBytes);
+std::optional<BrokenLimit> examine_name(const char* what, Bytes name, size_t limit) {
+  if (name.empty()) return BrokenLimit{false, text(what, " is empty")};
+  if (name.size() > limit) return too_large(what, name.size(), limit);
+  if (!is_utf8(name)) return BrokenLimit{false, text(what, " is not valid UTF-8")};
+  return std::nullopt;
 }
 
 std::optional<BrokenLimit> broken_limit(Bytes tag, Bytes id, std::span<const Bytes> also, Bytes data) {
@@ -80,6 +59,7 @@ std::optional<BrokenLimit> broken_limit(Bytes tag, Bytes id, std::span<const Byt
 }
 
 std::optional<BrokenLimit> broken_limit(const RecordView& record) {
+  if (record.also.empty()) return broken_limit(record.tag, record.id, {}, record.data);
   return broken_limit(record.tag, record.id, also_tags(record), record.data);
 }
 

@@ -2,6 +2,7 @@
 //   u8 tag size, u8 ID size, u8 count of further tags, u32 data size, tag, ID, (u8 size, tag)..., data
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <span>
 #include <string>
@@ -66,9 +67,27 @@ struct BrokenLimit {
   std::string message;
 };
 
+inline bool is_ascii(Bytes bytes) {
+  uint64_t bits = 0;
+  if (bytes.size() < sizeof bits)
+    return std::ranges::all_of(bytes, [](char byte) { return (byte & 0x80) == 0; });
+  const char* const last = bytes.end() - sizeof bits;
+  for (const char* at = bytes.data(); at < last; at += sizeof bits) bits |= load<uint64_t>(at);
+  return ((bits | load<uint64_t>(last)) & 0x8080808080808080) == 0;
+}
+
 // Tags and IDs are non-empty UTF-8, so that JSON can carry them unchanged.
-std::optional<BrokenLimit> broken_tag_limit(Bytes tag);
-std::optional<BrokenLimit> broken_id_limit(Bytes id);
+[[gnu::cold]] std::optional<BrokenLimit> examine_name(const char* what, Bytes name, size_t limit);
+inline std::optional<BrokenLimit> broken_name_limit(const char* what, Bytes name, size_t limit) {
+  if (!name.empty() && name.size() <= limit && is_ascii(name)) return std::nullopt;
+  return examine_name(what, name, limit);
+}
+inline std::optional<BrokenLimit> broken_tag_limit(Bytes tag) {
+  return broken_name_limit("a tag", tag, kMaxTagBytes);
+}
+inline std::optional<BrokenLimit> broken_id_limit(Bytes id) {
+  return broken_name_limit("the request ID", id, kMaxIdBytes);
+}
 std::optional<BrokenLimit> broken_limit(Bytes tag, Bytes id, std::span<const Bytes> also, Bytes data);
 std::optional<BrokenLimit> broken_limit(const RecordView& record);
 

@@ -1,6 +1,7 @@
 // Inside the cluster a tag goes by its key: its 128-bit hash, seeded with the cluster's ID.
 #pragma once
 
+#include <bit>
 #include <compare>
 #include <cstdint>
 
@@ -26,8 +27,7 @@ struct TagKey {
 };
 
 inline TagKey tag_key(ClusterId cluster, Bytes tag) {
-  const Hash128 hash = hash128(tag, static_cast<uint64_t>(cluster));
-  return {hash.high, hash.low};
+  return std::bit_cast<TagKey>(hash128(tag, static_cast<uint64_t>(cluster)));
 }
 
 // Stands for all the records of a shard.

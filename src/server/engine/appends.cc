@@ -33,18 +33,23 @@ Appends::Appends(const Context& context, Reads& reads, bool network_repeats)
       linked_credits_(context.env),
       batch_credits_(context.env) {}
 
-void Appends::start(const Caller& caller, const wire::Append& request) {
+[[gnu::flatten]] void Appends::start(Address client, const wire::DatedAppend& request, Form form) {
+  CHECK(request.since != SeqNum());
+  Append& append = slots_.acquire();
+  new (&append.caller) Caller(Caller::of(client, request, context_.env.now));
+  if (!context_.clients.admit(append.caller, request.records.size())) return slots_.release(append);
+  context_.clients.track(append.caller, append.token);
   ++started_;
   context_.env.peers.earn();
-  Append& append = slots_.acquire();
-  static_cast<AppendState&>(append) = {.caller = caller,
-                                       .tag = tag_key(context_.env.cluster, first_of(request.records).tag),
-                                       .if_last = request.if_last,
-                                       .tail_at_start = context_.state().tail()};
-  context_.clients.track(append.caller, append.token);
-  append.records.append(request.records);
-  const Buffer& upcoming = slots_.upcoming().records;
-  prefetch_memory(upcoming.view().data(), std::min(upcoming.capacity(), request.records.size()));
+  const State& state = context_.state();
+  CHECK(append.loan.state == Loan::State::kNone && append.records.empty());
+  static_cast<Progress&>(append) = {};
+  new (&append.form) Form{form.upto, form.dated, form.came_early, form.id_was_quoted};
+  append.hold = request.hold;
+  append.since = request.since;
+  append.tail_at_start = state.tail();
+  request.if_last ? void(append.if_last = *request.if_last) : append.if_last.reset();
+  append.cost = append.further_tags = 0;
   RecordView record;
   for (Bytes rest = request.records; take_record(rest, record);) {
     size_t copies = 1;
@@ -52,41 +57,43 @@ void Appends::start(const Caller& caller, const wire::Append& request) {
     append.cost += copies * (Credits::kRequestCost + record.bytes.size());
     append.further_tags += copies - 1;
   }
-  CHECK(caller.since != SeqNum());
-  const State& state = context_.state();
-  if (context_.founded() && !is_command(caller.hold) && append.if_last <= state.tail() &&
-      caller.since <= state.trims().before)
+  append.tag = tag_key(context_.env.cluster, record.tag);
+  append.records.append(request.records);
+  const Buffer& upcoming = slots_.upcoming().records;
+  prefetch_memory(upcoming.view().data(), std::min(upcoming.capacity(), request.records.size()));
+  if (context_.founded() && !is_command(append.hold) && append.if_last <= state.tail() &&
+      append.since <= state.trims().before)
     return send(append);
   fencing_.add(append.token);
   set_timer(append, kNever);
 }
 
-void Appends::start(Caller caller, const wire::Release& request) {
-  caller.hold = request.before ? wire::HoldChange::kGiveUp : wire::HoldChange::kEnd;
-  caller.since = SeqNum(1);
+void Appends::start(Address client, const wire::Release& request, SeqNum tail_before) {
   Buffer stand_in;
   append_record(stand_in, request.tag, "-", {}, encoded(request.before.value_or(SeqNum())));
-  start(caller, wire::Append{.records = stand_in.view()});
+  const wire::HoldChange hold = request.before ? wire::HoldChange::kGiveUp : wire::HoldChange::kEnd;
+  start(client, {request.request, request.timeout_ms, SeqNum(1), std::nullopt, stand_in.view(), hold},
+        {.upto = request.upto.value_or(tail_before), .dated = request.upto.has_value()});
 }
 
 void Appends::send_command(Append& append) {
   const SeqNum tail = context_.state().tail();
   const SeqNum before = decode<SeqNum>(first_of(append.records.view()).data).value_or(SeqNum());
-  if (before > tail + 1 || append.caller.upto > tail) {
+  if (before > tail + 1 || append.form.upto > tail) {
     const std::string what =
-        before > tail + 1 ? text("`before` is ", before) : text("`upto` is ", append.caller.upto);
+        before > tail + 1 ? text("`before` is ", before) : text("`upto` is ", append.form.upto);
     return refuse(append, {ErrorCode::kBeyondTail, text(what, ", but the log ends at ", tail), tail});
   }
   send(append);
 }
 
 void Appends::on_fence(Append& append) {
-  if (is_command(append.caller.hold)) return send_command(append);
+  if (is_command(append.hold)) return send_command(append);
   const SeqNum trimmed_before = context_.state().trims().before;
   if (append.stage == Stage::kFencing) {
-    if (append.caller.since > trimmed_before) {
+    if (append.since > trimmed_before) {
       return refuse(append,
-                    {ErrorCode::kInvalid, text("`since` is ", append.caller.since,
+                    {ErrorCode::kInvalid, text("`since` is ", append.since,
                                                ", but the log is trimmed only before ", trimmed_before)});
     }
     // No record had that number when the request began. A retry of one that won is still a duplicate.
@@ -101,7 +108,7 @@ void Appends::on_fence(Append& append) {
 
 // A primary that was cut off, or had missed a forgetting, may have spoken of an earlier workflow of that ID.
 void Appends::confirm_end(Append& append) {
-  const wire::ShardAppendReply& answer = append.answer;
+  const Answer& answer = append.answer;
   if (answer.claim.epoch != context_.state().shard(append.shard).epoch ||
       answer.trimmed_before < context_.state().trims().forgotten_before())
     return back_off(append);
@@ -133,7 +140,7 @@ void Appends::await_answer(Append& append) {
   append.stage = Stage::kSent;
   append.resting = false;
   const auto transfer = kTimeForEachKiB * static_cast<int64_t>(append.records.size() / kKiB);
-  const Duration timeout = context_.env.peers.timeout(Role::kStorage, append.timeouts);
+  const Duration timeout = context_.router.timeout(append.timeouts);
   const int ways = append.further_tags > 0 ? kWaysWithLinks : 1;
   set_timer(append, append.sent_at + ways * timeout + kLinkingTime + transfer);
 }
@@ -159,18 +166,20 @@ void Appends::send(Append& append) {
   if (append.timeouts == 0) append.gateway = entrance == shard.primary ? Address() : entrance;
   const Address path = context_.router.path_to(entrance, append.timeouts);
   if (append.sends > 0 && env.backlog_bytes(path) > kMaxBacklogBytes) return;
-  env.send(path, wire::ShardAppend{.route = context_.router.route(entrance, append.token),
-                                   .primary = shard.primary,
-                                   .shard = append.shard,
-                                   .epoch = shard.epoch,
-                                   .since = append.caller.since,
-                                   .forgotten_before = context_.state().trims().forgotten_before(),
-                                   .id_was_quoted = append.caller.id_was_quoted,
-                                   .if_last = append.impossible ? SeqNum::max() : append.if_last,
-                                   .records = append.records.view(),
-                                   .incarnation = context_.state().incarnations().current_in_short(),
-                                   .hold = append.caller.hold,
-                                   .upto = append.caller.upto});
+  wire::ShardAppend& request = request_;
+  context_.router.fill(request.route, entrance, append.token);
+  request.primary = shard.primary;
+  request.shard = append.shard;
+  request.epoch = shard.epoch;
+  request.since = append.since;
+  request.forgotten_before = context_.state().trims().forgotten_before();
+  request.id_was_quoted = append.form.id_was_quoted;
+  request.if_last = append.impossible ? SeqNum::max() : append.if_last;
+  request.records = append.records.view();
+  request.incarnation = context_.state().incarnations().current_in_short();
+  request.hold = append.hold;
+  request.upto = append.form.upto;
+  env.send(path, request);
   resent_ += append.sends > 0 ? 1 : 0;
   if (append.further_tags == 0) env.peers.asked(entrance);
   env.trace.request("append sent", env.self, append.token, env.now);
@@ -195,6 +204,16 @@ void Appends::send_to_new_primary(Append& append) {
   set_timer(append, context_.env.peers.next_try(append.sent_at));
 }
 
+[[gnu::flatten]] void Appends::on_replies(const Message& message) {
+  using Reply = wire::ShardAppendReply;
+  message.for_each<Reply>([&](const Reply& reply) { slots_.prefetch_slot(reply.route.token); },
+                          [&](const Reply& reply) {
+                            if (reply.route.engine != context_.env.self) return;
+                            context_.router.note_answer(reply.route);
+                            on_reply(reply);
+                          });
+}
+
 void Appends::on_reply(const wire::ShardAppendReply& reply) {
   Append* append = slots_.find(reply.route.token);
   // While it holds a claim, another answer could only say the same, or call its own record a duplicate.
@@ -206,7 +225,7 @@ void Appends::on_reply(const wire::ShardAppendReply& reply) {
   const bool ended = reply.status == AppendStatus::kEnded;
   if (reply.status > AppendStatus::kConflict && !ended) return on_refusal(*append, reply);
 
-  append->answer = reply;
+  append->keep(reply);
   if (ended) return on_numbered(*append);
   if (reply.seq != SeqNum() && reply.status != AppendStatus::kConflict) return on_numbered(*append);
   append->stage = Stage::kClaimed;
@@ -226,7 +245,7 @@ void Appends::on_refusal(Append& append, const wire::ShardAppendReply& reply) {
   if (status == AppendStatus::kTrimmed || status == AppendStatus::kTooOld ||
       status == AppendStatus::kErased) {
     // That primary may have been replaced, and the next may have given the ID to a new record.
-    append.answer = reply;
+    append.keep(reply);
     append.stage = Stage::kConfirmingTrim;
     set_timer(append, kNever);
     return reads_.check(append.token, append.tag, first_of(append.records.view()).id, append.caller.deadline);
@@ -254,22 +273,21 @@ void Appends::on_refusal(Append& append, const wire::ShardAppendReply& reply) {
 
 // The engine's own date may be too early, so only the caller's shows that the hold came after the call.
 void Appends::on_late_release(Append& append, SeqNum later) {
-  const Caller& caller = append.caller;
-  const bool has_own_date = caller.dated && is_command(caller.hold);
-  if (has_own_date && caller.hold == wire::HoldChange::kEnd) return acknowledge_command(append);
+  const bool has_own_date = append.form.dated && is_command(append.hold);
+  if (has_own_date && append.hold == wire::HoldChange::kEnd) return acknowledge_command(append);
   refuse(append, {has_own_date ? ErrorCode::kConflict : ErrorCode::kUnavailable,
-                  has_own_date ? text("the release would touch a record or a hold after ", caller.upto)
+                  has_own_date ? text("the release would touch a record or a hold after ", append.form.upto)
                                : "the tag changed just as the release arrived; send it again",
                   later, has_other_copies(append)});
 }
 
 void Appends::confirm_trim(Append& append, const Check& check) {
-  const wire::ShardAppendReply& reply = append.answer;
+  const Answer& reply = append.answer;
   const bool is_erased = reply.status == AppendStatus::kErased;
   // An erased record keeps its ID until it is trimmed.
   if (check.has_id && !(is_erased && reply.seq >= check.kept_from)) return back_off(append);
   if (is_erased) return refuse_as_erased(append, reply.seq);
-  if (append.caller.came_early) {
+  if (append.form.came_early) {
     return refuse(append,
                   {ErrorCode::kUnavailable, "the append arrived while the engine was starting; send it again",
                    context_.state().tail(), has_other_copies(append)});
@@ -306,7 +324,7 @@ void Appends::refuse_as_erased(Append& append, SeqNum record) {
 // False while the claim is pending.
 bool Appends::settle(Append& append) {
   const ShardState& shard = context_.state().shard(append.shard);
-  wire::ShardAppendReply& answer = append.answer;
+  Answer& answer = append.answer;
   const Verdict verdict = shard.judge(answer.claim);
   if (verdict == Verdict::kPending) return false;
 
@@ -320,7 +338,7 @@ bool Appends::settle(Append& append) {
     append.epoch == shard.epoch ? await_answer(append) : send_to_new_primary(append);
     return true;
   }
-  if (is_command(append.caller.hold)) {
+  if (is_command(append.hold)) {
     acknowledge_command(append);
     return true;
   }
@@ -374,7 +392,7 @@ void Appends::on_check(const Check& check) {
           check.last, may_have_lost_record(*append, check.trimmed_before)});
 }
 
-void Appends::settle_claims(ShardId shard) {
+[[gnu::flatten]] void Appends::settle_claims(ShardId shard) {
   const ShardState& ordered = context_.state().shard(shard);
   for (const Claimed& claimed : claims_[shard]) {
     if (claimed.claim.length <= ordered.ordered.length) slots_.prefetch_slot(claimed.token);
@@ -451,12 +469,12 @@ void Appends::on_timer(Append& append) {
 
 void Appends::acknowledge(Append& append, bool duplicate) {
   duplicates_ += duplicate ? 1 : 0;
-  credits_for(append).repay(append.shard, append.loan, append.answer.route.congested);
+  credits_for(append).repay(append.shard, append.loan, append.answer.congested);
   const Caller& caller = append.caller;
   latencies_.add(context_.env.now - caller.began);
   const SeqNum seq = append.answer.seq;
   CHECK(seq != SeqNum());
-  if (caller.dated) {
+  if (append.form.dated) {
     context_.clients.answer(
         caller, wire::DatedAppended{caller.request, seq, duplicate, context_.state().trims().before});
   } else {
@@ -466,7 +484,7 @@ void Appends::acknowledge(Append& append, bool duplicate) {
 }
 
 void Appends::acknowledge_command(Append& append) {
-  credits_for(append).repay(append.shard, append.loan, append.answer.route.congested);
+  credits_for(append).repay(append.shard, append.loan, append.answer.congested);
   context_.clients.answer(append.caller, wire::Done{append.caller.request});
   close(append);
 }
@@ -482,8 +500,8 @@ void Appends::close(Append& append) {
   slots_.release(append);
 }
 
-void Appends::abandon(Token first_token, const std::optional<Refusal>& refusal) {
-  Append& append = slots_.renamed_from(first_token);
+void Appends::abandon(Token token, const std::optional<Refusal>& refusal) {
+  Append& append = slots_.in_slot_of(token);
   context_.clients.abandon(append.caller, refusal, append.sends > 0);
   close(append);
 }

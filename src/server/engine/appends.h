@@ -15,17 +15,24 @@ class Appends {
  public:
   Appends(const Context& context, Reads& reads, bool network_repeats);
 
-  void start(const Caller& caller, const wire::Append& request);
+  // How the client put it.
+  struct Form {
+    SeqNum upto;              // For a release: as in wire::ShardAppend.
+    bool dated = false;       // The date is the client's own.
+    bool came_early = false;  // Before the engine had the metalog, so `since` is only the lowest there is.
+    bool id_was_quoted = false;
+  };
+
+  void start(Address client, const wire::DatedAppend& request, Form form);
   // It goes the way of an append, and has an entry in the log but no record.
-  void start(Caller caller, const wire::Release& request);
-  void prefetch_slot(Token token) const { slots_.prefetch_slot(token); }
-  void on_reply(const wire::ShardAppendReply& reply);
+  void start(Address client, const wire::Release& request, SeqNum tail_before);
+  void on_replies(const Message& message);
   void on_check(const Check& check);
   void on_entry(const Change& change);
   void on_snapshot();
   // Whatever was on its way may be lost.
   void resend_unanswered();
-  void abandon(Token first_token, const std::optional<Refusal>& refusal);
+  void abandon(Token token, const std::optional<Refusal>& refusal);
   void poll();
   Time next_timer() const { return slots_.next_timer(); }
   size_t active() const { return slots_.size(); }
@@ -46,31 +53,50 @@ class Appends {
     kConfirmingTrim,  // A primary has refused it as trimmed or erased. A strong read shows who has its ID.
   };
 
-  struct AppendState {
-    Caller caller;
-    TagKey tag;
-    ShardId shard = 0;
-    std::optional<SeqNum> if_last;
-    SeqNum tail_at_start;
-    uint32_t further_tags = 0;  // With any it may have links, and then its claim waits for a cut.
-    size_t cost = 0;
-    Loan loan;
-    bool impossible = false;  // `if_last` was beyond the tail.
+  // What has come of an append so far.
+  struct Progress {
     Stage stage{};
-    wire::ShardAppendReply answer;
-    bool appended = false;  // One of its own kAppended claims was ordered.
-    Time sent_at;           // The latest copy,
-    Epoch epoch;            // and to whose primary.
-    Address gateway{};      // The one that the copy before the timeouts went through.
+    bool impossible = false;  // `if_last` was beyond the tail.
+    bool appended = false;    // One of its own kAppended claims was ordered.
     bool met_failover = false;
+    bool resting = false;  // Its timer is a pause after an answer, and no timeout.
     uint16_t sends = 0;
     uint16_t timeouts = 0;
-    bool resting = false;  // Its timer is a pause after an answer, and no timeout.
+    ShardId shard = 0;
+    Epoch epoch;        // Whose primary the latest copy went to,
+    Time sent_at;       // and when.
+    Address gateway{};  // The one that the copy before the timeouts went through.
   };
 
-  struct Append : AppendState {
+  // As in wire::ShardAppendReply.
+  struct Answer {
+    wire::AppendStatus status{};
+    bool congested = false;
+    SeqNum seq;
+    Claim claim;
+    Ordinal ordinal;
+    SeqNum trimmed_before;
+  };
+
+  struct Append : Progress {
+    void keep(const wire::ShardAppendReply& reply) {
+      new (&answer) Answer{reply.status, reply.route.congested, reply.seq,
+                           reply.claim,  reply.ordinal,         reply.trimmed_before};
+    }
+
     Token token = 0;
+    Caller caller;
+    Form form;
+    wire::HoldChange hold{};
+    uint16_t further_tags = 0;  // With any it may have links, and then its claim waits for a cut.
+    uint32_t cost = 0;
+    Loan loan;
+    Answer answer;
     Buffer records;
+    TagKey tag;
+    SeqNum since;  // As in wire::ShardAppend.
+    SeqNum tail_at_start;
+    std::optional<SeqNum> if_last;
   };
 
   struct Claimed {
@@ -84,6 +110,7 @@ class Appends {
     if (append.further_tags == 0) return plain_credits_;
     return append.further_tags <= kMaxAlsoTags ? linked_credits_ : batch_credits_;
   }
+  void on_reply(const wire::ShardAppendReply& reply);
   void on_fence(Append& append);
   void send_command(Append& append);
   void confirm_end(Append& append);
@@ -91,9 +118,9 @@ class Appends {
   void confirm(Append& append, SeqNum trimmed_before);
   void await_answer(Append& append);
   void send(Append& append);
-  void send_to_new_primary(Append& append);
-  void back_off(Append& append);
-  void on_refusal(Append& append, const wire::ShardAppendReply& reply);
+  [[gnu::noinline]] void send_to_new_primary(Append& append);
+  [[gnu::noinline]] void back_off(Append& append);
+  [[gnu::noinline]] void on_refusal(Append& append, const wire::ShardAppendReply& reply);
   bool may_have_made(const Append& append, SeqNum record) const;
   void refuse_as_erased(Append& append, SeqNum record);
   void on_late_release(Append& append, SeqNum later);
@@ -114,7 +141,7 @@ class Appends {
   void set_timer(const Append& append, Time due);
   void acknowledge(Append& append, bool duplicate);
   void acknowledge_command(Append& append);
-  void refuse(Append& append, const Refusal& refusal);
+  [[gnu::noinline]] void refuse(Append& append, const Refusal& refusal);
   void close(Append& append);
 
   Context context_;
@@ -128,6 +155,8 @@ class Appends {
   std::vector<std::vector<Claimed>> claims_;  // By shard.
   std::vector<Epoch> epochs_;
   size_t claim_count_ = 0;
+
+  wire::ShardAppend request_;  // Reused, since clearing one costs more than filling it.
 
   Latencies latencies_;
   uint64_t started_ = 0;

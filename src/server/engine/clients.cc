@@ -7,8 +7,6 @@ namespace {
 
 using wire::ErrorCode;
 
-// A slot, with its small buffers.
-constexpr size_t kRequestOverheadBytes = 768;
 // A tenant may hold this many bytes for each that is still free.
 constexpr size_t kBytesForAFreeOne = 4;
 constexpr size_t kMaxLargePages = 8;
@@ -24,25 +22,11 @@ constexpr uint8_t kMaxPermitBackoff = 16;
 constexpr size_t kMaxUnreadBytes = 24 * kMiB;
 // One record can wake thousands of reads, and the driver sees their pages only when the turn ends.
 constexpr size_t kMaxPageBytesInATurn = 128 * kMiB;
-// A page this small is cheaper to send than to think about.
-constexpr size_t kTinyPageBytes = 2 * kKiB;
 
 }  // namespace
 
-bool Clients::admit(Caller& caller, size_t request_bytes) {
-  if (std::exchange(latest_client_, caller.client) != caller.client) {
-    earlier_company_until_ = latest_company_until_;
-    latest_account_ = nullptr;
-  }
-  if (latest_account_ == nullptr) latest_account_ = &account_of(caller.client);
-  caller.account = latest_account_;
-  latest_company_until_ = env_.now + kCompany;
-  if (reserve(caller, request_bytes + kRequestOverheadBytes)) return true;
-  refuse(caller, too_busy());
-  return false;
-}
-
-Account& Clients::account_of(Address client) {
+void Clients::turn_to(Address client) {
+  if (std::exchange(latest_client_, client) != client) earlier_request_at_ = latest_request_at_;
   std::unique_ptr<Account>& account = accounts_[client];
   if (!account) {
     const TenantId id = env_.tenant_of(client);
@@ -50,36 +34,28 @@ Account& Clients::account_of(Address client) {
     account->tenant->id = id;
     ++account->tenant->clients;
   }
-  return *account;
+  latest_account_ = account.get();
 }
 
-bool Clients::reserve(Caller& caller, size_t size_bytes) {
-  Account& account = *caller.account;
-  size_t& own_bytes = account.held_by(caller);
-  size_t& tenant_bytes = account.tenant->held_by(caller);
-  size_t& all_bytes = total_.held_by(caller);
-  // An engine with nothing else in flight takes any request, however little memory it was given. And no
-  // share binds while half of the budget is free.
-  const bool ample = all_bytes == caller.held_bytes || all_bytes + size_bytes <= budget_bytes_ / 2;
+bool Clients::turn_away(const Caller& caller) {
+  refuse(caller, stopping_ ? Refusal{ErrorCode::kUnavailable, "the engine is stopping"} : too_busy());
+  return false;
+}
+
+bool Clients::is_within_share(const Caller& caller, size_t size_bytes) {
+  const size_t own_bytes = caller.account->held_by(caller);
+  const size_t tenant_bytes = caller.account->tenant->held_by(caller);
+  const size_t all_bytes = total_.held_by(caller);
+  // An engine with nothing else in flight takes any request, however little memory it was given.
+  if (all_bytes == caller.held_bytes) return true;
   const size_t left_free_bytes = own_bytes + (tenant_bytes - own_bytes) / kBytesForAFreeOne;
-  if (!ample && (all_bytes + size_bytes + left_free_bytes > budget_bytes_ ||
-                 !leaves_enough(tenant_bytes, budget_bytes_ - all_bytes - size_bytes, budget_bytes_,
-                                kBytesForAFreeOne)))
-    return false;
-  caller.held_bytes += static_cast<uint32_t>(size_bytes);
-  own_bytes += size_bytes;
-  tenant_bytes += size_bytes;
-  all_bytes += size_bytes;
-  return true;
-}
-
-void Clients::track(Caller& caller, Token token) {
-  CHECK(caller.link == 0 && caller.held_bytes > 0);
-  caller.link = requests_.add(caller.account->requests, token);
+  return all_bytes + size_bytes + left_free_bytes <= budget_bytes_ &&
+         leaves_enough(tenant_bytes, budget_bytes_ - all_bytes - size_bytes, budget_bytes_,
+                       kBytesForAFreeOne);
 }
 
 bool Clients::has_neighbours(Address client) const {
-  return env_.now < (client == latest_client_ ? earlier_company_until_ : latest_company_until_);
+  return env_.now < (client == latest_client_ ? earlier_request_at_ : latest_request_at_) + kCompany;
 }
 
 bool Clients::is_greedy(Address client) const {
@@ -109,16 +85,13 @@ bool Clients::permit_large_page(Caller& caller) {
       unread_bytes(caller.client) + (account.large_pages + 1) * wire::kPageBytes > kMaxUnreadBytes) {
     return false;
   }
-  ++account.large_pages;
-  ++account.tenant->large_pages;
-  ++total_.large_pages;
+  for_each_usage(caller, [](Usage& usage) { ++usage.large_pages; });
   return caller.large_page = true;
 }
 
 void Clients::return_permit(Caller& caller) {
-  if (!std::exchange(caller.large_page, false)) return;
-  Account& own = *caller.account;
-  for (Usage* usage : std::initializer_list<Usage*>{&own, own.tenant, &total_}) --usage->large_pages;
+  if (std::exchange(caller.large_page, false))
+    for_each_usage(caller, [](Usage& usage) { --usage.large_pages; });
 }
 
 Time Clients::next_permit_try(Caller& caller) {
@@ -143,16 +116,12 @@ void Clients::end_turn() {
   env_.awaits_answer = total_.bytes[0] > 0;
 }
 
-void Clients::answer_page(const Caller& caller, const wire::Page& page) {
-  if (page.items.size() > kTinyPageBytes && !caller.large_page) {
-    if (unread_bytes(caller.client) > kMaxUnreadBytes) {
-      return refuse(caller, {ErrorCode::kOverloaded, "this connection has too many unread answers"});
-    }
-    if (!fits_in_turn(caller, page.items.size())) {
-      return refuse(caller, {ErrorCode::kOverloaded, "the engine has too many answers to send"});
-    }
-  }
-  answer(caller, page);
+bool Clients::may_send(const Caller& caller, size_t page_bytes) {
+  const bool is_reading = unread_bytes(caller.client) <= kMaxUnreadBytes;
+  if (is_reading && fits_in_turn(caller, page_bytes)) return true;
+  refuse(caller, {ErrorCode::kOverloaded, is_reading ? "the engine has too many answers to send"
+                                                     : "this connection has too many unread answers"});
+  return false;
 }
 
 void Clients::refuse(const Caller& caller, const Refusal& refusal) {
@@ -164,20 +133,6 @@ void Clients::refuse(const Caller& caller, const Refusal& refusal) {
                              refusal.message});
 }
 
-void Clients::release(const Caller& caller) {
-  if (caller.held_bytes == 0) return;
-  Account& own = *caller.account;
-  CHECK(own.held_by(caller) >= caller.held_bytes);
-  if (caller.link != 0) requests_.remove(own.requests, caller.link);
-  const auto give_back = [&](Usage& usage) {
-    usage.held_by(caller) -= caller.held_bytes;
-    usage.large_pages -= caller.large_page ? 1 : 0;
-  };
-  give_back(own);
-  give_back(*own.tenant);
-  give_back(total_);
-}
-
 void Clients::abandon(const Caller& caller, const std::optional<Refusal>& refusal, bool maybe_applied) {
   if (!refusal) return release(caller);
   refuse(caller, {refusal->code, refusal->message, refusal->seq, maybe_applied});
@@ -185,14 +140,14 @@ void Clients::abandon(const Caller& caller, const std::optional<Refusal>& refusa
 
 Token Clients::any_request_of(Address client) const {
   const auto found = accounts_.find(client);
-  return found == accounts_.end() ? 0 : requests_.first(found->second->requests);
+  return found == accounts_.end() ? 0 : requests_.any_of(found->second->requests);
 }
 
 void Clients::forget(Address client) {
   const auto found = accounts_.find(client);
   if (found == accounts_.end()) return;
   const Account& account = *found->second;
-  CHECK(account.bytes[0] == 0 && account.bytes[1] == 0 && account.requests == 0);
+  CHECK(account.bytes[0] == 0 && account.bytes[1] == 0 && requests_.any_of(account.requests) == 0);
   if (--account.tenant->clients == 0) tenants_.erase(TenantId{account.tenant->id});
   accounts_.erase(found);
   latest_account_ = nullptr;

@@ -17,6 +17,12 @@ struct Account;
 
 // Whom a request came from, and what it holds until it is answered.
 struct Caller {
+  // `head` has a request's number and its timeout.
+  static Caller of(Address client, const auto& head, Time now) {
+    const Duration timeout = head.timeout_ms == 0 ? 5s : std::chrono::milliseconds(head.timeout_ms);
+    return {client, head.request, now + timeout, now};
+  }
+
   Address client{};
   uint64_t request = 0;
   Time deadline;
@@ -27,12 +33,6 @@ struct Caller {
   bool blocking = false;
   bool large_page = false;
   uint8_t permit_tries = 0;
-  SeqNum since;        // For an append: as in wire::ShardAppend,
-  bool dated = false;  // and whether the client gave it.
-  bool id_was_quoted = false;
-  wire::HoldChange hold{};
-  bool came_early = false;  // Before the engine had the metalog, so `since` is only the lowest there is.
-  SeqNum upto;              // For a release: as in wire::ShardAppend.
 };
 
 struct Refusal {
@@ -67,7 +67,7 @@ struct Tenant : Usage {
 
 struct Account : Usage {
   Tenant* tenant = nullptr;
-  RequestLists::Link requests = 0;
+  RequestLists::List requests{};
   Time greedy_until;
 };
 
@@ -78,11 +78,29 @@ class Clients {
   // Reserves memory for a request, or else refuses it. A client that floods gets at most half of the budget,
   // and a tenant four fifths, so there is room for those that don't. Blocking reads stay for hours, so they
   // have a second budget of the same size.
-  [[nodiscard]] bool admit(Caller& caller, size_t request_bytes);
+  [[nodiscard]] bool admit(Caller& caller, size_t request_bytes) {
+    if (caller.client != latest_client_ || latest_account_ == nullptr) turn_to(caller.client);
+    caller.account = latest_account_;
+    latest_request_at_ = env_.now;
+    return (!stopping_ && reserve(caller, request_bytes + kRequestOverheadBytes)) || turn_away(caller);
+  }
+  // From now on it admits nothing.
+  void stop() { stopping_ = true; }
+  bool is_stopping() const { return stopping_; }
   // Reserves more for a request that was admitted, if its client's share allows.
-  [[nodiscard]] bool reserve(Caller& caller, size_t size_bytes);
+  [[nodiscard]] bool reserve(Caller& caller, size_t size_bytes) {
+    // No share binds while half of the budget is free.
+    if (total_.held_by(caller) + size_bytes > budget_bytes_ / 2 && !is_within_share(caller, size_bytes))
+      return false;
+    for_each_usage(caller, [&, kind = caller.blocking](Usage& usage) { usage.bytes[kind] += size_bytes; });
+    caller.held_bytes += static_cast<uint32_t>(size_bytes);
+    return true;
+  }
   // Notes which slot a request has, until it ends.
-  void track(Caller& caller, Token token);
+  void track(Caller& caller, Token token) {
+    CHECK(caller.link == 0 && caller.held_bytes > 0);
+    caller.link = requests_.add(caller.account->requests, token);
+  }
   // A permit to fetch a full page. There are few, and none for a client that isn't reading its answers.
   [[nodiscard]] bool permit_large_page(Caller& caller);
   void return_permit(Caller& caller);
@@ -98,14 +116,24 @@ class Clients {
     env_.send(caller.client, message);
     release(caller);
   }
-  void answer_page(const Caller& caller, const wire::Page& page);
+  void answer_page(const Caller& caller, const wire::Page& page) {
+    if (page.items.size() <= kTinyPageBytes || caller.large_page || may_send(caller, page.items.size()))
+      answer(caller, page);
+  }
   void refuse(const Caller& caller, const Refusal& refusal);
-  void release(const Caller& caller);
+  void release(const Caller& caller) {
+    if (caller.held_bytes == 0) return;
+    CHECK(caller.account->held_by(caller) >= caller.held_bytes);
+    if (caller.link != 0) requests_.remove(caller.account->requests, caller.link);
+    for_each_usage(caller,
+                   [&, kind = caller.blocking](Usage& usage) { usage.bytes[kind] -= caller.held_bytes; });
+    if (caller.large_page) for_each_usage(caller, [](Usage& usage) { --usage.large_pages; });
+  }
 
   // For a client that is gone there is no refusal to send.
   void abandon(const Caller& caller, const std::optional<Refusal>& refusal, bool maybe_applied = false);
 
-  // One of its tracked requests, by the token that it had at first. Zero if there is none.
+  // The slot of one of its tracked requests. Zero if there is none.
   Token any_request_of(Address client) const;
   // Its requests must have ended.
   void forget(Address client);
@@ -113,7 +141,20 @@ class Clients {
   void describe(Health& health) const;
 
  private:
-  Account& account_of(Address client);
+  static constexpr size_t kRequestOverheadBytes = 768;  // A slot, with its small buffers.
+  // A page this small is cheaper to send than to think about.
+  static constexpr size_t kTinyPageBytes = 2 * kKiB;
+
+  void for_each_usage(const Caller& caller, auto change) {
+    change(*caller.account);
+    change(*caller.account->tenant);
+    change(total_);
+  }
+  void turn_to(Address client);
+  bool turn_away(const Caller& caller);  // Always false.
+  bool is_within_share(const Caller& caller, size_t size_bytes);
+  // If not, it has refused the request.
+  bool may_send(const Caller& caller, size_t page_bytes);
   bool fits_in_turn(const Caller& caller, size_t page_bytes);
   bool has_neighbours(Address client) const;
   bool is_greedy(Address client) const;
@@ -128,9 +169,10 @@ class Clients {
   size_t page_bytes_ = 0;  // Sent in this turn.
   boost::unordered_flat_map<Address, std::unique_ptr<Account>> accounts_;
   Address latest_client_{};
-  Account* latest_account_ = nullptr;  // Null once that client is gone.
-  Time latest_company_until_;          // For all but `latest_client_`, who last sent a request.
-  Time earlier_company_until_;         // For that one.
+  Account* latest_account_ = nullptr;      // Null once that client is gone.
+  Time latest_request_at_ = Time::min();   // That of `latest_client_`,
+  Time earlier_request_at_ = Time::min();  // and the last of any other.
+  bool stopping_ = false;
   uint64_t overloaded_ = 0;
   uint64_t unavailable_ = 0;
 };

@@ -99,8 +99,8 @@ void Commands::resend() {
   });
 }
 
-void Commands::abandon(Token first_token, const std::optional<Refusal>& refusal) {
-  Command& command = slots_.renamed_from(first_token);
+void Commands::abandon(Token token, const std::optional<Refusal>& refusal) {
+  Command& command = slots_.in_slot_of(token);
   context_.clients.abandon(command.caller, refusal, command.stage != Stage::kUnsent);
   close(command);
 }

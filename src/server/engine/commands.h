@@ -19,7 +19,7 @@ class Commands {
   void on_reply(const wire::AdminReply& reply);
   // There may be a new leader.
   void resend();
-  void abandon(Token first_token, const std::optional<Refusal>& refusal);
+  void abandon(Token token, const std::optional<Refusal>& refusal);
   void poll();
   Time next_timer() const { return slots_.next_timer(); }
 

@@ -3,54 +3,12 @@
 #include <algorithm>
 
 namespace metalog::engine {
-namespace {
 
-constexpr size_t kLeastCredit = 4 * Credits::kRequestCost;
-constexpr int kWeightOfQuick = 4;
-
-}  // namespace
-
-bool Credits::borrow(ShardId shard, Loan& loan, size_t cost, Address client, Token token) {
-  if (loan.state != Loan::State::kNone) return loan.state == Loan::State::kHeld;
-  if (shard >= accounts_.size()) accounts_.resize(shard + 1, {.credit = env_.tuning.most_credit_bytes});
-  Account& account = accounts_[shard];
-  loan.cost = static_cast<uint32_t>(cost);
-  if (account.has_room() && account.lines.empty()) {
-    lend(account, loan);
-    return true;
-  }
+void Credits::join_line(Account& account, Loan& loan, Address client, Token token) {
   loan.state = Loan::State::kWaiting;
   account.lines[client].push_back(token);
   ++waiting_;
   ++tokens_;
-  return false;
-}
-
-void Credits::lend(Account& account, Loan& loan) const {
-  loan = {env_.now, loan.cost, Loan::State::kHeld};
-  account.lent += loan.cost;
-  account.most_lent = std::max(account.most_lent, account.lent);
-  account.most_loans = std::max(account.most_loans, ++account.loans);
-}
-
-void Credits::repay(ShardId shard, Loan& loan, bool congested) {
-  if (loan.state == Loan::State::kHeld) {
-    Account& account = accounts_[shard];
-    account.slow_less_quick += congested || has_queued(account, loan) ? 1 : -kWeightOfQuick;
-    if (loan.since >= account.round_began) end_round(account);
-  }
-  cancel(shard, loan);
-}
-
-void Credits::cancel(ShardId shard, Loan& loan) {
-  const Loan::State state = std::exchange(loan.state, Loan::State::kNone);
-  waiting_ -= state == Loan::State::kWaiting ? 1 : 0;
-  if (state != Loan::State::kHeld) return;
-  Account& account = accounts_[shard];
-  CHECK(account.lent >= loan.cost && account.loans > 0);
-  account.lent -= loan.cost;
-  --account.loans;
-  if (!account.lines.empty() && (freed_.empty() || freed_.back() != shard)) freed_.push_back(shard);
 }
 
 void Credits::end_round(Account& account) const {
@@ -63,15 +21,6 @@ void Credits::end_round(Account& account) const {
   account.round_began = env_.now;
   account.most_lent = account.lent;
   account.slow_less_quick = 0;
-}
-
-// A link that is short of bandwidth has its queue where no loop sees it. If sending the least hasn't
-// shortened the way, it has simply become longer.
-bool Credits::has_queued(Account& account, const Loan& loan) const {
-  const Duration took = env_.now - loan.since;
-  const bool sent_least = account.credit == kLeastCredit && loan.since >= account.round_began;
-  account.distance = sent_least ? took : std::min(account.distance, took);
-  return took > 2 * account.distance + env_.tuning.tolerable_delay;
 }
 
 Token Credits::next_in_line(Account& account) {

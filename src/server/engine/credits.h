@@ -36,11 +36,35 @@ class Credits {
   explicit Credits(const Env& env) : env_(env) {}
 
   // If it says no, the request waits, and `grant` names it later.
-  [[nodiscard]] bool borrow(ShardId shard, Loan& loan, size_t cost, Address client, Token token);
+  [[nodiscard]] bool borrow(ShardId shard, Loan& loan, size_t cost, Address client, Token token) {
+    if (loan.state != Loan::State::kNone) return loan.state == Loan::State::kHeld;
+    if (shard >= accounts_.size()) accounts_.resize(shard + 1, {.credit = env_.tuning.most_credit_bytes});
+    Account& account = accounts_[shard];
+    loan.cost = static_cast<uint32_t>(cost);
+    account.has_room() && account.lines.empty() ? lend(account, loan)
+                                                : join_line(account, loan, client, token);
+    return loan.state == Loan::State::kHeld;
+  }
   // The request was answered.
-  void repay(ShardId shard, Loan& loan, bool congested);
+  void repay(ShardId shard, Loan& loan, bool congested) {
+    if (loan.state == Loan::State::kHeld) {
+      Account& account = accounts_[shard];
+      account.slow_less_quick += congested || has_queued(account, loan) ? 1 : -kWeightOfQuick;
+      if (loan.since >= account.round_began) end_round(account);
+    }
+    cancel(shard, loan);
+  }
   // It has ended, or waits for something that is no queue. The loan may be in any state.
-  void cancel(ShardId shard, Loan& loan);
+  void cancel(ShardId shard, Loan& loan) {
+    const Loan::State state = std::exchange(loan.state, Loan::State::kNone);
+    if (state == Loan::State::kWaiting) --waiting_;
+    if (state != Loan::State::kHeld) return;
+    Account& account = accounts_[shard];
+    CHECK(account.lent >= loan.cost && account.loans > 0);
+    account.lent -= loan.cost;
+    --account.loans;
+    if (!account.lines.empty() && (freed_.empty() || freed_.back() != shard)) freed_.push_back(shard);
+  }
 
   // Calls `start` for each request that has its loan now. T has a member `Loan loan`.
   template <class T, class Start>
@@ -67,6 +91,8 @@ class Credits {
 
  private:
   static constexpr uint32_t kInitialWindow = 64;
+  static constexpr size_t kLeastCredit = 4 * kRequestCost;
+  static constexpr int kWeightOfQuick = 4;
 
   struct Account {
     bool has_room() const { return lent < credit && loans < window; }
@@ -85,9 +111,23 @@ class Credits {
     Address served{};
   };
 
-  void lend(Account& account, Loan& loan) const;
+  void lend(Account& account, Loan& loan) const {
+    loan.since = env_.now;
+    loan.state = Loan::State::kHeld;
+    account.lent += loan.cost;
+    account.most_lent = std::max(account.most_lent, account.lent);
+    account.most_loans = std::max(account.most_loans, ++account.loans);
+  }
+  void join_line(Account& account, Loan& loan, Address client, Token token);
   void end_round(Account& account) const;
-  bool has_queued(Account& account, const Loan& loan) const;
+  // A link that is short of bandwidth has its queue where no loop sees it. If sending the least hasn't
+  // shortened the way, it has simply become longer.
+  bool has_queued(Account& account, const Loan& loan) const {
+    const Duration took = env_.now - loan.since;
+    const bool sent_least = account.credit == kLeastCredit && loan.since >= account.round_began;
+    account.distance = sent_least ? took : std::min(account.distance, took);
+    return took > 2 * account.distance + env_.tuning.tolerable_delay;
+  }
   // Zero if there is none, or no credit for it.
   Token next_in_line(Account& account);
   void keep_only(const std::function<bool(Token)>& waits);

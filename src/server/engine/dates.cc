@@ -65,8 +65,8 @@ void Dates::answer(Question& question, SeqNum last) {
   slots_.release(question);
 }
 
-void Dates::abandon(Token first_token, const std::optional<Refusal>& refusal) {
-  Question& question = slots_.renamed_from(first_token);
+void Dates::abandon(Token token, const std::optional<Refusal>& refusal) {
+  Question& question = slots_.in_slot_of(token);
   context_.clients.abandon(question.caller, refusal, false);
   slots_.release(question);
 }

@@ -28,7 +28,7 @@ class Dates {
 
   void start(const Caller& caller, const wire::AskDate& request);
   void on_check(const Check& check);
-  void abandon(Token first_token, const std::optional<Refusal>& refusal);
+  void abandon(Token token, const std::optional<Refusal>& refusal);
   void poll();
   Time next_timer() const { return slots_.next_timer(); }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <vector>
 
 #include "common/wire/shard.h"
 #include "server/ordering/fences.h"
@@ -13,36 +14,48 @@ class EarlyAnswers {
  public:
   explicit EarlyAnswers(size_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}
 
-  // Without room it is dropped. While no fence comes, those of reads that have timed out fill it.
-  void add(FenceTicket ticket, const wire::FetchReply& reply) {
-    if (size_bytes_ + reply.items.size() > capacity_bytes_) return;
+  // False if there is no room. While no fence comes, those of reads that have timed out fill it.
+  [[nodiscard]] bool add(FenceTicket ticket, const wire::FetchReply& reply) {
+    if (size_bytes_ + reply.items.size() > capacity_bytes_) return false;
     const auto [found, fresh] = answers_.try_emplace(ticket);
     if (fresh) found->second = std::move(spare_);
-    size_bytes_ -= found->second.size();
-    encode(found->second, reply);
-    size_bytes_ += found->second.size();
+    found->second.replies.push_back(reply);
+    found->second.items.append(reply.items);
+    size_bytes_ += sizeof reply + reply.items.size();
+    return true;
   }
 
-  // Visits and drops those whose fences have passed.
-  template <class Visit>
-  void drain(FenceTicket fenced, Visit visit) {
+  // Visits and drops those whose fences have passed. `expect` sees each a little sooner.
+  template <class Expect, class Visit>
+  void drain(FenceTicket fenced, Expect expect, Visit visit) {
     while (!answers_.empty() && answers_.begin()->first <= fenced) {
-      Buffer answers = std::move(answers_.extract(answers_.begin()).mapped());
-      size_bytes_ -= answers.size();
-      wire::FetchReply reply;
-      for (Bytes rest = answers.view(); next(rest, reply);) visit(reply);
-      answers.clear();
-      if (answers.capacity() <= kMiB) spare_ = std::move(answers);
+      Answers answers = std::move(answers_.extract(answers_.begin()).mapped());
+      auto& [replies, items] = answers;
+      size_bytes_ -= replies.size() * sizeof(wire::FetchReply) + items.size();
+      for (size_t i = 0, at = 0; i < replies.size(); at += replies[i++].items.size()) {
+        if (i + kAhead < replies.size()) expect(replies[i + kAhead]);
+        replies[i].items = {items.data() + at, replies[i].items.size()};
+        visit(replies[i]);
+      }
+      replies.clear();
+      items.clear();
+      if (items.capacity() + replies.capacity() * sizeof(wire::FetchReply) <= kMiB)
+        spare_ = std::move(answers);
     }
   }
 
  private:
-  [[gnu::flatten]] static bool next(Bytes& rest, wire::FetchReply& reply) { return take(rest, reply); }
+  static constexpr size_t kAhead = 4;
+
+  struct Answers {
+    std::vector<wire::FetchReply> replies;
+    Buffer items;  // Theirs, one after another.
+  };
 
   const size_t capacity_bytes_;
   size_t size_bytes_ = 0;
-  std::map<FenceTicket, Buffer> answers_;
-  Buffer spare_;
+  std::map<FenceTicket, Answers> answers_;
+  Answers spare_;
 };
 
 }  // namespace metalog::engine

@@ -14,9 +14,6 @@
 namespace metalog::engine {
 namespace {
 
-using std::chrono::milliseconds;
-
-constexpr Duration kDefaultTimeout = 5s;
 // A socket was mostly last seen empty before its client's hold was ordered, so the release that follows at
 // once would be refused. Its retries are duplicates, so this admits only a caller that gives up within that
 // time.
@@ -53,13 +50,15 @@ class Engine final : public Actor, Feed::Listener {
         on_trim_(options.on_trim) {}
 
   void receive(Address from, const Message& message) override {
-    if (role_of(from) == Role::kClient)
-      return on_request(from, env_.arrived_after.time_since_epoch().count(), message);
+    if (role_of(from) == Role::kClient) return on_request(from, message);
     switch (message.type) {
       case wire::FetchReply::kType:
-        return on_replies<wire::FetchReply>(message);
+        return reads_.on_replies(message, [this](const wire::FetchReply& reply) {
+          pool_of(reply.route.token) == Pool::kHeldLists ? held_lists_.on_reply(reply)
+                                                         : scans_.on_reply(reply);
+        });
       case wire::ShardAppendReply::kType:
-        return on_replies<wire::ShardAppendReply>(message);
+        return appends_.on_replies(message);
       case wire::AvoidGateways::kType:
         if (auto avoid = message.as<wire::AvoidGateways>()) router_.on_avoid(from, std::move(*avoid));
         return;
@@ -103,12 +102,12 @@ class Engine final : public Actor, Feed::Listener {
 
   // Appends finish, so that their clients learn the outcome. A read is simply asked again elsewhere.
   bool hand_over() override {
-    stopping_ = true;
+    clients_.stop();
     return appends_.active() == 0;
   }
 
   void describe(Health& health) const override {
-    if (stopping_) {
+    if (clients_.is_stopping()) {
       health.problem = "the engine is stopping";
     } else if (!feed_.connected()) {
       health.problem = feed_.outage();
@@ -157,36 +156,6 @@ class Engine final : public Actor, Feed::Listener {
     }
   }
 
-  template <class Reply>
-  void on_replies(const Message& message) {
-    // Its slot is fetched into the processor's cache while the ones before it are handled.
-    constexpr size_t kAhead = 4;
-    std::array<Reply, kAhead> ahead;
-    size_t count = 0;
-    message.for_each<Reply>([&](const Reply& reply) {
-      if (reply.route.engine != env_.self) return;
-      prefetch_for(reply);
-      if (count >= kAhead) on_reply(ahead[count % kAhead]);
-      ahead[count++ % kAhead] = reply;
-    });
-    for (size_t i = count - std::min(count, kAhead); i < count; ++i) on_reply(ahead[i % kAhead]);
-  }
-
-  void prefetch_for(const wire::FetchReply& reply) const { reads_.prefetch_slot(reply.route.token); }
-  void prefetch_for(const wire::ShardAppendReply& reply) const { appends_.prefetch_slot(reply.route.token); }
-
-  void on_reply(const wire::FetchReply& reply) {
-    if (pool_of(reply.route.token) == Pool::kHeldLists) return held_lists_.on_reply(reply);
-    if (pool_of(reply.route.token) != Pool::kReads) return scans_.on_reply(reply);
-    if (!reply.from_disk) router_.note_answer(reply.route);
-    reads_.on_reply(reply);
-  }
-
-  void on_reply(const wire::ShardAppendReply& reply) {
-    router_.note_answer(reply.route);
-    appends_.on_reply(reply);
-  }
-
   void on_entry(const Change& change) override {
     watermarks_.follow_incarnation();
     note_date();
@@ -212,116 +181,113 @@ class Engine final : public Actor, Feed::Listener {
     on_trim_();
   }
 
-  void on_request(Address client, Duration::rep arrived_after_ns, const Message& message) {
-    if (serve<wire::Read>(client, message) || serve<wire::DatedAppend>(client, message) ||
-        serve<wire::Append>(client, message, arrived_after_ns) ||
-        serve<wire::PassedAppend>(client, message) || serve<wire::Trim>(client, message) ||
-        serve<wire::Admin>(client, message) || serve<wire::Scan>(client, message) ||
-        serve<wire::Release>(client, message) || serve<wire::ListHeld>(client, message) ||
-        serve<wire::ListPartitions>(client, message) || serve<wire::ListErasures>(client, message) ||
-        serve<wire::AskDate>(client, message)) {
+  void on_request(Address client, const Message& message) {
+    if (serve<wire::Read, wire::DatedAppend, wire::Append, wire::PassedAppend, wire::Trim, wire::Admin,
+              wire::Scan, wire::Release, wire::ListHeld, wire::ListPartitions, wire::ListErasures,
+              wire::AskDate>(client, message))
       return;
-    }
     if (const auto resume = message.as<wire::Resume>()) return watermarks_.on_resume(client, *resume);
     const uint64_t request = message.body.size() < sizeof(uint64_t) ? 0 : load<uint64_t>(message.body.data());
     clients_.refuse({client, request}, {wire::ErrorCode::kInvalid, text("a message of type ", +message.type,
                                                                         " is malformed or is no request")});
   }
 
+  template <class... Requests>
+  bool serve(Address client, const Message& message) {
+    return ((message.type == Requests::kType && serve_one<Requests>(client, message.body)) || ...);
+  }
+
   template <class Request>
-  bool serve(Address client, const Message& message, auto... more) {
-    const std::optional<Request> request = message.as<Request>();
+  [[gnu::noinline]] bool serve_one(Address client, Bytes body) {
+    const std::optional<Request> request = decode<Request>(body);
     if (!request) return false;
-    const auto& head = head_of(*request);
-    if (const Refusal* refusal = watermarks_.refusal_for(client)) {
-      clients_.refuse({client, head.request}, *refusal);
-      return true;
-    }
-    const Duration timeout = head.timeout_ms == 0 ? kDefaultTimeout : milliseconds(head.timeout_ms);
-    start({client, head.request, env_.now + timeout, env_.now}, *request, more...);
+    const Refusal* refusal = watermarks_.refusal_for(client);
+    refusal != nullptr ? clients_.refuse(caller_of(client, *request), *refusal) : start(client, *request);
     return true;
   }
 
-  bool admit(Caller& caller, size_t request_bytes) {
-    if (!stopping_) return clients_.admit(caller, request_bytes);
-    clients_.refuse(caller, {wire::ErrorCode::kUnavailable, "the engine is stopping"});
-    return false;
+  Caller caller_of(Address client, const auto& request) const {
+    return Caller::of(client, head_of(request), env_.now);
   }
 
-  void start(Caller caller, const wire::DatedAppend& request) {
-    if (request.since == SeqNum()) {
-      if (context_.founded()) return clients_.refuse(caller, dates_.date_for_appends());
-      return admit(caller, 0) ? dates_.await_date_for_appends(caller) : void();
-    }
-    caller.since = request.since;
-    caller.dated = true;
-    caller.hold = request.hold;
-    admit_append(caller, {.if_last = request.if_last, .records = request.records}, env_.arrived_after);
+  // Refuses it if not.
+  bool is_valid(Address client, const auto& request) {
+    const std::optional<Refusal> fault = fault_in(request);
+    if (fault) clients_.refuse(caller_of(client, request), *fault);
+    return !fault;
   }
 
-  void start(Caller caller, const wire::PassedAppend& request) {
-    caller.id_was_quoted = request.id_was_quoted;
-    caller.hold = request.hold;
-    start(caller, wire::Append{.if_last = request.if_last, .records = request.records},
-          request.arrived_after_ns);
+  std::optional<Caller> admit(Address client, const auto& request, size_t request_bytes = 0) {
+    Caller caller = caller_of(client, request);
+    return clients_.admit(caller, request_bytes) ? std::optional(caller) : std::nullopt;
   }
 
-  void start(Caller caller, const wire::Append& request, Duration::rep arrived_after_ns) {
-    const Time arrived_after{Duration(arrived_after_ns)};
-    caller.since = dates_.trim_point_at(arrived_after);
-    caller.came_early = !dates_.had_metalog_at(arrived_after);
-    admit_append(caller, request, arrived_after);
+  void start(Address client, const wire::DatedAppend& request) {
+    if (request.since != SeqNum()) return start(client, request, {.dated = true}, env_.arrived_after);
+    if (context_.founded()) return clients_.refuse(caller_of(client, request), dates_.date_for_appends());
+    if (const auto caller = admit(client, request)) dates_.await_date_for_appends(*caller);
   }
 
-  void admit_append(Caller caller, const wire::Append& request, Time arrived_after) {
-    if (caller.hold == wire::HoldChange::kRelease && !request.if_last)
-      caller.upto = dates_.tail_at(arrived_after + kSlackForReleases);
-    if (const auto fault = fault_in(request)) return clients_.refuse(caller, *fault);
-    if (caller.hold > wire::HoldChange::kHoldIfNew)
-      return clients_.refuse(caller,
-                             {wire::ErrorCode::kInvalid, "the append's change of its hold is unknown"});
-    if (!admit(caller, request.records.size())) return;
-    appends_.start(caller, request);
+  void start(Address client, const wire::PassedAppend& request) {
+    const Time arrived_after{Duration(request.arrived_after_ns)};
+    const SeqNum since = dates_.trim_point_at(arrived_after);
+    start(client,
+          {request.request, request.timeout_ms, since, request.if_last, request.records, request.hold},
+          {.came_early = !dates_.had_metalog_at(arrived_after), .id_was_quoted = request.id_was_quoted},
+          arrived_after);
   }
 
-  void start(Caller caller, const wire::Read& request) {
-    if (const auto fault = fault_in(request)) return clients_.refuse(caller, *fault);
+  void start(Address client, const wire::Append& request) {
+    start(client, wire::PassedAppend{request.request, request.timeout_ms,
+                                     env_.arrived_after.time_since_epoch().count(), false, request.if_last,
+                                     request.records});
+  }
+
+  void start(Address client, const wire::DatedAppend& request, Appends::Form form, Time arrived_after) {
+    if (request.hold == wire::HoldChange::kRelease && !request.if_last)
+      form.upto = dates_.tail_at(arrived_after + kSlackForReleases);
+    if (is_valid(client, request)) appends_.start(client, request, form);
+  }
+
+  void start(Address client, const wire::Read& request) {
+    if (!is_valid(client, request)) return;
     // The empty prefix needs nothing, so clients use it to see whether the engine is alive.
     if (request.upto == SeqNum() && request.after == SeqNum())
-      return env_.send(caller.client, wire::Page{caller.request});
-    if (!admit_read(caller, request, 0)) return;
+      return env_.send(client, wire::Page{request.request});
     if (request.tag.empty() || (request.limit == 0 && request.id.empty()))
-      return scans_.start(caller, {request});
-    reads_.start(caller, request);
+      return scans_.start(caller_of(client, request), {request});
+    reads_.start(client, request);
   }
 
-  void start(Caller caller, const wire::Release& request) {
-    if (const auto fault = fault_in(request)) return clients_.refuse(caller, *fault);
-    caller.dated = request.upto.has_value();
-    caller.upto = request.upto.value_or(dates_.tail_at(env_.arrived_after));
-    if (admit(caller, request.tag.size())) appends_.start(caller, request);
+  void start(Address client, const wire::Scan& request) {
+    if (is_valid(client, request)) scans_.start(caller_of(client, request), request);
   }
 
-  void start(Caller caller, const wire::AskDate& request) {
-    if (admit(caller, 0)) dates_.start(caller, request);
+  void start(Address client, const wire::Release& request) {
+    if (is_valid(client, request)) appends_.start(client, request, dates_.tail_at(env_.arrived_after));
   }
 
-  void start(Caller caller, const wire::ListHeld& request) {
-    if (admit(caller, request.prefix.size())) held_lists_.start(caller, request);
+  void start(Address client, const wire::AskDate& request) {
+    if (const auto caller = admit(client, request)) dates_.start(*caller, request);
   }
 
-  void start(Caller caller, const wire::ListPartitions& /*request*/) {
+  void start(Address client, const wire::ListHeld& request) {
+    if (const auto caller = admit(client, request, request.prefix.size()))
+      held_lists_.start(*caller, request);
+  }
+
+  void start(Address client, const wire::ListPartitions& request) {
     if (!context_.founded())
-      return clients_.refuse(caller,
+      return clients_.refuse(caller_of(client, request),
                              {wire::ErrorCode::kUnavailable, "the engine is still fetching the metalog"});
     const State& state = feed_.state();
     if (partitions_.empty())
       partitions_ =
           encoded(wire::Partitions{env_.cluster, state.slot_pattern(), note_tags(env_.cluster, state)});
-    env_.send(caller.client, wire::Done{caller.request, partitions_});
+    env_.send(client, wire::Done{request.request, partitions_});
   }
 
-  void start(Caller caller, const wire::ListErasures& request) {
+  void start(Address client, const wire::ListErasures& request) {
     constexpr size_t kPageErasures = 4096;
     const Erasures& erasures = feed_.state().erasures();
     wire::ErasedTags page{std::clamp(request.after, erasures.compacted(), erasures.count())};
@@ -329,30 +295,21 @@ class Engine final : public Actor, Feed::Listener {
       const Erasure& erasure = erasures.at(page.last() + 1);
       page.tags.push_back({erasure.tag, erasure.upto});
     }
-    env_.send(caller.client, wire::Done{caller.request, encoded(page)});
+    env_.send(client, wire::Done{request.request, encoded(page)});
   }
 
-  void start(Caller caller, const wire::Scan& request) {
-    if (const auto fault = fault_in(request)) return clients_.refuse(caller, *fault);
-    if (admit_read(caller, request.read, request.prefix.size())) scans_.start(caller, request);
+  void start(Address client, const wire::Trim& request) {
+    if (const auto caller = admit(client, request))
+      commands_.start(*caller, wire::TrimCommand{request.before, request.forget});
   }
 
-  bool admit_read(Caller& caller, const wire::Read& request, size_t request_bytes) {
-    caller.deadline += end_of_wait(request, env_) - env_.now;
-    caller.blocking = request.wait_ms > 0;
-    return admit(caller, request_bytes);
-  }
-
-  void start(Caller caller, const wire::Trim& request) {
-    if (admit(caller, 0)) commands_.start(caller, wire::TrimCommand{request.before, request.forget});
-  }
-
-  void start(Caller caller, const wire::Admin& request) {
+  void start(Address client, const wire::Admin& request) {
     const auto command = decode<wire::Command>(request.command);
-    if (request.command.size() > kMaxCommandBytes || !command) {
-      return clients_.refuse(caller, {wire::ErrorCode::kInvalid, "the admin command is malformed"});
-    }
-    if (admit(caller, request.command.size())) commands_.start(caller, *command);
+    if (request.command.size() > kMaxCommandBytes || !command)
+      return clients_.refuse(caller_of(client, request),
+                             {wire::ErrorCode::kInvalid, "the admin command is malformed"});
+    if (const auto caller = admit(client, request, request.command.size()))
+      commands_.start(*caller, *command);
   }
 
   Env& env_;
@@ -372,7 +329,6 @@ class Engine final : public Actor, Feed::Listener {
   std::string partitions_;  // Encoded, once someone has asked.
   const std::function<void()> on_trim_;
   bool wants_turn_ = false;
-  bool stopping_ = false;
 };
 
 }  // namespace

@@ -23,14 +23,53 @@ struct Excerpt {
   bool more = false;
 };
 
-// Empty if the reply is no answer, is malformed, or may be wrong because its replica missed a trim.
-std::optional<Excerpt> usable_excerpt(const wire::FetchReply& reply, const Query& query, bool by_id,
-                                      const Trims& trims);
+// False if the reply is no answer, is malformed, or may be wrong because its replica missed a trim.
+[[nodiscard]] inline bool take_excerpt(const wire::FetchReply& reply, const Query& query, bool by_id,
+                                       const Trims& trims, Excerpt& excerpt) {
+  // The missed trim may have taken an item, or made a trimmed tag new again.
+  const bool missed_trim = reply.trim_index < trims.index;
+  if (missed_trim && reply.kept_from < reply.trimmed_before) return false;
+  if (reply.status != wire::FetchStatus::kOk)
+    return reply.status == wire::FetchStatus::kTrimmed && !missed_trim;
+  const auto is_trimmed = [&](SeqNum seq) { return missed_trim && seq != SeqNum() && seq < trims.before; };
+  if (is_trimmed(reply.id_seq)) return false;
 
-// Counts only the part of the reply's claim that is ordered.
-Validity validity_of(const wire::FetchReply& reply, ShardId shard, const Context& context);
+  const SeqNum upto = std::min(query.upto.value_or(SeqNum::max()), reply.through);
+  for (Bytes rest = reply.items; !rest.empty(); ++excerpt.count) {
+    Item item;
+    if (!take_item(rest, item) || is_trimmed(item.seq)) return false;
+    if (item.seq <= query.after || item.seq > upto) return excerpt = {}, by_id;
+    const bool in_order = query.backward ? item.seq < excerpt.last : item.seq > excerpt.last;
+    if (excerpt.count > 0 && !in_order) return false;
+    excerpt.last = item.seq;
+    excerpt.newest = std::max(excerpt.newest, item.seq);
+  }
+  excerpt.items = reply.items;
+  excerpt.more = reply.more && !by_id;
+  return excerpt.count <= query.limit && (excerpt.count > 0 || !excerpt.more);
+}
 
 // Whether it has data that its replica didn't yet know to be erased.
-bool has_erased_data(const wire::FetchReply& reply, const Erasures& erasures, ClusterId cluster);
+inline bool has_erased_data(const wire::FetchReply& reply, const Erasures& erasures, ClusterId cluster) {
+  // A replica that has applied a later cut has applied every erasure too.
+  if (reply.through > erasures.upto()) return false;
+  Item item;
+  for (Bytes rest = reply.items; take_item(rest, item);) {
+    if (!is_tombstone(item.record) && erasures.covers(tag_key(cluster, item.record.tag), item.seq))
+      return true;
+  }
+  return false;
+}
+
+// Counts only the part of the reply's claim that is ordered.
+inline Validity validity_of(const wire::FetchReply& reply, ShardId id, const Context& context) {
+  const ShardState& shard = context.state().shard(id);
+  Offset clear = std::min(reply.clear.length, shard.ordered.length);
+  if (reply.clear.epoch < shard.epoch) clear = std::min(clear, shard.end_of(reply.clear.epoch));
+  if (reply.open_links) return {reply.through, clear, true};
+  const SeqNum unchanged =
+      clear == shard.ordered.length ? context.state().tail() : context.seq_ranges.last_before(id, clear);
+  return {std::max(reply.through, unchanged), clear, false};
+}
 
 }  // namespace metalog::engine

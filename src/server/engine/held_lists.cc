@@ -66,8 +66,8 @@ void HeldLists::refuse(List& list, const Refusal& refusal) {
   slots_.release(list);
 }
 
-void HeldLists::abandon(Token first_token, const std::optional<Refusal>& refusal) {
-  List& list = slots_.renamed_from(first_token);
+void HeldLists::abandon(Token token, const std::optional<Refusal>& refusal) {
+  List& list = slots_.in_slot_of(token);
   context_.clients.abandon(list.caller, refusal);
   slots_.release(list);
 }

@@ -15,7 +15,7 @@ class HeldLists {
 
   void start(const Caller& caller, const wire::ListHeld& request);
   void on_reply(const wire::FetchReply& reply);
-  void abandon(Token first_token, const std::optional<Refusal>& refusal);
+  void abandon(Token token, const std::optional<Refusal>& refusal);
   void poll();
   Time next_timer() const { return slots_.next_timer(); }
 

@@ -1,6 +1,7 @@
 // What reads by tag and reads of the whole log have in common: a range, a snapshot and a page.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
 #include "server/engine/context.h"
@@ -8,15 +9,38 @@
 namespace metalog::engine {
 
 struct Query {
-  static Query from(const wire::Read& request, const Env& env);
+  // Also gives the caller the time to wait.
+  void reset(const wire::Read& request, Caller& caller, const Env& env) {
+    after = request.after;
+    request.upto ? void(upto = *request.upto) : upto.reset();
+    limit = std::min(request.limit, wire::kMaxPageRecords);
+    backward = request.backward;
+    wait_until = env.now;
+    if (request.wait_ms == 0) return;
+    // No sooner than its caller, who began before sending it, would say.
+    wait_until = env.read_clock() + std::chrono::milliseconds(request.wait_ms);
+    caller.deadline += wait_until - env.now;
+    caller.blocking = true;
+  }
 
+  SeqNum furthest() const { return std::max(after, upto.value_or(after)); }
   // A read within what is ordered already is true without one.
-  bool needs_fence(const Context& context) const;
-  // After the fence, if it needed one: sets `least`, or says why the range can't be read.
-  std::optional<Refusal> pin(const Context& context, bool fenced, SeqNum fenced_tail);
+  bool needs_fence(const Context& context) const {
+    return !upto || !context.founded() || furthest() > context.state().tail();
+  }
+  // After the fence, if it needed one: sets `least`. False if the range lies `beyond` the tail.
+  [[nodiscard]] bool pin(SeqNum tail, SeqNum fenced_tail) {
+    least = upto ? *upto : std::max(after, fenced_tail);
+    return furthest() <= tail;
+  }
+  Refusal beyond(SeqNum tail) const;
   bool waits(Time now) const { return now < wait_until; }
   // `last` is that of the last of the items.
-  wire::Page page(const Caller& caller, SeqNum snapshot, Bytes items, SeqNum last, bool more) const;
+  wire::Page page(const Caller& caller, SeqNum snapshot, Bytes items, SeqNum last, bool more) const {
+    if (!backward) return {caller.request, snapshot, more ? last : std::max(after, snapshot), more, items};
+    more = more && last > after + 1;
+    return {caller.request, snapshot, more ? last - 1 : after, more, items};
+  }
 
   SeqNum after;
   std::optional<SeqNum> upto;
@@ -25,9 +49,6 @@ struct Query {
   Time wait_until;
   SeqNum least;  // The oldest snapshot that will do.
 };
-
-// No sooner than its caller, who began before sending it, would say. Without a wait it is this turn's time.
-Time end_of_wait(const wire::Read& request, const Env& env);
 
 Refusal trimmed(SeqNum before);
 

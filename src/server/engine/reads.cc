@@ -1,13 +1,6 @@
 #include "server/engine/reads.h"
 
 namespace metalog::engine {
-namespace {
-
-Refusal erased(SeqNum last) {
-  return {wire::ErrorCode::kTrimmed, text("the tag's records up to ", last, " are erased"), last + 1};
-}
-
-}  // namespace
 
 Reads::Reads(const Context& context, size_t early_answer_bytes)
     : context_(context),
@@ -17,39 +10,39 @@ Reads::Reads(const Context& context, size_t early_answer_bytes)
       credits_(context.env),
       waiters_(context.feed) {}
 
-Reads::Read& Reads::open(const Caller& caller, const Query& query, const TagKey& tag, Bytes id,
-                         Token append) {
+[[gnu::flatten]] void Reads::start(Address client, const wire::Read& request) {
   Read& read = slots_.acquire();
-  CHECK(read.loan.state == Loan::State::kNone);
-  read.caller = caller;
-  read.query = query;
-  read.tag = tag;
-  read.tries = {};
-  read.tail_at_start = SeqNum::max();
-  read.fenced_length = {};
-  read.append = append;
-  read.stage = Stage::kFencing;
-  read.hot = read.waited = read.answered = false;
-  id.empty() ? read.id.clear() : void(read.id = id);
-  return read;
-}
-
-void Reads::start(const Caller& caller, const wire::Read& request) {
+  new (&read.caller) Caller(Caller::of(client, request, context_.env.now));
+  read.query.reset(request, read.caller, context_.env);
+  if (!context_.clients.admit(read.caller, 0)) return slots_.release(read);
+  context_.clients.track(read.caller, read.token);
   ++started_;
-  Read& read = open(caller, Query::from(request, context_.env), tag_key(context_.env.cluster, request.tag),
-                    request.id, 0);
+  read.tag = tag_key(context_.env.cluster, request.tag);
+  read.append = 0;
   if (!request.id.empty()) read.query.limit = 1;
   if (request.wait_ms > 0 && context_.founded()) waiters_.expect(context_.state().home_of(read.tag));
-  context_.clients.track(read.caller, read.token);
-  begin(read);
+  begin(read, request.id);
 }
 
 void Reads::check(Token append, const TagKey& tag, Bytes id, Time deadline) {
-  begin(open({.deadline = deadline}, {.limit = 1, .backward = true}, tag, id, append));
+  Read& read = slots_.acquire();
+  read.caller = {.deadline = deadline};
+  read.query = {.limit = 1, .backward = true};
+  read.tag = tag;
+  read.append = append;
+  begin(read, id);
 }
 
-void Reads::begin(Read& read) {
-  if (!read.query.needs_fence(context_)) return pin(read, false) ? fetch(read) : void();
+void Reads::begin(Read& read, Bytes id) {
+  CHECK(read.loan.state == Loan::State::kNone && !read.id);
+  if (!id.empty()) read.id = std::make_unique<std::string>(id);
+  new (&read.tries) Tries;
+  read.ticket = {};
+  read.tail_at_start = SeqNum::max();
+  read.fenced_length = {};
+  read.stage = Stage::kFencing;
+  read.hot = read.waited = read.answered = false;
+  if (!read.query.needs_fence(context_)) return pin(read) ? fetch(read) : void();
   read.ticket = context_.feed.request_fence();
   CHECK(!is_fenced(read));  // A fence that has passed may predate the request.
   const State& state = context_.state();
@@ -66,21 +59,22 @@ void Reads::begin(Read& read) {
   fetches ? fetch(read) : set_timer(read, kNever);
 }
 
-bool Reads::pin(Read& read, bool fenced) {
-  CHECK(read.stage == Stage::kFencing);
-  CHECK(fenced ? is_fenced(read) : read.query.upto.has_value());  // Only a known snapshot needs no fence.
-  const SeqNum fenced_tail = fenced ? context_.feed.fenced_tail(read.ticket) : SeqNum();
-  if (const auto refusal = read.query.pin(context_, fenced, fenced_tail))
-    return refuse(read, *refusal), false;
+bool Reads::pin(Read& read) {
+  const bool fenced = read.ticket != FenceTicket();
+  CHECK(read.stage == Stage::kFencing && is_fenced(read));
+  CHECK(fenced || read.query.upto);  // Only a known snapshot needs no fence.
+  const State& state = context_.state();
+  if (!read.query.pin(state.tail(), context_.feed.fenced_tail(read.ticket)))
+    return refuse(read, read.query.beyond(state.tail())), false;
   context_.env.trace.request("fenced", context_.env.self, read.token, context_.env.now);
   read.stage = Stage::kFetching;
-  read.shard = context_.state().home_of(read.tag);
-  if (fenced) read.fenced_length = context_.state().shard(read.shard).ordered.length;
+  if (read.tries.count == 0) read.shard = state.home_of(read.tag);
+  if (fenced) read.fenced_length = state.shard(read.shard).ordered.length;
   return true;
 }
 
 void Reads::on_fence(Read& read) {
-  if (read.stage != Stage::kFencing || !pin(read, true)) return;
+  if (read.stage != Stage::kFencing || !pin(read)) return;
   refetched_ += read.answered ? 1 : 0;  // There was no room to keep that answer.
   if (read.answered || read.tries.count == 0) fetch(read);
 }
@@ -95,22 +89,22 @@ void Reads::fetch(Read& read) {
       !credits_.borrow(read.shard, read.loan, cost, read.caller.client, read.token)) {
     return set_timer(read, kNever);
   }
-  if (read.stage == Stage::kFencing && is_fenced(read) && !pin(read, true)) return;
+  if (read.stage == Stage::kFencing && is_fenced(read) && !pin(read)) return;
   const Query& query = read.query;
-  const bool by_id = !read.id.empty() && read.append == 0;
   // A replica that is cut off from the sequencers may never get to `upto`, and still be able to vouch for it.
   const bool may_wait = read.stage != Stage::kFencing && !(query.upto && read.tries.count % 2 == 0);
   // A check has no client that could hold a permit.
   const bool large = read.caller.large_page || read.append != 0;
-  wire::Fetch request{.shard = read.shard,
-                      .tag = read.tag,
-                      .after = query.after,
-                      .upto = query.upto.value_or(SeqNum::max()),
-                      .min_through = may_wait ? query.least : SeqNum(),
-                      .limit = by_id ? 0 : query.limit,
-                      .limit_bytes = large ? uint32_t{wire::kPageBytes} : kSmallPageBytes,
-                      .backward = query.backward,
-                      .id = Bytes(read.id)};
+  wire::Fetch& request = request_;
+  request.shard = read.shard;
+  request.tag = read.tag;
+  request.after = query.after;
+  request.upto = query.upto.value_or(SeqNum::max());
+  request.min_through = may_wait ? query.least : SeqNum();
+  request.limit = read.is_by_id() ? 0 : query.limit;
+  request.limit_bytes = large ? uint32_t{wire::kPageBytes} : kSmallPageBytes;
+  request.backward = query.backward;
+  request.id = read.id ? Bytes(*read.id) : Bytes();
   const Time retry_at = context_.router.aim(request, read.token, read.tries, read.hot);
   if (large || !merger_.join(request, context_.env.now)) {
     context_.router.send(request, read.tries);
@@ -122,12 +116,20 @@ void Reads::fetch(Read& read) {
   set_timer(read, retry_at + context_.env.tuning.longest_timeout);
 }
 
-void Reads::on_reply(const wire::FetchReply& reply) {
-  merger_.on_reply(reply, [&](const wire::FetchReply& copy) { take_reply(copy); });
-  take_reply(reply);
+[[gnu::flatten]] void Reads::on_replies(const Message& message,
+                                        const std::function<void(const wire::FetchReply&)>& pass_on) {
+  message.for_each<wire::FetchReply>([&](const wire::FetchReply& reply) { expect(reply); },
+                                     [&](const wire::FetchReply& reply) {
+                                       if (reply.route.engine != context_.env.self) return;
+                                       if (pool_of(reply.route.token) != Pool::kReads) return pass_on(reply);
+                                       if (!reply.from_disk) context_.router.note_answer(reply.route);
+                                       merger_.on_reply(reply,
+                                                        [&](const wire::FetchReply& copy) { on_copy(copy); });
+                                       on_reply(reply);
+                                     });
 }
 
-void Reads::take_reply(const wire::FetchReply& reply) {
+void Reads::on_reply(const wire::FetchReply& reply) {
   Read* read = slots_.find(reply.route.token);
   if (read == nullptr || read->tries.count == 0) return;
   // A fetch in line for the disk gives its credit back too, or reads from memory would wait behind it.
@@ -137,7 +139,7 @@ void Reads::take_reply(const wire::FetchReply& reply) {
   if (read->stage == Stage::kFencing) {
     if (read->answered) return;
     if (!is_fenced(*read)) return keep_for_fence(*read, reply);
-    if (!pin(*read, true)) return;
+    if (!pin(*read)) return;
   }
   if (read->stage == Stage::kFetching) judge(*read, reply);
 }
@@ -146,11 +148,11 @@ void Reads::keep_for_fence(Read& read, const wire::FetchReply& reply) {
   if (reply.status == wire::FetchStatus::kUnavailable) return fetch_again(read);
   set_timer(read, kNever);
   read.answered = true;
-  fencing_.add(read.token, read.ticket);
-  // Without room for it, it is fetched again after the fence.
   const size_t size_bytes = reply.items.size();
-  if (size_bytes <= kKiB || (read.append == 0 && context_.clients.reserve(read.caller, size_bytes)))
-    early_.add(read.ticket, reply);
+  const bool fits =
+      size_bytes <= kKiB || (read.append == 0 && context_.clients.reserve(read.caller, size_bytes));
+  // Without room for it, it is fetched again after the fence.
+  if (!fits || !early_.add(read.ticket, reply)) fencing_.add(read.token, read.ticket);
 }
 
 void Reads::judge(Read& read, const wire::FetchReply& reply) {
@@ -158,18 +160,19 @@ void Reads::judge(Read& read, const wire::FetchReply& reply) {
   if (reply.status == wire::FetchStatus::kTooLarge) return fetch_large_page(read);
   const State& state = context_.state();
   const Query& query = read.query;
-  const bool by_id = !read.id.empty() && read.append == 0;
-  const std::optional<Excerpt> excerpt = usable_excerpt(reply, query, by_id, state.trims());
-  if (!excerpt || has_erased_data(reply, state.erasures(), context_.env.cluster)) return fetch_again(read);
+  Excerpt excerpt;
+  if (!take_excerpt(reply, query, read.is_by_id(), state.trims(), excerpt) ||
+      has_erased_data(reply, state.erasures(), context_.env.cluster))
+    return fetch_again(read);
 
   const Validity validity = validity_of(reply, read.shard, context_);
   // A release without a record has no number, so only the log's length shows that the replica knows of it.
   if (validity.clear < read.fenced_length && reply.kept_from < reply.trimmed_before) return fetch_again(read);
   // Going forward, later records change neither a page that is full nor the start of a history.
   const bool settled =
-      !query.backward && !by_id && (excerpt->more || reply.status == wire::FetchStatus::kTrimmed);
+      !query.backward && !read.is_by_id() && (excerpt.more || reply.status == wire::FetchStatus::kTrimmed);
   if (!settled && validity.through < query.least) return fetch_again(read);
-  accept(read, reply, *excerpt, validity, query.upto.value_or(std::max(validity.through, query.least)));
+  accept(read, reply, excerpt, validity, query.upto.value_or(std::max(validity.through, query.least)));
 }
 
 void Reads::accept(Read& read, const wire::FetchReply& reply, const Excerpt& excerpt,
@@ -181,9 +184,7 @@ void Reads::accept(Read& read, const wire::FetchReply& reply, const Excerpt& exc
                        reply.trimmed_before, reply.kept_from});
     return close(read);
   }
-  if (is_trimmed)
-    return refuse(
-        read, reply.last_trimmed < reply.kept_from ? trimmed(reply.kept_from) : erased(reply.last_trimmed));
+  if (is_trimmed) return refuse_as_trimmed(read, reply);
   if (excerpt.more && !read.caller.large_page && read.query.limit > 1 && excerpt.count < read.query.limit)
     return fetch_large_page(read);
   CHECK(excerpt.last <= snapshot);
@@ -195,6 +196,12 @@ void Reads::accept(Read& read, const wire::FetchReply& reply, const Excerpt& exc
   context_.clients.answer_page(
       read.caller, read.query.page(read.caller, snapshot, excerpt.items, excerpt.last, excerpt.more));
   close(read);
+}
+
+void Reads::refuse_as_trimmed(Read& read, const wire::FetchReply& reply) {
+  const SeqNum last = reply.last_trimmed;
+  if (last < reply.kept_from) return refuse(read, trimmed(reply.kept_from));
+  refuse(read, {wire::ErrorCode::kTrimmed, text("the tag's records up to ", last, " are erased"), last + 1});
 }
 
 void Reads::fetch_again(Read& read) {
@@ -241,21 +248,27 @@ void Reads::refuse(Read& read, const Refusal& refusal) {
 void Reads::close(Read& read) {
   if (read.stage == Stage::kSleeping) stop_sleeping(read);
   credits_.cancel(read.shard, read.loan);
+  read.id.reset();
   slots_.release(read);
 }
 
-void Reads::abandon(Token first_token, const std::optional<Refusal>& refusal) {
-  Read& read = slots_.renamed_from(first_token);
+void Reads::abandon(Token token, const std::optional<Refusal>& refusal) {
+  Read& read = slots_.in_slot_of(token);
   context_.clients.abandon(read.caller, refusal);
   close(read);
 }
 
+[[gnu::flatten]] void Reads::take_early_answers() {
+  const auto expect_early = [&](const wire::FetchReply& reply) { expect(reply); };
+  early_.drain(context_.feed.fenced(), expect_early, [&](const wire::FetchReply& reply) {
+    Read* read = slots_.find(reply.route.token);
+    if (read != nullptr && read->stage == Stage::kFencing && pin(*read)) judge(*read, reply);
+  });
+}
+
 void Reads::poll() {
   waiters_.renew(context_.env.now);
-  early_.drain(context_.feed.fenced(), [&](const wire::FetchReply& reply) {
-    Read* read = slots_.find(reply.route.token);
-    if (read != nullptr && read->stage == Stage::kFencing && pin(*read, true)) judge(*read, reply);
-  });
+  take_early_answers();
   fencing_.drain(slots_, [&](Read& read) { on_fence(read); });
   slots_.fire_timers(context_.env.now, [&](Read& read) { on_timer(read); });
   wake();

@@ -30,16 +30,16 @@ class Reads {
  public:
   Reads(const Context& context, size_t early_answer_bytes);
 
-  void start(const Caller& caller, const wire::Read& request);
+  void start(Address client, const wire::Read& request);
   // The outcome appears in checks(), unless the deadline comes first.
   void check(Token append, const TagKey& tag, Bytes id, Time deadline);
   std::vector<Check>& checks() { return checks_; }
 
-  void prefetch_slot(Token token) const { slots_.prefetch_slot(token); }
-  void on_reply(const wire::FetchReply& reply);
+  // Takes a bundle of replies, and passes on those that are for other kinds of request.
+  void on_replies(const Message& message, const std::function<void(const wire::FetchReply&)>& pass_on);
   void on_entry(const Change& change);
   void on_snapshot();
-  void abandon(Token first_token, const std::optional<Refusal>& refusal);
+  void abandon(Token token, const std::optional<Refusal>& refusal);
   void poll();
   Time next_timer() const { return woken_.empty() ? slots_.next_timer() : context_.env.now; }
   size_t backlog() const { return credits_.waiting(); }
@@ -55,6 +55,8 @@ class Reads {
   };
 
   struct Read {
+    bool is_by_id() const { return id && append == 0; }
+
     Token token = 0;
     Caller caller;
     Query query;
@@ -71,27 +73,30 @@ class Reads {
     bool waited = false;
     bool answered = false;      // Before its fence.
     uint32_t waiter_place = 0;  // While it sleeps.
-    std::string id;
+    std::unique_ptr<std::string> id;
   };
 
   // reads.cc
-  Read& open(const Caller& caller, const Query& query, const TagKey& tag, Bytes id, Token append);
-  void begin(Read& read);
+  void begin(Read& read, Bytes id);
   bool is_fenced(const Read& read) const { return read.ticket <= context_.feed.fenced(); }
   // False if that has ended the read.
-  [[nodiscard]] bool pin(Read& read, bool fenced);
-  void on_fence(Read& read);
+  [[nodiscard]] bool pin(Read& read);
+  [[gnu::noinline]] void on_fence(Read& read);
   void fetch(Read& read);
-  void take_reply(const wire::FetchReply& reply);
+  void expect(const wire::FetchReply& reply) const { slots_.prefetch_slot(reply.route.token); }
+  void on_reply(const wire::FetchReply& reply);
+  [[gnu::noinline]] void on_copy(const wire::FetchReply& reply) { on_reply(reply); }
   void keep_for_fence(Read& read, const wire::FetchReply& reply);
+  void take_early_answers();
   void judge(Read& read, const wire::FetchReply& reply);
   void accept(Read& read, const wire::FetchReply& reply, const Excerpt& excerpt, const Validity& validity,
               SeqNum snapshot);
-  void fetch_again(Read& read);
-  void fetch_large_page(Read& read);
-  void on_timer(Read& read);
+  [[gnu::noinline]] void refuse_as_trimmed(Read& read, const wire::FetchReply& reply);
+  [[gnu::noinline]] void fetch_again(Read& read);
+  [[gnu::noinline]] void fetch_large_page(Read& read);
+  [[gnu::noinline]] void on_timer(Read& read);
   void set_timer(const Read& read, Time due);
-  void refuse(Read& read, const Refusal& refusal);
+  [[gnu::noinline]] void refuse(Read& read, const Refusal& refusal);
   void close(Read& read);
 
   // blocking_reads.cc
@@ -105,6 +110,7 @@ class Reads {
   FenceQueue fencing_;  // Only those that have nothing else to wait for.
   EarlyAnswers early_;
   Credits credits_;
+  wire::Fetch request_;  // Most of it stays the same from one to the next.
   FetchMerger merger_;
   BusyTags busy_;
   Waiters waiters_;

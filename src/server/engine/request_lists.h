@@ -1,8 +1,10 @@
-// Each client's requests in flight, so that ending a client takes time in proportion to its own. The links
-// lie in small arrays beside the slots, where a request's neighbours mostly share its cache line.
+// Each client's requests in flight, so that ending a client takes time in proportion to its own. What a
+// client sends together gets neighbouring slots, so one item of its list stands for all that it has in 64 of
+// them.
 #pragma once
 
 #include <array>
+#include <bit>
 #include <vector>
 
 #include "common/base/check.h"
@@ -12,40 +14,60 @@ namespace metalog::engine {
 
 class RequestLists {
  public:
-  // Names an item. A list is named by its first, and the empty list by zero.
-  using Link = uint32_t;
+  using Link = uint32_t;  // Names an item and one of its bits. Never zero.
+  // The first item for each pool, or zero.
+  using List = std::array<uint32_t, kMostPools>;
 
-  Link add(Link& list, Token token) {
-    const Link link = static_cast<Link>(pool_of(token)) << kIndexBits | index_of(token);
-    std::vector<Item>& items = items_[(link >> kIndexBits) % kMostPools];
-    if (index_of(token) >= items.size()) items.resize(index_of(token) + 1);
-    CHECK(at(link).token == 0);
-    at(link) = {.token = token, .next = list};
-    at(list).previous = link;
-    return list = link;
+  Link add(List& list, Token token) {
+    uint32_t& first = list[static_cast<size_t>(pool_of(token)) % kMostPools];
+    const uint32_t bit = index_of(token) % kBits;
+    const Token base = token_of(pool_of(token), index_of(token) - bit);
+    if (items_[first].base != base) push(first, base);
+    CHECK((items_[first].slots >> bit & 1) == 0);
+    items_[first].slots |= uint64_t{1} << bit;
+    return first * kBits + bit;
   }
 
-  void remove(Link& list, Link link) {
-    const Item item = std::exchange(at(link), {});
-    CHECK(item.token != 0 && (item.previous == 0) == (list == link));
-    (item.previous == 0 ? list : at(item.previous).next) = item.next;
-    at(item.next).previous = item.previous;
+  void remove(List& list, Link link) {
+    Item& item = items_[link / kBits];
+    CHECK((item.slots >> link % kBits & 1) == 1);
+    if ((item.slots ^= uint64_t{1} << link % kBits) != 0) return;
+    uint32_t& first = list[static_cast<size_t>(pool_of(item.base)) % kMostPools];
+    (item.previous == 0 ? first : items_[item.previous].next) = item.next;
+    items_[item.next].previous = item.previous;
+    item.next = std::exchange(free_, link / kBits);
   }
 
-  // Zero for the empty list.
-  Token first(Link list) const { return items_[list >> kIndexBits][index_of(list)].token; }
+  // The pool and slot of one request. Zero if there is none.
+  Token any_of(const List& list) const {
+    for (const uint32_t first : list) {
+      if (first != 0) return items_[first].base + std::countr_zero(items_[first].slots);
+    }
+    return 0;
+  }
 
  private:
+  static constexpr uint32_t kBits = 64;
+
   struct Item {
-    Token token = 0;
-    Link previous = 0;
-    Link next = 0;
+    Token base = 0;
+    uint64_t slots = 0;
+    uint32_t previous = 0;
+    uint32_t next = 0;
   };
 
-  Item& at(Link link) { return items_[link >> kIndexBits][index_of(link)]; }
+  void push(uint32_t& first, Token base) {
+    if (free_ == 0) {
+      free_ = static_cast<uint32_t>(items_.size());
+      items_.emplace_back();
+    }
+    const uint32_t fresh = std::exchange(free_, items_[free_].next);
+    items_[fresh] = {.base = base, .next = first};
+    first = items_[first].previous = fresh;
+  }
 
-  // By pool and slot. No pool is zero, so that item stands for the end of every list.
-  std::array<std::vector<Item>, kMostPools> items_{std::vector<Item>(1)};
+  std::vector<Item> items_ = std::vector<Item>(1);  // The first stands for the end of every list.
+  uint32_t free_ = 0;
 };
 
 }  // namespace metalog::engine

@@ -7,8 +7,6 @@ namespace {
 
 // Back with a relay, an engine keeps its connections to replicas this long, for the answers on their way.
 constexpr Duration kLinger = 2s;
-constexpr Duration kLargeAnswerTime = 40ms;
-constexpr size_t kLargeAnswerBytes = 256 * kKiB;
 
 size_t place_of(const ShardState& shard, Address replica) {
   return std::ranges::find(shard.replicas, replica) - shard.replicas.begin();
@@ -46,14 +44,6 @@ void Router::hang_up_on_replicas() {
     if (member.role != Role::kStorage) continue;
     for (uint8_t loop = 0; loop < member.loops; ++loop) env_.hang_up(member.address(loop));
   }
-}
-
-// A relay that serves well otherwise may be unable to reach this one replica.
-Address Router::path_to(Address replica, unsigned timeouts) const {
-  const Address usual = relay();
-  if (usual == Address() || path_ == Path::kDirect) return replica;
-  const Address spare = feed_.upstream().spare();
-  return timeouts > 0 && timeouts % 2 == 0 && spare != Address() ? spare : usual;
 }
 
 Address Router::entrance(ShardId id, bool may_probe) {
@@ -98,54 +88,14 @@ Address Router::next_choice(const ShardState& shard, const Tries& tries) {
   return shard.replicas[(last + 1) % count];
 }
 
-Time Router::aim(wire::Fetch& request, Token token, Tries& tries, bool hot) {
-  const ShardState& shard = feed_.state().shard(request.shard);
-  if (request.shard >= choices_.size()) choices_.resize(feed_.state().shard_count());
-  const Choice& choice = choices_[request.shard];
-  if (tries.count == 0 && !hot && choice.turn == env_.now && choice.replica != Address()) {
-    tries.replica = choice.replica;
-  } else if (shard.replicas.empty()) {
-    return env_.now + env_.tuning.longest_timeout;
-  } else {
-    tries.replica = tries.count == 0 ? first_choice(shard, hot) : next_choice(shard, tries);
-    if (tries.count == 0 && !hot && !peers_.suspects(tries.replica))
-      choices_[request.shard] = {env_.now, tries.replica};
-    peers_.asked(tries.replica);
-  }
-  if (tries.count++ == 0) peers_.earn();
-  tries.shard = request.shard;
-  tries.sent_at = env_.now;
-  tries.answer = Tries::Answer::kNone;
-  // A hot tag gains a record between its fetch and its fence. The relay can put them in turn, a hop sooner.
-  const bool before_fence = request.min_through == SeqNum() && request.upto == SeqNum::max();
-  const bool fenced = hot && before_fence && tries.count == 1 && relay() != Address();
-  if (fenced) request.min_through = wire::kThroughNextFence;
-  request.route = route(tries.replica, token);
-  request.incarnation = feed_.state().incarnations().current_in_short();
-  const Duration transfer = request.limit_bytes > kLargeAnswerBytes ? kLargeAnswerTime : 0s;
-  return retry_time(tries) + transfer + (fenced ? peers_.timeout(Role::kRelay) / 2 : 0s);
-}
-
-void Router::send(const wire::Fetch& request, const Tries& tries) {
-  if (request.route.replica == Address()) return;  // The shard has no replicas yet.
-  env_.trace.request("fetch sent", env_.self, request.route.token, env_.now);
-  env_.send(path_to(tries.replica, tries.timeouts), request);
-  ++fetches_;
-}
-
-bool Router::on_reply(const wire::FetchReply& reply, Tries& tries) {
-  const bool queued = reply.status == wire::FetchStatus::kQueued;
-  if (reply.status == wire::FetchStatus::kUnavailable) {
-    // A primary that refuses is still the best bet, since only it keeps a line for its disk.
-    if (reply.route.replica != feed_.state().shard(tries.shard).primary) peers_.failed(reply.route.replica);
-    tries.answer = Tries::Answer::kNone;
-  } else if (queued) {
-    tries.replica = reply.route.replica;
-    tries.answer = Tries::Answer::kQueued;
-  } else if (reply.route.replica == tries.replica) {
-    tries.answer = tries.count == 1 ? Tries::Answer::kTooOld : Tries::Answer::kNone;
-  }
-  return !queued;
+bool Router::choose(ShardId id, Tries& tries, bool hot) {
+  const ShardState& shard = feed_.state().shard(id);
+  if (shard.replicas.empty()) return false;
+  choices_.resize(feed_.state().shard_count());
+  tries.replica = tries.count == 0 ? first_choice(shard, hot) : next_choice(shard, tries);
+  if (tries.count == 0 && !hot && !peers_.suspects(tries.replica)) choices_[id] = {env_.now, tries.replica};
+  peers_.asked(tries.replica);
+  return true;
 }
 
 bool Router::may_hedge(Tries& tries) {

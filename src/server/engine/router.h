@@ -1,8 +1,6 @@
 // Decides which replica a request goes to, by which path, and whether a late one is sent again.
 #pragma once
 
-#include <tuple>
-
 #include "common/actor/actor.h"
 #include "server/engine/slots.h"
 #include "server/ordering/feed.h"
@@ -31,7 +29,13 @@ class Router {
   // The relay that first tries go through, or zero.
   Address relay() const { return feed_.upstream().gateway(); }
   // Where to send a message for this replica. Every second timeout tries the other relay.
-  Address path_to(Address replica, unsigned timeouts) const;
+  Address path_to(Address replica, unsigned timeouts) const {
+    const Address usual = relay();
+    if (usual == Address() || path_ == Path::kDirect) return replica;
+    // A relay that serves well otherwise may be unable to reach this one replica.
+    const Address spare = feed_.upstream().spare();
+    return timeouts > 0 && timeouts % 2 == 0 && spare != Address() ? spare : usual;
+  }
   // Call it early in each turn. True if the relay has been left, so that what was sent through it may be
   // lost.
   [[nodiscard]] bool poll();
@@ -46,8 +50,15 @@ class Router {
   // The replica that the first copy of an append goes to: the primary, or a gateway to it.
   // A request that is late already shouldn't `probe` a suspect.
   Address entrance(ShardId shard, bool may_probe);
-  wire::Route route(Address replica, Token token) const {
-    return {env_.self, replica, token, wire::Timestamp::of(env_.now)};
+  void fill(wire::Route& route, Address replica, Token token) {
+    route.engine = env_.self;
+    route.replica = replica;
+    route.token = token;
+    route.sent = turn().stamp;
+  }
+  // For a replica's answer.
+  Duration timeout(unsigned timeouts) {
+    return timeouts == 0 ? turn().timeout : peers_.timeout(Role::kStorage, timeouts);
   }
 
   // Fills in the route and sends. Returns when to try again.
@@ -57,15 +68,57 @@ class Router {
     return retry_at;
   }
   // The same in two steps. A `hot` tag is spread over the replicas.
-  Time aim(wire::Fetch& request, Token token, Tries& tries, bool hot);
-  void send(const wire::Fetch& request, const Tries& tries);
+  Time aim(wire::Fetch& request, Token token, Tries& tries, bool hot) {
+    const bool is_plain = tries.count == 0 && !hot;
+    if (is_plain && request.shard < choices_.size() && choices_[request.shard].turn == env_.now) {
+      tries.replica = choices_[request.shard].replica;
+    } else if (!choose(request.shard, tries, hot)) {
+      fill(request.route, {}, token);
+      return env_.now + env_.tuning.longest_timeout;
+    }
+    if (tries.count++ == 0) peers_.earn();
+    tries.shard = request.shard;
+    tries.sent_at = env_.now;
+    tries.answer = Tries::Answer::kNone;
+    fill(request.route, tries.replica, token);
+    request.incarnation = feed_.state().incarnations().current_in_short();
+    const Duration transfer = request.limit_bytes > kLargeAnswerBytes ? kLargeAnswerTime : 0s;
+    if (is_plain) return env_.now + timeout(tries.timeouts) + transfer;
+    // A hot tag gains a record between its fetch and its fence. The relay can put them in turn, a hop sooner.
+    const bool before_fence = request.min_through == SeqNum() && request.upto == SeqNum::max();
+    const bool fenced = hot && before_fence && tries.count == 1 && relay() != Address();
+    if (fenced) request.min_through = wire::kThroughNextFence;
+    return retry_time(tries) + transfer + (fenced ? peers_.timeout(Role::kRelay) / 2 : 0s);
+  }
+  void send(const wire::Fetch& request, const Tries& tries) {
+    if (request.route.replica == Address()) return;  // The shard has no replicas yet.
+    env_.trace.request("fetch sent", env_.self, request.route.token, env_.now);
+    env_.send(path_to(tries.replica, tries.timeouts), request);
+    ++fetches_;
+  }
   // For an answer that a sound replica gives at once. A bundle's are mostly from one, and of one turn.
   void note_answer(const wire::Route& route) {
-    const std::tuple answer{route.replica, route.sent.micros, env_.now};
-    if (std::exchange(noted_answer_, answer) != answer) peers_.answered(route.replica, route.sent);
+    if (route.replica == noted_.replica && route.sent.micros == noted_.sent.micros && env_.now == noted_at_)
+      return;
+    noted_ = route;
+    noted_at_ = env_.now;
+    peers_.answered(route.replica, route.sent);
   }
   // False if the reply only says that the answer will follow.
-  [[nodiscard]] bool on_reply(const wire::FetchReply& reply, Tries& tries);
+  [[nodiscard]] bool on_reply(const wire::FetchReply& reply, Tries& tries) {
+    const bool queued = reply.status == wire::FetchStatus::kQueued;
+    if (reply.status == wire::FetchStatus::kUnavailable) {
+      // A primary that refuses is still the best bet, since only it keeps a line for its disk.
+      if (reply.route.replica != feed_.state().shard(tries.shard).primary) peers_.failed(reply.route.replica);
+      tries.answer = Tries::Answer::kNone;
+    } else if (queued) {
+      tries.replica = reply.route.replica;
+      tries.answer = Tries::Answer::kQueued;
+    } else if (reply.route.replica == tries.replica) {
+      tries.answer = tries.count == 1 ? Tries::Answer::kTooOld : Tries::Answer::kNone;
+    }
+    return !queued;
+  }
   // Whether a fetch that has timed out should be sent again now.
   [[nodiscard]] bool may_hedge(Tries& tries);
   // Whether to go on to another replica at once after a useless answer, and not wait for the timer.
@@ -78,13 +131,29 @@ class Router {
 
  private:
   static constexpr int kQuickTries = 3;
+  static constexpr Duration kLargeAnswerTime = 40ms;
+  static constexpr size_t kLargeAnswerBytes = 256 * kKiB;
+
+  // What all first tries of a turn have in common.
+  struct Turn {
+    Time began = kNever;
+    wire::Timestamp stamp;
+    Duration timeout{};
+  };
 
   // A trusted replica that a shard's first tries go to, and that is noted as asked, in this turn.
   struct Choice {
-    Time turn;
+    Time turn = kNever;
     Address replica{};
   };
 
+  const Turn& turn() {
+    if (turn_.began != env_.now)
+      turn_ = {env_.now, wire::Timestamp::of(env_.now), peers_.timeout(Role::kStorage)};
+    return turn_;
+  }
+  // False if the shard has no replicas yet.
+  bool choose(ShardId id, Tries& tries, bool hot);
   Address first_choice(const ShardState& shard, bool hot);
   Address next_choice(const ShardState& shard, const Tries& tries);
   void hang_up_on_replicas();
@@ -100,7 +169,9 @@ class Router {
   std::vector<Choice> choices_;   // By shard.
   Time left_relay_at_;
   Time hang_up_at_ = kNever;
-  std::tuple<Address, uint32_t, Time> noted_answer_;
+  Turn turn_;
+  wire::Route noted_;
+  Time noted_at_;
   uint64_t fetches_ = 0;
   uint64_t hedges_ = 0;
 };

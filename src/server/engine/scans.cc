@@ -13,23 +13,25 @@ constexpr Duration kLongestSearch = 200ms;
 Scans::Scans(const Context& context, size_t ahead_bytes)
     : context_(context), slots_(Pool::kScans, 0), streams_(context, ahead_bytes), fencing_(context.feed) {}
 
-void Scans::start(const Caller& caller, const wire::Scan& request) {
+void Scans::start(Caller caller, const wire::Scan& request) {
+  Query query;
+  query.reset(request.read, caller, context_.env);
+  if (!context_.clients.admit(caller, request.prefix.size())) return;
   ++started_;
   Scan& scan = slots_.acquire();
   scan = {.token = scan.token,
           .caller = caller,
-          .query = Query::from(request.read, context_.env),
+          .query = query,
           .selection = {request.read.backward, std::string(request.prefix), request.share, request.batches}};
   context_.clients.track(scan.caller, scan.token);
   slots_.set_timer(scan, caller.deadline);
-  if (!scan.query.needs_fence(context_)) return pin(scan, false);
-  fencing_.add(scan.token);
+  query.needs_fence(context_) ? fencing_.add(scan.token) : pin(scan);
 }
 
-void Scans::pin(Scan& scan, bool fenced) {
-  if (const auto refusal = scan.query.pin(context_, fenced, context_.feed.fenced_tail()))
-    return refuse(scan, *refusal);
-  begin_or_wait(scan);
+void Scans::pin(Scan& scan) {
+  const SeqNum tail = context_.state().tail();
+  scan.query.pin(tail, context_.feed.fenced_tail()) ? begin_or_wait(scan)
+                                                    : refuse(scan, scan.query.beyond(tail));
 }
 
 void Scans::begin_or_wait(Scan& scan) {
@@ -167,8 +169,8 @@ void Scans::on_timer(Scan& scan) {
   refuse(scan, context_.timed_out(awaited));
 }
 
-void Scans::abandon(Token first_token, const std::optional<Refusal>& refusal) {
-  Scan& scan = slots_.renamed_from(first_token);
+void Scans::abandon(Token token, const std::optional<Refusal>& refusal) {
+  Scan& scan = slots_.in_slot_of(token);
   context_.clients.abandon(scan.caller, refusal);
   close(scan);
 }
@@ -179,7 +181,7 @@ void Scans::poll() {
       if (Scan* scan = slots_.find(token); scan != nullptr && scan->stage == Stage::kWaiting) begin(*scan);
     }
   }
-  fencing_.drain(slots_, [&](Scan& scan) { pin(scan, true); });
+  fencing_.drain(slots_, [&](Scan& scan) { pin(scan); });
   streams_.poll(answered_);
   for (const Token token : answered_) {
     if (Scan* scan = slots_.find(token); scan != nullptr && scan->stage == Stage::kFetching) advance(*scan);

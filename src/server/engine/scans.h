@@ -14,9 +14,9 @@ class Scans {
  public:
   Scans(const Context& context, size_t ahead_bytes);
 
-  void start(const Caller& caller, const wire::Scan& request);
+  void start(Caller caller, const wire::Scan& request);
   void on_reply(const wire::FetchReply& reply) { streams_.on_reply(reply); }
-  void abandon(Token first_token, const std::optional<Refusal>& refusal);
+  void abandon(Token token, const std::optional<Refusal>& refusal);
   void poll();
   Time next_timer() const { return std::min(slots_.next_timer(), streams_.next_timer()); }
   void describe(Health& health) const;
@@ -40,7 +40,7 @@ class Scans {
     Buffer page;
   };
 
-  void pin(Scan& scan, bool fenced);
+  void pin(Scan& scan);
   void begin_or_wait(Scan& scan);
   void begin(Scan& scan);
   void advance(Scan& scan);

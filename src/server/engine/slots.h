@@ -26,6 +26,9 @@ inline constexpr size_t kMostPools = 8;
 enum class Pool : uint8_t { kAppends = 1, kReads, kScans, kBulkScans, kCommands, kHeldLists, kDates };
 
 constexpr Pool pool_of(Token token) { return static_cast<Pool>(token >> 56); }
+constexpr Token token_of(Pool pool, uint32_t index) {
+  return Token{static_cast<uint8_t>(pool)} << 56 | index;
+}
 constexpr uint32_t index_of(Token token) { return token & ((1U << kIndexBits) - 1); }
 
 // Empties a slot's buffer, and frees it if it has grown past what is usual.
@@ -50,17 +53,13 @@ class Slots {
     next_ = index + 1;
     prefetch_slot(index + kSlotsAhead);
     T& slot = at(index);
-    slot.token = index;
-    rename(slot);
+    slot.token = token_of(pool_, index) | Token{++uses_} << kIndexBits;
     return slot;
   }
   // The slot that will probably be acquired after the next one.
-  const T& upcoming() const { return at((next_ + 1) % due_.size()); }
+  const T& upcoming() const { return at(std::min<size_t>(next_ + 1, due_.size() - 1)); }
   // Gives it a new token, so that answers to what it sent so far are ignored.
-  void rename(T& slot) {
-    slot.token =
-        uint64_t{static_cast<uint8_t>(pool_)} << 56 | uint64_t{++uses_} << kIndexBits | index_of(slot.token);
-  }
+  void rename(T& slot) { slot.token = token_of(pool_, index_of(slot.token)) | Token{++uses_} << kIndexBits; }
   void release(T& slot) {
     CHECK(pool_of(slot.token) == pool_);  // Released twice, a slot would serve two requests at once.
     const uint32_t index = index_of(std::exchange(slot.token, 0));
@@ -72,8 +71,8 @@ class Slots {
     const uint32_t index = index_of(token);
     return token != 0 && index < due_.size() && at(index).token == token ? &at(index) : nullptr;
   }
-  // The slot that once had this token, and has at most been renamed since.
-  T& renamed_from(Token token) {
+  // Whatever has that token's slot now.
+  T& in_slot_of(Token token) {
     CHECK(index_of(token) < due_.size() && at(index_of(token)).token != 0);
     return at(index_of(token));
   }
@@ -137,7 +136,7 @@ class Slots {
     return index;
   }
 
-  void grow() {
+  [[gnu::noinline]] void grow() {
     CHECK(index_of(due_.size()) == due_.size());  // Admission bounds the requests far below this.
     chunks_.push_back(std::make_unique<Chunk>());
     taken_.push_back(0);

@@ -39,7 +39,9 @@ std::optional<Refusal> fault_in_batch(const RecordView& first, Bytes rest) {
 
 }  // namespace
 
-std::optional<Refusal> fault_in(const wire::Append& request) {
+std::optional<Refusal> fault_in(const wire::DatedAppend& request) {
+  if (request.hold > wire::HoldChange::kHoldIfNew)
+    return invalid("the append's change of its hold is unknown");
   Bytes records = request.records;
   RecordView first;
   if (records.empty()) return invalid("an append needs at least one record");

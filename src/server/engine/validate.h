@@ -9,7 +9,7 @@
 
 namespace metalog::engine {
 
-std::optional<Refusal> fault_in(const wire::Append& request);
+std::optional<Refusal> fault_in(const wire::DatedAppend& request);
 std::optional<Refusal> fault_in(const wire::Read& request);
 std::optional<Refusal> fault_in(const wire::Scan& request);
 std::optional<Refusal> fault_in(const wire::Release& request);

@@ -71,7 +71,7 @@ void Watermarks::forget(Address client) {
   lost_.erase(client);
 }
 
-const Refusal* Watermarks::refusal_for(Address client) const {
+const Refusal* Watermarks::find_refusal(Address client) const {
   if (lost_.contains(client)) return &restored();
   return in_doubt_.contains(client) ? &behind() : nullptr;
 }

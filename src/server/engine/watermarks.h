@@ -28,7 +28,9 @@ class Watermarks {
   void forget(Address client);
 
   // Why the client's requests can't be served, or null.
-  const Refusal* refusal_for(Address client) const;
+  const Refusal* refusal_for(Address client) const {
+    return lost_.empty() && in_doubt_.empty() ? nullptr : find_refusal(client);
+  }
 
  private:
   struct Watermark {
@@ -36,6 +38,7 @@ class Watermarks {
     SeqNum seq;
   };
 
+  const Refusal* find_refusal(Address client) const;
   void on_new_incarnation();
   void judge(Address client, Watermark& watermark);
   void declare_lost(Address client);

@@ -120,12 +120,6 @@ Time Upstream::silent_at() const {
   return served_at_ + std::max(kSilence, wire::kHeartbeatInterval + 2 * timeout_);
 }
 
-// Requests need a connection to every storage loop, so they leave the relays only after a second wait.
-Address Upstream::gateway() const {
-  if (through_relay()) return current_;
-  return env_.now - last_relay_at_ < restraint() ? last_relay_ : Address();
-}
-
 bool Upstream::connected() const { return serving_ && env_.now < silent_at(); }
 
 void Upstream::on_update(Address from, const wire::Update& update) {

@@ -48,8 +48,12 @@ class Upstream {
   Address leader() const { return leader_; }
   // Where a report goes, unless it finds a frame to ride on.
   Address toward_leader() const { return large_cluster_ ? current_ : leader_; }
-  // The relay that carries requests to replicas, or zero if they go directly.
-  Address gateway() const;
+  // The relay that carries requests to replicas, or zero if they go directly. Requests need a connection to
+  // every storage loop, so they leave the relays only after a second wait.
+  Address gateway() const {
+    if (through_relay()) return current_;
+    return last_relay_ != Address() && env_.now - last_relay_at_ < restraint() ? last_relay_ : Address();
+  }
   // The relay to try when the present one fails, or zero.
   Address spare() const { return spare_; }
   const std::vector<Address>& sequencers() const { return sequencers_; }

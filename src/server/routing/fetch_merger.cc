@@ -1,7 +1,5 @@
 #include "server/routing/fetch_merger.h"
 
-#include <tuple>
-
 namespace metalog {
 namespace {
 
@@ -9,24 +7,14 @@ constexpr size_t kMaxMergedFetches = 1 << 16;
 // By then every engine has asked again.
 constexpr Duration kLife = 500ms;
 
-auto question_of(const wire::Fetch& fetch) {
-  return std::tie(fetch.tag, fetch.after, fetch.upto, fetch.min_through, fetch.limit, fetch.limit_bytes,
-                  fetch.backward, fetch.shard, fetch.incarnation, fetch.route.replica);
-}
-
 }  // namespace
 
-bool FetchMerger::join(const wire::Fetch& fetch, Time now) {
-  if (!fetch.id.empty() || fetch.lists_held || fetch.scan) return false;
-  uint32_t& place = places_[(fetch.tag.high + fetch.after.value + fetch.limit) % places_.size()];
+bool FetchMerger::join(const Sent& sent, const wire::Fetch& fetch, Time now) {
+  const Sent own(fetch);
   // One that others have joined is sent again for them, and they would get no copy of a copy.
-  if (place >= sent_.size() || question_of(sent_[place]) != question_of(fetch) ||
-      joined_.size() >= kMaxMergedFetches || joined_.contains({fetch.route.engine, fetch.route.token})) {
-    place = static_cast<uint32_t>(sent_.size());
-    sent_.push_back(fetch);
+  if (sent.question() != own.question() || joined_.size() >= kMaxMergedFetches || joined_.contains(own.key))
     return false;
-  }
-  Joined& joined = joined_[{sent_[place].route.engine, sent_[place].route.token}];
+  Joined& joined = joined_[sent.key];
   joined.at = now;
   joined.routes.push_back(fetch.route);
   return true;

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <tuple>
 #include <vector>
 
 #include "common/wire/shard.h"
@@ -13,7 +14,14 @@ namespace metalog {
 class FetchMerger {
  public:
   // True if the fetch has joined one that was sent in this turn. Otherwise the caller must send it.
-  [[nodiscard]] bool join(const wire::Fetch& fetch, Time now);
+  [[nodiscard]] bool join(const wire::Fetch& fetch, Time now) {
+    if (!fetch.id.empty() || fetch.lists_held || fetch.scan) return false;
+    uint16_t& place = places_[(fetch.tag.high + fetch.after.value + fetch.limit) % places_.size()];
+    if (place < sent_.size() && sent_[place].tag == fetch.tag && join(sent_[place], fetch, now)) return true;
+    place = static_cast<uint16_t>(sent_.size());
+    sent_.emplace_back(fetch);
+    return false;
+  }
   // Calls `deliver` with a copy of the answer for each fetch that has joined its own.
   template <class Deliver>
   void on_reply(const wire::FetchReply& reply, Deliver deliver) {
@@ -34,11 +42,44 @@ class FetchMerger {
     std::vector<wire::Route> routes;
   };
 
+  struct Sent {
+    explicit Sent(const wire::Fetch& fetch)
+        : tag(fetch.tag),
+          after(fetch.after),
+          upto(fetch.upto),
+          min_through(fetch.min_through),
+          replica(fetch.route.replica),
+          key(fetch.route.engine, fetch.route.token),
+          limit(fetch.limit),
+          limit_bytes(fetch.limit_bytes),
+          incarnation(fetch.incarnation),
+          shard(fetch.shard),
+          backward(fetch.backward) {}
+
+    auto question() const {
+      return std::tie(tag, after, upto, min_through, replica, limit, limit_bytes, incarnation, shard,
+                      backward);
+    }
+
+    TagKey tag;
+    SeqNum after;
+    SeqNum upto;
+    SeqNum min_through;
+    Address replica;
+    Key key;
+    uint32_t limit;
+    uint32_t limit_bytes;
+    uint32_t incarnation;
+    ShardId shard;
+    bool backward;
+  };
+
+  bool join(const Sent& sent, const wire::Fetch& fetch, Time now);
   std::vector<wire::Route> take_routes(const wire::FetchReply& reply);
 
-  std::vector<wire::Fetch> sent_;
+  std::vector<Sent> sent_;
   // By a question's hash, the place in `sent_` of the last that had it. A stale one finds no equal there.
-  std::array<uint32_t, 1024> places_{};
+  std::array<uint16_t, 1024> places_{};
   boost::unordered_flat_map<Key, Joined> joined_;
   Time expire_at_;
 };

@@ -101,6 +101,7 @@ void Clients::answer(Address from, Client& client, const wire::AskInbox& ask) {
 
 void Clients::receive(Address from, Client& client, Actor& actor, Source source) {
   env_.arrived_after = client.seen_empty_at.value_or(seen_empty_at_);
+  const Tenant& tenant = *client.tenant;
   bool sound = true;
   const uint64_t requests_before = requests_;
   size_t request_bytes = 0;
@@ -113,15 +114,11 @@ void Clients::receive(Address from, Client& client, Actor& actor, Source source)
     ++requests_;
     env_.frames.count_message();
     request_bytes += request.body.size();
-    if (const auto ask = request.as<wire::AskProgress>()) {
-      client.next_progress = env_.now + kProgressPeriod;
-      env_.send(from, wire::Done{.request = ask->request});
-    } else if (const auto ask_inbox = request.as<wire::AskInbox>()) {
-      answer(from, client, *ask_inbox);
-    } else if (permits(from, *client.tenant, request)) {
-      request.type == wire::FunctionKeys::kType ? give_keys(from, request, actor)
-                                                : actor.receive(from, request);
-    }
+    const bool permitted = tenant.unlimited && tenant.lapse.empty();
+    const bool is_for_actor = request.type != wire::AskProgress::kType &&
+                              request.type != wire::AskInbox::kType &&
+                              request.type != wire::FunctionKeys::kType;
+    permitted&& is_for_actor ? actor.receive(from, request) : examine(from, client, request, actor);
     return true;
   });
   if (client.connection->left_some_unread()) client.seen_empty_at = env_.arrived_after;
@@ -135,6 +132,18 @@ void Clients::receive(Address from, Client& client, Actor& actor, Source source)
   inbox_requests_ += source == Source::kInbox ? count : 0;
   if (busy_ && client.connection->inbox()) open_inbox(from, client);
   settle(from, client, sound ? status : Failure{"a message isn't a request", EBADMSG});
+}
+
+void Clients::examine(Address from, Client& client, const Message& request, Actor& actor) {
+  if (const auto ask = request.as<wire::AskProgress>()) {
+    client.next_progress = env_.now + kProgressPeriod;
+    env_.send(from, wire::Done{.request = ask->request});
+  } else if (const auto ask_inbox = request.as<wire::AskInbox>()) {
+    answer(from, client, *ask_inbox);
+  } else if (permits(from, *client.tenant, request)) {
+    request.type == wire::FunctionKeys::kType ? give_keys(from, request, actor)
+                                              : actor.receive(from, request);
+  }
 }
 
 // An actor knows no secret, but it does refuse what is malformed.

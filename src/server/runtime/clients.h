@@ -75,6 +75,8 @@ class Clients {
   void open_inbox(Address address, Client& client);
   // Returns whether to look again.
   bool look_at(Watched& watched, Actor& actor);
+  // Answers what is for the driver, and passes on the rest if the client's rights allow it.
+  void examine(Address from, Client& client, const Message& request, Actor& actor);
   void give_keys(Address from, const Message& message, Actor& actor);
   // Otherwise it has answered the request with an error.
   bool permits(Address from, const Tenant& tenant, const Message& request);
