@@ -64,7 +64,7 @@ class MessageCounts {
 void print_heading() {
   std::printf("%72s", "times in ms; the busiest node's frames/s both ways, peers, MB/s:");
   for (const Role role : kServerRoles) std::printf("%20s", kRoleNames[static_cast<size_t>(role)]);
-  std::printf("\n%-8s%8s%7s%14s%9s%12s%8s%7s%60s  terms epochs suspects\n", "", "steps/s", "step",
+  std::printf("\n%-8s%8s%7s%14s%9s%12s%8s%7s%60s  terms epochs suspects refetches/s\n", "", "steps/s", "step",
               "append 50;99", "spanning", "read 50;99", "longest", "errors", "");
 }
 
@@ -79,7 +79,8 @@ void print(const char* phase, const Window& window) {
     std::printf("%9.0f%5lu%6.1f", window.per_second(usage.packets), usage.peers,
                 window.per_second(usage.bytes) / 1e6);
   }
-  std::printf("%7lu%7lu%9.1f\n", window.new_terms, window.new_epochs, window.suspects);
+  std::printf("%7lu%7lu%9.1f%12.0f\n", window.new_terms, window.new_epochs, window.suspects,
+              window.per_second(window.refetches));
   std::ignore = std::fflush(stdout);
 }
 
@@ -154,6 +155,8 @@ int main(int argc, char** argv) {
   app.add_option("--shards", options.shards_for_rack, "For each rack")->check(CLI::PositiveNumber);
   app.add_option("--rate", options.steps_per_second_in_rack, "Steps a second in each rack");
   app.add_option("--functions", options.most_functions_in_rack, "The most steps under way, for each rack");
+  app.add_option("--several-tags", options.several_tags, "The share of appends with a shared tag")
+      ->check(CLI::Range(0.0, 1.0));
   app.add_option("--round-trip-us", round_trip_us);
   app.add_option("--packets", options.link.packets_per_second, "A second, each way, of a machine; 0 is any");
   app.add_option("--bytes", options.link.bytes_per_second, "The same");

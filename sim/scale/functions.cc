@@ -10,7 +10,8 @@ constexpr uint64_t kShipments = 400'000;
 
 }  // namespace
 
-Functions::Functions(SimCluster& cluster) : world_(cluster.world()), engines_(cluster.hosts(Role::kEngine)) {
+Functions::Functions(SimCluster& cluster, double several_tags)
+    : world_(cluster.world()), engines_(cluster.hosts(Role::kEngine)), several_tags_(several_tags) {
   for (const Host* engine : engines_) {
     const Address address = make_address(Role::kClient, sockets_.size() + 1);
     sockets_.push_back(&world_.add_host("functions", address, nullptr, {.beside = &engine->machine()}));
@@ -37,7 +38,7 @@ Duration Functions::longest_wait() const {
 
 void Functions::begin_step() {
   Random& random = world_.random();
-  const Step step{random.below(engines_.size()), random.chance(0.5) ? 2 : 3, random.chance(0.02),
+  const Step step{random.below(engines_.size()), random.chance(0.5) ? 2 : 3, random.chance(several_tags_),
                   world_.now(), world_.now()};
   under_way_.emplace(++begun_, step);
   call(begun_, step);

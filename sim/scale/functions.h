@@ -20,7 +20,7 @@ struct Steps {
 class Functions {
  public:
   // Each engine gets a client on its machine. The cluster must not run after this is gone.
-  explicit Functions(SimCluster& cluster);
+  Functions(SimCluster& cluster, double several_tags);
 
   // Steps arrive evenly, each at a random engine, except while `most` are under way.
   void run_for(Duration duration, double steps_per_second, size_t most);
@@ -45,6 +45,7 @@ class Functions {
 
   World& world_;
   const std::vector<Host*> engines_;
+  const double several_tags_;
   std::vector<Host*> sockets_;
   const bench::Zipf depots_{1000};
   const std::string data_ = std::string(256, 'x');

@@ -30,6 +30,12 @@ uint64_t count_epochs(const State& state) {
   return sum;
 }
 
+uint64_t count_refetches(SimCluster& cluster) {
+  double sum = 0;
+  for (const Host* engine : cluster.hosts(Role::kEngine)) sum += engine->metric("engine_refetches_total");
+  return std::llround(sum);
+}
+
 }  // namespace
 
 ScaleRun::ScaleRun(const ScaleOptions& options) : options_(options), cluster_(shape_of(options)) {
@@ -43,7 +49,7 @@ ScaleRun::ScaleRun(const ScaleOptions& options) : options_(options), cluster_(sh
   for (const Node& node : cluster_.nodes()) {
     if (options.stalls_per_second > 0 && node.role() != Role::kEngine) stall_now_and_then(node.host());
   }
-  functions_.emplace(cluster_);
+  functions_.emplace(cluster_, options.several_tags);
 }
 
 void ScaleRun::equip(const Node& node) {
@@ -93,11 +99,13 @@ std::vector<Node*> ScaleRun::hubs() {
 Window ScaleRun::run_for(Duration duration) {
   const Term term = cluster_.state().term();
   const uint64_t epochs = count_epochs(cluster_.state());
+  const uint64_t refetches = count_refetches(cluster_);
   cluster_.network().take_usage();
   functions_->run_for(duration, options_.steps_per_second_in_rack * static_cast<double>(options_.racks),
                       options_.most_functions_in_rack * options_.racks);
   Window window{.length = duration,
                 .steps = functions_->take(),
+                .refetches = count_refetches(cluster_) - refetches,
                 .new_terms = cluster_.state().term() - term,
                 .new_epochs = count_epochs(cluster_.state()) - epochs};
   window.longest_wait = std::max(functions_->longest_wait(), Duration(window.steps.whole.max_ns));

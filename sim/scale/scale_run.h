@@ -19,7 +19,8 @@ struct ScaleOptions {
   size_t shards_for_rack = 4;
   double steps_per_second_in_rack = 2000;
   size_t most_functions_in_rack = 16'000;
-  Duration round_trip = 2ms;  // Between idle machines, on average.
+  double several_tags = 0.02;  // The share of the appends that have a shared tag too.
+  Duration round_trip = 2ms;   // Between idle machines, on average.
   // About what virtual machines behind tunnels carry.
   LinkOptions link{.bytes_per_second = 190'000'000, .packets_per_second = 25'000};
   // Each machine stalls for 2 to 20 ms so many times a second. Shared virtual machines do about 2.
@@ -44,6 +45,7 @@ struct Window {
   // Each figure is the largest among the nodes of a role.
   std::array<Usage, kRoles> busiest{};
   double suspects = 0;  // At its end, for each engine.
+  uint64_t refetches = 0;
   uint64_t new_terms = 0;
   uint64_t new_epochs = 0;
 };
