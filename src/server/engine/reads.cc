@@ -192,7 +192,7 @@ void Reads::accept(Read& read, const wire::FetchReply& reply, const Excerpt& exc
   if (!read.waited) latencies_.add(context_.env.now - read.caller.began);
   context_.env.trace.request("read done", context_.env.self, read.token, context_.env.now);
   if (!read.waited && !read.query.upto)
-    busy_.note_read(read.tag, reply.open_links || excerpt.newest > read.tail_at_start);
+    busy_.note_read(read.tag, excerpt.newest > read.tail_at_start, reply.open_links);
   context_.clients.answer_page(
       read.caller, read.query.page(read.caller, snapshot, excerpt.items, excerpt.last, excerpt.more));
   close(read);

@@ -104,7 +104,8 @@ class Feed : Applier::Listener {
   std::deque<Fence> unapplied_;  // By ticket. They wait for their entries.
   FenceTicket fenced_;
   SeqNum fenced_tail_;
-  std::array<SeqNum, 64> fenced_tails_{};
+  // A read that is judged by a later fence than its own fetches again, so this must outlast a slow fetch.
+  std::array<SeqNum, 2048> fenced_tails_{};
 
   Time next_report_;
   Buffer unsent_hints_;

@@ -159,6 +159,30 @@ TEST_F(LargeCluster, ATagThatAlwaysHasOpenLinksIsFetchedOnceForAllOfARelaysEngin
   EXPECT_GE(cluster.relay(0).host().metric("relay_merged_fetches_total"), merged + 10);
 }
 
+TEST_F(LargeCluster, ABusyTagsAnswerIsGoodEnoughHoweverManyFencesPassOnItsWay) {
+  const auto read_and_link = [&](int count) {
+    for (int i = 0; i < count; ++i) {
+      engine(0).start(latest);
+      keep_appending(1, other_tag, {tag});
+    }
+  };
+  read_and_link(200);
+  const double refetches = metric("engine_refetches_total");
+  const double rounds = metric("engine_fence_rounds_total");
+  // Other reads' fences go on meanwhile.
+  const size_t slow = cluster.hold({.types = {wire::FetchReply::kType}, .to = {&engine(0).host()}});
+  read_and_link(1);
+  for (int i = 0; i < 4000 && metric("engine_fence_rounds_total") < rounds + 100; ++i) {
+    engine(0).start(Read{.tag = "beyond", .after = SeqNum(uint64_t{1} << 40)});
+    keep_appending(1, other_tag, {tag});
+  }
+  ASSERT_GE(metric("engine_fence_rounds_total"), rounds + 100);
+  network().remove_filter(slow);
+  network().release_held();
+  cluster.run_for(20ms);
+  EXPECT_EQ(metric("engine_refetches_total"), refetches);
+}
+
 TEST_F(LargeCluster, ATagThatIsWrittenAllTheTimeIsFetchedOnceForAllOfARelaysEngines) {
   const auto read_on_two_engines = [&] {
     engine(0).start(latest);
