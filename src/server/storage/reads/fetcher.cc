@@ -63,6 +63,7 @@ void Fetcher::add(Address from, const wire::Fetch& fetch) {
 void Fetcher::begin_turn() {
   turn_bytes_ = 0;
   if (is_idle()) return;
+  cut_patience_ = cut_patience(context_);
   const uint64_t loads = context_.loads_finished();
   const bool loaded = std::exchange(seen_loads_, loads) != loads;
   const bool settled = std::exchange(seen_through_, replica_log_.through()) != replica_log_.through();
@@ -154,19 +155,21 @@ void Fetcher::begin(Request& request) {
 }
 
 void Fetcher::wait_for_cut(Request& request) {
-  if (context_.due(request.arrived + cut_patience(context_)))
-    return refuse(context_, request.from, request.fetch);
+  if (context_.due(request.arrived + cut_patience_)) return refuse(context_, request.from, request.fetch);
   waiting_.push_back(std::move(request));
 }
 
 // They go ahead of those that came in this turn.
 void Fetcher::resume_held(bool advanced) {
   if (advanced) {
-    fresh_.insert(fresh_.begin(), std::move_iterator(waiting_.begin()), std::move_iterator(waiting_.end()));
-    return waiting_.clear();
+    const auto ready = std::stable_partition(waiting_.begin(), waiting_.end(), [&](const Request& request) {
+      return least_through(request.fetch) > replica_log_.through();
+    });
+    fresh_.insert(fresh_.begin(), std::move_iterator(ready), std::move_iterator(waiting_.end()));
+    waiting_.erase(ready, waiting_.end());
   }
   std::erase_if(waiting_, [&](const Request& request) {
-    const bool due = context_.due(request.arrived + cut_patience(context_));
+    const bool due = context_.due(request.arrived + cut_patience_);
     if (due) refuse(context_, request.from, request.fetch);
     return due;
   });
@@ -260,6 +263,7 @@ bool Fetcher::resume(Places::iterator place, bool look) {
 }
 
 Fetcher::Awaits Fetcher::serve(Request& request, bool may_load) {
+  if (replica_log_.through() < least_through(request.fetch)) return Awaits::kCut;
   wire::Fetch fetch = request.fetch;
   fetch.id = Bytes(request.id);
   const Coverage coverage = history_.coverage(fetch.lists_held ? kWholeShard : fetch.tag);

@@ -83,6 +83,7 @@ class Fetcher final : private DiskLine::Member {
   size_t announced_ = 0;  // These count from its front.
   size_t served_ = 0;
   std::vector<Request> waiting_;  // For a cut.
+  Duration cut_patience_{};       // As of the last turn that had a fetch.
   Places places_;
   std::array<std::deque<Places::iterator>, DiskLine::kLanes> queued_;
   std::deque<TagKey> long_reads_;  // The latest tags whose page from the disk was not their last.
