@@ -66,6 +66,9 @@ class LinkWays : public Story {
 
   ShardId far = 0;  // In another group than shard 0.
   size_t between_groups = 0;
+  size_t riding_questions = 0;
+  size_t direct_questions = 0;
+  bool answers_are_lost = false;
 
  private:
   bool share_a_shard(Address one, Address other) {
@@ -112,6 +115,39 @@ TEST_F(LinkWays, RepeatsNeedNoRelayOrGateway) {
   cluster.drop({.types = {wire::Forward::kType}});
   EXPECT_LT(append_to(0, far), 200ms);
   expect_outcomes_to_be_dropped();
+}
+
+TEST_F(LinkWays, NothingGoesDirectlyBecauseEveryAnswerIsSlow) {
+  const size_t slow = cluster.hold({.types = {wire::Forward::kType}});
+  const auto link_with_hops_of = [&](Duration hop) {
+    const Pending pending =
+        engine(0).start(append_of(tag, text("slow", hop / 1ms), {.also = {cluster.tag_on(far)}}));
+    for (; !pending->arrived; network().release_held()) cluster.run_for(hop);
+    EXPECT_TRUE(pending->ok());
+  };
+  for (Duration hop = 10ms; hop < 200ms; hop = hop * 3 / 2) link_with_hops_of(hop);
+  network().remove_filter(slow);
+  network().release_held();
+  expect_outcomes_to_be_dropped();
+  EXPECT_EQ(between_groups, 0);
+}
+
+TEST_F(LinkWays, AQuestionAboutAnAttemptRidesAndItsRepeatDoesNot) {
+  network().add_filter([&](const Host&, const Host&, const Message& message) {
+    const auto forward = message.as<wire::Forward>();
+    const uint8_t type = forward ? forward->type : message.type;
+    if (type == storage::AskEnded::kType) ++(forward ? riding_questions : direct_questions);
+    const bool lost =
+        type == storage::LinkAdded::kType || (answers_are_lost && type == storage::TellEnded::kType);
+    return lost ? Treatment::kDrop : Treatment::kDeliver;
+  });
+  engine(0).start(append_of(tag, "stuck", {.also = {cluster.tag_on(far)}}));
+  cluster.run_for(2s);
+  EXPECT_GT(riding_questions, 0);
+  EXPECT_EQ(direct_questions, 0);
+  answers_are_lost = true;
+  cluster.run_for(2s);
+  EXPECT_GT(direct_questions, 0);
 }
 
 TEST_F(LinkWays, ALinkThatARelayHeldUntilItsRepeatWasClosedIsReadOnce) {

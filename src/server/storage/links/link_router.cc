@@ -5,6 +5,10 @@ namespace {
 
 // Beyond this, two more copies of the bytes cost more than a write, and hold up the relay's other requests.
 constexpr size_t kLargestRidingBytes = 16 * kKiB;
+// A slow answer counts in full for this long, and then for half as much each time that this passes.
+constexpr Duration kSlownessHalfLife = 1s;
+// A longer one has met a pause, which says nothing of the next.
+constexpr Duration kLongestRoundTrip = 500ms;
 
 }  // namespace
 
@@ -23,10 +27,23 @@ Address LinkRouter::relay_for(ShardId shard, size_t size_bytes) const {
   return asked_at_ == env_.now ? asker_ : upstream.current();
 }
 
-// The relay's hop to its gateway takes about as long as this loop's hop to a relay.
+Duration LinkRouter::slowest_round_trip() const {
+  return slowest_ / (int64_t{1} << std::min<int64_t>((env_.now - slowest_at_) / kSlownessHalfLife, 32));
+}
+
+void LinkRouter::note_answer(wire::Timestamp sent) {
+  const Duration round_trip = std::min(sent.age(env_.now), kLongestRoundTrip);
+  if (round_trip < slowest_round_trip()) return;
+  slowest_ = round_trip;
+  slowest_at_ = env_.now;
+}
+
+// Frames show only the first of the four hops, and nothing of the queue at a busy shard. If that were taken
+// for a loss, every loop would open a connection to it, and make it busier still.
 Duration LinkRouter::timeout(Address to, Way way) const {
-  const Duration to_relay = way == Way::kRiding ? env_.frames.timeout(feed_.upstream().current()) : 0s;
-  return env_.frames.timeout(to) + 2 * to_relay;
+  if (way == Way::kDirect) return env_.frames.timeout(to);
+  return std::max(env_.frames.timeout(to) + 2 * env_.frames.timeout(feed_.upstream().current()),
+                  2 * slowest_round_trip());
 }
 
 }  // namespace metalog::storage

@@ -2,6 +2,7 @@
 // as peers, for a trickle of messages. So in a large cluster those messages go through a relay and a gateway.
 #pragma once
 
+#include "common/wire/timestamp.h"
 #include "server/ordering/feed.h"
 #include "server/routing/forward.h"
 
@@ -26,16 +27,21 @@ class LinkRouter {
   }
   // This relay's requests are answered in this turn, so a frame leaves for it.
   void note_asker(Address relay);
+  // A request that rode has been answered.
+  void note_answer(wire::Timestamp sent);
   // After this long, the answer to a request that took this way is overdue.
   Duration timeout(Address to, Way way) const;
 
  private:
   Address relay_for(ShardId shard, size_t size_bytes) const;
+  Duration slowest_round_trip() const;
 
   Env& env_;
   const Feed& feed_;
   Address asker_{};
   Time asked_at_ = kNever;
+  Duration slowest_{};
+  Time slowest_at_{};
 };
 
 }  // namespace metalog::storage

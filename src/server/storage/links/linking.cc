@@ -98,7 +98,12 @@ void Linking::send(Link& link) {
   LinkHeader header = first_;
   header.attempt = attempt(link.record);
   Way way = link.sent_in == Epoch() ? first_way() : Way::kDirect;
-  const AddLink request{link.shard, header, link.bytes, way, context_.state().erasures().count()};
+  const AddLink request{link.shard,
+                        header,
+                        link.bytes,
+                        way,
+                        context_.state().erasures().count(),
+                        wire::Timestamp::of(context_.env.now)};
   if (shard.primary != Address{}) way = context_.send(shard.primary, link.shard, way, request);
   if (way == Way::kRiding) link.sending = Backoff(kRidingPatience, 1s);
   // A new primary drops the link if it is still reading its log.

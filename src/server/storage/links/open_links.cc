@@ -199,11 +199,14 @@ void OpenLinks::review(ByAttempt::iterator begin, ByAttempt::iterator end) {
                   AskOutcome{home_id, shard_, link->offset, attempt, link->home_tag, link->id_hash});
   }
   if (!overdue || home.primary == Address()) return;
-  context_.send(home.primary, AskEnded{home_id, shard_});
-  for (auto next = begin; next != end; ++next) next->second->ask_at = now + kPatience;
+  const Way way = unanswered_.insert(home_id).second ? Way::kRiding : Way::kDirect;
+  context_.send(home.primary, home_id, way, AskEnded{home_id, shard_, way});
+  const Time again = now + kPatience + context_.link_router.timeout(home.primary, way);
+  for (auto next = begin; next != end; ++next) next->second->ask_at = again;
 }
 
 void OpenLinks::on_ended(const TellEnded& told) {
+  unanswered_.erase(told.home);
   for (const AttemptRange& range : told.ended) {
     const Attempt end{told.home, told.epoch, range.end};
     for (auto next = by_attempt_.lower_bound({told.home, told.epoch, range.begin});

@@ -3,6 +3,7 @@
 // the end of its epoch, and no read waits for that.
 #pragma once
 
+#include <boost/container/flat_set.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 
@@ -81,6 +82,7 @@ class OpenLinks {
   std::vector<Offset> unlogged_;  // It may name links that no longer belong in it.
   SeqNum known_through_;
   uint64_t news_ = 0;
+  boost::container::flat_set<ShardId> unanswered_;  // Homes that were asked which attempts have ended.
   uint64_t reviews_ = 0;
   Time review_at_{};
 };

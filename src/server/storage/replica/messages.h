@@ -126,6 +126,7 @@ struct AddLink {
   Bytes record;
   Way way = Way::kDirect;
   uint64_t erasures = 0;  // How many its sender knew of. None of those covers it.
+  wire::Timestamp sent;
 };
 
 struct LinkAdded {
@@ -135,6 +136,8 @@ struct LinkAdded {
   Attempt attempt;
   wire::AppendStatus status{};  // kAppended, kOverloaded, kDiskFull or kNotPrimary.
   Claim claim;                  // If it was appended. The link is the last entry that this covers.
+  Way way = Way::kDirect;       // The request's two fields.
+  wire::Timestamp sent;
 };
 
 // To a home's primary, from a shard with links that have been open for long.
@@ -142,6 +145,7 @@ struct AskEnded {
   static constexpr uint8_t kType = 61;
   ShardId home = 0;
   ShardId shard = 0;
+  Way way = Way::kDirect;
 };
 
 struct AttemptRange {
@@ -159,7 +163,7 @@ struct TellEnded {
   SeqNum latest;
 };
 
-// For a link that a version up to 0.3.0 left open: whether its record is among those that no cut has listed.
+// For a link that a version before 0.3.0 left open: whether its record is among those that no cut has listed.
 struct AskOutcome {
   static constexpr uint8_t kType = 55;
   ShardId home = 0;

@@ -211,7 +211,8 @@ void Primary::on_link(Address from, const AddLink& request) {
   // A large append's own links may overload a shard, and refusing the rest would keep it out for good.
   Age& newest_linked = newest_linked_[attempt.home];
   const bool under_way = newest_linked == request.header.age;
-  LinkAdded added{attempt.home, replica_log_.shard(), attempt, AppendStatus::kAppended};
+  LinkAdded added{attempt.home, replica_log_.shard(), attempt,     AppendStatus::kAppended,
+                  {},           request.way,          request.sent};
   if (const OpenLink* first = replica_log_.links().find(attempt)) {
     // It may be of an earlier epoch. Then it is ordered, and so is this claim.
     added.claim = {epoch(), first->offset + 1};
@@ -228,6 +229,7 @@ void Primary::on_link(Address from, const AddLink& request) {
 }
 
 void Primary::on_link_added(const LinkAdded& added) {
+  if (added.way == Way::kRiding) context_.link_router.note_answer(added.sent);
   PendingAppend* pending = find(added.attempt);
   if (pending == nullptr || !is_answer_to_link(added.status)) return;
   pending->linking->on_added(added);
@@ -251,7 +253,7 @@ void Primary::on_ask_ended(Address from, const AskEnded& ask) {
     if (begin < range.begin && range.begin <= next_attempt_) told.ended.push_back({begin, range.begin});
     begin = std::max(begin, range.end);
   }
-  context_.send(from, told);
+  context_.send(from, ask.shard, ask.way, told);
 }
 
 // An attempt that went on would have links before the boundary, and its record after. Its engine sends it
