@@ -344,7 +344,7 @@ TEST_F(BackupsOfSeparateShards, ALinkThatIsOpenAtTheCutLearnsTheNumberOfItsDelet
   expect_exact_restore();
 }
 
-// The backup's cut has no completions, as if a version up to 0.3.0 had made it. Shard 1 has two open links:
+// The backup's cut has no completions, as if a version before 0.3.0 had made it. Shard 1 has two open links:
 // one whose record is ordered, and one whose record never will be.
 class OldBackups : public BackupsOfSeparateShards {
  protected:

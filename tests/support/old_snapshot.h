@@ -5,7 +5,7 @@
 
 namespace metalog {
 
-// The state as a version up to 0.3.0 saved it: with no completions. It leaves off `more_bytes` before those,
+// The state as a version before 0.3.0 saved it: with no completions. It leaves off `more_bytes` before those,
 // too.
 inline State from_old_snapshot(const State& state, size_t more_bytes = 0) {
   std::vector<ShardLinks> links;

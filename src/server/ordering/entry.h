@@ -41,7 +41,7 @@ struct Cut {
   uint64_t time_ms = 0;           // An earlier time than the last cut's counts as that cut's.
   std::vector<Advance> advances;  // By rising shard.
   std::vector<LinkedRecords> linked;
-  bool lists_linked = true;  // The cuts of versions up to 0.3.0 don't.
+  bool lists_linked = true;  // The cuts of versions before 0.3.0 don't.
 };
 
 // One boot of a storage loop or a sequencer.

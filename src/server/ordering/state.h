@@ -100,7 +100,7 @@ class State {
   const Incarnations& incarnations() const { return incarnations_; }
   Term term() const { return term_; }
   SeqNum tail() const { return tail_; }
-  // Versions up to 0.3.0 ordered the records up to this one, in cuts that had no completions.
+  // Versions before 0.3.0 ordered the records up to this one, in cuts that had no completions.
   SeqNum unlisted_through() const { return unlisted_through_; }
   // No later record has an earlier time.
   uint64_t time_ms() const { return time_ms_; }

@@ -1,4 +1,4 @@
-// The cuts of versions up to 0.3.0 had no completions, so the links that those left open ask their homes.
+// The cuts of versions before 0.3.0 had no completions, so the links that those left open ask their homes.
 // These are the numbers that a home answers with. They are kept apart from the log, so a trim can delete a
 // record though the shard with its link is down. They go when the metalog says that the shard has closed
 // those links.
