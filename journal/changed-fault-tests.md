@@ -166,3 +166,20 @@ They report by the second, and still judge only answers and histories. Three thi
 - The fallback engine of a machine that a fault spares is now on another such machine. Some appends go through it on purpose, and met the paused engines there.
 - Without `nft`, a destroyed machine stays frozen and a cut is left out. The `Scale` tests always have it.
 - `partition`, like the others, now takes `--bench`.
+
+## The changes after 0.3.0
+A model that had made none of them read every removed or changed line of the tests, the simulator, the checkers and the models, from 2cda94a on. These verdicts are model-made.
+Where it says that a story fails without a rule, the rule was taken out and the story run.
+
+| change | was the new one as strict? | now |
+| --- | --- | --- |
+| The second checker ends a hold at its first release (15d963d). | As strict as before, but only half done. It still let the records be read until a trim passed the second releasing record, and no planted history had two. | The hold ends at the first for both rules, and a planted history fails without that. |
+| Two `Engines` stories on hints use blocking reads. | Yes. No other read looks at hints. They fail if missing hints deny a record, or if either way of looking passes over further tags. | Unchanged. |
+| The two stories on hints that cross a restore use blocking reads. | The one on the way up, yes. The other passed without its rule: the sleeping relay halts before it passes anything on. | It sends the old hints itself, and fails without the engine's check and without the relay's. |
+| `ATagThatAlwaysHasOpenLinks…` pauses the relay (cafe03f). | Yes. Fetches that come in different fence rounds aren't meant to merge, the expectations are the same, and it fails without merging. It passes though an open link doesn't make a tag busy, since these links soon have numbers. That guess costs only time. | Unchanged. |
+| The index's model test took over `Mentions`' test. | Stricter for each seed: it wants the exact first pending offset. But three seeds in ten no longer add postings the old way, and there were still 40. | 60 seeds. |
+| The model of erasing lost `A_NEW_EPOCH` and `DATED_COMMANDS`. | Yes. It has the same four assertions, a call may now be late at each of its steps, and it fails without each of three new rules. A second attempt of one call is left to the stories. | Unchanged. |
+| The `Links`, `DeadShard`, `Holding` and `Backups` stories keep a link open in other ways (39cf96d). | Yes, by reading. Outcomes now come with the cuts, and the stories expect the same answers. Those of the old way stay as `OldBackups`. | Unchanged. |
+| `AReleaseInAPausedEngineLeavesALaterHoldAlone` waits 100 ms and not 10 (bc154cc). | No, and neither is the product: a releasing append now has 20 ms of slack. The promise was narrowed with it, to what holds for any append. Before, 300 of 300 HTTP releases that followed their hold through another engine got a 503 (measured). | Unchanged. |
+| The fault runs erase by a flag, and not by the seed's parity. | Yes. Each old run does what it did, and two are new. | Unchanged. |
+| The tests of the tag cache and of the demand for hints went with their code. | Yes. | Unchanged. |

@@ -400,7 +400,7 @@ class Scenario {
 
 void run_seeds(bool faults) {
   const char* wanted = std::getenv("METALOG_INDEX_SEEDS");
-  const uint64_t seeds = wanted == nullptr ? 40 : std::strtoull(wanted, nullptr, 10);
+  const uint64_t seeds = wanted == nullptr ? 60 : std::strtoull(wanted, nullptr, 10);
   for (uint64_t seed = 1; seed <= seeds && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE(text("seed ", seed));
     Scenario(seed, faults).run();

@@ -50,5 +50,5 @@ class Hold:
         done = [
             it for it in self.attempts(call) if not it.error and self.clocks.precedes(it.ended, call.began)
         ]
-        ended = any(not it.before for it in done) and self.last < self.trims.acknowledged(call)
+        ended = any(not it.before for it in done) and self.end < self.trims.acknowledged(call)
         return not ended and not any(seq < it.before for it in done)

@@ -334,6 +334,14 @@ class Holds(Case):
         with self.breach("a trim holds") as story:
             story.read(A, [1, 3, 4, 5])
 
+    def test_a_release_that_lands_twice_ends_the_hold_at_its_first_record(self) -> None:
+        self.story.append(A, id="last", release=True, error="unavailable", outcome="unknown")
+        self.story.trim(6)
+        self.story.append(A, id="last", release=True)
+        self.story.trimmed(A, 6)
+        with self.breach("a trim holds") as story:
+            story.read(A, [1, 3, 4, 5, 6])
+
     def test_a_release_without_a_record_shows_at_once(self) -> None:
         self.story.call("release", A, error="unavailable", outcome="unknown")
         self.story.read(A, [1, 3, 4])

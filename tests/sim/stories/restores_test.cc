@@ -318,7 +318,8 @@ class RestoresWithRidingLinks : public Restores {
   }
 
   // Hints flow only while a reader waits. The restore gives their offsets out again, to another tag's record.
-  void expect_a_reader_to_wake_despite(uint8_t hints) {
+  void expect_a_reader_to_wake_despite(
+      uint8_t hints, const std::function<void()>& meanwhile = [] {}) {
     const auto wait_for = [&](const std::string& tag) {
       Pending read = cluster.engine(0).start(Read{.tag = tag, .wait = 30s}, 40s);
       cluster.run_for(100ms);
@@ -328,6 +329,7 @@ class RestoresWithRidingLinks : public Restores {
     const std::string awaited = cluster.tag_on(0, "awaited");
     Pending read;
     sleep_through_a_restore(append_of(cluster.tag_on(0), "lost"), hints, [&] { read = wait_for(awaited); });
+    meanwhile();
     const Answer appended = cluster.engine(0).insist(append_of(awaited, "new"));
     cluster.run_for(100ms);
     EXPECT_THAT(read->seqs(), ElementsAre(appended.seq));
@@ -346,8 +348,22 @@ TEST_F(RestoresWithRidingLinks, HintsOnTheirWayUpDoNotDenyALaterRecord) {
   expect_a_reader_to_wake_despite(wire::HintsUp::kType);
 }
 
+// The sleeper passes them on only to those who have just turned to it, so here they are sent in its place.
 TEST_F(RestoresWithRidingLinks, HintsOnTheirWayDownDoNotDenyALaterRecord) {
-  expect_a_reader_to_wake_despite(wire::HintsDown::kType);
+  std::string old;
+  cluster.network().add_filter([&](const Host&, const Host&, const Message& message) {
+    if (old.empty() && message.type == wire::HintsDown::kType) old = message.body;
+    return Treatment::kDeliver;
+  });
+  expect_a_reader_to_wake_despite(wire::HintsDown::kType, [&] {
+    const wire::HintsDown hints = decode<wire::HintsDown>(old).value();
+    for (Host* relay : cluster.hosts(Role::kRelay)) {
+      if (!relay->up()) continue;
+      relay->send(cluster.engine(0).host().address(), hints);
+      cluster.sequencer(0).host().send(relay->address(), hints);
+    }
+    cluster.run_for(10ms);
+  });
 }
 
 }  // namespace
