@@ -51,6 +51,12 @@ the mesh. Held fetches made engines suspect healthy replicas, and that is what t
 A cluster of 12 racks and 24 storage nodes didn't show this, even with four times the share of links (1.91M, then 1.58M, with 1% of fetches repeated). There every storage loop was full at 12.5 µs a step.
 A second loop gave 2.28M, and then the relays were full, at 190,000 steps a second each. 24 shards in place of 96 changed nothing (1.90M).
 
+## With outcomes in the metalog
+Commit f430ad8, on another cluster of that shape: **10.77M** with one loop on each storage node, and 9.98M with two. It had [the outcomes](outcomes-in-the-metalog.md), a cheaper engine and fetch, and more tolerant suspicion together, so their
+gains weren't measured apart there. Repeated fetches fell from 8% to 1%, and an engine had one suspect.
+
+That build also passed a relay's frames to its engines through shared memory, since they shared a machine. But that machine stands for a rack, so this made the benchmark's work easier. Relays now always use their sockets.
+
 ## What is left
 - At 3× the group with the busiest shared tag is the limit. It takes about 20,000 links a second, its loops are 98 to 100% busy, and 1.6M fetches a second are repeated in the cluster.
 - An append that spans shards takes 2.2 times a plain one's median at 2M, and 2.6 to 3 times at the peak. [Outcomes in the metalog](outcomes-in-the-metalog.md) are modelled, and not built.

@@ -153,7 +153,9 @@ void Peers::adopt(Address address, Address opener, Line line, Actor& actor) {
   peer.name_check = {};
   peer.lines[index] = std::move(line);
   using enum wire::Rings::Side;
-  peer.lines[index].connection->allow_rings(opener == env_.self ? kMaker : kTaker);
+  // A relay's engines are on other machines, except in a trial, and that should pay for its sockets.
+  if (role_of(address) != Role::kRelay && role_of(env_.self) != Role::kRelay)
+    peer.lines[index].connection->allow_rings(opener == env_.self ? kMaker : kTaker);
   const Buffer waiting = std::exchange(peer.waiting, {});
   Status sent = prove_secret(*peer.lines[index].connection);
   if (sent && !waiting.empty()) sent = peer.lines[index].connection->send(space_, waiting.view());
