@@ -19,7 +19,7 @@ void Function::complete_step(Time now) {
   generator_.meter().note_step(step_);
 }
 
-Function::Call Function::send(Channel& channel, client::Read read, Time began,
+Function::Call Function::send(Channel& channel, client::Read&& read, Time began,
                               client::Callback<client::Page>&& done) {
   const Call call{began, plan_.in_focus(read.tag), Work::kRead, generator_.known_tail()};
   step_.in_focus |= call.in_focus;
@@ -28,7 +28,7 @@ Function::Call Function::send(Channel& channel, client::Read read, Time began,
   return call;
 }
 
-Function::Call Function::send(Channel& channel, client::Append append, uint64_t seed, Time began,
+Function::Call Function::send(Channel& channel, client::Append&& append, uint64_t seed, Time began,
                               client::Callback<client::Appended>&& done) {
   Call call{began, plan_.in_focus(append.tag), Work::kAppend, generator_.known_tail()};
   for (const Bytes tag : append.also) {

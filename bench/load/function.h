@@ -36,13 +36,13 @@ class Function {
   // Sends the step's first operations. It must not end the step.
   virtual bool begin_step(Time due) = 0;
 
-  Call send(Channel& channel, client::Read read, Time began, client::Callback<client::Page>&& done);
+  Call send(Channel& channel, client::Read&& read, Time began, client::Callback<client::Page>&& done);
   // Makes the data from `seed`, which is `seed_of` the tag and the ID.
-  Call send(Channel& channel, client::Append append, uint64_t seed, Time began,
+  Call send(Channel& channel, client::Append&& append, uint64_t seed, Time began,
             client::Callback<client::Appended>&& done);
   Call send(Channel& channel, const client::Append& append, Time began,
             client::Callback<client::Appended>&& done) {
-    return send(channel, append, seed_of(append.tag, append.id), began, std::move(done));
+    return send(channel, client::Append(append), seed_of(append.tag, append.id), began, std::move(done));
   }
   // These note the latency, and check what holds for any answer. An error that no fault explains is a flaw.
   // `check` gives a job's own flaw in each record, which comes with its seed.

@@ -21,7 +21,7 @@ Latencies& Meter::latencies_of(const Timing& span) {
 TickCounts& Meter::tick_at(Time time) { return grown_to(results_.timeline, (time - plan_.begin) / kTick); }
 
 // Latency goes by when work began, so that what is still stuck at the end of the run counts too.
-void Meter::note_operation(Work work, const Timing& span) {
+[[gnu::flatten]] void Meter::note_operation(Work work, const Timing& span) {
   if (span.ended < plan_.begin) return;
   const Duration wait = span.ended - span.began;
   TickCounts& tick = tick_at(span.ended);

@@ -5,14 +5,11 @@ namespace metalog::bench {
 SharedTags::SharedTags(const Plan& plan, std::string prefix, size_t count)
     : plan_(plan), prefix_(std::move(prefix)), zipf_(count), newest_(count) {}
 
-SharedTags::Newest SharedTags::newest(size_t tag) {
-  const std::scoped_lock lock(mutex_of(tag));
-  return newest_[tag];
-}
-
 void SharedTags::note(size_t tag, Newest record) {
-  const std::scoped_lock lock(mutex_of(tag));
-  if (record.seq > newest_[tag].seq) newest_[tag] = record;
+  const std::scoped_lock lock(stripes_[tag % stripes_.size()].mutex);
+  if (record.seq <= newest_[tag].seq) return;
+  newest_[tag].unix_ms = record.unix_ms;
+  newest_[tag].seq = record.seq;
 }
 
 Flaw SharedTags::check_latest(size_t tag, Newest known, const client::Page& page, Time now) {

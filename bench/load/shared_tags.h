@@ -1,6 +1,7 @@
 // Tags that many functions read and write, and the newest record of each that this process knows of.
 #pragma once
 
+#include <atomic>
 #include <mutex>
 
 #include "bench/load/function.h"
@@ -18,7 +19,8 @@ class SharedTags {
 
   size_t draw(Random& random) const { return zipf_.draw(random); }
   Name name(size_t tag) const { return {prefix_, tag}; }
-  Newest newest(size_t tag);
+  // The time may be a newer record's, which only makes the checks stricter.
+  Newest newest(size_t tag) const { return {newest_[tag].seq, newest_[tag].unix_ms}; }
   void note(size_t tag, Newest record);
 
   // Checks the answer to a `latest` that was sent when `known` was the newest, and learns from it.
@@ -27,16 +29,19 @@ class SharedTags {
   bool explains(Newest known, const PageReply& reply) const;
 
  private:
+  // Many threads read it, and take no lock.
+  struct Shared {
+    std::atomic<uint64_t> seq;
+    std::atomic<uint64_t> unix_ms;
+  };
   struct alignas(64) Stripe {
     std::mutex mutex;
   };
 
-  std::mutex& mutex_of(size_t tag) { return stripes_[tag % stripes_.size()].mutex; }
-
   const Plan& plan_;
   std::string prefix_;
   Zipf zipf_;
-  std::vector<Newest> newest_;
+  std::vector<Shared> newest_;
   std::array<Stripe, 256> stripes_;
 };
 

@@ -5,21 +5,6 @@
 
 namespace metalog::client {
 
-std::optional<Page> page_of(const Message& answer) {
-  const auto message = answer.as<wire::Page>();
-  if (!message) return std::nullopt;
-  size_t count = 0;
-  Item item;
-  for (Bytes rest = message->items; !rest.empty(); ++count) {
-    if (!take_item(rest, item)) return std::nullopt;
-  }
-  Page page(message->items, count);
-  page.upto = message->upto.value;
-  page.next = message->next.value;
-  page.more = message->more;
-  return page;
-}
-
 std::optional<Appended> appended_of(const Message& answer) {
   const auto message = answer.as<wire::Appended>();
   return message ? std::optional(Appended{message->seq.value, message->duplicate}) : std::nullopt;

@@ -1,13 +1,27 @@
 // From an engine's answers to the client's types. Each gives nothing if the message is another, or malformed.
 #pragma once
 
-#include "common/wire/message.h"
+#include "common/wire/client.h"
 #include "metalog/types.h"
 
 namespace metalog::client {
 
 // It points into the message.
-std::optional<Page> page_of(const Message& answer);
+inline std::optional<Page> page_of(const Message& answer) {
+  const auto message = answer.as<wire::Page>();
+  if (!message) return std::nullopt;
+  size_t count = 0;
+  Item item;
+  for (Bytes rest = message->items; !rest.empty(); ++count) {
+    if (!take_item(rest, item)) return std::nullopt;
+  }
+  Page page(message->items, count);
+  page.upto = message->upto.value;
+  page.next = message->next.value;
+  page.more = message->more;
+  return page;
+}
+
 std::optional<Appended> appended_of(const Message& answer);
 std::optional<std::string> result_of(const Message& answer);
 std::optional<HeldPage> held_page_of(const Message& answer);

@@ -83,7 +83,7 @@ void Engines::close() {
   }
 }
 
-std::optional<size_t> Engines::choose_past_suspects(size_t first, Time now) {
+size_t Engines::choose_past_suspects(size_t first, Time now) {
   std::optional<size_t> fallback;
   for (size_t step = 0; step < engines_.size(); ++step) {
     const size_t index = (first + step) % engines_.size();
@@ -93,7 +93,7 @@ std::optional<size_t> Engines::choose_past_suspects(size_t first, Time now) {
     if (engine.connection && (!fallback || (engine.welcomed && !engines_[*fallback].welcomed)))
       fallback = index;
   }
-  return fallback;
+  return fallback.value_or(size());
 }
 
 void Engines::start_trial(size_t index, Time now) {
@@ -132,13 +132,6 @@ void Engines::ask_trim_point(size_t index, Time now) {
 }
 
 void Engines::note_reach(size_t index, const Message& answer) { note_reach(index, reach_of(answer)); }
-
-void Engines::note_served(size_t index) {
-  Engine& engine = engines_[index];
-  engine.served_at = engine.silent_since;
-  engine.suspect = false;
-  engine.failures = 0;
-}
 
 // One shard's trouble brings refusals from every engine, and is no reason to leave one that serves the rest.
 void Engines::note_refused(size_t index, Time asked_at) {
@@ -189,7 +182,7 @@ void Engines::on_message(size_t label, const Message& message) {
   Engine& engine = engines_[label];
   if (!engine.welcomed) return on_greeting(label, message);
   if (message.type == wire::Progress::kType) return;
-  if (const auto news = message.as<wire::Incarnation>()) return on_incarnation(engine, *news);
+  if (message.type == wire::Incarnation::kType && on_incarnation(engine, message)) return;
   uint64_t request = 0;
   Bytes body = message.body;
   if (!take(body, request) || engine.answers_owed == 0) return on_lost(label, "it sent an answer to nothing");
@@ -211,12 +204,15 @@ void Engines::on_message(size_t label, const Message& message) {
   }
 }
 
-void Engines::on_incarnation(Engine& engine, const wire::Incarnation& news) {
-  const uint64_t old_incarnation = std::exchange(engine.life, static_cast<uint64_t>(news.incarnation));
+bool Engines::on_incarnation(Engine& engine, const Message& message) {
+  const auto news = message.as<wire::Incarnation>();
+  if (!news) return false;
+  const uint64_t old_incarnation = std::exchange(engine.life, static_cast<uint64_t>(news->incarnation));
   // Otherwise this engine is behind another that the session has used.
-  if (mark_.life == old_incarnation || news.tail.value >= mark_.seq) {
-    mark_ = {engine.life, std::max(mark_.seq, news.tail.value)};
+  if (mark_.life == old_incarnation || news->tail.value >= mark_.seq) {
+    mark_ = {engine.life, std::max(mark_.seq, news->tail.value)};
   }
+  return true;
 }
 
 void Engines::on_greeting(size_t index, const Message& message) {

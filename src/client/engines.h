@@ -10,7 +10,6 @@
 
 namespace metalog::wire {
 struct Error;
-struct Incarnation;
 }  // namespace metalog::wire
 
 namespace metalog::client {
@@ -51,8 +50,8 @@ class Engines final : public Connection::Listener {
   void watch();
 
   size_t size() const { return engines_.size(); }
-  // The best engine from `first` on, going round. None if each has only just failed.
-  std::optional<size_t> choose(size_t first, Time now) {
+  // The best engine from `first` on, going round. `size()` if each has only just failed.
+  size_t choose(size_t first, Time now) {
     if (first < engines_.size() && !engines_[first].suspect) return first;
     return choose_past_suspects(first, now);
   }
@@ -65,7 +64,12 @@ class Engines final : public Connection::Listener {
     if (seq.value > mark_.seq) mark_ = {engines_[engine].life, seq.value};
   }
   void note_reach(size_t engine, const Message& answer);
-  void note_served(size_t engine);
+  void note_served(size_t index) {
+    Engine& engine = engines_[index];
+    engine.served_at = engine.silent_since;
+    engine.suspect = false;
+    engine.failures = 0;
+  }
   void note_refused(size_t engine, Time asked_at);
 
   // Whether what is now in flight to this engine may have arrived.
@@ -104,8 +108,8 @@ class Engines final : public Connection::Listener {
   void on_message(size_t label, const Message& message) override;
   void on_lost(size_t label, const std::string& reason) override;
   void on_greeting(size_t index, const Message& message);
-  void on_incarnation(Engine& engine, const wire::Incarnation& news);
-  std::optional<size_t> choose_past_suspects(size_t first, Time now);
+  [[gnu::noinline]] bool on_incarnation(Engine& engine, const Message& message);  // False if it is malformed.
+  size_t choose_past_suspects(size_t first, Time now);
   void start_trial(size_t index, Time now);
   void suspect(Engine& engine);
   void drop(size_t index, const Error& error);

@@ -65,8 +65,8 @@ void Multiplexer::close() {
 }
 
 void Multiplexer::abort() {
-  for (const auto& operation : operations_) {
-    if (operation->stage != Stage::kFree) give_up(*operation, "the client was closed");
+  for (size_t slot = 0; slot < operations_.size(); ++slot) {
+    if (operations_[slot].stage != Stage::kFree) give_up(operations_[slot], "the client was closed");
   }
   withdraw_given_up();
 }
@@ -78,9 +78,8 @@ void Multiplexer::refuse(Error error, AnyCallback done) {
 }
 
 void Multiplexer::add_slot() {
-  operations_.push_back(std::make_unique<Operation>());
-  operations_.back()->number = operations_.size() - 1;
-  free_slots_.push_back(operations_.back().get());
+  free_slots_.push_back(&operations_.add());
+  free_slots_.back()->number = operations_.size() - 1;
 }
 
 Error Multiplexer::refusal_of(Operation& spare) {
@@ -108,7 +107,7 @@ void Multiplexer::admit(Operation& operation) {
 }
 
 // The clock is read after the calls, so that no timeout ends early, whatever the caller did between them.
-void Multiplexer::launch_queued() {
+[[gnu::flatten]] void Multiplexer::launch_queued() {
   if (queued_.empty() || closed_) return;
   const Time now = clock_.read();
   for (Operation* operation : queued_) {
@@ -167,28 +166,28 @@ void Multiplexer::release(Operation& operation) {
 Multiplexer::Operation* Multiplexer::find(uint64_t number, Stage stage) {
   const auto slot = static_cast<uint32_t>(number);
   if (closed_ || slot >= operations_.size()) return nullptr;
-  Operation& operation = *operations_[slot];
+  Operation& operation = operations_[slot];
   return operation.number == number && operation.stage == stage ? &operation : nullptr;
 }
 
 void Multiplexer::attempt(Operation& operation, size_t first_engine, Time now) {
   operation.number += Engines::kFirstRequest;
   if (operation.number < Engines::kFirstRequest) operation.number += Engines::kFirstRequest;
-  const auto engine = engines_->choose(first_engine, now);
-  if (!engine) return rest(operation, engines_->last_failure());
+  const size_t engine = engines_->choose(first_engine, now);
+  if (engine == engines_->size()) return rest(operation, engines_->last_failure());
   operation.stage = Stage::kInFlight;
-  operation.engine = *engine;
+  operation.engine = engine;
   operation.sent_at = now;
   if (operation.request.needs_date && operation.since == SeqNum() && clock_.real() < date_is_fresh_until_)
     set_date(operation, trimmed_before_);
   if (!operation.request.changes_log && clock_.real() >= ask_date_at_) {
     ask_date_at_ = clock_.real() + kDateLifetime / 2;
-    engines_->ask_trim_point(*engine, now);
+    engines_->ask_trim_point(engine, now);
   }
   const Duration wait = std::max(operation.wait_until - clock_.real(), Duration::zero());
-  operation.request.write_attempt(
-      engines_->output_for_request(*engine, now, operation.request.message.size()), operation.number,
-      attempt_timeout(operation, now + wait), std::chrono::ceil<Milliseconds>(wait), operation.since);
+  operation.request.write_attempt(engines_->output_for_request(engine, now, operation.request.message.size()),
+                                  operation.number, attempt_timeout(operation, now + wait),
+                                  std::chrono::ceil<Milliseconds>(wait), operation.since);
 }
 
 // All attempts that may take effect must have the same date.
@@ -231,50 +230,59 @@ void Multiplexer::rest(Operation& operation, const Error& error) {
 void Multiplexer::expect(const Message& answer) {
   uint32_t slot = 0;
   if (Bytes body = answer.body; !take(body, slot) || slot >= operations_.size()) return;
-  prefetch_memory(operations_[slot].get(), sizeof(Operation));
+  prefetch_memory(&operations_[slot], sizeof(Operation));
   const Operation* fetched =
-      std::exchange(expected_[expected_count_++ % expected_.size()], operations_[slot].get());
+      std::exchange(expected_[expected_count_++ % expected_.size()], &operations_[slot]);
   if (fetched == nullptr) return;
   prefetch_memory(fetched->request.message.view().data(), 2 * kCacheLineBytes);
   // A callback's first word is usually the caller's `this`. If it isn't, the prefetch does no harm.
   prefetch_memory(load<const void*>(reinterpret_cast<const char*>(&fetched->done)), kCallerStateBytes);
 }
 
-bool Multiplexer::on_answer(size_t engine, uint64_t request, const Message& answer) {
+[[gnu::flatten]] bool Multiplexer::on_answer(size_t engine, uint64_t request, const Message& answer) {
   Operation* operation = find(request, Stage::kInFlight);
   if (operation == nullptr || operation->engine != engine) {
     engines_->note_reach(engine, answer);
     return true;
   }
+  if (answer.type == wire::Page::kType && std::holds_alternative<Callback<Page>>(operation->done))
+    return succeed(*operation, page_of(answer));
+  if (answer.type == wire::DatedAppended::kType &&
+      std::holds_alternative<Callback<Appended>>(operation->done)) {
+    const auto dated = answer.as<wire::DatedAppended>();
+    if (!dated) return false;
+    note_trim_point(dated->trimmed_before);
+    return succeed(*operation, std::optional(Appended{dated->seq.value, dated->duplicate}));
+  }
+  return on_rare_answer(*operation, answer);
+}
+
+bool Multiplexer::on_rare_answer(Operation& operation, const Message& answer) {
+  const size_t engine = operation.engine;
   if (const auto message = answer.as<wire::Error>()) {
     engines_->note_reach(engine, answer);
     const Error error = error_of(*message);
     if (error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kOverloaded) {
-      engines_->note_refused(engine, operation->sent_at);
+      engines_->note_refused(engine, operation.sent_at);
     }
-    if (error.code == ErrorCode::kTrimmed && operation->request.needs_date &&
-        message->seq > operation->since && !message->maybe_applied && !operation->in_doubt()) {
+    if (error.code == ErrorCode::kTrimmed && operation.request.needs_date && message->seq > operation.since &&
+        !message->maybe_applied && !operation.in_doubt()) {
       // Nothing of this call is on its way, so it can begin again after the trim.
       const Time now = clock_.read();
       note_trim_point(message->seq);
-      set_date(*operation, message->seq);
-      attempt(*operation, engine, now);
+      set_date(operation, message->seq);
+      attempt(operation, engine, now);
     } else {
-      on_failed_attempt(*operation, error);
+      on_failed_attempt(operation, error);
     }
     return true;
   }
-  if (const auto dated = answer.as<wire::DatedAppended>();
-      dated && std::holds_alternative<Callback<Appended>>(operation->done)) {
-    note_trim_point(dated->trimmed_before);
-    return succeed(*operation, std::optional(Appended{dated->seq.value, dated->duplicate}));
-  }
-  if (std::holds_alternative<Callback<Page>>(operation->done)) return succeed(*operation, page_of(answer));
-  if (std::holds_alternative<Callback<Appended>>(operation->done))
-    return succeed(*operation, appended_of(answer));
-  if (std::holds_alternative<Callback<HeldPage>>(operation->done))
-    return succeed(*operation, held_page_of(answer));
-  return succeed(*operation, result_of(answer));
+  if (std::holds_alternative<Callback<Page>>(operation.done)) return false;
+  if (std::holds_alternative<Callback<Appended>>(operation.done))
+    return succeed(operation, appended_of(answer));
+  if (std::holds_alternative<Callback<HeldPage>>(operation.done))
+    return succeed(operation, held_page_of(answer));
+  return succeed(operation, result_of(answer));
 }
 
 template <class T>
@@ -293,10 +301,9 @@ bool Multiplexer::succeed(Operation& operation, std::optional<T>&& value) {
 void Multiplexer::on_lost(size_t engine, const Error& error) {
   // Callbacks may start operations on a new connection to the same engine, and those aren't lost.
   std::vector<uint64_t> lost;
-  for (const auto& operation : operations_) {
-    if (operation->stage == Stage::kInFlight && operation->engine == engine)
-      lost.push_back(operation->number);
-  }
+  operations_.for_each([&](const Operation& operation) {
+    if (operation.stage == Stage::kInFlight && operation.engine == engine) lost.push_back(operation.number);
+  });
   for (const uint64_t number : lost) {
     if (Operation* operation = find(number, Stage::kInFlight)) on_failed_attempt(*operation, error);
   }
@@ -339,20 +346,20 @@ void Multiplexer::on_alarm() {
 // The parent goes on with what is pending, so here its outcome is unknown.
 void Multiplexer::on_fork() {
   if (engines_) engines_->close();
-  for (const auto& operation : operations_) {
-    if (operation->stage == Stage::kFree) continue;
-    const Outcome outcome = operation->request.changes_log ? Outcome::kUnknown : Outcome::kNotApplied;
+  operations_.for_each([&](Operation& operation) {
+    if (operation.stage == Stage::kFree) return;
+    const Outcome outcome = operation.request.changes_log ? Outcome::kUnknown : Outcome::kNotApplied;
     refuse({.outcome = outcome, .retry = true, .message = "the call began before a fork"},
-           std::move(operation->done));
-    release(*operation);
-  }
+           std::move(operation.done));
+    release(operation);
+  });
 }
 
 void Multiplexer::expire(Time now) {
   first_deadline_ = kNever;
   // Callbacks may add slots. Their operations see to `first_deadline_` themselves.
   for (size_t slot = 0, count = operations_.size(); slot < count && !closed_; ++slot) {
-    Operation& operation = *operations_[slot];
+    Operation& operation = operations_[slot];
     if (operation.stage == Stage::kFree) continue;
     if (now >= operation.deadline && operation.request.paged && operation.stage == Stage::kInFlight &&
         engines_->is_receiving_from(operation.engine)) {

@@ -8,6 +8,7 @@
 #include "client/engines.h"
 #include "client/fork_watch.h"
 #include "client/request.h"
+#include "client/slots.h"
 #include "common/base/memory.h"
 #include "metalog/session.h"
 
@@ -94,6 +95,7 @@ class Multiplexer final : public Engines::Owner, public std::enable_shared_from_
   bool on_answer(size_t engine, uint64_t request, const Message& answer) override;
   void on_lost(size_t engine, const Error& error) override;
   void note_trim_point(SeqNum trimmed_before) override;
+  [[gnu::noinline]] bool on_rare_answer(Operation& operation, const Message& answer);
   void on_alarm();
   void on_fork();
 
@@ -119,8 +121,8 @@ class Multiplexer final : public Engines::Owner, public std::enable_shared_from_
   void attempt(Operation& operation, size_t first_engine, Time now);
   void set_date(Operation& operation, SeqNum since);
   Milliseconds attempt_timeout(const Operation& operation, Time from) const;
-  void rest(Operation& operation, const Error& error);
-  void hold_back(Operation& operation, Time now);
+  [[gnu::noinline]] void rest(Operation& operation, const Error& error);
+  [[gnu::noinline]] void hold_back(Operation& operation, Time now);
   void send(Operation& operation, Backlog::Place place, Time now);
   void vacate(Operation& operation);
   void on_failed_attempt(Operation& operation, const Error& error);
@@ -129,6 +131,7 @@ class Multiplexer final : public Engines::Owner, public std::enable_shared_from_
   void give_up(Operation& operation, const std::string& why);
   void withdraw_given_up();
   void fail(Operation& operation, Error error);
+  // False if the answer is malformed.
   template <class T>
   bool succeed(Operation& operation, std::optional<T>&& value);
   // The callback must have been taken out.
@@ -141,7 +144,7 @@ class Multiplexer final : public Engines::Owner, public std::enable_shared_from_
   Random random_;
   AwakeClock clock_;
   ForkWatch fork_watch_;
-  std::vector<std::unique_ptr<Operation>> operations_;
+  Slots<Operation> operations_;
   std::vector<Operation*> free_slots_;
   std::vector<Operation*> queued_;  // Admitted, and waiting to share one reading of the clock.
   bool launch_is_posted_ = false;

@@ -21,9 +21,13 @@ constexpr Milliseconds kLongestTime{INT32_MAX};
 
 Milliseconds clamped(Milliseconds time) { return std::clamp(time, Milliseconds::zero(), kLongestTime); }
 
-Error invalid(std::string message) { return {.code = ErrorCode::kInvalid, .message = std::move(message)}; }
-Error too_large(std::string message) { return {.code = ErrorCode::kTooLarge, .message = std::move(message)}; }
-Error error_of(const BrokenLimit& broken) {
+[[gnu::noinline]] Error invalid(std::string message) {
+  return {.code = ErrorCode::kInvalid, .message = std::move(message)};
+}
+[[gnu::noinline]] Error too_large(std::string message) {
+  return {.code = ErrorCode::kTooLarge, .message = std::move(message)};
+}
+[[gnu::noinline]] Error error_of(const BrokenLimit& broken) {
   return broken.too_large ? too_large(broken.message) : invalid(broken.message);
 }
 
@@ -131,7 +135,7 @@ void Request::write_attempt(Buffer& out, uint64_t number, Milliseconds attempt_t
   if (needs_date) encode_at(field, since);
 }
 
-std::optional<Error> prepare(const Append& append, Request& request) {
+[[gnu::flatten]] std::optional<Error> prepare(const Append& append, Request& request) {
   const Batch::Entry entry{append.data, append.id, append.also};
   return prepare_batch({append.tag, {&entry, 1}, append.if_last, append.timeout, append.hold, append.passed},
                        request);
@@ -139,7 +143,7 @@ std::optional<Error> prepare(const Append& append, Request& request) {
 
 std::optional<Error> prepare(const Batch& batch, Request& request) { return prepare_batch(batch, request); }
 
-std::optional<Error> prepare(const Read& read, Request& request) {
+[[gnu::flatten]] std::optional<Error> prepare(const Read& read, Request& request) {
   if (!read.tag.empty()) {
     if (const auto broken = broken_tag_limit(read.tag)) return error_of(*broken);
   }

@@ -61,7 +61,7 @@ Page::Iterator& Page::Iterator::operator++() {
   return *this;
 }
 
-Page::Iterator Page::begin() const {
+[[gnu::flatten]] Page::Iterator Page::begin() const {
   Iterator iterator;
   iterator.rest_ = items_;
   iterator.record_.storage = storage_;

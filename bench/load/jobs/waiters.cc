@@ -34,7 +34,8 @@ class Waiter final : public Function {
     waits_ = true;
     acknowledged_before_wait_ = appended_seq_;
     const client::Read read{.tag = tag_.view(), .after = cursor_, .wait = kWait};
-    wait_call_ = send(*home_.channel, read, clock_now(), [this](const PageReply& reply) { on_page(reply); });
+    wait_call_ = send(*home_.channel, client::Read(read), clock_now(),
+                      [this](const PageReply& reply) { on_page(reply); });
   }
 
   bool begin_step(Time due) override {

@@ -7,7 +7,7 @@ namespace metalog {
 
 // Joins values into one string, for messages and logs.
 template <class... Parts>
-std::string text(const Parts&... parts) {
+[[gnu::noinline]] std::string text(const Parts&... parts) {
   std::ostringstream out;
   (out << ... << parts);
   return out.str();

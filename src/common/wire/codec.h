@@ -44,6 +44,18 @@ concept Text = std::is_convertible_v<const T&, Bytes>;
 template <Text T>
 using TextSize = std::conditional_t<std::is_same_v<T, ShortBytes>, uint8_t, uint32_t>;
 
+template <class T>
+inline constexpr auto kFieldsOf = std::make_index_sequence<boost::pfr::tuple_size_v<T>>();
+
+template <class T, class Emit>
+[[gnu::always_inline]] inline void walk(const T& value, Emit& emit);
+
+template <class T, class Emit, size_t... kAt>
+[[gnu::always_inline]] inline void walk_fields(const T& value, Emit& emit,
+                                               std::index_sequence<kAt...> /*fields*/) {
+  (walk(boost::pfr::get<kAt>(value), emit), ...);
+}
+
 // Calls `emit(pointer, size)` for each stretch of the encoding.
 template <class T, class Emit>
 [[gnu::always_inline]] inline void walk(const T& value, Emit& emit) {
@@ -62,7 +74,7 @@ template <class T, class Emit>
     walk(static_cast<uint8_t>(value.index()), emit);
     std::visit([&](const auto& held) { walk(held, emit); }, value);
   } else {
-    boost::pfr::for_each_field(value, [&](const auto& field) { walk(field, emit); });
+    walk_fields(value, emit, kFieldsOf<T>);
   }
 }
 
