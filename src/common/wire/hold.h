@@ -1,7 +1,9 @@
 // The client's requests about holds. Trims pass over the records of a held tag.
 #pragma once
 
+#include "common/base/hex.h"
 #include "common/wire/client.h"
+#include "common/wire/tag.h"
 
 namespace metalog::wire {
 
@@ -26,6 +28,21 @@ struct ListHeld {
   ShortBytes prefix;
   ShortBytes cursor;  // Empty for the first page.
 };
+
+// Where a list goes on. Its cursor is in hexadecimal, so that JSON and URLs can carry it.
+struct HeldPlace {
+  static std::optional<HeldPlace> of(Bytes cursor);
+  std::string cursor() const;
+
+  ShardId shard = 0;
+  TagKey tag;
+};
+
+inline std::optional<HeldPlace> HeldPlace::of(Bytes cursor) {
+  return cursor.empty() ? HeldPlace() : decode<HeldPlace>(from_hex(cursor).value_or(""));
+}
+
+inline std::string HeldPlace::cursor() const { return to_hex(encoded(*this)); }
 
 struct HeldTag {
   std::string tag;

@@ -1,6 +1,5 @@
 #include "server/engine/held_lists.h"
 
-#include "common/base/hex.h"
 #include "server/engine/fetch_reply.h"
 
 namespace metalog::engine {
@@ -16,8 +15,7 @@ HeldLists::HeldLists(const Context& context)
       fencing_(context.feed) {}
 
 void HeldLists::start(const Caller& caller, const wire::ListHeld& request) {
-  const std::optional<Place> place =
-      request.cursor.empty() ? Place() : decode<Place>(from_hex(request.cursor).value_or(""));
+  const std::optional<Place> place = Place::of(request.cursor);
   if (!place) return context_.clients.refuse(caller, bad_cursor());
   List& list = slots_.acquire();
   list = {list.token, caller, std::string(request.prefix), *place};
@@ -55,8 +53,7 @@ void HeldLists::on_reply(const wire::FetchReply& reply) {
   const std::optional<TagKey> tag = decode<TagKey>(page->cursor);
   const Place next =
       tag ? Place{list->place.shard, *tag} : Place{static_cast<ShardId>(list->place.shard + 1)};
-  // A cursor is in hexadecimal, so that JSON and URLs can carry it.
-  page->cursor = next.shard < state.shard_count() ? to_hex(encoded(next)) : "";
+  page->cursor = next.shard < state.shard_count() ? next.cursor() : "";
   context_.clients.answer(list->caller, wire::Done{list->caller.request, encoded(*page)});
   slots_.release(*list);
 }

@@ -20,10 +20,7 @@ class HeldLists {
   Time next_timer() const { return slots_.next_timer(); }
 
  private:
-  struct Place {
-    ShardId shard = 0;
-    TagKey tag;
-  };
+  using Place = wire::HeldPlace;
 
   struct List {
     Token token = 0;
