@@ -123,7 +123,9 @@ const operations = {
   signal: (client, it) => workflow.signal(client, it.workflow, it.event, it.value, it),
   cancel: (client, it) => workflow.cancel(client, it.workflow),
   show: (client, it) =>
-    workflow.show(client, it.workflow).then((status) => ({ ...status, untaken_count: status.untakenCount })),
+    workflow
+      .show(client, it.workflow)
+      .then((status) => ({ error: null, ...status, untaken_count: status.untakenCount })),
   result: (client, it) => workflow.result(client, it.workflow, it),
 };
 

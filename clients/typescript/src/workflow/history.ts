@@ -13,6 +13,7 @@ import {
   NEWEST_FORMAT,
   pairOf,
   SIGNAL_PREFIX,
+  START,
   SUSPEND_PREFIX,
   textOf,
   TOMBSTONE_ID,
@@ -49,7 +50,7 @@ export class History {
   /** The log has reached this time. */
   time = 0;
   /** The input's content. */
-  start: { value?: unknown; name?: string; parent?: Parent } = {};
+  start: { value?: unknown; name?: string; parent?: Parent; started?: true } = {};
   cancel: Entry | undefined;
   /** The last. */
   suspension: Entry | undefined;
@@ -131,6 +132,7 @@ export class History {
           : undefined,
       name: this.start.name,
       parent: this.start.parent,
+      started: this.get(START) ? true : this.start.started,
     };
   }
 

@@ -22,7 +22,7 @@ export interface Status {
   events: string[];
   /** When its first timer ends, in Unix milliseconds by the log's clock. */
   until?: number;
-  /** Why it failed, or else why its last failed run did. */
+  /** Why it failed, or else why its last run did, if none has succeeded since. */
   error?: string;
   result?: unknown;
   /** Once it has ended: the oldest signals that it accepted and never took. */
@@ -85,7 +85,9 @@ function fold(history: History): Status {
   }
   const notes = own.filter(({ id }) => isNote(id));
   const [last, failure] = [notes.at(-1), notes.filter(({ id }) => id.startsWith(FAILURE_PREFIX)).at(-1)];
-  if (failure) status.error = (history.content(failure) as Recorded).error;
+  // A suspension shows that a run has got past the failures before it.
+  if (failure && failure.seq > (history.suspension?.seq ?? 0n))
+    status.error = (history.content(failure) as Recorded).error;
   if (!last?.id.startsWith(SUSPEND_PREFIX))
     return failure && failure === last ? { ...status, state: "retrying" } : status;
   const { events = [], until } = history.content(last) as Partial<Status>;

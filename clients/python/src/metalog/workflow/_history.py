@@ -10,6 +10,7 @@ from ._entries import (
     NEWEST_FORMAT,
     NOTE_PREFIXES,
     SIGNAL_PREFIX,
+    START,
     SUSPEND_PREFIX,
     TOMBSTONE_ID,
     Entry,
@@ -86,7 +87,11 @@ class History:
         } | self.inbox.checkpoint()
         if self.cancel and not knows_of_cancel:
             content["cancel"] = {"seq": self.cancel.seq, "reason": self.cancel.text("reason") or ""}
-        return content | {field: self.start[field] for field in ("name", "parent") if field in self.start}
+        if self.get(START):
+            content["started"] = True
+        return content | {
+            field: self.start[field] for field in ("name", "parent", "started") if field in self.start
+        }
 
     def cancellation(self) -> Content:
         """The outcome of an operation that the cancel ends."""

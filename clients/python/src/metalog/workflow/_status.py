@@ -28,7 +28,7 @@ class Status(NamedTuple):
     until: int | None = None
     """When its first timer ends, in Unix milliseconds by the log's clock."""
     error: str | None = None
-    """Why it failed, or else why its last failed run did."""
+    """Why it failed, or else why its last run did, if none has succeeded since."""
     result: Any = None
     untaken: Sequence[dict[str, str]] = ()
     """Once it has ended: the `id` and `event` of the oldest signals that it accepted and never took."""
@@ -76,7 +76,9 @@ def _fold(history: History) -> Status:
         cancelled = Cancelled.__name__ in content.get("classes", ())
         return status._replace(state="cancelled" if cancelled else "failed", error=content["error"])
     notes = [entry for entry in own if entry.id.startswith(NOTE_PREFIXES)]
-    if failures := [note for note in notes if note.id.startswith(FAILURE_PREFIX)]:
+    # A suspension shows that a run has got past the failures before it.
+    since = history.suspension.seq if history.suspension else 0
+    if failures := [note for note in notes if note.id.startswith(FAILURE_PREFIX) and note.seq > since]:
         state: Any = "retrying" if failures[-1] is notes[-1] else "running"
         status = status._replace(state=state, error=failures[-1].content().get("error"))
     if notes and notes[-1].id.startswith(SUSPEND_PREFIX):
