@@ -1,7 +1,6 @@
 // `metalog workflows`: start, signal, cancel, retry, list and show.
 #include <CLI/CLI.hpp>
 #include <iostream>
-#include <unordered_set>
 
 #include "cli/streams.h"
 #include "cli/target.h"
@@ -9,9 +8,8 @@
 #include "cli/workflow_report.h"
 #include "client/json/answers.h"
 #include "common/wire/workflow.h"
-#include "server/workflows/note_reader.h"
+#include "server/workflows/listing.h"
 #include "server/workflows/requests.h"
-#include "server/workflows/unstarted.h"
 
 namespace metalog::cli {
 namespace {
@@ -35,6 +33,8 @@ struct Arguments {
 class Connection {
  public:
   explicit Connection(client::Options options) : session_(loop_, std::move(options)) {}
+
+  dispatcher::Log& log() { return log_; }
 
   // `begin` gets the log, and the callback for its request.
   template <class T>
@@ -93,59 +93,34 @@ Status retry(const Arguments& arguments, Connection& connection) {
   return print_verdict(arguments, retried, "retried", "it had ended before");
 }
 
-Status list_unstarted(const Arguments& arguments, Connection& connection,
-                      const std::unordered_set<std::string>& started) {
-  std::optional<dispatcher::UnstartedSearch> search;
-  const auto found = connection.await<std::vector<std::string>>([&](auto& log, auto done) {
-    search.emplace(
-        log, arguments.id, [&](const std::string& tag) { return started.contains(tag); }, done);
-  });
-  // Listing the others has never needed that right.
-  if (!found && found.error().code == client::ErrorCode::kForbidden && arguments.state.empty()) {
-    std::cerr << "metalog: unstarted workflows are left out: " << found.error().message << '\n';
-    return {};
-  }
-  if (!found) return failure_of(found.error());
-  std::string out;
-  for (const std::string& id : *found)
-    out += line_for(id, kUnstarted, dispatcher::Workflow::kNoTime, arguments.json);
-  return print(out);
-}
-
 Status list(const Arguments& arguments, Connection& connection) {
   const auto reply = connection.await<std::string>([](auto& log, auto done) { log.partitions(done); });
   if (!reply) return failure_of(reply.error());
-  const auto layout = decode<wire::Partitions>(*reply).value_or(wire::Partitions());
-  const auto wants = [&](Bytes state) { return arguments.state.empty() || arguments.state == state; };
-  std::unordered_set<std::string> started;
-  bool lacks_some = false;
-  for (const std::string& note_tag : layout.note_tags) {
-    std::optional<dispatcher::NoteReader> reader;
-    const auto loaded = connection.await<bool>(
-        [&](auto& log, auto done) { reader.emplace(log, layout.cluster, note_tag).load(done); });
-    if (!loaded && loaded.error().code == client::ErrorCode::kForbidden)
-      return Failure{"forbidden: listing workflows needs the right to read the prefix $workflows/"};
-    if (!loaded) return failure_of(loaded.error());
-    lacks_some |= reader->has_met_gap();
-    std::string out;
-    reader->table().for_each([&](dispatcher::Table::Handle handle) {
-      const dispatcher::Workflow& workflow = reader->table().at(handle);
-      if (!workflow.id().starts_with(arguments.id) || workflow.phase == dispatcher::Phase::kLost) return;
-      if (wants(kUnstarted)) started.emplace(workflow.id());
-      const uint64_t until_ms =
-          workflow.phase == dispatcher::Phase::kWaiting ? workflow.due_ms : dispatcher::Workflow::kNoTime;
-      if (wants(name_of(workflow.phase)))
-        out += line_for(workflow.id(), name_of(workflow.phase), until_ms, arguments.json);
+  const auto layout = decode<wire::Partitions>(*reply);
+  if (!layout || layout->note_tags.empty()) return Failure{"the engine named no partitions"};
+  std::string out;
+  dispatcher::Listing listing(connection.log(), *layout, arguments.id, arguments.state,
+                              [&](Bytes id, Bytes state, uint64_t until_ms) {
+                                out += line_for(id, state, until_ms, arguments.json);
+                              });
+  const auto read = [&](auto part) {
+    return connection.await<bool>([&](auto& /*log*/, auto done) {
+      (listing.*part)([done](const auto& error) { error ? done(*error) : done(true); });
     });
-    if (Status printed = print(out); !printed) return printed;
-  }
-  if (wants(kUnstarted)) {
-    if (Status listed = list_unstarted(arguments, connection, started); !listed) return listed;
-  }
-  if (!lacks_some || arguments.state == kUnstarted) return {};
-  return Failure{
-      "the list may lack workflows from before the last trim, until a dispatcher has run: configure a "
-      "function"};
+  };
+  const Reply<bool> tables = read(&dispatcher::Listing::read_tables);
+  if (!tables && tables.error().code == client::ErrorCode::kForbidden)
+    return Failure{"forbidden: listing workflows needs the right to read the prefix $workflows/"};
+  if (!tables) return failure_of(tables.error());
+  const Reply<bool> held = read(&dispatcher::Listing::read_held_tags);
+  if (Status printed = print(out); !printed || held) return printed;
+  // The tables need no right to read the workflows themselves.
+  if (held.error().code != client::ErrorCode::kForbidden || arguments.state == dispatcher::kUnstarted ||
+      listing.has_met_gap())
+    return failure_of(held.error());
+  if (arguments.state.empty())
+    std::cerr << "metalog: unstarted workflows are left out: " << held.error().message << '\n';
+  return {};
 }
 
 Status show(const Arguments& arguments, client::Client& client) {

@@ -8,6 +8,7 @@
 #include "client/json/answers.h"
 #include "common/base/text.h"
 #include "common/wire/workflow.h"
+#include "server/workflows/listing.h"
 #include "server/workflows/notes.h"
 #include "server/workflows/standing.h"
 
@@ -85,7 +86,8 @@ Untaken untaken_of(Bytes id, const std::vector<client::Record>& records) {
   };
   const auto result =
       std::ranges::find_if(records, [&](const auto& it) { return is_own(it, wire::kResultId); });
-  if (result == records.end() || result == records.begin() || !is_own(result[-1], "untaken")) return untaken;
+  if (result == records.end() || result == records.begin() || !is_own(result[-1], dispatcher::kUntakenId))
+    return untaken;
   const auto list = nlohmann::json::parse(result[-1].data, nullptr, false);
   untaken.count = field_of<uint64_t>(list, "count");
   for (const nlohmann::json& signal : field_of<nlohmann::json::array_t>(list, "signals"))
@@ -105,19 +107,17 @@ struct Summary {
     begun |= dispatcher::begins_round(record.id);
     if (!wire::is_note(record.id) || phase == Phase::kEnded) return;
     suspension = {};
-    phase = Phase::kRunning;
+    phase = dispatcher::phase_after(record.id);
     cancelled |= record.id == dispatcher::kCancelId;
-    if (record.id == wire::kResultId) phase = Phase::kEnded;
-    if (record.id.starts_with(dispatcher::kSuspendPrefix)) {
-      phase = Phase::kWaiting;
-      suspension = dispatcher::Suspension::parse(record.data);
-    } else if (record.id.starts_with(dispatcher::kFailurePrefix)) {
-      phase = Phase::kRetrying;
+    // Either shows that a run has got past the failure.
+    if (phase == Phase::kWaiting || phase == Phase::kEnded) failure.reset();
+    if (phase == Phase::kWaiting) suspension = dispatcher::Suspension::parse(record.data);
+    if (phase == Phase::kRetrying) {
       failure = dispatcher::FailedCall::parse(record.data);
       failed_at_ms = record.time_ms;
     }
   }
-  Bytes state() const { return begun || phase != Phase::kRunning ? name_of(phase) : kUnstarted; }
+  Bytes state() const { return begun || phase != Phase::kRunning ? name_of(phase) : dispatcher::kUnstarted; }
   bool has_timer() const { return suspension.until_ms != Workflow::kNoTime; }
 
   bool begun = false;
@@ -130,8 +130,8 @@ struct Summary {
 };
 
 std::string as_text(Bytes id, const Summary& summary, const std::vector<client::Record>& records) {
-  std::string out =
-      text(escaped(id), " is ", summary.state(), summary.cancelled ? ", and was cancelled\n" : "\n");
+  std::string out = text(escaped(id), summary.phase == Phase::kEnded ? " has " : " is ", summary.state(),
+                         summary.cancelled ? ", and was cancelled\n" : "\n");
   for (const std::string& event : summary.suspension.events)
     out += text("waits for the event ", escaped(event), '\n');
   if (summary.has_timer()) out += text("waits until ", date_of(summary.suspension.until_ms), '\n');

@@ -7,8 +7,6 @@
 
 namespace metalog::cli {
 
-inline constexpr Bytes kUnstarted = "unstarted";
-
 // `until_ms` may be Workflow::kNoTime.
 std::string line_for(Bytes id, Bytes state, uint64_t until_ms, bool as_json);
 // It needs only the workflow's own records.

@@ -2,16 +2,21 @@
 // too. Nothing prods a workflow after its last signal, so one that a dispatcher missed never ends.
 // METALOG_SEEDS=FIRST,COUNT runs other seeds.
 #include "dispatcher/rig.h"
+#include "server/workflows/retirement.h"
 #include "sim/random_run/faults.h"
 #include "support/seeds.h"
 
 namespace metalog::sim {
 namespace {
 
+// Each has those before it too.
+enum class Trouble { kFaults, kErasures, kRetirements };
+
 class RandomRun {
  public:
-  RandomRun(uint64_t seed, bool erases)
-      : erases_(erases),
+  RandomRun(uint64_t seed, Trouble trouble)
+      : erases_(trouble >= Trouble::kErasures),
+        retires_(trouble >= Trouble::kRetirements),
         random_(seed),
         rig_({.seed = seed, .shards = one_of<ShardId>(random_, {1, 2, 5}), .rebuild_after = 1s},
              1 + random_.below(3)),
@@ -29,14 +34,7 @@ class RandomRun {
   }
 
   void run() {
-    if (random_.chance(0.8)) {
-      rig_.boot_all();
-    } else if (erases_) {
-      // TODO: a parent may miss the erasure of a child whose start was trimmed before any dispatcher ran.
-      // Without this, seed 2 shows it when built with clang (docs/workflows.md).
-      rig_.boot_all();
-      rig_.cluster.run_for(2s);
-    }
+    if (random_.chance(0.8)) rig_.boot_all();
     const bool forgets = random_.chance(0.3);
     for (size_t rounds = any_scale(random_, 10, 40); rounds > 0; --rounds) {
       const Duration period = any_scale(random_, 5ms, 1s);
@@ -45,6 +43,7 @@ class RandomRun {
       if (random_.chance(0.4)) within(period, [this] { faults_.inject(); });
       if (random_.chance(0.4)) within(period, [this] { disturb(pick(random_, rig_.dispatchers)); });
       if (random_.chance(0.3)) within(period, [this, forgets] { trim(forgets); });
+      if (retires_ && random_.chance(0.2)) within(period, [this, forgets] { retire_all(forgets); });
       rig_.cluster.run_for(period);
     }
     heal();
@@ -98,6 +97,18 @@ class RandomRun {
                     [](const client::Reply<std::string>& /*reply*/) {});
   }
 
+  // The cluster runs without functions for a while, so nothing holds the notes.
+  void retire_all(bool forget) {
+    if (healed_) return;
+    const Duration absence = any_scale(random_, 100ms, 5s);
+    for (DispatcherProcess& process : rig_.dispatchers) {
+      process.crash();
+      dispatcher::retire(rig_.log(), process.host().name(), [](const client::Reply<size_t>& /*released*/) {});
+      rig_.cluster.world().scheduler().after(absence, [&process] { revive(process); });
+    }
+    within(absence, [=, this] { trim(forget); });
+  }
+
   // One that is paused for long wakes with partitions that others have taken.
   void disturb(DispatcherProcess& process) {
     Host& host = process.host();
@@ -149,6 +160,7 @@ class RandomRun {
   }
 
   const bool erases_;
+  const bool retires_;
   Random random_;
   Rig rig_;
   Faults faults_;
@@ -156,16 +168,17 @@ class RandomRun {
   bool healed_ = false;
 };
 
-void run_seeds(Seeds usual, bool erases) {
+void run_seeds(Seeds usual, Trouble trouble) {
   const Seeds seeds = chosen_seeds(usual);
   for (uint64_t seed = seeds.first; seed < seeds.end() && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE(text("seed ", seed));
-    RandomRun(seed, erases).run();
+    RandomRun(seed, trouble).run();
   }
 }
 
-TEST(RandomWorkflows, AllEnd) { run_seeds({1, 40}, false); }
-TEST(RandomWorkflows, AlsoTheParentsOfErasedChildren) { run_seeds({1, 20}, true); }
+TEST(RandomWorkflows, AllEnd) { run_seeds({1, 40}, Trouble::kFaults); }
+TEST(RandomWorkflows, AlsoTheParentsOfErasedChildren) { run_seeds({1, 20}, Trouble::kErasures); }
+TEST(RandomWorkflows, AlsoAfterTimesWithoutFunctions) { run_seeds({1, 20}, Trouble::kRetirements); }
 
 }  // namespace
 }  // namespace metalog::sim

@@ -164,8 +164,9 @@ void Rig::start_child(const std::string& id, const std::string& parent, Plan pla
   plans_[id] = plan;
   insist([this, id, parent](const auto& done) {
     const Bytes also = parent;
+    const std::string input = text(R"({"parent":{"id":")", parent, R"(","note":"workflow/child/k"}})");
     const std::array<client::Batch::Entry, 2> entries{
-        {{"{}", "input"}, {"{}", dispatcher::kStartId, {&also, 1}}}};
+        {{input, "input"}, {"{}", dispatcher::kStartId, {&also, 1}}}};
     log().append({.tag = id, .entries = entries, .hold = client::Hold::kHold},
                  [=, this](const Reply<client::Appended>& reply) {
                    if (reply) started.insert(id);

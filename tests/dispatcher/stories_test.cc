@@ -213,6 +213,36 @@ TEST_F(Dispatched, WhileTheLogsClockIsAheadATimerAlsoEndsByTheWallClock) {
   EXPECT_THAT(calls["ship/1"], SizeIs(2));
 }
 
+// No clock can tell such an outage from a shorter one in which clocks that had been set back were put right.
+TEST_F(Dispatched, AnOutageThatUsesUpTheLogsLeadDelaysATimerByNoMoreThanThat) {
+  for (const std::chrono::seconds jump : {20s, -20s}) {
+    for (Node* sequencer : cluster.nodes(Role::kSequencer)) sequencer->host().jump_wall_clock(jump);
+    cluster.run_for(2s);
+    append({.tag = "other"});
+  }
+  const Time began = now();
+  start("ship/1", {.sleep = 60s});
+  ASSERT_TRUE(await_waiting(1));
+  for (Node* sequencer : cluster.nodes(Role::kSequencer)) sequencer->crash();
+  cluster.run_for(40s);
+  for (Node* sequencer : cluster.nodes(Role::kSequencer)) sequencer->boot();
+  ASSERT_TRUE(await_end("ship/1", 60s));
+  EXPECT_GT(ended["ship/1"] - began, 60s);
+  EXPECT_LT(ended["ship/1"] - began, 60s + 20s + 50ms);
+}
+
+TEST_F(Dispatched, AnOutageDoesNotDelayATimerWhileTheClocksAreRight) {
+  const Time began = now();
+  start("ship/1", {.sleep = 60s});
+  ASSERT_TRUE(await_waiting(1));
+  for (Node* sequencer : cluster.nodes(Role::kSequencer)) sequencer->crash();
+  cluster.run_for(40s);
+  for (Node* sequencer : cluster.nodes(Role::kSequencer)) sequencer->boot();
+  ASSERT_TRUE(await_end("ship/1", 60s));
+  EXPECT_GT(ended["ship/1"] - began, 60s);
+  EXPECT_LT(ended["ship/1"] - began, 60s + 50ms);
+}
+
 TEST_F(Dispatched, AFailingRunIsRetriedWithBackoffAndItsErrorIsRecorded) {
   fate = [](const std::string& /*id*/) { return Fate::kFails; };
   start("ship/1");
@@ -396,6 +426,29 @@ TEST_F(Dispatched, TheirOwnTagsReleasedAndTrimmedDispatchersFindTheWorkflowsAgai
   EXPECT_THAT(list(), ElementsAre(Pair("ship/2", "waiting")));
 }
 
+// The parameter is whether the dispatcher is only paused meanwhile.
+class ForgottenNotes : public Undispatched, public testing::WithParamInterface<bool> {};
+
+TEST_P(ForgottenNotes, ATableThatOutlivesThemIsNotBelieved) {
+  options.save_within = 1s;
+  dispatchers[0].boot();
+  start("ship/1", {.signals = 1});
+  ASSERT_TRUE(await_waiting(1));
+  cluster.run_for(5s);
+  GetParam() ? dispatchers[0].host().pause() : dispatchers[0].crash();
+  cluster.run_for(3s);
+  signal("ship/1");
+  start("ship/2");
+  await_acknowledgements();
+  for (const std::string& tag : note_tags()) release(tag);
+  trim_all(true);
+  dispatchers[0].boot();
+  dispatchers[0].host().resume();
+  EXPECT_TRUE(await_ends(2));
+}
+
+INSTANTIATE_TEST_SUITE_P(Paused, ForgottenNotes, testing::Bool());
+
 TEST_F(Dispatched, AWorkflowWhoseNotesWereErasedUnreadIsForgotten) {
   start("ship/1", {.signals = 2});
   start("ship/2", {.signals = 2});
@@ -459,12 +512,12 @@ TEST_F(Undispatched, AForcedCancellationTellsTheParentFirst) {
   EXPECT_TRUE(*await<bool>(
       [](WireLog& log, auto done) { dispatcher::cancel_workflow(log, {"ship/child"}, "lost", true, done); }));
   const std::vector<client::Record> records = history("ship/child");
-  ASSERT_THAT(records, SizeIs(3));
+  ASSERT_THAT(records, SizeIs(4));
   EXPECT_EQ(text(records[1].tag, ' ', records[1].id), "ship/1 workflow/child/k");
-  EXPECT_EQ(records[2].id, "result");
+  EXPECT_EQ(records[3].id, "result");
   EXPECT_EQ(records[1].data,
             R"({"classes":["ChildCancelled"],"error":"lost","own":{"classes":["Cancelled"]}})");
-  EXPECT_EQ(records[2].data, R"({"classes":["Cancelled"],"error":"lost"})");
+  EXPECT_EQ(records[3].data, R"({"classes":["Cancelled"],"error":"lost"})");
 }
 
 TEST_F(Undispatched, AForcedCancellationEndsAsTheParentWasToldOrWithoutAParentThatHasEnded) {
@@ -732,6 +785,82 @@ TEST_F(Family, ItIsToldWhenAChildWhoseHistoryWasTrimmedIsWoken) {
   expect_both_to_go();
 }
 
+// Nobody holds the notes of the child's partition, and a trim takes them unread. The parameter is whether it
+// forgets.
+class FamilyWithLostNotes : public Family, public testing::WithParamInterface<bool> {
+ protected:
+  void SetUp() override {
+    ASSERT_NE(cluster.home_of("ship/parent"), cluster.home_of("ship/child"));
+    begin();
+    cluster.run_for(3s);
+    crash_all();
+    start_child();
+    const std::string notes = note_tags().at(cluster.home_of("ship/child"));
+    append({.tag = notes, .id = "last"});
+    for (const std::string& tag : {notes, dispatcher::table_tag_for(notes)}) release(tag);
+  }
+  void lose_the_notes_and_boot() {
+    append({.tag = "other"});
+    trim_all(GetParam());
+    boot_all();
+  }
+};
+
+TEST_P(FamilyWithLostNotes, AParentWhoseOwnTableIsWholeIsToldOfAnErasure) {
+  erase("ship/child");
+  lose_the_notes_and_boot();
+  expect_both_to_go();
+  EXPECT_THAT(cluster.engine(0).held("ship/"), IsEmpty());
+}
+
+TEST_P(FamilyWithLostNotes, ItIsToldThoughTheChildIsNoLongerHeld) {
+  erase("ship/child");
+  EXPECT_TRUE(*cancel("ship/child", true));
+  lose_the_notes_and_boot();
+  expect_both_to_go();
+}
+
+TEST_P(FamilyWithLostNotes, ItIsToldOfAChildThatWasReleasedAndTrimmed) {
+  release("ship/child");
+  lose_the_notes_and_boot();
+  expect_both_to_go();
+}
+
+TEST_P(FamilyWithLostNotes, ItIsToldOfALiveChildOnlyOnceThatIsErased) {
+  lose_the_notes_and_boot();
+  ASSERT_TRUE(await_waiting(2));
+  EXPECT_FALSE(await_end("ship/parent"));
+  erase("ship/child");
+  expect_both_to_go();
+}
+
+TEST_P(FamilyWithLostNotes, ItIsNotToldOfAChildThatItHasHeardFrom) {
+  const Bytes also = "ship/child";
+  const client::Batch::Entry outcome{"{}", "workflow/child/k", {&also, 1}};
+  EXPECT_TRUE(await<client::Appended>([&](WireLog& log, auto done) {
+    log.append({"ship/parent", {&outcome, 1}}, done);
+  }));
+  append({.tag = "ship/child", .id = "result", .hold = client::Hold::kRelease});
+  lose_the_notes_and_boot();
+  EXPECT_FALSE(await_end("ship/parent"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Forgetting, FamilyWithLostNotes, testing::Bool());
+
+TEST_F(Dispatched, AWorkflowThatWasErasedUnreadIsReleasedAndATagThatHadNoStartIsLeftAlone) {
+  for (DispatcherProcess& process : dispatchers) process.crash();
+  start("ship/1");
+  append({.tag = "ship/plain", .id = "signal/1", .hold = client::Hold::kHold});
+  for (const char* id : {"ship/1", "ship/plain"}) erase(id);
+  boot_all();
+  cluster.run_for(10s);
+  EXPECT_THAT(cluster.engine(0).held("ship/"),
+              ElementsAre(testing::AllOf(testing::Field(&wire::HeldTag::tag, "ship/plain"),
+                                         testing::Field(&wire::HeldTag::records, 1))));
+  EXPECT_THAT(list(), IsEmpty());
+  EXPECT_THAT(calls, IsEmpty());
+}
+
 TEST_F(Undispatched, AWorkflowThatHadEndedIsNotListedAgainOnceItIsErased) {
   options.save_within = 1s;
   boot_all();
@@ -760,6 +889,20 @@ TEST_F(Dispatched, AnOldErasureLeavesALaterWorkflowOfThatIdAlone) {
   restart_all();
   cluster.run_for(5s);
   EXPECT_THAT(list(), ElementsAre(Pair("ship/1", "waiting")));
+}
+
+TEST_F(Undispatched, ACensusFindsAWorkflowThatHasJustBegunARoundUnlessItsOwnProcessRunsIt) {
+  for (const auto& [id, checkpoint] : {std::pair{"ship/1", R"({"started":true})"}, {"ship/own", "{}"}}) {
+    append({.tag = id, .id = "input", .hold = client::Hold::kHold});
+    append({.tag = id, .data = checkpoint, .id = "checkpoint"});
+    const client::Release earlier{.tag = id, .before = history(id).back().seq};
+    EXPECT_TRUE(await<std::string>([&](WireLog& log, auto done) { log.release(earlier, done); }));
+  }
+  trim_all();
+  fate = [](const std::string& /*id*/) { return Fate::kHangs; };
+  boot_all();
+  cluster.run_for(1s);
+  EXPECT_THAT(calls, ElementsAre(testing::Key("ship/1")));
 }
 
 TEST_F(Undispatched, ACensusFindsAWorkflowWhoseStartWentWithItsFirstRound) {

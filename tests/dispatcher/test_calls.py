@@ -164,6 +164,21 @@ class Calls(FunctionCase):
             "never took the signal second, of the event late", self.do("workflows", "show", "ship/own")
         )
 
+    def test_a_forced_end_lists_the_signals_that_no_run_has_accounted_for(self):
+        self.begin(LocalCluster)
+        counts = {"workflow/suspend/1": '{"untaken": 2}', "checkpoint": '{"backlog": {"count": 2}}'}
+        for note, data in counts.items():
+            id = f"ship/{note}"
+            self.do("workflows", "start", id)
+            for signal in "taken", "first", "second":
+                self.do("workflows", "signal", id, "paid", "--id", signal)
+            self.do("append", id, data, "--id", note)
+            self.do("workflows", "signal", id, "paid", "--id", "third")
+            self.do("workflows", "cancel", id, "--force")
+            shown = self.show(id)
+            self.assertEqual(shown["untaken"], [{"id": "third", "event": "paid"}])
+            self.assertEqual(shown["untaken_count"], 3)
+
     def test_the_other_engine_takes_over_and_up_changes_a_url(self):
         old, new = self.serve(self.wait_once), self.serve(self.wait_once)
         self.begin(LocalCluster)
@@ -371,6 +386,30 @@ class Calls(FunctionCase):
         )
         self.cluster.run("up")
         eventually("they are released", lambda: not self.do("held", "$workflows/"))
+
+    def test_workflows_are_listed_though_their_notes_were_trimmed_before_any_dispatcher_ran(self):
+        self.begin(LocalCluster)
+        expected = {}
+        for flags in [], ["--forget"]:
+            for state, note in ("running", "signal/1"), ("waiting", "workflow/suspend/1"), (None, "result"):
+                id = f"ship/{state}{len(flags)}"
+                self.do("workflows", "start", id)
+                last = int(self.do("append", id, "{}", "--id", note))
+                expected |= {id: state} if state else {}
+            self.do("trim", "--before", str(last + 1), *flags)
+            self.assertEqual(self.listed(), expected)
+            self.assertEqual(len(self.listed("--state", "waiting")), len(expected) / 2)
+
+    def test_an_error_is_shown_only_until_a_run_has_got_past_it(self):
+        self.begin(LocalCluster)
+        self.do("workflows", "start", "ship/1")
+        for note, shown in ("workflow/suspend/1", "ship/1 is waiting"), ("result", "ship/1 has ended"):
+            self.do("append", "ship/1", '{"error": "no paper"}', "--id", f"workflow/failure/{note}")
+            self.do("append", "ship/1", "{}", "--id", f"signal/{note}")
+            self.assertEqual(self.show("ship/1")["last_error"]["error"], "no paper")
+            self.do("append", "ship/1", "{}", "--id", note)
+            self.assertIsNone(self.show("ship/1")["last_error"])
+            self.assertEqual(self.do("workflows", "show", "ship/1").split("\n\n")[0], shown)
 
     def test_the_checker_takes_the_dispatchers_records_for_no_breach_but_a_strangers(self):
         self.begin(LocalCluster, "--function", "ship/=http://127.0.0.1:1")

@@ -196,6 +196,24 @@ class Dispatched(unittest.TestCase):
         self.assertEqual(self.result(id), 7)
 
     @for_each_kind
+    def test_a_forced_end_counts_the_signals_that_were_not_taken(self, kind):
+        id = self.start(kind, "account", 0)
+        workflow.signal(self.client, id, "stray")
+        self.reaches(id, "waiting")
+        names = self.cluster.names
+        flags = "--endpoint", names["tls0"], "--ca", names["ca"], "--token", names["token"]
+        command("workflows", "cancel", id, "--force", *flags)
+        self.reaches(id, "cancelled", untaken_count=1)
+
+    @for_each_kind
+    def test_each_checkpoint_says_that_the_cluster_runs_its_workflow(self, kind):
+        id = self.start(kind, "account", 0)
+        for deposit, checkpoint in (1, "checkpoint"), (2, "1/checkpoint"):
+            workflow.signal(self.client, id, "deposit", deposit)
+            self.reaches(id, "waiting", input=2 * deposit - 1)
+            self.assertIs(json.loads(self.client.by_id(id, checkpoint).data)["started"], True)
+
+    @for_each_kind
     def test_a_parent_awaits_children_in_the_other_language(self, kind):
         prefix = KINDS[KINDS.index(kind) - 1] + "/"
         id = f"{kind}/parent/1"

@@ -1,13 +1,12 @@
 #include "server/workflows/census.h"
 
-#include "common/wire/tag.h"
-#include "server/workflows/notes.h"
-#include "server/workflows/standing.h"
+#include "server/workflows/lost_workflows.h"
 
 namespace metalog::dispatcher {
 namespace {
 
-constexpr size_t kChecksAtOnce = 256;
+using Finish = HeldWalk::Finish;
+using State = Standing::State;
 
 }  // namespace
 
@@ -19,61 +18,72 @@ void Census::ask(ShardId shard, Customer customer) {
 void Census::begin() {
   if (!served_.empty() || waiting_.empty()) return;
   served_ = std::exchange(waiting_, {});
-  list("");
+  const auto on_end = [this](const std::optional<client::Error>& /*none*/) {
+    for (const auto& [shard, customer] : std::exchange(served_, {})) customer.on_done();
+    begin();
+  };
+  const auto retry = [this](const client::Error& error, std::function<void()> again) {
+    context_.note_error(error);
+    context_.after(Context::kPause, std::move(again));
+  };
+  walk_.emplace(context_.log, partitions_.note_tags.size(), "",
+                HeldWalk::Visitor{[this](const std::string& tag) { check(tag); }, on_end, retry});
 }
 
-void Census::list(const std::string& cursor) {
-  context_.log.held({.cursor = cursor}, [this, cursor](const Reply<client::HeldPage>& page) {
-    if (!page) {
-      context_.note_error(page.error());
-      return context_.after(Context::kPause, [this, cursor] { list(cursor); });
-    }
-    for (const client::HeldTag& held : page->tags) {
-      if (served_.contains(home_of(held.tag))) unchecked_.push_back(held.tag);
-    }
-    cursor_ = page->cursor;
-    go_on();
-  });
+const Census::Customer* Census::customer_for(Bytes tag) const {
+  const auto found = served_.find(partitions_.home_of(tag));
+  return found == served_.end() ? nullptr : &found->second;
 }
 
 void Census::check(const std::string& tag) {
-  context_.log.read(client::Read::by_id(tag, kStartId), [this, tag](const Reply<client::Page>& page) {
-    if (!page)
-      return page.error().code == ErrorCode::kTrimmed ? check_checkpointed(tag)
-                                                      : check_again(tag, page.error());
-    if (const auto start = page->first())
-      served_.at(home_of(tag)).on_found(tag, start->seq, start->packed_also);
-    --checking_;
-    go_on();
+  walk_->add([this, tag](const Finish& finish) {
+    read_standing_of_any_tag(context_.log, tag, [=, this](const Reply<Standing>& standing) {
+      if (!standing) return finish(standing.error());
+      take(tag, *standing);
+      finish({});
+    });
   });
 }
 
-// Its start has gone with its first round.
-void Census::check_checkpointed(const std::string& tag) {
-  read_standing(context_.log, tag, {}, [this, tag](const Reply<Standing>& standing) {
-    if (!standing) return check_again(tag, standing.error());
-    if (standing->state == Standing::State::kLive && standing->dispatched) {
-      const Bytes parent = standing->parent;
-      const bool has_parent = !broken_tag_limit(parent);
-      served_.at(home_of(tag)).on_found(tag, standing->round, has_parent ? encoded(ShortBytes(parent)) : "");
-    }
-    --checking_;
-    go_on();
+void Census::take(const std::string& tag, const Standing& standing) {
+  const Customer* customer = customer_for(tag);
+  if (standing.state == State::kGone && customer != nullptr) check_erased(tag);
+  if (standing.state != State::kLive) return;
+  if (standing.dispatched && customer != nullptr)
+    customer->on_live(tag, standing.start.value_or(standing.round), standing.parent);
+  for (const auto& [child, started] : standing.children) {
+    if (customer_for(child) != nullptr) started ? check_child(tag, child, *started) : tell(tag, child);
+  }
+}
+
+void Census::check_erased(const std::string& tag) {
+  walk_->add([this, tag](const Finish& finish) {
+    find_erased_start(context_.log, tag, [=, this](const Reply<uint64_t>& start) {
+      if (!start) return finish(start.error());
+      if (*start != 0) customer_for(tag)->on_erased(tag, *start);
+      finish({});
+    });
   });
 }
 
-void Census::check_again(const std::string& tag, const client::Error& error) {
-  context_.note_error(error);
-  context_.after(Context::kPause, [this, tag] { check(tag); });
+// Its own check may come too late to see its parent, or not at all if someone has released it.
+void Census::check_child(const std::string& parent, const std::string& child, uint64_t started) {
+  walk_->add([=, this](const Finish& finish) {
+    read_standing(context_.log, child, {}, [=, this](const Reply<Standing>& standing) {
+      if (!standing) return finish(standing.error());
+      // A later round that names another parent may be another workflow's.
+      if (standing->state == State::kLive && (standing->round < started || standing->parent == parent)) {
+        customer_for(child)->on_live(child, started, standing->parent);
+      } else {
+        tell(parent, child);
+      }
+      finish({});
+    });
+  });
 }
 
-void Census::go_on() {
-  for (; !unchecked_.empty() && checking_ < kChecksAtOnce; unchecked_.pop_back(), ++checking_)
-    check(unchecked_.back());
-  if (checking_ > 0) return;
-  if (!cursor_.empty()) return list(cursor_);
-  for (const auto& [shard, customer] : std::exchange(served_, {})) customer.on_done();
-  begin();
+void Census::tell(const std::string& parent, const std::string& child) {
+  walk_->add([=, this](const Finish& finish) { tell_of_loss(context_, parent, child, finish); });
 }
 
 }  // namespace metalog::dispatcher

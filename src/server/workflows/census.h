@@ -1,40 +1,42 @@
-// Finds started workflows among the held tags. Until a dispatcher first holds a partition's notes, a trim may
-// take them, but a workflow holds its own history.
+// Makes up for notes that a partition has missed. Until a dispatcher first holds them, a trim may take them,
+// but a workflow holds its own history, and a parent's has the starts of its children.
 #pragma once
 
 #include "common/wire/workflow.h"
 #include "server/workflows/context.h"
+#include "server/workflows/held_walk.h"
+#include "server/workflows/standing.h"
 
 namespace metalog::dispatcher {
 
 class Census {
  public:
   struct Customer {
-    std::function<void(Bytes id, uint64_t started, Bytes packed_parents)> on_found;
+    std::function<void(Bytes id, uint64_t started, Bytes parent)> on_live;
+    std::function<void(Bytes id, uint64_t started)> on_erased;
+    // By then each parent has been told whose child in this partition is gone.
     std::function<void()> on_done;
   };
 
   Census(Context& context, const wire::Partitions& partitions) : context_(context), partitions_(partitions) {}
 
-  // Held tags can't be listed by shard, so all partitions that ask at about one time share a pass.
+  // A parent may be in any shard, so all partitions that ask at about one time share a pass.
   void ask(ShardId shard, Customer customer);
 
  private:
   void begin();
-  void list(const std::string& cursor);
   void check(const std::string& tag);
-  void check_checkpointed(const std::string& tag);
-  void check_again(const std::string& tag, const client::Error& error);
-  void go_on();
-  ShardId home_of(Bytes tag) const { return partitions_.home_of(tag_key(partitions_.cluster, tag)); }
+  void take(const std::string& tag, const Standing& standing);
+  void check_erased(const std::string& tag);
+  void check_child(const std::string& parent, const std::string& child, uint64_t started);
+  void tell(const std::string& parent, const std::string& child);
+  const Customer* customer_for(Bytes tag) const;
 
   Context& context_;
   const wire::Partitions& partitions_;
   std::map<ShardId, Customer> served_;
   std::map<ShardId, Customer> waiting_;
-  std::vector<std::string> unchecked_;
-  size_t checking_ = 0;
-  std::string cursor_;
+  std::optional<HeldWalk> walk_;
 };
 
 }  // namespace metalog::dispatcher

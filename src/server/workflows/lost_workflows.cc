@@ -22,6 +22,19 @@ bool may_yet_succeed(const Appended& reply) {
 
 }  // namespace
 
+void tell_of_loss(Context& context, Bytes parent, Bytes child,
+                  std::function<void(const std::optional<client::Error>&)> done) {
+  std::string data = R"({"child":)";
+  json::append_string(data, child);
+  context.log.append_one({.tag = parent,
+                          .data = data + '}',
+                          .id = context.fresh_id(kLostPrefix),
+                          .hold = client::Hold::kHoldIfNew},
+                         [done = std::move(done)](const Appended& told) {
+                           done(may_yet_succeed(told) ? std::optional(told.error()) : std::nullopt);
+                         });
+}
+
 void LostWorkflows::add(Table::Handle handle) {
   if (partition_.table().at(handle).activity == Activity::kDropping) return;
   partition_.table().set_activity(handle, Activity::kDropping);
@@ -61,15 +74,10 @@ void LostWorkflows::tell_parents(const Lost& lost) {
 }
 
 void LostWorkflows::tell_parent(const Lost& lost) {
-  std::string data = R"({"child":)";
-  json::append_string(data, lost.id);
-  context_.log.append_one({.tag = lost.untold.back(),
-                           .data = data + '}',
-                           .id = context_.fresh_id(kLostPrefix),
-                           .hold = client::Hold::kHoldIfNew},
-                          lifetime_.guard([this, lost](const Appended& told) {
-                            may_yet_succeed(told) ? try_again(lost, told.error()) : tell_other_parents(lost);
-                          }));
+  tell_of_loss(context_, lost.untold.back(), lost.id,
+               lifetime_.guard([this, lost](const std::optional<client::Error>& error) {
+                 error ? try_again(lost, *error) : tell_other_parents(lost);
+               }));
 }
 
 void LostWorkflows::tell_other_parents(Lost lost) {
@@ -77,24 +85,32 @@ void LostWorkflows::tell_other_parents(Lost lost) {
   tell_parents(lost);
 }
 
-// The result stops a run that is still under way, and ends the hold.
+// A tag that had no start isn't the cluster's to end.
 void LostWorkflows::end(const Lost& lost) {
-  if (lost.started == 0) return drop(lost);
-  read_standing(context_.log, lost.id, {}, lifetime_.guard([this, lost](const Reply<Standing>& standing) {
+  if (lost.started != 0) return end_started(lost, lost.started);
+  find_erased_start(context_.log, lost.id, lifetime_.guard([this, lost](const Reply<uint64_t>& start) {
+    if (!start) return try_again(lost, start.error());
+    *start == 0 ? drop(lost) : end_started(lost, *start);
+  }));
+}
+
+// The result stops a run that is still under way, and ends the hold.
+void LostWorkflows::end_started(const Lost& lost, uint64_t started) {
+  read_standing(context_.log, lost.id, {}, lifetime_.guard([=, this](const Reply<Standing>& standing) {
     if (!standing) return try_again(lost, standing.error());
     // A tag that has been forgotten is the next workflow's.
     if (standing->state == State::kUnstarted || standing->state == State::kEnded) return drop(lost);
-    append_result(lost, lost.started);
+    append_result(lost, started);
   }));
 }
 
 // Only a conflict tells an erased tag's last record. That may be a later workflow's, which the notes then
 // show.
 void LostWorkflows::append_result(const Lost& lost, uint64_t if_last) {
-  const auto on_reply = [this, lost](const Appended& reply) {
+  const auto on_reply = [=, this](const Appended& reply) {
     if (reply || reply.error().code != ErrorCode::kConflict)
       return may_yet_succeed(reply) ? try_again(lost, reply.error()) : drop(lost);
-    if (reply.error().seq < lost.started) return drop(lost);
+    if (reply.error().seq < if_last) return drop(lost);
     partition_.after_notes([this, lost, last = reply.error().seq] {
       is_still_lost(lost) ? append_result(lost, last) : finish();
     });

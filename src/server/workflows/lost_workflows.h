@@ -11,6 +11,11 @@ namespace metalog::dispatcher {
 
 class Partition;
 
+// A parent ignores this if it has the child's outcome, or doesn't await it. `done` gets an error that is
+// worth another try.
+void tell_of_loss(Context& context, Bytes parent, Bytes child,
+                  std::function<void(const std::optional<client::Error>&)> done);
+
 class LostWorkflows {
  public:
   LostWorkflows(Context& context, Partition& partition) : context_(context), partition_(partition) {}
@@ -30,6 +35,7 @@ class LostWorkflows {
   void tell_parent(const Lost& lost);
   void tell_other_parents(Lost lost);
   void end(const Lost& lost);
+  void end_started(const Lost& lost, uint64_t started);
   void append_result(const Lost& lost, uint64_t if_last);
   void drop(const Lost& lost);
   void try_again(const Lost& lost, const client::Error& error);

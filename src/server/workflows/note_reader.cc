@@ -21,17 +21,20 @@ void NoteReader::load(Done done) {
 void NoteReader::on_found(const SavedTable& saved) {
   if (saved.as_of > position_ && saved.last != trimmed_table_) {
     table_ = std::make_unique<Table>(cluster_);
-    position_ = gap_end_ = saved_erasures_ = 0;
+    position_ = gap_end_ = saved_erasures_ = saved_position_ = 0;
     whole_ = false;
     return read_pieces(saved, saved.first - 1);
   }
-  // No newer table explains the gap, so any workflow may have had a signal in it.
-  if (gap_end_ > position_) {
-    table_->for_each([&](Table::Handle handle) { make_running(*table_, handle); });
-    position_ = gap_end_;
-    whole_ = false;
-  }
+  // No newer table explains the gap.
+  if (gap_end_ > position_) note_gap(gap_end_);
   catch_up();
+}
+
+// Any workflow may have had a signal in it.
+void NoteReader::note_gap(uint64_t end) {
+  table_->for_each([&](Table::Handle handle) { make_running(*table_, handle); });
+  position_ = gap_end_ = end;
+  whole_ = false;
 }
 
 void NoteReader::read_pieces(const SavedTable& saved, uint64_t after) {
@@ -49,7 +52,7 @@ void NoteReader::read_pieces(const SavedTable& saved, uint64_t after) {
                         .message = text("record ", piece.seq, " of ", table_tag_, " is malformed")});
     }
     if (page->more) return read_pieces(saved, page->next);
-    position_ = saved.as_of;
+    position_ = saved_position_ = saved.as_of;
     saved_erasures_ = saved.erasures;
     whole_ = saved.has_parents;
     catch_up();
@@ -65,9 +68,27 @@ void NoteReader::catch_up() {
       return load(std::move(done_));
     }
     apply(*page, [](Table::Handle /*handle*/, const client::Record& /*note*/) {});
-    page->more ? catch_up() : finish(true);
+    page->more ? catch_up() : check_saved_table();
   };
   log_.read({.tag = note_tag_, .after = position_, .limit = kPageRecords}, lifetime_.guard(on_page));
+}
+
+void NoteReader::check_saved_table() {
+  if (saved_position_ == 0) return finish(true);
+  check_remembered(saved_position_, [this](const Reply<bool>& remembered) {
+    if (!remembered) return finish(remembered.error());
+    if (!*remembered) note_gap(position_);
+    finish(true);
+  });
+}
+
+// A dispatcher holds the notes with a record of its own before it reads them, so there was one.
+void NoteReader::check_remembered(uint64_t position, const Callback<bool>& done) {
+  log_.read({.tag = note_tag_, .upto = position, .limit = 1},
+            lifetime_.guard([done](const Reply<client::Page>& page) {
+              if (!page && page.error().code != ErrorCode::kTrimmed) return done(page.error());
+              done(!page || !page->empty());
+            }));
 }
 
 void NoteReader::follow(OnChange on_change, Done done) {

@@ -19,6 +19,9 @@ class NoteReader {
   void load(Done done);
   // Reads one page, and waits a while for it. After the error `trimmed`, only a new reader can go on.
   void follow(OnChange on_change, Done done);
+  // Notes that nobody holds may be forgotten, and then no read shows a gap. This gives false if that has
+  // happened since the reader was at `position`.
+  void check_remembered(uint64_t position, const Callback<bool>& done);
 
   const std::string& note_tag() const { return note_tag_; }
   // `load` may replace it.
@@ -39,6 +42,8 @@ class NoteReader {
   void on_found(const SavedTable& saved);
   void read_pieces(const SavedTable& saved, uint64_t after);
   void catch_up();
+  void check_saved_table();
+  void note_gap(uint64_t end);
   void apply(const client::Page& page, const OnChange& on_change);
   void finish(const Reply<bool>& outcome) { std::exchange(done_, nullptr)(outcome); }
 
@@ -49,6 +54,7 @@ class NoteReader {
   std::unique_ptr<Table> table_ = std::make_unique<Table>(cluster_);
   uint64_t position_ = 0;
   uint64_t saved_erasures_ = 0;
+  uint64_t saved_position_ = 0;
   size_t read_bytes_ = 0;
   bool whole_ = false;
   uint64_t gap_end_ = 0;        // The notes up to here were found to be trimmed.

@@ -40,27 +40,15 @@ void apply_gone(Table& table, Bytes data) {
   if (workflow.phase == Phase::kLost || differing == 0) table.erase(*handle);
 }
 
-Table::Handle apply_start(Table& table, const client::Record& note) {
+// It may have been a start, which carries the tag of a child's parent. A signal carries its sender's, and
+// looks the same.
+Table::Handle apply_tombstone(Table& table, const client::Record& note) {
   const Table::Handle handle = table.add(note.tag);
-  if (table.at(handle).phase == Phase::kLost) {
-    table.set_phase(handle, Phase::kRunning);
-    table.set_activity(handle, Activity::kIdle);
-  }
-  table.at(handle).started = note.seq;
-  table.set_parents(handle, note.packed_also);
-  return handle;
-}
-
-// It may have been a child's start, which carries the parent's tag. A signal carries its sender's, and looks
-// the same.
-std::optional<Table::Handle> apply_tombstone(Table& table, const client::Record& note) {
-  const auto handle = note.packed_also.empty() ? table.find(note.tag) : table.add(note.tag);
-  if (!handle) return std::nullopt;
-  const Bytes parents = table.parents(*handle);
-  if (table.at(*handle).started == 0 && parents.size() < kMostParentBytes &&
+  const Bytes parents = table.parents(handle);
+  if (table.at(handle).started == 0 && parents.size() < kMostParentBytes &&
       !parents.ends_with(note.packed_also))
-    table.set_parents(*handle, text(parents, note.packed_also));
-  make_lost(table, *handle);
+    table.set_parents(handle, text(parents, note.packed_also));
+  make_lost(table, handle);
   return handle;
 }
 
@@ -88,6 +76,12 @@ std::string FailedCall::data() const {
   return Json{{"error", error}, {"attempt", attempt}}.dump(-1, ' ', false, Json::error_handler_t::replace);
 }
 
+Phase phase_after(Bytes note_id) {
+  if (note_id == wire::kResultId) return Phase::kEnded;
+  if (note_id.starts_with(kSuspendPrefix)) return Phase::kWaiting;
+  return note_id.starts_with(kFailurePrefix) ? Phase::kRetrying : Phase::kRunning;
+}
+
 std::string gone_data(Bytes id, uint64_t started) {
   return Json{{"id", id}, {"started", started}}.dump(-1, ' ', false, Json::error_handler_t::replace);
 }
@@ -95,6 +89,17 @@ std::string gone_data(Bytes id, uint64_t started) {
 uint64_t retry_at_ms(uint64_t failed_at_ms, unsigned failures, uint64_t salt) {
   const Duration longest = std::min(doubled(kFirstBackoff, std::max(failures, 1U) - 1, 10), kLongestBackoff);
   return failed_at_ms + Random(salt).between(longest * 3 / 4, longest) / 1ms;
+}
+
+Table::Handle add_started(Table& table, Bytes id, uint64_t started, Bytes packed_parents) {
+  const Table::Handle handle = table.add(id);
+  if (table.at(handle).phase == Phase::kLost) {
+    table.set_phase(handle, Phase::kRunning);
+    table.set_activity(handle, Activity::kIdle);
+  }
+  table.at(handle).started = started;
+  table.set_parents(handle, packed_parents);
+  return handle;
 }
 
 void make_running(Table& table, Table::Handle handle) {
@@ -114,7 +119,7 @@ std::optional<Table::Handle> apply_note(Table& table, Bytes note_tag, const clie
   auto handle = table.find(note.tag);
   // An operator's retry also brings back a workflow that the table lacks.
   if (note.id == kStartId || (!handle && note.id.starts_with(kRetryPrefix)))
-    handle = apply_start(table, note);
+    handle = add_started(table, note.tag, note.seq, note.packed_also);
   if (!handle || table.at(*handle).phase == Phase::kLost) return std::nullopt;
   Workflow& workflow = table.at(*handle);
   // Whoever ends a workflow without its history can't know its parent.

@@ -12,6 +12,8 @@ inline constexpr Bytes kCancelId = "workflow/cancel";
 inline constexpr Bytes kSuspendPrefix = "workflow/suspend/";
 inline constexpr Bytes kFailurePrefix = "workflow/failure/";
 inline constexpr Bytes kRetryPrefix = "workflow/retry/";
+// To a parent: its child's outcome.
+inline constexpr Bytes kChildPrefix = "workflow/child/";
 // To a parent: its child's history is gone.
 inline constexpr Bytes kLostPrefix = "workflow/lost/";
 inline constexpr Bytes kLostResult = R"({"error":"the workflow's history was erased or trimmed"})";
@@ -34,6 +36,7 @@ struct FailedCall {
   uint16_t attempt = 1;
 };
 
+Phase phase_after(Bytes note_id);
 std::string gone_data(Bytes id, uint64_t started);
 
 // When to call again. `salt` spreads the retries of workflows that failed together.
@@ -41,6 +44,8 @@ uint64_t retry_at_ms(uint64_t failed_at_ms, unsigned failures, uint64_t salt);
 
 // Takes a record that was read under `note_tag`. Gives the workflow that it changed, unless that has ended.
 std::optional<Table::Handle> apply_note(Table& table, Bytes note_tag, const client::Record& note);
+// It takes the place of a lost workflow with that ID.
+Table::Handle add_started(Table& table, Bytes id, uint64_t started, Bytes packed_parents);
 // A lost one stays lost.
 void make_running(Table& table, Table::Handle handle);
 void make_lost(Table& table, Table::Handle handle);

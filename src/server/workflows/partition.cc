@@ -7,6 +7,8 @@ namespace {
 
 // Well below what the metalog keeps, so that a successor finds those after a saved table.
 constexpr uint64_t kMostUnsavedErasures = 4096;
+// Others release a partition's notes only once they have dropped its dispatcher, which takes longer.
+constexpr Duration kLongestPage = 2s;
 
 }  // namespace
 
@@ -41,13 +43,15 @@ void Partition::load() {
 }
 
 void Partition::take_census() {
-  const auto adopt = [this](Bytes id, uint64_t started, Bytes parents) {
-    const Table::Handle handle = table().add(id);
-    table().at(handle).started = started;
-    table().set_parents(handle, parents);
+  const auto on_live = [this](Bytes id, uint64_t started, Bytes parent) {
+    add_started(table(), id, started, broken_tag_limit(parent) ? "" : encoded(ShortBytes(parent)));
+  };
+  const auto on_erased = [this](Bytes id, uint64_t started) {
+    if (!table().find(id)) make_lost(table(), add_started(table(), id, started, ""));
   };
   save_at_ = context_.now();
-  census_.ask(shard_, {lifetime_.guard(adopt), lifetime_.guard([this] { begin(); })});
+  census_.ask(shard_,
+              {lifetime_.guard(on_live), lifetime_.guard(on_erased), lifetime_.guard([this] { begin(); })});
 }
 
 void Partition::begin() {
@@ -96,7 +100,24 @@ void Partition::follow() {
     context_.raise_log_time(note.time_ms);
     on_change(handle, note.id.starts_with(kRetryPrefix));
   };
-  reader_.follow(on_note, [this](const Reply<bool>& caught_up) { on_page(caught_up); });
+  const auto on_reply = [this, began = context_.now(), from = position()](const Reply<bool>& caught_up) {
+    was_away_ |= !caught_up || context_.now() > began + kLongestPage;
+    caught_up&& was_away_ ? check_return(from, *caught_up) : on_page(caught_up);
+  };
+  reader_.follow(on_note, on_reply);
+}
+
+// The others may have retired meanwhile, and released its notes.
+void Partition::check_return(uint64_t position, bool caught_up) {
+  reader_.check_remembered(position, [=, this](const Reply<bool>& remembered) {
+    if (!remembered) {
+      context_.note_error(remembered.error());
+      return context_.after(Context::kPause,
+                            lifetime_.guard([=, this] { check_return(position, caught_up); }));
+    }
+    was_away_ = false;
+    *remembered ? on_page(caught_up) : listener_.on_left_behind(*this);
+  });
 }
 
 void Partition::on_page(const Reply<bool>& caught_up) {

@@ -17,7 +17,7 @@ class Partition {
     // For each workflow once the partition is ready, and then after each of its notes, unless it is lost.
     // It is `urgent` if an operator has asked for a call.
     virtual void on_change(Partition& partition, Table::Handle handle, bool urgent) = 0;
-    // Another dispatcher has released notes that this one hadn't read. It must be replaced, and may be now.
+    // Notes that this dispatcher hadn't read have been released. It must be replaced, and may be now.
     virtual void on_left_behind(Partition& partition) = 0;
   };
 
@@ -52,6 +52,7 @@ class Partition {
   void begin();
   void on_change(Table::Handle handle, bool urgent = false);
   void follow();
+  void check_return(uint64_t position, bool caught_up);
   void on_page(const Reply<bool>& caught_up);
   void save_if_due();
   void retry(const client::Error& error, void (Partition::*step)());
@@ -66,6 +67,7 @@ class Partition {
   uint64_t erasures_ = 0;
   uint64_t saved_erasures_ = 0;
   bool ready_ = false;
+  bool was_away_ = false;
   uint64_t reads_ = 0;
   std::deque<Waiting> waiting_;
   std::optional<TableSaver> saver_;

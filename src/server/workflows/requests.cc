@@ -150,7 +150,8 @@ class Cancellation : public std::enable_shared_from_this<Cancellation> {
   void on_standing(const Standing& standing) {
     if (standing.state == State::kUnstarted) return done_(unstarted());
     if (standing.state == State::kEnded) return done_(false);
-    if (standing.state == State::kGone) return force_ ? record_result(kLostResult) : done_(gone(standing));
+    if (standing.state == State::kGone)
+      return force_ ? append(wire::kResultId, kLostResult, Hold::kRelease) : done_(gone(standing));
     if (to_.upto && standing.round > *to_.upto) return done_(started_later());
     force_ ? end(standing)
            : append(kCancelId, text('{', kFormat, field("reason", reason_), '}'), Hold::kHoldIfNew);
@@ -158,6 +159,7 @@ class Cancellation : public std::enable_shared_from_this<Cancellation> {
 
   // A parent that awaits the workflow must hear first, or a crash in between would leave it waiting.
   void end(const Standing& standing) {
+    untaken_ = text(R"({"count":)", standing.untaken, R"(,"signals":[],"seen":)", standing.untaken_at, '}');
     const std::string error = field("error", reason_.empty() ? "the workflow was cancelled" : reason_);
     const std::string result = text(R"({"classes":["Cancelled"])", error, '}');
     const Addressee parent{standing.parent, to_.timeout};
@@ -186,18 +188,26 @@ class Cancellation : public std::enable_shared_from_this<Cancellation> {
     });
   }
 
-  void record_result(Bytes data) { append(wire::kResultId, data, Hold::kRelease); }
+  // No run lists the signals that are left, so all since the last count are given as untaken.
+  void record_result(Bytes data) {
+    const std::array<client::Batch::Entry, 2> entries{{{untaken_, kUntakenId}, {data, wire::kResultId}}};
+    append(entries, Hold::kRelease);
+  }
 
   void append(Bytes id, Bytes data, Hold hold) {
-    log_.append_one(
-        {.tag = to_.id, .data = data, .id = id, .timeout = to_.timeout, .passed = to_.passed, .hold = hold},
-        [self = shared_from_this()](const Reply<client::Appended>& reply) {
-          if (reply) return self->done_(true);
-          if (is_too_late(reply.error())) return self->done_(false);
-          // Another cancellation came first, or another result.
-          reply.error().code == ErrorCode::kIdReused ? self->done_(!self->force_)
-                                                     : self->done_(reply.error());
-        });
+    const client::Batch::Entry entry{data, id};
+    append({&entry, 1}, hold);
+  }
+
+  void append(std::span<const client::Batch::Entry> entries, Hold hold) {
+    log_.append({to_.id, entries, {}, to_.timeout, hold, to_.passed},
+                [self = shared_from_this()](const Reply<client::Appended>& reply) {
+                  if (reply) return self->done_(true);
+                  if (is_too_late(reply.error())) return self->done_(false);
+                  // Another cancellation came first, or another result.
+                  reply.error().code == ErrorCode::kIdReused ? self->done_(!self->force_)
+                                                             : self->done_(reply.error());
+                });
   }
 
   Log& log_;
@@ -205,6 +215,7 @@ class Cancellation : public std::enable_shared_from_this<Cancellation> {
   const std::string reason_;
   const bool force_;
   const Callback<bool> done_;
+  std::string untaken_;
 };
 
 }  // namespace

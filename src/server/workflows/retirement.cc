@@ -2,7 +2,6 @@
 
 #include "common/wire/workflow.h"
 #include "server/workflows/roster.h"
-#include "server/workflows/saved_table.h"
 
 namespace metalog::dispatcher {
 namespace {
@@ -54,17 +53,11 @@ class Retirement : public std::enable_shared_from_this<Retirement> {
               }));
   }
 
-  // A released tag goes with the trim that passes its last record. Notes must not go before their table,
-  // which would then look whole, so they get a last one. `upto` spares the hold of a dispatcher that has just
-  // come.
+  // `upto` spares the hold of a dispatcher that has just come.
   void release(size_t index) {
     if (index == tags_.size()) return done_(index);
-    const auto end_hold = [this, index](const auto&... /*appended*/) {
-      log_.release({.tag = tags_[index], .upto = last_beat_},
-                   then([this, index](const std::string& /*done*/) { release(index + 1); }));
-    };
-    if (tags_[index].ends_with(table_tag_for(""))) return end_hold();
-    log_.append_one({.tag = tags_[index], .id = text("retired/", last_beat_)}, then(end_hold));
+    log_.release({.tag = tags_[index], .upto = last_beat_},
+                 then([this, index](const std::string& /*done*/) { release(index + 1); }));
   }
 
   Log& log_;

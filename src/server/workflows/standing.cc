@@ -1,6 +1,7 @@
 #include "server/workflows/standing.h"
 
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "common/wire/workflow.h"
 #include "server/workflows/notes.h"
@@ -11,6 +12,7 @@ namespace {
 using State = Standing::State;
 
 constexpr uint32_t kPageRecords = 1024;
+constexpr Bytes kUnusedId = "workflow/";
 
 class Search : public std::enable_shared_from_this<Search> {
  public:
@@ -28,10 +30,10 @@ class Search : public std::enable_shared_from_this<Search> {
   void on_page(const client::Page& page) {
     for (const client::Record& record : page) {
       standing_.last = std::max(standing_.last, record.seq);
+      take_child(record);
       if (record.tag != id_) continue;
       if (record.id == wire::kResultId) return finish(State::kEnded);
-      standing_.dispatched |= record.id == kStartId || record.id.starts_with(kSuspendPrefix) ||
-                              record.id.starts_with(kFailurePrefix);
+      if (wire::is_note(record.id)) take_note(record);
       if (begins_round(record.id)) take_round(record);
       if (standing_.checkpointed) return finish(State::kLive);
     }
@@ -40,7 +42,38 @@ class Search : public std::enable_shared_from_this<Search> {
     read();
   }
 
+  // The newest record of each comes first, and decides.
+  void take_child(const client::Record& record) {
+    if (record.tag == id_) {
+      if (!record.id.starts_with(kChildPrefix)) return;
+      for (const Bytes child : record.also()) heard_from_.emplace(child);
+    } else if ((record.id == kStartId || record.id == kErasedId) && !heard_from_.contains(record.tag)) {
+      standing_.children.emplace(record.tag,
+                                 record.id == kStartId ? std::optional(record.seq) : std::nullopt);
+    }
+  }
+
+  void take_note(const client::Record& note) {
+    const Phase phase = phase_after(note.id);
+    if (note.id == kStartId) standing_.start = note.seq;
+    standing_.dispatched |= note.id == kStartId || phase != Phase::kRunning;
+    if (phase == Phase::kWaiting) take_untaken(note, "/untaken");
+    if (standing_.phase) return;
+    standing_.phase = phase;
+    if (phase == Phase::kWaiting) standing_.until_ms = Suspension::parse(note.data).until_ms;
+  }
+
+  void take_untaken(const client::Record& record, const char* path) {
+    if (standing_.untaken_at != 0) return;
+    standing_.untaken_at = record.seq;
+    const auto content = nlohmann::json::parse(record.data, nullptr, false);
+    const nlohmann::json::json_pointer pointer(path);
+    if (content.contains(pointer) && content[pointer].is_number_unsigned())
+      standing_.untaken = content[pointer];
+  }
+
   void take_round(const client::Record& record) {
+    if (record.id != kInputId) take_untaken(record, "/backlog/count");
     const auto round = nlohmann::json::parse(record.data, nullptr, false);
     const auto text_at = [&](const char* path) {
       const nlohmann::json::json_pointer pointer(path);
@@ -48,6 +81,7 @@ class Search : public std::enable_shared_from_this<Search> {
     };
     standing_.round = record.seq;
     standing_.checkpointed = record.id != kInputId;
+    standing_.dispatched |= round.contains("started");
     standing_.parent = text_at("/parent/id");
     standing_.parent_note = text_at("/parent/note");
   }
@@ -63,6 +97,7 @@ class Search : public std::enable_shared_from_this<Search> {
     // A newer checkpoint may have released this round meanwhile. So a history is gone only if it stood still.
     if (std::exchange(last_before_, standing_.last) == standing_.last) return finish(State::kGone);
     standing_ = {};
+    heard_from_.clear();
     upto_.reset();
     limit_ = kPageRecords;
     read();
@@ -81,6 +116,7 @@ class Search : public std::enable_shared_from_this<Search> {
   uint32_t limit_ = kPageRecords;
   std::optional<uint64_t> last_before_;  // In the search before.
   Standing standing_;
+  std::set<std::string, std::less<>> heard_from_;
 };
 
 }  // namespace
@@ -96,6 +132,37 @@ void read_standing(Log& log, std::string id, std::optional<client::Milliseconds>
   if (const auto broken = broken_tag_limit(id))
     return done(client::Error{.code = ErrorCode::kInvalid, .message = broken->message});
   std::make_shared<Search>(log, std::move(id), timeout, std::move(done))->read();
+}
+
+void read_standing_of_any_tag(Log& log, const std::string& tag, const Callback<Standing>& done) {
+  // A checkpoint of an earlier SDK doesn't say whether its workflow was started.
+  const auto on_standing = [=, &log](const Reply<Standing>& standing) {
+    if (!standing || !standing->checkpointed || standing->dispatched) return done(standing);
+    log.read(client::Read::by_id(tag, kStartId), [=](const Reply<client::Page>& start) {
+      if (!start && start.error().code != ErrorCode::kTrimmed) return done(start.error());
+      Standing found = *standing;
+      found.dispatched = start && !start->empty();
+      done(found);
+    });
+  };
+  log.read(client::Read::by_id(tag, kInputId), [=, &log](const Reply<client::Page>& input) {
+    if (!input && input.error().code != ErrorCode::kTrimmed) return done(input.error());
+    input && input->empty() ? done(Standing()) : read_standing(log, tag, {}, on_standing);
+  });
+}
+
+// A read by ID fails just past its record if that is erased. But after a trim it fails also for an ID that
+// the tag never had.
+void find_erased_start(Log& log, const std::string& tag, const Callback<uint64_t>& done) {
+  log.read(client::Read::by_id(tag, kStartId), [=, &log](const Reply<client::Page>& start) {
+    if (start) return done(0);
+    if (start.error().code != ErrorCode::kTrimmed) return done(start.error());
+    log.read(client::Read::by_id(tag, kUnusedId),
+             [=, past = start.error().seq](const Reply<client::Page>& none) {
+               if (!none && none.error().code != ErrorCode::kTrimmed) return done(none.error());
+               done(none ? past - 1 : 0);
+             });
+  });
 }
 
 }  // namespace metalog::dispatcher

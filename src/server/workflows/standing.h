@@ -1,11 +1,15 @@
 // What a workflow's own records say of it, where a table's word or a function's isn't enough.
 #pragma once
 
+#include <map>
+
 #include "server/workflows/log.h"
+#include "server/workflows/table.h"
 
 namespace metalog::dispatcher {
 
 inline constexpr std::string_view kInputId = "input";
+inline constexpr std::string_view kUntakenId = "untaken";
 
 // Whether this request ID is an input's or a checkpoint's.
 bool begins_round(std::string_view id);
@@ -25,13 +29,26 @@ struct Standing {
   // The rest is of a live one.
   uint64_t round = 0;  // The record that begins its round.
   bool checkpointed = false;
-  bool dispatched = false;  // Its round has a start, a suspension or a failure, so the cluster runs it.
+  bool dispatched = false;  // The cluster runs it.
+  std::optional<uint64_t> start;
+  std::optional<Phase> phase;  // By its round's last note,
+  uint64_t until_ms = Workflow::kNoTime;
   std::string parent;       // If that awaits it,
   std::string parent_note;  // under this request ID.
+  // So many signals were untaken at this record, which is its last suspension or checkpoint.
+  uint64_t untaken = 0;
+  uint64_t untaken_at = 0;
+  // Those that it has started and not heard from, with the start's number. Without one the record is a
+  // tombstone, which may also have been a signal.
+  std::map<std::string, std::optional<uint64_t>> children;
 };
 
 // Reads backward to the newest checkpoint, or else the whole history.
 void read_standing(Log& log, std::string id, std::optional<client::Milliseconds> timeout,
                    Callback<Standing> done);
+// A tag that has no input isn't read, since it may be long.
+void read_standing_of_any_tag(Log& log, const std::string& tag, const Callback<Standing>& done);
+// The number of its start if that is erased. Zero if it had none, or a trim has made that unknowable.
+void find_erased_start(Log& log, const std::string& tag, const Callback<uint64_t>& done);
 
 }  // namespace metalog::dispatcher

@@ -1,0 +1,51 @@
+#include "server/workflows/held_walk.h"
+
+#include "common/base/check.h"
+#include "common/wire/workflow.h"
+
+namespace metalog::dispatcher {
+namespace {
+
+constexpr size_t kJobsAtOnce = 256;
+
+}  // namespace
+
+HeldWalk::HeldWalk(Log& log, size_t shards, std::string prefix, Visitor visitor)
+    : log_(log), prefix_(std::move(prefix)), visitor_(std::move(visitor)) {
+  CHECK(shards > 0);
+  for (size_t shard = 0; shard < shards; ++shard) list({static_cast<ShardId>(shard)});
+  go_on();
+}
+
+void HeldWalk::list(const wire::HeldPlace& place) {
+  add([this, place](const Finish& finish) {
+    log_.held({prefix_, place.cursor()}, [=, this](const Reply<client::HeldPage>& page) {
+      if (!page) return finish(page.error());
+      const auto next = wire::HeldPlace::of(page->cursor);
+      if (!page->cursor.empty() && next && next->shard == place.shard) list(*next);
+      for (const client::HeldTag& held : page->tags) {
+        if (!held.tag.starts_with(wire::kDispatchersPrefix)) visitor_.on_tag(held.tag);
+      }
+      finish({});
+    });
+  });
+}
+
+void HeldWalk::run(const Job& job) {
+  job([this, job](const std::optional<client::Error>& error) {
+    if (error && visitor_.retry) return visitor_.retry(*error, [this, job] { run(job); });
+    if (error) error_ = error;
+    --under_way_;
+    go_on();
+  });
+}
+
+void HeldWalk::go_on() {
+  for (; !error_ && !jobs_.empty() && under_way_ < kJobsAtOnce; jobs_.pop_back(), ++under_way_)
+    run(jobs_.back());
+  if (under_way_ > 0) return;
+  const auto on_end = visitor_.on_end;
+  on_end(std::optional(error_));
+}
+
+}  // namespace metalog::dispatcher
