@@ -160,6 +160,10 @@ still judges that answer.
 The second checker took a hold to end at its tag's last record. In one run a releasing append got no answer, a trim passed its record, and the teller's retry then rightly made another. The checker reported six breaches.
 It now lets the hold end at the first releasing record. Where there is only one, nothing changes, and the planted breaches are still found.
 
+## Workflows whose notes were trimmed
+`RandomWorkflows.AlsoTheParentsOfErasedChildren` had been narrowed to always boot its dispatchers first, and `fixtures.old_data` to list old workflows only once a dispatcher ran. Both are as they were,
+and the second now compares every state. The rig's children name their parent in their input, as the SDKs' do, and the story of a forced cancellation expects the `untaken` record.
+
 ## The scenarios of many machines
 They report by the second, and still judge only answers and histories. Three things changed.
 

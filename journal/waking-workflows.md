@@ -100,7 +100,7 @@ A lost workflow isn't listed, and stays in the table until its dispatcher has ap
 | itself | `result`, with an error | It stops a run that is under way, and ends the hold. |
 | the tag of notes | `gone/ID` | It drops the workflow from the table. |
 
-If the start was erased before anyone read it, each live workflow that a tombstone names is told, and the hold stays.
+If the start was erased before anyone read it, each live workflow that a tombstone names is told. Two reads by ID show whether there was a start, and so whether to end the hold.
 
 ### Partitions
 A *partition* is the workflows of one shard. Its dispatcher holds its notes, follows them, and keeps a *table* of those that haven't ended.

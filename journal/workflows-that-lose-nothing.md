@@ -36,7 +36,29 @@ A first design kept what was owed to parents beside the table, and held saving b
 that an erasure names, and has the start's whole number, so an old erasure leaves a later workflow of that ID alone.
 
 The random test erases children under all faults, and expects their parents to end. It failed at seed 11, where the notes had been trimmed before any dispatcher held them. There the parent's own run sees the tombstone, as the SDKs' do and the
-test's function didn't. It does now, and 300 seeds pass. One case stays open: a parent has suspended, its child's partition has never had a dispatcher, and a trim and the erasure both come before the first. `workflows retry` ends it.
+test's function didn't. It does now, and 300 seeds pass.
+
+## A child that no table has
+One case stayed open, and seed 2 showed it under clang: a parent has suspended, nobody holds the notes of its child's partition, and a trim and the erasure both come before a dispatcher does.
+A table of version 1 has the same hole, since it lacks parents. An erased tag's own reads show no further tags, so only the parent's history still links the two.
+
+| option | verdict |
+| --- | --- |
+| A census calls all of its partition's workflows. | It did. But the parent's partition may be whole, or have had its census long before. |
+| A child's start holds the notes. | A cluster without functions would keep all later notes for good. |
+| Look for parents only once an erased tag is found among the held. | A forced end or a release takes the child off that list. |
+| A census reads the round of every held workflow, in any shard. | Chosen. A live child is adopted with its parent, and the parent of any other is told. The table is saved only afterwards, so a crash repeats it. |
+
+Each dispatcher's census now costs two reads for every workflow of the cluster, where it took one for each of its own. It happens when a partition has no table to trust: at an upgrade from version 1, or after a time without functions.
+
+The same search showed two more holes. A workflow that had just begun a round, and whose start was trimmed, looked like one that its own process runs. Its checkpoint now says `started`. And one that was erased before
+anyone read its start kept its hold. A read by ID fails only if that record is erased or the tag is trimmed, so two of them tell a workflow from a tag that merely had a signal.
+They can't once a checkpoint has let its start be trimmed. If no table has such a workflow either, its tombstones stay held, like those of any erased tag.
+
+## Notes that are forgotten
+A third random run takes all functions away now and then. At seed 53 two workflows never ended: the table had outlived its notes, and `--forget` had left no gap to see. Retirement had tried to prevent that with a last
+record in the notes, which doesn't help if it stops halfway, or spares a table's newer hold. Ordering the releases would not cover a release by hand, nor a dispatcher that was only paused.
+So a reader checks that the tag still remembers something from before its position: after loading a table, and after a page that failed or took over 2 s. The last record is gone.
 
 ## Believing a function
 A 410 dropped a workflow, and a restored copy has the same keys. Naming the log's incarnation in each call would catch copies only, and only with new SDKs. Reading the history catches every cause, and is done only after a 410.
@@ -57,8 +79,11 @@ follows from the log: a note or an erasure past its last beat, or its timer. Now
 Releasing their tags at the last one's stop would have cost every full restart its tables. A roll call by engines without functions would have released them under a dispatcher that was only paused. An engine that finds its own name in the last beat knows more.
 
 ## Tags that nobody started
-A row for each signal to an unknown ID would be cheap to list. But a release makes no note, so the row would stay, and so would those of programs that only use such IDs. The list reads the held tags instead. With 200,000 workflows that takes it from
-0.6 to 0.8 s to 3.1 to 3.6 s, unless a state is given.
+A row for each signal to an unknown ID would be cheap to list. But a release makes no note, so the row would stay, and so would those of programs that only use such IDs. The list reads the held tags instead. With 200,000 workflows that took it from
+0.6 to 0.8 s to 3.1 to 3.6 s on 8 cores, unless a state was given. The pages came one after another. Now all shards are listed at once, and on 3 cores it takes 1.5 to 1.6 s against the last release's 0.5 to 0.7 s (three runs by turns).
+The rest is the storage nodes' lookups for each tag. A mark in the table for "no signal has come early" would spare them, but only for workloads that have none.
+
+The same walk finds the workflows that no table has. Before that, the list failed after one start without functions, and after a trim with `--forget` it was silently short.
 
 ## libcurl
 | CPU of the calling thread for a small POST, 64 at once on loopback, three runs | µs |
@@ -77,3 +102,6 @@ With all of this, `bench/machine/wake.py --workflows 200000` on 8 cores gave 24,
 - Some forty tokens could fill an engine's HTTP calls. Only blocking reads hold a place for long, and can be ended without hiding an outcome. A tenant with next to nothing now ends one of the largest tenant's.
 - A sleep can still end late by the log's lead, if most sequencers' clocks were ahead and a longer outage follows. Both cures that were weighed can end it *early*, which is worse. With the dispatcher's clock as a second witness, one slow machine
   that hosts the function too is enough. With the lead kept in the metalog, it takes clocks that were set back, and are put right during the outage.
+  No rule can do both. Clocks go back by L, a sleep begins, and after an outage they read T later. Either they were put right and the outage took T, or they went wrong and were put right during an outage of T − L.
+  Every process sees the same in both. So the sleep stays late, by at most L, and a story holds it to that.
+- A forced end wrote no `untaken` record, so `show` said that every signal had been taken. Only a replay knows which were. It now has the last suspension's count, and all later signals.
