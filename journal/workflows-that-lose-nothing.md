@@ -59,6 +59,7 @@ They can't once a checkpoint has let its start be trimmed. If no table has such 
 A third random run takes all functions away now and then. At seed 53 two workflows never ended: the table had outlived its notes, and `--forget` had left no gap to see. Retirement had tried to prevent that with a last
 record in the notes, which doesn't help if it stops halfway, or spares a table's newer hold. Ordering the releases would not cover a release by hand, nor a dispatcher that was only paused.
 So a reader checks that the tag still remembers something from before its position: after loading a table, and after a page that failed or took over 2 s. The last record is gone.
+About one seed in 150 then still failed: a table's tag was forgotten while its pieces were being read, and the reader took the first few for all. It now insists on the last piece.
 
 ## Believing a function
 A 410 dropped a workflow, and a restored copy has the same keys. Naming the log's incarnation in each call would catch copies only, and only with new SDKs. Reading the history catches every cause, and is done only after a 410.

@@ -426,6 +426,24 @@ TEST_F(Dispatched, TheirOwnTagsReleasedAndTrimmedDispatchersFindTheWorkflowsAgai
   EXPECT_THAT(list(), ElementsAre(Pair("ship/2", "waiting")));
 }
 
+TEST_F(Undispatched, ATableThatIsForgottenWhileItIsReadIsNotTakenForWhole) {
+  options.save_within = 1s;
+  options.piece_bytes = 30;
+  boot_all();
+  start_many("ship/", 400, {.signals = 1});
+  ASSERT_TRUE(await_waiting(400));
+  cluster.run_for(5s);
+  const std::string notes = note_tags().at(0);
+  trim_all(true);
+  dispatcher::NoteReader reader(log(), ClusterId(), notes);
+  bool loaded = false;
+  reader.load([&](const client::Reply<bool>& reply) { loaded = reply.ok(); });
+  cluster.run_until("it has read a piece", [&] { return reader.table().size() > 0; });
+  release(dispatcher::table_tag_for(notes));
+  cluster.run_until("it has loaded", [&] { return loaded; });
+  EXPECT_FALSE(reader.is_whole());
+}
+
 // The parameter is whether the dispatcher is only paused meanwhile.
 class ForgottenNotes : public Undispatched, public testing::WithParamInterface<bool> {};
 

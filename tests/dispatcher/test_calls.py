@@ -170,8 +170,8 @@ class Calls(FunctionCase):
         for note, data in counts.items():
             id = f"ship/{note}"
             self.do("workflows", "start", id)
-            for signal in "taken", "first", "second":
-                self.do("workflows", "signal", id, "paid", "--id", signal)
+            for name in "taken", "first", "second":
+                self.do("workflows", "signal", id, "paid", "--id", name)
             self.do("append", id, data, "--id", note)
             self.do("workflows", "signal", id, "paid", "--id", "third")
             self.do("workflows", "cancel", id, "--force")

@@ -40,7 +40,8 @@ void NoteReader::note_gap(uint64_t end) {
 void NoteReader::read_pieces(const SavedTable& saved, uint64_t after) {
   const auto on_page = [this, saved](const Reply<client::Page>& page) {
     if (!page && page.error().code != ErrorCode::kTrimmed) return finish(page.error());
-    if (!page) {
+    // If its tag has been forgotten meanwhile, the pieces just end early.
+    if (!page || (!page->more && (page->empty() || page->first()->seq != saved.last))) {
       trimmed_table_ = saved.last;
       table_ = std::make_unique<Table>(cluster_);
       return load(std::move(done_));
