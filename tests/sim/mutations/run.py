@@ -36,7 +36,9 @@ class Copy:
         self.folder = folder
         self.build = folder / "build"
         self.jobs = jobs
-        shutil.copytree(ROOT, folder, ignore=shutil.ignore_patterns(".git", "build*", "node_modules"))
+        shutil.copytree(
+            ROOT, folder, ignore=shutil.ignore_patterns(".git", ".tools", "build*", "node_modules")
+        )
         # Taking a rule out often leaves a variable unused, so warnings are off.
         configure = ["cmake", "-G", "Ninja", "-DCMAKE_CXX_FLAGS=-w", "-S", str(folder), "-B", str(self.build)]
         subprocess.run(configure, check=True, capture_output=True)
