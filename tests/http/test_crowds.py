@@ -111,6 +111,12 @@ class Crowds(unittest.TestCase):
             token = self.cluster.token("--read", "*", "--append", f"{number}/")
             for _ in range(3):
                 self.send("GET", read, token)
+        # With those tokens' sessions, the engine's files have run out too.
+        for number in range(10):
+            headers = {"Authorization": "Bearer " + self.cluster.token("--append", f"new{number}/")}
+            self.assertEqual(
+                Api(self.url).call("POST", "/v1/records", b"", headers, {"tag": f"new{number}/"})[0], 201
+            )
         self.assert_others_are_served()
         status, error = self.answer(crowd[0])
         self.assertEqual((status, error["error"], error["retry"]), (429, "overloaded", True))

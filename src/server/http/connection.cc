@@ -1,5 +1,7 @@
 #include "server/http/connection.h"
 
+#include <fcntl.h>
+
 #include <boost/asio/steady_timer.hpp>
 #include <boost/asio/write.hpp>
 #include <boost/beast/http/status.hpp>
@@ -90,7 +92,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void start() {
     const Time now = monotonic_now();
-    if (uses_reserved_file()) budgets_.connections.evict_oldest({}, now);
+    if (uses_reserved_file()) take_an_idle_connections_file(now);
     if (!place_.take(budgets_.connections, {}, 1, now)) return;
     begin_request();
     watch();
@@ -101,6 +103,17 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   bool uses_reserved_file() {
     return static_cast<uint64_t>(socket_.native_handle()) >= budgets_.first_reserved_file;
+  }
+  // Tokens' sessions take files too, so those may run out before any budget does.
+  void take_an_idle_connections_file(Time now) {
+    if (!budgets_.connections.evict_oldest({}, now)) return;
+    Error error;
+    const auto protocol = socket_.local_endpoint(error).protocol();
+    const int lowest = error ? -1 : fcntl(socket_.native_handle(), F_DUPFD_CLOEXEC, 0);
+    if (lowest < 0) return;
+    Socket moved(socket_.get_executor());
+    moved.assign(protocol, lowest, error);
+    error ? void(::close(lowest)) : void(socket_ = std::move(moved));
   }
   bool is_parsing() const { return stage_ == Stage::kHeader || stage_ == Stage::kBody; }
 
