@@ -74,6 +74,7 @@ ActorFactory SimCluster::factory(const Member& member) const {
                                     .policy = {options_.retention, options_.rebuild_after},
                                     .kept_epochs = options_.kept_epochs,
                                     .kept_erasures = options_.kept_erasures,
+                                    .erasures_linger = options_.erasures_linger,
                                     .snapshot_every_entries = options_.snapshot_every_entries,
                                     .file_bytes = options_.metalog_file_bytes});
       case Role::kStorage:

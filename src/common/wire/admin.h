@@ -130,6 +130,8 @@ struct AdminRequest {
   Bytes command;  // An encoded Command.
   // The entry that had last changed the members before the command arrived. It undoes no later change.
   MetaIndex members_index = MetaIndex::max();
+  // As an append's. After a restore, a command's numbers would name other records. A status needs none.
+  std::optional<uint32_t> incarnation;
 };
 
 // Sent once the command's entry is committed. A sequencer that doesn't lead stays silent.

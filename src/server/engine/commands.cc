@@ -59,8 +59,10 @@ void Commands::send(Command& command) {
       command.stage == Stage::kUnsent && std::holds_alternative<wire::EraseCommand>(command.body);
   set_stage(command, paced ? Stage::kPaced : Stage::kSent);
   const std::string bytes = encoded(command.body);
-  for (const Address sequencer : context_.feed.upstream().sequencers())
-    context_.env.send(sequencer, wire::AdminRequest{command.token, bytes, command.members_index});
+  wire::AdminRequest request{command.token, bytes, command.members_index};
+  if (!std::holds_alternative<wire::StatusCommand>(command.body))
+    request.incarnation = context_.state().incarnations().current_in_short();
+  for (const Address sequencer : context_.feed.upstream().sequencers()) context_.env.send(sequencer, request);
   slots_.set_timer(command, std::min(context_.env.now + kResendInterval, command.caller.deadline));
 }
 

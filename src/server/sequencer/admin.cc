@@ -43,16 +43,13 @@ size_t replicas_on(const State& state, Address node) {
 }  // namespace
 
 Admin::Admin(Env& env, const AwakeClock& clock, raft::Raft& raft, const Progress& progress,
-             uint32_t kept_erasures)
-    : env_(env),
-      clock_(clock),
-      raft_(raft),
-      progress_(progress),
-      eraser_(env, raft, progress, kept_erasures) {}
+             const SequencerOptions& options)
+    : env_(env), clock_(clock), raft_(raft), progress_(progress), eraser_(env, raft, progress, options) {}
 
 void Admin::on_request(Address from, const wire::AdminRequest& request) {
   const std::optional<wire::Command> command = decode<wire::Command>(request.command);
   if (!command) return send(from, request.token, refusal("the command is malformed or unknown"));
+  if (request.incarnation && *request.incarnation != raft_.tip().incarnations().current_in_short()) return;
   if (changes_members(*command) && request.members_index < raft_.tip().members_index())
     return send(from, request.token, waiting_for("the last change of members to take effect"));
   std::visit([&](const auto& body) { serve({from, request.token}, body); }, *command);

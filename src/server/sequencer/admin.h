@@ -12,7 +12,7 @@ namespace metalog {
 class Admin {
  public:
   Admin(Env& env, const AwakeClock& clock, raft::Raft& raft, const Progress& progress,
-        uint32_t kept_erasures);
+        const SequencerOptions& options);
 
   void on_request(Address from, const wire::AdminRequest& request);
   void on_boundary(wire::TellBoundary told) { eraser_.on_boundary(std::move(told)); }

@@ -11,8 +11,7 @@ constexpr size_t kMaxGathered = 16'384;
 constexpr uint64_t kMaxEntryWeight = 1024;
 // Every node keeps them in memory, and every snapshot has them.
 constexpr uint64_t kMaxListedWeight = 100'000;
-// A call that still waits for its purge would erase again once its erasure is no longer listed.
-constexpr Duration kQuietBeforeCompacting = 10s;
+constexpr Duration kQuietBeforeCompacting = 5s;
 
 bool is_erased(const Erasures& erasures, const TagKey& tag, SeqNum upto) {
   const Erasure* newest = erasures.find(tag);
@@ -63,13 +62,22 @@ void Eraser::poll() {
   if (may_propose) propose(behind);
 }
 
+// A call that still waits for its purge would erase again once its erasure is no longer listed.
+uint64_t Eraser::compactable(uint64_t purged) {
+  if (purges_.empty() || purges_.back().second < purged) purges_.emplace_back(env_.now, purged);
+  const auto has_lingered = [&](size_t i) { return purges_[i].first + linger_ <= env_.now; };
+  while (purges_.size() > 1 && has_lingered(1)) purges_.pop_front();
+  const bool is_nearly_full = raft_.tip().erasures().weight() + 2 * kMaxEntryWeight >= kMaxListedWeight;
+  return is_nearly_full ? purged : std::min(purged, has_lingered(0) ? purges_[0].second : 0);
+}
+
 void Eraser::propose(const Slowest& slowest) {
   CHECK(proposed_.empty());
   compact_at_ = env_.now + kQuietBeforeCompacting;
   const Erasures& erasures = raft_.tip().erasures();
   entry::Erase entry{erasures.compacted()};
   uint64_t listed = erasures.weight();
-  while (listed > kept_erasures_ && entry.compacted < slowest.purged)
+  for (const uint64_t most = compactable(slowest.purged); listed > kept_erasures_ && entry.compacted < most;)
     listed -= erasures.at(++entry.compacted).weight();
 
   std::map<TagKey, Erasure> furthest;

@@ -6,13 +6,18 @@
 #include "common/wire/erasure.h"
 #include "server/sequencer/progress.h"
 #include "server/sequencer/raft/raft.h"
+#include "server/sequencer/sequencer.h"
 
 namespace metalog {
 
 class Eraser {
  public:
-  Eraser(Env& env, raft::Raft& raft, const Progress& progress, uint32_t kept_erasures)
-      : env_(env), raft_(raft), progress_(progress), kept_erasures_(kept_erasures) {}
+  Eraser(Env& env, raft::Raft& raft, const Progress& progress, const SequencerOptions& options)
+      : env_(env),
+        raft_(raft),
+        progress_(progress),
+        kept_erasures_(options.kept_erasures),
+        linger_(options.erasures_linger) {}
 
   // Either message may be lost, and then the engine repeats its command.
   void on_command(const wire::Commander& commander, const wire::EraseCommand& command);
@@ -36,6 +41,7 @@ class Eraser {
   };
 
   Slowest slowest() const;
+  uint64_t compactable(uint64_t purged);
   void propose(const Slowest& slowest);
   void answer(const Call& call, const Slowest& slowest);
   void refuse(const wire::Commander& commander, wire::ErrorCode code, const std::string& why);
@@ -44,12 +50,14 @@ class Eraser {
   raft::Raft& raft_;
   const Progress& progress_;
   const uint32_t kept_erasures_;
+  const Duration linger_;
   // A call goes through these in turn. One that only asks about the purge begins at the last.
   std::deque<Gathered> gathered_;
   std::vector<Call> proposed_;
   std::vector<Call> committed_;
   MetaIndex proposed_at_;
   Time compact_at_{};
+  std::deque<std::pair<Time, uint64_t>> purges_;  // When each count of purged erasures was first seen.
 };
 
 }  // namespace metalog

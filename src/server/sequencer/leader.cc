@@ -36,7 +36,7 @@ Leader::Leader(Env& env, const AwakeClock& clock, raft::Raft& raft, const Sequen
       declarations_(env, raft, options.policy),
       timekeeper_(env, clock, raft),
       trimmer_(raft.tip(), progress_, timekeeper_),
-      admin_(env, clock, raft, progress_, options.kept_erasures),
+      admin_(env, clock, raft, progress_, options),
       in_touch_at_(clock.now()) {
   // Past this the lead hasn't just gone round: someone kept it, and may have heard those loops.
   const Duration longest_round =

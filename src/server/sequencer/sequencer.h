@@ -20,6 +20,7 @@ struct SequencerOptions {
   uint32_t kept_epochs = 256;  // Of each shard, and up to twice as many. At least 2.
   // A copy of a disk that is older than so many erasures is discarded.
   uint32_t kept_erasures = 16'384;
+  Duration erasures_linger = 2s;  // After their purge, for the callers that poll for it.
   uint64_t snapshot_every_entries = 50'000;
   size_t file_bytes = 8 * kMiB;  // Of each of its two files. A full one makes a snapshot too.
 };

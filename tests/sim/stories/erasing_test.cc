@@ -510,6 +510,23 @@ TEST_P(ErasingMany, TheListShrinksAfterAJobWithoutAFurtherErasure) {
   EXPECT_EQ(cluster.state().erasures().weight(), GetParam() ? 1 : 100);
 }
 
+struct ErasingForLong : Erasing {
+  ErasingForLong() : Erasing({.kept_erasures = 1, .erasures_linger = SequencerOptions().erasures_linger}) {}
+};
+
+TEST_F(ErasingForLong, AWaitEndsThoughOtherErasuresKeepComing) {
+  const wire::EraseCommand call{tag, append(tag, "first")};
+  bool purged = false;
+  for (int step = 0; step < 2000 && !purged; ++step) {
+    engine(1).start(wire::EraseCommand{text("another", step), call.upto});
+    cluster.run_for(10ms);
+    purged = step % 20 == 0 && engine(0).erase(call);
+  }
+  EXPECT_TRUE(purged);
+  cluster.run_for(11s);
+  EXPECT_EQ(cluster.state().erasures().weight(), 1);
+}
+
 TEST_P(ErasingMany, ARepeatTakesNoLaterRecord) {
   append_secret();
   const wire::EraseCommand call = command();

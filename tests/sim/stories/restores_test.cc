@@ -153,6 +153,24 @@ TEST_F(Restores, AnEngineThatReachesOnlyStorageGetsNoAnswerFromTheNewIncarnation
   EXPECT_EQ(cluster.engine(0).tail(), SeqNum(8));
 }
 
+TEST_F(Restores, CommandsThatSleptThroughOneInAnEngineTouchNoNewRecord) {
+  back_up();
+  append("lost", 5, 1);
+  Client& survivor = cluster.engine(1);
+  const size_t lost = cluster.drop({.types = {wire::AdminRequest::kType}});
+  survivor.start(Trim{SeqNum(7)}, 60s);
+  survivor.start(wire::EraseCommand{"tag", SeqNum(8)}, 60s);
+  cluster.run_for(10ms);
+  survivor.host().pause();
+  cluster.drop({.from = cluster.hosts(Role::kSequencer), .to = {&survivor.host()}});
+  restore();
+  append("new", 20);
+  cluster.network().remove_filter(lost);
+  survivor.host().resume();
+  cluster.run_for(1s);
+  EXPECT_EQ(cluster.engine(0).read("tag").records.size(), 23U);
+}
+
 TEST_F(Restores, AStorageNodeThatWasLeftOutHaltsThoughTheLogHasPassedItsTail) {
   back_up();
   append("lost", 5);
