@@ -75,6 +75,12 @@ Offset HoldChanges::first_command(const TagKey& tag, Offset end) const {
   return end;
 }
 
+bool HoldChanges::has_hold(const TagKey& tag) const {
+  return std::ranges::any_of(with_records_, [&](const Change& change) {
+    return change.entry.tag == tag && change.entry.change == HoldChange::kHold;
+  });
+}
+
 bool HoldChanges::has_change(const TagKey& tag) const {
   return first_command(tag) != Offset::max() ||
          std::ranges::any_of(with_records_, [&](const Change& change) { return change.entry.tag == tag; });

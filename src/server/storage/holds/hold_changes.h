@@ -31,6 +31,7 @@ class HoldChanges {
   // The offset of the tag's first change that has no record, or `end`.
   Offset first_command(const TagKey& tag, Offset end = Offset::max()) const;
   bool has_change(const TagKey& tag) const;
+  bool has_hold(const TagKey& tag) const;
 
  private:
   struct Change {

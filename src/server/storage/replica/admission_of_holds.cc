@@ -73,7 +73,7 @@ Ruling Admission::rule_on_release(const Proposal& proposal) {
   const TagKey& tag = proposal.tag;
   const Ruling admit{.hold = {HoldChange::kRelease, tag}};
   if (proposal.conditions.if_last) return admit;
-  if (replica_log_.has_pending(tag) && replica_log_.hold_changes().has_change(tag))
+  if (replica_log_.has_pending(tag) && replica_log_.hold_changes().has_hold(tag))
     return {Ruling::Kind::kWait};
   Hold hold;
   if (const Lookup lookup = history_.hold(tag, hold); lookup != Lookup::kReady) return wait_for(lookup);
