@@ -102,7 +102,7 @@ class Backups : public testing::Test, public Rig {
   }
 
   const std::string tag = cluster.tag_on(0);
-  const std::string other_tag = cluster.tag_on(1, "other");
+  const std::string other_tag = cluster.tag_on(cluster.options().shards - 1, "other");
 };
 
 TEST_F(Backups, AnEmptyLogIsRestored) {
@@ -263,6 +263,23 @@ TEST_F(BackupsAfterManyErasures, OneThatRunsWhileSomeAreCompactedSucceeds) {
     EXPECT_EQ(target.engine(0).read(person).error, wire::ErrorCode::kTrimmed);
     EXPECT_EQ(target.engine(0).tail(), client.tail());
   }
+}
+
+TEST_F(BackupsAfterManyErasures, AnOlderCallThatIsRepeatedDoesNotHideANewerOne) {
+  Client& client = cluster.engine(0);
+  const wire::EraseCommand older{tag, client.append(tag, "first").seq};
+  client.append(tag, "address", {.data = "secret"});
+  const size_t no_probe = cluster.network().add_filter([](const Host&, const Host&, const Message& message) {
+    const auto pull = message.as<BackupPull>();
+    return pull && pull->shard == 1 ? Treatment::kDrop : Treatment::kDeliver;
+  });
+  start_backup();
+  cluster.run_until("a copy", [&] { return !folder().folder().file_with("secret").empty(); });
+  for (const std::string& name : {tag, tag + "2", tag + "3"}) client.erase_and_wait({name, client.tail()});
+  client.erase(older);
+  cluster.network().remove_filter(no_probe);
+  expect_success();
+  EXPECT_EQ(folder().folder().file_with("secret"), "");
 }
 
 TEST_F(Backups, ATrimPassesTheEndOfTheLastBackup) {
@@ -849,6 +866,55 @@ TEST_F(BackupsOfHolds, AHeldFileThatIsRewrittenIsCopiedAfresh) {
   trim_everything();
   EXPECT_LT(back_up().total_bytes, before.total_bytes / 2);
   expect_exact_restore();
+}
+
+struct BackupsOfLargeHolds : Backups {
+  BackupsOfLargeHolds()
+      : Backups(
+            {.shards = 1,
+             .log = {.segment_bytes = 256 * kKiB, .recent_bytes = 256 * kKiB, .capacity_bytes = 24 * kMiB},
+             .id_grace_records = 0}) {
+    EXPECT_TRUE(cluster.engine(0).append(tag, "hold", {.hold = wire::HoldChange::kHold}).ok());
+    append(tag, 200, 20'000);
+    trim(append("filler", 100, 20'000).back() + 1);
+    cluster.run_for(16s);
+  }
+};
+
+TEST_F(BackupsOfLargeHolds, OneEndsThoughEachPurgeRewritesTheHeldFile) {
+  options.bytes_per_second = kMiB;
+  start_backup();
+  for (int i = 0; i < 30 && !outcome; ++i, cluster.run_for(2s))
+    cluster.engine(0).erase({text("stranger", i), cluster.state().tail()});
+  ASSERT_TRUE(outcome) << folder().folder().used_bytes() << " bytes in the folder";
+  expect_success();
+  expect_exact_restore();
+}
+
+TEST_F(BackupsOfLargeHolds, OneThatCopiesAHeldFileFillsNoDisk) {
+  options.bytes_per_second = 256 * kKiB;
+  start_backup();
+  for (int second = 0; second < 12; ++second) {
+    append("filler", 150, 20'000);
+    ASSERT_TRUE(cluster.engine(0).insist(Trim{cluster.state().tail()}).ok());
+    cluster.run_for(1s);
+    for (const Host* host : cluster.hosts(Role::kStorage)) ASSERT_EQ(host->health().problem, "") << second;
+    // One that stays full falls behind, and then copies its shard anew.
+    for (const Host* host : cluster.hosts(Role::kStorage))
+      ASSERT_LT(host->metric("storage_held_written_bytes_total"), 6 * kMiB) << second;
+  }
+  expect_success();
+}
+
+TEST_F(BackupsOfLargeHolds, ANewReplicaCatchesUpThoughEachPurgeRewritesTheHeldFile) {
+  Host& fresh = *cluster.followers(0)[0]->loops[0];
+  fresh.crash();
+  fresh.disk().restore({});
+  fresh.options.link.bytes_per_second = 8 * kMiB;
+  fresh.boot();
+  for (int i = 0; i < 600 && (i < 10 || !cluster.unsettled().empty()); ++i, cluster.run_for(100ms))
+    cluster.engine(0).erase({text("stranger", i), cluster.state().tail()});
+  EXPECT_EQ(cluster.unsettled(), "");
 }
 
 TEST_F(BackupsOfHolds, ADamagedCopyOfAHeldFileIsRefusedAndMended) {

@@ -86,7 +86,10 @@ class Backup final : public Actor, private Feed::Listener {
     if (followed.count() < listed.compacted() || followed.count() > listed.count()) followed = listed;
     while (followed.count() < listed.count()) {
       const Erasure& next = listed.at(followed.count() + 1);
-      followed.add(next, state.home_of(next.tag), listed.upto());
+      // Once a tag's erasure is compacted, an older call may be ordered again, and must not hide it.
+      const Erasure* earlier = followed.find(next.tag);
+      followed.add(earlier != nullptr && earlier->upto > next.upto ? *earlier : next, state.home_of(next.tag),
+                   listed.upto());
     }
   }
 

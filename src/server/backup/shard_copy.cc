@@ -240,6 +240,7 @@ void ShardCopy::on_held(Address from, const storage::PulledHeld& page, size_t si
   if (page.from != (same_file ? next.holds.file.size_bytes : 0)) return;
   answered(from, size_bytes);
   failures_ = 0;
+  if (!same_file && !next.held.empty() && next.held.back().id == open_piece_) count_overtaking();
   if (!same_file) next.held.clear();
   next.holds = page.holds;
   next.outcomes = page.outcomes;

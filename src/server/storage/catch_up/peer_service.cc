@@ -56,15 +56,20 @@ bool PeerService::serve(Address from, const Pull& pull) {
 }
 
 // The markers must cover all that lies below the asker's base, and the log all that lies above it.
-bool PeerService::keep_base(Offset base) {
-  if (base > reclaimer_.base().extent.length || base < context_.log.span(replica_log_.shard()).begin)
-    return false;
+// A backup is too slow to wait for. If it finds the log gone it takes new markers, and keeps its held file.
+bool PeerService::keep_base(Address asker, Offset base) {
+  if (base > reclaimer_.base().extent.length) return false;
+  if (role_of(asker) != Role::kStorage) {
+    reclaimer_.keep_for_backup(base);
+    return true;
+  }
+  if (base < context_.log.span(replica_log_.shard()).begin) return false;
   reclaimer_.hold();
   return true;
 }
 
 bool PeerService::serve(Address from, const PullHeld& pull) {
-  if (!keep_base(pull.base)) return true;
+  if (!keep_base(from, pull.base)) return true;
   HeldFile& file = replica_log_.holds().file();
   // A restart cuts the file back to its checkpoint, and other chunks follow. So it has another name in each
   // boot, and whenever it loses its front.
@@ -77,6 +82,7 @@ bool PeerService::serve(Address from, const PullHeld& pull) {
   const Lookup lookup = file.read_for_copy(page.from, chunks);
   page.chunks = chunks;
   if (lookup == Lookup::kReady) {
+    reclaimer_.note_copying({same_file || pull.from == 0, page.from}, page.is_last());
     if (page.is_last()) page.outcomes = replica_log_.outcomes().below(reclaimer_.base());
     context_.send(from, page);
   }
@@ -84,7 +90,8 @@ bool PeerService::serve(Address from, const PullHeld& pull) {
 }
 
 bool PeerService::serve(Address from, const PullMarkers& pull) {
-  if (!keep_base(pull.base)) return true;
+  if (!keep_base(from, pull.base)) return true;
+  reclaimer_.note_copying({false, pull.cursor.high}, false);
   PulledMarkers page{pull.shard, pull.base, pull.cursor, replica_log_.holds().copied_forward(), pull.cursor};
   page.forgotten_before = context_.index.reclaimed(pull.shard).forgotten_before();
   const Lookup lookup = context_.index.markers(pull.shard, page.before, page.next, page.markers);

@@ -36,7 +36,7 @@ class PeerService {
   bool serve(Address from, const AskOutcome& ask);
   Lookup find_in_log(const AskOutcome& ask, std::optional<Outcome>& outcome);
   // Whether this replica can serve a copy that begins at `base`. If so, it stays able to for a while.
-  bool keep_base(Offset base);
+  bool keep_base(Address asker, Offset base);
 
   Context& context_;
   const ReplicaLog& replica_log_;

@@ -17,6 +17,8 @@ constexpr uint64_t kCopiesWhenTight = 8;
 constexpr uint64_t kCopiesWhenStuck = 64;
 // A record that no peer has fails every rewrite, so those take only a share of the time.
 constexpr int kRestsPerAbandonedPass = 2;
+// A backup's shards take turns, so each may ask only every few seconds.
+constexpr Duration kCopierPatience = 10s;
 constexpr Duration kScrubInterval = 250ms;
 
 bool is_tight(const Context& context) {
@@ -99,6 +101,17 @@ void ForwardCopier::on_copy(const PulledCopy& copy) {
   if (pass_) pass_->on_copy(copy);
 }
 
+// Only the copier that is furthest puts a move off, so ones that keep beginning can't do so for ever.
+void ForwardCopier::note_copying(CopyProgress progress, bool is_done) {
+  if (move_is_put_off_ && progress <= copied_to_ && !is_done) return;
+  copied_to_ = progress;
+  copied_until_ = context_.env.now + (is_done ? 0s : kCopierPatience);
+}
+
+bool ForwardCopier::waits_for_copier() {
+  return move_is_put_off_ = !file().damaged() && !context_.log.full() && !context_.due(copied_until_);
+}
+
 // A file that has no room to be rewritten is purged by shifting it past its old end.
 void ForwardCopier::follow_purge() {
   CHECK(!pass_);
@@ -123,7 +136,7 @@ void ForwardCopier::tend_file() {
       (stale_below_ || uncounted || (may_have_waste && has_waste(file().end() - file().begin())));
   // Each counts on all the room that is free.
   const bool must_wait = context_.moving_passes > 0 && (shifts || is_tight(context_));
-  if ((!rewrites && !shifts) || must_wait || !context_.due(move_at_)) return scrub();
+  if ((!rewrites && !shifts) || must_wait || !context_.due(move_at_) || waits_for_copier()) return scrub();
 
   if (uncounted) shift_until_ = file().end();
   if (rewrites) return begin_pass(Kind::kRewrite, {holds_.copied_forward(), UINT64_MAX});

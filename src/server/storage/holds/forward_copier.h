@@ -9,6 +9,9 @@ namespace metalog::storage {
 
 class ForwardCopier {
  public:
+  // How far a peer or a backup has got: whether it is past the markers, and where among those or in the file.
+  using CopyProgress = std::pair<bool, uint64_t>;
+
   // It goes by the log's truncation points as they are at each call.
   ForwardCopier(Context& context, ReplicaLog& replica_log,
                 const std::vector<TruncationPoint>& truncation_points);
@@ -20,6 +23,8 @@ class ForwardCopier {
   bool copy_forward_to(SeqNum before);
   bool is_busy() const { return pass_.has_value(); }
   void on_copy(const PulledCopy& copy);
+  // A rewrite or a shift would make the copier begin again, so those wait for it.
+  void note_copying(CopyProgress progress, bool is_done);
   void poll();
 
  private:
@@ -37,6 +42,7 @@ class ForwardCopier {
   bool has_waste(uint64_t size_bytes) const;
   bool has_room_to_rewrite() const;
   void follow_purge();
+  bool waits_for_copier();
   void tend_file();
   void discard_front();
   void scrub();
@@ -62,6 +68,10 @@ class ForwardCopier {
   std::optional<uint64_t> stale_below_;
   // The file's front still takes room. Whether it does after a boot is unknown.
   std::optional<uint64_t> discard_after_checkpoint_ = 0;
+
+  CopyProgress copied_to_;
+  Time copied_until_{};
+  bool move_is_put_off_ = false;
 
   Kind kind_{};
   Offset length_;                        // The log's settled length when the pass began.

@@ -34,6 +34,9 @@ class Reclaimer {
   // Held records are being copied, so `poll` should come in every turn.
   bool is_copying_forward() const { return forward_copier_.is_busy(); }
   void on_copy(const PulledCopy& copy) { forward_copier_.on_copy(copy); }
+  void note_copying(ForwardCopier::CopyProgress progress, bool is_done) {
+    forward_copier_.note_copying(progress, is_done);
+  }
   void poll();
 
  private:
