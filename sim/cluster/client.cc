@@ -34,7 +34,9 @@ void encode_request(Buffer& out, uint64_t number, uint32_t timeout_ms, const Rel
   append_message(out, wire::Release{number, timeout_ms, Bytes(release.tag), release.upto, release.before});
 }
 
-void encode_request(Buffer& out, uint64_t number, uint32_t timeout_ms, const ListHeld& list) {
+// Inlined, g++ sees an empty buffer and a size that may wrap to zero, and warns of the write.
+[[gnu::noinline]] void encode_request(Buffer& out, uint64_t number, uint32_t timeout_ms,
+                                      const ListHeld& list) {
   append_message(out, wire::ListHeld{number, timeout_ms, Bytes(list.prefix), Bytes(list.cursor)});
 }
 
