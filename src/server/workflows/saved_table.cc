@@ -120,8 +120,9 @@ TableSaver::TableSaver(Context& context, const Table& table, std::string note_ta
 void TableSaver::write_piece(uint64_t if_last) {
   Buffer piece;
   encode(piece, header_naming(previous_));
+  const size_t full_bytes = piece.size() + context_.options.piece_bytes;
   auto next = table_.first_from(cursor_);
-  for (; next && piece.size() < context_.options.piece_bytes; next = table_.first_from(*next + 1)) {
+  for (; next && piece.size() < full_bytes; next = table_.first_from(*next + 1)) {
     const Workflow& workflow = table_.at(*next);
     const uint64_t started = workflow.started;
     encode(piece, Row{{workflow.id(), workflow.phase, workflow.due_ms, static_cast<uint32_t>(started),
