@@ -92,7 +92,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void start() {
     const Time now = monotonic_now();
-    if (uses_reserved_file()) take_an_idle_connections_file(now);
+    if (uses_reserved_file() || budgets_.connections.held() >= budgets_.many_connections)
+      make_room_for_files(now);
     if (!place_.take(budgets_.connections, {}, 1, now)) return;
     begin_request();
     watch();
@@ -104,9 +105,18 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool uses_reserved_file() {
     return static_cast<uint64_t>(socket_.native_handle()) >= budgets_.first_reserved_file;
   }
-  // Tokens' sessions take files too, so those may run out before any budget does.
-  void take_an_idle_connections_file(Time now) {
-    if (!budgets_.connections.evict_oldest({}, now)) return;
+  // A call needs a file for its connection, and two for its token's session.
+  bool has_files_for_a_call() {
+    std::array<Fd, 3> lowest;
+    for (Fd& file : lowest) file = Fd(fcntl(socket_.native_handle(), F_DUPFD_CLOEXEC, 0));
+    return lowest.back() && static_cast<uint64_t>(lowest.back().get()) < budgets_.first_reserved_file;
+  }
+  // With many tokens, files run out before any budget does.
+  void make_room_for_files(Time now) {
+    while (!has_files_for_a_call()) {
+      if (!budgets_.connections.evict_oldest({}, now)) break;
+    }
+    if (!uses_reserved_file()) return;
     Error error;
     const auto protocol = socket_.local_endpoint(error).protocol();
     const int lowest = error ? -1 : fcntl(socket_.native_handle(), F_DUPFD_CLOEXEC, 0);
@@ -387,6 +397,7 @@ Budgets::Budgets(size_t max_connections, size_t memory_bytes)
              .assured = max_connections / 256 + 1}),
       call_bytes({.limit = memory_bytes, .held_for_each_free = 4, .patience = kPatienceWhenFull}),
       stranger_bytes({.limit = memory_bytes / 2}),
+      many_connections(max_connections / 4),
       first_reserved_file(files_for_clients()) {}
 
 void serve_connection(asio::ip::tcp::socket socket, const TlsContext* tls, Service& service, Budgets& budgets,

@@ -19,7 +19,8 @@ struct Budgets {
   Budget connections;
   Budget calls;
   Budget call_bytes;
-  Budget stranger_bytes;  // Held before a token is shown, or for what needs none.
+  Budget stranger_bytes;    // Held before a token is shown, or for what needs none.
+  size_t many_connections;  // Fewer can't run out of files, even with a session each.
   // A connection whose descriptor is this high uses one of those that the node needs for itself.
   const uint64_t first_reserved_file;
 };

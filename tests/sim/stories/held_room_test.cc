@@ -38,12 +38,15 @@ class HeldRoom : public Story, public testing::WithParamInterface<uint64_t> {
   }
   void trim_all() { trim(cluster.state().tail() + 1); }
 
-  void fill() {
+  // The tag `person` gets its data now and then, so that it lies all over its file.
+  void fill(const std::string& persons_data = {}) {
     for (size_t i = 0; i < kTags; ++i)
       seqs[name_of(i)].push_back(append(name_of(i), "hold", {.hold = wire::HoldChange::kHold}));
     for (size_t i = 0, refusals = 0; refusals < 3;) {
       const Answer answer = engine(0).call(large_append(i), 2s);
       refusals = answer.ok() ? 0 : refusals + 1;
+      if (answer.ok() && !persons_data.empty() && i % 20 == 0)
+        engine(0).append("person", text(i), {.data = persons_data});
       if (answer.ok()) seqs[name_of(i++)].push_back(answer.seq);
       if (!shape.is_copied || (answer.ok() && i % 20 != 0)) continue;
       trim_all();
@@ -99,7 +102,7 @@ TEST_P(HeldRoom, ComesBackWhenTagsAreReleasedOneByOne) {
 TEST_P(HeldRoom, IsNotNeededForAPurge) {
   constexpr const char* kSecret = "a person's address";
   append("person", "address", {.data = kSecret, .hold = wire::HoldChange::kHold});
-  ASSERT_NO_FATAL_FAILURE(fill());
+  ASSERT_NO_FATAL_FAILURE(fill(kSecret));
   ASSERT_NE(cluster.find_on_disks(kSecret), "");
   const wire::EraseCommand call{"person", cluster.state().tail()};
   for (int cuts = 0; cuts < 3 && !engine(0).erase(call); ++cuts) pass_time(500ms);
