@@ -904,6 +904,51 @@ TEST_F(BackupsOfLargeHolds, OneThatCopiesAHeldFileFillsNoDisk) {
       ASSERT_LT(host->metric("storage_held_written_bytes_total"), 6 * kMiB) << second;
   }
   expect_success();
+  expect_exact_restore();
+}
+
+TEST_F(BackupsOfLargeHolds, APurgeWaitsForNoneThatKeepsDying) {
+  options.bytes_per_second = 256 * kKiB;
+  start_backup();
+  cluster.run_for(3s);
+  const wire::EraseCommand call{tag, cluster.state().tail()};
+  for (int tries = 0; !cluster.engine(0).erase(call); cluster.run_for(3s)) {
+    ASSERT_LT(++tries, 10);
+    start_backup();
+  }
+}
+
+TEST_F(BackupsOfLargeHolds, OneIsExactThoughHoldsReleasesTrimsAndErasuresKeepComing) {
+  Client& client = cluster.engine(0);
+  Random random(1);
+  options.bytes_per_second = 512 * kKiB;
+  options.speeds_up = true;
+  const auto hold = [&](const std::string& name, const std::string& data) {
+    EXPECT_TRUE(client.insist(append_of(name, "hold", {.data = data, .hold = wire::HoldChange::kHold})).ok());
+  };
+  for (int round = 0, step = 0; round < 3; ++round) {
+    hold(text("person", round), "secret");
+    trim(append("filler", 50, 20'000).back() + 1);
+    // The held files get other names, so the backup copies them whole, and its cut comes after the erasure.
+    cluster.power_cycle_all();
+    cluster.settle();
+    start_backup();
+    cluster.run_for(300ms);
+    const wire::EraseCommand call{text("person", round), cluster.state().tail()};
+    for (client.erase(call); !outcome; cluster.run_for(random.between(100ms, 1s))) {
+      ASSERT_LT(++step, 100);
+      append("filler", random.below(100), 20'000);
+      hold(text("brief", step), std::string(random.below(50'000), 'b'));
+      EXPECT_TRUE(client.insist(Release{text("brief", step - 3)}).ok());
+      EXPECT_TRUE(client.insist(Trim{cluster.state().tail(), random.chance(0.3)}).ok());
+      client.erase({text("stranger", step), cluster.state().tail()});
+    }
+    expect_success();
+    EXPECT_EQ(folder().folder().file_with("secret"), "");
+    expect_exact_restore();
+    client.erase_and_wait(call);
+    EXPECT_EQ(cluster.find_on_disks("secret"), "");
+  }
 }
 
 TEST_F(BackupsOfLargeHolds, ANewReplicaCatchesUpThoughEachPurgeRewritesTheHeldFile) {
