@@ -185,5 +185,7 @@ Where it says that a story fails without a rule, the rule was taken out and the 
 | The model of erasing lost `A_NEW_EPOCH` and `DATED_COMMANDS`. | Yes. It has the same four assertions, a call may now be late at each of its steps, and it fails without each of three new rules. A second attempt of one call is left to the stories. | Unchanged. |
 | The `Links`, `DeadShard`, `Holding` and `Backups` stories keep a link open in other ways (39cf96d). | Yes, by reading. Outcomes now come with the cuts, and the stories expect the same answers. Those of the old way stay as `OldBackups`. | Unchanged. |
 | `AReleaseInAPausedEngineLeavesALaterHoldAlone` waits 100 ms and not 10 (bc154cc). | No, and neither is the product: a releasing append now has 20 ms of slack. The promise was narrowed with it, to what holds for any append. Before, 300 of 300 HTTP releases that followed their hold through another engine got a 503 (measured). | Unchanged. |
+| `RandomWorkflows` always started its dispatchers first when it erased (b83b1a2). | No. That hid a fault, as the commit said. | The fault is mended, the exception is gone, and a third run retires the dispatchers too (f5be335). |
+| The test of old workflows waited for a dispatcher before it listed them (3139f9a). | No. It then asked only for some of them, in any state. | Stricter than before (0e77525): without a function, the list must have exactly these workflows and states. |
 | The fault runs erase by a flag, and not by the seed's parity. | Yes. Each old run does what it did, and two are new. | Unchanged. |
 | The tests of the tag cache and of the demand for hints went with their code. | Yes. | Unchanged. |

@@ -6,44 +6,44 @@ read each pair of trim, forget, hold, release, erase, backup, restore and a late
 The table comes from reading the code. Only the findings were run.
 
 ## The pairs
-| pair | what keeps it right, or what was found |
-| --- | --- |
-| trim, trim | The point only rises, and the reclaimer finishes one trim before it takes the newest. |
-| trim, forget | Readers go by the metalog's forgettings, so the index may hear of them 30 s late. Its own record of what it dropped decides which appends are too old. |
-| trim, hold | The log is freed only up to the copied forward point. Shards that keep step can't wait in a circle, since each one's next step lies above its own point. |
-| trim, release | A pass raises the date of lost IDs before it drops any, and peers pass that date on. A file's front is punched out only after a checkpoint has the moved postings. |
-| trim, erase | The purge goes by the boundary, so it reaches trimmed bytes that are still on disk. An erasure is refused if a record that it must spare is trimmed. |
-| trim, backup | The cut is fenced after the markers are copied. A backup that is overtaken takes new markers. |
-| trim, restore | The restored index notes that it lacks the trimmed IDs. |
-| trim, late call | Dates. **Found:** an engine that had just started gave clients the date 1. |
-| forget, forget | The metalog drops an old forgetting only when no kept record precedes the next one. |
-| forget, hold | A hold remembers whether its tag was forgotten, and which forgettings crossed it. Hidden markers go through the same test. |
-| forget, release | The release's record or its command outlives the IDs. Once that evidence is gone, all older dates are refused. |
-| forget, erase | A tag's new records lie past both the erasure's number and its boundary. |
-| forget, backup | A backup copies hidden markers too, and its cut has the forgettings that hide them. |
-| forget, restore | The restored index assumes that it lacks every forgotten marker. |
-| forget, late call | A first record's condition notices a forgetting since its copy was sent. **Found:** a signal didn't. |
-| hold, hold | A second hold keeps the floor. One that follows a trimmed release begins at its own cut's trim point. |
-| hold, release | Events apply in the order of their numbers, and a stored hold's `newest` makes replaying them harmless. |
-| hold, erase | A purge rewrites every held file, with its unpunched front, and passes redact what they copy. **Open:** that needs room for a rewrite. |
-| hold, backup | The held file's name changes with each boot and each new front, so two files are never joined. |
-| hold, restore | The held file is restored with the points that it was copied with. |
-| hold, late call | An append's own hold takes effect where its record lands. A tag whose floor is below the date has lost no ID. |
-| release, release | Floors only rise, and a release of an ended hold changes nothing. The retry of a releasing record after its trim is a new append, which misled the second checker. |
-| release, erase | Released copies stay in the held file, which the purge rewrites. A release without a record needs no data. |
-| release, backup | The cut is at least as new as the trim that the held file reflects, and has the log from the base on. |
-| release, restore | The copied points have the date of lost IDs. A restored replica assumes that it lacks the older commands. |
-| release, late call | A release ends no hold that is newer than its date. |
-| erase, erase | A tag's listed erasures rise, and the newest one's boundary follows every record up to its number. |
-| erase, backup | Each piece notes how many erasures it reflects, and one that has missed compacted erasures is copied again. **Open:** a backup fails if more are compacted while it runs. |
-| erase, restore | A manifest vouches for no erasure past its cut, a count of purges waits for the anchor, and data that was set aside fails the wait. A first-version manifest still vouches for the compacted ones, so no replica is discarded. |
-| erase, late call | The primary lists the later records to spare, and ends the tag's open attempts at links. |
-| backup, backup | Only the holder of the claim can rename a manifest into place, or delete pieces. |
-| backup, restore | A folder is continued only by a history that contains its cut. |
-| backup, late call | A call that lands after the cut is simply not in the backup. |
-| restore, restore | Each begins an incarnation that depends on its cut and its plan. |
-| restore, late call | Clients' marks and the incarnation in each message refuse it. **Open:** an HTTP caller's own `upto` from the old history is taken as a number of the new one. |
-| late call, late call | Each has its own date. A refusal for a trim is confirmed by a strong read. |
+| pair | what keeps it right, or what was found | [the next reading](#the-next-reading) |
+| --- | --- | --- |
+| trim, trim | The point only rises, and the reclaimer finishes one trim before it takes the newest. | Nothing. |
+| trim, forget | Readers go by the metalog's forgettings, so the index may hear of them 30 s late. Its own record of what it dropped decides which appends are too old. | Nothing. |
+| trim, hold | The log is freed only up to the copied forward point. Shards that keep step can't wait in a circle, since each one's next step lies above its own point. | Nothing. |
+| trim, release | A pass raises the date of lost IDs before it drops any, and peers pass that date on. A file's front is punched out only after a checkpoint has the moved postings. | Nothing. |
+| trim, erase | The purge goes by the boundary, so it reaches trimmed bytes that are still on disk. An erasure is refused if a record that it must spare is trimmed. | Nothing. |
+| trim, backup | The cut is fenced after the markers are copied. A backup that is overtaken takes new markers. | **Found:** 4. |
+| trim, restore | The restored index notes that it lacks the trimmed IDs. | Nothing. |
+| trim, late call | Dates. **Found:** an engine that had just started gave clients the date 1. | Nothing. |
+| forget, forget | The metalog drops an old forgetting only when no kept record precedes the next one. | Nothing. |
+| forget, hold | A hold remembers whether its tag was forgotten, and which forgettings crossed it. Hidden markers go through the same test. | Nothing. |
+| forget, release | The release's record or its command outlives the IDs. Once that evidence is gone, all older dates are refused. | Nothing. |
+| forget, erase | A tag's new records lie past both the erasure's number and its boundary. | Nothing. |
+| forget, backup | A backup copies hidden markers too, and its cut has the forgettings that hide them. | Nothing. |
+| forget, restore | The restored index assumes that it lacks every forgotten marker. | Nothing. |
+| forget, late call | A first record's condition notices a forgetting since its copy was sent. **Found:** a signal didn't. | Nothing. |
+| hold, hold | A second hold keeps the floor. One that follows a trimmed release begins at its own cut's trim point. | Nothing. |
+| hold, release | Events apply in the order of their numbers, and a stored hold's `newest` makes replaying them harmless. | Nothing. The manual now says that a hold doesn't take back what was given up. |
+| hold, erase | A purge rewrites every held file, with its unpunched front, and passes redact what they copy. **Open:** that needs room for a rewrite. | **Found:** 2. The open point is closed: a purge shifts such a file. |
+| hold, backup | The held file's name changes with each boot and each new front, so two files are never joined. | **Found:** 3 and 4. |
+| hold, restore | The held file is restored with the points that it was copied with. | Nothing. |
+| hold, late call | An append's own hold takes effect where its record lands. A tag whose floor is below the date has lost no ID. | Nothing. |
+| release, release | Floors only rise, and a release of an ended hold changes nothing. The retry of a releasing record after its trim is a new append, which misled the second checker. | **Found:** 7. |
+| release, erase | Released copies stay in the held file, which the purge rewrites. A release without a record needs no data. | Nothing. |
+| release, backup | The cut is at least as new as the trim that the held file reflects, and has the log from the base on. | Nothing. |
+| release, restore | The copied points have the date of lost IDs. A restored replica assumes that it lacks the older commands. | Nothing. |
+| release, late call | A release ends no hold that is newer than its date. | Nothing. |
+| erase, erase | A tag's listed erasures rise, and the newest one's boundary follows every record up to its number. | **Found:** 6. The advice to wait only for the last erasure of a job was wrong too. |
+| erase, backup | Each piece notes how many erasures it reflects, and one that has missed compacted erasures is copied again. **Open:** a backup fails if more are compacted while it runs. | **Found:** 3, and 5 in the fix of the open point. |
+| erase, restore | A manifest vouches for no erasure past its cut, a count of purges waits for the anchor, and data that was set aside fails the wait. A first-version manifest still vouches for the compacted ones, so no replica is discarded. | Nothing. |
+| erase, late call | The primary lists the later records to spare, and ends the tag's open attempts at links. | Nothing. |
+| backup, backup | Only the holder of the claim can rename a manifest into place, or delete pieces. | Nothing. |
+| backup, restore | A folder is continued only by a history that contains its cut. | Nothing. |
+| backup, late call | A call that lands after the cut is simply not in the backup. | Nothing. |
+| restore, restore | Each begins an incarnation that depends on its cut and its plan. | Nothing. |
+| restore, late call | Clients' marks and the incarnation in each message refuse it. **Open:** an HTTP caller's own `upto` from the old history is taken as a number of the new one. | **Found:** 1. HTTP callers can send their mark. |
+| late call, late call | Each has its own date. A refusal for a trim is confirmed by a strong read. | Nothing. |
 
 ## The date 1
 One run of the second checker had five appends told `trimmed`, 10 ms after all nodes had restarted. The guess was that a restart drops what keeps released tags' names. That is true, but it refuses only appends that
@@ -66,3 +66,27 @@ the call began before that trim.
 
 ## Moving a held file's front, once more
 The index in memory was replaced after the runs that shift at every chance. With the new one, 1,500 further seeds of such a build passed (simulated).
+
+## The next reading
+After further fixes, another model that had written none of the code read all 36 pairs again, with the primary's rules, the held files, the purge, the backup, the clients and the HTTP side open together. The table's last column
+has what each gave. It asked one question more than the first reader: does each job still end if the other feature never stops? That found four of the seven. Each finding was run in the simulator before it was fixed.
+
+| | finding | fix |
+| --- | --- | --- |
+| 1 | A trim or an erasure that slept through a restore in an engine took records of the new history. The first table was wrong that each message has the incarnation. | Commands have it too (a2967ed). |
+| 2 | Each purge rewrites every held file, and whoever was copying it began again. With erasures of unrelated tags, a new replica hadn't copied 4 MiB after 60 s. It took 0.6 s once they stopped. | A rewrite or a shift waits for the furthest copier (84bc789). |
+| 3 | For the same reason a backup never ended. Each write counted as progress, so it never timed out, and it left 63 MB for those 4 MiB. | The same, and a backup that must begin again speeds up. |
+| 4 | While a backup copied markers or a held file, its source freed nothing. The disk filled, and the replica fell behind and was discarded. | The source keeps only what it keeps for any backup (84bc789). |
+| 5 | A backup remembered compacted erasures, but looked only at a tag's newest. The repeat of an older call hid a newer one, whose data then stayed in the folder for good. | It keeps the one that reaches further (84bc789). |
+| 6 | Under many erasures, one was compacted before its caller's next poll, which erased again. The wait never ended. | They stay listed for 2 s after their purge (a2967ed). |
+| 7 | Releasing appends of one tag went one to a cut, so 2,324 of 5,000 timed out. | They wait only for pending holds (cc2c991). |
+
+The reader then read those fixes, and the pairs that they touch, and found nothing more. It also ran them against each other: backups amid holds, releases, trims and erasures, a backup that keeps dying while a purge waits, and 300 fresh
+seeds of `RandomBackups`.
+
+These limits were seen by reading, and not run:
+
+- Nodes that outlive a restore, though the manual says to stop them all, are guarded against only in part. An engine that has been paused since before the backup's cut follows the new history when it wakes, with any request that is still
+  in an old connection. What storage nodes send each other directly has no incarnation.
+- A wait that polls less often than every 2 s, or while the list of erasures is full, can still erase again and wait for another purge.
+- Each erasure makes every scan drop what it has read ahead, and each purge closes the open segment.
