@@ -157,6 +157,7 @@ int main(int argc, char** argv) {
   app.add_option("--functions", options.most_functions_in_rack, "The most steps under way, for each rack");
   app.add_option("--several-tags", options.several_tags, "The share of appends with a shared tag")
       ->check(CLI::Range(0.0, 1.0));
+  app.add_option("--shared-tags", options.shared_tags)->check(CLI::PositiveNumber);
   app.add_option("--round-trip-us", round_trip_us);
   app.add_option("--packets", options.link.packets_per_second, "A second, each way, of a machine; 0 is any");
   app.add_option("--bytes", options.link.bytes_per_second, "The same");

@@ -10,8 +10,11 @@ constexpr uint64_t kShipments = 400'000;
 
 }  // namespace
 
-Functions::Functions(SimCluster& cluster, double several_tags)
-    : world_(cluster.world()), engines_(cluster.hosts(Role::kEngine)), several_tags_(several_tags) {
+Functions::Functions(SimCluster& cluster, double several_tags, size_t shared_tags)
+    : world_(cluster.world()),
+      engines_(cluster.hosts(Role::kEngine)),
+      several_tags_(several_tags),
+      depots_(shared_tags) {
   for (const Host* engine : engines_) {
     const Address address = make_address(Role::kClient, sockets_.size() + 1);
     sockets_.push_back(&world_.add_host("functions", address, nullptr, {.beside = &engine->machine()}));

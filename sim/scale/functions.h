@@ -20,7 +20,7 @@ struct Steps {
 class Functions {
  public:
   // Each engine gets a client on its machine. The cluster must not run after this is gone.
-  Functions(SimCluster& cluster, double several_tags);
+  Functions(SimCluster& cluster, double several_tags, size_t shared_tags);
 
   // Steps arrive evenly, each at a random engine, except while `most` are under way.
   void run_for(Duration duration, double steps_per_second, size_t most);
@@ -47,7 +47,7 @@ class Functions {
   const std::vector<Host*> engines_;
   const double several_tags_;
   std::vector<Host*> sockets_;
-  const bench::Zipf depots_{1000};
+  const bench::Zipf depots_;
   const std::string data_ = std::string(256, 'x');
   boost::unordered_flat_map<uint64_t, Step> under_way_;
   uint64_t begun_ = 0;

@@ -49,7 +49,7 @@ ScaleRun::ScaleRun(const ScaleOptions& options) : options_(options), cluster_(sh
   for (const Node& node : cluster_.nodes()) {
     if (options.stalls_per_second > 0 && node.role() != Role::kEngine) stall_now_and_then(node.host());
   }
-  functions_.emplace(cluster_, options.several_tags);
+  functions_.emplace(cluster_, options.several_tags, options.shared_tags);
 }
 
 void ScaleRun::equip(const Node& node) {

@@ -20,7 +20,8 @@ struct ScaleOptions {
   double steps_per_second_in_rack = 2000;
   size_t most_functions_in_rack = 16'000;
   double several_tags = 0.02;  // The share of the appends that have a shared tag too.
-  Duration round_trip = 2ms;   // Between idle machines, on average.
+  size_t shared_tags = 1000;
+  Duration round_trip = 2ms;  // Between idle machines, on average.
   // About what virtual machines behind tunnels carry.
   LinkOptions link{.bytes_per_second = 190'000'000, .packets_per_second = 25'000};
   // Each machine stalls for 2 to 20 ms so many times a second. Shared virtual machines do about 2.
