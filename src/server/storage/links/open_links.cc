@@ -140,11 +140,12 @@ std::optional<wire::ClosedLinks> OpenLinks::closed() const {
                            unlisted_through != SeqNum() && known_through_ >= unlisted_through};
   const ShardLinks& listed = context_.state().shard(shard_).links;
   if (!listed.is_advanced_by(closed)) return std::nullopt;
-  for (const auto& [offset, link] : links_) {
-    closed.unlisted &= link.header.age.tail >= unlisted_through;
-    if (link.has_number() && link.outcome->seq > unlisted_through)
-      closed.through = std::min(closed.through, link.outcome->seq - 1);
+  for (const auto& [tag, links] : by_tag_) {
+    if (!links.postings().empty())
+      closed.through = std::min(closed.through, links.postings().front().seq - 1);
   }
+  const auto is_old = [&](const auto& item) { return item.second.header.age.tail < unlisted_through; };
+  closed.unlisted = closed.unlisted && !listed.unlisted_closed && std::ranges::none_of(links_, is_old);
   return listed.is_advanced_by(closed) ? std::optional(closed) : std::nullopt;
 }
 
