@@ -430,9 +430,8 @@ TEST_F(OldBackups, APrimaryThatWasReplacedDoesNotTrustAHomeThatHasDroppedTheNumb
   ASSERT_TRUE(restore(restored));
   restored.settle();
   const Node& replaced = restored.primary(1);
-  replaced.pause();
-  restored.run_until("a new primary", [&] { return &restored.primary(1) != &replaced; });
   const size_t deaf = restored.drop({.to = replaced.loops});
+  restored.run_until("a new primary", [&] { return &restored.primary(1) != &replaced; });
   restored.network().remove_filter(no_answers);
   restored.run_until("the drop", [&] { return total(restored, "storage_kept_fates") == 0; });
 
@@ -444,7 +443,6 @@ TEST_F(OldBackups, APrimaryThatWasReplacedDoesNotTrustAHomeThatHasDroppedTheNumb
         message.type == wire::Fetch::kType ? for_it : !for_it || message.type == storage::TellOutcome::kType;
     return passes ? Treatment::kDeliver : Treatment::kDrop;
   });
-  replaced.resume();
   restored.run_for(500ms);
   EXPECT_FALSE(restored.engine(0).call(Read{.tag = other_tag, .upto = linked}, 500ms).ok());
 }

@@ -121,6 +121,27 @@ TEST_F(DeadShard, ALaggingReplicaTakesTheNumberFromItsLogOnceTheMetalogHasDroppe
   expect_on_every_replica(other_tag, {linked});
 }
 
+// Its log has a later record, and lacks only the outcome that follows that.
+TEST_F(DeadShard, NorDoesItAnswerPastTheNumberMeanwhile) {
+  Host& lagging = cluster.followers(kDead).front()->host();
+  const size_t uninformed = cluster.drop({.types = {wire::Update::kType}, .to = {&lagging}});
+  const size_t primary_lags =
+      cluster.drop({.types = {wire::Update::kType}, .to = cluster.primary(kDead).loops});
+  const SeqNum linked = append(tag, "linked", {.also = {other_tag}});
+  const SeqNum later = append(cluster.tag_on(kDead, "later"), "only");
+  cluster.run_for(2ms);
+  cluster.drop({.types = kEntries, .to = {&lagging}});
+  network().remove_filter(primary_lags);
+  cluster.run_until("the drop", [&] { return completions() == 0; });
+  network().remove_filter(uninformed);
+  cluster.run_for(500ms);
+  network().add_filter([&](const Host&, const Host& to, const Message& message) {
+    return message.type == wire::Fetch::kType && &to != &lagging ? Treatment::kDrop : Treatment::kDeliver;
+  });
+  const Answer page = engine(1).call(Read{.tag = other_tag, .upto = later}, 1s);
+  EXPECT_TRUE(!page.ok() || page.seqs() == std::vector{linked}) << page;
+}
+
 TEST_F(DeadShard, ItsUnfinishedAppendKeepsNoLinkOpenElsewhere) {
   const size_t stall = cluster.drop({.types = {storage::LinkAdded::kType}});
   engine(0).start(append_of(other_tag, "unfinished", {.also = {tag}}), 200ms);
