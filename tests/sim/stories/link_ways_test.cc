@@ -117,6 +117,17 @@ TEST_F(LinkWays, RepeatsNeedNoRelayOrGateway) {
   expect_outcomes_to_be_dropped();
 }
 
+TEST_F(LinkWays, ALinkThatDiesWithItsEpochRidesToTheNewPrimary) {
+  const Epoch epoch = shard(far).epoch;
+  const size_t no_copies = cluster.drop({.types = kEntries, .from = cluster.primary(far).loops});
+  const Pending pending = engine(0).start(append_of(tag, "linked", {.also = {cluster.tag_on(far)}}));
+  cluster.run_until("the link", [&] { return total(Role::kStorage, "storage_links_total") > 0; });
+  EXPECT_TRUE(engine(0).await(pending).ok());
+  network().remove_filter(no_copies);
+  EXPECT_GT(shard(far).epoch, epoch);
+  EXPECT_EQ(between_groups, 0);
+}
+
 TEST_F(LinkWays, NothingGoesDirectlyBecauseEveryAnswerIsSlow) {
   const size_t slow = cluster.hold({.types = {wire::Forward::kType}});
   const auto link_with_hops_of = [&](Duration hop) {

@@ -54,6 +54,7 @@ void Linking::on_added(const LinkAdded& added) {
       link->claim = added.claim;
     } else if (added.status == wire::AppendStatus::kNotPrimary) {
       // A new primary may get the link before it hears of its epoch.
+      link->unanswered = false;
       link->sending = Backoff(kNewPrimaryPause, 1s);
       link->sending.tried(context_.env.now);
     } else {
@@ -97,7 +98,10 @@ void Linking::send(Link& link) {
   const ShardState& shard = context_.state().shard(link.shard);
   LinkHeader header = first_;
   header.attempt = attempt(link.record);
-  Way way = link.sent_in == Epoch() ? first_way() : Way::kDirect;
+  // Only silence speaks against the way. After a failover, every loop would open a connection to the new
+  // primary.
+  const bool was_lost = std::exchange(link.unanswered, true) && link.sent_in == shard.epoch;
+  Way way = was_lost ? Way::kDirect : first_way();
   const AddLink request{link.shard,
                         header,
                         link.bytes,

@@ -41,6 +41,7 @@ class Linking {
     ShardId shard = 0;
     Epoch sent_in;
     std::optional<Claim> claim;
+    bool unanswered = false;  // The last copy has had no answer that asks for another.
     bool ordered = false;
     // Each copy carries the whole record, so a shard that is only slow should not get many.
     Backoff sending{200ms, 1s};
