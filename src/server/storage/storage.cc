@@ -337,6 +337,7 @@ class Storage final : public Actor, private Feed::Listener {
     from_self_.clear();
     if (report_at_ <= env_.now) scheduler_.wake_all();
     scheduler_.poll();
+    context_.wake_at(context_.link_router.poll());
     if (context_.link_line.advance()) context_.wake_at(env_.now);
     if (!context_.disk_line.advance() || !context_.to_self.empty()) context_.wake_at(env_.now);
   }

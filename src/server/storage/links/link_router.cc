@@ -17,14 +17,21 @@ void LinkRouter::note_asker(Address relay) {
   asked_at_ = env_.now;
 }
 
-Address LinkRouter::relay_for(ShardId shard, size_t size_bytes) const {
+bool LinkRouter::may_ride(ShardId shard, size_t size_bytes) const {
   const Upstream& upstream = feed_.upstream();
   const State& state = feed_.state();
-  if (!upstream.in_large_cluster() || !upstream.through_relay() || !upstream.connected() ||
-      size_bytes > kLargestRidingBytes || shard >= state.shard_count() ||
-      state.shard(shard).has_replica(env_.self))
-    return {};
-  return asked_at_ == env_.now ? asker_ : upstream.current();
+  return upstream.in_large_cluster() && upstream.through_relay() && upstream.connected() &&
+         size_bytes <= kLargestRidingBytes && shard < state.shard_count() &&
+         !state.shard(shard).has_replica(env_.self);
+}
+
+Time LinkRouter::poll() {
+  if (waiting_.empty()) return kNever;
+  const Address relay = asked_at_ == env_.now ? asker_ : feed_.upstream().current();
+  if (const Time ready = env_.frames.ready_at(relay); asked_at_ != env_.now && env_.now < ready) return ready;
+  if (role_of(relay) == Role::kRelay) env_.outbox.stream_to(relay).append(waiting_.view());
+  waiting_.clear();
+  return kNever;
 }
 
 Duration LinkRouter::slowest_round_trip() const {

@@ -19,25 +19,27 @@ class LinkRouter {
   // Sends the message to `to`, a replica of `shard`, through a relay. False if it should go directly.
   template <class T>
   [[nodiscard]] bool ride(Address to, ShardId shard, const T& message) {
-    const Address relay = relay_for(shard, encoded_size(message));
-    if (relay == Address()) return false;
+    if (!may_ride(shard, encoded_size(message))) return false;
     const uint32_t incarnation = feed_.state().incarnations().current_in_short();
-    env_.send(relay, wire::Forward{env_.self, to, shard, incarnation, T::kType, encoded(message)});
+    append_message(waiting_, wire::Forward{env_.self, to, shard, incarnation, T::kType, encoded(message)});
     return true;
   }
   // This relay's requests are answered in this turn, so a frame leaves for it.
   void note_asker(Address relay);
+  // Call it after the replicas' turn. The messages take the first frame that leaves for any relay.
+  Time poll();
   // A request that rode has been answered.
   void note_answer(wire::Timestamp sent);
   // After this long, the answer to a request that took this way is overdue.
   Duration timeout(Address to, Way way) const;
 
  private:
-  Address relay_for(ShardId shard, size_t size_bytes) const;
+  bool may_ride(ShardId shard, size_t size_bytes) const;
   Duration slowest_round_trip() const;
 
   Env& env_;
   const Feed& feed_;
+  Buffer waiting_;
   Address asker_{};
   Time asked_at_ = kNever;
   Duration slowest_{};
