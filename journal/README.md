@@ -35,7 +35,7 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [large-records-and-pages](large-records-and-pages.md): Reading large records within a page's limits.
 - [whole-log-scans](whole-log-scans.md): Merging the shards into one scan.
 - [hot-tag-backlog](hot-tag-backlog.md): Keeping a backlog on one tag cheap.
-- [outcomes-in-the-metalog](outcomes-in-the-metalog.md): Why a paused shard can stall other shards' reads, and a remedy that is not built yet.
+- [outcomes-in-the-metalog](outcomes-in-the-metalog.md): Cuts name the linked records, so a paused shard stalls no other's reads and a busy shared tag is cheap.
 - [links-that-ride](links-that-ride.md): Carrying the messages for records with several tags through relays.
 
 ## Trims, holds, erasing and backups

@@ -34,7 +34,7 @@ A link stays open if its shard has lost the hints of the dead home's last entrie
 number, which reads, holds and landmarks all assume never happens. That wasn't built.
 
 ## Checks
-`models/links.pml` has 1.9M states, and fails without each of six rules. The `DeadShard` stories cover each case above. Three random runs in ten with several shards now kill a whole
+`models/links.pml` had 1.9M states, and failed without each of six rules. It went when [the outcomes moved to the metalog](outcomes-in-the-metalog.md). The `DeadShard` stories cover each case above. Three random runs in ten with several shards now kill a whole
 shard amid linked appends and trim, and every run requires that all kept fates are dropped in the end.
 
 ## The rules in detail

@@ -73,7 +73,7 @@ are missing. Then reads of those links' tags wait until one of its replicas answ
 
 A home's replicas answer from their *kept outcomes*: the numbers of their records that have links. Checkpoints, new replicas and backups get them, so
 they outlast the records. Now and then a replica asks the other shards up to which record their links are closed, and drops those. A link's replica
-trusts a "no" from one that has dropped some only once it has caught up with that moment itself. `models/links.pml` models this.
+trusts a "no" from one that has dropped some only once it has caught up with that moment itself. `models/links.pml` modelled this, until [the outcomes moved to the metalog](outcomes-in-the-metalog.md).
 
 A condition waits for its tag's undecided links, and a hold of only a new tag counts as one. When two conditional appends wait for each other's links,
 the younger gives its links up and tries again. It keeps its age, so it can't starve.

@@ -1,6 +1,6 @@
-# A paused shard that stalls other shards' reads
+# The outcomes of links in the metalog
 
-The cause is known, and the remedy is designed and modelled. **It is not built.**
+Links used to learn their records' numbers from hints, and by asking their homes. That let a paused shard stall other shards' reads, and it was the limit of growth. Now the cuts name the linked records.
 
 ## The problem
 With one shard of 200 paused for 2 s at 2M steps a second, other work's read p99 rose from 85 to 998 ms (measured on real machines, one run). Its appends didn't move.
@@ -30,12 +30,16 @@ that this was its cause is inferred.
 
 My first try paused all three nodes together, and showed nothing.
 
-**The story**, which fails today, with two shards on six nodes:
+**The story**, which failed, with two shards on six nodes:
 1. Drop `LinkAdded`, and start an append to shard 0 with a tag on shard 1. Its link stays open.
 2. Drop `HintsUp` from shard 0's primary, and all `TellOutcome`. Append a plain record to shard 0.
 3. Pause shard 0's replicas. Append to another tag on shard 1, and read the latest record of the linked tag.
 
 The read times out after 20 s. The new epoch that shard 0 gets after 3 s doesn't help, since the unknown entry is ordered. If the hints aren't dropped, it takes under 1 ms.
+
+## The cost
+At 72 racks the cluster peaked at 6.8M steps a second, and at 10.9M without links (measured on real machines, one run each). Every storage loop took the hints of all attempts, and walked all its open links
+at each cut. Late hints brought questions, which opened a connection between most pairs of loops. Nearly every read of a shared tag was fetched twice.
 
 ## Options
 | option | verdict |
@@ -49,36 +53,79 @@ The read times out after 20 s. The new epoch that shard 0 gets after 3 s doesn't
 *links*. The count below is among *ordered records*, and an undecided link holds nothing.
 
 ## The design
-A *completion* says that an attempt's record is ordered: the attempt, the link's shard, and the record's number and time. The last column is the macro in `models/outcomes.pml`,
-which fails without that rule.
+A *completion* says that an attempt's record is ordered, with its number and time. The last column is the macro in `models/outcomes.pml`, which fails without that rule.
 
 | who | rule | `WITHOUT_` |
 | --- | --- | --- |
-| a home's replica | Its report lists the linked records from the ordered length that it knows up to its durable length. So any one report is enough for a cut. If the list is too long, it reports a shorter durable length. | `WHOLE_REPORTS` |
-| the leader | A cut's advance carries the completions in its own range, from the report that it is made of. | `SKIPPING_THE_ORDERED` |
+| a home's replica | Its report lists the linked records from the ordered length that it knows up to its durable length. So any one report is enough for a cut. Past 4,096 links, it reports a shorter durable length. | `WHOLE_REPORTS` |
+| the leader | A cut lists those of the report that it is made of. The entry's hash covers only their digest, so engines get it without them. | |
 | the state | It keeps a queue of completions for each link's shard, in snapshots too. | |
-| a link's primary | It logs numbered outcomes only from that queue, and in its order. | `LOGGING_IN_ORDER` |
-| the state | A shard's extent counts those entries, as it counts numbered records. The cut that orders one drops its completion, and no earlier cut does. | `COUNTING_OUTCOMES`, `AWAITING_THE_LOG` |
-| a link's replica | It copies a completion to its link. | `REMEMBERING` |
-| | Once it has settled all that is ordered, a link without a number has none up to the tail. Before that, the completion may have been dropped for an entry that it lacks. | `CATCHING_UP` |
-| | After a restart it knows that of no open link, since a checkpoint doesn't have their numbers. | `DOUBT_AFTER_A_RESTART` |
-| a home's primary | It logs its *floor*: every attempt below it has its record earlier in the log, or never will. The extent carries the floor to the state. A new epoch ends all attempts. | `THE_FLOOR`, `LOGGING_THE_FLOOR` |
-| a link's primary | It gives a link up if its attempt is below the floor and the queue doesn't have it. That also closes a copy that arrives after the first link was closed. | `LOOKING_FIRST` |
+| a link's replica | It takes completions only as far as its log has the links. | `HAVING_THE_LINKS` |
+| | If the queue has lost some that it hasn't seen, it first settles all that is ordered. | `CATCHING_UP` |
+| | After a restart it has seen none, since a checkpoint doesn't have the links' numbers. | `DOUBT_AFTER_A_RESTART` |
+| | Its heartbeat says up to which number its links' outcomes are ordered. Every 100 ms an entry drops those completions. | `OPEN_LINKS` |
+| a home's primary | When asked, it names the attempts that have ended. One whose record is pending has not. | `PENDING_RECORDS` |
+| a link's primary | It gives such a link up once it has seen the completions as far as the home had, | `LATEST` |
+| | or all of them, if the attempt's epoch has ended. | `THE_EPOCHS_END` |
 
-A read then needs only its own shard and the metalog. The model has two attempts, two links, a new epoch in each shard and a restart, in 2.2M states, or 20M with three links. It checks that reads
-are exact with no message from the home, and that at rest every link is closed and every queue is empty. It leaves out trims, erasures, conditions, batches and the upgrade.
+The model has two attempts, two links, a new epoch in each shard and a restart, in 770,000 states. It checks that reads are exact, and that at rest every link is closed and the queue is empty.
+It leaves out trims, erasures, conditions, batches and old data, which the stories and the random runs cover.
 
-I first meant reports to name the attempts that were given up, as they name records. But a link may arrive after any such news has been dropped, so the floor is needed anyway.
+A replica keeps one number, up to which it knows its undecided links to have no record. A tag's summary is updated link by link, so neither a cut nor a fetch walks the open links.
+A conditional append still waits for a paused home's open link on its tag, until that home's epoch ends, since its record might yet be ordered first.
 
-## For whoever builds it
-- **What goes:** the hints of attempts, the keeping of new outcomes at their homes, and each link's own `not_through`, which becomes one number for each replica. A hot tag's links then need no walk at each cut.
-- **Keep the message that gives an attempt up**, since a rival condition waits for it. If it is lost, the floor decides. An attempt that waits for a paused shard holds the floor, so every attempt
-  needs a longest life. Today only one with an ordered link has that.
-- **A conditional append still waits** for a paused home's open link on its tag, until that home's epoch ends. Its record might yet be ordered first.
-- **Bytes.** At about 6 bytes each, completions add 0.25 MB/s to the cuts at 2M steps a second, and 1.2 at 10M (computed). Engines have no use for them, so an entry's hash should cover
-  only a digest of that part, and relays should leave it out.
-- **Late copies.** A link must still be refused if it is older than an erasure or a restore, and ordered in an earlier cut than its record.
-- **The queues are bounded.** A paused shard takes no new links, so its queue grows only by those that it had ordered.
-- **Old data.** Released versions' logs may have open links whose records were ordered without completions. So an entry of the metalog makes the switch, with a new epoch for every shard. Links of earlier
-  epochs ask their homes as today, and their outcomes have the old kind of entry, which isn't counted. The questions and the kept outcomes therefore stay, for those links alone. Fixtures must have such a link first.
-- **Formats that change:** the cut, the snapshot, the extent in checkpoints and backups, and two kinds of log entry.
+### What the first design had, and this one doesn't
+| first design | why it went |
+| --- | --- |
+| The extent counts the numbered outcomes, which must be logged in the queue's order. | Extents are in checkpoints, snapshots and backups. "Closed up to this number" is a fact that any replica can report. The queue is 100 ms longer for it. |
+| The home logs a floor below which all attempts have ended. | No read waits for a link to be given up, so a question will do. The answer names ranges, so one attempt that waits holds up no other, and needs no longest life. |
+| An entry makes the switch, with a new epoch for every shard. | Cuts have a new kind, so the state knows the last record that an old cut ordered. A link is old if its append began before that. |
+
+So no format of a shard's log, a checkpoint or a backup changed. Old links still ask their homes, whose kept numbers now go when the metalog says that a shard has closed its old links.
+`tests/fixtures/open_links` has such links from both released builds, and its test fails if they are taken for new ones.
+
+## Results
+With this and the changes below, 72 racks peaked at 10.8M (measured, one run). That build had [other gains](growth-on-real-machines.md) too. Repeated fetches fell from 1.4M to 0.26M a second, and the busiest loop's held fetches from 75,000 to 7,000.
+
+This change alone, in `traffic_sim --racks 6 --rate 15000 --round-trip-us 6000 --fan-out 3 --gateways-from-relays 3 --packets 0 --bytes 0 --stalls 2`:
+
+| | before | after |
+| --- | --- | --- |
+| `--several-tags 0.22 --shared-tags 1`, which puts 20,000 links a second on one tag: all storage loops' CPU, in seconds (measured with perf on a busy machine, three seeds) | 3.3, 3.5, 2.5 | 2.3, 1.9, 2.4 |
+| `--several-tags 0.5`, 45,000 links a second: bytes to the leader, MB/s (simulated) | 2.3 | 7.8 |
+| the same, to storage loops | 4.1 | 3.2 |
+| the same, cuts to engines | 0.92 | 1.04 |
+
+The leader pays. Each report repeats what its replica doesn't yet know to be ordered, which makes about 130 bytes for each link. Reports that list only what is new would save most of that, but they take different ways
+and overtake each other, so a cut would wait for the slowest. The lists can't grow while cuts stall, since a record needs its links ordered first. Engines pay 12 bytes for a cut that has links, and the entries that close them.
+
+What is left of a link's cost is in ordered maps, at both ends. I didn't replace them, since the busiest tag no longer sets the peak.
+
+### The repeated fetches
+My guess was that answers lagged behind late hints. But with outcomes in the metalog, about a third of the shared tags' reads were still repeated (simulated, `--several-tags 0.5`). Counting them by kind showed two causes.
+
+| cause | change | answers that were too old, of about 30,000 |
+| --- | --- | --- |
+| A feed kept the tails of its last 64 fences, which was 49 ms at the real peak. A slower answer was judged by a later fence, so load brought more load. | It keeps 2,048. | 2,050, then 770 |
+| Engines had 1,024 entries for busy tags, and needed two misses to know one. | They have 4,096, and one open link is enough. | 7,000, then 5,000, which are mostly each engine's first read of a tag |
+
+I had meant to mark the answers to fetches that a relay has fenced, so that the engine would trust that fence. The first cause made that needless.
+
+### Connections between storage loops
+A link that rode was repeated directly after a time that went by the first hop alone. Now it waits for twice the slowest recent answer. A link to a new primary rides too, and so does the first question about attempts.
+After the first of these changes, a loop at the real peak had 128 connections, against 215 before and 74 without links. The run had a failover each second, which is why I made the second, and that one isn't measured.
+
+### An append that spans shards
+It takes 2.3 times a plain one at 2M steps a second on 72 racks, and 2.7 times at the peak (measured). **The limit of 2.2 is missed.** It has two rounds, and two more hops that wait for their frames: from the home to a relay, and the cut's from a relay to the home.
+Simulated at 48 racks, without and with 60 µs of CPU for each frame:
+
+| option | median of a spanning append, ms | mean step, ms | |
+| --- | --- | --- | --- |
+| as it was | 26.0 and 51.4 | 23.9 and 61.5 | |
+| a link takes the first frame that leaves for any relay | 25.9 and 50.3 | 23.9 and 61.1 | chosen |
+| a cut counts as 32 messages, so its connection to a storage loop gets more frames | 26.4 and 47.5 | 24.6 and 55.5 | Not taken: it helps only where frames are dear, and costs elsewhere. It is worth a try on real machines. |
+
+The home could write the record before its links are ordered, if the leader held it back until they are. But then a paused shard would hold up all that follows in the home's log.
+
+## What went wrong
+Boost 1.81's `devector` fails an assertion on some insertions in the middle, which one random run of 600 met. Two rules for lagging replicas had stories that passed without them, which their mutations showed.
