@@ -190,11 +190,13 @@ void Multiplexer::attempt(Operation& operation, size_t first_engine, Time now) {
                                   std::chrono::ceil<Milliseconds>(wait), operation.since);
 }
 
-// All attempts that may take effect must have the same date.
 void Multiplexer::set_date(Operation& operation, SeqNum since) {
-  CHECK(!operation.in_doubt());
+  CHECK(operation.may_be_dated(since));
+  if (!operation.in_doubt()) {
+    operation.maybe_applied = false;
+    operation.tail_seen = SeqNum(mark().seq);
+  }
   operation.since = since;
-  operation.maybe_applied = false;
 }
 
 void Multiplexer::note_trim_point(SeqNum trimmed_before) {
@@ -265,9 +267,10 @@ bool Multiplexer::on_rare_answer(Operation& operation, const Message& answer) {
     if (error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kOverloaded) {
       engines_->note_refused(engine, operation.sent_at);
     }
+    operation.maybe_applied |= message->maybe_applied;
     if (error.code == ErrorCode::kTrimmed && operation.request.needs_date && message->seq > operation.since &&
-        !message->maybe_applied && !operation.in_doubt()) {
-      // Nothing of this call is on its way, so it can begin again after the trim.
+        (error.retry || !operation.in_doubt()) && operation.may_be_dated(message->seq)) {
+      // The trim has taken no record of this call, so it can begin again after it.
       const Time now = clock_.read();
       note_trim_point(message->seq);
       set_date(operation, message->seq);
@@ -398,8 +401,9 @@ void Multiplexer::give_up(Operation& operation, const std::string& why) {
 // Even a definite refusal speaks only for its own attempt. An earlier one may still be on its way.
 void Multiplexer::fail(Operation& operation, Error error) {
   error.outcome = operation.in_doubt() ? Outcome::kUnknown : Outcome::kNotApplied;
-  // A new call could make a second record.
-  if (error.code == ErrorCode::kTrimmed && operation.in_doubt()) error.retry = false;
+  // A new call could make a second record. The engine can tell only if it has had the only attempt.
+  const bool engine_knows = operation.request.is_passed && operation.failures == 0;
+  if (error.code == ErrorCode::kTrimmed && operation.in_doubt() && !engine_knows) error.retry = false;
   const AnyCallback done = std::move(operation.done);
   release(operation);
   call(done, error);

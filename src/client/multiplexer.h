@@ -67,6 +67,9 @@ class Multiplexer final : public Engines::Owner, public std::enable_shared_from_
       return maybe_applied && request.changes_log && (!request.needs_date || since != SeqNum());
     }
 
+    // Whether no record that an attempt has made, or will make, lies below this date.
+    bool may_be_dated(SeqNum date) const { return !in_doubt() || date <= tail_seen + 1; }
+
     // An attempt's request number has the slot in its low half. The high half counts the slot's attempts,
     // so that a late answer matches nothing.
     uint64_t number = 0;
@@ -79,6 +82,7 @@ class Multiplexer final : public Engines::Owner, public std::enable_shared_from_
     Time deadline;
     Time sent_at;
     SeqNum since;  // An append's date. While it is zero, attempts only ask for one, and can't take effect.
+    SeqNum tail_seen;  // When it was dated. A record that it makes comes later.
     Request request;
     AnyCallback done;
     std::unique_ptr<Error> last_error;

@@ -119,6 +119,17 @@ TEST(Outcome, IsUnknownIfAnAttemptWentUnanswered) {
   }
 }
 
+TEST(Retry, BeginsAgainAfterATrimThatCannotHaveTakenItsRecord) {
+  FakeCluster cluster(1);
+  Client seasoned(options_for(cluster));
+  ASSERT_EQ(seasoned.append(kAppend)->seq, 1U);
+  cluster.set_mood(0, Mood::kFindsTheDateTooOld);
+  EXPECT_EQ(seasoned.append(kAppend)->seq, 2U);
+  // For all that this one has seen, record 1 was its own.
+  const Error error = Client(options_for(cluster)).append(kAppend).error();
+  EXPECT_TRUE(error.code == ErrorCode::kTrimmed && error.outcome == Outcome::kUnknown && !error.retry);
+}
+
 TEST(Outcome, IsNotAppliedIfOnlyTheQuestionForADateWentUnanswered) {
   FakeCluster cluster(1);
   cluster.set_mood(0, Mood::kFrozen);

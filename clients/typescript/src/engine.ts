@@ -32,6 +32,8 @@ export interface Operation {
   sentAt: number;
   /** An append's date. While it is 0, attempts only ask for one, and can't take effect. */
   since: bigint;
+  /** When it was dated. A record that it makes comes later. */
+  tailSeen: bigint;
   failures: number;
   maybeApplied: boolean;
   lastFailure: Failure | undefined;

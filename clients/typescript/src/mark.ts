@@ -19,6 +19,10 @@ export class Mark {
     output.bytes(message);
   }
 
+  get seq(): bigint {
+    return this.#seq;
+  }
+
   note(life: bigint, seq: bigint): void {
     if (seq <= this.#seq) return;
     this.#life = life;

@@ -68,6 +68,7 @@ export class Session implements Owner {
       deadline,
       sentAt: now,
       since: 0n,
+      tailSeen: 0n,
       failures: 0,
       maybeApplied: false,
       lastFailure: undefined,
@@ -131,13 +132,13 @@ export class Session implements Owner {
   }
 
   /**
-   * If nothing of the call is on its way, it can begin again after the trim. Otherwise a retry could make a
-   * second record.
+   * If the trim can have taken no record of the call, that begins again after it. Otherwise a retry could
+   * make a second record.
    */
   #onTrim(operation: Operation, failure: Failure, engine: number): void {
     const { seq = 0n } = failure;
-    if (inDoubt(operation) || seq <= operation.since)
-      return this.#fail(operation, { ...failure, retry: false });
+    const isSafe = !inDoubt(operation) || (failure.retry && seq <= operation.tailSeen + 1n);
+    if (!isSafe || seq <= operation.since) return this.#fail(operation, { ...failure, retry: false });
     const now = this.clock.read();
     this.noteTrimPoint(seq);
     this.#setDate(operation);
@@ -145,8 +146,11 @@ export class Session implements Owner {
   }
 
   #setDate(operation: Operation): void {
+    if (!inDoubt(operation)) {
+      operation.maybeApplied = false;
+      operation.tailSeen = this.mark.seq;
+    }
     operation.since = this.#trimmedBefore;
-    operation.maybeApplied = false;
   }
 
   #attempt(operation: Operation, first: number, now: number): void {

@@ -295,11 +295,11 @@ void Appends::confirm_trim(Append& append, const Check& check) {
   if (reply.status == AppendStatus::kTrimmed)
     return refuse_as_trimmed(append, reply.seq, reply.trimmed_before);
   ++met_trim_;
-  // Sent again it has a new date, which is safe unless a copy may have made a record.
-  const bool maybe_applied = has_other_copies(append);
+  // Sent again it has a new date, which is safe unless a copy may have made a record that is trimmed.
   refuse(append, {ErrorCode::kTrimmed,
                   "so much was trimmed while the append was on its way that it can't be told from a repeat",
-                  reply.trimmed_before, maybe_applied, !maybe_applied});
+                  reply.trimmed_before, has_other_copies(append),
+                  !may_have_lost_record(append, reply.trimmed_before)});
 }
 
 bool Appends::may_have_made(const Append& append, SeqNum record) const {

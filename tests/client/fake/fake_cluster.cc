@@ -92,7 +92,11 @@ class FakeCluster::Server final : public client::Connection::Listener,
                                              .retry = true,
                                              .seq = SeqNum(log.trimmed_before())});
     }
-    if (mood == Mood::kServes || mood == Mood::kFreezesAtAnAppend) return serve(label, message, out);
+    if (mood == Mood::kFindsTheDateTooOld && append && append->since < SeqNum(2))
+      return append_message(out,
+                            wire::Error{append->request, wire::ErrorCode::kTrimmed, true, true, SeqNum(2)});
+    if (mood == Mood::kServes || mood == Mood::kFreezesAtAnAppend || mood == Mood::kFindsTheDateTooOld)
+      return serve(label, message, out);
     const bool applies = mood == Mood::kAppliesAndDoubts || mood == Mood::kAppliesAndHangsUp;
     if (Buffer unsent; applies) serve(label, message, unsent);
     if (mood == Mood::kAppliesAndHangsUp) {

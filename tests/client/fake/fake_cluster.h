@@ -18,7 +18,8 @@ enum class Mood : uint8_t {
   kAppliesAndHangsUp,
   kAppliesAndDoubts,  // Answers that the outcome is unknown.
   kRejectsToken,
-  kBabbles,  // Sends answers that are cut short.
+  kFindsTheDateTooOld,  // Unless it is 2 or later. The outcome is unknown.
+  kBabbles,             // Sends answers that are cut short.
 };
 
 class FakeCluster {

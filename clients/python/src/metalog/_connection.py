@@ -35,6 +35,7 @@ class Operation:
         "request",
         "sent_at",
         "since",
+        "tail_seen",
         "wait_until",
         "waiter",
     )
@@ -47,6 +48,7 @@ class Operation:
         self.sent_at = 0.0
         # An append's date. While it is 0, attempts only ask for one, and can't take effect.
         self.since = 0
+        self.tail_seen = 0  # When it was dated. A record that it makes comes later.
         self.failures = 0
         self.in_window = False
         self.maybe_applied = False

@@ -18,6 +18,10 @@ class Mark:
         """The message that follows a connection's hello."""
         return _RESUME.pack(_RESUME.size - _wire.U32.size, _wire.RESUME, 0, 0, *self._life_and_seq)
 
+    @property
+    def seq(self) -> int:
+        return self._life_and_seq[1]
+
     def note(self, life: int, seq: int) -> None:
         if seq > self._life_and_seq[1]:
             self._life_and_seq = (life, seq)

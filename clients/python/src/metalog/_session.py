@@ -195,7 +195,7 @@ class Session:
             body, left = request.body_waiting(wait), left - wait
         elif request.kind == _wire.DATED_APPEND:
             if not operation.since and self.clock.real < self._date_is_fresh_until:
-                operation.since, operation.maybe_applied = self._trimmed_before, False
+                self._set_date(operation)
             body = _wire.SINCE.pack(operation.since) + body if operation.since else _DATE_REQUEST.body
         # A little short of the deadline, so that the engine's own account of a failure arrives in time. If
         # there are other engines it is shorter still, in case this one is cut off from the cluster.
@@ -305,14 +305,20 @@ class Session:
             self._fail(operation, error)
 
     def _on_trim(self, connection: Connection, operation: Operation, error: MetalogError) -> None:
-        """If nothing of the call is on its way, it can begin again after the trim. Otherwise a retry
+        """If the trim can have taken no record of the call, that begins again after it. Otherwise a retry
         could make a second record."""
-        if operation.in_doubt() or error.seq <= operation.since:
+        is_safe = not operation.in_doubt() or (error.retry and error.seq <= operation.tail_seen + 1)
+        if not is_safe or error.seq <= operation.since:
             self._fail(operation, error_for(error.code, error.message, error.outcome, False, error.seq))
             return
         self._note_trim_point(error.seq)
-        operation.since, operation.maybe_applied = error.seq, False
+        self._set_date(operation)
         self._attempt(operation, connection.index)
+
+    def _set_date(self, operation: Operation) -> None:
+        if not operation.in_doubt():
+            operation.maybe_applied, operation.tail_seen = False, self._settings.mark.seq
+        operation.since = self._trimmed_before
 
     def _rest(self, operation: Operation, error: MetalogError, next_engine: int) -> None:
         pause = backoff(0.005 if error.code == "unavailable" else 0.02, operation.failures)
