@@ -7,6 +7,7 @@
 
 #include "bench/load/function.h"
 #include "common/base/hash.h"
+#include "common/base/memory.h"
 
 namespace metalog::bench {
 namespace {
@@ -73,6 +74,7 @@ client::Milliseconds Generator::patience(Time now) const {
 }
 
 Results Generator::run() {
+  advise_huge_heap();
   const auto guard = boost::asio::make_work_guard(*context_);
   alarm_.ring_by(plan_.start);
   context_->run();

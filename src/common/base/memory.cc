@@ -3,6 +3,7 @@
 #include <malloc.h>
 #include <sys/mman.h>
 
+#include <cstdlib>
 #include <memory>
 
 namespace metalog {
@@ -20,6 +21,17 @@ void advise_huge_pages(void* memory, size_t size_bytes) {
 void populate_huge_pages(void* memory, size_t size_bytes) {
   advise_huge_pages(memory, size_bytes);
   for (size_t at = 0; at < size_bytes; at += kPageBytes) static_cast<char*>(memory)[at] = 0;
+}
+
+// The first block is mapped by itself, and freeing it teaches glibc to take such blocks from the heap and to
+// keep them. The second is then the front of the thread's heap, from which its next allocations are cut.
+void advise_huge_heap() {
+  constexpr size_t kAdvisedBytes = size_t{12} << 20;
+  for (int block = 0; block < 2; ++block) {
+    void* const memory = std::malloc(kAdvisedBytes);
+    if (memory != nullptr) advise_huge_pages(memory, kAdvisedBytes);
+    std::free(memory);
+  }
 }
 
 void return_free_memory() {

@@ -22,6 +22,8 @@ inline void prefetch_memory(const void* memory, size_t size_bytes = 1) {
 void advise_huge_pages(void* memory, size_t size_bytes);
 // The same, and then touches every page, which may zero some bytes. It is slow, so it is for a job.
 void populate_huge_pages(void* memory, size_t size_bytes);
+// The same advice for the first megabytes that a new thread allocates, which hold its slots and buffers.
+void advise_huge_heap();
 
 // The allocator keeps what is freed in the middle of its heap. This hands that to the system, in some
 // milliseconds.

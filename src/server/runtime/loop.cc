@@ -3,6 +3,7 @@
 #include <poll.h>
 #include <sys/prctl.h>
 
+#include "common/base/memory.h"
 #include "server/runtime/busy_poll.h"
 #include "server/runtime/clients.h"
 #include "server/runtime/peers.h"
@@ -281,6 +282,7 @@ std::future<Health> Loop::ask_health() {
 
 void Loop::run() {
   name_this_thread(name_);
+  advise_huge_heap();
   // By default a timer may be 50 us late, which is a large part of a pause.
   prctl(PR_SET_TIMERSLACK, Duration(5us).count());
   CHECK(space_.poller.watch(mailbox_.fd(), kWakeKey));
