@@ -32,6 +32,7 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [storage-turns](storage-turns.md): Making a storage loop's turn cost only what changed.
 - [ordered-only-answers](ordered-only-answers.md): Why replicas answer with ordered records only.
 - [cold-reads](cold-reads.md): Serving a flood of reads from disk after a power cut.
+- [pacing-a-catch-up](pacing-a-catch-up.md): Rebuilding a replica under load, at a pace that its peers can spare.
 - [large-records-and-pages](large-records-and-pages.md): Reading large records within a page's limits.
 - [whole-log-scans](whole-log-scans.md): Merging the shards into one scan.
 - [hot-tag-backlog](hot-tag-backlog.md): Keeping a backlog on one tag cheap.
@@ -61,6 +62,7 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [engine-hedging](engine-hedging.md): When an engine asks a second replica.
 - [engine-overload](engine-overload.md): Holding requests back under overload.
 - [flooding-clients](flooding-clients.md): Keeping one client's flood from slowing the others.
+- [a-floods-backlog](a-floods-backlog.md): Letting new calls pass what a flood has left.
 - [tenants](tenants.md): Bounding what one token can take of an engine.
 
 ## Traffic and large clusters
