@@ -12,12 +12,13 @@ bool is_passing(int error_number) { return error_number == EAGAIN || error_numbe
 }  // namespace
 
 void Workspace::wake_readers() {
-  for (const auto& rings : written_rings) writes += rings->wake_reader() ? 1 : 0;
+  for (wire::Rings* rings : written_rings) writes += rings->wake_reader() ? 1 : 0;
   written_rings.clear();
 }
 
 Connection::~Connection() {
   if (rings_) rings_->close();
+  if (home_ != nullptr) std::erase(home_->written_rings, rings_.get());
 }
 
 // A short leftover moves to the shared buffer. A long one stays put, or it would be copied at every read.
@@ -49,7 +50,7 @@ Status Connection::read(Workspace& space, Buffer& input, size_t limit_bytes, uin
 
 Status Connection::read_stream(Workspace& space, Buffer& into, size_t limit_bytes, uint32_t events) {
   const size_t before = into.size();
-  const Status status = events == Poller::kRingEvent ? Status() : read_socket(space, into, limit_bytes);
+  Status status = events == Poller::kRingEvent ? Status() : read_socket(space, into, limit_bytes);
   if (reads_ring_) {
     into.shrink_to(before);  // Those were bells.
   } else if (rings_) {
@@ -142,7 +143,8 @@ Status Connection::flush(Workspace& space) {
 Result<size_t> Connection::write_stream(Workspace& space, Bytes bytes) {
   if (uses_rings()) {
     const size_t size_bytes = rings_->write(bytes);
-    space.written_rings.push_back(rings_);
+    space.written_rings.push_back(rings_.get());
+    home_ = &space;
     space.sent_bytes += size_bytes;
     return size_bytes;
   }

@@ -14,7 +14,7 @@ struct Workspace {
   // It must follow the sends of a turn.
   void wake_readers();
 
-  std::vector<std::shared_ptr<wire::Rings>> written_rings;
+  std::vector<wire::Rings*> written_rings;  // Counting references would wait for each write.
   Poller poller;
   Buffer plain;
   Buffer sealed;
@@ -77,7 +77,7 @@ class Connection {
 
   // Between loops, lets a Unix socket's streams move to rings. The maker's next write offers them. If
   // anything fails on either side, the socket stays in use. From now on the connection stays with this
-  // thread.
+  // workspace.
   void allow_rings(wire::Rings::Side side);
   bool uses_rings() const { return rings_ && rings_->has_moved(); }
   // Before a sleep on the socket alone. False if there is input already.
@@ -109,6 +109,7 @@ class Connection {
   std::shared_ptr<wire::Inbox> inbox_;
   std::optional<wire::Rings::Side> awaits_rings_;  // Until they are offered, or taken.
   std::shared_ptr<wire::Rings> rings_;
+  Workspace* home_ = nullptr;  // Once it has written to the rings.
   bool reads_ring_ = false;
   bool heard_in_ring_ = false;         // Since the last `watch`.
   uint64_t socket_bytes_ = 0;          // All that has been read from it,

@@ -173,7 +173,9 @@ class SegmentedLog final : public Log {
     for (const Bytes lines : wanted_) {
       if (!lines.empty()) touch_memory(lines.data());
     }
-    for (const Bytes lines : wanted_) prefetch_memory(lines.data(), lines.size());
+    for (const Bytes lines : wanted_) {
+      for (size_t at = kCacheLineBytes; at < lines.size(); at += kCacheLineBytes) touch_memory(&lines[at]);
+    }
   }
 
   uint64_t loads_finished() const override { return shared_.rounds.loads_finished; }
