@@ -82,7 +82,8 @@ ActorFactory SimCluster::factory(const Member& member) const {
                                   .log = options_.log,
                                   .index = options_.index,
                                   .live_bytes = options_.live_bytes,
-                                  .id_grace_records = options_.id_grace_records});
+                                  .id_grace_records = options_.id_grace_records,
+                                  .checks_short_paths = true});
       case Role::kRelay:
         return make_relay(env, {.seeds = members});
       default:

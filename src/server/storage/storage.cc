@@ -35,7 +35,14 @@ class Storage final : public Actor, private Feed::Listener {
               *this),
         live_(env.disk(), *log_, options.log.recent_bytes, options.live_bytes),
         held_disk_(env, options.log.capacity_bytes),
-        context_{env, feed_, *log_, *index_, live_, held_disk_, options.id_grace_records},
+        context_{env,
+                 feed_,
+                 *log_,
+                 *index_,
+                 live_,
+                 held_disk_,
+                 options.id_grace_records,
+                 options.checks_short_paths},
         checkpointer_(context_, kSegmentsPerCheckpoint * options.log.segment_bytes,
                       [this] { return save(); }) {
     index_->on_upcoming([&log = *log_](std::span<const Location> records) { log.prefetch(records); });

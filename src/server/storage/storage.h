@@ -20,6 +20,8 @@ struct StorageOptions {
   // The IDs of trimmed records stay in the index while the log grows by at least this much, or is idle
   // briefly.
   uint64_t id_grace_records = 20'000;
+  // Compares each result of a short path with the general path's. It is costly, and for the simulator.
+  bool checks_short_paths = false;
   // Whether the node keeps data from before a restore, outside its loops' folders. It doesn't block.
   std::function<bool()> has_replaced_data = [] { return false; };
 };

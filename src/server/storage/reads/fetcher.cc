@@ -108,7 +108,14 @@ bool Fetcher::serve_usual(const Request& request) {
   if (!answerer_.answer_usual(fetch, glance, reply)) return false;
   turn_bytes_ += reply.items.size();
   send(request, reply);
+  if (context_.checks_short_paths) check_usual(request, reply);
   return true;
+}
+
+void Fetcher::check_usual(const Request& request, const wire::FetchReply& usual) {
+  const std::string expected = encoded(usual);
+  wire::FetchReply general = reply_to(request, history_.coverage(request.fetch.tag));
+  CHECK(answerer_.answer(request.fetch, false, general) == Lookup::kReady && encoded(general) == expected);
 }
 
 // Whether a tag is forgotten depends on all its records up to the newest trim.

@@ -58,6 +58,7 @@ class Fetcher final : private DiskLine::Member {
   using Places = std::map<Question, Place>;
 
   bool serve_usual(const Request& request);
+  void check_usual(const Request& request, const wire::FetchReply& usual);
   void begin(Request& request);
   // An answer must reach this far.
   SeqNum least_through(const wire::Fetch& fetch) const;

@@ -3,22 +3,19 @@
 namespace metalog::storage {
 
 Coverage TagHistory::coverage(const TagKey& tag) const {
-  Coverage coverage{replica_log_.through(), replica_log_.end().length};
-  if (tag == kWholeShard) return {coverage.through, replica_log_.settled().length};
-  coverage.clear = std::min(coverage.clear, replica_log_.first_pending(tag));
-  coverage.clear = replica_log_.hold_changes().first_command(tag, coverage.clear);
-
-  SeqNum newest = replica_log_.max_seq();
+  if (tag == kWholeShard) return {replica_log_.through(), replica_log_.settled().length};
+  Coverage coverage = unlinked_coverage(tag, replica_log_.first_pending(tag));
   if (const TagLinks* links = replica_log_.links().of_tag(tag)) {
     const Offset ordered = replica_log_.ordering().ordered.length;
+    SeqNum newest = replica_log_.max_seq();
     if (!links->postings().empty()) newest = std::max(newest, links->postings().back().seq);
     coverage.clear = std::min(coverage.clear, links->first_undecided(ordered));
     // A record enters its home shard only after its links are ordered.
     coverage.open_links = links->first_undecided() < ordered;
     const SeqNum known = links->maybe_unlisted() ? SeqNum() : replica_log_.links().known_through();
     if (coverage.open_links) coverage.through = std::min(coverage.through, known);
+    coverage.open_links |= newest > coverage.through;
   }
-  if (newest > coverage.through) coverage.open_links = true;
   return coverage;
 }
 

@@ -142,13 +142,15 @@ Ruling Admission::refuse_for_trim(AppendStatus status, SeqNum seq) const {
 Lookup Admission::find_id(const TagKey& tag, Bytes id, const RecordView& record,
                           std::optional<wire::ShardAppendReply>& earlier, SeqNum& trimmed) {
   const uint32_t hash = id_hash(context_.env.cluster, id);
-  if (replica_log_.holds().file().empty() && context_.index.lacks_id(replica_log_.shard(), tag, hash))
-    return Lookup::kReady;
+  const bool is_new =
+      replica_log_.holds().file().empty() && context_.index.lacks_id(replica_log_.shard(), tag, hash);
+  if (is_new && !context_.checks_short_paths) return Lookup::kReady;
   const auto status_of = [&](const Entry& entry) {
     return same_content(entry.record, record) ? AppendStatus::kDuplicate : AppendStatus::kIdReused;
   };
 
   context_.index.find_pending(replica_log_.shard(), tag, hash, pending_);
+  CHECK(!is_new || pending_.empty());
   if (!pending_.empty() && replica_log_.staged(pending_.front().offset)) {
     writer_.flush();  // That gives it a location.
     context_.index.find_pending(replica_log_.shard(), tag, hash, pending_);
@@ -166,6 +168,7 @@ Lookup Admission::find_id(const TagKey& tag, Bytes id, const RecordView& record,
   std::optional<Identified> found;
   const Lookup lookup = history_.identify(
       tag, hash, kept_from(), [&](const Entry& entry) { return entry.record.id == id; }, found);
+  CHECK(!is_new || (lookup == Lookup::kReady && !found && history_.newest_passed_over() == SeqNum()));
   // The engine finds out about a record that is erased and not yet marked, when it confirms the answer.
   if (found)
     earlier = {.status = found->entry.erased ? AppendStatus::kErased : status_of(found->entry),

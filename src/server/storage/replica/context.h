@@ -73,7 +73,8 @@ struct Context {
   Index& index;
   LiveRecords& live;
   HeldDisk& held_disk;
-  uint64_t id_grace_records = 0;  // As in StorageOptions.
+  uint64_t id_grace_records = 0;  // These two are as in StorageOptions.
+  bool checks_short_paths = false;
   DiskLine disk_line{log};
   BulkReader bulk_reader{log};
   LinkRouter link_router{env, feed};
