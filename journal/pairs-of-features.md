@@ -82,7 +82,8 @@ has what each gave. It asked one question more than the first reader: does each 
 | 7 | Releasing appends of one tag went one to a cut, so 2,324 of 5,000 timed out. | They wait only for pending holds (cc2c991). |
 
 The reader then read those fixes, and the pairs that they touch, and found nothing more. It also ran them against each other: backups amid holds, releases, trims and erasures, a backup that keeps dying while a purge waits, and 300 fresh
-seeds of `RandomBackups`.
+seeds of `RandomBackups`. A later change lets a client give an append in doubt a newer date (8a4fb05). That was read against trims, holds, erasures and restores too: a record that the call makes lies past the new
+date, and an older date is refused wherever a newer one is.
 
 These limits were seen by reading, and not run:
 
