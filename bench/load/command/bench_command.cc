@@ -234,7 +234,9 @@ class BenchCommand {
     }
     if (results.totals.wrong_answers > 0)
       return Failure{text(results.totals.wrong_answers, " answers were wrong")};
-    if (results.error_count() > 0) return Failure{text(results.error_count(), " operations failed")};
+    if (results.error_count() > 0)
+      return Failure{
+          text(results.error_count(), " operations failed, the first with: ", results.first_error)};
     return {};
   }
 
