@@ -44,7 +44,7 @@ A second reader found that a replica which hadn't heard of an erasure could pull
 ## What remains
 - The checker excuses any `trimmed` append to an erased tag once the history has a hole, so it seldom checks that new appends work.
 - A purge's time grows with the whole log, and a restart loses its progress.
-- Every purge rewrites every held file, whether or not it has the data, and waits while there is no room for that.
+- Every purge rewrites every held file, whether or not it has the data. Without room for that, it [shifts the file](pairs-of-features.md#a-purge-on-a-full-disk).
 - Tags and request IDs stay. Replicas index their logs again by them.
 
 ## The rules in detail

@@ -30,4 +30,4 @@ So it never sends an erasure without `upto`. Stories cover how clients choose th
 | --- | --- |
 | The simulator's seed 43417, from bb3dd05 to 80492c8: "trimmed_before lies past the tag's floor". It passed later only because seeds drift. | A false alarm, with no erasure in it. A release named `upto` 91, the tag's last record up to there was 86, and a trim before 91 rightly ended the hold. The checker knew of a later record, 95, and took the release to stand at 91, which is no record of the tag. It now takes the last record up to `upto`. |
 | `tests/outside/run.py --seed 7201 --seconds 70 --keep 6 --rate 500 --processes 1`, at 2cda94a: the benchmark had 45 appends told `trimmed` (measured once). | A fault of the product. We had blamed a rebuilt replica, but none was primary yet. All nodes were killed just after a forgetting, so clients never learned its point. Their next appends had the older date, and a primary refused every tag once a forgetting had passed that. With that rule mended, the run passes (measured once). Seed 31, for 60 s, still had 5 appends refused, 10 ms after a restart of all nodes. [An engine that had just started](pairs-of-features.md#the-date-1) is the likely cause. |
-| 16 failed calls in one `--hold` benchmark, whose error wasn't recorded. | Not found. Three runs at aa8e710 with the same flags had none, on 8 cores and at half the rate. That benchmark counted `trimmed`, `conflict` and `id_reused` as wrong answers, and not as failed calls, so they were timeouts or refusals. |
+| 16 failed calls in one `--hold` benchmark, whose error wasn't recorded. | Not found. Three runs at aa8e710 with the same flags had none, on 8 cores and at half the rate. That benchmark counted `trimmed`, `conflict` and `id_reused` as wrong answers, and not as failed calls, so they were timeouts or refusals. Five more runs after 8a4fb05 had none either, overloaded on three cores (measured). The script showed only the benchmark's last line, which now has the first error. |

@@ -71,8 +71,7 @@ So the starvation is gone, and twice calm is met on 32 cores and not reliably on
 
 ## What remains
 - While 100,000 erasures are listed, each checkpoint of the metalog has 3 MB more. The list shrinks once they are purged and the calls have stopped. That and the sweeps are the likely rest of the p99, but neither is profiled.
-- A binary `Release` without `upto`, which none of our clients sends for a whole hold, is dated when the engine takes it.
-- An append's own `release` ends whatever hold its record meets.
+- A `Release` without `upto`, and an append's own `release`, had no date. [They have one now](pairs-of-features.md#late-releases).
 
 ## The rules in detail
 As they stood shortly before 0.3.0. The manual gives the outline.

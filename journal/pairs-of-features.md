@@ -53,7 +53,7 @@ An engine that had no metalog yet answered the question for a date with 1, and t
 one often is while primaries change. The engine now answers after a fence, and a story fails without that. The failed run's own logs are gone, so that this was its cause is inferred. Refusing the question as `unavailable`
 would have been shorter, but fails a client that doesn't retry.
 
-An HTTP append that arrives before its engine has the metalog still gets the date 1, since no later one is known to be safe. It may be told `trimmed`.
+An HTTP append that arrives before its engine has the metalog still gets the date 1, since no later one is known to be safe. It was told `trimmed`, which asks for no retry, and [now gets a 503](#the-open-points).
 
 ## A refused signal that landed
 An engine sent a signal twice, and the second copy was told `ended`, as `not_applied`. Then the tag was forgotten, a new workflow took the ID, and the first copy reached it. The trimmed release refuses such a copy only if
@@ -66,6 +66,65 @@ the call began before that trim.
 
 ## Moving a held file's front, once more
 The index in memory was replaced after the runs that shift at every chance. With the new one, 1,500 further seeds of such a build passed (simulated).
+
+## Faults found after the table
+| fault | what was done |
+| --- | --- |
+| A hub passed on hints of an earlier incarnation, and its relays gave them their own. They could deny a record of the new history. | The hub drops them (4f3b063). |
+| The clients refused a release whose `before` lay past its caller's own, older `upto` as `beyond_tail`, though the log was longer. | 21bdee8 took that check out. That was wrong: nothing else bounded `before`, so a late attempt gave up held records that were younger than the call. a22e0c9 put it back as `invalid`, in two clients and in HTTP. [Now the primary does it](#late-releases). |
+| A parent could miss the erasure of a child whose start was trimmed before any dispatcher had saved it. | b83b1a2 only stated it, and kept the random runs clear of it. f5be335 mended it. |
+| At 72 racks, half of the functions waited for credit at the shards of the busiest shared tags. | [A merged fetch is cheap again](a-floods-backlog.md) (19ba01b). |
+| The test of old workflows listed them before any dispatcher had made new tables. | 3139f9a made it wait, and [weakened it](changed-fault-tests.md). 0e77525 made it strict again. |
+
+## The open points
+### A twin of a spared record
+Seed 900600 at 4f3b063: an erasure spared a later record by a digest of its bytes, and so also an identical earlier one, which a further tag's hold kept.
+
+| option | verdict |
+| --- | --- |
+| Put the attempt into the digest. | The first idea. But a record whose further tags are on its own shard has no attempt, and the story fails there too. |
+| End the purge only once held records are copied forward, which goes by number. | It delays every purge, and a backup's pieces would still have the twin. |
+| A digest of the ID, and of the attempt or else the batch. | Chosen. The log's table gives a position's batch. The metalog also no longer has a hash of anyone's data. |
+
+### Late releases
+The primary now bounds every release, and tells the engine if it would touch a later hold or record. The clients' checks are gone.
+
+- `release --before` could raise the floor of a hold that began after the call. Doing nothing whenever there is a younger hold, as a whole release does, would never work on a tag whose every append holds. So it goes by
+  the hold's beginning. The held file doesn't store that, so in doubt the call is refused, and never told of a success.
+- A `Release` without `upto` is dated by its arrival. That date may be too early, so it gets an error that may be retried.
+- A releasing append has only the trim point as its date. One with a condition needs no other.
+
+| for an unconditional releasing append | verdict |
+| --- | --- |
+| The client reads the tail first. | Exact, but a round trip and a new message in three clients. |
+| The tail when its socket was last seen empty. | Exact, and built first. A release that followed its hold at once was nearly always refused and sent again: 9.6 ms at the median, against 1.2 for a plain append (measured once, 300 calls). |
+| The same, with 20 ms of slack. | Chosen: 1.1 ms, and no refusal. It uses a clock, but no promise rests on it. A retry is a duplicate, and an append of unknown outcome may land at any time. `if_last` is exact. |
+
+### A purge on a full disk
+It could be blocked for good: in 8 of 12 shapes of `HeldRoom`, no purge ended within a minute (simulated). One shard's held records may take half of a disk, and then never have room for a copy of themselves.
+Redacting in place could tear all replicas at once. So such a file is shifted past its old end, as for released records, and its front is punched out and synced. Each write now also cuts off what an earlier boot left beyond it.
+96 further seeds passed.
+
+### Smaller ones
+| fault | fix |
+| --- | --- |
+| A backup failed if erasures were compacted while it ran. | It keeps those that come. If it was cut off and has missed some, it copies the shard again. Doing only the latter might never end under a large job. |
+| A replaced primary could refuse an ID as erased that a new record had. | A strong read confirms it, as for a trim. |
+| An undated append that met a starting engine could be told `trimmed`. | It is told `unavailable`. Refusing all such appends would fail the many that succeed with the date 1. |
+| An HTTP `upto` from before a restore is a number of the new history. | No server can tell that from the number. The mark does, and the workflows' calls now take it too. |
+| With a dispatcher in the history, `metalog check` looked for no missing number. | It excuses only those that a trim has passed. |
+| `http.crowds` got a 429 in two of four sanitized runs. | It wasn't slowness. Each token's session takes two files that no budget counted, so files ran out first. A newcomer now closes idle connections until its call has three. Moving only its own file down was my first fix, and left none for its session. |
+
+### A hot tag behind a paused engine
+On real machines with 8 s kept, 13 appends to a busy tag failed as `trimmed` after less than 3 s. A busy log keeps trimmed IDs for a quarter of its retention, and a tag that loses records all the time then refuses every older date.
+Clients began again only if no attempt was in doubt, and a paused engine always leaves one.
+
+| option | verdict |
+| --- | --- |
+| Keep the IDs for 15 s in any case. | It makes that index nearly three times as large (computed), and only moves the limit. |
+| Begin again if the new trim point lies below all that the client had seen when it dated the call. | Chosen. Any record of the call comes later, so the new date still protects it. It isn't done if the primary has found the ID among the trimmed. |
+
+The SDKs' case gave the same error before the change, with a real paused engine. It wasn't run again at full size.
 
 ## The next reading
 After further fixes, another model that had written none of the code read all 36 pairs again, with the primary's rules, the held files, the purge, the backup, the clients and the HTTP side open together. The table's last column
