@@ -16,6 +16,9 @@ TEST(RequestLists, AgreeWithAMapForEachClient) {
   };
   Random random(1);
   RequestLists lists;
+  const auto any_of = [&](const RequestLists::List& list) {
+    return std::max(lists.any_of(list, Pool::kAppends), lists.any_of(list, Pool::kReads));
+  };
   std::vector<Client> clients(5);
   for (uint32_t step = 0; step < 20'000; ++step) {
     // Two pools use the same places.
@@ -29,13 +32,13 @@ TEST(RequestLists, AgreeWithAMapForEachClient) {
       requests.erase(gone);
     }
     for (const Client& client : clients) {
-      const Token any = lists.any_of(client.list);
+      const Token any = any_of(client.list);
       ASSERT_TRUE(client.requests.empty() ? any == 0 : client.requests.contains(any));
     }
   }
   for (auto& [list, requests] : clients) {
     EXPECT_FALSE(requests.empty());
-    while (const Token token = lists.any_of(list)) {
+    while (const Token token = any_of(list)) {
       lists.remove(list, requests.at(token));
       requests.erase(token);
     }

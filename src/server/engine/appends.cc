@@ -36,7 +36,7 @@ Appends::Appends(const Context& context, Reads& reads, bool network_repeats)
 [[gnu::flatten]] void Appends::start(Address client, const wire::DatedAppend& request, Form form) {
   CHECK(request.since != SeqNum());
   Append& append = slots_.acquire();
-  new (&append.caller) Caller(Caller::of(client, request, context_.env.now));
+  append.caller.reset(client, request, context_.env.now);
   if (!context_.clients.admit(append.caller, request.records.size())) return slots_.release(append);
   context_.clients.track(append.caller, append.token);
   ++started_;
@@ -174,7 +174,8 @@ void Appends::send(Append& append) {
   request.since = append.since;
   request.forgotten_before = context_.state().trims().forgotten_before();
   request.id_was_quoted = append.form.id_was_quoted;
-  request.if_last = append.impossible ? SeqNum::max() : append.if_last;
+  request.if_last.reset();
+  if (append.if_last) request.if_last = append.impossible ? SeqNum::max() : *append.if_last;
   request.records = append.records.view();
   request.incarnation = context_.state().incarnations().current_in_short();
   request.hold = append.hold;

@@ -138,16 +138,16 @@ void Clients::abandon(const Caller& caller, const std::optional<Refusal>& refusa
   refuse(caller, {refusal->code, refusal->message, refusal->seq, maybe_applied});
 }
 
-Token Clients::any_request_of(Address client) const {
+Token Clients::any_request_of(Address client, Pool pool) const {
   const auto found = accounts_.find(client);
-  return found == accounts_.end() ? 0 : requests_.any_of(found->second->requests);
+  return found == accounts_.end() ? 0 : requests_.any_of(found->second->requests, pool);
 }
 
 void Clients::forget(Address client) {
   const auto found = accounts_.find(client);
   if (found == accounts_.end()) return;
   const Account& account = *found->second;
-  CHECK(account.bytes[0] == 0 && account.bytes[1] == 0 && requests_.any_of(account.requests) == 0);
+  CHECK(account.bytes[0] == 0 && account.bytes[1] == 0 && account.requests == RequestLists::List());
   if (--account.tenant->clients == 0) tenants_.erase(TenantId{account.tenant->id});
   accounts_.erase(found);
   latest_account_ = nullptr;

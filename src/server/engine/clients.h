@@ -17,10 +17,15 @@ struct Account;
 
 // Whom a request came from, and what it holds until it is answered.
 struct Caller {
-  // `head` has a request's number and its timeout.
-  static Caller of(Address client, const auto& head, Time now) {
-    const Duration timeout = head.timeout_ms == 0 ? 5s : std::chrono::milliseconds(head.timeout_ms);
-    return {client, head.request, now + timeout, now};
+  // `head` has a request's number and its timeout. A slot's is filled in place, since the copy of a struct
+  // that was just written stalls the processor.
+  void reset(Address from, const auto& head, Time now) {
+    client = from;
+    request = head.request;
+    deadline = now + (head.timeout_ms == 0 ? 5s : std::chrono::milliseconds(head.timeout_ms));
+    began = now;
+    held_bytes = link = permit_tries = 0;
+    blocking = large_page = false;
   }
 
   Address client{};
@@ -134,7 +139,7 @@ class Clients {
   void abandon(const Caller& caller, const std::optional<Refusal>& refusal, bool maybe_applied = false);
 
   // The slot of one of its tracked requests. Zero if there is none.
-  Token any_request_of(Address client) const;
+  Token any_request_of(Address client, Pool pool) const;
   // Its requests must have ended.
   void forget(Address client);
   void end_turn();

@@ -24,6 +24,8 @@ constexpr size_t kMaxCommandBytes = 64 * kKiB;
 const wire::Read& head_of(const wire::Scan& scan) { return scan.read; }
 const auto& head_of(const auto& request) { return request; }
 
+[[gnu::flatten]] bool take_whole(Bytes body, auto& request) { return take(body, request) && body.empty(); }
+
 Upstream::IsNear in_domain_of(const Member& engine) {
   return [domain = engine.domain](const Member& relay, Address /*loop*/) { return relay.domain == domain; };
 }
@@ -131,29 +133,15 @@ class Engine final : public Actor, Feed::Listener {
 
  private:
   void abandon_requests(Address client, const std::optional<Refusal>& refusal) {
-    while (const Token token = clients_.any_request_of(client)) {
-      switch (pool_of(token)) {
-        case Pool::kAppends:
-          appends_.abandon(token, refusal);
-          break;
-        case Pool::kReads:
-          reads_.abandon(token, refusal);
-          break;
-        case Pool::kScans:
-        case Pool::kBulkScans:
-          scans_.abandon(token, refusal);
-          break;
-        case Pool::kCommands:
-          commands_.abandon(token, refusal);
-          break;
-        case Pool::kHeldLists:
-          held_lists_.abandon(token, refusal);
-          break;
-        case Pool::kDates:
-          dates_.abandon(token, refusal);
-          break;
-      }
-    }
+    const auto abandon = [&](Pool pool, auto& requests) {
+      while (const Token token = clients_.any_request_of(client, pool)) requests.abandon(token, refusal);
+    };
+    abandon(Pool::kAppends, appends_);
+    abandon(Pool::kReads, reads_);
+    abandon(Pool::kScans, scans_);
+    abandon(Pool::kCommands, commands_);
+    abandon(Pool::kHeldLists, held_lists_);
+    abandon(Pool::kDates, dates_);
   }
 
   void on_entry(const Change& change) override {
@@ -199,15 +187,17 @@ class Engine final : public Actor, Feed::Listener {
 
   template <class Request>
   [[gnu::noinline]] bool serve_one(Address client, Bytes body) {
-    const std::optional<Request> request = decode<Request>(body);
-    if (!request) return false;
+    Request request;
+    if (!take_whole(body, request)) return false;
     const Refusal* refusal = watermarks_.refusal_for(client);
-    refusal != nullptr ? clients_.refuse(caller_of(client, *request), *refusal) : start(client, *request);
+    refusal != nullptr ? clients_.refuse(caller_of(client, request), *refusal) : start(client, request);
     return true;
   }
 
   Caller caller_of(Address client, const auto& request) const {
-    return Caller::of(client, head_of(request), env_.now);
+    Caller caller;
+    caller.reset(client, head_of(request), env_.now);
+    return caller;
   }
 
   // Refuses it if not.

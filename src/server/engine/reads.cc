@@ -12,7 +12,7 @@ Reads::Reads(const Context& context, size_t early_answer_bytes)
 
 [[gnu::flatten]] void Reads::start(Address client, const wire::Read& request) {
   Read& read = slots_.acquire();
-  new (&read.caller) Caller(Caller::of(client, request, context_.env.now));
+  read.caller.reset(client, request, context_.env.now);
   read.query.reset(request, read.caller, context_.env);
   if (!context_.clients.admit(read.caller, 0)) return slots_.release(read);
   context_.clients.track(read.caller, read.token);

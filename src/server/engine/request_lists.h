@@ -38,12 +38,10 @@ class RequestLists {
     item.next = std::exchange(free_, link / kBits);
   }
 
-  // The pool and slot of one request. Zero if there is none.
-  Token any_of(const List& list) const {
-    for (const uint32_t first : list) {
-      if (first != 0) return items_[first].base + std::countr_zero(items_[first].slots);
-    }
-    return 0;
+  // The slot of one request. Zero if there is none.
+  Token any_of(const List& list, Pool pool) const {
+    const Item& item = items_[list[static_cast<size_t>(pool)]];
+    return item.slots == 0 ? 0 : item.base + std::countr_zero(item.slots);
   }
 
  private:
