@@ -48,6 +48,6 @@ Simulated, one run each: `traffic_sim --racks 9 --storage 32 --shards 32 --rate 
 | **up to 4 times, or a 24th of the storage loops that it has asked** | **0.8 to 2.4** | **65 to 75** |
 
 The mean alone lost 4% of the peak on 72 racks of uneven machines (two seeds, `--racks 72 --engines 1 --rate 4000 --functions 400 --stalls 2 --uneven 2 --frame-ns 20000 --request-ns 70000`).
-There the few suspects are the slow loops, and suspicion unloads them sooner than the [relay's watch](room-at-gateways.md) does. The chosen limit leaves clusters of up to 119 loops as they were.
+There the few suspects are the slow loops, and suspicion unloads them sooner than the [relay's watch](room-at-gateways.md) does. The chosen limit leaves clusters of up to 119 loops as they were, and lost 1.5% in those runs.
 
 I also guessed that repeats of fetches that were only waiting for their frames added to the relays' peers. They were under a thousandth of the fetches.

@@ -27,7 +27,7 @@ class MessageCounts {
  public:
   explicit MessageCounts(World& world) : world_(world) {
     world.network().add_filter([this](const Host& from, const Host& to, const Message& message) {
-      count(role_of(from.address()), role_of(to.address()), message);
+      count(from.address(), to.address(), message);
       return Treatment::kDeliver;
     });
   }
@@ -35,9 +35,10 @@ class MessageCounts {
   void print_and_clear(const Window& window) {
     for (const auto& [kind, count] : std::exchange(counts_, {})) {
       const auto& [from, to, type] = kind;
-      std::printf("    %9s to %-9s %-18s %9.0f /s %8.2f MB/s\n", kRoleNames[static_cast<size_t>(from)],
-                  kRoleNames[static_cast<size_t>(to)], count.name.c_str(), window.per_second(count.messages),
-                  window.per_second(count.bytes) / 1e6);
+      std::printf("    %9s to %-9s %-18s %9.0f /s %8.2f MB/s %6zu pairs\n",
+                  kRoleNames[static_cast<size_t>(from)], kRoleNames[static_cast<size_t>(to)],
+                  count.name.c_str(), window.per_second(count.messages), window.per_second(count.bytes) / 1e6,
+                  count.pairs.size());
     }
   }
 
@@ -46,11 +47,13 @@ class MessageCounts {
     std::string name;
     uint64_t messages = 0;
     uint64_t bytes = 0;
+    boost::unordered_flat_set<std::pair<Address, Address>> pairs;
   };
 
-  void count(Role from, Role to, const Message& message) {
-    if (from == Role::kClient || to == Role::kClient) return;
-    Count& count = counts_[{from, to, message.type}];
+  void count(Address from, Address to, const Message& message) {
+    if (role_of(from) == Role::kClient || role_of(to) == Role::kClient) return;
+    Count& count = counts_[{role_of(from), role_of(to), message.type}];
+    count.pairs.emplace(from, to);
     count.bytes += kMessageHeaderBytes + message.body.size();
     if (count.messages++ > 0) return;
     const std::string described = describe_message(world_, message);
@@ -177,6 +180,8 @@ int main(int argc, char** argv) {
   app.add_option("--fan-out", options.tuning.fan_out, "More relays than this have hubs")
       ->check(CLI::PositiveNumber);
   app.add_option("--gateways-from-relays", options.tuning.gateways_from_relays);
+  app.add_option("--peers-without-grid", options.tuning.most_peers_without_grid, "The most of a relay");
+  app.add_option("--peers-in-grid", options.tuning.peers_in_grid)->check(CLI::PositiveNumber);
   CLI11_PARSE(app, argc, argv);
   options.round_trip = round_trip_us * 1us;
   options.frame_cost = frame_ns * 1ns;

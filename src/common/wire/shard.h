@@ -28,6 +28,8 @@ struct Route {
   uint64_t token = 0;
   Timestamp sent;
   bool congested = false;  // Set by a loop on the way that has too long a queue.
+  // In a grid, the second relay on the way. Beyond the first relay it names that one, for the way back.
+  Address partner{};
 };
 
 struct ShardAppend {

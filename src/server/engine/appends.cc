@@ -167,7 +167,7 @@ void Appends::send(Append& append) {
   const Address path = context_.router.path_to(entrance, append.timeouts);
   if (append.sends > 0 && env.backlog_bytes(path) > kMaxBacklogBytes) return;
   wire::ShardAppend& request = request_;
-  context_.router.fill(request.route, entrance, append.token);
+  context_.router.fill(request.route, entrance, append.token, append.timeouts);
   request.primary = shard.primary;
   request.shard = append.shard;
   request.epoch = shard.epoch;
@@ -460,6 +460,8 @@ void Appends::on_timer(Append& append) {
   context_.feed.expect_entry();  // It may have missed a new epoch.
   PeerHealth& peers = context_.env.peers;
   const Address primary = context_.state().shard(append.shard).primary;
+  const Address entrance = append.timeouts == 0 && append.gateway != Address() ? append.gateway : primary;
+  if (context_.router.lost_in_partner(entrance, append.sent_at)) return send(append);
   const bool moving = peers.is_in_transit(context_.router.path_to(primary, append.timeouts), append.sent_at);
   if (!append.resting && (moving || (!is_stranded(append) && !peers.may_repeat(append.sent_at)))) {
     return set_timer(append, peers.next_try(append.sent_at));

@@ -19,8 +19,10 @@ bool Router::poll() {
   const Address before = std::exchange(relay_, relay());
   if (std::exchange(members_index_, state.members_index()) != members_index_ || before != relay_) {
     gateways_ = Gateways(state, relay_, env_.tuning.gateways_from_relays);
+    partners_.lay_out(state, relay_);
+    list_avoided();
   }
-  if (before != relay_) avoided_.clear();
+  if (partners_.poll()) list_avoided();
   if (relay_ == Address()) {
     hang_up_at_ = kNever;
   } else if (before == Address()) {
@@ -34,16 +36,32 @@ bool Router::poll() {
   return true;
 }
 
+void Router::on_avoid(Address from, wire::AvoidGateways message) {
+  if (from != relay_) return;
+  avoided_by_[message.relay] = std::move(message.loops);
+  list_avoided();
+}
+
+void Router::list_avoided() {
+  avoided_.clear();
+  for (const auto& [relay, loops] : avoided_by_) {
+    if (relay == relay_ || partners_.uses(relay)) avoided_.insert(avoided_.end(), loops.begin(), loops.end());
+  }
+}
+
+// It gets a copy, so nobody waits for it.
+void Router::give_suspect_a_chance(wire::Fetch copy) {
+  copy.route.partner = partners_.take_suspect(copy.route.replica);
+  if (copy.route.partner != Address()) env_.send(relay_, copy);
+}
+
 void Router::keep_direct_connections() {
   if (relay_ != Address()) hang_up_at_ = env_.now + kLinger;
 }
 
 void Router::hang_up_on_replicas() {
   hang_up_at_ = kNever;
-  for (const Member& member : feed_.state().members()) {
-    if (member.role != Role::kStorage) continue;
-    for (uint8_t loop = 0; loop < member.loops; ++loop) env_.hang_up(member.address(loop));
-  }
+  for (const Address loop : loops_of(feed_.state(), Role::kStorage)) env_.hang_up(loop);
 }
 
 Address Router::entrance(ShardId id, bool may_probe) {
@@ -92,7 +110,9 @@ bool Router::choose(ShardId id, Tries& tries, bool hot) {
   const ShardState& shard = feed_.state().shard(id);
   if (shard.replicas.empty()) return false;
   choices_.resize(feed_.state().shard_count());
-  tries.replica = tries.count == 0 ? first_choice(shard, hot) : next_choice(shard, tries);
+  const bool afresh = tries.count == 0 ||
+                      (tries.answer == Tries::Answer::kNone && lost_in_partner(tries.replica, tries.sent_at));
+  tries.replica = afresh ? first_choice(shard, hot) : next_choice(shard, tries);
   if (tries.count == 0 && !hot && !peers_.suspects(tries.replica)) choices_[id] = {env_.now, tries.replica};
   peers_.asked(tries.replica);
   return true;
@@ -100,11 +120,13 @@ bool Router::choose(ShardId id, Tries& tries, bool hot) {
 
 bool Router::may_hedge(Tries& tries) {
   if (env_.peers.is_in_transit(path_to(tries.replica, tries.timeouts), tries.sent_at)) return false;
+  if (tries.answer == Tries::Answer::kNone && lost_in_partner(tries.replica, tries.sent_at))
+    return ++hedges_, true;
   const std::vector<Address>& replicas = feed_.state().shard(tries.shard).replicas;
   const auto is_trusted = [&](Address replica) { return !peers_.suspects(replica); };
   const bool stranded = !is_trusted(tries.replica) && tries.timeouts < replicas.size() &&
                         std::ranges::any_of(replicas, is_trusted);
-  if (!stranded && !sent_by_old_relay(tries.sent_at)) {
+  if (!stranded && tries.sent_at >= left_relay_at_) {
     const bool in_line =
         tries.answer == Tries::Answer::kQueued && env_.now - tries.sent_at < env_.tuning.longest_timeout;
     if (in_line || !peers_.may_repeat(tries.sent_at)) return false;
@@ -118,7 +140,8 @@ bool Router::may_hedge(Tries& tries) {
 void Router::describe(Health& health) const {
   health.counter("engine_fetches_total", "Fetches sent to replicas.", fetches_);
   health.counter("engine_hedges_total", "Fetches sent again because a replica was slow.", hedges_);
-  health.gauge("engine_slow_replicas", "Storage loops and relays that requests avoid.", peers_.suspects());
+  health.gauge("engine_slow_replicas", "Storage loops and relays that requests avoid.",
+               peers_.suspects() + partners_.suspects());
 }
 
 }  // namespace metalog::engine

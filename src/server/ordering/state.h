@@ -24,6 +24,9 @@
 
 namespace metalog {
 
+// With f+2, one slow replica delays no one. With 2f+1, f+1 are left after f failures, and can order.
+inline size_t full_replica_count(size_t f) { return std::max(f + 2, 2 * f + 1); }
+
 struct EpochStart {
   Epoch epoch;
   Offset start;

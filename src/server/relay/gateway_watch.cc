@@ -13,6 +13,7 @@ constexpr size_t kLeastAnswers = 16;
 constexpr double kChanceToLeave = 0.03;
 constexpr double kMostChance = 0.25;
 constexpr Duration kShortestAbsence = 4s;
+constexpr Duration kReminder = 1s;
 
 }  // namespace
 
@@ -22,11 +23,20 @@ void GatewayWatch::note_answers(Address loop, size_t answers, size_t congested) 
   of_loop.congested += congested;
 }
 
-void GatewayWatch::inform(Address engine) {
-  if (!informed_.insert(engine).second) return;
-  wire::AvoidGateways message;
+void GatewayWatch::inform(Address asker) {
+  if (!informed_.insert(asker).second) return;
+  wire::AvoidGateways message{env_.self};
   for (const auto& [loop, until] : avoided_until_) message.loops.push_back(loop);
-  env_.send(engine, message);
+  env_.send(asker, message);
+  if (role_of(asker) != Role::kEngine) return;
+  for (const auto& [partner, passed_on] : of_partners_) env_.send(asker, passed_on);
+}
+
+void GatewayWatch::on_avoid(wire::AvoidGateways message) {
+  wire::AvoidGateways& known = of_partners_[message.relay];
+  if (known.loops != message.loops)
+    erase_if(informed_, [](Address asker) { return role_of(asker) == Role::kEngine; });
+  known = std::move(message);
 }
 
 std::map<Address, double> GatewayWatch::find_full() const {
@@ -64,8 +74,11 @@ void GatewayWatch::leave(Address loop, const State& state) {
 void GatewayWatch::poll(const State& state) {
   if (env_.now < period_ends_) return;
   period_ends_ = env_.now + kPeriod;
-  if (std::erase_if(avoided_until_, [&](const auto& item) { return item.second <= env_.now; }) > 0)
+  if (std::erase_if(avoided_until_, [&](const auto& item) { return item.second <= env_.now; }) > 0 ||
+      env_.now >= inform_again_at_) {
     informed_.clear();
+    inform_again_at_ = env_.now + kReminder;
+  }
   std::map<Address, double> full = find_full();
   for (const auto& [loop, slowness] : full) {
     if (were_full_.contains(loop) && !avoided_until_.contains(loop) &&

@@ -39,7 +39,6 @@ class Relay final : public Actor, Feed::Listener {
         return;
       case wire::Subscribe::kType:
         if (const auto request = message.as<wire::Subscribe>()) on_subscribe(from, *request);
-        forwarder_.on_subscribe(from);
         [[fallthrough]];
       default:
         if (!feed_.receive(from, message)) publisher_.receive(from, message);

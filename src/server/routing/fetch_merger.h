@@ -49,6 +49,7 @@ class FetchMerger {
           upto(fetch.upto),
           min_through(fetch.min_through),
           replica(fetch.route.replica),
+          partner(fetch.route.partner),
           key(fetch.route.engine, fetch.route.token),
           limit(fetch.limit),
           limit_bytes(fetch.limit_bytes),
@@ -57,7 +58,7 @@ class FetchMerger {
           backward(fetch.backward) {}
 
     auto question() const {
-      return std::tie(tag, after, upto, min_through, replica, limit, limit_bytes, incarnation, shard,
+      return std::tie(tag, after, upto, min_through, replica, partner, limit, limit_bytes, incarnation, shard,
                       backward);
     }
 
@@ -66,6 +67,7 @@ class FetchMerger {
     SeqNum upto;
     SeqNum min_through;
     Address replica;
+    Address partner;
     Key key;
     uint32_t limit;
     uint32_t limit_bytes;

@@ -4,14 +4,19 @@
 
 namespace metalog {
 
-Gateways::Gateways(const State& state, Address relay, uint32_t from_relays) {
-  size_t loops = 0;
+std::vector<Address> loops_of(const State& state, Role role) {
+  std::vector<Address> loops;
   for (const Member& member : state.members()) {
-    if (member.role != Role::kRelay) continue;
-    if (member.address() == with_loop(relay, 0)) rank_ = loops + loop_of(relay);
-    loops += member.loops;
+    for (uint8_t loop = 0; member.role == role && loop < member.loops; ++loop)
+      loops.push_back(member.address(loop));
   }
-  if (loops < from_relays) rank_.reset();
+  return loops;
+}
+
+Gateways::Gateways(const State& state, Address relay, uint32_t from_relays) {
+  const std::vector<Address> relays = loops_of(state, Role::kRelay);
+  const auto found = std::ranges::find(relays, relay);
+  if (found != relays.end() && relays.size() >= from_relays) rank_ = found - relays.begin();
 }
 
 // A group's shards list its members in different orders, and must all get the same gateway.

@@ -9,13 +9,17 @@ namespace metalog {
 
 namespace wire {
 
-// From a relay to its engines. It replaces the last one.
+// From a relay to those whose requests it passes to storage. It replaces that relay's last one.
 struct AvoidGateways {
   static constexpr uint8_t kType = 79;
+  Address relay{};
   std::vector<Address> loops;
 };
 
 }  // namespace wire
+
+// In the order of the members.
+std::vector<Address> loops_of(const State& state, Role role);
 
 // The gateways of one relay loop.
 class Gateways {

@@ -6,13 +6,10 @@
 #include <map>
 #include <span>
 
-#include "server/ordering/entry.h"
+#include "server/ordering/state.h"
 #include "server/sequencer/sequencer.h"
 
 namespace metalog {
-
-// With f+2, one slow replica delays no one. With 2f+1, f+1 are left after f failures, and can order.
-inline size_t full_replica_count(size_t f) { return std::max(f + 2, 2 * f + 1); }
 
 class Placement {
  public:

@@ -4,6 +4,7 @@
 
 #include "common/actor/folder_owner.h"
 #include "server/routing/gateways.h"
+#include "server/routing/grid.h"
 #include "server/storage/anchor.h"
 #include "server/storage/checkpointer.h"
 #include "server/storage/congestion.h"
@@ -200,6 +201,8 @@ class Storage final : public Actor, private Feed::Listener {
   // Cuts ride for free on the frames that such a relay sends here anyway.
   bool is_gateway_of(const Member& /*relay*/, Address loop) const {
     const State& state = feed_.state();
+    if (const Grid grid(state, loop, env_.tuning); grid.column_of(env_.self) != grid.own_column())
+      return false;
     const Gateways gateways(state, loop, env_.tuning.gateways_from_relays);
     for (ShardId shard = 0; shard < state.shard_count(); ++shard) {
       if (gateways.to(state.shard(shard)) == env_.self) return true;
