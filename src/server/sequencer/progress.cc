@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <tuple>
 
+#include "server/ordering/tree.h"
+
 namespace metalog {
 namespace {
 
@@ -34,6 +36,7 @@ bool leads_to(const Extent& from, const Extent& to) {
 Progress::Progress(const AwakeClock& clock, const State& tip, const Tuning& tuning)
     : clock_(clock),
       tip_(tip),
+      fan_out_(tuning.fan_out),
       unheard_{.heard = clock.now() + kNewLeaderGrace},
       delays_(clock, tuning),
       shards_(tip.shard_count()) {
@@ -50,6 +53,7 @@ void Progress::on_report(const wire::Report& report, bool relayed) {
   if (!was_live) loop.steady_since = clock_.now();
   if (!was_live || report.leaving || report.disk_full != loop.disk_full) ++news_;
   loop.heard = clock_.now();
+  loop.disconnected = false;
   loop.applied = std::max(loop.applied, report.applied);
   const Time due = std::exchange(
       loop.next_report, loop.heard + (report.busy ? wire::kBusyReportInterval : wire::kReportInterval));
@@ -105,6 +109,7 @@ void Progress::lost(Address loop) {
   attendance_.forget(loop);
   const auto found = loops_.find(loop);
   if (found == loops_.end()) return;
+  found->second.disconnected = true;
   found->second.heard = std::min(found->second.heard, clock_.now() - kSilence + kReconnectGrace);
 }
 
@@ -249,6 +254,13 @@ bool Progress::live(Address address) const {
   return progress.boot != BootId{} && progress.boot == tip_.boot_of(address) &&
          clock_.now() - progress.heard < kLiveWithin &&
          absence(address) < patience() - (kSilence - kLiveWithin);
+}
+
+bool Progress::seems_up(Address address) const {
+  if (live(address)) return true;
+  const LoopProgress& progress = loop(address);
+  return progress.boot != BootId{} && progress.boot == tip_.boot_of(address) && !progress.disconnected &&
+         absence(address) < kLongestUsualAbsence && Tree(tip_.members(), fan_out_).is_large();
 }
 
 Time Progress::away_since(Address address) const {

@@ -17,7 +17,8 @@ struct LoopProgress {
   Time steady_since{};        // It has been live without a break since then.
   Time next_report = kNever;  // When that is due.
   MetaIndex applied;
-  Time relayed_at;  // When a report last came through a relay.
+  Time relayed_at;            // When a report last came through a relay.
+  bool disconnected = false;  // Since its last report.
   bool leaving = false;
   bool disk_full = false;
   uint64_t stored_bytes = 0;
@@ -69,6 +70,8 @@ class Progress {
   // How far it trailed the metalog when it last reported. Nothing if it has been silent for kSilence.
   std::optional<Duration> lag(Address loop) const;
   bool live(Address loop) const;
+  // For people. In a large cluster every report passes relays, and a short silence may be theirs.
+  bool seems_up(Address loop) const;
   // It is live, or only trails the metalog, which an overloaded loop does under any leader.
   bool heard(Address loop) const { return this->loop(loop).boot != BootId{} && lag(loop); }
   // When it was last heard. That may have been in an earlier term, if absences were inherited.
@@ -116,6 +119,7 @@ class Progress {
 
   const AwakeClock& clock_;
   const State& tip_;
+  const uint32_t fan_out_;
   const LoopProgress unheard_;
   Attendance attendance_{clock_};
   Delays delays_;

@@ -167,6 +167,27 @@ TEST_F(Hubs, WithAllOfThemLostRelaysGoToTheSequencersAndLaterReturn) {
   EXPECT_EQ(cluster.leader()->host().metric("sequencer_subscribers"), 3);
 }
 
+TEST_F(Hubs, StarvedRelaysMakeNoStorageNodeLookDownAndALostOneStillDoes) {
+  const auto down = [&] {
+    const auto status = *decode<wire::ClusterStatus>(engine(0).insist(wire::StatusCommand{}).text);
+    return std::ranges::count(status.nodes, false, &wire::NodeStatus::up);
+  };
+  for (const Duration delay : {60ms, 150ms, 0ms}) {
+    for (Host* relay : cluster.hosts(Role::kRelay)) relay->options.max_turn_delay = delay + 20us;
+    for (int i = 0; i < 12; ++i) {
+      load.run_for(300ms, 0.2);
+      EXPECT_EQ(down(), 0) << delay / 1ms;
+    }
+  }
+  load.finish();
+  cluster.storage(0).crash();
+  cluster.storage(1).power_loss();
+  cluster.run_for(100ms);
+  EXPECT_EQ(down(), 1);
+  cluster.run_for(1s);
+  EXPECT_EQ(down(), 2);
+}
+
 TEST_F(Hubs, TheyFollowANewLeader) {
   cluster.leader()->power_loss();
   load.run_for(500ms, 5);
