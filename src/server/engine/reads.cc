@@ -157,7 +157,8 @@ void Reads::keep_for_fence(Read& read, const wire::FetchReply& reply) {
 
 void Reads::judge(Read& read, const wire::FetchReply& reply) {
   CHECK(read.stage == Stage::kFetching);
-  if (reply.status == wire::FetchStatus::kTooLarge) return fetch_large_page(read);
+  // A check has no client, and asks for a large page anyway.
+  if (reply.status == wire::FetchStatus::kTooLarge && read.append == 0) return fetch_large_page(read);
   const State& state = context_.state();
   const Query& query = read.query;
   Excerpt excerpt;

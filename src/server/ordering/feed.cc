@@ -84,6 +84,8 @@ void Feed::on_fence_reply(Address from, wire::FenceReply reply) {
   }
   const std::optional<Fence> fence = fences_.on_reply(from, std::move(reply));
   if (!fence) return;
+  // No leader has an empty log, and whoever passes a fence may count on the founding.
+  if (fence->index == MetaIndex() && fence->applied_at_start == MetaIndex()) return (void)fences_.request();
   if (fence->index < fence->applied_at_start) {
     return applier_.halt_on_other_history(text("its leader has committed only ", fence->index, " entries"));
   }

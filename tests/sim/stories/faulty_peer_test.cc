@@ -29,6 +29,21 @@ class FaultyPeer : public Story {
     cluster.run_until("the batch's cut", [&] { return shard(0).ordered.length == end; });
   }
 
+  // Its sender sends what `change` makes of the first message for which that returns true, in place of it.
+  template <class T>
+  void alter_first(const std::function<bool(T&)>& change) {
+    network().add_filter([this, change](const Host& from, const Host& to, const Message& message) {
+      std::optional<T> value = message.as<T>();
+      if (altered || !value || !change(*value)) return Treatment::kDeliver;
+      altered = true;
+      cluster.world().scheduler().after(
+          0s, [&sender = cluster.host_at(from.address()), &to, bytes = encoded(*value)] {
+            sender.send(to.address(), *decode<T>(bytes));
+          });
+      return Treatment::kDrop;
+    });
+  }
+
   std::string halt_reasons() {
     std::string all;
     for (const Host* host : cluster.hosts(Role::kStorage)) all += host->halt_reason().value_or("");
@@ -36,6 +51,7 @@ class FaultyPeer : public Story {
   }
 
   Host& peer = cluster.world().add_host("faulty", address_of(Role::kStorage, "faulty"));
+  bool altered = false;
 };
 
 TEST_F(FaultyPeer, ANumberingThatEndsInsideASeqRangeHaltsTheNextPrimary) {
@@ -67,6 +83,32 @@ TEST_F(FaultyPeer, AnOutcomeThatComesBeforeItsLinkIsDropped) {
   replicate({{.kind = EntryKind::kOutcome, .outcome_entry = {.link = Offset(1)}}});
   cluster.run_for(100ms);
   EXPECT_EQ(shard(0).ordered.length, Offset());
+}
+
+TEST_F(FaultyPeer, AnAppendWithAnUnknownChangeOfAHoldIsDropped) {
+  alter_first<wire::ShardAppend>([](auto& request) { return request.hold = wire::HoldChange{9}, true; });
+  append(tag, "only");
+  EXPECT_TRUE(altered);
+  EXPECT_THAT(engine(0).held(), IsEmpty());
+}
+
+TEST_F(FaultyPeer, TheCheckOfAConflictIsRepeatedIfItsAnswerIsCalledTooLarge) {
+  const SeqNum first = append(tag, "first");
+  alter_first<wire::FetchReply>(
+      [](auto& reply) { return reply.status = wire::FetchStatus::kTooLarge, true; });
+  EXPECT_EQ(engine(1).append(tag, "late", {.if_last = SeqNum()}).seq, first);
+  EXPECT_TRUE(altered);
+}
+
+TEST_F(FaultyPeer, AFenceOfNoEntryIsAskedForAgain) {
+  const size_t uninformed = cluster.drop({.types = {wire::SnapshotPiece::kType}});
+  alter_first<wire::FenceReply>([](auto& reply) { return std::exchange(reply.commit, {}) != MetaIndex(); });
+  restart_engine(0);
+  const Pending pending = engine(0).start(append_of(tag, "only"));
+  cluster.run_for(100ms);
+  network().remove_filter(uninformed);
+  EXPECT_TRUE(engine(0).await(pending).ok());
+  EXPECT_TRUE(altered);
 }
 
 TEST_F(FaultyPeer, AClaimOfNoEntryLeavesTheEnginesCacheAlone) {

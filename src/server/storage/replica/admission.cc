@@ -14,7 +14,8 @@ bool Proposal::parse(const Context& context, ShardId shard, Bytes packed, const 
   conditions = wanted;
   bytes = packed;
   records.clear();
-  if (packed.empty() || packed.size() > kMaxAppendBytes) return false;
+  if (packed.empty() || packed.size() > kMaxAppendBytes || wanted.hold > wire::HoldChange::kGiveUp)
+    return false;
   while (!packed.empty()) {
     if (records.size() == kMaxAppendRecords || !take_record(packed, records.emplace_back())) return false;
     if (records.size() > 1 && records.back().tag != records.front().tag) return false;
