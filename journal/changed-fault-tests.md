@@ -187,5 +187,6 @@ Where it says that a story fails without a rule, the rule was taken out and the 
 | `AReleaseInAPausedEngineLeavesALaterHoldAlone` waits 100 ms and not 10 (bc154cc). | No, and neither is the product: a releasing append now has 20 ms of slack. The promise was narrowed with it, to what holds for any append. Before, 300 of 300 HTTP releases that followed their hold through another engine got a 503 (measured). | Unchanged. |
 | `RandomWorkflows` always started its dispatchers first when it erased (b83b1a2). | No. That hid a fault, as the commit said. | The fault is mended, the exception is gone, and a third run retires the dispatchers too (f5be335). |
 | The test of old workflows waited for a dispatcher before it listed them (3139f9a). | No. It then asked only for some of them, in any state. | Stricter than before (0e77525): without a function, the list must have exactly these workflows and states. |
+| The story of a replaced primary and a dropped number makes the primary deaf, and no longer pauses it (ed584e3). | Yes. It expects the same, and fails without its rule. | Unchanged. |
 | The fault runs erase by a flag, and not by the seed's parity. | Yes. Each old run does what it did, and two are new. | Unchanged. |
 | The tests of the tag cache and of the demand for hints went with their code. | Yes. | Unchanged. |
