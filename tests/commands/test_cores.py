@@ -26,7 +26,7 @@ class Cores(unittest.TestCase):
         return cluster
 
     def test_a_local_cluster_grows_with_its_cores_and_serves(self) -> None:
-        for cores, shape in {1: ([1] * 2, [1] * 3, 6), 32: ([1] * 5, [3] * 3, 18)}.items():
+        for cores, shape in {1: ([1] * 2, [1] * 3, 6), 32: ([1] * 7, [3] * 3, 18)}.items():
             cluster = self.up("--cores", str(cores))
             self.assertEqual(shape_in(cluster.dir / "cluster.toml"), shape)
             cluster.run("append", "tag", "some data")
@@ -34,7 +34,7 @@ class Cores(unittest.TestCase):
 
     def test_other_flags_have_the_last_word(self) -> None:
         for flags, shape in {
-            "--engines 2 --storage 2 --shards 5": ([1] * 2, [2] * 2, 5),
+            "--engines 2 --storage 2 --shards 5": ([2] * 2, [2] * 2, 5),
             "--engine-loops 2 --storage-loops 2 --set cluster.shards=7": ([2] * 2, [2] * 3, 7),
         }.items():
             self.assertEqual(shape_in(self.up("--cores", "20", *flags.split()).dir / "cluster.toml"), shape)
