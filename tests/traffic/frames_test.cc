@@ -187,6 +187,29 @@ TEST_F(FramesTest, APauseOfThePeerDoesNotLengthenTheGapsAfterIt) {
   EXPECT_GT(each, Tuning().frames_per_peer * 0.7);
 }
 
+TEST(Pauses, ALongRoundTripEndsThemOnANetworkAndLengthensThemOnOneMachine) {
+  const Tuning tuning;
+  const Address peer = make_address(Role::kStorage, 2);
+  Frames frames(make_address(Role::kEngine, 1), tuning);
+  Time now = Time() + 1s;
+  const auto hear = [&](Duration round_trip) {
+    for (int turn = 0; turn < 500; ++turn) {
+      now += 1ms;
+      const std::string stamp =
+          encoded(wire::Stamp{wire::Timestamp::of(now), wire::Timestamp::of(now - round_trip)});
+      for (int i = 0; i < 2000; ++i) EXPECT_FALSE(frames.take(peer, {Ping::kType, {}}, now));
+      EXPECT_TRUE(frames.take(peer, {wire::Stamp::kType, stamp}, now));
+      frames.pause(now);
+    }
+  };
+  hear(200us);
+  EXPECT_EQ(frames.pause(now, false).until, now + tuning.longest_period);
+  EXPECT_EQ(frames.pause(now, true).until, now + tuning.longest_period);
+  hear(5ms);
+  EXPECT_EQ(frames.pause(now, false).until, now);
+  EXPECT_GT(frames.pause(now, true).until, now + tuning.longest_period);
+}
+
 // A relay that is busy with storage, and engines on its machine that have something to send all the time.
 class FramesInARack : public FramesTest {
  protected:

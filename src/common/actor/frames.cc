@@ -166,15 +166,19 @@ void Frames::fade(Time now) {
   });
 }
 
-Frames::Pause Frames::pause(Time now) {
+Frames::Pause Frames::pause(Time now, bool all_near) {
   recent_messages_ /= 1 + (now - std::exchange(faded_at_, now)) / (1.0 * kMessageMemory);
   // Far peers' messages have gathered already.
   const auto is_far = [&](const Totals& totals) {
     return totals.weight > 0 && totals.round_trip / tuning_.frames_per_peer > tuning_.longest_period;
   };
-  const Duration period = std::min(static_cast<int64_t>(recent_messages_) * tuning_.period_for_each_message,
-                                   tuning_.longest_period);
-  const Time until = std::ranges::any_of(totals_, is_far) ? now : now + period;
+  const bool are_slow = std::ranges::any_of(totals_, is_far);
+  // On one machine a long round trip is all queues, and fewer turns leave more of the cores for those.
+  const Duration longest = !are_slow  ? tuning_.longest_period
+                           : all_near ? tuning_.longest_period * 3 / 2
+                                      : 0s;
+  const Time until =
+      now + std::min(static_cast<int64_t>(recent_messages_) * tuning_.period_for_each_message, longest);
   // Whatever an engine took in sooner would only wait for its frame.
   const Time step = relay_ == Address() ? now : std::min(ready_at(relay_), now + tuning_.longest_step);
   return step > until ? Pause{step, relay_} : Pause{until};

@@ -70,7 +70,8 @@ class Frames {
   // Empties the outbox, and writes the frames that are due, or all. Returns when the next one is.
   Time flush(Outbox& outbox, Time now, const Write& write, bool all = false);
   // Call it once in each turn. Waking costs as much as tens of messages, so a loop lets them gather.
-  Pause pause(Time now);
+  // `all_near`: its peers are on this machine.
+  Pause pause(Time now, bool all_near = false);
 
   void describe(Health& health) const;
 

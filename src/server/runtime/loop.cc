@@ -203,7 +203,7 @@ class Loop::Boot final : public Env {
     busy_ += ended - now;
     slow_turns_ += ended - now > kSlowTurn ? 1 : 0;
     queue_delay.end_turn(now, ended, !space_.input_left, due);
-    const auto [until, ended_by] = frames.pause(now);
+    const auto [until, ended_by] = frames.pause(now, peers_.are_all_near());
     clients_.set_busy(std::max(until, ended) - now >= kBusyPeriod);
     if (space_.input_left || space_.output_left || due <= now || until - ended < kShortestPause) return;
     ++pauses_;

@@ -45,6 +45,7 @@ void Peers::send(Address to, Bytes messages) {
   Peer& peer = *found->second;
   if (peer.connected()) {
     const size_t line = peer.sending_line();
+    if (!peer.lines[line].connection->uses_rings()) socket_used_at_ = env_.now;
     return settle(to, peer, line, peer.lines[line].connection->send(space_, messages));
   }
   peer.waiting.append(messages);

@@ -33,6 +33,8 @@ class Peers {
   void review_secret();
 
   size_t backlog_bytes(Address peer) const;
+  // Whether all that was sent lately went through rings.
+  bool are_all_near() const { return env_.now > socket_used_at_ + 1s; }
   // A frame from that peer ends the sleep, and nothing else does.
   void sleep_until(Time deadline, Address ended_by);
   void describe(Health& health) const;
@@ -89,6 +91,7 @@ class Peers {
   uint64_t security_changes_ = 0;
   boost::unordered_flat_map<Address, std::unique_ptr<Peer>> peers_;
   std::map<Address, Whereabouts> nodes_;
+  Time socket_used_at_{};
   uint64_t messages_ = 0;
   uint64_t dropped_bytes_ = 0;
   uint64_t broken_lines_ = 0;
