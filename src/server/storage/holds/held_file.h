@@ -48,7 +48,10 @@ class HeldFile {
 
   // `chunk` is where the tag's name is. Both are zero if the file doesn't have the tag.
   Lookup find_hold(const TagKey& tag, StoredHold& hold, Location& chunk);
-  // Announces that `find_hold` will follow shortly.
+  // These announce that `find_id` or `find_hold` will follow shortly.
+  void prefetch_id(const TagKey& tag, uint32_t id_hash) const {
+    if (!empty()) index_.prefetch(copies_, tag, id_hash);
+  }
   void prefetch_hold(const TagKey& tag) const { index_.prefetch(roster_, tag, {.limit = UINT32_MAX}); }
   Lookup find_copies(const TagKey& tag, const PostingRange& range, std::vector<Posting>& found);
   Lookup find_id(const TagKey& tag, uint32_t id_hash, std::vector<Posting>& found);

@@ -37,6 +37,7 @@ size_t Primary::announce(size_t limit) {
     if (!proposal.parse(context_, replica_log_.shard(), records, arrival.conditions)) continue;
     const uint32_t id = id_hash(context_.env.cluster, proposal.records.front().id);
     context_.index.prefetch(replica_log_.shard(), proposal.tag, id);
+    replica_log_.holds().file().prefetch_id(proposal.tag, id);
     arrivals_[announced_++] = arrival;
   }
   return announced_;
