@@ -42,3 +42,28 @@ Simulated, one run each: `traffic_sim --racks 24 --engines 1 --rate 4000 --stall
 
 So the step is shorter from about 60 groups on. But at 96 groups, which is 72 racks with two loops on each storage node, real relays are near their limit at the peak. The grid therefore begins above 96.
 It hasn't run on real machines.
+
+With the limits lowered in a throwaway, 12 real relays formed a grid on one machine, and did 5,000 steps a second with no error while one was paused. Below the limit it costs nothing that could be measured: on four cores,
+6 relays and 12 storage nodes peaked at 133k and 131k before, and 134k and 140k after, with 3.0 µs a step in the relays either way.
+
+## From 24 to 240 relays
+Simulated, with one seed: `traffic_sim --racks N --engines 1 --rate 200 --fault F --of W --fault-windows 1 --window-ms 400 --slowness 8`. Each cell has the busiest node's frames a second, in thousands, and its peers,
+in the worse of the 400 ms of the fault and the 400 ms after it. A peer counts with a single frame. 144 racks is the largest size without a grid, and so the worst.
+
+| relay / storage loop | 24 racks | 72 | 144 | 240 |
+| --- | --- | --- | --- | --- |
+| calm | 13; 24 / 2.7; 11 | 28; 59 / 3.2; 27 | 28; 88 / 3.5; 50 | 31; 77 / 4.2; 25 |
+| the leader lost | 12; 25 / 2.8; 13 | 28; 92 / 3.3; 39 | | 29; 94 / 4.5; 60 |
+| the leader slow | 6; 39 / 2.6; 17 | 18; 70 / 3.0; 40 | | 17; 88 / 5.1; 63 |
+| a hub lost | 11; 26 / 3.0; 13 | 29; 62 / 3.7; 28 | | 31; 76 / 4.5; 25 |
+| a hub slow | 11; 28 / 2.8; 12 | 28; 65 / 3.7; 28 | | 31; 78 / 4.6; 24 |
+| a third lost | 19; 54 / 4.1; 22 | 36; 125 / 5.7; 52 | 33; 189 / 5.7; 98 | 35; 188 / 6.8; 63 |
+| a third slow | 11; 29 / 2.7; 15 | 26; 76 / 3.2; 31 | 26; 113 / 3.8; 77 | 28; 115 / 4.5; 49 |
+
+Without the grid, calm at 240 racks was 29; 114 / 5.2; 78. The busiest sequencer had at most 42,000 frames a second and 29 peers in all these runs. Its bytes grew from 10 to 37 MB/s in calm, and a relay's from 2.2 to 9.8, for ten times the shards and the load.
+
+## What is left
+- Peers are bounded, but by about 90 in calm and 190 while a third is lost, and not by a few dozen. A relay then also writes to the other members of its column's groups, and tries up to four partners in each column.
+- A row gains a relay for every 48 groups, so that term does grow: it is 3 at 240 racks, and would be 33 at 2,400. A third dimension would bound it.
+- A partner doesn't merge its row's fetches, which could spare a hot tag's replicas.
+- The code that judges peers and times repeats was to end smaller than at 2cda94a. It had 1,819 lines (frames, peers' health, tuning, the router, the applier, the feed, fences and the upstream), and has 2,116, with 123 more for partners.

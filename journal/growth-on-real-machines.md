@@ -60,5 +60,4 @@ That build also passed a relay's frames to its engines through shared memory, si
 ## What is left
 - At 3× the group with the busiest shared tag is the limit. It takes about 20,000 links a second, its loops are 98 to 100% busy, and 1.6M fetches a second are repeated in the cluster.
 - An append that spans shards takes 2.2 times a plain one's median at 2M, and 2.6 to 3 times at the peak. [Outcomes in the metalog](outcomes-in-the-metalog.md) are modelled, and not built.
-- A relay still writes to a gateway of every group.
 - No fault was run at 3×: the machines had no `nft`. On 12 racks, one storage machine at half speed cost a tenth (1.11M to 1.00M).

@@ -68,7 +68,7 @@ in the worse of the 400 ms of the fault and the 400 ms after it. A slow machine 
 Ten times the shards and the load gave the leader 4.3 times the bytes. Only the loss of a third caused failovers. The longest step was 174 to 207 ms when the leader was lost, and 92 to 147 when a hub was.
 
 What isn't bounded yet:
-- A relay's peers grow with the groups of replicas, one gateway each, and a storage loop's with those and with links. Neither is the tree's traffic.
+- A relay's peers grow with the groups of replicas, one gateway each, and a storage loop's with those and with links. Neither is the tree's traffic. [A grid](grid.md) has since bounded them.
 - After more than a second without any leader, nodes can't tell that from hubs that are cut off, and ask the sequencers after their random waits. At 36 racks that was 112 peers,
   but only 1,900 frames a second, and all were back under the hubs within 0.6 s of the leader's return.
 - A leader with an eighth of its budgets carried a quarter of the load at 24 racks, four fifths at 72, and 6% at 240, where its bytes ran out. It lost no primary.
@@ -128,3 +128,10 @@ the hubs, and the others are dealt out among them. There are 12 hubs for 72 rela
 A hub also serves its own rack, and it treats a relay as a relay treats an engine. Appends and fetches never take this way.
 
 A hub costs each fence, report and cut one more hop. The metric `relay_follows_sequencers` is 1 on hubs, and on a relay that has lost them all.
+
+## Starved relays
+With racks of one core, `status` showed 24 healthy storage nodes as down (measured). It called a loop up only if it was heard within 100 ms, and all its reports pass relays. With relays whose turns came up to 60 or 150 ms late,
+the simulator showed up to 6 of 12 down, with one change of primary in 16 such looks and none of the leader. So the cluster judged well, and its report didn't.
+
+Heartbeats straight to the leader would have cured that, but a loop can't tell a starved hub from a slow leader, so it would load the leader just then. In a large cluster `status` now waits for a second of silence, or a broken connection.
+Failover and `safe_to_stop` keep their limits. Shards can still show as under-replicated meanwhile, and with turns up to 400 ms late, 12 shards changed their primaries five times.

@@ -28,7 +28,8 @@ Measured with real processes:
 - On 1,182 cores, together with hubs and bundles, all of 2M steps a second were done, and the peak was 5.4M (one run each).
 - On one machine at 30,000 steps a second, the median append took 2.2 to 2.6 ms, and 2.0 to 2.8 at the commit before (five pairs). So small clusters neither gain nor lose.
 - 24 relays and 48 storage nodes on eight busy cores, with sequencers held to 6,000 packets a second, did 28,700 to 30,300 of 30,000 steps a second. 2cda94a did 23,500 to 25,500.
-  Read p99 was 107 to 250 ms, and no better without the limit on packets, so those cores set it.
+  Read p99 was 107 to 250 ms, and no better without the limit on packets, so those cores set it. On four shared cores, a later build did 29,200 and 24,300, at a read p99 of 235 and 306 ms.
+  Without the limit it did 29,000 at 239 ms, and the cores were full either way.
 
 ## Options for frames
 | option | verdict |
