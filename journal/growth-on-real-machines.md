@@ -27,7 +27,7 @@ With the tag cache I had also removed the low price in credits of a fetch that a
 | 1/64 | **7.64M** | chosen, since it still bounds what an engine sends |
 | none | 7.84M | |
 
-Two loops on each storage node gave 3.96M at 1×, but only 3.81M at 3× (at the full price). With 96 gateways, engines had many suspects again. I didn't find why.
+Two loops on each storage node gave 3.96M at 1×, but only 3.81M at 3× (at the full price). With 96 gateways, engines had many suspects again. The cause was [a limit on luck](suspicion-among-many.md#twice-the-gateways).
 
 ## Links are the whole gap
 I had blamed the busiest tag's group alone, and the number of gateways. A run without links showed otherwise. Commit a22e0c9 at 3×, with 1.2M functions:
