@@ -33,10 +33,6 @@ MergePlan plan_for(const Runs& inputs, const Checkpoint& checkpoint, uint64_t re
 
 }  // namespace
 
-bool is_mostly_trimmed(const Run& run, const Checkpoint& checkpoint) {
-  return 3 * reclaimable_postings(run, checkpoint) > 2 * run.postings;
-}
-
 MergePlan plan_merge(const Runs& idle, const Checkpoint& checkpoint, uint64_t oldest_generation,
                      size_t table_postings) {
   MergePlan best;
@@ -45,7 +41,9 @@ MergePlan plan_merge(const Runs& idle, const Checkpoint& checkpoint, uint64_t ol
   };
   std::map<std::pair<uint64_t, size_t>, Runs> peers;
   for (const auto& run : idle) {
-    if (is_mostly_trimmed(*run, checkpoint)) consider(plan_for({run}, checkpoint, 0));
+    // Waiting for most of a run to be trimmed keeps steady trimming cheap.
+    if (3 * reclaimable_postings(*run, checkpoint) > 2 * run->postings)
+      consider(plan_for({run}, checkpoint, 0));
     if (run->postings >= kFinalPostings) continue;
     const bool in_memory = run->generation >= oldest_generation;
     const size_t tier = tier_of(run->postings, in_memory ? table_postings / 256 : 2 * table_postings);

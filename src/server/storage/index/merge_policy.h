@@ -13,9 +13,6 @@ struct MergePlan {
   uint64_t reserve_bytes = 0;  // So much more of the disk must be free.
 };
 
-// Waiting for most of a run to be trimmed keeps steady trimming cheap.
-bool is_mostly_trimmed(const Run& run, const Checkpoint& checkpoint);
-
 // Of `idle`, the smallest merge that is due. A run whose generation is still in memory merges only with that
 // generation's runs, so that lookups can pass over it altogether.
 MergePlan plan_merge(const Runs& idle, const Checkpoint& checkpoint, uint64_t oldest_generation,

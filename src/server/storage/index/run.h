@@ -124,8 +124,6 @@ struct Run : std::enable_shared_from_this<Run> {
   uint64_t generation = 0;  // The newest that it has postings from. Zero after a restart.
   size_t summary_bytes = 0;
   bool merging = false;
-  bool awaited_trim = false;
-  bool failed_to_merge = false;
   Time merge_after{};
 };
 

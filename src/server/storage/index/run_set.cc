@@ -11,9 +11,6 @@ namespace {
 
 constexpr Duration kRetryDelay = 200ms;
 constexpr Duration kMergeRetryDelay = 5s;
-// Under steady trimming the next trims take the rest of a run, and then it goes without being rewritten.
-constexpr Duration kTrimPatience = 5s;
-constexpr uint64_t kLeastPatientPostings = 1 << 15;  // A smaller run is quickly rewritten.
 constexpr size_t kLeastStepPostings = 256;
 constexpr uint64_t kUsualPostingBytes = 22;
 
@@ -169,10 +166,6 @@ void RunSet::plan() {
   Runs idle;
   for (const auto& run : Runs(runs_)) {
     if (run->merging) continue;
-    if (run->postings >= kLeastPatientPostings && is_mostly_trimmed(*run, *current_) &&
-        !std::exchange(run->awaited_trim, true)) {
-      run->merge_after = std::max(run->merge_after, env_.now + kTrimPatience);
-    }
     if (std::ranges::all_of(run->parts, [&](const Part& part) { return expired(part, *current_); })) {
       replace({run}, nullptr);
     } else if (run->merge_after > env_.now) {
@@ -210,7 +203,8 @@ void RunSet::end_merge() {
   if (merged) return replace(merge->inputs(), *merged);
   if (merged.failure().error_number == EBADMSG) return fail(merged.failure());
 
-  if (!std::exchange(merge->inputs().front()->failed_to_merge, true))
+  const bool first_time = merge->inputs().front()->merge_after == Time{};
+  if (first_time)
     env_.log(Severity::kWarning, text("the index puts a merge off: ", merged.failure().message));
   for (const auto& run : merge->inputs()) {
     run->merging = false;
