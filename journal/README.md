@@ -56,6 +56,7 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [engine-index](engine-index.md): How an engine learns that a tag has changed.
 - [engine-cache-misses](engine-cache-misses.md): Why an engine's time went on cache misses.
 - [bundles-and-no-cache](bundles-and-no-cache.md): Sending requests in bundles, and removing the engine's tag cache.
+- [a-batch-in-the-engine](a-batch-in-the-engine.md): Why an engine still keeps a slot for each request, and its profile beside the floor's.
 - [room-at-gateways](room-at-gateways.md): Relays leave a gateway that has no room.
 - [growth-on-real-machines](growth-on-real-machines.md): Three times the machines, and what limits them.
 - [hints-at-scale](hints-at-scale.md): Sending hints of new records only where they help.
