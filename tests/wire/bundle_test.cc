@@ -88,5 +88,33 @@ TEST(Bundles, OneThatIsCutShortGivesOnlyItsWholeItems) {
   }
 }
 
+TEST(Bundles, LookingAheadGivesTheSameItemsWhereverOneIsCutShort) {
+  Random random(2);
+  const std::string text(10'000, 'x');
+  BundleWriter writer;
+  for (int item = 0; item < 20; ++item) {
+    wire::FetchReply reply = draw_reply(random, text);
+    reply.items = reply.items.substr(0, 10);
+    writer.add(reply);
+  }
+  for (size_t size = 0; size <= writer.body().size(); ++size) {
+    const std::string body(writer.body().substr(0, size));
+    const Message message{wire::FetchReply::kType, body};
+    std::vector<std::string> plain;
+    std::vector<std::string> expected;
+    std::vector<std::string> visited;
+    message.for_each<wire::FetchReply>([&](const auto& reply) { plain.push_back(encoded(reply)); });
+    message.for_each<wire::FetchReply>([&](const auto& reply) { expected.push_back(encoded(reply)); },
+                                       [&](const auto& reply) {
+                                         visited.push_back(encoded(reply));
+                                         EXPECT_GE(expected.size(),
+                                                   std::min(visited.size() + 1, plain.size()));
+                                       });
+    ASSERT_EQ(expected, plain);
+    ASSERT_EQ(visited, plain);
+    ASSERT_EQ(plain.size() == 20, size == writer.body().size());
+  }
+}
+
 }  // namespace
 }  // namespace metalog

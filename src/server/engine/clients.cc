@@ -1,5 +1,7 @@
 #include "server/engine/clients.h"
 
+#include <algorithm>
+
 #include "common/base/fair_share.h"
 
 namespace metalog::engine {
@@ -147,7 +149,8 @@ void Clients::forget(Address client) {
   const auto found = accounts_.find(client);
   if (found == accounts_.end()) return;
   const Account& account = *found->second;
-  CHECK(account.bytes[0] == 0 && account.bytes[1] == 0 && account.requests == RequestLists::List());
+  CHECK(account.bytes[0] == 0 && account.bytes[1] == 0);
+  CHECK(std::ranges::max(account.requests) == 0);
   if (--account.tenant->clients == 0) tenants_.erase(TenantId{account.tenant->id});
   accounts_.erase(found);
   latest_account_ = nullptr;
