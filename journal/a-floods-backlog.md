@@ -18,7 +18,15 @@ Measured on 4 shared cores, with one engine, a flood of 10 or 15 s and about 390
 
 My wrong guess was that the backlog consists of refused calls. An engine that is short of CPU just reads its socket slowly, so most of it lay in the client's own buffer, first come, first served.
 
-On a 32-core machine with a busy host, a million functions were calm 2 s after a flood of 30 s. [The manual](../docs/strain.md) has the later run.
+On a 32-core machine, one run each:
+
+| peak | functions | goodput | calm after | |
+| --- | --- | --- | --- | --- |
+| 833,000, before the change | 2.5M | 54% | not in 60 s | |
+| 353,000, measured while the host was busy | 1.1M | 200% | 2 s | The true peak was over twice that, so this flood was a mild one. |
+| 1,018,000 | 3.1M | 94% | 34 s | The backlog drained at about 70,000 steps/s, and new appends had a p99 of 50 to 320 ms meanwhile. |
+
+So goodput is mended, and calm isn't. I didn't find whether the window or the calls that go anyway keep the last run's p99 up. The engines' memory went from 222 to 563 MB there.
 
 ## The rules, and why
 - **A count alone can't tell a flood from a dead shard,** whose calls are in flight but in nobody's way. So the bound holds only while answers are slow.

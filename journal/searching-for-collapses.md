@@ -62,3 +62,16 @@ A burst now needs a few more round trips: seven for 5,000 requests to one shard.
 - With all the fixes above, 163 of the 167 new seeds from 30000 on pass. In 30003, 30007, 30013 and 30059 an overloaded loop loses all its primaries, which leaves the other two
   with 105% of what they can carry. They get rid of none for seconds, since a loop is *slow* only if both its peers are quicker, and probation keeps the idle one from getting any back.
   30013, with hot tags, gets there before its fault, and stays. Letting a loop shed its surplus as soon as the lighter replica alone is quicker should cure that, and wasn't tried.
+
+## A thousand more seeds
+30003, 30007 and 30013 pass on the new data path, as do all 120 seeds from 30000. Nothing was aimed at them, and a seed's run changes with the code.
+Of 1,080 new seeds from 50000 on, 4 failed. Each was recovering when its time ran out.
+
+| seed | what happened |
+| --- | --- |
+| 50111, 50438 | A node with 15 or 20 primaries restarted. It must be steady for 2 s, and then gets them back at ten a second, while its peers are nearly full. |
+| 50145 | Hot tags overloaded a loop before the fault. It lost all its primaries as slow, and so did a second one. |
+| 40110, one of 300 on an earlier commit | A loop lost its primaries as slow while it was already working off a fault's backlog. |
+
+Moving several primaries at once should mend the first two. But a move stalls its shard for about 100 ms, and two shards of 200 make a p99, so I left it.
+Sparing a loop whose delay is falling should mend the last, and wasn't tried. Nor was a quicker verdict on a leader whose network turns slow, which now takes five periods of 200 ms.
