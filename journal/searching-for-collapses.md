@@ -65,12 +65,13 @@ A burst now needs a few more round trips: seven for 5,000 requests to one shard.
 
 ## A thousand more seeds
 30003, 30007 and 30013 pass on the new data path, as do all 120 seeds from 30000. Nothing was aimed at them, and a seed's run changes with the code.
-Of 1,080 new seeds from 50000 on, 4 failed. Each was recovering when its time ran out.
+Of 1,080 new seeds from 50000 on, 4 failed. Three were recovering when their time ran out.
 
 | seed | what happened |
 | --- | --- |
 | 50111, 50438 | A node with 15 or 20 primaries restarted. It must be steady for 2 s, and then gets them back at ten a second, while its peers are nearly full. |
 | 50145 | Hot tags overloaded a loop before the fault. It lost all its primaries as slow, and so did a second one. |
+| 50824 | With no failover, and from before its fault, p99 swung between 25 and 150 ms about once a second, and the appends sent with it. That looks like credits that shrink too far, and wasn't traced. |
 | 40110, one of 300 on an earlier commit | A loop lost its primaries as slow while it was already working off a fault's backlog. |
 
 Moving several primaries at once should mend the first two. But a move stalls its shard for about 100 ms, and two shards of 200 make a p99, so I left it.
