@@ -95,3 +95,10 @@ The loop then saves how many erasures it has purged, and reports that. A restart
 | The metalog has compacted erasures that such a disk lacks. | It keeps the newest 16,384, and all that some loop has yet to purge. A loop that is further behind stays silent until f+1 other replicas of its shards are healthy, or all where there are fewer. Then it copies theirs. A shard's only replica is kept. |
 | A node keeps data from before a restore. | Its reports say so, and the leader refuses to call any erasure purged. |
 | A backup has older pieces. | Each piece notes the erasures that it reflects. Older ones are redacted before the manifest is written. |
+
+## An answer that outlives its erasure's listing
+An engine checks each answer against the listed erasures. Seed 7401776 of the mode `beyond-f` kept a primary's "duplicate" waiting for its confirmation until the erasure had been compacted, and the engine then acknowledged an erased record.
+A story showed the same for reads and scans, which returned the data. With the defaults that takes 16,384 further erasures during one call.
+
+No test of the answer alone can tell: in an idle log, a replica that has applied the erasure reports the same tail as one that hasn't. So a request notes how many erasures were compacted when it began. If more are by the time
+that it has an answer which could be affected, it asks again under a new token.

@@ -48,6 +48,7 @@ Appends::Appends(const Context& context, Reads& reads, bool network_repeats)
   append.hold = request.hold;
   append.since = request.since;
   append.tail_at_start = state.tail();
+  append.compacted = state.erasures().compacted();
   request.if_last ? void(append.if_last = *request.if_last) : append.if_last.reset();
   append.cost = append.further_tags = 0;
   RecordView record;
@@ -126,7 +127,14 @@ void Appends::check_held(Append& append) {
 
 void Appends::confirm(Append& append, SeqNum trimmed_before) {
   const SeqNum seq = append.answer.seq;
-  if (context_.state().erasures().covers(append.tag, seq)) return refuse_as_erased(append, seq);
+  const Erasures& erasures = context_.state().erasures();
+  if (erasures.covers(append.tag, seq)) return refuse_as_erased(append, seq);
+  // The answer may be older than an erasure that is no longer listed. Every primary has purged that by now.
+  if (seq <= erasures.compacted_upto() && append.compacted != erasures.compacted()) {
+    slots_.rename(append);
+    append.compacted = erasures.compacted();
+    return back_off(append);
+  }
   // After a trim of its own record, the ID may belong to someone else's.
   const bool own =
       append.appended && seq > append.tail_at_start && trimmed_before <= append.tail_at_start + 1;

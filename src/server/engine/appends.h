@@ -96,6 +96,7 @@ class Appends {
     TagKey tag;
     SeqNum since;  // As in wire::ShardAppend.
     SeqNum tail_at_start;
+    uint64_t compacted = 0;  // Erasures, when it got its token.
     std::optional<SeqNum> if_last;
   };
 

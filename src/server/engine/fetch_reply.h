@@ -61,6 +61,13 @@ inline bool has_erased_data(const wire::FetchReply& reply, const Erasures& erasu
   return false;
 }
 
+// Whether it may have data of an erasure that is no longer listed. If so many were `compacted` when its fetch
+// was sent, every replica had purged those, and the list has all the others.
+inline bool may_have_outlived_erasure(const wire::FetchReply& reply, const Erasures& erasures,
+                                      uint64_t compacted) {
+  return compacted != erasures.compacted() && reply.through <= erasures.upto() && !reply.items.empty();
+}
+
 // Counts only the part of the reply's claim that is ordered.
 inline Validity validity_of(const wire::FetchReply& reply, ShardId id, const Context& context) {
   const ShardState& shard = context.state().shard(id);

@@ -40,6 +40,7 @@ void Reads::begin(Read& read, Bytes id) {
   read.ticket = {};
   read.tail_at_start = SeqNum::max();
   read.fenced_length = {};
+  read.compacted = context_.state().erasures().compacted();
   read.stage = Stage::kFencing;
   read.hot = read.waited = read.answered = false;
   if (!read.query.needs_fence(context_)) return pin(read) ? fetch(read) : void();
@@ -161,6 +162,7 @@ void Reads::judge(Read& read, const wire::FetchReply& reply) {
   if (reply.status == wire::FetchStatus::kTooLarge && read.append == 0) return fetch_large_page(read);
   const State& state = context_.state();
   const Query& query = read.query;
+  if (may_have_outlived_erasure(reply, state.erasures(), read.compacted)) return fetch_afresh(read);
   Excerpt excerpt;
   if (!take_excerpt(reply, query, read.is_by_id(), state.trims(), excerpt) ||
       has_erased_data(reply, state.erasures(), context_.env.cluster))
@@ -216,7 +218,12 @@ void Reads::fetch_large_page(Read& read) {
     read.stage = Stage::kWantsPermit;
     return set_timer(read, context_.clients.next_permit_try(read.caller));
   }
+  fetch_afresh(read);
+}
+
+void Reads::fetch_afresh(Read& read) {
   slots_.rename(read);
+  read.compacted = context_.state().erasures().compacted();
   credits_.cancel(read.shard, read.loan);
   read.stage = Stage::kFetching;
   read.tries = {};

@@ -64,9 +64,10 @@ class Reads {
     Tries tries;
     Loan loan;
     FenceTicket ticket;
-    SeqNum tail_at_start;  // SeqNum::max() for a read without a fence.
-    Offset fenced_length;  // Its shard's, once it has a fence.
-    Token append = 0;      // Set for a check, which has no client.
+    SeqNum tail_at_start;    // SeqNum::max() for a read without a fence.
+    Offset fenced_length;    // Its shard's, once it has a fence.
+    uint64_t compacted = 0;  // Erasures, when it got its token.
+    Token append = 0;        // Set for a check, which has no client.
     ShardId shard = 0;
     Stage stage{};
     bool hot = false;
@@ -94,6 +95,8 @@ class Reads {
   [[gnu::noinline]] void refuse_as_trimmed(Read& read, const wire::FetchReply& reply);
   [[gnu::noinline]] void fetch_again(Read& read);
   [[gnu::noinline]] void fetch_large_page(Read& read);
+  // Answers to its earlier fetches are ignored.
+  [[gnu::noinline]] void fetch_afresh(Read& read);
   [[gnu::noinline]] void on_timer(Read& read);
   void set_timer(const Read& read, Time due);
   [[gnu::noinline]] void refuse(Read& read, const Refusal& refusal);

@@ -112,7 +112,7 @@ bool ScanStreams::fetch(Token stream, uint64_t most_span) {
 
 void ScanStreams::begin_fetch(Way& way, Token stream, ShardId shard) {
   Part& part = way.parts.acquire();
-  part = {part.token, stream, shard};
+  part = {part.token, stream, shard, context_.state().erasures().compacted()};
   send(way, part);
 }
 
@@ -135,6 +135,10 @@ void ScanStreams::on_reply(const wire::FetchReply& reply) {
   Entry* entry = entries_.find(part->stream);
   if (entry == nullptr) return way.parts.release(*part);
   if (!way.router.on_reply(reply, part->tries)) return;
+  if (may_have_outlived_erasure(reply, context_.state().erasures(), part->compacted)) {
+    begin_fetch(way, part->stream, part->shard);
+    return way.parts.release(*part);
+  }
   if (has_erased_data(reply, context_.state().erasures(), context_.env.cluster) ||
       !entry->stream->on_answer(part->shard, reply)) {
     if (Router::may_hurry(part->tries)) send(way, *part);

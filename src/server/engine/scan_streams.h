@@ -41,6 +41,7 @@ class ScanStreams {
     Token token = 0;
     Token stream = 0;
     ShardId shard = 0;
+    uint64_t compacted = 0;  // Erasures, when it began.
     Tries tries;
   };
 

@@ -500,6 +500,28 @@ TEST_P(ErasingMany, ALateCopyOfALinkBringsNothingBack) {
   append(tag, "later", {.also = {other_tag}});
 }
 
+// An answer may wait in a paused relay too, or at its engine for a fence.
+TEST_P(ErasingMany, ALateAnswerBringsNothingBack) {
+  const SeqNum seq = append(tag, "secret", {.data = kSecret});
+  cluster.settle();
+  const size_t filter = cluster.hold(
+      {.types = {wire::FetchReply::kType, wire::ShardAppendReply::kType}, .to = {&engine(1).host()}});
+  const Pending repeat = engine(1).start(append_of(tag, "secret", {.data = kSecret}));
+  const Pending read = engine(1).start(Read{.tag = tag});
+  const Pending scan = engine(1).start(Read{});
+  cluster.run_for(10ms);
+  erase_and_wait();
+  for (int i = 0; i < 3; ++i) engine(0).erase_and_wait({text("another", i), seq});
+  ASSERT_EQ(cluster.state().erasures().compacted() > 0, GetParam());
+  cluster.run_for(10ms);
+
+  network().remove_filter(filter);
+  network().release_held();
+  EXPECT_EQ(engine(1).await(repeat).error, ErrorCode::kTrimmed);
+  EXPECT_EQ(engine(1).await(read).error, ErrorCode::kTrimmed);
+  EXPECT_THAT(ids_of(engine(1).await(scan)), ElementsAre(kErasedId));
+}
+
 TEST_P(ErasingMany, TheListShrinksAfterAJobWithoutAFurtherErasure) {
   const SeqNum date = append(tag, "first");
   std::vector<Pending> calls;
