@@ -62,8 +62,11 @@ in the worse of the 400 ms of the fault and the 400 ms after it. A peer counts w
 
 Without the grid, calm at 240 racks was 29; 114 / 5.2; 78. The busiest sequencer had at most 42,000 frames a second and 29 peers in all these runs. Its bytes grew from 10 to 37 MB/s in calm, and a relay's from 2.2 to 9.8, for ten times the shards and the load.
 
+At 480 racks, with two shards for each, calm was 33; 117 / 6.1; 32, and a third lost 38; 218 / 9.5; 91. So the peers still rise, though far more slowly than the 320 gateways would have had them. A row is longer there, and
+a hub has 19 followers against 10 (argued: I didn't break the count down).
+
 ## What is left
-- Peers are bounded, but by about 90 in calm and 190 while a third is lost, and not by a few dozen. A relay then also writes to the other members of its column's groups, and tries up to four partners in each column.
+- Up to 240 racks a relay has about 90 peers at most in calm, and 190 while a third is lost. The goal was a few dozen. In that fault a relay also writes to the other members of its column's groups, and tries up to four partners in each column.
 - A row gains a relay for every 48 groups, so that term does grow: it is 3 at 240 racks, and would be 33 at 2,400. A third dimension would bound it.
 - A partner doesn't merge its row's fetches, which could spare a hot tag's replicas.
 - The code that judges peers and times repeats was to end smaller than at 2cda94a. It had 1,819 lines (frames, peers' health, tuning, the router, the applier, the feed, fences and the upstream), and has 2,116, with 123 more for partners.
