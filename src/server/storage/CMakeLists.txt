@@ -1,6 +1,6 @@
 # For any other tuning g++ clears and copies structs of a few hundred bytes with string instructions, which are slow
 # to start. The code still runs on every x86-64 processor.
-if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64 AND CMAKE_CXX_COMPILER_ID STREQUAL GNU)
   add_compile_options(-mtune=znver2)
 endif()
 add_subdirectory(index)
