@@ -17,6 +17,15 @@ void use_record(const RecordView& record) {
   CHECK(again.view() == record.bytes);
 }
 
+void erase(Bytes whole) {
+  std::string bytes(whole);
+  storage::erase_entry(bytes);
+  Bytes rest = bytes;
+  storage::Entry entry;
+  CHECK(take_entry(rest, entry) && rest.empty() && entry.erased && storage::intact_record_in(bytes).empty());
+  CHECK(entry.record.data.find_first_not_of('\0') == Bytes::npos);
+}
+
 }  // namespace
 
 std::vector<std::string> seeds() {
@@ -32,8 +41,9 @@ std::vector<std::string> seeds() {
   CHECK(numbering);
   entry.numbering = *numbering;
   Buffer entries;
-  for (const EntryKind kind : {EntryKind::kRecord, EntryKind::kLinkedRecord, EntryKind::kLink,
-                               EntryKind::kOutcome, EntryKind::kNumbering}) {
+  for (const EntryKind kind :
+       {EntryKind::kRecord, EntryKind::kLinkedRecord, EntryKind::kLink, EntryKind::kOutcome,
+        EntryKind::kNumbering, EntryKind::kHold, EntryKind::kForgetting}) {
     entry.kind = kind;
     append_entry(entries, entry);
   }
@@ -47,7 +57,10 @@ void run(Bytes input) {
     Buffer again;
     append_entry(again, entry);
     CHECK(again.size() == left - input.size());
-    if (entry.is_record() || entry.kind == EntryKind::kLink) use_record(entry.record);
+    if (entry.is_record() || entry.kind == EntryKind::kLink) {
+      use_record(entry.record);
+      erase(again.view());
+    }
     if (entry.kind == EntryKind::kNumbering && !unpack_seq_ranges(entry.numbering, seq_ranges)) return;
   }
 }

@@ -8,6 +8,18 @@ namespace {
 
 constexpr size_t kHashBytes = sizeof(uint64_t);
 
+std::string sealed(Bytes piece, const State& state) {
+  std::string entry = std::string(kHashBytes, '\0') + std::string(piece);
+  store(entry.data(), hash64(abridged(entry).substr(kHashBytes), state.hash()));
+  // A cut's linked records have a checksum of their own.
+  entry::Cut cut;
+  if (abridged(entry).size() == entry.size() || !decode_cut(entry, cut)) return entry;
+  entry = encode_entry(state.hash(), cut);
+  entry::Cut again;
+  CHECK(decode_cut(entry, again) && again.linked == cut.linked);
+  return entry;
+}
+
 void query(const State& state, const Hints& hints) {
   (void)state.last_by(state.time_ms() / 2);
   for (ShardId id = 0; id < std::min<ShardId>(state.shard_count(), 8); ++id) {
@@ -74,9 +86,7 @@ void run(Bytes input) {
   while (!input.empty()) {
     const Bytes piece = take_piece(input);
     const std::string before = state.snapshot();
-    std::string entry = std::string(kHashBytes, '\0') + std::string(piece);
-    store(entry.data(), hash64(abridged(entry).substr(kHashBytes), state.hash()));
-    if (!state.apply(entry)) CHECK(state.snapshot() == before);
+    if (!state.apply(sealed(piece, state))) CHECK(state.snapshot() == before);
     hints.add(piece);
     query(state, hints);
   }

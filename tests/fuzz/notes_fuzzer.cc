@@ -1,0 +1,71 @@
+// What a dispatcher reads from the log: a piece of a saved table, and then notes.
+#include "common/wire/record.h"
+#include "common/wire/workflow.h"
+#include "fuzz.h"
+#include "server/workflows/notes.h"
+#include "server/workflows/saved_table.h"
+
+namespace metalog::fuzz {
+namespace {
+
+using namespace dispatcher;
+
+constexpr Bytes kNoteTag = "notes";
+
+void check_counts(const Table& table) {
+  size_t counted = 0;
+  for (const Phase phase : {Phase::kRunning, Phase::kWaiting, Phase::kRetrying, Phase::kLost})
+    counted += table.count(phase);
+  size_t walked = 0;
+  table.for_each([&](Table::Handle handle) {
+    CHECK(table.find(table.at(handle).id()) == handle);
+    ++walked;
+  });
+  CHECK(counted == table.size() && walked == table.size());
+}
+
+void check_timers(Table& table) {
+  for (uint64_t last_ms = 0; table.first_due_ms() != Workflow::kNoTime;) {
+    const uint64_t due_ms = table.at(table.take_first_timer()).due_ms;
+    CHECK(std::exchange(last_ms, due_ms) <= due_ms);
+  }
+}
+
+}  // namespace
+
+std::vector<std::string> seeds() {
+  Buffer notes;
+  const Bytes parent = "p";
+  const auto add = [&](Bytes tag, Bytes id, Bytes data) {
+    append_record(notes, tag, id, {&parent, 1}, data);
+  };
+  for (const Bytes tag : {"a", "b", "c"}) {
+    add(tag, kStartId, "null");
+    add(tag, kSuspendPrefix, R"({"events":["x"],"until":5000,"until_wall":6000})");
+  }
+  add("a", kFailurePrefix, FailedCall{"down", 3}.data());
+  add("a", wire::kResultId, "1");
+  add("b", wire::kResultId, kLostResult);
+  add("c", kErasedId, "");
+  add("d", kRetryPrefix, "");
+  add(kNoteTag, kGonePrefix, gone_data("b", 3));
+  // A header of version 2, and one row: its ID, phase, timer, start, failures, wall timer and parents.
+  const std::string piece = encoded(uint8_t{2}) + std::string(33, '\0') + encoded(ShortBytes(parent)) +
+                            encoded(Phase::kWaiting) + encoded(uint64_t{7000}) + std::string(13, '\0');
+  Table table;
+  CHECK(load_piece(table, piece) && table.count(Phase::kWaiting) == 1);
+  return {encoded(piece) + std::string(notes.view())};
+}
+
+void run(Bytes input) {
+  Table table;
+  (void)load_piece(table, take_piece(input));
+  uint64_t seq = 0;
+  for (RecordView record; take_record(input, record) && !broken_limit(record);) {
+    apply_note(table, kNoteTag, {++seq, 1000, record.tag, record.id, record.data, record.also});
+  }
+  check_counts(table);
+  check_timers(table);
+}
+
+}  // namespace metalog::fuzz
