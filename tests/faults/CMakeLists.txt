@@ -17,3 +17,4 @@ fault_test(RandomWithTwoFailuresAndRelays random_faults.py ${two_failures} --see
 # A purge closes segments and stops their recycling, so a run with erasures can hide other faults.
 fault_test(PowerCutsWithoutErasing random_faults.py ${power_cuts} --seed 4 --no-erase)
 fault_test(ErasingWithTwoFailuresAndRelays random_faults.py ${two_failures} --seed 5)
+fault_test(Workflows workflow_faults.py ${short} --seed 6 --seconds 8)

@@ -174,6 +174,14 @@ class Cluster:
                     file=file,
                 )
 
+    def add_function(self, prefix: str, url: str) -> None:
+        with self._config.open("a") as file:
+            print("[[function]]", f'prefix = "{prefix}"', f'url = "{url}"', sep="\n", file=file)
+        for engine in self.of_role("engine"):
+            engine.terminate()
+            engine.start()
+        self.wait_until_healthy()
+
     def endpoint(self, engine: Node) -> str:
         return f"tls://{engine.address}" if self.sandboxed else engine.address
 

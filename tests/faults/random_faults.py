@@ -122,10 +122,10 @@ def allowed_faults(cluster: Cluster, only: list[str] | None) -> set[Fault]:
     return {fault for fault in wanted if fault.__name__ not in left_out}
 
 
-def parse_arguments() -> argparse.Namespace:
+def parser_for(description: str) -> argparse.ArgumentParser:
     names = [fault.__name__ for fault in faults.ALL]
     parser = argparse.ArgumentParser(
-        description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
+        description=description, formatter_class=argparse.ArgumentDefaultsHelpFormatter
     )
     add_cluster_options(parser, SMALL_LIMITS)
     parser.add_argument("--seed", type=int, default=1, help="draws the faults and the workload")
@@ -138,12 +138,11 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "--wide", type=float, default=0.2, help="the share of rounds that hit all nodes, or half"
     )
-    parser.add_argument("--restores", type=int, default=2, help="how many of the run's backups to restore")
     parser.add_argument(
         "--erase", action=argparse.BooleanOptionalAction, default=True, help="whether tags are erased too"
     )
     parser.add_argument("--only", nargs="+", choices=names, help="draw only these faults")
-    return parser.parse_args()
+    return parser
 
 
 def run_faults(cluster: Cluster, arguments: argparse.Namespace) -> None:
@@ -173,7 +172,9 @@ def run_faults(cluster: Cluster, arguments: argparse.Namespace) -> None:
 
 
 def main() -> int:
-    arguments = parse_arguments()
+    parser = parser_for(__doc__)
+    parser.add_argument("--restores", type=int, default=2, help="how many of the run's backups to restore")
+    arguments = parser.parse_args()
     return open_cluster(arguments, lambda cluster: run_faults(cluster, arguments))
 
 

@@ -58,12 +58,16 @@ class Network:
         return f"198.18.{host}.2"
 
     @staticmethod
+    def router(host: int) -> str:
+        return f"198.18.{host}.1"
+
+    @staticmethod
     def on_host(host: int) -> list[str]:
         """What to put before a command."""
         return ["nsenter", f"--net=/run/netns/host{host}"]
 
     def add_host(self, host: int) -> None:
-        name, router = f"host{host}", f"198.18.{host}.1"
+        name, router = f"host{host}", self.router(host)
         outside = [
             f"netns add {name}",
             f"link add {name} type veth peer name eth0 netns {name}",

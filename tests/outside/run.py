@@ -50,7 +50,7 @@ def record(cluster: Cluster, folder: Path, options: argparse.Namespace) -> int:
     site = Site("local", folder, access, options.seed, options.keep, options.rest)
     clients = recorder.Recorder(site, options.processes, audits=True)
     load = [f"--{name}={getattr(options, name)}" for name in ("rate", "seconds", "seed")]
-    command = cluster.command("bench", *load, f"--retention={options.keep}", "--json")
+    command = cluster.command("bench", *load, *options.load.split(), f"--retention={options.keep}", "--json")
     with subprocess.Popen(command, stdout=subprocess.PIPE) as bench:
         try:
             time.sleep(2)
@@ -76,6 +76,7 @@ def main() -> int:
     parser.add_argument(
         "--rate", type=int, default=20_000, help="steps a second of `metalog bench` beside it"
     )
+    parser.add_argument("--load", default="", help="more flags for that, as in --load='--several-tags 0.5'")
     parser.add_argument("--judge", type=Path, help="only judge the folder that a failed run has left")
     recorder.add_options(parser)
     options, flags = parser.parse_known_args()

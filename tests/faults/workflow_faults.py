@@ -1,0 +1,179 @@
+#!/usr/bin/env python3
+"""Has a cluster run workflows under random faults, beside a load that trims and forgets the log.
+
+Each call of a step's function gives a new value, and every run tells a ledger what it got. So two runs that
+disagree show, and so does a workflow that began twice, took a wrong signal, woke early or was left behind.
+"""
+
+import argparse
+import itertools
+import logging
+import secrets
+import sys
+import threading
+import time
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from socketserver import ThreadingMixIn
+from typing import Any
+from wsgiref.simple_server import WSGIRequestHandler, WSGIServer
+
+import random_faults
+from cluster import PATIENCE_S, Cluster, Failed, log, open_cluster
+from load import Recorder, check
+
+sys.path.append(str(Path(__file__).resolve().parents[2] / "clients/python/src"))
+import metalog
+from metalog import workflow
+
+STARTERS = 4
+REST_S = 0.1
+PAYMENTS = 3
+LONGEST_SLEEP_S = 12
+
+
+class Server(ThreadingMixIn, WSGIServer):
+    daemon_threads = True
+    request_queue_size = 1024
+
+    def handle_error(self, *_: Any) -> None:
+        """A killed engine takes no answer."""
+
+
+class Quiet(WSGIRequestHandler):
+    def log_message(self, format: str, *arguments: Any) -> None:
+        """The ledger has what happened."""
+
+
+class Orders:
+    """The workflows, and the ledger of what their runs saw."""
+
+    def __init__(self) -> None:
+        self.started: list[int] = []
+        self._lock = threading.Lock()
+        self._seen: dict[int, dict[str, set[Any]]] = defaultdict(lambda: defaultdict(set))
+        self.counts: Counter[str] = Counter()
+
+    def _note(self, number: int, what: str, value: Any) -> Any:
+        with self._lock:
+            self._seen[number][what].add(value)
+            self.counts[what] += 1
+        return value
+
+    def _draw(self, context: workflow.Context, number: int, name: str) -> str:
+        def call(key: str) -> str:
+            self._note(number, f"key of {name}", key)
+            return secrets.token_hex(8)
+
+        return str(self._note(number, name, context.step(name, call)))
+
+    def order(self, context: workflow.Context, number: int) -> None:
+        self._draw(context, number, "charge")
+        self._note(number, "child's result", context.child(f"flow/label/{number}", number))
+        began, seconds = context.step("clock", lambda _: time.time()), number % LONGEST_SLEEP_S
+        context.sleep("rest", seconds)
+        self._note(number, "woke early", time.time() < began + seconds - 0.01)
+        self._note(number, "payments", tuple(context.wait_for("payment") for _ in range(PAYMENTS)))
+        self._note(number, "child's signal", context.wait_for("labelled"))
+        self._draw(context, number, "deliver")
+
+    def label(self, context: workflow.Context, number: int) -> str:
+        label = self._draw(context, number, "label")
+        context.signal(f"flow/order/{number}", "labelled", label)
+        return label
+
+    def place(self, client: metalog.Client, number: int) -> None:
+        """Each payment but the last is sent twice. After the last, the workflow may end and be forgotten."""
+        id = f"flow/order/{number}"
+        _insist(workflow.start, client, id, number)
+        self.started.append(number)
+        for payment in sorted([*range(PAYMENTS), *range(PAYMENTS - 1)]):
+            _insist(workflow.signal, client, id, "payment", payment, id=str(payment))
+
+    def unfinished(self) -> list[int]:
+        with self._lock:
+            return [number for number in self.started if not self._seen[number]["deliver"]]
+
+    def breaches(self) -> Iterator[str]:
+        for number in self.started:
+            seen = self._seen[number]
+            expected = {"child's result": seen["label"], "child's signal": seen["label"]}
+            expected |= {"woke early": {False}, "payments": {tuple(range(PAYMENTS))}}
+            for what in list(seen):
+                if len(seen[what]) != 1 or seen[what] != expected.get(what, seen[what]):
+                    yield f"order {number} saw {seen[what]} as its {what}"
+
+
+def _insist(call: Callable[..., bool], *arguments: Any, **options: Any) -> None:
+    deadline = time.monotonic() + PATIENCE_S
+    while True:
+        try:
+            call(*arguments, **options)
+            return
+        except metalog.MetalogError as error:
+            if time.monotonic() > deadline:
+                raise Failed(f"{call.__name__} of {arguments[1]} never succeeds: {error}") from None
+            time.sleep(REST_S)
+
+
+def serve(cluster: Cluster, client: metalog.Client, orders: Orders) -> None:
+    logging.disable()
+    host = cluster.network.router(1) if cluster.sandboxed else "127.0.0.1"
+    server = Server((host, 0), Quiet)
+    server.set_app(workflow.wsgi_app(client, {"flow/order/": orders.order, "flow/label/": orders.label}))
+    threading.Thread(target=server.serve_forever, daemon=True).start()
+    cluster.add_function("flow/", f"http://{host}:{server.server_port}/")
+
+
+def await_ends(cluster: Cluster, client: metalog.Client, orders: Orders) -> None:
+    deadline = time.monotonic() + PATIENCE_S
+    while left := orders.unfinished() or list(workflow.unfinished(client, "flow/")):
+        cluster.require_no_crash()
+        if time.monotonic() > deadline:
+            raise Failed(f"{len(left)} workflows were left behind, such as {left[:3]}")
+        time.sleep(0.5)
+
+
+def run_faults(cluster: Cluster, arguments: argparse.Namespace) -> None:
+    rounds = random_faults.Rounds(cluster, random_faults.allowed_faults(cluster, arguments.only), arguments)
+    flags = dict(zip(cluster.client.target[::2], cluster.client.target[1::2], strict=True))
+    client = metalog.Client(flags["--endpoint"], token=flags.get("--token"), ca_file=flags.get("--ca"))
+    orders, numbers, closed = Orders(), itertools.count(), threading.Event()
+    serve(cluster, client, orders)
+
+    def place_orders() -> None:
+        while not closed.wait(REST_S):
+            orders.place(client, next(numbers))
+
+    erasing = ["--erase"] if arguments.erase else []
+    load = Recorder(cluster.client, arguments.seed, arguments.rate, "--keep", str(arguments.keep), *erasing)
+    with ThreadPoolExecutor(STARTERS) as pool:
+        starters = [pool.submit(place_orders) for _ in range(STARTERS)]
+        try:
+            end = time.monotonic() + arguments.seconds
+            while time.monotonic() < end:
+                rounds.run_one(load.require_running)
+            closed.set()
+            for starter in starters:
+                starter.result()
+            load.finish()
+        finally:
+            closed.set()
+            load.abandon()
+    log(f"{rounds.counts.total()} faults: {dict(sorted(rounds.counts.items()))}")
+    check(cluster.client, partial=True)
+    await_ends(cluster, client, orders)
+    log(f"{len(orders.started)} orders, whose runs noted {dict(orders.counts)}")
+    if breaches := list(orders.breaches()) or ([] if orders.started else ["no order was placed"]):
+        raise Failed("\n".join(breaches[:20]))
+
+
+def main() -> int:
+    arguments = random_faults.parser_for(__doc__).parse_args()
+    return open_cluster(arguments, lambda cluster: run_faults(cluster, arguments))
+
+
+if __name__ == "__main__":
+    sys.exit(main())
