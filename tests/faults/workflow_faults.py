@@ -129,7 +129,7 @@ def serve(cluster: Cluster, client: metalog.Client, orders: Orders) -> None:
 
 def await_ends(cluster: Cluster, client: metalog.Client, orders: Orders) -> None:
     deadline = time.monotonic() + PATIENCE_S
-    while left := orders.unfinished() or list(workflow.unfinished(client, "flow/")):
+    while left := [*orders.unfinished(), *workflow.unfinished(client, "flow/")]:
         cluster.require_no_crash()
         if time.monotonic() > deadline:
             raise Failed(f"{len(left)} workflows were left behind, such as {left[:3]}")
