@@ -86,7 +86,7 @@ The loop then saves how many erasures it has purged, and reports that. A restart
 | An attempt of the call comes late. | It does just what it would have done in time. It is refused if it would spare more than 16,384 records, or a trimmed one, which the primary can't read. |
 | A replica hasn't purged yet. | It hides the records that the metalog lists, and redacts what it sends to its peers. |
 | A replica hasn't heard of it. | If an answer reaches no further than the newest erasure, the engine looks for erased records in it, and asks again. |
-| A batch, a repair or a held file comes after the purge. | It is redacted as it arrives. |
+| A batch, a repair or a held file comes after the purge. | It is redacted as it arrives. It is dropped, also by a backup, if its sender didn't know of an erasure that is no longer listed. |
 | A repair brings zeros without their mark, which lies in another block. | A replica pulls, for a repair or not, only from peers that know no more erasures than it does. |
 | A block is bad. | The sweep waits for its repair. |
 | A retry finds the record. | The primary sees the mark, or the engine sees the erasure when it confirms the duplicate. |
@@ -102,3 +102,7 @@ A story showed the same for reads and scans, which returned the data. With the d
 
 No test of the answer alone can tell: in an idle log, a replica that has applied the erasure reports the same tail as one that hasn't. So a request notes how many erasures were compacted when it began. If more are by the time
 that it has an answer which could be affected, it asks again under a new token.
+
+The same kind was then sought in every message that carries data. A replica that is cut off from its peers still purges, so the metalog can compact an erasure whose record has yet to reach it. A late batch, pulled batch or page of a
+held file then put the data on its disk for good, and it served it (simulated). Now each of those says how many erasures its sender knew of, as a link already did. That costs a batch 8 bytes.
+And a read that joined another's repeated fetch could be given the late answer to the first fetch. Now it shares only an answer to the fetch that it joined, or to a later one.

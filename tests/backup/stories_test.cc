@@ -232,6 +232,36 @@ TEST_F(BackupsAfterManyErasures, AFolderThatHasMissedSomeIsFilledAnew) {
   EXPECT_EQ(target.engine(0).read("").seqs(), (std::vector{erased, kept}));
 }
 
+TEST_F(BackupsAfterManyErasures, OneThatMissesSomeTakesNoAnswerFromBeforeThem) {
+  Client& client = cluster.engine(0);
+  const SeqNum seq = client.append(tag, "address", {.data = "secret"}).seq;
+  cluster.settle();
+  size_t answers = 0;
+  const size_t late = cluster.network().add_filter([&](const Host&, const Host& to, const Message& message) {
+    const auto pulled = message.as<Pulled>();
+    if (&to != machine || !pulled || pulled->shard != 0 || pulled->batches.empty())
+      return Treatment::kDeliver;
+    return ++answers == 1 ? Treatment::kDeliver : Treatment::kHold;  // The first is to a probe.
+  });
+  start_backup();
+  cluster.run_until("an answer", [&] { return answers > 1; });
+  const size_t lost = cluster.drop({.types = {Pulled::kType}, .to = {machine}});
+  cluster.network().remove_filter(late);
+  cluster.network().isolate({machine});
+  for (const std::string& name : {tag, tag + "2", tag + "3"}) client.erase_and_wait({name, seq});
+  for (const Node* node : cluster.nodes(Role::kSequencer)) {
+    node->crash();  // It forgets the newest entries.
+    node->boot();
+  }
+  cluster.network().heal();
+  cluster.run_for(3s);
+  cluster.network().release_held();
+  cluster.run_for(100ms);
+  cluster.network().remove_filter(lost);
+  expect_success();
+  EXPECT_EQ(folder().folder().file_with("secret"), "");
+}
+
 // One that is cut off meanwhile gets a snapshot, which no longer has them, and so copies again.
 TEST_F(BackupsAfterManyErasures, OneThatRunsWhileSomeAreCompactedSucceeds) {
   Client& client = cluster.engine(0);

@@ -175,7 +175,7 @@ void ShardCopy::answered(Address from, size_t size_bytes) {
 void ShardCopy::on_pulled(Address from, const storage::Pulled& pulled, size_t size_bytes) {
   const bool probed = stage_ == Stage::kProbing && pulled.from == manifest_.base.extent.length;
   const bool continues = stage_ == Stage::kLog && pulled.from == manifest_.end();
-  if (job_.running() || (!probed && !continues)) return;
+  if (job_.running() || (!probed && !continues) || shared_.erasures.outdates(pulled.erasures)) return;
   answered(from, size_bytes);
   if (pulled.base && pulled.base->extent.length > pulled.from) {
     // New markers also let the folder drop what is trimmed, which pays once that is most of it.
@@ -234,6 +234,7 @@ void ShardCopy::on_held(Address from, const storage::PulledHeld& page, size_t si
   ShardManifest& next = markers_.next;
   if (stage_ != Stage::kMarkers || job_.running() || from != source_ || markers_.cursor || markers_.has_held)
     return;
+  if (shared_.erasures.outdates(page.erasures)) return;
   // A late page may be of a time when the replica had carried less than the markers leave out.
   if (page.base != next.base.extent.length || page.holds.points.copied_forward < markers_.before) return;
   const bool same_file = page.holds.file.number == next.holds.file.number;

@@ -34,7 +34,9 @@ class Erasures {
   uint64_t count() const { return count_; }
   // So many of the oldest are no longer listed. Every storage loop had purged them.
   uint64_t compacted() const { return compacted_; }
-  // None of those covers a later record.
+  // Whether a message from one who knew of so many may have data that the list can no longer redact.
+  bool outdates(uint64_t known) const { return known < compacted_; }
+  // No compacted erasure covers a later record.
   SeqNum compacted_upto() const { return compacted_upto_; }
   // Of the listed ones.
   uint64_t weight() const { return weight_; }

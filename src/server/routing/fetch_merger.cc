@@ -16,15 +16,24 @@ bool FetchMerger::join(const Sent& sent, const wire::Fetch& fetch, Time now) {
     return false;
   Joined& joined = joined_[sent.key];
   joined.at = now;
-  joined.routes.push_back(fetch.route);
+  joined.joiners.push_back({fetch.route, sent.stamp});
   return true;
 }
 
 std::vector<wire::Route> FetchMerger::take_routes(const wire::FetchReply& reply) {
   const auto found = joined_.find({reply.route.engine, reply.route.token});
-  if (reply.status == wire::FetchStatus::kQueued) return found->second.routes;  // The answer will follow.
-  std::vector<wire::Route> routes = std::move(found->second.routes);
-  joined_.erase(found);
+  std::vector<Joiner>& joiners = found->second.joiners;
+  const auto is_served = [&](const Joiner& joiner) {
+    return static_cast<int32_t>(reply.route.sent.micros - joiner.since.micros) >= 0;
+  };
+  std::vector<wire::Route> routes;
+  routes.reserve(joiners.size());
+  for (const Joiner& joiner : joiners) {
+    if (is_served(joiner)) routes.push_back(joiner.route);
+  }
+  if (reply.status == wire::FetchStatus::kQueued) return routes;  // The answer will follow.
+  std::erase_if(joiners, is_served);
+  if (joiners.empty()) joined_.erase(found);
   return routes;
 }
 

@@ -37,9 +37,14 @@ class FetchMerger {
  private:
   using Key = std::pair<Address, uint64_t>;  // An engine and its token.
 
+  struct Joiner {
+    wire::Route route;
+    wire::Timestamp since;  // When the fetch that it joined was sent. An earlier one's answer is not for it.
+  };
+
   struct Joined {
     Time at;
-    std::vector<wire::Route> routes;
+    std::vector<Joiner> joiners;
   };
 
   struct Sent {
@@ -51,6 +56,7 @@ class FetchMerger {
           replica(fetch.route.replica),
           partner(fetch.route.partner),
           key(fetch.route.engine, fetch.route.token),
+          stamp(fetch.route.sent),
           limit(fetch.limit),
           limit_bytes(fetch.limit_bytes),
           incarnation(fetch.incarnation),
@@ -69,6 +75,7 @@ class FetchMerger {
     Address replica;
     Address partner;
     Key key;
+    wire::Timestamp stamp;
     uint32_t limit;
     uint32_t limit_bytes;
     uint32_t incarnation;

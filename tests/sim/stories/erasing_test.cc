@@ -457,6 +457,14 @@ TEST_F(Erasing, APowerCutAtAnyMomentLosesNoOtherRecord) {
 
 struct ErasingMany : Erasing, testing::WithParamInterface<bool> {
   ErasingMany() : Erasing({.kept_erasures = GetParam() ? 1u : 100u}) {}
+
+  void erase_past_the_list(SeqNum upto) {
+    engine(0).erase_and_wait({tag, upto});
+    const uint64_t number = cluster.state().erasures().count();
+    for (int i = 0; i < 3; ++i) engine(0).erase_and_wait({text("another", i), upto});
+    EXPECT_EQ(cluster.state().erasures().compacted() >= number, GetParam());
+    cluster.run_for(10ms);
+  }
 };
 
 // Whether or not the metalog still lists the erasure.
@@ -520,6 +528,51 @@ TEST_P(ErasingMany, ALateAnswerBringsNothingBack) {
   EXPECT_EQ(engine(1).await(repeat).error, ErrorCode::kTrimmed);
   EXPECT_EQ(engine(1).await(read).error, ErrorCode::kTrimmed);
   EXPECT_THAT(ids_of(engine(1).await(scan)), ElementsAre(kErasedId));
+}
+
+// A follower purges what it has, though it can't reach its peers.
+TEST_P(ErasingMany, ALateBatchBringsNothingBack) {
+  for (const uint8_t type : kEntries) {
+    SCOPED_TRACE(int{type});
+    Host& lagging = cluster.followers(0)[0]->host();
+    const size_t late = cluster.hold({.types = {type}, .to = {&lagging}});
+    const size_t others = cluster.drop({.types = {kEntries[type == kEntries[0] ? 1 : 0]}, .to = {&lagging}});
+    const SeqNum seq = append(tag, text("secret", int{type}), {.data = kSecret});
+    cluster.run_for(200ms);
+    ASSERT_GT(network().held(), 0);
+    const size_t lost = cluster.drop({.types = kEntries, .to = {&lagging}});
+    for (const size_t filter : {late, others}) network().remove_filter(filter);
+    erase_past_the_list(seq);
+
+    network().release_held();
+    cluster.run_for(10ms);
+    network().remove_filter(lost);
+    cluster.run_for(1s);
+    EXPECT_EQ(leak(), "");
+    EXPECT_EQ(read_from(cluster.node_at(lagging.address()), tag).error, ErrorCode::kTrimmed);
+  }
+}
+
+TEST_P(ErasingMany, ALatePageOfAHeldFileBringsNothingBack) {
+  const SeqNum seq = append(tag, "secret", {.data = kSecret, .hold = wire::HoldChange::kHold});
+  lap();
+  Node& node = *cluster.followers(0)[0];
+  const Match pages{.types = {storage::PulledHeld::kType}, .to = node.loops};
+  const size_t late = cluster.hold(pages);
+  node.wipe();
+  node.boot();
+  cluster.run_for(1s);
+  ASSERT_GT(network().held(), 0);
+  network().remove_filter(late);
+  const size_t lost = cluster.drop(pages);
+  erase_past_the_list(seq);
+
+  network().release_held();
+  cluster.run_for(10ms);
+  network().remove_filter(lost);
+  cluster.run_for(3s);
+  EXPECT_EQ(leak(), "");
+  EXPECT_EQ(read_from(node, tag).error, ErrorCode::kTrimmed);
 }
 
 TEST_P(ErasingMany, TheListShrinksAfterAJobWithoutAFurtherErasure) {

@@ -81,6 +81,7 @@ bool PeerService::serve(Address from, const PullHeld& pull) {
   std::string chunks;
   const Lookup lookup = file.read_for_copy(page.from, chunks);
   page.chunks = chunks;
+  page.erasures = context_.state().erasures().count();
   if (lookup == Lookup::kReady) {
     reclaimer_.note_copying({same_file || pull.from == 0, page.from}, page.is_last());
     if (page.is_last()) page.outcomes = replica_log_.outcomes().below(reclaimer_.base());
@@ -100,7 +101,7 @@ bool PeerService::serve(Address from, const PullMarkers& pull) {
 }
 
 bool PeerService::serve(Address from, const PullCopy& pull) {
-  PulledCopy copy{pull.shard, pull.tag, pull.seq};
+  PulledCopy copy{pull.shard, pull.tag, pull.seq, {}, context_.state().erasures().count()};
   Lookup lookup = Lookup::kReady;
   if (pull.seq == SeqNum()) {
     Hold hold;

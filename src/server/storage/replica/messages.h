@@ -40,6 +40,7 @@ struct SavedOutcomes {
 struct Replicate {
   static constexpr uint8_t kType = 48;
   Batch batch;
+  uint64_t erasures = 0;  // How many the sender knows of.
 };
 
 struct Pull {
@@ -101,6 +102,7 @@ struct PulledHeld {
   uint64_t from = 0;  // Zero if that isn't the file that was asked for.
   Bytes chunks;
   SavedOutcomes outcomes;  // On the last page, those of the records below the base.
+  uint64_t erasures = 0;   // How many the sender knows of.
 };
 
 // For a held record that the asker's own disk has lost. A peer that lacks it too doesn't answer.
@@ -116,7 +118,8 @@ struct PulledCopy {
   ShardId shard = 0;
   TagKey tag;
   SeqNum seq;
-  Bytes content;  // The record's entry, or the name.
+  Bytes content;          // The record's entry, or the name.
+  uint64_t erasures = 0;  // How many the sender knows of.
 };
 
 struct AddLink {

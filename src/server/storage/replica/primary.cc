@@ -207,7 +207,7 @@ void Primary::on_link(Address from, const AddLink& request) {
   if (attempt.epoch < context_.state().shard(attempt.home).epoch) return;
   if (context_.redactor().covers_link(entry)) return;  // The same, and the purge may be over.
   // It has been on its way for so long that an erasure which covers it may no longer be listed.
-  if (request.erasures < context_.state().erasures().compacted()) return;
+  if (context_.state().erasures().outdates(request.erasures)) return;
 
   // A large append's own links may overload a shard, and refusing the rest would keep it out for good.
   Age& newest_linked = newest_linked_[attempt.home];

@@ -121,14 +121,17 @@ std::optional<wire::ClosedLinks> Replica::closed_links() const {
 SeqNum Replica::needed_until(Offset end) const { return parts_->reclaimer.needed_until(end); }
 
 void Replica::receive(Address from, const Message& message) {
+  const Erasures& erasures = context_.state().erasures();
   if (marker_copy_) {
     if (const auto page = message.as<PulledMarkers>()) marker_copy_->on_page(from, *page);
-    if (const auto page = message.as<PulledHeld>()) marker_copy_->on_page(from, *page);
+    if (const auto page = message.as<PulledHeld>(); page && !erasures.outdates(page->erasures))
+      marker_copy_->on_page(from, *page);
   }
   if (!loaded_) return;
   Parts& parts = *parts_;
   if (const auto replicate = message.as<Replicate>()) {
-    if (!parts.primary) parts.puller.on_replicate(replicate->batch);
+    if (!parts.primary && !erasures.outdates(replicate->erasures))
+      parts.puller.on_replicate(replicate->batch);
   } else if (const auto link = message.as<AddLink>()) {
     if (parts.primary) return parts.primary->on_link(from, *link);
     const Attempt& attempt = link->header.attempt;
@@ -143,7 +146,7 @@ void Replica::receive(Address from, const Message& message) {
   } else if (const auto ended = message.as<TellEnded>()) {
     if (parts.primary) parts.replica_log.links().on_ended(*ended);
   } else if (const auto pulled = message.as<Pulled>()) {
-    on_pulled(from, *pulled);
+    if (!erasures.outdates(pulled->erasures)) on_pulled(from, *pulled);
   } else if (const auto pull = message.as<Pull>()) {
     parts.peers.add(from, *pull);
   } else if (const auto pull_markers = message.as<PullMarkers>()) {
@@ -153,7 +156,7 @@ void Replica::receive(Address from, const Message& message) {
   } else if (const auto pull_copy = message.as<PullCopy>()) {
     parts.peers.add(from, *pull_copy);
   } else if (const auto copy = message.as<PulledCopy>()) {
-    parts.reclaimer.on_copy(*copy);
+    if (!erasures.outdates(copy->erasures)) parts.reclaimer.on_copy(*copy);
   } else if (const auto ask = message.as<AskOutcome>()) {
     parts.peers.add(from, *ask);
   }
