@@ -150,3 +150,7 @@ These limits were seen by reading, and not run:
   in an old connection. What storage nodes send each other directly has no incarnation.
 - A wait that polls less often than every 2 s, or while the list of erasures is full, can still erase again and wait for another purge.
 - Each erasure makes every scan drop what it has read ahead, and each purge closes the open segment.
+
+### What that reading missed
+After its last, clean pass, a random run found an answer that outlived its erasure's listing (2942cfa). The reading had tried late calls against the compaction of erasures, but not late answers.
+Going through every message that carries data then found the same in batches between replicas, pages of held files, a backup's answers and merged fetches. [All are mended](erasing.md#an-answer-that-outlives-its-erasures-listing).
