@@ -29,6 +29,7 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [what-delays-a-sync](what-delays-a-sync.md): The causes of slow syncs.
 - [tag-index](tag-index.md): Why the index has its own files and not RocksDB's, with measurements.
 - [one-index-in-memory](one-index-in-memory.md): One structure in memory for pending and ordered records.
+- [cpu-of-storage](cpu-of-storage.md): What a step costs in storage beside the floor, and what each change gained.
 - [storage-turns](storage-turns.md): Making a storage loop's turn cost only what changed.
 - [ordered-only-answers](ordered-only-answers.md): Why replicas answer with ordered records only.
 - [cold-reads](cold-reads.md): Serving a flood of reads from disk after a power cut.
@@ -83,7 +84,7 @@ the figures of its own time, and later entries may replace it. For today's produ
 
 ## Hosts, connections and security
 - [disk-and-socket-plumbing](disk-and-socket-plumbing.md): io_uring or threads, and Unix sockets or TCP.
-- [shared-memory](shared-memory.md): Shared memory between a client and its engine.
+- [shared-memory](shared-memory.md): Shared memory between a client and its engine, and between loops.
 - [busy-polling](busy-polling.md): Staying awake for a lone request.
 - [healing-connections](healing-connections.md): Recovering connections quickly after a partition.
 - [faster-tls](faster-tls.md): What TLS costs, and what lowers that.

@@ -47,3 +47,26 @@ Eight generator threads, with the engine's use of inboxes off and on.
 | shared connections, 60,000 steps/s on 12 engines: mean step, ms | 4.7 | 4.5–5.0 |
 
 The Python and TypeScript clients don't use it: neither can compare and swap in a mapped file without native code.
+
+## Rings between loops
+Once user code had become cheaper, sockets were a quarter of storage's CPU on one machine, so the rings between servers were built after all (`src/common/wire/rings.h`).
+A relay keeps its sockets, since a machine stands for a rack in the benchmarks.
+
+| question | answer | instead of |
+| --- | --- | --- |
+| Where do they fit in? | In place of the socket's bytes, below TLS and framing. | messages parsed in place, which saves one copy within the cache, and trusts memory that the peer can change |
+| When does a stream move? | Its writer stores how many bytes it has put in the socket. If either side can't map the file, nothing moves. | a message, which TLS would hide from the layer that needs it |
+| Who wakes a reader? | The writer sends a byte through the socket, and only if the reader has said that it sleeps. The socket also still shows a peer's death. | an `eventfd` or a futex |
+| What does a loop with hundreds of peers look at? | The rings that had input in the last 3 ms. The others ring. | all of them in every turn |
+| How much memory? | 512 KiB each way, of which only the largest burst is touched: an empty ring starts again at its front. | |
+
+Measured on the quiet VM with `--cores 32`, in single runs of 3 s, with the first version:
+
+| | sockets | rings |
+| --- | --- | --- |
+| servers' µs a step at 1M steps/s | 13.6 | 12.3 |
+| at the peak, in two pairs | 13.8, 11.6 | 11.6, 12.2 |
+| storage's system calls, interrupts and copies in the first pair's profiles, beside an equal cost of fetches | 2.43 | 1.45 |
+
+The host's noise is as large as the gain, so the profiles are the better evidence. That version took a cache miss for the other side's position at every write, and waited for each write before the next.
+Now it looks once in 32 KiB, and waits once in a turn. That wasn't measured by itself. An idle sequencer takes 1.5% of a core, and a storage node 0.5%.
