@@ -94,6 +94,19 @@ A core for each loop, set from outside with `taskset`, with the helper threads o
 So pinning shortens the reads' tail by 15 to 40%, and saves 3 to 6% below the peak. Appends set the limit, and 1M stayed outside it. **It isn't built.** `--cores` says how many cores a machine has, not that
 the cluster owns them, and a pinned loop can't leave a core that a function has taken. It would need a setting of its own.
 
+## The tail
+For 60 s, no rate that was tried stayed within the limits, where 2cda94a held 400,000 and nearly 500,000. The cause isn't known. These are single runs of 40 s on another VM, in this order.
+
+| `--cores 32`, and | steps/s | windows within, of 4 | append p99, ms | seconds that the cores waited for the host |
+| --- | --- | --- | --- | --- |
+| nothing more | 600,000 | 1 | 11.5 | 34 |
+| 6 storage loops, as 2cda94a has | 600,000 | 2 | 11.1 | 12 |
+| the same | 700,000 | 1 | 11.9 | 3.4 |
+| TCP in place of rings | 600,000 | 4 | 9.0 | 0.7 |
+| `storage.write_depth=1` | 600,000 | 4 | 8.3 | 1.6 |
+
+The runs that passed are also those with a calm host, so this doesn't separate the causes. No default was changed for it.
+
 ## Wrong guesses
 - **Shared memory would remove the sockets' whole cost.** It removed half. Bytes that another core wrote are slow to read whoever copies them, and each word that both sides touch is a miss.
 - **Copies and hashes were the structure's cost.** They are small. What is left is cache misses, and many small functions at about 10 ns each.
