@@ -122,3 +122,47 @@ At ten times the size (6,000 engines, 2,000 shards, 20M steps/s), extrapolated f
 | gathering | Writes between relays and gateways grow with the square of the size: 0.5 a step at 600 engines. A relay would have under two messages for each gateway in a turn. | A second tier of relays, each in front of some groups. |
 | the leading sequencer | It has at most 24 hubs, but each gets every cut and attempt, so its bytes grow with the shards and the rate. | Links' outcomes in the metalog, or a narrower tree. |
 | cuts | Each engine applies 2,000 shards' advances each millisecond, and receives twice as many bytes of cuts as of answers. | Fewer cuts, or engines that follow only the shards they wait for. |
+
+## The figures before hubs
+As the manual gave them for commit bfa166e. The goal is 2M steps/s from 40,000 functions, on 600 engines and 200 shards. **They get 0.6M on the machines that were measured**, where 0.2.0 gets 0.23M in the same shape.
+With more functions the cluster carries 2M, far outside the latency limits.
+
+| target | result | |
+| --- | --- | --- |
+| 85% of [the skeleton's](../docs/scale.md#the-skeleton) best, from 40,000 functions | 55 to 71%. The skeleton's best was 0.92M to 1.07M, just before each run. | **missed** |
+| 2M steps/s offered, within the latency limits | Carried, at a p99 of 115 to 182 ms. A bare datagram's was 22 to 64 ms. | **missed** |
+| at most 25 µs of server CPU a step there | 66 to 67 µs: engines 34, storage 20, relays 10 | **missed** |
+| a peak of 6M, at 12 µs | 2.7M to 2.8M, at 50 to 54 µs | **missed** |
+| a step's CPU grows by at most 25% from a tenth of the size | It falls by a quarter. | met |
+| one reader scans 1M records/s, and several more than the log's rate | 0.2M and 0.5M; eight readers 1.7M and 2.1M, beside a log of 1M/s | **missed** for one; met for several |
+
+Measured at commit bfa166e with [`bench/scale`](../docs/scale.md#running-it) and default settings, on one cluster of shared AMD EPYC virtual machines whose traffic passes through tunnels, with TLS.
+A machine of 8 cores stands for a rack, with a relay, 20 to 34 engines and a load generator. A storage node has a machine of 4 cores, and each of 5 sequencers one of 6. The idle round trip
+was 1.7 to 4.3 ms, and one machine could receive 190 MB/s. Other clusters of the same kind have given 0.7M to 0.9M in the first row. A range is of three runs.
+[The journal](way-of-a-step.md) says where the time goes.
+
+| load | racks; storage nodes | steps/s | append p50; p99, ms | read p50; p99, ms | µs a step |
+| --- | --- | --- | --- | --- | --- |
+| 40,000 functions, 60 s | 18; 24 | **591,000–653,000** | 25–30; 50–70 | 12–13; 41–43 | 132–140 |
+| the same with 0.2.0, by turns, 6 s | 18; 24 | 219,000–241,000 | 54–59; 132–153 | 37–41; 134–157 | 251–265 |
+| 2M offered, 10 s | 24; 48 | 1.97M–2.00M | 37–40; 115–155 | 21–22; 123–183 | 66–67 |
+| a tenth of that, to 60 engines and 20 shards, 6 s | 3; 6 | 0.2M | 16–19; 33–71 | 8–11; 24–89 | 84–90 |
+| 500,000 or 800,000 functions, 5 s | 24; 48 | 2.68M–2.84M | 63–78; 262–1,292 | 31–40; 143–241 | 50–54 |
+
+0.2.0 has no relay for each rack, so this isn't its best shape. The runs keep only 8 s of the log. Of the tens of millions of appends in a run at 2M or more, up to 195 (928 in the flood below) waited
+so long that they were told `trimmed`, with an unknown outcome.
+
+### Failures at full size
+With 2M steps/s offered to 24 racks and 48 storage nodes, mostly in one run each. In calm, up to 2% of the arrivals were shed. Except in the flood, the calls on one tag in 400,
+and all on the hot tag, were recorded, and `metalog check` found no breach. No answer was wrong.
+
+| failure | what was seen |
+| --- | --- |
+| a whole shard paused for 2 s | Other work's append p99 didn't move. Its read p99 rose from about 150 to 243 ms, and its p99.9 to 1.9 s. |
+| the leader killed, paused and cut off | The rate was back within 300 ms each time, also when functions turned to another engine after 200 ms (2.5M retries). A scan of the 17 million records that were kept found no gap. ‡ |
+| 200,000 reads a second of one tag that is being written, while engines pause | In two runs all were served, at a p99 of 203 and 273 ms. The main load fell to 1.9M. In the noisier one its append p99.9 was 3.7 s, and 5,300 were told `trimmed`. ‡ |
+| a storage machine destroyed, and back empty after 6 s ([timeline](../docs/plots/lost-storage.png)) | Neither the rate nor a p99 moved. It was rebuilt only after the load had ended. |
+| a leader that stops for 60 ms in every 100 ([timeline](../docs/plots/slow-leader.png)) | The rate was halved for 0.4 s, until it lost the lead. From 2 s on, latency was calm. |
+| 5.8M offered for 6 s, twice the peak ([timeline](../docs/plots/flood.png)) | 2.8M to 3.3M were done each second. Four seconds after it, p99 was under twice the calm one. |
+
+‡ Partly or wholly on a second cluster, just after that commit.

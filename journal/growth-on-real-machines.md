@@ -1,6 +1,6 @@
 # Growth on real machines
 **Problem.** Three times the machines gave a lower peak: 2.63M steps/s at 72 racks and 144 storage nodes, against about 3M at 24 and 48 (commit 2cda94a).
-Call the sizes 3× and 1×. All figures here are single runs of 6 s with 600 engines and TLS, on shared virtual machines. Compare only within one cluster.
+Call the sizes 3× and 1×. Unless they say otherwise, figures here are single runs of 6 s with 600 engines and TLS, on shared virtual machines. Compare only within one cluster.
 
 ## First cluster: hubs and the new data path
 | | 1× | 3× |
@@ -57,7 +57,26 @@ gains weren't measured apart there. Repeated fetches fell from 8% to 1%, and an 
 
 That build also passed a relay's frames to its engines through shared memory, since they shared a machine. But that machine stands for a rack, so this made the benchmark's work easier. Relays now always use their sockets.
 
+## The final series
+[The manual](../docs/performance.md#many-machines) has it. The peak at 3× was 10.25M and 10.46M for 6 s, but 9.54M for 60 s, with appends of up to 20 s. So short runs flatter a full cluster. Half as many storage nodes again gave 11.26M for
+60 s and a quarter of the p99. The limit then moved to the relays, which were 91% busy against storage's 69%.
+
+Real machines were too dear to measure each change alone. This is what is known of each, at the peak of 3×. Rows of different clusters can't be compared exactly.
+
+| change | its gain | how it is known |
+| --- | --- | --- |
+| [no more repeats to a slow receiver](slow-receivers.md) | 1.65M to 5.00M | measured, with a throwaway of longer timers |
+| [hubs](hubs.md) | to 5.47M | measured, with a throwaway on the same cluster |
+| [suspicion among many](suspicion-among-many.md), [links that ride](links-that-ride.md) and [keeping step](keeping-step.md) | 5.4M to 7.1M | measured together, across two clusters. Their entries have each one's simulated or local gain. |
+| a low price for merged fetches | 7.10M to 7.64M | measured alone |
+| [outcomes in the metalog](outcomes-in-the-metalog.md), and fewer repeated and held fetches | 6.8M to 10.8M | measured across two clusters, together with a cheaper engine and fetch. The run without links, at 10.9M, suggests that links were most of it. |
+| more tolerant suspicion at 96 gateways | with two loops, the step from 95 to 70 ms | simulated |
+| [the grid](grid.md) | none: it is off below 97 groups | simulated only |
+
 ## What is left
-- At 3× the group with the busiest shared tag is the limit. It takes about 20,000 links a second, its loops are 98 to 100% busy, and 1.6M fetches a second are repeated in the cluster.
-- An append that spans shards takes 2.2 times a plain one's median at 2M, and 2.6 to 3 times at the peak. [Outcomes in the metalog](outcomes-in-the-metalog.md) are modelled, and not built.
-- No fault was run at 3×: the machines had no `nft`. On 12 racks, one storage machine at half speed cost a tenth (1.11M to 1.00M).
+- Frames stay level, but connections don't. A storage loop writes 2,400 frames a second at 1× and 2,500 at 3×, and a relay 16,000 and 14,000. But the median storage loop has 33 connections, and then 106, and the busiest tag's has up to 256.
+  A relay has 184, 215, and 288 at the largest size. Most are probably idle, left over from failovers and from avoided gateways. Letting a link ride to a new primary was meant to end that, and gave 106 against 128.
+- At the peak, primaries change one to four times a second with nothing failing, and relays avoid over a third of their gateways. Neither was traced.
+- An append that spans shards takes 2.3 to 2.7 times a plain one's median at the peak.
+- A step's CPU below the peak hardly fell, since engines and relays take as many turns as they can. At 2M on 1× an engine's turn carries two or three steps.
+- With Debian's OpenSSL, AES is the largest function of both relays and storage loops. [The faster library](faster-tls.md) wasn't run at this size.
