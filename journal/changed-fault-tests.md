@@ -171,7 +171,10 @@ They report by the second, and still judge only answers and histories. Three thi
 - Without `nft`, a destroyed machine stays frozen and a cut is left out. The `Scale` tests always have it.
 - `partition`, like the others, now takes `--bench`.
 
-## The changes after 0.3.0
+A model that hadn't made these read them. They are as strict: the same answers and histories are judged, and the machines that a fault hits still call their paused engines.
+The hot tag's latencies can't be compared with earlier ones, though, since those included the detour.
+
+## The changes after 2cda94a
 A model that had made none of them read every removed or changed line of the tests, the simulator, the checkers and the models, from 2cda94a on. These verdicts are model-made.
 Where it says that a story fails without a rule, the rule was taken out and the story run.
 
