@@ -308,6 +308,54 @@ Seen and left:
 - A replica that lacks room for a peer's held file begins the copy again every few milliseconds, and logs each time.
 - A storage node that was left out of a restore doesn't halt if it had seen under a second more, since its anchor is that old. The log is then exactly the backup's.
 
+## Before 0.3.0, on one machine
+This is model-made, by a model that had written none of the product. Each run had three cores of a busy 32-core VM, for the nodes and the clients together.
+In one run each, without faults, those cores gave 114,000 steps/s of `metalog bench`, and about 44,000 calls/s of `metalog record` with the fault runs' small limits (measured).
+
+| promises | judged by |
+| --- | --- |
+| The five, conditions, batches, several tags, scans, trims, forgetting, holds, releases and erasing | `outside` and `random_faults`, each with its own checker. A quarter of the latter's records have further tags. |
+| A backup is one strong read of everything, held records included | `random_faults` takes backups all the time, and judges what restored clusters answer. |
+| All runs of a workflow agree on each step's result and key. Signals are taken once and in order, a child's result arrives, no timer ends early, and no workflow is left behind | `workflow_faults`, which is new: until now workflows had met only kills. It runs beside a load that trims and forgets. With signals sent twice under different IDs, it fails as it should. |
+| The same at 70% of the benchmark's peak | `bench`: its own checks, and `metalog check` on one tag in ten, under `outside`'s faults and a retention of 15 s. |
+
+These are all the runs with faults, but for one short one of `workflow_faults` in ctest. *Links* means that half or more of the benchmark's appends had a further tag, and as many a condition.
+The load is in calls or steps a second. With `outside` it is the benchmark's beside the bank, and well below the peak, since the auditors read the whole log in Python.
+
+| commit | run | seed | shape | load | seconds | faults | calls judged | records |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| bb77771 | random_faults | 85001 | 2 loops | 28,000 | 80 | 25 | 2,980,226 | 606,692 |
+| bb77771 | outside | 9931 | f=2, 2 relays, 2 loops | 10,000 | 80 | 16 | 40,699 | 772,804 |
+| bb77771 | workflow_faults | 86001 | 602 orders | 15,000 | 40 | 16 | 737,957 | 177,486 |
+| bb77771 | bench | 87001 | holds | 80,000 | 70 | 9 | 1,837,093 | 5,273,662 |
+| bb77771 | outside | 9932 | 2 relays, links, holds | 12,000 | 70 | 12 | 47,667 | 815,091 |
+| 5f6f678 | random_faults | 85002 | 2 loops, all on loopback, pauses of up to 6 s | 30,000 | 90 | 35 | 3,404,219 | 726,172 |
+| 5f6f678 | random_faults | 85003 | f=2, 6 relays | 15,000 | 90 | 47 | 2,117,710 | 403,679 |
+| 5f6f678 | workflow_faults | 86002 | f=2, 2 relays, 545 orders | 10,000 | 80 | 47 | 981,970 | 236,995 |
+| 5f6f678 | bench | 87002 | links, 2 storage loops | 40,000 | 70 | 5 | 879,926 | 2,606,189 |
+| 68bfc83 | random_faults | 85011 | 2 loops | 30,000 | 90 | 34 | 4,135,058 | 841,751 |
+| 68bfc83 | outside | 9941 | f=2, 2 relays, 2 loops, links, holds | 8,000 | 70 | 12 | 33,353 | 555,371 |
+| 68bfc83 | bench | 87011 | holds | 80,000 | 60 | 6 | 1,600,286 | 4,771,745 |
+| 68bfc83 | workflow_faults | 86011 | 2 relays, 927 orders | 15,000 | 60 | 36 | 1,174,569 | 304,027 |
+| 68bfc83 | random_faults | 85012 | f=2, 6 relays | 15,000 | 80 | 30 | 2,148,761 | 466,150 |
+| 68bfc83 | outside | 9942 | A | 15,000 | 70 | 14 | 55,585 | 1,017,730 |
+| 68bfc83 | random_faults | 85013 | 2 relays; power, partitions, pauses, old and empty disks | 25,000 | 60 | 25 | 2,221,516 | 429,912 |
+
+**No run showed a breach**, a crash or a cluster that didn't heal. 261 backups were taken, and 7 restored. `outside` reported every breach that it planted. Only in 9931
+did it have a call with which to plant one of promise 5. The benchmark had no wrong answer and no error.
+
+Run 87001 was first judged to have lost records, 65 times, since its history didn't state the retention's trims as [the format](../docs/formats/history.md) asks.
+With a trim of unknown outcome 10 s behind the appends, the same history has no breach.
+
+The fuzzers gained `rings` and `notes`, and now reach a cut's linked records, which a checksum had kept from them, and erased entries. With the sanitizers, and for 75 to 240 s at a
+time, none failed: `metalog` ran 616,000 inputs, `entries` 2.0 million, `notes` 2.3 million, `rings` 31,000, `requests` 3,000 and `peers` only 380.
+
+Seen and left:
+- The recorder's peak was measured by offering nine times as much, with erasing and a cache of 1 MiB. Meanwhile a scan of old records, in pages of 2,000 with a timeout of 2 s, nearly
+  stopped: for minutes almost every call timed out. That run was ended by hand and not judged, and the cause wasn't traced. At 70% of the peak the same scans finished.
+- Not covered: hubs and grids, cancelled or erased workflows and checkpoints under faults, the TypeScript SDK, and a client that lives through a restore. Backups' manifests aren't
+  fuzzed, and `rings` has one thread, so it can't find a wrong memory order.
+
 ## How large a history `metalog check` takes
 A history of 100 million operations (12.7 GB) took 163 s on one core of a busy 32-core VM, and 5 GB of memory beside the text (measured once, after
 `ninja -C build history_test`: `build/bin/history_test --gtest_also_run_disabled_tests --gtest_filter='Scale.*'`).
