@@ -107,6 +107,24 @@ For 60 s, no rate that was tried stayed within the limits, where 2cda94a held 40
 
 The runs that passed are also those with a calm host, so this doesn't separate the causes. No default was changed for it.
 
+On a third VM, 600,000 for 30 s passed every window in three runs with the defaults (append p99 8.8, 8.7 and 7.8 ms), and five of six in two with `storage.write_depth=1` (8.4, 8.9).
+So that setting isn't the cure. The stall that gave one run a p99 of 243 ms didn't come again.
+
+## A deep log
+`bench/machine/deep.py`: one loop with no followers took 500M records of 16 bytes in 401 s. It then had 10 runs, 1.1 GB of filters and 2.6 GB of memory in all.
+The main job ran for 4 s without trims, on an empty loop and on that one by turns. The VM's cores waited 153 s for the host meanwhile.
+
+| pair | steps/s: empty; deep | storage, µs a step | read p99.9, ms |
+| --- | --- | --- | --- |
+| 1 | 215,000; 136,000 | 5.3; 5.0 | 222; 59 |
+| 2 | 247,000; 192,000 | 4.8; 5.6 | 1,393; 2,886 |
+| 3 | 146,000; 173,000 | 7.3; 6.0 | 3,557; 3,389 |
+
+Storage's CPU shows no cost of depth, and no answer was wrong. The rates don't settle the aim of 90%. In the last four runs, the empty ones too, some reads waited for seconds while appends' p99.9 stayed
+under 26 ms. That is **not explained**. Reads from a disk that had just taken the fill are one suspect.
+
+At 2.2 bytes a record, a loop's share of 30 TB, about 2 TB or 6 billion records, needs 13 GB for filters (extrapolated).
+
 ## Wrong guesses
 - **Shared memory would remove the sockets' whole cost.** It removed half. Bytes that another core wrote are slow to read whoever copies them, and each word that both sides touch is a miss.
 - **Copies and hashes were the structure's cost.** They are small. What is left is cache misses, and many small functions at about 10 ns each.

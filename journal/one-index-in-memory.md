@@ -58,7 +58,7 @@ Shares of storage's CPU are steadier than its total:
 | restart, ms | 5 | 83, for the first touch of the buckets |
 | a new tag's first lookup, with no prefetch, µs | 0.6 | 1.7, while the other was still loading |
 
-A whole cluster wasn't run beside 500M records.
+A whole cluster was [run beside 500M records](cpu-of-storage.md#a-deep-log) later.
 
 ## Figures from index_bench
 Measured on 8 cores of a 32-core AMD EPYC VM whose other cores and disk were busy, where a cache miss took 190 to 400 ns.
