@@ -193,3 +193,7 @@ Where it says that a story fails without a rule, the rule was taken out and the 
 | The story of a replaced primary and a dropped number makes the primary deaf, and no longer pauses it (ed584e3). | Yes. It expects the same, and fails without its rule. | Unchanged. |
 | The fault runs erase by a flag, and not by the seed's parity. | Yes. Each old run does what it did, and two are new. | Unchanged. |
 | The tests of the tag cache and of the demand for hints went with their code. | Yes. | Unchanged. |
+
+## The audit's reader, woken by an earlier call's record
+Seed 41004570 failed with "a reader that waited for 73 got 71". The append had made record 71, and the reader rightly woke for it. On that seed's slow cluster, the retention trimmed the record before the append was acknowledged, so the append was told `trimmed`.
+The audit then called anew, which is a new append, and expected the reader to have that one's number. It now also accepts one earlier record of the round's own tag, if that is trimmed by now.

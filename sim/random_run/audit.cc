@@ -64,7 +64,11 @@ class Audit {
       // It may also have taken and forgotten an earlier attempt's record, which the reader is then told of.
       const bool told_trimmed = waiter->error == wire::ErrorCode::kTrimmed && waiter->seq > tail_before + 1 &&
                                 waiter->seq <= appended.seq;
-      if (sound() && !trimmed() && !told_trimmed && waiter->seqs() != std::vector{appended.seq}) {
+      // Or the reader woke for that record, and the call that was told `trimmed` of it was made anew.
+      const std::vector<SeqNum> got = waiter->seqs();
+      const bool got_earlier = got.size() == 1 && got[0] > tail_before && got[0] < appended.seq &&
+                               got[0] < cluster_.state().trims().before;
+      if (sound() && !trimmed() && !told_trimmed && !got_earlier && got != std::vector{appended.seq}) {
         cluster_.evidence().problem("a reader that waited for ", appended.seq, " got: ", *waiter);
       }
     }
