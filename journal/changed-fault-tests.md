@@ -196,4 +196,6 @@ Where it says that a story fails without a rule, the rule was taken out and the 
 
 ## The audit's reader, woken by an earlier call's record
 Seed 41004570 failed with "a reader that waited for 73 got 71". The append had made record 71, and the reader rightly woke for it. On that seed's slow cluster, the retention trimmed the record before the append was acknowledged, so the append was told `trimmed`.
-The audit then called anew, which is a new append, and expected the reader to have that one's number. It now also accepts one earlier record of the round's own tag, if that is trimmed by now.
+The audit then called anew, which is a new append, and expected the reader to have that one's number. It now also accepts one record with the round's own ID, if the first call was told of a trim past it. Seed 42013211 was the same.
+
+My first version accepted any earlier number that was trimmed by then. A second model read the trace, agreed that the product was right, and showed that this would pass one call that makes two records. The conditions above are the ones that it asked for.

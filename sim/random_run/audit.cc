@@ -55,8 +55,11 @@ class Audit {
       Client& reader = any_engine();
       const Pending waiter = reader.start(Read{.tag = awaited, .wait = 50s});
       const SeqNum tail_before = cluster_.state().tail();
-      const Answer appended =
-          insist(append_of(cluster_.tag_on(shard, "audit"), awaited, {.also = {awaited}}));
+      const Append append = append_of(cluster_.tag_on(shard, "audit"), awaited, {.also = {awaited}});
+      Client& writer = any_engine();
+      const Answer first = writer.call(append);
+      if (first.retryable()) cluster_.world().run_for(100ms);
+      const Answer appended = first.retryable() ? writer.insist(append) : first;
       // Retention may take the record first.
       const auto trimmed = [&] { return appended.seq < cluster_.state().trims().before; };
       cluster_.run_until(
@@ -64,10 +67,10 @@ class Audit {
       // It may also have taken and forgotten an earlier attempt's record, which the reader is then told of.
       const bool told_trimmed = waiter->error == wire::ErrorCode::kTrimmed && waiter->seq > tail_before + 1 &&
                                 waiter->seq <= appended.seq;
-      // Or the reader woke for that record, and the call that was told `trimmed` of it was made anew.
+      // Or the reader woke for the record of a first call, which was told that it had been trimmed.
       const std::vector<SeqNum> got = waiter->seqs();
-      const bool got_earlier = got.size() == 1 && got[0] > tail_before && got[0] < appended.seq &&
-                               got[0] < cluster_.state().trims().before;
+      const bool got_earlier = first.error == wire::ErrorCode::kTrimmed && got.size() == 1 &&
+                               waiter->records[0].id == awaited && got[0] > tail_before && got[0] < first.seq;
       if (sound() && !trimmed() && !told_trimmed && !got_earlier && got != std::vector{appended.seq}) {
         cluster_.evidence().problem("a reader that waited for ", appended.seq, " got: ", *waiter);
       }
