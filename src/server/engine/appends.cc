@@ -85,6 +85,9 @@ void Appends::send_command(Append& append) {
         before > tail + 1 ? text("`before` is ", before) : text("`upto` is ", append.form.upto);
     return refuse(append, {ErrorCode::kBeyondTail, text(what, ", but the log ends at ", tail), tail});
   }
+  // A primary that had yet to hear of a trim would place the command before it, and so before calls that
+  // began earlier and may repeat one of its records.
+  append.since = context_.state().trims().before;
   send(append);
 }
 

@@ -135,6 +135,23 @@ TEST_F(LateCalls, AReleaseInAPausedEngineLeavesALaterHoldAlone) {
   EXPECT_THAT(engine(0).held(), IsEmpty());
 }
 
+// The record was there when the repeat began, so the release must count as later than the repeat's date.
+TEST_F(LateCalls, AReleaseAtAPrimaryThatMissedATrimLetsNoRepeatIn) {
+  const SeqNum held = append(tag, "first", {.hold = kHold});
+  cluster.run_for(100ms);
+  const size_t deaf = cluster.drop({.types = {wire::Update::kType}, .to = cluster.primary(0).loops});
+  trim(held + 1);
+  const Pending repeat = engine(0).start(append_of(tag, "first", {.hold = kHold}));
+  cluster.run_for(1ms);
+  const Pending release = engine(1).start(Release{tag, std::nullopt, held});
+  cluster.run_for(10ms);
+  network().remove_filter(deaf);
+  EXPECT_TRUE(engine(1).await(release).ok());
+  const Answer answer = engine(0).await(repeat);
+  EXPECT_TRUE(answer.duplicate || answer.error == ErrorCode::kTrimmed) << answer;
+  EXPECT_EQ(engine(0).tail(), held);
+}
+
 TEST_F(LateCalls, AReleaseGivesUpNoRecordPastItsDate) {
   const SeqNum date = append(tag, "first", {.hold = kHold});
   const SeqNum later = append(tag, "later", {.hold = kHold});
