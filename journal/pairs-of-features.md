@@ -154,3 +154,18 @@ These limits were seen by reading, and not run:
 ### What that reading missed
 After its last, clean pass, a random run found an answer that outlived its erasure's listing (2942cfa). The reading had tried late calls against the compaction of erasures, but not late answers.
 Going through every message that carries data then found the same in batches between replicas, pages of held files, a backup's answers and merged fetches. [All are mended](erasing.md#an-answer-that-outlives-its-erasures-listing).
+
+## A release at a primary that lags
+After the readings, 100,000 fresh seeds at efd64a2 had six failures. Two were like [the audit's false alarm](changed-fault-tests.md#the-audits-reader-woken-by-an-earlier-calls-record), and two were one breach of promise 4 (42036075 and 42050696).
+
+A held record lay below the trim point. A call with its ID began, dated by that trim, and then a release. The primary had yet to hear of the trim, so it parked the append but took the release, and noted the old trim point with it. The release then seemed older than
+the call, and the call made a second record where it should have been told `duplicate` or `trimmed`.
+
+A release already waits for a fence in its engine. It now carries the trim point that it saw there, and the primary waits for that, as it does for an append's date. Noting the trim point of the release's cut would also do, but needs it kept for each pending command.
+
+Two seeds are **not explained**:
+
+| seed | at efd64a2 | with the fix |
+| --- | --- | --- |
+| 42076482 | A repeat was told `trimmed` around a release, and the checker says that its record was still kept. No second record was made. Either may be wrong. | It passes, perhaps only because the run has changed. |
+| 42059928 | A byte of a replica's held file was flipped, and that replica stayed behind or damaged for good. No answer was wrong. | It still fails. |
