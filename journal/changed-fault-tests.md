@@ -199,3 +199,4 @@ Seed 41004570 failed with "a reader that waited for 73 got 71". The append had m
 The audit then called anew, which is a new append, and expected the reader to have that one's number. It now also accepts one record with the round's own ID, if the first call was told of a trim past it. Seed 42013211 was the same.
 
 My first version accepted any earlier number that was trimmed by then. A second model read the trace, agreed that the product was right, and showed that this would pass one call that makes two records. The conditions above are the ones that it asked for.
+A third reader found that this check alone would still pass a late copy of the first call, which the second call then takes for its duplicate. It could also ask for `maybe_applied`. Neither is done.

@@ -128,3 +128,6 @@ At 2.2 bytes a record, a loop's share of 30 TB, about 2 TB or 6 billion records,
 ## Wrong guesses
 - **Shared memory would remove the sockets' whole cost.** It removed half. Bytes that another core wrote are slow to read whoever copies them, and each word that both sides touch is a miss.
 - **Copies and hashes were the structure's cost.** They are small. What is left is cache misses, and many small functions at about 10 ns each.
+
+## Reads that stalled
+In the last four of `deep.py`'s six runs, reads had a p99.9 of 1.4 to 3.6 s while appends went on. That was with f=0 and no trims, on the empty loop too, on a very busy host (measured). It wasn't traced, and may be a fault in reads from disk.

@@ -163,6 +163,9 @@ the call, and the call made a second record where it should have been told `dupl
 
 A release already waits for a fence in its engine. It now carries the trim point that it saw there, and the primary waits for that, as it does for an append's date. Noting the trim point of the release's cut would also do, but needs it kept for each pending command.
 
+A second reader saw a narrower case, which wasn't run: the trim and the repeat both come after the release's fence, while the release is delayed and its primary lags. A follower may then still show the record during the repeat.
+The trim point of the release's cut would close that too. Until then the promises state it.
+
 Two seeds are **not explained**:
 
 | seed | at efd64a2 | with the fix |
