@@ -22,12 +22,13 @@ bool take_fault(size_t& faults) {
 
 class SimDisk::OpenFile final : public File {
  public:
-  OpenFile(SimDisk& disk, std::shared_ptr<Inode> inode, bool direct)
-      : disk_(disk), inode_(std::move(inode)), boot_(disk.boot_), direct_(direct) {}
+  OpenFile(SimDisk& disk, std::string name, std::shared_ptr<Inode> inode, bool direct)
+      : disk_(disk), name_(std::move(name)), inode_(std::move(inode)), boot_(disk.boot_), direct_(direct) {}
 
   Status read(uint64_t offset, std::span<char> into) override {
     check_alignment(offset, into.data(), into.size());
-    if (!usable() || take_fault(disk_.options.failing_reads)) return io_error();
+    if (!usable()) return io_error();
+    if (Status status = disk_.admit_read(name_, offset, into.size()); !status) return status;
     if (offset > inode_->size() || into.size() > inode_->size() - offset) {
       return Failure{"the file ends too soon", ENODATA};
     }
@@ -129,6 +130,7 @@ class SimDisk::OpenFile final : public File {
   }
 
   SimDisk& disk_;
+  std::string name_;
   std::shared_ptr<Inode> inode_;
   uint64_t boot_;
   bool direct_;
@@ -143,7 +145,7 @@ Result<std::shared_ptr<File>> SimDisk::open(const std::string& name, OpenMode mo
     if (Status status = admit_change(); !status) return status.failure();
     inode = folder_.create(name);
   }
-  return std::shared_ptr<File>(std::make_shared<OpenFile>(*this, std::move(inode), mode.direct));
+  return std::shared_ptr<File>(std::make_shared<OpenFile>(*this, name, std::move(inode), mode.direct));
 }
 
 Result<std::vector<std::string>> SimDisk::list() {
@@ -225,6 +227,16 @@ void SimDisk::start(Work work) {
 
 void SimDisk::finish(uint64_t id) {
   if (auto node = in_flight_.extract(id)) node.mapped().finish();
+}
+
+Status SimDisk::admit_read(const std::string& name, uint64_t offset, size_t size_bytes) {
+  std::optional<Unreadable>& fault = options.unreadable;
+  const bool is_hit = fault && name.starts_with(fault->name) && offset < fault->end &&
+                      offset + size_bytes > fault->begin && !take_fault(fault->after) &&
+                      take_fault(fault->times);
+  if (!is_hit && !take_fault(options.failing_reads)) return {};
+  ++counts_.failed_reads;
+  return io_error();
 }
 
 Status SimDisk::admit_change() {

@@ -10,6 +10,15 @@
 
 namespace metalog::sim {
 
+// Reads that fail with EIO, though the bytes are sound. By default, all of them.
+struct Unreadable {
+  std::string name;    // Of the files whose names began with this when they were opened,
+  uint64_t begin = 0;  // those that touch these bytes.
+  uint64_t end = UINT64_MAX;
+  size_t after = 0;         // So many of them still succeed,
+  size_t times = SIZE_MAX;  // and then so many fail. Both count down.
+};
+
 // May be changed at any time.
 struct DiskOptions {
   // For each job, and each read or write that doesn't block.
@@ -22,12 +31,14 @@ struct DiskOptions {
   bool copies_on_write = false;                 // Then a disk with no room refuses to overwrite too.
   size_t failing_syncs = 0;                     // So many of the next syncs and durable writes fail with EIO.
   size_t failing_reads = 0;
+  std::optional<Unreadable> unreadable;
   std::string unopenable;  // Opening a file whose name begins with this fails for want of a descriptor.
 };
 
 struct DiskCounts {
   uint64_t reads = 0;
   uint64_t read_bytes = 0;
+  uint64_t failed_reads = 0;
   uint64_t writes = 0;
   uint64_t written_bytes = 0;
   uint64_t syncs = 0;  // With durable writes.
@@ -85,6 +96,7 @@ class SimDisk final : public Disk {
 
   void start(Work work);
   void finish(uint64_t id);
+  Status admit_read(const std::string& name, uint64_t offset, size_t size_bytes);
   Status admit_change();
   Status admit_growth(const Inode& inode, uint64_t size_bytes);
   Status admit_sync();

@@ -128,6 +128,20 @@ TEST(SimDisk, ABackupIsUntouchedByLaterWritesAndFlips) {
   EXPECT_EQ(machine.sectors_after(Ending::kPowerLoss), "oo");
 }
 
+TEST(SimDisk, ChosenReadsFailAndTheBytesStay) {
+  Machine machine(1);
+  const auto file = machine.synced_file(kOld);
+  std::string sector(512, '?');
+  machine.disk.options.unreadable = Unreadable{.name = "b"};
+  EXPECT_TRUE(file->read(512, sector));
+  machine.disk.options.unreadable = Unreadable{.name = "a", .begin = 512, .after = 1, .times = 2};
+  std::string outcomes;
+  for (const uint64_t offset : {512, 0, 512, 0, 512, 512}) outcomes += file->read(offset, sector) ? '+' : '-';
+  EXPECT_EQ(outcomes, "++-+-+");
+  EXPECT_EQ(machine.disk.counts().failed_reads, 2);
+  EXPECT_EQ(machine.sectors_after(Ending::kPowerLoss), "oo");
+}
+
 TEST(SimDiskDeathTest, ADirectFileRefusesAnUnalignedWrite) {
   Machine machine(1);
   const auto file = *machine.disk.open("a", {.create = true, .direct = true});
