@@ -15,9 +15,11 @@ build: build/build.ninja
 demo: build
 	tools/demo
 
-test: build/build.ninja test-packages
+test: build/build.ninja test-packages typescript
 	ninja -C build -j$(JOBS)
-	$(CTEST) --test-dir build
+	$(CTEST) --test-dir build -LE '^cases$$'
+	@# Some cases flood a cluster, so they run after the rest, and each gets three cores.
+	$(CTEST) --test-dir build -L '^cases$$' -j$$(( ($(JOBS) + 2) / 3 ))
 
 # The same tests under AddressSanitizer and UndefinedBehaviorSanitizer.
 sanitize: build-sanitize/build.ninja test-packages

@@ -1,0 +1,102 @@
+"""What every case needs: its verdict, waiting, and programs that it runs."""
+
+import os
+import random
+import socket
+import subprocess
+import sys
+import tempfile
+import time
+
+BIN = os.path.abspath(os.environ.get("METALOG_BINARY", "build/bin/metalog"))
+PYTHON_SDK = os.path.abspath("clients/python/src")
+TS_SDK = os.path.abspath("clients/typescript/dist/index.js")
+CONTROL = "--control" in sys.argv
+MIB = 1 << 20
+
+cleanups = []
+_given_ports = set()
+
+
+class SetupFailed(BaseException):
+    """The case didn't get as far as its question. No `except Exception` may take that for an answer."""
+
+
+def given(holds, why):
+    if not holds:
+        raise SetupFailed(why)
+
+
+def verdict(right, saw):
+    print(("right: " if right else "WRONG: ") + " ".join(str(saw).split()))
+    sys.exit(0 if right else 1)
+
+
+def finish(findings):
+    """The verdict on several findings, each (label, is it right, what was seen)."""
+    for label, right, seen in findings:
+        print(f"{label}: {'right' if right else 'WRONG'}: {seen}")
+    wrong = [it for it in findings if not it[1]]
+    shown = wrong or findings
+    verdict(not wrong, f"in {', '.join(it[0] for it in shown)}: {shown[0][2]}")
+
+
+def option(name, default):
+    return type(default)(sys.argv[sys.argv.index(name) + 1]) if name in sys.argv else default
+
+
+def until(test, seconds=15, gap=0.1):
+    """The first true value, or the last false one."""
+    end = time.monotonic() + seconds
+    while not (value := test()) and time.monotonic() < end:
+        time.sleep(gap)
+    return value
+
+
+def later(action):
+    cleanups.append(action)
+
+
+def scratch():
+    """A new folder, which goes when the case ends."""
+    return tempfile.mkdtemp()
+
+
+def free_port():
+    while True:
+        port = random.randrange(10000, 32000)
+        with socket.socket() as probe:
+            try:
+                probe.bind(("127.0.0.1", port))
+            except OSError:
+                continue
+        if port not in _given_ports:
+            _given_ports.add(port)
+            return port
+
+
+def run(*words, timeout=60, **more):
+    """Returns the exit status, or None after the timeout, and all output."""
+    try:
+        done = subprocess.run(
+            list(map(str, words)), stdout=subprocess.PIPE, stderr=subprocess.STDOUT, timeout=timeout, **more
+        )
+        return done.returncode, done.stdout.decode().strip()
+    except subprocess.TimeoutExpired as late:
+        return None, (late.stdout or b"").decode().strip()
+
+
+def must_run(*words, **more):
+    status, out = run(*words, **more)
+    given(status == 0, f"{' '.join(map(str, words[:3]))}: {status} {out[-300:]}")
+    return out
+
+
+def sh(line):
+    return must_run("sh", "-c", line)
+
+
+def spawn(*words, **more):
+    process = subprocess.Popen(list(map(str, words)), **more)
+    later(lambda: (process.kill(), process.wait()))
+    return process

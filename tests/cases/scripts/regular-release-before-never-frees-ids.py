@@ -1,0 +1,33 @@
+"""docs/promises.md: "The ID of a record that `release` has given up isn't free until the next trim", and "A
+new call after the trim is a new append". A held tag appends a summary and gives up what is older, again and
+again, while the log is trimmed a little behind its tail, as a retention does. Dozens of trims later the
+first ID must be free. The control releases only once.
+"""
+
+import time
+
+from kit.case import CONTROL, given, verdict
+from kit.local import Cluster, Engine, client_of
+
+
+def case():
+    with Cluster(shards=1) as c, client_of(c) as log:
+        first = log.append("account/7", b"", id="first", hold=True).seq
+        summaries, began = [], time.monotonic()
+        while time.monotonic() - began < 50:  # Longer than every grace that the docs name.
+            summaries.append(log.append("account/7", b"summary").seq)
+            if len(summaries) == 1 or not CONTROL:
+                log.release("account/7", before=summaries[-1])
+            if len(summaries) > 2:
+                log.trim(summaries[-3])
+            time.sleep(0.5)
+        status, body = Engine(c.urls()[0]).append("account/7", "first", b"")
+        given(status in (201, 410), f"{status} {body}")
+        return (
+            status == 201,
+            f"50 s and {len(summaries) - 2} trims after record {first} was given up, its ID gets {status} "
+            f"{body}",
+        )
+
+
+verdict(*case())
