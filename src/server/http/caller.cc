@@ -11,15 +11,13 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/ssl.hpp>
 #include <boost/asio/write.hpp>
-#include <boost/beast/core/flat_buffer.hpp>
-#include <boost/beast/http/buffer_body.hpp>
-#include <boost/beast/http/read.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 #include <thread>
 
 #include "client/dialer.h"
 #include "client/json/answers.h"
+#include "server/http/answer_parser.h"
 #include "server/http/call_headers.h"
 #include "server/http/function_url.h"
 #include "server/runtime/endpoint.h"
@@ -29,14 +27,11 @@ namespace metalog::http {
 namespace {
 
 namespace asio = boost::asio;
-namespace beast = boost::beast;
 using dispatcher::Answer;
 using ErrorCode = boost::system::error_code;
 using Socket = asio::basic_stream_socket<asio::ip::tcp, asio::io_context::executor_type>;
 
-// Only this much of an answer's body is read, for the error that is recorded.
-constexpr size_t kBodyBytes = 1000;
-constexpr uint32_t kHeaderBytes = 64 * kKiB;
+constexpr size_t kReadBytes = 2 * kKiB;
 // A firewall may have forgotten a connection that was idle for longer, and a call on it would hang.
 constexpr Duration kLongestIdle = 30s;
 // A busy connection would otherwise go to an address long after its name has moved to another.
@@ -138,48 +133,55 @@ class Connection : public std::enable_shared_from_this<Connection> {
     asio::async_write(socket_, asio::buffer(request_), then(&Connection::on_written));
   }
 
-  void on_written(const ErrorCode& error) { error ? on_broken(error) : read(); }
+  void on_written(const ErrorCode& error) {
+    if (error) return on_broken(error);
+    parser_.emplace();
+    read();
+  }
 
   void read() {
-    parser_.emplace();
-    parser_->header_limit(kHeaderBytes);
-    parser_->body_limit(UINT64_MAX);
-    parser_->get().body() = {body_.data(), body_.size()};
-    if (tls_) return void(beast::http::async_read(*tls_, input_, *parser_, then(&Connection::on_read)));
-    beast::http::async_read(socket_, input_, *parser_, then(&Connection::on_read));
+    const auto on_bytes = [self = shared_from_this()](const ErrorCode& error, size_t size_bytes) {
+      if (!self->done_) return;
+      self->input_.append({self->room_.data(), size_bytes});
+      error ? self->conclude(error) : self->parse();
+    };
+    if (tls_) return tls_->async_read_some(asio::buffer(room_), on_bytes);
+    socket_.async_read_some(asio::buffer(room_), on_bytes);
+  }
+
+  void parse() {
+    for (;;) {
+      const bool had_header = parser_->is_header_done();
+      Bytes rest = input_.view();
+      const ErrorCode error = parser_->parse(rest);
+      input_.drop_front(input_.size() - rest.size());
+      if (!error && parser_->is_done() && parser_->status() < 200) {
+        parser_.emplace();
+      } else if (error || parser_->has_enough()) {
+        return conclude(error);
+      } else if (had_header == parser_->is_header_done()) {
+        return read();
+      }
+    }
   }
 
   // The function may have closed an idle connection just as the call went out.
   void on_broken(const ErrorCode& error) {
     disconnect();
     if (std::exchange(reused_, false) && !(parser_ && parser_->got_some())) return connect();
-    fail("no answer from", error.message());
+    fail("no answer from", error == asio::error::eof ? "it closed the connection" : error.message());
   }
 
-  void on_read(const ErrorCode& error) {
+  // The status decides, so a body may be cut short or malformed.
+  void conclude(const ErrorCode& error) {
     if (!parser_->is_header_done()) return on_broken(error);
-    const auto& response = parser_->get();
-    const unsigned status = response.result_int();
-    if (!error && status < 200) return read();
     // Some servers say this as they close an idle connection, before any call has come.
-    if (status == 408 && std::exchange(reused_, false)) {
+    if (parser_->status() == 408 && std::exchange(reused_, false)) {
       disconnect();
       return connect();
     }
-    if (error || !parser_->keep_alive() || input_.size() > 0) disconnect();
-    if (status / 100 == 2) return finish({Answer::Kind::kDone});
-    // Any web server may say 410 of a page, and that mustn't end a workflow.
-    if (status == 410 && response["Metalog-Workflow"] == "gone") return finish({Answer::Kind::kGone});
-    const std::string body = boost::trim_copy(std::string(body_.data(), body_.size() - response.body().size));
-    const Bytes target = Bytes(response[beast::http::field::location]).substr(0, kBodyBytes);
-    const bool is_busy = status == 429 || status == 503;
-    finish({.error = text(
-                "HTTP ", status,
-                status / 100 == 3 && !target.empty() ? text(" (redirects aren't followed) to ", target) : "",
-                body.empty() ? "" : ": ", body),
-            .retry_after = is_busy ? retry_after(response[beast::http::field::retry_after],
-                                                 response[beast::http::field::date], unix_time_ms())
-                                   : 0s});
+    if (error || !parser_->is_done() || !parser_->keep_alive() || !input_.empty()) disconnect();
+    finish(parser_->answer(unix_time_ms()));
   }
 
   void fail(Bytes what, const std::string& why) {
@@ -197,9 +199,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool reused_ = false;
   Time opened_at_{};
   std::string request_;
-  beast::flat_buffer input_;
-  std::optional<beast::http::response_parser<beast::http::buffer_body>> parser_;
-  std::array<char, kBodyBytes> body_{};
+  std::array<char, kReadBytes> room_{};  // For the read that is under way.
+  Buffer input_;
+  std::optional<AnswerParser> parser_;
   Done done_;
 };
 

@@ -10,9 +10,6 @@ namespace {
 namespace beast = boost::beast;
 using Cause = beast::http::error;
 
-// Beast has no limit for a chunk's header or a trailer, and would gather either without end.
-constexpr size_t kMaxUnparsedBytes = 4 * size_t{kMaxHeaderBytes};
-
 constexpr Bytes kBearer = "Bearer ";
 
 // A target may be a whole URL, whose host then counts in place of the header's.
@@ -38,24 +35,7 @@ std::optional<std::string> token_in(Bytes authorization) {
 
 }  // namespace
 
-RequestParser::RequestParser() {
-  header_limit(kMaxHeaderBytes);
-  body_limit(kMaxDataBytes);
-}
-
-RequestParser::Error RequestParser::parse(Bytes& input) {
-  const bool in_header = !is_header_done();
-  Error error;
-  while (!error && !input.empty() && !is_done() && in_header != is_header_done()) {
-    const size_t taken_bytes = put(boost::asio::buffer(input), error);
-    input.remove_prefix(taken_bytes);
-    header_bytes_ += in_header ? taken_bytes : 0;
-  }
-  // Beast's own limit starts afresh with each piece that arrives.
-  if (header_bytes_ > kMaxHeaderBytes) return Cause::header_limit;
-  if (error != Cause::need_more) return error;
-  return input.size() > kMaxUnparsedBytes ? Cause::buffer_overflow : Error();
-}
+RequestParser::RequestParser() : GuardedParser(kMaxHeaderBytes, kMaxDataBytes) {}
 
 void RequestParser::on_request_impl(beast::http::verb /*verb*/, Text method, Text target, int version,
                                     Error& /*error*/) {
@@ -64,8 +44,7 @@ void RequestParser::on_request_impl(beast::http::verb /*verb*/, Text method, Tex
   from_old_client_ = version == 10;
 }
 
-void RequestParser::on_field_impl(beast::http::field field, Text name, Text value, Error& error) {
-  if (in_trailer_) return;
+void RequestParser::on_header_field(Field field, Text name, Text value, Error& error) {
   using enum beast::http::field;
   switch (field) {
     case host:
@@ -94,13 +73,6 @@ void RequestParser::on_field_impl(beast::http::field field, Text name, Text valu
   } else if (field == if_ || beast::iequals(name.substr(0, 3), "If-")) {
     request_.precondition = name;
   }
-}
-
-void RequestParser::on_header_impl(Error& /*error*/) { in_trailer_ = true; }
-
-size_t RequestParser::on_body_impl(Text body, Error& /*error*/) {
-  request_.body.append(body);
-  return body.size();
 }
 
 }  // namespace metalog::http
