@@ -101,6 +101,12 @@ class Clients {
     caller.held_bytes += static_cast<uint32_t>(size_bytes);
     return true;
   }
+  // Undoes that.
+  void unreserve(Caller& caller, size_t size_bytes) {
+    CHECK(caller.held_bytes > size_bytes);
+    for_each_usage(caller, [&](Usage& usage) { usage.held_by(caller) -= size_bytes; });
+    caller.held_bytes -= static_cast<uint32_t>(size_bytes);
+  }
   // Notes which slot a request has, until it ends.
   void track(Caller& caller, Token token) {
     CHECK(caller.link == 0 && caller.held_bytes > 0);

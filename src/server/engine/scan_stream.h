@@ -34,6 +34,9 @@ class ScanStream {
   // Positions lie between records: going forward just after `from`, and going backward just before the next.
   ScanStream(Selection selection, SeqNum from, ShardId shards, size_t usual_item_bytes);
 
+  // What it takes for each shard.
+  static constexpr size_t lane_bytes() { return sizeof(Lane); }
+
   const Selection& selection() const { return selection_; }
   SeqNum position() const { return position_of(position_); }
   // A span is a count of sequence numbers, from the position on.

@@ -36,6 +36,16 @@ ScanStreams::Entry& ScanStreams::entry_at(Token stream) {
   return *entry;
 }
 
+size_t ScanStreams::bytes_for(const Selection& selection, SeqNum low) const {
+  constexpr size_t kFetchBytes = sizeof(Part) + sizeof(wire::Fetch);
+  const ShardId shards = context_.state().shard_count();
+  size_t size_bytes = 0;
+  for (ShardId shard = selection.share.first_shard(shards), end = selection.share.end_shard(shards);
+       shard < end; ++shard)
+    size_bytes += ScanStream::lane_bytes() + (context_.seq_ranges.last_seq(shard) > low ? kFetchBytes : 0);
+  return size_bytes;
+}
+
 // Only a restore or an erasure changes ordered records, so otherwise it doesn't matter whose page came
 // before.
 Token ScanStreams::acquire(Token scan, const Selection& selection, SeqNum from) {

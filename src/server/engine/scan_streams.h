@@ -10,6 +10,9 @@ class ScanStreams {
  public:
   ScanStreams(const Context& context, size_t ahead_bytes);
 
+  // The memory that a stream of the records after `low` takes beside them. Even for one record, it must ask
+  // every shard that has a later one.
+  size_t bytes_for(const Selection& selection, SeqNum low) const;
   // The stream that an earlier page left at this position, or else a new one. It is the scan's until
   // `release`.
   Token acquire(Token scan, const Selection& selection, SeqNum from);

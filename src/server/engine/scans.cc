@@ -57,6 +57,8 @@ void Scans::begin(Scan& scan) {
                                  scan.query.page(scan.caller, scan.snapshot, {}, last, from != scan.end));
     return close(scan);
   }
+  scan.stream_bytes = streams_.bytes_for(scan.selection, low);
+  if (!context_.clients.reserve(scan.caller, scan.stream_bytes)) return refuse(scan, too_busy());
   scan.stream = streams_.acquire(scan.token, scan.selection, from);
   const Time now = context_.env.now;
   scan.answer_by = scan.selection.takes_all()
@@ -138,6 +140,7 @@ void Scans::wait_again(Scan& scan) {
   streams_.release(std::exchange(scan.stream, 0), false);
   give_back(scan.page);
   context_.clients.return_permit(scan.caller);
+  context_.clients.unreserve(scan.caller, scan.stream_bytes + std::exchange(scan.reserved_bytes, 0));
   scan.query.after = scan.snapshot;
   begin_or_wait(scan);
 }

@@ -33,10 +33,11 @@ class Scans {
     SeqNum snapshot;
     SeqNum end;  // The position at which the range ends.
     Token stream = 0;
-    Time answer_by;         // A filter may leave too little to ever fill the page.
-    size_t page_bytes = 0;  // How full to make the page.
-    size_t reserved_bytes = 0;
-    uint32_t count = 0;  // On the page.
+    Time answer_by;             // A filter may leave too little to ever fill the page.
+    size_t page_bytes = 0;      // How full to make the page.
+    size_t reserved_bytes = 0;  // For the page,
+    size_t stream_bytes = 0;    // and for asking the shards.
+    uint32_t count = 0;         // On the page.
     Buffer page;
   };
 
