@@ -1,11 +1,11 @@
 #include "cli/workflow_report.h"
 
 #include <iomanip>
-#include <nlohmann/json.hpp>
 
 #include "cli/streams.h"
 #include "cli/target.h"
 #include "client/json/answers.h"
+#include "client/json/view.h"
 #include "common/base/text.h"
 #include "common/wire/workflow.h"
 #include "server/workflows/listing.h"
@@ -28,12 +28,6 @@ std::string date_of(uint64_t time_ms) {
 std::string escaped(Bytes bytes) {
   std::string out;
   append_escaped(out, bytes);
-  return out;
-}
-
-std::string json_string(Bytes bytes) {
-  std::string out;
-  json::append_string(out, bytes);
   return out;
 }
 
@@ -68,16 +62,6 @@ struct Untaken {
   std::vector<std::pair<std::string, std::string>> signals;  // Each one's ID and event.
 };
 
-// Anyone who may append could have written the record.
-template <class T>
-T field_of(const nlohmann::json& object, const char* name) {
-  try {
-    return object.at(name).get<T>();
-  } catch (const nlohmann::json::exception&) {
-    return {};
-  }
-}
-
 // The last run lists those that it has seen, and any later one is untaken too.
 Untaken untaken_of(Bytes id, const std::vector<client::Record>& records) {
   Untaken untaken;
@@ -88,16 +72,16 @@ Untaken untaken_of(Bytes id, const std::vector<client::Record>& records) {
       std::ranges::find_if(records, [&](const auto& it) { return is_own(it, wire::kResultId); });
   if (result == records.end() || result == records.begin() || !is_own(result[-1], dispatcher::kUntakenId))
     return untaken;
-  const auto list = nlohmann::json::parse(result[-1].data, nullptr, false);
-  untaken.count = field_of<uint64_t>(list, "count");
-  for (const nlohmann::json& signal : field_of<nlohmann::json::array_t>(list, "signals"))
-    untaken.add(field_of<std::string>(signal, "id"), field_of<std::string>(signal, "event"));
-  const auto seen = field_of<uint64_t>(list, "seen");
+  const auto list = json::View::of(result[-1].data);
+  untaken.count = list["count"].count();
+  list["signals"].for_each_element(
+      [&](const json::View& signal) { untaken.add(signal["id"].text(), signal["event"].text()); });
+  const uint64_t seen = list["seen"].count();
   for (const client::Record& record : std::span(records.begin(), result)) {
     if (record.seq <= seen || record.tag != id || !record.id.starts_with(wire::kSignalPrefix)) continue;
     ++untaken.count;
     untaken.add(std::string(record.id.substr(wire::kSignalPrefix.size())),
-                field_of<std::string>(nlohmann::json::parse(record.data, nullptr, false), "event"));
+                json::View::of(record.data)["event"].text());
   }
   return untaken;
 }
@@ -107,11 +91,16 @@ struct Summary {
     begun |= dispatcher::begins_round(record.id);
     if (!wire::is_note(record.id) || phase == Phase::kEnded) return;
     suspension = {};
+    events.clear();
     phase = dispatcher::phase_after(record.id);
     cancelled |= record.id == dispatcher::kCancelId;
     // Either shows that a run has got past the failure.
     if (phase == Phase::kWaiting || phase == Phase::kEnded) failure.reset();
-    if (phase == Phase::kWaiting) suspension = dispatcher::Suspension::parse(record.data);
+    if (phase == Phase::kWaiting) {
+      suspension = dispatcher::Suspension::parse(record.data);
+      json::View::of(record.data)["events"].for_each_element(
+          [&](const json::View& event) { events.push_back(event.text()); });
+    }
     if (phase == Phase::kRetrying) {
       failure = dispatcher::FailedCall::parse(record.data);
       failed_at_ms = record.time_ms;
@@ -124,6 +113,7 @@ struct Summary {
   bool cancelled = false;
   Phase phase = Phase::kRunning;
   dispatcher::Suspension suspension;
+  std::vector<std::string> events;  // That it waits for.
   std::optional<dispatcher::FailedCall> failure;
   uint64_t failed_at_ms = 0;
   Untaken untaken;
@@ -132,8 +122,7 @@ struct Summary {
 std::string as_text(Bytes id, const Summary& summary, const std::vector<client::Record>& records) {
   std::string out = text(escaped(id), summary.phase == Phase::kEnded ? " has " : " is ", summary.state(),
                          summary.cancelled ? ", and was cancelled\n" : "\n");
-  for (const std::string& event : summary.suspension.events)
-    out += text("waits for the event ", escaped(event), '\n');
+  for (const std::string& event : summary.events) out += text("waits for the event ", escaped(event), '\n');
   if (summary.has_timer()) out += text("waits until ", date_of(summary.suspension.until_ms), '\n');
   if (summary.failure) {
     out += text("last error (attempt ", summary.failure->attempt, ", ", date_of(summary.failed_at_ms),
@@ -153,15 +142,17 @@ std::string as_text(Bytes id, const Summary& summary, const std::vector<client::
 }
 
 std::string as_json_text(Bytes id, const Summary& summary, const std::vector<client::Record>& records) {
+  std::string events;
+  for (const std::string& event : summary.events) events += (events.empty() ? "" : ",") + json::quoted(event);
   std::string out =
-      text(R"({"id":)", json_string(id), R"(,"state":)", json_string(summary.state()), R"(,"cancelled":)",
-           std::boolalpha, summary.cancelled, R"(,"events":)", nlohmann::json(summary.suspension.events),
-           R"(,"until":)", summary.has_timer() ? std::to_string(summary.suspension.until_ms) : "null",
-           R"(,"last_error":)", summary.failure ? summary.failure->data() : "null", R"(,"untaken_count":)",
-           summary.untaken.count, R"(,"untaken":[)");
+      text(R"({"id":)", json::quoted(id), R"(,"state":)", json::quoted(summary.state()), R"(,"cancelled":)",
+           std::boolalpha, summary.cancelled, R"(,"events":[)", events, R"(],"until":)",
+           summary.has_timer() ? std::to_string(summary.suspension.until_ms) : "null", R"(,"last_error":)",
+           summary.failure ? summary.failure->data() : "null", R"(,"untaken_count":)", summary.untaken.count,
+           R"(,"untaken":[)");
   for (const auto& [signal, event] : summary.untaken.signals)
-    out += text(out.ends_with('[') ? "" : ",", R"({"id":)", json_string(signal), R"(,"event":)",
-                json_string(event), '}');
+    out += text(out.ends_with('[') ? "" : ",", R"({"id":)", json::quoted(signal), R"(,"event":)",
+                json::quoted(event), '}');
   out += R"(],"history":[)";
   for (const client::Record& record : records)
     json::append_record(out += out.ends_with('[') ? "" : ",", record);
@@ -173,7 +164,7 @@ std::string as_json_text(Bytes id, const Summary& summary, const std::vector<cli
 std::string line_for(Bytes id, Bytes state, uint64_t until_ms, bool as_json) {
   const bool has_timer = until_ms != Workflow::kNoTime;
   if (as_json) {
-    return R"({"id":)" + json_string(id) + R"(,"state":)" + json_string(state) +
+    return R"({"id":)" + json::quoted(id) + R"(,"state":)" + json::quoted(state) +
            (has_timer ? R"(,"until":)" + std::to_string(until_ms) : "") + "}\n";
   }
   return (escaped(id) + '\t').append(state) + (has_timer ? "\tuntil " + date_of(until_ms) : "") + '\n';

@@ -43,6 +43,8 @@ std::vector<std::string> seeds() {
     add(tag, kStartId, "null");
     add(tag, kSuspendPrefix, R"({"events":["x"],"until":5000,"until_wall":6000})");
   }
+  add("a", kSuspendPrefix, R"({"events":["\ud83c",)" + std::string(1000, '[') + std::string(1001, ']') + '}');
+  add("a", kFailurePrefix, R"({"error":"\ud83c\udf82\ud83c\n","attempt":1e30})");
   add("a", kFailurePrefix, FailedCall{"down", 3}.data());
   add("a", wire::kResultId, "1");
   add("b", wire::kResultId, kLostResult);

@@ -9,6 +9,11 @@ namespace metalog::json {
 
 // A quoted string. Bytes that aren't UTF-8 become U+FFFD.
 void append_string(std::string& out, std::string_view text);
+inline std::string quoted(std::string_view text) {
+  std::string out;
+  append_string(out, text);
+  return out;
+}
 // {"seq", "tag", "also", "id", "time", "data"}, with the data in base64.
 void append_record(std::string& out, const client::Record& record);
 

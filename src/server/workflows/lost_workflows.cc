@@ -24,10 +24,8 @@ bool may_yet_succeed(const Appended& reply) {
 
 void tell_of_loss(Context& context, Bytes parent, Bytes child,
                   std::function<void(const std::optional<client::Error>&)> done) {
-  std::string data = R"({"child":)";
-  json::append_string(data, child);
   context.log.append_one({.tag = parent,
-                          .data = data + '}',
+                          .data = text(R"({"child":)", json::quoted(child), '}'),
                           .id = context.fresh_id(kLostPrefix),
                           .hold = client::Hold::kHoldIfNew},
                          [done = std::move(done)](const Appended& told) {

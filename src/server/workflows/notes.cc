@@ -1,7 +1,7 @@
 #include "server/workflows/notes.h"
 
-#include <nlohmann/json.hpp>
-
+#include "client/json/answers.h"
+#include "client/json/view.h"
 #include "common/base/backoff.h"
 #include "common/base/random.h"
 #include "common/base/text.h"
@@ -11,28 +11,18 @@
 namespace metalog::dispatcher {
 namespace {
 
-using Json = nlohmann::json;
-
 constexpr Duration kFirstBackoff = 100ms;
 constexpr Duration kLongestBackoff = 60s;
 constexpr size_t kMostParentBytes = 16 * kKiB;
 
 // Anyone who may append could have written a note, so a field may be missing or of any type.
-Json object_in(Bytes data) {
-  Json json = Json::parse(data, nullptr, false);
-  return json.is_object() ? std::move(json) : Json::object();
+uint64_t number_in(const json::View& value, uint64_t most) {
+  return static_cast<uint64_t>(std::clamp(value.number().value_or(0), 0.0, static_cast<double>(most)));
 }
-
-uint64_t number_in(const Json& value, uint64_t most) {
-  const double number = value.is_number() ? value.get<double>() : 0;
-  return static_cast<uint64_t>(std::clamp(number, 0.0, static_cast<double>(most)));
-}
-
-std::string text_in(const Json& value) { return value.is_string() ? value.get<std::string>() : ""; }
 
 void apply_gone(Table& table, Bytes data) {
-  Json gone = object_in(data);
-  const auto handle = table.find(text_in(gone["id"]));
+  const auto gone = json::View::of(data);
+  const auto handle = table.find(gone["id"].text());
   if (!handle) return;
   const Workflow& workflow = table.at(*handle);
   const auto differing =
@@ -56,24 +46,25 @@ Table::Handle apply_tombstone(Table& table, const client::Record& note) {
 
 // A call too many is harmless, so what can't be understood means "at once".
 Suspension Suspension::parse(Bytes data) {
-  Json json = Json::parse(data, nullptr, false);
-  if (!json.is_object()) return {.until_ms = 0};
-  Suspension suspension;
-  if (const Json& until = json["until"]; !until.is_null())
-    suspension.until_ms = number_in(until, Workflow::kNoTime);
-  if (const Json& until = json["until_wall"]; until.is_number())
-    suspension.until_wall_ms = number_in(until, Workflow::kNoTime);
-  for (const Json& event : json["events"]) suspension.events.push_back(text_in(event));
-  return suspension;
+  json::View until;
+  json::View until_wall;
+  const bool sound =
+      json::View::of(data).for_each_member([&](const json::View& name, const json::View& value) {
+        if (name.spelling() == R"("until")") until = value;
+        if (name.spelling() == R"("until_wall")") until_wall = value;
+      });
+  if (!sound) return {.until_ms = 0};
+  return {until.exists() && !until.is_null() ? number_in(until, Workflow::kNoTime) : Workflow::kNoTime,
+          until_wall.number() ? number_in(until_wall, Workflow::kNoTime) : Workflow::kNoTime};
 }
 
 FailedCall FailedCall::parse(Bytes data) {
-  Json json = object_in(data);
-  return {text_in(json["error"]), static_cast<uint16_t>(number_in(json["attempt"], UINT16_MAX))};
+  const auto call = json::View::of(data);
+  return {call["error"].text(), static_cast<uint16_t>(number_in(call["attempt"], UINT16_MAX))};
 }
 
 std::string FailedCall::data() const {
-  return Json{{"error", error}, {"attempt", attempt}}.dump(-1, ' ', false, Json::error_handler_t::replace);
+  return text(R"({"attempt":)", attempt, R"(,"error":)", json::quoted(error), '}');
 }
 
 Phase phase_after(Bytes note_id) {
@@ -83,7 +74,7 @@ Phase phase_after(Bytes note_id) {
 }
 
 std::string gone_data(Bytes id, uint64_t started) {
-  return Json{{"id", id}, {"started", started}}.dump(-1, ' ', false, Json::error_handler_t::replace);
+  return text(R"({"id":)", json::quoted(id), R"(,"started":)", started, '}');
 }
 
 uint64_t retry_at_ms(uint64_t failed_at_ms, unsigned failures, uint64_t salt) {

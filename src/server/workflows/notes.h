@@ -23,7 +23,6 @@ inline constexpr Bytes kGonePrefix = "gone/";
 struct Suspension {
   static Suspension parse(Bytes data);
 
-  std::vector<std::string> events;
   uint64_t until_ms = Workflow::kNoTime;
   uint64_t until_wall_ms = Workflow::kNoTime;
 };

@@ -4,6 +4,7 @@
 #include <random>
 
 #include "client/json/answers.h"
+#include "client/json/view.h"
 #include "common/base/text.h"
 #include "common/wire/workflow.h"
 #include "server/workflows/notes.h"
@@ -17,7 +18,7 @@ using Json = nlohmann::json;
 using State = Standing::State;
 
 constexpr Bytes kFormat = R"("workflow_format":2)";
-constexpr int kMostLevels = 499;
+constexpr size_t kMostLevels = 499;
 
 client::Error invalid(std::string message) {
   return {.code = ErrorCode::kInvalid, .message = std::move(message)};
@@ -41,21 +42,6 @@ client::Error started_later() {
           .message = "the workflow may have started after this call began, so nothing was done"};
 }
 
-// For valid JSON. The parser could tell it through a callback, but then takes quadratic time for long lists.
-int levels_of(Bytes json) {
-  int depth = 0;
-  int deepest = 0;
-  bool in_string = false;
-  for (size_t i = 0; i < json.size(); ++i) {
-    const char letter = json[i];
-    i += letter == '\\' ? 1 : 0;
-    in_string ^= letter == '"';
-    if (!in_string) depth += int{letter == '[' || letter == '{'} - int{letter == ']' || letter == '}'};
-    deepest = std::max(deepest, depth);
-  }
-  return deepest;
-}
-
 // A run would pass over what it can't read, so it is refused here. No text at all means null.
 Reply<Bytes> checked_value(Bytes value) {
   if (constexpr Bytes kByteOrderMark = "\xef\xbb\xbf"; value.starts_with(kByteOrderMark))
@@ -65,17 +51,14 @@ Reply<Bytes> checked_value(Bytes value) {
   const bool plain = value.find('\0') == Bytes::npos && value[0] != '\xef';
   if (!plain || !Json::accept(value))
     return invalid(R"(the value isn't JSON in UTF-8. Text needs its double quotes, as in '"cleared"')");
-  if (levels_of(value) > kMostLevels)
+  if (json::View::of(value).levels() > kMostLevels)
     return invalid(text("the value has more than ", kMostLevels, " levels"));
   return value;
 }
 
 // Nothing if the text is empty.
 std::string field(Bytes name, Bytes content) {
-  if (content.empty()) return "";
-  std::string out = text(",\"", name, "\":");
-  json::append_string(out, content);
-  return out;
+  return content.empty() ? "" : text(",\"", name, "\":", json::quoted(content));
 }
 
 client::Read by_id(const Addressee& to, Bytes id) {
@@ -125,13 +108,22 @@ bool is_too_late(const client::Error& error) {
          (error.code == ErrorCode::kTrimmed && !error.retry && error.outcome == client::Outcome::kNotApplied);
 }
 
-// A child's result, from its note to its parent. One that ended well keeps its spelling.
+// A child's result, from its note to its parent. The values keep their spelling.
 std::string own_outcome(Bytes note) {
-  Json outcome = Json::parse(note, nullptr, false);
-  if (!outcome.contains("own") || !outcome["own"].is_object()) return std::string(note);
-  outcome.update(Json(outcome["own"]));
-  outcome.erase("own");
-  return outcome.dump();
+  const auto told = json::View::of(note);
+  const json::View own = told["own"];
+  if (!own.is_object()) return std::string(note);
+  std::map<std::string, Bytes> fields;
+  const auto take = [&](const json::View& name, const json::View& value) {
+    fields[name.text()] = value.spelling();
+  };
+  told.for_each_member(take);
+  own.for_each_member(take);
+  fields.erase("own");
+  std::string outcome;
+  for (const auto& [name, value] : fields)
+    outcome += text(outcome.empty() ? "" : ",", json::quoted(name), ':', value);
+  return '{' + outcome + '}';
 }
 
 // One cancellation, from its first read to its last append.

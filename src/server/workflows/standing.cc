@@ -1,8 +1,8 @@
 #include "server/workflows/standing.h"
 
-#include <nlohmann/json.hpp>
 #include <set>
 
+#include "client/json/view.h"
 #include "common/wire/workflow.h"
 #include "server/workflows/notes.h"
 
@@ -57,33 +57,27 @@ class Search : public std::enable_shared_from_this<Search> {
     const Phase phase = phase_after(note.id);
     if (note.id == kStartId) standing_.start = note.seq;
     standing_.dispatched |= note.id == kStartId || phase != Phase::kRunning;
-    if (phase == Phase::kWaiting) take_untaken(note, "/untaken");
+    if (phase == Phase::kWaiting) take_untaken(note, json::View::of(note.data)["untaken"]);
     if (standing_.phase) return;
     standing_.phase = phase;
     if (phase == Phase::kWaiting) standing_.until_ms = Suspension::parse(note.data).until_ms;
   }
 
-  void take_untaken(const client::Record& record, const char* path) {
+  void take_untaken(const client::Record& record, const json::View& count) {
     if (standing_.untaken_at != 0) return;
     standing_.untaken_at = record.seq;
-    const auto content = nlohmann::json::parse(record.data, nullptr, false);
-    const nlohmann::json::json_pointer pointer(path);
-    if (content.contains(pointer) && content[pointer].is_number_unsigned())
-      standing_.untaken = content[pointer];
+    standing_.untaken = count.count();
   }
 
   void take_round(const client::Record& record) {
-    if (record.id != kInputId) take_untaken(record, "/backlog/count");
-    const auto round = nlohmann::json::parse(record.data, nullptr, false);
-    const auto text_at = [&](const char* path) {
-      const nlohmann::json::json_pointer pointer(path);
-      return round.contains(pointer) && round[pointer].is_string() ? round[pointer].get<std::string>() : "";
-    };
+    const auto round = json::View::of(record.data);
+    if (record.id != kInputId) take_untaken(record, round["backlog"]["count"]);
     standing_.round = record.seq;
     standing_.checkpointed = record.id != kInputId;
-    standing_.dispatched |= round.contains("started");
-    standing_.parent = text_at("/parent/id");
-    standing_.parent_note = text_at("/parent/note");
+    standing_.dispatched |= round["started"].exists();
+    const json::View parent = round["parent"];
+    standing_.parent = parent["id"].text();
+    standing_.parent_note = parent["note"].text();
   }
 
   void on_error(const client::Error& error) {
