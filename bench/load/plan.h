@@ -30,7 +30,7 @@ struct Plan {
   bool may_be_trimmed(uint64_t since_unix_ms, Time now) const { return has_aged(since_unix_ms, 0.9, now); }
 
   // A new cluster deals the slots to its shards in turn.
-  size_t shard_of(Bytes tag) const { return tag_key(cluster, tag).slot() % shard_count; }
+  size_t shard_of(Bytes tag) const { return slot_of(cluster, tag) % shard_count; }
   bool in_focus(Bytes tag) const {
     const auto& shards = settings.focus_shards;
     return !shards.empty() && std::find(shards.begin(), shards.end(), shard_of(tag)) != shards.end();

@@ -52,7 +52,7 @@ class Recording {
     for (uint64_t n = 0; n < kProbeTags; ++n) {
       const std::string tag = text("probe/", n);
       probe_tags_.push_back(tag);
-      history_.comment(text("slot ", tag, " ", tag_key(cluster, tag).slot()));
+      history_.comment(text("slot ", tag, " ", slot_of(cluster, tag)));
     }
   }
 

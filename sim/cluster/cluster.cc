@@ -71,6 +71,7 @@ ActorFactory SimCluster::factory(const Member& member) const {
         return make_sequencer(env, {.members = members,
                                     .shards = options_.shards,
                                     .f = options_.f,
+                                    .tag_hash_version = options_.tag_hash_version,
                                     .policy = {options_.retention, options_.rebuild_after},
                                     .kept_epochs = options_.kept_epochs,
                                     .kept_erasures = options_.kept_erasures,

@@ -17,6 +17,7 @@ struct ClusterOptions {
   uint64_t seed = 1;
   std::optional<ClusterId> id;  // Otherwise the seed draws it.
   uint8_t f = 1;
+  uint8_t tag_hash_version = kTagHashVersion;
   size_t sequencers = 3;
   size_t storage_nodes = 3;
   uint8_t loops = 1;  // Of each storage node.
@@ -78,7 +79,8 @@ class SimCluster {
   Host& host_at(Address loop) { return *node_at(loop).loops[loop_of(loop)]; }
   Node& primary(ShardId shard) { return node_at(state().shard(shard).primary); }
   std::vector<Node*> followers(ShardId shard);
-  ShardId home_of(Bytes tag) const { return state().home_of(tag_key(world_.cluster(), tag)); }
+  TagKey key_of(Bytes tag) const { return state().hasher(world_.cluster())(tag); }
+  ShardId home_of(Bytes tag) const { return state().home_of(key_of(tag)); }
   // A tag of this shard that begins with `stem`.
   std::string tag_on(ShardId shard, Bytes stem = "tag") const;
 

@@ -28,6 +28,7 @@ Tuning draw_tuning(Random& random) {
 
 ClusterOptions draw_cluster(Random& random) {
   ClusterOptions options{.seed = random.next()};
+  if (options.seed % 3 == 0) options.tag_hash_version = kForgeableTagHash;
   options.network_repeats = options.seed % 2 == 0;
   if (options.seed % 3 != 0) options.kept_epochs = 2;
   if (options.seed % 5 < 2) options.kept_erasures = options.seed % 5;

@@ -377,7 +377,8 @@ TEST_F(Backups, ALinkWhoseOutcomeIsPastTheCutFindsItsRecord) {
 
 class BackupsOfSeparateShards : public Backups {
  protected:
-  BackupsOfSeparateShards() : Backups({.storage_nodes = 6, .id_grace_records = 0}) {}
+  explicit BackupsOfSeparateShards(uint8_t tag_hash_version = kTagHashVersion)
+      : Backups({.tag_hash_version = tag_hash_version, .storage_nodes = 6, .id_grace_records = 0}) {}
 };
 
 TEST_F(BackupsOfSeparateShards, ALinkThatIsOpenAtTheCutLearnsTheNumberOfItsDeletedRecord) {
@@ -395,7 +396,7 @@ TEST_F(BackupsOfSeparateShards, ALinkThatIsOpenAtTheCutLearnsTheNumberOfItsDelet
 // one whose record is ordered, and one whose record never will be.
 class OldBackups : public BackupsOfSeparateShards {
  protected:
-  OldBackups() {
+  OldBackups() : BackupsOfSeparateShards(kForgeableTagHash) {
     const size_t stalled = cluster.drop({.types = {storage::LinkAdded::kType}});
     const Pending pending = cluster.engine(1).start(append_of(tag, "linked", {.also = {other_tag}}));
     cluster.run_for(10ms);

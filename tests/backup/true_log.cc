@@ -110,7 +110,7 @@ Records TrueLog::records(const State& cut) const {
   }
   CHECK(numbered.size() == cluster_.state().tail().value);
   for (auto& [seq, record] : numbered) {
-    const TagKey tag = tag_key(cluster_.world().cluster(), record.tag);
+    const TagKey tag = cluster_.key_of(record.tag);
     if (cluster_.state().erasures().covers(tag, seq)) record.erased = Erased::kAfterTheCut;
     if (cut.erasures().covers(tag, seq)) record.erased = Erased::kByTheCut;
   }
@@ -122,8 +122,7 @@ std::map<TagKey, storage::Hold> TrueLog::holds(const State& cut) const {
   std::map<TagKey, SeqNum> given_up;
   std::map<TagKey, std::set<SeqNum>> copying_forward;
   for (const auto& [seq, record] : records(cut)) {
-    for (const std::string& tag : tags_of(record))
-      copying_forward[tag_key(cluster_.world().cluster(), tag)].insert(seq);
+    for (const std::string& tag : tags_of(record)) copying_forward[cluster_.key_of(tag)].insert(seq);
   }
   for (ShardId id = 0; id < cut.shard_count(); ++id) {
     const std::vector<SeqNum> seqs = numbers(id);
@@ -170,7 +169,7 @@ void expect_log_up_to(const State& cut, const TrueLog& truth, SimCluster& cluste
   EXPECT_EQ(cluster.state().trims(), cut.trims());
   expect_records(client.read("", cut.trims().before - 1), kept, records);
   auto holds = truth.holds(cut);
-  const auto hold_of = [&](const std::string& tag) { return holds[tag_key(cluster.world().cluster(), tag)]; };
+  const auto hold_of = [&](const std::string& tag) { return holds[cluster.key_of(tag)]; };
   std::map<std::string, SeqNum> lasts;
   for (const auto& [tag, seqs] : tags) {
     SCOPED_TRACE(tag);

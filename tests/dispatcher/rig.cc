@@ -253,7 +253,7 @@ std::map<std::string, std::string> Rig::list() {
   for (const std::string& tag : note_tags()) {
     std::optional<dispatcher::NoteReader> reader;
     EXPECT_TRUE(
-        await<bool>([&](WireLog& log, auto done) { reader.emplace(log, ClusterId(), tag).load(done); }));
+        await<bool>([&](WireLog& log, auto done) { reader.emplace(log, TagHasher(), tag).load(done); }));
     const dispatcher::Table& table = reader->table();
     table.for_each(
         [&](auto handle) { states.emplace(table.at(handle).id(), name_of(table.at(handle).phase)); });

@@ -435,7 +435,7 @@ TEST_F(Undispatched, ATableThatIsForgottenWhileItIsReadIsNotTakenForWhole) {
   cluster.run_for(5s);
   const std::string notes = note_tags().at(0);
   trim_all(true);
-  dispatcher::NoteReader reader(log(), ClusterId(), notes);
+  dispatcher::NoteReader reader(log(), TagHasher(), notes);
   bool loaded = false;
   reader.load([&](const client::Reply<bool>& reply) { loaded = reply.ok(); });
   cluster.run_until("it has read a piece", [&] { return reader.table().size() > 0; });

@@ -21,7 +21,9 @@ inline std::ostream& operator<<(std::ostream& out, const Posting& posting) {
 inline constexpr PostingRange kEverything{.limit = SIZE_MAX};
 inline constexpr PostingRange kLatest{.limit = 1, .backward = true};
 
-inline TagKey tag_number(uint64_t number) { return tag_key(ClusterId{1}, text("tag/", number)); }
+inline TagKey tag_number(uint64_t number) {
+  return TagHasher{ClusterId{1}, kForgeableTagHash}(text("tag/", number));
+}
 inline uint32_t id_of(uint64_t seq) { return static_cast<uint32_t>(Random(seq).next()) | 1; }
 inline Posting record(uint64_t seq) {
   return {SeqNum(seq), 1'700'000'000'000 + seq / 400, {seq * 300, 290}, id_of(seq)};

@@ -11,7 +11,8 @@ inline State from_old_snapshot(const State& state, size_t more_bytes = 0) {
   std::vector<ShardLinks> links;
   for (ShardId id = 0; id < state.shard_count(); ++id) links.push_back(state.shard(id).links);
   std::string content = state.snapshot();
-  content.resize(content.size() - sizeof(uint64_t) - encoded_size(links) - sizeof(SeqNum) - more_bytes);
+  content.resize(content.size() - sizeof(uint64_t) - encoded_size(links) - sizeof(SeqNum) -
+                 sizeof(kTagHashVersion) - more_bytes);
   return *State::from_snapshot(content + encoded(hash64(content)));
 }
 

@@ -55,7 +55,7 @@ struct AskBoundary {
   uint32_t incarnation = 0;  // As an append's.
   Epoch epoch;
   Commander commander;
-  TagKey tag;
+  std::string tag;
   SeqNum upto;
 };
 
@@ -64,6 +64,7 @@ struct TellBoundary {
   uint32_t incarnation = 0;
   Commander commander;
   std::optional<Erasure> erasure;  // Empty if the tag's later records are too many, or some are trimmed.
+  bool is_foreign = false;         // Or if its key belongs to another tag.
 };
 
 }  // namespace metalog::wire

@@ -29,6 +29,11 @@ struct RecordView {
       rest.remove_prefix(1 + size);
     }
   }
+  bool has_tag(Bytes wanted) const {
+    bool found = tag == wanted;
+    for_each_also([&](Bytes other) { found |= other == wanted; });
+    return found;
+  }
 
   Bytes bytes;  // All of it.
   Bytes tag;

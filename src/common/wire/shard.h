@@ -73,9 +73,10 @@ enum class AppendStatus : uint8_t {
              // it.
   kTooOld,   // The primary no longer knows all IDs from `since` on.
   kTooMuchHeld,
-  kErased,  // `seq` is the erased record that had one of the IDs.
-  kEnded,   // As ErrorCode::kEnded. The claim only names the primary's epoch.
-  kLate,    // The release would touch a hold or a record past `upto`. `seq` is such a record.
+  kErased,      // `seq` is the erased record that had one of the IDs.
+  kEnded,       // As ErrorCode::kEnded. The claim only names the primary's epoch.
+  kLate,        // The release would touch a hold or a record past `upto`. `seq` is such a record.
+  kForeignKey,  // One of the tags has the key of another.
 };
 
 struct ShardAppendReply {

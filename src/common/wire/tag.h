@@ -1,7 +1,6 @@
 // Inside the cluster a tag goes by its key: its 128-bit hash, seeded with the cluster's ID.
 #pragma once
 
-#include <bit>
 #include <compare>
 #include <cstdint>
 
@@ -10,7 +9,14 @@
 
 namespace metalog {
 
-inline constexpr uint8_t kTagHashVersion = 1;
+// Version 1 is XXH3, so a client can make a tag that has another's key. Keys can't be recomputed, since the
+// texts of trimmed and erased tags are gone. So a cluster keeps the version that it was founded with.
+inline constexpr uint8_t kForgeableTagHash = 1;
+inline constexpr uint8_t kTagHashVersion = 2;
+constexpr bool is_tag_hash_version(uint8_t version) {
+  return version == kForgeableTagHash || version == kTagHashVersion;
+}
+
 inline constexpr size_t kSlots = 1 << 14;
 
 using Fingerprint = uint16_t;
@@ -26,9 +32,22 @@ struct TagKey {
   uint64_t low = 0;
 };
 
-inline TagKey tag_key(ClusterId cluster, Bytes tag) {
-  return std::bit_cast<TagKey>(hash128(tag, static_cast<uint64_t>(cluster)));
+struct TagHasher {
+  TagKey operator()(Bytes tag) const;
+  // Then a key proves nothing, and the texts must be compared.
+  bool is_forgeable() const { return version == kForgeableTagHash; }
+
+  ClusterId cluster{};
+  uint8_t version = kTagHashVersion;
+};
+
+// The slot of the tag's key, which is the same in every version.
+inline size_t slot_of(ClusterId cluster, Bytes tag) {
+  return TagHasher{cluster, kForgeableTagHash}(tag).slot();
 }
+
+inline constexpr Bytes kForeignKeyRefusal =
+    "this cluster has another tag with the same hash: choose another name";
 
 // Stands for all the records of a shard.
 inline constexpr TagKey kWholeShard{};

@@ -39,9 +39,11 @@ struct ListPartitions {
 // A partition is the workflows of one shard. This never changes.
 struct Partitions {
   ShardId home_of(const TagKey& tag) const { return slot_pattern[tag.slot() % slot_pattern.size()]; }
-  ShardId home_of(Bytes tag) const { return home_of(tag_key(cluster, tag)); }
+  ShardId home_of(Bytes tag) const {
+    return slot_pattern[slot_of(hasher.cluster, tag) % slot_pattern.size()];
+  }
 
-  ClusterId cluster{};
+  TagHasher hasher;
   std::vector<ShardId> slot_pattern;   // A tag's shard is at its slot, modulo the size.
   std::vector<std::string> note_tags;  // By shard.
 };

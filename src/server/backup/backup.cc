@@ -81,6 +81,7 @@ class Backup final : public Actor, private Feed::Listener {
   // The metalog drops an erasure once the storage loops have purged it, which the folder has yet to do.
   void follow_erasures() {
     const State& state = feed_.state();
+    shared_.hasher = state.hasher(shared_.env.cluster);
     const Erasures& listed = state.erasures();
     Erasures& followed = shared_.erasures;
     if (followed.count() < listed.compacted() || followed.count() > listed.count()) followed = listed;

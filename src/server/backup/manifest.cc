@@ -9,7 +9,7 @@
 namespace metalog::backup {
 namespace {
 
-constexpr uint32_t kVersion = 2;
+constexpr uint32_t kVersion = 3;
 
 struct Content {
   std::string snapshot;
@@ -69,9 +69,8 @@ Result<Manifest> read_manifest(Disk& folder, const std::string& name) {
   if (!take_envelope(rest, envelope) || !rest.empty()) return damaged;
   const ClusterId cluster = envelope.format.cluster;
   const bool is_first_version = envelope.format.version == 1;
-  if (Status own =
-          check_format(envelope.format, format_of(cluster, is_first_version ? 1 : kVersion), "the backup");
-      !own)
+  const uint32_t readable = std::clamp(envelope.format.version, 1U, kVersion);
+  if (Status own = check_format(envelope.format, format_of(cluster, readable), "the backup"); !own)
     return own.failure();
   std::optional<Content> content = decode<Content>(envelope.content);
   if (!content) return damaged;

@@ -90,9 +90,9 @@ void ShardCopy::redact(size_t number) {
   const size_t among_held = number - manifest_.markers.size();
   const bool is_held = among_held < manifest_.held.size();
   const uint64_t begin = is_held && among_held > 0 ? manifest_.held[among_held - 1].end.value : 0;
-  const auto redact = [erasures = shared_.at_cut, cluster = shared_.env.cluster, is_held, begin](
+  const auto redact = [erasures = shared_.at_cut, hasher = shared_.hasher, is_held, begin](
                           Bytes body, uint64_t position) {
-    const storage::Redactor redactor(*erasures, cluster);
+    const storage::Redactor redactor(*erasures, hasher);
     if (std::string chunks; is_held)
       return std::string(redactor.clean_chunks(body, begin + position, chunks));
     const auto batches = decode<std::vector<Batch>>(body);
@@ -203,7 +203,7 @@ void ShardCopy::take_batches(const storage::Pulled& pulled) {
   }
   failures_ = 0;
   shared_.progress.copied_entries += end - manifest_.end();
-  write(manifest_.log, encode_redacted(batches, {shared_.erasures, shared_.env.cluster}), end);
+  write(manifest_.log, encode_redacted(batches, {shared_.erasures, shared_.hasher}), end);
 }
 
 void ShardCopy::begin_markers(Address source, const storage::TruncationPoint& base) {
@@ -249,7 +249,7 @@ void ShardCopy::on_held(Address from, const storage::PulledHeld& page, size_t si
   markers_.has_held = page.is_last();
   std::string redacted;
   const Bytes chunks =
-      storage::Redactor(shared_.erasures, shared_.env.cluster).clean_chunks(page.chunks, page.from, redacted);
+      storage::Redactor(shared_.erasures, shared_.hasher).clean_chunks(page.chunks, page.from, redacted);
   if (!chunks.empty()) write(next.held, std::string(chunks), Offset(next.holds.file.size_bytes));
 }
 

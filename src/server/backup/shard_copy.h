@@ -21,6 +21,7 @@ struct Shared {
   bool quiet = false;                       // Few records are being appended.
   // Those of `state`, with the ones that it has compacted since the copying began.
   Erasures erasures;
+  TagHasher hasher;
   std::shared_ptr<const Erasures> at_cut;  // Null until there is a cut.
   BackupProgress progress;
   Time progressed_at = env.now;

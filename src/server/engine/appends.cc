@@ -58,7 +58,7 @@ Appends::Appends(const Context& context, Reads& reads, bool network_repeats)
     append.cost += copies * (Credits::kRequestCost + record.bytes.size());
     append.further_tags += copies - 1;
   }
-  append.tag = tag_key(context_.env.cluster, record.tag);
+  if (context_.founded()) append.tag = context_.hasher()(record.tag);
   append.records.append(request.records);
   const Buffer& upcoming = slots_.upcoming().records;
   prefetch_memory(upcoming.view().data(), std::min(upcoming.capacity(), request.records.size()));
@@ -92,6 +92,8 @@ void Appends::send_command(Append& append) {
 }
 
 void Appends::on_fence(Append& append) {
+  // It may have come before the founding, which says how tags are hashed.
+  if (append.stage == Stage::kFencing) append.tag = context_.hasher()(first_of(append.records.view()).tag);
   if (is_command(append.hold)) return send_command(append);
   const SeqNum trimmed_before = context_.state().trims().before;
   if (append.stage == Stage::kFencing) {
@@ -123,9 +125,14 @@ void Appends::confirm_end(Append& append) {
           answer.seq});
 }
 
+void Appends::start_check(const Append& append) {
+  const RecordView first = first_of(append.records.view());
+  reads_.check(append.token, first.tag, first.id, append.caller.deadline);
+}
+
 void Appends::check_held(Append& append) {
   append.stage = Stage::kConfirmingHeld;
-  reads_.check(append.token, append.tag, first_of(append.records.view()).id, append.caller.deadline);
+  start_check(append);
 }
 
 void Appends::confirm(Append& append, SeqNum trimmed_before) {
@@ -260,7 +267,7 @@ void Appends::on_refusal(Append& append, const wire::ShardAppendReply& reply) {
     append.keep(reply);
     append.stage = Stage::kConfirmingTrim;
     set_timer(append, kNever);
-    return reads_.check(append.token, append.tag, first_of(append.records.view()).id, append.caller.deadline);
+    return start_check(append);
   }
   if (status == AppendStatus::kLate) return on_late_release(append, reply.seq);
   const bool maybe_applied = has_other_copies(append);
@@ -273,6 +280,8 @@ void Appends::on_refusal(Append& append, const wire::ShardAppendReply& reply) {
                     text("shard ", append.shard, " has no disk space left; trim the log or add storage"),
                     {},
                     maybe_applied});
+  } else if (status == AppendStatus::kForeignKey) {
+    refuse(append, {ErrorCode::kInvalid, std::string(kForeignKeyRefusal), {}, maybe_applied});
   } else if (status == AppendStatus::kTooMuchHeld) {
     refuse(append,
            {ErrorCode::kDiskFull,
@@ -342,7 +351,7 @@ bool Appends::settle(Append& append) {
 
   if (answer.status == AppendStatus::kConflict) {
     append.stage = Stage::kChecking;
-    reads_.check(append.token, append.tag, first_of(append.records.view()).id, append.caller.deadline);
+    start_check(append);
     return true;
   }
   if (verdict != Verdict::kOrdered) {

@@ -115,6 +115,7 @@ class Appends {
   void on_fence(Append& append);
   void send_command(Append& append);
   void confirm_end(Append& append);
+  void start_check(const Append& append);
   void check_held(Append& append);
   void confirm(Append& append, SeqNum trimmed_before);
   void await_answer(Append& append);

@@ -12,6 +12,7 @@ namespace metalog::engine {
 struct Context {
   const State& state() const { return feed.state(); }
   bool founded() const { return state().index() != MetaIndex(); }
+  TagHasher hasher() const { return state().hasher(env.cluster); }
   // Names the likeliest reason why a request reached its deadline.
   Refusal timed_out(const std::string& waiting_for) const {
     return {wire::ErrorCode::kUnavailable, feed.connected() ? text("timed out waiting for ", waiting_for)

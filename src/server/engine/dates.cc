@@ -40,7 +40,7 @@ void Dates::start(const Caller& caller, const wire::AskDate& request) {
   const Token token = add(caller, tail_at(Time(Duration(request.arrived_after_ns))));
   if (request.tag.empty()) return fencing_.add(token);
   // A check also looks for a request ID, and any will do.
-  reads_.check(token, tag_key(context_.env.cluster, request.tag), "-", caller.deadline);
+  reads_.check(token, request.tag, "-", caller.deadline);
 }
 
 Token Dates::add(const Caller& caller, std::optional<SeqNum> date) {

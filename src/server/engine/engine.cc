@@ -272,8 +272,8 @@ class Engine final : public Actor, Feed::Listener {
                              {wire::ErrorCode::kUnavailable, "the engine is still fetching the metalog"});
     const State& state = feed_.state();
     if (partitions_.empty())
-      partitions_ =
-          encoded(wire::Partitions{env_.cluster, state.slot_pattern(), note_tags(env_.cluster, state)});
+      partitions_ = encoded(
+          wire::Partitions{state.hasher(env_.cluster), state.slot_pattern(), note_tags(env_.cluster, state)});
     env_.send(client, wire::Done{request.request, partitions_});
   }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "server/engine/query.h"
+#include "server/ordering/note_tags.h"
 
 namespace metalog::engine {
 
@@ -49,14 +50,23 @@ struct Excerpt {
   return excerpt.count <= query.limit && (excerpt.count > 0 || !excerpt.more);
 }
 
+// Whether it has a record of another tag with the same key.
+inline bool has_foreign_record(const Excerpt& excerpt, Bytes tag) {
+  if (may_be_note_tag(tag)) return false;  // Notes don't carry it.
+  Item item;
+  for (Bytes rest = excerpt.items; take_item(rest, item);) {
+    if (!item.record.has_tag(tag)) return true;
+  }
+  return false;
+}
+
 // Whether it has data that its replica didn't yet know to be erased.
-inline bool has_erased_data(const wire::FetchReply& reply, const Erasures& erasures, ClusterId cluster) {
+inline bool has_erased_data(const wire::FetchReply& reply, const Erasures& erasures, TagHasher hasher) {
   // A replica that has applied a later cut has applied every erasure too.
   if (reply.through > erasures.upto()) return false;
   Item item;
   for (Bytes rest = reply.items; take_item(rest, item);) {
-    if (!is_tombstone(item.record) && erasures.covers(tag_key(cluster, item.record.tag), item.seq))
-      return true;
+    if (!is_tombstone(item.record) && erasures.covers(hasher(item.record.tag), item.seq)) return true;
   }
   return false;
 }

@@ -17,18 +17,24 @@ Reads::Reads(const Context& context, size_t early_answer_bytes)
   if (!context_.clients.admit(read.caller, 0)) return slots_.release(read);
   context_.clients.track(read.caller, read.token);
   ++started_;
-  read.tag = tag_key(context_.env.cluster, request.tag);
+  name(read, request.tag);
   read.append = 0;
   if (!request.id.empty()) read.query.limit = 1;
   if (request.wait_ms > 0 && context_.founded()) waiters_.expect(context_.state().home_of(read.tag));
   begin(read, request.id);
 }
 
-void Reads::check(Token append, const TagKey& tag, Bytes id, Time deadline) {
+void Reads::name(Read& read, Bytes tag) {
+  CHECK(!read.text);
+  if (context_.founded()) read.tag = context_.hasher()(tag);
+  if (!context_.founded() || context_.hasher().is_forgeable()) read.text = std::make_unique<std::string>(tag);
+}
+
+void Reads::check(Token append, Bytes tag, Bytes id, Time deadline) {
   Read& read = slots_.acquire();
   read.caller = {.deadline = deadline};
   read.query = {.limit = 1, .backward = true};
-  read.tag = tag;
+  name(read, tag);
   read.append = append;
   begin(read, id);
 }
@@ -69,7 +75,10 @@ bool Reads::pin(Read& read) {
     return refuse(read, read.query.beyond(state.tail())), false;
   context_.env.trace.request("fenced", context_.env.self, read.token, context_.env.now);
   read.stage = Stage::kFetching;
-  if (read.tries.count == 0) read.shard = state.home_of(read.tag);
+  if (read.tries.count == 0) {
+    if (read.text) read.tag = context_.hasher()(*read.text);
+    read.shard = state.home_of(read.tag);
+  }
   if (fenced) read.fenced_length = state.shard(read.shard).ordered.length;
   return true;
 }
@@ -165,7 +174,7 @@ void Reads::judge(Read& read, const wire::FetchReply& reply) {
   if (may_have_outlived_erasure(reply, state.erasures(), read.compacted)) return fetch_afresh(read);
   Excerpt excerpt;
   if (!take_excerpt(reply, query, read.is_by_id(), state.trims(), excerpt) ||
-      has_erased_data(reply, state.erasures(), context_.env.cluster))
+      has_erased_data(reply, state.erasures(), context_.hasher()))
     return fetch_again(read);
 
   const Validity validity = validity_of(reply, read.shard, context_);
@@ -188,6 +197,8 @@ void Reads::accept(Read& read, const wire::FetchReply& reply, const Excerpt& exc
     return close(read);
   }
   if (is_trimmed) return refuse_as_trimmed(read, reply);
+  if (read.text && has_foreign_record(excerpt, *read.text))
+    return refuse(read, {wire::ErrorCode::kInvalid, std::string(kForeignKeyRefusal)});
   if (excerpt.more && !read.caller.large_page && read.query.limit > 1 && excerpt.count < read.query.limit)
     return fetch_large_page(read);
   CHECK(excerpt.last <= snapshot);
@@ -257,6 +268,7 @@ void Reads::close(Read& read) {
   if (read.stage == Stage::kSleeping) stop_sleeping(read);
   credits_.cancel(read.shard, read.loan);
   read.id.reset();
+  read.text.reset();
   slots_.release(read);
 }
 

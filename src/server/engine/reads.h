@@ -32,7 +32,7 @@ class Reads {
 
   void start(Address client, const wire::Read& request);
   // The outcome appears in checks(), unless the deadline comes first.
-  void check(Token append, const TagKey& tag, Bytes id, Time deadline);
+  void check(Token append, Bytes tag, Bytes id, Time deadline);
   std::vector<Check>& checks() { return checks_; }
 
   // Takes a bundle of replies, and passes on those that are for other kinds of request.
@@ -75,9 +75,12 @@ class Reads {
     bool answered = false;      // Before its fence.
     uint32_t waiter_place = 0;  // While it sleeps.
     std::unique_ptr<std::string> id;
+    // The tag, if its key could be another's too, or can't be computed before the founding.
+    std::unique_ptr<std::string> text;
   };
 
   // reads.cc
+  void name(Read& read, Bytes tag);
   void begin(Read& read, Bytes id);
   bool is_fenced(const Read& read) const { return read.ticket <= context_.feed.fenced(); }
   // False if that has ended the read.

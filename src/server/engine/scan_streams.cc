@@ -149,7 +149,7 @@ void ScanStreams::on_reply(const wire::FetchReply& reply) {
     begin_fetch(way, part->stream, part->shard);
     return way.parts.release(*part);
   }
-  if (has_erased_data(reply, context_.state().erasures(), context_.env.cluster) ||
+  if (has_erased_data(reply, context_.state().erasures(), context_.hasher()) ||
       !entry->stream->on_answer(part->shard, reply)) {
     if (Router::may_hurry(part->tries)) send(way, *part);
     return;

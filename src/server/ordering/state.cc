@@ -158,7 +158,7 @@ bool State::take_in(const entry::LinksClosed& entry) {
 
 bool State::take_in(const entry::Founding& founding) {
   const size_t count = founding.replicas.size();
-  if (founding.tag_hash_version != kTagHashVersion || count > kSlots) return false;
+  if (!is_tag_hash_version(founding.tag_hash_version) || count > kSlots) return false;
   std::vector<ShardId> pattern = founding.slots;
   if (pattern.empty()) {
     pattern.resize(count);
@@ -166,6 +166,7 @@ bool State::take_in(const entry::Founding& founding) {
   }
   if (!set_slots(pattern, count)) return false;
   f_ = founding.f;
+  tag_hash_version_ = founding.tag_hash_version;
   for (const std::vector<Address>& replicas : founding.replicas) shards_.push_back({.replicas = replicas});
   return take_in(entry::Membership{.members = founding.members});
 }

@@ -121,8 +121,14 @@ class State {
   ShardId shard_count() const { return static_cast<ShardId>(shards_.size()); }
   const ShardState& shard(ShardId id) const { return shards_[id]; }
   const std::vector<ShardId>& slot_pattern() const { return slot_pattern_; }
-  ShardId home_of(const TagKey& tag) const {
-    return slot_pattern_[static_cast<uint32_t>(tag.slot()) % static_cast<uint32_t>(slot_pattern_.size())];
+  ShardId home_of_slot(size_t slot) const {
+    return slot_pattern_[static_cast<uint32_t>(slot) % static_cast<uint32_t>(slot_pattern_.size())];
+  }
+  ShardId home_of(const TagKey& tag) const { return home_of_slot(tag.slot()); }
+  // Only the founding says which it is.
+  TagHasher hasher(ClusterId cluster) const {
+    CHECK(tag_hash_version_ != 0);
+    return {cluster, tag_hash_version_};
   }
 
   const std::vector<Member>& members() const { return members_; }
@@ -181,6 +187,7 @@ class State {
   Timeline timeline_;
   Policies policies_;
   uint8_t f_ = 0;
+  uint8_t tag_hash_version_ = 0;
   std::vector<ShardState> shards_;
   std::vector<ShardId> slot_pattern_;  // It repeats. A table of all slots would miss the cache.
   std::vector<Member> members_;

@@ -1,5 +1,5 @@
-// A snapshot is a State::Image, State::Additions, the packed erasures and a LinksImage in the common
-// encoding, and then a u64 checksum.
+// A snapshot is a State::Image, State::Additions, the packed erasures, a LinksImage and the version of the
+// tags' hash in the common encoding, and then a u64 checksum.
 #include <algorithm>
 
 #include "server/ordering/state.h"
@@ -87,8 +87,8 @@ std::string State::snapshot() const {
     image.shards.push_back({shard.primary, shard.primary_boot, shard.replicas, shard.last_removal,
                             shard.ordered, shard.epochs, pack_seq_ranges(shard.seq_ranges)});
   }
-  const std::string content =
-      encoded(image) + encoded(additions) + encoded(erasures_.packed()) + encoded(links);
+  const std::string content = encoded(image) + encoded(additions) + encoded(erasures_.packed()) +
+                              encoded(links) + encoded(tag_hash_version_);
   return content + encoded(hash64(content));
 }
 
@@ -104,12 +104,17 @@ Result<State> State::from_snapshot(Bytes snapshot) {
   if (!rest.empty() && !take(rest, *additions)) return damaged;
   Bytes packed_erasures;
   if (!rest.empty() && !take(rest, packed_erasures)) return damaged;
-  std::optional<LinksImage> links = rest.empty() ? LinksImage{image->tail} : decode<LinksImage>(rest);
-  if (!links) return damaged;
+  std::optional<LinksImage> links = LinksImage{image->tail};
+  if (!rest.empty() && !take(rest, *links)) return damaged;
+  // Snapshots of the formats up to 4 end here.
+  const std::optional<uint8_t> tag_hash_version = rest.empty() ? kForgeableTagHash : decode<uint8_t>(rest);
+  if (!tag_hash_version) return damaged;
 
   State state;
   if (image->index == MetaIndex(0)) return state;
   if (!state.set_slots(image->slot_pattern, image->shards.size())) return damaged;
+  if (!is_tag_hash_version(*tag_hash_version)) return damaged;
+  state.tag_hash_version_ = *tag_hash_version;
   state.index_ = image->index;
   state.hash_ = image->hash;
   state.origin_ = image->origin;

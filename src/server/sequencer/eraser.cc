@@ -28,7 +28,7 @@ void Eraser::on_command(const wire::Commander& commander, const wire::EraseComma
   const State& committed = raft_.log().committed();
   // An engine sends only what lies within its own tail, so this leader is new or deposed.
   if (command.upto > committed.tail()) return;
-  const TagKey tag = tag_key(env_.cluster, command.tag);
+  const TagKey tag = tip.hasher(env_.cluster)(command.tag);
   if (is_erased(committed.erasures(), tag, command.upto)) return committed_.push_back({commander, tag});
   const ShardId home = tip.home_of(tag);
   const ShardState& shard = tip.shard(home);
@@ -36,12 +36,13 @@ void Eraser::on_command(const wire::Commander& commander, const wire::EraseComma
   if (primary == nullptr) return;
   env_.introduce(*primary);  // In a large cluster, it has opened no connection to this node.
   env_.send(shard.primary, wire::AskBoundary{home, tip.incarnations().current_in_short(), shard.epoch,
-                                             commander, tag, command.upto});
+                                             commander, std::string(command.tag), command.upto});
 }
 
 void Eraser::on_boundary(wire::TellBoundary told) {
   const State& tip = raft_.tip();
   if (told.incarnation != tip.incarnations().current_in_short()) return;
+  if (told.is_foreign) return refuse(told.commander, ErrorCode::kInvalid, std::string(kForeignKeyRefusal));
   if (!told.erasure) {
     return refuse(told.commander, ErrorCode::kUnavailable,
                   "the call is too old to tell the tag's later records from those to erase: make a new one");

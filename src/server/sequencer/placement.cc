@@ -102,7 +102,10 @@ Status check_founding(const SequencerOptions& options) {
 }
 
 entry::Founding plan_founding(const SequencerOptions& options, uint64_t nonce) {
-  entry::Founding founding{.nonce = nonce, .f = options.f, .members = options.members};
+  entry::Founding founding{.nonce = nonce,
+                           .tag_hash_version = options.tag_hash_version,
+                           .f = options.f,
+                           .members = options.members};
   Placement placement(options.members, options.policy.pins);
   std::map<Address, int> loop_primaries;
   std::map<Address, int> node_primaries;

@@ -7,14 +7,16 @@
 #include "common/actor/actor.h"
 #include "common/actor/env.h"
 #include "common/wire/policy.h"
+#include "common/wire/tag.h"
 
 namespace metalog {
 
 struct SequencerOptions {
-  // These three found the cluster. From then on the metalog has them.
+  // These four found the cluster. From then on the metalog has them.
   std::vector<Member> members;
   ShardId shards = 16;
   uint8_t f = 1;
+  uint8_t tag_hash_version = kTagHashVersion;
 
   Policy policy;               // This sequencer declares it. The metalog says what applies.
   uint32_t kept_epochs = 256;  // Of each shard, and up to twice as many. At least 2.

@@ -25,7 +25,7 @@ void Listing::read_tables(Done done) {
 
 void Listing::load_next() {
   for (; !error_ && readers_.size() < layout_.note_tags.size() && loading_ < kLoadsAtOnce; ++loading_) {
-    NoteReader& reader = readers_.emplace_back(log_, layout_.cluster, layout_.note_tags[readers_.size()]);
+    NoteReader& reader = readers_.emplace_back(log_, layout_.hasher, layout_.note_tags[readers_.size()]);
     reader.load([this, &reader](const Reply<bool>& loaded) {
       if (!loaded) error_ = loaded.error();
       // Its workflows may have ended in the gap.
@@ -52,7 +52,7 @@ void Listing::report(Bytes id, Phase phase, uint64_t until_ms) const {
 void Listing::read_held_tags(Done done) {
   if (!wants(kUnstarted) && std::ranges::all_of(readers_, &NoteReader::is_whole)) return done({});
   const auto on_tag = [this](const std::string& tag) {
-    const TagKey key = tag_key(layout_.cluster, tag);
+    const TagKey key = layout_.hasher(tag);
     const NoteReader& reader = readers_.at(layout_.home_of(key));
     if (!reader.has_met_gap() && reader.table().find(key)) return;
     if (!reader.is_whole() && state_ != kUnstarted) check_started(tag);

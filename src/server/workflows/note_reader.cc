@@ -20,7 +20,7 @@ void NoteReader::load(Done done) {
 
 void NoteReader::on_found(const SavedTable& saved) {
   if (saved.as_of > position_ && saved.last != trimmed_table_) {
-    table_ = std::make_unique<Table>(cluster_);
+    table_ = std::make_unique<Table>(hasher_);
     position_ = gap_end_ = saved_erasures_ = saved_position_ = 0;
     whole_ = false;
     return read_pieces(saved, saved.first - 1);
@@ -43,7 +43,7 @@ void NoteReader::read_pieces(const SavedTable& saved, uint64_t after) {
     // If its tag has been forgotten meanwhile, the pieces just end early.
     if (!page || (!page->more && (page->empty() || page->first()->seq != saved.last))) {
       trimmed_table_ = saved.last;
-      table_ = std::make_unique<Table>(cluster_);
+      table_ = std::make_unique<Table>(hasher_);
       return load(std::move(done_));
     }
     for (const client::Record& piece : *page) {

@@ -12,8 +12,8 @@ class NoteReader {
   using Done = Callback<bool>;
   using OnChange = std::function<void(Table::Handle, const client::Record& note)>;
 
-  NoteReader(Log& log, ClusterId cluster, std::string note_tag)
-      : log_(log), cluster_(cluster), note_tag_(std::move(note_tag)) {}
+  NoteReader(Log& log, TagHasher hasher, std::string note_tag)
+      : log_(log), hasher_(hasher), note_tag_(std::move(note_tag)) {}
 
   // Reads the saved table and all later notes. After an error it may be called again.
   void load(Done done);
@@ -48,10 +48,10 @@ class NoteReader {
   void finish(const Reply<bool>& outcome) { std::exchange(done_, nullptr)(outcome); }
 
   Log& log_;
-  const ClusterId cluster_;
+  const TagHasher hasher_;
   const std::string note_tag_;
   const std::string table_tag_ = table_tag_for(note_tag_);
-  std::unique_ptr<Table> table_ = std::make_unique<Table>(cluster_);
+  std::unique_ptr<Table> table_ = std::make_unique<Table>(hasher_);
   uint64_t position_ = 0;
   uint64_t saved_erasures_ = 0;
   uint64_t saved_position_ = 0;

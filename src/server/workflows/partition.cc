@@ -19,7 +19,7 @@ Partition::Partition(Context& context, Census& census, Listener& listener, const
       listener_(listener),
       layout_(layout),
       shard_(shard),
-      reader_(context.log, layout.cluster, layout.note_tags.at(shard)) {
+      reader_(context.log, layout.hasher, layout.note_tags.at(shard)) {
   hold();
 }
 

@@ -62,14 +62,14 @@ class Table {
   // A workflow never moves. After it has ended, its handle may name another.
   using Handle = uint32_t;
 
-  explicit Table(ClusterId cluster = {}) : cluster_(cluster) {}
+  explicit Table(TagHasher hasher = {}) : hasher_(hasher) {}
   Table(const Table&) = delete;
 
   Workflow& at(Handle handle) const {
     const Chunk& chunk = chunks_[handle / kChunkRows];
     return *reinterpret_cast<Workflow*>(&chunk.bytes[handle % kChunkRows * chunk.row_bytes]);
   }
-  std::optional<Handle> find(Bytes id) const { return find(tag_key(cluster_, id)); }
+  std::optional<Handle> find(Bytes id) const { return find(hasher_(id)); }
   std::optional<Handle> find(const TagKey& key) const;
   // The one that is there, or a new one that is running.
   Handle add(Bytes id);
@@ -122,7 +122,7 @@ class Table {
   struct ByKey {
     using is_transparent = void;  // NOLINT(readability-identifier-naming)
     using is_avalanching = void;  // NOLINT(readability-identifier-naming)
-    TagKey key_of(Handle handle) const { return tag_key(table->cluster_, table->at(handle).id()); }
+    TagKey key_of(Handle handle) const { return table->hasher_(table->at(handle).id()); }
     static TagKey key_of(const TagKey& key) { return key; }
     size_t operator()(const auto& key) const { return key_of(key).high; }
     bool operator()(Handle a, Handle b) const { return a == b; }
@@ -137,7 +137,7 @@ class Table {
   // Puts a timer into the hole at `place`, or wherever it belongs from there.
   void sift(size_t place, Handle handle);
 
-  const ClusterId cluster_;
+  const TagHasher hasher_;
   std::vector<Chunk> chunks_;
   std::vector<Handle> free_;  // By size: the first of a list that goes on through `place`.
   boost::unordered_flat_set<Handle, ByKey, ByKey> by_key_{0, ByKey{this}, ByKey{this}};

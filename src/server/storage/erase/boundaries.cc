@@ -13,8 +13,8 @@ constexpr size_t kBytesInATurn = kMiB;
 
 bool Boundaries::add(Address leader, const wire::AskBoundary& ask, const Boundary& boundary) {
   if (searches_.size() == kMaxSearches) return false;
-  const auto [search, added] =
-      searches_.try_emplace(ask.commander, Search{leader, {ask.tag, ask.upto, boundary}, ask.upto});
+  const auto [search, added] = searches_.try_emplace(
+      ask.commander, Search{leader, ask.tag, {context_.key_of(ask.tag), ask.upto, boundary}, ask.upto});
   search->second.leader = leader;
   return added;
 }
@@ -30,6 +30,7 @@ void Boundaries::poll() {
     wire::TellBoundary told{context_.state().incarnations().current_in_short(), commander};
     std::ranges::sort(search.erasure.spared);
     if (progress == Progress::kDone) told.erasure = std::move(search.erasure);
+    told.is_foreign = progress == Progress::kForeign;
     context_.env.send(search.leader, told);
     next = searches_.erase(next);
   }
@@ -38,6 +39,8 @@ void Boundaries::poll() {
 Boundaries::Progress Boundaries::advance(Search& search) {
   Erasure& erasure = search.erasure;
   if (!search.last) {
+    if (const KeyOwners::Finding finding = owners_.claim(search.tag); finding != KeyOwners::Finding::kOwn)
+      return finding == KeyOwners::Finding::kWait ? Progress::kWaiting : Progress::kForeign;
     // If they die instead, this primary ends with them, and the next one's boundary covers their bytes.
     if (replica_log_.settled().length < erasure.boundary.offset && replica_log_.has_pending(erasure.tag))
       return Progress::kWaiting;

@@ -5,7 +5,7 @@
 #include <map>
 
 #include "common/wire/erasure.h"
-#include "server/storage/reads/tag_history.h"
+#include "server/storage/replica/key_owners.h"
 
 namespace metalog::storage {
 
@@ -20,10 +20,11 @@ class Boundaries {
   bool is_idle() const { return searches_.empty(); }
 
  private:
-  enum class Progress { kWaiting, kDone, kTooOld };
+  enum class Progress { kWaiting, kDone, kTooOld, kForeign };
 
   struct Search {
     Address leader{};
+    std::string tag;
     Erasure erasure;
     SeqNum searched;             // `spared` has the tag's records up to here,
     std::optional<SeqNum> last;  // and needs them up to here. Empty while some have no number yet.
@@ -35,6 +36,7 @@ class Boundaries {
   Context& context_;
   const ReplicaLog& replica_log_;
   TagHistory history_;
+  KeyOwners owners_{context_, replica_log_};
   std::map<wire::Commander, Search> searches_;
   std::vector<Posting> postings_;
 };

@@ -56,10 +56,9 @@ void Purger::begin() {
   goal_ = erasures->count();
   goal_index_ = context_.state().index();
   anchor_.hurry();
-  context_.log.start_sweep(
-      [erasures, cluster = context_.env.cluster](const Batch& batch, std::string& redacted) {
-        return Redactor(*erasures, cluster)(batch, redacted);
-      });
+  context_.log.start_sweep([erasures, hasher = context_.hasher()](const Batch& batch, std::string& redacted) {
+    return Redactor(*erasures, hasher)(batch, redacted);
+  });
   context_.held_disk.mark_all_stale();
   // A replica that was discarded for missing erasures must not be back after a restart.
   checkpoint_ = context_.checkpoints_wanted;

@@ -24,7 +24,7 @@ uint64_t digest_of(const Entry& entry, const Batch& batch) {
 }
 
 bool Redactor::covers_record(const Entry& record, const Batch& batch, Offset offset) const {
-  const Erasure* erasure = erasures_.find(tag_key(cluster_, record.record.tag));
+  const Erasure* erasure = erasures_.find(hasher_(record.record.tag));
   return erasure != nullptr && erasure->boundary.follows_entry(batch.epoch, offset) &&
          !spares(*erasure, record, batch);
 }
@@ -32,7 +32,7 @@ bool Redactor::covers_record(const Entry& record, const Batch& batch, Offset off
 bool Redactor::covers_link(const Entry& link) const {
   const auto& [home, epoch, counter] = link.link.attempt;
   if (!erasures_.boundary_of(home).follows_attempt(epoch, counter)) return false;
-  const Erasure* erasure = erasures_.find(tag_key(cluster_, link.record.tag));
+  const Erasure* erasure = erasures_.find(hasher_(link.record.tag));
   return erasure != nullptr && erasure->boundary.follows_attempt(epoch, counter) && !spares(*erasure, link);
 }
 

@@ -17,12 +17,11 @@ uint64_t digest_of(const Entry& entry, const Batch& batch = {});
 // A view of the erasures, which must outlive it.
 class Redactor {
  public:
-  Redactor(const Erasures& erasures, ClusterId cluster) : erasures_(erasures), cluster_(cluster) {}
+  Redactor(const Erasures& erasures, TagHasher hasher) : erasures_(erasures), hasher_(hasher) {}
 
   // For a record or a link whose number is known.
   bool is_erased(const Entry& entry, SeqNum seq) const {
-    return entry.erased ||
-           (seq <= erasures_.upto() && erasures_.covers(tag_key(cluster_, entry.record.tag), seq));
+    return entry.erased || (seq <= erasures_.upto() && erasures_.covers(hasher_(entry.record.tag), seq));
   }
   // For a link whose number isn't.
   bool covers_link(const Entry& link) const;
@@ -38,7 +37,7 @@ class Redactor {
   bool covers_record(const Entry& record, const Batch& batch, Offset offset) const;
 
   const Erasures& erasures_;
-  const ClusterId cluster_;
+  const TagHasher hasher_;
 };
 
 }  // namespace metalog::storage

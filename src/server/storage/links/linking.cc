@@ -13,7 +13,7 @@ constexpr Duration kLongestStandstill = 5s;
 
 bool needs_links(const Context& context, ShardId home, const RecordView& record) {
   bool elsewhere = false;
-  record.for_each_also([&](Bytes tag) { elsewhere |= context.state().home_of(context.key_of(tag)) != home; });
+  record.for_each_also([&](Bytes tag) { elsewhere |= context.home_of(tag) != home; });
   return elsewhere;
 }
 
@@ -22,7 +22,7 @@ Linking::Linking(Context& context, const Proposal& proposal, const LinkHeader& f
   for (size_t i = 0; i < records_; ++i) {
     const auto own_links = static_cast<ptrdiff_t>(links_.size());
     proposal.records[i].for_each_also([&](Bytes tag) {
-      const ShardId shard = context.state().home_of(context.key_of(tag));
+      const ShardId shard = context.home_of(tag);
       const auto same_shard = [&](const Link& link) { return link.shard == shard; };
       if (shard == first.attempt.home || std::any_of(links_.begin() + own_links, links_.end(), same_shard))
         return;

@@ -28,6 +28,7 @@ Ruling Admission::rule(const Proposal& proposal) {
   const auto& [since, forgotten_before, id_was_quoted, if_last, change, upto] = proposal.conditions;
   const Trims& trims = context_.state().trims();
   if (trims.before < since || trims.forgotten_before() < forgotten_before) return {Ruling::Kind::kWait};
+  if (const std::optional<Ruling> ruling = rule_on_keys(proposal)) return *ruling;
   if (is_command(change)) return rule_on_command(proposal);
   // What counts as trimmed depends on every hold that was ordered before the trim, and on the tag's commands.
   if (replica_log_.through() < trims.at ||
@@ -42,6 +43,16 @@ Ruling Admission::rule(const Proposal& proposal) {
   }
   const Lookup lookup = history_.hold_at_trim(proposal.tag, hold_);
   return lookup == Lookup::kReady ? rule_on_records(proposal) : wait_for(lookup);
+}
+
+std::optional<Ruling> Admission::rule_on_keys(const Proposal& proposal) {
+  using Finding = KeyOwners::Finding;
+  if (!context_.hasher().is_forgeable()) return std::nullopt;
+  Finding finding = Finding::kOwn;
+  for (const RecordView& record : proposal.records) finding = std::max(finding, owners_.claim(record));
+  if (finding == Finding::kOwn) return std::nullopt;
+  if (finding == Finding::kWait) return Ruling{Ruling::Kind::kWait};
+  return Ruling{Ruling::Kind::kAnswer, {.status = AppendStatus::kForeignKey}};
 }
 
 Ruling Admission::rule_on_records(const Proposal& proposal) {

@@ -6,6 +6,7 @@
 #include "common/wire/shard.h"
 #include "server/storage/reads/tag_history.h"
 #include "server/storage/replica/batch_writer.h"
+#include "server/storage/replica/key_owners.h"
 
 namespace metalog::storage {
 
@@ -48,7 +49,11 @@ struct Ruling {
 class Admission {
  public:
   Admission(Context& context, const ReplicaLog& replica_log, BatchWriter& writer)
-      : context_(context), replica_log_(replica_log), writer_(writer), history_(context, replica_log) {}
+      : context_(context),
+        replica_log_(replica_log),
+        writer_(writer),
+        history_(context, replica_log),
+        owners_(context, replica_log) {}
 
   // It holds only until the next entry is added.
   Ruling rule(const Proposal& proposal);
@@ -62,6 +67,7 @@ class Admission {
   Lookup find_id(const TagKey& tag, Bytes id, const RecordView& record,
                  std::optional<wire::ShardAppendReply>& earlier, SeqNum& trimmed);
   Ruling wait_for(Lookup lookup);
+  std::optional<Ruling> rule_on_keys(const Proposal& proposal);
   // Goes by `hold_`.
   Ruling rule_on_records(const Proposal& proposal);
   Ruling rule_on_ids(const Proposal& proposal);
@@ -85,6 +91,7 @@ class Admission {
   const ReplicaLog& replica_log_;
   BatchWriter& writer_;
   TagHistory history_;
+  KeyOwners owners_;
   std::vector<PendingPosting> pending_;
   // Of the tag that is being ruled on. Most rulings meet nothing below the trim point, and so go without it.
   Hold hold_;

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "server/ordering/feed.h"
+#include "server/ordering/note_tags.h"
 #include "server/storage/catch_up/pull_line.h"
 #include "server/storage/erase/redaction.h"
 #include "server/storage/holds/bulk_reader.h"
@@ -16,6 +17,7 @@
 #include "server/storage/log/log.h"
 #include "server/storage/reads/disk_line.h"
 #include "server/storage/reads/live_records.h"
+#include "server/storage/replica/known_owners.h"
 
 namespace metalog::storage {
 
@@ -30,10 +32,25 @@ struct Counters {
   uint64_t attempts_given_up = 0;
 };
 
+// A workflow's notes are indexed under this tag too, for its dispatcher.
+struct NoteTag {
+  std::string text;
+  TagKey key;
+};
+
 struct Context {
   const State& state() const { return feed.state(); }
-  TagKey key_of(Bytes tag) const { return tag_key(env.cluster, tag); }
-  Redactor redactor() const { return {state().erasures(), env.cluster}; }
+  TagHasher hasher() const { return state().hasher(env.cluster); }
+  TagKey key_of(Bytes tag) const { return hasher()(tag); }
+  ShardId home_of(Bytes tag) const { return state().home_of_slot(slot_of(env.cluster, tag)); }
+  const NoteTag& note_tag(ShardId shard) {
+    if (all_note_tags.empty()) {
+      for (const std::string& tag : note_tags(env.cluster, state()))
+        all_note_tags.push_back({tag, key_of(tag)});
+    }
+    return all_note_tags.at(shard);
+  }
+  Redactor redactor() const { return {state().erasures(), hasher()}; }
   bool is_purging() const { return purged < state().erasures().count(); }
   // For a record or a link that was read from this loop's files. After a purge, its mark says it all.
   bool is_erased(const Entry& entry, SeqNum seq) const {
@@ -81,10 +98,12 @@ struct Context {
   LinkLine link_line;
   PullLine pull_line;
   Counters counters;
-  bool followers_are_read = false;  // As much as primaries, since relays use this loop as a gateway.
-  Buffer to_self;                   // Messages between shards of this loop.
-  Glance glance;                    // Room for one,
-  Buffer items;                     // and for the records of one answer.
+  KnownOwners known_owners;
+  std::vector<NoteTag> all_note_tags;  // By shard. Finding any takes finding all, so the replicas share them.
+  bool followers_are_read = false;     // As much as primaries, since relays use this loop as a gateway.
+  Buffer to_self;                      // Messages between shards of this loop.
+  Glance glance;                       // Room for one,
+  Buffer items;                        // and for the records of one answer.
   std::vector<TaggedPosting> settled_postings;  // Room for those of one batch.
   Time next_turn = kNever;
   // These shards can free space once they have logged some outcomes, or copied their held records.

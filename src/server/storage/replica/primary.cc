@@ -9,12 +9,14 @@ using wire::ShardAppendReply;
 constexpr size_t kMaxPendingAppends = 10'000;
 constexpr size_t kMaxPendingBytes = 64 * kMiB;
 constexpr size_t kMaxAskers = 8;
+constexpr size_t kMaxKeptLinkBytes = kMiB;
 // An append that no engine has asked about for this long is dropped.
 constexpr Duration kPendingLifetime = 3s;
 
 bool is_answer_to_link(AppendStatus status) {
   return status == AppendStatus::kAppended || status == AppendStatus::kOverloaded ||
-         status == AppendStatus::kDiskFull || status == AppendStatus::kNotPrimary;
+         status == AppendStatus::kDiskFull || status == AppendStatus::kNotPrimary ||
+         status == AppendStatus::kForeignKey;
 }
 
 }  // namespace
@@ -209,12 +211,17 @@ void Primary::on_link(Address from, const AddLink& request) {
   // It has been on its way for so long that an erasure which covers it may no longer be listed.
   if (context_.state().erasures().outdates(request.erasures)) return;
 
+  const KeyOwners::Finding finding = owners_.claim(entry.record);
+  if (finding == KeyOwners::Finding::kWait) return keep_link(from, request);
+
   // A large append's own links may overload a shard, and refusing the rest would keep it out for good.
   Age& newest_linked = newest_linked_[attempt.home];
   const bool under_way = newest_linked == request.header.age;
   LinkAdded added{attempt.home, replica_log_.shard(), attempt,     AppendStatus::kAppended,
                   {},           request.way,          request.sent};
-  if (const OpenLink* first = replica_log_.links().find(attempt)) {
+  if (finding == KeyOwners::Finding::kForeign) {
+    added.status = AppendStatus::kForeignKey;
+  } else if (const OpenLink* first = replica_log_.links().find(attempt)) {
     // It may be of an earlier epoch. Then it is ordered, and so is this claim.
     added.claim = {epoch(), first->offset + 1};
   } else if (const std::optional<AppendStatus> refusal = refuse_if_no_room(under_way)) {
@@ -227,6 +234,19 @@ void Primary::on_link(Address from, const AddLink& request) {
     added.claim = writer_.claim();
   }
   context_.send(from, attempt.home, request.way, added);
+}
+
+// The home repeats a link that isn't kept.
+void Primary::keep_link(Address from, const AddLink& request) {
+  if (kept_link_bytes_ > kMaxKeptLinkBytes) return;
+  kept_links_.push_back({from, encoded(request)});
+  kept_link_bytes_ += kept_links_.back().request.size();
+}
+
+void Primary::retry_kept_links() {
+  kept_link_bytes_ = 0;
+  for (const KeptLink& link : std::exchange(kept_links_, {}))
+    on_link(link.from, *decode<AddLink>(link.request));
 }
 
 void Primary::on_link_added(const LinkAdded& added) {
@@ -263,9 +283,10 @@ void Primary::on_ask_boundary(Address leader, const wire::AskBoundary& ask) {
   if (ask.epoch != epoch() ||
       !boundaries_.add(leader, ask, {epoch(), replica_log_.end().length, next_attempt_}))
     return;
+  const TagKey tag = context_.key_of(ask.tag);
   for (auto next = attempts_.begin(); next != attempts_.end();) {
     PendingAppend& pending = *next++->second;
-    if (pending.proposal.tag != ask.tag) continue;
+    if (pending.proposal.tag != tag) continue;
     end_attempt(pending, false);
     waitlist_.remove(pending.id());
     active_.erase(pending.id());
@@ -321,6 +342,7 @@ void Primary::poll() {
   arrived_bytes_.clear();
   next_arrival_ = next_byte_ = 0;
   replica_log_.links().review();
+  if (!kept_links_.empty()) retry_kept_links();
   if (!pending_appends_.empty()) advance_all();
   CHECK(attempts_.size() <= pending_appends_.size());
   boundaries_.poll();

@@ -35,7 +35,7 @@ class Primary {
   void on_ask_boundary(Address leader, const wire::AskBoundary& ask);
   // Call it once all arrivals are admitted.
   void poll();
-  bool is_idle() const { return pending_appends_.empty() && boundaries_.is_idle(); }
+  bool is_idle() const { return pending_appends_.empty() && kept_links_.empty() && boundaries_.is_idle(); }
 
  private:
   struct Asker {
@@ -61,6 +61,12 @@ class Primary {
     std::optional<Linking> linking;
   };
 
+  // It waits until the text of one of its keys is known.
+  struct KeptLink {
+    Address from{};
+    std::string request;
+  };
+
   // Either the ruling, or a refusal in place of an admission.
   Ruling admission(const Proposal& proposal, bool under_way);
   std::optional<wire::AppendStatus> refuse_if_no_room(bool under_way);
@@ -78,12 +84,17 @@ class Primary {
   bool advance_and_park(Waitlist::Id id);
   void remove(PendingAppend& pending);
   PendingAppend* find(const Attempt& attempt) const;
+  void keep_link(Address from, const AddLink& request);
+  void retry_kept_links();
 
   Context& context_;
   ReplicaLog& replica_log_;
   BatchWriter writer_;
   Admission admission_;
   Boundaries boundaries_{context_, replica_log_};
+  KeyOwners owners_{context_, replica_log_};
+  std::vector<KeptLink> kept_links_;
+  size_t kept_link_bytes_ = 0;
   std::vector<Arrival> arrivals_;
   Buffer arrived_bytes_;
   size_t next_arrival_ = 0;  // The first that isn't announced,

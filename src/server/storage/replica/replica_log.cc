@@ -2,7 +2,6 @@
 
 #include "common/base/memory.h"
 #include "common/wire/workflow.h"
-#include "server/ordering/note_tags.h"
 #include "server/storage/holds/held_estimate.h"
 
 namespace metalog::storage {
@@ -141,23 +140,14 @@ void ReplicaLog::note_record(const Entry& entry, Location at, HintBatch* hints) 
   const bool is_linked = entry.kind == EntryKind::kLinkedRecord;
   if (is_linked) pending_linked_.add_record(end_.records, entry.link.attempt, entry.continues);
   record.for_each_also([&](Bytes also) {
-    const TagKey tag = context_.key_of(also);
-    const ShardId home = context_.state().home_of(tag);
-    if (home == shard_ && also != record.tag) post(tag, 0);
+    const ShardId home = context_.home_of(also);
+    if (home == shard_ && also != record.tag) post(context_.key_of(also), 0);
     if (home != shard_ && is_linked) pending_linked_.add_link(home);
   });
-  if (wire::is_note(record.id) && !carries_note_tag(record)) post(note_key_, 0);
-  ++end_.records;
-}
-
-bool ReplicaLog::carries_note_tag(const RecordView& record) {
-  if (note_tag_.empty()) {
-    note_tag_ = note_tags(context_.env.cluster, context_.state()).at(shard_);
-    note_key_ = context_.key_of(note_tag_);
+  if (wire::is_note(record.id)) {
+    if (const NoteTag& notes = context_.note_tag(shard_); !record.has_tag(notes.text)) post(notes.key, 0);
   }
-  bool found = record.tag == note_tag_;
-  record.for_each_also([&](Bytes also) { found |= also == note_tag_; });
-  return found;
+  ++end_.records;
 }
 
 bool ReplicaLog::note_link(const Entry& entry, Location at, HintBatch* hints) {

@@ -92,7 +92,6 @@ class ReplicaLog {
   const Extent& closed() const { return pending_.empty() ? settled_ : pending_.back().end; }
   bool note(const Entry& entry, Location at, HintBatch* hints);
   void note_record(const Entry& entry, Location at, HintBatch* hints);
-  bool carries_note_tag(const RecordView& record);
   bool note_link(const Entry& entry, Location at, HintBatch* hints);
   void add_pending(const Batch& batch, uint64_t position);
   void drop_staged();
@@ -120,9 +119,6 @@ class ReplicaLog {
   UnlistedOutcomes outcomes_;
   Holds holds_;
   HoldChanges hold_changes_{context_, shard_, holds_};
-  // A workflow's notes are indexed under this tag too, for its dispatcher. Empty until the first.
-  std::string note_tag_;
-  TagKey note_key_;
 };
 
 }  // namespace metalog::storage
