@@ -12,6 +12,9 @@
 namespace metalog::cli {
 namespace {
 
+// `metalog up` holds the lock until the cluster serves.
+constexpr Duration kLockPatience = 60s;
+
 struct MemberFlags {
   Target target;
   std::string old_name;
@@ -26,6 +29,38 @@ Result<Member> member_in(const Config& config, const std::string& name) {
   return node->member();
 }
 
+// Other commands, and people, may change the file while this one waits. So each change reads it afresh, under
+// the folder's lock.
+template <class Change>
+std::invoke_result_t<Change, LocalCluster&> change_local(const std::string& dir, Change change) {
+  const Result<Fd> lock = lock_folder(dir, kLockPatience);
+  Result<LocalCluster> local = LocalCluster::open(dir);
+  if (!local) return local.failure();
+  return lock ? change(*local) : lock.failure();
+}
+
+Result<Member> start_local(LocalCluster& local, const std::string& name, std::optional<Role> role) {
+  if (local.config().find(name) == nullptr) {
+    if (!role) return Failure{name + " is new, so give its --role"};
+    if (const Status added = local.add_node(name, *role); !added) return added.failure();
+  }
+  const NodeConfig& node = *local.config().find(name);
+  if (!local.pid_of(node)) {
+    if (const Result<pid_t> started = local.start(node); !started) return started.failure();
+    std::cout << "Started " << node.name << ", which logs to " << local.log_file(node) << std::endl;
+  }
+  return node.member();
+}
+
+Status retire_local(LocalCluster& local, const std::string& name) {
+  if (local.config().find(name) == nullptr) return {};
+  const NodeConfig node = *local.config().find(name);
+  if (const Result<size_t> stopped = local.stop({&node, 1}); !stopped) return stopped.failure();
+  if (Status removed = local.remove_node(name); !removed) return removed;
+  std::cout << "Stopped " << name << ". You may delete " << local.config().path_to(node.dir) << '\n';
+  return {};
+}
+
 // In a local cluster the node is also made, if it is new, and started.
 Result<Member> prepare(const MemberFlags& flags, std::optional<Role> role) {
   if (!flags.config.empty()) {
@@ -33,28 +68,25 @@ Result<Member> prepare(const MemberFlags& flags, std::optional<Role> role) {
     return config ? member_in(*config, flags.new_name) : config.failure();
   }
   if (flags.target.local_dir().empty()) return Failure{"give --config, a file that describes the new node"};
-  Result<LocalCluster> local = LocalCluster::open(flags.target.local_dir());
-  if (!local) return local.failure();
-  if (local->config().find(flags.new_name) == nullptr) {
-    if (!role) return Failure{flags.new_name + " is new, so give its --role"};
-    if (const Status added = local->add_node(flags.new_name, *role); !added) return added.failure();
-  }
-  const NodeConfig& node = *local->config().find(flags.new_name);
-  if (!local->pid_of(node)) {
-    if (const Result<pid_t> started = local->start(node); !started) return started.failure();
-    std::cout << "Started " << node.name << ", which logs to " << local->log_file(node) << std::endl;
-  }
-  return node.member();
+  return change_local(flags.target.local_dir(),
+                      [&](LocalCluster& local) { return start_local(local, flags.new_name, role); });
 }
 
-Status add(const MemberFlags& flags, client::Client& client, std::optional<Role> role) {
+// `replaces` says that it takes the old node's place.
+Status add(const MemberFlags& flags, client::Client& client, std::optional<Role> role,
+           bool replaces = false) {
   const Result<Member> member = prepare(flags, role);
   if (!member) return member.failure();
   if (role && member->role != *role) return Failure{text(member->name, " isn't a ", name_of(*role), " node")};
+  if (replaces && member->role == Role::kStorage) {
+    Status begun = see_through(client, wire::ReplaceCommand{flags.old_name, *member},
+                               text(member->name, " takes over from ", flags.old_name, '.'));
+    if (!begun) return begun;
+  }
   return see_through(client, wire::AddCommand{*member}, member->name + " is a member.");
 }
 
-// The sequencer takes the removal of a name that it doesn't know as done, which would hide a typing mistake.
+// Fails with ENOENT if there is no such member.
 Result<Role> role_of_member(client::Client& client, const std::string& name) {
   const auto status = ask_sequencer<wire::ClusterStatus>(client, wire::StatusCommand{});
   if (!status) return status.failure();
@@ -64,22 +96,26 @@ Result<Role> role_of_member(client::Client& client, const std::string& name) {
   return Failure{"no member is named '" + name + "'", ENOENT};
 }
 
-Status retire_local(LocalCluster& local, const NodeConfig node) {
-  if (const Result<size_t> stopped = local.stop({&node, 1}); !stopped) return stopped.failure();
-  if (Status removed = local.remove_node(node.name); !removed) return removed;
-  std::cout << "Stopped " << node.name << ". You may delete " << local.config().path_to(node.dir) << '\n';
-  return {};
-}
-
+// The sequencer takes the removal of a name that it doesn't know as done, which would hide a typing mistake.
+// But an interrupted run may have left the node in a local cluster's file.
 Status remove_member(const MemberFlags& flags, client::Client& client) {
-  Result<LocalCluster> local = LocalCluster::open(flags.target.local_dir());
-  const NodeConfig* node = local ? local->config().find(flags.old_name) : nullptr;
-  if (node == nullptr) {
+  const Result<LocalCluster> local = LocalCluster::open(flags.target.local_dir());
+  const bool is_local = local && local->config().find(flags.old_name) != nullptr;
+  if (!is_local) {
     if (const Result<Role> role = role_of_member(client, flags.old_name); !role) return role.failure();
   }
   Status removed =
       see_through(client, wire::RemoveCommand{flags.old_name}, flags.old_name + " is no member.");
-  return removed && node != nullptr ? retire_local(*local, *node) : removed;
+  if (!removed || !is_local) return removed;
+  return change_local(flags.target.local_dir(),
+                      [&](LocalCluster& fresh) { return retire_local(fresh, flags.old_name); });
+}
+
+// Whether a file that the command was given has the old node, so that its name is no typing mistake.
+bool is_in_file(const MemberFlags& flags) {
+  const Result<Config> config =
+      load_config(flags.config.empty() ? LocalCluster::config_file(flags.target.local_dir()) : flags.config);
+  return config && config->find(flags.old_name) != nullptr;
 }
 
 Status replace(const MemberFlags& flags, client::Client& client) {
@@ -88,9 +124,16 @@ Status replace(const MemberFlags& flags, client::Client& client) {
         "a node that keeps its name needs no replacing: start it, and if it moved, run `member add`"};
   }
   const Result<Role> role = role_of_member(client, flags.old_name);
-  if (!role) return role.failure();
-  const Status added = add(flags, client, *role);
-  return added ? remove_member(flags, client) : added;
+  if (role) {
+    const Status added = add(flags, client, *role, true);
+    return added ? remove_member(flags, client) : added;
+  }
+  // An earlier run was interrupted in its last step.
+  if (role.failure().error_number != ENOENT || !is_in_file(flags) || !role_of_member(client, flags.new_name))
+    return role.failure();
+  if (!flags.target.local_dir().empty()) return remove_member(flags, client);
+  std::cout << flags.old_name << " is no member." << std::endl;
+  return {};
 }
 
 Status drain(const MemberFlags& flags, client::Client& client) {

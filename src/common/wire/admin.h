@@ -43,8 +43,16 @@ struct EraseCommand {
   SeqNum upto;  // The tail when the call began. No later record is erased, however late an attempt comes.
 };
 
-using Command =
-    std::variant<TrimCommand, StatusCommand, AddCommand, DrainCommand, RemoveCommand, EraseCommand>;
+// The first step of replacing a storage node: in one change, the new one becomes a member and takes over the
+// pins, and the old one begins to drain. So no shard wants another number of replicas meanwhile. It changes
+// nothing if the new one is a member already. Its result is an encoded Completion too.
+struct ReplaceCommand {
+  std::string old_name;
+  Member member;
+};
+
+using Command = std::variant<TrimCommand, StatusCommand, AddCommand, DrainCommand, RemoveCommand,
+                             EraseCommand, ReplaceCommand>;
 
 struct Completion {
   bool done = false;

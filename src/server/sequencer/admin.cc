@@ -28,6 +28,7 @@ std::optional<std::string> flaw_of(const Member& member) {
 bool changes_members(const wire::Command& command) {
   return std::holds_alternative<wire::AddCommand>(command) ||
          std::holds_alternative<wire::DrainCommand>(command) ||
+         std::holds_alternative<wire::ReplaceCommand>(command) ||
          std::holds_alternative<wire::RemoveCommand>(command);
 }
 
@@ -38,6 +39,14 @@ size_t replicas_on(const State& state, Address node) {
                                 [](Address replica) { return with_loop(replica, 0); });
   }
   return count;
+}
+
+std::vector<Pin> passed_on(std::vector<Pin> pins, const std::string& from, const std::string& to) {
+  for (Pin& pin : pins) {
+    if (std::erase(pin.nodes, from) > 0 && !std::ranges::binary_search(pin.nodes, to))
+      pin.nodes.insert(std::ranges::lower_bound(pin.nodes, to), to);
+  }
+  return pins;
 }
 
 }  // namespace
@@ -141,11 +150,15 @@ Admin::Answer Admin::run(const wire::AddCommand& command) {
                           replicas_on(raft_.tip(), member.address()), " so far"));
 }
 
-Admin::Answer Admin::add_new(const Member& member) {
-  if (raft_.tip().member_at(member.address()) != nullptr)
-    return refusal("the name's hash is taken: choose another");
+std::optional<std::string> Admin::obstacle_to(const Member& newcomer) const {
+  if (raft_.tip().member_at(newcomer.address()) != nullptr) return "the name's hash is taken: choose another";
   if (raft_.tip().members().size() >= kMaxMembers)
-    return refusal(text("a cluster has at most ", kMaxMembers, " members"));
+    return text("a cluster has at most ", kMaxMembers, " members");
+  return std::nullopt;
+}
+
+Admin::Answer Admin::add_new(const Member& member) {
+  if (const auto obstacle = obstacle_to(member)) return refusal(*obstacle);
   if (member.role == Role::kSequencer) {
     if (raft_.sequencers().size() >= kMaxSequencers) {
       return refusal(text("a cluster has at most ", kMaxSequencers, " sequencers"));
@@ -170,16 +183,53 @@ Admin::Answer Admin::run(const wire::DrainCommand& command) {
     const size_t left = replicas_on(tip, member->address());
     return left == 0 ? done() : waiting_for(text(left, " replicas to move off ", command.name));
   }
-  const Mover mover = survey();
-  for (ShardId shard = 0; shard < tip.shard_count(); ++shard) {
-    const std::vector<const Member*> nodes = mover.nodes_for(shard);
-    if (std::ranges::count(nodes, member) > 0 && nodes.size() <= mover.wanted_count(shard)) {
-      return refusal(text("shard ", shard, " would be left with too few nodes: add a storage node first"));
-    }
-  }
   entry::Membership next = membership();
   next.draining.push_back(member->address());
+  if (auto refused = refuse_shrinking(next, tip.policy().pins)) return std::move(*refused);
   return change_members(next);
+}
+
+std::optional<Admin::Answer> Admin::refuse_shrinking(const entry::Membership& next,
+                                                     const std::vector<Pin>& pins) const {
+  const State& tip = raft_.tip();
+  const Mover mover = survey();
+  const Placement placement(next.members, pins);
+  for (ShardId shard = 0; shard < tip.shard_count(); ++shard) {
+    const size_t left = std::ranges::count_if(placement.nodes_for(shard), [&](const Member* node) {
+      return std::ranges::count(next.draining, node->address()) == 0;
+    });
+    if (left < std::min({mover.nodes_for(shard).size(), mover.wanted_count(shard),
+                         tip.shard(shard).replicas.size()}))
+      return refusal(text("shard ", shard, " would be left with too few nodes: add a storage node first"));
+  }
+  return std::nullopt;
+}
+
+Admin::Answer Admin::run(const wire::ReplaceCommand& command) {
+  const Member& member = command.member;
+  if (const auto flaw = flaw_of(member)) return refusal(*flaw);
+  if (named(member.name) != nullptr) return done();
+  const Member* old = named(command.old_name);
+  if (old == nullptr || old->role != Role::kStorage || member.role != Role::kStorage)
+    return refusal(text("no storage node is named ", command.old_name, ", or ", member.name, " isn't one"));
+  if (const auto obstacle = obstacle_to(member)) return refusal(*obstacle);
+  entry::Membership next = membership();
+  next.members.push_back(member);
+  if (!raft_.tip().is_draining(old->address())) next.draining.push_back(old->address());
+  const Policies policies = raft_.tip().policies();
+  const std::vector<Pin> pins = passed_on(policies.in_effect.pins, old->name, member.name);
+  if (auto refused = refuse_shrinking(next, pins)) return std::move(*refused);
+  if (pins == policies.in_effect.pins || !may_change_members()) return change_members(next);
+  if (std::ranges::any_of(policies.declarations,
+                          [&](const auto& one) { return one.policy.pins != policies.in_effect.pins; }))
+    return refusal("the sequencers' files differ in pinned_shards: restart them with the same first");
+  // This holds until the sequencers restart, and declare their files again.
+  Answer answer = change_members(next);
+  for (entry::Declaration declaration : policies.declarations) {
+    declaration.policy.pins = pins;
+    raft_.propose(declaration);
+  }
+  return answer;
 }
 
 Admin::Answer Admin::run(const wire::RemoveCommand& command) {
@@ -199,12 +249,12 @@ Admin::Answer Admin::run(const wire::RemoveCommand& command) {
   entry::Membership next = membership();
   std::erase(next.members, *member);
   std::erase(next.draining, member->address());
+  if (auto refused = refuse_shrinking(next, raft_.tip().policy().pins)) return std::move(*refused);
   return change_members(next);
 }
 
-// One change at a time, so that any two majorities that could be in use overlap.
 Admin::Answer Admin::change_members(const entry::Membership& membership) {
-  if (raft_.tip().members_index() <= raft_.log().commit()) raft_.propose(membership);
+  if (may_change_members()) raft_.propose(membership);
   return waiting_for("the change of members to take effect");
 }
 

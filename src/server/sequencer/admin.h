@@ -46,7 +46,13 @@ class Admin {
   Answer run(const wire::AddCommand& command);
   Answer run(const wire::DrainCommand& command);
   Answer run(const wire::RemoveCommand& command);
+  Answer run(const wire::ReplaceCommand& command);
+  std::optional<std::string> obstacle_to(const Member& newcomer) const;
+  // Refuses the change if it would cost a shard one of its replicas.
+  std::optional<Answer> refuse_shrinking(const entry::Membership& next, const std::vector<Pin>& pins) const;
   Answer add_new(const Member& member);
+  // One change at a time, so that any two majorities that could be in use overlap.
+  bool may_change_members() const { return raft_.tip().members_index() <= raft_.log().commit(); }
   Answer change_members(const entry::Membership& membership);
 
   entry::Membership membership() const { return {raft_.tip().members(), raft_.tip().draining()}; }

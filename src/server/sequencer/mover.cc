@@ -58,13 +58,18 @@ bool Mover::settled() const {
   return !move_for_balance(open);
 }
 
+bool Mover::is_stuck(ShardId shard, Address replica) const {
+  return !progress_.live(replica) ||
+         (progress_.loop(replica).disk_full && !progress_.healthy(shard, replica));
+}
+
 bool Mover::settled(ShardId shard, const std::vector<const Member*>& open) const {
   const std::vector<Address>& replicas = tip_.shard(shard).replicas;
-  const size_t live =
-      std::ranges::count_if(replicas, [&](Address replica) { return progress_.live(replica); });
-  if (progress_.count_healthy(shard) < live) return false;
-  if (live == replicas.size()) return whole(shard);
-  // A node that is down may never return: the one that is being added may be there to replace it.
+  const size_t stuck =
+      std::ranges::count_if(replicas, [&](Address replica) { return is_stuck(shard, replica); });
+  if (progress_.count_healthy(shard) + stuck < replicas.size()) return false;
+  if (stuck == 0 && replicas.size() > wanted_count(shard)) return false;
+  // A node that is stuck may stay so: the one that is being added may be there to replace it.
   return staying(shard).size() >= wanted_count(shard) || newcomer(shard, open) == Address{};
 }
 
@@ -75,15 +80,22 @@ std::vector<const Member*> Mover::nodes_for(ShardId shard) const {
   return nodes;
 }
 
+// A pin may name nodes that are still to be added. Until then, the shard keeps the replicas that it has.
 size_t Mover::wanted_count(ShardId shard) const {
-  return std::clamp(nodes_for(shard).size(), tip_.f() + 1, full_replica_count(tip_.f()));
+  const size_t nodes = nodes_for(shard).size();
+  size_t awaited = placement_.pinned_count(shard);
+  if (awaited > 0) awaited -= placement_.nodes_for(shard).size();
+  const size_t kept = std::min(nodes + awaited, tip_.shard(shard).replicas.size());
+  return std::clamp(std::max(nodes, kept), tip_.f() + 1, full_replica_count(tip_.f()));
 }
 
 std::vector<Address> Mover::staying(ShardId shard) const {
   std::vector<Address> replicas = tip_.shard(shard).replicas;
   std::erase_if(replicas, [&](Address replica) {
-    return tip_.is_draining(replica) ||
-           clock_.now() - progress_.away_since(replica) >= tip_.policy().rebuild_after;
+    const bool full = progress_.live(replica) && is_stuck(shard, replica);
+    const Time since = full ? progress_.loop(replica).had_room_at : progress_.away_since(replica);
+    return tip_.is_draining(replica) || !placement_.may_hold(replica, shard) ||
+           clock_.now() - since >= tip_.policy().rebuild_after;
   });
   return replicas;
 }
@@ -123,9 +135,10 @@ Address Mover::newcomer(ShardId shard, const std::vector<const Member*>& open) c
 }
 
 std::optional<entry::ShardChange> Mover::move_for_balance(const std::vector<const Member*>& open) const {
-  if (!placement_.uneven()) return std::nullopt;
+  const bool uneven = placement_.uneven();
   for (ShardId shard = 0; shard < tip_.shard_count(); ++shard) {
     const std::vector<Address>& replicas = tip_.shard(shard).replicas;
+    if (!uneven && !placement_.crowded(replicas)) continue;
     if (progress_.count_healthy(shard) < replicas.size()) continue;
     const Address replica = newcomer(shard, open);
     if (replica != Address{} && placement_.improves(replicas, replica)) return addition(shard, replica);
@@ -142,9 +155,11 @@ entry::ShardChange Mover::addition(ShardId shard, Address replica) const {
 std::optional<entry::ShardChange> Mover::removal(ShardId shard, const Failover& failover) const {
   const ShardState& state = tip_.shard(shard);
   const std::vector<Address> kept = staying(shard);
-  const auto going = std::ranges::find_if(
-      state.replicas, [&](Address replica) { return std::ranges::count(kept, replica) == 0; });
-  const Address victim = going != state.replicas.end() ? *going : placement_.best_removal(state.replicas);
+  std::vector<Address> going = state.replicas;
+  std::erase_if(going, [&](Address replica) { return std::ranges::count(kept, replica) > 0; });
+  const auto is_healthy = [&](Address replica) { return progress_.healthy(shard, replica); };
+  const Address victim =
+      going.empty() ? placement_.best_removal(state.replicas) : std::ranges::min(going, {}, is_healthy);
   if (progress_.count_healthy(shard, victim) < wanted_count(shard)) return std::nullopt;
 
   entry::ShardChange change{.shard = shard, .replicas = state.replicas};

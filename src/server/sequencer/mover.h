@@ -1,5 +1,6 @@
-// Moves replicas: off nodes that are draining or stay away, and onto nodes that have too few. A move adds
-// a replica, waits for it to catch up, and then removes one. It keeps no plan, so a new leader carries on.
+// Moves replicas: off nodes that are draining, stay away or full, or are ruled out by a pin, and onto nodes
+// that have too few or add a failure domain. A move adds a replica, waits for it to catch up, and then
+// removes one. It keeps no plan, so a new leader carries on.
 #pragma once
 
 #include "server/sequencer/failover.h"
@@ -24,6 +25,8 @@ class Mover {
   bool settled() const;
 
  private:
+  // It is down, or its disk is too full for it to catch up.
+  bool is_stuck(ShardId shard, Address replica) const;
   std::vector<Address> staying(ShardId shard) const;
   bool settled(ShardId shard, const std::vector<const Member*>& open) const;
   bool whole(ShardId shard) const;

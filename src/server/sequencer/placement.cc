@@ -30,14 +30,29 @@ bool Placement::uneven() const {
   return heaviest > lightest;
 }
 
-std::vector<const Member*> Placement::nodes_for(ShardId shard) const {
+bool Placement::admits(const Member& node, ShardId shard) const {
+  const auto names = [&](const Pin& pin) { return std::ranges::count(pin.nodes, node.name) > 0; };
   const auto own = std::ranges::find(pins_, shard, &Pin::shard);
+  return own == pins_.end() ? std::ranges::none_of(pins_, names) : names(*own);
+}
+
+std::vector<const Member*> Placement::nodes_for(ShardId shard) const {
   std::vector<const Member*> nodes = order_;
-  std::erase_if(nodes, [&](const Member* node) {
-    const auto names = [&](const Pin& pin) { return std::ranges::count(pin.nodes, node->name) > 0; };
-    return own == pins_.end() ? std::ranges::any_of(pins_, names) : !names(*own);
-  });
+  std::erase_if(nodes, [&](const Member* node) { return !admits(*node, shard); });
   return nodes;
+}
+
+bool Placement::may_hold(Address replica, ShardId shard) const {
+  return pins_.empty() || admits(*nodes_.at(with_loop(replica, 0)).member, shard);
+}
+
+size_t Placement::pinned_count(ShardId shard) const {
+  const auto own = std::ranges::find(pins_, shard, &Pin::shard);
+  return own == pins_.end() ? 0 : own->nodes.size();
+}
+
+bool Placement::crowded(std::span<const Address> replicas) const {
+  return std::ranges::any_of(replicas, [&](Address replica) { return neighbours(replica, replicas) > 0; });
 }
 
 double Placement::load(Address node, int extra) const {

@@ -21,6 +21,11 @@ class Placement {
   bool uneven() const;
   // The storage nodes that may hold this shard.
   std::vector<const Member*> nodes_for(ShardId shard) const;
+  bool may_hold(Address replica, ShardId shard) const;
+  // How many nodes the shard is pinned to, members or not. Zero if it has no pin.
+  size_t pinned_count(ShardId shard) const;
+  // Whether two of them share a failure domain.
+  bool crowded(std::span<const Address> replicas) const;
   // The best loop, on one of `nodes`, to join these replicas. Zero if there is none.
   Address best_addition(std::span<const Address> replicas, std::span<const Member* const> nodes) const;
   // The replica that is best dropped from a shard that has too many.
@@ -35,6 +40,7 @@ class Placement {
     int total = 0;
   };
 
+  bool admits(const Member& node, ShardId shard) const;
   // Replicas for each loop, with `extra` more on the node.
   double load(Address node, int extra) const;
   // How many of the replicas on other nodes share this one's domain.

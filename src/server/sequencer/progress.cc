@@ -49,7 +49,7 @@ void Progress::on_report(const wire::Report& report, bool relayed) {
   CHECK(report.boot != BootId{} && report.boot == tip_.boot_of(report.replica));
   const bool was_live = live(report.replica);
   LoopProgress& loop = loops_[report.replica];
-  if (loop.boot != report.boot) loop = {.boot = report.boot};
+  if (loop.boot != report.boot) loop = {.boot = report.boot, .had_room_at = clock_.now()};
   if (!was_live) loop.steady_since = clock_.now();
   if (!was_live || report.leaving || report.disk_full != loop.disk_full) ++news_;
   loop.heard = clock_.now();
@@ -61,6 +61,7 @@ void Progress::on_report(const wire::Report& report, bool relayed) {
   if (relayed) loop.relayed_at = loop.heard;
   loop.leaving |= report.leaving;
   loop.disk_full = report.disk_full;
+  if (!report.disk_full) loop.had_room_at = loop.heard;
   loop.stored_bytes = report.stored_bytes;
   loop.untrimmable = report.untrimmable.value_or(loop.untrimmable);
   loop.purged = std::max(loop.purged, report.purged.value_or(0));

@@ -21,6 +21,7 @@ struct LoopProgress {
   bool disconnected = false;  // Since its last report.
   bool leaving = false;
   bool disk_full = false;
+  Time had_room_at{};  // Or when this leader first heard of it.
   uint64_t stored_bytes = 0;
   uint64_t purged = 0;
   bool has_replaced_data = false;

@@ -1,0 +1,142 @@
+// Where replicas end up after changes of members, domains and pins.
+#include <gmock/gmock.h>
+
+#include "sequencer/rig.h"
+
+namespace metalog::test {
+namespace {
+
+using testing::HasSubstr;
+using testing::UnorderedElementsAre;
+
+std::vector<std::string> nodes_of(const Rig& rig, ShardId shard) {
+  std::vector<std::string> names;
+  for (const Address replica : rig.state().shard(shard).replicas)
+    names.push_back(rig.state().member_at(replica)->name);
+  return names;
+}
+
+void pin(Rig& rig, const std::vector<Pin>& pins) {
+  for (Host* sequencer : rig.sequencers) {
+    rig.policy(*sequencer).pins = pins;
+    restart(*sequencer);
+    rig.world.run_for(500ms);
+  }
+  rig.world.run_for(5s);
+}
+
+void fill_up(Rig& rig, const Host& store) {
+  rig.load();
+  rig.knobs(store).disk_full = true;
+  rig.knobs(store).catches_up = false;
+  rig.world.run_for(1s);
+}
+
+TEST(Removal, OfADeadNodeWithoutReplicasLeavesEnoughNodesForADrain) {
+  Rig rig({.stores = 4, .shards = 4, .rebuild_after = 1s});
+  rig.stores[3]->crash();
+  rig.world.run_for(5s);
+  EXPECT_FALSE(rig.command(wire::RemoveCommand{"store0"}).error);
+  EXPECT_THAT(rig.command(wire::RemoveCommand{"store3"}).result, HasSubstr("too few nodes"));
+  rig.world.run_for(3s);
+  for (ShardId shard = 0; shard < 4; ++shard) EXPECT_EQ(nodes_of(rig, shard).size(), 3);
+}
+
+TEST(Removal, UndoesTheAddOfANodeThatNeverStarted) {
+  Rig rig({.stores = 2});
+  rig.command(wire::AddCommand{{"typo", Role::kStorage, "nowhere:1"}});
+  EXPECT_TRUE(rig.complete(wire::RemoveCommand{"typo"}));
+  EXPECT_FALSE(rig.complete(wire::RemoveCommand{"store0"}));
+}
+
+TEST(Domains, ThatAreGivenLaterSpreadEveryShard) {
+  Rig rig({.stores = 6, .shards = 4});
+  for (size_t i = 0; i < 6; ++i) {
+    Member member = *rig.state().member_at(rig.stores[i]->address());
+    member.domain = text("rack", i / 2);
+    ASSERT_TRUE(rig.complete(wire::AddCommand{member}));
+  }
+  for (ShardId shard = 0; shard < 4; ++shard) {
+    std::vector<std::string> racks;
+    for (const Address replica : rig.state().shard(shard).replicas)
+      racks.push_back(rig.state().member_at(replica)->domain);
+    EXPECT_THAT(racks, UnorderedElementsAre("rack0", "rack1", "rack2"));
+  }
+}
+
+TEST(Domains, ANewOneGetsAReplicaOfEveryShard) {
+  Rig rig({.stores = 4, .shards = 8});
+  rig.start(Role::kStorage, "store4");
+  for (size_t i = 0; i < 5; ++i) {
+    const std::string name = rig.stores[i]->name();
+    ASSERT_TRUE(rig.complete(wire::AddCommand{{name, Role::kStorage, name + ":1", text("rack", i / 2)}}));
+  }
+  for (ShardId shard = 0; shard < 8; ++shard) EXPECT_THAT(nodes_of(rig, shard), testing::Contains("store4"));
+}
+
+TEST(Pins, ThatChangeMoveTheReplicas) {
+  Rig rig({.stores = 6, .shards = 2});
+  const std::vector<std::string> first = nodes_of(rig, 0);
+  std::vector<std::string> second = nodes_of(rig, 1);
+  std::ranges::sort(second);
+  pin(rig, {{0, second}});
+  EXPECT_THAT(nodes_of(rig, 0), testing::UnorderedElementsAreArray(second));
+  EXPECT_THAT(nodes_of(rig, 1), testing::UnorderedElementsAreArray(first));
+}
+
+TEST(Pins, ToNodesThatAreStillToComeDropNoReplica) {
+  Rig rig;
+  pin(rig, {{0, {"hot0", "hot1", "hot2"}}});
+  for (const char* name : {"hot0", "hot1", "hot2"}) {
+    EXPECT_EQ(nodes_of(rig, 0).size(), 3);
+    ASSERT_TRUE(rig.complete(wire::AddCommand{rig.start(Role::kStorage, name)}));
+  }
+  EXPECT_THAT(nodes_of(rig, 0), UnorderedElementsAre("hot0", "hot1", "hot2"));
+}
+
+TEST(AFullNode, HoldsUpNoAddAndItsReplicasAreRebuilt) {
+  Rig rig({.rebuild_after = 5s});
+  fill_up(rig, *rig.stores[0]);
+  ASSERT_TRUE(rig.complete(wire::AddCommand{rig.start(Role::kStorage, "fresh")}, 2s));
+  rig.world.run_for(8s);
+  for (ShardId shard = 0; shard < 3; ++shard)
+    EXPECT_THAT(nodes_of(rig, shard), UnorderedElementsAre("store1", "store2", "fresh"));
+}
+
+bool replace(Rig& rig, const std::string& old_name) {
+  const Member fresh = rig.start(Role::kStorage, "fresh");
+  return rig.complete(wire::ReplaceCommand{old_name, fresh}) && rig.complete(wire::AddCommand{fresh}) &&
+         rig.complete(wire::RemoveCommand{old_name});
+}
+
+TEST(Replacing, AFullNodeEnds) {
+  Rig rig;
+  fill_up(rig, *rig.stores[0]);
+  ASSERT_TRUE(replace(rig, "store0"));
+  EXPECT_THAT(nodes_of(rig, 0), UnorderedElementsAre("store1", "store2", "fresh"));
+}
+
+TEST(Replacing, KeepsASmallClusterAsLargeAsItWas) {
+  Rig rig({.stores = 2});
+  rig.stores[0]->crash();
+  ASSERT_TRUE(replace(rig, "store0"));
+  EXPECT_THAT(nodes_of(rig, 0), UnorderedElementsAre("store1", "fresh"));
+}
+
+TEST(Replacing, ByAMemberShrinksNothing) {
+  Rig rig;
+  EXPECT_TRUE(rig.complete(wire::ReplaceCommand{"store0", *rig.state().member_at(rig.stores[1]->address())}));
+  EXPECT_THAT(rig.state().draining(), testing::IsEmpty());
+}
+
+TEST(Replacing, PassesThePinsOn) {
+  Rig rig({.stores = 6, .shards = 2});
+  pin(rig, {{0, {"store0", "store1", "store2"}}});
+  rig.stores[0]->crash();
+  ASSERT_TRUE(replace(rig, "store0"));
+  EXPECT_THAT(nodes_of(rig, 0), UnorderedElementsAre("fresh", "store1", "store2"));
+  EXPECT_THAT(nodes_of(rig, 1), UnorderedElementsAre("store3", "store4", "store5"));
+}
+
+}  // namespace
+}  // namespace metalog::test
