@@ -2,6 +2,7 @@
 #include <iostream>
 
 #include "cli/commands.h"
+#include "cli/words.h"
 
 namespace metalog::cli {
 
@@ -33,7 +34,11 @@ int run(int argc, char** argv) {
   add_member_commands(app);
   add_backup_command(app);
   add_restore_command(app);
-  CLI11_PARSE(app, argc, argv);
+  try {
+    app.parse(guarded_words(app, argc, argv));
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error);
+  }
   return 0;
 }
 

@@ -40,6 +40,21 @@ class Records(CommandCase):
         self.assertIn("empty", self.refusal("read", ""))
         self.assertEqual(self.output("tail"), "0\n")
 
+    def test_an_empty_value_never_takes_the_next_word(self) -> None:
+        for option in ("--id=", "--also=", "--if-last=", "--hold="):
+            self.assertRegex(self.refusal("append", "t", option, "7"), "empty|whole number|no value")
+        self.assertIn("empty", self.refusal("workflows", "signal", "w", "paid", "--id=", "7"))
+        self.assertEqual(self.output("tail"), "0\n")
+        self.output("append", "t", "--token=", "data", "--id", "--id=")
+        self.assertEqual(self.output("read"), "1\tt\t--id=\tdata\n")
+
+    def test_two_plus_signs_are_a_value(self) -> None:
+        self.output("append", "t", "++", "--id", "one", "--hold", stdin=b"not this")
+        self.output("append", "++", "++", "--id", "++", "--hold")
+        self.assertEqual(self.output("read", "t"), "1\tt\tone\t++\n")
+        self.assertEqual(self.output("read", "++"), "2\t++\t++\t++\n")
+        self.assertRegex(self.output("held", "++"), r"^\+\+\t.*\n$")
+
     def test_ranges_and_trims(self) -> None:
         for tag in "ababa":
             self.output("append", tag, "x")
