@@ -21,8 +21,9 @@ SeqNum reach_of(const Message& answer) {
   if (const auto appended = answer.as<wire::DatedAppended>()) return appended->seq;
   if (const auto appended = answer.as<wire::Appended>()) return appended->seq;
   const auto error = answer.as<wire::Error>();
-  // The first number that a trim keeps may lie past the tail.
-  return error && error->code != wire::ErrorCode::kTrimmed ? error->seq : SeqNum();
+  if (!error) return {};
+  // The first number that a trim keeps may be the one after the tail.
+  return error->code == wire::ErrorCode::kTrimmed ? std::max(error->seq, SeqNum(1)) - 1 : error->seq;
 }
 
 }  // namespace

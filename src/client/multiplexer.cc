@@ -29,6 +29,9 @@ constexpr size_t kCallerStateBytes = 6 * kCacheLineBytes;
 
 SeqNum reach_of(const Page& page) { return SeqNum(page.upto); }
 SeqNum reach_of(const Appended& appended) { return SeqNum(appended.seq); }
+SeqNum reach_of(const HeldPage& page) {
+  return SeqNum(page.tags.empty() ? 0 : std::ranges::max(page.tags, {}, &HeldTag::first).first);
+}
 SeqNum reach_of(const auto& /*other*/) { return {}; }
 
 void call(const AnyCallback& done, const Error& error) {
@@ -291,7 +294,7 @@ bool Multiplexer::on_rare_answer(Operation& operation, const Message& answer) {
 template <class T>
 bool Multiplexer::succeed(Operation& operation, std::optional<T>&& value) {
   if (!value) return false;
-  engines_->note_reach(operation.engine, reach_of(*value));
+  engines_->note_reach(operation.engine, std::max(reach_of(*value), operation.request.upto));
   if (operation.request.needs_quorum) engines_->note_served(operation.engine);
   backlog_.note_answer(operation.place, clock_.last_read() - operation.sent_at);
   const Callback<T> done = std::get<Callback<T>>(std::move(operation.done));

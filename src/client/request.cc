@@ -74,6 +74,7 @@ void fill(Request& request, const WireMessage& message, std::optional<Millisecon
   append_message(request.message, message);
   request.timeout = timeout ? std::optional(clamped(*timeout)) : std::nullopt;
   request.wait = {};
+  request.upto = {};
   request.paged = false;
   request.needs_date = WireMessage::kType == wire::DatedAppend::kType;
   request.is_passed = WireMessage::kType == wire::PassedAppend::kType;
@@ -189,6 +190,7 @@ std::optional<Error> prepare(const Erase& erase, Request& request) {
   if (const auto broken = broken_tag_limit(erase.tag)) return error_of(*broken);
   const wire::Command command = wire::EraseCommand{std::string(erase.tag), SeqNum(erase.upto.value())};
   fill(request, wire::Admin{.command = encoded(command)}, erase.timeout);
+  request.upto = SeqNum(*erase.upto);
   return std::nullopt;
 }
 

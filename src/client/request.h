@@ -15,6 +15,8 @@ struct Request {
   Buffer message;
   std::optional<Milliseconds> timeout;
   Milliseconds wait{0};
+  SeqNum
+      upto;  // The tail when the call began, if it names one. Its success shows that the log has reached it.
   bool changes_log = false;
   bool needs_quorum = false;  // An engine that is cut off can't answer it.
   bool paged = false;

@@ -38,13 +38,13 @@ class Restore(unittest.TestCase):
         self.cluster.run("down")
         self.cluster.run("up")
 
-    def restore(self):
+    def restore(self, new_records=3):
         self.cluster.run("down")
         for folder in self.folders:
             shutil.rmtree(folder)
             shutil.copytree(f"{folder}.backup", folder)
         self.cluster.run("up")
-        self.append("new", 3)
+        self.append("new", new_records)
 
     def test_the_sdks_fail_after_a_restore_and_not_after_a_restart(self):
         drivers = [Driver(kind) for kind in COMMANDS]
@@ -64,6 +64,35 @@ class Restore(unittest.TestCase):
             refusal = call(driver, do="latest")
             self.assertEqual((refusal.get("error"), refusal.get("retry")), ("restored", False))
         self.assertEqual(self.cluster.run("tail"), "6\n")
+
+    def test_every_number_in_an_answer_counts_as_seen(self):
+        drivers = [Driver(kind) for kind in COMMANDS]
+        for driver in drivers:
+            self.addCleanup(driver.close)
+
+        def call(driver, **what):
+            return driver.result(driver.start({"client": {"endpoints": [self.engine["address"]]}, **what}))
+
+        def mark_of(target, body=None):
+            opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+            with opener.open(f"{self.engine['http']}/v1/{target}", body) as response:
+                return int(response.headers["Metalog-Mark"].partition("-")[2]), json.load(response)
+
+        self.restore(new_records=0)
+        self.assertEqual([call(driver, do="tail") for driver in drivers], [3] * len(drivers))
+        for _ in range(16):  # Each of the HTTP server's threads has a mark of its own.
+            mark_of("tail")
+        self.cluster.run("append", "kept", "lost", "--hold")
+        self.assertEqual([call(driver, do="held", prefix="kept")[0]["first"] for driver in drivers], [4] * 3)
+        page = {"cursor": None, "tags": []}
+        while not page["tags"]:
+            mark, page = mark_of("held?prefix=kept" + (f"&cursor={page['cursor']}" if page["cursor"] else ""))
+        self.assertEqual(mark, 4)
+        self.append("lost", 1)
+        self.assertEqual(mark_of("erase?tag=parcel&upto=5", b"")[0], 5)
+        self.restore()
+        for driver in drivers:
+            self.assertEqual(call(driver, do="release", tag="kept", before=5).get("error"), "restored")
 
     def test_workflows_go_on_with_the_same_client(self):
         """They keep no numbers between runs. The client's user may."""

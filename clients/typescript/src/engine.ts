@@ -11,7 +11,9 @@ import {
   DONE,
   ERROR,
   failureOf,
+  type HeldPage,
   LIFE,
+  LIST_HELD,
   Malformed,
   PROGRESS,
   READ,
@@ -221,8 +223,8 @@ export class Engine {
     const now = connection.silentSince;
     if (answer.type === ERROR) {
       const failure = failureOf(answer);
-      // The first number that a trim keeps may lie past the tail.
-      if (failure.code !== "trimmed") mark.note(connection.life, failure.seq ?? 0n);
+      // The first number that a trim keeps may be the one after the tail.
+      mark.note(connection.life, (failure.seq ?? 0n) - (failure.code === "trimmed" ? 1n : 0n));
       return this.#onRefusal(number, failure, now);
     }
     const operation = this.#operations.get(number);
@@ -230,6 +232,8 @@ export class Engine {
       // An append's answer begins with its number, and a page with its snapshot.
       if (answer.type !== DONE) mark.note(connection.life, answer.peekU64());
       const result = operation.request.decode(answer);
+      if (operation.request.type === LIST_HELD)
+        for (const { first } of (result as HeldPage).tags) mark.note(connection.life, first);
       if (operation.request.type === DATED_APPEND) this.owner.noteTrimPoint(answer.u64());
       this.#operations.delete(number);
       if (operation.request.needsQuorum) this.#noteServed(now);

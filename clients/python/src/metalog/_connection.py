@@ -14,7 +14,6 @@ PING, TRIAL = 1, 2
 # Less than this crosses any usable link well within the silence limit.
 _QUICK_BYTES = 4 << 10
 _ASK_PROGRESS = _wire.REQUEST_HEAD.pack(_wire.REQUEST_HEAD_BYTES, _wire.ASK_PROGRESS, PING, 0)
-_READS = (_wire.READ, _wire.SCAN, _wire.LIST_HELD, _wire.FUNCTION_KEYS)
 
 
 class Waiter(Protocol):
@@ -27,36 +26,32 @@ class Waiter(Protocol):
 
 class Operation:
     __slots__ = (
+        "connection",
         "deadline",
         "failures",
-        "in_window",
         "last_error",
-        "maybe_applied",
+        "may_apply",
+        "number",
         "request",
         "sent_at",
-        "since",
-        "tail_seen",
+        "size_bytes",
         "wait_until",
         "waiter",
     )
 
     def __init__(self, request: Request[Any], waiter: Waiter, deadline: float) -> None:
         self.request = request
+        self.size_bytes = len(request.body)
         self.waiter = waiter
         self.deadline = deadline
         self.wait_until = 0.0  # In real time, unlike the others.
-        self.sent_at = 0.0
-        # An append's date. While it is 0, attempts only ask for one, and can't take effect.
-        self.since = 0
-        self.tail_seen = 0  # When it was dated. A record that it makes comes later.
         self.failures = 0
-        self.in_window = False
-        self.maybe_applied = False
         self.last_error: MetalogError | None = None
-
-    def in_doubt(self) -> bool:
-        kind = self.request.kind
-        return self.maybe_applied and kind not in _READS and (kind != _wire.DATED_APPEND or self.since > 0)
+        # Of its latest attempt:
+        self.connection: Connection | None = None
+        self.number = 0
+        self.sent_at = 0.0
+        self.may_apply = False  # It counts among the request's open attempts.
 
 
 class Transport(Protocol):

@@ -4,6 +4,7 @@ import os
 import socket
 import time
 import weakref
+from functools import partial
 
 from ._connection import Connection
 from ._session import Session
@@ -19,8 +20,9 @@ _drivers: "weakref.WeakSet[Driver]" = weakref.WeakSet()
 
 
 class Driver:
-    def __init__(self, settings: Settings) -> None:
-        self._session = Session(settings, self._connect)
+    def __init__(self, settings: Settings, window: int) -> None:
+        self._new_session = partial(Session, settings, window, self._connect)
+        self._session = self._new_session()
         self._sockets: list[Socket] = []
         self._pid = os.getpid()
         _drivers.add(self)
@@ -29,6 +31,15 @@ class Driver:
         for transport in self._sockets:
             transport.close()
 
+    def _start_over(self, error: MetalogError) -> None:
+        """Fails what is pending, and leaves nothing of the session or its connections in use."""
+        abandoned, self._session = self._session, self._new_session()
+        sockets, self._sockets = self._sockets, []
+        self._session.clock = abandoned.clock
+        for transport in sockets:
+            transport.close()
+        abandoned.abandon(error)
+
     def _wake(self) -> None:
         """Must come first whenever other code has run, since that may have taken long, or forked.
 
@@ -36,7 +47,7 @@ class Driver:
         runs none of Python's hooks, so only the process ID tells.
         """
         if self._pid != os.getpid():
-            self._session.close(
+            self._start_over(
                 MetalogError("unavailable", "the call began before a fork", "unknown", retry=True)
             )
             self._pid = os.getpid()

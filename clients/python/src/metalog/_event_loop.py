@@ -10,51 +10,117 @@ import os
 import select
 import socket
 import time
-from typing import Any
+from collections.abc import Callable
+from functools import wraps
+from typing import Concatenate, ParamSpec, TypeVar
 
+from ._connection import Operation
 from ._driver import FLUSH_EVERY, Driver
 from ._settings import Settings
-from .errors import client_closed
-from .request import Request
+from .errors import MetalogError, client_closed
+from .request import Request, tail
+
+P = ParamSpec("P")
+T = TypeVar("T")
+
+_WINDOW = 4096
+
+
+def _entry(method: Callable[Concatenate["LoopDriver", P], T]) -> Callable[Concatenate["LoopDriver", P], T]:
+    """A signal handler's exception may strike in the middle of a message, and the loop runs on after it."""
+
+    @wraps(method)
+    def guarded(driver: "LoopDriver", /, *args: P.args, **kwargs: P.kwargs) -> T:
+        try:
+            return method(driver, *args, **kwargs)
+        except BaseException as error:
+            problem = f"the client was interrupted by {type(error).__name__}"
+            driver._start_over(MetalogError("unavailable", problem, "unknown", retry=True))
+            raise
+
+    return guarded
 
 
 class LoopDriver(Driver):
     def __init__(self, settings: Settings, loop: asyncio.AbstractEventLoop) -> None:
-        super().__init__(settings)
+        super().__init__(settings, _WINDOW)
         self._loop = loop
+        self._closed = False
         self._unflushed = 0
         self._watched: dict[int, int] = {}
         self._timer: asyncio.TimerHandle | None = None
         self._timer_at = math.inf
 
-    def submit(self, request: Request[Any]) -> "asyncio.Future[Any]":
-        future: asyncio.Future[Any] = asyncio.Future(loop=self._loop)
+    async def call(self, request: Request[T]) -> T:
+        spent = 0.0
+        if request.body_at:
+            began, pid = self._now(), self._pid
+            try:
+                request.set_date(await self.call(tail(timeout=request.timeout)))
+            except MetalogError as error:
+                request.open_attempts += pid != self._pid  # After a fork, the parent goes on with it.
+                raise request.failure(error) from None
+            spent = self._now() - began
+        if self._closed:
+            raise request.failure(client_closed())
+        future: asyncio.Future[T] = asyncio.Future(loop=self._loop)
+        operation = self._submit(request, future, spent)
+        try:
+            return await future
+        except asyncio.CancelledError:
+            self._withdraw(operation)
+            raise
+
+    def close(self) -> None:
+        self._closed = True
+        self._start_over(client_closed())
+
+    def _start_over(self, error: MetalogError) -> None:
+        super()._start_over(error)
+        if self._timer:
+            self._timer.cancel()
+        self._unflushed, self._timer_at = 0, math.inf
+
+    @_entry
+    def _now(self) -> float:
+        self._wake()
+        return self._session.clock.now
+
+    @_entry
+    def _submit(self, request: Request[T], future: "asyncio.Future[T]", spent: float) -> Operation:
         # Timeouts survive a stall, so a turn's calls can all go by the time of its first.
         if not self._unflushed or request.wait or self._pid != os.getpid():
             self._wake_for_call()
-        self._session.submit(request, future)
+        operation = self._session.submit(request, future, spent)
+        self._note_work()
+        return operation
+
+    @_entry
+    def _withdraw(self, operation: Operation) -> None:
+        self._wake()
+        self._session.withdraw(operation)
+        self._note_work()
+
+    def _note_work(self) -> None:
         self._unflushed += 1
         if self._unflushed == 1:
             self._loop.call_soon(self._on_turn)
         elif self._unflushed % FLUSH_EVERY == 0:
             self._flush()
-        return future
 
-    def close(self) -> None:
-        self._session.close(client_closed())
-        if self._timer:
-            self._timer.cancel()
-
+    @_entry
     def _on_turn(self) -> None:
         self._unflushed = 0
         self._wake()
         self._settle()
 
+    @_entry
     def _on_ready(self) -> None:
         self._wake()
         self._advance()
         self._settle()
 
+    @_entry
     def _on_alarm(self) -> None:
         self._timer_at = math.inf
         self._wake()
@@ -62,6 +128,7 @@ class LoopDriver(Driver):
         self._session.tick()
         self._settle()
 
+    @_entry
     def _on_idle(self) -> None:
         if not self._unflushed:
             self._wake()
@@ -88,18 +155,21 @@ class LoopDriver(Driver):
             return
         for descriptor in [old for old in self._watched if self._watched[old] != events.get(old)]:
             self._unwatch(descriptor)
-        for descriptor in events.keys() - self._watched.keys():
+        added = events.keys() - self._watched.keys()
+        self._watched = events
+        for descriptor in added:
             if events[descriptor] & select.POLLIN:
                 self._loop.add_reader(descriptor, self._on_ready)
             if events[descriptor] & select.POLLOUT:
                 self._loop.add_writer(descriptor, self._on_ready)
-        self._watched = events
 
     def _unwatch(self, descriptor: int) -> None:
-        if self._watched.pop(descriptor, None):
-            with contextlib.suppress(OSError):  # In a forked child, it is closed already.
+        if descriptor in self._watched:
+            # In a forked child, it is closed already.
+            with contextlib.suppress(OSError) if self._is_inherited() else contextlib.nullcontext():
                 self._loop.remove_writer(descriptor)
             self._loop.remove_reader(descriptor)
+            del self._watched[descriptor]
 
     def _release(self, descriptor: socket.socket) -> None:
         number = descriptor.fileno()

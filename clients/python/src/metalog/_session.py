@@ -14,13 +14,12 @@ from . import _wire, request
 from ._clock import Clock
 from ._connection import PING, TRIAL, Connection, Operation, Transport, Waiter
 from ._engines import Engine, backoff, choose
+from ._interruption import raise_if_interruption
 from ._settings import Settings
+from ._window import Window
 from .errors import MetalogError, error_for
 from .request import Request
 
-# A larger burst would outlast its attempts' timeouts, and its retries would then crowd out its answers.
-# The rest waits here. Blocking reads don't count, since they may take any time.
-_WINDOW = 4096
 # A name's next address is dialled after this part of the silence limit: 250 ms by default, as in RFC 8305.
 _DIAL_STAGGER = 0.25
 # With a date from long ago, an append whose attempt got lost could not be told from a repeat of a trimmed
@@ -33,7 +32,7 @@ _TRIAL_REQUEST = request.tail()  # Needs the quorum.
 
 
 class Session:
-    def __init__(self, settings: Settings, connect: Callable[[Connection], Transport]) -> None:
+    def __init__(self, settings: Settings, window: int, connect: Callable[[Connection], Transport]) -> None:
         """`connect` only begins. It reports later, through the methods whose names start with `on_`."""
         self.clock = Clock()
         self.alarm = math.inf
@@ -44,58 +43,67 @@ class Session:
         self._last_number = TRIAL
         self._resting: list[tuple[float, int, int, Operation]] = []  # Time, number, next engine.
         self._queued: deque[Operation] = deque()
-        self._in_window = 0
+        self._window = Window(window)  # Blocking reads don't count, since they may take any time.
         self._first_deadline = math.inf
         self._trimmed_before = 0  # As an engine last said. It dates appends until the time below.
         self._dated_at = self._date_is_fresh_until = self._ask_date_at = -math.inf
-        self._pending = 0
+        self._pending: set[Operation] = set()
         self._pending_bytes = 0
         self._last_failure = MetalogError("unavailable", "no engine could be reached", retry=True)
 
     def has_room(self) -> bool:
         settings = self._settings
-        return self._pending < settings.max_pending and self._pending_bytes < settings.max_pending_bytes
+        return len(self._pending) < settings.max_pending and self._pending_bytes < settings.max_pending_bytes
 
-    def submit(self, request: Request[Any], waiter: Waiter) -> None:
-        if not self.has_room():
-            waiter.set_exception(MetalogError("overloaded", "the client has too much pending", retry=True))
-            return
-        self._pending += 1
-        self._pending_bytes += len(request.body)
+    def has_place(self) -> bool:
+        """Whether a further operation would go out at once."""
+        if self._window.has_place(self.clock.now):
+            return True
+        self._ring_by(self._window.opens_by())
+        return False
+
+    def submit(self, request: Request[Any], waiter: Waiter, spent: float = 0) -> Operation:
+        """`spent` is the time that its call has taken so far."""
         timeout = self._settings.timeout if request.timeout is None else request.timeout
-        deadline = self.clock.now + request.wait + timeout
-        if deadline < self._first_deadline:
-            self._first_deadline = deadline
-            self._ring_by(self.clock.halfway_to(deadline))
-        operation = Operation(request, waiter, deadline)
+        operation = Operation(request, waiter, self.clock.now + request.wait + timeout - spent)
+        if not self.has_room():
+            self._fail(operation, MetalogError("overloaded", "the client has too much pending", retry=True))
+            return operation
+        self._pending.add(operation)
+        self._pending_bytes += operation.size_bytes
+        if operation.deadline < self._first_deadline:
+            self._first_deadline = operation.deadline
+            self._ring_by(self.clock.halfway_to(operation.deadline))
         if request.wait:
             operation.wait_until = self.clock.real + request.wait
             self._attempt(operation, 0)
-        elif self._queued or self._in_window >= _WINDOW:
+        elif self._queued or not self.has_place():
             self._queued.append(operation)
         else:
-            operation.in_window = True
-            self._in_window += 1
-            self._attempt(operation, 0)
+            self._admit(operation)
+        return operation
+
+    def withdraw(self, operation: Operation) -> None:
+        """Nobody waits for it any more."""
+        if operation.connection:
+            operation.connection.operations.pop(operation.number, None)
+        self._release(operation)
 
     def flush(self) -> None:
-        while self._queued and self._in_window < _WINDOW:
+        while self._queued and self.has_place():
             self._admit(self._queued.popleft())
         for engine in self._engines:
             if engine.connection:
                 engine.connection.flush()
 
-    def close(self, error: MetalogError) -> None:
-        """Fails what is pending. A later operation would connect again."""
-        for connection in self._connections():
-            self._close(connection)
-            for operation in connection.operations.values():
-                operation.maybe_applied |= connection.established
-                self._fail(operation, error)
-        while self._resting:
-            self._fail(self._resting.pop()[-1], error)
-        while self._queued:
-            self._fail(self._queued.pop(), error)
+    def abandon(self, error: MetalogError) -> None:
+        """Fails what is pending, wherever the session was interrupted. It can't be used afterwards.
+
+        If the error's outcome is unknown, so is that of every operation that would change the log.
+        """
+        for operation in list(self._pending):
+            operation.request.open_attempts += error.outcome == "unknown" and operation.request.changes_log()
+            self._fail(operation, error)
 
     def on_progress(self, connection: Connection) -> None:
         """It has come one step nearer to being established."""
@@ -105,8 +113,11 @@ class Session:
     def on_established(self, connection: Connection) -> None:
         connection.established = True
         connection.note_activity(self.clock.now)
-        for number, operation in connection.operations.items():
-            self._send(connection, number, operation)
+        for operation in list(connection.operations.values()):
+            if operation.waiter.done():
+                self.withdraw(operation)
+            else:
+                self._send(connection, operation)
 
     def on_data(self, connection: Connection, data: bytes) -> None:
         connection.note_activity(self.clock.now)
@@ -118,8 +129,11 @@ class Session:
                     self._on_answer(connection, message)
                 else:
                     self._on_greeting(connection, message)
-        except _wire.MALFORMED:
+        except _wire.MALFORMED as error:
+            raise_if_interruption(error)
             self.on_lost(connection, "the peer doesn't speak Metalog's binary protocol")
+        if connection.is_receiving():
+            self._window.note_transfer(self.clock.now)
 
     def on_lost(self, connection: Connection, reason: str) -> None:
         what = "lost the connection to" if connection.established else "cannot connect to"
@@ -132,7 +146,7 @@ class Session:
             self._expire()
         while self._resting and self._resting[0][0] <= self.clock.now:
             _, _, first, operation = heapq.heappop(self._resting)
-            if operation.waiter.done() or self.clock.now >= operation.deadline:
+            if self.clock.now >= operation.deadline:
                 self._time_out(operation, "")
             else:
                 self._attempt(operation, first)
@@ -152,14 +166,13 @@ class Session:
         return [engine.connection for engine in self._engines if engine.connection]
 
     def _admit(self, operation: Operation) -> None:
-        operation.in_window = True
-        self._in_window += 1
-        if operation.waiter.done():
-            self._release(operation)
-        else:
-            self._attempt(operation, 0)
+        self._window.enter(operation, self.clock.now)
+        self._attempt(operation, 0)
 
     def _attempt(self, operation: Operation, first: int) -> None:
+        if operation.waiter.done():
+            self._release(operation)
+            return
         engine: Engine | None = self._engines[0]
         if first or self._engines[0].suspect:
             engine = choose(self._engines, first, self.clock.now, self._try_out)
@@ -170,9 +183,10 @@ class Session:
         if connection is None or not connection.answers_owed:
             connection = self._connection_for_request(engine)
         self._last_number += 1
-        connection.operations[self._last_number] = operation
+        operation.connection, operation.number = connection, self._last_number
+        connection.operations[operation.number] = operation
         if connection.established:
-            self._send(connection, self._last_number, operation)
+            self._send(connection, operation)
 
     def _connection_for_request(self, engine: Engine) -> Connection:
         connection = engine.connection
@@ -186,17 +200,20 @@ class Session:
             self._ring_by(self.clock.now + self._settings.silence_limit / 2)
         return connection
 
-    def _send(self, connection: Connection, number: int, operation: Operation) -> None:
+    def _send(self, connection: Connection, operation: Operation) -> None:
         request, settings = operation.request, self._settings
         operation.sent_at = self.clock.now
         body, left = request.body, operation.deadline - self.clock.now
+        operation.may_apply = request.changes_log()
         if request.wait:
             wait = max(operation.wait_until - self.clock.real, 0)
             body, left = request.body_waiting(wait), left - wait
         elif request.kind == _wire.DATED_APPEND:
-            if not operation.since and self.clock.real < self._date_is_fresh_until:
-                self._set_date(operation)
-            body = _wire.SINCE.pack(operation.since) + body if operation.since else _DATE_REQUEST.body
+            if not request.since and self.clock.real < self._date_is_fresh_until:
+                self._set_date(request)
+            operation.may_apply = request.since > 0
+            body = _wire.SINCE.pack(request.since) + body if request.since else _DATE_REQUEST.body
+        request.open_attempts += operation.may_apply
         # A little short of the deadline, so that the engine's own account of a failure arrives in time. If
         # there are other engines it is shorter still, in case this one is cut off from the cluster.
         left = left - 0.05 if left > 0.5 else max(left * 0.9, 0)
@@ -205,7 +222,7 @@ class Session:
         if request.kind == _wire.READ and self.clock.real >= self._ask_date_at:
             self._ask_date_at = self.clock.real + _DATE_LIFETIME / 2
             connection.send(_DATE_REQUEST, PING, left, _DATE_REQUEST.body)
-        connection.send(request, number, left, body)
+        connection.send(request, operation.number, left, body)
 
     def _try_out(self, engine: Engine) -> None:
         connection = self._connection_for_request(engine)
@@ -225,6 +242,7 @@ class Session:
     def _on_answer(self, connection: Connection, message: bytes) -> None:
         kind = message[0]
         if kind == _wire.PROGRESS:
+            self._window.note_transfer(self.clock.now)
             return
         if kind == _wire.LIFE:
             connection.life = self._settings.mark.on_life(connection.life, message)
@@ -237,15 +255,16 @@ class Session:
             self._on_refusal(connection, number, _wire.error_of(message))
         elif operation := connection.operations.get(number):
             result = operation.request.decode(message)
-            if kind != _wire.DONE:
-                self._settings.mark.note(connection.life, _wire.REACH.unpack_from(message)[0])
+            self._settings.mark.note(connection.life, _wire.reach_of(message, result))
             del connection.operations[number]
             if kind == _wire.DATED_APPENDED and self._dated_at != self.clock.real:
                 self._note_trim_point(_wire.trimmed_before_of(message))
             if operation.request.needs_quorum:
                 self._engines[connection.index].note_served(self.clock.now)
-            if self._release(operation):
+            self._window.note_answer(operation, self.clock.now)
+            if not operation.waiter.done():
                 operation.waiter.set_result(result)
+            self._release(operation)
         elif number == TRIAL:
             self._end_trial(connection, passed=True)
 
@@ -257,8 +276,8 @@ class Session:
 
     def _on_refusal(self, connection: Connection, number: int, error: MetalogError) -> None:
         engine = self._engines[connection.index]
-        if error.code != "trimmed":  # The first number that a trim keeps may lie past the tail.
-            self._settings.mark.note(connection.life, error.seq)
+        # The first number that a trim keeps may be the one after the tail.
+        self._settings.mark.note(connection.life, error.seq - (error.code == "trimmed"))
         if operation := connection.operations.pop(number, None):
             # One shard's trouble brings refusals from every engine: keep one that serves the rest.
             stalled = error.code in ("unavailable", "overloaded") and engine.served_at < operation.sent_at
@@ -279,15 +298,12 @@ class Session:
         else:
             self._engines[connection.index].distrust(self.clock.now)
 
-    def _close(self, connection: Connection) -> None:
-        connection.closed = True
-        connection.transport.close()
-        self._engines[connection.index].connection = None
-
     def _drop(self, connection: Connection, error: MetalogError, maybe_applied: bool) -> None:
         if connection.closed:
             return
-        self._close(connection)
+        connection.closed = True
+        connection.transport.close()
+        self._engines[connection.index].connection = None
         self._engines[connection.index].distrust(self.clock.now)
         self._last_failure = error
         for operation in connection.operations.values():
@@ -296,7 +312,8 @@ class Session:
     def _on_failed_attempt(
         self, connection: Connection, operation: Operation, error: MetalogError, doubt: bool
     ) -> None:
-        operation.maybe_applied |= doubt
+        operation.request.open_attempts -= operation.may_apply and not doubt
+        operation.may_apply = False
         if error.code == "trimmed" and operation.request.kind == _wire.DATED_APPEND:
             self._on_trim(connection, operation, error)
         elif error.retry and self._settings.retry:
@@ -307,18 +324,19 @@ class Session:
     def _on_trim(self, connection: Connection, operation: Operation, error: MetalogError) -> None:
         """If the trim can have taken no record of the call, that begins again after it. Otherwise a retry
         could make a second record."""
-        is_safe = not operation.in_doubt() or (error.retry and error.seq <= operation.tail_seen + 1)
-        if not is_safe or error.seq <= operation.since:
+        request = operation.request
+        is_safe = not request.open_attempts or (error.retry and error.seq <= request.tail_seen + 1)
+        if not is_safe or error.seq <= request.since:
             self._fail(operation, error_for(error.code, error.message, error.outcome, False, error.seq))
             return
         self._note_trim_point(error.seq)
-        self._set_date(operation)
+        self._set_date(request)
         self._attempt(operation, connection.index)
 
-    def _set_date(self, operation: Operation) -> None:
-        if not operation.in_doubt():
-            operation.maybe_applied, operation.tail_seen = False, self._settings.mark.seq
-        operation.since = self._trimmed_before
+    def _set_date(self, request: Request[Any]) -> None:
+        if not request.open_attempts:
+            request.tail_seen = self._settings.mark.seq
+        request.since = self._trimmed_before
 
     def _rest(self, operation: Operation, error: MetalogError, next_engine: int) -> None:
         pause = backoff(0.005 if error.code == "unavailable" else 0.02, operation.failures)
@@ -395,12 +413,11 @@ class Session:
                     operation.deadline = self.clock.now + self._settings.silence_limit
                 if self.clock.now >= operation.deadline:
                     del connection.operations[number]
-                    operation.maybe_applied |= connection.established
                     self._time_out(operation, f"no answer from {connection.endpoint.name}")
                 else:
                     first = min(first, operation.deadline)
         # This looks at every operation, so the more there are, the rarer it is.
-        self._first_deadline = max(first, self.clock.now + 0.005 + self._pending * 2e-6)
+        self._first_deadline = max(first, self.clock.now + 0.005 + len(self._pending) * 2e-6)
 
     def _time_out(self, operation: Operation, otherwise: str) -> None:
         last = operation.last_error or MetalogError("unavailable", otherwise, retry=True)
@@ -408,19 +425,13 @@ class Session:
         self._fail(operation, MetalogError(last.code, message, retry=last.retry))
 
     def _fail(self, operation: Operation, error: MetalogError) -> None:
-        # Even a definite refusal speaks only for its own attempt. An earlier one may still be on its way.
-        operation.maybe_applied |= error.outcome == "unknown"
-        unknown = operation.in_doubt()
-        if self._release(operation):
-            operation.waiter.set_exception(
-                error_for(
-                    error.code, error.message, "unknown" if unknown else "not_applied", error.retry, error.seq
-                )
-            )
+        if not operation.waiter.done():
+            operation.waiter.set_exception(operation.request.failure(error))
+        self._release(operation)
 
-    def _release(self, operation: Operation) -> bool:
-        """Returns whether anyone still waits for it."""
-        self._pending -= 1
-        self._in_window -= operation.in_window
-        self._pending_bytes -= len(operation.request.body)
-        return not operation.waiter.done()
+    def _release(self, operation: Operation) -> None:
+        """Comes after its waiter's answer, so that an interruption between the two leaves nobody waiting."""
+        self._window.leave(operation)
+        if operation in self._pending:
+            self._pending.remove(operation)
+            self._pending_bytes -= operation.size_bytes

@@ -13,6 +13,7 @@ from collections.abc import Callable
 from typing import Any
 
 from ._connection import Connection
+from ._interruption import raise_if_interruption
 from ._session import Session
 from ._settings import SERVER_NAME
 
@@ -43,8 +44,8 @@ class Socket:
         self._output.append(memoryview(data))
         try:
             self._send()
-        except OSError:
-            return  # `advance` reports it, after any answer that came before it.
+        except OSError as error:  # `advance` reports it, after any answer that came before it.
+            raise_if_interruption(error)
 
     def unsent_bytes(self) -> int:
         return sum(map(len, self._output))
@@ -58,6 +59,7 @@ class Socket:
             try:
                 self._dials.append(_dial(family, address))
             except OSError as error:
+                raise_if_interruption(error)
                 self._dial_error = error.errno or errno.EINVAL
             else:
                 return True
@@ -87,6 +89,7 @@ class Socket:
             elif not self.connection.closed:
                 self._establish()
         except (OSError, UnicodeError) as error:
+            raise_if_interruption(error)
             self._session.on_lost(self.connection, str(error))
 
     def _establish(self) -> None:
@@ -162,7 +165,8 @@ class Socket:
         for _ in range(_READS_IN_A_ROW):
             try:
                 data = stream.recv(_CHUNK_BYTES)
-            except _WOULD_BLOCK:
+            except _WOULD_BLOCK as error:
+                raise_if_interruption(error)
                 return
             if not data:
                 raise ConnectionError("the peer closed it")
@@ -174,7 +178,8 @@ class Socket:
         while self._output and self._stream:
             try:
                 sent = self._stream.send(self._output[0])
-            except _WOULD_BLOCK:
+            except _WOULD_BLOCK as error:
+                raise_if_interruption(error)
                 return
             rest = self._output.popleft()[sent:]
             if rest:
@@ -199,7 +204,7 @@ class _Lookup:
 
     def addresses(self) -> deque[tuple[int, Any]]:
         if isinstance(self._found, Exception):
-            raise self._found
+            raise OSError(str(self._found))
         return self._found
 
     def _run(self, host: str, port: int, ringer: socket.socket) -> None:
@@ -215,7 +220,8 @@ class _Lookup:
 def _is_numeric(host: str) -> bool:
     try:
         ipaddress.ip_address(host)
-    except ValueError:
+    except ValueError as error:
+        raise_if_interruption(error)
         return False
     return True
 
@@ -240,6 +246,7 @@ def _dial(family: int, address: Any) -> socket.socket:
 def _is_connected(dial: socket.socket) -> bool:
     try:
         dial.getpeername()
-    except OSError:
+    except OSError as error:
+        raise_if_interruption(error)
         return False
     return True

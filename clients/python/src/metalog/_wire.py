@@ -26,8 +26,8 @@ REQUEST_HEAD = Struct("<IBQI")  # Size, type, request number, timeout.
 REQUEST_HEAD_BYTES = REQUEST_HEAD.size - U32.size  # What its size field counts.
 SINCE = Struct("<Q")  # An append's date, which precedes its body.
 ASK_DATE = bytes(14)  # No date, no condition, no records and no hold.
-REACH = Struct("<9xQ")  # An append's number, or a page's snapshot.
 
+_REACH = Struct("<9xQ")  # An append's number, or a page's snapshot.
 _HELLO = Struct("<IB4sHI")
 _WELCOME = Struct("<BHQ")
 _APPENDED = Struct("<9xQ?8x")
@@ -74,6 +74,13 @@ def error_of(message: bytes) -> MetalogError:
     text = message[_ERROR.size :].decode(errors="replace")
     name = _ERROR_CODES.get(code, "unknown")
     return error_for(name, text, "unknown" if maybe_applied else "not_applied", retry, seq)
+
+
+def reach_of(answer: bytes, result: object) -> int:
+    """The highest sequence number that an answer, or the result that was decoded from it, shows."""
+    if answer[0] != DONE:
+        return int(_REACH.unpack_from(answer)[0])
+    return max((held.first for held in result.tags), default=0) if isinstance(result, HeldPage) else 0
 
 
 def appended_of(message: bytes) -> Appended:

@@ -39,9 +39,9 @@ class AsyncClient(Configured):
             await asyncio.sleep(0)  # Those calls learn of it in the loop's next turn.
 
     async def call(self, request: Request[T]) -> T:
-        if request.body_at:
-            request.set_date(await self.tail(timeout=request.timeout))
-        return await self._submit(request)
+        if self._closed:
+            raise request.failure(client_closed())
+        return await self._driver().call(request)
 
     async def append(
         self,
@@ -59,7 +59,7 @@ class AsyncClient(Configured):
 
         After `hold`, trims pass over the tag's records, until one passes a record that has `release`.
         """
-        return await self._submit(
+        return await self.call(
             request.append(
                 tag, data, id=id, also=also, if_last=if_last, hold=hold, release=release, timeout=timeout
             )
@@ -76,7 +76,7 @@ class AsyncClient(Configured):
         timeout: float | None = None,
     ) -> Appended:
         """Appends all the entries or none, numbered in a row."""
-        return await self._submit(
+        return await self.call(
             request.append_batch(tag, entries, if_last=if_last, hold=hold, release=release, timeout=timeout)
         )
 
@@ -99,7 +99,7 @@ class AsyncClient(Configured):
         Without a tag, `prefix` and `share` (index, count) choose a part of the log, and `batches` fills in
         each record's `batch_continues`.
         """
-        return await self._submit(
+        return await self.call(
             request.read(
                 tag,
                 after=after,
@@ -118,19 +118,19 @@ class AsyncClient(Configured):
         self, tag: str | None = None, *, upto: int | None = None, timeout: float | None = None
     ) -> Record | None:
         """The last record of a tag, or of the whole log."""
-        return await self._submit(request.latest(tag, upto=upto, timeout=timeout))
+        return await self.call(request.latest(tag, upto=upto, timeout=timeout))
 
     async def by_id(self, tag: str, id: str, *, timeout: float | None = None) -> Record | None:
         """The record with this home tag and request ID."""
-        return await self._submit(request.by_id(tag, id, timeout=timeout))
+        return await self.call(request.by_id(tag, id, timeout=timeout))
 
     async def by_seq(self, seq: int, *, timeout: float | None = None) -> Record | None:
         """The record with this sequence number."""
-        return await self._submit(request.by_seq(seq, timeout=timeout))
+        return await self.call(request.by_seq(seq, timeout=timeout))
 
     async def tail(self, *, timeout: float | None = None) -> int:
         """The last sequence number."""
-        return await self._submit(request.tail(timeout=timeout))
+        return await self.call(request.tail(timeout=timeout))
 
     async def trim(self, before: int, *, forget: bool = False, timeout: float | None = None) -> None:
         """Deletes the records below `before`. `forget` makes wholly trimmed tags new again."""
@@ -153,7 +153,7 @@ class AsyncClient(Configured):
         """The held tags that begin with `prefix`, in no useful order."""
         cursor: str | None = ""
         while cursor is not None:
-            page = await self._submit(request.held(prefix, cursor=cursor))
+            page = await self.call(request.held(prefix, cursor=cursor))
             cursor = page.cursor
             for tag in page.tags:
                 yield tag
@@ -204,7 +204,7 @@ class AsyncClient(Configured):
     async def _iterate(self, cursor: Cursor) -> AsyncIterator[Record]:
         while not cursor.done:
             try:
-                page = await self._submit(cursor.next_read())
+                page = await self.call(cursor.next_read())
             except MetalogError as error:
                 if not cursor.outlasts(error):
                     raise
@@ -213,9 +213,7 @@ class AsyncClient(Configured):
                 for record in cursor.advance(page):
                     yield record
 
-    def _submit(self, request: Request[T]) -> "asyncio.Future[T]":
-        if self._closed:
-            raise client_closed()
+    def _driver(self) -> LoopDriver:
         loop = asyncio.get_running_loop()
         driver = self._drivers.get(loop)
         if driver is None:
@@ -223,4 +221,4 @@ class AsyncClient(Configured):
                 if unused := self._drivers.pop(ended, None):
                     unused.close_sockets()
             driver = self._drivers[loop] = LoopDriver(self._settings, loop)
-        return driver.submit(request)
+        return driver

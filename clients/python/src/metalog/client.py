@@ -7,6 +7,7 @@ from typing import TypeVar
 from . import request
 from ._blocking import BlockingDriver
 from ._cursor import OUTAGE_PAUSE_SECONDS, Cursor
+from ._interruption import raise_if_interruption
 from ._settings import Configured
 from .errors import MetalogError, client_closed
 from .request import Request
@@ -40,6 +41,8 @@ class Client(Configured):
             idle.close_sockets()
 
     def call(self, request: Request[T]) -> T:
+        if self._closed:
+            raise request.failure(client_closed())
         (result,) = self.gather((request,))
         if isinstance(result, MetalogError):
             raise result
@@ -231,7 +234,8 @@ class Client(Configured):
     def _take_idle(self) -> BlockingDriver | None:
         try:
             return self._idle.pop()
-        except IndexError:
+        except IndexError as error:
+            raise_if_interruption(error)
             return None
 
     def _new_driver(self) -> BlockingDriver:

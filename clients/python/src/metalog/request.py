@@ -1,7 +1,7 @@
 """Operations as values, checked and encoded, for a client's `call` and `gather`.
 
-A request keeps the ID that it drew and the date of its first call, so after an unknown outcome it is safe
-to call it again.
+A request keeps the ID that it drew, the date of its first call and the doubt about its attempts, so after an
+unknown outcome it is safe to call it again.
 """
 
 import os
@@ -10,7 +10,7 @@ from struct import Struct
 from typing import Generic, TypeVar
 
 from . import _wire
-from .errors import BeyondTail, MetalogError, invalid
+from .errors import BeyondTail, MetalogError, Outcome, error_for, invalid
 from .values import Appended, Entry, HeldPage, Hold, Page, Record
 
 T = TypeVar("T")
@@ -36,13 +36,26 @@ _PRESENT = Struct("<?Q")
 _SHARE = Struct("<II?")
 _TRIM = Struct("<Q?")
 _WAIT_AT = _READ.size - _wire.U32.size
+_READS = (_wire.READ, _wire.SCAN, _wire.LIST_HELD, _wire.FUNCTION_KEYS)
 _SIZES = [bytes([size]) for size in range(256)]
 
 
 class Request(Generic[T]):
     """An operation whose result is a T. This module's functions make them."""
 
-    __slots__ = ("body", "body_at", "decode", "kind", "needs_quorum", "paged", "timeout", "wait")
+    __slots__ = (
+        "body",
+        "body_at",
+        "decode",
+        "kind",
+        "needs_quorum",
+        "open_attempts",
+        "paged",
+        "since",
+        "tail_seen",
+        "timeout",
+        "wait",
+    )
 
     def __init__(
         self, kind: int, body: bytes, decode: Callable[[bytes], T], timeout: float | None = None
@@ -57,6 +70,19 @@ class Request(Generic[T]):
         # A trim, release or erasure touches nothing past the tail at its start, however late it comes.
         # Until the client has read that, this makes the body of it.
         self.body_at: Callable[[int], bytes] | None = None
+        # An append's date. While it is 0, attempts only ask for one, and can't take effect.
+        self.since = 0
+        self.tail_seen = 0  # When it was dated. A record that it makes comes later.
+        # Those of all its calls that may have taken effect, or may yet. Only its own refusal closes one.
+        self.open_attempts = 0
+
+    def changes_log(self) -> bool:
+        return self.kind not in _READS
+
+    def failure(self, error: MetalogError) -> MetalogError:
+        """Even a definite refusal speaks only for its own attempt. An earlier one may still be on its way."""
+        outcome: Outcome = "unknown" if self.open_attempts else "not_applied"
+        return error_for(error.code, error.message, outcome, error.retry, error.seq)
 
     def set_date(self, tail: int) -> None:
         if self.body_at:

@@ -1,0 +1,82 @@
+"""A proxy for the binary protocol, which holds chosen requests back while the others pass."""
+
+import contextlib
+import socket
+import threading
+from collections.abc import Callable
+
+from watching import eventually
+
+
+class Gate:
+    """`stops` gets each request, from its type on. It may be changed at any time."""
+
+    def __init__(self, engine: str, stops: Callable[[bytes], bool] = lambda _: False) -> None:
+        host, port = engine.rsplit(":", 1)
+        self.stops = stops
+        self.passed: list[bytes] = []
+        self._engine = host, int(port)
+        self._held: list[tuple[socket.socket, bytes]] = []
+        self._clients: list[socket.socket] = []
+        self._uplinks: list[socket.socket] = []
+        self._lock = threading.Lock()
+        self._listener = socket.create_server(("127.0.0.1", 0))
+        self.endpoint = f"127.0.0.1:{self._listener.getsockname()[1]}"
+        threading.Thread(target=self._accept, daemon=True).start()
+
+    def await_held(self, count: int = 1) -> None:
+        eventually("the gate holds a request", lambda: len(self._held) >= count)
+
+    def open(self) -> None:
+        """Delivers what it has held, even if its client has gone, and holds nothing more."""
+        with self._lock:
+            self.stops = lambda _: False
+            while self._held:
+                self._pass(*self._held.pop(0))
+
+    def cut(self) -> None:
+        """Ends the clients' connections."""
+        while self._clients:
+            _end(self._clients.pop())
+
+    def close(self) -> None:
+        _end(self._listener)
+        self.cut()
+        while self._uplinks:
+            _end(self._uplinks.pop())
+
+    def _accept(self) -> None:
+        with contextlib.suppress(OSError):
+            while True:
+                client = self._listener.accept()[0]
+                self._clients.append(client)
+                uplink = socket.create_connection(self._engine)
+                self._uplinks.append(uplink)
+                for end in client, uplink:
+                    end.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                for work in self._pass_requests, self._pass_answers:
+                    threading.Thread(target=work, args=(client, uplink), daemon=True).start()
+
+    def _pass_requests(self, client: socket.socket, uplink: socket.socket) -> None:
+        with contextlib.suppress(OSError), client.makefile("rb") as stream:
+            while size := stream.read(4):
+                request = stream.read(int.from_bytes(size, "little"))
+                with self._lock:
+                    self._held.append((uplink, request)) if self.stops(request) else self._pass(
+                        uplink, request
+                    )
+
+    def _pass(self, uplink: socket.socket, request: bytes) -> None:
+        self.passed.append(request)
+        uplink.sendall(len(request).to_bytes(4, "little") + request)
+
+    def _pass_answers(self, client: socket.socket, uplink: socket.socket) -> None:
+        with contextlib.suppress(OSError):
+            while data := uplink.recv(1 << 16):
+                client.sendall(data)
+            client.shutdown(socket.SHUT_RDWR)
+
+
+def _end(connection: socket.socket) -> None:
+    with connection, contextlib.suppress(OSError):
+        connection.shutdown(socket.SHUT_RDWR)
