@@ -70,9 +70,10 @@ Untaken untaken_of(Bytes id, const std::vector<client::Record>& records) {
   };
   const auto result =
       std::ranges::find_if(records, [&](const auto& it) { return is_own(it, wire::kResultId); });
-  if (result == records.end() || result == records.begin() || !is_own(result[-1], dispatcher::kUntakenId))
-    return untaken;
-  const auto list = json::View::of(result[-1].data);
+  const auto listing = std::find_if(records.begin(), result,
+                                    [&](const auto& it) { return is_own(it, dispatcher::kUntakenId); });
+  if (result == records.end() || listing == result) return untaken;
+  const auto list = json::View::of(listing->data);
   untaken.count = list["count"].count();
   list["signals"].for_each_element(
       [&](const json::View& signal) { untaken.add(signal["id"].text(), signal["event"].text()); });
@@ -88,7 +89,7 @@ Untaken untaken_of(Bytes id, const std::vector<client::Record>& records) {
 
 struct Summary {
   void add(const client::Record& record) {
-    begun |= dispatcher::begins_round(record.id);
+    begun |= dispatcher::begins_round(record);
     if (!wire::is_note(record.id) || phase == Phase::kEnded) return;
     suspension = {};
     events.clear();

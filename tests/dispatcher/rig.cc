@@ -48,7 +48,9 @@ DispatcherProcess::DispatcherProcess(Rig& rig, size_t index)
 void DispatcherProcess::boot() {
   if (host_.up()) return;
   host_.boot();
-  log_.emplace(rig_.cluster, host_, rig_.cluster.engine(index_ % rig_.cluster.options().engines).host());
+  Host& engine = rig_.cluster.engine(index_ % rig_.cluster.options().engines).host();
+  engine.tenants[host_.address()] = kDispatcherTenant;
+  log_.emplace(rig_.cluster, host_, engine);
   dispatcher::Options options = rig_.options;
   options.name = host_.name();
   dispatcher_.emplace(
@@ -110,12 +112,17 @@ size_t DispatcherProcess::open_calls(size_t function) const {
 Rig::Rig(const ClusterOptions& shape, size_t dispatcher_count) : cluster(shape) {
   for (size_t i = 0; i < shape.engines; ++i) {
     Host& host = add_client_host(cluster, text("function", i));
+    users_.push_back(host.address());
     host.on_poll = [&log = logs_.emplace_back(cluster, host, cluster.engine(i).host())] {
       return log.poll();
     };
   }
   for (size_t i = 0; i < dispatcher_count; ++i) dispatchers.emplace_back(*this, i);
   cluster.settle();
+}
+
+void Rig::open_own_tags() {
+  for (size_t i = 0; i < users_.size(); ++i) cluster.engine(i).host().tenants[users_[i]] = kDispatcherTenant;
 }
 
 void Rig::boot_all() {
@@ -166,7 +173,7 @@ void Rig::start_child(const std::string& id, const std::string& parent, Plan pla
     const Bytes also = parent;
     const std::string input = text(R"({"parent":{"id":")", parent, R"(","note":"workflow/child/k"}})");
     const std::array<client::Batch::Entry, 2> entries{
-        {{input, "input"}, {"{}", dispatcher::kStartId, {&also, 1}}}};
+        {{input, "input"}, {R"({"nonce":"k"})", dispatcher::kStartId, {&also, 1}}}};
     log().append({.tag = id, .entries = entries, .hold = client::Hold::kHold},
                  [=, this](const Reply<client::Appended>& reply) {
                    if (reply) started.insert(id);

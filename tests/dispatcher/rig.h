@@ -59,6 +59,8 @@ class Rig {
   // The dispatchers are down.
   explicit Rig(const ClusterOptions& shape = {}, size_t dispatchers = 2);
 
+  // From now on, `log` may append to the dispatchers' tags, as any client of an earlier release could.
+  void open_own_tags();
   void boot_all();
   // Runs until the dispatchers that are up have all partitions between them, and each has some.
   void await_seats();
@@ -110,6 +112,7 @@ class Rig {
   void run(const std::string& id, uint64_t time_ms, const std::function<void(dispatcher::Answer)>& answer);
 
   std::deque<WireLog> logs_;  // The users' and the function's: one for each engine.
+  std::vector<Address> users_;
   size_t next_log_ = 0;
   std::map<std::string, Plan> plans_;
   size_t signals_ = 0;

@@ -1,4 +1,5 @@
-#include "dispatcher/rig.h"
+#include "dispatcher/stories.h"
+
 #include "server/workflows/notes.h"
 #include "server/workflows/requests.h"
 #include "server/workflows/retirement.h"
@@ -12,69 +13,8 @@ using testing::IsEmpty;
 using testing::Pair;
 using testing::SizeIs;
 
-// The dispatchers are down at first.
-class Undispatched : public testing::Test, protected Rig {
- protected:
-  explicit Undispatched(size_t count = 2) : Rig({.shards = 4}, count) {}
-  void TearDown() override { EXPECT_EQ(cluster.verdict(), ""); }
-
-  void start_many(const std::string& stem, size_t count, Plan plan = {}) {
-    for (size_t i = 0; i < count; ++i) start(text(stem, i), plan);
-  }
-  void signal_many(const std::string& stem, size_t count) {
-    for (size_t i = 0; i < count; ++i) signal(text(stem, i));
-  }
-  bool await_ends(size_t count, Duration limit = 10s) {
-    return cluster.world().run_until([&] { return ended.size() == count; }, limit);
-  }
-  void await_acknowledgements() {
-    cluster.run_until("all is acknowledged", [&] { return unacknowledged() == 0; });
-  }
-  void append(const client::Append& append) {
-    EXPECT_TRUE(await<client::Appended>([&](WireLog& log, auto done) { log.append_one(append, done); }));
-  }
-  void release(const std::string& tag) {
-    EXPECT_TRUE(await<std::string>([&](WireLog& log, auto done) { log.release({.tag = tag}, done); }));
-  }
-  std::vector<std::string> failures_of(const std::string& id) {
-    std::vector<std::string> failures;
-    for (const client::Record& record : history(id)) {
-      if (record.id.starts_with(dispatcher::kFailurePrefix)) failures.emplace_back(record.data);
-    }
-    return failures;
-  }
-  client::Reply<bool> cancel(const char* id, bool force) {
-    return await<bool>(
-        [&](WireLog& log, auto done) { dispatcher::cancel_workflow(log, {id}, "", force, done); });
-  }
-  client::Reply<client::Appended> send(const char* id, const char* signal_id) {
-    return await<client::Appended>(
-        [&](WireLog& log, auto done) { dispatcher::signal_workflow(log, {id}, "go", "", signal_id, done); });
-  }
-  client::Reply<bool> retry(const char* id) {
-    return await<bool>([&](WireLog& log, auto done) { dispatcher::retry_workflow(log, {id}, done); });
-  }
-  void erase(const std::string& tag) {
-    Rig::erase(tag);
-    await_acknowledgements();
-  }
-  void restart_all() {
-    for (DispatcherProcess& process : dispatchers) process.crash();
-    boot_all();
-    await_seats();
-  }
-  Time now() { return cluster.world().now(); }
-};
-
-class Dispatched : public Undispatched {
- protected:
-  void SetUp() override {
-    boot_all();
-    await_seats();
-  }
-};
-
 TEST_F(Undispatched, AShardIndexesNotesUnderItsOwnTagAndLeavesTheirBytesAlone) {
+  open_own_tags();
   const std::string notes = note_tags().at(cluster.home_of("ship/1"));
   ASSERT_EQ(cluster.home_of(notes), cluster.home_of("ship/1"));
   for (const char* id : {"input", "signal/a", "step/signal/a", "results", "workflow/start", "result"})
@@ -364,6 +304,7 @@ TEST_F(Undispatched, TwinsThatSaveATableAtOnceLeaveOneOfThemWhole) {
               std::function<void(const dispatcher::Answer&)> /*done*/) override {}
     void cancel(uint64_t /*number*/) override {}
   } caller;
+  open_own_tags();
   options.piece_bytes = 60;
   dispatcher::Context context({log(), caller, [&] { return now(); }}, options);
   const std::string notes = note_tags().at(0);
@@ -524,26 +465,22 @@ TEST_F(Dispatched, ACancellationWakesAndAForcedOneEnds) {
 }
 
 TEST_F(Undispatched, AForcedCancellationTellsTheParentFirst) {
-  append({.tag = "ship/child",
-          .data = R"({"parent":{"id":"ship/1","note":"workflow/child/k"}})",
-          .id = "input"});
+  start_child("ship/child", "ship/1", {});
+  await_acknowledgements();
   EXPECT_TRUE(*await<bool>(
       [](WireLog& log, auto done) { dispatcher::cancel_workflow(log, {"ship/child"}, "lost", true, done); }));
   const std::vector<client::Record> records = history("ship/child");
-  ASSERT_THAT(records, SizeIs(4));
-  EXPECT_EQ(text(records[1].tag, ' ', records[1].id), "ship/1 workflow/child/k");
-  EXPECT_EQ(records[3].id, "result");
-  EXPECT_EQ(records[1].data,
+  ASSERT_THAT(records, SizeIs(5));
+  EXPECT_EQ(text(records[2].tag, ' ', records[2].id), "ship/1 workflow/child/k");
+  EXPECT_EQ(records[4].id, "result");
+  EXPECT_EQ(records[2].data,
             R"({"classes":["ChildCancelled"],"error":"lost","own":{"classes":["Cancelled"]}})");
-  EXPECT_EQ(records[3].data, R"({"classes":["Cancelled"],"error":"lost"})");
+  EXPECT_EQ(records[4].data, R"({"classes":["Cancelled"],"error":"lost"})");
 }
 
 TEST_F(Undispatched, AForcedCancellationEndsAsTheParentWasToldOrWithoutAParentThatHasEnded) {
-  for (const char* number : {"1", "2"}) {
-    append({.tag = text("ship/child", number),
-            .data = text(R"({"parent":{"id":"ship/)", number, R"(","note":"workflow/child/k"}})"),
-            .id = "input"});
-  }
+  for (const char* number : {"1", "2"}) start_child(text("ship/child", number), text("ship/", number), {});
+  await_acknowledgements();
   append({.tag = "ship/1",
           .data = R"({"classes":["A"],"error":"e","own":{"classes":["B"]}})",
           .id = "workflow/child/k"});
@@ -551,7 +488,7 @@ TEST_F(Undispatched, AForcedCancellationEndsAsTheParentWasToldOrWithoutAParentTh
   EXPECT_TRUE(*cancel("ship/child1", true));
   EXPECT_EQ(history("ship/child1").back().data, R"({"classes":["B"],"error":"e"})");
   EXPECT_TRUE(*cancel("ship/child2", true));
-  EXPECT_THAT(history("ship/2"), SizeIs(1));
+  EXPECT_EQ(history("ship/2").back().id, "result");
 }
 
 TEST_F(Dispatched, AStartHandsOverAWorkflowThatItsOwnProcessBeganUnlessThatHasEnded) {
@@ -659,6 +596,7 @@ TEST_F(Dispatched, BeatsThatATrimHasTakenAreRepeated) {
 }
 
 TEST_F(Dispatched, TheLastToRetireReleasesTheirTagsAndALaterOneFindsTheWorkflows) {
+  open_own_tags();
   const auto retire = [&](const char* name) {
     return *await<size_t>([&](WireLog& log, auto done) { dispatcher::retire(log, name, done); });
   };
@@ -721,28 +659,6 @@ TEST_P(DeadWhileIdle, AnErasureBringsATakeover) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seats, DeadWhileIdle, testing::Values(1, 8));
-
-// The parent ends once it is told.
-class Family : public Undispatched {
- protected:
-  void begin() {
-    boot_all();
-    start("ship/parent", {.signals = 1});
-    ASSERT_TRUE(await_waiting(1));
-  }
-  void start_child() {
-    Rig::start_child("ship/child", "ship/parent", {.signals = 2});
-    await_acknowledgements();
-  }
-  void crash_all() {
-    for (DispatcherProcess& process : dispatchers) process.crash();
-  }
-  void expect_both_to_go() {
-    EXPECT_TRUE(await_end("ship/parent"));
-    cluster.run_for(5s);
-    EXPECT_THAT(list(), IsEmpty());
-  }
-};
 
 TEST_F(Family, TheParentOfAnErasedChildIsToldAndTheChildIsEndedAndReleased) {
   begin();
@@ -814,6 +730,7 @@ class FamilyWithLostNotes : public Family, public testing::WithParamInterface<bo
     crash_all();
     start_child();
     const std::string notes = note_tags().at(cluster.home_of("ship/child"));
+    open_own_tags();
     append({.tag = notes, .id = "last"});
     for (const std::string& tag : {notes, dispatcher::table_tag_for(notes)}) release(tag);
   }
@@ -910,7 +827,8 @@ TEST_F(Dispatched, AnOldErasureLeavesALaterWorkflowOfThatIdAlone) {
 }
 
 TEST_F(Undispatched, ACensusFindsAWorkflowThatHasJustBegunARoundUnlessItsOwnProcessRunsIt) {
-  for (const auto& [id, checkpoint] : {std::pair{"ship/1", R"({"started":true})"}, {"ship/own", "{}"}}) {
+  for (const auto& [id, checkpoint] :
+       {std::pair{"ship/1", R"({"round":1,"started":true})"}, {"ship/own", R"({"round":1})"}}) {
     append({.tag = id, .id = "input", .hold = client::Hold::kHold});
     append({.tag = id, .data = checkpoint, .id = "checkpoint"});
     const client::Release earlier{.tag = id, .before = history(id).back().seq};
@@ -926,7 +844,7 @@ TEST_F(Undispatched, ACensusFindsAWorkflowThatHasJustBegunARoundUnlessItsOwnProc
 TEST_F(Undispatched, ACensusFindsAWorkflowWhoseStartWentWithItsFirstRound) {
   start("ship/1");
   await_acknowledgements();
-  append({.tag = "ship/1", .data = "{}", .id = "checkpoint"});
+  append({.tag = "ship/1", .data = R"({"round":1})", .id = "checkpoint"});
   const client::Release earlier{.tag = "ship/1", .before = history("ship/1").back().seq};
   append({.tag = "ship/1", .data = "{}", .id = "workflow/suspend/1"});
   EXPECT_TRUE(await<std::string>([&](WireLog& log, auto done) { log.release(earlier, done); }));

@@ -166,7 +166,10 @@ class Calls(FunctionCase):
 
     def test_a_forced_end_lists_the_signals_that_no_run_has_accounted_for(self):
         self.begin(LocalCluster)
-        counts = {"workflow/suspend/1": '{"untaken": 2}', "checkpoint": '{"backlog": {"count": 2}}'}
+        counts = {
+            "workflow/suspend/1": '{"untaken": 2}',
+            "checkpoint": '{"workflow_format": 3, "round": 1, "backlog": {"count": 2}}',
+        }
         for note, data in counts.items():
             id = f"ship/{note}"
             self.do("workflows", "start", id)

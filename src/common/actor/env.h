@@ -17,6 +17,8 @@ namespace metalog {
 
 // Clients that have shown the same token. Without tokens, all are tenant zero.
 enum class TenantId : uint64_t {};
+// That of an engine's own dispatcher. No token gives it.
+inline constexpr TenantId kDispatcherTenant{UINT64_MAX};
 
 enum class Severity { kDebug, kInfo, kWarning, kError };
 
@@ -45,6 +47,8 @@ class Env {
   virtual size_t backlog_bytes(Address peer) const = 0;
   // It never changes while the client is connected.
   virtual TenantId tenant_of(Address /*client*/) const { return {}; }
+  // Whether its token allows that. The driver checks requests, so this is only for what an answer holds.
+  virtual bool may_read(Address /*client*/, Bytes /*tag*/) const { return true; }
   // This loop's own folder. Only sequencers and storage nodes have one.
   virtual Disk& disk() = 0;
   // The clock of `now`, read afresh. A message of this turn may have been sent after `now`, but not after

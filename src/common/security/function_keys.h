@@ -4,8 +4,11 @@
 
 namespace metalog {
 
-// The keys for the signatures on calls of this prefix's function: one for each accepted secret. Dispatchers
-// sign with the first. A cluster without `security` has only its ID to make a key of.
-std::vector<Key> function_keys(const Security* security, ClusterId cluster, Bytes prefix);
+// The key with which dispatchers sign the calls of this prefix's function. A cluster without `security` has
+// only its ID to make one of.
+Key signing_key(const Security* security, ClusterId cluster, Bytes prefix);
+// Those that the holder of this token may have: one for each accepted secret that is no newer than the
+// token's own. Otherwise a token that is about to be revoked could take a key that outlasts it.
+std::vector<Key> function_keys(const Security* security, ClusterId cluster, Bytes prefix, Bytes token);
 
 }  // namespace metalog

@@ -131,6 +131,8 @@ std::optional<std::string> refusal(const Rights& rights, const Message& request)
   if (const auto append = request.as<wire::PassedAppend>())
     return append_refusal(rights, append->records, append->hold);
   if (const auto release = request.as<wire::Release>()) {
+    if (wire::is_dispatchers(release->tag))
+      return unless(rights.admin, "releasing one of the cluster's own tags needs the admin right");
     return unless(rights.may_append(release->tag),
                   "the token may not append to this tag, and so not release it");
   }

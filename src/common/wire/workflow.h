@@ -7,8 +7,10 @@
 
 namespace metalog::wire {
 
-// The tags that begin with this are the dispatchers' own.
+// The tags that begin with this are the dispatchers' own. Nobody else may append to them.
 inline constexpr Bytes kDispatchersPrefix = "$workflows/";
+constexpr bool is_dispatchers(Bytes tag) { return tag.starts_with(kDispatchersPrefix); }
+
 inline constexpr Bytes kSignalPrefix = "signal/";
 inline constexpr Bytes kWorkflowPrefix = "workflow/";
 inline constexpr Bytes kResultId = "result";

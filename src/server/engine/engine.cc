@@ -201,8 +201,8 @@ class Engine final : public Actor, Feed::Listener {
   }
 
   // Refuses it if not.
-  bool is_valid(Address client, const auto& request) {
-    const std::optional<Refusal> fault = fault_in(request);
+  bool is_valid(Address client, const auto& request, const auto&... more) {
+    const std::optional<Refusal> fault = fault_in(request, more...);
     if (fault) clients_.refuse(caller_of(client, request), *fault);
     return !fault;
   }
@@ -236,7 +236,8 @@ class Engine final : public Actor, Feed::Listener {
   void start(Address client, const wire::DatedAppend& request, Appends::Form form, Time arrived_after) {
     if (request.hold == wire::HoldChange::kRelease && !request.if_last)
       form.upto = dates_.tail_at(arrived_after + kSlackForReleases);
-    if (is_valid(client, request)) appends_.start(client, request, form);
+    const auto is_dispatcher = [this, client] { return env_.tenant_of(client) == kDispatcherTenant; };
+    if (is_valid(client, request, is_dispatcher)) appends_.start(client, request, form);
   }
 
   void start(Address client, const wire::Read& request) {

@@ -1,5 +1,8 @@
 #include "server/engine/reads.h"
 
+#include "common/wire/workflow.h"
+#include "server/engine/foreign_notes.h"
+
 namespace metalog::engine {
 
 Reads::Reads(const Context& context, size_t early_answer_bytes)
@@ -19,6 +22,7 @@ Reads::Reads(const Context& context, size_t early_answer_bytes)
   ++started_;
   name(read, request.tag);
   read.append = 0;
+  read.has_notes = wire::is_dispatchers(request.tag) && !context_.env.may_read(client, "");
   if (!request.id.empty()) read.query.limit = 1;
   if (request.wait_ms > 0 && context_.founded()) waiters_.expect(context_.state().home_of(read.tag));
   begin(read, request.id);
@@ -207,8 +211,11 @@ void Reads::accept(Read& read, const wire::FetchReply& reply, const Excerpt& exc
   context_.env.trace.request("read done", context_.env.self, read.token, context_.env.now);
   if (!read.waited && !read.query.upto)
     busy_.note_read(read.tag, excerpt.newest > read.tail_at_start, reply.open_links);
-  context_.clients.answer_page(
-      read.caller, read.query.page(read.caller, snapshot, excerpt.items, excerpt.last, excerpt.more));
+  const Buffer shown =
+      read.has_notes ? without_foreign_data(excerpt.items, context_.env, read.caller.client) : Buffer();
+  const Bytes items = read.has_notes ? shown.view() : excerpt.items;
+  context_.clients.answer_page(read.caller,
+                               read.query.page(read.caller, snapshot, items, excerpt.last, excerpt.more));
   close(read);
 }
 

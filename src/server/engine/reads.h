@@ -71,6 +71,7 @@ class Reads {
     ShardId shard = 0;
     Stage stage{};
     bool hot = false;
+    bool has_notes = false;  // Its tag may have other tenants' records.
     bool waited = false;
     bool answered = false;      // Before its fence.
     uint32_t waiter_place = 0;  // While it sleeps.

@@ -1,6 +1,7 @@
 // Checks a client's requests. Nothing unchecked reaches a shard.
 #pragma once
 
+#include <functional>
 #include <optional>
 
 #include "common/wire/hold.h"
@@ -9,7 +10,10 @@
 
 namespace metalog::engine {
 
-std::optional<Refusal> fault_in(const wire::DatedAppend& request);
+// Of the request's client. It is asked only where that matters.
+using IsDispatcher = std::function<bool()>;
+
+std::optional<Refusal> fault_in(const wire::DatedAppend& request, const IsDispatcher& is_dispatcher);
 std::optional<Refusal> fault_in(const wire::Read& request);
 std::optional<Refusal> fault_in(const wire::Scan& request);
 std::optional<Refusal> fault_in(const wire::Release& request);

@@ -5,7 +5,6 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <future>
-#include <list>
 #include <thread>
 
 #include "common/security/function_keys.h"
@@ -23,60 +22,49 @@ namespace asio = boost::asio;
 constexpr Duration kPatience = 1s;
 constexpr size_t kHandlersInATurn = 64;
 
-// The node's own engine, under a token that follows changes of the secret.
+// The node's own engine.
 class OwnEngine final : public dispatcher::Log {
  public:
   OwnEngine(asio::io_context& context, const DispatcherThread::Options& options)
-      : context_(context), options_(options) {}
+      : options_(options), session_(context, {.endpoints = {options.engine}, .token = options.password}) {}
 
   void append(const client::Batch& batch, client::Callback<client::Appended> done) override {
-    session().append(batch, std::move(done));
+    session_.append(batch, std::move(done));
   }
   void read(const client::Read& read, client::Callback<client::Page> done) override {
-    session().read(read, [this, done = std::move(done)](const client::Reply<client::Page>& page) {
+    session_.read(read, [this, done = std::move(done)](const client::Reply<client::Page>& page) {
       restored_ |= !page && page.error().code == client::ErrorCode::kRestored;
       done(page);
     });
   }
   void release(const client::Release& release, client::Callback<std::string> done) override {
-    session().release(release, done);
+    session_.release(release, done);
   }
   void held(const client::ListHeld& list, client::Callback<client::HeldPage> done) override {
-    session().held(list, std::move(done));
+    session_.held(list, std::move(done));
   }
-  void partitions(client::Callback<std::string> done) override { session().partitions(std::move(done)); }
+  void partitions(client::Callback<std::string> done) override { session_.partitions(std::move(done)); }
   void erasures(uint64_t after, client::Callback<std::string> done) override {
-    session().erasures(after, std::move(done));
+    session_.erasures(after, std::move(done));
   }
 
   // What has been learned through it is then void.
   bool was_restored() const { return restored_; }
+  // It follows changes of the secret.
   const Key& key_for(size_t function) {
-    session();
+    const Security* security = options_.security;
+    const uint64_t changes = security == nullptr ? 0 : security->changes();
+    if (std::exchange(changes_, changes) != changes || keys_.empty()) {
+      keys_.clear();
+      for (const dispatcher::Function& each : options_.dispatcher.functions)
+        keys_.push_back(signing_key(security, options_.cluster, each.prefix));
+    }
     return keys_.at(function);
   }
 
  private:
-  client::Session& session() {
-    const Security* security = options_.security;
-    const uint64_t changes = security == nullptr ? 0 : security->changes();
-    if (!sessions_.empty() && changes == changes_) return sessions_.back();
-    changes_ = changes;
-    keys_.clear();
-    for (const dispatcher::Function& function : options_.dispatcher.functions)
-      keys_.push_back(function_keys(security, options_.cluster, function.prefix).front());
-    // Each request must get its answer, so a session stays until it has none pending.
-    sessions_.remove_if([](const client::Session& old) { return old.pending() == 0; });
-    const Rights rights{.read = {""}, .append = {""}};
-    return sessions_.emplace_back(
-        context_, client::Options{
-                      .endpoints = {options_.engine},
-                      .token = security == nullptr ? "" : *mint_token(security->secrets().current, rights)});
-  }
-
-  asio::io_context& context_;
   const DispatcherThread::Options& options_;
-  std::list<client::Session> sessions_;
+  client::Session session_;
   std::vector<Key> keys_;
   uint64_t changes_ = 0;
   bool restored_ = false;

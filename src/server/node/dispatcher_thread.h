@@ -13,6 +13,7 @@ class DispatcherThread {
     dispatcher::Options dispatcher;
     ClusterId cluster{};
     std::string engine;                  // Its endpoint.
+    std::string password;                // By which that engine knows its dispatcher.
     const Security* security = nullptr;  // Must outlive it.
   };
 

@@ -181,7 +181,8 @@ class Node {
          .security = security_ ? &*security_ : nullptr,
          .make_actor = factory_for(config_, node_, members_, trims_, has_replaced_data_),
          .on_loop_end = [this](Status end) { ended_loops_.post(std::move(end)); },
-         .max_clients = std::max(config_.engine.memory_bytes / kBytesForAClient, kLeastClients)},
+         .max_clients = std::max(config_.engine.memory_bytes / kBytesForAClient, kLeastClients),
+         .dispatchers_password = dispatchers_password_},
         std::move(*listeners));
     if (!server) return server.failure();
     server_ = std::move(*server);
@@ -197,6 +198,7 @@ class Node {
     auto thread = DispatcherThread::start({.dispatcher = config_.dispatcher_options(node_),
                                            .cluster = config_.cluster,
                                            .engine = "unix:" + gateway_socket_,
+                                           .password = dispatchers_password_,
                                            .security = security_ ? &*security_ : nullptr});
     if (!thread) return thread.failure();
     dispatcher_ = std::move(*thread);
@@ -267,6 +269,7 @@ class Node {
   const std::string dir_ = config_.path_to(node_.dir);
   // How the HTTP side and the dispatcher reach this engine. It is abstract, so it needs no folder.
   const std::string gateway_socket_ = text('\0', "metalog-", random_id());
+  const std::string dispatchers_password_ = Secret::generate();
   std::vector<Member> members_ = config_.members();
   Signals signals_{SIGTERM, SIGINT};
   Fd pid_file_;

@@ -1,5 +1,6 @@
 #include "server/runtime/acceptor.h"
 
+#include <openssl/crypto.h>
 #include <poll.h>
 
 #include <algorithm>
@@ -27,6 +28,11 @@ Status check_greeting(const Message& hello, uint32_t magic, uint16_t version) {
   if (!take(body, greeting) || greeting.magic != magic) return Failure{"this is a Metalog node's port"};
   if (greeting.version == version) return {};
   return Failure{text("this node speaks version ", version, " of the protocol, not ", greeting.version)};
+}
+
+bool is_password(Bytes given, Bytes password) {
+  return !password.empty() && given.size() == password.size() &&
+         CRYPTO_memcmp(given.data(), password.data(), password.size()) == 0;
 }
 
 bool is_node(Role role) { return role >= Role::kSequencer && role <= Role::kRelay; }
@@ -198,6 +204,8 @@ bool Acceptor::admit_client(Visitor& visitor, const Message& message) {
   if (options_.self.role != Role::kEngine) {
     return refuse_client(visitor, kInvalid, "this node isn't an engine, and serves no clients");
   }
+  if (is_password(hello->token, options_.dispatchers_password))
+    return let_in(visitor, nullptr, kDispatcherTenant);
   std::shared_ptr<const Grant> grant;
   if (options_.security != nullptr) {
     if (visitor.connection->tls() == nullptr && !stays_on_machine(socket)) {
@@ -217,9 +225,14 @@ bool Acceptor::admit_client(Visitor& visitor, const Message& message) {
   if (grant && !leaves_enough(grant.use_count() - 1, places - 1, all_places(), kConnectionsForAFreePlace)) {
     return refuse_client(visitor, kOverloaded, "this token has its share of the engine's connections");
   }
-  tune_for_client(socket);
+  const TenantId tenant = grant ? grant->tenant : TenantId();
+  return let_in(visitor, std::move(grant), tenant);
+}
+
+bool Acceptor::let_in(Visitor& visitor, std::shared_ptr<const Grant> grant, TenantId tenant) {
+  tune_for_client(visitor.connection->socket());
   visitor.connection->unwatch(space_);
-  options_.on_client({std::move(visitor.connection), std::move(grant), visitor.arrived_after});
+  options_.on_client({std::move(visitor.connection), std::move(grant), visitor.arrived_after, tenant});
   return false;
 }
 

@@ -33,9 +33,9 @@ struct Grant {
 
 struct ClientArrival {
   std::unique_ptr<Connection> connection;
-  std::shared_ptr<const Grant>
-      grant;             // Null if the cluster has no tokens. Keep it as long as the connection.
-  Time arrived_after{};  // When its listener was last seen empty.
+  std::shared_ptr<const Grant> grant;  // Null if it needs no token. Keep it as long as the connection.
+  Time arrived_after{};                // When its listener was last seen empty.
+  TenantId tenant{};
 };
 
 struct AcceptorOptions {
@@ -46,7 +46,8 @@ struct AcceptorOptions {
   // These run on the acceptor's thread.
   std::function<void(PeerArrival)> on_peer;
   std::function<void(ClientArrival)> on_client;
-  uint64_t max_clients = UINT32_MAX;  // The limit on open files bounds them too.
+  uint64_t max_clients = UINT32_MAX;   // The limit on open files bounds them too.
+  std::string dispatchers_password{};  // This process's dispatcher shows it in place of a token.
 };
 
 // Clients may use only descriptors below this. The node needs the rest to reach other nodes, and to answer
@@ -79,6 +80,7 @@ class Acceptor {
   bool sniff(Visitor& visitor, uint64_t key);
   bool admit_peer(Visitor& visitor, const Message& hello);
   bool admit_client(Visitor& visitor, const Message& hello);
+  bool let_in(Visitor& visitor, std::shared_ptr<const Grant> grant, TenantId tenant);
   bool refuse_peer(Visitor& visitor, const std::string& reason);
   bool refuse_client(Visitor& visitor, wire::ErrorCode code, const std::string& reason);
   template <class T>

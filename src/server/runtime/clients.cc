@@ -27,13 +27,12 @@ constexpr size_t kInboxesAhead = 8;
 
 bool is_request(const Message& message) { return message.type > wire::Welcome::kType && message.type < 32; }
 
-TenantId tenant_with(const std::shared_ptr<const Grant>& grant) { return grant ? grant->tenant : TenantId(); }
-
 }  // namespace
 
 void Clients::on_arrival(ClientArrival arrival, Actor& actor) {
   const Address address = make_address(Role::kClient, ++arrivals_);
-  Tenant& tenant = tenants_[tenant_with(arrival.grant)];
+  Tenant& tenant = tenants_[arrival.tenant];
+  tenant.id = arrival.tenant;
   if (arrival.grant) {
     security_ = &arrival.grant->security;
     tenant.grant = arrival.grant;
@@ -141,17 +140,18 @@ void Clients::examine(Address from, Client& client, const Message& request, Acto
   } else if (const auto ask_inbox = request.as<wire::AskInbox>()) {
     answer(from, client, *ask_inbox);
   } else if (permits(from, *client.tenant, request)) {
-    request.type == wire::FunctionKeys::kType ? give_keys(from, request, actor)
+    request.type == wire::FunctionKeys::kType ? give_keys(from, *client.tenant, request, actor)
                                               : actor.receive(from, request);
   }
 }
 
 // An actor knows no secret, but it does refuse what is malformed.
-void Clients::give_keys(Address from, const Message& message, Actor& actor) {
+void Clients::give_keys(Address from, const Tenant& tenant, const Message& message, Actor& actor) {
   const auto request = message.as<wire::FunctionKeys>();
   if (!request) return actor.receive(from, message);
   std::string keys;
-  for (const Key& key : function_keys(security_, env_.cluster, request->prefix))
+  for (const Key& key :
+       function_keys(security_, env_.cluster, request->prefix, tenant.grant ? tenant.grant->token : ""))
     keys.append(key.begin(), key.end());
   env_.send(from, wire::Done{request->request, keys});
 }
@@ -173,7 +173,9 @@ bool Clients::permits(Address from, const Tenant& tenant, const Message& request
 void Clients::review_tokens(Actor& actor) {
   if (security_ != nullptr && security_->changes() != security_changes_) {
     security_changes_ = security_->changes();
-    for (auto& [id, tenant] : tenants_) check(tenant, actor);
+    for (auto& [id, tenant] : tenants_) {
+      if (tenant.grant) check(tenant, actor);
+    }
   }
   while (!reviews_.empty() && reviews_.begin()->first <= env_.wall_clock_ms()) {
     Tenant& tenant = tenants_.at(reviews_.begin()->second);
@@ -206,9 +208,8 @@ void Clients::check(Tenant& tenant, Actor& actor) {
 }
 
 void Clients::set_review(Tenant& tenant, uint64_t at_ms) {
-  const TenantId id = tenant_with(tenant.grant);
-  reviews_.erase({std::exchange(tenant.review_at_ms, at_ms), id});
-  if (at_ms != 0) reviews_.emplace(at_ms, id);
+  reviews_.erase({std::exchange(tenant.review_at_ms, at_ms), tenant.id});
+  if (at_ms != 0) reviews_.emplace(at_ms, tenant.id);
 }
 
 Time Clients::next_review() const {
@@ -246,7 +247,7 @@ void Clients::settle(Address address, Client& client, Status status) {
   if (!tenant.clients.empty()) return;
   CHECK(tenant.held_bytes == 0);
   set_review(tenant, 0);
-  tenants_.erase(tenant_with(tenant.grant));
+  tenants_.erase(TenantId{tenant.id});
 }
 
 void Clients::shed() {
@@ -274,7 +275,12 @@ void Clients::shed() {
 
 TenantId Clients::tenant_of(Address client) const {
   const auto found = clients_.find(client);
-  return found == clients_.end() ? TenantId() : tenant_with(found->second.grant);
+  return found == clients_.end() ? TenantId() : found->second.tenant->id;
+}
+
+bool Clients::may_read(Address client, Bytes tag) const {
+  const auto found = clients_.find(client);
+  return found != clients_.end() && (!found->second.grant || found->second.grant->rights.may_read(tag));
 }
 
 size_t Clients::backlog_bytes(Address client) const {

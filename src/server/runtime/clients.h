@@ -38,11 +38,13 @@ class Clients {
   size_t size() const { return clients_.size(); }
   size_t backlog_bytes(Address client) const;
   TenantId tenant_of(Address client) const;
+  bool may_read(Address client, Bytes tag) const;
   void describe(Health& health) const;
 
  private:
   struct Tenant {
-    std::shared_ptr<const Grant> grant;  // Null if the cluster has no tokens.
+    TenantId id{};
+    std::shared_ptr<const Grant> grant;  // Null if it needs no token.
     boost::unordered_flat_set<Address> clients;
     bool unlimited = true;        // It has every right.
     bool outlasts_change = true;  // Its token is signed with the newest secret.
@@ -77,7 +79,7 @@ class Clients {
   bool look_at(Watched& watched, Actor& actor);
   // Answers what is for the driver, and passes on the rest if the client's rights allow it.
   void examine(Address from, Client& client, const Message& request, Actor& actor);
-  void give_keys(Address from, const Message& message, Actor& actor);
+  void give_keys(Address from, const Tenant& tenant, const Message& message, Actor& actor);
   // Otherwise it has answered the request with an error.
   bool permits(Address from, const Tenant& tenant, const Message& request);
   void check(Tenant& tenant, Actor& actor);

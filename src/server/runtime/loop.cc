@@ -70,6 +70,7 @@ class Loop::Boot final : public Env {
   size_t backlog_bytes(Address peer) const override {
     return role_of(peer) == Role::kClient ? clients_.backlog_bytes(peer) : peers_.backlog_bytes(peer);
   }
+  bool may_read(Address client, Bytes tag) const override { return clients_.may_read(client, tag); }
   TenantId tenant_of(Address client) const override { return clients_.tenant_of(client); }
   Disk& disk() override {
     CHECK(loop_.disk_);

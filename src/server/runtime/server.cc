@@ -65,7 +65,8 @@ Server::Server(ServerOptions options, std::vector<Fd> listeners, std::vector<std
                             loop.admit(std::move(peer));
                           },
                       .on_client = [this](ClientArrival client) { least_loaded().admit(std::move(client)); },
-                      .max_clients = options.max_clients},
+                      .max_clients = options.max_clients,
+                      .dispatchers_password = std::move(options.dispatchers_password)},
       std::move(listeners));
 }
 

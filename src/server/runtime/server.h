@@ -19,6 +19,7 @@ struct ServerOptions {
   // Runs on a loop's thread when it ends. A failure means that its actor halted.
   std::function<void(Status)> on_loop_end;
   uint64_t max_clients = UINT32_MAX;
+  std::string dispatchers_password{};  // See AcceptorOptions.
 };
 
 inline std::string loop_folder(const std::string& dir, size_t loop) { return text(dir, "/loop-", loop); }

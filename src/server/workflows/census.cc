@@ -1,6 +1,7 @@
 #include "server/workflows/census.h"
 
 #include "server/workflows/lost_workflows.h"
+#include "server/workflows/notes.h"
 
 namespace metalog::dispatcher {
 namespace {
@@ -50,15 +51,16 @@ void Census::take(const std::string& tag, const Standing& standing) {
   if (standing.state == State::kGone && customer != nullptr) check_erased(tag);
   if (standing.state != State::kLive) return;
   if (standing.dispatched && customer != nullptr)
-    customer->on_live(tag, standing.start.value_or(standing.round), standing.parent);
-  for (const auto& [child, started] : standing.children) {
-    if (customer_for(child) != nullptr) started ? check_child(tag, child, *started) : tell(tag, child);
+    customer->on_live(tag, standing.start.value_or(standing.round),
+                      standing.parent_is_proven ? standing.parent : "");
+  for (const auto& [id, child] : standing.children) {
+    if (customer_for(id) != nullptr) child.start ? check_child(tag, id, *child.start) : tell(tag, id);
   }
 }
 
 void Census::check_erased(const std::string& tag) {
   walk_->add([this, tag](const Finish& finish) {
-    find_erased_start(context_.log, tag, [=, this](const Reply<uint64_t>& start) {
+    find_erased(context_.log, tag, kStartId, [=, this](const Reply<uint64_t>& start) {
       if (!start) return finish(start.error());
       if (*start != 0) customer_for(tag)->on_erased(tag, *start);
       finish({});
@@ -73,7 +75,7 @@ void Census::check_child(const std::string& parent, const std::string& child, ui
       if (!standing) return finish(standing.error());
       // A later round that names another parent may be another workflow's.
       if (standing->state == State::kLive && (standing->round < started || standing->parent == parent)) {
-        customer_for(child)->on_live(child, started, standing->parent);
+        customer_for(child)->on_live(child, started, standing->parent == parent ? parent : "");
       } else {
         tell(parent, child);
       }

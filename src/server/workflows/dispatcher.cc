@@ -101,7 +101,7 @@ void Dispatcher::describe(Beat& beat) const {
   Progress progress{UINT64_MAX, UINT64_MAX, Workflow::kNoTime};
   for (const auto& partition : partitions_) {
     if (!partition) continue;
-    if (!partition->is_ready()) return;
+    if (!partition->is_whole()) return;
     const Table& table = partition->table();
     const bool is_busy = table.active() > 0 || (!table.wall_timers().empty() && context_.is_log_ahead());
     progress = {std::min(progress.notes, partition->position()),
@@ -118,7 +118,7 @@ void Dispatcher::describe(Health& health) const {
   for (const auto& partition : partitions_) {
     if (!partition) continue;
     ++owned;
-    ready += partition->is_ready() ? 1 : 0;
+    ready += partition->is_whole() ? 1 : 0;
     memory_bytes += partition->table().memory_bytes();
   }
   health.gauge("dispatcher_partitions", "Partitions of the workflows that this dispatcher serves.", ready);

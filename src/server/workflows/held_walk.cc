@@ -24,7 +24,7 @@ void HeldWalk::list(const wire::HeldPlace& place) {
       const auto next = wire::HeldPlace::of(page->cursor);
       if (!page->cursor.empty() && next && next->shard == place.shard) list(*next);
       for (const client::HeldTag& held : page->tags) {
-        if (!held.tag.starts_with(wire::kDispatchersPrefix)) visitor_.on_tag(held.tag);
+        if (!wire::is_dispatchers(held.tag)) visitor_.on_tag(held.tag);
       }
       finish({});
     });

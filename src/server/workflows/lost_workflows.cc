@@ -47,8 +47,9 @@ void LostWorkflows::begin_more() {
     const Workflow& workflow = table.at(queue_.front());
     if (workflow.phase != Phase::kLost) continue;
     Lost lost{std::string(workflow.id()), workflow.started};
-    RecordView{.also = table.parents(queue_.front())}.for_each_also(
-        [&](Bytes tag) { lost.untold.emplace_back(tag); });
+    RecordView{.also = table.parents(queue_.front())}.for_each_also([&](Bytes tag) {
+      if (!wire::is_dispatchers(tag)) lost.untold.emplace_back(tag);
+    });
     ++under_way_;
     tell_parents(lost);
   }
@@ -86,7 +87,7 @@ void LostWorkflows::tell_other_parents(Lost lost) {
 // A tag that had no start isn't the cluster's to end.
 void LostWorkflows::end(const Lost& lost) {
   if (lost.started != 0) return end_started(lost, lost.started);
-  find_erased_start(context_.log, lost.id, lifetime_.guard([this, lost](const Reply<uint64_t>& start) {
+  find_erased(context_.log, lost.id, kStartId, lifetime_.guard([this, lost](const Reply<uint64_t>& start) {
     if (!start) return try_again(lost, start.error());
     *start == 0 ? drop(lost) : end_started(lost, *start);
   }));

@@ -19,7 +19,7 @@ void NoteReader::load(Done done) {
 }
 
 void NoteReader::on_found(const SavedTable& saved) {
-  if (saved.as_of > position_ && saved.last != trimmed_table_) {
+  if (saved.as_of > position_ && saved.last != useless_table_) {
     table_ = std::make_unique<Table>(hasher_);
     position_ = gap_end_ = saved_erasures_ = saved_position_ = 0;
     whole_ = false;
@@ -41,16 +41,12 @@ void NoteReader::read_pieces(const SavedTable& saved, uint64_t after) {
   const auto on_page = [this, saved](const Reply<client::Page>& page) {
     if (!page && page.error().code != ErrorCode::kTrimmed) return finish(page.error());
     // If its tag has been forgotten meanwhile, the pieces just end early.
-    if (!page || (!page->more && (page->empty() || page->first()->seq != saved.last))) {
-      trimmed_table_ = saved.last;
+    bool sound = page && (page->more || (!page->empty() && page->first()->seq == saved.last));
+    if (sound && !page->empty()) sound = load_piece(*table_, page->first()->data);
+    if (!sound) {
+      useless_table_ = saved.last;
       table_ = std::make_unique<Table>(hasher_);
       return load(std::move(done_));
-    }
-    for (const client::Record& piece : *page) {
-      if (load_piece(*table_, piece.data)) continue;
-      return finish(
-          client::Error{.code = ErrorCode::kInvalid,
-                        .message = text("record ", piece.seq, " of ", table_tag_, " is malformed")});
     }
     if (page->more) return read_pieces(saved, page->next);
     position_ = saved_position_ = saved.as_of;

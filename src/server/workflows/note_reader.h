@@ -58,7 +58,7 @@ class NoteReader {
   size_t read_bytes_ = 0;
   bool whole_ = false;
   uint64_t gap_end_ = 0;        // The notes up to here were found to be trimmed.
-  uint64_t trimmed_table_ = 0;  // The last piece of a table that was.
+  uint64_t useless_table_ = 0;  // The last piece of a table that was, or is malformed.
   Done done_;
   Lifetime lifetime_;
 };

@@ -82,15 +82,20 @@ uint64_t retry_at_ms(uint64_t failed_at_ms, unsigned failures, uint64_t salt) {
   return failed_at_ms + Random(salt).between(longest * 3 / 4, longest) / 1ms;
 }
 
-Table::Handle add_started(Table& table, Bytes id, uint64_t started, Bytes packed_parents) {
+Table::Handle add_started(Table& table, Bytes id, uint64_t started, Bytes parent) {
   const Table::Handle handle = table.add(id);
   if (table.at(handle).phase == Phase::kLost) {
     table.set_phase(handle, Phase::kRunning);
     table.set_activity(handle, Activity::kIdle);
   }
   table.at(handle).started = started;
-  table.set_parents(handle, packed_parents);
+  table.set_parents(handle, parent.empty() ? "" : encoded(ShortBytes(parent)));
   return handle;
+}
+
+Bytes parent_among(Bytes packed_also) {
+  ShortBytes first;
+  return take(packed_also, first) ? first : Bytes();
 }
 
 void make_running(Table& table, Table::Handle handle) {
@@ -105,12 +110,13 @@ void make_lost(Table& table, Table::Handle handle) {
 
 std::optional<Table::Handle> apply_note(Table& table, Bytes note_tag, const client::Record& note) {
   if (note.tag == note_tag && note.id.starts_with(kGonePrefix)) apply_gone(table, note.data);
-  if (note.id == kErasedId && note.tag != note_tag) return apply_tombstone(table, note);
+  if (note.tag == note_tag || wire::is_dispatchers(note.tag)) return std::nullopt;
+  if (is_tombstone(note)) return apply_tombstone(table, note);
   if (!wire::is_note(note.id)) return std::nullopt;
   auto handle = table.find(note.tag);
   // An operator's retry also brings back a workflow that the table lacks.
   if (note.id == kStartId || (!handle && note.id.starts_with(kRetryPrefix)))
-    handle = add_started(table, note.tag, note.seq, note.packed_also);
+    handle = add_started(table, note.tag, note.seq, parent_among(note.packed_also));
   if (!handle || table.at(*handle).phase == Phase::kLost) return std::nullopt;
   Workflow& workflow = table.at(*handle);
   // Whoever ends a workflow without its history can't know its parent.

@@ -35,6 +35,9 @@ struct FailedCall {
   uint16_t attempt = 1;
 };
 
+inline bool is_tombstone(const client::Record& record) {
+  return record.id == kErasedId && record.data.empty();
+}
 Phase phase_after(Bytes note_id);
 std::string gone_data(Bytes id, uint64_t started);
 
@@ -43,8 +46,10 @@ uint64_t retry_at_ms(uint64_t failed_at_ms, unsigned failures, uint64_t salt);
 
 // Takes a record that was read under `note_tag`. Gives the workflow that it changed, unless that has ended.
 std::optional<Table::Handle> apply_note(Table& table, Bytes note_tag, const client::Record& note);
-// It takes the place of a lost workflow with that ID.
-Table::Handle add_started(Table& table, Bytes id, uint64_t started, Bytes packed_parents);
+// It takes the place of a lost workflow with that ID. The parent may be empty.
+Table::Handle add_started(Table& table, Bytes id, uint64_t started, Bytes parent);
+// Of a start's further tags, packed. A child's start has just that one.
+Bytes parent_among(Bytes packed_also);
 // A lost one stays lost.
 void make_running(Table& table, Table::Handle handle);
 void make_lost(Table& table, Table::Handle handle);

@@ -38,20 +38,32 @@ void Partition::hold() {
 void Partition::load() {
   reader_.load(lifetime_.guard([this](const Reply<bool>& loaded) {
     if (!loaded) return retry(loaded.error(), &Partition::load);
-    reader_.is_whole() ? begin() : take_census();
+    if (!reader_.is_whole()) take_census();
+    begin();
   }));
 }
 
+// A census reads every held tag, which may take long, so the notes are served meanwhile. If one has ended a
+// workflow that the census then adds, that costs a call too many.
 void Partition::take_census() {
   const auto on_live = [this](Bytes id, uint64_t started, Bytes parent) {
-    add_started(table(), id, started, broken_tag_limit(parent) ? "" : encoded(ShortBytes(parent)));
+    const auto known = table().find(id);
+    if (known && table().at(*known).started > started) return;
+    const bool is_new = !known || table().at(*known).phase == Phase::kLost;
+    // Only its parent's check may know its parent.
+    const std::string its_parent(parent.empty() && !is_new ? parent_among(table().parents(*known)) : parent);
+    const Table::Handle handle = add_started(table(), id, started, its_parent);
+    if (is_new) on_change(handle);
   };
   const auto on_erased = [this](Bytes id, uint64_t started) {
-    if (!table().find(id)) make_lost(table(), add_started(table(), id, started, ""));
+    if (!table().find(id)) lose(add_started(table(), id, started, ""));
   };
-  save_at_ = context_.now();
-  census_.ask(shard_,
-              {lifetime_.guard(on_live), lifetime_.guard(on_erased), lifetime_.guard([this] { begin(); })});
+  const auto on_done = [this] {
+    awaits_census_ = false;
+    save_at_ = context_.now();
+  };
+  awaits_census_ = true;
+  census_.ask(shard_, {lifetime_.guard(on_live), lifetime_.guard(on_erased), lifetime_.guard(on_done)});
 }
 
 void Partition::begin() {
@@ -132,7 +144,8 @@ void Partition::on_page(const Reply<bool>& caught_up) {
 void Partition::save_if_due() {
   const size_t unsaved_bytes = reader_.read_bytes() - saved_bytes_;
   const Time now = context_.now();
-  if (saver_ || now < rest_until_) return;
+  // A saved table passes for whole.
+  if (awaits_census_ || saver_ || now < rest_until_) return;
   if (unsaved_bytes > 0 || erasures_ > saved_erasures_ + kMostUnsavedErasures)
     save_at_ = std::min(save_at_, now + context_.options.save_within);
   if (now < save_at_ && unsaved_bytes < std::max(table().used_bytes(), context_.options.least_unsaved_bytes))

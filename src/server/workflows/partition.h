@@ -28,6 +28,8 @@ class Partition {
   const std::string& note_tag() const { return reader_.note_tag(); }
   // Until then its table is of no use.
   bool is_ready() const { return ready_; }
+  // Until then it may lack workflows whose notes were trimmed.
+  bool is_whole() const { return ready_ && !awaits_census_; }
   Table& table() { return reader_.table(); }
   const Table& table() const { return reader_.table(); }
   // The table reflects the notes up to this number.
@@ -67,6 +69,7 @@ class Partition {
   uint64_t erasures_ = 0;
   uint64_t saved_erasures_ = 0;
   bool ready_ = false;
+  bool awaits_census_ = false;
   bool was_away_ = false;
   uint64_t reads_ = 0;
   std::deque<Waiting> waiting_;

@@ -15,7 +15,7 @@ class Retirement : public std::enable_shared_from_this<Retirement> {
     log_.read(client::Read::latest(kRosterTag), [self = shared_from_this()](const Reply<client::Page>& page) {
       if (!page && page.error().code != ErrorCode::kTrimmed) return self->done_(page.error());
       const std::optional<client::Record> last = page ? page->first() : std::nullopt;
-      const std::optional<Beat> beat = last ? Beat::parse(last->data) : std::nullopt;
+      const std::optional<Beat> beat = last ? Beat::parse(*last) : std::nullopt;
       beat ? self->on_last_beat(*beat, last->seq) : self->done_(0);
     });
   }
@@ -36,7 +36,7 @@ class Retirement : public std::enable_shared_from_this<Retirement> {
     if (std::erase(beat.members, name_) == 0) return done_(0);
     log_.append_one({.tag = kRosterTag,
                      .data = Beat{name_, beat.members}.data(),
-                     .id = text("beat/after/", seq),
+                     .id = text(kBeatPrefix, "after/", seq),
                      .if_last = seq},
                     [self = shared_from_this()](const Reply<client::Appended>& reply) {
                       // If another engine's came first, it may still name this one.

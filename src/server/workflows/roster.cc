@@ -24,9 +24,11 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Counts, running, waiting, retrying)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Progress, notes, erasures, due_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Beat, name, members, counts, progress)
 
-std::optional<Beat> Beat::parse(Bytes data) {
+std::optional<Beat> Beat::parse(const client::Record& record) {
+  // Earlier releases let any client append here.
+  if (record.tag != kRosterTag || !record.id.starts_with(kBeatPrefix)) return std::nullopt;
   try {
-    return nlohmann::json::parse(data).get<Beat>();
+    return nlohmann::json::parse(record.data).get<Beat>();
   } catch (const nlohmann::json::exception&) {
     return std::nullopt;
   }
@@ -38,7 +40,7 @@ std::optional<Overview> Overview::of(const client::Page& newest) {
   std::optional<Overview> overview;
   std::vector<std::string> uncounted;
   for (const client::Record& record : newest) {
-    const std::optional<Beat> beat = Beat::parse(record.data);
+    const std::optional<Beat> beat = Beat::parse(record);
     if (!beat) continue;
     if (!overview) {
       uncounted = beat->members;
@@ -117,7 +119,7 @@ void Roster::on_page(const client::Page& page) {
 }
 
 void Roster::take(const client::Record& record, bool first) {
-  std::optional<Beat> beat = Beat::parse(record.data);
+  std::optional<Beat> beat = Beat::parse(record);
   if (!beat) return;
   if (first) {
     for (const std::string& name : beat->members) members_[name].beats = {record.seq};
@@ -195,11 +197,12 @@ Beat Roster::own_beat() const {
 }
 
 void Roster::beat(std::function<void()> done) {
-  context_.log.append_one({.tag = kRosterTag, .data = own_beat().data(), .id = context_.fresh_id("beat/")},
-                          [this, done = std::move(done)](const Reply<client::Appended>& appended) {
-                            if (!appended) context_.note_error(appended.error());
-                            done();
-                          });
+  context_.log.append_one(
+      {.tag = kRosterTag, .data = own_beat().data(), .id = context_.fresh_id(kBeatPrefix)},
+      [this, done = std::move(done)](const Reply<client::Appended>& appended) {
+        if (!appended) context_.note_error(appended.error());
+        done();
+      });
 }
 
 void Roster::leave(std::function<void()> done) {

@@ -13,6 +13,7 @@
 namespace metalog::dispatcher {
 
 inline constexpr Bytes kRosterTag = "$workflows/dispatchers";
+inline constexpr Bytes kBeatPrefix = "beat/";  // Of their request IDs.
 
 // Of workflows.
 struct Counts {
@@ -31,7 +32,7 @@ struct Progress {
 };
 
 struct Beat {
-  static std::optional<Beat> parse(Bytes data);
+  static std::optional<Beat> parse(const client::Record& record);
   std::string data() const;
 
   std::string name;

@@ -1,11 +1,13 @@
 #include "server/workflows/saved_table.h"
 
-#include "common/wire/codec.h"
+#include "common/wire/workflow.h"
+#include "server/workflows/notes.h"
 
 namespace metalog::dispatcher {
 namespace {
 
 constexpr uint8_t kVersion = 2;
+constexpr Bytes kPiecePrefix = "piece/";
 // A piece can't know its own sequence number.
 constexpr uint64_t kThisPiece = UINT64_MAX;
 
@@ -53,17 +55,22 @@ bool take_header(Bytes& piece, PieceHeader& header) {
   return take(piece, header.start) && (version == 1 || (version == kVersion && take(piece, header.end)));
 }
 
-Reply<SavedTable> table_named_by(const client::Record& piece) {
+// Earlier releases let any client append here. A table can be made anew, so what is no piece names none.
+SavedTable table_named_by(const client::Record& piece) {
   Bytes data = piece.data;
   PieceHeader header;
-  if (!take_header(data, header)) {
-    return client::Error{.code = ErrorCode::kInvalid,
-                         .message = text("record ", piece.seq, " of ", piece.tag,
-                                         " is from a newer release, or wasn't written by a dispatcher")};
-  }
+  if (!piece.id.starts_with(kPiecePrefix) || !take_header(data, header)) return {};
   const auto& [start, end] = header;
-  return SavedTable{start.as_of, std::min(start.first, piece.seq), std::min(start.last, piece.seq),
-                    end.erasures, end.has_parents};
+  if (start.as_of >= piece.seq || start.first == 0 || start.first > start.last) return {};
+  return {start.as_of, std::min(start.first, piece.seq), std::min(start.last, piece.seq), end.erasures,
+          end.has_parents};
+}
+
+bool are_tags(Bytes packed) {
+  for (ShortBytes tag; !packed.empty();) {
+    if (!take(packed, tag) || broken_tag_limit(tag)) return false;
+  }
+  return true;
 }
 
 }  // namespace
@@ -87,12 +94,15 @@ bool load_piece(Table& table, Bytes piece) {
     RowEnd end;
     if (!take(piece, row) || row.phase >= Phase::kEnded) return false;
     if (header.start.version > 1 && !take(piece, end)) return false;
+    if (broken_tag_limit(row.id) || wire::is_dispatchers(row.id) || !are_tags(end.parents)) return false;
     const Table::Handle handle = table.add(row.id);
     table.set_phase(handle, row.phase);
     table.set_timer(handle, row.phase == Phase::kRunning ? Workflow::kNoTime : row.due_ms);
     table.set_wall_timer(handle, row.wall_due_ms.value_or(Workflow::kNoTime));
     table.at(handle).started = uint64_t{end.started_high} << 32 | row.started_low;
-    table.set_parents(handle, end.parents);
+    // Earlier releases kept every further tag of a start.
+    const Bytes first_parent = end.parents.substr(0, 1 + parent_among(end.parents).size());
+    table.set_parents(handle, table.at(handle).started == 0 ? end.parents : first_parent);
     table.at(handle).failures = row.failures;
   }
   return true;
@@ -133,7 +143,7 @@ void TableSaver::write_piece(uint64_t if_last) {
   if (!next) encode_at(piece.data(), header_naming(own_));
   context_.log.append_one({.tag = table_tag_,
                            .data = piece.view(),
-                           .id = context_.fresh_id("piece/"),
+                           .id = context_.fresh_id(kPiecePrefix),
                            .if_last = if_last,
                            .hold = client::Hold::kHold},
                           lifetime_.guard([this, complete = !next](const Reply<client::Appended>& reply) {

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "client/json/view.h"
+#include "common/base/text.h"
 #include "common/wire/workflow.h"
 #include "server/workflows/notes.h"
 
@@ -14,16 +15,34 @@ using State = Standing::State;
 constexpr uint32_t kPageRecords = 1024;
 constexpr Bytes kUnusedId = "workflow/";
 
+bool is_systems_note(Bytes id) {
+  constexpr std::array kPrefixes{kSuspendPrefix, kFailurePrefix, kRetryPrefix, kChildPrefix, kLostPrefix};
+  return id == kStartId || id == kCancelId ||
+         std::ranges::any_of(kPrefixes, [&](Bytes prefix) { return id.starts_with(prefix); });
+}
+
+// An input of version 1 names no format, and has nothing but its value.
+bool is_workflows(const json::View& round) {
+  bool names_format = false;
+  bool has_other_fields = false;
+  const bool is_object = round.for_each_member([&](const json::View& name, const json::View& /*value*/) {
+    names_format |= name.text() == "workflow_format";
+    has_other_fields |= name.text() != "value";
+  });
+  return is_object && (names_format || !has_other_fields);
+}
+
 class Search : public std::enable_shared_from_this<Search> {
  public:
   Search(Log& log, std::string id, std::optional<client::Milliseconds> timeout, Callback<Standing> done)
       : log_(log), id_(std::move(id)), timeout_(timeout), done_(std::move(done)) {}
 
   void read() {
-    log_.read({.tag = id_, .upto = upto_, .limit = limit_, .backward = true, .timeout = timeout_},
-              [self = shared_from_this()](const Reply<client::Page>& page) {
-                page ? self->on_page(*page) : self->on_error(page.error());
-              });
+    log_.read(
+        {.tag = id_, .after = after_, .upto = upto_, .limit = limit_, .backward = true, .timeout = timeout_},
+        [self = shared_from_this()](const Reply<client::Page>& page) {
+          page ? self->on_page(*page) : self->on_error(page.error());
+        });
   }
 
  private:
@@ -34,9 +53,10 @@ class Search : public std::enable_shared_from_this<Search> {
       if (record.tag != id_) continue;
       if (record.id == wire::kResultId) return finish(State::kEnded);
       if (wire::is_note(record.id)) take_note(record);
-      if (begins_round(record.id)) take_round(record);
+      if (begins_round(record)) take_round(record);
       if (standing_.checkpointed) return finish(State::kLive);
     }
+    if (!page.more && after_ != 0) return finish(State::kGone);
     if (!page.more) return finish(standing_.round == 0 ? State::kUnstarted : State::kLive);
     upto_ = page.next;
     read();
@@ -47,15 +67,22 @@ class Search : public std::enable_shared_from_this<Search> {
     if (record.tag == id_) {
       if (!record.id.starts_with(kChildPrefix)) return;
       for (const Bytes child : record.also()) heard_from_.emplace(child);
-    } else if ((record.id == kStartId || record.id == kErasedId) && !heard_from_.contains(record.tag)) {
-      standing_.children.emplace(record.tag,
-                                 record.id == kStartId ? std::optional(record.seq) : std::nullopt);
+    } else if (record.id == kStartId && !heard_from_.contains(record.tag)) {
+      standing_.children.emplace(
+          record.tag,
+          Standing::Child{record.seq, text(kChildPrefix, json::View::of(record.data)["nonce"].text())});
+    } else if (is_tombstone(record) && !heard_from_.contains(record.tag)) {
+      standing_.children.emplace(record.tag, Standing::Child());
     }
   }
 
   void take_note(const client::Record& note) {
     const Phase phase = phase_after(note.id);
-    if (note.id == kStartId) standing_.start = note.seq;
+    if (is_systems_note(note.id)) standing_.evidence = note.seq;
+    if (note.id == kStartId) {
+      standing_.start = note.seq;
+      starts_tags_ = note.packed_also;
+    }
     standing_.dispatched |= note.id == kStartId || phase != Phase::kRunning;
     if (phase == Phase::kWaiting) take_untaken(note, json::View::of(note.data)["untaken"]);
     if (standing_.phase) return;
@@ -75,9 +102,15 @@ class Search : public std::enable_shared_from_this<Search> {
     standing_.round = record.seq;
     standing_.checkpointed = record.id != kInputId;
     standing_.dispatched |= round["started"].exists();
+    standing_.was_cancelled = standing_.checkpointed && round["was_cancelled"].spelling() == "true";
+    if (is_workflows(round)) standing_.evidence = record.seq;
     const json::View parent = round["parent"];
-    standing_.parent = parent["id"].text();
-    standing_.parent_note = parent["note"].text();
+    std::string id = parent["id"].text();
+    std::string note = parent["note"].text();
+    if (broken_tag_limit(id) || broken_id_limit(note) || !note.starts_with(kChildPrefix)) return;
+    standing_.parent_is_proven = carries({.packed_also = starts_tags_}, id);
+    standing_.parent = std::move(id);
+    standing_.parent_note = std::move(note);
   }
 
   void on_error(const client::Error& error) {
@@ -88,10 +121,13 @@ class Search : public std::enable_shared_from_this<Search> {
       return read();
     }
     standing_.trimmed_before = error.seq;
-    // A newer checkpoint may have released this round meanwhile. So a history is gone only if it stood still.
-    if (std::exchange(last_before_, standing_.last) == standing_.last) return finish(State::kGone);
-    standing_ = {};
+    // A newer checkpoint may have released this round meanwhile. So a history is gone only if the records
+    // that have come since have none.
+    if (std::exchange(has_begun_again_, true) && standing_.last == after_) return finish(State::kGone);
+    after_ = standing_.last;
+    standing_ = {.last = after_, .trimmed_before = error.seq, .evidence = standing_.evidence};
     heard_from_.clear();
+    starts_tags_.clear();
     upto_.reset();
     limit_ = kPageRecords;
     read();
@@ -108,17 +144,24 @@ class Search : public std::enable_shared_from_this<Search> {
   const Callback<Standing> done_;
   std::optional<uint64_t> upto_;
   uint32_t limit_ = kPageRecords;
-  std::optional<uint64_t> last_before_;  // In the search before.
+  uint64_t after_ = 0;  // Earlier passes have met no checkpoint up to here.
+  bool has_begun_again_ = false;
+  std::string starts_tags_;  // Packed.
   Standing standing_;
   std::set<std::string, std::less<>> heard_from_;
 };
 
 }  // namespace
 
-bool begins_round(Bytes id) {
+bool begins_round(const client::Record& record) {
+  const Bytes id = record.id;
+  if (id == kInputId) return true;
   const Bytes unnumbered = id.substr(std::min(id.find_first_not_of("0123456789"), id.size()));
-  return id == kInputId || id == "checkpoint" || unnumbered == "/checkpoint";
+  return (id == "checkpoint" || unnumbered == "/checkpoint") &&
+         json::View::of(record.data)["round"].count() > 0;
 }
+
+bool carries(const client::Record& record, Bytes tag) { return std::ranges::count(record.also(), tag) > 0; }
 
 void read_standing(Log& log, std::string id, std::optional<client::Milliseconds> timeout,
                    Callback<Standing> done) {
@@ -147,12 +190,12 @@ void read_standing_of_any_tag(Log& log, const std::string& tag, const Callback<S
 
 // A read by ID fails just past its record if that is erased. But after a trim it fails also for an ID that
 // the tag never had.
-void find_erased_start(Log& log, const std::string& tag, const Callback<uint64_t>& done) {
-  log.read(client::Read::by_id(tag, kStartId), [=, &log](const Reply<client::Page>& start) {
-    if (start) return done(0);
-    if (start.error().code != ErrorCode::kTrimmed) return done(start.error());
+void find_erased(Log& log, const std::string& tag, Bytes id, const Callback<uint64_t>& done) {
+  log.read(client::Read::by_id(tag, id), [=, &log](const Reply<client::Page>& found) {
+    if (found) return done(0);
+    if (found.error().code != ErrorCode::kTrimmed) return done(found.error());
     log.read(client::Read::by_id(tag, kUnusedId),
-             [=, past = start.error().seq](const Reply<client::Page>& none) {
+             [=, past = found.error().seq](const Reply<client::Page>& none) {
                if (!none && none.error().code != ErrorCode::kTrimmed) return done(none.error());
                done(none ? past - 1 : 0);
              });

@@ -11,8 +11,10 @@ namespace metalog::dispatcher {
 inline constexpr std::string_view kInputId = "input";
 inline constexpr std::string_view kUntakenId = "untaken";
 
-// Whether this request ID is an input's or a checkpoint's.
-bool begins_round(std::string_view id);
+// Whether it is an input or a checkpoint.
+bool begins_round(const client::Record& record);
+// As a further tag.
+bool carries(const client::Record& record, Bytes tag);
 
 struct Standing {
   enum class State {
@@ -22,25 +24,34 @@ struct Standing {
     kGone,  // Records that a run would need are trimmed or erased.
   };
 
+  struct Child {
+    std::optional<uint64_t>
+        start;         // Without it the record is a tombstone, which may also have been a signal.
+    std::string note;  // The request ID for its outcome.
+  };
+
   State state = State::kUnstarted;
   uint64_t last = 0;            // The tag's last record, if that can be read.
   uint64_t trimmed_before = 0;  // Of one that is gone, as the failed read had it.
+  // The oldest record read that only a workflow would have. Any tag may use the ID `input`, or lose records.
+  uint64_t evidence = 0;
 
   // The rest is of a live one.
   uint64_t round = 0;  // The record that begins its round.
   bool checkpointed = false;
-  bool dispatched = false;  // The cluster runs it.
+  bool dispatched = false;     // The cluster runs it.
+  bool was_cancelled = false;  // In an earlier round.
   std::optional<uint64_t> start;
   std::optional<Phase> phase;  // By its round's last note,
   uint64_t until_ms = Workflow::kNoTime;
   std::string parent;       // If that awaits it,
   std::string parent_note;  // under this request ID.
+  // Its start carries the parent's tag, so whoever named that parent could append to it.
+  bool parent_is_proven = false;
   // So many signals were untaken at this record, which is its last suspension or checkpoint.
   uint64_t untaken = 0;
   uint64_t untaken_at = 0;
-  // Those that it has started and not heard from, with the start's number. Without one the record is a
-  // tombstone, which may also have been a signal.
-  std::map<std::string, std::optional<uint64_t>> children;
+  std::map<std::string, Child> children;  // Those that it has started and not heard from.
 };
 
 // Reads backward to the newest checkpoint, or else the whole history.
@@ -48,7 +59,8 @@ void read_standing(Log& log, std::string id, std::optional<client::Milliseconds>
                    Callback<Standing> done);
 // A tag that has no input isn't read, since it may be long.
 void read_standing_of_any_tag(Log& log, const std::string& tag, const Callback<Standing>& done);
-// The number of its start if that is erased. Zero if it had none, or a trim has made that unknowable.
-void find_erased_start(Log& log, const std::string& tag, const Callback<uint64_t>& done);
+// The number of its record with this ID, if that is erased. Zero if it had none, or a trim has made that
+// unknowable.
+void find_erased(Log& log, const std::string& tag, Bytes id, const Callback<uint64_t>& done);
 
 }  // namespace metalog::dispatcher

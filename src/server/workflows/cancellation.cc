@@ -1,0 +1,172 @@
+#include "client/json/view.h"
+#include "common/wire/workflow.h"
+#include "server/workflows/notes.h"
+#include "server/workflows/request_parts.h"
+
+namespace metalog::dispatcher {
+namespace {
+
+using client::Hold;
+using Appended = Reply<client::Appended>;
+using State = Standing::State;
+
+client::Error started_later() {
+  return {.retry = true,
+          .message = "the workflow may have started after this call began, so nothing was done"};
+}
+
+// A child's result, from its note to its parent. The values keep their spelling.
+std::string own_outcome(Bytes note) {
+  const auto told = json::View::of(note);
+  const json::View own = told["own"];
+  if (!own.is_object()) return std::string(note);
+  std::map<std::string, Bytes> fields;
+  const auto take = [&](const json::View& name, const json::View& value) {
+    fields[name.text()] = value.spelling();
+  };
+  told.for_each_member(take);
+  own.for_each_member(take);
+  fields.erase("own");
+  std::string outcome;
+  for (const auto& [name, value] : fields)
+    outcome += text(outcome.empty() ? "" : ",", json::quoted(name), ':', value);
+  return '{' + outcome + '}';
+}
+
+// One cancellation, from its first read to its last append.
+class Cancellation : public std::enable_shared_from_this<Cancellation> {
+ public:
+  Cancellation(Log& log, Addressee to, Bytes reason, bool force, Callback<bool> done)
+      : log_(log), to_(std::move(to)), reason_(reason), force_(force), done_(std::move(done)) {}
+
+  void begin() { read_standing(log_, to_.id, to_.timeout, then(&Cancellation::on_standing)); }
+
+ private:
+  // A callback that goes on with `next`, unless the request has failed.
+  template <class T>
+  Callback<T> then(void (Cancellation::*next)(const T&)) {
+    return [self = shared_from_this(), next](const Reply<T>& reply) {
+      reply ? (*self.*next)(*reply) : self->done_(reply.error());
+    };
+  }
+
+  void on_standing(const Standing& standing) {
+    standing_ = standing;
+    if (standing.state == State::kEnded) return done_(false);
+    if (standing.state == State::kGone) return force_ ? look_for_workflow() : done_(gone(standing));
+    if (standing.state == State::kUnstarted || standing.evidence == 0) return done_(unstarted());
+    if (is_later(standing.round)) return done_(started_later());
+    if (force_) return find_parent();
+    // A trim may have taken the first cancel, whose request ID would have kept this one out.
+    if (standing.was_cancelled) return done_(true);
+    append(kCancelId, text('{', kFormatField, field("reason", reason_), '}'), Hold::kHoldIfNew);
+  }
+
+  bool is_later(uint64_t seq) const { return to_.upto && seq > *to_.upto; }
+
+  // Any tag may have lost records. Ending one that is no workflow would release the rest.
+  void look_for_workflow() {
+    if (standing_.evidence != 0) return end_lost(standing_.evidence);
+    find_erased(log_, to_.id, kInputId, then(&Cancellation::end_lost));
+  }
+
+  void end_lost(const uint64_t& evidence) {
+    if (evidence == 0)
+      return done_(invalid("the tag has lost records, and nothing shows that it is a workflow"));
+    is_later(evidence) ? done_(started_later()) : append(wire::kResultId, kLostResult, Hold::kRelease);
+  }
+
+  // Whoever may append to the workflow could have named any parent, and this call may have wider rights. Once
+  // a checkpoint has replaced the start, only the parent's own records can bear the claim out.
+  void find_parent() {
+    if (standing_.parent_is_proven) return tell_parent();
+    if (standing_.parent.empty() || !standing_.checkpointed) return end();
+    log_.read(by_id(parent(), standing_.parent_note),
+              [self = shared_from_this()](const Reply<client::Page>& page) {
+                if (!page && page.error().code != ErrorCode::kTrimmed) return self->done_(page.error());
+                const std::optional<client::Record> told = page ? page->first() : std::nullopt;
+                if (told && carries(*told, self->to_.id)) return self->record_result(own_outcome(told->data));
+                read_standing(self->log_, self->standing_.parent, self->to_.timeout,
+                              self->then(&Cancellation::on_parents_standing));
+              });
+  }
+
+  void on_parents_standing(const Standing& parent) {
+    const auto child = parent.children.find(to_.id);
+    child != parent.children.end() && child->second.note == standing_.parent_note ? tell_parent() : end();
+  }
+
+  Addressee parent() const { return {standing_.parent, to_.timeout}; }
+  std::string error_field() const {
+    return field("error", reason_.empty() ? "the workflow was cancelled" : reason_);
+  }
+
+  // A parent that awaits the workflow must hear first, or a crash in between would leave it waiting.
+  void tell_parent() {
+    // `Cancelled` would tell the parent that it was cancelled itself.
+    const std::string outcome =
+        text(R"({"classes":["ChildCancelled"])", error_field(), R"(,"own":{"classes":["Cancelled"]}})");
+    const Bytes also = to_.id;
+    const client::Batch::Entry entry{outcome, standing_.parent_note, {&also, 1}};
+    log_.append({standing_.parent, {&entry, 1}, {}, to_.timeout, Hold::kHoldIfNew, to_.passed},
+                [self = shared_from_this()](const Appended& told) { self->on_told(told); });
+  }
+
+  void on_told(const Appended& told) {
+    done_ = told ? in_doubt(done_, ". Its parent has been told already, so repeat the cancel")
+                 : after(told.error(), done_);
+    if (told || is_too_late(told.error())) return end();
+    if (told.error().code != ErrorCode::kIdReused) return done_(told.error());
+    log_.read(by_id(parent(), standing_.parent_note), then(&Cancellation::end_as_told));
+  }
+
+  // The workflow has just told its parent another outcome.
+  void end_as_told(const client::Page& page) {
+    const std::optional<client::Record> told = page.first();
+    told ? record_result(own_outcome(told->data))
+         : done_(invalid("its parent's history has just been deleted"));
+  }
+
+  void end() { record_result(text(R"({"classes":["Cancelled"])", error_field(), '}')); }
+
+  // No run lists the signals that are left, so all since the last count are given as untaken.
+  void record_result(const std::string& result) {
+    const std::string untaken =
+        text(R"({"count":)", standing_.untaken, R"(,"signals":[],"seen":)", standing_.untaken_at, '}');
+    const std::array<client::Batch::Entry, 2> entries{{{untaken, kUntakenId}, {result, wire::kResultId}}};
+    log_.append({to_.id, entries, {}, to_.timeout, Hold::kRelease, to_.passed},
+                [self = shared_from_this(), result](const Appended& reply) {
+                  if (reply || reply.error().code != ErrorCode::kIdReused) return self->finish(reply);
+                  // A run may have died between its own list and its result.
+                  self->done_ = after(reply.error(), self->done_);
+                  self->append(wire::kResultId, result, Hold::kRelease);
+                });
+  }
+
+  void append(Bytes id, Bytes data, Hold hold) {
+    log_.append_one(
+        {.tag = to_.id, .data = data, .id = id, .timeout = to_.timeout, .passed = to_.passed, .hold = hold},
+        [self = shared_from_this()](const Appended& reply) { self->finish(reply); });
+  }
+
+  void finish(const Appended& reply) {
+    if (reply || is_too_late(reply.error())) return done_(reply.ok());
+    // Another cancellation came first, or another result.
+    reply.error().code == ErrorCode::kIdReused ? done_(!force_) : done_(reply.error());
+  }
+
+  Log& log_;
+  const Addressee to_;
+  const std::string reason_;
+  const bool force_;
+  Callback<bool> done_;
+  Standing standing_;
+};
+
+}  // namespace
+
+void cancel_workflow(Log& log, const Addressee& to, Bytes reason, bool force, Callback<bool> done) {
+  std::make_shared<Cancellation>(log, to, reason, force, std::move(done))->begin();
+}
+
+}  // namespace metalog::dispatcher

@@ -1,0 +1,127 @@
+// Starts and cancels whose appends meet a crash, a trim or a refusal.
+#include "dispatcher/stories.h"
+
+namespace metalog::sim {
+namespace {
+
+using client::Callback;
+using client::ErrorCode;
+using client::Hold;
+using client::Outcome;
+using testing::IsEmpty;
+
+// Lets a test answer chosen requests in the engine's place.
+class Meddler final : public dispatcher::Log {
+ public:
+  using Verdict = std::optional<client::Error>;
+
+  explicit Meddler(Log& log) : log_(log) {}
+
+  void append(const client::Batch& batch, Callback<client::Appended> done) override {
+    const Verdict error = on_append(batch.tag);
+    error ? done(*error) : log_.append(batch, done);
+  }
+  void read(const client::Read& read, Callback<client::Page> done) override {
+    read_error ? done(*read_error) : log_.read(read, done);
+  }
+  void release(const client::Release& release, Callback<std::string> done) override {
+    log_.release(release, done);
+  }
+  void held(const client::ListHeld& list, Callback<client::HeldPage> done) override { log_.held(list, done); }
+  void partitions(Callback<std::string> done) override { log_.partitions(done); }
+  void erasures(uint64_t after, Callback<std::string> done) override { log_.erasures(after, done); }
+
+  std::function<Verdict(Bytes tag)> on_append = [](Bytes /*tag*/) { return Verdict(); };
+  Verdict read_error;
+
+ private:
+  Log& log_;
+};
+
+class Requests : public Undispatched {
+ protected:
+  client::Reply<bool> start_once(const char* id, Bytes input = "") {
+    return await<bool>(
+        [&](WireLog& /*log*/, auto done) { dispatcher::start_workflow(meddler, {id}, input, "", done); });
+  }
+  void checkpoint_and_trim(const char* id, Bytes fields = "") {
+    append({.tag = id, .data = "{}", .id = "input", .hold = Hold::kHold});
+    append({.tag = id, .data = text(R"({"round":1,"workflow_format":2)", fields, '}'), .id = "checkpoint"});
+    const client::Release earlier{.tag = id, .before = history(id).back().seq};
+    EXPECT_TRUE(await<std::string>([&](WireLog& log, auto done) { log.release(earlier, done); }));
+    trim_all();
+  }
+  std::string last_id_of(const char* id) {
+    return std::string(
+        await<client::Page>([&](WireLog& log, auto done) { log.read(client::Read::latest(id), done); })
+            ->first()
+            ->id);
+  }
+
+  Meddler meddler{log()};
+};
+
+TEST_F(Requests, AForcedCancellationEndsAWorkflowWhoseRunDiedJustBeforeItsResult) {
+  EXPECT_TRUE(*start_once("ship/1"));
+  append({.tag = "ship/1", .data = R"({"count":1})", .id = "untaken"});
+  EXPECT_TRUE(*cancel("ship/1", true));
+  EXPECT_EQ(last_id_of("ship/1"), "result");
+  EXPECT_THAT(cluster.engine(0).held(""), IsEmpty());
+}
+
+TEST_F(Requests, AForcedCancellationThatFailsAfterTellingTheParentIsInDoubt) {
+  start_child("ship/child", "ship/parent", {});
+  await_acknowledgements();
+  meddler.on_append = [](Bytes tag) {
+    return tag == "ship/child" ? Meddler::Verdict(client::Error()) : std::nullopt;
+  };
+  const auto reply = await<bool>([&](WireLog& /*log*/, auto done) {
+    dispatcher::cancel_workflow(meddler, {"ship/child"}, "", true, done);
+  });
+  EXPECT_EQ(reply.error().outcome, Outcome::kUnknown);
+  EXPECT_TRUE(*cancel("ship/child", true));
+}
+
+TEST_F(Requests, ACancellationThatAnEarlierRoundWasGivenIsNotRecordedAgain) {
+  checkpoint_and_trim("ship/1", R"(,"was_cancelled":true)");
+  EXPECT_TRUE(*cancel("ship/1", false));
+  EXPECT_EQ(last_id_of("ship/1"), "checkpoint");
+}
+
+TEST_F(Requests, AStartKeepsTheDoubtOfItsAppendWhenItsReadFails) {
+  meddler.on_append = [](Bytes /*tag*/) { return client::Error{ErrorCode::kConflict, Outcome::kUnknown}; };
+  meddler.read_error = client::Error();
+  EXPECT_EQ(start_once("ship/1").error().outcome, Outcome::kUnknown);
+}
+
+TEST_F(Requests, ASecondStartNeedsNoRightToRead) {
+  meddler.read_error = client::Error{ErrorCode::kForbidden};
+  EXPECT_TRUE(*start_once("ship/1", "1"));
+  const auto second = start_once("ship/1", "2");
+  EXPECT_TRUE(second && !*second);
+}
+
+TEST_F(Requests, AStartHandsOverAWorkflowWhoseFirstRoundIsTrimmedUnlessTheClusterRunsIt) {
+  checkpoint_and_trim("ship/own");
+  checkpoint_and_trim("ship/started", R"(,"started":true)");
+  for (const char* id : {"ship/own", "ship/started"}) EXPECT_FALSE(*start_once(id));
+  EXPECT_EQ(last_id_of("ship/own"), dispatcher::kStartId);
+  EXPECT_EQ(last_id_of("ship/started"), "checkpoint");
+}
+
+TEST_F(Requests, ACensusEndsThoughAHeldTagThatHasLostRecordsNeverRests) {
+  append({.tag = "queue", .id = "old", .hold = Hold::kHold});
+  append({.tag = "queue", .id = "kept"});
+  const client::Release earlier{.tag = "queue", .before = history("queue").back().seq};
+  EXPECT_TRUE(await<std::string>([&](WireLog& log, auto done) { log.release(earlier, done); }));
+  trim_all();
+  boot_all();
+  start("ship/1");
+  for (int jobs = 0; total("dispatcher_partitions") < 4 || !ended.contains("ship/1"); ++jobs) {
+    ASSERT_LT(jobs, 5000);
+    append({.tag = "queue", .id = text("job", jobs)});
+  }
+}
+
+}  // namespace
+}  // namespace metalog::sim
