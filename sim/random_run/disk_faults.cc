@@ -79,4 +79,24 @@ void Faults::fail_reads() {
   later([&host] { host.disk().options.failing_reads = 0; });
 }
 
+// No byte is lost, so it may strike any number of replicas.
+void Faults::interrupt_reads() {
+  const double share = one_of(random_, {0.3, 1.0});
+  const Unreadable fault{.name = one_of(random_, {"", "", "segment-", "index", "held-", "drafts"}),
+                         .after = any_scale(random_, 1, 40) - 1,
+                         .times = one_of<size_t>(random_, {1, 5, SIZE_MAX})};
+  const bool restarts = random_.chance(0.6);
+  for (const Node* node : cluster_.nodes(Role::kStorage)) {
+    if (!random_.chance(share)) continue;
+    trace("interrupted reads", *node);
+    node->each([&](Host* loop) {
+      loop->disk().options.unreadable = fault;
+      later([loop] { loop->disk().options.unreadable.reset(); });
+    });
+    if (!restarts) continue;
+    node->crash();
+    boot_later(*node);
+  }
+}
+
 }  // namespace metalog::sim

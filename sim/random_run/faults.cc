@@ -33,7 +33,8 @@ Faults::Faults(SimCluster& cluster, uint64_t seed, bool beyond_f)
                                                                  {&Faults::wipe, damage},
                                                                  {&Faults::roll_back, damage},
                                                                  {&Faults::flip_bits, damage},
-                                                                 {&Faults::fail_reads, 1}};
+                                                                 {&Faults::fail_reads, 1},
+                                                                 {&Faults::interrupt_reads, 2}};
   while (mix_.empty()) {
     for (const auto& [fault, weight] : faults) mix_.maybe_add(random_, fault, weight);
   }

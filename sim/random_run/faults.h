@@ -50,6 +50,7 @@ class Faults {
   void roll_back();
   void flip_bits();
   void fail_reads();
+  void interrupt_reads();
 
   Node& any_node();
   Node& any_node_with_disk();

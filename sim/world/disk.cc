@@ -236,7 +236,7 @@ Status SimDisk::admit_read(const std::string& name, uint64_t offset, size_t size
                       take_fault(fault->times);
   if (!is_hit && !take_fault(options.failing_reads)) return {};
   ++counts_.failed_reads;
-  return io_error();
+  return Failure{text("can't read ", name, ": input/output error"), EIO, name};
 }
 
 Status SimDisk::admit_change() {

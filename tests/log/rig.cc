@@ -1,6 +1,7 @@
 #include "log/rig.h"
 
 #include <algorithm>
+#include <cerrno>
 
 #include "support/metric.h"
 
@@ -15,10 +16,22 @@ Status Rig::boot() {
   log.reset();
   host.boot();
   auto opened = Log::open(host.env(), options);
-  if (!opened) return opened.failure();
+  if (!opened) {
+    give_up_if_damaged(opened.failure());
+    return opened.failure();
+  }
   log = std::move(*opened);
-  host.on_poll = [this] { return log->poll(); };
+  host.on_poll = [this] {
+    if (log->bad_file() && give_up_if_damaged(*log->bad_file())) host.env().reboot(log->bad_file()->message);
+    return log->poll();
+  };
   return {};
+}
+
+bool Rig::give_up_if_damaged(const Failure& failure) {
+  if (failure.error_number != EBADMSG) return false;
+  std::ignore = host.disk().remove(failure.file);
+  return true;
 }
 
 void Rig::restart(sim::Ending ending) {

@@ -36,6 +36,8 @@ class Rig {
   ~Rig() { host.crash(); }
 
   Status boot();
+  // Plays a loop whose shards are safe elsewhere: it removes a file that is damaged beyond repair.
+  bool give_up_if_damaged(const Failure& failure);
   void restart(sim::Ending ending = sim::Ending::kPowerLoss);
 
   Written append(ShardId shard, size_t size_bytes, uint32_t count = 1);

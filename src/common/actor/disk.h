@@ -26,7 +26,8 @@ class File {
   using Callback = std::function<void(Status)>;
   virtual ~File() = default;
 
-  // Blocking. A read that the file's end cuts short fails.
+  // Blocking. A read that the file's end cuts short fails with ENODATA. Any other that fails names the
+  // `file`.
   virtual Status read(uint64_t offset, std::span<char> into) = 0;
   virtual Status write(uint64_t offset, Bytes bytes) = 0;
   // After a failure, what was written since the last sync may be lost even if it still reads back.

@@ -54,4 +54,8 @@ Result<std::string> read_small_file(Disk& disk, const std::string& name, const F
   return std::string(envelope.content);
 }
 
+bool is_missing_or_damaged(const Failure& failure) {
+  return failure.error_number == ENOENT || failure.error_number == EBADMSG;
+}
+
 }  // namespace metalog

@@ -13,6 +13,8 @@ namespace metalog {
 struct Failure {
   std::string message;   // Names the cause, for a person.
   int error_number = 0;  // The errno, if there was one.
+  // The name of a file whose bytes couldn't be had: a read of it failed, or it is damaged beyond repair.
+  std::string file;
 };
 
 template <class T>

@@ -32,7 +32,10 @@ void Transfer::run() {
 Status Transfer::status() const {
   if (error_number == 0) return {};
   if (error_number == ENODATA) return Failure{"can't read " + *path + ": it ends too soon", ENODATA};
-  return system_failure((kind == Kind::kRead ? "can't read " : "can't write ") + *path, error_number);
+  if (kind != Kind::kRead) return system_failure("can't write " + *path, error_number);
+  Failure failure = system_failure("can't read " + *path, error_number);
+  failure.file = path->substr(path->rfind('/') + 1);
+  return failure;
 }
 
 }  // namespace metalog

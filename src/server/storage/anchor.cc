@@ -16,15 +16,22 @@ FileFormat format_of(const Env& env, uint32_t version = 2) {
 
 }  // namespace
 
-Anchor::Anchor(Env& env) : env_(env) {
-  const auto content = read_small_file(env.disk(), kName, format_of(env));
-  if (content) {
-    saved_ = decode<Point>(*content).value_or(Point{});
-  } else if (const auto old = read_small_file(env.disk(), kName, format_of(env, 1))) {
-    saved_ = decode<Point>(*old + encoded(IncarnationId{}) + encoded(MetaIndex())).value_or(Point{});
-  } else if (content.failure().error_number == EPROTO) {
-    foreign_ = content.failure().message;
+Result<Anchor> Anchor::read(Env& env) {
+  Anchor anchor(env);
+  auto content = read_small_file(env.disk(), kName, format_of(env));
+  if (!content && content.failure().error_number == EPROTO) {
+    const auto old = read_small_file(env.disk(), kName, format_of(env, 1));
+    if (old) content = *old + encoded(IncarnationId{}) + encoded(MetaIndex());
+    if (!old && old.failure().error_number != EPROTO) return old.failure();
   }
+  if (content) {
+    anchor.saved_ = decode<Point>(*content).value_or(Point{});
+  } else if (content.failure().error_number == EPROTO) {
+    anchor.foreign_ = content.failure().message;
+  } else if (!is_missing_or_damaged(content.failure())) {
+    return content.failure();
+  }
+  return anchor;
 }
 
 std::optional<std::string> Anchor::objection(const State& state, bool current) const {

@@ -9,8 +9,10 @@ namespace metalog::storage {
 
 class Anchor {
  public:
-  // Blocking. A missing or damaged file vouches for nothing.
-  explicit Anchor(Env& env);
+  // For an empty folder.
+  explicit Anchor(Env& env) : env_(env) {}
+  // Blocking. A missing or damaged file vouches for nothing, and one that can't be read is a failure.
+  static Result<Anchor> read(Env& env);
 
   // Why this loop must not follow the metalog, if it mustn't. `current` says that the State is newer than
   // anything that an earlier boot saw.

@@ -1,11 +1,10 @@
 #include "server/storage/storage.h"
 
-#include <cerrno>
-
 #include "common/actor/folder_owner.h"
 #include "server/routing/gateways.h"
 #include "server/routing/grid.h"
 #include "server/storage/anchor.h"
+#include "server/storage/bad_file.h"
 #include "server/storage/checkpointer.h"
 #include "server/storage/congestion.h"
 #include "server/storage/erase/purger.h"
@@ -14,6 +13,7 @@
 #include "server/storage/reads/fetcher.h"
 #include "server/storage/scheduler.h"
 #include "server/storage/trim/footprint.h"
+#include "server/storage/unopened.h"
 
 namespace metalog {
 namespace storage {
@@ -22,9 +22,14 @@ namespace {
 constexpr uint64_t kSegmentsPerCheckpoint = 8;
 constexpr Duration kBusyFor = 200ms;
 
+// Then the index has markers and postings of held records that the log can't give again.
+bool is_trimmed(const Log& log) {
+  return std::ranges::any_of(log.shards(), [&](ShardId shard) { return log.span(shard).begin > Offset(); });
+}
+
 class Storage final : public Actor, private Feed::Listener {
  public:
-  Storage(Env& env, const StorageOptions& options, FolderOwner owner, std::unique_ptr<Log> log,
+  Storage(Env& env, const StorageOptions& options, FolderOwner owner, Anchor anchor, uint64_t purged, std::unique_ptr<Log> log,
           std::unique_ptr<Index> index)
       : env_(env),
         configured_(options.seeds),
@@ -45,11 +50,14 @@ class Storage final : public Actor, private Feed::Listener {
                  options.id_grace_records,
                  options.checks_short_paths},
         checkpointer_(context_, kSegmentsPerCheckpoint * options.log.segment_bytes,
-                      [this] { return save(); }) {
+                      [this] { return save(); }),
+ anchor_(std::move(anchor)) {
+    context_.purged = purged;
     index_->on_upcoming([&log = *log_](std::span<const Location> records) { log.prefetch(records); });
   }
 
   void receive(Address from, const Message& message) override {
+    if (bad_file_) return receive_while_stopped(from, message);
     if (is_bundle(message.type)) return on_bundle(from, message);
     if (const auto forward = message.as<wire::Forward>()) return on_forward(from, *forward);
     if (const auto reply = message.as<wire::AdminReply>()) {
@@ -70,6 +78,7 @@ class Storage final : public Actor, private Feed::Listener {
   void lost(Address peer) override { feed_.lost(peer); }
 
   Time poll() override {
+    if (bad_file_) return poll_while_stopped();
     context_.next_turn = kNever;
     context_.followers_are_read = gateway_.in_use();
     if (registered_) {
@@ -84,6 +93,8 @@ class Storage final : public Actor, private Feed::Listener {
     context_.wake_at(log_->poll());
     context_.wake_at(index_->poll());
     context_.wake_at(held_disk_.poll());
+    if (log_->bad_file()) return stop_for(*log_->bad_file(), false);
+    if (index_->bad_file()) return stop_for(*index_->bad_file(), !is_trimmed(*log_));
     report();
     context_.wake_at(feed_.poll());
     return context_.next_turn;
@@ -144,6 +155,7 @@ class Storage final : public Actor, private Feed::Listener {
     if (log_->full()) health.problem = "the disk is full";
     if (!registered_) health.problem = "the sequencers have yet to register this boot";
     if (leftovers_) health.problem = leftovers_->problem();
+    if (bad_file_) health.problem = bad_file_->problem();
     if (!feed_.connected()) health.problem = feed_.outage();
   }
 
@@ -158,6 +170,21 @@ class Storage final : public Actor, private Feed::Listener {
   Replica* wake(ShardId shard) {
     scheduler_.wake(shard);
     return find(shard);
+  }
+
+  Time stop_for(const Failure& failure, bool recomputable) {
+    bad_file_.emplace(env_, feed_, failure, recomputable);
+    return poll_while_stopped();
+  }
+
+  void receive_while_stopped(Address from, const Message& message) {
+    if (const auto reply = message.as<wire::AdminReply>()) return bad_file_->on_reply(*reply);
+    feed_.receive(from, message);
+  }
+
+  Time poll_while_stopped() {
+    const Time next = bad_file_->poll();
+    return std::min(next, feed_.poll());
   }
 
   void pass_to_replica(Address from, const Message& message) {
@@ -234,13 +261,19 @@ class Storage final : public Actor, private Feed::Listener {
     }
     // A restored metalog may name the boot that this one replaced, and must not take this one back.
     replaces_ = env_.boot;
+    if (bad_file_) return;
     if (registered_) return follow_placement({});
     if (const auto mismatch = mismatch_of_loops()) return env_.halt(*mismatch);
     std::vector<ShardId> unplaced = unplaced_on_disk();
     if (owner_.labelled() && anchor_.known()) unplaced.clear();
-    std::vector<ShardId> outdated = outdated_on_disk();
-    if (unplaced.empty() && outdated.empty()) return take_over_disk();
-    if (!leftovers_) leftovers_.emplace(env_, feed_, std::move(unplaced), std::move(outdated));
+    std::vector<UnfitShard> unfit = unfit_on_disk();
+    for (const auto& [shard, flaw] : unfit) {
+      if (state.shard(shard).replicas.size() > 1) continue;
+      return env_.halt(text("its copy of shard ", shard, " ", flaw, ", and there is no other replica: put its files back, "
+                            "or restore the cluster from a backup"));
+    }
+    if (unplaced.empty() && unfit.empty()) return take_over_disk();
+    if (!leftovers_) leftovers_.emplace(env_, feed_, std::move(unplaced), std::move(unfit));
   }
 
   std::optional<std::string> mismatch_of_loops() const {
@@ -257,10 +290,20 @@ class Storage final : public Actor, private Feed::Listener {
     return shards;
   }
 
-  std::vector<ShardId> outdated_on_disk() const {
-    std::vector<ShardId> shards = shards_on_disk();
-    std::erase_if(shards, [this](ShardId shard) { return !is_outdated(shard); });
-    return shards;
+  std::vector<UnfitShard> unfit_on_disk() const {
+    std::set<ShardId> indexed;
+    for (const SavedReplica& replica : checkpointer_.saved()) {
+      if (matches_log(*log_, replica)) indexed.insert(replica.shard);
+    }
+    std::vector<UnfitShard> unfit;
+    for (const ShardId shard : shards_on_disk()) {
+      if (is_outdated(shard)) {
+        unfit.push_back({shard, "has missed erasures"});
+      } else if (placed_here(shard) && log_->span(shard).begin > Offset() && !indexed.contains(shard)) {
+        unfit.push_back({shard, "has a trimmed log and no index for it"});
+      }
+    }
+    return unfit;
   }
 
   std::vector<ShardId> unplaced_on_disk() const {
@@ -279,9 +322,9 @@ class Storage final : public Actor, private Feed::Listener {
     owner_.claim(state.member_at(env_.self)->name);
     for (const ShardId shard : unplaced_on_disk()) discard_unless_placed(shard);
     std::vector<SavedReplica> saved = checkpointer_.saved();
-    for (const ShardId shard : outdated_on_disk()) {
-      discard(shard);
-      std::erase_if(saved, [&](const SavedReplica& replica) { return replica.shard == shard; });
+    for (const UnfitShard& unfit : unfit_on_disk()) {
+      discard(unfit.shard);
+      std::erase_if(saved, [&](const SavedReplica& replica) { return replica.shard == unfit.shard; });
     }
     follow_placement(saved);
   }
@@ -420,9 +463,10 @@ class Storage final : public Actor, private Feed::Listener {
   HeldDisk held_disk_;
   Context context_;
   Checkpointer checkpointer_;
-  Anchor anchor_{env_};
+  Anchor anchor_;
   Purger purger_{context_, anchor_};
   std::optional<Leftovers> leftovers_;  // While it waits to hear that they are spare.
+  std::optional<BadFile> bad_file_;  // Once there is one, the loop only follows the metalog.
   Gateway gateway_{env_};
   Congestion congestion_{context_};
   Footprint footprint_{context_, [this](ShardId shard, Offset end) {
@@ -441,32 +485,25 @@ class Storage final : public Actor, private Feed::Listener {
   Address asking_relay_{};  // One that is answered in this turn.
 };
 
-// Stands in for a loop whose files can't be opened, until the driver stops it.
-class Unopened final : public Actor {
- public:
-  Unopened(Env& env, const Failure& failure) : problem_(failure.message) {
-    failure.error_number == EPROTO ? env.halt(problem_) : env.reboot(problem_);
-  }
-
-  void receive(Address /*from*/, const Message& /*message*/) override {}
-  Time poll() override { return kNever; }
-  void describe(Health& health) const override { health.problem = problem_; }
-
- private:
-  const std::string problem_;
-};
-
 }  // namespace
 }  // namespace storage
 
 std::unique_ptr<Actor> make_storage(Env& env, const StorageOptions& options) {
+  auto anchor = storage::Anchor::read(env);
+  const auto unopened = [&](const Failure& failure, bool recomputable = false) {
+    return storage::make_unopened(env, options, failure, anchor ? std::optional(*anchor) : std::nullopt, recomputable);
+  };
   const auto owner = FolderOwner::read(env);
-  if (!owner) return std::make_unique<storage::Unopened>(env, owner.failure());
+  if (!owner) return unopened(owner.failure());
+  if (!anchor) return unopened(anchor.failure());
   auto log = Log::open(env, options.log);
-  if (!log) return std::make_unique<storage::Unopened>(env, log.failure());
-  auto index = Index::open(env, options.index);
-  if (!index) return std::make_unique<storage::Unopened>(env, index.failure());
-  return std::make_unique<storage::Storage>(env, options, *owner, std::move(*log), std::move(*index));
+  if (!log) return unopened(log.failure());
+  const bool is_trimmed = storage::is_trimmed(**log);
+  auto index = Index::open(env, options.index, is_trimmed ? Index::Remains::kKeepUntilCheckpoint : Index::Remains::kRemove);
+  if (!index) return unopened(index.failure(), !is_trimmed);
+  const auto purged = storage::load_purged(env.disk(), env.cluster);
+  if (!purged) return unopened(purged.failure());
+  return std::make_unique<storage::Storage>(env, options, *owner, std::move(*anchor), *purged, std::move(*log), std::move(*index));
 }
 
 }  // namespace metalog

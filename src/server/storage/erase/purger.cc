@@ -26,11 +26,15 @@ Status save_purged(Disk& disk, ClusterId cluster, uint64_t erasures) {
   return {};
 }
 
-Purger::Purger(Context& context, Anchor& anchor) : context_(context), anchor_(anchor) {
+Result<uint64_t> load_purged(Disk& disk, ClusterId cluster) {
+  std::optional<uint64_t> purged;
+  Result<uint64_t> none(0);
   for (const char* name : kNames) {
-    const auto content = read_small_file(context.env.disk(), name, format_of(context.env.cluster));
-    if (content) context.purged = std::max(context.purged, decode<uint64_t>(*content).value_or(0));
+    const auto content = read_small_file(disk, name, format_of(cluster));
+    if (!content && !is_missing_or_damaged(content.failure())) none = content.failure();
+    if (content) purged = std::max(purged, decode<uint64_t>(*content));
   }
+  return purged ? *purged : none;
 }
 
 void Purger::poll() {

@@ -9,11 +9,14 @@ namespace metalog::storage {
 
 // It blocks, and is durable on success.
 Status save_purged(Disk& disk, ClusterId cluster, uint64_t erasures);
+// It blocks. A missing or damaged file vouches for nothing, and one that can't be read is a failure unless
+// the other is sound.
+Result<uint64_t> load_purged(Disk& disk, ClusterId cluster);
 
 class Purger {
  public:
-  // It blocks, and sets `context.purged`. A missing or damaged file vouches for nothing.
-  Purger(Context& context, Anchor& anchor);
+  // It keeps `context.purged`, which begins at what was loaded.
+  Purger(Context& context, Anchor& anchor) : context_(context), anchor_(anchor) {}
 
   // Whether the disk may have data of erasures that the metalog no longer lists, and so can't be purged.
   bool has_missed_erasures() const { return context_.purged < context_.state().erasures().compacted(); }

@@ -44,13 +44,13 @@ Result<Recovered> open_files(Env& env) {
   return recovered;
 }
 
-// Anything else, such as too many open files, says nothing against the files.
+// Anything else, such as a failed read, says nothing against the files.
 bool is_damage(const Failure& failure) {
   const int error = failure.error_number;
-  return error == EBADMSG || error == ENOENT || error == EIO || error == ENODATA;
+  return error == EBADMSG || error == ENOENT || error == ENODATA;
 }
 
-Status remove_strays(Disk& disk, Recovered& recovered) {
+Status find_remains(Disk& disk, Recovered& recovered) {
   const auto names = disk.list();
   if (!names) return names.failure();
   for (const std::string& name : *names) {
@@ -59,9 +59,8 @@ Status remove_strays(Disk& disk, Recovered& recovered) {
     std::from_chars(name.data() + kRunPrefix.size(), name.data() + name.size(), number);
     if (name != run_name(number)) continue;
     recovered.last_number = std::max(recovered.last_number, number);
-    if (std::ranges::any_of(recovered.runs, [&](const auto& run) { return run->info.number == number; }))
-      continue;
-    if (Status status = disk.remove(name); !status) return status;
+    if (std::ranges::none_of(recovered.runs, [&](const auto& run) { return run->info.number == number; }))
+      recovered.remains.push_back(number);
   }
   return {};
 }
@@ -73,17 +72,22 @@ const Trims* Checkpoint::trims_of(Space space) const {
   return shard == shards.end() || shard->space != space ? nullptr : &trims[shard->trims];
 }
 
-Result<Recovered> recover(Env& env) {
+Result<Recovered> recover(Env& env, bool keeps_remains) {
   // The last boot may have renamed a manifest into place and died. It must not be undone once it is used.
   if (Status status = env.disk().sync_folder(); !status) return status.failure();
   Result<Recovered> recovered = open_files(env);
   if (!recovered) {
     if (!is_damage(recovered.failure())) return recovered;
     env.log(Severity::kWarning, text("the index starts empty: ", recovered.failure().message));
-    if (Status status = remove_manifest(env.disk()); !status) return status.failure();
+    if (Status status = keeps_remains ? Status() : remove_manifest(env.disk()); !status)
+      return status.failure();
     recovered = Recovered{};
   }
-  if (Status status = remove_strays(env.disk(), *recovered); !status) return status.failure();
+  if (Status status = find_remains(env.disk(), *recovered); !status) return status.failure();
+  if (keeps_remains && recovered->checkpoint.state.empty()) return recovered;
+  for (const uint64_t number : std::exchange(recovered->remains, {})) {
+    if (Status status = env.disk().remove(run_name(number)); !status) return status.failure();
+  }
   return recovered;
 }
 

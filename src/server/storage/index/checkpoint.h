@@ -29,12 +29,14 @@ struct Checkpoint {
 struct Recovered {
   Checkpoint checkpoint;
   Runs runs;
-  uint64_t last_number = 0;  // Of any run's name.
+  uint64_t last_number = 0;       // Of any run's name.
+  std::vector<uint64_t> remains;  // The numbers of runs that are of no use, and are still there.
 };
 
 // These block.
-// Removes the files that the manifest doesn't name, and all of them if they are damaged.
-Result<Recovered> recover(Env& env);
+// Removes the files that the manifest doesn't name, and all of them if they are damaged. With
+// `keeps_remains`, a start that finds no checkpoint removes nothing.
+Result<Recovered> recover(Env& env, bool keeps_remains = false);
 // The runs are synced. After a failure, a restart may find this manifest or the one before.
 Status write_manifest(Disk& disk, ClusterId cluster, const Checkpoint& checkpoint,
                       const std::vector<RunInfo>& runs);

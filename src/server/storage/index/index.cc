@@ -27,6 +27,8 @@ class FileIndex final : public Index {
     rebuild_views();
   }
 
+  const std::optional<Failure>& bad_file() const override { return files_.bad_file(); }
+
   void add(ShardId id, const TagKey& tag, const Posting& posting) override {
     Shard& shard = enter(id);
     shard.min_unfrozen = std::min(shard.min_unfrozen, posting.seq);
@@ -279,8 +281,8 @@ class FileIndex final : public Index {
 }  // namespace
 }  // namespace tag_index
 
-Result<std::unique_ptr<Index>> Index::open(Env& env, const IndexOptions& options) {
-  Result<tag_index::Recovered> recovered = tag_index::recover(env);
+Result<std::unique_ptr<Index>> Index::open(Env& env, const IndexOptions& options, Remains remains) {
+  Result<tag_index::Recovered> recovered = tag_index::recover(env, remains == Remains::kKeepUntilCheckpoint);
   if (!recovered) return recovered.failure();
   return std::unique_ptr<Index>(std::make_unique<tag_index::FileIndex>(env, options, std::move(*recovered)));
 }

@@ -21,19 +21,26 @@ RunSet::RunSet(Env& env, size_t table_postings, Recovered recovered)
       table_postings_(table_postings),
       last_number_(recovered.last_number),
       runs_(std::move(recovered.runs)),
+      remains_(std::move(recovered.remains)),
       current_(std::make_shared<Checkpoint>(std::move(recovered.checkpoint))),
       durable_(current_),
       loader_(runs_) {}
 
 void RunSet::write(Checkpoint checkpoint, Slice slice) {
   CHECK(!writing());
+  for (const uint64_t number : std::exchange(remains_, {})) spares_.remove(number);
   flush_ =
       std::make_unique<Flush>(Flush{std::make_shared<Checkpoint>(std::move(checkpoint)), std::move(slice)});
   start_jobs();
 }
 
-void RunSet::fail(const Failure& damage) {
-  if (!failed()) damage_ = text("the index is damaged, and will be rebuilt: ", damage.message);
+void RunSet::fail(const Failure& failure) {
+  if (failed()) return;
+  if (failure.file.empty()) {
+    damage_ = text("the index is damaged, and will be rebuilt: ", failure.message);
+  } else {
+    bad_file_ = failure;
+  }
 }
 
 Time RunSet::poll(uint64_t oldest_generation) {
@@ -45,7 +52,7 @@ Time RunSet::poll(uint64_t oldest_generation) {
 
 Time RunSet::start_jobs() {
   if (failed()) {
-    if (!committing_) start_discard();
+    if (!committing_ && !bad_file_) start_discard();
     return kNever;
   }
   if (flush_ && flush_->slice.begin == flush_->slice.end) adopt_flush(nullptr);

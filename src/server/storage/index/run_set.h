@@ -28,9 +28,10 @@ class RunSet {
   bool writing() const { return flush_ != nullptr || current_ != durable_; }
   const Checkpoint& durable() const { return *durable_; }
 
-  // Discards the files, and then reboots.
-  void fail(const Failure& damage);
-  bool failed() const { return !damage_.empty(); }
+  // After damage it discards the files, and then reboots. After a failed read it only stops.
+  void fail(const Failure& failure);
+  bool failed() const { return !damage_.empty() || bad_file_; }
+  const std::optional<Failure>& bad_file() const { return bad_file_; }
 
   // `oldest_generation` is the oldest that is still in memory.
   Time poll(uint64_t oldest_generation);
@@ -64,6 +65,7 @@ class RunSet {
   const size_t table_postings_;
   uint64_t last_number_;
   Runs runs_;
+  std::vector<uint64_t> remains_;
   uint64_t version_ = 0;
   uint64_t flushes_ = 0;
   std::shared_ptr<const Checkpoint> current_;  // What `runs_` holds.
@@ -82,6 +84,7 @@ class RunSet {
   Time retry_at_{};  // For flushes and manifests.
   std::string trouble_;
   std::string damage_;
+  std::optional<Failure> bad_file_;
 
   bool loading_ = false;
   bool flushing_ = false;

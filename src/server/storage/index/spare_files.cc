@@ -68,10 +68,11 @@ Time SpareFiles::poll() {
 }
 
 void SpareFiles::remove_oldest(size_t count) {
-  for (; count > 0; --count, spares_.pop_front()) {
-    env_.disk().start_job(
-        [&disk = env_.disk(), number = spares_.front().number] { remove_file(disk, number); }, [] {});
-  }
+  for (; count > 0; --count, spares_.pop_front()) remove(spares_.front().number);
+}
+
+void SpareFiles::remove(uint64_t number) {
+  env_.disk().start_job([&disk = env_.disk(), number] { remove_file(disk, number); }, [] {});
 }
 
 }  // namespace metalog::tag_index

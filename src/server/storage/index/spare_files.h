@@ -21,6 +21,8 @@ class SpareFiles {
   uint64_t take(uint64_t size_bytes);
   // Gives their room back, and keeps no more until the next large flush.
   void clear();
+  // For a run that no sound manifest names.
+  void remove(uint64_t number);
   Time poll();
 
  private:

@@ -1,5 +1,7 @@
 #include "server/storage/log/block.h"
 
+#include <cerrno>
+
 #include "common/base/hash.h"
 #include "common/base/types.h"
 
@@ -27,11 +29,14 @@ std::optional<BlockKind> readable_kind(const char* block, uint64_t salt, uint64_
   return std::nullopt;
 }
 
-void read_or_zero(File& file, uint64_t offset, char* block) {
+Status read_block(File& file, uint64_t offset, char* block) {
+  Status status;
   for (int attempt = 0; attempt < kReadAttempts; ++attempt) {
-    if (file.read(offset, {block, kBlockBytes})) return;
+    status = file.read(offset, {block, kBlockBytes});
+    if (status) return status;
   }
   std::memset(block, 0, kBlockBytes);
+  return status.failure().error_number == ENODATA ? Status() : status;
 }
 
 Blocks::Blocks(size_t count) : memory_(allocate_block_memory(count * kBlockBytes)), count_(count) {}

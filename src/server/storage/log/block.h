@@ -39,8 +39,9 @@ std::optional<BlockKind> readable_kind(const char* block, uint64_t salt, uint64_
 inline bool is_readable(const char* block, uint64_t salt, uint64_t number) {
   return readable_kind(block, salt, number).has_value();
 }
-// A block that can't be read comes back as zeros, which fail its checksum. It blocks.
-void read_or_zero(File& file, uint64_t offset, char* block);
+// It blocks. What lies past the file's end comes back as zeros, which fail its checksum. A failure leaves
+// zeros too.
+Status read_block(File& file, uint64_t offset, char* block);
 
 // Memory for direct reads and writes. Its bytes are unset at first.
 class Blocks {

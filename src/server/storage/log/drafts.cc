@@ -16,8 +16,10 @@ Result<FoundDrafts> FoundDrafts::read(Disk& disk) {
   if (!file && file.failure().error_number == ENOENT) return found;
   if (!file) return file.failure();
   found.slots_ = Blocks(kSlots);
-  for (size_t slot = 0; slot < kSlots; ++slot)
-    read_or_zero(**file, slot * kBlockBytes, found.slots_.at(slot));
+  for (size_t slot = 0; slot < kSlots; ++slot) {
+    if (Status status = read_block(**file, slot * kBlockBytes, found.slots_.at(slot)); !status)
+      return status.failure();
+  }
   return found;
 }
 

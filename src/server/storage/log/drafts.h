@@ -12,7 +12,7 @@ namespace metalog::wal {
 // The drafts that a boot finds.
 class FoundDrafts {
  public:
-  // Blocks. A slot that can't be read is empty, like a bad block of a segment.
+  // Blocks. A damaged slot is empty, like a bad block of a segment.
   static Result<FoundDrafts> read(Disk& disk);
 
   // The payload of the block's newest draft. Empty if it has none.

@@ -181,6 +181,7 @@ class SegmentedLog final : public Log {
   uint64_t loads_finished() const override { return shared_.rounds.loads_finished; }
   uint64_t take_awaited_block() override { return std::exchange(awaited_block_, 0); }
   bool is_loading(uint64_t block) const override { return cache_.is_loading(block); }
+  const std::optional<Failure>& bad_file() const override { return shared_.bad_file; }
   const std::vector<Damage>& damage() const override { return repairs_.damage(); }
   void repair(const Batch& batch) override { repairs_.restore(batch); }
   void start_sweep(Redactor redactor) override { maintenance_.start_sweep(std::move(redactor)); }

@@ -52,6 +52,7 @@ class Log {
 
   // Blocks, and reads only the recent tail. Each shard keeps the batches that it holds without a gap, and
   // all of those are durable. Fails with EPROTO for another cluster's or version's files.
+  // A failure that names a `file` has cost no data. Without that file it opens, with shorter spans.
   // After a failed write or sync the log calls Env::reboot.
   static Result<std::unique_ptr<Log>> open(Env& env, const LogOptions& options);
   virtual ~Log() = default;
@@ -100,6 +101,8 @@ class Log {
   virtual uint64_t take_awaited_block() = 0;
   virtual bool is_loading(uint64_t block) const = 0;
 
+  // Once there is such a failure, which names its file, the log does nothing more.
+  virtual const std::optional<Failure>& bad_file() const = 0;
   // What reads and the background scrub have found. An item stays until it is repaired or dropped.
   virtual const std::vector<Damage>& damage() const = 0;
   // Restores a damaged batch, at its old position, from a peer's copy.

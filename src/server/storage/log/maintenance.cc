@@ -77,18 +77,13 @@ void Maintenance::start(std::function<Status()> job, std::function<void()> on_su
                                });
 }
 
-// A segment that has lost its layout is removed. The next boot then misses it, and shortens the spans.
 void Maintenance::start_on(const Segment& segment, std::function<Status(SegmentFile&)> job,
                            std::function<void()> on_success) {
   start(
       [&disk = shared_.env.disk(), id = segment.file, job = std::move(job)]() -> Status {
         auto file = SegmentFile::open(disk, id);
         if (!file) return file.failure();
-        Status status = job(*file);
-        if (!status && status.failure().error_number == EBADMSG) {
-          if (Status removed = disk.remove(file_name(id)); !removed) return removed;
-        }
-        return status;
+        return job(*file);
       },
       std::move(on_success));
 }

@@ -78,7 +78,7 @@ class Recovery {
       if (!file) return file.failure();
       const auto header = file->header(shared_.env.cluster);
       if (header) unlisted_[header->id] = {id, *header};
-      if (!header && header.failure().error_number == EPROTO) return header.failure();
+      if (!header && header.failure().error_number != EBADMSG) return header.failure();
     }
     return {};
   }
@@ -91,11 +91,7 @@ class Recovery {
       }
       const Result<bool> whole = replay(segment);
       if (!whole) return whole.failure();
-      if (*whole) return {};
-      // The manifest still names the file, so it can't be recycled.
-      if (Status status = disk_.remove(file_name(segment.file)); !status) return status;
-      if (Status status = disk_.sync_folder(); !status) return status;
-      files_.erase(segment.file);
+      return *whole ? Status() : beyond_repair(segment.file);
     }
     warn(text(file_name(segment.file), " is lost: its shards fetch the rest of their logs from their peers"));
     shared_.layout.lose(segment.id);

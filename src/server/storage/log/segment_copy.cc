@@ -95,7 +95,7 @@ Status SegmentCopy::write_more(Disk& disk, SegmentFile& original) {
   for (uint64_t block = first; block < first + count; ++block) {
     char* to = blocks.at(block - first);
     if (block == segment_.id || block >= segment_.end_block()) {
-      original.read(segment_, block, 1).view(0, 1).copy(to, kBlockBytes);
+      if (Status status = original.read_one(segment_, block, to); !status) return status;
     } else {
       payload(block).copy(to, kPayloadBytes);
       sign_block(to, segment_.salt, block, kinds_[block - segment_.id - 1]);

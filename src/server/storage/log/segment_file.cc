@@ -11,27 +11,37 @@ constexpr uint64_t kStepBlocks = kMiB / kBlockBytes;
 
 }  // namespace
 
+Failure beyond_repair(FileId file) {
+  return {text(file_name(file), " is damaged beyond repair"), EBADMSG, file_name(file)};
+}
+
 Result<SegmentFile> SegmentFile::open(Disk& disk, FileId id) {
   auto file = disk.open(file_name(id), {.direct = true});
   if (!file) return file.failure();
   return SegmentFile(*file);
 }
 
-// A block that can't be read comes back as zeros, which fail its checksum.
+Status SegmentFile::read_one(const Segment& segment, uint64_t block, char* into) {
+  return read_block(*file_, segment.file_offset(block), into);
+}
+
 Blocks SegmentFile::read(const Segment& segment, uint64_t first, size_t count) {
   Blocks blocks(count);
   if (file_->read(segment.file_offset(first), blocks.span(0, count))) return blocks;
-  for (size_t i = 0; i < count; ++i) read_or_zero(*file_, segment.file_offset(first + i), blocks.at(i));
+  for (size_t i = 0; i < count; ++i) std::ignore = read_one(segment, first + i, blocks.at(i));
   return blocks;
 }
 
-SegmentFile::Stretch SegmentFile::read_stretch(const Segment& segment, uint64_t first, uint64_t end,
-                                               BlockKind kind) {
+Result<SegmentFile::Stretch> SegmentFile::read_stretch(const Segment& segment, uint64_t first, uint64_t end,
+                                                       BlockKind kind) {
   if (const auto size = file_->size()) end = std::min(end, segment.id + *size / kBlockBytes);
   Stretch stretch;
   for (; first < end; first += kStepBlocks) {
-    const Blocks blocks = read(segment, first, std::min(kStepBlocks, end - first));
+    const Blocks blocks(std::min(kStepBlocks, end - first));
+    const bool has_all = file_->read(segment.file_offset(first), blocks.span(0, blocks.count())).ok();
     for (size_t i = 0; i < blocks.count(); ++i) {
+      if (Status status = has_all ? Status() : read_one(segment, first + i, blocks.at(i)); !status)
+        return status.failure();
       if (is_signed(blocks.at(i), segment.salt, first + i, kind)) {
         stretch.payloads.append({blocks.at(i), kPayloadBytes});
         continue;
@@ -59,12 +69,16 @@ Status SegmentFile::write(const Segment& segment, uint64_t first, Bytes payloads
 }
 
 Result<SegmentHeader> SegmentFile::header(ClusterId cluster) {
-  return parse_segment_header(read(Segment{}, 0, 1).view(0, 1), cluster);
+  const Blocks block(1);
+  if (Status status = read_one(Segment{}, 0, block.at(0)); !status) return status.failure();
+  return parse_segment_header(block.view(0, 1), cluster);
 }
 
 Result<std::vector<StoredBatch>> SegmentFile::scan(const Segment& segment, uint64_t end_block,
                                                    const FoundDrafts& drafts) {
-  auto [payloads, bad_block] = read_stretch(segment, segment.id + 1, end_block, BlockKind::kData);
+  Result<Stretch> stretch = read_stretch(segment, segment.id + 1, end_block, BlockKind::kData);
+  if (!stretch) return stretch.failure();
+  auto& [payloads, bad_block] = *stretch;
   if (const Bytes draft = bad_block ? drafts.find(segment.salt, *bad_block) : Bytes(); !draft.empty()) {
     if (Status status = write(segment, *bad_block, draft, BlockKind::kLast); !status) return status.failure();
     payloads.append(draft);
@@ -99,9 +113,10 @@ Status SegmentFile::shrink(const Segment& segment) {
 
 Status SegmentFile::load_table(Segment segment, ClusterId cluster, BatchTable& table) {
   const uint64_t first = segment.end_block();
-  const Buffer bytes =
-      read_stretch(segment, first, first + blocks_for(segment.table_bytes), BlockKind::kTable).payloads;
-  if (auto stored = BatchTable::decode(bytes.view().substr(0, segment.table_bytes), segment)) {
+  const auto stretch =
+      read_stretch(segment, first, first + blocks_for(segment.table_bytes), BlockKind::kTable);
+  const Bytes bytes = stretch ? stretch->payloads.view() : Bytes();
+  if (auto stored = BatchTable::decode(bytes.substr(0, segment.table_bytes), segment)) {
     table = std::move(*stored);
     return {};
   }
@@ -109,7 +124,8 @@ Status SegmentFile::load_table(Segment segment, ClusterId cluster, BatchTable& t
   const auto batches = scan(segment, first, {});
   if (!batches) return batches.failure();
   if (batches->empty() || end_of(batches->back().location()) != segment.end) {
-    return Failure{text(file_name(segment.file), " is damaged beyond repair"), EBADMSG};
+    // A patch ends the scan too, and then only the table knows the batches.
+    return stretch ? beyond_repair(segment.file) : stretch.failure();
   }
   for (const StoredBatch& batch : *batches) table.add(batch);
   const Status status = seal(segment, table);

@@ -20,14 +20,19 @@ struct Patch {
   std::string payload;
 };
 
+// For a segment that has lost its layout. Once its file is removed, a boot shortens the spans.
+Failure beyond_repair(FileId file);
+
 class SegmentFile {
  public:
   static Result<SegmentFile> open(Disk& disk, FileId id);
 
+  // A block that can't be read comes back as zeros, which fail its checksum.
   Blocks read(const Segment& segment, uint64_t first, size_t count);
+  Status read_one(const Segment& segment, uint64_t block, char* into);
   Result<SegmentHeader> header(ClusterId cluster);
   // The whole batches before the first bad block, or before `end_block`. If the bad block has a draft, that
-  // takes its place on the disk, and ends the segment.
+  // takes its place on the disk, and ends the segment. It fails if that block can't be read.
   Result<std::vector<StoredBatch>> scan(const Segment& segment, uint64_t end_block,
                                         const FoundDrafts& drafts);
   // Makes durable what was scanned. After a failed sync that takes writing it again.
@@ -36,7 +41,8 @@ class SegmentFile {
   Status seal(Segment& segment, const BatchTable& table);
   // Gives back the room beyond the table.
   Status shrink(const Segment& segment);
-  // A damaged table is rebuilt from the batches. Fails with EBADMSG if those are damaged too.
+  // A damaged table is rebuilt from the batches. Fails with EBADMSG, and names the file, if those are damaged
+  // too.
   Status load_table(Segment segment, ClusterId cluster, BatchTable& table);
   std::vector<uint64_t> bad_blocks(const Segment& segment, uint64_t first, size_t count);
   Status write_patch(const Patch& patch);
@@ -50,7 +56,7 @@ class SegmentFile {
 
   explicit SegmentFile(std::shared_ptr<File> file) : file_(std::move(file)) {}
 
-  Stretch read_stretch(const Segment& segment, uint64_t first, uint64_t end, BlockKind kind);
+  Result<Stretch> read_stretch(const Segment& segment, uint64_t first, uint64_t end, BlockKind kind);
   Status write(const Segment& segment, uint64_t first, Bytes payloads, BlockKind kind);
 
   std::shared_ptr<File> file_;

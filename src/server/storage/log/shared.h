@@ -42,6 +42,7 @@ struct Shared {
   std::map<SegmentId, LoadedTable> tables;
   Rounds rounds;
   bool failed = false;
+  std::optional<Failure> bad_file;
 };
 
 }  // namespace metalog::wal

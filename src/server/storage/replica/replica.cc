@@ -1,6 +1,7 @@
 #include "server/storage/replica/replica.h"
 
 #include "common/base/memory.h"
+#include "server/storage/catch_up/peer_check.h"
 #include "server/storage/catch_up/peer_service.h"
 #include "server/storage/catch_up/puller.h"
 #include "server/storage/holds/held_estimate.h"
@@ -21,6 +22,7 @@ struct Replica::Parts {
       : replica_log(context, shard, std::move(saved.replica_log), saved.holds, saved.outcomes),
         reclaimer(context, replica_log, std::move(saved.truncation_points)),
         puller(context, replica_log, reclaimer),
+        peer_check(context, replica_log),
         fetcher(context, replica_log),
         peers(context, replica_log, reclaimer),
         held_estimate(context, replica_log) {
@@ -30,6 +32,7 @@ struct Replica::Parts {
   ReplicaLog replica_log;
   Reclaimer reclaimer;
   Puller puller;
+  PeerCheck peer_check;
   Fetcher fetcher;
   PeerService peers;
   HeldEstimate held_estimate;
@@ -38,27 +41,17 @@ struct Replica::Parts {
 
 Replica::Replica(Context& context, ShardId shard, const SavedReplica* saved)
     : context_(context), shard_(shard), epoch_(context.state().shard(shard).epoch) {
-  if (saved != nullptr && matches_log(*saved)) {
+  if (saved != nullptr && matches_log(context.log, *saved)) {
     const Offset base = saved->truncation_points.front().extent.length;
     // A log that has nothing past its base doesn't remember where that is.
     if (context.log.span(shard).end < base) context.log.reset(shard, base);
     start(*saved);
     return;
   }
-  // A whole log can be indexed again. One that has lost its beginning needs a peer's markers.
+  // A whole log can be indexed again.
+  CHECK(context.log.span(shard).begin == Offset());
   drop_from_index(context.index, shard);
-  if (context.log.span(shard).begin > Offset()) discard_trimmed_log();
   start({});
-}
-
-void Replica::discard_trimmed_log() {
-  const std::string trouble = text("shard ", shard_, " has a trimmed log and no index for it");
-  stranded_ = context_.state().shard(shard_).replicas.size() == 1;
-  if (stranded_) {
-    return context_.env.halt(trouble + ", and no other replica: restore this node's folder from a backup");
-  }
-  context_.env.log(Severity::kWarning, trouble + ", so it is copied again from its peers");
-  context_.log.reset(shard_, {});
 }
 
 Replica::~Replica() = default;
@@ -69,13 +62,13 @@ void Replica::start(SavedReplica saved) {
 }
 
 // A log that was damaged and fetched again has the same offsets, but not where the index points.
-bool Replica::matches_log(const SavedReplica& saved) const {
+bool matches_log(const Log& log, const SavedReplica& saved) {
   if (saved.truncation_points.empty()) return false;
-  const Span span = context_.log.span(shard_);
+  const Span span = log.span(saved.shard);
   const Offset base = saved.truncation_points.front().extent.length;
   const Offset settled = saved.replica_log.settled.length;
   if (span.begin > base) return false;
-  return settled == base || (settled <= span.end && context_.log.stamp(shard_, settled - 1) == saved.stamp);
+  return settled == base || (settled <= span.end && log.stamp(saved.shard, settled - 1) == saved.stamp);
 }
 
 std::optional<SavedReplica> Replica::save() const {
@@ -127,8 +120,11 @@ void Replica::receive(Address from, const Message& message) {
     if (const auto page = message.as<PulledHeld>(); page && !erasures.outdates(page->erasures))
       marker_copy_->on_page(from, *page);
   }
-  if (!loaded_) return;
   Parts& parts = *parts_;
+  if (!loaded_) {
+    if (const auto pulled = message.as<Pulled>()) parts.peer_check.on_pulled(*pulled);
+    return;
+  }
   if (const auto replicate = message.as<Replicate>()) {
     if (!parts.primary && !erasures.outdates(replicate->erasures))
       parts.puller.on_replicate(replicate->batch);
@@ -271,7 +267,7 @@ std::optional<Offset> Replica::vouched_length() {
   return batch.count > 0 && batch.epoch == shard.epoch_at(known) ? known : Offset();
 }
 
-// Whatever is dead or damaged goes, with all that follows it. A peer has the rest.
+// Whatever is dead or damaged goes, with all that follows it, once a peer has the rest.
 bool Replica::load() {
   ReplicaLog& replica_log = parts_->replica_log;
   const std::optional<Offset> vouched = vouched_length();
@@ -286,6 +282,9 @@ bool Replica::load() {
     uint64_t position = 0;
     const Lookup lookup = context_.log.read_batch(shard_, replica_log.end().length, batch, position);
     if (lookup == Lookup::kWait) return false;
+    const bool may_be_needed =
+        lookup == Lookup::kDamaged && (batch.count == 0 || replica_log.is_alive(batch, *vouched));
+    if (may_be_needed && !parts_->peer_check.may_cut()) return false;
     if (lookup == Lookup::kDamaged || !replica_log.add_batch(batch, *vouched, position)) {
       context_.log.truncate(shard_, replica_log.end().length);
     }
@@ -300,7 +299,7 @@ void Replica::prefetch() const {
 }
 
 void Replica::prepare(Stage stage) {
-  if (stranded_ || (marker_copy_ && (stage != Stage::kSettle || !copy_markers()))) return;
+  if (marker_copy_ && (stage != Stage::kSettle || !copy_markers())) return;
   Parts& parts = *parts_;
   switch (stage) {
     case Stage::kSettle:

@@ -15,6 +15,9 @@ inline SavedReplica replica_at(ShardId shard, const TruncationPoint& base) {
   return {{shard, {.settled = base.extent, .max_seq = base.max_seq}, {base}}};
 }
 
+// Whether the index's checkpoint, which has `saved`, fits the log. If not, the log is indexed again.
+bool matches_log(const Log& log, const SavedReplica& saved);
+
 class Replica {
  public:
   // A turn's lookups, in their order.
@@ -30,6 +33,7 @@ class Replica {
     Event event = Event::kNone;
   };
 
+  // A trimmed log must come with a `saved` that matches it.
   Replica(Context& context, ShardId shard, const SavedReplica* saved);
   ~Replica();
 
@@ -74,15 +78,13 @@ class Replica {
   };
 
   void start(SavedReplica saved);
-  void discard_trimmed_log();
-  bool matches_log(const SavedReplica& saved) const;
   void on_pulled(Address from, const Pulled& pulled);
   bool copy_markers();
   // How much of its own log is ordered, though the metalog has forgotten its epochs. Nothing while it waits
   // for the disk.
   std::optional<Offset> vouched_length();
   bool load();
-  bool is_running() const { return !stranded_ && !marker_copy_; }
+  bool is_running() const { return !marker_copy_; }
   void take_over();
   void retry_early_appends();
 
@@ -91,7 +93,6 @@ class Replica {
   Epoch epoch_;
   std::unique_ptr<Parts> parts_;
   bool loaded_ = false;
-  bool stranded_ = false;  // The loop halts after this turn, which must leave the log as it is.
   std::unique_ptr<MarkerCopy> marker_copy_;
   std::vector<EarlyAppend> early_appends_;
   uint64_t markers_checkpoint_ = 0;

@@ -1,0 +1,66 @@
+#include "server/storage/unopened.h"
+
+#include <cerrno>
+
+#include "server/storage/bad_file.h"
+
+namespace metalog::storage {
+namespace {
+
+// For a failure that says nothing against any file.
+class Ended final : public Actor {
+ public:
+  Ended(Env& env, const Failure& failure) : problem_(failure.message) {
+    failure.error_number == EPROTO ? env.halt(problem_) : env.reboot(problem_);
+  }
+
+  void receive(Address /*from*/, const Message& /*message*/) override {}
+  Time poll() override { return kNever; }
+  void describe(Health& health) const override { health.problem = problem_; }
+
+ private:
+  const std::string problem_;
+};
+
+class AwaitingFile final : public Actor, private Feed::Listener {
+ public:
+  AwaitingFile(Env& env, const StorageOptions& options, const Failure& failure, std::optional<Anchor> anchor,
+               bool recomputable)
+      : anchor_(std::move(anchor)),
+        feed_(env, {.seeds = options.seeds}, *this),
+        bad_file_(env, feed_, failure, recomputable) {}
+
+  void receive(Address from, const Message& message) override {
+    if (const auto reply = message.as<wire::AdminReply>()) {
+      // The replicas of another history are no copies of this disk's.
+      if (!anchor_ || !anchor_->objection(feed_.state(), true)) bad_file_.on_reply(*reply);
+      return;
+    }
+    feed_.receive(from, message);
+  }
+  void lost(Address peer) override { feed_.lost(peer); }
+  Time poll() override {
+    const Time next = bad_file_.poll();
+    return std::min(next, feed_.poll());
+  }
+  Tenure tenure(Address loop) const override { return feed_.state().tenure(loop); }
+  void describe(Health& health) const override { health.problem = bad_file_.problem(); }
+
+ private:
+  void on_entry(const Change& /*change*/) override {}
+  void on_snapshot() override {}
+
+  const std::optional<Anchor> anchor_;
+  Feed feed_;
+  BadFile bad_file_;
+};
+
+}  // namespace
+
+std::unique_ptr<Actor> make_unopened(Env& env, const StorageOptions& options, const Failure& failure,
+                                     std::optional<Anchor> anchor, bool recomputable) {
+  if (failure.file.empty()) return std::make_unique<Ended>(env, failure);
+  return std::make_unique<AwaitingFile>(env, options, failure, std::move(anchor), recomputable);
+}
+
+}  // namespace metalog::storage
