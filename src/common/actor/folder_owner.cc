@@ -9,6 +9,7 @@ namespace metalog {
 namespace {
 
 constexpr const char* kName = "owner";
+constexpr Duration kRetryDelay = 1s;
 
 struct Label {
   Address loop{};
@@ -51,15 +52,19 @@ Result<FolderOwner> FolderOwner::read(Env& env) {
 }
 
 void FolderOwner::claim(const std::string& node_name) {
-  if (std::exchange(labelled_, true)) return;
+  if (labelled_ || env_->now < claim_at_) return;
+  const bool is_first = std::exchange(claim_at_, kNever) == Time{};
   auto status = std::make_shared<Status>();
   Env& env = *env_;
   env.disk().start_job(
       [&disk = env.disk(), format = format_of(env), label = encoded(Label{env.self, node_name}), status] {
         *status = replace_small_file(disk, kName, format, label);
       },
-      [&env, status] {
-        if (!*status) env.log(Severity::kWarning, "can't label its folder: " + status->failure().message);
+      [this, &env, status, is_first] {
+        labelled_ = status->ok();
+        claim_at_ = env.now + kRetryDelay;
+        if (!*status && is_first)
+          env.log(Severity::kWarning, "can't label its folder: " + status->failure().message);
       });
 }
 

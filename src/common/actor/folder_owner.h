@@ -14,7 +14,7 @@ class FolderOwner {
 
   // False if the folder is new, its label is damaged, or a release without labels wrote it.
   bool labelled() const { return labelled_; }
-  // Labels an unlabelled folder in the background. If that fails, the next boot tries again.
+  // Labels an unlabelled folder in the background. If that fails, a call a while later tries again.
   void claim(const std::string& node_name);
 
  private:
@@ -22,6 +22,7 @@ class FolderOwner {
 
   Env* env_;
   bool labelled_;
+  Time claim_at_{};  // It is kNever during an attempt.
 };
 
 }  // namespace metalog

@@ -29,8 +29,8 @@ bool is_trimmed(const Log& log) {
 
 class Storage final : public Actor, private Feed::Listener {
  public:
-  Storage(Env& env, const StorageOptions& options, FolderOwner owner, Anchor anchor, uint64_t purged, std::unique_ptr<Log> log,
-          std::unique_ptr<Index> index)
+  Storage(Env& env, const StorageOptions& options, FolderOwner owner, Anchor anchor, uint64_t purged,
+          std::unique_ptr<Log> log, std::unique_ptr<Index> index)
       : env_(env),
         configured_(options.seeds),
         has_replaced_data_(options.has_replaced_data),
@@ -51,7 +51,7 @@ class Storage final : public Actor, private Feed::Listener {
                  options.checks_short_paths},
         checkpointer_(context_, kSegmentsPerCheckpoint * options.log.segment_bytes,
                       [this] { return save(); }),
- anchor_(std::move(anchor)) {
+        anchor_(std::move(anchor)) {
     context_.purged = purged;
     index_->on_upcoming([&log = *log_](std::span<const Location> records) { log.prefetch(records); });
   }
@@ -82,6 +82,7 @@ class Storage final : public Actor, private Feed::Listener {
     context_.next_turn = kNever;
     context_.followers_are_read = gateway_.in_use();
     if (registered_) {
+      if (!owner_.labelled()) claim_folder();
       checkpointer_.note_progress();
       poll_replicas();
       live_.poll();
@@ -170,6 +171,10 @@ class Storage final : public Actor, private Feed::Listener {
   Replica* wake(ShardId shard) {
     scheduler_.wake(shard);
     return find(shard);
+  }
+
+  void claim_folder() {
+    if (const Member* member = feed_.state().member_at(env_.self)) owner_.claim(member->name);
   }
 
   Time stop_for(const Failure& failure, bool recomputable) {
@@ -269,7 +274,8 @@ class Storage final : public Actor, private Feed::Listener {
     std::vector<UnfitShard> unfit = unfit_on_disk();
     for (const auto& [shard, flaw] : unfit) {
       if (state.shard(shard).replicas.size() > 1) continue;
-      return env_.halt(text("its copy of shard ", shard, " ", flaw, ", and there is no other replica: put its files back, "
+      return env_.halt(text("its copy of shard ", shard, " ", flaw,
+                            ", and there is no other replica: put its files back, "
                             "or restore the cluster from a backup"));
     }
     if (unplaced.empty() && unfit.empty()) return take_over_disk();
@@ -286,7 +292,9 @@ class Storage final : public Actor, private Feed::Listener {
 
   std::vector<ShardId> shards_on_disk() const {
     std::vector<ShardId> shards = log_->shards();
-    for (const SavedReplica& replica : checkpointer_.saved()) shards.push_back(replica.shard);
+    for (const SavedReplica& replica : checkpointer_.saved()) {
+      if (replica.replica_log.settled.length > Offset()) shards.push_back(replica.shard);
+    }
     return shards;
   }
 
@@ -319,7 +327,6 @@ class Storage final : public Actor, private Feed::Listener {
     CHECK(!registered_ && hosted_.empty());
     registered_ = true;
     leftovers_.reset();
-    owner_.claim(state.member_at(env_.self)->name);
     for (const ShardId shard : unplaced_on_disk()) discard_unless_placed(shard);
     std::vector<SavedReplica> saved = checkpointer_.saved();
     for (const UnfitShard& unfit : unfit_on_disk()) {
@@ -466,7 +473,7 @@ class Storage final : public Actor, private Feed::Listener {
   Anchor anchor_;
   Purger purger_{context_, anchor_};
   std::optional<Leftovers> leftovers_;  // While it waits to hear that they are spare.
-  std::optional<BadFile> bad_file_;  // Once there is one, the loop only follows the metalog.
+  std::optional<BadFile> bad_file_;     // Once there is one, the loop only follows the metalog.
   Gateway gateway_{env_};
   Congestion congestion_{context_};
   Footprint footprint_{context_, [this](ShardId shard, Offset end) {
@@ -491,7 +498,8 @@ class Storage final : public Actor, private Feed::Listener {
 std::unique_ptr<Actor> make_storage(Env& env, const StorageOptions& options) {
   auto anchor = storage::Anchor::read(env);
   const auto unopened = [&](const Failure& failure, bool recomputable = false) {
-    return storage::make_unopened(env, options, failure, anchor ? std::optional(*anchor) : std::nullopt, recomputable);
+    return storage::make_unopened(env, options, failure, anchor ? std::optional(*anchor) : std::nullopt,
+                                  recomputable);
   };
   const auto owner = FolderOwner::read(env);
   if (!owner) return unopened(owner.failure());
@@ -499,11 +507,13 @@ std::unique_ptr<Actor> make_storage(Env& env, const StorageOptions& options) {
   auto log = Log::open(env, options.log);
   if (!log) return unopened(log.failure());
   const bool is_trimmed = storage::is_trimmed(**log);
-  auto index = Index::open(env, options.index, is_trimmed ? Index::Remains::kKeepUntilCheckpoint : Index::Remains::kRemove);
+  auto index = Index::open(env, options.index,
+                           is_trimmed ? Index::Remains::kKeepUntilCheckpoint : Index::Remains::kRemove);
   if (!index) return unopened(index.failure(), !is_trimmed);
   const auto purged = storage::load_purged(env.disk(), env.cluster);
   if (!purged) return unopened(purged.failure());
-  return std::make_unique<storage::Storage>(env, options, *owner, std::move(*anchor), *purged, std::move(*log), std::move(*index));
+  return std::make_unique<storage::Storage>(env, options, *owner, std::move(*anchor), *purged,
+                                            std::move(*log), std::move(*index));
 }
 
 }  // namespace metalog

@@ -122,6 +122,33 @@ TEST_F(FoldersAfterARebuild, AnUnlabelledOneIsAdoptedOnceItsShardsAreWholeElsewh
   expect_everything();
 }
 
+class FoldersAfterAMove : public Folders {
+ protected:
+  FoldersAfterAMove() : Folders({.shards = 4}) {
+    for (ShardId id = 0; id < 4; ++id) append(cluster.tag_on(id, "each"), "a");
+    cluster.run_for(100ms);
+    EXPECT_TRUE(engine(0).insist(wire::AddCommand{cluster.add_node(Role::kStorage).member}).ok());
+    cluster.run_for(5s);
+    EXPECT_GT(cluster.storage(3).host().metric("storage_replicas"), 2);
+  }
+};
+
+TEST_F(FoldersAfterAMove, UnlabelledOnesDoNotWaitForShardsThatHaveLeft) {
+  for (const Node* node : cluster.nodes(Role::kStorage)) remove_label(node->host());
+  for (const Node* node : cluster.nodes(Role::kStorage)) node->boot();
+  expect_everything();
+}
+
+TEST_F(Folders, ALabelThatCouldNotBeWrittenIsTriedAgain) {
+  remove_label(*ones[0]);
+  ones[0]->disk().options.unopenable = "owner.new";
+  ones[0]->boot();
+  cluster.settle();
+  ones[0]->disk().options.unopenable.clear();
+  cluster.run_for(2s);
+  EXPECT_THAT(*ones[0]->disk().list(), testing::Contains("owner"));
+}
+
 TEST_F(Folders, AnAnchorOfVersionOneStillHolds) {
   Host& host = *ones[0];
   host.crash();

@@ -31,7 +31,9 @@ class SegmentedLog final : public Log {
 
   std::vector<ShardId> shards() const override {
     std::vector<ShardId> ids;
-    for (const ShardLayout& stored : shared_.layout.shards()) ids.push_back(stored.shard);
+    for (const ShardLayout& stored : shared_.layout.shards()) {
+      if (stored.end() > Offset()) ids.push_back(stored.shard);
+    }
     return ids;
   }
   Span span(ShardId shard) const override { return shared_.layout.span(shard); }

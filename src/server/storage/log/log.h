@@ -57,6 +57,7 @@ class Log {
   static Result<std::unique_ptr<Log>> open(Env& env, const LogOptions& options);
   virtual ~Log() = default;
 
+  // Without those that are empty at offset 0, as a discarded one is.
   virtual std::vector<ShardId> shards() const = 0;
   // Empty, at offset 0, for a shard that it doesn't know.
   virtual Span span(ShardId shard) const = 0;
