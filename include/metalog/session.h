@@ -32,7 +32,8 @@ class Loop {
 
 // Called once, by the loop, and never from within the call that started the operation. A Page points into
 // the read buffer until the callback returns: keep `owned()` if you need it later. A callback that captures
-// no more than two pointers costs no allocation.
+// no more than two pointers costs no allocation. What it throws comes out of the loop, and harms no other
+// call.
 template <class T>
 using Callback = std::function<void(const Reply<T>&)>;
 
@@ -74,6 +75,7 @@ class Session {
   // Sends what is queued now, not at the end of the turn: worth it before a callback's long work.
   void flush();
 
+  // How many calls the loop has yet to finish, those that the client refuses itself included.
   size_t pending() const;
   // Known once an engine has answered.
   std::optional<uint64_t> cluster_id() const;

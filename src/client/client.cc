@@ -149,8 +149,13 @@ std::optional<Error> Client::for_each_page(Cursor& cursor, const std::function<b
     const Reply<Page> page = coming.get();
     if (!page) return page.error();
     cursor.advance(*page);
-    if (!cursor.done()) coming = read_async(cursor.read());
+    // A read that waits would stay pending for long after `visit` has had enough.
+    Read next = cursor.read();
+    const bool fetches_ahead = page->more || next.wait <= Milliseconds::zero();
+    if (fetches_ahead) next.wait = {};
+    if (!cursor.done() && fetches_ahead) coming = read_async(next);
     if (!visit(*page)) break;
+    if (!cursor.done() && !fetches_ahead) coming = read_async(next);
   }
   return std::nullopt;
 }

@@ -55,7 +55,8 @@ class SocketConnection final : public Connection, public std::enable_shared_from
   SocketConnection(asio::io_context& context, std::weak_ptr<Listener> listener, size_t label)
       : socket_(context), listener_(std::move(listener)), label_(label) {}
 
-  void connect(const Endpoint& endpoint, asio::ssl::context* trust, Duration stagger) {
+  void connect(const Endpoint& endpoint, asio::ssl::context* trust, Duration stagger,
+               std::shared_ptr<Dialer::Rotation> rotation) {
     if (endpoint.kind == Endpoint::Kind::kTls) tls_.emplace(socket_, *trust);
     if (endpoint.kind == Endpoint::Kind::kUnix) reads_before_inbox_ = kReadsBeforeInbox;
     const auto self = shared_from_this();
@@ -65,7 +66,8 @@ class SocketConnection final : public Connection, public std::enable_shared_from
           if (!descriptor) return self->fail(descriptor.failure().message);
           self->report_activity();
           self->adopt(*descriptor);
-        });
+        },
+        std::move(rotation));
   }
 
   void adopt(int descriptor) {
@@ -174,7 +176,6 @@ class SocketConnection final : public Connection, public std::enable_shared_from
   void on_written(size_t count) {
     sent_bytes_ += count;
     socket_bytes_ += count;
-    if (sent_bytes_ < sending_.size()) report_activity();
     write();
   }
 
@@ -281,9 +282,10 @@ Result<std::shared_ptr<asio::ssl::context>> load_trust(const std::string& ca_fil
 
 std::shared_ptr<Connection> Connection::open(asio::io_context& context, const Endpoint& endpoint,
                                              asio::ssl::context* trust, std::weak_ptr<Listener> listener,
-                                             size_t label, Duration stagger) {
+                                             size_t label, Duration stagger,
+                                             std::shared_ptr<Dialer::Rotation> rotation) {
   auto connection = std::make_shared<SocketConnection>(context, std::move(listener), label);
-  connection->connect(endpoint, trust, stagger);
+  connection->connect(endpoint, trust, stagger, std::move(rotation));
   return connection;
 }
 

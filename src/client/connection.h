@@ -27,7 +27,8 @@ class Connection {
   class Listener {
    public:
     virtual ~Listener() = default;
-    // Connecting has come a step further, or the peer sent bytes or took part of a long write.
+    // Connecting has come a step further, or the peer sent bytes. A write shows nothing, since the kernels
+    // take megabytes for a peer that is paused.
     virtual void on_activity(size_t /*label*/) {}
     // This message comes after at most kLookAhead others. It is a chance to prefetch.
     virtual void expect(const Message& /*message*/) {}
@@ -39,7 +40,8 @@ class Connection {
   // Starts to connect. `trust` is needed for TLS.
   static std::shared_ptr<Connection> open(boost::asio::io_context& context, const Endpoint& endpoint,
                                           boost::asio::ssl::context* trust, std::weak_ptr<Listener> listener,
-                                          size_t label, Duration stagger = Dialer::kUsualStagger);
+                                          size_t label, Duration stagger = Dialer::kUsualStagger,
+                                          std::shared_ptr<Dialer::Rotation> rotation = nullptr);
   // Takes over an accepted socket.
   static std::shared_ptr<Connection> adopt(boost::asio::io_context& context, int descriptor,
                                            std::weak_ptr<Listener> listener, size_t label);

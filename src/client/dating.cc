@@ -10,8 +10,7 @@ namespace {
 template <class Call, class T>
 void with_date(Multiplexer& multiplexer, const Call& call, const Callback<T>& done, auto start) {
   if (call.upto) return start(*call.upto);
-  multiplexer.start(Read{.limit = 0, .timeout = call.timeout},
-                    Callback<Page>([start, done](const Reply<Page>& page) {
+  multiplexer.start(TailBeforeChange{call.timeout}, Callback<Page>([start, done](const Reply<Page>& page) {
                       page ? start(page->upto) : done(page.error());
                     }));
 }

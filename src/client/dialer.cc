@@ -2,6 +2,7 @@
 
 #include <sys/eventfd.h>
 
+#include <algorithm>
 #include <atomic>
 #include <boost/asio/generic/stream_protocol.hpp>
 #include <boost/asio/io_context.hpp>
@@ -21,6 +22,10 @@ using ErrorCode = boost::system::error_code;
 using Protocol = asio::generic::stream_protocol;
 
 ErrorCode last_error() { return {errno, boost::system::system_category()}; }
+
+std::string bytes_of(const Protocol::endpoint& address) {
+  return {reinterpret_cast<const char*>(address.data()), address.size()};
+}
 
 // getaddrinfo blocks and can't be interrupted, so each lookup gets a thread that nobody waits for. Asio's own
 // single thread would hold one name up behind another, and the loop's destructor behind both.
@@ -46,12 +51,13 @@ struct Lookup {
 
 class RacingDialer final : public Dialer, public std::enable_shared_from_this<RacingDialer> {
  public:
-  RacingDialer(asio::io_context& context, Duration stagger, std::function<void()> on_progress,
-               std::function<void(Result<int>)> done)
+  RacingDialer(asio::io_context& context, Duration stagger, std::shared_ptr<Rotation> rotation,
+               std::function<void()> on_progress, std::function<void(Result<int>)> done)
       : context_(context),
         bell_(context),
         timer_(context),
         stagger_(stagger),
+        rotation_(rotation ? std::move(rotation) : std::make_shared<Rotation>()),
         on_progress_(std::move(on_progress)),
         done_(std::move(done)) {}
 
@@ -112,6 +118,9 @@ class RacingDialer final : public Dialer, public std::enable_shared_from_this<Ra
     const auto lookup = std::exchange(lookup_, nullptr);
     CHECK(lookup->ended);
     addresses_ = std::move(lookup->addresses);
+    const auto last = std::ranges::find(addresses_, rotation_->last_address, bytes_of);
+    if (last != addresses_.end()) std::rotate(addresses_.begin(), last + 1, addresses_.end());
+    rotation_->has_others = addresses_.size() > 1;
     error_ = lookup->error;
     ErrorCode ignored;
     bell_.close(ignored);
@@ -143,16 +152,19 @@ class RacingDialer final : public Dialer, public std::enable_shared_from_this<Ra
     const int descriptor = ::socket(address.protocol().family(), SOCK_STREAM | SOCK_CLOEXEC, 0);
     if (!take_over(descriptor, [&] { socket.assign(address.protocol(), descriptor, error_); })) return false;
     ++under_way_;
-    socket.async_connect(address, [self = shared_from_this(), &socket](const ErrorCode& error) {
-      self->on_dialled(socket, error);
+    socket.async_connect(address, [self = shared_from_this(), &socket, address](const ErrorCode& error) {
+      self->on_dialled(socket, address, error);
     });
     return true;
   }
 
-  void on_dialled(Protocol::socket& socket, const ErrorCode& error) {
+  void on_dialled(Protocol::socket& socket, const Protocol::endpoint& address, const ErrorCode& error) {
     if (!done_) return;
     --under_way_;
-    if (!error) return finish(socket.release());
+    if (!error) {
+      rotation_->last_address = bytes_of(address);
+      return finish(socket.release());
+    }
     socket.close(error_);
     error_ = error;
     go_on();
@@ -174,6 +186,7 @@ class RacingDialer final : public Dialer, public std::enable_shared_from_this<Ra
   ErrorCode error_;  // The latest.
   asio::steady_timer timer_;
   Duration stagger_;
+  std::shared_ptr<Rotation> rotation_;
   std::function<void()> on_progress_;
   std::function<void(Result<int>)> done_;  // Null once it has ended.
 };
@@ -182,8 +195,10 @@ class RacingDialer final : public Dialer, public std::enable_shared_from_this<Ra
 
 std::shared_ptr<Dialer> Dialer::start(asio::io_context& context, const Endpoint& endpoint, Duration stagger,
                                       std::function<void()> on_progress,
-                                      std::function<void(Result<int>)> done) {
-  auto dialer = std::make_shared<RacingDialer>(context, stagger, std::move(on_progress), std::move(done));
+                                      std::function<void(Result<int>)> done,
+                                      std::shared_ptr<Rotation> rotation) {
+  auto dialer = std::make_shared<RacingDialer>(context, stagger, std::move(rotation), std::move(on_progress),
+                                               std::move(done));
   dialer->begin(endpoint);
   return dialer;
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/base/backoff.h"
 #include "common/base/text.h"
 #include "common/wire/client.h"
 #include "common/wire/watermark.h"
@@ -12,6 +13,7 @@ namespace {
 constexpr uint64_t kPing = 1;
 constexpr uint64_t kTrial = 2;
 constexpr Duration kFirstRest = 20ms;
+constexpr unsigned kMostRestDoublings = 5;
 // Less than this crosses any usable link well within the silence limit.
 constexpr size_t kQuickBytes = 4 * kKiB;
 
@@ -80,7 +82,7 @@ void Engines::flush() {
 void Engines::close() {
   for (Engine& engine : engines_) {
     if (engine.connection) engine.connection->close();
-    engine = {.endpoint = std::move(engine.endpoint)};
+    engine = {std::move(engine.endpoint), std::move(engine.rotation)};
   }
 }
 
@@ -107,8 +109,8 @@ Buffer& Engines::output_for_request(size_t index, Time now, size_t size_bytes) {
   Engine& engine = engines_[index];
   const bool was_watched = engine.is_awaited();
   if (!engine.connection) {
-    engine.connection =
-        Connection::open(context_, engine.endpoint, trust_.get(), self_, index, silence_limit_ / 4);
+    engine.connection = Connection::open(context_, engine.endpoint, trust_.get(), self_, index,
+                                         silence_limit_ / 4, engine.rotation);
     append_message(engine.connection->output(), wire::Hello{.token = token_});
     append_message(engine.connection->output(),
                    wire::Resume{.incarnation = IncarnationId{mark_.life}, .seq = SeqNum(mark_.seq)});
@@ -137,7 +139,8 @@ void Engines::note_reach(size_t index, const Message& answer) { note_reach(index
 // One shard's trouble brings refusals from every engine, and is no reason to leave one that serves the rest.
 void Engines::note_refused(size_t index, Time asked_at) {
   Engine& engine = engines_[index];
-  if (engines_.size() > 1 && !engine.suspect && engine.served_at < asked_at) suspect(engine);
+  if ((engines_.size() > 1 || engine.rotation->has_others) && !engine.suspect && engine.served_at < asked_at)
+    suspect(engine, engines_.size() > 1 ? std::min(clock_.read() - asked_at, silence_limit_) : Duration());
 }
 
 bool Engines::may_have_received(size_t index) const {
@@ -167,9 +170,28 @@ void Engines::withdraw_unsent(const std::function<bool(uint64_t request)>& is_wa
   }
 }
 
-void Engines::suspect(Engine& engine) {
+// An engine that reaches the sequencers and no storage passes its trial, and then wastes another call's time.
+// So it rests for a growing multiple of that.
+void Engines::suspect(Engine& engine, Duration wasted) {
   engine.suspect = true;
-  engine.rest_until = clock_.read() + backoff(random_, kFirstRest, engine.failures++);
+  engine.rest_until = clock_.read() + std::max(backoff(random_, kFirstRest, engine.failures),
+                                               doubled(2 * wasted, engine.failures, kMostRestDoublings));
+  ++engine.failures;
+}
+
+void Engines::end_trial(size_t index, const Message& answer) {
+  Engine& engine = engines_[index];
+  engine.on_trial = false;
+  // A token that may not read gets a final error, and could not tell a good engine by anything else.
+  const auto error = answer.as<wire::Error>();
+  if (!error || !error->retry) {
+    engine.served_at = engine.silent_since;
+    engine.suspect = false;
+  } else if (error->code == wire::ErrorCode::kUnavailable && engine.rotation->has_others && retry_) {
+    on_lost(index, std::string(error->message));  // The name's next address may do better.
+  } else {
+    suspect(engine);
+  }
 }
 
 void Engines::on_activity(size_t label) {
@@ -192,10 +214,7 @@ void Engines::on_message(size_t label, const Message& message) {
   if (request >= kFirstRequest) {
     if (!owner_.on_answer(label, request, message)) on_lost(label, "it sent a malformed answer");
   } else if (request == kTrial) {
-    engine.on_trial = false;
-    // A token that may not read gets a final error, and could not tell a good engine by anything else.
-    const auto error = message.as<wire::Error>();
-    error && error->retry ? suspect(engine) : note_served(label);
+    end_trial(label, message);
   } else if (request == kPing) {
     const auto error = message.as<wire::Error>();
     if (error && error->code == wire::ErrorCode::kTrimmed) owner_.note_trim_point(error->seq);
@@ -244,7 +263,9 @@ void Engines::drop(size_t index, const Error& error) {
   Engine& engine = engines_[index];
   if (!engine.connection) return;
   engine.connection->close();
-  engine = {.endpoint = std::move(engine.endpoint), .failures = engine.failures};
+  engine = {.endpoint = std::move(engine.endpoint),
+            .rotation = std::move(engine.rotation),
+            .failures = engine.failures};
   suspect(engine);
   last_failure_ = error;
   last_failure_.outcome = Outcome::kNotApplied;

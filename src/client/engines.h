@@ -88,6 +88,7 @@ class Engines final : public Connection::Listener {
     bool is_awaited() const { return connection && (answers_owed > 0 || !welcomed); }
 
     Endpoint endpoint;
+    std::shared_ptr<Dialer::Rotation> rotation = std::make_shared<Dialer::Rotation>();
     std::shared_ptr<Connection> connection;
     bool welcomed = false;
     uint64_t life = 0;  // Of the answers on this connection.
@@ -99,7 +100,7 @@ class Engines final : public Connection::Listener {
     Time served_at;
     bool suspect = false;
     bool on_trial = false;
-    uint32_t failures = 0;  // In a row.
+    uint32_t failures = 0;  // Since it last served a call. A trial asks too little to count.
     Time rest_until;
   };
 
@@ -111,7 +112,8 @@ class Engines final : public Connection::Listener {
   [[gnu::noinline]] bool on_incarnation(Engine& engine, const Message& message);  // False if it is malformed.
   size_t choose_past_suspects(size_t first, Time now);
   void start_trial(size_t index, Time now);
-  void suspect(Engine& engine);
+  void end_trial(size_t index, const Message& answer);
+  void suspect(Engine& engine, Duration wasted = {});
   void drop(size_t index, const Error& error);
   void pass_over(size_t index);
 

@@ -38,6 +38,11 @@ void call(const AnyCallback& done, const Error& error) {
   std::visit([&](const auto& callback) { callback(error); }, done);
 }
 
+template <class T>
+void call(const Callback<T>& done, T&& value) {
+  done(std::forward<T>(value));
+}
+
 }  // namespace
 
 std::shared_ptr<Multiplexer> Multiplexer::make(boost::asio::io_context& context, Options options) {
@@ -74,8 +79,28 @@ void Multiplexer::abort() {
   withdraw_given_up();
 }
 
+// The session may be halfway through its other calls, or through the answers of one read. So a callback's
+// exception leaves the loop from a handler of its own.
+void Multiplexer::call_back(const auto& done, auto&& result) {
+  try {
+    call(done, std::forward<decltype(result)>(result));
+  } catch (...) {
+    const std::exception_ptr thrown = std::current_exception();
+    if (!thrown) throw;  // The thread is being cancelled.
+    fork_watch_.check();
+    ++posted_;
+    boost::asio::post(context_, [self = shared_from_this(), thrown] {
+      --self->posted_;
+      std::rethrow_exception(thrown);
+    });
+  }
+  fork_watch_.check();
+}
+
 void Multiplexer::refuse(Error error, AnyCallback done) {
+  ++posted_;
   boost::asio::post(context_, [self = shared_from_this(), error = std::move(error), done = std::move(done)] {
+    --self->posted_;
     if (!self->closed_) call(done, error);
   });
 }
@@ -99,7 +124,7 @@ void Multiplexer::admit(Operation& operation) {
   operation.deadline = kNever;
   queued_.push_back(&operation);
   // With few operations pending, another round of the loop would cost more than the readings that it saves.
-  if (queued_.size() >= kMostQueued || pending() <= kMostQueued) return launch_queued();
+  if (queued_.size() >= kMostQueued || under_way() <= kMostQueued) return launch_queued();
   if (std::exchange(launch_is_posted_, true)) return;
   boost::asio::post(context_, [weak = weak_from_this()] {
     const auto self = weak.lock();
@@ -299,8 +324,7 @@ bool Multiplexer::succeed(Operation& operation, std::optional<T>&& value) {
   backlog_.note_answer(operation.place, clock_.last_read() - operation.sent_at);
   const Callback<T> done = std::get<Callback<T>>(std::move(operation.done));
   release(operation);
-  done(std::move(*value));
-  fork_watch_.check();
+  call_back(done, std::move(*value));
   return true;
 }
 
@@ -344,7 +368,7 @@ void Multiplexer::on_alarm() {
   }
   if (closed_) return;
   engines_->watch();
-  if (pending() == 0) first_deadline_ = kNever;
+  if (under_way() == 0) first_deadline_ = kNever;
   clock_.ring_towards(first_deadline_);
   if (!retry_queue_.empty()) clock_.ring_by(retry_queue_.top().at);
 }
@@ -354,7 +378,9 @@ void Multiplexer::on_fork() {
   if (engines_) engines_->close();
   operations_.for_each([&](Operation& operation) {
     if (operation.stage == Stage::kFree) return;
-    const Outcome outcome = operation.request.changes_log ? Outcome::kUnknown : Outcome::kNotApplied;
+    const Request& request = operation.request;
+    const Outcome outcome =
+        request.changes_log || request.precedes_change ? Outcome::kUnknown : Outcome::kNotApplied;
     refuse({.outcome = outcome, .retry = true, .message = "the call began before a fork"},
            std::move(operation.done));
     release(operation);
@@ -409,8 +435,7 @@ void Multiplexer::fail(Operation& operation, Error error) {
   if (error.code == ErrorCode::kTrimmed && operation.in_doubt() && !engine_knows) error.retry = false;
   const AnyCallback done = std::move(operation.done);
   release(operation);
-  call(done, error);
-  fork_watch_.check();
+  call_back(done, error);
 }
 
 }  // namespace metalog::client

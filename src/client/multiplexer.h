@@ -52,7 +52,8 @@ class Multiplexer final : public Engines::Owner, public std::enable_shared_from_
   // No callback is called after this.
   void close();
 
-  size_t pending() const { return operations_.size() - free_slots_.size(); }
+  // The calls that have yet to call back, or to pass on their callback's exception.
+  size_t pending() const { return under_way() + posted_; }
   std::optional<uint64_t> cluster_id() const { return engines_ ? engines_->cluster_id() : std::nullopt; }
   // Whether a fork has happened that it hasn't yet dealt with. Any thread may ask.
   bool is_inherited() const { return fork_watch_.is_inherited(); }
@@ -114,8 +115,9 @@ class Multiplexer final : public Engines::Owner, public std::enable_shared_from_
     spare.done = std::move(done);
     admit(spare);
   }
+  size_t under_way() const { return operations_.size() - free_slots_.size(); }
   bool has_room() const {
-    return engines_ && pending() < options_.max_pending && pending_bytes_ < options_.max_pending_bytes;
+    return engines_ && under_way() < options_.max_pending && pending_bytes_ < options_.max_pending_bytes;
   }
   void add_slot();
   Error refusal_of(Operation& spare);
@@ -138,6 +140,7 @@ class Multiplexer final : public Engines::Owner, public std::enable_shared_from_
   // False if the answer is malformed.
   template <class T>
   bool succeed(Operation& operation, std::optional<T>&& value);
+  void call_back(const auto& done, auto&& result);
   // The callback must have been taken out.
   void release(Operation& operation);
 
@@ -161,6 +164,7 @@ class Multiplexer final : public Engines::Owner, public std::enable_shared_from_
   Time date_is_fresh_until_{};
   Time ask_date_at_{};
   size_t pending_bytes_ = 0;
+  size_t posted_ = 0;  // Refusals and exceptions.
   uint64_t retries_ = 0;
   bool closed_ = false;
 };

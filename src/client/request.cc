@@ -75,12 +75,31 @@ void fill(Request& request, const WireMessage& message, std::optional<Millisecon
   request.timeout = timeout ? std::optional(clamped(*timeout)) : std::nullopt;
   request.wait = {};
   request.upto = {};
-  request.paged = false;
+  request.paged = request.precedes_change = false;
   request.needs_date = WireMessage::kType == wire::DatedAppend::kType;
   request.is_passed = WireMessage::kType == wire::PassedAppend::kType;
   request.changes_log = WireMessage::kType != wire::Read::kType && WireMessage::kType != wire::Scan::kType &&
                         WireMessage::kType != wire::ListHeld::kType;
   request.needs_quorum = true;
+}
+
+// Every message that appends ends with its records, so far none, and its hold. They are encoded in place,
+// since a buffer kept for each thread would be gone when a destructor appends at the thread's end.
+std::optional<Error> insert_records(const Batch& batch, Buffer& message) {
+  const char hold = message.view().back();
+  const size_t start = message.size() - sizeof(hold);
+  CHECK(load<uint32_t>(message.data() + start - sizeof(uint32_t)) == 0);
+  message.shrink_to(start);
+  for (const Batch::Entry& entry : batch.entries) {
+    if (auto error = add_record(message, batch.tag, entry)) return error;
+    if (message.size() - start > kMaxAppendBytes) {
+      return too_large(text("the batch has more bytes than the limit of ", kMaxAppendBytes));
+    }
+  }
+  store(message.data() + start - sizeof(uint32_t), static_cast<uint32_t>(message.size() - start));
+  *message.extend(sizeof(hold)) = hold;
+  store(message.data(), static_cast<uint32_t>(message.size() - sizeof(uint32_t)));
+  return std::nullopt;
 }
 
 std::optional<Error> prepare_batch(const Batch& batch, Request& request) {
@@ -90,26 +109,17 @@ std::optional<Error> prepare_batch(const Batch& batch, Request& request) {
         text("the batch has ", batch.entries.size(), " records; the limit is ", kMaxAppendRecords));
   }
   if (auto error = repeated_id(batch.entries)) return error;
-  thread_local Buffer records;
-  records.clear();
-  for (const Batch::Entry& entry : batch.entries) {
-    if (auto error = add_record(records, batch.tag, entry)) return error;
-    if (records.size() > kMaxAppendBytes) {
-      return too_large(text("the batch has more bytes than the limit of ", kMaxAppendBytes));
-    }
-  }
   const std::optional<SeqNum> if_last = as_seq(batch.if_last);
   const auto hold = static_cast<wire::HoldChange>(batch.hold);
   if (const std::optional<Passed>& passed = batch.passed) {
     fill(request,
-         wire::PassedAppend{0, 0, passed->arrived_after.time_since_epoch() / 1ns, passed->id_was_quoted,
-                            if_last, records.view(), hold},
+         wire::PassedAppend{
+             0, 0, passed->arrived_after.time_since_epoch() / 1ns, passed->id_was_quoted, if_last, {}, hold},
          batch.timeout);
   } else {
-    fill(request, wire::DatedAppend{.if_last = if_last, .records = records.view(), .hold = hold},
-         batch.timeout);
+    fill(request, wire::DatedAppend{.if_last = if_last, .hold = hold}, batch.timeout);
   }
-  return std::nullopt;
+  return insert_records(batch, request.message);
 }
 
 }  // namespace
@@ -160,7 +170,8 @@ std::optional<Error> prepare(const Batch& batch, Request& request) { return prep
                            .backward = read.backward,
                            .wait_ms = static_cast<uint32_t>(wait.count()),
                            .tag = read.tag,
-                           .id = read.id};
+                           // An engine ignores the limit of a read by ID.
+                           .id = read.limit == 0 ? Bytes() : read.id};
   if (read.is_scan()) {
     const metalog::Share share{read.share.index, read.share.count};
     if (const auto broken = broken_limit(message, read.prefix, share)) return error_of(*broken);
@@ -171,6 +182,12 @@ std::optional<Error> prepare(const Batch& batch, Request& request) { return prep
   request.wait = wait;
   request.paged = read.paged;
   request.needs_quorum = !read.upto;
+  return std::nullopt;
+}
+
+std::optional<Error> prepare(const TailBeforeChange& tail, Request& request) {
+  fill(request, wire::Read{}, tail.timeout);
+  request.precedes_change = true;
   return std::nullopt;
 }
 

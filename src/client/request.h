@@ -18,7 +18,8 @@ struct Request {
   SeqNum
       upto;  // The tail when the call began, if it names one. Its success shows that the log has reached it.
   bool changes_log = false;
-  bool needs_quorum = false;  // An engine that is cut off can't answer it.
+  bool precedes_change = false;  // It is a read, on whose answer its call will change the log.
+  bool needs_quorum = false;     // An engine that is cut off can't answer it.
   bool paged = false;
   bool needs_date = false;  // The message is a wire::DatedAppend, whose date each attempt fills in.
   bool is_passed = false;   // It is a wire::PassedAppend, which keeps its date.
@@ -26,6 +27,10 @@ struct Request {
 
 struct Command {
   Bytes encoded;
+};
+
+struct TailBeforeChange {
+  std::optional<Milliseconds> timeout;
 };
 
 struct ListPartitions {};
@@ -38,6 +43,7 @@ struct ListErasures {
 [[nodiscard]] std::optional<Error> prepare(const Append& append, Request& request);
 [[nodiscard]] std::optional<Error> prepare(const Batch& batch, Request& request);
 [[nodiscard]] std::optional<Error> prepare(const Read& read, Request& request);
+[[nodiscard]] std::optional<Error> prepare(const TailBeforeChange& tail, Request& request);
 [[nodiscard]] std::optional<Error> prepare(const Trim& trim, Request& request);
 [[nodiscard]] std::optional<Error> prepare(const Release& release, Request& request);
 // It must have its `upto`.

@@ -120,5 +120,22 @@ TEST(Fork, APendingCallStaysWithTheParent) {
   EXPECT_EQ(result, "a page");
 }
 
+TEST(Fork, AChangeThatStillReadsTheTailIsInDoubtInTheChild) {
+  const FakeCluster cluster(1);
+  Loop loop;
+  Session session(loop, patient(cluster));
+  size_t in_doubt = 0;
+  const auto count = [&](const auto& reply) {
+    in_doubt += !reply && reply.error().outcome == Outcome::kUnknown ? 1 : 0;
+  };
+  session.trim({.before = 1}, count);
+  session.release({.tag = "t"}, count);
+  session.erase({.tag = "t"}, count);
+  EXPECT_TRUE(succeeded(start_child([&] {
+    while (session.pending() > 0) loop.poll(1s);
+    return in_doubt == 3;
+  })));
+}
+
 }  // namespace
 }  // namespace metalog::client

@@ -62,6 +62,16 @@ TEST(Retry, ReturnsToTheFirstEngineOnceItServes) {
   while (cluster.appends_at(0) == 1) ASSERT_TRUE(client.append(kAppend));
 }
 
+TEST(Retry, StaysAwayFromAnEngineThatPassesTrialsAndWastesTime) {
+  FakeCluster cluster(2);
+  cluster.set_mood(0, Mood::kReachesNoStorage);
+  Client client(options_for(cluster));
+  const Time began = std::chrono::steady_clock::now();
+  while (cluster.appends_at(0) < 2) ASSERT_TRUE(client.append(kAppend));
+  // Two refusals, and a rest of twice the first between them.
+  EXPECT_GE(std::chrono::steady_clock::now() - began, 4 * fake::kStorageWait);
+}
+
 TEST(Retry, KeepsADrawnIdWhenTheAnswerIsLost) {
   FakeCluster cluster(2);
   cluster.set_mood(0, Mood::kAppliesAndHangsUp);

@@ -23,6 +23,10 @@ extern "C" int getaddrinfo(const char* host, const char* port, const addrinfo* h
   if (name == "stuck.test") std::this_thread::sleep_for(std::chrono::hours(1));
   addrinfo numeric = *hints;
   numeric.ai_flags = AI_NUMERICHOST;
+  if (name == "two.test") {
+    const int error = real("127.0.0.1", port, &numeric, found);
+    return error != 0 ? error : real("127.0.0.2", port, &numeric, &(*found)->ai_next);
+  }
   for (int silent = name == "silent.test" ? 5 : 0; silent > 0; --silent, found = &(*found)->ai_next) {
     if (const int error = real("127.0.0.2", port, &numeric, found)) return error;
   }
@@ -57,6 +61,15 @@ TEST_F(Slowness, SilentAddressesArePassedAndLeaveNothingOpen) {
   const ptrdiff_t before = count_open_sockets();
   ASSERT_TRUE(client.tail());
   EXPECT_EQ(count_open_sockets(), before + 2);  // The two ends of the connection.
+}
+
+TEST(Names, AnAddressWhoseEngineIsPausedOrCutOffIsLeft) {
+  for (const fake::Mood mood : {fake::Mood::kFrozen, fake::Mood::kRefuses}) {
+    fake::FakeCluster cluster(2, fake::FakeCluster::BehindOneName());
+    cluster.set_mood(0, mood);
+    const std::string port = std::to_string(Endpoint::parse(cluster.endpoints()[0])->port);
+    EXPECT_TRUE(Client({.endpoints = {"two.test:" + port}, .timeout = 30s}).append(Append{.tag = "t"}));
+  }
 }
 
 TEST_F(Slowness, ASlowLookupIsLeftToFinish) {

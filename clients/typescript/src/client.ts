@@ -75,7 +75,8 @@ export class Client {
     options: CallOptions & Pick<ReadOptions, "after" | "waitMs"> = {},
   ): Promise<LogRecord | undefined> {
     const range = { after: options.after, limit: 1, waitMs: options.waitMs };
-    return this.#call(() => request.read(firstRecordOf, tag, range, id), options);
+    // Plain JavaScript may pass no ID or no tag, which would mean any.
+    return this.#call(() => request.read(firstRecordOf, tag ?? "", range, id ?? ""), options);
   }
 
   bySeq(seq: Seq, options: CallOptions = {}): Promise<LogRecord | undefined> {

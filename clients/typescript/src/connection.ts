@@ -3,7 +3,7 @@ import type net from "node:net";
 import tls from "node:tls";
 
 import type { Clock } from "./clock.js";
-import { Dialer } from "./dialer.js";
+import { Dialer, type Rotation } from "./dialer.js";
 import type { Mark } from "./mark.js";
 import { type Request, WAIT_OFFSET } from "./request.js";
 import type { Endpoint, Settings } from "./settings.js";
@@ -50,12 +50,19 @@ export class Connection {
   #input: Buffer[] = [];
   #missingBytes = 0;
 
-  constructor({ address, ca }: Endpoint, settings: Settings, clock: Clock, mark: Mark, listener: Listener) {
+  constructor(
+    { address, ca }: Endpoint,
+    rotation: Rotation,
+    settings: Settings,
+    clock: Clock,
+    mark: Mark,
+    listener: Listener,
+  ) {
     this.#clock = clock;
     this.#listener = listener;
     this.#greet(Buffer.from(settings.token));
     mark.resume(this.#output);
-    this.#dialer = new Dialer(address, settings.silenceLimitMs / 4, {
+    this.#dialer = new Dialer(address, settings.silenceLimitMs / 4, rotation, {
       onProgress: () => this.noteActivity(clock.read()),
       onConnected: (socket) => this.#adopt(socket, ca),
       onFailed: (error) => this.#fail(error),

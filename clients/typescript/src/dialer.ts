@@ -12,6 +12,15 @@ export interface DialListener {
 }
 
 /**
+ * What a name's dials remember. A paused engine's kernel still accepts connections, and would win every race.
+ * So each dial begins after the address that won the last.
+ */
+export interface Rotation {
+  lastAddress?: string | undefined;
+  hasOthers: boolean;
+}
+
+/**
  * A name's first address may be silent. So each is dialled `staggerMs` after the one before, or as soon as that
  * has failed, and the first to get through wins, as in RFC 8305. Node's `autoSelectFamily` ends each dial when
  * it begins the next, so it never reaches an engine that is further away than that.
@@ -25,6 +34,7 @@ export class Dialer {
   constructor(
     address: Endpoint["address"],
     private readonly staggerMs: number,
+    private readonly rotation: Rotation,
     private readonly listener: DialListener,
   ) {
     if ("host" in address && !net.isIP(address.host)) {
@@ -48,7 +58,10 @@ export class Dialer {
       if (!this.lookingUp) return;
       this.lookingUp = false;
       if (error) return this.listener.onFailed(error);
-      this.#addresses = found.map(({ address }) => ({ host: address, port }));
+      const hosts = found.map(({ address }) => address);
+      hosts.push(...hosts.splice(0, hosts.indexOf(this.rotation.lastAddress ?? "") + 1));
+      this.rotation.hasOthers = hosts.length > 1;
+      this.#addresses = hosts.map((address) => ({ host: address, port }));
       this.#dialNext();
     });
   }
@@ -68,6 +81,7 @@ export class Dialer {
     socket.on("connect", () => {
       if (!this.#dials.delete(socket)) return;
       this.cancel();
+      if ("host" in address) this.rotation.lastAddress = address.host;
       this.listener.onConnected(socket);
     });
     socket.on("error", (error) => {

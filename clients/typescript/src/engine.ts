@@ -1,5 +1,6 @@
 // One endpoint: its connection, the attempts on that, and how far it is trusted.
 import type { Clock } from "./clock.js";
+import type { Rotation } from "./dialer.js";
 import type { Failure } from "./errors.js";
 import { Connection, PING, TRIAL } from "./connection.js";
 import type { Mark } from "./mark.js";
@@ -23,6 +24,7 @@ import {
 
 const PING_REQUEST = read(tailOf, undefined, { upto: 0, limit: 0 }); // Needs no other node.
 const TRIAL_REQUEST = read(tailOf, undefined, { limit: 0 }); // Needs the quorum.
+const MOST_REST_DOUBLINGS = 5;
 
 export interface Operation {
   request: Request<unknown>;
@@ -40,6 +42,9 @@ export interface Operation {
   maybeApplied: boolean;
   lastFailure: Failure | undefined;
   signal: AbortSignal | undefined;
+  /** Of its latest attempt. */
+  engine: Engine | undefined;
+  number: number;
 }
 
 export interface Owner {
@@ -69,6 +74,8 @@ export class Engine {
   /** Until the connection is established these are held back, so they can't have taken effect. */
   #operations = new Map<number, Operation>();
   #lastNumber = TRIAL;
+  readonly #rotation: Rotation = { hasOthers: false };
+  /** Since it last served a call. A trial asks too little to count. */
   #failures = 0;
   #restUntil = 0;
   #servedAt = -Infinity;
@@ -91,8 +98,15 @@ export class Engine {
 
   attempt(operation: Operation, now: number): void {
     const connection = this.#connectionForRequest(now);
-    this.#operations.set(++this.#lastNumber, operation);
-    if (connection.established) this.#send(connection, this.#lastNumber, operation, now);
+    operation.engine = this;
+    operation.number = ++this.#lastNumber;
+    this.#operations.set(operation.number, operation);
+    if (connection.established) this.#send(connection, operation.number, operation, now);
+  }
+
+  /** Removes its attempt, if that is still here. */
+  forget(operation: Operation): void {
+    this.#operations.delete(operation.number);
   }
 
   /** A suspect that has rested is trusted again once it serves a strong read. */
@@ -168,7 +182,7 @@ export class Engine {
 
   #connect(): Connection {
     const { settings, clock, mark } = this.owner;
-    const connection: Connection = new Connection(this.endpoint, settings, clock, mark, {
+    const connection: Connection = new Connection(this.endpoint, this.#rotation, settings, clock, mark, {
       onEstablished: () => {
         for (const [number, operation] of this.#operations)
           this.#send(connection, number, operation, connection.silentSince);
@@ -239,7 +253,7 @@ export class Engine {
       if (operation.request.needsQuorum) this.#noteServed(now);
       this.owner.succeed(operation, result);
     } else if (number === TRIAL) {
-      this.#endTrial(true, now);
+      this.#endTrial(undefined, now);
     }
   }
 
@@ -250,10 +264,12 @@ export class Engine {
       // One shard's trouble brings refusals from every engine: keep one that serves the rest.
       const refused = failure.code === "unavailable" || failure.code === "overloaded";
       const stalled = refused && this.#servedAt < operation.sentAt;
-      if (stalled && this.owner.settings.endpoints.length > 1 && !this.suspect) this.#distrust(now);
+      const { endpoints, silenceLimitMs } = this.owner.settings;
+      if (stalled && (endpoints.length > 1 || this.#rotation.hasOthers) && !this.suspect)
+        this.#distrust(now, endpoints.length > 1 ? Math.min(now - operation.sentAt, silenceLimitMs) : 0);
       this.owner.onFailedAttempt(operation, failure, this.index);
     } else if (number === TRIAL) {
-      this.#endTrial(!failure.retry, now);
+      this.#endTrial(failure, now);
     } else if (number === PING && failure.code === "trimmed") {
       this.owner.noteTrimPoint(failure.seq ?? 0n);
     } else if (number === 0) {
@@ -261,10 +277,16 @@ export class Engine {
     }
   }
 
-  #endTrial(passed: boolean, now: number): void {
+  #endTrial(failure: Failure | undefined, now: number): void {
     this.#onTrial = false;
-    if (passed) this.#noteServed(now);
-    else this.#distrust(now);
+    if (!failure?.retry) {
+      this.#servedAt = now;
+      this.suspect = false;
+    } else if (failure.code === "unavailable" && this.#rotation.hasOthers && this.owner.settings.retry) {
+      this.#onLost(failure.message); // The name's next address may do better.
+    } else {
+      this.#distrust(now);
+    }
   }
 
   #noteServed(now: number): void {
@@ -273,9 +295,14 @@ export class Engine {
     this.#failures = 0;
   }
 
-  #distrust(now: number): void {
+  /**
+   * An engine that reaches the sequencers and no storage passes its trial, and then wastes another call's time.
+   * So it rests for a growing multiple of that.
+   */
+  #distrust(now: number, wastedMs = 0): void {
     this.suspect = true;
-    this.#restUntil = now + backoff(20, this.#failures++);
+    const multiple = 2 << Math.min(this.#failures, MOST_REST_DOUBLINGS);
+    this.#restUntil = now + Math.max(backoff(20, this.#failures++), wastedMs * multiple);
   }
 
   #onLost(reason: string): void {

@@ -1,4 +1,5 @@
 // Takes each operation through its attempts: which engine, when to retry, when to give up, and the outcome.
+import { Aborts } from "./aborts.js";
 import { Clock } from "./clock.js";
 import { backoff, Engine, type Operation, type Owner, unavailable } from "./engine.js";
 import { type Failure, MetalogError } from "./errors.js";
@@ -28,6 +29,7 @@ export class Session implements Owner {
   readonly mark = new Mark();
   readonly #engines: Engine[];
   readonly #resting = new Map<Operation, NodeJS.Timeout>();
+  readonly #aborts = new Aborts<Operation>((operation) => this.#abort(operation));
   #cluster: bigint | undefined;
   /** As an engine last said. It dates appends until the time below. */
   #trimmedBefore = 0n;
@@ -73,11 +75,13 @@ export class Session implements Owner {
       maybeApplied: false,
       lastFailure: undefined,
       signal,
+      engine: undefined,
+      number: 0,
     };
     if (this.#pending++ === 0) this.#timer?.ref();
     this.#pendingBytes += request.body.length;
     if (deadline < this.#firstDeadline) this.ringBy(this.clock.halfwayTo((this.#firstDeadline = deadline)));
-    if (signal) this.#abortOn(signal, operation);
+    if (signal) this.#aborts.add(signal, operation);
     this.#attempt(operation, 0, now);
   }
 
@@ -220,21 +224,12 @@ export class Session implements Owner {
     return withdrawn;
   }
 
-  #abortOn(signal: AbortSignal, operation: Operation): void {
-    const { resolve, reject } = operation;
-    const abort = (): void => {
-      for (const aborted of this.#withdraw((other) => other.signal === signal)) {
-        this.#release(aborted);
-        aborted.reject(signal.reason);
-      }
-    };
-    const unhooking = (settle: (value: unknown) => void) => (value: unknown) => {
-      signal.removeEventListener("abort", abort);
-      settle(value);
-    };
-    signal.addEventListener("abort", abort);
-    operation.resolve = unhooking(resolve);
-    operation.reject = unhooking(reject);
+  #abort(operation: Operation): void {
+    operation.engine?.forget(operation);
+    clearTimeout(this.#resting.get(operation));
+    this.#resting.delete(operation);
+    this.#release(operation);
+    operation.reject(operation.signal?.reason);
   }
 
   #timeOut(operation: Operation): void {
@@ -250,6 +245,7 @@ export class Session implements Owner {
   }
 
   #release(operation: Operation): void {
+    if (operation.signal) this.#aborts.delete(operation.signal, operation);
     this.#pendingBytes -= operation.request.body.length;
     if (--this.#pending === 0) this.#timer?.unref();
   }

@@ -27,9 +27,13 @@ class FakeCluster::Server final : public client::Connection::Listener,
 
   Server(Lie lie, uint64_t cluster_id) : log(lie), cluster_{cluster_id} {}
 
-  void start(size_t count) {
-    while (engines.size() < count)
-      engines.push_back({tcp::acceptor(context_, {asio::ip::address_v4::loopback(), 0})});
+  void start(size_t count, bool share_a_port = false) {
+    for (tcp::endpoint address(asio::ip::address_v4::loopback(), 0); engines.size() < count;) {
+      engines.push_back({tcp::acceptor(context_, address)});
+      if (!share_a_port) continue;
+      address = {asio::ip::address_v4(address.address().to_v4().to_uint() + 1),
+                 engines.back().acceptor.local_endpoint().port()};
+    }
     for (Engine& engine : engines) accept(engine);
     thread_ = std::thread([this] { context_.run(); });
   }
@@ -97,6 +101,10 @@ class FakeCluster::Server final : public client::Connection::Listener,
                             wire::Error{append->request, wire::ErrorCode::kTrimmed, true, true, SeqNum(2)});
     if (mood == Mood::kServes || mood == Mood::kFreezesAtAnAppend || mood == Mood::kFindsTheDateTooOld)
       return serve(label, message, out);
+    if (mood == Mood::kReachesNoStorage) {
+      if (!append) return serve(label, message, out);
+      std::this_thread::sleep_for(kStorageWait);
+    }
     const bool applies = mood == Mood::kAppliesAndDoubts || mood == Mood::kAppliesAndHangsUp;
     if (Buffer unsent; applies) serve(label, message, unsent);
     if (mood == Mood::kAppliesAndHangsUp) {
@@ -151,6 +159,11 @@ class FakeCluster::Server final : public client::Connection::Listener,
 FakeCluster::FakeCluster(size_t engines, Lie lie, uint64_t cluster_id)
     : server_(std::make_shared<Server>(lie, cluster_id)) {
   server_->start(engines);
+}
+
+FakeCluster::FakeCluster(size_t engines, BehindOneName /*tag*/)
+    : server_(std::make_shared<Server>(Lie::kNone, 1)) {
+  server_->start(engines, true);
 }
 
 FakeCluster::~FakeCluster() { server_->stop(); }

@@ -15,6 +15,7 @@ enum class Mood : uint8_t {
   kFreezesAtAnAppend,  // So a client has its date, however old its last one is.
   kRefuses,            // Retryable, and not applied.
   kIsOverloaded,
+  kReachesNoStorage,  // Serves reads, and refuses an append after kStorageWait.
   kAppliesAndHangsUp,
   kAppliesAndDoubts,  // Answers that the outcome is unknown.
   kRejectsToken,
@@ -22,9 +23,14 @@ enum class Mood : uint8_t {
   kBabbles,             // Sends answers that are cut short.
 };
 
+inline constexpr Duration kStorageWait = 500ms;
+
 class FakeCluster {
  public:
   explicit FakeCluster(size_t engines, Lie lie = Lie::kNone, uint64_t cluster_id = 1);
+  // They have one port, on 127.0.0.1, 127.0.0.2 and so on.
+  struct BehindOneName {};
+  FakeCluster(size_t engines, BehindOneName);
   ~FakeCluster();
 
   std::vector<std::string> endpoints() const;

@@ -63,12 +63,22 @@ class Transport(Protocol):
         """Dials the name's next address beside the earlier ones, if there is one."""
 
 
+class Rotation:
+    """What a name's dials remember. A paused engine's kernel still accepts connections, and would win every
+    race. So each dial begins after the address that won the last."""
+
+    def __init__(self) -> None:
+        self.last_host = ""
+        self.has_others = False
+
+
 class Connection:
     transport: Transport
 
-    def __init__(self, index: int, endpoint: Endpoint) -> None:
+    def __init__(self, index: int, endpoint: Endpoint, rotation: Rotation) -> None:
         self.index = index
         self.endpoint = endpoint
+        self.rotation = rotation
         # Until the connection is established, these are held back, so they can't have taken effect.
         self.operations: dict[int, Operation] = {}
         self.output: list[bytes] = []

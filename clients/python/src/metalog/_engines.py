@@ -4,10 +4,11 @@ import math
 import random
 from collections.abc import Callable
 
-from ._connection import Connection
+from ._connection import Connection, Rotation
 
 # Stateless, so that forked processes don't retry in step, and the program's own seed is left alone.
 _jitter = random.SystemRandom()
+_MOST_REST_DOUBLINGS = 5
 
 
 def backoff(first: float, failures: int) -> float:
@@ -20,7 +21,8 @@ class Engine:
         self.index = index
         self.connection: Connection | None = None
         self.suspect = False
-        self.failures = 0
+        self.rotation = Rotation()
+        self.failures = 0  # Since it last served a call. A trial asks too little to count.
         self.rest_until = 0.0
         self.served_at = -math.inf
 
@@ -29,9 +31,16 @@ class Engine:
         self.suspect = False
         self.failures = 0
 
-    def distrust(self, now: float) -> None:
+    def pass_trial(self, now: float) -> None:
+        self.served_at = now
+        self.suspect = False
+
+    def distrust(self, now: float, wasted: float = 0) -> None:
+        """An engine that reaches the sequencers and no storage passes its trial, and then wastes another
+        call's time. So it rests for a growing multiple of that."""
         self.suspect = True
-        self.rest_until = now + backoff(0.02, self.failures)
+        multiple = 2 << min(self.failures, _MOST_REST_DOUBLINGS)
+        self.rest_until = now + max(backoff(0.02, self.failures), wasted * multiple)
         self.failures += 1
 
 

@@ -191,7 +191,8 @@ class Session:
     def _connection_for_request(self, engine: Engine) -> Connection:
         connection = engine.connection
         if connection is None:
-            connection = engine.connection = Connection(engine.index, self._settings.endpoints[engine.index])
+            endpoint = self._settings.endpoints[engine.index]
+            connection = engine.connection = Connection(engine.index, endpoint, engine.rotation)
             connection.output += self._settings.hello, self._settings.mark.resume()
             connection.transport = self._connect(connection)
             self.on_progress(connection)
@@ -266,7 +267,7 @@ class Session:
                 operation.waiter.set_result(result)
             self._release(operation)
         elif number == TRIAL:
-            self._end_trial(connection, passed=True)
+            self._end_trial(connection, None)
 
     def _note_trim_point(self, trimmed_before: int) -> None:
         self._trimmed_before = trimmed_before
@@ -280,21 +281,24 @@ class Session:
         self._settings.mark.note(connection.life, error.seq - (error.code == "trimmed"))
         if operation := connection.operations.pop(number, None):
             # One shard's trouble brings refusals from every engine: keep one that serves the rest.
-            stalled = error.code in ("unavailable", "overloaded") and engine.served_at < operation.sent_at
-            if stalled and len(self._engines) > 1 and not engine.suspect:
-                engine.distrust(self.clock.now)
+            stalled = error.code in ("unavailable", "overloaded") and engine.served_at <= operation.sent_at
+            if stalled and (len(self._engines) > 1 or engine.rotation.has_others) and not engine.suspect:
+                wasted = min(self.clock.now - operation.sent_at, self._settings.silence_limit)
+                engine.distrust(self.clock.now, wasted if len(self._engines) > 1 else 0)
             self._on_failed_attempt(connection, operation, error, error.outcome == "unknown")
         elif number == TRIAL:
-            self._end_trial(connection, passed=not error.retry)
+            self._end_trial(connection, error)
         elif number == PING and error.code == "trimmed":
             self._note_trim_point(error.seq)
         elif number == 0:
             self.on_lost(connection, error.message)
 
-    def _end_trial(self, connection: Connection, passed: bool) -> None:
+    def _end_trial(self, connection: Connection, error: MetalogError | None) -> None:
         connection.on_trial = False
-        if passed:
-            self._engines[connection.index].note_served(self.clock.now)
+        if not error or not error.retry:
+            self._engines[connection.index].pass_trial(self.clock.now)
+        elif error.code == "unavailable" and connection.rotation.has_others and self._settings.retry:
+            self.on_lost(connection, error.message)  # The name's next address may do better.
         else:
             self._engines[connection.index].distrust(self.clock.now)
 

@@ -96,7 +96,7 @@ class Socket:
         if not self.begun:
             self._begin()
         if self._lookup and self._lookup.ended:
-            self._addresses = self._lookup.addresses()
+            self._take_addresses(self._lookup.addresses())
             self._release(self._lookup.bell)
             self._lookup = None
             self._session.on_progress(self.connection)
@@ -104,6 +104,13 @@ class Socket:
             self._race()
         if self._stream and self._shake_hands(self._stream):
             self._session.on_established(self.connection)
+
+    def _take_addresses(self, addresses: deque[tuple[int, Any]]) -> None:
+        rotation, hosts = self.connection.rotation, [address[0] for _, address in addresses]
+        if rotation.last_host in hosts:
+            addresses.rotate(-hosts.index(rotation.last_host) - 1)
+        rotation.has_others = len(hosts) > 1
+        self._addresses = addresses
 
     def _begin(self) -> None:
         self.begun = True
@@ -136,6 +143,8 @@ class Socket:
         self._dials.remove(dial)
         self._stop_dialling()
         self._stream = dial
+        if self.connection.rotation.has_others:
+            self.connection.rotation.last_host = dial.getpeername()[0]
         if tls := self.connection.endpoint.tls:
             self._stream = tls.wrap_socket(dial, server_hostname=SERVER_NAME, do_handshake_on_connect=False)
         self._session.on_progress(self.connection)

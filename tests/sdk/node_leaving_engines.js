@@ -1,0 +1,15 @@
+// The TypeScript side of test_leaving_engines.py.
+import dns from "node:dns";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { Client } from "metalog";
+
+const [count, silenceLimit, ...endpoints] = process.argv.slice(2);
+const found = ["127.0.0.1", "127.0.0.2"].map((address) => ({ address, family: 4 }));
+dns.lookup = (_host, _options, done) => setImmediate(done, null, found);
+
+const client = new Client({ endpoints, timeoutMs: 30_000, silenceLimitMs: silenceLimit * 1000 });
+for (let i = 0; i < count; i++) {
+  await client.append("t", "x");
+  await sleep(50);
+}
