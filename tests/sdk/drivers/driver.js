@@ -5,6 +5,7 @@ import { createInterface } from "node:readline";
 import { Client, MetalogError, workflow } from "metalog";
 
 import { runProgram } from "./programs.js";
+import { tellStory } from "./stories.js";
 
 const clients = new Map();
 
@@ -120,6 +121,7 @@ const operations = {
   workflow: runScript,
   program: runProgram,
   call: runProgram,
+  story: tellStory,
   signal: (client, it) => workflow.signal(client, it.workflow, it.event, it.value, it),
   cancel: (client, it) => workflow.cancel(client, it.workflow),
   show: (client, it) =>

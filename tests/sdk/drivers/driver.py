@@ -13,6 +13,7 @@ import metalog
 from metalog import workflow
 from metalog.workflow._io import complete
 from programs import Run, resolved
+from stories import Story
 
 BLOCKING = sys.argv[1] == "blocking"
 clients = {}
@@ -154,6 +155,8 @@ async def perform(do, client, **arguments):
         return await Run(client, BLOCKING, arguments.pop("crash_at")).report(**arguments)
     if do == "call":
         return await Run(client, BLOCKING, arguments.pop("crash_at")).answer(**arguments)
+    if do == "story":
+        return await Story(client, BLOCKING, **arguments).tell()
     if do in ("signal", "result", "cancel", "show"):
         return await resolved(entry_point(do)(client, **arguments))
     return await resolved(getattr(client, do)(**native(arguments)))

@@ -1,7 +1,7 @@
 // Checkpoints divide a workflow's history into rounds, so that the earlier ones can go.
 import type { Client } from "../client.js";
 import { hasCode } from "../errors.js";
-import type { Entry } from "./entries.js";
+import { asCheckpoint, type Entry } from "./entries.js";
 
 /** A workflow returns this to be called afresh with `state` as its input, and to drop its history. */
 export class Checkpoint<State = unknown> {
@@ -22,7 +22,7 @@ async function search(client: Client, tag: string): Promise<Entry | undefined> {
   for (let limit = 64; limit >= 1;) {
     try {
       const page = await client.read(tag, { upto, limit, backward: true });
-      const found = page.records.find((it) => it.tag === tag && /^([0-9]+\/)?checkpoint$/.test(it.id));
+      const found = page.records.find((it) => asCheckpoint(it, tag));
       if (found || !page.more) return found;
       [upto, limit] = [page.next, Math.min(2 * limit, 4096)];
     } catch (error) {

@@ -5,13 +5,14 @@ import { type Entry, jsonOf, type JsonSeq, START } from "./entries.js";
 import { TerminalError } from "./errors.js";
 import type { History } from "./history.js";
 import { Operation, Step } from "./operations.js";
+import { CHILD_PREFIX } from "./parents.js";
 import { type Position, positionOf } from "./position.js";
 import type { Recorder } from "./recorder.js";
 import { appendStart, startRecords } from "./starting.js";
 import type { Content } from "./values.js";
 
 function noteOf(history: History, child: string): string {
-  return `workflow/child/${history.keyOf(`child/${child}`)}`;
+  return CHILD_PREFIX + history.keyOf(`child/${child}`);
 }
 
 /** The child's start also carries the parent's tag. So it isn't repeated, though the child is trimmed. */
@@ -30,7 +31,9 @@ export class Start extends Step {
     const { history } = recorder;
     const nonce = history.keyOf(`${awaited ? "child" : "start"}/${child}`);
     super(recorder, `start/${nonce}`, () => this.#call(), { retries: 0 });
-    const parent = awaited ? { id: history.tag, note: noteOf(history, child) } : undefined;
+    const parent = awaited
+      ? { id: history.tag, note: noteOf(history, child), round: history.round }
+      : undefined;
     this.#nonce = nonce;
     this.#records = startRecords(input, nonce, [history.tag], parent);
   }

@@ -2,14 +2,12 @@
 //
 // A run that has been given every outcome in the history has gone as far as any earlier run. So if the code
 // is unchanged, it has begun each operation that has a record, whatever its branches.
-import { type Entry, firstIndex, SIGNAL_PREFIX, SUSPEND_PREFIX, warn } from "./entries.js";
+import { type Entry, fieldsOf, firstIndex, isWorkflowsSignal, SUSPEND_PREFIX, warn } from "./entries.js";
 import { HistoryMismatch } from "./errors.js";
 import type { History } from "./history.js";
 import type { Recorder } from "./recorder.js";
-import { decode } from "./values.js";
 
 const OPERATIONS = /^(step|start|sleep|deadline|waits?)\//;
-const KEY_DIGITS = 32;
 
 export class CodeCheck {
   /** The workflow has been given no outcome that lies past this record. */
@@ -107,17 +105,13 @@ export class CodeCheck {
     const isOwn = entry.tag === this.#history.tag;
     if (isOwn && entry.id.startsWith(SUSPEND_PREFIX)) return !this.#history.content(entry).between_rounds;
     if (!this.#isOperation(entry) || (this.#turnOf(entry) ?? this.#turn) < this.#turn) return false;
-    return !(isOwn && this.#history.content(entry).in_step);
+    return !(isOwn && fieldsOf(entry).in_step);
   }
 
   /** A replay skips what a step's function begins. Older releases didn't say what that was. */
-  #mustBeReached({ data }: Entry): boolean {
-    try {
-      const content = decode(data);
-      return content.in_step === false || this.#history.roundField() in content;
-    } catch {
-      return false;
-    }
+  #mustBeReached(entry: Entry): boolean {
+    const content = fieldsOf(entry);
+    return content.in_step === false || this.#history.roundField() in content;
   }
 
   #turnOf({ tag, id }: Entry): number | undefined {
@@ -126,6 +120,6 @@ export class CodeCheck {
 
   #isOperation({ tag, id }: Entry): boolean {
     if (tag === this.#history.tag) return OPERATIONS.test(id);
-    return id.startsWith(SIGNAL_PREFIX) && id.length === SIGNAL_PREFIX.length + KEY_DIGITS;
+    return isWorkflowsSignal(id);
   }
 }

@@ -1,22 +1,18 @@
 // Ends a round, with the workflow's result or with a checkpoint.
+import { MAX_DATA_BYTES } from "../request.js";
 import { Checkpoint } from "./checkpoints.js";
-import { jsonOf } from "./entries.js";
+import { jsonOf, type JsonSeq, NEWEST_FORMAT } from "./entries.js";
 import { asChilds, asOwn } from "./errors.js";
+import type { SavedInbox } from "./inbox.js";
+import { parentOf } from "./parents.js";
 import type { Recorder } from "./recorder.js";
-import type { Content } from "./values.js";
+import { type Content, encode } from "./values.js";
 
 /** A twin's end will do too. Nothing may be queued. */
 export async function endRound(recorder: Recorder, result: Content, knowsOfCancel: boolean): Promise<void> {
   const { history } = recorder;
-  if (result.value instanceof Checkpoint) {
-    await recorder.checkKept();
-    for (const [id, data] of history.inbox?.copies() ?? []) recorder.put(id, data);
-    await recorder.flush();
-    while (!history.hasEnded)
-      await recorder.checkpoint(history.checkpoint(result.value.state, knowsOfCancel));
-    return;
-  }
-  const { parent } = history.start;
+  if (result.value instanceof Checkpoint) return checkpoint(recorder, result.value.state, knowsOfCancel);
+  const parent = history.start.parent && (await parentOf(recorder));
   if (parent && !history.tombstones?.has(parent.id)) {
     // Nothing runs a workflow after its result, so the parent is told first. Twins agree by that note.
     recorder.put(parent.note, asChilds(result), parent.id);
@@ -30,4 +26,26 @@ export async function endRound(recorder: Recorder, result: Content, knowsOfCance
   recorder.put("untaken", { count: 0, signals: [], ...history.inbox?.listing(), seen: jsonOf(history.last) });
   recorder.put("result", result);
   await recorder.flush();
+}
+
+async function checkpoint(recorder: Recorder, state: unknown, knowsOfCancel: boolean): Promise<void> {
+  const { history } = recorder;
+  await recorder.checkKept();
+  for (const [id, copy] of history.inbox?.copies() ?? []) recorder.put(id, copy);
+  await recorder.flush();
+  while (!history.hasEnded) {
+    const [content, inbox] = [history.checkpoint(state, knowsOfCancel), history.inbox?.checkpoint() ?? {}];
+    const data = Buffer.from(encode({ ...content, ...inbox }));
+    const isWhole = data.length <= MAX_DATA_BYTES;
+    await recorder.checkpoint(isWhole ? [["checkpoint", data]] : split(content, inbox, jsonOf(history.last)));
+  }
+}
+
+/** Leaves the checkpoint's own record to the state. Earlier releases can't go on from it. */
+function split(content: Content, inbox: SavedInbox, covers: JsonSeq): [string, Buffer][] {
+  const backlog = inbox.backlog && { count: inbox.backlog.count, first: inbox.backlog.first };
+  return [
+    [`inbox/${covers}`, Buffer.from(encode(inbox))],
+    ["checkpoint", Buffer.from(encode({ ...content, workflow_format: NEWEST_FORMAT, covers, backlog }))],
+  ];
 }

@@ -2,11 +2,13 @@
 import { createHash } from "node:crypto";
 
 import { MetalogError } from "../errors.js";
-import { decode } from "./values.js";
+import { type Content, decode } from "./values.js";
 
 /** A record names the oldest format whose readers do right by it, so that releases can run side by side. */
 export const FORMAT = 2;
-export const NEWEST_FORMAT = 3;
+export const BACKLOG_FORMAT = 3;
+export const REFUSAL_FORMAT = 3;
+export const NEWEST_FORMAT = 4;
 export const SIGNAL_PREFIX = "signal/";
 export const START = "workflow/start";
 export const CANCEL = "workflow/cancel";
@@ -20,6 +22,7 @@ export interface Entry {
   id: string;
   time: number;
   data: Buffer;
+  also?: readonly string[];
 }
 
 /** A record's number, as it comes back from JSON. */
@@ -50,19 +53,36 @@ export function isTimer(id: string): boolean {
   return id.startsWith("sleep/") || id.startsWith("deadline/");
 }
 
+/** Whether a workflow may have sent it. */
+export function isWorkflowsSignal(id: string): boolean {
+  return /^signal\/[0-9a-f]{32}$/.test(id);
+}
+
 export function forgotten(tag: string): MetalogError {
   const message = `the history of ${tag} was trimmed or erased while it ran`;
   return new MetalogError({ code: "trimmed", message });
 }
 
 /** For a record that anyone may have written, and that must not wedge the workflow. */
-export function textOf({ data }: Entry, field: string): string | undefined {
+export function fieldsOf({ data }: Entry): Content {
   try {
-    const value = decode(data)[field];
-    return typeof value === "string" ? value : undefined;
+    return decode(data);
   } catch {
-    return undefined;
+    return {};
   }
+}
+
+export function textOf(entry: Entry, field: string): string | undefined {
+  const value = fieldsOf(entry)[field];
+  return typeof value === "string" ? value : undefined;
+}
+
+/** Its content, if it is a checkpoint of that workflow. A plain record may have such an ID too. */
+export function asCheckpoint(entry: Entry, tag: string): { round: number; covers?: JsonSeq } | undefined {
+  if (entry.tag !== tag || !/^([0-9]+\/)?checkpoint$/.test(entry.id)) return undefined;
+  const content = fieldsOf(entry);
+  const isSdks = Number.isInteger(content.round) && ("value" in content || "workflow_format" in content);
+  return isSdks ? (content as { round: number }) : undefined;
 }
 
 /** The index of the first entry that passes the test, which all later ones must pass too. */

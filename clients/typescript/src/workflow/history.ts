@@ -1,7 +1,9 @@
 // A workflow's records, as far as this run has read them. docs/formats/workflows.md describes them.
 import {
+  asCheckpoint,
   CANCEL,
   type Entry,
+  fieldsOf,
   firstIndex,
   forgotten,
   FORMAT,
@@ -24,6 +26,17 @@ import { type Content, decode, encode, withoutBigints } from "./values.js";
 
 const FORMAT_FIELD = Buffer.from('"workflow_format"');
 
+const STALE_PREFIX = "stale/";
+/** A checkpoint that doesn't directly follow what it covers leaves these to the next round. */
+const OUTLASTING = [SIGNAL_PREFIX, CANCEL, "untaken", "result"];
+
+/** Whether it has an ID of the SDK's, and lacks what a run reads from every such record. */
+function isPlain(id: string, entry: Entry): boolean {
+  if (isTimer(id)) return !["number", "bigint"].includes(typeof fieldsOf(entry).value);
+  const needed = id.startsWith("refused/") ? ["to", "id"] : id.startsWith("moved/") ? ["to", "id", "as"] : [];
+  return id === "checkpoint" || needed.some((field) => textOf(entry, field) === undefined);
+}
+
 function addUnder(lists: Map<string, Entry[]>, name: string, entry: Entry): void {
   if (!lists.get(name)?.push(entry)) lists.set(name, [entry]);
 }
@@ -32,12 +45,10 @@ function addUnder(lists: Map<string, Entry[]>, name: string, entry: Entry): void
 export interface Parent {
   id: string;
   note: string;
-}
-
-interface Carried extends SavedInbox {
-  cancel?: { seq: JsonSeq; reason: string };
   round?: number;
 }
+
+type Carried = SavedInbox & { cancel?: { seq: JsonSeq; reason: string }; round?: number };
 
 /** Those of one round: from the start or from a checkpoint, up to the result or the next checkpoint. */
 export class History {
@@ -50,13 +61,13 @@ export class History {
   /** The log has reached this time. */
   time = 0;
   /** The input's content. */
-  start: { value?: unknown; name?: string; parent?: Parent; started?: true } = {};
+  start: SavedInbox & { value?: unknown; name?: string; parent?: Parent; started?: true } = {};
   cancel: Entry | undefined;
   /** The last. */
   suspension: Entry | undefined;
   hasEnded = false;
   readonly #byId = new Map<string, Entry>();
-  // Many runs need none of the next six, and each costs the garbage collector as much as a record.
+  // Many runs need none of the next ones, and each costs the garbage collector as much as a record.
   inbox: Inbox | undefined;
   /** With the number of the note that says so. */
   lostChildren: Map<string | undefined, bigint> | undefined;
@@ -64,12 +75,20 @@ export class History {
   attempts: Map<string, Entry[]> | undefined;
   /** By their home tag. Erasing a workflow takes the IDs of what this one has sent it, and leaves their order. */
   tombstones: Map<string, Entry[]> | undefined;
+  /** The IDs of the signals whose own were taken, by receiver and ID. */
+  moved: Map<string, string> | undefined;
+  #movedFrom: Map<string, string> | undefined;
+  /** Of records that only look like the SDK's. */
+  #plainIds: Set<string> | undefined;
+  /** While it reads up to the checkpoint. */
+  #earlier: Entry[] | undefined;
   /** Records of other home tags that carry this one. They may have the same IDs. */
   #foreign: Map<string, Entry> | undefined;
   #openTimers: Map<string, number> | undefined;
   #format = FORMAT;
   readonly #prefix: string;
   readonly #began: bigint;
+  readonly #covers: bigint;
 
   /** The run that has written the checkpoint passes its inbox on, and needn't read that again. */
   constructor(
@@ -78,12 +97,13 @@ export class History {
     inbox?: Inbox,
   ) {
     const carried = (checkpoint ? this.content(checkpoint) : {}) as Carried;
-    const { round = 0, cancel, backlog, untaken } = carried;
+    const { round = 0, cancel, backlog, untaken, covers } = carried;
     this.round = round;
     this.#prefix = round > 0 ? `${round}/` : "";
-    this.inbox = inbox ?? (checkpoint && new Inbox(tag, carried));
+    this.inbox = inbox;
     this.last = this.#began = checkpoint?.seq ?? 0n;
-    this.first = BigInt(backlog?.first ?? untaken?.[0] ?? this.#began);
+    this.#covers = BigInt(covers ?? this.#began - 1n);
+    this.first = BigInt(backlog?.first ?? untaken?.[0] ?? this.#covers + 1n);
     this.time = checkpoint?.time ?? 0;
     if (checkpoint) this.#addOwn({ ...checkpoint, id: "input" });
     if (checkpoint && cancel)
@@ -97,16 +117,25 @@ export class History {
 
   /** Rounds may use the same names, so the log has most IDs with their round. */
   storedId(id: string): string {
-    return this.round === 0 || id === "result" || id === "untaken" || isNote(id) ? id : this.#prefix + id;
+    let stored =
+      this.round === 0 || id === "result" || id === "untaken" || isNote(id) ? id : this.#prefix + id;
+    while (id === "checkpoint" && this.#plainIds?.has(stored))
+      stored = (stored.includes("/") ? "0" : "0/") + stored;
+    return stored;
   }
 
-  /** Another round's record gets an ID that nothing asks for. The inbox asks for earlier copies. */
-  localId({ tag, id, seq }: Entry): string {
-    if (tag !== this.tag) return id;
+  /** A record of another round, or one that is not the SDK's, gets an ID that nothing asks for. */
+  localId(entry: Entry): string {
+    const { tag, id, seq } = entry;
+    if (id === TOMBSTONE_ID && entry.data.length > 0) return STALE_PREFIX + seq;
+    if (tag !== this.tag || id.startsWith(SIGNAL_PREFIX)) return id;
     if (id === TOMBSTONE_ID) throw forgotten(tag);
-    if (seq < this.#began) return id.replace(/^[0-9]+\/(?=kept\/)/, "");
+    if (seq <= this.#began) return id;
+    if ((asCheckpoint(entry, tag)?.round ?? 0) > this.round) return "checkpoint";
     const local = id.startsWith(this.#prefix) ? id.slice(this.#prefix.length) : id;
-    return this.storedId(local) === id ? local : `stale/${seq}`;
+    if (isPlain(local, entry) || id === this.storedId("checkpoint")) (this.#plainIds ??= new Set()).add(id);
+    else if (this.storedId(local) === id) return local;
+    return STALE_PREFIX + seq;
   }
 
   /** It marks the signals that this round sends. */
@@ -114,18 +143,22 @@ export class History {
     return `round_${this.round}`;
   }
 
+  /** It tells this round's signals from those of an earlier workflow with the same ID. */
+  lifeField(): string {
+    return `life_${(this.get("input") as Entry).seq}`;
+  }
+
   keyOf(id: string): string {
     return keyOf(this.tag, this.#prefix + id);
   }
 
-  /** What begins the next round, if it follows the last record. */
+  /** What begins the next round, but for the inbox, if it follows the last record. */
   checkpoint(state: unknown, knowsOfCancel: boolean): Content {
     const { cancel } = this;
     return {
       value: state,
       workflow_format: FORMAT,
       round: this.round + 1,
-      ...this.inbox?.checkpoint(),
       cancel:
         cancel && !knowsOfCancel
           ? { seq: jsonOf(cancel.seq), reason: textOf(cancel, "reason") ?? "" }
@@ -184,13 +217,28 @@ export class History {
     return false;
   }
 
-  /** Gives the entry as the history has it: a refusal stands in for its signal. */
+  /** Gives the entry as the history has it: a refusal, or a signal that has moved, stands in for it. */
   add(entry: Entry): Entry {
-    if (entry.seq <= this.#began) {
-      this.inbox?.restore(entry);
-      if (entry.seq === this.#began) this.inbox?.endRestoring();
-      return entry;
+    if (entry.seq > this.#began) return this.#add(entry);
+    (this.#earlier ??= []).push(entry);
+    if (entry.seq === this.#began) this.#resume(this.#earlier.splice(0), entry);
+    return entry;
+  }
+
+  /** Takes over what the earlier rounds have left. */
+  #resume(earlier: Entry[], checkpoint: Entry): void {
+    if (!this.inbox) {
+      const apart = this.start.covers === undefined ? {} : this.content(earlier.at(-2) as Entry);
+      (this.inbox = new Inbox(this.tag)).restore({ ...this.start, ...apart }, earlier);
     }
+    for (const entry of earlier) {
+      const outlasts = entry.tag === this.tag && OUTLASTING.some((it) => entry.id.startsWith(it));
+      if (outlasts && entry.seq > this.#covers) this.#add(entry);
+    }
+    [this.last, this.time] = [checkpoint.seq, checkpoint.time];
+  }
+
+  #add(entry: Entry): Entry {
     const isSignal = entry.id.startsWith(SIGNAL_PREFIX);
     if (isSignal && entry.tag === this.tag) this.inbox ??= new Inbox(this.tag);
     this.inbox?.add(entry);
@@ -201,6 +249,8 @@ export class History {
         entry = { ...entry, tag: to, id };
       }
     }
+    const firstId = this.#movedFrom?.get(pairOf(entry.tag, entry.id));
+    if (firstId) entry = { ...entry, id: firstId };
     const { tag, id } = entry;
     if (id === TOMBSTONE_ID) addUnder((this.tombstones ??= new Map<string, Entry[]>()), tag, entry);
     else if (!this.get(id, tag))
@@ -220,15 +270,15 @@ export class History {
       if (id === CANCEL) return;
       throw forgotten(this.tag);
     }
-    if (id === "input" || (data.includes(FORMAT_FIELD) && !id.startsWith(COPY_PREFIX))) {
+    if (id === "input") {
       const content = this.content(entry);
-      const format = Number(content.workflow_format ?? 1);
-      if (format > NEWEST_FORMAT)
+      this.#format = Number(content.workflow_format ?? 1);
+      this.start = this.#format > 1 ? content : this.content(entry);
+    }
+    if (data.includes(FORMAT_FIELD) && !id.startsWith(COPY_PREFIX) && !id.startsWith(STALE_PREFIX)) {
+      const format = fieldsOf(entry).workflow_format;
+      if (typeof format === "number" && format > NEWEST_FORMAT)
         throw new HistoryMismatch(`the history of ${this.tag} needs a newer release of the SDK`);
-      if (id === "input") {
-        this.#format = format;
-        this.start = format > 1 ? content : this.content(entry);
-      }
     }
     this.#byId.set(id, entry);
     if (id.startsWith("step/")) return;
@@ -241,5 +291,10 @@ export class History {
       addUnder((this.attempts ??= new Map<string, Entry[]>()), id.split("/")[1] ?? "", entry);
     else if (id.startsWith("workflow/lost/"))
       (this.lostChildren ??= new Map()).set(textOf(entry, "child"), entry.seq);
+    else if (id.startsWith("moved/")) {
+      const move = this.content(entry) as { to: string; id: string; as: string };
+      (this.moved ??= new Map()).set(pairOf(move.to, move.id), move.as);
+      (this.#movedFrom ??= new Map()).set(pairOf(move.to, move.as), move.id);
+    }
   }
 }

@@ -3,21 +3,21 @@
 // A checkpoint doesn't list them. It says where they begin, and which of the later signals are no longer
 // among them. That keeps the history from there on, so once most of that is dead, they are copied to its end.
 import {
+  asCheckpoint,
+  BACKLOG_FORMAT,
   type Entry,
   forgotten,
   jsonOf,
   type JsonSeq,
-  keyOf,
-  NEWEST_FORMAT,
   SIGNAL_PREFIX,
   textOf,
   warn,
 } from "./entries.js";
 import { Queue } from "./queue.js";
+import { type SavedIds, SignalIds } from "./signal-ids.js";
 import { type Content, decode, encode } from "./values.js";
 
 export const COPY_PREFIX = "kept/";
-const REMEMBERED_SIGNALS = 10_000;
 const LISTED_SIGNALS = 100;
 /** In place of an event, so that such a signal is listed too. */
 const UNREADABLE = "(unreadable)";
@@ -34,11 +34,7 @@ type Backlog = {
 };
 
 /** Its fields of a checkpoint. Format 2 listed the signals as `untaken`. */
-export interface SavedInbox {
-  signals?: string[];
-  backlog?: Backlog;
-  untaken?: JsonSeq[];
-}
+export type SavedInbox = SavedIds & { backlog?: Backlog; untaken?: JsonSeq[]; covers?: JsonSeq };
 
 export interface UntakenSignal {
   id: string;
@@ -56,8 +52,7 @@ interface Held {
 
 export class Inbox {
   readonly #tag: string;
-  /** Of the IDs, oldest first. */
-  #digests: Set<string>;
+  #ids: SignalIds;
   readonly #queues = new Map<string, Queue<Held>>();
   /** By their own numbers, in rising order. */
   readonly #held = new Map<bigint, Held>();
@@ -67,16 +62,11 @@ export class Inbox {
   readonly #span = new Queue<[seq: bigint, size: number]>();
   #spanBytes = 0;
   readonly #taken = new Map<string, [seq: bigint, place: bigint]>();
-  readonly #repeats: Set<bigint>;
-  /** While it reads what precedes the checkpoint. */
-  #restoring: { backlog?: Backlog; listed: Set<bigint>; found: Map<bigint, Held> } | undefined;
+  #repeats = new Set<bigint>();
 
-  constructor(tag: string, { signals, backlog, untaken }: SavedInbox = {}) {
+  constructor(tag: string) {
     this.#tag = tag;
-    this.#digests = new Set(signals);
-    this.#repeats = new Set(backlog?.repeats.map(BigInt));
-    if (backlog ?? untaken)
-      this.#restoring = { backlog, listed: new Set(untaken?.map(BigInt)), found: new Map() };
+    this.#ids = new SignalIds(tag);
   }
 
   get size(): number {
@@ -107,29 +97,31 @@ export class Inbox {
     if (held) held.place = entry.seq;
   }
 
-  /** It is given each record from the checkpoint's first place up to the checkpoint. */
-  restore(entry: Entry): void {
-    if (!this.#restoring) return;
-    this.#weigh(entry);
-    const signal = entry.id.startsWith(SIGNAL_PREFIX) ? entry : copied(entry);
-    if (entry.tag !== this.#tag || !signal || this.#repeats.has(signal.seq)) return;
-    const event = textOf(signal, "event") ?? UNREADABLE;
-    const { backlog, listed, found } = this.#restoring;
-    const lastTaken = backlog && Object.hasOwn(backlog.taken, event) ? backlog.taken[event] : undefined;
-    const isUntaken = backlog
-      ? signal.seq >= backlog.oldest && signal.seq > (lastTaken ?? 0)
-      : listed.has(signal.seq);
-    if (isUntaken) found.set(signal.seq, { signal, event, place: entry.seq });
-    else this.#noteTaken({ signal, event, place: entry.seq });
-  }
-
-  endRestoring(): void {
-    if (!this.#restoring) return;
-    const { backlog, listed, found } = this.#restoring;
-    if (found.size !== (backlog?.count ?? listed.size)) throw forgotten(this.#tag);
-    const rising = [...found.values()].sort((one, other) => Number(one.signal.seq - other.signal.seq));
+  /** It is given what `checkpoint` gave, and each record from the first place up to the checkpoint. */
+  restore(saved: SavedInbox, entries: Entry[]): void {
+    const { backlog, covers = Infinity } = saved;
+    this.#ids = new SignalIds(this.#tag, saved);
+    this.#repeats = new Set(backlog?.repeats.map(BigInt));
+    const [listed, untaken] = [new Set(saved.untaken?.map(BigInt)), new Map<bigint, Held>()];
+    const count = backlog?.count ?? listed.size;
+    for (const entry of entries) this.#weigh(entry);
+    // Earlier releases counted late copies, and may have released a signal that has no other.
+    for (const countsLate of [false, true]) {
+      for (const { signal, place, isLate } of signalsAmong(this.#tag, entries)) {
+        if (isLate !== countsLate || place > covers || this.#repeats.has(signal.seq)) continue;
+        const event = textOf(signal, "event") ?? UNREADABLE;
+        const lastTaken = backlog && Object.hasOwn(backlog.taken, event) ? backlog.taken[event] : undefined;
+        const isUntaken = backlog
+          ? signal.seq >= backlog.oldest && signal.seq > (lastTaken ?? 0)
+          : listed.has(signal.seq);
+        if (!isUntaken) this.#noteTaken({ signal, event, place });
+        else if (!untaken.has(signal.seq)) untaken.set(signal.seq, { signal, event, place });
+      }
+      if (untaken.size >= count) break;
+    }
+    if (untaken.size !== count) throw forgotten(this.#tag);
+    const rising = [...untaken.values()].sort((one, other) => Number(one.signal.seq - other.signal.seq));
     for (const held of rising) this.#enqueue(held);
-    this.#restoring = undefined;
   }
 
   /** The records to append before a checkpoint, if any. Each byte of them frees more than one. */
@@ -143,10 +135,9 @@ export class Inbox {
   }
 
   /** Its fields of a checkpoint that follows the last record. Afterwards it can serve the next round. */
-  checkpoint(): Content {
-    const [signals, backlog] = [[...this.#digests].slice(-REMEMBERED_SIGNALS), this.#summary()];
-    this.#digests = new Set(signals);
-    return backlog ? { signals, backlog, workflow_format: NEWEST_FORMAT } : { signals };
+  checkpoint(): SavedInbox & { workflow_format?: number } {
+    const [ids, backlog] = [this.#ids.save(), this.#summary()];
+    return backlog ? { ...ids, backlog, workflow_format: BACKLOG_FORMAT } : ids;
   }
 
   listing(after: JsonSeq = 0, before: JsonSeq = Infinity): Listing {
@@ -178,19 +169,18 @@ export class Inbox {
   }
 
   #addSignal(signal: Entry): void {
-    // A trim ends the protection of an ID, so the log may have a signal twice. It counts once.
-    const digest = keyOf(this.#tag, signal.id).slice(0, 16);
-    if (this.#digests.has(digest)) return void this.#repeats.add(signal.seq);
-    this.#digests.add(digest);
+    let content: Content;
     // Anyone who may append could have written it, and it must not wedge the workflow.
     try {
-      const { event } = decode(signal.data);
-      if (typeof event !== "string") throw new TypeError('it has no "event"');
-      this.#enqueue({ signal, event, place: signal.seq });
+      content = decode(signal.data);
+      if (typeof content.event !== "string") throw new TypeError('it has no "event"');
     } catch (problem) {
       warn(this.#tag, "can't read the signal", signal.id, (problem as Error).message);
-      this.#enqueue({ signal, event: UNREADABLE, place: signal.seq });
+      content = { event: UNREADABLE };
     }
+    if (this.#ids.add(signal, content))
+      this.#enqueue({ signal, event: content.event as string, place: signal.seq });
+    else this.#repeats.add(signal.seq);
   }
 
   #enqueue(held: Held): void {
@@ -217,6 +207,25 @@ function shortened(name: string): string {
   return `${Array.from(name)
     .slice(0, MAX_NAME_BYTES / 4 - 1)
     .join("")}...`;
+}
+
+/**
+ * The signals and copies, newest first. A late copy is one which a slow twin appended after its round had
+ * ended, so that no checkpoint has accounted for it.
+ */
+function* signalsAmong(
+  tag: string,
+  entries: Entry[],
+): Generator<{ signal: Entry; place: bigint; isLate: boolean }> {
+  let [round, covers]: [number, JsonSeq] = [0, 0];
+  for (const entry of entries.filter((it) => it.tag === tag).reverse()) {
+    const [place, checkpoint] = [entry.seq, asCheckpoint(entry, tag)];
+    const [, itsRound = 0, id] = /^(?:([0-9]+)\/)?(kept\/.*)/s.exec(entry.id) ?? [];
+    const signal = id === undefined ? undefined : copied({ ...entry, id });
+    if (entry.id.startsWith(SIGNAL_PREFIX)) yield { signal: entry, place, isLate: false };
+    else if (checkpoint) [round, covers] = [checkpoint.round - 1, checkpoint.covers ?? place];
+    else if (signal) yield { signal, place, isLate: Number(itsRound) !== round || place > covers };
+  }
 }
 
 /** The signal, if this is a copy of one. */

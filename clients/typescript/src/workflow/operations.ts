@@ -161,7 +161,9 @@ export class Send extends Recorded {
     super(recorder, workflow, SIGNAL_PREFIX + recorder.history.keyOf(`signal/${number}/${event}`));
     this.#name = `signal ${number} of '${event}' to ${workflow}`;
     // Format 2 compares every field with its own, and takes null for a missing one.
-    this.#data = Buffer.from(encode({ event, value, [this.history.roundField()]: null }));
+    this.#data = Buffer.from(
+      encode({ event, value, [this.history.roundField()]: null, [this.history.lifeField()]: null }),
+    );
     this.#content = this.history.content({ tag: workflow, id: this.id, data: this.#data });
   }
 

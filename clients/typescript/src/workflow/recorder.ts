@@ -2,6 +2,7 @@
 import type { Client } from "../client.js";
 import { hasCode } from "../errors.js";
 import { FOLLOW_WAIT_MS, unlessOutage } from "../paging.js";
+import { drawId } from "../request.js";
 import type { Appended, Page } from "../values.js";
 import { findCheckpoint } from "./checkpoints.js";
 import type { Dispatch } from "./dispatch.js";
@@ -11,9 +12,12 @@ import {
   isTimer,
   keyOf,
   NEWEST_FORMAT,
+  pairOf,
+  REFUSAL_FORMAT,
   SIGNAL_PREFIX,
   SUSPEND_PREFIX,
 } from "./entries.js";
+import { HistoryMismatch } from "./errors.js";
 import { History } from "./history.js";
 import { type Content, encode, mayHaveLargeNumber } from "./values.js";
 
@@ -25,12 +29,21 @@ const TAGS_AT_ONCE = 256;
 
 type Queued = Pick<Entry, "tag" | "id" | "data">;
 
+function taken(tag: string, batch: Queued[]): HistoryMismatch {
+  const ids = batch.map(({ id }) => `'${id}'`).join(", ");
+  return new HistoryMismatch(
+    `a record of ${tag} that is not this workflow's has one of the IDs ${ids.slice(0, 500)}`,
+  );
+}
+
 /** `put` queues a record, and `flush` appends what is queued. Call `flush` from one place at a time. */
 export class Recorder {
   history: History;
   readonly #hold: boolean;
   readonly #queued = new Map<string, Queued>();
   #riders: Queued[] = [];
+  /** The workflows that have refused a batch for one of its IDs. */
+  #oneByOne: Set<string> | undefined;
   #readUpto = 0n;
   #lastRead = 0n;
 
@@ -64,9 +77,9 @@ export class Recorder {
       this.#riders.push(this.#recordOf(id, {}));
   }
 
-  /** For an ID that no twin has. It may overlap with `flush`. */
+  /** It may overlap with `flush`. A twin's record with this ID will do too. */
   async appendNow(id: string, content: Content): Promise<void> {
-    await this.#append(this.history.tag, [this.#recordOf(id, content)]);
+    await this.#appendAfter(undefined, [this.#recordOf(id, content)]);
     await this.catchUp();
   }
 
@@ -140,14 +153,18 @@ export class Recorder {
   }
 
   /** It sums up all that precedes it, so it has a condition. If that holds, the next round begins. */
-  async checkpoint(content: Content): Promise<void> {
+  async checkpoint(records: [id: string, data: Buffer][]): Promise<void> {
     const { history } = this;
-    const [record, { last }] = [this.#recordOf("checkpoint", content), history];
-    const appended = await this.#appendAfter(last, [record]);
+    const [batch, { last }] = [records.map(([id, data]) => this.#recordOf(id, data)), history];
+    const appended = await this.#appendAfter(last, batch);
     if (!appended || appended.duplicate || history.last !== last) return this.catchUp();
-    const entry = { ...record, seq: appended.seq, time: history.time };
-    this.#add(entry);
-    this.history = new History(history.tag, entry, history.inbox);
+    const entries = batch.map((it, index) => ({
+      ...it,
+      seq: appended.seq + BigInt(index),
+      time: history.time,
+    }));
+    for (const entry of entries) this.#add(entry);
+    this.history = new History(history.tag, entries.at(-1), history.inbox);
     this.#riders = [];
   }
 
@@ -215,12 +232,15 @@ export class Recorder {
   #nextRecords(): Queued[] {
     if (this.history.hasEnded) this.#queued.clear();
     if (this.#riders.length > 0 && this.hasQueued()) {
-      const [first] = this.#queued.values();
-      return first?.tag === this.history.tag ? [...this.#riders, first] : [...this.#riders];
+      const [first, second] = this.#queued.values();
+      if (first?.tag !== this.history.tag) return [...this.#riders];
+      // `untaken` must not be parted from the result.
+      return [...this.#riders, first, ...(first.id === "untaken" && second ? [second] : [])];
     }
     const records: Queued[] = [];
     let [size, others] = [0, 0];
     for (const record of this.#queued.values()) {
+      if (this.#oneByOne?.has(record.tag) && records.some(({ tag }) => tag === record.tag)) continue;
       if (record.tag !== (records.at(-1) ?? this.history).tag) others++;
       records.push(record);
       size += record.data.length + NAME_BYTES;
@@ -256,15 +276,35 @@ export class Recorder {
     const batches = new Map<string, Queued[]>(records.map(({ tag }) => [tag, []]));
     for (const record of records) batches.get(record.tag)?.push(record);
     if (batches.size === 0) return;
+    const moved = new Set(this.history.moved?.keys());
     const outcomes = await Promise.allSettled([...batches].map(([tag, batch]) => this.#append(tag, batch)));
     const ended = outcomes.map((it) => it.status === "rejected" && hasCode(it.reason, "ended"));
     for (const [index, outcome] of outcomes.entries())
       if (outcome.status === "rejected" && !ended[index]) this.#expectRefusal(outcome.reason);
     await this.catchUp();
     // A batch is refused whole if a twin has appended any of it. Then that much is in the history.
-    for (const [index, batch] of [...batches.values()].entries()) {
+    for (const [index, [tag, batch]] of [...batches].entries()) {
       if (ended[index]) this.#noteRefusals(batch);
-      else if (!this.#hasAnyOf(batch) && !this.history.get("checkpoint")) throw forgotten(this.history.tag);
+      else if (!this.#hasAnyOf(batch) && !this.history.get("checkpoint")) {
+        if (tag === this.history.tag || batch.every(({ id }) => moved.has(pairOf(tag, id))))
+          throw taken(tag, batch);
+        await this.#avoidTakenId(batch);
+      }
+    }
+  }
+
+  /**
+   * Another workflow has a record with one of these IDs, and this one didn't send it. An earlier one with the
+   * same ID may have, or anyone who may signal.
+   */
+  async #avoidTakenId(batch: Queued[]): Promise<void> {
+    const { tag, id } = batch[0] as Queued;
+    if (batch.length > 1) (this.#oneByOne ??= new Set()).add(tag);
+    // The parent has given this child up.
+    else if (!id.startsWith(SIGNAL_PREFIX)) this.#queued.delete(pairOf(tag, id));
+    else if (!this.history.moved?.has(pairOf(tag, id))) {
+      const move = { to: tag, id, as: SIGNAL_PREFIX + drawId(), workflow_format: NEWEST_FORMAT };
+      await this.appendNow(`moved/${keyOf(tag, id)}`, move);
     }
   }
 
@@ -275,7 +315,7 @@ export class Recorder {
           to: tag,
           id,
           in_step: false,
-          workflow_format: NEWEST_FORMAT,
+          workflow_format: REFUSAL_FORMAT,
         });
     }
   }
@@ -285,7 +325,7 @@ export class Recorder {
   }
 
   /** Undefined if another's record came first. */
-  #appendAfter(last: bigint, batch: Queued[]): Promise<Appended | undefined> {
+  #appendAfter(last: bigint | undefined, batch: Queued[]): Promise<Appended | undefined> {
     return this.#append(this.history.tag, batch, last).catch((error: unknown) => {
       this.#expectRefusal(error, last);
       return undefined;
@@ -304,7 +344,9 @@ export class Recorder {
       id === "checkpoint" || (this.#hold && (id === "input" || id === "hold"));
     const hold = own ? batch.some(holds) : "ifNew";
     const release = own && batch.some(({ id }) => id === "result");
-    const entries = batch.map(({ id, data }) => ({ id: this.history.storedId(id), data, also }));
+    const storedId = (id: string): string =>
+      this.history.moved?.get(pairOf(tag, id)) ?? this.history.storedId(id);
+    const entries = batch.map(({ id, data }) => ({ id: storedId(id), data, also }));
     return this.client.appendBatch(tag, entries, { ifLast, hold, release });
   }
 
@@ -316,8 +358,9 @@ export class Recorder {
 
   #addPage(page: Page): void {
     for (const record of page.records) {
-      const { seq, tag, time, data } = record;
-      this.#add({ seq, tag, id: this.history.localId(record), time, data });
+      if (this.history.get("checkpoint")) return; // What follows is the next round's.
+      const { seq, tag, time, data, also } = record;
+      if (seq > this.#readUpto) this.#add({ seq, tag, id: this.history.localId(record), time, data, also });
     }
     if (page.next > this.#readUpto) this.#readUpto = page.next;
   }

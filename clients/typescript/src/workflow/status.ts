@@ -1,7 +1,7 @@
 // What has become of a workflow, by its records.
 import type { Client } from "../client.js";
 import { hasCode } from "../errors.js";
-import { type Entry, FAILURE_PREFIX, isNote, type JsonSeq, SUSPEND_PREFIX } from "./entries.js";
+import { type Entry, FAILURE_PREFIX, fieldsOf, isNote, type JsonSeq, SUSPEND_PREFIX } from "./entries.js";
 import { Cancelled, HistoryMismatch } from "./errors.js";
 import type { History } from "./history.js";
 import type { Listing, UntakenSignal } from "./inbox.js";
@@ -96,7 +96,7 @@ function fold(history: History): Status {
 
 function untakenOf(history: History, result: Entry): Partial<Status> {
   const record = history.get("untaken");
-  if (!record) return {};
+  if (!record || !("seen" in fieldsOf(record))) return {};
   const known = history.content(record) as Listing & { seen: JsonSeq };
   const later = history.inbox?.listing(known.seen, result.seq) ?? { count: 0, signals: [] };
   return { untaken: [...known.signals, ...later.signals], untakenCount: known.count + later.count };

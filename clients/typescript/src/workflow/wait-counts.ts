@@ -1,11 +1,12 @@
 // Waits are told apart by counting, so changed code could get another wait's event.
 //
 // To notice that, an operation that begins alone records the counts that have changed. A step has them in its
-// own record, and any other operation in a `waits/` record.
+// own record, a signal in a `counts/` record, and any other operation in a `waits/` record.
 import type { CodeCheck } from "./code-check.js";
+import { keyOf } from "./entries.js";
 import { HistoryMismatch } from "./errors.js";
 import type { History } from "./history.js";
-import { count, type Operation, Step, Wait } from "./operations.js";
+import { count, type Operation, Send, Step, Wait } from "./operations.js";
 import type { Recorder } from "./recorder.js";
 import type { Content } from "./values.js";
 
@@ -45,7 +46,7 @@ export class WaitCounts {
       this.#sinceStep.clear();
     } else {
       const id = this.#idFor(alone);
-      this.code.reach(id);
+      this.code.reach(this.#idWithoutReceiver(alone)); // Format 3 gave that to signals too.
       // A wait's own number already says how many there were for its event.
       if (this.#sinceAny.size <= (alone instanceof Wait ? 1 : 0)) return;
       if (!alone.position()) this.#recorder.put(id, { waits: Object.fromEntries(this.#sinceAny) });
@@ -71,7 +72,13 @@ export class WaitCounts {
     }
   }
 
+  /** Signals to different workflows may have the same ID. */
   #idFor(operation: Operation): string {
+    if (operation instanceof Send) return `counts/${keyOf(operation.tag, operation.id).slice(0, 16)}`;
+    return this.#idWithoutReceiver(operation);
+  }
+
+  #idWithoutReceiver(operation: Operation): string {
     return `waits/${this.#history.keyOf(operation.id).slice(0, 16)}`;
   }
 }

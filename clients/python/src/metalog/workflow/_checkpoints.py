@@ -1,6 +1,5 @@
 """Checkpoints divide a workflow's history into rounds, so that the earlier ones can go."""
 
-import re
 from dataclasses import dataclass
 from typing import Any
 
@@ -8,8 +7,6 @@ from .. import request
 from ..errors import Trimmed
 from ._entries import Entry
 from ._io import Io
-
-_CHECKPOINT_ID = re.compile(r"([0-9]+/)?checkpoint")
 
 
 @dataclass(frozen=True)
@@ -36,7 +33,8 @@ async def _search(io: Io, tag: str) -> Entry | None:
             limit //= 2
             continue
         for record in page.records:
-            if record.tag == tag and _CHECKPOINT_ID.fullmatch(record.id):
-                return Entry(record.seq, tag, record.id, record.time, record.data)
+            entry = Entry(record.seq, record.tag, record.id, record.time, record.data)
+            if entry.as_checkpoint(tag):
+                return entry
         upto, limit = page.next, min(2 * limit, 4096) if page.more else 0
     return None

@@ -8,6 +8,7 @@ from ._errors import TerminalError
 from ._history import History
 from ._io import Io
 from ._operations import Operation, Step
+from ._parents import CHILD_PREFIX
 from ._recorder import Recorder
 from ._starting import append_start, start_records
 from ._timer import Position, position_of
@@ -15,7 +16,7 @@ from ._values import Content
 
 
 def _note_of(history: History, child: str) -> str:
-    return "workflow/child/" + history.key_of(f"child/{child}")
+    return CHILD_PREFIX + history.key_of(f"child/{child}")
 
 
 class Start(Step):
@@ -27,7 +28,8 @@ class Start(Step):
         super().__init__(recorder, f"start/{self._nonce}", str, retries=0)
         self._child = child
         self._awaited = awaited
-        fields = {"parent": {"id": history.tag, "note": _note_of(history, child)}} if awaited else {}
+        parent = {"id": history.tag, "note": _note_of(history, child), "round": history.round}
+        fields = {"parent": parent} if awaited else {}
         self._records = start_records(input, self._nonce, [history.tag], **fields)
         self._began_after = 0
         self._was_erased = False

@@ -5,17 +5,14 @@ unchanged, it has begun each operation that has a record, whatever its branches.
 """
 
 import bisect
-import contextlib
 from collections.abc import Callable, Iterator
 from itertools import takewhile
 
-from ._entries import SIGNAL_PREFIX, SUSPEND_PREFIX, Entry, log
+from ._entries import SUSPEND_PREFIX, Entry, is_workflows_signal, log
 from ._errors import HistoryMismatch
 from ._recorder import Recorder
-from ._values import decode
 
 _OPERATIONS = ("step/", "start/", "sleep/", "deadline/", "wait/", "waits/")
-_KEY_DIGITS = 32
 
 
 class CodeCheck:
@@ -97,16 +94,14 @@ class CodeCheck:
             return not entry.content().get("between_rounds")
         if not self._is_operation(entry) or self._reached.get((entry.tag, entry.id), self._turn) < self._turn:
             return False
-        return not (is_own and entry.content().get("in_step"))
+        return not (is_own and entry.fields().get("in_step"))
 
     def _must_be_reached(self, entry: Entry) -> bool:
         """A replay skips what a step's function begins. Older releases didn't say what that was."""
-        with contextlib.suppress(ValueError):
-            content = decode(entry.data)
-            return content.get("in_step") is False or self._history.round_field in content
-        return False
+        content = entry.fields()
+        return content.get("in_step") is False or self._history.round_field in content
 
     def _is_operation(self, entry: Entry) -> bool:
         if entry.tag == self._history.tag:
             return entry.id.startswith(_OPERATIONS)
-        return entry.id.startswith(SIGNAL_PREFIX) and len(entry.id) == len(SIGNAL_PREFIX) + _KEY_DIGITS
+        return is_workflows_signal(entry.id)

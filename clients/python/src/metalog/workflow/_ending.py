@@ -1,7 +1,12 @@
 """Ends a round, with the workflow's result or with a checkpoint."""
 
+from typing import Any
+
+from ..request import MAX_DATA_BYTES
 from ._checkpoints import Checkpoint
+from ._entries import NEWEST_FORMAT
 from ._errors import as_childs, as_own
+from ._parents import parent_of
 from ._recorder import Recorder
 from ._values import Content, encode
 
@@ -10,14 +15,8 @@ async def end_round(recorder: Recorder, result: Content, knows_of_cancel: bool) 
     """A twin's end will do too. Nothing may be queued."""
     history, value = recorder.history, result.get("value")
     if isinstance(value, Checkpoint):
-        await recorder.check_kept()
-        for id, data in history.inbox.copies():
-            recorder.put(id, data)
-        await recorder.flush()
-        while not history.has_ended:
-            await recorder.checkpoint(encode(history.checkpoint(value.state, knows_of_cancel)))
-        return
-    if (parent := history.start.get("parent")) and parent["id"] not in history.tombstones:
+        return await _checkpoint(recorder, value.state, knows_of_cancel)
+    if (parent := await parent_of(recorder)) and parent["id"] not in history.tombstones:
         # Nothing runs a workflow after its result, so the parent is told first. Twins agree by that note.
         recorder.put(parent["note"], as_childs(result), parent["id"])
         await recorder.flush()
@@ -31,3 +30,24 @@ async def end_round(recorder: Recorder, result: Content, knows_of_cancel: bool) 
         recorder.put("untaken", history.inbox.listing() | {"seen": history.last})
         recorder.put("result", data)
         await recorder.flush()
+
+
+async def _checkpoint(recorder: Recorder, state: Any, knows_of_cancel: bool) -> None:
+    history = recorder.history
+    await recorder.check_kept()
+    for id, copy in history.inbox.copies():
+        recorder.put(id, copy)
+    await recorder.flush()
+    while not history.has_ended:
+        content, inbox = history.checkpoint(state, knows_of_cancel), history.inbox.checkpoint()
+        data = encode(content | inbox)
+        is_whole = len(data) <= MAX_DATA_BYTES
+        await recorder.checkpoint({"checkpoint": data} if is_whole else _split(content, inbox, history.last))
+
+
+def _split(content: Content, inbox: Content, covers: int) -> dict[str, bytes]:
+    """Leaves the checkpoint's own record to the state. Earlier releases can't go on from it."""
+    content = content | {"workflow_format": NEWEST_FORMAT, "covers": covers}
+    if backlog := inbox.get("backlog"):
+        content["backlog"] = {"count": backlog["count"], "first": backlog["first"]}
+    return {f"inbox/{covers}": encode(inbox), "checkpoint": encode(content)}

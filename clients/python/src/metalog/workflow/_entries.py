@@ -2,6 +2,7 @@
 
 import hashlib
 import logging
+import re
 from typing import NamedTuple
 
 from ..errors import Trimmed
@@ -10,7 +11,8 @@ from ._values import Content, decode
 
 # A record names the oldest format whose readers do right by it, so that releases can run side by side.
 FORMAT = 2
-NEWEST_FORMAT = 3
+BACKLOG_FORMAT = REFUSAL_FORMAT = 3
+NEWEST_FORMAT = 4
 SIGNAL_PREFIX = "signal/"
 # The dispatcher reads the records that have these IDs, and the result.
 NOTE_PREFIXES = (SIGNAL_PREFIX, "workflow/")
@@ -19,6 +21,9 @@ CANCEL = "workflow/cancel"
 SUSPEND_PREFIX = "workflow/suspend/"
 FAILURE_PREFIX = "workflow/failure/"
 TOMBSTONE_ID = "$erased"
+
+_KEYED_SIGNAL = re.compile(r"signal/[0-9a-f]{32}")
+_CHECKPOINT_ID = re.compile(r"([0-9]+/)?checkpoint")
 
 log = logging.getLogger("metalog.workflow")
 
@@ -33,6 +38,11 @@ def is_timer(id: str) -> bool:
     return id.startswith(("sleep/", "deadline/"))
 
 
+def is_workflows_signal(id: str) -> bool:
+    """Whether a workflow may have sent it."""
+    return _KEYED_SIGNAL.fullmatch(id) is not None
+
+
 def forgotten(tag: str) -> Trimmed:
     return Trimmed("trimmed", f"the history of {tag} was trimmed or erased while it ran")
 
@@ -43,6 +53,7 @@ class Entry(NamedTuple):
     id: str
     time: int
     data: bytes
+    also: tuple[str, ...] = ()
 
     def content(self) -> Content:
         try:
@@ -50,13 +61,22 @@ class Entry(NamedTuple):
         except ValueError as problem:
             raise HistoryMismatch(f"the record {self.id!r} of {self.tag} is unreadable: {problem}") from None
 
-    def text(self, field: str) -> str | None:
+    def fields(self) -> Content:
         """For a record that anyone may have written, and that must not wedge the workflow."""
         try:
-            value = decode(self.data).get(field)
+            return decode(self.data)
         except ValueError:
-            return None
+            return {}
+
+    def text(self, field: str) -> str | None:
+        value = self.fields().get(field)
         return value if isinstance(value, str) else None
+
+    def as_checkpoint(self, tag: str) -> Content | None:
+        """Its content, if it is a checkpoint of that workflow. A plain record may have such an ID too."""
+        content = self.fields() if self.tag == tag and _CHECKPOINT_ID.fullmatch(self.id) else {}
+        is_sdks = type(content.get("round")) is int and ("value" in content or "workflow_format" in content)
+        return content if is_sdks else None
 
     def due(self) -> float:
         """The log's time at which a timer ends. Format 1 has only the writer's own clock."""

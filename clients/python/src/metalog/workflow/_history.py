@@ -1,7 +1,6 @@
 """A workflow's records, as far as this run has read them. docs/formats/workflows.md describes them."""
 
 import bisect
-import re
 from typing import Any
 
 from ._entries import (
@@ -19,10 +18,12 @@ from ._entries import (
     key_of,
 )
 from ._errors import Cancelled, HistoryMismatch
-from ._inbox import Inbox
+from ._inbox import COPY_PREFIX, Inbox
 from ._values import Content, encode
 
-_ROUND = re.compile(r"^[0-9]+/")
+_STALE_PREFIX = "stale/"
+# A checkpoint that doesn't directly follow what it covers leaves these to the next round.
+_OUTLASTING = (SIGNAL_PREFIX, CANCEL, "untaken", "result")
 
 
 class History:
@@ -42,18 +43,24 @@ class History:
         self.tombstones: dict[str, list[Entry]] = {}  # By their home tag.
         self.lost_children: dict[str | None, int] = {}  # With the number of the note that says so.
         self.attempts: dict[str, list[Entry]] = {}  # The failed ones, by their step's key.
+        self.moved: dict[tuple[str, str], str] = {}  # The IDs of the signals whose own were taken.
+        self._moved_from: dict[tuple[str, str], str] = {}
+        self._plain_ids: set[str] = set()  # Of records that only look like the SDK's.
         # Records of other home tags are here too, if they carry this one, and may have the same IDs.
         self._by_id: dict[tuple[str, str], Entry] = {}
         self._open_timers: dict[str, float] = {}
         carried = checkpoint.content() if checkpoint else {}
-        self.inbox = Inbox(tag, carried) if inbox is None else inbox
+        self.inbox = Inbox(tag) if inbox is None else inbox
+        self._has_inbox = inbox is not None
+        self._earlier: list[Entry] = []  # While it reads up to the checkpoint.
         self.round: int = carried.get("round", 0)
         self._prefix = f"{self.round}/" if self.round else ""
         self.round_field = f"round_{self.round}"  # It marks the signals that this round sends.
         self._began = checkpoint.seq if checkpoint else 0
+        self._covers: int = carried.get("covers", self._began - 1)
         # It needs no earlier record.
         self.first: int = carried.get("backlog", {}).get("first") or min(
-            carried.get("untaken", ()), default=self._began
+            carried.get("untaken", ()), default=self._covers + 1
         )
         if checkpoint:
             self._add_own(checkpoint._replace(id="input"))
@@ -64,27 +71,40 @@ class History:
     def stored_id(self, id: str) -> str:
         """Rounds may use the same names, so the log has most IDs with their round."""
         is_shared = not self.round or id in ("result", "untaken") or id.startswith(NOTE_PREFIXES)
-        return id if is_shared else self._prefix + id
+        stored = id if is_shared else self._prefix + id
+        while id == "checkpoint" and stored in self._plain_ids:
+            stored = f"0{stored}" if "/" in stored else f"0/{stored}"
+        return stored
 
-    def local_id(self, stored: str, seq: int) -> str:
-        """Another round's record gets an ID that nothing asks for. The inbox asks for earlier copies."""
-        if stored == TOMBSTONE_ID:
+    def localized(self, entry: Entry) -> Entry:
+        """A record of another round, or one that is not the SDK's, gets an ID that nothing asks for."""
+        if entry.id == TOMBSTONE_ID and entry.data:
+            return entry._replace(id=f"{_STALE_PREFIX}{entry.seq}")
+        if entry.tag != self.tag or entry.id.startswith(SIGNAL_PREFIX):
+            return entry
+        if entry.id == TOMBSTONE_ID:
             raise forgotten(self.tag)
-        if seq < self._began:
-            return stored if stored.startswith(SIGNAL_PREFIX) else _ROUND.sub("", stored)
-        id = stored.removeprefix(self._prefix)
-        return id if self.stored_id(id) == stored else f"stale/{seq}"
+        if entry.seq <= self._began:
+            return entry
+        if (checkpoint := entry.as_checkpoint(self.tag)) and checkpoint["round"] > self.round:
+            return entry._replace(id="checkpoint")
+        id = entry.id.removeprefix(self._prefix)
+        if _is_plain(id, entry) or entry.id == self.stored_id("checkpoint"):
+            self._plain_ids.add(entry.id)
+        elif self.stored_id(id) == entry.id:
+            return entry if id == entry.id else entry._replace(id=id)
+        return entry._replace(id=f"{_STALE_PREFIX}{entry.seq}")
+
+    def life_field(self) -> str:
+        """It tells this round's signals from those of an earlier workflow with the same ID."""
+        return f"life_{self._by_id[self.tag, 'input'].seq}"
 
     def key_of(self, id: str) -> str:
         return key_of(self.tag, self._prefix + id)
 
     def checkpoint(self, state: Any, knows_of_cancel: bool) -> Content:
-        """What begins the next round, if it follows the last record."""
-        content = {
-            "value": state,
-            "workflow_format": FORMAT,
-            "round": self.round + 1,
-        } | self.inbox.checkpoint()
+        """What begins the next round, but for the inbox, if it follows the last record."""
+        content = {"value": state, "workflow_format": FORMAT, "round": self.round + 1}
         if self.cancel and not knows_of_cancel:
             content["cancel"] = {"seq": self.cancel.seq, "reason": self.cancel.text("reason") or ""}
         if self.get(START):
@@ -121,12 +141,26 @@ class History:
         return bool(self._open_timers)
 
     def add(self, entry: Entry) -> Entry:
-        """Gives the entry as the history has it: a refusal stands in for its signal."""
-        if entry.seq <= self._began:
-            self.inbox.restore(entry)
-            if entry.seq == self._began:
-                self.inbox.end_restoring()
-            return entry
+        """Gives the entry as the history has it: a refusal, or a signal that has moved, stands in for it."""
+        if entry.seq > self._began:
+            return self._add(entry)
+        self._earlier.append(entry)
+        if entry.seq == self._began:
+            self._resume()
+        return entry
+
+    def _resume(self) -> None:
+        """Takes over what the earlier rounds have left."""
+        earlier, self._earlier = self._earlier, []
+        if not self._has_inbox:
+            apart = earlier[-2].content() if "covers" in self.start else {}
+            self.inbox.restore(self.start | apart, earlier)
+        for entry in earlier:
+            if entry.seq > self._covers and entry.tag == self.tag and entry.id.startswith(_OUTLASTING):
+                self._add(entry)
+        self.last, self.time = earlier[-1].seq, earlier[-1].time
+
+    def _add(self, entry: Entry) -> Entry:
         self.inbox.add(entry)
         if entry.tag == self.tag and not entry.id.startswith(SIGNAL_PREFIX):
             self._add_own(entry)
@@ -135,6 +169,8 @@ class History:
                 entry = entry._replace(tag=refusal["to"], id=refusal["id"])
         elif entry.id == TOMBSTONE_ID:
             self.tombstones.setdefault(entry.tag, []).append(entry)
+        elif self.moved and (first_id := self._moved_from.get((entry.tag, entry.id))):
+            entry = entry._replace(id=first_id)
         self._by_id.setdefault((entry.tag, entry.id), entry)
         self.entries.append(entry)
         self.last, self.time = entry.seq, entry.time
@@ -146,12 +182,12 @@ class History:
             if id == CANCEL:
                 return
             raise forgotten(self.tag)
-        if id == "input" or (entry.data.find(b'"workflow_format"') >= 0 and not id.startswith("kept/")):
-            content = entry.content()
-            if content.get("workflow_format", 0) > NEWEST_FORMAT:
+        if id == "input":
+            self.start = entry.content()
+        if entry.data.find(b'"workflow_format"') >= 0 and not id.startswith((COPY_PREFIX, _STALE_PREFIX)):
+            format = entry.fields().get("workflow_format")
+            if isinstance(format, int | float) and format > NEWEST_FORMAT:
                 raise HistoryMismatch(f"the history of {self.tag} needs a newer release of the SDK")
-            if id == "input":
-                self.start = content
         self._by_id[self.tag, id] = entry
         if id.startswith("step/"):
             return
@@ -169,3 +205,17 @@ class History:
             self.attempts.setdefault(id.split("/")[1], []).append(entry)
         elif id.startswith("workflow/lost/"):
             self.lost_children[entry.text("child")] = entry.seq
+        elif id.startswith("moved/"):
+            move = entry.content()
+            self.moved[move["to"], move["id"]] = move["as"]
+            self._moved_from[move["to"], move["as"]] = move["id"]
+
+
+def _is_plain(id: str, entry: Entry) -> bool:
+    """Whether it has an ID of the SDK's, and lacks what a run reads from every such record."""
+    if is_timer(id):
+        return type(entry.fields().get("value")) not in (int, float)
+    if id.startswith(("refused/", "moved/")):
+        to, signal = entry.text("to"), entry.text("id")
+        return to is None or signal is None or (id.startswith("moved/") and entry.text("as") is None)
+    return id == "checkpoint"

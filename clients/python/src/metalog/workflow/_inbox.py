@@ -6,15 +6,17 @@ them. That keeps the history from there on, so once most of that is dead, they a
 
 import heapq
 import math
+import re
 from collections import deque
 from collections.abc import Iterator
 from itertools import chain
 
-from ._entries import NEWEST_FORMAT, SIGNAL_PREFIX, Entry, forgotten, key_of, log
+from ._entries import BACKLOG_FORMAT, SIGNAL_PREFIX, Entry, forgotten, log
+from ._signal_ids import SignalIds
 from ._values import Content, decode, encode
 
 COPY_PREFIX = "kept/"
-_REMEMBERED_SIGNALS = 10_000
+_STORED_COPY = re.compile(r"(?:([0-9]+)/)?(kept/.*)", re.DOTALL)
 _LISTED_SIGNALS = 100
 _UNREADABLE = "(unreadable)"  # In place of an event, so that such a signal is listed too.
 _MAX_NAME_BYTES = 80
@@ -23,9 +25,9 @@ _RECORD_OVERHEAD_BYTES = 100
 
 
 class Inbox:
-    def __init__(self, tag: str, checkpoint: Content) -> None:
+    def __init__(self, tag: str) -> None:
         self._tag = tag
-        self._digests = dict.fromkeys(checkpoint.get("signals", ()))  # Of the IDs, oldest first.
+        self._ids = SignalIds(tag, {})
         self._queues: dict[str, deque[Entry]] = {}
         # For each signal's number, in rising order: that of its newest copy, or else its own.
         self._places: dict[int, int] = {}
@@ -35,11 +37,7 @@ class Inbox:
         self._span: deque[tuple[int, int]] = deque()
         self._span_bytes = 0
         self._taken: dict[str, tuple[int, int]] = {}
-        self._repeats: set[int] = set(checkpoint.get("backlog", {}).get("repeats", ()))
-        # While it reads what precedes the checkpoint. Format 2 listed the signals.
-        self._backlog: Content = checkpoint.get("backlog", {})
-        self._listed = set(checkpoint.get("untaken", ()))
-        self._restored: dict[int, tuple[str, Entry, int]] = {}
+        self._repeats: set[int] = set()
 
     def __len__(self) -> int:
         return len(self._places)
@@ -64,30 +62,33 @@ class Inbox:
             if entry.tag == self._tag and (signal := _copied(entry)) and signal.seq in self._places:
                 self._places[signal.seq] = entry.seq
 
-    def restore(self, entry: Entry) -> None:
-        """It is given each record from the checkpoint's first place up to the checkpoint."""
-        self._weigh(entry)
-        signal = entry if entry.id.startswith(SIGNAL_PREFIX) else _copied(entry)
-        if entry.tag != self._tag or not signal:
-            return
-        if (event := signal.text("event")) is None:
-            event = _UNREADABLE
-        if not self._backlog:
-            is_untaken = signal.seq in self._listed
-        else:
-            last_taken = self._backlog["taken"].get(event, 0)
-            is_untaken = signal.seq >= max(self._backlog["oldest"], last_taken + 1)
-        if is_untaken and signal.seq not in self._repeats:
-            self._restored[signal.seq] = event, signal, entry.seq
-        elif signal.seq not in self._repeats:
-            self._note_taken(event, signal.seq, entry.seq)
-
-    def end_restoring(self) -> None:
-        if len(self._restored) != self._backlog.get("count", len(self._listed)):
+    def restore(self, saved: Content, entries: list[Entry]) -> None:
+        """It is given what `checkpoint` gave, and each record from the first place up to the checkpoint."""
+        backlog = saved.get("backlog", {})
+        self._ids, self._repeats = SignalIds(self._tag, saved), set(backlog.get("repeats", ()))
+        listed = set(saved.get("untaken", ()))  # Format 2 has this in place of a backlog.
+        count, covers = backlog.get("count", len(listed)), saved.get("covers", math.inf)
+        for entry in entries:
+            self._weigh(entry)
+        untaken: dict[int, tuple[str, Entry, int]] = {}
+        # Earlier releases counted late copies, and may have released a signal that has no other.
+        for counts_late in (False, True):
+            for signal, place, is_late in _signals_among(self._tag, entries):
+                if is_late != counts_late or place > covers or signal.seq in self._repeats:
+                    continue
+                if (event := signal.text("event")) is None:
+                    event = _UNREADABLE
+                first = max(backlog["oldest"], backlog["taken"].get(event, 0) + 1) if backlog else math.inf
+                if signal.seq >= first or signal.seq in listed:
+                    untaken.setdefault(signal.seq, (event, signal, place))
+                else:
+                    self._note_taken(event, signal.seq, place)
+            if len(untaken) >= count:
+                break
+        if len(untaken) != count:
             raise forgotten(self._tag)
-        for seq in sorted(self._restored):
-            self._enqueue(*self._restored[seq])
-        self._backlog, self._listed, self._restored = {}, set(), {}
+        for seq in sorted(untaken):
+            self._enqueue(*untaken[seq])
 
     def copies(self) -> Iterator[tuple[str, bytes]]:
         """The records to append before a checkpoint, if any. Each byte of them frees more than one."""
@@ -99,12 +100,8 @@ class Inbox:
 
     def checkpoint(self) -> Content:
         """Its fields of a checkpoint that follows the last record. Afterwards it can serve the next round."""
-        digests = list(self._digests)[-_REMEMBERED_SIGNALS:]
-        self._digests = dict.fromkeys(digests)
         backlog = self._summary()
-        return {"signals": digests} | (
-            {"backlog": backlog, "workflow_format": NEWEST_FORMAT} if backlog else {}
-        )
+        return self._ids.save() | ({"backlog": backlog, "workflow_format": BACKLOG_FORMAT} if backlog else {})
 
     def listing(self, after: int = 0, before: float = math.inf) -> Content:
         signals = [
@@ -135,20 +132,18 @@ class Inbox:
         }
 
     def _add_signal(self, signal: Entry) -> None:
-        # A trim ends the protection of an ID, so the log may have a signal twice. It counts once.
-        digest = key_of(self._tag, signal.id)[:16]
-        if digest in self._digests:
-            return self._repeats.add(signal.seq)
-        self._digests[digest] = None
         # Anyone who may append could have written it, and it must not wedge the workflow.
         try:
-            event = decode(signal.data).get("event")
-            if not isinstance(event, str):
+            content = decode(signal.data)
+            if not isinstance(content.get("event"), str):
                 raise ValueError('it has no "event"')
         except ValueError as problem:
             log.warning("%r can't read the signal %r: %s", self._tag, signal.id, problem)
-            event = _UNREADABLE
-        self._enqueue(event, signal, signal.seq)
+            content = {"event": _UNREADABLE}
+        if self._ids.add(signal, content):
+            self._enqueue(content["event"], signal, signal.seq)
+        else:
+            self._repeats.add(signal.seq)
 
     def _enqueue(self, event: str, signal: Entry, place: int) -> None:
         self._queues.setdefault(event, deque()).append(signal)
@@ -167,6 +162,21 @@ class Inbox:
 def _shortened(name: str) -> str:
     fits = len(name.encode(errors="replace")) <= _MAX_NAME_BYTES
     return name if fits else name[: _MAX_NAME_BYTES // 4 - 1] + "..."
+
+
+def _signals_among(tag: str, entries: list[Entry]) -> Iterator[tuple[Entry, int, bool]]:
+    """The signals and copies, newest first, each with its place and whether it is a late copy. That is one
+    which a slow twin appended after its round had ended, so that no checkpoint has accounted for it."""
+    round, covers = 0, 0
+    for entry in reversed(entries):
+        if entry.tag != tag:
+            continue
+        if entry.id.startswith(SIGNAL_PREFIX):
+            yield entry, entry.seq, False
+        elif checkpoint := entry.as_checkpoint(tag):
+            round, covers = checkpoint["round"] - 1, checkpoint.get("covers", entry.seq)
+        elif (copy := _STORED_COPY.fullmatch(entry.id)) and (signal := _copied(entry._replace(id=copy[2]))):
+            yield signal, entry.seq, int(copy[1] or 0) != round or entry.seq > covers
 
 
 def _copied(entry: Entry) -> Entry | None:

@@ -151,7 +151,8 @@ class Send(Recorded):
             self._tombstone = self._history.take_tombstone(self.tag, after)
         if not self._tombstone:
             # Format 2 compares every field with its own, and takes null for a missing one.
-            self._recorder.put(self.id, self._content | {self._history.round_field: None}, self.tag)
+            marks = dict.fromkeys((self._history.round_field, self._history.life_field()))
+            self._recorder.put(self.id, self._content | marks, self.tag)
 
     def position(self) -> Position | None:
         return position_of(self._tombstone) if self._tombstone else super().position()

@@ -1,6 +1,7 @@
 """Moves a workflow's records between the log and its History."""
 
 import contextlib
+import os
 from itertools import islice
 
 from .. import request, values
@@ -9,7 +10,17 @@ from ..errors import Conflict, IdReused, MetalogError, Trimmed
 from ..values import Appended, Hold, Page
 from ._checkpoints import find_checkpoint
 from ._dispatch import Dispatch
-from ._entries import NEWEST_FORMAT, SIGNAL_PREFIX, SUSPEND_PREFIX, Entry, forgotten, is_timer, key_of
+from ._entries import (
+    NEWEST_FORMAT,
+    REFUSAL_FORMAT,
+    SIGNAL_PREFIX,
+    SUSPEND_PREFIX,
+    Entry,
+    forgotten,
+    is_timer,
+    key_of,
+)
+from ._errors import HistoryMismatch
 from ._history import History
 from ._io import Io
 from ._values import Content, encode
@@ -27,9 +38,10 @@ class Recorder:
         self.history = History(tag)
         self.dispatch = dispatch
         self._hold = hold
-        self._io = io
+        self.io = io
         self._queued: dict[tuple[str, str], bytes] = {}
         self._riders: dict[str, bytes] = {}
+        self._one_by_one: set[str] = set()  # The workflows that have refused a batch for one of its IDs.
         self._read_upto = 0
         self._last_read = 0
 
@@ -49,7 +61,7 @@ class Recorder:
             self._riders[id] = b"{}"
 
     async def append_now(self, id: str, content: Content) -> None:
-        """For an ID that no twin has. It may overlap with `flush`."""
+        """It may overlap with `flush`. A twin's record with this ID will do too."""
         await self._append(self.history.tag, {id: encode(content)})
         await self.catch_up()
 
@@ -82,7 +94,7 @@ class Recorder:
 
     async def skip_to_checkpoint(self) -> bool:
         """Goes on with a later round, if there is one."""
-        history = History(self.history.tag, await find_checkpoint(self._io, self.history.tag))
+        history = History(self.history.tag, await find_checkpoint(self.io, self.history.tag))
         if history.round <= self.history.round:
             return False
         self.history, self._read_upto, self._last_read = history, history.first - 1, 0
@@ -100,21 +112,22 @@ class Recorder:
 
     async def release_earlier_rounds(self) -> None:
         if self.history.round and not self.history.has_ended and not self.history.suspension:
-            await self._io.call(request.release(self.history.tag, before=self.history.first))
+            await self.io.call(request.release(self.history.tag, before=self.history.first))
 
     async def check_kept(self) -> None:
         """A condition holds though the tag was erased. A checkpoint would then bring the workflow back."""
         start = self.history.get("input")
         assert start
-        await self._io.call(request.read(start.tag, after=start.seq - 1, limit=1))
+        await self.io.call(request.read(start.tag, after=start.seq - 1, limit=1))
 
-    async def checkpoint(self, data: bytes) -> None:
+    async def checkpoint(self, batch: dict[str, bytes]) -> None:
         """It sums up all that precedes it, so it has a condition. If that holds, the next round begins."""
         history, last = self.history, self.history.last
-        appended = await self._append(history.tag, {"checkpoint": data}, last)
+        appended = await self._append(history.tag, batch, last)
         if not appended or appended.duplicate or history.last != last:
             return await self.catch_up()
-        self._add(entry := Entry(appended.seq, history.tag, "checkpoint", history.time, data))
+        for seq, (id, data) in enumerate(batch.items(), appended.seq):
+            self._add(entry := Entry(seq, history.tag, id, history.time, data))
         self.history = History(history.tag, entry, history.inbox)
         self._riders.clear()
 
@@ -132,7 +145,7 @@ class Recorder:
         known = self._last_read
         cursor = Cursor(self.history.tag, known - 1 if known else self._read_upto, page_size=10_000)
         while not cursor.done and not self.history.get("checkpoint"):
-            page = await self._io.call(cursor.next_read())
+            page = await self.io.call(cursor.next_read())
             if known and not (page.records and page.records[0].seq == known):
                 raise forgotten(self.history.tag)
             known = 0
@@ -145,12 +158,12 @@ class Recorder:
         read = request.read(self.history.tag, after=self._read_upto, limit=1, wait=wait)
         read.paged = True
         try:
-            await self._io.call(read)
+            await self.io.call(read)
             await self.catch_up()
         except MetalogError as error:
             if not error.retry:
                 raise
-            await self._io.sleep(OUTAGE_PAUSE_SECONDS)
+            await self.io.sleep(OUTAGE_PAUSE_SECONDS)
 
     async def await_result(self, seconds: float) -> Entry | None:
         """Waits up to `seconds`. It reads the history only to learn of checkpoints, or that it is gone."""
@@ -158,7 +171,7 @@ class Recorder:
         read = request.by_id(tag, "result", after=self.history.last, wait=wait)
         read.paged = True
         with contextlib.suppress(Trimmed):
-            if record := await self._io.call(read):
+            if record := await self.io.call(read):
                 return Entry(record.seq, tag, record.id, record.time, record.data)
         await self.open()
         return self.history.get("result")
@@ -177,6 +190,7 @@ class Recorder:
         if not batches:
             return
         ended: set[str] = set()
+        moved = set(self.history.moved)
 
         async def append(tag: str) -> None:
             try:
@@ -187,19 +201,33 @@ class Recorder:
                 ended.add(tag)
 
         # These have no condition, which a tag that gets many signals could keep failing.
-        await self._io.all(map(append, batches))
+        await self.io.all(map(append, batches))
         await self.catch_up()
         # A batch is refused whole if a twin has appended any of it. Then that much is in the history.
         for tag, batch in batches.items():
             if tag in ended:
                 self._note_refusals(tag, batch)
             elif not self._has_any_of(tag, batch) and not self.history.get("checkpoint"):
-                raise forgotten(self.history.tag)
+                if tag == self.history.tag or moved.issuperset((tag, id) for id in batch):
+                    raise _taken(tag, batch)
+                await self._avoid_taken_id(tag, batch)
+
+    async def _avoid_taken_id(self, tag: str, batch: dict[str, bytes]) -> None:
+        """Another workflow has a record with one of these IDs, and this one didn't send it. An earlier one
+        with the same ID may have, or anyone who may signal."""
+        id = next(iter(batch))
+        if len(batch) > 1:
+            self._one_by_one.add(tag)
+        elif not id.startswith(SIGNAL_PREFIX):
+            self._queued.pop((tag, id), None)  # The parent has given this child up.
+        elif (tag, id) not in self.history.moved:
+            move = {"to": tag, "id": id, "as": SIGNAL_PREFIX + os.urandom(16).hex()}
+            await self.append_now(f"moved/{key_of(tag, id)}", move | {"workflow_format": NEWEST_FORMAT})
 
     def _note_refusals(self, tag: str, batch: dict[str, bytes]) -> None:
         for id in batch:
             if self._queued.pop((tag, id), None) and id.startswith(SIGNAL_PREFIX):
-                refusal = {"to": tag, "id": id, "in_step": False, "workflow_format": NEWEST_FORMAT}
+                refusal = {"to": tag, "id": id, "in_step": False, "workflow_format": REFUSAL_FORMAT}
                 self.put(f"refused/{key_of(tag, id)}", refusal)
 
     def _has_any_of(self, tag: str, batch: dict[str, bytes]) -> bool:
@@ -209,11 +237,15 @@ class Recorder:
         if self.history.has_ended:
             self._queued.clear()
         elif self._riders and self._queued:
-            own = {id: data for (tag, id), data in islice(self._queued.items(), 1) if tag == self.history.tag}
+            # `untaken` must not be parted from the result.
+            first = islice(self._queued.items(), 1 + ((self.history.tag, "untaken") in self._queued))
+            own = {id: data for (tag, id), data in first if tag == self.history.tag}
             return {self.history.tag: self._riders | own}
         batches: dict[str, dict[str, bytes]] = {}
         size = 0
         for (tag, id), data in self._queued.items():
+            if tag in self._one_by_one and tag in batches:
+                continue
             batches.setdefault(tag, {})[id] = data
             size += len(data) + _NAME_BYTES
             if size >= _BATCH_BYTES or len(batches) == _TAGS_AT_ONCE:
@@ -240,9 +272,12 @@ class Recorder:
         holds = "checkpoint" in batch or (self._hold and ("input" in batch or "hold" in batch))
         hold: Hold = holds if own else "if_new"
         release = own and "result" in batch
-        entries = [values.Entry(data, self.history.stored_id(id), also) for id, data in batch.items()]
+        entries = [
+            values.Entry(data, self.history.moved.get((tag, id)) or self.history.stored_id(id), also)
+            for id, data in batch.items()
+        ]
         try:
-            appended = await self._io.call(
+            appended = await self.io.call(
                 request.append_batch(tag, entries, if_last=if_last, hold=hold, release=release)
             )
         except IdReused:
@@ -255,9 +290,11 @@ class Recorder:
 
     def _add_page(self, page: Page) -> None:
         for record in page.records:
-            own = record.tag == self.history.tag
-            id = self.history.local_id(record.id, record.seq) if own else record.id
-            self._add(Entry(record.seq, record.tag, id, record.time, record.data))
+            if self.history.get("checkpoint"):
+                return  # What follows is the next round's.
+            if record.seq > self._read_upto:
+                entry = Entry(record.seq, record.tag, record.id, record.time, record.data, record.also)
+                self._add(self.history.localized(entry))
         self._read_upto = max(self._read_upto, page.next)
 
     def _add(self, entry: Entry) -> None:
@@ -272,7 +309,12 @@ class Recorder:
 
     async def _last_record(self) -> int:
         try:
-            record = await self._io.call(request.latest(self.history.tag))
+            record = await self.io.call(request.latest(self.history.tag))
         except Trimmed:
             return 0
         return record.seq if record else 0
+
+
+def _taken(tag: str, batch: dict[str, bytes]) -> HistoryMismatch:
+    ids = ", ".join(map(repr, batch))
+    return HistoryMismatch(f"a record of {tag} that is not this workflow's has one of the IDs {ids:.500}")

@@ -64,8 +64,7 @@ def _fold(history: History) -> Status:
     steps = [entry.id.removeprefix("step/") for entry in own if entry.id.startswith("step/")]
     status = Status(history.tag, "running", history.start.get("value"), steps, [])
     if result := history.get("result"):
-        if record := history.get("untaken"):
-            known = record.content()
+        if (record := history.get("untaken")) and "seen" in (known := record.fields()):
             later = history.inbox.listing(after=known["seen"], before=result.seq)
             status = status._replace(
                 untaken=known["signals"] + later["signals"], untaken_count=known["count"] + later["count"]

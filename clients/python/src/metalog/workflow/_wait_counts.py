@@ -1,12 +1,13 @@
 """Waits are told apart by counting, so changed code could get another wait's event.
 
 To notice that, an operation that begins alone records the counts that have changed. A step has them in its
-own record, and any other operation in a `waits/` record.
+own record, a signal in a `counts/` record, and any other operation in a `waits/` record.
 """
 
 from ._code_check import CodeCheck
+from ._entries import key_of
 from ._errors import HistoryMismatch
-from ._operations import Operation, Step, Wait
+from ._operations import Operation, Send, Step, Wait
 from ._recorder import Recorder
 from ._values import Content
 
@@ -36,7 +37,7 @@ class WaitCounts:
             if self._since_step:
                 alone.fields["waits"], self._since_step, self._since_any = self._since_step, {}, {}
         elif self._made:
-            self._code.reach(self._id_for(alone))
+            self._code.reach(self._id_without_receiver(alone))  # Format 3 gave that to signals too.
             # A wait's own number already says how many there were for its event.
             if len(self._since_any) <= isinstance(alone, Wait):
                 return
@@ -60,4 +61,9 @@ class WaitCounts:
             self._recorded[event] = max(self._recorded.get(event, 0), count)
 
     def _id_for(self, operation: Operation) -> str:
+        if isinstance(operation, Send):  # Signals to different workflows may have the same ID.
+            return "counts/" + key_of(operation.tag, operation.id)[:16]
+        return self._id_without_receiver(operation)
+
+    def _id_without_receiver(self, operation: Operation) -> str:
         return "waits/" + self._history.key_of(operation.id)[:16]

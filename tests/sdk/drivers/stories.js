@@ -1,0 +1,46 @@
+// Answers one call of a workflow of story_workflows.js. workflow_stories.py describes the options.
+import { workflow } from "metalog";
+
+import * as workflows from "./story_workflows.js";
+
+export async function tellStory(
+  client,
+  { name, call, signature, fails = [], holds = {}, stalls = [], code },
+) {
+  const calls = [];
+
+  async function stopAt(gate) {
+    await client.append(`${gate}/reached`, "", { hold: true });
+    await client.read(gate, { waitMs: 600_000 });
+  }
+
+  async function appendBatch(tag, entries, options) {
+    if (entries.some(({ id }) => id.includes(stalls[0]?.[0]))) await stopAt(stalls.shift()[1]);
+    return client.appendBatch(tag, entries, options);
+  }
+
+  const slow = new Proxy(client, {
+    get: (_, method) => (method === "appendBatch" ? appendBatch : client[method].bind(client)),
+  });
+
+  /** A bank that honours keys. */
+  function deskOf(context) {
+    async function bank(what, key) {
+      calls.push(what);
+      const gate = holds[what];
+      holds[what] = undefined;
+      if (gate) await stopAt(gate);
+      if (fails.includes(what)) throw new Error(`no answer to ${fails.splice(fails.indexOf(what), 1)}`);
+      await client.append(`bank/${context.id}`, what, { id: `${key} ${what}`, hold: true });
+      return what;
+    }
+    const book = (what, options) => context.step(what, (key) => bank(what, key), { retries: 0, ...options });
+    return { bank, book, code, client };
+  }
+
+  const ship = (context, input) => workflows[name](context, input, deskOf(context));
+  const handle = workflow.fetchHandler(slow, { "": Object.defineProperty(ship, "name", { value: name }) });
+  const options = { method: "POST", headers: { "metalog-signature": signature }, body: call };
+  const response = await handle(new Request("http://function/", options));
+  return { status: response.status, text: await response.text(), calls };
+}

@@ -1,0 +1,69 @@
+"""Answers one call of a workflow of story_workflows.py. workflow_stories.py describes the options."""
+
+import copy
+
+import story_workflows
+from programs import Run, resolved
+
+
+class Story(Run):
+    def __init__(self, client, blocking, name, call, signature, fails=(), holds=(), stalls=(), code=0):
+        super().__init__(client, blocking, crash_at=0)
+        self.name, self.call, self.signature = name, call, signature
+        self.fails, self.holds, self.stalls, self.code = list(fails), dict(holds), list(stalls), code
+
+    async def tell(self):
+        async def ship(context, input):
+            return await getattr(story_workflows, self.name)(Desk(self, context), input)
+
+        function = self.adapted(ship)
+        function.__name__ = self.name
+        handle = self.through_wsgi if self.blocking else self.through_asgi
+        status, text = await handle({"": function}, self.call.encode(), self.signature)
+        text = b"".join(text) if self.blocking else text
+        return {"status": status, "text": text.decode(), "calls": self.calls}
+
+    async def stop_at(self, gate):
+        await resolved(self.client.append(f"{gate}/reached", b"", hold=True))
+        await resolved(self.client.read(gate, wait=600))
+
+    def mortal_client(self):
+        async def call(request):
+            appends = request.decode.__name__ == "appended_of"
+            if appends and self.stalls and self.stalls[0][0].encode() in request.body:
+                await self.stop_at(self.stalls.pop(0)[1])
+            return await resolved(self.client.call(request))
+
+        slow = copy.copy(self.client)
+        slow.call = self.adapted(call)
+        return slow
+
+
+class Desk:
+    """A context that is awaited also when it blocks, and a bank that honours keys."""
+
+    def __init__(self, story, context):
+        self.story, self.context, self.code = story, context, story.code
+
+    def __getattr__(self, method):
+        async def call(*arguments, **options):
+            return await resolved(getattr(self.context, method)(*arguments, **options))
+
+        return call
+
+    async def step(self, name, function, **options):
+        return await resolved(self.context.step(name, self.story.adapted(function), **options))
+
+    async def book(self, what, **options):
+        return await self.step(what, lambda key: self.bank(what, key), **{"retries": 0} | options)
+
+    async def bank(self, what, key):
+        story = self.story
+        story.calls.append(what)
+        if what in story.holds:
+            await story.stop_at(story.holds.pop(what))
+        if what in story.fails:
+            story.fails.remove(what)
+            raise OSError(f"no answer to {what}")
+        await resolved(story.client.append(f"bank/{self.context.id}", what, id=f"{key} {what}", hold=True))
+        return what

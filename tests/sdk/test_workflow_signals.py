@@ -1,0 +1,132 @@
+"""No signal is lost, and no record from elsewhere halts a workflow or leads it to write for another."""
+
+import json
+
+import metalog
+from metalog import Entry, workflow
+from workflow_checks import key_of
+from workflow_stories import Stories, story
+
+
+class Signals(Stories):
+    def close(self, account, sum):
+        self.signal(account, "deposit", 0)
+        self.call(account, "account")
+        return self.assert_ends(account, result=sum)
+
+    @story()
+    def test_a_forged_parent_gets_nothing(self, id):
+        self.client.append(victim := f"{id}/victim", "{}", id="input")
+        for index, note in enumerate(("step/charge", "workflow/child/{}")):
+            for round, first in enumerate(("input", "checkpoint")):
+                child = f"{id}/{index}/{round}"
+                parent = {"id": victim, "note": note.format(key_of(victim, f"child/{child}"))}
+                content = {"value": 1, "workflow_format": 2, "round": round, "parent": parent}
+                self.client.append_batch(
+                    child, [Entry(json.dumps(content), first), Entry("{}", "workflow/start")]
+                )
+                self.call(child, "echo")
+                self.assert_ends(child, result=1)
+        self.assertEqual(self.ids(victim), ["input"])
+
+    @story()
+    def test_a_child_answers_its_parent_after_a_trim_of_its_start(self, id):
+        self.begin_with(id, "parent", child := f"{id}/child")
+        answer, gate = self.stalled(child, "twice_round", "1/checkpoint")
+        self.trim()
+        gate.open()
+        answer()
+        self.call(id, "parent")
+        self.assert_ends(id, result=2)
+
+    @story()
+    def test_a_signal_arrives_though_another_has_taken_its_id(self, id):
+        self.signal(account := f"{id}/account", "deposit", 1, name=key_of(id, "signal/1/deposit"))
+        self.begin_with(id, "payment", {"to": account, "amount": 10})
+        self.assert_ends(id, result=True)
+        self.begin_with(account, "account", {"every": 1})
+        self.close(account, 11)
+
+    @story()
+    def test_a_workflow_whose_id_is_used_again_signals_again(self, id):
+        for every in (1, 100):
+            account, payment = f"{id}/account/{every}", f"{id}/{every}"
+            workflow.start(self.client, account, {"every": every})
+            for amount in (10, 25):
+                self.begin_with(payment, "payment", {"to": account, "amount": amount})
+                self.call(account, "account")
+                self.trim(forget=True)
+            self.close(account, 35)
+
+    @story()
+    def test_each_sender_gets_its_answer(self, id):
+        for sender in "abc":
+            self.signal(id, "deposit", f"{id}/{sender}")
+        self.begin_with(id, "answering", 3)
+        self.assert_ends(id)
+        self.assertEqual([len(self.ids(f"{id}/{sender}")) for sender in "abc"], [1] * 3)
+
+    @story()
+    def test_a_copy_that_lands_two_rounds_late_is_ignored(self, id):
+        for event in ("note", "paid"):
+            self.signal(id, event, event, name=event)
+        plan = [[], ["paid", "invoice"], ["scan"], ["end", "note"]]
+        self.client.append(id, json.dumps({"value": plan, "workflow_format": 2}), id="input")
+        self.signal(id, "invoice")
+        self.call(id, "rounds")
+        paid = self.client.by_id(id, "signal/paid")
+        self.client.append(id, paid.data, id=f"kept/{paid.seq}/late")
+        self.signal(id, "photo", "x" * 30_000)  # So the next checkpoint copies nothing.
+        self.signal(id, "scan")
+        self.call(id, "rounds")
+        self.signal(id, "end", "end")
+        self.call(id, "rounds")
+        self.assertEqual(self.assert_ends(id, result=["end", "note"]).untaken_count, 1)
+
+    @story()
+    def test_an_id_whose_key_begins_like_an_earlier_one_counts(self, id):
+        """Two such IDs take minutes to find, so the checkpoint is given the other's digest."""
+        keys = [key_of(id, "signal/new"), key_of(id, "signal/repeated")]
+        digests = {"signals": [key[:16] for key in keys], "signal_tails": "0" * 16 + keys[1][16:]}
+        self.client.append(id, json.dumps({"value": {"every": 1}, "round": 1} | digests), id="checkpoint")
+        self.signal(id, "deposit", 10, name="new")
+        self.signal(id, "deposit", 25, name="repeated")
+        self.close(id, 10)
+
+    @story()
+    def test_the_ids_of_signals_leave_a_checkpoint_room_for_its_state(self, id):
+        def deposit(name):
+            return metalog.request.append(id, '{"event": "deposit", "value": 1}', id=f"signal/{name}")
+
+        self.client.gather(map(deposit, range(3001)))
+        self.begin_with(id, "account", {"every": 3000, "padding": "x" * 1_000_000})
+        self.trim()
+        self.signal(id, "deposit", 1, name="0")
+        self.close(id, 3001)
+
+    @story()
+    def test_a_signal_cannot_ask_for_a_newer_format(self, id):
+        self.client.append(id, '{"event": "hello", "workflow_format": 7}', id="signal/odd")
+        self.begin_with(id, "rounds", [["go"]] * 4)
+        for _ in range(4):
+            self.signal(id, "go")
+            self.call(id, "rounds")
+        self.assertEqual(self.assert_ends(id, result=[None]).untaken_count, 1)
+
+    @story()
+    def test_plain_records_with_the_sdks_ids_are_passed_over(self, id):
+        self.begin_with(id, "account", {"every": 1})
+        for name in (
+            "checkpoint",
+            "refused/1",
+            "moved/1",
+            "deadline/1",
+            "sleep/1",
+            "start/1",
+            "9/checkpoint",
+        ):
+            self.client.append(id, "Leeds" if name == "start/1" else '{"depot": "Leeds"}', id=name)
+        for amount in (1, 2):
+            self.signal(id, "deposit", amount)
+            self.call(id, "account")
+        self.close(id, 3)
