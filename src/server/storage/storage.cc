@@ -477,7 +477,7 @@ class Storage final : public Actor, private Feed::Listener {
   Gateway gateway_{env_};
   Congestion congestion_{context_};
   Footprint footprint_{context_, [this](ShardId shard, Offset end) {
-                         return find(shard) != nullptr ? find(shard)->needed_until(end) : SeqNum();
+                         return find(shard) != nullptr ? find(shard)->trimmed_from(end) : SeqNum();
                        }};
   std::optional<BootId> replaces_;
   bool registered_ = false;

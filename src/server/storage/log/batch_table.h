@@ -1,6 +1,7 @@
 // Where one segment's batches are. The layout says which of them still count.
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <vector>
 
@@ -25,6 +26,10 @@ class BatchTable {
   // The batches that have entries in the block.
   std::vector<StoredBatch> touching(uint64_t block) const;
   std::vector<StoredBatch> by_position() const;
+  // By shard, and then by offset.
+  void for_each(const auto& visit) const {
+    for (const ShardRow& shard : rows_) std::ranges::for_each(shard.row, std::cref(visit));
+  }
   size_t memory_bytes() const;
 
   // Never empty.

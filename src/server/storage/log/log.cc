@@ -6,6 +6,7 @@
 #include "common/base/memory.h"
 #include "server/storage/log/maintenance.h"
 #include "server/storage/log/scratch.h"
+#include "server/storage/log/shares.h"
 #include "server/storage/touch.h"
 
 namespace metalog::wal {
@@ -199,21 +200,7 @@ class SegmentedLog final : public Log {
   uint64_t reserve_bytes() const override { return space_.reserve_bytes(); }
   uint64_t stored_bytes() const override { return shared_.catalog.size_bytes() + writer_.unsynced_bytes(); }
 
-  std::vector<SegmentUse> segment_uses(const NeededUntil& needed_until) const override {
-    const std::vector<Segment>& segments = shared_.catalog.all();
-    std::vector<SegmentUse> uses;
-    uses.reserve(segments.size());
-    for (const Segment& segment : segments) uses.push_back({SeqNum(), segment.size_bytes()});
-    for (const ShardLayout& stored : shared_.layout.shards()) {
-      for (const Portion& portion : stored.portions) {
-        const Segment* segment = shared_.catalog.find(portion.segment);
-        if (segment == nullptr) continue;  // None of it is on the disk yet.
-        SeqNum& freed_by = uses[segment - segments.data()].freed_by;
-        freed_by = std::max(freed_by, needed_until(stored.shard, portion.end));
-      }
-    }
-    return uses;
-  }
+  std::vector<LogShare> shares() override { return shares_.live(); }
   void limit_segments(size_t size_bytes) override { space_.limit_segments(size_bytes); }
 
   Time poll() override {
@@ -223,6 +210,7 @@ class SegmentedLog final : public Log {
     wake = std::min(wake, advance_round());
     warm_tail_.poll(writer_.added_bytes());
     cache_.poll(writer_.unsynced_bytes() > 0);
+    wake = std::min(wake, shares_.poll());
     wake = std::min(wake, maintenance_.poll());
     return std::min(wake, space_.poll());
   }
@@ -323,6 +311,7 @@ class SegmentedLog final : public Log {
   Repairs repairs_;
   Sweeper sweeper_;
   Maintenance maintenance_;
+  Shares shares_{shared_, maintenance_};
   Scratch scratch_;
   std::vector<const char*> payloads_;
   mutable std::vector<Bytes> wanted_;

@@ -37,15 +37,15 @@ struct Damage {
   Offset first;
 };
 
-struct SegmentUse {
-  SeqNum freed_by;  // The lowest trim point at which no shard needs it.
+// The room that some of a shard's batches in a row take on the disk, with their part of the padding.
+struct LogShare {
+  ShardId shard = 0;
+  Offset first_batch_end;
   uint64_t size_bytes = 0;
 };
 
 class Log {
  public:
-  // The lowest trim point at which a shard's batches below this offset may go.
-  using NeededUntil = std::function<SeqNum(ShardId, Offset)>;
   // Sets the string to the batch's new entries, of the same size, or clears it if they stay. False if they
   // are malformed. It runs off the loop.
   using Redactor = std::function<bool(const Batch&, std::string&)>;
@@ -126,8 +126,9 @@ class Log {
   // How much room that is, unless another program takes it.
   virtual uint64_t reserve_bytes() const = 0;
   virtual uint64_t stored_bytes() const = 0;
-  // For each segment. It takes time in proportion to their number.
-  virtual std::vector<SegmentUse> segment_uses(const NeededUntil& needed_until) const = 0;
+  // Of the batches in the spans, but for the newest. The first call starts the measuring, which takes a
+  // while. It takes time in proportion to their number.
+  virtual std::vector<LogShare> shares() = 0;
   // Segments that begin from now on are no larger than this, unless one batch is.
   virtual void limit_segments(size_t size_bytes) = 0;
 

@@ -111,7 +111,7 @@ std::optional<wire::ClosedLinks> Replica::closed_links() const {
   return parts_->replica_log.links().closed();
 }
 
-SeqNum Replica::needed_until(Offset end) const { return parts_->reclaimer.needed_until(end); }
+SeqNum Replica::trimmed_from(Offset end) const { return parts_->reclaimer.trimmed_from(end); }
 
 void Replica::receive(Address from, const Message& message) {
   const Erasures& erasures = context_.state().erasures();
@@ -307,7 +307,7 @@ void Replica::prepare(Stage stage) {
       CHECK(!parts.primary || (is_primary() && parts.primary->epoch() == epoch_));
       return parts.replica_log.prefetch();
     case Stage::kAppend:
-      parts.replica_log.poll();
+      parts.replica_log.poll([&](Location batch) { parts.reclaimer.on_settled(batch); });
       take_over();
       if (!parts.primary) parts.replica_log.links().forget_unlogged();
       return retry_early_appends();
@@ -339,9 +339,8 @@ void Replica::end_turn(bool thorough, Wait& wait) {
   parts.peers.poll();
   parts.puller.poll();
   if (thorough) parts.replica_log.outcomes().drop_closed();
-  if (thorough || parts.reclaimer.needs_truncation_point()) parts.held_estimate.poll();
-  if (thorough || parts.reclaimer.needs_truncation_point() || parts.reclaimer.is_copying_forward())
-    parts.reclaimer.poll();
+  if (thorough || parts.reclaimer.has_grown()) parts.held_estimate.poll();
+  if (thorough || parts.reclaimer.has_grown() || parts.reclaimer.is_copying_forward()) parts.reclaimer.poll();
 
   wait.position = parts.replica_log.next_sync_position();
   const bool idle = early_appends_.empty() && parts.fetcher.is_idle() && parts.peers.is_idle() &&

@@ -48,8 +48,8 @@ class Replica {
   size_t open_links() const;
   // As OpenLinks::closed.
   std::optional<wire::ClosedLinks> closed_links() const;
-  // The lowest trim point that lets its log below `end` go.
-  SeqNum needed_until(Offset end) const;
+  // As Reclaimer::trimmed_from.
+  SeqNum trimmed_from(Offset end) const;
 
   void receive(Address from, const Message& message);
   void on_append(Address from, const wire::ShardAppend& request);

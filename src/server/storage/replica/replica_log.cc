@@ -216,7 +216,7 @@ void ReplicaLog::prefetch() const {
   if (!shard.seq_ranges.empty()) prefetch_memory(&shard.seq_ranges.back());
 }
 
-void ReplicaLog::poll() {
+void ReplicaLog::poll(const std::function<void(Location)>& on_settled) {
   if (next_sync_position() <= context_.log.durable_position()) {
     const Offset synced = context_.log.durable(shard_);
     for (; !unsynced_.empty() && unsynced_.front().end.length <= synced; unsynced_.pop_front()) {
@@ -229,6 +229,7 @@ void ReplicaLog::poll() {
   for (; !pending_.empty() && pending_.front().end.length <= ordered && settle(pending_.front());
        pending_.pop_front()) {
     pending_bytes_ -= pending_.front().location.size_bytes;
+    on_settled(pending_.front().location);
   }
   CHECK(durable_.length <= end_.length);
   CHECK(!pending_.empty() || pending_bytes_ == 0);

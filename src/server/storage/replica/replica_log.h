@@ -70,8 +70,8 @@ class ReplicaLog {
   void drop_dead();
   // Prefetches what `poll` reads.
   void prefetch() const;
-  // Notes what is durable, and settles what is ordered.
-  void poll();
+  // Notes what is durable, and settles what is ordered. `on_settled` is told of each batch at once.
+  void poll(const std::function<void(Location)>& on_settled);
   // No more is durable until the loop's log is up to this position.
   uint64_t next_sync_position() const { return unsynced_.empty() ? UINT64_MAX : unsynced_.front().position; }
 

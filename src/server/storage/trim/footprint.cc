@@ -7,25 +7,30 @@ constexpr uint64_t kSegmentsPerShare = 16;
 // Smaller files would come and go faster than the disk can name them.
 constexpr uint64_t kLeastSegmentBytes = kMiB;
 // A longer log takes longer to measure, and changes by a smaller part meanwhile.
-constexpr Duration kMeasureGapPerSegment = 100us;
+constexpr Duration kMeasureGapPerShare = 10us;
 
-}  // namespace
+struct Use {
+  SeqNum trimmed_from;
+  uint64_t size_bytes = 0;
+};
 
-std::vector<wire::KeptBytes> kept_after_trims(std::vector<SegmentUse> segments, SeqNum trimmed_before) {
-  std::erase_if(segments, [&](const SegmentUse& segment) { return segment.freed_by <= trimmed_before; });
-  std::ranges::sort(segments, {}, &SegmentUse::freed_by);
+// Thins the uses out to a few points. They are closest at the old end, where the next trim falls.
+std::vector<wire::KeptBytes> kept_after_trims(std::vector<Use> uses) {
+  std::ranges::sort(uses, {}, &Use::trimmed_from);
   uint64_t bytes = 0;
-  for (const SegmentUse& segment : segments) bytes += segment.size_bytes;
+  for (const Use& use : uses) bytes += use.size_bytes;
   std::vector<wire::KeptBytes> kept;
   size_t next = 0;
-  for (size_t i = 0; i < segments.size(); ++i) {
-    bytes -= segments[i].size_bytes;
-    if (i < next || (i + 1 < segments.size() && segments[i + 1].freed_by == segments[i].freed_by)) continue;
-    kept.push_back({segments[i].freed_by, bytes});
+  for (size_t i = 0; i < uses.size(); ++i) {
+    bytes -= uses[i].size_bytes;
+    if (i < next || (i + 1 < uses.size() && uses[i + 1].trimmed_from == uses[i].trimmed_from)) continue;
+    kept.push_back({uses[i].trimmed_from, bytes});
     next = i + 1 + i / 2;
   }
   return kept;
 }
+
+}  // namespace
 
 void Footprint::limit_segments(size_t replicas) {
   const State& state = context_.state();
@@ -39,9 +44,15 @@ const std::vector<wire::KeptBytes>& Footprint::kept() {
   if (context_.state().policy().retention.size_bytes == 0) {
     kept_.clear();
   } else if (context_.env.now >= measure_at_) {
-    std::vector<SegmentUse> segments = context_.log.segment_uses(needed_until_);
-    measure_at_ = context_.env.now + std::ssize(segments) * kMeasureGapPerSegment;
-    kept_ = kept_after_trims(std::move(segments), context_.state().trims().before);
+    const std::vector<LogShare> shares = context_.log.shares();
+    std::vector<Use> uses;
+    for (const LogShare& share : shares) {
+      const SeqNum trimmed_from = trimmed_from_(share.shard, share.first_batch_end);
+      if (trimmed_from > context_.state().trims().before) uses.push_back({trimmed_from, share.size_bytes});
+    }
+    kept_ = kept_after_trims(std::move(uses));
+    measured_at_ = context_.state().index();
+    measure_at_ = context_.env.now + std::ssize(shares) * kMeasureGapPerShare;
   }
   return kept_;
 }

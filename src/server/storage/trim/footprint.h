@@ -1,4 +1,5 @@
-// Tells the leader, for retention by size, how much of the log would stay on this disk after a trim.
+// Tells the leader, for retention by size, how much room this loop's replicas would take after a trim. It
+// never says too much, since the leader would then trim what the size should keep.
 #pragma once
 
 #include <functional>
@@ -8,23 +9,26 @@
 
 namespace metalog::storage {
 
-// Thins the segments out to a few points. They are closest at the old end, where the next trim falls.
-std::vector<wire::KeptBytes> kept_after_trims(std::vector<SegmentUse> segments, SeqNum trimmed_before);
-
 class Footprint {
  public:
-  Footprint(Context& context, Log::NeededUntil needed_until)
-      : context_(context), needed_until_(std::move(needed_until)) {}
+  // As Reclaimer::trimmed_from, for a shard. Zero if it has no replica here.
+  using TrimmedFrom = std::function<SeqNum(ShardId, Offset)>;
+
+  Footprint(Context& context, TrimmedFrom trimmed_from)
+      : context_(context), trimmed_from_(std::move(trimmed_from)) {}
 
   // Space is freed in whole segments, so this keeps them a small part of the loop's share of the size.
   void limit_segments(size_t replicas);
   // Empty while the retention has no size.
   const std::vector<wire::KeptBytes>& kept();
+  // The index of the State whose placement that went by.
+  MetaIndex measured_at() const { return measured_at_; }
 
  private:
   Context& context_;
-  const Log::NeededUntil needed_until_;
+  const TrimmedFrom trimmed_from_;
   std::vector<wire::KeptBytes> kept_;
+  MetaIndex measured_at_;
   Time measure_at_{};
 };
 

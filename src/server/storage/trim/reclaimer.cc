@@ -37,12 +37,15 @@ void Reclaimer::adopt(const TruncationPoint& truncation_point) {
                             truncation_point);
 }
 
-SeqNum Reclaimer::needed_until(Offset end) const {
-  const auto truncation_point = std::ranges::lower_bound(
-      truncation_points_, end, {}, [](const TruncationPoint& own) { return own.extent.length; });
-  return (truncation_point == truncation_points_.end() ? context_.state().tail()
-                                                       : truncation_point->max_seq) +
-         1;
+SeqNum Reclaimer::trimmed_from(Offset end) const {
+  const auto later = std::ranges::upper_bound(truncation_points_, end, {},
+                                              [](const TruncationPoint& own) { return own.extent.length; });
+  return later == truncation_points_.begin() ? SeqNum() : later[-1].max_seq + 1;
+}
+
+void Reclaimer::on_settled(Location batch) {
+  settled_at_ = batch.position + batch.size_bytes;
+  add_truncation_point(replica_log_.truncation_point());
 }
 
 void Reclaimer::hold() { held_until_ = context_.env.now + kHoldTime; }
@@ -63,6 +66,9 @@ bool Reclaimer::waits_for_backup() const {
 void Reclaimer::poll() {
   const TruncationPoint closed = replica_log_.truncation_point();
   add_truncation_point(closed);
+  next_length_ = replica_log_.settled().length + spacing(closed.extent.length) / 2;
+  next_logged_bytes_ =
+      context_.counters.logged_bytes + context_.log.stored_bytes() / kTruncationPointDensity / 2;
   if (!replica_log_.outcomes().lacks_some()) reclaim(closed);
   move_base();
 }
@@ -123,24 +129,23 @@ bool Reclaimer::grace_is_over(const Awaited& awaited) const {
          context_.log.full() || context_.env.now >= awaited.seen_at + kLongestGrace;
 }
 
+uint64_t Reclaimer::spacing(Offset length) const {
+  return (std::max(length, base().extent.length) - base().extent.length) / kTruncationPointDensity;
+}
+
 void Reclaimer::add_truncation_point(const TruncationPoint& truncation_point) {
   const Offset length = truncation_point.extent.length;
-  const uint64_t spacing =
-      (std::max(length, base().extent.length) - base().extent.length) / kTruncationPointDensity;
-  const uint64_t spacing_bytes = context_.log.stored_bytes() / kTruncationPointDensity;
-  next_length_ = replica_log_.settled().length + spacing / 2;
-  next_logged_bytes_ = context_.counters.logged_bytes + spacing_bytes / 2;
   if (length <= truncation_points_.back().extent.length) return;
-  const uint64_t position = context_.log.end_position();
   const bool crowded = truncation_points_.size() > 1 &&
-                       length - truncation_points_.end()[-2].extent.length <= spacing &&
-                       position - spaced_at_ <= spacing_bytes;
+                       length - truncation_points_.end()[-2].extent.length <= spacing(length) &&
+                       settled_at_ - spaced_at_ <= spacing_bytes_;
   if (crowded) {
-    truncation_points_.pop_back();
-  } else {
-    spaced_at_ = position;
+    truncation_points_.back() = truncation_point;
+    return;
   }
   truncation_points_.push_back(truncation_point);
+  spaced_at_ = settled_at_;
+  spacing_bytes_ = context_.log.stored_bytes() / kTruncationPointDensity;
 }
 
 // A restart checks the log against the checkpoint's base, so the checkpoint moves first.

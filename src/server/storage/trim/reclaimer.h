@@ -15,17 +15,19 @@ class Reclaimer {
 
   const std::vector<TruncationPoint>& truncation_points() const { return truncation_points_; }
   const TruncationPoint& base() const { return truncation_points_.front(); }
-  // The lowest trim point that lets the log below `end` go. Past the last truncation point, all of the log
-  // must go.
-  SeqNum needed_until(Offset end) const;
+  // No lower trim point takes all of the log below `end`.
+  SeqNum trimmed_from(Offset end) const;
+
+  // A boot or a refill settles much of the log in one turn, and that too must be freed bit by bit. So each
+  // batch may end at a truncation point.
+  void on_settled(Location batch);
 
   // A peer's base is a truncation point of this log too.
   void adopt(const TruncationPoint& truncation_point);
   // Deletes nothing for a while, since a peer is copying the markers that go with its present base.
   void hold();
-  // Whether the log has grown enough for another truncation point. Otherwise `poll` can wait for the next
-  // heartbeat.
-  bool needs_truncation_point() const {
+  // Whether the log has grown by much since the last `poll`. Otherwise that can wait for the next heartbeat.
+  bool has_grown() const {
     return replica_log_.settled().length > next_length_ ||
            context_.counters.logged_bytes > next_logged_bytes_;
   }
@@ -59,6 +61,7 @@ class Reclaimer {
   bool has_aged_trim() const;
   void tell_index(Trims trims);
   bool grace_is_over(const Awaited& awaited) const;
+  uint64_t spacing(Offset length) const;
   void add_truncation_point(const TruncationPoint& truncation_point);
   bool waits_for_backup() const;
   void move_base();
@@ -69,7 +72,9 @@ class Reclaimer {
   uint64_t next_logged_bytes_ = 0;
   std::vector<TruncationPoint> truncation_points_;
   ForwardCopier forward_copier_;
-  uint64_t spaced_at_ = 0;  // The loop's log position when a truncation point was last kept for good.
+  uint64_t settled_at_ = 0;  // The position in the loop's log of the newest settled batch,
+  uint64_t spaced_at_ = 0;   // and what that was when a truncation point was last kept for good.
+  uint64_t spacing_bytes_ = 0;
   std::optional<Awaited> awaited_;
   std::deque<Aging> aging_;
   MetaIndex reclaimed_;  // The entry of the last trim that the index was told of.

@@ -1,0 +1,71 @@
+#include "server/storage/log/shares.h"
+
+namespace metalog::wal {
+namespace {
+
+// A replica that refills writes much of a shard's log into one segment, so that is divided further.
+constexpr uint64_t kSharesPerShard = 32;
+// An open segment is measured again once it has grown by this part.
+constexpr uint64_t kGrowthPart = 8;
+// About what a batch's header and its line in the table take.
+constexpr uint64_t kBatchOverheadBytes = 16;
+
+}  // namespace
+
+std::vector<LogShare> Shares::live() {
+  next_block_ = next_block_.value_or(0);
+  std::erase_if(measured_, [&](const auto& entry) { return shared_.catalog.find(entry.first) == nullptr; });
+  std::vector<LogShare> live;
+  for (const auto& [segment, measured] : measured_) {
+    for (const LogShare& share : measured.shares) {
+      const Portion* portion = shared_.layout.find(share.shard, share.first_batch_end - 1);
+      if (portion != nullptr && portion->segment == segment) live.push_back(share);
+    }
+  }
+  return live;
+}
+
+// One segment in a turn, since a table may be long.
+Time Shares::poll() {
+  if (!next_block_) return kNever;
+  for (const Segment* segment = shared_.catalog.at_or_after(*next_block_); segment != nullptr;
+       segment = shared_.catalog.at_or_after(segment->end_block())) {
+    if (!needs_measuring(*segment)) continue;
+    const BatchTable* table = maintenance_.table(segment->id);
+    if (table == nullptr) return kNever;
+    measure(*segment, *table);
+    if (segment->sealed()) next_block_ = segment->end_block();
+    return shared_.env.now;
+  }
+  return kNever;
+}
+
+bool Shares::needs_measuring(const Segment& segment) const {
+  const auto found = measured_.find(segment.id);
+  return found == measured_.end() || segment.sealed() ||
+         segment.size_bytes() > found->second.size_bytes + found->second.size_bytes / kGrowthPart;
+}
+
+void Shares::measure(const Segment& segment, const BatchTable& table) {
+  const uint64_t shards = std::max<uint64_t>(shared_.layout.shards().size(), 1);
+  const uint64_t most_bytes = shared_.catalog.size_bytes() / shards / kSharesPerShard;
+  std::vector<LogShare> shares;
+  uint64_t batch_bytes = 0;
+  table.for_each([&](const StoredBatch& batch) {
+    if (end_of(batch.location()) > segment.end) return;
+    const uint64_t size_bytes = batch.size_bytes + kBatchOverheadBytes;
+    if (shares.empty() || shares.back().shard != batch.shard ||
+        shares.back().size_bytes + size_bytes > most_bytes)
+      shares.push_back({batch.shard, batch.end()});
+    shares.back().size_bytes += size_bytes;
+    batch_bytes += size_bytes;
+  });
+  // Padding, checksums and the header are spread evenly.
+  for (LogShare& share : shares) {
+    const double part = static_cast<double>(share.size_bytes) / static_cast<double>(batch_bytes);
+    share.size_bytes = static_cast<uint64_t>(part * static_cast<double>(segment.size_bytes()));
+  }
+  measured_[segment.id] = {segment.size_bytes(), std::move(shares)};
+}
+
+}  // namespace metalog::wal
