@@ -12,7 +12,7 @@ Three more crafted keys were found by reading, and belong to the same kind:
 - Key zero stands for a whole shard.
 - The key of a shard's note tag has postings of every tenant's signals and results, none of which carries that tag.
 - Commands are filed under keys that are derived from a tag's by flipping bits, so one tag's release could land among another's. A secure key ends that for new clusters.
-  Older ones need the derived keys to come from SHA-256 too.
+  For older ones, [the derived keys now come from SHA-256](second-release-brings-back-trimmed-records.md).
 
 **Fix.** It has two parts, because a cluster can't be rekeyed: markers of trimmed tags and erasures have only the key.
 

@@ -132,16 +132,20 @@ std::map<TagKey, storage::Hold> TrueLog::holds(const State& cut) const {
     for (const storage::Entry& entry : before_cut) {
       if (entry.is_record()) ++next;
       if (entry.kind != storage::EntryKind::kHold) continue;
-      const auto& [change, tag, last, point, known_forgetting] = entry.hold;
+      const auto& [change, tag, last, point, known] = entry.hold;
       storage::Hold& hold = holds[tag];
       if (change == wire::HoldChange::kEnd) hold.on_release(last);
       if (change == wire::HoldChange::kGiveUp) given_up[tag] = std::max(given_up[tag], last);
       if (change == wire::HoldChange::kRelease) hold.on_release(seqs[next.value]);
-      if (change != wire::HoldChange::kHold) continue;
+      if (change != wire::HoldChange::kHold && change != wire::HoldChange::kHoldIfNew) continue;
       const Trims& then = cluster_.watcher().trims_at(seqs[next.value]);
       const std::set<SeqNum>& own = copying_forward.at(tag);
       const auto kept = own.lower_bound(then.before);
       const bool forgotten = kept != own.begin() && then.forgotten(*std::prev(kept), *kept);
+      if (change == wire::HoldChange::kHoldIfNew) {
+        hold.on_trim(then.before);
+        if (!forgotten || *kept != seqs[next.value] || hold.keeps_records()) continue;
+      }
       hold.on_hold(seqs[next.value], then.before, forgotten ? then.before : SeqNum());
     }
   }

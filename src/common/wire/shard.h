@@ -44,6 +44,8 @@ struct ShardAppend {
   // How far the engine knew tags to be forgotten. A later forgetting can remove the reason why another copy
   // was refused, so `if_last=0` must hold without it too. The primary waits until it knows of both points.
   SeqNum forgotten_before;
+  // The shard's length as the engine knew it. A release that is ordered later can make a tag new too.
+  Offset ordered;
   // The ID came as a quoted Idempotency-Key. Versions up to 0.2.0 stored those with their quotes, so a
   // record with that spelling has the same ID.
   bool id_was_quoted = false;
@@ -76,6 +78,7 @@ enum class AppendStatus : uint8_t {
   kErased,      // `seq` is the erased record that had one of the IDs.
   kEnded,       // As ErrorCode::kEnded. The claim only names the primary's epoch.
   kLate,        // The release would touch a hold or a record past `upto`. `seq` is such a record.
+  kOvertaken,   // The same, but it would have changed nothing by coming before that hold.
   kForeignKey,  // One of the tags has the key of another.
 };
 

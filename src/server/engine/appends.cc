@@ -191,6 +191,7 @@ void Appends::send(Append& append) {
   request.epoch = shard.epoch;
   request.since = append.since;
   request.forgotten_before = context_.state().trims().forgotten_before();
+  request.ordered = shard.ordered.length;
   request.id_was_quoted = append.form.id_was_quoted;
   request.if_last.reset();
   if (append.if_last) request.if_last = append.impossible ? SeqNum::max() : *append.if_last;
@@ -269,7 +270,8 @@ void Appends::on_refusal(Append& append, const wire::ShardAppendReply& reply) {
     set_timer(append, kNever);
     return start_check(append);
   }
-  if (status == AppendStatus::kLate) return on_late_release(append, reply.seq);
+  if (status == AppendStatus::kLate || status == AppendStatus::kOvertaken)
+    return on_late_release(append, reply);
   const bool maybe_applied = has_other_copies(append);
   if (status == AppendStatus::kOverloaded) {
     credits_for(append).repay(append.shard, append.loan, true);
@@ -293,13 +295,13 @@ void Appends::on_refusal(Append& append, const wire::ShardAppendReply& reply) {
 }
 
 // The engine's own date may be too early, so only the caller's shows that the hold came after the call.
-void Appends::on_late_release(Append& append, SeqNum later) {
+void Appends::on_late_release(Append& append, const wire::ShardAppendReply& reply) {
   const bool has_own_date = append.form.dated && is_command(append.hold);
-  if (has_own_date && append.hold == wire::HoldChange::kEnd) return acknowledge_command(append);
+  if (has_own_date && reply.status == AppendStatus::kOvertaken) return acknowledge_command(append);
   refuse(append, {has_own_date ? ErrorCode::kConflict : ErrorCode::kUnavailable,
                   has_own_date ? text("the release would touch a record or a hold after ", append.form.upto)
                                : "the tag changed just as the release arrived; send it again",
-                  later, has_other_copies(append)});
+                  reply.seq, has_other_copies(append)});
 }
 
 void Appends::confirm_trim(Append& append, const Check& check) {

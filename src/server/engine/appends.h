@@ -125,7 +125,7 @@ class Appends {
   [[gnu::noinline]] void on_refusal(Append& append, const wire::ShardAppendReply& reply);
   bool may_have_made(const Append& append, SeqNum record) const;
   void refuse_as_erased(Append& append, SeqNum record);
-  void on_late_release(Append& append, SeqNum later);
+  void on_late_release(Append& append, const wire::ShardAppendReply& reply);
   void confirm_trim(Append& append, const Check& check);
   void refuse_as_trimmed(Append& append, SeqNum record, SeqNum trimmed_before);
   // An answer is proof only for the copy that met it. Any other may have been taken, or may still be.

@@ -18,15 +18,28 @@ struct CopyHeader {
   uint32_t id_hash = 0;
 };
 
+// A posting has room for one number, so a hold's fields stand under the sequence numbers 1, 2, 3...
+using Fields = std::array<uint64_t, sizeof(StoredHold) / sizeof(uint64_t)>;
+
+// The format 2 lacks the last of them.
+struct OldHold {
+  std::array<uint64_t, std::tuple_size_v<Fields> - 1> fields{};
+};
+
+StoredHold upgraded(const OldHold& old) {
+  Fields fields{};
+  std::ranges::copy(old.fields, fields.begin());
+  auto hold = std::bit_cast<StoredHold>(fields);
+  hold.began_by = hold.newest;
+  return hold;
+}
+
 // On disk a u32 size of the whole chunk comes first, and a u64 checksum last.
 struct Chunk {
   TagKey tag;
-  std::variant<CopyHeader, StoredHold> header;
+  std::variant<CopyHeader, OldHold, StoredHold> header;
   Bytes content;
 };
-
-// A posting has room for one number, so a hold's fields stand under the sequence numbers 1, 2, 3...
-using Fields = std::array<uint64_t, sizeof(StoredHold) / sizeof(uint64_t)>;
 
 bool take_chunk(Bytes& in, uint64_t position, Chunk& chunk) {
   if (in.size() < kSizeBytes) return false;
@@ -101,9 +114,14 @@ Lookup HeldFile::find_hold(const TagKey& tag, StoredHold& hold, Location& chunk)
   Fields fields{};
   const Lookup lookup = index_.find(roster_, tag, {.limit = fields.size()}, scratch_);
   if (lookup != Lookup::kReady || scratch_.empty()) return lookup;
-  CHECK(scratch_.size() == fields.size());  // One turn adds them all, so a checkpoint has all or none.
-  std::ranges::transform(scratch_, fields.begin(), &Posting::time_ms);
-  hold = std::bit_cast<StoredHold>(fields);
+  if (OldHold old; scratch_.size() == old.fields.size()) {
+    std::ranges::transform(scratch_, old.fields.begin(), &Posting::time_ms);
+    hold = upgraded(old);
+  } else {
+    CHECK(scratch_.size() == fields.size());  // One turn adds them all, so a checkpoint has all or none.
+    std::ranges::transform(scratch_, fields.begin(), &Posting::time_ms);
+    hold = std::bit_cast<StoredHold>(fields);
+  }
   chunk = scratch_.front().location;
   return lookup;
 }
@@ -215,8 +233,10 @@ void HeldFile::index_chunks(Bytes chunks) {
       index_.add(copies_, chunk.tag, {copy->seq, copy->time_ms, location, copy->id_hash});
       continue;
     }
+    const auto* old = std::get_if<OldHold>(&chunk.header);
+    const StoredHold hold = old != nullptr ? upgraded(*old) : std::get<StoredHold>(chunk.header);
     SeqNum field;
-    for (const uint64_t value : std::bit_cast<Fields>(std::get<StoredHold>(chunk.header))) {
+    for (const uint64_t value : std::bit_cast<Fields>(hold)) {
       index_.add(roster_, chunk.tag, {++field, value, location});
     }
   }

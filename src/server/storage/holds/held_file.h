@@ -22,6 +22,10 @@ void edit_copies(std::string& chunks, uint64_t position,
 class HeldFile {
  public:
   static constexpr uint64_t kIdChunkBytes = 53;  // A copy without its entry.
+  // Its time is then the digest of its ID, unless the record was lost, or the format 2 wrote it.
+  static bool has_only_id(Location location) {
+    return is_copy(location) && location.size_bytes == kIdChunkBytes;
+  }
 
   // `generation` is 0 or 1, and chooses the spaces. They must have exactly the postings of `info`.
   HeldFile(Env& env, Index& index, HeldDisk& disk, ShardId shard, uint8_t generation,

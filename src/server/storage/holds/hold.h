@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <vector>
 
 #include "common/base/check.h"
 #include "common/base/types.h"
@@ -32,20 +33,25 @@ struct StoredHold {
   SeqNum floor;             // Zero unless it is held or released.
   SeqNum forgotten_before;  // The tag's records below this were forgotten when the hold began.
   SeqNum marker;            // Its newest record below `copied_from`.
-  // A release without a record takes effect at once. Appends dated up to here may be attempts of calls that
-  // had found its records, so those stay for their IDs.
-  SeqNum commanded;
-  SeqNum copied_from;  // The file has the records from the floor on, and their IDs from here on.
+  SeqNum commanded;         // The latest date of its Takings, for a replica that lacks those.
+  SeqNum copied_from;       // The file has the records from the floor on, and their IDs from here on.
   SeqNum copied_before;
   uint64_t bytes = 0;  // Of its chunks.
+  SeqNum began_by;     // The record that set the floor.
+};
+
+// A release without a record takes effect at once. Appends dated up to `date` may be attempts of calls that
+// had found its records, so those stay for their IDs.
+struct Taking {
+  SeqNum date;
+  SeqNum from;  // It took none below this.
 };
 
 // A stored hold with its later events applied, as of one trim point.
 class Hold {
  public:
   Hold() = default;
-  explicit Hold(const StoredHold& stored)
-      : stored_(stored), state_(stored.state()), began_by_(stored.newest) {}
+  explicit Hold(const StoredHold& stored) : stored_(stored), state_(stored.state()) {}
 
   HoldState state() const { return state_; }
   bool keeps_records() const { return state_ == HoldState::kHeld || state_ == HoldState::kReleased; }
@@ -58,8 +64,8 @@ class Hold {
     return keeps_records() ? std::min(stored_.floor, trimmed_before) : trimmed_before;
   }
   SeqNum newest() const { return stored_.newest; }
-  // The record that set the floor. The held file doesn't say which, so there it is the newest.
-  SeqNum began_by() const { return began_by_; }
+  SeqNum began_by() const { return stored_.began_by; }
+  SeqNum commanded() const { return stored_.commanded; }
   SeqNum marker() const { return stored_.marker; }
   SeqNum forgotten_before() const { return stored_.forgotten_before; }
   // `forgotten_before` is right if the tag's records are known up to here.
@@ -68,14 +74,16 @@ class Hold {
   // Whether a call with this date may have found a record that the tag has lost since: this one, to a
   // command, or any, to a releasing record.
   bool command_took(SeqNum record, SeqNum since) const {
-    return state_ != HoldState::kUnheld && record >= stored_.copied_from && since <= stored_.commanded;
+    return state_ != HoldState::kUnheld && record >= taken_from(since);
   }
   bool release_took_some(SeqNum since) const { return since <= passed_release_; }
 
   // What the held file should say, once appends that are dated below this point need no IDs.
   StoredHold to_store(SeqNum ids_lost_before) const {
     StoredHold next = stored_;
-    if (next.commanded < ids_lost_before) next.copied_from = next.floor;
+    const SeqNum taken = taken_from(ids_lost_before);
+    next.copied_from = keeps_records() ? std::min(taken, next.floor) : taken;
+    if (next.copied_from == SeqNum::max() || state_ == HoldState::kUnheld) next.copied_from = {};
     return next.state() == HoldState::kUnheld ? StoredHold{.newest = next.newest} : next;
   }
 
@@ -87,7 +95,7 @@ class Hold {
     on_trim(trimmed_before);
     const bool begins = !keeps_records();
     if (begins) {
-      began_by_ = seq;
+      stored_.began_by = seq;
       stored_.floor = trimmed_before;
       stored_.forgotten_before = forgotten_before;
     }
@@ -110,7 +118,10 @@ class Hold {
   void on_give_up(SeqNum before) {
     if (keeps_records()) stored_.floor = std::max(stored_.floor, before);
   }
-  void on_command(SeqNum point) { stored_.commanded = std::max(stored_.commanded, point); }
+  void on_taking(const Taking& taking) {
+    takings_.push_back(taking);
+    stored_.commanded = std::max(stored_.commanded, taking.date);
+  }
   void on_trimmed_release(SeqNum seq) { passed_release_ = std::max(passed_release_, seq); }
   // One that made the tag new while the hold was on its way.
   void on_forgetting(SeqNum at, SeqNum before) {
@@ -119,9 +130,18 @@ class Hold {
   }
 
  private:
+  // The first record that a command may have taken from a call with this date, or SeqNum::max().
+  SeqNum taken_from(SeqNum since) const {
+    SeqNum from = SeqNum::max();
+    for (const Taking& taking : takings_) {
+      if (since <= taking.date) from = std::min(from, taking.from);
+    }
+    return std::max(from, stored_.copied_from);
+  }
+
   StoredHold stored_;
   HoldState state_ = HoldState::kUnheld;
-  SeqNum began_by_;
+  std::vector<Taking> takings_;
   SeqNum released_;        // While it is kReleased.
   SeqNum passed_release_;  // The newest releasing record that is trimmed.
   SeqNum assumes_through_;

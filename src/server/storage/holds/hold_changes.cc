@@ -4,8 +4,14 @@ namespace metalog::storage {
 
 using wire::HoldChange;
 
+namespace {
+
+bool may_hold(HoldChange change) { return change == HoldChange::kHold || change == HoldChange::kHoldIfNew; }
+
+}  // namespace
+
 bool HoldChanges::add(const HoldEntry& entry, const Extent& at) {
-  const bool has_record = entry.change == HoldChange::kHold || entry.change == HoldChange::kRelease;
+  const bool has_record = may_hold(entry.change) || entry.change == HoldChange::kRelease;
   if (!has_record && !is_command(entry.change)) return false;
   (has_record ? with_records_ : commands_).push_back({entry, at.length, at.records});
   return true;
@@ -23,7 +29,7 @@ bool HoldChanges::add_trim_points(Bytes packed, Ordinal settled) {
 void HoldChanges::add_forgetting(const Forgetting& forgetting) {
   logged_forgetting_ = forgetting.before;
   for (Change& change : with_records_) {
-    if (change.entry.change == HoldChange::kHold && change.entry.known_forgetting < forgetting.before)
+    if (may_hold(change.entry.change) && change.entry.known < forgetting.before)
       change.forgettings.push_back(forgetting);
   }
 }
@@ -45,27 +51,37 @@ void HoldChanges::settle_some(const Extent& end, const SeqRange* seq_range) {
     Change& change = with_records_.front();
     if (change.record >= end.records) continue;  // No primary writes one without its record.
     const SeqNum seq = seq_range->seq_of(change.record);
-    change.entry.change == HoldChange::kHold ? settle_hold(change, seq)
-                                             : holds_.add_release(change.entry.tag, seq);
+    may_hold(change.entry.change) ? settle_hold(change, seq) : holds_.add_release(change.entry.tag, seq);
   }
   for (; !commands_.empty() && commands_.front().offset < end.length; commands_.pop_front()) {
     const HoldEntry& command = commands_.front().entry;
-    command.change == HoldChange::kEnd ? holds_.add_end(command.tag, command.seq, command.point)
-                                       : holds_.add_give_up(command.tag, command.seq, command.point);
+    const auto kind =
+        command.change == HoldChange::kEnd ? HoldCommand::Kind::kEnd : HoldCommand::Kind::kGiveUp;
+    // Only records' trim points are kept. The next one's cut is no earlier than the command's.
+    holds_.add_command(command.tag, {kind, command.seq, command.point}, command.known,
+                       trim_point_of(commands_.front().record), commands_.front().offset);
   }
 }
 
 // A trim may come between the primary's ruling and the cut, and a reader may have seen it. So what counts is
 // how things stood at the cut.
 void HoldChanges::settle_hold(Change& change, SeqNum seq) {
-  const auto logged = std::ranges::upper_bound(logged_points_, change.record, {}, &TrimPoint::end);
-  const TrimPoint cut =
-      logged != logged_points_.end() ? *logged : context_.state().trim_point_of(shard_, change.record);
-  const auto& [kind, tag, last, forgotten_before, known_forgetting] = change.entry;
+  const SeqNum trimmed_before = trim_point_of(change.record);
+  const auto& [kind, tag, last, forgotten_before, known] = change.entry;
   std::vector<Forgetting>& crossed = change.forgettings;
-  std::ranges::copy(forgettings_after(known_forgetting), std::back_inserter(crossed));
+  std::ranges::copy(forgettings_after(known), std::back_inserter(crossed));
   std::erase_if(crossed, [&](const Forgetting& forgetting) { return forgetting.at >= seq; });
-  holds_.add_hold(tag, seq, cut.before, forgotten_before, last >= cut.before, crossed);
+  const bool if_new = kind == HoldChange::kHoldIfNew;
+  if (if_new && std::ranges::none_of(crossed, [&](const Forgetting& forgetting) {
+        return forgetting.before > change.entry.seq;
+      }))
+    return;
+  holds_.add_hold(tag, seq, trimmed_before, forgotten_before, if_new || last >= trimmed_before, crossed);
+}
+
+SeqNum HoldChanges::trim_point_of(Ordinal record) const {
+  const auto logged = std::ranges::upper_bound(logged_points_, record, {}, &TrimPoint::end);
+  return (logged != logged_points_.end() ? *logged : context_.state().trim_point_of(shard_, record)).before;
 }
 
 Offset HoldChanges::first_command(const TagKey& tag, Offset end) const {
@@ -81,9 +97,18 @@ bool HoldChanges::has_hold(const TagKey& tag) const {
   });
 }
 
+bool HoldChanges::will_be_held(const TagKey& tag, bool is_held) const {
+  for (const Change& change : with_records_) {
+    if (change.entry.tag == tag && change.entry.change != HoldChange::kHoldIfNew)
+      is_held = change.entry.change == HoldChange::kHold;
+  }
+  return is_held;
+}
+
 bool HoldChanges::has_change(const TagKey& tag) const {
-  return first_command(tag) != Offset::max() ||
-         std::ranges::any_of(with_records_, [&](const Change& change) { return change.entry.tag == tag; });
+  return first_command(tag) != Offset::max() || std::ranges::any_of(with_records_, [&](const Change& change) {
+           return change.entry.tag == tag && change.entry.change != HoldChange::kHoldIfNew;
+         });
 }
 
 }  // namespace metalog::storage

@@ -30,8 +30,10 @@ class HoldChanges {
 
   // The offset of the tag's first change that has no record, or `end`.
   Offset first_command(const TagKey& tag, Offset end = Offset::max()) const;
+  // These three leave out the holds that need a forgetting, which would keep a busy tag's releases waiting.
   bool has_change(const TagKey& tag) const;
   bool has_hold(const TagKey& tag) const;
+  bool will_be_held(const TagKey& tag, bool is_held) const;
 
  private:
   struct Change {
@@ -44,6 +46,8 @@ class HoldChanges {
   std::span<const Forgetting> forgettings_after(SeqNum forgotten_before) const;
   void settle_some(const Extent& end, const SeqRange* seq_range);
   void settle_hold(Change& change, SeqNum seq);
+  // At its cut, or else the present one.
+  SeqNum trim_point_of(Ordinal record) const;
 
   const Context& context_;
   const ShardId shard_;

@@ -1,5 +1,8 @@
 #include "server/storage/holds/hold_events.h"
 
+#include <array>
+#include <bit>
+
 namespace metalog::storage {
 namespace {
 
@@ -16,15 +19,47 @@ HoldEvent unpack_event(const Posting& posting) {
           SeqNum(position >> kKindBits)};
 }
 
-TagKey command_key(TagKey tag, HoldCommand::Kind kind) {
-  return {kind == HoldCommand::Kind::kGiveUp ? ~tag.high : tag.high, tag.low};
-}
+// The index keeps one posting for a key and a number, the one with the highest position. So what may share a
+// point, and isn't said by the other, needs a key of its own.
+enum class Filing : uint8_t {
+  kEnd,
+  kPassedEnd,  // It stands above its value, where a later hold's end may stand too.
+  kGiveUp,
+  kTaking,
+  kCrossing,
+  kPlaceOfEnd,
+};
+
+// No client can make a tag whose keys are another's, even if it can choose the tag's own.
+class Keys {
+ public:
+  explicit Keys(const TagKey& tag, SeqNum hold = {}) {
+    const auto bytes = std::bit_cast<std::array<char, sizeof(TagKey)>>(tag);
+    base_ = secure_hash128({bytes.data(), bytes.size()}, hold.value);
+  }
+  TagKey of(Filing filing) const { return {base_.high + static_cast<uint64_t>(filing), base_.low}; }
+
+ private:
+  Hash128 base_;
+};
+
+// Where the formats up to 2 filed them. Those have no takings.
+TagKey old_end_key(const TagKey& tag) { return tag; }
+TagKey old_give_up_key(const TagKey& tag) { return {~tag.high, tag.low}; }
+TagKey old_crossing_key(const TagKey& tag, SeqNum hold) { return {tag.high, tag.low ^ hold.value}; }
+
 Posting pack(const HoldCommand& command) { return {command.point, 0, {command.value.value, 1}}; }
-HoldCommand unpack_command(const Posting& posting) {
-  return {posting.seq, SeqNum(posting.location.position)};
+SeqNum unpack_value(const Posting& posting) { return SeqNum(posting.location.position); }
+
+// Of two at one date, the one that reaches further back stays.
+Posting pack(const Taking& taking) {
+  CHECK(taking.from <= taking.date);
+  return {taking.date, 0, {taking.date - taking.from, 1}};
+}
+Taking unpack_taking(const Posting& posting) {
+  return {posting.seq, posting.seq - posting.location.position};
 }
 
-TagKey crossing_key(TagKey tag, SeqNum hold) { return {tag.high, tag.low ^ hold.value}; }
 Posting pack(const Forgetting& forgetting, SeqNum seq) {
   return {seq, forgetting.at.value, {forgetting.before.value, 1}};
 }
@@ -48,41 +83,77 @@ Trims all_below(SeqNum before) { return {.before = before, .forgettings = {{SeqN
 
 void HoldEvents::add(const TagKey& tag, const HoldEvent& event) { index_.add(events_, tag, pack(event)); }
 
-void HoldEvents::add(const TagKey& tag, HoldCommand::Kind kind, const HoldCommand& command) {
-  index_.add(commands_, command_key(tag, kind), pack(command));
+void HoldEvents::add(const TagKey& tag, const HoldCommand& command) {
+  const Filing end = command.value < command.point ? Filing::kPassedEnd : Filing::kEnd;
+  index_.add(commands_, Keys(tag).of(command.kind == HoldCommand::Kind::kEnd ? end : Filing::kGiveUp),
+             pack(command));
+}
+
+void HoldEvents::add(const TagKey& tag, const Taking& taking) {
+  index_.add(commands_, Keys(tag).of(Filing::kTaking), pack(taking));
+}
+
+void HoldEvents::add_passed_end(const TagKey& tag, SeqNum date, Offset offset) {
+  index_.add(commands_, Keys(tag).of(Filing::kPlaceOfEnd), {date, 0, {offset.value + 1, 1}});
 }
 
 void HoldEvents::add(const Sample& sample) { index_.add(commands_, kSamplesKey, pack(sample)); }
 
 void HoldEvents::add_crossed(const TagKey& tag, SeqNum hold, std::span<const Forgetting> forgettings) {
   for (size_t i = 0; i < forgettings.size(); ++i)
-    index_.add(commands_, crossing_key(tag, hold), pack(forgettings[i], hold + i));
+    index_.add(commands_, Keys(tag, hold).of(Filing::kCrossing), pack(forgettings[i], hold + i));
 }
 
 template <class T>
-Lookup HoldEvents::find(ShardId space, const TagKey& key, SeqNum from, T (*unpack)(const Posting&),
-                        std::vector<T>& found) const {
+Lookup HoldEvents::append(ShardId space, const TagKey& key, SeqNum from, T (*unpack)(const Posting&),
+                          std::vector<T>& found) const {
   const Lookup lookup = index_.find(space, key, all_from(from), postings_);
-  found.clear();
   std::ranges::transform(postings_, std::back_inserter(found), unpack);
   return lookup;
 }
 
 Lookup HoldEvents::find(const TagKey& tag, SeqNum from, std::vector<HoldEvent>& found) const {
-  return find(events_, tag, from, unpack_event, found);
+  found.clear();
+  return append(events_, tag, from, unpack_event, found);
 }
 
-Lookup HoldEvents::find(const TagKey& tag, HoldCommand::Kind kind, SeqNum from,
-                        std::vector<HoldCommand>& found) const {
-  return find(commands_, command_key(tag, kind), from, unpack_command, found);
+Lookup HoldEvents::find(const TagKey& tag, SeqNum from, Commands& found) const {
+  found = {};
+  const Keys keys(tag);
+  Lookup lookup = append(commands_, keys.of(Filing::kTaking), from, unpack_taking, found.takings);
+  const auto append_values = [&](const TagKey& key, std::vector<SeqNum>& values) {
+    lookup = std::max(lookup, append(commands_, key, from, unpack_value, values));
+  };
+  const auto append_old_values = [&](const TagKey& key, std::vector<SeqNum>& values) {
+    append_values(key, values);
+    if (!postings_.empty()) found.takings.push_back({postings_.back().seq});
+  };
+  append_values(keys.of(Filing::kEnd), found.ends);
+  append_values(keys.of(Filing::kPassedEnd), found.ends);
+  append_values(keys.of(Filing::kGiveUp), found.give_ups);
+  append_old_values(old_end_key(tag), found.ends);
+  append_old_values(old_give_up_key(tag), found.give_ups);
+  std::ranges::sort(found.ends);
+  return lookup;
 }
 
 Lookup HoldEvents::find(SeqNum from, std::vector<Sample>& found) const {
-  return find(commands_, kSamplesKey, from, unpack_sample, found);
+  found.clear();
+  return append(commands_, kSamplesKey, from, unpack_sample, found);
 }
 
 Lookup HoldEvents::find_crossed(const TagKey& tag, SeqNum hold, std::vector<Forgetting>& found) const {
-  return find(commands_, crossing_key(tag, hold), hold, unpack_forgetting, found);
+  found.clear();
+  const Lookup lookup =
+      append(commands_, Keys(tag, hold).of(Filing::kCrossing), hold, unpack_forgetting, found);
+  if (lookup != Lookup::kReady || !found.empty()) return lookup;
+  return append(commands_, old_crossing_key(tag, hold), hold, unpack_forgetting, found);
+}
+
+Lookup HoldEvents::find_passed_end(const TagKey& tag, SeqNum from, Offset& length) const {
+  const Lookup lookup = index_.find(commands_, Keys(tag).of(Filing::kPlaceOfEnd), all_from(from), postings_);
+  for (const Posting& posting : postings_) length = std::max(length, Offset(posting.location.position));
+  return lookup;
 }
 
 void HoldEvents::prefetch(const TagKey& tag, SeqNum from) const {

@@ -4,6 +4,7 @@
 
 #include <span>
 
+#include "server/storage/holds/hold.h"
 #include "server/storage/holds/spaces.h"
 
 namespace metalog::storage {
@@ -25,13 +26,22 @@ struct HoldEvent {
   SeqNum forgotten_before;  // and how far its tag was forgotten.
 };
 
-// A change without a record. Of two of one kind at one point only the higher value stays, which says all that
-// the other does.
+// A change without a record.
 struct HoldCommand {
   enum class Kind : uint8_t { kEnd, kGiveUp };
 
-  SeqNum point;  // Where it stands among the trims.
+  Kind kind{};
   SeqNum value;  // An end's is the tag's last record, and a give-up's the first to keep.
+  SeqNum point;  // Where it stands among the trims. It is at least the value.
+};
+
+// What a tag's commands have done.
+struct Commands {
+  bool empty() const { return ends.empty() && give_ups.empty() && takings.empty(); }
+
+  std::vector<SeqNum> ends;  // Their values, rising.
+  std::vector<SeqNum> give_ups;
+  std::vector<Taking> takings;
 };
 
 // A tag of one record, which stands for so many bytes of the log.
@@ -49,15 +59,20 @@ class HoldEvents {
         commands_(space_of(shard, HoldSpace::kCommands)) {}
 
   void add(const TagKey& tag, const HoldEvent& event);
-  void add(const TagKey& tag, HoldCommand::Kind kind, const HoldCommand& command);
+  void add(const TagKey& tag, const HoldCommand& command);
+  void add(const TagKey& tag, const Taking& taking);
   void add(const Sample& sample);
+  // Notes where the log has an end that took effect at once.
+  void add_passed_end(const TagKey& tag, SeqNum date, Offset offset);
   void add_crossed(const TagKey& tag, SeqNum hold, std::span<const Forgetting> forgettings);
 
   // These replace the content of `found` with all that stand at `from` or higher, rising.
   Lookup find(const TagKey& tag, SeqNum from, std::vector<HoldEvent>& found) const;
-  Lookup find(const TagKey& tag, HoldCommand::Kind kind, SeqNum from, std::vector<HoldCommand>& found) const;
+  Lookup find(const TagKey& tag, SeqNum from, Commands& found) const;
   Lookup find(SeqNum from, std::vector<Sample>& found) const;
   Lookup find_crossed(const TagKey& tag, SeqNum hold, std::vector<Forgetting>& found) const;
+  // The log's length just after the newest of those, or zero.
+  Lookup find_passed_end(const TagKey& tag, SeqNum from, Offset& length) const;
   // Announces that a tag's events will be looked for shortly.
   void prefetch(const TagKey& tag, SeqNum from) const;
   // As Index::markers, of the events.
@@ -69,8 +84,8 @@ class HoldEvents {
 
  private:
   template <class T>
-  Lookup find(ShardId space, const TagKey& key, SeqNum from, T (*unpack)(const Posting&),
-              std::vector<T>& found) const;
+  Lookup append(ShardId space, const TagKey& key, SeqNum from, T (*unpack)(const Posting&),
+                std::vector<T>& found) const;
 
   Index& index_;
   const ShardId events_;

@@ -1,6 +1,22 @@
 #include "server/storage/holds/holds.h"
 
 namespace metalog::storage {
+namespace {
+
+constexpr size_t kChangesOfABusyTag = 64;
+constexpr size_t kMaxBusyTags = 1024;
+
+// Of several holds with no release between, the first may set the floor, and the last is the newest.
+void add_change(std::vector<HoldEvent>& changes, const HoldEvent& change, std::span<const SeqNum> ends) {
+  if (change.kind == HoldEvent::Kind::kReminder) return;
+  if (changes.size() >= 2 && change.holds() && changes.back().holds() && changes.end()[-2].holds()) {
+    const auto end = std::ranges::lower_bound(ends, changes.end()[-2].seq);
+    if (end == ends.end() || *end >= change.seq) changes.pop_back();
+  }
+  changes.push_back(change);
+}
+
+}  // namespace
 
 Holds::Holds(Env& env, Index& index, HeldDisk& disk, ShardId shard, const SavedHolds& saved)
     : env_(env),
@@ -29,54 +45,61 @@ void Holds::add_release(const TagKey& tag, SeqNum seq) {
   points_.newest_event = std::max(points_.newest_event, seq);
 }
 
-void Holds::add_end(const TagKey& tag, SeqNum last, SeqNum trimmed_before) {
-  add_command(tag, HoldCommand::Kind::kEnd, last, trimmed_before);
-}
-
-void Holds::add_give_up(const TagKey& tag, SeqNum before, SeqNum trimmed_before) {
-  add_command(tag, HoldCommand::Kind::kGiveUp, before, trimmed_before);
-}
-
 // A command has no number. It stands at a point that no pass has reached, so the next pass finds it.
-void Holds::add_command(const TagKey& tag, HoldCommand::Kind kind, SeqNum value, SeqNum trimmed_before) {
-  const SeqNum point = std::max({value, trimmed_before, copying_forward_});
-  events_.add(tag, kind, {point, value});
-  points_.newest_event = std::max(points_.newest_event, point);
-  points_.newest_command = std::max(points_.newest_command, point);
+void Holds::add_command(const TagKey& tag, HoldCommand command, SeqNum floor, SeqNum cut_point,
+                        Offset offset) {
+  // Readers see the records until its cut, and an end's until a trim passes the last of them.
+  const SeqNum seen_until = command.kind == HoldCommand::Kind::kEnd ? command.value : SeqNum();
+  const SeqNum date = std::max({seen_until, command.point, cut_point, copying_forward_});
+  command.point = std::max({command.value, command.point, copying_forward_});
+  events_.add(tag, command);
+  events_.add(tag, Taking{date, std::min(floor, date)});
+  if (command.kind == HoldCommand::Kind::kEnd && command.value < date)
+    events_.add_passed_end(tag, date, offset);
+  points_.newest_command = std::max({points_.newest_command, command.point, date});
+  points_.newest_event = std::max(points_.newest_event, points_.newest_command);
 }
 
 Lookup Holds::find_changes(const TagKey& tag) const {
   changes_.clear();
   if (points_.newest_event < copied_forward()) return Lookup::kReady;
-  return events_.find(tag, copied_forward(), changes_);
+  const auto busy = busy_tags_.find(tag);
+  const bool is_known = busy != busy_tags_.end() && !busy->second.empty();
+  const Lookup lookup =
+      events_.find(tag, is_known ? busy->second.back().seq + 1 : copied_forward(), changes_);
+  if (lookup != Lookup::kReady || (!is_known && changes_.size() < kChangesOfABusyTag)) return lookup;
+  if (!is_known && busy_tags_.size() == kMaxBusyTags) busy_tags_.clear();
+  std::vector<HoldEvent>& known = busy_tags_[tag];
+  for (const HoldEvent& change : changes_) add_change(known, change, commands_.ends);
+  changes_ = known;
+  return lookup;
 }
 
 Lookup Holds::find_commands(const TagKey& tag, SeqNum from) const {
-  ends_.clear();
-  give_ups_.clear();
-  if (points_.newest_command < from) return Lookup::kReady;
-  return std::max(events_.find(tag, HoldCommand::Kind::kEnd, from, ends_),
-                  events_.find(tag, HoldCommand::Kind::kGiveUp, from, give_ups_));
+  if (points_.newest_command >= from) return events_.find(tag, from, commands_);
+  commands_ = {};
+  return Lookup::kReady;
 }
 
 Lookup Holds::add_events(const TagKey& tag, SeqNum trimmed_before, Hold& hold, Crossing& crossing) const {
-  const Lookup lookup = std::max(find_changes(tag), find_commands(tag, copied_forward()));
+  Lookup lookup = find_commands(tag, copied_forward());
+  if (lookup == Lookup::kReady) lookup = find_changes(tag);
   if (lookup != Lookup::kReady) return lookup;
-  for (const auto* commands : {&ends_, &give_ups_}) {
-    if (!commands->empty()) hold.on_command(commands->back().point);
-  }
-  std::ranges::sort(ends_, {}, &HoldCommand::value);
-  auto end = ends_.begin();
+  if (const SeqNum date = std::min(hold.commanded(), commands_lost_before_ - 1); date != SeqNum())
+    hold.on_taking({date});
+  for (const Taking& taking : commands_.takings) hold.on_taking(taking);
+  const std::vector<SeqNum>& ends = commands_.ends;
+  auto end = ends.begin();
   const HoldEvent* beginning = nullptr;
   for (const HoldEvent& event : changes_) {
-    for (; end != ends_.end() && end->value < event.seq; ++end) hold.on_release(end->value);
+    for (; end != ends.end() && *end < event.seq; ++end) hold.on_release(*end);
     if (event.holds() && hold.on_hold(event.seq, event.floor, event.forgotten_before)) beginning = &event;
     if (event.kind != HoldEvent::Kind::kRelease) continue;
     hold.on_release(event.seq);
     if (event.seq < trimmed_before) hold.on_trimmed_release(event.seq);
   }
-  for (; end != ends_.end(); ++end) hold.on_release(end->value);
-  for (const HoldCommand& give_up : give_ups_) hold.on_give_up(give_up.value);
+  for (; end != ends.end(); ++end) hold.on_release(*end);
+  for (const SeqNum before : commands_.give_ups) hold.on_give_up(before);
   hold.on_trim(trimmed_before);
   if (beginning == nullptr || beginning->kind != HoldEvent::Kind::kCrossedHold) return lookup;
   crossing.floor = beginning->floor;
@@ -106,7 +129,15 @@ Lookup Holds::tags(SeqNum before, std::optional<TagKey>& cursor, std::vector<Lis
 
 Lookup Holds::find_command_since(const TagKey& tag, SeqNum since, bool& maybe) const {
   const Lookup lookup = find_commands(tag, since);
-  maybe = since < commands_lost_before_ || !ends_.empty() || !give_ups_.empty();
+  maybe = since < commands_lost_before_ || !commands_.empty();
+  return lookup;
+}
+
+Lookup Holds::find_passed_end(const TagKey& tag, SeqNum since, Offset& length) const {
+  length = {};
+  if (points_.newest_command < since) return Lookup::kReady;
+  const Lookup lookup = events_.find_passed_end(tag, since, length);
+  if (since < commands_lost_before_) length = std::max(length, points_.copied_forward_length);
   return lookup;
 }
 
@@ -129,10 +160,12 @@ void Holds::end_copying_forward(SeqNum before, Offset length) {
   points_.copied_forward = before;
   points_.copied_forward_length = length;
   events_.reclaim_events(before);
+  busy_tags_.clear();
 }
 
 void Holds::skip_to(SeqNum before, Offset length, SeqNum ids_lost_before) {
   CHECK(!any());
+  if (!busy_tags_.empty()) busy_tags_.clear();
   points_.ids_lost_before = std::max(points_.ids_lost_before, ids_lost_before);
   copying_forward_ = points_.copied_forward = std::max(points_.copied_forward, before);
   points_.copied_forward_length = std::max(points_.copied_forward_length, length);

@@ -2,6 +2,7 @@
 // point, and the index has the events from there on.
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <span>
 
 #include "server/storage/holds/held_file.h"
@@ -55,9 +56,9 @@ class Holds {
   void add_hold(const TagKey& tag, SeqNum seq, SeqNum trimmed_before, SeqNum forgotten_before, bool has_older,
                 std::span<const Forgetting> crossed);
   void add_release(const TagKey& tag, SeqNum seq);
-  // Those without a record. `trimmed_before` is what the primary knew.
-  void add_end(const TagKey& tag, SeqNum last, SeqNum trimmed_before);
-  void add_give_up(const TagKey& tag, SeqNum before, SeqNum trimmed_before);
+  // One without a record. Its point is the trim point that the primary knew, and `floor` what it found.
+  // `cut_point` is no lower than the trim point at its cut.
+  void add_command(const TagKey& tag, HoldCommand command, SeqNum floor, SeqNum cut_point, Offset offset);
 
   void add_sample(const Sample& sample) { events_.add(sample); }
   // Those from the copied forward point on.
@@ -73,6 +74,8 @@ class Holds {
 
   // `maybe` is false if the tag has surely had no command at or after this trim point.
   Lookup find_command_since(const TagKey& tag, SeqNum since, bool& maybe) const;
+  // The log below `length` has all the tag's ends that a trim had passed, from this trim point on.
+  Lookup find_passed_end(const TagKey& tag, SeqNum since, Offset& length) const;
   // Lets the index drop the commands below this point, which a pass has reached.
   void reclaim_commands(SeqNum before);
 
@@ -89,8 +92,7 @@ class Holds {
   void replace_file(std::unique_ptr<HeldFile> next);
 
  private:
-  void add_command(const TagKey& tag, HoldCommand::Kind kind, SeqNum value, SeqNum trimmed_before);
-  // These fill `changes_`, and `ends_` and `give_ups_`.
+  // These fill `changes_` and `commands_`. The first needs the second to have been called.
   Lookup find_changes(const TagKey& tag) const;
   Lookup find_commands(const TagKey& tag, SeqNum from) const;
 
@@ -104,8 +106,9 @@ class Holds {
   std::unique_ptr<HeldFile> file_;
   HoldEvents events_;
   mutable std::vector<HoldEvent> changes_;
-  mutable std::vector<HoldCommand> ends_;
-  mutable std::vector<HoldCommand> give_ups_;
+  mutable Commands commands_;
+  // A writer may hold with every append. For such a tag, this has the changes so far that matter.
+  mutable boost::unordered_flat_map<TagKey, std::vector<HoldEvent>> busy_tags_;
 };
 
 }  // namespace metalog::storage

@@ -250,7 +250,10 @@ Lookup Pass::read(const Work& work, const Posting& posting, Bytes& entry) {
     return Lookup::kReady;
   }
   const Lookup lookup = history_.read(posting.location, entry);
-  return lookup == Lookup::kDamaged ? borrower_.get(work.tag, posting.seq, entry) : lookup;
+  if (lookup != Lookup::kDamaged) return lookup;
+  if (work.keeps_data(posting.seq)) return borrower_.get(work.tag, posting.seq, entry);
+  entry = {};  // The peers may have dropped it, and its ID's hash will do.
+  return Lookup::kReady;
 }
 
 Lookup Pass::copy_page(Work& work) {
@@ -272,13 +275,16 @@ Lookup Pass::copy_page(Work& work) {
     uint64_t size_bytes = keeps_data ? page[i].location.size_bytes : HeldFile::kIdChunkBytes;
     if (must_copy(work, page[i])) {
       entry_.clear();
+      Posting copy = page[i];
       if (Entry entry; keeps_data) {
         if (!take_entry(entries_[i], entry)) return Lookup::kDamaged;
         // Only a record's home tag has its ID's hash.
         if (page[i].id_hash != 0 && work.name.empty()) work.name = entry.record.tag;
         append_copy(entry_, entry.record, context_.redactor().is_erased(entry, page[i].seq));
+      } else if (take_entry(entries_[i], entry)) {
+        copy.time_ms = id_digest(context_.env.cluster, entry.record.id);
       }
-      size_bytes = output_.add_copy(work.tag, page[i], entry_.view()).size_bytes;
+      size_bytes = output_.add_copy(work.tag, copy, entry_.view()).size_bytes;
       turn_bytes_ += size_bytes;
       work.changed |= page[i].seq >= work.copy_from;
     } else {

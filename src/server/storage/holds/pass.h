@@ -44,7 +44,7 @@ class Pass {
 
  private:
   struct Work : ListedTag {
-    // A record below the floor stays only for its ID's hash, which its posting has.
+    // A record below the floor stays only for its ID.
     bool keeps_data(SeqNum seq) const { return next->state() == HoldState::kHeld && seq >= next->floor; }
 
     // The page has records that the log must give, and that haven't been asked for.
@@ -69,7 +69,8 @@ class Pass {
     return posting.seq >= work.copy_from || must_move(posting.location);
   }
   bool must_read(const Work& work, const Posting& posting) const {
-    return must_copy(work, posting) && work.keeps_data(posting.seq);
+    const bool needs_id = posting.id_hash != 0 && !HeldFile::has_only_id(posting.location);
+    return must_copy(work, posting) && (work.keeps_data(posting.seq) || needs_id);
   }
   void note_staying(Location chunk);
 

@@ -10,8 +10,8 @@
 namespace metalog::wal {
 namespace {
 
-constexpr uint32_t kVersion = 2;
-constexpr uint32_t kOldestVersion = 1;  // It only lacks drafts.
+constexpr uint32_t kVersion = 3;
+constexpr uint32_t kOldestVersion = 1;  // The later ones only add to it.
 constexpr Bytes kFilePrefix = "segment-";
 constexpr size_t kFileDigits = 8;
 // Far beyond any real log, and low enough that sums of positions can't wrap.

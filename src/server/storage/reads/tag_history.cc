@@ -73,6 +73,34 @@ Lookup TagHistory::find_id(const TagKey& tag, uint32_t id_hash, SeqNum from) {
   return copied;
 }
 
+Lookup TagHistory::newest_passed_over(Bytes id, SeqNum& seq) {
+  // A record may have a posting in the index, and its copy another.
+  std::vector<SeqNum> others;
+  for (const Posting& posting : passed_over_) {
+    bool differs = false;
+    if (const Lookup lookup = compare_id(posting, id, differs); lookup != Lookup::kReady) return lookup;
+    if (differs) others.push_back(posting.seq);
+  }
+  seq = {};
+  for (const Posting& posting : passed_over_) {
+    if (std::ranges::count(others, posting.seq) == 0) seq = std::max(seq, posting.seq);
+  }
+  return Lookup::kReady;
+}
+
+Lookup TagHistory::compare_id(const Posting& posting, Bytes id, bool& differs) {
+  if (HeldFile::has_only_id(posting.location)) {
+    differs = is_id_digest(posting.time_ms) && posting.time_ms != id_digest(context_.env.cluster, id);
+    return Lookup::kReady;
+  }
+  const bool is_in_log = posting.seq >= holds().copied_forward() && posting.location.size_bytes > 0;
+  if (!is_in_log && !is_copy(posting.location)) return Lookup::kReady;
+  Entry entry;
+  const Lookup lookup = read(posting.location, entry);
+  differs = lookup == Lookup::kReady && entry.record.id != id;
+  return lookup == Lookup::kDamaged ? Lookup::kReady : lookup;
+}
+
 Lookup TagHistory::hold(const TagKey& tag, Hold& hold) { return find_hold(tag, true, hold); }
 
 Lookup TagHistory::find_hold(const TagKey& tag, bool always, Hold& hold) {

@@ -67,11 +67,11 @@ class TagHistory {
   Lookup identify(const TagKey& tag, uint32_t id_hash, SeqNum from, Matches matches,
                   std::optional<Identified>& found) {
     found.reset();
-    passed_over_ = {};
+    passed_over_.clear();
     if (const Lookup lookup = find_id(tag, id_hash, from); lookup != Lookup::kReady) return lookup;
     for (const Posting& posting : scratch_) {
       if (posting.seq < from) {
-        passed_over_ = std::max(passed_over_, posting.seq);
+        passed_over_.push_back(posting);
         continue;
       }
       Entry entry;
@@ -80,14 +80,18 @@ class TagHistory {
     }
     return Lookup::kReady;
   }
-  // The newest record with the hash that the last `identify` found below `from`, or zero.
-  SeqNum newest_passed_over() const { return passed_over_; }
+  // The newest record that the last `identify` found below `from`, and that may have had this ID. Zero if
+  // there is none.
+  Lookup newest_passed_over(Bytes id, SeqNum& seq);
+  bool passed_over_any() const { return !passed_over_.empty(); }
 
  private:
   // Unless `always`, only for a tag that a trim has reached.
   Lookup find_hold(const TagKey& tag, bool always, Hold& hold);
   // Fills `scratch_`. The postings from `from` on can be read.
   Lookup find_id(const TagKey& tag, uint32_t id_hash, SeqNum from);
+  // For a trimmed posting. `differs` stays false if no more is known than the ID's hash.
+  Lookup compare_id(const Posting& posting, Bytes id, bool& differs);
   // The first in the range, or zero.
   Lookup find_one(const TagKey& tag, const PostingRange& range, SeqNum& seq);
 
@@ -95,7 +99,7 @@ class TagHistory {
   const ReplicaLog& replica_log_;
   std::vector<Posting> scratch_;
   std::vector<Posting> copies_;
-  SeqNum passed_over_;
+  std::vector<Posting> passed_over_;
 };
 
 }  // namespace metalog::storage

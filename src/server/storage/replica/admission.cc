@@ -25,11 +25,14 @@ bool Proposal::parse(const Context& context, ShardId shard, Bytes packed, const 
 }
 
 Ruling Admission::rule(const Proposal& proposal) {
-  const auto& [since, forgotten_before, id_was_quoted, if_last, change, upto] = proposal.conditions;
+  const auto& [since, forgotten_before, ordered, id_was_quoted, if_last, change, upto] = proposal.conditions;
   const Trims& trims = context_.state().trims();
   if (trims.before < since || trims.forgotten_before() < forgotten_before) return {Ruling::Kind::kWait};
   if (const std::optional<Ruling> ruling = rule_on_keys(proposal)) return *ruling;
   if (is_command(change)) return rule_on_command(proposal);
+  if (!ending_.empty() &&
+      std::ranges::any_of(proposal.records, [this](const RecordView& record) { return holds_back(record); }))
+    return {Ruling::Kind::kWait};
   // What counts as trimmed depends on every hold that was ordered before the trim, and on the tag's commands.
   if (replica_log_.through() < trims.at ||
       replica_log_.hold_changes().first_command(proposal.tag) != Offset::max())
@@ -56,14 +59,14 @@ std::optional<Ruling> Admission::rule_on_keys(const Proposal& proposal) {
 }
 
 Ruling Admission::rule_on_records(const Proposal& proposal) {
-  const auto& [since, forgotten_before, id_was_quoted, if_last, change, upto] = proposal.conditions;
+  const auto& [since, forgotten_before, ordered, id_was_quoted, if_last, change, upto] = proposal.conditions;
   const Trims& trims = context_.state().trims();
   CHECK(!proposal.records.empty() && !is_command(change));
   CHECK(since <= trims.before && forgotten_before <= trims.forgotten_before() &&
         replica_log_.through() >= trims.at);
   Ruling ruling = rule_on_ids(proposal);
   if (ruling.kind == Ruling::Kind::kAdmit && if_last)
-    ruling = rule_on_condition(proposal.tag, *if_last, forgotten_before);
+    ruling = rule_on_condition(proposal.tag, *if_last, proposal.conditions);
   if (ruling.kind != Ruling::Kind::kAdmit || change == wire::HoldChange::kNone) return ruling;
   if (change == wire::HoldChange::kHoldIfNew && wire::is_signal(proposal.records[0].id))
     return rule_on_signal(proposal);
@@ -178,20 +181,23 @@ Lookup Admission::find_id(const TagKey& tag, Bytes id, const RecordView& record,
   }
 
   std::optional<Identified> found;
-  const Lookup lookup = history_.identify(
+  Lookup lookup = history_.identify(
       tag, hash, kept_from(), [&](const Entry& entry) { return entry.record.id == id; }, found);
-  CHECK(!is_new || (lookup == Lookup::kReady && !found && history_.newest_passed_over() == SeqNum()));
+  CHECK(!is_new || (lookup == Lookup::kReady && !found && !history_.passed_over_any()));
   // The engine finds out about a record that is erased and not yet marked, when it confirms the answer.
   if (found)
     earlier = {.status = found->entry.erased ? AppendStatus::kErased : status_of(found->entry),
                .seq = found->posting.seq};
-  trimmed = std::max(trimmed, history_.newest_passed_over());
+  SeqNum passed_over;
+  if (lookup == Lookup::kReady) lookup = history_.newest_passed_over(id, passed_over);
+  trimmed = std::max(trimmed, passed_over);
   CHECK(trimmed < kept_from());
   met_trimmed_ |= trimmed != SeqNum();
   return lookup;
 }
 
-Ruling Admission::rule_on_condition(const TagKey& tag, SeqNum if_last, SeqNum forgotten_before) {
+Ruling Admission::rule_on_condition(const TagKey& tag, SeqNum if_last, const Conditions& conditions) {
+  const SeqNum forgotten_before = conditions.forgotten_before;
   Ruling conflict{Ruling::Kind::kAnswer,
                   {.status = AppendStatus::kConflict, .seq = SeqNum::max(), .claim = writer_.claim()}};
   if (if_last == SeqNum::max()) return conflict;
@@ -211,6 +217,12 @@ Ruling Admission::rule_on_condition(const TagKey& tag, SeqNum if_last, SeqNum fo
     const Lookup lookup = history_.newest_in(tag, forgotten_before, SeqNum::max(), last);
     if (lookup != Lookup::kReady) return wait_for(lookup);
     if (last != SeqNum()) return conflict;
+  }
+  if (if_last == SeqNum()) {
+    bool renewed = false;
+    if (const Lookup lookup = find_renewal(tag, conditions, renewed); lookup != Lookup::kReady)
+      return wait_for(lookup);
+    if (renewed) return conflict;
   }
 
   const TagLinks* links = replica_log_.links().of_tag(tag);

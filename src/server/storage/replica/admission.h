@@ -2,6 +2,7 @@
 #pragma once
 
 #include <boost/container/small_vector.hpp>
+#include <map>
 
 #include "common/wire/shard.h"
 #include "server/storage/reads/tag_history.h"
@@ -16,6 +17,7 @@ struct Conditions {
 
   SeqNum since;
   SeqNum forgotten_before;
+  Offset ordered;
   bool id_was_quoted = false;
   std::optional<SeqNum> if_last;
   wire::HoldChange hold{};
@@ -59,6 +61,8 @@ class Admission {
   Ruling rule(const Proposal& proposal);
   // A ruling has waited long for a disk that has finished no read since.
   bool stuck() const;
+  // Whether the record should wait a moment, so that one of its tags' releases finds none on its way.
+  bool holds_back(const RecordView& record);
 
  private:
   // If the ID is taken, `earlier` says by which record, and whether its content is the same.
@@ -74,7 +78,7 @@ class Admission {
   // For IDs that the index doesn't have.
   Ruling rule_on_age(const TagKey& tag, SeqNum since);
   Ruling refuse_for_trim(wire::AppendStatus status, SeqNum seq) const;
-  Ruling rule_on_condition(const TagKey& tag, SeqNum if_last, SeqNum forgotten_before);
+  Ruling rule_on_condition(const TagKey& tag, SeqNum if_last, const Conditions& conditions);
 
   // `trimmed_id` is the newest trimmed record that may have had one of the IDs.
   std::optional<Ruling> rule_on_lost_holds(const TagKey& tag, SeqNum since, SeqNum trimmed_id);
@@ -84,6 +88,10 @@ class Admission {
   Ruling rule_on_signal(const Proposal& proposal);
   Ruling rule_on_release(const Proposal& proposal);
   Ruling rule_on_command(const Proposal& proposal);
+  Ruling rule_on_end(const TagKey& tag, const Hold& hold, SeqNum last);
+  Ruling rule_on_overtaken_end(const TagKey& tag, const Hold& hold, SeqNum upto, SeqNum last);
+  // Whether a release may have let an older forgetting make the tag new since this copy was sent.
+  Lookup find_renewal(const TagKey& tag, const Conditions& conditions, bool& renewed);
   bool may_gain_records(const TagKey& tag) const;
   SeqNum kept_from() const { return hold_.kept_from(context_.state().trims().before); }
 
@@ -98,6 +106,7 @@ class Admission {
   bool met_trimmed_ = false;
   std::optional<uint64_t> loads_at_wait_;
   Time waiting_since_;
+  std::map<TagKey, Time> ending_;  // Tags whose release waits, and until when their records do.
 };
 
 }  // namespace metalog::storage

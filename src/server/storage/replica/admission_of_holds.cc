@@ -8,6 +8,10 @@ using wire::HoldChange;
 
 namespace {
 
+// A busy tag's records wait for its release for so long at most, and then go on for as long. The release may
+// be waiting for a link whose home is down.
+constexpr Duration kHoldBack = 500ms;
+
 Ruling refuse_as_late(SeqNum last) {
   return {Ruling::Kind::kAnswer, {.status = AppendStatus::kLate, .seq = last}};
 }
@@ -33,6 +37,15 @@ std::optional<Ruling> Admission::rule_on_lost_holds(const TagKey& tag, SeqNum si
   return trimmed != SeqNum() || !trims.forgettings.empty() ? std::optional(too_old) : std::nullopt;
 }
 
+Lookup Admission::find_renewal(const TagKey& tag, const Conditions& conditions, bool& renewed) {
+  renewed = false;
+  if (context_.state().trims().forgettings.empty()) return Lookup::kReady;
+  Offset length;
+  const Lookup lookup = replica_log_.holds().find_passed_end(tag, conditions.since, length);
+  renewed = length > conditions.ordered;
+  return lookup;
+}
+
 bool Admission::may_gain_records(const TagKey& tag) const {
   const TagLinks* links = replica_log_.links().of_tag(tag);
   return (links != nullptr && links->has_undecided()) || replica_log_.has_pending(tag);
@@ -47,8 +60,21 @@ Ruling Admission::rule_on_hold(const TagKey& tag, HoldChange change) {
   Lookup lookup = history_.last(tag, hold_, last);
   if (lookup == Lookup::kReady && last != SeqNum()) lookup = history_.marker(tag, hold_, {}, marker);
   if (lookup != Lookup::kReady) return wait_for(lookup);
+  CHECK(marker <= last && marker < kept_from());
+  // The metalog drops old forgettings, so the hold must remember whether one has made the tag new.
+  const SeqNum forgotten = marker == SeqNum() ? hold_.kept_from(context_.state().trims().before) : SeqNum();
+  const SeqNum known_forgetting = context_.state().trims().forgotten_before();
   if (change == HoldChange::kHoldIfNew) {
-    if (last != SeqNum() || replica_log_.has_pending(tag)) return {};
+    const bool has_pending = replica_log_.has_pending(tag);
+    if (has_pending || last != SeqNum()) {
+      Hold hold;
+      if (lookup = history_.hold(tag, hold); lookup != Lookup::kReady) return wait_for(lookup);
+      const bool is_held = hold.state() == HoldState::kHeld;
+      if (has_pending ? replica_log_.hold_changes().will_be_held(tag, is_held) : is_held) return {};
+      // A forgetting may yet come before the cut, and make this the tag's first record.
+      const SeqNum least_last = has_pending ? replica_log_.through() + 1 : last;
+      return {.hold = {HoldChange::kHoldIfNew, tag, least_last, forgotten, known_forgetting}};
+    }
     // An open link's record may have been acknowledged already, so this waits as a condition does.
     const TagLinks* links = replica_log_.links().of_tag(tag);
     if (links != nullptr && links->has_undecided())
@@ -61,11 +87,8 @@ Ruling Admission::rule_on_hold(const TagKey& tag, HoldChange change) {
     if (hold.state() != HoldState::kHeld)
       return {Ruling::Kind::kAnswer, {.status = AppendStatus::kTooMuchHeld}};
   }
-  CHECK(marker <= last && marker < kept_from());
-  // The metalog drops old forgettings, so the hold must remember whether one has made the tag new.
-  const SeqNum forgotten = marker == SeqNum() ? hold_.kept_from(context_.state().trims().before) : SeqNum();
   return {.hold = {HoldChange::kHold, tag, may_gain_records(tag) ? SeqNum::max() : last, forgotten,
-                   context_.state().trims().forgotten_before()}};
+                   known_forgetting}};
 }
 
 // A condition names the tag's newest record, so no hold can be younger than the call.
@@ -79,6 +102,39 @@ Ruling Admission::rule_on_release(const Proposal& proposal) {
   if (const Lookup lookup = history_.hold(tag, hold); lookup != Lookup::kReady) return wait_for(lookup);
   const bool is_late = hold.state() == HoldState::kHeld && hold.newest() > proposal.conditions.upto;
   return is_late ? refuse_as_late(hold.newest()) : admit;
+}
+
+// It names the tag's last record, so none may be on its way: readers could see that before the end's cut.
+Ruling Admission::rule_on_end(const TagKey& tag, const Hold& hold, SeqNum last) {
+  CHECK(last >= hold.newest());  // Otherwise it would release nothing.
+  if (may_gain_records(tag)) {
+    ending_.try_emplace(tag, context_.env.now + kHoldBack);
+    return {Ruling::Kind::kWait};
+  }
+  ending_.erase(tag);
+  return {.hold = {HoldChange::kEnd, tag, last, context_.state().trims().before, hold.floor()}};
+}
+
+bool Admission::holds_back(const RecordView& record) {
+  std::erase_if(ending_, [&](const auto& ending) { return ending.second + kHoldBack < context_.env.now; });
+  if (ending_.empty()) return false;
+  bool waits = false;
+  const auto look_at = [&](Bytes tag) {
+    const auto ending = ending_.find(context_.key_of(tag));
+    waits |= ending != ending_.end() && !context_.due(ending->second);
+  };
+  look_at(record.tag);
+  record.for_each_also(look_at);
+  return waits;
+}
+
+// It counts as having come before the later hold, unless it would then have let a trim take records.
+Ruling Admission::rule_on_overtaken_end(const TagKey& tag, const Hold& hold, SeqNum upto, SeqNum last) {
+  SeqNum last_then;
+  if (const Lookup lookup = history_.newest_below(tag, hold, upto + 1, last_then); lookup != Lookup::kReady)
+    return wait_for(lookup);
+  if (hold.began_by() <= upto && last_then < context_.state().trims().before) return refuse_as_late(last);
+  return {Ruling::Kind::kAnswer, {.status = AppendStatus::kOvertaken, .seq = last}};
 }
 
 // A give-up has its point as the data.
@@ -101,15 +157,14 @@ Ruling Admission::rule_on_command(const Proposal& proposal) {
   const Ruling nothing{Ruling::Kind::kAnswer, {.status = AppendStatus::kAppended, .claim = writer_.claim()}};
   if (proposal.conditions.hold == HoldChange::kEnd) {
     if (hold.state() != HoldState::kHeld) return nothing;
-    if (hold.newest() > upto) return refuse_as_late(last);
-    CHECK(last >= hold.newest());  // Otherwise it would release nothing.
-    return {.hold = {HoldChange::kEnd, tag, last, trims.before}};
+    if (hold.newest() > upto) return rule_on_overtaken_end(tag, hold, upto, last);
+    return rule_on_end(tag, hold, last);
   }
   const SeqNum before = std::min(decode<SeqNum>(proposal.records[0].data).value_or(SeqNum()), last + 1);
   if (!hold.keeps_records() || before <= hold.floor()) return nothing;
   // A later hold that only prolongs this one keeps the floor, so there the order doesn't matter.
   if (before > upto + 1 || hold.began_by() > upto) return refuse_as_late(last);
-  return {.hold = {HoldChange::kGiveUp, tag, before, trims.before}};
+  return {.hold = {HoldChange::kGiveUp, tag, before, trims.before, hold.floor()}};
 }
 
 }  // namespace metalog::storage

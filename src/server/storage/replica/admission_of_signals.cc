@@ -37,16 +37,20 @@ Ruling Admission::rule_on_signal(const Proposal& proposal) {
   // The workflow may have been forgotten since this copy was sent, and its caller told `ended` before that.
   // An engine that still waits doesn't believe so old an answer, and sends another copy.
   const Trims& trims = context_.state().trims();
+  Ruling outdated = ended({});
+  outdated.reply.trimmed_before = {};
   if (const SeqNum sent_after = proposal.conditions.forgotten_before; sent_after < trims.forgotten_before()) {
     if (lookup = history_.newest_in(tag, sent_after, trims.before, trimmed); lookup != Lookup::kReady)
       return wait_for(lookup);
     if (trimmed != SeqNum() ||
         context_.index.reclaimed(replica_log_.shard()).forgotten_before() > sent_after) {
-      Ruling outdated = ended({});
-      outdated.reply.trimmed_before = sent_after;
       return outdated;
     }
   }
+  bool renewed = false;
+  if (lookup = find_renewal(tag, proposal.conditions, renewed); lookup != Lookup::kReady)
+    return wait_for(lookup);
+  if (renewed) return outdated;
   // Only a signal may come before its workflow's start.
   return record.id.starts_with(wire::kSignalPrefix) ? rule_on_hold(tag, proposal.conditions.hold) : Ruling();
 }

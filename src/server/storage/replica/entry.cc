@@ -127,4 +127,8 @@ uint32_t id_hash(ClusterId cluster, Bytes id) {
   return std::max(static_cast<uint32_t>(hash64(id, static_cast<uint64_t>(cluster))), uint32_t{1});
 }
 
+uint64_t id_digest(ClusterId cluster, Bytes id) {
+  return secure_hash128(id, static_cast<uint64_t>(cluster)).high | uint64_t{1} << 63;
+}
+
 }  // namespace metalog::storage

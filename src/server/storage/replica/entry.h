@@ -66,11 +66,13 @@ struct HoldEntry {
   TagKey tag;
   // kHold and kEnd: the tag's last record, or for kHold SeqNum::max() if one is on its way.
   // kGiveUp: the first number to keep.
+  // kHoldIfNew: it is a hold only if a forgetting reaches past this before its cut.
   SeqNum seq;
   // kHold: the tag's records below this were forgotten. A command: the trim point that the primary knew.
   SeqNum point;
-  // kHold: how far the newest forgetting reached that `point` takes into account.
-  SeqNum known_forgetting;
+  // kHold: how far the newest forgetting reached that `point` takes into account. A command: the tag's floor,
+  // or zero.
+  SeqNum known;
 };
 
 // A view. Only the fields of its kind are set.
@@ -106,5 +108,8 @@ std::optional<Numbering> pack_seq_ranges(const std::deque<SeqRange>& seq_ranges,
 
 // Never zero. It only narrows a search: IDs are compared in full.
 uint32_t id_hash(ClusterId cluster, Bytes id);
+// Stands for the ID of a record whose bytes are gone. Its highest bit is set, which tells it from a time.
+uint64_t id_digest(ClusterId cluster, Bytes id);
+inline bool is_id_digest(uint64_t number) { return number >> 63 != 0; }
 
 }  // namespace metalog::storage

@@ -22,9 +22,9 @@ bool is_answer_to_link(AppendStatus status) {
 }  // namespace
 
 void Primary::on_append(Address from, const wire::ShardAppend& request) {
-  const Conditions conditions{request.since,         request.forgotten_before,
-                              request.id_was_quoted, request.if_last,
-                              request.hold,          request.upto};
+  const Conditions conditions{request.since,         request.forgotten_before, request.ordered,
+                              request.id_was_quoted, request.if_last,          request.hold,
+                              request.upto};
   arrivals_.push_back({{from, request.route}, conditions, request.records.size()});
   arrived_bytes_.append(request.records);
 }
@@ -117,7 +117,12 @@ void Primary::add_pending(const Asker& asker, const Proposal& proposal) {
   const uint64_t hash = hash64(proposal.bytes);
   if (const auto found = pending_by_hash_.find(hash); found != pending_by_hash_.end()) {
     PendingAppend& twin = *found->second;
-    if (twin.bytes == proposal.bytes && twin.proposal.conditions == proposal.conditions) {
+    // Each copy knows of more of the log, and the newest speaks for all.
+    Conditions conditions = proposal.conditions;
+    Offset& ordered = twin.proposal.conditions.ordered;
+    conditions.ordered = ordered;
+    if (twin.bytes == proposal.bytes && twin.proposal.conditions == conditions) {
+      ordered = std::max(ordered, proposal.conditions.ordered);
       if (twin.askers.size() == kMaxAskers) twin.askers.erase(twin.askers.begin());
       twin.askers.push_back(asker);
       twin.expires = expires;
@@ -212,7 +217,8 @@ void Primary::on_link(Address from, const AddLink& request) {
   if (context_.state().erasures().outdates(request.erasures)) return;
 
   const KeyOwners::Finding finding = owners_.claim(entry.record);
-  if (finding == KeyOwners::Finding::kWait) return keep_link(from, request);
+  if (finding == KeyOwners::Finding::kWait || admission_.holds_back(entry.record))
+    return keep_link(from, request);
 
   // A large append's own links may overload a shard, and refusing the rest would keep it out for good.
   Age& newest_linked = newest_linked_[attempt.home];

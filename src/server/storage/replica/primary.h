@@ -61,7 +61,7 @@ class Primary {
     std::optional<Linking> linking;
   };
 
-  // It waits until the text of one of its keys is known.
+  // It waits until the text of one of its keys is known, or for a release.
   struct KeptLink {
     Address from{};
     std::string request;
