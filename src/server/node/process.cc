@@ -109,8 +109,7 @@ Signals::Signals(std::initializer_list<int> numbers) {
   sigaddset(&set, SIGHUP);
   for (const int number : numbers) sigaddset(&set, number);
   pthread_sigmask(SIG_BLOCK, &set, nullptr);
-  fd_ = Fd(signalfd(-1, &set, SFD_NONBLOCK | SFD_CLOEXEC));
-  CHECK(fd_);
+  fd_ = essential(signalfd(-1, &set, SFD_NONBLOCK | SFD_CLOEXEC));
 }
 
 int Signals::take() {

@@ -14,7 +14,7 @@ namespace metalog {
 template <class Item>
 class Mailbox {
  public:
-  Mailbox() : bell_(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)) { CHECK(bell_); }
+  Mailbox() : bell_(essential(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC))) {}
 
   // Readable while there are items.
   int fd() const { return bell_.get(); }

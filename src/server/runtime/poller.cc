@@ -10,7 +10,7 @@ constexpr Duration kFollowedFor = 3ms;
 
 }  // namespace
 
-Poller::Poller() : epoll_(epoll_create1(EPOLL_CLOEXEC)), events_(1024) { CHECK(epoll_); }
+Poller::Poller() : epoll_(essential(epoll_create1(EPOLL_CLOEXEC))), events_(1024) {}
 
 Status Poller::watch(int fd, uint64_t key, uint32_t events) {
   epoll_event event{.events = events, .data = {.u64 = key}};

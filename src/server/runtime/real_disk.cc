@@ -8,14 +8,44 @@
 
 #include <algorithm>
 #include <cstdio>
+#include <deque>
 
 namespace metalog {
 namespace {
 
+// Through the page cache, the kernel reports a failed write-back once for each open file, to whichever sync
+// asks first. Of two writes in flight the lost one could succeed, so they take turns.
+class WriteLine : public std::enable_shared_from_this<WriteLine> {
+ public:
+  explicit WriteLine(DiskQueue& queue) : queue_(queue) {}
+
+  // The write in flight keeps the line alive, so one that is abandoned takes the others with it.
+  void add(const Transfer& transfer, File::Callback done) {
+    waiting_.emplace_back(transfer, std::move(done));
+    if (waiting_.size() == 1) start_first();
+  }
+
+ private:
+  void start_first() {
+    queue_.start_transfer(waiting_.front().first, [line = shared_from_this()](const Status& status) {
+      const File::Callback done = std::move(line->waiting_.front().second);
+      line->waiting_.pop_front();
+      if (!line->waiting_.empty()) line->start_first();
+      done(status);
+    });
+  }
+
+  DiskQueue& queue_;
+  std::deque<std::pair<Transfer, File::Callback>> waiting_;
+};
+
 class RealFile final : public File {
  public:
   RealFile(std::string path, Fd fd, DiskQueue& queue)
-      : path_(std::move(path)), fd_(std::move(fd)), queue_(queue) {}
+      : path_(std::move(path)),
+        fd_(std::move(fd)),
+        is_direct_((fcntl(fd_.get(), F_GETFL) & O_DIRECT) != 0),
+        queue_(queue) {}
 
   Status read(uint64_t offset, std::span<char> into) override { return run(reading(offset, into)); }
   Status write(uint64_t offset, Bytes bytes) override {
@@ -56,7 +86,11 @@ class RealFile final : public File {
     queue_.start_transfer(reading(offset, into), std::move(done));
   }
   void start_durable_write(uint64_t offset, Bytes bytes, Callback done) override {
-    queue_.start_transfer(writing(Transfer::Kind::kDurableWrite, offset, bytes), std::move(done));
+    const Transfer transfer = writing(Transfer::Kind::kDurableWrite, offset, bytes);
+    if (is_direct_) return queue_.start_transfer(transfer, std::move(done));
+    std::shared_ptr<WriteLine> line = line_.lock();
+    if (!line) line_ = line = std::make_shared<WriteLine>(queue_);
+    line->add(transfer, std::move(done));
   }
 
  private:
@@ -73,7 +107,9 @@ class RealFile final : public File {
 
   const std::string path_;
   const Fd fd_;
+  const bool is_direct_;
   DiskQueue& queue_;
+  std::weak_ptr<WriteLine> line_;
 };
 
 }  // namespace
@@ -94,7 +130,7 @@ Result<std::unique_ptr<RealDisk>> RealDisk::for_reading(const std::string& path)
 Result<std::shared_ptr<File>> RealDisk::open(const std::string& name, OpenMode mode) {
   const int flags = (writable_ ? O_RDWR : O_RDONLY) | O_CLOEXEC | (mode.create ? O_CREAT : 0);
   Fd fd(openat(folder_.get(), name.c_str(), flags | (mode.direct ? O_DIRECT : 0), 0640));
-  // Some file systems have no direct I/O. Through the page cache it is slower, and just as durable.
+  // Some file systems have no direct I/O. Through the page cache it is slower.
   if (!fd && errno == EINVAL) fd = Fd(openat(folder_.get(), name.c_str(), flags, 0640));
   if (!fd) return system_failure("can't open " + path_of(name));
   return std::shared_ptr<File>(std::make_shared<RealFile>(path_of(name), std::move(fd), queue_));

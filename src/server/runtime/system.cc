@@ -10,6 +10,8 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <cstdio>
+#include <cstdlib>
 #include <filesystem>
 #include <system_error>
 #include <thread>
@@ -23,6 +25,13 @@ Fd open_folder(const std::string& path) { return Fd(open(path.c_str(), O_RDONLY 
 
 Fd::~Fd() {
   if (number_ >= 0) close(number_);
+}
+
+Fd essential(int descriptor) {
+  if (descriptor >= 0) return Fd(descriptor);
+  const char* advice = errno == EMFILE ? ". Raise the limit on open files (ulimit -n, or LimitNOFILE)" : "";
+  std::fprintf(stderr, "metalog: %s%s\n", system_failure("can't start").message.c_str(), advice);
+  std::_Exit(EXIT_FAILURE);  // Other threads may be running.
 }
 
 Failure system_failure(const std::string& what, int error_number) {
@@ -87,10 +96,13 @@ Status make_folders(const std::string& path) {
   std::filesystem::path parent = ".";
   for (const auto& part : std::filesystem::path(path)) {
     const std::filesystem::path folder = parent / part;
-    if (mkdir(folder.c_str(), 0750) == 0) {
-      if (Status synced = sync_folder_at(parent); !synced) return synced;
-    } else if (errno != EEXIST) {
-      return system_failure("can't make the folder " + path);
+    const bool is_new = mkdir(folder.c_str(), 0750) == 0;
+    if (!is_new && errno != EEXIST) return system_failure("can't make the folder " + path);
+    // The process that made it may have been killed before its sync. It can't have made one in a parent that
+    // isn't ours to write.
+    if (is_new || (part != "/" && access(parent.c_str(), R_OK | W_OK) == 0)) {
+      const Status synced = sync_folder_at(parent);
+      if (!synced && (is_new || synced.failure().error_number != EINVAL)) return synced;
     }
     parent = folder;
   }

@@ -30,6 +30,10 @@ class Fd {
   int number_ = -1;
 };
 
+// For a descriptor that a program makes at its start and can't do without. If the call has failed, the
+// process says why and exits.
+Fd essential(int descriptor);
+
 // "what: the error's description".
 Failure system_failure(const std::string& what, int error_number = errno);
 
@@ -50,7 +54,8 @@ Fd memory_file(size_t size_bytes);
 
 // Makes a folder's list of names durable.
 Status sync_folder_at(const std::string& path);
-// Makes the folder and its missing parents, durably.
+// Makes the folder and its missing parents. Their names are durable on return, also if they were there
+// before.
 Status make_folders(const std::string& path);
 // Opens a folder and locks it against other holders, until the descriptor is closed. A process that was
 // just killed holds its locks a little longer, which is what `patience` is for.
