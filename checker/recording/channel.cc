@@ -31,10 +31,15 @@ client::Callback<T> recorded(HistoryFile& history, std::string_view via, const O
   if (prepare(operation, *request)) return done;  // It won't be sent.
   return [&history, via, request, done = std::move(done),
           start = HistoryFile::now()](const client::Reply<T>& reply) {
-    const auto sent = decode<WireRequest>(request->message.view().substr(kMessageHeaderBytes));
-    CHECK(sent);
-    reply ? history.add(start, via, *sent, wire_form(*reply))
-          : history.add(start, via, *sent, wire_form(reply.error()));
+    // A releasing append begins as any other does. The tail that a call has read is the client's own affair.
+    WireRequest sent;
+    Bytes body = request->message.view().substr(kMessageHeaderBytes);
+    CHECK(take(body, sent));
+    if constexpr (std::is_same_v<WireRequest, wire::Release>) {
+      if (request->needs_tail) sent.upto.reset();
+    }
+    reply ? history.add(start, via, sent, wire_form(*reply))
+          : history.add(start, via, sent, wire_form(reply.error()));
     done(reply);
   };
 }

@@ -63,8 +63,8 @@ class Session {
   void release(const Release& release, const Callback<std::string>& done);
   void held(const ListHeld& list, Callback<HeldPage> done);
   void erase(const Erase& erase, const Callback<Erased>& done);
-  // For an engine's own HTTP server: the encoded date of a caller's request.
-  void date(const AskDate& ask, Callback<std::string> done);
+  // For an engine's own HTTP server: the dates of a caller's request.
+  void date(const AskDate& ask, Callback<Date> done);
   // For dispatchers: the encoded list of the workflows' partitions.
   void partitions(Callback<std::string> done);
   // For dispatchers: the encoded list of the erasures after the first `after`.

@@ -99,12 +99,20 @@ class [[nodiscard]] Reply {
 struct Passed {
   std::chrono::steady_clock::time_point arrived_after;  // When the caller's socket was last seen empty.
   bool id_was_quoted = false;
+  // The caller's own dates, if it gave any: a trim point, and for a release the tail.
+  std::optional<uint64_t> since{};
+  std::optional<uint64_t> upto{};
 };
 
 struct AskDate {
   Passed passed;
-  std::string_view tag;  // Empty for the whole log.
   std::optional<Milliseconds> timeout;
+};
+
+struct Date {
+  uint64_t tail_before = 0;  // At a moment before the request arrived.
+  uint64_t tail = 0;
+  uint64_t trimmed_before = 0;
 };
 
 // What an append does to its home tag's hold, unless it is a duplicate. Trims and retention pass over the
@@ -190,7 +198,7 @@ struct Trim {
   uint64_t before = 0;
   bool forget = false;  // Makes wholly trimmed tags new again.
   std::optional<Milliseconds> timeout;
-  // The tail when the call began, which is filled in if it is missing. `before` may be at most one more.
+  // The tail, which the call first reads if it is missing. `before` may be at most one more.
   std::optional<uint64_t> upto{};
 };
 
@@ -198,7 +206,7 @@ struct Trim {
 struct Release {
   std::string_view tag;
   std::optional<uint64_t> before;  // The hold goes on, and only the records below this are given up.
-  // The tail when the call began, which is filled in if it is missing. No later hold is ended.
+  // The tail, which the call first reads if it is missing. No later hold is ended.
   std::optional<uint64_t> upto;
   std::optional<Milliseconds> timeout;
 };
@@ -206,7 +214,7 @@ struct Release {
 // Erases the data of the records whose home tag this is, for good. It needs the admin right.
 struct Erase {
   std::string_view tag;
-  // The tail when the call began, which is filled in if it is missing. No later record is erased, so
+  // The tail, which the call first reads if it is missing. No later record is erased, so
   // a repeat with the same one only tells how far the purge has got.
   std::optional<uint64_t> upto;
   std::optional<Milliseconds> timeout;

@@ -91,7 +91,8 @@ ActorFactory SimCluster::factory(const Member& member) const {
         return make_engine(env, {.seeds = members,
                                  .self = member,
                                  .memory_bytes = options_.engine_memory_bytes,
-                                 .network_repeats = options_.network_repeats});
+                                 .network_repeats = options_.network_repeats,
+                                 .pause_after_trim = options_.pause_after_trim});
     }
   };
 }

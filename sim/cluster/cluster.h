@@ -39,6 +39,7 @@ struct ClusterOptions {
   size_t live_bytes = 0;  // So that stories about the disk reach it.
   size_t engine_memory_bytes = 16 * kMiB;
   bool network_repeats = true;  // If not, engines rely on it, and random faults repeat no message.
+  Duration pause_after_trim{};  // None, so that calls can follow a trim before every node has heard of it.
   Tuning tuning;
 };
 

@@ -119,12 +119,13 @@ Status trim(const Arguments& arguments, Client& client) {
 }
 
 Status release(const Arguments& arguments, Client& client) {
-  const auto done = client.release({.tag = arguments.tag, .before = arguments.before});
+  const auto done =
+      client.release({.tag = arguments.tag, .before = arguments.before, .upto = arguments.upto});
   return done ? Status() : failure_of(done.error());
 }
 
 Status erase(const Arguments& arguments, Client& client) {
-  const auto erased = client.erase({.tag = arguments.tag});
+  const auto erased = client.erase({.tag = arguments.tag, .upto = arguments.upto});
   if (!erased) return failure_of(erased.error());
   if (!arguments.wait) return {};
   return see_through(client, wire::EraseCommand{arguments.tag, SeqNum(erased->upto)},
@@ -218,12 +219,14 @@ void add_record_commands(CLI::App& app) {
   command = add("release", "End a tag's hold, so that trims take its records", release);
   command->add_option("TAG", arguments->tag, "The held tag")->required();
   number(command, "--before", arguments->before, "Give up only the records below this, and keep the hold");
+  number(command, "--upto", arguments->upto, "End no hold after this sequence number. Default: the tail");
 
   command = add("held", "List the held tags, with the age of their oldest record and their size", held);
   command->add_option("PREFIX", arguments->tag, "Only the tags that begin with this");
 
   command = add("erase", "Remove the data of a tag's records, for good", erase);
   command->add_option("TAG", arguments->tag, "Their home tag")->required();
+  number(command, "--upto", arguments->upto, "Only records up to this sequence number. Default: the tail");
   command->add_flag("--wait", arguments->wait, "Return only once no storage node's disk has the data");
 }
 

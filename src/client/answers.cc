@@ -1,9 +1,19 @@
 #include "client/answers.h"
 
 #include "common/wire/admin.h"
+#include "common/wire/date.h"
 #include "common/wire/hold.h"
 
 namespace metalog::client {
+namespace {
+
+template <class T>
+std::optional<T> result_as(const Message& answer) {
+  const auto message = answer.as<wire::Done>();
+  return message ? decode<T>(message->result) : std::nullopt;
+}
+
+}  // namespace
 
 std::optional<Appended> appended_of(const Message& answer) {
   const auto message = answer.as<wire::Appended>();
@@ -15,17 +25,26 @@ std::optional<std::string> result_of(const Message& answer) {
   return message ? std::optional(std::string(message->result)) : std::nullopt;
 }
 
-Reply<Erased> erased_of(const Reply<std::string>& result, uint64_t upto) {
-  if (!result) return result.error();
-  const auto completion = decode<wire::Completion>(*result);
-  if (!completion)
-    return Error{.outcome = Outcome::kUnknown, .message = "the sequencer's answer is malformed"};
-  return Erased{upto, completion->done, completion->waiting_for};
+std::optional<Date> date_of(const Message& answer) {
+  const auto date = result_as<wire::Date>(answer);
+  if (!date) return std::nullopt;
+  return Date{date->tail_before.value, date->tail.value, date->trimmed_before.value};
+}
+
+std::optional<Erased> erased_of(const Message& answer, SeqNum upto) {
+  const auto completion = result_as<wire::Completion>(answer);
+  if (!completion) return std::nullopt;
+  return Erased{upto.value, completion->done, completion->waiting_for};
+}
+
+Error failure_of_wait(Error error) {
+  error.outcome = Outcome::kUnknown;
+  error.message = "it was accepted, but the wait for its end failed: " + error.message;
+  return error;
 }
 
 std::optional<HeldPage> held_page_of(const Message& answer) {
-  const auto message = answer.as<wire::Done>();
-  auto listed = message ? decode<wire::HeldPage>(message->result) : std::nullopt;
+  auto listed = result_as<wire::HeldPage>(answer);
   if (!listed) return std::nullopt;
   HeldPage page{.cursor = std::move(listed->cursor)};
   for (wire::HeldTag& held : listed->tags) {

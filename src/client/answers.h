@@ -25,7 +25,10 @@ inline std::optional<Page> page_of(const Message& answer) {
 std::optional<Appended> appended_of(const Message& answer);
 std::optional<std::string> result_of(const Message& answer);
 std::optional<HeldPage> held_page_of(const Message& answer);
-// From the result of the command.
-Reply<Erased> erased_of(const Reply<std::string>& result, uint64_t upto);
+std::optional<Date> date_of(const Message& answer);
+std::optional<Erased> erased_of(const Message& answer, SeqNum upto);
+
+// For an error that ends the wait for a command which has taken effect.
+Error failure_of_wait(Error error);
 
 }  // namespace metalog::client

@@ -5,7 +5,8 @@
 #include <boost/asio/post.hpp>
 #include <thread>
 
-#include "client/dating.h"
+#include "client/answers.h"
+#include "client/multiplexer.h"
 
 namespace metalog::client {
 namespace {
@@ -64,18 +65,6 @@ class Client::Worker {
     return future;
   }
 
-  // The caller waits, so the operation's views stay valid.
-  template <class T, class Operation>
-  Reply<T> call_dated(const Operation& operation) {
-    auto promise = std::make_shared<std::promise<Reply<T>>>();
-    auto future = promise->get_future();
-    boost::asio::post(context_, [this, &operation, promise] {
-      start_dated(*multiplexer_, operation,
-                  Callback<T>([promise](const Reply<T>& reply) { promise->set_value(reply); }));
-    });
-    return future.get();
-  }
-
  private:
   const Options options_;
   boost::asio::io_context context_{1};
@@ -120,23 +109,26 @@ Reply<uint64_t> Client::tail() {
   return page->upto;
 }
 
-Reply<std::string> Client::trim(const Trim& trim) { return worker().call_dated<std::string>(trim); }
+Reply<std::string> Client::trim(const Trim& trim) { return worker().start<std::string>(trim).get(); }
 
 Reply<std::string> Client::release(const Release& release) {
-  return worker().call_dated<std::string>(release);
+  return worker().start<std::string>(release).get();
 }
 
 Reply<HeldPage> Client::held(const ListHeld& list) { return worker().start<HeldPage>(list).get(); }
 
-Reply<Erased> Client::erase(const Erase& erase) { return worker().call_dated<Erased>(erase); }
+Reply<Erased> Client::erase(const Erase& erase) { return worker().start<Erased>(erase).get(); }
 
 Reply<Erased> Client::erase_and_wait(Erase erase) {
   constexpr Milliseconds kPause{200};
-  for (;; std::this_thread::sleep_for(kPause)) {
-    Reply<Erased> erased = this->erase(erase);
-    if (!erased || erased->purged) return erased;
+  Reply<Erased> erased = this->erase(erase);
+  while (erased && !erased->purged) {
+    std::this_thread::sleep_for(kPause);
     erase.upto = erased->upto;
+    erased = this->erase(erase);
+    if (!erased) return failure_of_wait(erased.error());
   }
+  return erased;
 }
 
 Reply<std::string> Client::admin(std::string_view command) {

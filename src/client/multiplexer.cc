@@ -18,10 +18,9 @@ constexpr size_t kKeptBufferBytes = 8 * kKiB;
 // Finding what has expired means looking at every operation, so it is done no more often than this.
 constexpr Duration kExpiryGrain = 5ms;
 
-// With a date from long ago, an append whose attempt got lost could not be told from a repeat of a trimmed
-// record, and would fail. So an append first asks for the date if the last one is this old. That is rare: the
-// answer to an append brings a date, and a read asks for one in passing.
-constexpr Duration kDateLifetime = 1s;
+// An append first asks for the date if the last one is too old. That is rare: the answer to an append brings
+// a date, and a read asks for one in passing.
+using wire::kDateLifetime;
 
 // Few enough that their requests are still in the cache when they are launched.
 constexpr size_t kMostQueued = 16;
@@ -32,6 +31,8 @@ SeqNum reach_of(const Appended& appended) { return SeqNum(appended.seq); }
 SeqNum reach_of(const HeldPage& page) {
   return SeqNum(page.tags.empty() ? 0 : std::ranges::max(page.tags, {}, &HeldTag::first).first);
 }
+SeqNum reach_of(const Erased& erased) { return SeqNum(erased.upto); }
+SeqNum reach_of(const Date& date) { return SeqNum(date.tail); }
 SeqNum reach_of(const auto& /*other*/) { return {}; }
 
 void call(const AnyCallback& done, const Error& error) {
@@ -206,9 +207,11 @@ void Multiplexer::attempt(Operation& operation, size_t first_engine, Time now) {
   operation.stage = Stage::kInFlight;
   operation.engine = engine;
   operation.sent_at = now;
-  if (operation.request.needs_date && operation.since == SeqNum() && clock_.real() < date_is_fresh_until_)
+  const Request& request = operation.request;
+  if (request.needs_date && !request.needs_tail && operation.since == SeqNum() &&
+      clock_.real() < date_is_fresh_until_)
     set_date(operation, trimmed_before_);
-  if (!operation.request.changes_log && clock_.real() >= ask_date_at_) {
+  if ((!request.changes_log || request.needs_tail) && clock_.real() >= ask_date_at_) {
     ask_date_at_ = clock_.real() + kDateLifetime / 2;
     engines_->ask_trim_point(engine, now);
   }
@@ -288,38 +291,57 @@ void Multiplexer::expect(const Message& answer) {
 }
 
 bool Multiplexer::on_rare_answer(Operation& operation, const Message& answer) {
-  const size_t engine = operation.engine;
   if (const auto message = answer.as<wire::Error>()) {
-    engines_->note_reach(engine, answer);
-    const Error error = error_of(*message);
-    if (error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kOverloaded) {
-      engines_->note_refused(engine, operation.sent_at);
-    }
-    operation.maybe_applied |= message->maybe_applied;
-    if (error.code == ErrorCode::kTrimmed && operation.request.needs_date && message->seq > operation.since &&
-        (error.retry || !operation.in_doubt()) && operation.may_be_dated(message->seq)) {
-      // The trim has taken no record of this call, so it can begin again after it.
-      const Time now = clock_.read();
-      note_trim_point(message->seq);
-      set_date(operation, message->seq);
-      attempt(operation, engine, now);
-    } else {
-      on_failed_attempt(operation, error);
-    }
+    engines_->note_reach(operation.engine, answer);
+    on_error(operation, error_of(*message));
     return true;
+  }
+  if (operation.request.needs_tail) {
+    const auto page = answer.as<wire::Page>();
+    if (page) on_tail(operation, page->upto);
+    return page.has_value();
   }
   if (std::holds_alternative<Callback<Page>>(operation.done)) return false;
   if (std::holds_alternative<Callback<Appended>>(operation.done))
     return succeed(operation, appended_of(answer));
   if (std::holds_alternative<Callback<HeldPage>>(operation.done))
     return succeed(operation, held_page_of(answer));
+  if (std::holds_alternative<Callback<Erased>>(operation.done))
+    return succeed(operation, erased_of(answer, operation.request.upto));
+  if (std::holds_alternative<Callback<Date>>(operation.done)) return succeed(operation, date_of(answer));
   return succeed(operation, result_of(answer));
+}
+
+void Multiplexer::on_error(Operation& operation, const Error& error) {
+  const Request& request = operation.request;
+  const SeqNum seq(error.seq);
+  if (error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kOverloaded)
+    engines_->note_refused(operation.engine, operation.sent_at);
+  operation.maybe_applied |= error.outcome == Outcome::kUnknown;
+  // The caller of a releasing append still waits, so the hold that overtook it is no later than the call.
+  if (error.code == ErrorCode::kConflict && request.needs_date && request.upto_at != 0 && seq > request.upto)
+    return on_tail(operation, seq);
+  if (error.code != ErrorCode::kTrimmed || !request.needs_date || seq <= operation.since)
+    return on_failed_attempt(operation, error);
+  const Time now = clock_.read();
+  note_trim_point(seq);
+  if (!error.retry || !operation.may_be_dated(seq)) return on_failed_attempt(operation, error);
+  // The trim has taken no record of this call, nor one that is known to have had its ID.
+  set_date(operation, seq);
+  attempt(operation, operation.engine, now);
+}
+
+void Multiplexer::on_tail(Operation& operation, SeqNum tail) {
+  engines_->note_reach(operation.engine, tail);
+  operation.maybe_applied = operation.in_doubt();
+  if (auto error = operation.request.set_upto(tail)) return fail(operation, std::move(*error));
+  attempt(operation, operation.engine, clock_.read());
 }
 
 template <class T>
 bool Multiplexer::succeed(Operation& operation, std::optional<T>&& value) {
   if (!value) return false;
-  engines_->note_reach(operation.engine, std::max(reach_of(*value), operation.request.upto));
+  engines_->note_reach(operation.engine, reach_of(*value));
   if (operation.request.needs_quorum) engines_->note_served(operation.engine);
   backlog_.note_answer(operation.place, clock_.last_read() - operation.sent_at);
   const Callback<T> done = std::get<Callback<T>>(std::move(operation.done));
@@ -378,9 +400,7 @@ void Multiplexer::on_fork() {
   if (engines_) engines_->close();
   operations_.for_each([&](Operation& operation) {
     if (operation.stage == Stage::kFree) return;
-    const Request& request = operation.request;
-    const Outcome outcome =
-        request.changes_log || request.precedes_change ? Outcome::kUnknown : Outcome::kNotApplied;
+    const Outcome outcome = operation.request.changes_log ? Outcome::kUnknown : Outcome::kNotApplied;
     refuse({.outcome = outcome, .retry = true, .message = "the call began before a fork"},
            std::move(operation.done));
     release(operation);

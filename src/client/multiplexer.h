@@ -14,8 +14,8 @@
 
 namespace metalog::client {
 
-using AnyCallback =
-    std::variant<Callback<Appended>, Callback<Page>, Callback<std::string>, Callback<HeldPage>>;
+using AnyCallback = std::variant<Callback<Appended>, Callback<Page>, Callback<std::string>,
+                                 Callback<HeldPage>, Callback<Erased>, Callback<Date>>;
 
 class Multiplexer final : public Engines::Owner, public std::enable_shared_from_this<Multiplexer> {
  public:
@@ -65,7 +65,8 @@ class Multiplexer final : public Engines::Owner, public std::enable_shared_from_
 
   struct alignas(kCacheLineBytes) Operation {
     bool in_doubt() const {
-      return maybe_applied && request.changes_log && (!request.needs_date || since != SeqNum());
+      return maybe_applied && request.changes_log && !request.needs_tail &&
+             (!request.needs_date || since != SeqNum());
     }
 
     // Whether no record that an attempt has made, or will make, lies below this date.
@@ -101,6 +102,8 @@ class Multiplexer final : public Engines::Owner, public std::enable_shared_from_
   void on_lost(size_t engine, const Error& error) override;
   void note_trim_point(SeqNum trimmed_before) override;
   [[gnu::noinline]] bool on_rare_answer(Operation& operation, const Message& answer);
+  void on_error(Operation& operation, const Error& error);
+  void on_tail(Operation& operation, SeqNum tail);
   void on_alarm();
   void on_fork();
 

@@ -74,20 +74,23 @@ void fill(Request& request, const WireMessage& message, std::optional<Millisecon
   append_message(request.message, message);
   request.timeout = timeout ? std::optional(clamped(*timeout)) : std::nullopt;
   request.wait = {};
-  request.upto = {};
-  request.paged = request.precedes_change = false;
-  request.needs_date = WireMessage::kType == wire::DatedAppend::kType;
+  request.upto = request.least_upto = {};
+  request.upto_at = 0;
+  request.needs_tail = false;
+  request.paged = false;
+  request.needs_date =
+      WireMessage::kType == wire::DatedAppend::kType || WireMessage::kType == wire::ReleasingAppend::kType;
   request.is_passed = WireMessage::kType == wire::PassedAppend::kType;
   request.changes_log = WireMessage::kType != wire::Read::kType && WireMessage::kType != wire::Scan::kType &&
                         WireMessage::kType != wire::ListHeld::kType;
   request.needs_quorum = true;
 }
 
-// Every message that appends ends with its records, so far none, and its hold. They are encoded in place,
-// since a buffer kept for each thread would be gone when a destructor appends at the thread's end.
-std::optional<Error> insert_records(const Batch& batch, Buffer& message) {
-  const char hold = message.view().back();
-  const size_t start = message.size() - sizeof(hold);
+// Every message that appends has its records, so far none, before its last `bytes_behind`. They are encoded
+// in place, since a buffer kept for each thread would be gone when a destructor appends at the thread's end.
+std::optional<Error> insert_records(const Batch& batch, Buffer& message, size_t bytes_behind) {
+  const size_t start = message.size() - bytes_behind;
+  const std::string behind(message.view().substr(start));
   CHECK(load<uint32_t>(message.data() + start - sizeof(uint32_t)) == 0);
   message.shrink_to(start);
   for (const Batch::Entry& entry : batch.entries) {
@@ -97,9 +100,19 @@ std::optional<Error> insert_records(const Batch& batch, Buffer& message) {
     }
   }
   store(message.data() + start - sizeof(uint32_t), static_cast<uint32_t>(message.size() - start));
-  *message.extend(sizeof(hold)) = hold;
+  message.append(behind);
   store(message.data(), static_cast<uint32_t>(message.size() - sizeof(uint32_t)));
   return std::nullopt;
+}
+
+// For a message that has its `upto` in front of its last `bytes_behind`.
+void leave_room_for_upto(Request& request, size_t bytes_behind = 0) {
+  request.upto_at = static_cast<uint32_t>(request.message.size() - bytes_behind - sizeof(SeqNum));
+}
+
+std::optional<Error> date_by(std::optional<uint64_t> upto, Request& request) {
+  request.needs_tail = true;
+  return upto ? request.set_upto(SeqNum(*upto)) : std::nullopt;
 }
 
 std::optional<Error> prepare_batch(const Batch& batch, Request& request) {
@@ -113,21 +126,50 @@ std::optional<Error> prepare_batch(const Batch& batch, Request& request) {
   const auto hold = static_cast<wire::HoldChange>(batch.hold);
   if (const std::optional<Passed>& passed = batch.passed) {
     fill(request,
-         wire::PassedAppend{
-             0, 0, passed->arrived_after.time_since_epoch() / 1ns, passed->id_was_quoted, if_last, {}, hold},
+         wire::PassedAppend{0,
+                            0,
+                            passed->arrived_after.time_since_epoch() / 1ns,
+                            passed->id_was_quoted,
+                            as_seq(passed->since),
+                            as_seq(passed->upto),
+                            if_last,
+                            {},
+                            hold},
          batch.timeout);
-  } else {
-    fill(request, wire::DatedAppend{.if_last = if_last, .hold = hold}, batch.timeout);
+    return insert_records(batch, request.message, sizeof(hold));
   }
-  return insert_records(batch, request.message);
+  const wire::DatedAppend append{.if_last = if_last, .hold = hold};
+  // A condition names the tag's newest record, so no hold can be younger than it.
+  if (batch.hold != Hold::kRelease || if_last) {
+    fill(request, append, batch.timeout);
+    return insert_records(batch, request.message, sizeof(hold));
+  }
+  fill(request, wire::ReleasingAppend{append}, batch.timeout);
+  if (auto error = insert_records(batch, request.message, sizeof(hold) + sizeof(SeqNum))) return error;
+  leave_room_for_upto(request);
+  return date_by(std::nullopt, request);
 }
 
 }  // namespace
 
+std::optional<Error> Request::set_upto(SeqNum tail) {
+  if (tail < least_upto) {
+    return Error{.code = ErrorCode::kBeyondTail,
+                 .seq = tail.value,
+                 .message = text("`before` is ", least_upto + 1, ", but the log ends at ", tail)};
+  }
+  needs_tail = false;
+  upto = tail;
+  if (upto_at != 0) encode_at(message.data() + upto_at, upto);
+  return std::nullopt;
+}
+
 void Request::write_attempt(Buffer& out, uint64_t number, Milliseconds attempt_timeout,
                             Milliseconds wait_left, SeqNum since) const {
   const size_t start = out.size();
-  if (needs_date && since == SeqNum()) {
+  if (needs_tail) {
+    append_message(out, wire::Read{});
+  } else if (needs_date && since == SeqNum()) {
     append_message(out, wire::DatedAppend{});
   } else if (wait_left == wait) {
     out.append(message.view());
@@ -143,7 +185,7 @@ void Request::write_attempt(Buffer& out, uint64_t number, Milliseconds attempt_t
   // Every request begins with two fields, and a date comes third.
   char* field = encode_at(out.data() + start + kMessageHeaderBytes, number);
   field = encode_at(field, static_cast<uint32_t>(clamped(attempt_timeout).count()));
-  if (needs_date) encode_at(field, since);
+  if (needs_date && !needs_tail) encode_at(field, since);
 }
 
 [[gnu::flatten]] std::optional<Error> prepare(const Append& append, Request& request) {
@@ -185,36 +227,31 @@ std::optional<Error> prepare(const Batch& batch, Request& request) { return prep
   return std::nullopt;
 }
 
-std::optional<Error> prepare(const TailBeforeChange& tail, Request& request) {
-  fill(request, wire::Read{}, tail.timeout);
-  request.precedes_change = true;
-  return std::nullopt;
-}
-
+// A trim's point is its own date, once that is known not to lie past the tail.
 std::optional<Error> prepare(const Trim& trim, Request& request) {
   fill(request, wire::Trim{.before = SeqNum(trim.before), .forget = trim.forget}, trim.timeout);
-  return std::nullopt;
+  request.least_upto = SeqNum(std::max<uint64_t>(trim.before, 1) - 1);
+  return date_by(trim.upto, request);
 }
 
 std::optional<Error> prepare(const Release& release, Request& request) {
   if (const auto broken = broken_tag_limit(release.tag)) return error_of(*broken);
-  fill(request, wire::Release{0, 0, release.tag, as_seq(release.upto), as_seq(release.before)},
-       release.timeout);
-  return std::nullopt;
+  const wire::Release message{0, 0, release.tag, SeqNum(), as_seq(release.before)};
+  fill(request, message, release.timeout);
+  leave_room_for_upto(request, encoded_size(message.before));
+  return date_by(release.upto, request);
 }
 
 std::optional<Error> prepare(const Erase& erase, Request& request) {
   if (const auto broken = broken_tag_limit(erase.tag)) return error_of(*broken);
-  const wire::Command command = wire::EraseCommand{std::string(erase.tag), SeqNum(erase.upto.value())};
+  const wire::Command command = wire::EraseCommand{std::string(erase.tag), SeqNum()};
   fill(request, wire::Admin{.command = encoded(command)}, erase.timeout);
-  request.upto = SeqNum(*erase.upto);
-  return std::nullopt;
+  leave_room_for_upto(request);
+  return date_by(erase.upto, request);
 }
 
 std::optional<Error> prepare(const AskDate& ask, Request& request) {
-  if (const auto broken = ask.tag.empty() ? std::nullopt : broken_tag_limit(ask.tag))
-    return error_of(*broken);
-  fill(request, wire::AskDate{0, 0, ask.passed.arrived_after.time_since_epoch() / 1ns, ask.tag}, ask.timeout);
+  fill(request, wire::AskDate{0, 0, ask.passed.arrived_after.time_since_epoch() / 1ns}, ask.timeout);
   request.changes_log = false;
   return std::nullopt;
 }

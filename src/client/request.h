@@ -11,26 +11,27 @@ struct Request {
   // Adds one attempt to a connection's output. `since` is as in wire::DatedAppend.
   void write_attempt(Buffer& out, uint64_t number, Milliseconds attempt_timeout, Milliseconds wait_left,
                      SeqNum since) const;
+  // Gives the call its tail, or says why it can't go on.
+  [[nodiscard]] std::optional<Error> set_upto(SeqNum tail);
 
   Buffer message;
   std::optional<Milliseconds> timeout;
   Milliseconds wait{0};
-  SeqNum
-      upto;  // The tail when the call began, if it names one. Its success shows that the log has reached it.
+  // A trim, a release or an erasure touches nothing past `upto`, however late an attempt comes. While it
+  // `needs_tail`, attempts only read that, and can't take effect.
+  SeqNum upto;
+  SeqNum least_upto;     // The last record that a trim names.
+  uint32_t upto_at = 0;  // Where the message has it, if anywhere.
+  bool needs_tail = false;
   bool changes_log = false;
-  bool precedes_change = false;  // It is a read, on whose answer its call will change the log.
-  bool needs_quorum = false;     // An engine that is cut off can't answer it.
+  bool needs_quorum = false;  // An engine that is cut off can't answer it.
   bool paged = false;
-  bool needs_date = false;  // The message is a wire::DatedAppend, whose date each attempt fills in.
+  bool needs_date = false;  // The message begins with a wire::DatedAppend, whose date each attempt fills in.
   bool is_passed = false;   // It is a wire::PassedAppend, which keeps its date.
 };
 
 struct Command {
   Bytes encoded;
-};
-
-struct TailBeforeChange {
-  std::optional<Milliseconds> timeout;
 };
 
 struct ListPartitions {};
@@ -43,10 +44,8 @@ struct ListErasures {
 [[nodiscard]] std::optional<Error> prepare(const Append& append, Request& request);
 [[nodiscard]] std::optional<Error> prepare(const Batch& batch, Request& request);
 [[nodiscard]] std::optional<Error> prepare(const Read& read, Request& request);
-[[nodiscard]] std::optional<Error> prepare(const TailBeforeChange& tail, Request& request);
 [[nodiscard]] std::optional<Error> prepare(const Trim& trim, Request& request);
 [[nodiscard]] std::optional<Error> prepare(const Release& release, Request& request);
-// It must have its `upto`.
 [[nodiscard]] std::optional<Error> prepare(const Erase& erase, Request& request);
 [[nodiscard]] std::optional<Error> prepare(const AskDate& ask, Request& request);
 [[nodiscard]] std::optional<Error> prepare(const ListHeld& list, Request& request);

@@ -3,7 +3,7 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/steady_timer.hpp>
 
-#include "client/dating.h"
+#include "client/multiplexer.h"
 
 namespace metalog::client {
 
@@ -53,25 +53,19 @@ void Session::append(const Batch& batch, Callback<Appended> done) {
 
 void Session::read(const Read& read, Callback<Page> done) { multiplexer_->start(read, std::move(done)); }
 
-void Session::trim(const Trim& trim, const Callback<std::string>& done) {
-  start_dated(*multiplexer_, trim, done);
-}
+void Session::trim(const Trim& trim, const Callback<std::string>& done) { multiplexer_->start(trim, done); }
 
 void Session::release(const Release& release, const Callback<std::string>& done) {
-  start_dated(*multiplexer_, release, done);
+  multiplexer_->start(release, done);
 }
 
 void Session::held(const ListHeld& list, Callback<HeldPage> done) {
   multiplexer_->start(list, std::move(done));
 }
 
-void Session::erase(const Erase& erase, const Callback<Erased>& done) {
-  start_dated(*multiplexer_, erase, done);
-}
+void Session::erase(const Erase& erase, const Callback<Erased>& done) { multiplexer_->start(erase, done); }
 
-void Session::date(const AskDate& ask, Callback<std::string> done) {
-  multiplexer_->start(ask, std::move(done));
-}
+void Session::date(const AskDate& ask, Callback<Date> done) { multiplexer_->start(ask, std::move(done)); }
 
 void Session::partitions(Callback<std::string> done) {
   multiplexer_->start(ListPartitions{}, std::move(done));

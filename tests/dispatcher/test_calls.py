@@ -443,6 +443,7 @@ class Calls(FunctionCase):
         api = Api(self.cluster.nodes("engine")[0]["http"])
 
         def post(verb, body=b"", key=None, **query):
+            query |= {"upto": api.get("/v1/tail")[1]["seq"]} if verb == "cancel" else {}
             return api.call("POST", f"/v1/workflows/{verb}", body, key and {"Idempotency-Key": key}, query)
 
         for bad in (

@@ -22,6 +22,7 @@ template <class T>
 void WireLog::send(const auto& operation, client::Callback<T> done) {
   client::Request request;
   CHECK(!client::prepare(operation, request));
+  if (request.needs_tail) CHECK(!request.set_upto(cluster_.state().tail()));
   Env& env = socket_.env();
   request.write_attempt(env.outbox.stream_to(engine_.address()), ++requests_, kTimeout, request.wait,
                         cluster_.state().trims().before);

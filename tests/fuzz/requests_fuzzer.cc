@@ -20,10 +20,13 @@ std::string admin(const wire::Command& command) { return stream_of(wire::Admin{9
 }  // namespace
 
 std::vector<std::string> seeds() {
-  const std::string appends = stream_of(wire::Append{1, 1000, {}, record("a", "1") + record("a", "2")},
-                                        wire::Append{2, 1000, SeqNum(0), record("b", "1", {"a", "c"})},
-                                        wire::DatedAppend{3, 1000, SeqNum(1), {}, record("a", "3")},
-                                        wire::PassedAppend{4, 1000, 0, true, {}, record("a", "4")});
+  const std::string appends =
+      stream_of(wire::Append{1, 1000, {}, record("a", "1") + record("a", "2")},
+                wire::Append{2, 1000, SeqNum(0), record("b", "1", {"a", "c"})},
+                wire::DatedAppend{3, 1000, SeqNum(1), {}, record("a", "3")},
+                wire::ReleasingAppend{{5, 1000, SeqNum(1), {}, record("a", "5"), wire::HoldChange::kRelease},
+                                      SeqNum(1)},
+                wire::PassedAppend{4, 1000, 0, true, {}, {}, {}, record("a", "4")});
   const wire::Read read{.request = 3, .timeout_ms = 1000, .limit = 10, .tag = Bytes("a")};
   wire::Read backward = read;
   backward.upto = SeqNum(2);

@@ -1,4 +1,4 @@
-"""Requests that bring no date of their own: those of HTTP, and appends of the clients of 0.2.0."""
+"""Late requests over HTTP, with a date and without, and appends of the clients of 0.2.0, which have none."""
 
 import contextlib
 import http.client
@@ -77,6 +77,12 @@ class LateRequests(unittest.TestCase):
     def tail(self) -> int:
         return int(self.other.get("/v1/tail")[1]["seq"])
 
+    def since(self) -> str:
+        connection = http.client.HTTPConnection(self.other.address, timeout=60)
+        with contextlib.closing(connection):
+            connection.request("GET", "/v1/tail")
+            return connection.getresponse().headers["Metalog-Since"]
+
     def send_late(self, target: str) -> HttpCaller:
         """Its connection stays open, as a proxy's would."""
         caller = HttpCaller(self.engine)
@@ -120,39 +126,77 @@ class LateRequests(unittest.TestCase):
         with self.paused_engine():
             callers = [self.send_late(target) for target in targets]
             self.assertEqual([self.post(target) for target in targets], [201, 201])
-            self.assertEqual(self.post("/v1/workflows/cancel?id=w&force=true"), 200)
+            self.assertEqual(self.post(f"/v1/workflows/cancel?id=w&force=true&upto={self.tail()}"), 200)
             self.trim_all()
             tail = self.tail()
         self.assertEqual({caller.answer() for caller in callers}, {"trimmed"})
         self.assertEqual(self.tail(), tail)
 
     def test_a_paused_engine_touches_nothing_that_came_after_the_request(self) -> None:
-        self.other.append(b"old", tag="t", hold="true")
-        targets = [
-            "/v1/erase?tag=t",
-            "/v1/release?tag=t",
-            "/v1/release?tag=t&before=3",
-            "/v1/trim?before=3",
-            "/v1/workflows/cancel?id=w",
-            "/v1/workflows/cancel?id=w&force=true",
-        ]
+        date = self.other.append(b"old", tag="t", hold="true")[1]["seq"]
+        targets = {
+            "/v1/trim?before=3": "unavailable",
+            f"/v1/release?tag=t&before=3&upto={date}": "conflict",
+            f"/v1/records?tag=t&release=true&upto={date}": "conflict",
+            f"/v1/workflows/cancel?id=w&upto={date}": "unavailable",
+            f"/v1/workflows/cancel?id=w&force=true&upto={date}": "unavailable",
+        }
         with self.paused_engine():
             callers = [self.send_late(target) for target in targets]
             self.other.append(b"new", tag="t", hold="true")
             self.assertEqual(self.post("/v1/workflows/start?id=w"), 201)
             tail = self.tail()
-        self.assertEqual([caller.answer() for caller in callers], ["unavailable"] * len(targets))
+        self.assertEqual([caller.answer() for caller in callers], list(targets.values()))
         self.assertEqual(len(self.other.get("/v1/records")[1]["records"]), tail)
         self.assertEqual(len(self.other.get("/v1/records", tag="t")[1]["records"]), 2)
         self.assertRegex(self.cluster.run("held", "t"), r"^t\t")
 
-    def test_an_append_in_a_paused_engine_releases_no_later_hold(self) -> None:
-        with self.paused_engine():
-            caller = self.send_late("/v1/records?tag=t&release=true")
-            time.sleep(0.1)  # Its caller gives up.
-            self.other.append(b"new", tag="t", hold="true")
-        self.assertEqual(caller.answer(), "unavailable")
+    def test_what_could_touch_something_later_is_refused_without_a_date(self) -> None:
+        self.other.append(b"", tag="t", hold="true")
+        self.assertEqual(self.post("/v1/workflows/start?id=w"), 201)
+        tail = self.tail()
+        for path, query in (
+            ("erase", {"tag": "t"}),
+            ("release", {"tag": "t"}),
+            ("release", {"tag": "t", "before": 2}),
+            ("records", {"tag": "t", "release": "true"}),
+            ("workflows/cancel", {"id": "w"}),
+        ):
+            status, error = self.other.call("POST", f"/v1/{path}", b"", None, query)
+            self.assertEqual((status, error["tail"], error["outcome"]), (400, tail, "not_applied"), query)
+            self.assertIn(f"upto={tail}", error["message"])
+        self.assertEqual(self.tail(), tail)
+        self.assertEqual(len(self.other.get("/v1/records", tag="t")[1]["records"]), 1)
         self.assertRegex(self.cluster.run("held", "t"), r"^t\t")
+        self.assertEqual(self.post("/v1/records?tag=t&release=true&if_last=1"), 201)
+
+    def test_an_attempt_with_since_makes_no_second_record_however_late_it_arrives(self) -> None:
+        verbs = ("records?tag=t", "workflows/start?id=w", "workflows/signal?id=w&event=paid")
+        targets = [f"/v1/{verb}&since={self.since()}" for verb in verbs]
+        self.assertEqual([self.post(target) for target in targets], [201] * 3)
+        self.assertEqual(self.post(f"/v1/workflows/cancel?id=w&force=true&upto={self.tail()}"), 200)
+        self.trim_all()
+        tail = self.tail()
+        for target in targets:
+            status, text = self.other.raw("POST", target, b"", {"Idempotency-Key": "key"})
+            self.assertEqual(status, 410, text)
+        self.assertEqual(self.tail(), tail)
+        self.assertEqual(self.post(f"/v1/records?tag=t&since={self.since()}"), 201)
+
+    def test_a_new_call_after_a_trim_is_never_refused_for_good(self) -> None:
+        for key in "dated", "undated":
+            self.other.append(b"", key, tag="t")
+        with self.paused_engine():
+            self.trim_all()
+            callers = [HttpCaller(self.engine), HttpCaller(self.engine)]
+            for caller, key, date in zip(
+                callers, ("dated", "undated"), (f"&since={self.since()}", ""), strict=True
+            ):
+                self.addCleanup(caller.close)
+                caller.connection.request("POST", f"/v1/records?tag=t{date}", b"", {"Idempotency-Key": key})
+        dated, undated = (json.load(caller.connection.getresponse()) for caller in callers)
+        self.assertIs(dated["duplicate"], False)
+        self.assertEqual((undated["error"], undated["retry"]), ("trimmed", True))
 
     def test_a_request_with_a_date_works_however_late_it_comes(self) -> None:
         date = self.other.append(b"old", tag="t", hold="true")[1]["seq"]
@@ -168,14 +212,14 @@ class LateRequests(unittest.TestCase):
         for number in range(50):
             seq = self.other.append(b"", tag=str(number), hold="true")[1]["seq"]
             verb = (f"erase?tag={number}", f"release?tag={number}", f"trim?before={seq + 1}")[number % 3]
-            self.assertEqual(self.post(f"/v1/{verb}"), 200)
+            self.assertEqual(self.post(f"/v1/{verb}" + ("" if "trim" in verb else f"&upto={seq}")), 200)
 
     def test_a_release_reaches_the_hold_that_its_engine_has_just_acknowledged(self) -> None:
         for number in range(20):
             seq = self.other.append(b"", tag=str(number), hold="true")[1]["seq"]
-            self.assertEqual(self.post(f"/v1/release?tag={number}&before={seq + 1}"), 200)
-            self.other.append(b"", tag=str(number), hold="true")
-            self.assertEqual(self.post(f"/v1/records?tag={number}&release=true"), 201)
+            self.assertEqual(self.post(f"/v1/release?tag={number}&before={seq + 1}&upto={seq}"), 200)
+            seq = self.other.append(b"", tag=str(number), hold="true")[1]["seq"]
+            self.assertEqual(self.post(f"/v1/records?tag={number}&release=true&upto={seq}"), 201)
 
     def test_an_idle_socket_does_not_make_a_request_old(self) -> None:
         idle = HttpCaller(self.engine)
@@ -184,7 +228,7 @@ class LateRequests(unittest.TestCase):
         self.other.append(b"", tag="t")
         self.assertEqual(Api(self.engine["http"]).get("/v1/tail")[0], 200)
         time.sleep(0.1)  # Many ticks of the kernel's clock.
-        idle.post("/v1/erase?tag=t")
+        idle.post("/v1/trim?before=2")
         self.assertEqual(idle.answer(), "done")
 
     def test_an_id_is_free_for_a_request_that_comes_after_the_trim(self) -> None:

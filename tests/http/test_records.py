@@ -6,6 +6,7 @@ import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 from email.utils import parsedate_to_datetime
+from typing import Any
 
 from api import Api
 from local_cluster import LocalCluster
@@ -45,15 +46,18 @@ class Records(unittest.TestCase):
             tags, query = tags + [it["tag"] for it in page["tags"]], {"cursor": page["cursor"]}
         return sorted(tags)
 
+    def post(self, path: str, body: bytes | None = None, **query: object) -> tuple[int, Any]:
+        return self.api.call("POST", path, body, None, {"upto": self.api.get("/v1/tail")[1]["seq"], **query})
+
     def test_parameters_in_a_body_are_refused_and_release_nothing(self):
         self.api.append(b"", tag="snapshotted", hold="true")
         for body in (b"before=1", b'{"before": 1}'):
-            answer = self.api.call("POST", "/v1/release", body, None, {"tag": "snapshotted"})
+            answer = self.post("/v1/release", body, tag="snapshotted")
             self.assert_refused(answer, 400, "invalid")
             self.assert_refused(self.api.call("POST", "/v1/trim", body, None, {"before": 1}), 400, "invalid")
             self.assert_refused(self.api.call("GET", "/v1/records", body, None, {}), 400, "invalid")
         self.assertEqual(self.held("snapshotted"), ["snapshotted"])
-        self.assertEqual(self.api.call("POST", "/v1/release", b"{}", None, {"tag": "snapshotted"}), (200, {}))
+        self.assertEqual(self.post("/v1/release", b"{}", tag="snapshotted"), (200, {}))
         self.assertEqual(self.held("snapshotted"), [])
 
     def test_a_late_release_gives_up_nothing_past_its_upto(self):
@@ -62,12 +66,12 @@ class Records(unittest.TestCase):
         query = {"tag": "late", "upto": seq, "before": later[-1]}
         self.assert_refused(self.api.call("POST", "/v1/release", None, None, query), 409, "conflict")
         self.assertEqual(len(self.api.get("/v1/records", tag="late")[1]["records"]), 4)
-        query = {"tag": "late", "before": later[-1] + 10**6}
+        query = {"tag": "late", "upto": later[-1], "before": later[-1] + 10**6}
         self.assertEqual(self.api.call("POST", "/v1/release", None, None, query)[1]["error"], "beyond_tail")
 
     def test_erasing_until_it_is_purged(self):
         self.api.append(b"address", tag="person")
-        status, first = self.api.call("POST", "/v1/erase", None, None, {"tag": "person"})
+        status, first = self.post("/v1/erase", tag="person")
         self.assertEqual(status, 200)
         self.assert_refused(self.other.get("/v1/records", tag="person"), 410, "trimmed")
         later = self.api.append(b"new", tag="person")[1]["seq"]
@@ -81,8 +85,8 @@ class Records(unittest.TestCase):
         self.api.append(b"", tag="kept/a", hold="true")
         self.api.append(b"", tag="kept/b", hold_if_new="true")
         self.assertEqual(self.held("kept/"), ["kept/a", "kept/b"])
-        self.api.append(b"", tag="kept/a", release="true")
-        self.assertEqual(self.api.call("POST", "/v1/release", None, None, {"tag": "kept/b"}), (200, {}))
+        self.post("/v1/records", b"", tag="kept/a", release="true")
+        self.assertEqual(self.post("/v1/release", tag="kept/b"), (200, {}))
         self.assertEqual(self.held("kept/"), [])
         self.assert_refused(self.api.append(b"", tag="kept/a", hold="true", release="true"), 400, "invalid")
         self.assert_refused(self.api.get("/v1/held", cursor="zz"), 400, "invalid")

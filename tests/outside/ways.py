@@ -125,31 +125,47 @@ class Web:
 
     def send(self, call: Call, token: str | None) -> list[metalog.Record]:
         def ask(path: str, data: str | None = None, key: str = "", **query: object) -> Any:
-            fields = query | {"tag": call.tag, "timeout": call.timeout}
+            fields = {"tag": call.tag, "timeout": call.timeout} | query
             text = urllib.parse.urlencode({name: it for name, it in fields.items() if it is not None}, True)
             headers = {"Idempotency-Key": key} if key else {}
             headers |= {"Authorization": f"Bearer {token}"} if token else {}
             return self.exchange(f"/v1/{path}?{text}", data, headers, call.timeout + call.wait + 0.3)
+
+        def tail() -> int:
+            return int(ask("tail", tag=None)["seq"])
 
         def flags(*names: str) -> dict[str, str]:
             return {name: "true" for name in names if getattr(call, name)}
 
         if call.kind == "append":
             [(id, also, data)] = call.entries
-            answer = ask("records", data, id, also=also, if_last=call.if_last, **flags("hold", "release"))
+            upto = tail() if call.release and call.if_last is None else None
+            query: dict[str, object] = {
+                "also": also,
+                "if_last": call.if_last,
+                "upto": upto,
+                **flags("hold", "release"),
+            }
+            try:
+                answer = ask("records", data, id, **query)
+            except metalog.MetalogError as error:
+                if error.code != "conflict" or upto is None or error.seq <= upto:
+                    raise
+                # A hold has overtaken it. The SDKs go on then, and this is one attempt.
+                raise metalog.MetalogError("unavailable", error.message, error.outcome) from error
             call.seq, call.duplicate = answer["seq"], answer["duplicate"]
             return []
         if call.kind == "trim":
             ask("trim", "", before=call.before, forget=str(call.forget).lower())
             return []
         if call.kind == "release":
-            ask("release", "", before=call.before or None)
+            ask("release", "", before=call.before or None, upto=tail())
             return []
         if call.kind == "erase":
             ask("erase", "", upto=call.before - 1)
             return []
         if call.kind == "tail":
-            call.snapshot = ask("tail")["seq"]
+            call.snapshot = tail()
             return []
         if call.kind == "latest":
             answer = ask("records/latest", upto=call.upto)

@@ -52,6 +52,11 @@ TEST(Rights, ASignalTokenAppendsNothingButPlainSignals) {
   EXPECT_FALSE(allows_ids("ship/1", {"signal/a"}, kHold));
   EXPECT_FALSE(allows_ids("ship/1", {"signal/a"}, kRelease));
   EXPECT_FALSE(allows_ids("ship/1", {"signal/a"}, kNone, {"ship/2"}));
+  Buffer record;
+  append_record(record, "ship/1", "last", {}, "");
+  const wire::ReleasingAppend releasing{{.records = record.view(), .hold = kRelease}};
+  EXPECT_FALSE(allows({.append = {"other/"}, .signal = {""}}, releasing));
+  EXPECT_TRUE(allows({.append = {"ship/"}}, releasing));
   EXPECT_FALSE(allows({.signal = {""}}, wire::Release{.tag = Bytes("ship/1")}));
   EXPECT_FALSE(allows({.signal = {""}}, wire::Read{.tag = Bytes("ship/1")}));
 }

@@ -3,9 +3,11 @@
 import contextlib
 import socket
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
 from watching import eventually
+
+_NUMBER = slice(1, 9)
 
 
 class Gate:
@@ -17,12 +19,20 @@ class Gate:
         self.passed: list[bytes] = []
         self._engine = host, int(port)
         self._held: list[tuple[socket.socket, bytes]] = []
+        self._unanswered: set[tuple[socket.socket, bytes]] = set()
         self._clients: list[socket.socket] = []
         self._uplinks: list[socket.socket] = []
         self._lock = threading.Lock()
         self._listener = socket.create_server(("127.0.0.1", 0))
         self.endpoint = f"127.0.0.1:{self._listener.getsockname()[1]}"
         threading.Thread(target=self._accept, daemon=True).start()
+
+    def held(self) -> int:
+        return len(self._held)
+
+    def await_answers(self) -> None:
+        """Waits until the engine has answered each request that has been held."""
+        eventually("they are answered", lambda: not self._unanswered)
 
     def await_held(self, count: int = 1) -> None:
         eventually("the gate holds a request", lambda: len(self._held) >= count)
@@ -58,23 +68,36 @@ class Gate:
                     threading.Thread(target=work, args=(client, uplink), daemon=True).start()
 
     def _pass_requests(self, client: socket.socket, uplink: socket.socket) -> None:
-        with contextlib.suppress(OSError), client.makefile("rb") as stream:
-            while size := stream.read(4):
-                request = stream.read(int.from_bytes(size, "little"))
+        with contextlib.suppress(OSError):
+            for request in _messages(client):
                 with self._lock:
-                    self._held.append((uplink, request)) if self.stops(request) else self._pass(
-                        uplink, request
-                    )
+                    if self.stops(request):
+                        self._held.append((uplink, request))
+                        self._unanswered.add((uplink, request[_NUMBER]))
+                    else:
+                        self._pass(uplink, request)
 
     def _pass(self, uplink: socket.socket, request: bytes) -> None:
         self.passed.append(request)
-        uplink.sendall(len(request).to_bytes(4, "little") + request)
+        uplink.sendall(_framed(request))
 
     def _pass_answers(self, client: socket.socket, uplink: socket.socket) -> None:
         with contextlib.suppress(OSError):
-            while data := uplink.recv(1 << 16):
-                client.sendall(data)
+            for answer in _messages(uplink):
+                self._unanswered.discard((uplink, answer[_NUMBER]))
+                with contextlib.suppress(OSError):
+                    client.sendall(_framed(answer))
             client.shutdown(socket.SHUT_RDWR)
+
+
+def _messages(connection: socket.socket) -> Iterator[bytes]:
+    with connection.makefile("rb") as stream:
+        while size := stream.read(4):
+            yield stream.read(int.from_bytes(size, "little"))
+
+
+def _framed(message: bytes) -> bytes:
+    return len(message).to_bytes(4, "little") + message
 
 
 def _end(connection: socket.socket) -> None:

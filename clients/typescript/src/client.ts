@@ -25,9 +25,22 @@ import type {
   Seq,
   TrimOptions,
 } from "./values.js";
-import { firstRecordOf, pageOf, tailOf } from "./wire.js";
+import { firstRecordOf, pageOf, RELEASING_APPEND, tailOf } from "./wire.js";
 
 const PURGE_PAUSE_MS = 200;
+
+/** For a failed request of a call whose earlier one has taken effect. */
+function failInDoubt(error: unknown): never {
+  if (!(error instanceof MetalogError) || error.outcome === "unknown") throw error;
+  const { code, retry, seq } = error;
+  throw new MetalogError({
+    code,
+    retry,
+    seq,
+    message: error.message.slice(`${code}: `.length),
+    maybeApplied: true,
+  });
+}
 
 const optionsOf = new WeakMap<Client, ClientOptions>();
 
@@ -50,12 +63,12 @@ export class Client {
 
   /** Appends once for each (tag, id). */
   append(tag: string, data: Data, options: AppendOptions = {}): Promise<Appended> {
-    return this.#call(() => request.append(tag, data, options), options);
+    return this.#append(() => request.append(tag, data, options), options);
   }
 
   /** Appends all the entries or none, numbered in a row. */
   appendBatch(tag: string, entries: readonly Entry[], options: BatchOptions = {}): Promise<Appended> {
-    return this.#call(() => request.appendBatch(tag, entries, options), options);
+    return this.#append(() => request.appendBatch(tag, entries, options), options);
   }
 
   /** One page of (after, upto]. */
@@ -91,23 +104,35 @@ export class Client {
     return this.#call(() => request.read(tailOf, undefined, { limit: 0 }), options);
   }
 
+  /** The trim point by which an append that began now would be dated. */
+  date(options: CallOptions = {}): Promise<bigint> {
+    return this.#call(() => request.ASK_DATE, options);
+  }
+
   /** Deletes the records below `before`. */
   async trim(before: Seq, options: TrimOptions = {}): Promise<void> {
-    await this.#date(options, before);
-    return this.#call(() => request.trim(before, options.forget ?? false), options);
+    const trim = request.trim(before, options.forget ?? false);
+    const { upto, rest } = await this.#readTail(options);
+    if (before <= upto + 1n) return this.#call(() => trim, rest);
+    const message = `\`before\` is ${String(before)}, but the log ends at ${String(upto)}`;
+    throw new MetalogError({ code: "beyond_tail", message, seq: upto });
   }
 
   /** Ends the tag's hold, or gives up its older records. */
   async release(tag: string, options: ReleaseOptions = {}): Promise<void> {
-    const upto = await this.#date(options);
-    return this.#call(() => request.release(tag, upto, options.before), options);
+    const { upto, rest } = await this.#readTail(options, options.upto);
+    return this.#call(() => request.release(tag, upto, options.before), rest);
   }
 
   /** Removes the data of the records with this home tag, for good. It needs the admin right. */
   async erase(tag: string, options: EraseOptions = {}): Promise<void> {
-    const upto = await this.#date(options);
-    while (!(await this.#call(() => request.erase(tag, upto), options)) && options.wait === true)
+    const { upto, rest } = await this.#readTail(options, options.upto);
+    const erasure = request.erase(tag, upto);
+    let purged = await this.#call(() => erasure, rest);
+    while (!purged && options.wait === true) {
       await sleep(PURGE_PAUSE_MS);
+      purged = await this.#call(() => erasure, options).catch(failInDoubt);
+    }
   }
 
   /** The held tags that begin with `prefix`, in no useful order. The timeout is for each page. */
@@ -150,13 +175,29 @@ export class Client {
     return this.#call(() => ({ ...request.read(pageOf, tag, options), paged }), options);
   }
 
-  /** The tail now. A call that touches nothing past it does no harm, however late an attempt comes. */
-  async #date(options: CallOptions, before: Seq = 0): Promise<bigint> {
-    request.checkedWhole("before", before);
-    const seq = await this.tail(options);
-    if (before <= seq + 1n) return seq;
-    const message = `\`before\` is ${String(before)}, but the log ends at ${String(seq)}`;
-    throw new MetalogError({ code: "beyond_tail", message, seq });
+  #append(make: () => request.Request<Appended>, options: BatchOptions): Promise<Appended> {
+    return options.release ? this.#appendAndRelease(make, options) : this.#call(make, options);
+  }
+
+  async #appendAndRelease(make: () => request.Request<Appended>, options: BatchOptions): Promise<Appended> {
+    const append = make();
+    if (append.type !== RELEASING_APPEND) return this.#call(() => append, options);
+    const { upto, rest } = await this.#readTail(options);
+    request.extendRelease(append, upto);
+    return this.#call(() => append, rest);
+  }
+
+  /**
+   * A call that touches nothing past `upto` does no harm, however late an attempt comes. `rest` has the time
+   * that is left for it.
+   */
+  async #readTail(options: CallOptions, given?: Seq): Promise<{ upto: bigint; rest: CallOptions }> {
+    if (given !== undefined) return { upto: BigInt(request.checkedWhole("upto", given)), rest: options };
+    const { clock, settings } = this.#session;
+    const began = clock.read();
+    const upto = await this.tail(options);
+    const timeoutMs = Math.max((options.timeoutMs ?? settings.timeoutMs) - (clock.read() - began), 0);
+    return { upto, rest: { ...options, timeoutMs } };
   }
 
   #call<T>(make: () => request.Request<T>, options: CallOptions): Promise<T> {

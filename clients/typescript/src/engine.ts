@@ -4,11 +4,10 @@ import type { Rotation } from "./dialer.js";
 import type { Failure } from "./errors.js";
 import { Connection, PING, TRIAL } from "./connection.js";
 import type { Mark } from "./mark.js";
-import { ASK_DATE, dated, read, type Request } from "./request.js";
+import { ASK_DATE, dated, isAppend, read, type Request } from "./request.js";
 import type { Endpoint, Settings } from "./settings.js";
 import {
   clusterOf,
-  DATED_APPEND,
   DONE,
   ERROR,
   failureOf,
@@ -208,7 +207,7 @@ export class Engine {
       left = Math.min(left, silenceLimitMs * (1 << Math.min(operation.failures, 2)));
     const { request } = operation;
     if (request.type === READ && this.owner.takeTurnToAskDate()) connection.send(ASK_DATE, PING, left);
-    const attempt = request.type === DATED_APPEND ? dated(request, this.owner.dateOf(operation)) : request;
+    const attempt = isAppend(request) ? dated(request, this.owner.dateOf(operation)) : request;
     connection.send(attempt, number, left, waitMs);
   }
 
@@ -248,7 +247,7 @@ export class Engine {
       const result = operation.request.decode(answer);
       if (operation.request.type === LIST_HELD)
         for (const { first } of (result as HeldPage).tags) mark.note(connection.life, first);
-      if (operation.request.type === DATED_APPEND) this.owner.noteTrimPoint(answer.u64());
+      if (isAppend(operation.request)) this.owner.noteTrimPoint(answer.u64());
       this.#operations.delete(number);
       if (operation.request.needsQuorum) this.#noteServed(now);
       this.owner.succeed(operation, result);

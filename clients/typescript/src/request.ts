@@ -37,6 +37,8 @@ export interface Request<T> {
   needsQuorum: boolean;
   /** It is part of a long read, so it doesn't time out while its page is arriving. */
   paged?: boolean;
+  /** An append's date, if its caller gave one. Then it never begins again with a later one. */
+  since?: bigint | undefined;
 }
 
 const out = new Writer();
@@ -63,7 +65,28 @@ export function appendBatch(
 }
 
 /** An append with no date, no condition, no records and no hold only asks for a date. */
-export const ASK_DATE = { type: wire.DATED_APPEND, body: new Uint8Array(14) };
+export const ASK_DATE: Request<bigint> = {
+  type: wire.DATED_APPEND,
+  body: new Uint8Array(14),
+  decode() {
+    throw new wire.Malformed(); // The date comes as an error.
+  },
+  waitMs: 0,
+  needsQuorum: true,
+};
+
+export function isAppend({ type }: Request<unknown>): boolean {
+  return type === wire.DATED_APPEND || type === wire.RELEASING_APPEND;
+}
+
+/** Lets a releasing append end the holds up to here. False if it is none, or would end them already. */
+export function extendRelease({ type, body }: Request<unknown>, upto: bigint): boolean {
+  if (type !== wire.RELEASING_APPEND) return false;
+  const field = new DataView(body.buffer, body.byteOffset + body.length - 8);
+  if (upto <= field.getBigUint64(0, true)) return false;
+  field.setBigUint64(0, upto, true);
+  return true;
+}
 
 /** What to send for an attempt at the append. It holds until the next call for the same request. */
 export function dated(append: Request<unknown>, since: bigint): Pick<Request<unknown>, "type" | "body"> {
@@ -212,7 +235,12 @@ function holdChange({ hold = false, release = false }: BatchOptions): number {
 function finishAppend(start: number, options: BatchOptions): Request<Appended> {
   out.setU32(start - 4, out.size - start);
   out.u8(holdChange(options));
-  return { type: wire.DATED_APPEND, body: out.take(), decode: wire.appendedOf, waitMs: 0, needsQuorum: true };
+  // A condition names the tag's newest record, so no hold can be younger than it.
+  const needsUpto = options.release && options.ifLast === undefined;
+  if (needsUpto) out.u64(0);
+  const type = needsUpto ? wire.RELEASING_APPEND : wire.DATED_APPEND;
+  const since = options.since === undefined ? undefined : BigInt(checkedWhole("since", options.since)) || 1n;
+  return { type, body: out.take(), decode: wire.appendedOf, waitMs: 0, needsQuorum: true, since };
 }
 
 function optionalSeq(what: string, value: Seq | undefined): void {

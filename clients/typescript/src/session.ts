@@ -4,24 +4,24 @@ import { Clock } from "./clock.js";
 import { backoff, Engine, type Operation, type Owner, unavailable } from "./engine.js";
 import { type Failure, MetalogError } from "./errors.js";
 import { Mark } from "./mark.js";
-import { checkedMs, type Request } from "./request.js";
+import { ASK_DATE, checkedMs, extendRelease, isAppend, type Request } from "./request.js";
 import type { Settings } from "./settings.js";
 import type { CallOptions } from "./values.js";
-import { DATED_APPEND, FUNCTION_KEYS, LIST_HELD, READ, SCAN } from "./wire.js";
+import { FUNCTION_KEYS, LIST_HELD, READ, SCAN } from "./wire.js";
 
 const CLOSED: Failure = { code: "unavailable", message: "the client was closed" };
 const FULL: Failure = { code: "overloaded", message: "the client has too much pending", retry: true };
 
 /**
- * With a date from long ago, an append whose attempt got lost could not be told from a repeat of a trimmed
- * record, and would fail. So an append first asks for the date if the last one is this old. That is rare:
- * the answer to an append brings a date, and a read asks for one in passing.
+ * An append first asks for the date if the last one is this old. That is rare: the answer to an append brings
+ * a date, and a read asks for one in passing. An engine waits longer before it acknowledges a trim, so a call
+ * that begins afterwards is dated by that trim.
  */
-const DATE_LIFETIME_MS = 1000;
+const DATE_LIFETIME_MS = 100;
 
 function inDoubt({ maybeApplied, request, since }: Operation): boolean {
   const reads = [READ, SCAN, LIST_HELD, FUNCTION_KEYS].includes(request.type);
-  return maybeApplied && !reads && (request.type !== DATED_APPEND || since > 0n);
+  return maybeApplied && !reads && (!isAppend(request) || since > 0n);
 }
 
 export class Session implements Owner {
@@ -61,6 +61,8 @@ export class Session implements Owner {
     }
     const timeoutMs = checkedMs("timeoutMs", options.timeoutMs ?? settings.timeoutMs);
     const now = this.clock.read();
+    if (request === ASK_DATE && this.clock.real < this.#dateIsFreshUntil)
+      return resolve(this.#trimmedBefore as T);
     const deadline = now + request.waitMs + timeoutMs;
     const operation: Operation = {
       request,
@@ -69,7 +71,7 @@ export class Session implements Owner {
       waitUntil: this.clock.real + request.waitMs,
       deadline,
       sentAt: now,
-      since: 0n,
+      since: request.since ?? 0n,
       tailSeen: 0n,
       failures: 0,
       maybeApplied: false,
@@ -106,6 +108,7 @@ export class Session implements Owner {
   }
 
   dateOf(operation: Operation): bigint {
+    if (operation.request === ASK_DATE) return 0n;
     if (operation.since === 0n && this.clock.real < this.#dateIsFreshUntil) this.#setDate(operation);
     return operation.since;
   }
@@ -129,22 +132,31 @@ export class Session implements Owner {
 
   onFailedAttempt(operation: Operation, failure: Failure, engine: number): void {
     operation.maybeApplied ||= failure.maybeApplied === true;
-    if (failure.code === "trimmed" && operation.request.type === DATED_APPEND)
+    if (failure.code === "trimmed" && isAppend(operation.request)) {
       this.#onTrim(operation, failure, engine);
-    else if (failure.retry && this.settings.retry) this.#rest(operation, failure, engine + 1);
-    else this.#fail(operation, failure);
+    } else if (failure.code === "conflict" && extendRelease(operation.request, failure.seq ?? 0n)) {
+      // Its caller still waits, so the hold that overtook it is no later than the call.
+      this.#attempt(operation, engine, this.clock.read());
+    } else if (failure.retry && this.settings.retry) {
+      this.#rest(operation, failure, engine + 1);
+    } else {
+      this.#fail(operation, failure);
+    }
   }
 
   /**
-   * If the trim can have taken no record of the call, that begins again after it. Otherwise a retry could
-   * make a second record.
+   * The call begins again if the trim has taken no record of it, nor one that is known to have had its ID.
+   * Otherwise a retry could make a second record.
    */
   #onTrim(operation: Operation, failure: Failure, engine: number): void {
     const { seq = 0n } = failure;
-    const isSafe = !inDoubt(operation) || (failure.retry && seq <= operation.tailSeen + 1n);
-    if (!isSafe || seq <= operation.since) return this.#fail(operation, { ...failure, retry: false });
+    const isSafe = failure.retry && (!inDoubt(operation) || seq <= operation.tailSeen + 1n);
+    const isNewer = seq > operation.since;
     const now = this.clock.read();
-    this.noteTrimPoint(seq);
+    if (isNewer) this.noteTrimPoint(seq);
+    if (operation.request === ASK_DATE) return this.succeed(operation, seq);
+    if (!isSafe || !isNewer || operation.request.since !== undefined)
+      return this.#fail(operation, { ...failure, retry: false });
     this.#setDate(operation);
     this.#attempt(operation, engine, now);
   }

@@ -60,6 +60,8 @@ export interface BatchOptions extends CallOptions {
   hold?: boolean | "ifNew";
   /** Ends the hold: the tag's records go with the trim that passes this one. */
   release?: boolean;
+  /** A result of `date`. The append counts as a call that began then. */
+  since?: bigint;
 }
 
 export interface AppendOptions extends BatchOptions, RecordOptions {}
@@ -107,9 +109,13 @@ export interface TrimOptions extends CallOptions {
 export interface ReleaseOptions extends CallOptions {
   /** The hold goes on, and only the records below this are given up. */
   before?: Seq;
+  /** No hold after this is touched. Default: the tail that the call first reads. */
+  upto?: Seq;
 }
 
 export interface EraseOptions extends CallOptions {
+  /** No record after this is erased. Default: the tail that the call first reads. */
+  upto?: Seq;
   /** Return only once no storage node's disk has the data, however long that takes. */
   wait?: boolean;
 }

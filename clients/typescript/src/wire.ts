@@ -18,6 +18,7 @@ export const DATED_APPEND = 16;
 export const DATED_APPENDED = 17;
 export const RELEASE = 19;
 export const LIST_HELD = 20;
+export const RELEASING_APPEND = 22;
 export const ERASE_COMMAND = 5;
 export const SCAN = 24;
 export const FUNCTION_KEYS = 28;

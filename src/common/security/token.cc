@@ -128,6 +128,8 @@ std::optional<std::string> refusal(const Rights& rights, const Message& request)
   if (const auto append = request.as<wire::Append>()) return append_refusal(rights, append->records, {});
   if (const auto append = request.as<wire::DatedAppend>())
     return append_refusal(rights, append->records, append->hold);
+  if (const auto releasing = request.as<wire::ReleasingAppend>())
+    return append_refusal(rights, releasing->append.records, releasing->append.hold);
   if (const auto append = request.as<wire::PassedAppend>())
     return append_refusal(rights, append->records, append->hold);
   if (const auto release = request.as<wire::Release>()) {
@@ -136,10 +138,7 @@ std::optional<std::string> refusal(const Rights& rights, const Message& request)
     return unless(rights.may_append(release->tag),
                   "the token may not append to this tag, and so not release it");
   }
-  if (const auto date = request.as<wire::AskDate>()) {
-    return unless(date->tag.empty() || rights.admin || rights.may_append(date->tag),
-                  "the token may not change this tag");
-  }
+  if (request.as<wire::AskDate>()) return std::nullopt;  // Every token may read the tail.
   if (const auto list = request.as<wire::ListHeld>())
     return unless(rights.may_read(list->prefix), "the token may not read all tags with this prefix");
   if (const auto keys = request.as<wire::FunctionKeys>()) {

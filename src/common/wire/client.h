@@ -10,6 +10,9 @@ namespace metalog::wire {
 
 inline constexpr uint32_t kClientMagic = 0x474f4c4d;  // "MLOG"
 inline constexpr uint16_t kClientVersion = 1;
+// A client dates appends by a trim point for this long after it has learned it. An engine waits longer before
+// it acknowledges a trim, so a call that begins afterwards is dated by that trim.
+inline constexpr Duration kDateLifetime = 100ms;
 // A page ends at the first record that takes it past this.
 inline constexpr size_t kPageBytes = 4 * kMiB;
 inline constexpr uint32_t kMaxPageRecords = 100'000;
@@ -57,6 +60,14 @@ struct DatedAppend {
   HoldChange hold{};
 };
 
+// An append that releases its tag and has no condition. If the tag was held after `upto`, it does nothing and
+// gets kConflict, with that hold's record.
+struct ReleasingAppend {
+  static constexpr uint8_t kType = 22;
+  DatedAppend append;
+  SeqNum upto;  // The tail at some moment of the call.
+};
+
 struct DatedAppended {
   static constexpr uint8_t kType = 17;
   uint64_t request = 0;
@@ -72,6 +83,8 @@ struct PassedAppend {
   uint32_t timeout_ms = 0;
   int64_t arrived_after_ns = 0;  // When the caller's socket was last seen empty.
   bool id_was_quoted = false;    // As in ShardAppend.
+  std::optional<SeqNum> since;   // The caller's own date. Without it, the append is dated by its arrival.
+  std::optional<SeqNum> upto;    // The same for a release, as in ReleasingAppend.
   std::optional<SeqNum> if_last;
   Bytes records;
   HoldChange hold{};

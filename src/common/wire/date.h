@@ -1,4 +1,4 @@
-// How an engine's own HTTP server dates a call that names no point in the log. The two share a clock.
+// How an engine's own HTTP server learns the dates of its callers' requests. The two share a clock.
 #pragma once
 
 #include "common/wire/client.h"
@@ -11,13 +11,13 @@ struct AskDate {
   uint64_t request = 0;
   uint32_t timeout_ms = 0;
   int64_t arrived_after_ns = 0;  // As in PassedAppend.
-  ShortBytes tag;                // Empty for the whole log.
 };
 
-// The call began somewhere between the two, so a record that lies between them may be older or younger.
 struct Date {
-  SeqNum tail;  // At a moment before the request arrived.
-  SeqNum last;  // The tag's last record, by a strong read.
+  SeqNum tail_before;  // At a moment before the request arrived.
+  // These two are as a strong read would find them.
+  SeqNum tail;
+  SeqNum trimmed_before;
 };
 
 }  // namespace metalog::wire

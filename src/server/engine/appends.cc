@@ -21,6 +21,10 @@ RecordView first_of(Bytes valid_records) {
   return first;
 }
 
+Refusal beyond_tail(const char* name, SeqNum number, SeqNum tail) {
+  return {ErrorCode::kBeyondTail, text('`', name, "` is ", number, ", but the log ends at ", tail), tail};
+}
+
 }  // namespace
 
 Appends::Appends(const Context& context, Reads& reads, bool network_repeats)
@@ -44,7 +48,8 @@ Appends::Appends(const Context& context, Reads& reads, bool network_repeats)
   const State& state = context_.state();
   CHECK(append.loan.state == Loan::State::kNone && append.records.empty());
   static_cast<Progress&>(append) = {};
-  new (&append.form) Form{form.upto, form.dated, form.came_early, form.id_was_quoted};
+  new (&append.form)
+      Form{form.upto, form.dated, form.came_early, form.id_was_quoted, form.has_upto, form.lacks_since};
   append.hold = request.hold;
   append.since = request.since;
   append.tail_at_start = state.tail();
@@ -63,7 +68,7 @@ Appends::Appends(const Context& context, Reads& reads, bool network_repeats)
   const Buffer& upcoming = slots_.upcoming().records;
   prefetch_memory(upcoming.view().data(), std::min(upcoming.capacity(), request.records.size()));
   if (context_.founded() && !is_command(append.hold) && append.if_last <= state.tail() &&
-      append.since <= state.trims().before)
+      append.form.upto <= state.tail() && append.since <= state.trims().before && context_.feed.connected())
     return send(append);
   fencing_.add(append.token);
   set_timer(append, kNever);
@@ -74,17 +79,14 @@ void Appends::start(Address client, const wire::Release& request, SeqNum tail_be
   append_record(stand_in, request.tag, "-", {}, encoded(request.before.value_or(SeqNum())));
   const wire::HoldChange hold = request.before ? wire::HoldChange::kGiveUp : wire::HoldChange::kEnd;
   start(client, {request.request, request.timeout_ms, SeqNum(1), std::nullopt, stand_in.view(), hold},
-        {.upto = request.upto.value_or(tail_before), .dated = request.upto.has_value()});
+        {.upto = request.upto.value_or(tail_before), .has_upto = request.upto.has_value()});
 }
 
 void Appends::send_command(Append& append) {
   const SeqNum tail = context_.state().tail();
   const SeqNum before = decode<SeqNum>(first_of(append.records.view()).data).value_or(SeqNum());
-  if (before > tail + 1 || append.form.upto > tail) {
-    const std::string what =
-        before > tail + 1 ? text("`before` is ", before) : text("`upto` is ", append.form.upto);
-    return refuse(append, {ErrorCode::kBeyondTail, text(what, ", but the log ends at ", tail), tail});
-  }
+  if (before > tail + 1) return refuse(append, beyond_tail("before", before, tail));
+  if (append.form.upto > tail) return refuse(append, beyond_tail("upto", append.form.upto, tail));
   // A primary that had yet to hear of a trim would place the command before it, and so before calls that
   // began earlier and may repeat one of its records.
   append.since = context_.state().trims().before;
@@ -102,8 +104,11 @@ void Appends::on_fence(Append& append) {
                     {ErrorCode::kInvalid, text("`since` is ", append.since,
                                                ", but the log is trimmed only before ", trimmed_before)});
     }
+    const SeqNum tail = context_.state().tail();
+    if (append.form.upto > tail) return refuse(append, beyond_tail("upto", append.form.upto, tail));
+    append.tail_at_start = tail;  // No copy has left yet.
     // No record had that number when the request began. A retry of one that won is still a duplicate.
-    append.impossible = append.if_last > context_.state().tail();
+    append.impossible = append.if_last > tail;
     return send(append);
   }
   if (append.stage != Stage::kConfirming) return;
@@ -296,7 +301,7 @@ void Appends::on_refusal(Append& append, const wire::ShardAppendReply& reply) {
 
 // The engine's own date may be too early, so only the caller's shows that the hold came after the call.
 void Appends::on_late_release(Append& append, const wire::ShardAppendReply& reply) {
-  const bool has_own_date = append.form.dated && is_command(append.hold);
+  const bool has_own_date = append.form.has_upto;
   if (has_own_date && reply.status == AppendStatus::kOvertaken) return acknowledge_command(append);
   refuse(append, {has_own_date ? ErrorCode::kConflict : ErrorCode::kUnavailable,
                   has_own_date ? text("the release would touch a record or a hold after ", append.form.upto)
@@ -319,10 +324,12 @@ void Appends::confirm_trim(Append& append, const Check& check) {
     return refuse_as_trimmed(append, reply.seq, reply.trimmed_before);
   ++met_trim_;
   // Sent again it has a new date, which is safe unless a copy may have made a record that is trimmed.
-  refuse(append, {ErrorCode::kTrimmed,
-                  "so much was trimmed while the append was on its way that it can't be told from a repeat",
-                  reply.trimmed_before, has_other_copies(append),
-                  !may_have_lost_record(append, reply.trimmed_before)});
+  const bool may_begin_again = !may_have_lost_record(append, reply.trimmed_before);
+  const std::string why =
+      "so much was trimmed while the append was on its way that it can't be told from a repeat";
+  if (may_begin_again && append.form.lacks_since)
+    return refuse(append, {ErrorCode::kUnavailable, why, context_.state().tail(), has_other_copies(append)});
+  refuse(append, {ErrorCode::kTrimmed, why, reply.trimmed_before, has_other_copies(append), may_begin_again});
 }
 
 bool Appends::may_have_made(const Append& append, SeqNum record) const {
@@ -332,10 +339,13 @@ bool Appends::may_have_made(const Append& append, SeqNum record) const {
 // No copy can be admitted from now on, but one may have made that record.
 void Appends::refuse_as_trimmed(Append& append, SeqNum record, SeqNum trimmed_before) {
   ++met_trim_;
-  refuse(append, {ErrorCode::kTrimmed,
-                  text("this tag and request ID were appended before, and the log is now trimmed before ",
-                       trimmed_before),
-                  trimmed_before, may_have_made(append, record)});
+  // The engine's own date may be from before a trim that the caller has waited for. Only the caller knows.
+  const bool may_be_new = append.form.lacks_since && !may_have_made(append, record);
+  refuse(append,
+         {ErrorCode::kTrimmed,
+          text("this tag and request ID were appended before, and the log is now trimmed before ",
+               trimmed_before, may_be_new ? "; send it again only if it is meant as a new record" : ""),
+          trimmed_before, may_have_made(append, record), may_be_new});
 }
 
 // Clients date their next appends by the error's point, so that is the log's and not the tag's.
@@ -393,6 +403,7 @@ void Appends::on_check(const Check& check) {
   if (append != nullptr && append->stage == Stage::kConfirmingHeld) {
     if (check.trimmed_before <= append->answer.seq) return check_held(*append);  // That replica lags.
     if (check.kept_from <= append->answer.seq) return confirm(*append, check.trimmed_before);
+    if (check.has_id) return back_off(*append);  // That primary was replaced, and the ID has a newer record.
     // Another attempt may have begun after that trim, and would then be taken as new.
     return refuse_as_trimmed(*append, append->answer.seq, check.trimmed_before);
   }

@@ -21,6 +21,9 @@ class Appends {
     bool dated = false;       // The date is the client's own.
     bool came_early = false;  // Before the engine had the metalog, so `since` is only the lowest there is.
     bool id_was_quoted = false;
+    bool has_upto = false;  // That is the client's own too.
+    bool lacks_since =
+        false;  // It came over HTTP with no date, so its caller's next attempt gets a later one.
   };
 
   void start(Address client, const wire::DatedAppend& request, Form form);

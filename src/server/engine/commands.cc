@@ -17,8 +17,9 @@ SeqNum reach_of(const wire::Command& command) {
 
 }  // namespace
 
-Commands::Commands(const Context& context)
+Commands::Commands(const Context& context, Duration pause_after_trim)
     : context_(context),
+      pause_after_trim_(pause_after_trim),
       slots_(Pool::kCommands, static_cast<uint32_t>(context.env.random.next())),
       fencing_(context.feed) {}
 
@@ -79,15 +80,22 @@ void Commands::close(Command& command) {
 
 void Commands::on_reply(const wire::AdminReply& reply) {
   Command* command = slots_.find(reply.token);
-  if (command == nullptr) return;
+  if (command == nullptr || command->stage == Stage::kPausing) return;
   if (reply.error) {
     // The leader's lack of room speaks only for the copy that met it.
     const bool maybe_applied =
         *reply.error == wire::ErrorCode::kUnavailable || *reply.error == wire::ErrorCode::kOverloaded;
     return refuse(*command, {*reply.error, std::string(reply.result), reply.seq, maybe_applied});
   }
-  context_.clients.answer(command->caller, wire::Done{command->caller.request, reply.result});
-  close(*command);
+  if (!std::holds_alternative<wire::TrimCommand>(command->body) || pause_after_trim_ == 0s)
+    return acknowledge(*command, reply.result);
+  set_stage(*command, Stage::kPausing);
+  slots_.set_timer(*command, std::min(context_.env.now + pause_after_trim_, command->caller.deadline));
+}
+
+void Commands::acknowledge(Command& command, Bytes result) {
+  context_.clients.answer(command.caller, wire::Done{command.caller.request, result});
+  close(command);
 }
 
 void Commands::refuse(Command& command, const Refusal& refusal) {
@@ -97,7 +105,7 @@ void Commands::refuse(Command& command, const Refusal& refusal) {
 
 void Commands::resend() {
   slots_.for_each([&](Command& command) {
-    if (command.stage != Stage::kUnsent) send(command);
+    if (command.stage == Stage::kPaced || command.stage == Stage::kSent) send(command);
   });
 }
 
@@ -111,6 +119,7 @@ void Commands::poll() {
   follow_members();
   fencing_.drain(slots_, [&](Command& command) { on_fence(command); });
   slots_.fire_timers(context_.env.now, [&](Command& command) {
+    if (command.stage == Stage::kPausing) return acknowledge(command, {});
     if (context_.env.now < command.caller.deadline) return send(command);
     Refusal refusal = context_.timed_out("the leading sequencer");
     refusal.maybe_applied = command.stage != Stage::kUnsent;

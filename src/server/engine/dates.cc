@@ -16,8 +16,7 @@ SeqNum Dates::Rising::at(Time time) const {
   return later == points_.begin() ? SeqNum() : std::prev(later)->value;
 }
 
-Dates::Dates(const Context& context, Reads& reads)
-    : context_(context), reads_(reads), slots_(Pool::kDates, 0), fencing_(context.feed) {}
+Dates::Dates(const Context& context) : context_(context), slots_(Pool::kDates, 0), fencing_(context.feed) {}
 
 // The turn's own time may be from before a pause, and so from before the entry was even made.
 bool Dates::follow_log() {
@@ -29,18 +28,10 @@ bool Dates::follow_log() {
   return true;
 }
 
-Refusal Dates::date_for_appends() const {
-  return {wire::ErrorCode::kTrimmed, "the append has no date yet", context_.state().trims().before, false,
-          true};
-}
-
 void Dates::await_date_for_appends(const Caller& caller) { fencing_.add(add(caller, std::nullopt)); }
 
 void Dates::start(const Caller& caller, const wire::AskDate& request) {
-  const Token token = add(caller, tail_at(Time(Duration(request.arrived_after_ns))));
-  if (request.tag.empty()) return fencing_.add(token);
-  // A check also looks for a request ID, and any will do.
-  reads_.check(token, request.tag, "-", caller.deadline);
+  fencing_.add(add(caller, tail_at(Time(Duration(request.arrived_after_ns)))));
 }
 
 Token Dates::add(const Caller& caller, std::optional<SeqNum> date) {
@@ -51,16 +42,14 @@ Token Dates::add(const Caller& caller, std::optional<SeqNum> date) {
   return question.token;
 }
 
-void Dates::on_check(const Check& check) {
-  if (Question* question = slots_.find(check.append)) answer(*question, check.last);
-}
-
-void Dates::answer(Question& question, SeqNum last) {
+void Dates::answer(Question& question) {
+  const State& state = context_.state();
   if (question.date) {
-    context_.clients.answer(question.caller,
-                            wire::Done{question.caller.request, encoded(wire::Date{*question.date, last})});
+    const wire::Date date{*question.date, state.tail(), state.trims().before};
+    context_.clients.answer(question.caller, wire::Done{question.caller.request, encoded(date)});
   } else {
-    context_.clients.refuse(question.caller, date_for_appends());
+    context_.clients.refuse(question.caller, {wire::ErrorCode::kTrimmed, "the append has no date yet",
+                                              state.trims().before, false, true});
   }
   slots_.release(question);
 }
@@ -72,9 +61,9 @@ void Dates::abandon(Token token, const std::optional<Refusal>& refusal) {
 }
 
 void Dates::poll() {
-  fencing_.drain(slots_, [&](Question& question) { answer(question, context_.state().tail()); });
+  fencing_.drain(slots_, [&](Question& question) { answer(question); });
   slots_.fire_timers(context_.env.now, [&](Question& question) {
-    abandon(question.token, context_.timed_out("the log's newest records"));
+    abandon(question.token, context_.timed_out("the sequencers"));
   });
 }
 

@@ -7,13 +7,12 @@
 #include "common/wire/date.h"
 #include "server/engine/context.h"
 #include "server/engine/fence_queue.h"
-#include "server/engine/reads.h"
 
 namespace metalog::engine {
 
 class Dates {
  public:
-  Dates(const Context& context, Reads& reads);
+  explicit Dates(const Context& context);
 
   // Call it after each entry and each snapshot. True if the trim point has moved.
   bool follow_log();
@@ -21,13 +20,11 @@ class Dates {
   SeqNum tail_at(Time time) const { return tails_.at(time); }
   bool had_metalog_at(Time time) const { return founded_at_ < time; }
 
-  // The answer to an append that only asks for a date.
-  Refusal date_for_appends() const;
-  // Gives that answer once the engine has the metalog. A date from before would get the appends refused.
+  // Answers an append that only asks for a date. That takes a fence: a date from an engine that lags would
+  // get new appends refused as repeats.
   void await_date_for_appends(const Caller& caller);
 
   void start(const Caller& caller, const wire::AskDate& request);
-  void on_check(const Check& check);
   void abandon(Token token, const std::optional<Refusal>& refusal);
   void poll();
   Time next_timer() const { return slots_.next_timer(); }
@@ -57,10 +54,9 @@ class Dates {
   };
 
   Token add(const Caller& caller, std::optional<SeqNum> date);
-  void answer(Question& question, SeqNum last);
+  void answer(Question& question);
 
   Context context_;
-  Reads& reads_;
   Rising trim_points_;
   Rising tails_;
   Time founded_at_ = kNever;

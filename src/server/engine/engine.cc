@@ -14,14 +14,11 @@
 namespace metalog::engine {
 namespace {
 
-// A socket was mostly last seen empty before its client's hold was ordered, so the release that follows at
-// once would be refused. Its retries are duplicates, so this admits only a caller that gives up within that
-// time.
-constexpr Duration kSlackForReleases = 20ms;
 constexpr size_t kMaxCommandBytes = 64 * kKiB;
 
 // What has the request's number and its timeout.
 const wire::Read& head_of(const wire::Scan& scan) { return scan.read; }
+const wire::DatedAppend& head_of(const wire::ReleasingAppend& releasing) { return releasing.append; }
 const auto& head_of(const auto& request) { return request; }
 
 [[gnu::flatten]] bool take_whole(Bytes body, auto& request) { return take(body, request) && body.empty(); }
@@ -48,7 +45,7 @@ class Engine final : public Actor, Feed::Listener {
         reads_(context_, options.memory_bytes / 4),
         appends_(context_, reads_, options.network_repeats),
         scans_(context_, options.memory_bytes / 8),
-        commands_(context_),
+        commands_(context_, options.pause_after_trim),
         on_trim_(options.on_trim) {}
 
   void receive(Address from, const Message& message) override {
@@ -75,15 +72,14 @@ class Engine final : public Actor, Feed::Listener {
   Time poll() override {
     watermarks_.poll();
     if (router_.poll()) appends_.resend_unanswered();
+    dates_.poll();  // A date that a read asks for in passing must be there for the append that follows.
     reads_.poll();
-    for (const Check& check : reads_.checks())
-      pool_of(check.append) == Pool::kDates ? dates_.on_check(check) : appends_.on_check(check);
+    for (const Check& check : reads_.checks()) appends_.on_check(check);
     reads_.checks().clear();
     appends_.poll();
     scans_.poll();
     commands_.poll();
     held_lists_.poll();
-    dates_.poll();
     const Time next = feed_.poll();
     clients_.end_turn();
     if (std::exchange(wants_turn_, false)) return env_.now;
@@ -172,7 +168,7 @@ class Engine final : public Actor, Feed::Listener {
   void on_request(Address client, const Message& message) {
     if (serve<wire::Read, wire::DatedAppend, wire::Append, wire::PassedAppend, wire::Trim, wire::Admin,
               wire::Scan, wire::Release, wire::ListHeld, wire::ListPartitions, wire::ListErasures,
-              wire::AskDate>(client, message))
+              wire::AskDate, wire::ReleasingAppend>(client, message))
       return;
     if (const auto resume = message.as<wire::Resume>()) return watermarks_.on_resume(client, *resume);
     const uint64_t request = message.body.size() < sizeof(uint64_t) ? 0 : load<uint64_t>(message.body.data());
@@ -214,28 +210,53 @@ class Engine final : public Actor, Feed::Listener {
 
   void start(Address client, const wire::DatedAppend& request) {
     if (request.since != SeqNum()) return start(client, request, {.dated = true}, env_.arrived_after);
-    if (context_.founded()) return clients_.refuse(caller_of(client, request), dates_.date_for_appends());
     if (const auto caller = admit(client, request)) dates_.await_date_for_appends(*caller);
   }
 
+  void start(Address client, const wire::ReleasingAppend& request) {
+    const wire::DatedAppend& append = request.append;
+    if (append.since == SeqNum() || append.hold != wire::HoldChange::kRelease) {
+      return clients_.refuse(
+          caller_of(client, request),
+          {wire::ErrorCode::kInvalid, "a releasing append needs a date, and must release"});
+    }
+    start(client, append, {.upto = request.upto, .dated = true, .has_upto = true}, env_.arrived_after);
+  }
+
   void start(Address client, const wire::PassedAppend& request) {
-    const Time arrived_after{Duration(request.arrived_after_ns)};
-    const SeqNum since = dates_.trim_point_at(arrived_after);
-    start(client,
-          {request.request, request.timeout_ms, since, request.if_last, request.records, request.hold},
-          {.came_early = !dates_.had_metalog_at(arrived_after), .id_was_quoted = request.id_was_quoted},
-          arrived_after);
+    start_passed(client, request,
+                 {.upto = request.upto.value_or(SeqNum()),
+                  .id_was_quoted = request.id_was_quoted,
+                  .has_upto = request.upto.has_value(),
+                  .lacks_since = !request.since});
   }
 
   void start(Address client, const wire::Append& request) {
-    start(client, wire::PassedAppend{request.request, request.timeout_ms,
-                                     env_.arrived_after.time_since_epoch().count(), false, request.if_last,
-                                     request.records});
+    start_passed(client,
+                 {request.request,
+                  request.timeout_ms,
+                  env_.arrived_after.time_since_epoch().count(),
+                  false,
+                  {},
+                  {},
+                  request.if_last,
+                  request.records},
+                 {});
+  }
+
+  void start_passed(Address client, const wire::PassedAppend& request, Appends::Form form) {
+    const Time arrived_after{Duration(request.arrived_after_ns)};
+    const SeqNum since =
+        request.since ? std::max(*request.since, SeqNum(1)) : dates_.trim_point_at(arrived_after);
+    form.came_early = !request.since && !dates_.had_metalog_at(arrived_after);
+    start(client,
+          {request.request, request.timeout_ms, since, request.if_last, request.records, request.hold}, form,
+          arrived_after);
   }
 
   void start(Address client, const wire::DatedAppend& request, Appends::Form form, Time arrived_after) {
-    if (request.hold == wire::HoldChange::kRelease && !request.if_last)
-      form.upto = dates_.tail_at(arrived_after + kSlackForReleases);
+    if (request.hold == wire::HoldChange::kRelease && !form.has_upto)
+      form.upto = dates_.tail_at(arrived_after);
     const auto is_dispatcher = [this, client] { return env_.tenant_of(client) == kDispatcherTenant; };
     if (is_valid(client, request, is_dispatcher)) appends_.start(client, request, form);
   }
@@ -316,7 +337,7 @@ class Engine final : public Actor, Feed::Listener {
   HeldLists held_lists_{context_};
   Watermarks watermarks_{env_, feed_,
                          [this](Address client, const Refusal& why) { abandon_requests(client, why); }};
-  Dates dates_{context_, reads_};
+  Dates dates_{context_};
   std::string partitions_;  // Encoded, once someone has asked.
   const std::function<void()> on_trim_;
   bool wants_turn_ = false;

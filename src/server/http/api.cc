@@ -8,7 +8,7 @@
 
 #include "client/json/answers.h"
 #include "common/base/text.h"
-#include "common/wire/date.h"
+#include "common/wire/client.h"
 #include "server/runtime/system.h"
 #include "server/workflows/requests.h"
 
@@ -49,10 +49,7 @@ unsigned status_of(ErrorCode code) {
   return 503;
 }
 
-// An append that was only too old may succeed when it is sent again, and HTTP clients do that after a 503.
-Response failure(const client::Error& error) {
-  return {error.code == ErrorCode::kTrimmed && error.retry ? 503 : status_of(error.code), json::of(error)};
-}
+Response failure(const client::Error& error) { return {status_of(error.code), json::of(error)}; }
 
 // The content of a key that is a quoted string, as in RFC 8941. Any other key is an ID as it stands.
 std::optional<std::string> unquoted(const std::string& key) {
@@ -85,7 +82,20 @@ std::string render_latest(const client::Page& page) {
   return body + R"(,"upto":)" + std::to_string(page.upto) + "}";
 }
 
-std::string render_tail(const client::Page& page) { return R"({"seq":)" + std::to_string(page.upto) + "}"; }
+Response answer_with_tail(const client::Date& date) {
+  return {.body = text(R"({"seq":)", date.tail, '}'), .since = std::to_string(date.trimmed_before)};
+}
+
+// Nothing but `upto` tells a request that was held up on its way from a new one.
+Response refuse_undated(const client::Date& date) {
+  Response refused = failure(
+      ErrorCode::kInvalid,
+      text("nothing was done: the parameter upto is missing, which keeps a delayed request from touching "
+           "anything later. Send upto=",
+           date.tail, ", the log's tail, in this and every further attempt"));
+  refused.body.insert(refused.body.size() - 1, text(R"(,"tail":)", date.tail));
+  return refused;
+}
 
 Response answer_when_erased(const client::Erased& erased) {
   std::string body = text(R"({"upto":)", erased.upto, R"(,"purged":)", erased.purged ? "true" : "false",
@@ -167,25 +177,9 @@ std::optional<Response> refuse_unheeded(const Request& request, bool takes_body)
 client::Error may_be_late() {
   return {.retry = true,
           .message =
-              "nothing was done, since it would have touched records that may be younger than the call. "
-              "Send it again, and if the tag is busy then with the log's tail as the parameter upto"};
+              "nothing was done, since it would have trimmed records that may be younger than the call. "
+              "Send it again, best with the log's tail as the parameter upto"};
 }
-
-// Each says which `upto` a call gets from its engine's date, if any is safe. It must reach all that was
-// acknowledged before the call began, and nothing that came after.
-std::optional<uint64_t> if_tag_unchanged(const wire::Date& date) {
-  return date.last <= date.tail ? std::optional(date.tail.value) : std::nullopt;
-}
-
-// A point past the present tail goes on, and is refused as that.
-auto if_old_enough(uint64_t before) {
-  return [before](const wire::Date& date) -> std::optional<uint64_t> {
-    if (before <= date.tail.value + 1) return date.tail.value;
-    return before > date.last.value + 1 ? std::optional(date.last.value) : std::nullopt;
-  };
-}
-
-std::optional<uint64_t> as_it_is(const wire::Date& date) { return date.tail.value; }
 
 }  // namespace
 
@@ -215,28 +209,21 @@ struct Api::Exchange {
     };
   }
 
-  // Calls `start` with the session, the call's date and the callback that answers. The date is the caller's
-  // `upto`, or else what `choose` makes of the engine's, and then the request may be gone.
-  void begin_dated(std::string_view tag, auto choose, auto render, auto start) {
-    const std::optional<uint64_t> upto = query.take_number("upto");
-    if (begin() == nullptr) return;
-    if (upto) return start(*session, *upto, answer(render));
-    // That date may be too early, so what lies past it may still be older than the call.
-    const auto done = [respond = answer(render)]<class T>(const client::Reply<T>& reply) {
-      respond(!reply && reply.error().code == ErrorCode::kConflict ? client::Reply<T>(may_be_late()) : reply);
-    };
-    session->date({{request.arrived_after}, tag, timeout},
-                  [&session = *session, fail = answer(answer_when_done), done, choose,
-                   start](const client::Reply<std::string>& reply) {
-                    if (!reply) return fail(reply);
-                    const std::optional<uint64_t> date = choose(decode<wire::Date>(*reply).value());
-                    date ? start(session, *date, done) : fail(client::Reply<std::string>(may_be_late()));
-                  });
+  // As `begin`, for a call that must not be made without the caller's own date.
+  client::Session* begin_dated(bool has_date) {
+    if (begin() == nullptr || has_date) return session;
+    session->date({{request.arrived_after}, timeout}, answer(refuse_undated));
+    return nullptr;
   }
 
-  dispatcher::Addressee take_addressee() {
-    return {take_needed(query, "id"), timeout, client::Passed{request.arrived_after}};
+  client::Passed take_since() {
+    const std::optional<uint64_t> since = query.take_number("since");
+    if (since == 0U)
+      query.fail("the parameter since must be at least 1: take it from the header Metalog-Since");
+    return {.arrived_after = request.arrived_after, .since = since};
   }
+
+  dispatcher::Addressee take_addressee() { return {take_needed(query, "id"), timeout, take_since()}; }
 
   const Request& request;
   const Respond& respond;
@@ -335,8 +322,12 @@ void Api::append(Exchange& exchange) {
                         .if_last = query.take_number("if_last"),
                         .timeout = exchange.timeout,
                         .hold = take_hold(query)};
-  append.passed = {exchange.request.arrived_after, key.was_quoted};
-  if (client::Session* session = exchange.begin()) session->append(append, exchange.answer(answer_to_append));
+  append.passed = exchange.take_since();
+  append.passed->id_was_quoted = key.was_quoted;
+  const bool releases = append.hold == client::Hold::kRelease;
+  if (releases) append.passed->upto = query.take_number("upto");
+  if (client::Session* session = exchange.begin_dated(!releases || append.if_last || append.passed->upto))
+    session->append(append, exchange.answer(answer_to_append));
 }
 
 void Api::read(Exchange& exchange) {
@@ -366,7 +357,10 @@ void Api::latest(Exchange& exchange) {
   start_read(exchange, read, render_latest);
 }
 
-void Api::tail(Exchange& exchange) { start_read(exchange, client::Read::tail(), render_tail); }
+void Api::tail(Exchange& exchange) {
+  if (client::Session* session = exchange.begin())
+    session->date({{exchange.request.arrived_after}, exchange.timeout}, exchange.answer(answer_with_tail));
+}
 
 void Api::start_read(Exchange& exchange, client::Read read, std::string (*render)(const client::Page&)) {
   read.timeout = exchange.timeout;
@@ -379,31 +373,38 @@ void Api::start_read(Exchange& exchange, client::Read read, std::string (*render
 void Api::trim(Exchange& exchange) {
   const std::optional<uint64_t> before = exchange.query.take_number("before");
   exchange.query.require(before.has_value(), "before");
-  const client::Trim trim{before.value_or(0), exchange.query.take_flag("forget"), exchange.timeout};
-  exchange.begin_dated({}, if_old_enough(trim.before), answer_when_done,
-                       [trim](client::Session& session, uint64_t upto, const auto& done) {
-                         session.trim({trim.before, trim.forget, trim.timeout, upto}, done);
-                       });
+  const client::Trim trim{before.value_or(0), exchange.query.take_flag("forget"), exchange.timeout,
+                          exchange.query.take_number("upto")};
+  client::Session* session = exchange.begin();
+  if (session == nullptr) return;
+  const auto done = exchange.answer(answer_when_done);
+  if (trim.upto) return session->trim(trim, done);
+  // A trim names its own end. Only if that was ordered just now can it lie past the tail of the call's start.
+  const Time deadline = monotonic_now() + trim.timeout.value_or(client::Options().timeout);
+  session->date({{exchange.request.arrived_after}, trim.timeout},
+                [=](const client::Reply<client::Date>& date) {
+                  using Result = client::Reply<std::string>;
+                  if (!date) return done(Result(date.error()));
+                  if (trim.before > date->tail_before + 1 && trim.before <= date->tail + 1)
+                    return done(Result(may_be_late()));
+                  const auto left = std::chrono::ceil<client::Milliseconds>(deadline - monotonic_now());
+                  session->trim({trim.before, trim.forget, left, date->tail}, done);
+                });
 }
 
 void Api::release(Exchange& exchange) {
   const std::string tag = take_needed(exchange.query, "tag");
-  const std::optional<uint64_t> before = exchange.query.take_number("before");
-  const auto start = [=, timeout = exchange.timeout](client::Session& session, uint64_t upto,
-                                                     const auto& done) {
-    session.release({tag, before, upto, timeout}, done);
-  };
-  before ? exchange.begin_dated({}, as_it_is, answer_when_done, start)
-         : exchange.begin_dated(tag, if_tag_unchanged, answer_when_done, start);
+  const client::Release release{tag, exchange.query.take_number("before"), exchange.query.take_number("upto"),
+                                exchange.timeout};
+  if (client::Session* session = exchange.begin_dated(release.upto.has_value()))
+    session->release(release, exchange.answer(answer_when_done));
 }
 
 void Api::erase(Exchange& exchange) {
   const std::string tag = take_needed(exchange.query, "tag");
-  exchange.begin_dated(
-      tag, if_tag_unchanged, answer_when_erased,
-      [tag, timeout = exchange.timeout](client::Session& session, uint64_t upto, const auto& done) {
-        session.erase({tag, upto, timeout}, done);
-      });
+  const client::Erase erase{tag, exchange.query.take_number("upto"), exchange.timeout};
+  if (client::Session* session = exchange.begin_dated(erase.upto.has_value()))
+    session->erase(erase, exchange.answer(answer_when_erased));
 }
 
 void Api::held(Exchange& exchange) {
@@ -435,16 +436,15 @@ void Api::signal_workflow(Exchange& exchange) {
 }
 
 void Api::cancel_workflow(Exchange& exchange) {
-  const dispatcher::Addressee to = exchange.take_addressee();
+  dispatcher::Addressee to = exchange.take_addressee();
   const std::string reason = exchange.query.take("reason").value_or("");
   const bool force = exchange.query.take_flag("force");
-  // A running workflow's tag is seldom unchanged, so the cancellation itself looks at when it started.
-  exchange.begin_dated({}, as_it_is, answer_when_decided("cancelled", 200),
-                       [=](client::Session& session, uint64_t upto, const auto& done) {
-                         const auto log = std::make_shared<dispatcher::SessionLog>(session);
-                         dispatcher::cancel_workflow(*log, {to.id, to.timeout, to.passed, upto}, reason,
-                                                     force, keeping(log, done));
-                       });
+  to.upto = to.passed->upto = exchange.query.take_number("upto");
+  client::Session* session = exchange.begin_dated(to.upto.has_value());
+  if (session == nullptr) return;
+  const auto log = std::make_shared<dispatcher::SessionLog>(*session);
+  dispatcher::cancel_workflow(*log, to, reason, force,
+                              keeping(log, exchange.answer(answer_when_decided("cancelled", 200))));
 }
 
 }  // namespace metalog::http

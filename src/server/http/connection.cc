@@ -51,6 +51,7 @@ std::string header_of(const Response& response, bool old_client, bool closing) {
   add("\r\nDate: ", date_now(), "\r\nContent-Type: ", response.content_type, "\r\nCache-Control: no-store");
   if (response.allow != nullptr) add("\r\nAllow: ", response.allow);
   if (!response.mark.empty()) add("\r\nMetalog-Mark: ", response.mark);
+  if (!response.since.empty()) add("\r\nMetalog-Since: ", response.since);
   if (response.status == 401) add("\r\nWWW-Authenticate: Bearer");
   if (response.status == 429 || response.status == 503) add("\r\nRetry-After: 1");
   if (closing || old_client) add("\r\nConnection: ", closing ? "close" : "keep-alive");

@@ -36,6 +36,7 @@ struct Response {
   const char* content_type = "application/json";
   const char* allow = nullptr;  // For 405.
   std::string mark;             // For the header Metalog-Mark.
+  std::string since;            // For the header Metalog-Since.
 };
 
 using Respond = std::function<void(Response)>;

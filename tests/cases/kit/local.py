@@ -109,13 +109,11 @@ def client_of(cluster, **options):
     return metalog.Client([n["address"] for n in cluster.nodes("engine")], **options)
 
 
-def mark_of(url):
-    """The `Metalog-Mark` of a fresh answer. It is all that an HTTP append can say about when its call
-    began.
-    """
+def since_of(url):
+    """The date for an HTTP append that begins now."""
     conn = Engine(url).conn
     conn.request("GET", "/v1/tail")
-    return conn.getresponse().getheader("Metalog-Mark")
+    return conn.getresponse().getheader("Metalog-Since")
 
 
 def configured_engine(cluster):

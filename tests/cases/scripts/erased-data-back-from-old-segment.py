@@ -30,8 +30,10 @@ with Disks() as c:
 
     def erase_others(part):
         engine = c.engine()
+        upto = engine.get("/v1/tail")[1]["seq"]
         return sum(
-            engine.call("POST", "/v1/erase", tag=f"other/{part}/{i}")[0] in (200, 202) for i in range(270)
+            engine.call("POST", "/v1/erase", tag=f"other/{part}/{i}", upto=upto)[0] in (200, 202)
+            for i in range(270)
         )
 
     given(sum(ThreadPoolExecutor(64).map(erase_others, range(64))) > 17000, "the other erasures failed")

@@ -31,7 +31,9 @@ with World() as w:
     except metalog.MetalogError as refusal:
         finish([("engine", True, f"the note is refused: {refusal}")])
     [engine] = w.nodes("engine")
-    answer = Engine(engine["http"]).call("POST", "/v1/workflows/cancel", id="py/parcel/1", force="true")
+    answer = Engine(engine["http"]).call(
+        "POST", "/v1/workflows/cancel", id="py/parcel/1", force="true", upto=w.client.tail()
+    )
     time.sleep(1)
     alive = Engine(engine["http"]).get("/healthz")[0] != 0
     command = (

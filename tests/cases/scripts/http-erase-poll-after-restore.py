@@ -26,7 +26,8 @@ def main():
         c.run("backup", backup)
         for _n in range(5):
             metalog.Client(engine["address"]).append("other", "lost by the restore")
-        status, erased, mark = post(engine["http"], "/v1/erase?tag=person/7")
+        tail = metalog.Client(engine["address"]).tail()
+        status, erased, mark = post(engine["http"], f"/v1/erase?tag=person/7&upto={tail}")
         given(status == 200 and mark, f"the erase gave {status} {erased}")
         c.run("down")
         if not CONTROL:

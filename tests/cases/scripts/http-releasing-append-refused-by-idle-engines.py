@@ -12,12 +12,13 @@ with small_cluster(engines=3) as c:
     urls = c.urls()
     time.sleep(1)
     c.run("append", "order/1", "opened", "--id", "open", "--hold")
+    upto = int(c.run("tail"))
     time.sleep(5)
     if CONTROL:
         given(all(Engine(url).get("/v1/tail")[0] == 200 for url in urls), "an engine didn't answer")
     answers = []
     for url in urls:
-        answers.append(Engine(url).append("order/1", "close", b"closed", release="true"))
+        answers.append(Engine(url).append("order/1", "close", b"closed", release="true", upto=upto))
         if answers[-1][0] in (200, 201):
             break
     statuses = [status for status, _ in answers]

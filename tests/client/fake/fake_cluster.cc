@@ -126,6 +126,8 @@ class FakeCluster::Server final : public client::Connection::Listener,
     if (const auto append = message.as<wire::DatedAppend>()) {
       log.answer(*append, out);
       std::erase_if(waiters_, [&](const Waiter& waiter) { return wake(waiter); });
+    } else if (const auto releasing = message.as<wire::ReleasingAppend>()) {
+      log.answer(releasing->append, out);
     } else if (const auto passed = message.as<wire::PassedAppend>()) {
       log.answer({.request = passed->request, .if_last = passed->if_last, .records = passed->records}, out);
     } else if (const auto read = message.as<wire::Read>()) {
@@ -133,8 +135,8 @@ class FakeCluster::Server final : public client::Connection::Listener,
     } else if (const auto trim = message.as<wire::Trim>()) {
       log.answer(*trim, out);
     } else if (const auto ask = message.as<wire::AskDate>()) {
-      append_message(out,
-                     wire::Done{ask->request, encoded(wire::Date{SeqNum(log.tail()), SeqNum(log.tail())})});
+      append_message(out, wire::Done{ask->request,
+                                     encoded(wire::Date{SeqNum(log.tail()), SeqNum(log.tail()), SeqNum(1)})});
     } else if (const auto admin = message.as<wire::Admin>()) {
       append_message(out, wire::Done{admin->request, admin->command});
     }

@@ -124,7 +124,7 @@ TEST_F(LateCalls, AReleaseInAPausedEngineLeavesALaterHoldAlone) {
   const std::vector<Pending> late{engine(1).start(Release{tag}, 60s),
                                   engine(1).start(Release{tag, first + 2}, 60s),
                                   engine(1).start(append_of(tag, "end", {.hold = kRelease}), 60s)};
-  cluster.run_for(100ms);
+  cluster.run_for(10ms);
   const SeqNum again = append(tag, "again", {.hold = kHold});
   engine(1).host().resume();
   for (const Pending& call : late) EXPECT_TRUE(engine(1).await(call).retryable()) << engine(1).await(call);

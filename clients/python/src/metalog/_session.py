@@ -22,11 +22,11 @@ from .request import Request
 
 # A name's next address is dialled after this part of the silence limit: 250 ms by default, as in RFC 8305.
 _DIAL_STAGGER = 0.25
-# With a date from long ago, an append whose attempt got lost could not be told from a repeat of a trimmed
-# record, and would fail. So an append first asks for the date if the last one is this many seconds old. That
-# is rare: the answer to an append brings a date, and a read asks for one in passing.
-_DATE_LIFETIME = 1.0
-_DATE_REQUEST = Request(_wire.DATED_APPEND, _wire.ASK_DATE, _wire.appended_of)
+# An append first asks for the date if the last one is this many seconds old. That is rare: the answer to an
+# append brings a date, and a read asks for one in passing. An engine waits longer before it acknowledges a
+# trim, so a call that begins afterwards is dated by that trim.
+_DATE_LIFETIME = 0.1
+_DATE_REQUEST = request.date()
 _PING_REQUEST = request.read(upto=0, limit=0)  # Needs no other node.
 _TRIAL_REQUEST = request.tail()  # Needs the quorum.
 
@@ -66,6 +66,9 @@ class Session:
         """`spent` is the time that its call has taken so far."""
         timeout = self._settings.timeout if request.timeout is None else request.timeout
         operation = Operation(request, waiter, self.clock.now + request.wait + timeout - spent)
+        if request.only_asks_date() and self.clock.real < self._date_is_fresh_until:
+            self._succeed(operation, self._trimmed_before)
+            return operation
         if not self.has_room():
             self._fail(operation, MetalogError("overloaded", "the client has too much pending", retry=True))
             return operation
@@ -209,11 +212,13 @@ class Session:
         if request.wait:
             wait = max(operation.wait_until - self.clock.real, 0)
             body, left = request.body_waiting(wait), left - wait
-        elif request.kind == _wire.DATED_APPEND:
+        elif request.is_append() and operation.may_apply:
             if not request.since and self.clock.real < self._date_is_fresh_until:
                 self._set_date(request)
-            operation.may_apply = request.since > 0
-            body = _wire.SINCE.pack(request.since) + body if request.since else _DATE_REQUEST.body
+            if request.since:
+                body = _wire.SINCE.pack(request.since) + body
+            else:
+                request, body, operation.may_apply = _DATE_REQUEST, _DATE_REQUEST.body, False
         request.open_attempts += operation.may_apply
         # A little short of the deadline, so that the engine's own account of a failure arrives in time. If
         # there are other engines it is shorter still, in case this one is cut off from the cluster.
@@ -263,9 +268,7 @@ class Session:
             if operation.request.needs_quorum:
                 self._engines[connection.index].note_served(self.clock.now)
             self._window.note_answer(operation, self.clock.now)
-            if not operation.waiter.done():
-                operation.waiter.set_result(result)
-            self._release(operation)
+            self._succeed(operation, result)
         elif number == TRIAL:
             self._end_trial(connection, None)
 
@@ -318,24 +321,31 @@ class Session:
     ) -> None:
         operation.request.open_attempts -= operation.may_apply and not doubt
         operation.may_apply = False
-        if error.code == "trimmed" and operation.request.kind == _wire.DATED_APPEND:
+        if error.code == "trimmed" and operation.request.is_append():
             self._on_trim(connection, operation, error)
+        elif error.code == "conflict" and operation.request.extend_release(error.seq):
+            # Its caller still waits, so the hold that overtook it is no later than the call.
+            self._attempt(operation, connection.index)
         elif error.retry and self._settings.retry:
             self._rest(operation, error, connection.index + 1)
         else:
             self._fail(operation, error)
 
     def _on_trim(self, connection: Connection, operation: Operation, error: MetalogError) -> None:
-        """If the trim can have taken no record of the call, that begins again after it. Otherwise a retry
-        could make a second record."""
+        """The call begins again if the trim has taken no record of it, nor one that is known to have had its
+        ID. Otherwise a retry could make a second record."""
         request = operation.request
-        is_safe = not request.open_attempts or (error.retry and error.seq <= request.tail_seen + 1)
-        if not is_safe or error.seq <= request.since:
+        is_safe = error.retry and (not request.open_attempts or error.seq <= request.tail_seen + 1)
+        is_newer = error.seq > request.since
+        if is_newer:
+            self._note_trim_point(error.seq)
+        if request.only_asks_date():
+            self._succeed(operation, error.seq)
+        elif is_safe and is_newer and not request.keeps_date:
+            self._set_date(request)
+            self._attempt(operation, connection.index)
+        else:
             self._fail(operation, error_for(error.code, error.message, error.outcome, False, error.seq))
-            return
-        self._note_trim_point(error.seq)
-        self._set_date(request)
-        self._attempt(operation, connection.index)
 
     def _set_date(self, request: Request[Any]) -> None:
         if not request.open_attempts:
@@ -427,6 +437,11 @@ class Session:
         last = operation.last_error or MetalogError("unavailable", otherwise, retry=True)
         message = last.message if last.message.startswith("timed out") else f"timed out: {last.message}"
         self._fail(operation, MetalogError(last.code, message, retry=last.retry))
+
+    def _succeed(self, operation: Operation, result: object) -> None:
+        if not operation.waiter.done():
+            operation.waiter.set_result(result)
+        self._release(operation)
 
     def _fail(self, operation: Operation, error: MetalogError) -> None:
         if not operation.waiter.done():

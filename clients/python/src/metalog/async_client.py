@@ -136,16 +136,24 @@ class AsyncClient(Configured):
         """Deletes the records below `before`. `forget` makes wholly trimmed tags new again."""
         await self.call(request.trim(before, forget=forget, timeout=timeout))
 
-    async def release(self, tag: str, *, before: int | None = None, timeout: float | None = None) -> None:
-        """Ends the tag's hold. With `before` it goes on, and gives up only the records below that."""
-        await self.call(request.release(tag, before=before, timeout=timeout))
+    async def release(
+        self, tag: str, *, before: int | None = None, upto: int | None = None, timeout: float | None = None
+    ) -> None:
+        """Ends the tag's hold. With `before` it goes on, and gives up only the records below that.
 
-    async def erase(self, tag: str, *, wait: bool = False, timeout: float | None = None) -> None:
+        It touches no hold after `upto`, which is by default the tail that it first reads.
+        """
+        await self.call(request.release(tag, before=before, upto=upto, timeout=timeout))
+
+    async def erase(
+        self, tag: str, *, upto: int | None = None, wait: bool = False, timeout: float | None = None
+    ) -> None:
         """Removes the data of the records with this home tag, for good. It needs the admin right.
 
+        It spares those after `upto`, which is by default the tail that it first reads.
         With `wait` it returns only once no storage node's disk has the data, however long that takes.
         """
-        erasure = request.erase(tag, timeout=timeout)
+        erasure = request.erase(tag, upto, timeout=timeout)
         while not await self.call(erasure) and wait:
             await asyncio.sleep(request.PURGE_PAUSE_SECONDS)
 

@@ -157,16 +157,24 @@ class Client(Configured):
         """Deletes the records below `before`. `forget` makes wholly trimmed tags new again."""
         self.call(request.trim(before, forget=forget, timeout=timeout))
 
-    def release(self, tag: str, *, before: int | None = None, timeout: float | None = None) -> None:
-        """Ends the tag's hold. With `before` it goes on, and gives up only the records below that."""
-        self.call(request.release(tag, before=before, timeout=timeout))
+    def release(
+        self, tag: str, *, before: int | None = None, upto: int | None = None, timeout: float | None = None
+    ) -> None:
+        """Ends the tag's hold. With `before` it goes on, and gives up only the records below that.
 
-    def erase(self, tag: str, *, wait: bool = False, timeout: float | None = None) -> None:
+        It touches no hold after `upto`, which is by default the tail that it first reads.
+        """
+        self.call(request.release(tag, before=before, upto=upto, timeout=timeout))
+
+    def erase(
+        self, tag: str, *, upto: int | None = None, wait: bool = False, timeout: float | None = None
+    ) -> None:
         """Removes the data of the records with this home tag, for good. It needs the admin right.
 
+        It spares those after `upto`, which is by default the tail that it first reads.
         With `wait` it returns only once no storage node's disk has the data, however long that takes.
         """
-        erasure = request.erase(tag, timeout=timeout)
+        erasure = request.erase(tag, upto, timeout=timeout)
         while not self.call(erasure) and wait:
             time.sleep(request.PURGE_PAUSE_SECONDS)
 

@@ -47,6 +47,7 @@ class Request(Generic[T]):
         "body",
         "body_at",
         "decode",
+        "keeps_date",
         "kind",
         "needs_quorum",
         "open_attempts",
@@ -73,11 +74,26 @@ class Request(Generic[T]):
         # An append's date. While it is 0, attempts only ask for one, and can't take effect.
         self.since = 0
         self.tail_seen = 0  # When it was dated. A record that it makes comes later.
+        self.keeps_date = False  # Its caller gave the date, so it never begins again with a later one.
         # Those of all its calls that may have taken effect, or may yet. Only its own refusal closes one.
         self.open_attempts = 0
 
     def changes_log(self) -> bool:
-        return self.kind not in _READS
+        return self.kind not in _READS and not self.only_asks_date()
+
+    def is_append(self) -> bool:
+        return self.kind in (_wire.DATED_APPEND, _wire.RELEASING_APPEND)
+
+    def only_asks_date(self) -> bool:
+        return self.body is _wire.ASK_DATE
+
+    def extend_release(self, upto: int) -> bool:
+        """Lets a releasing append end the holds up to here. False if it is none, or already does."""
+        at = len(self.body) - _wire.SINCE.size
+        if self.kind != _wire.RELEASING_APPEND or upto <= _wire.SINCE.unpack_from(self.body, at)[0]:
+            return False
+        self.body = self.body[:at] + _wire.SINCE.pack(upto)
+        return True
 
     def failure(self, error: MetalogError) -> MetalogError:
         """Even a definite refusal speaks only for its own attempt. An earlier one may still be on its way."""
@@ -115,8 +131,10 @@ def append_batch(
     if_last: int | None = None,
     hold: Hold = False,
     release: bool = False,
+    since: int | None = None,
     timeout: float | None = None,
 ) -> Request[Appended]:
+    """With `since`, a result of `date`, it counts as a call that began then."""
     home = _tag(tag)
     records = [_record(home, *entry) for entry in entries]
     if not records:
@@ -126,7 +144,15 @@ def append_batch(
     joined = b"".join(records)
     if len(joined) > MAX_BATCH_BYTES:
         raise _too_large("the batch", len(joined), MAX_BATCH_BYTES)
-    return _append(joined, if_last, _change(hold, release), timeout)
+    request = _append(joined, if_last, _change(hold, release), timeout)
+    if since is not None:
+        request.since, request.keeps_date = max(checked_number("since", since), 1), True
+    return request
+
+
+def date(*, timeout: float | None = None) -> Request[int]:
+    """The trim point by which an append that began now would be dated."""
+    return Request(_wire.DATED_APPEND, _wire.ASK_DATE, _wire.trimmed_before_of, timeout)
 
 
 def read(
@@ -287,7 +313,12 @@ def _append(records: bytes, if_last: int | None, change: bytes, timeout: float |
         head = _APPEND.pack(len(records))
     else:
         head = _APPEND_IF.pack(True, checked_number("if_last", if_last), len(records))
-    return Request(_wire.DATED_APPEND, b"".join((head, records, change)), _wire.appended_of, timeout)
+    body = b"".join((head, records, change))
+    # A condition names the tag's newest record, so no hold can be younger than it.
+    if change != _wire.RELEASES or if_last is not None:
+        return Request(_wire.DATED_APPEND, body, _wire.appended_of, timeout)
+    request = Request(_wire.RELEASING_APPEND, body, _wire.appended_of, timeout)
+    return _dated(request, lambda upto: body + _wire.SINCE.pack(upto), None)
 
 
 def _read(
