@@ -6,6 +6,7 @@
 
 #include "common/wire/admin.h"
 #include "common/wire/connectivity.h"
+#include "common/wire/consent.h"
 #include "common/wire/feed.h"
 #include "common/wire/report.h"
 #include "common/wire/scan.h"
@@ -112,7 +113,8 @@ std::string describe_message(const World& world, const Message& message) {
           message) ||
       printer.print_as_one_of<raft::AppendEntriesReply, raft::Resign>(message) ||
       printer.print_as_one_of<Subscribe, CatchUp, Update, SnapshotPiece, HintsUp, HintsDown>(message) ||
-      printer.print_as_one_of<Probe, ProbeReply, Presence, NotLeading, Disconnected>(message) ||
+      printer.print_as_one_of<Probe, ProbeReply, Presence, NotLeading, Disconnected, AskSeen, Seen>(
+          message) ||
       printer.print_as_one_of<FenceRequest, FenceReply, RelayLoad, Report, AdminRequest, AdminReply>(message);
   return known ? printer.result() : text("type ", int{message.type}, ", ", message.body.size(), " bytes");
 }

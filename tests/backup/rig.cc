@@ -96,7 +96,9 @@ Status Rig::restore(SimCluster& target, const std::vector<const Node*>& except) 
                                  {.log = shape.log, .index = shape.index},
                                  nullptr,
                                  [&](Status status) { ending = std::move(status); }};
-  for (const Node& node : target.nodes()) node.crash();
+  for (const Node& node : target.nodes()) {
+    if (node.role() <= Role::kStorage || std::ranges::count(except, &node) == 0) node.crash();
+  }
   for (const Node& node : target.nodes()) {
     if (node.role() > Role::kStorage || std::ranges::count(except, &node) > 0) continue;
     for (Host* loop : node.loops) {

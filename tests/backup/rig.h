@@ -26,7 +26,8 @@ class Rig {
   // For a cluster that can be restored to. Each call gives another seed.
   ClusterOptions with_same_id(ClusterOptions shape);
   ClusterOptions same_shape() { return with_same_id(cluster.options()); }
-  // Stops the cluster, gives its sequencers and storage nodes the backup's data, and starts it.
+  // Stops the cluster, gives its sequencers and storage nodes the backup's data, and starts it. Those in
+  // `except` keep their disks or, if they have none, run on.
   Status restore(SimCluster& target, const std::vector<const Node*>& except = {});
   // Restores to a new cluster of this shape, and expects exactly the log up to the cut there.
   void expect_exact_restore(ClusterOptions shape);

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "common/wire/consent.h"
+
 namespace metalog::test {
 namespace {
 
@@ -47,6 +49,7 @@ Time Subscriber::poll() {
 
 void FakeStore::receive(Address from, const Message& message) {
   metalog_.receive(from, message);
+  if (const auto ask = message.as<wire::AskSeen>()) env_.send(from, wire::Seen{ask->asker});
   const auto batch = message.as<Replicate>();
   const auto found = batch ? replicas_.find(batch->shard) : replicas_.end();
   if (found == replicas_.end() || found->second.epoch != batch->epoch || knobs_.disk_full) return;

@@ -22,6 +22,7 @@ struct NotLeading {
   static constexpr uint8_t kType = 83;
   bool learner = false;
   bool hears_leader = false;
+  std::string obstacle;  // To an election, other than too few votes. For a person.
 };
 
 // Toward the leading sequencer, whenever it changes and every kPresenceInterval. A storage loop has its

@@ -185,7 +185,7 @@ Result<State> restored_state(const State& cut, const SequencerOptions& options) 
   }
   // The cut's incarnation must end exactly there, or these entries would pass for those that followed it
   // before.
-  const IncarnationId incarnation{std::max<uint64_t>(hash64(encoded(plan), cut.hash()), 1)};
+  const IncarnationId incarnation = id_for_restore(hash64(encoded(plan), cut.hash()));
   State state = cut;
   for (const Entry& entry : std::vector<Entry>{entry::NewIncarnation{incarnation},
                                                entry::Membership{options.members}, std::move(placement)}) {

@@ -26,10 +26,8 @@ void Applier::on_update(Address from, const wire::Update& update, bool streaming
 }
 
 bool Applier::check_incarnation(MetaIndex index, IncarnationId incarnation) {
-  if (incarnation != IncarnationId{} && index <= state_.index() &&
-      state_.incarnations().at(index).value_or(incarnation) != incarnation) {
+  if (index <= state_.index() && state_.incarnations().contradicts(incarnation, index))
     halt_on_other_history(text("they have another entry ", index));
-  }
   return !halted_;
 }
 
@@ -47,6 +45,7 @@ void Applier::apply(Bytes entry) {
   if (halted_) return;
   const Result<Change> change = state_.apply(entry);
   if (!change) return halt_on_other_history(change.failure().message);
+  if (!change->only_cut && outlives_a_restore(state_.index() - 1, state_)) return;
   CHECK(state_.tail() >= change->tail_before);
   tails_[state_.index().value % tails_.size()] = state_.tail();
   listener_.applied(entry, *change);
@@ -82,11 +81,20 @@ void Applier::install(Bytes snapshot) {
        next->tail() < state_.tail())) {
     return halt_on_other_history("a snapshot doesn't continue what this node has applied");
   }
+  if (outlives_a_restore(state_.index(), *next)) return;
   state_ = std::move(*next);
   if (!keeps_seq_ranges_) state_.stop_keeping_seq_ranges();
   tails_.fill(state_.tail());
   listener_.jumped();
   apply_early_entries();
+}
+
+// What it has applied may all be in the backup. But its sockets may hold requests that name later numbers.
+bool Applier::outlives_a_restore(MetaIndex applied, const State& next) {
+  if (applied == MetaIndex() || !next.incarnations().restored_after(applied)) return false;
+  halted_ = true;
+  env_.halt("the cluster was restored from a backup while this node ran: start it again");
+  return true;
 }
 
 void Applier::want(MetaIndex index, Address source) {

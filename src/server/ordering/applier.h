@@ -53,6 +53,8 @@ class Applier {
   void apply(Bytes entry);
   void apply_early_entries();
   void install(Bytes snapshot);
+  // Halts, and is true, if a restore lies between that entry and `next`.
+  bool outlives_a_restore(MetaIndex applied, const State& next);
   void ask_now(Address source);
 
   Env& env_;

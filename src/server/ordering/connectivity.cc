@@ -159,6 +159,8 @@ std::string Connectivity::outage() const {
       silent.push_back(member.name);
       continue;
     }
+    if (const std::string& obstacle = heard->second.state.obstacle; !obstacle.empty())
+      return text(member.name, " can't lead: ", obstacle);
     ++answering;
     led |= heard->second.state.hears_leader;
     if (heard->second.state.learner) learners.push_back(member.name);

@@ -51,17 +51,22 @@ void Feed::lost(Address peer) {
   connectivity_.lost(peer);
 }
 
-// A relay in another incarnation of the log may be ahead, or may have slept through a restore. Its entries
-// would then halt this node, and its term would hide the real leader. Only one that has the real log can give
-// a fence.
+// A publisher in another incarnation of the log may be ahead, or may have slept through a restore. Its
+// entries would then halt this node, and its term would hide the real leader. Only one that has the real log
+// can give a fence. A sequencer needs none while no one else serves.
 bool Feed::believes(Address publisher, IncarnationId incarnation) const {
-  return role_of(publisher) != Role::kRelay || incarnation == IncarnationId{} ||
-         incarnation == state().incarnations().current() ||
+  const bool unrivalled =
+      role_of(publisher) == Role::kSequencer && (!connected() || publisher == upstream_.current());
+  return unrivalled || incarnation == IncarnationId{} || incarnation == state().incarnations().current() ||
          std::ranges::find(unapplied_, publisher, &Fence::source) != unapplied_.end();
 }
 
 void Feed::on_update(Address from, const wire::Update& update) {
-  if (!believes(from, update.incarnation)) return upstream_.to_test().push_back(from);
+  if (!believes(from, update.incarnation)) {
+    if (role_of(from) == Role::kRelay) return upstream_.to_test().push_back(from);
+    if (update.term != Term()) fences_.request();
+    return;
+  }
   upstream_.on_update(from, update);
   const bool streaming = from == upstream_.current();
   if (streaming) tags_wanted_ = !update.tags_unwanted;

@@ -12,6 +12,17 @@
 
 namespace metalog {
 
+// A restore's incarnation has an even ID, and that of an election by all an odd one.
+inline IncarnationId id_for_restore(uint64_t bits) { return IncarnationId{(bits | 2) & ~uint64_t{1}}; }
+inline IncarnationId id_for_election(uint64_t bits) { return IncarnationId{bits | 1}; }
+
+// Which history a node has applied, and how far. All zero before the founding.
+struct Lineage {
+  IncarnationId incarnation{};
+  MetaIndex first;  // The entry that began it.
+  MetaIndex newest;
+};
+
 struct Incarnations {
   struct Incarnation {
     IncarnationId id{};
@@ -39,6 +50,17 @@ struct Incarnations {
   }
   bool reaches(IncarnationId id, SeqNum seq) const {
     return knows(id) && (id == current() || seq <= std::next(find(id))->tail_before);
+  }
+
+  // Whether that entry, which has been applied here, is known to be of another incarnation.
+  bool contradicts(IncarnationId id, MetaIndex index) const {
+    return id != IncarnationId{} && at(index).value_or(id) != id;
+  }
+  // Whether `metalog restore` began an incarnation after this entry.
+  bool restored_after(MetaIndex index) const {
+    return std::any_of(
+        std::ranges::upper_bound(kept, index, {}, &Incarnation::first), kept.end(),
+        [](const Incarnation& one) { return one.id == id_for_restore(static_cast<uint64_t>(one.id)); });
   }
 
   // The incarnation of an entry that has been applied. Empty if it is compacted.

@@ -85,6 +85,11 @@ Result<Change> State::apply(Bytes entry) {
   return Change{cut_.advances, cut_.linked, tail_before, only_cut};
 }
 
+Lineage State::lineage() const {
+  if (incarnations_.kept.empty()) return {};
+  return {incarnations_.current(), incarnations_.kept.back().first, index_};
+}
+
 void State::stop_keeping_seq_ranges() {
   keeps_seq_ranges_ = false;
   for (ShardState& shard : shards_) {

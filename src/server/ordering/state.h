@@ -101,6 +101,13 @@ class State {
   uint64_t origin() const { return origin_; }
   // The founding begins the first, whose ID is the origin.
   const Incarnations& incarnations() const { return incarnations_; }
+  Lineage lineage() const;
+  // Whether the other is certainly of another history. If its incarnation began after this State's last
+  // entry, only the other can tell.
+  bool has_parted_from(const Lineage& other) const {
+    return other.first <= index_ &&
+           incarnations_.contradicts(other.incarnation, std::min(index_, other.newest));
+  }
   Term term() const { return term_; }
   SeqNum tail() const { return tail_; }
   // Versions before 0.3.0 ordered the records up to this one, in cuts that had no completions.

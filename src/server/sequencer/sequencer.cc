@@ -14,6 +14,8 @@ namespace metalog {
 namespace {
 
 constexpr Duration kHandOverTimeout = 500ms;
+// Long enough for the others to elect a leader, from which it can copy the metalog.
+constexpr Duration kReadAgainAfter = 2s;
 
 class Sequencer final : public Actor {
  public:
@@ -33,10 +35,12 @@ class Sequencer final : public Actor {
   void receive(Address from, const Message& message) override {
     if (!started_) return;
     clock_.advance(env_.now);
-    if (message.type == wire::Subscribe::kType && role_of(from) == Role::kStorage)
+    if (message.type == wire::Subscribe::kType && role_of(from) == Role::kStorage) {
       seekers_.on_subscribe(from);
+      raft_.on_seeker(from);
+    }
     if (message.type == wire::Subscribe::kType && !raft_.serving())
-      env_.send(from, wire::NotLeading{!raft_.voter(), raft_.has_leader()});
+      env_.send(from, wire::NotLeading{!raft_.voter(), raft_.has_leader(), raft_.obstacle()});
     if (answer_probe(env_, log_.committed(), from, message)) return;
     if (const auto request = message.as<wire::FenceRequest>()) {
       ++fences_;
@@ -52,6 +56,8 @@ class Sequencer final : public Actor {
 
   Time poll() override {
     if (!started_) return give_up();
+    if (log_.unreadable() && log_.term() == Term() && env_.now - booted_at_ >= kReadAgainAfter)
+      env_.reboot("can't read the metalog");
     clock_.advance(env_.now);
     raft_.step();
     follow_role();
@@ -94,6 +100,8 @@ class Sequencer final : public Actor {
   void describe(Health& health) const override {
     if (!started_) {
       health.problem = started_.failure().message;
+    } else if (const std::string obstacle = raft_.obstacle(); !obstacle.empty()) {
+      health.problem = "no sequencer leads: " + obstacle;
     } else if (!raft_.has_leader()) {
       health.problem = "no sequencer leads: that takes a majority of voters, or else all the sequencers";
     } else if (!raft_.voter()) {
@@ -171,6 +179,7 @@ class Sequencer final : public Actor {
 
   Env& env_;
   const SequencerOptions options_;
+  const Time booted_at_ = env_.now;
   AwakeClock clock_;
   raft::Log log_;
   Result<FolderOwner> owner_;

@@ -38,8 +38,8 @@ std::optional<std::string> Anchor::objection(const State& state, bool current) c
   if (foreign_) return foreign_;
   if (saved_.origin == 0 || state.origin() == 0) return std::nullopt;
   if (state.origin() != saved_.origin) {
-    return "the sequencers have founded a new metalog, and this disk belongs to the one before: restore "
-           "their disks";
+    return "the sequencers have founded a new metalog, and this disk belongs to the one before: keep "
+           "it, and put back the sequencers' newest folders";
   }
   if (!current) return std::nullopt;
   if (state.tail() < saved_.tail) {
@@ -49,8 +49,16 @@ std::optional<std::string> Anchor::objection(const State& state, bool current) c
   // A restored metalog may have grown past that tail, with other records under the same epochs and offsets.
   if (saved_.incarnation == IncarnationId{} || state.incarnations().reaches(saved_.incarnation, saved_.index))
     return std::nullopt;
-  return "the sequencers' metalog was restored from a copy that is older than this disk: restore this folder "
-         "from the same backup, or empty it if its shards are healthy elsewhere";
+  return "the sequencers' metalog was restored from a copy that is older than this disk, which may have the "
+         "only copy of later records. To keep those, put back the sequencers' newest folders. To go on from "
+         "the "
+         "backup, run `metalog restore` here too, which sets this data aside";
+}
+
+// Version 1 names only the founding.
+wire::SeenEntry Anchor::seen() const {
+  if (known() && saved_.incarnation == IncarnationId{}) return {IncarnationId{saved_.origin}, MetaIndex(1)};
+  return {saved_.incarnation, saved_.index};
 }
 
 Time Anchor::poll(const State& state) {
@@ -59,6 +67,8 @@ Time Anchor::poll(const State& state) {
   // Epochs of the new incarnation may be given out again after a restore, so the disk must say that it has
   // seen it.
   if (std::exchange(incarnation_, point.incarnation) != point.incarnation) hurry();
+  // A sequencer's disk from before the change must get no consent to lead with the old members.
+  if (std::exchange(members_index_, state.members_index()) != state.members_index()) hurry();
   if (env_.now < save_at_) return save_at_;
   saving_ = true;
   save_at_ = env_.now + kSaveInterval;

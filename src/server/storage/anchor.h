@@ -3,6 +3,7 @@
 #pragma once
 
 #include "common/actor/env.h"
+#include "common/wire/consent.h"
 #include "server/ordering/state.h"
 
 namespace metalog::storage {
@@ -21,6 +22,8 @@ class Anchor {
   bool known() const { return saved_.origin != 0; }
   // Whether the disk says that it has seen this entry, so that no metalog without it is followed.
   bool covers(MetaIndex index) const { return saved_.index >= index; }
+  // The newest entry that the disk says it has seen.
+  wire::SeenEntry seen() const;
   // Saves at the next poll. Call it when a replica comes, since an older placement would delete it.
   void hurry() { save_at_ = {}; }
   // Call it every turn once the State has been accepted. Returns when to call it again.
@@ -39,7 +42,8 @@ class Anchor {
   Env& env_;
   Point saved_;
   std::optional<std::string> foreign_;  // The file is of another cluster or version.
-  IncarnationId incarnation_{};         // As of the last poll.
+  IncarnationId incarnation_{};         // These two are as of the last poll.
+  MetaIndex members_index_;
   bool saving_ = false;
   Time save_at_{};
 };

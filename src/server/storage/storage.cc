@@ -72,7 +72,12 @@ class Storage final : public Actor, private Feed::Listener {
       if (Replica* replica = find_for(*pull)) replica->on_backup_pull(from, *pull);
       return;
     }
-    if (!feed_.receive(from, message)) pass_to_replica(from, message);
+    if (const auto ask = message.as<wire::AskSeen>()) {
+      const Lineage applied = feed_.state().lineage();
+      return env_.send(from, wire::Seen{ask->asker, {applied.incarnation, applied.newest}, anchor_.seen()});
+    }
+    if (!feed_.receive(from, message) && is_stamped_by(message, feed_.state()))
+      pass_to_replica(from, message);
   }
 
   void lost(Address peer) override { feed_.lost(peer); }
@@ -445,6 +450,7 @@ class Storage final : public Actor, private Feed::Listener {
     report_.boot = env_.boot;
     report_.replaces = *replaces_;
     report_.applied = feed_.state().index();
+    report_.incarnation = feed_.state().incarnations().current();
     report_.leaving = leaving_;
     report_.disk_full = log_->full();
     report_.has_replaced_data = has_replaced_data_();

@@ -35,19 +35,11 @@ class Connectivity : public Story, public testing::WithParamInterface<size_t> {
     return sum;
   }
 
-  void carry_out(const wire::Command& command) {
-    for (int tries = 0; tries < 200; ++tries, cluster.run_for(50ms)) {
-      const auto completion = decode<wire::Completion>(engine(0).insist(command).text);
-      if (completion && completion->done) return;
-    }
-    ADD_FAILURE() << "a command didn't finish";
-  }
-
   // The old nodes end.
   void replace_all(Role role) {
     for (const Node* old : cluster.nodes(role)) {
-      carry_out(wire::AddCommand{cluster.add_node(role).member});
-      carry_out(wire::RemoveCommand{old->member.name});
+      carry_out(cluster, wire::AddCommand{cluster.add_node(role).member});
+      carry_out(cluster, wire::RemoveCommand{old->member.name});
       old->crash();
     }
   }

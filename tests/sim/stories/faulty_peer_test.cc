@@ -18,7 +18,8 @@ class FaultyPeer : public Story {
                       bytes.view()};
     for (const Node* follower : cluster.followers(0)) {
       peer.env().introduce(follower->member);
-      peer.send(follower->host().address(), storage::Replicate{batch});
+      peer.send(follower->host().address(),
+                storage::Replicate{.batch = batch, .stamp = storage::stamp_of(cluster.state())});
     }
     return batch.end();
   }

@@ -2,6 +2,14 @@
 
 namespace metalog::sim {
 
+void carry_out(SimCluster& cluster, const wire::Command& command) {
+  for (int tries = 0; tries < 200; ++tries, cluster.run_for(50ms)) {
+    const auto completion = decode<wire::Completion>(cluster.engine(0).insist(command).text);
+    if (completion && completion->done) return;
+  }
+  ADD_FAILURE() << "a command didn't finish";
+}
+
 Story::Story(const ClusterOptions& options) : cluster(options) {
   CHECK(cluster.settle());
   tag = cluster.tag_on(0);

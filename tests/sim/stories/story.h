@@ -15,6 +15,9 @@ using wire::ErrorCode;
 // The messages that carry a shard's entries from one replica to another.
 inline const std::vector<uint8_t> kEntries{storage::Replicate::kType, storage::Pulled::kType};
 
+// Repeats a change of members at engine 0 until it is done.
+void carry_out(SimCluster& cluster, const wire::Command& command);
+
 class Story : public testing::Test {
  protected:
   explicit Story(const ClusterOptions& options = {});

@@ -26,7 +26,8 @@ class Campaign {
 
   // Only the boots that the candidate's log admits count.
   bool won_by_voters(Address self, const Log& log) const;
-  // The boots of all, if they all granted. Otherwise empty.
+  // The boots of all, if they all granted, and every majority has one that could read its disk. Otherwise
+  // empty.
   std::vector<entry::Boot> won_by_all() const;
 
  private:
@@ -37,6 +38,7 @@ class Campaign {
     bool granted = false;
     bool voter = false;
     MetaIndex commit;
+    bool unreadable = false;
   };
 
   VoteRequest request_;

@@ -16,6 +16,8 @@ constexpr Duration kAskInterval = 15ms;
 // Pre-votes change nothing, so one round of them can stay open for a slow network.
 constexpr Duration kPreVoteLife = 1s;
 constexpr int kMaxDoublings = 5;
+// Among so few, one old disk is no minority.
+constexpr size_t kMostThatNeedConsent = 2;
 
 }  // namespace
 
@@ -60,7 +62,7 @@ void Raft::step_election() {
   const std::vector<entry::Boot> all = by_voters ? std::vector<entry::Boot>() : campaign_->won_by_all();
   if (by_voters || !all.empty()) {
     if (!request.pre) return take_office(all);
-    begin_vote();
+    if (by_voters || has_consent()) begin_vote();
   }
   if (clock_.now() >= ask_at_) {
     campaign_->ask(env_);
@@ -68,12 +70,25 @@ void Raft::step_election() {
   }
 }
 
+bool Raft::has_consent() {
+  if (sequencers_.size() > kMostThatNeedConsent) return true;
+  if (!consent_) {
+    Result<State> tip = log_.tip();
+    if (!tip) return true;  // It halts on taking office.
+    consent_.emplace(env_, std::move(*tip), setup_.founding);
+  }
+  return consent_->given();
+}
+
 void Raft::begin_pre_vote() {
   campaign_.reset();
   campaign_at_ = clock_.now() + kPreVoteLife;
   // Only a damaged message can have brought the last term.
   if (retired_ || log_.term() == Term::max() || std::ranges::count(sequencers_, env_.self) == 0) return;
-  campaign_.emplace(VoteRequest{log_.term() + 1, true, env_.boot, ++rounds_, log_.last_term(), log_.last()},
+  // The answers could bring a term, whose write would take the place of what it couldn't read.
+  if (log_.unreadable() && !voter_) return;
+  campaign_.emplace(VoteRequest{log_.term() + 1, true, env_.boot, ++rounds_, log_.last_term(), log_.last(),
+                                log_.committed().lineage()},
                     sequencers_);
   ask_at_ = clock_.now();
 }
@@ -89,6 +104,7 @@ void Raft::begin_vote() {
 }
 
 void Raft::on_vote_request(Address from, const VoteRequest& request) {
+  if (is_stranger(from, request.lineage)) return;
   const bool up_to_date =
       std::tuple(request.last_term, request.last) >= std::tuple(log_.last_term(), log_.last());
   if (request.pre) {
@@ -110,13 +126,20 @@ void Raft::on_vote_request(Address from, const VoteRequest& request) {
 }
 
 void Raft::on_vote_reply(Address from, const VoteReply& reply) {
-  if (reply.asker != env_.boot) return;
+  if (reply.asker != env_.boot || is_stranger(from, reply.lineage)) return;
   enter_term(reply.term);
   if (campaign_) campaign_->count(from, reply);
 }
 
 VoteReply Raft::vote_reply(const VoteRequest& request, bool granted) const {
-  return {log_.term(), request.boot, request.round, granted, voter_, env_.boot, log_.commit()};
+  return {log_.term(),
+          request.boot,
+          request.round,
+          granted,
+          voter_,
+          env_.boot,
+          log_.committed().lineage(),
+          log_.unreadable() && !voter_};
 }
 
 }  // namespace metalog::raft

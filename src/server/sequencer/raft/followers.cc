@@ -77,7 +77,8 @@ void Followers::send_to(Follower& follower) {
   if (listening && follower.sent < log_.base()) send_snapshot(follower);
 
   const MetaIndex previous = std::max(follower.sent, log_.base());
-  AppendEntries append{log_.term(), log_.commit(), previous, log_.hash_at(previous)};
+  AppendEntries append{
+      log_.term(), log_.commit(), previous, log_.hash_at(previous), {}, log_.committed().lineage()};
   // One that hasn't answered yet is most likely up to date, and a new leader's first entry is urgent.
   const bool untried = follower.heartbeat_at == Time{};
   if ((listening || untried) && follower.sent == previous) {
@@ -97,8 +98,9 @@ void Followers::send_snapshot(Follower& follower) {
   if (clock_.now() < follower.snapshot_at) return;
   const std::string snapshot = log_.committed().snapshot();
   for (size_t offset = 0; offset < snapshot.size(); offset += kMaxAppendBytes) {
-    env_.send(follower.address, Snapshot{log_.term(), snapshot.size(), offset,
-                                         Bytes(snapshot).substr(offset, kMaxAppendBytes)});
+    env_.send(follower.address,
+              Snapshot{log_.term(), snapshot.size(), offset, Bytes(snapshot).substr(offset, kMaxAppendBytes),
+                       log_.committed().lineage()});
   }
   follower.sent = log_.commit();
   follower.snapshot_at = clock_.now() + kSnapshotInterval;

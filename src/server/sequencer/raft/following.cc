@@ -5,8 +5,13 @@
 
 namespace metalog::raft {
 
-// False if the sender has been deposed, which it is then told.
-bool Raft::heed(Address from, Term term) {
+// False if the sender has been deposed, which it is then told, or leads another history. A voter has a
+// cluster to go on with. A learner's disk has just come back, and is the odd one out.
+bool Raft::heed(Address from, Term term, const Lineage& lineage) {
+  if (is_stranger(from, lineage)) {
+    if (!voter_) halt_on_other_history(from);
+    return false;
+  }
   if (term < log_.term()) {
     env_.send(from, append_reply());
     return false;
@@ -17,6 +22,7 @@ bool Raft::heed(Address from, Term term) {
     return false;
   }
   campaign_.reset();
+  consent_.reset();
   following_ = true;
   fruitless_terms_ = 0;
   leader_ = from;
@@ -27,14 +33,23 @@ bool Raft::heed(Address from, Term term) {
   return true;
 }
 
+// Its entries have shown what its lineage couldn't. Within one incarnation, no restore explains that.
+void Raft::shun_leader(Address from, const Lineage& lineage) {
+  if (!voter_ || log_.committed().incarnations().knows(lineage.incarnation))
+    return halt_on_other_history(from);
+  shunned_ = lineage.incarnation;
+  following_ = false;
+  miss_leader();
+}
+
 void Raft::on_append(Address from, const AppendEntries& append) {
-  if (!heed(from, append.term)) return;
+  if (!heed(from, append.term, append.lineage)) return;
   if (append.previous > log_.last()) {
     resend_after_ = log_.last();
     return;
   }
   if (append.previous >= log_.base() && log_.hash_at(append.previous) != append.previous_hash) {
-    if (append.previous <= log_.commit()) return halt_on_other_history(from);
+    if (append.previous <= log_.commit()) return shun_leader(from, append.lineage);
     resend_after_ = log_.commit();
     return;
   }
@@ -42,7 +57,7 @@ void Raft::on_append(Address from, const AppendEntries& append) {
   for (const Bytes entry : append.entries) {
     if (++index <= log_.base()) continue;
     if (index <= log_.commit()) {
-      if (log_.at(index) != entry) return halt_on_other_history(from);
+      if (log_.at(index) != entry) return shun_leader(from, append.lineage);
       continue;
     }
     const bool replaces = index <= log_.last() && log_.at(index) != entry;
@@ -56,7 +71,7 @@ void Raft::on_append(Address from, const AppendEntries& append) {
 }
 
 void Raft::on_snapshot(Address from, const Snapshot& snapshot) {
-  if (!heed(from, snapshot.term)) return;
+  if (!heed(from, snapshot.term, snapshot.lineage)) return;
   owes_reply_ = true;
   if (snapshot.offset_bytes == 0) snapshot_.clear();
   if (snapshot.offset_bytes != snapshot_.size()) return;
@@ -65,9 +80,9 @@ void Raft::on_snapshot(Address from, const Snapshot& snapshot) {
   // Its checksum fails if the pieces are of two snapshots.
   Result<State> state = State::from_snapshot(std::exchange(snapshot_, {}));
   if (!state || state->index() <= log_.commit()) return;
-  if (log_.commit() > MetaIndex() && state->origin() != log_.committed().origin()) {
-    return halt_on_other_history(from);
-  }
+  const State& own = log_.committed();
+  if (own.index() > MetaIndex() && (state->origin() != own.origin() || state->has_parted_from(own.lineage())))
+    return shun_leader(from, state->lineage());
   const MetaIndex index = state->index();
   // Entries that follow a matching one may have been acknowledged, so they must stay.
   if (index > log_.last() || log_.hash_at(index) != state->hash()) {
@@ -99,7 +114,8 @@ AppendEntriesReply Raft::append_reply() const {
           .commit = log_.commit(),
           .commit_hash = log_.committed().hash(),
           .resend_after = resend_after_,
-          .wall_clock_ms = env_.wall_clock_ms()};
+          .wall_clock_ms = env_.wall_clock_ms(),
+          .lineage = log_.committed().lineage()};
 }
 
 void Raft::acknowledge() {

@@ -15,20 +15,17 @@ void Raft::take_office(const std::vector<entry::Boot>& elected_by_all) {
   CHECK((voted_for_ == entry::Boot{env_.self, env_.boot}));
   CHECK(elected_by_all.empty() ? voter_ : elected_by_all.size() == sequencers_.size());
   campaign_.reset();
-  State tip = log_.committed();
-  while (tip.index() < log_.last()) {
-    const Result<Change> change = tip.apply(log_.at(tip.index() + 1));
-    if (!change) return env_.halt(change.failure().message);
-  }
+  Result<State> tip = log_.tip();
+  if (!tip) return env_.halt(tip.failure().message);
   leader_ = env_.self;
-  office_.emplace(Office{std::move(tip), Followers(env_, clock_, log_, elected_by_all), MetaIndex::max(),
+  office_.emplace(Office{std::move(*tip), Followers(env_, clock_, log_, elected_by_all), MetaIndex::max(),
                          clock_.now(), !elected_by_all.empty()});
   office_->followers.set_members(sequencers_);
   if (log_.last() == MetaIndex()) {
     propose(setup_.founding());
   } else if (!elected_by_all.empty()) {
     // Every restore ends in an election by all. This goes first, so that no voter's log lacks it.
-    propose(entry::NewIncarnation{IncarnationId{env_.random.next() | 1}});
+    propose(entry::NewIncarnation{id_for_election(env_.random.next())});
   }
   office_->first = propose(entry::TermStart{elected_by_all});
   env_.log(Severity::kInfo,
@@ -59,13 +56,14 @@ void Raft::step_office() {
 }
 
 void Raft::on_append_reply(Address from, const AppendEntriesReply& reply) {
-  enter_term(reply.term);
+  const bool stranger = is_stranger(from, reply.lineage);
+  if (!stranger) enter_term(reply.term);
   if (!leading() || reply.term != log_.term() || followers().find(from) == nullptr) return;
-  if (reply.commit > log_.last() ||
+  if (stranger || reply.commit > log_.last() ||
       (reply.commit >= log_.base() && log_.hash_at(reply.commit) != reply.commit_hash)) {
-    if (reply.voter || awaits_all()) return halt_on_other_history(from);
-    // The voters do without this disk, which may be the only one that was restored. It halts by itself once
-    // it is sent the entry that differs.
+    if (!stranger && (reply.voter || awaits_all())) return halt_on_other_history(from);
+    // The voters do without this disk, which may be the only one that was restored. It finds that out once it
+    // is sent the entry that differs.
     return office_->followers.on_reply(from, reply, false);
   }
   // A late reply from a boot that has ended can't name the boot that came after it.

@@ -61,6 +61,14 @@ std::optional<Entry> Log::change_at(MetaIndex index) const {
   return is_cut(at(index)) ? std::nullopt : decode_entry(at(index));
 }
 
+Result<State> Log::tip() const {
+  State tip = committed_;
+  while (tip.index() < last()) {
+    if (const Result<Change> change = tip.apply(at(tip.index() + 1)); !change) return change.failure();
+  }
+  return tip;
+}
+
 std::vector<Member> Log::members() const {
   for (MetaIndex index = last(); index > commit(); index = index - 1) {
     const std::optional<Entry> entry = change_at(index);

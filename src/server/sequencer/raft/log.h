@@ -19,6 +19,8 @@ class Log {
   Log(Env& env, LogOptions options);
   // Blocking, and called first. Damage only shortens the log. See LogFile::recover.
   Status recover();
+  // It began empty, since a read failed. Its first write takes the place of what it couldn't read.
+  bool unreadable() const { return file_.unreadable(); }
 
   Term term() const { return term_; }
   Term durable_term() const { return durable_.term; }
@@ -39,6 +41,8 @@ class Log {
   uint64_t hash_at(MetaIndex index) const { return index == base_ ? base_hash_ : header_of(at(index)).hash; }
   Term last_term() const { return entries_.empty() ? committed_.term() : header_of(entries_.back()).term; }
   const State& committed() const { return committed_; }
+  // The State after the last entry, committed or not.
+  Result<State> tip() const;
   // As of the last entry, committed or not. Empty before the founding.
   std::vector<Member> members() const;
   // Whether a committed entry names this boot, and no later entry names another in its place. The voter may

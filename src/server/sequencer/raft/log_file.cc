@@ -12,6 +12,7 @@ constexpr uint32_t kMagic = 0x5145534d;  // "MSEQ"
 constexpr uint32_t kVersion = 5;
 constexpr uint32_t kOldestVersion = 1;  // Older ones only lack some kinds of entries, and a snapshot's end.
 constexpr size_t kMaxWritesInFlight = 4;
+constexpr int kReadAttempts = 4;
 
 // On disk a u64 checksum of it comes first, and zeros follow up to the next block.
 struct Chunk {
@@ -42,27 +43,49 @@ std::optional<Chunk> take_chunk(Bytes& in) {
   return chunk;
 }
 
+// The blocks up to the first that can't be read.
+Bytes read_prefix(File& file, std::span<char> blocks) {
+  size_t size_bytes = blocks.empty() || file.read(0, blocks) ? blocks.size() : 0;
+  for (int failures = 0; size_bytes < blocks.size() && failures < kReadAttempts;) {
+    const bool read = file.read(size_bytes, blocks.subspan(size_bytes, kBlockBytes)).ok();
+    failures = read ? 0 : failures + 1;
+    size_bytes += read ? kBlockBytes : 0;
+  }
+  return {blocks.data(), size_bytes};
+}
+
+// Whether these bytes may be the start of a chunk that follows one with this nonce, or of a first one.
+bool may_begin_chunk(Bytes in, std::optional<uint64_t> nonce) {
+  struct Start {
+    uint64_t checksum = 0;
+    FileFormat format;
+    uint64_t generation = 0;
+    uint64_t nonce = 0;
+  } start;
+  return !take(in, start) || (start.format.magic == kMagic && start.nonce == nonce.value_or(start.nonce));
+}
+
 struct Content {
   uint64_t generation = 0;
   std::vector<std::string> bodies;
+  bool cut_short = false;  // By a read that failed.
 };
 
-// What can't be read counts as lost: the other sequencers have it.
 Result<Content> read_content(File& file, uint64_t size_bytes, ClusterId cluster) {
   BlockMemory memory;
-  const std::span<char> blocks = allocate_zeros(memory, size_bytes);
-  if (blocks.empty() || !file.read(0, blocks)) return Content{};
-  Bytes rest(blocks.data(), blocks.size());
+  Bytes rest = read_prefix(file, allocate_zeros(memory, size_bytes));
+  const bool whole = rest.size() == size_bytes;
   const std::optional<Chunk> first = take_chunk(rest);
-  if (!first) return Content{};
+  if (!first) return Content{.cut_short = !whole && may_begin_chunk(rest, std::nullopt)};
   const uint32_t readable = std::clamp(first->version, kOldestVersion, kVersion);
   const Status own = check_format({first->magic, first->version, first->cluster}, {kMagic, readable, cluster},
                                   "the metalog on this disk");
   if (!own) return own.failure();
   Content content{.generation = first->generation};
-  for (auto chunk = first; chunk && chunk->nonce == first->nonce; chunk = take_chunk(rest)) {
+  std::optional<Chunk> chunk = first;
+  for (; chunk && chunk->nonce == first->nonce; chunk = take_chunk(rest))
     content.bodies.emplace_back(chunk->body);
-  }
+  content.cut_short = !whole && !chunk && may_begin_chunk(rest, first->nonce);
   return content;
 }
 
@@ -84,7 +107,7 @@ LogFile::LogFile(Env& env, size_t file_bytes, std::function<void()> on_durable)
     : env_(env), file_bytes_(whole_blocks(file_bytes)), on_durable_(std::move(on_durable)) {}
 
 Result<std::vector<std::string>> LogFile::recover() {
-  std::vector<std::string> newest;
+  std::array<Content, 2> contents;
   for (size_t i = 0; i < files_.size(); ++i) {
     auto file = env_.disk().open(text("metalog-", i), {.create = true, .direct = true});
     if (!file) return file.failure();
@@ -97,13 +120,20 @@ Result<std::vector<std::string>> LogFile::recover() {
     // What the last boot wrote may read back and not be durable yet.
     if (Status status = fill_and_sync(*files_[i], usable_bytes, file_bytes_); !status)
       return status.failure();
-    if (content->generation <= generation_) continue;
-    generation_ = content->generation;
+    contents[i] = std::move(*content);
+    if (contents[i].generation <= generation_) continue;
+    generation_ = contents[i].generation;
     current_ = i;
-    newest = std::move(content->bodies);
   }
   if (Status status = env_.disk().sync_folder(); !status) return status.failure();
-  return newest;
+  for (size_t i = 0; i < files_.size(); ++i) {
+    const bool may_be_newest = contents[i].generation == 0 || contents[i].generation == generation_;
+    if (!contents[i].cut_short || !may_be_newest) continue;
+    unreadable_ = true;
+    current_ = 1 - i;
+    return std::vector<std::string>();
+  }
+  return std::move(contents[current_].bodies);
 }
 
 bool LogFile::can_write(bool checkpoint) const {

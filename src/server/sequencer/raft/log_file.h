@@ -17,7 +17,10 @@ class LogFile {
 
   // Blocking, and called first. Returns the newest sound checkpoint and the sound chunks that follow it,
   // all durable. Fails with EPROTO if the files are of another cluster or version.
+  // Returns nothing if a read fails that may have been of the newest.
   Result<std::vector<std::string>> recover();
+  // That was so. The first write then goes to that file.
+  bool unreadable() const { return unreadable_; }
 
   // The next write has to be a checkpoint.
   bool needs_checkpoint() const { return offset_ >= limit_; }
@@ -38,6 +41,7 @@ class LogFile {
   const std::function<void()> on_durable_;
   std::array<std::shared_ptr<File>, 2> files_;
   size_t current_ = 1;
+  bool unreadable_ = false;
   uint64_t generation_ = 0;
   uint64_t nonce_ = 0;
   uint64_t offset_ = 0;

@@ -1,8 +1,9 @@
-// What sequencers say to each other.
+// What sequencers say to each other. A `lineage` is that of the sender's committed entries.
 #pragma once
 
 #include "common/wire/address.h"
 #include "common/wire/message.h"
+#include "server/ordering/incarnations.h"
 
 namespace metalog::raft {
 
@@ -14,6 +15,7 @@ struct VoteRequest {
   uint64_t round = 0;
   Term last_term;
   MetaIndex last;
+  Lineage lineage;
 };
 
 struct VoteReply {
@@ -24,7 +26,8 @@ struct VoteReply {
   bool granted = false;
   bool voter = false;
   BootId boot{};
-  MetaIndex commit;
+  Lineage lineage;
+  bool unreadable = false;  // It couldn't read its disk, which may have entries that its log lacks.
 };
 
 // With no entries it is a heartbeat.
@@ -35,6 +38,7 @@ struct AppendEntries {
   MetaIndex previous;
   uint64_t previous_hash = 0;
   std::vector<Bytes> entries;
+  Lineage lineage;
 };
 
 // For a follower that needs entries that the leader has dropped. A snapshot's pieces are sent in a row.
@@ -44,6 +48,7 @@ struct Snapshot {
   uint64_t total_bytes = 0;
   uint64_t offset_bytes = 0;
   Bytes piece;
+  Lineage lineage;
 };
 
 // Answers both. It is absolute, so it may be lost, repeated or late.
@@ -59,6 +64,7 @@ struct AppendEntriesReply {
   uint64_t commit_hash = 0;
   std::optional<MetaIndex> resend_after;  // An AppendEntries didn't fit.
   uint64_t wall_clock_ms = 0;
+  Lineage lineage;
 };
 
 // The leader gives up. The successor, if there is one, campaigns with no pre-vote.

@@ -3,6 +3,12 @@
 #include <algorithm>
 
 namespace metalog::raft {
+namespace {
+
+// A sequencer without a leader asks for votes several times in this.
+constexpr Duration kStrangerShownFor = 3s;
+
+}  // namespace
 
 Raft::Raft(Env& env, const AwakeClock& clock, Log& log, Setup setup)
     : env_(env), clock_(clock), log_(log), setup_(std::move(setup)) {
@@ -15,6 +21,10 @@ Raft::Raft(Env& env, const AwakeClock& clock, Log& log, Setup setup)
 }
 
 bool Raft::receive(Address from, const Message& message) {
+  if (const auto seen = message.as<wire::Seen>(); seen && seen->asker == env_.boot) {
+    if (consent_) consent_->on_answer(from, *seen);
+    return true;
+  }
   if (role_of(from) != Role::kSequencer || from == env_.self) return false;
   if (const auto append = message.as<AppendEntries>()) {
     on_append(from, *append);
@@ -36,6 +46,18 @@ bool Raft::receive(Address from, const Message& message) {
 
 void Raft::lost(Address peer) {
   if (following_ && peer == leader_ && has_leader()) miss_leader();
+}
+
+void Raft::on_seeker(Address loop) const {
+  if (consent_) env_.send(loop, wire::AskSeen{env_.boot});
+}
+
+std::string Raft::obstacle() const {
+  if (has_leader()) return "";
+  if (log_.unreadable() && !voter_) return "it can't read its metalog, and too few others have theirs";
+  if (stranger_ != Address{} && clock_.now() - stranger_heard_ < kStrangerShownFor)
+    return describe_stranger(stranger_);
+  return consent_ ? consent_->obstacle() : "";
 }
 
 void Raft::step() {
@@ -82,6 +104,7 @@ void Raft::enter_term(Term term) {
   ++fruitless_terms_;
   voted_for_.reset();
   unsent_vote_.reset();
+  consent_.reset();
   following_ = false;
   leader_heard_ = Time{};
   matched_ = acknowledged_ = MetaIndex();
@@ -134,11 +157,21 @@ void Raft::follow_admission() {
   }
 }
 
-void Raft::halt_on_other_history(Address peer) {
+bool Raft::is_stranger(Address from, const Lineage& lineage) {
+  const bool shunned = shunned_ != IncarnationId{} && lineage.incarnation == shunned_;
+  if (!shunned && !log_.committed().has_parted_from(lineage)) return false;
+  if (stranger_ == Address{} || clock_.now() - stranger_heard_ >= kStrangerShownFor)
+    env_.log(Severity::kWarning, describe_stranger(from));
+  stranger_ = from;
+  stranger_heard_ = clock_.now();
+  return true;
+}
+
+std::string Raft::describe_stranger(Address peer) const {
   const Member* member = log_.committed().member_at(peer);
-  env_.halt(text("sequencer ", member != nullptr ? member->name : text(peer),
-                 " has committed a different metalog: only some sequencers were restored from a backup, "
-                 "or most of their disks were lost"));
+  return text("sequencer ", member != nullptr ? member->name : text(peer),
+              " has a different metalog: only some sequencers were restored from a backup, or most of their "
+              "disks were lost");
 }
 
 }  // namespace metalog::raft

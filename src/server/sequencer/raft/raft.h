@@ -6,6 +6,9 @@
 //
 // Two processes may run under one name, and both think that they are voters. So a vote, an acknowledgement or
 // a fence reply counts only if it is from the boot that the counting sequencer's log admits.
+//
+// A restore begins a second history under the same names, and its terms and lengths say nothing about the
+// first's. So nothing is taken from a sequencer whose committed entries have parted from this one's.
 #pragma once
 
 #include <functional>
@@ -13,6 +16,7 @@
 
 #include "common/wire/feed.h"
 #include "server/sequencer/raft/campaign.h"
+#include "server/sequencer/raft/consent.h"
 #include "server/sequencer/raft/followers.h"
 
 namespace metalog::raft {
@@ -21,7 +25,7 @@ class Raft {
  public:
   struct Setup {
     std::vector<Member> members;                 // Until the log has some.
-    std::function<Entry()> founding;             // For a leader that finds the log empty.
+    std::function<entry::Founding()> founding;   // For a leader that finds the log empty.
     std::function<void(Bytes entry)> on_commit;  // After the committed State has applied it.
   };
 
@@ -31,6 +35,8 @@ class Raft {
   // False if the message isn't one of Raft's.
   bool receive(Address from, const Message& message);
   void lost(Address peer);
+  // A storage loop looks for a leader, so it can be asked for its consent.
+  void on_seeker(Address loop) const;
   // A turn ends with `step`, then any proposals, then `flush`, which returns the next deadline.
   void step();
   Time flush();
@@ -41,6 +47,8 @@ class Raft {
   bool serving() const { return leading() && log_.commit() >= office_->first; }
   // Whether it leads or has lately heard from a leader.
   bool has_leader() const;
+  // What keeps it from being elected, other than too few votes, for a person. Empty if nothing does.
+  std::string obstacle() const;
   // The newest known, perhaps of an earlier term.
   Address leader() const { return leader_; }
   const Log& log() const { return log_; }
@@ -78,10 +86,13 @@ class Raft {
   void read_members();
   void commit_to(MetaIndex index);
   void follow_admission();
-  void halt_on_other_history(Address peer);
+  bool is_stranger(Address from, const Lineage& lineage);
+  std::string describe_stranger(Address peer) const;
+  void halt_on_other_history(Address peer) { env_.halt(describe_stranger(peer)); }
 
   // following.cc
-  bool heed(Address from, Term term);
+  bool heed(Address from, Term term, const Lineage& lineage);
+  void shun_leader(Address from, const Lineage& lineage);
   void on_append(Address from, const AppendEntries& append);
   void on_snapshot(Address from, const Snapshot& snapshot);
   void on_resign(Address from, const Resign& resign);
@@ -94,6 +105,7 @@ class Raft {
   void wait_for_leader();
   void miss_leader();
   void step_election();
+  bool has_consent();
   void begin_pre_vote();
   void begin_vote();
   void on_vote_request(Address from, const VoteRequest& request);
@@ -120,6 +132,7 @@ class Raft {
   std::optional<entry::Boot> voted_for_ = entry::Boot{};
   std::optional<VoteRequest> unsent_vote_;  // Granted, and waiting for the term to be durable.
   std::optional<Campaign> campaign_;
+  std::optional<Consent> consent_;  // While its election waits for that.
   uint64_t rounds_ = 0;
   Time campaign_at_{};
   Time ask_at_{};
@@ -134,6 +147,10 @@ class Raft {
   bool owes_reply_ = false;
   MetaIndex acknowledged_;
   Time acknowledged_at_{};
+
+  IncarnationId shunned_{};  // One whose leader has sent what doesn't continue this log.
+  Address stranger_{};       // The last sequencer of another history that was heard,
+  Time stranger_heard_{};    // and when.
 
   std::optional<Office> office_;
 };

@@ -64,10 +64,9 @@ MarkerCopy::Stage MarkerCopy::poll() {
   if (context_.due(heard_at_ + kPatience + way)) return Stage::kFailed;
   if (context_.due(ask_at_) && !file.congested()) {
     if (cursor_) {
-      context_.env.send(source_, PullMarkers{shard_, base_.extent.length, *cursor_});
+      context_.send(source_, PullMarkers{shard_, base_.extent.length, *cursor_});
     } else {
-      context_.env.send(source_,
-                        PullHeld{shard_, base_.extent.length, source_holds_.file.number, file.end()});
+      context_.send(source_, PullHeld{shard_, base_.extent.length, source_holds_.file.number, file.end()});
     }
     ask_at_ = context_.env.now + kResendTime + way;
     context_.wake_at(ask_at_);

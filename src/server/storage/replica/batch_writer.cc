@@ -47,7 +47,7 @@ void BatchWriter::flush() {
 void BatchWriter::replicate(const Batch& batch) {
   for (const Address replica : replica_log_.ordering().replicas) {
     if (replica != context_.env.self)
-      context_.env.send(replica, Replicate{batch, context_.state().erasures().count()});
+      context_.send(replica, Replicate{batch, context_.state().erasures().count()});
   }
 }
 

@@ -18,6 +18,7 @@
 #include "server/storage/reads/disk_line.h"
 #include "server/storage/reads/live_records.h"
 #include "server/storage/replica/known_owners.h"
+#include "server/storage/replica/stamp.h"
 
 namespace metalog::storage {
 
@@ -63,7 +64,7 @@ struct Context {
 
   template <class T>
   void send(Address to, const T& message) {
-    append_message(to == env.self ? to_self : env.outbox.stream_to(to), message);
+    append_stamped(to == env.self ? to_self : env.outbox.stream_to(to), message, state());
   }
   // For a message about links, to a replica of `shard`. Returns the way that it took.
   template <class T>

@@ -1,10 +1,12 @@
-// What storage loops send each other. Each message opens with the shard that it is for.
+// What storage loops send each other. Each message opens with the shard that it is for, and ends with a
+// Stamp.
 #pragma once
 
 #include "common/wire/batch.h"
 #include "server/storage/holds/holds.h"
 #include "server/storage/links/link_router.h"
 #include "server/storage/replica/entry.h"
+#include "server/storage/replica/stamp.h"
 
 namespace metalog::storage {
 
@@ -41,6 +43,7 @@ struct Replicate {
   static constexpr uint8_t kType = 48;
   Batch batch;
   uint64_t erasures = 0;  // How many the sender knows of.
+  Stamp stamp{};
 };
 
 struct Pull {
@@ -48,6 +51,7 @@ struct Pull {
   ShardId shard = 0;
   Offset from;
   uint32_t limit_bytes = 0;  // The answer ends at the first batch that takes it past this.
+  Stamp stamp{};
 };
 
 struct Pulled {
@@ -62,6 +66,7 @@ struct Pulled {
   SeqNum ids_lost_before;  // As in the sender's HoldPoints.
   uint64_t erasures = 0;   // How many the sender knows of.
   bool busy = false;       // The sender has little time to spare.
+  Stamp stamp{};
 };
 
 // Markers stand in for the deleted part of a log.
@@ -70,6 +75,7 @@ struct PullMarkers {
   ShardId shard = 0;
   Offset base;
   TagKey cursor;
+  Stamp stamp{};
 };
 
 struct PulledMarkers {
@@ -81,6 +87,7 @@ struct PulledMarkers {
   std::optional<TagKey> next;
   std::vector<Marker> markers;
   SeqNum forgotten_before;  // The sender may lack forgotten tags' markers below this.
+  Stamp stamp{};
 };
 
 // The held file stands in for the held records of that part. It is copied after the markers.
@@ -90,6 +97,7 @@ struct PullHeld {
   Offset base;
   uint64_t file = 0;  // The number that the last page gave,
   uint64_t from = 0;  // and how many of that file's bytes the asker has.
+  Stamp stamp{};
 };
 
 struct PulledHeld {
@@ -103,6 +111,7 @@ struct PulledHeld {
   Bytes chunks;
   SavedOutcomes outcomes;  // On the last page, those of the records below the base.
   uint64_t erasures = 0;   // How many the sender knows of.
+  Stamp stamp{};
 };
 
 // For a held record that the asker's own disk has lost. A peer that lacks it too doesn't answer.
@@ -111,6 +120,7 @@ struct PullCopy {
   ShardId shard = 0;
   TagKey tag;
   SeqNum seq;  // Zero asks for the tag's name.
+  Stamp stamp{};
 };
 
 struct PulledCopy {
@@ -120,6 +130,7 @@ struct PulledCopy {
   SeqNum seq;
   Bytes content;          // The record's entry, or the name.
   uint64_t erasures = 0;  // How many the sender knows of.
+  Stamp stamp{};
 };
 
 struct AddLink {
@@ -130,6 +141,7 @@ struct AddLink {
   Way way = Way::kDirect;
   uint64_t erasures = 0;  // How many its sender knew of. None of those covers it.
   wire::Timestamp sent;
+  Stamp stamp{};
 };
 
 struct LinkAdded {
@@ -141,6 +153,7 @@ struct LinkAdded {
   Claim claim;                  // If it was appended. The link is the last entry that this covers.
   Way way = Way::kDirect;       // The request's two fields.
   wire::Timestamp sent;
+  Stamp stamp{};
 };
 
 // To a home's primary, from a shard with links that have been open for long.
@@ -149,6 +162,7 @@ struct AskEnded {
   ShardId home = 0;
   ShardId shard = 0;
   Way way = Way::kDirect;
+  Stamp stamp{};
 };
 
 struct AttemptRange {
@@ -164,6 +178,7 @@ struct TellEnded {
   Epoch epoch;
   std::vector<AttemptRange> ended;
   SeqNum latest;
+  Stamp stamp{};
 };
 
 // For a link that a version before 0.3.0 left open: whether its record is among those that no cut has listed.
@@ -175,6 +190,7 @@ struct AskOutcome {
   Attempt attempt;
   TagKey home_tag;
   uint32_t id_hash = 0;
+  Stamp stamp{};
 };
 
 struct TellOutcome {
@@ -184,6 +200,7 @@ struct TellOutcome {
   Attempt attempt;
   Outcome outcome;       // Without a number if it isn't,
   MetaIndex dropped_by;  // or if the link was closed by this entry of the metalog.
+  Stamp stamp{};
 };
 
 // From a backup, which copies a shard as a new replica would. It is no member, so it may have outlived a

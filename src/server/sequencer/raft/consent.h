@@ -1,0 +1,37 @@
+// An election by all outvotes an old disk only if "all" are today's sequencers, and those are read from the
+// very disk that is in doubt. A cluster may have grown since it had one or two. So such an election, and such
+// a founding, needs the *consent* of f+1 replicas of one shard: none of them has seen an entry that the
+// candidate lacks. At least one has a current disk.
+#pragma once
+
+#include <functional>
+#include <set>
+
+#include "common/actor/env.h"
+#include "common/wire/consent.h"
+#include "server/ordering/state.h"
+
+namespace metalog::raft {
+
+class Consent {
+ public:
+  // `tip` is at the end of the candidate's log. If that is empty, the replicas are those of `founding`.
+  Consent(Env& env, State tip, const std::function<entry::Founding()>& founding);
+
+  void on_answer(Address loop, const wire::Seen& seen);
+  bool given() const { return given_; }
+  // Why not, for a person.
+  std::string obstacle() const;
+
+ private:
+  bool has(const wire::SeenEntry& entry) const;
+
+  Env& env_;
+  const State tip_;
+  entry::Founding placement_;  // Only its f and its replicas count.
+  std::set<Address> consenting_;
+  bool refused_ = false;
+  bool given_ = false;
+};
+
+}  // namespace metalog::raft

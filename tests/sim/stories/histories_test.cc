@@ -1,0 +1,216 @@
+// No node takes data, votes or a halt from another history: one that a restore has taken back, or one that an
+// old disk would begin. Restores break the promises on purpose, so these stories do without the checker.
+#include "server/sequencer/raft/messages.h"
+#include "sim/stories/story.h"
+
+namespace metalog::sim {
+namespace {
+
+using testing::HasSubstr;
+
+class Histories : public testing::Test {
+ protected:
+  using Disks = std::map<Host*, Folder>;
+  struct Overheard {
+    Host* from = nullptr;
+    Address to{};
+    uint8_t type = 0;
+    std::string body;
+  };
+
+  explicit Histories(const ClusterOptions& options = {.shards = 1, .snapshot_every_entries = 10})
+      : cluster(options) {
+    EXPECT_TRUE(cluster.settle());
+    append("before", 3);
+  }
+
+  void append(const std::string& stem, size_t count) {
+    for (size_t i = 0; i < count; ++i)
+      ASSERT_TRUE(cluster.engine(0).insist(append_of("tag", text(stem, i), {.data = stem})).ok());
+  }
+
+  Disks copy_disks() {
+    Disks disks;
+    for (const Role role : {Role::kSequencer, Role::kStorage}) {
+      for (Host* host : cluster.hosts(role)) disks[host] = host->disk().backup();
+    }
+    return disks;
+  }
+
+  void restart_with(const Disks& disks) {
+    for (const Node& node : cluster.nodes()) node.crash();
+    cluster.run_for(10ms);
+    for (const auto& [host, folder] : disks) host->disk().restore(folder);
+    for (const Node& node : cluster.nodes()) node.boot();
+    cluster.run_for(1s);
+  }
+
+  std::vector<Overheard> overhear(const Match& match, const std::function<void()>& story) {
+    std::vector<Overheard> heard;
+    const size_t ear =
+        cluster.network().add_filter([&](const Host& from, const Host& to, const Message& message) {
+          if (match(from, to, message))
+            heard.push_back(
+                {&cluster.host_at(from.address()), to.address(), message.type, std::string(message.body)});
+          return Treatment::kDeliver;
+        });
+    story();
+    cluster.network().remove_filter(ear);
+    EXPECT_THAT(heard, testing::Not(IsEmpty()));
+    return heard;
+  }
+
+  // As if from processes of the old history that still run under these names.
+  void replay(const std::vector<Overheard>& heard) {
+    for (const Overheard& one : heard) one.from->send(one.to, Message{one.type, one.body});
+    cluster.run_for(500ms);
+  }
+
+  void expect_no_halt() {
+    for (const Node& node : cluster.nodes()) EXPECT_EQ(node.host().halt_reason(), std::nullopt);
+  }
+
+  SimCluster cluster;
+};
+
+TEST_F(Histories, AnOldPrimaryPushesNoBatchIntoARestoredFollower) {
+  const Disks backup = copy_disks();
+  restart_with(backup);
+  const auto batches = overhear({.types = kEntries}, [&] { append("lost", 1); });
+  restart_with(backup);
+  replay(batches);
+  EXPECT_EQ(cluster.find_on_disks("lost"), "");
+}
+
+TEST_F(Histories, OldReplicasReportsOrderNothing) {
+  const Disks backup = copy_disks();
+  restart_with(backup);
+  std::vector<Overheard> reports = overhear({.types = {wire::Report::kType}}, [&] { append("lost", 1); });
+  restart_with(backup);
+  // A restored metalog still names the boots that ran at the backup.
+  for (Overheard& heard : reports) {
+    wire::Report report = decode<wire::Report>(heard.body).value();
+    report.boot = report.replaces = heard.from->env().boot;
+    heard.body = encoded(report);
+    heard.to = cluster.leader()->host().address();
+  }
+  replay(reports);
+  EXPECT_EQ(cluster.leader()->host().metric("sequencer_tail"), 3);
+}
+
+TEST_F(Histories, AnOldLeaderNeitherOverwritesNorHaltsRestoredVoters) {
+  const Disks backup = copy_disks();
+  // The old history has the later terms, and an incarnation that begins past the end of the new one.
+  restart_with(backup);
+  append("lost", 100);
+  for (int i = 0; i < 3; ++i) restart_with({});
+  const auto snapshots = overhear({.types = {raft::AppendEntries::kType, raft::Snapshot::kType}}, [&] {
+    for (Host* sequencer : cluster.hosts(Role::kSequencer)) {
+      sequencer->crash();
+      sequencer->disk().wipe();
+      sequencer->boot();
+      cluster.run_for(1s);
+    }
+  });
+  restart_with(backup);
+  append("new", 2);
+  replay(snapshots);
+  expect_no_halt();
+  for (const Host* sequencer : cluster.hosts(Role::kSequencer))
+    EXPECT_EQ(sequencer->metric("sequencer_tail"), 5);
+  append("more", 1);
+}
+
+TEST_F(Histories, SequencersOfTwoElectNoOneAndSayWhy) {
+  const Disks backup = copy_disks();
+  restart_with(backup);
+  append("lost", 100);
+  restart_with({});
+  const Disks lost = copy_disks();
+  restart_with(backup);
+  append("new", 2);
+  Host& forgotten = cluster.sequencer(2).host();
+  restart_with({{&forgotten, lost.at(&forgotten)}});
+  EXPECT_EQ(cluster.leader(), nullptr);
+  EXPECT_THAT(forgotten.health().problem, HasSubstr("has a different metalog"));
+  EXPECT_THAT(cluster.engine(0).host().health().problem, HasSubstr("has a different metalog"));
+  restart_with({{&forgotten, Folder()}});
+  expect_no_halt();
+  EXPECT_EQ(cluster.engine(0).tail(), SeqNum(5));
+}
+
+TEST_F(Histories, OneOldSequencersWordHaltsNoNodeThatIsServed) {
+  const Disks backup = copy_disks();
+  restart_with(backup);
+  const Match to_storage{.types = {wire::Update::kType}, .to = cluster.hosts(Role::kStorage)};
+  std::vector<Overheard> updates = overhear(to_storage, [&] { append("lost", 5); });
+  restart_with(backup);
+  append("new", 2);
+  Host& follower = cluster.sequencer(cluster.leader() == &cluster.sequencer(0) ? 1 : 0).host();
+  for (Overheard& heard : updates) heard.from = &follower;
+  replay(updates);
+  expect_no_halt();
+}
+
+class OneSequencer : public Histories {
+ protected:
+  OneSequencer() : Histories({.sequencers = 1, .shards = 1}) { cluster.run_for(1s); }
+
+  void grow() {
+    for (int i = 0; i < 2; ++i)
+      carry_out(cluster, wire::AddCommand{cluster.add_node(Role::kSequencer).member});
+    append("later", 2);
+  }
+
+  Host& first = cluster.sequencer(0).host();
+};
+
+TEST_F(OneSequencer, ItsDiskFromBeforeTheGrowthForksNothingAfterAPowerCut) {
+  const Folder old_disk = first.disk().backup();
+  grow();
+  cluster.network().isolate(
+      {&cluster.sequencer(1).host(), &cluster.sequencer(2).host()});  // They start last.
+  restart_with({{&first, old_disk}});
+  EXPECT_EQ(first.metric("sequencer_leader"), 0);
+  cluster.network().heal();
+  cluster.run_for(1s);
+  expect_no_halt();
+  EXPECT_EQ(cluster.engine(0).call(Read{.limit = 0}, 1s).upto, SeqNum(5));
+}
+
+TEST_F(OneSequencer, ItsDiskFromBeforeTheGrowthGivesNoFenceAndHaltsNoOne) {
+  const Folder old_disk = first.disk().backup();
+  grow();
+  cluster.network().partition({&first}, {&cluster.sequencer(1).host(), &cluster.sequencer(2).host()});
+  first.crash();
+  first.disk().restore(old_disk);
+  first.boot();
+  cluster.run_for(3s);
+  EXPECT_EQ(first.metric("sequencer_leader"), 0);
+  cluster.network().heal();
+  cluster.run_for(1s);
+  expect_no_halt();
+  EXPECT_EQ(first.metric("sequencer_tail"), 5);
+}
+
+TEST_F(OneSequencer, WithAnEmptyDiskFoundsNothingAndSaysWhy) {
+  const Folder newest = first.disk().backup();
+  restart_with({{&first, Folder()}});
+  expect_no_halt();
+  EXPECT_THAT(cluster.engine(0).host().health().problem, HasSubstr("put back its newest folder"));
+  restart_with({{&first, newest}});
+  EXPECT_EQ(cluster.engine(0).call(Read{.limit = 0}, 1s).upto, SeqNum(3));
+}
+
+TEST_F(OneSequencer, TheWordOfFReplicasIsNotEnough) {
+  const Disks old = copy_disks();
+  append("later", 2);
+  Host& beside_it = cluster.storage(0).host();
+  cluster.network().isolate({&first, &beside_it, &cluster.engine(0).host()});
+  restart_with({{&first, old.at(&first)}, {&beside_it, old.at(&beside_it)}});
+  EXPECT_EQ(first.metric("sequencer_leader"), 0);
+  EXPECT_THAT(first.health().problem, HasSubstr("start the storage nodes"));
+}
+
+}  // namespace
+}  // namespace metalog::sim
