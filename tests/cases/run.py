@@ -16,8 +16,8 @@ ISOLATED = ["unshare", "--net", "--mount", "--pid", "--fork", "--mount-proc", "-
 KEPT_SETTINGS = ("METALOG_BINARY", "METALOG_OLD_BINARY")
 
 
-def expected_failures():
-    lines = (HERE / "expected-failures").read_text().splitlines()
+def listed(name):
+    lines = (HERE / name).read_text().splitlines()
     return {line for line in lines if line and not line.startswith("#")}
 
 
@@ -39,13 +39,13 @@ def main():
     parser.add_argument("name", choices=names, metavar="NAME")
     parser.add_argument("flags", nargs=argparse.REMAINDER, help="for the case, such as --control")
     arguments = parser.parse_args()
-    if unknown := expected_failures() - set(names):
-        sys.exit(f"expected-failures names no case: {sorted(unknown)}")
+    if unknown := (listed("expected-failures") | listed("timed")) - set(names):
+        sys.exit(f"these are listed, and are no cases: {sorted(unknown)}")
     if subprocess.run([*ISOLATED, "true"], stderr=subprocess.DEVNULL).returncode:
         print("it needs root, for its namespaces")
         return SKIPPED
     status = run(arguments.name, arguments.flags)
-    if status == WRONG and arguments.allow_expected and arguments.name in expected_failures():
+    if status == WRONG and arguments.allow_expected and arguments.name in listed("expected-failures"):
         print("this is a known issue")
         return SKIPPED
     return status if status in (RIGHT, WRONG) else SKIPPED

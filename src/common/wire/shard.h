@@ -146,7 +146,8 @@ struct FetchReply {
   SeqNum id_seq;           // The kept record with the request ID, or zero.
   bool more = false;       // Forward: the snapshot has more. Backward: it may have.
   bool from_disk = false;  // It waited for the disk, so its delay says nothing of the load.
-  // For kWholeShard, in place of `more`: the next fetch's `after`, or going backward its `upto`.
+  // For kWholeShard and lists of held tags, in place of `more`: the next fetch's `after`, or going backward
+  // its `upto`.
   std::optional<SeqNum> cut_at;
   Bytes items;
 };

@@ -35,6 +35,7 @@ void HeldLists::on_fence(List& list) {
 void HeldLists::fetch(List& list) {
   wire::Fetch request{.shard = list.place.shard,
                       .tag = list.place.tag,
+                      .after = list.counted,
                       .min_through = list.fenced_tail,
                       .id = Bytes(list.prefix),
                       .lists_held = true};
@@ -51,11 +52,28 @@ void HeldLists::on_reply(const wire::FetchReply& reply) {
     return slots_.set_timer(*list, std::min(context_.router.retry_time(list->tries), list->caller.deadline));
   }
   const std::optional<TagKey> tag = decode<TagKey>(page->cursor);
+  add_to_page(*list, std::move(page->tags));
+  if (tag && reply.cut_at && !list->page.tags.empty()) {
+    list->place.tag = *tag;
+    list->counted = *reply.cut_at;
+    list->tries = {};
+    slots_.rename(*list);
+    return fetch(*list);
+  }
   const Place next =
       tag ? Place{list->place.shard, *tag} : Place{static_cast<ShardId>(list->place.shard + 1)};
-  page->cursor = next.shard < state.shard_count() ? next.cursor() : "";
-  context_.clients.answer(list->caller, wire::Done{list->caller.request, encoded(*page)});
+  list->page.cursor = next.shard < state.shard_count() ? next.cursor() : "";
+  context_.clients.answer(list->caller,
+                          wire::Done{list->caller.request, encoded(std::exchange(list->page, {}))});
   slots_.release(*list);
+}
+
+void HeldLists::add_to_page(List& list, std::vector<wire::HeldTag> tags) {
+  if (list.counted == SeqNum()) return void(list.page.tags = std::move(tags));
+  if (tags.empty()) return list.page.tags.pop_back();  // It has been released meanwhile.
+  wire::HeldTag& held = list.page.tags.back();
+  held.records += tags[0].records;
+  held.bytes += tags[0].bytes;
 }
 
 void HeldLists::refuse(List& list, const Refusal& refusal) {

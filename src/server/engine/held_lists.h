@@ -30,10 +30,15 @@ class HeldLists {
     SeqNum fenced_tail;
     Offset fenced_length;
     Tries tries;
+    // While a long tag is being counted: the page so far, which ends with that tag, and how far it is
+    // counted.
+    wire::HeldPage page;
+    SeqNum counted;
   };
 
   void on_fence(List& list);
   void fetch(List& list);
+  static void add_to_page(List& list, std::vector<wire::HeldTag> tags);
   void refuse(List& list, const Refusal& refusal);
 
   Context context_;

@@ -5,52 +5,81 @@
 namespace metalog::storage {
 namespace {
 
+// A page is made in one turn, for which the loop's appends wait.
 constexpr size_t kMaxHeldTags = 256;
+constexpr size_t kMaxCountedRecords = 32'768;
 constexpr size_t kCountedAtOnce = 4096;
 
-Lookup measure(TagHistory& history, const TagKey& tag, SeqNum floor, wire::HeldTag& held) {
-  std::vector<Posting> postings;
-  for (SeqNum after = floor - 1;; after = postings.back().seq) {
-    const Lookup lookup = history.find_held(tag, {.after = after, .limit = kCountedAtOnce}, postings);
-    if (lookup != Lookup::kReady || postings.empty()) return lookup;
-    if (held.records == 0) {
-      held.first = postings[0].seq;
-      held.time_ms = postings[0].time_ms;
-    }
-    held.records += postings.size();
-    for (const Posting& posting : postings) held.bytes += posting.location.size_bytes;
-  }
-}
+class Lister {
+ public:
+  Lister(TagHistory& history, Bytes prefix) : history_(history), prefix_(prefix) {}
 
-Lookup add_if_held(TagHistory& history, const TagKey& tag, Bytes prefix, wire::HeldPage& page, size_t& held) {
-  Hold hold;
-  Bytes name;
-  Lookup lookup = history.hold(tag, hold);
-  if (lookup == Lookup::kReady && hold.state() != HoldState::kHeld) return lookup;
-  ++held;
-  if (lookup == Lookup::kReady) lookup = history.name_of(tag, hold.newest(), name);
-  if (lookup != Lookup::kReady || !name.starts_with(prefix)) return lookup;
-  return measure(history, tag, hold.floor(), page.tags.emplace_back(wire::HeldTag{std::string(name)}));
-}
+  bool is_full() const { return held_ == kMaxHeldTags || counted_ >= kMaxCountedRecords; }
+
+  // Counts the records after `after`.
+  Lookup add_if_held(const TagKey& tag, SeqNum after) {
+    Hold hold;
+    Bytes name;
+    Lookup lookup = history_.hold(tag, hold);
+    if (lookup == Lookup::kReady && hold.state() != HoldState::kHeld) return lookup;
+    ++held_;
+    if (lookup == Lookup::kReady) lookup = history_.name_of(tag, hold.newest(), name);
+    if (lookup != Lookup::kReady || !name.starts_with(prefix_)) return lookup;
+    return measure(tag, std::max(after, hold.floor() - 1),
+                   page.tags.emplace_back(wire::HeldTag{std::string(name)}));
+  }
+
+  wire::HeldPage page;
+  std::optional<SeqNum> cut_at;  // The last tag's records after this have yet to be counted.
+
+ private:
+  Lookup measure(const TagKey& tag, SeqNum after, wire::HeldTag& held) {
+    for (; counted_ < kMaxCountedRecords; after = postings_.back().seq) {
+      const Lookup lookup = history_.find_held(tag, {.after = after, .limit = kCountedAtOnce}, postings_);
+      if (lookup != Lookup::kReady || postings_.empty()) return lookup;
+      if (held.records == 0) {
+        held.first = postings_[0].seq;
+        held.time_ms = postings_[0].time_ms;
+      }
+      held.records += postings_.size();
+      counted_ += postings_.size();
+      for (const Posting& posting : postings_) held.bytes += posting.location.size_bytes;
+    }
+    cut_at = after;
+    return Lookup::kReady;
+  }
+
+  TagHistory& history_;
+  const Bytes prefix_;
+  size_t held_ = 0;
+  size_t counted_ = 0;
+  std::vector<Posting> postings_;
+};
 
 }  // namespace
 
-Lookup list_held(const Context& context, TagHistory& history, const wire::Fetch& fetch, Buffer& page) {
+Lookup list_held(const Context& context, TagHistory& history, const wire::Fetch& fetch, Buffer& page,
+                 wire::FetchReply& reply) {
   std::optional<TagKey> cursor = fetch.tag;
   std::vector<ListedTag> tags;
   Lookup lookup = history.holds().tags(context.state().tail() + 1, cursor, tags);
-  wire::HeldPage listed;
-  size_t held = 0;
+  Lister lister(history, fetch.id);
   // It goes on after a lookup that must wait, so that the loads overlap.
   for (const auto& [tag, is_stored] : tags) {
-    if (held == kMaxHeldTags) {
+    // The rest of a count gets a page of its own, so the engine's page stays bounded too.
+    if (lister.is_full() || (fetch.after != SeqNum() && tag != fetch.tag)) {
       cursor = tag;
       break;
     }
-    lookup = std::max(lookup, add_if_held(history, tag, fetch.id, listed, held));
+    lookup = std::max(lookup, lister.add_if_held(tag, fetch.after));
+    if (lister.cut_at) {
+      cursor = tag;
+      break;
+    }
   }
-  if (cursor) listed.cursor = encoded(*cursor);
-  encode(page, listed);
+  if (cursor) lister.page.cursor = encoded(*cursor);
+  encode(page, lister.page);
+  reply.cut_at = lister.cut_at;
   return lookup;
 }
 

@@ -38,6 +38,13 @@ void keep_newest(std::vector<Marker>& markers) {
   markers.erase(std::unique(markers.begin(), markers.end(), same_tag), markers.end());
 }
 
+void cut_to_page(std::vector<Marker>& markers, std::optional<TagKey>& end) {
+  keep_newest(markers);
+  if (markers.size() <= kPageMarkers) return;
+  end = markers[kPageMarkers].tag;
+  markers.resize(kPageMarkers);
+}
+
 }  // namespace
 
 bool Search::ask_filters(const ShardView& shard, const TagKey& tag, Number newest, SeqNum after) {
@@ -126,11 +133,7 @@ bool Search::markers(const ShardView& shard, SeqNum before, std::optional<TagKey
   if (std::min(shard.min_unfrozen, shard.min_unwritten) < before) {
     unwritten_markers(shard.space, from, end, before, found);
   }
-  keep_newest(found);
-  if (found.size() > kPageMarkers) {
-    end = found[kPageMarkers].tag;
-    found.resize(kPageMarkers);
-  }
+  cut_to_page(found, end);
   cursor = end;
   return true;
 }
@@ -145,11 +148,13 @@ bool Search::lone_marker(const ShardView& shard, SeqNum before, std::optional<Ta
   return true;
 }
 
-void Search::unwritten_markers(Space space, const TagKey& from, const std::optional<TagKey>& end,
-                               SeqNum before, std::vector<Marker>& found) const {
+// It narrows the range as it goes, or each page would sort all that lies past it.
+void Search::unwritten_markers(Space space, const TagKey& from, std::optional<TagKey>& end, SeqNum before,
+                               std::vector<Marker>& found) const {
   recent_.for_each_unwritten([&](const Node& node) {
     if (node.space == space && node.seq < before && node.tag >= from && (!end || node.tag < *end))
       found.push_back({node.tag, node.seq});
+    if (found.size() >= 2 * kPageMarkers) cut_to_page(found, end);
   });
 }
 

@@ -52,7 +52,7 @@ class Search {
   bool find_cold(const TagKey& tag, PostingRange& range, std::vector<Posting>& found);
   bool lone_marker(const ShardView& shard, SeqNum before, std::optional<TagKey>& cursor,
                    std::vector<Marker>& found);
-  void unwritten_markers(Space space, const TagKey& from, const std::optional<TagKey>& end, SeqNum before,
+  void unwritten_markers(Space space, const TagKey& from, std::optional<TagKey>& end, SeqNum before,
                          std::vector<Marker>& found) const;
 
   Recent& recent_;

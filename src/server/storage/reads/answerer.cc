@@ -25,7 +25,7 @@ Lookup Answerer::answer(const wire::Fetch& fetch, bool may_load, wire::FetchRepl
   may_load_ = may_load;
   items_.clear();
   const SeqNum snapshot = std::min(fetch.upto, reply.through);
-  const Lookup lookup = fetch.lists_held           ? list_held(context_, history_, fetch, items_)
+  const Lookup lookup = fetch.lists_held           ? list_held(context_, history_, fetch, items_, reply)
                         : fetch.tag == kWholeShard ? scanner_.answer(fetch, snapshot, may_load, items_, reply)
                                                    : answer_tag(fetch, snapshot, reply);
   if (reply.status == wire::FetchStatus::kOk) reply.items = items_.view();
