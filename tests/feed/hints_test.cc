@@ -17,10 +17,10 @@ class Shard {
     std::vector<Fingerprint> tags;
   };
 
-  explicit Shard(HintLimits limits = {}) : hints(state, limits) {
+  explicit Shard(HintLimits limits = {}, size_t shards = 1) : hints(state, limits) {
     const Member node{"store", Role::kStorage, "store:1", "a"};
     primary_ = node.address();
-    apply(entry::Founding{.nonce = 1, .f = 0, .members = {node}, .replicas = {{primary_}}});
+    apply(entry::Founding{.nonce = 1, .f = 0, .members = {node}, .replicas = {shards, {primary_}}});
     apply(entry::Registration{{primary_, BootId{1}}});
     fail_over();
   }
@@ -56,6 +56,15 @@ class Shard {
 
   Address primary_{};
 };
+
+TEST(Hints, TakeNoMoreRoomWithManyShardsThanWithAFew) {
+  Shard shard({}, 2048);
+  constexpr size_t kKept = HintLimits().fingerprints * HintLimits().shards / 2048;
+  shard.hints.add(shard.write({kKept + 1, {.tags = {1}}}));
+  shard.order(kKept + 1);
+  EXPECT_FALSE(shard.hints.may_have_tag(0, Offset(1), Offset(kKept + 1), 2));
+  EXPECT_TRUE(shard.hints.may_have_tag(0, Offset(0), Offset(kKept + 1), 2));
+}
 
 TEST(Hints, AMissingHintBatchMatchesEveryTag) {
   Shard shard;

@@ -10,7 +10,7 @@ void Reads::sleep(Read& read, const Validity& validity, SeqNum snapshot) {
   read.tries = {};
   read.waited = true;
   credits_.cancel(read.shard, read.loan);
-  set_timer(read, read.query.wait_until);
+  slots_.set_timer(read, read.query.wait_until);
   waiters_.expect(read.shard);
   const Offset length = context_.state().shard(read.shard).ordered.length;
   if (!validity.open_links &&
@@ -63,9 +63,17 @@ void Reads::wake() {
     if (read == nullptr || read->stage != Stage::kWatching) continue;
     read->query.least = std::max(read->query.after, context_.state().tail());
     read->stage = Stage::kFetching;
+    read->query.renew_deadline(read->caller, context_.env.now);
     fetch(*read);
   }
   woken_.clear();
+}
+
+void Reads::refuse_sleepers() {
+  const Refusal refusal = vigil_.refusal();
+  slots_.for_each([&](Read& read) {
+    if (read.stage == Stage::kSleeping || read.stage == Stage::kWatching) refuse(read, refusal);
+  });
 }
 
 void Reads::end_wait(Read& read) {

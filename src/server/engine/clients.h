@@ -92,6 +92,7 @@ class Clients {
   // From now on it admits nothing.
   void stop() { stopping_ = true; }
   bool is_stopping() const { return stopping_; }
+  bool has_blocking_reads() const { return total_.bytes[1] > 0; }
   // Reserves more for a request that was admitted, if its client's share allows.
   [[nodiscard]] bool reserve(Caller& caller, size_t size_bytes) {
     // No share binds while half of the budget is free.

@@ -19,8 +19,15 @@ struct Query {
     if (request.wait_ms == 0) return;
     // No sooner than its caller, who began before sending it, would say.
     wait_until = env.read_clock() + std::chrono::milliseconds(request.wait_ms);
-    caller.deadline += wait_until - env.now;
+    timeout = caller.deadline - env.now;
     caller.blocking = true;
+    renew_deadline(caller, env.now);
+  }
+  // A blocking read's wait is for a record. For a fence or a shard it waits about as long as any other read,
+  // each time that it wakes, since this engine may be cut off from them.
+  void renew_deadline(Caller& caller, Time now) const {
+    constexpr Duration kLeastTimeout = 2s;
+    caller.deadline = std::min(wait_until + timeout, now + std::max(timeout, kLeastTimeout));
   }
 
   SeqNum furthest() const { return std::max(after, upto.value_or(after)); }
@@ -47,7 +54,8 @@ struct Query {
   uint32_t limit = 0;
   bool backward = false;
   Time wait_until;
-  SeqNum least;  // The oldest snapshot that will do.
+  Duration timeout{};  // Only a blocking read's.
+  SeqNum least;        // The oldest snapshot that will do.
 };
 
 Refusal trimmed(SeqNum before);

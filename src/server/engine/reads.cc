@@ -146,6 +146,7 @@ void Reads::fetch(Read& read) {
 void Reads::on_reply(const wire::FetchReply& reply) {
   Read* read = slots_.find(reply.route.token);
   if (read == nullptr || read->tries.count == 0) return;
+  silent_.note_reply(read->shard, reply);
   // A fetch in line for the disk gives its credit back too, or reads from memory would wait behind it.
   credits_.repay(read->shard, read->loan, reply.route.congested);
   if (!context_.router.on_reply(reply, read->tries)) return;
@@ -232,7 +233,10 @@ void Reads::fetch_again(Read& read) {
 }
 
 void Reads::fetch_large_page(Read& read) {
-  if (!context_.clients.permit_large_page(read.caller)) {
+  // A small fetch shows when a silent shard is back.
+  if (silent_.has(read.shard)) {
+    context_.clients.return_permit(read.caller);
+  } else if (!context_.clients.permit_large_page(read.caller)) {
     read.stage = Stage::kWantsPermit;
     return set_timer(read, context_.clients.next_permit_try(read.caller));
   }
@@ -262,8 +266,10 @@ void Reads::on_timer(Read& read) {
                                                                                : text("shard ", read.shard)));
   }
   if (read.stage == Stage::kWantsPermit) return fetch_large_page(read);
-  if (context_.router.may_hedge(read.tries)) return fetch(read);
-  set_timer(read, context_.env.peers.next_try(read.tries.sent_at));
+  if (!context_.router.may_hedge(read.tries))
+    return set_timer(read, context_.env.peers.next_try(read.tries.sent_at));
+  if (read.tries.answer == Tries::Answer::kNone) silent_.note_timeout(read.shard);
+  read.caller.large_page&& silent_.has(read.shard) ? fetch_large_page(read) : fetch(read);
 }
 
 void Reads::refuse(Read& read, const Refusal& refusal) {
@@ -299,6 +305,7 @@ void Reads::poll() {
   fencing_.drain(slots_, [&](Read& read) { on_fence(read); });
   slots_.fire_timers(context_.env.now, [&](Read& read) { on_timer(read); });
   wake();
+  if (vigil_.has_lost_touch()) refuse_sleepers();
   credits_.grant(slots_, [&](Read& read) { fetch(read); });
   merger_.end_turn(context_.env.now);
 }

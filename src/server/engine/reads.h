@@ -12,6 +12,8 @@
 #include "server/engine/fence_queue.h"
 #include "server/engine/fetch_reply.h"
 #include "server/engine/latencies.h"
+#include "server/engine/silent_shards.h"
+#include "server/engine/vigil.h"
 #include "server/engine/waiters.h"
 #include "server/routing/fetch_merger.h"
 
@@ -41,7 +43,9 @@ class Reads {
   void on_snapshot();
   void abandon(Token token, const std::optional<Refusal>& refusal);
   void poll();
-  Time next_timer() const { return woken_.empty() ? slots_.next_timer() : context_.env.now; }
+  Time next_timer() const {
+    return woken_.empty() ? std::min(slots_.next_timer(), vigil_.next_timer()) : context_.env.now;
+  }
   size_t backlog() const { return credits_.waiting(); }
   void describe(Health& health) const;
 
@@ -110,6 +114,7 @@ class Reads {
   void sleep(Read& read, const Validity& validity, SeqNum snapshot);
   void stop_sleeping(const Read& read);
   void wake();
+  void refuse_sleepers();
   void end_wait(Read& read);
 
   Context context_;
@@ -120,7 +125,9 @@ class Reads {
   wire::Fetch request_;  // Most of it stays the same from one to the next.
   FetchMerger merger_;
   BusyTags busy_;
+  SilentShards silent_{context_.env};
   Waiters waiters_;
+  Vigil vigil_{context_};
   std::vector<Token> watching_;
   std::vector<Token> woken_;
   std::vector<Check> checks_;

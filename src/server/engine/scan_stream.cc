@@ -12,6 +12,8 @@ constexpr size_t kLeastAnswerBytes = 16 * kKiB;
 // A filter may leave almost nothing, and the replicas still have to look at all of a span.
 constexpr uint64_t kLeastFilteredSpan = 1024;
 constexpr uint64_t kMaxSpan = uint64_t{1} << 19;
+// What a replica reads at most for a small answer.
+constexpr size_t kMostFilteredBytes = kMiB;
 
 }  // namespace
 
@@ -113,6 +115,13 @@ wire::Fetch ScanStream::fetch_for(ShardId shard) const {
           .backward = selection_.backward,
           .id = Bytes(selection_.prefix),
           .scan = wire::ShardScan{selection_.share, selection_.batches}};
+}
+
+size_t ScanStream::read_bytes_for(ShardId shard) const {
+  const Lane& lane = lanes_.at(shard - first_shard_);
+  const size_t records = std::min(lane.asked_upto - lane.covered, kMaxSpan) / lanes_.size();
+  return std::min(records * item_bytes(),
+                  selection_.takes_all() ? size_t{lane.limit_bytes} : kMostFilteredBytes);
 }
 
 bool ScanStream::are_in_order(Bytes items, Rank after, Rank upto) const {

@@ -60,6 +60,8 @@ class ScanStream {
   bool choose_fetches(const RecentSeqRanges& seq_ranges, std::vector<ShardId>& chosen);
   // The same until it is answered.
   wire::Fetch fetch_for(ShardId shard) const;
+  // About how much the replica reads for that. A filter may leave little of it.
+  size_t read_bytes_for(ShardId shard) const;
   // False if it is of no use, and another replica should be asked.
   [[nodiscard]] bool on_answer(ShardId shard, const wire::FetchReply& reply);
   // The shard that is furthest behind, unless all have answered up to the horizon.

@@ -46,9 +46,17 @@ size_t ScanStreams::bytes_for(const Selection& selection, SeqNum low) const {
   return size_bytes;
 }
 
+bool ScanStreams::meets_silence(const Selection& selection, SeqNum low) const {
+  return silent_.any([&](ShardId shard) {
+    const ShardId shards = context_.state().shard_count();
+    return shard >= selection.share.first_shard(shards) && shard < selection.share.end_shard(shards) &&
+           context_.seq_ranges.last_seq(shard) > low;
+  });
+}
+
 // Only a restore or an erasure changes ordered records, so otherwise it doesn't matter whose page came
 // before.
-Token ScanStreams::acquire(Token scan, const Selection& selection, SeqNum from) {
+Token ScanStreams::acquire(Token scan, Address client, const Selection& selection, SeqNum from) {
   const IncarnationId incarnation = context_.state().incarnations().current();
   const uint64_t erasures = context_.state().erasures().count();
   const auto idle = std::ranges::find_if(idle_, [&](Token token) {
@@ -57,7 +65,11 @@ Token ScanStreams::acquire(Token scan, const Selection& selection, SeqNum from) 
   });
   if (idle == idle_.end()) {
     Entry& entry = entries_.acquire();
-    entry = {.token = entry.token, .scan = scan, .incarnation = incarnation, .erasures = erasures};
+    entry = {.token = entry.token,
+             .scan = scan,
+             .client = client,
+             .incarnation = incarnation,
+             .erasures = erasures};
     entry.stream.emplace(selection, from, context_.state().shard_count(), item_bytes_);
     return entry.token;
   }
@@ -65,6 +77,7 @@ Token ScanStreams::acquire(Token scan, const Selection& selection, SeqNum from) 
   idle_.erase(idle);
   entries_.set_timer(entry, kNever);
   entry.scan = scan;
+  entry.client = client;
   continued_ += std::exchange(entry.continued, true) ? 0 : 1;
   return entry.token;
 }
@@ -123,7 +136,16 @@ bool ScanStreams::fetch(Token stream, uint64_t most_span) {
 void ScanStreams::begin_fetch(Way& way, Token stream, ShardId shard) {
   Part& part = way.parts.acquire();
   part = {part.token, stream, shard, context_.state().erasures().compacted()};
-  send(way, part);
+  // Otherwise a flood of scans would queue at the shards, and each would get a part of its answers in time.
+  const size_t cost = Credits::kRequestCost + at(stream).read_bytes_for(shard);
+  if (&way == &bulk_ || credits_.borrow(shard, part.loan, cost, entry_at(stream).client, part.token))
+    return send(way, part);
+  way.parts.set_timer(part, context_.env.now + kIdleLife);
+}
+
+void ScanStreams::end_fetch(Way& way, Part& part) {
+  credits_.cancel(part.shard, part.loan);
+  way.parts.release(part);
 }
 
 void ScanStreams::send(Way& way, Part& part) {
@@ -141,13 +163,15 @@ void ScanStreams::on_reply(const wire::FetchReply& reply) {
   if (&way == &bulk_) bulk_silent_since_ = kNever;
   if (!reply.from_disk) way.peers.answered(reply.route.replica, reply.route.sent);
   Part* part = way.parts.find(reply.route.token);
-  if (part == nullptr) return;
+  if (part == nullptr || part->loan.state == Loan::State::kWaiting) return;
+  silent_.note_reply(part->shard, reply);
+  credits_.repay(part->shard, part->loan, reply.route.congested);
   Entry* entry = entries_.find(part->stream);
-  if (entry == nullptr) return way.parts.release(*part);
+  if (entry == nullptr) return end_fetch(way, *part);
   if (!way.router.on_reply(reply, part->tries)) return;
   if (may_have_outlived_erasure(reply, context_.state().erasures(), part->compacted)) {
     begin_fetch(way, part->stream, part->shard);
-    return way.parts.release(*part);
+    return end_fetch(way, *part);
   }
   if (has_erased_data(reply, context_.state().erasures(), context_.hasher()) ||
       !entry->stream->on_answer(part->shard, reply)) {
@@ -155,22 +179,25 @@ void ScanStreams::on_reply(const wire::FetchReply& reply) {
     return;
   }
   cut_short_ += reply.cut_at ? 1 : 0;
-  way.parts.release(*part);
+  end_fetch(way, *part);
   if (!std::exchange(entry->answered, true)) answered_.push_back(entry->token);
 }
 
 void ScanStreams::on_timer(Way& way, Part& part) {
-  if (entries_.find(part.stream) == nullptr) return way.parts.release(part);
+  if (entries_.find(part.stream) == nullptr) return end_fetch(way, part);
+  if (part.loan.state == Loan::State::kWaiting)
+    return way.parts.set_timer(part, context_.env.now + kIdleLife);
   // A firewall may let only the relays reach the replicas.
   const bool silent = context_.env.now - context_.env.tuning.longest_timeout > bulk_silent_since_;
   if (&way == &bulk_ && silent && context_.router.relay() != Address() &&
       part.tries.answer != Tries::Answer::kQueued) {
     begin_fetch(usual_, part.stream, part.shard);
-    return way.parts.release(part);
+    return end_fetch(way, part);
   }
   if (!way.router.may_hedge(part.tries))
     return way.parts.set_timer(part, way.peers.next_try(part.tries.sent_at));
   ++hedges_;
+  if (part.tries.answer == Tries::Answer::kNone) silent_.note_timeout(part.shard);
   send(way, part);
 }
 
@@ -189,6 +216,9 @@ void ScanStreams::poll(std::vector<Token>& scans) {
   const Time now = context_.env.now;
   entries_.fire_timers(now, [&](Entry& entry) { close(entry); });
   for (Way* way : {&bulk_, &usual_}) way->parts.fire_timers(now, [&](Part& part) { on_timer(*way, part); });
+  credits_.grant(usual_.parts, [&](Part& part) {
+    entries_.find(part.stream) == nullptr ? end_fetch(usual_, part) : send(usual_, part);
+  });
 }
 
 Time ScanStreams::next_timer() const {

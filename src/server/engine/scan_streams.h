@@ -2,7 +2,9 @@
 #pragma once
 
 #include "server/engine/context.h"
+#include "server/engine/credits.h"
 #include "server/engine/scan_stream.h"
+#include "server/engine/silent_shards.h"
 
 namespace metalog::engine {
 
@@ -13,9 +15,11 @@ class ScanStreams {
   // The memory that a stream of the records after `low` takes beside them. Even for one record, it must ask
   // every shard that has a later one.
   size_t bytes_for(const Selection& selection, SeqNum low) const;
+  // Whether it would ask a shard that doesn't answer.
+  bool meets_silence(const Selection& selection, SeqNum low) const;
   // The stream that an earlier page left at this position, or else a new one. It is the scan's until
   // `release`.
-  Token acquire(Token scan, const Selection& selection, SeqNum from);
+  Token acquire(Token scan, Address client, const Selection& selection, SeqNum from);
   ScanStream& at(Token stream) { return *entry_at(stream).stream; }
   void release(Token stream, bool may_continue);
   // Asks for what the stream lacks. One that is being paged through reads ahead, by at most `most_span`. True
@@ -31,7 +35,8 @@ class ScanStreams {
  private:
   struct Entry {
     Token token = 0;
-    Token scan = 0;  // Zero between pages.
+    Token scan = 0;    // Zero between pages.
+    Address client{};  // The latest scan's.
     IncarnationId incarnation{};
     uint64_t erasures = 0;  // How many there were when it began.
     bool continued = false;
@@ -46,6 +51,7 @@ class ScanStreams {
     ShardId shard = 0;
     uint64_t compacted = 0;  // Erasures, when it began.
     Tries tries;
+    Loan loan;
   };
 
   struct Way {
@@ -58,6 +64,7 @@ class ScanStreams {
   void read_ahead(ScanStream& stream, uint64_t most_span) const;
   void begin_fetch(Way& way, Token stream, ShardId shard);
   void send(Way& way, Part& part);
+  void end_fetch(Way& way, Part& part);
   void on_timer(Way& way, Part& part);
   void close(Entry& entry);
   void shed();
@@ -77,6 +84,8 @@ class ScanStreams {
   Router bulk_router_;
   Way bulk_;
   Way usual_;
+  Credits credits_{context_.env};  // For the usual way. Permits bound the other.
+  SilentShards silent_{context_.env};
   Time bulk_silent_since_ = kNever;  // The first bulk fetch after the last answer to any.
 
   uint64_t fetches_ = 0;

@@ -7,6 +7,10 @@ namespace {
 
 constexpr size_t kSparePages = 4;
 constexpr Duration kLongestSearch = 200ms;
+// How often a scan with a permit looks whether it waits for a silent shard.
+constexpr Duration kPermitReview = 200ms;
+// A page that is filled to this needs no permit, even with its last record.
+constexpr size_t kPageBytesInSilence = kSmallPageBytes / 2;
 
 }  // namespace
 
@@ -46,6 +50,7 @@ void Scans::begin_or_wait(Scan& scan) {
 }
 
 void Scans::begin(Scan& scan) {
+  if (scan.caller.blocking) scan.query.renew_deadline(scan.caller, context_.env.now);
   scan.snapshot = scan.query.upto.value_or(context_.state().tail());
   CHECK(scan.snapshot >= scan.query.least && scan.snapshot <= context_.state().tail());
   const SeqNum low = std::min(scan.query.after, scan.snapshot);
@@ -59,7 +64,7 @@ void Scans::begin(Scan& scan) {
   }
   scan.stream_bytes = streams_.bytes_for(scan.selection, low);
   if (!context_.clients.reserve(scan.caller, scan.stream_bytes)) return refuse(scan, too_busy());
-  scan.stream = streams_.acquire(scan.token, scan.selection, from);
+  scan.stream = streams_.acquire(scan.token, scan.caller.client, scan.selection, from);
   const Time now = context_.env.now;
   scan.answer_by = scan.selection.takes_all()
                        ? kNever
@@ -75,7 +80,9 @@ void Scans::advance(Scan& scan) {
   ScanStream& stream = streams_.at(scan.stream);
   stream.note_trim(context_.state().trims().before);
   if (scan.count == 0 && !scan.caller.large_page)
-    scan.page_bytes = context_.clients.scan_page_bytes(scan.caller.client, stream.item_bytes());
+    scan.page_bytes = meets_silence(scan)
+                          ? kPageBytesInSilence
+                          : context_.clients.scan_page_bytes(scan.caller.client, stream.item_bytes());
   for (;;) {
     const uint64_t left = stream.span_to(scan.end);
     // The last bit of room on a page isn't worth a round trip.
@@ -117,7 +124,8 @@ bool Scans::make_room(Scan& scan, size_t records, size_t size_bytes) {
     return false;
   }
   scan.stage = Stage::kFetching;
-  slots_.set_timer(scan, scan.caller.deadline);
+  slots_.set_timer(scan, std::min(scan.caller.deadline,
+                                  scan.caller.large_page ? context_.env.now + kPermitReview : kNever));
   return true;
 }
 
@@ -137,12 +145,23 @@ void Scans::finish(Scan& scan) {
 
 // The new records were all for other readers. This one may wait for hours, so it holds nothing meanwhile.
 void Scans::wait_again(Scan& scan) {
+  drop_stream(scan);
+  scan.query.after = scan.snapshot;
+  begin_or_wait(scan);
+}
+
+// It answers with what it has, or else waits for the shard with a small page.
+void Scans::yield_permit(Scan& scan) {
+  if (scan.count > 0) return finish(scan);
+  drop_stream(scan);
+  begin(scan);
+}
+
+void Scans::drop_stream(Scan& scan) {
   streams_.release(std::exchange(scan.stream, 0), false);
   give_back(scan.page);
   context_.clients.return_permit(scan.caller);
   context_.clients.unreserve(scan.caller, scan.stream_bytes + std::exchange(scan.reserved_bytes, 0));
-  scan.query.after = scan.snapshot;
-  begin_or_wait(scan);
 }
 
 void Scans::give_back(Buffer& page) {
@@ -164,7 +183,8 @@ void Scans::close(Scan& scan) {
 
 void Scans::on_timer(Scan& scan) {
   if (scan.stage == Stage::kWaiting) return begin(scan);
-  if (context_.env.now < scan.caller.deadline) return advance(scan);
+  if (context_.env.now < scan.caller.deadline)
+    return scan.caller.large_page && meets_silence(scan) ? yield_permit(scan) : advance(scan);
   std::string awaited = scan.stage == Stage::kFencing ? "the sequencers" : "other large reads";
   if (scan.stage == Stage::kFetching) {
     if (const auto shard = streams_.at(scan.stream).awaited()) awaited = text("shard ", *shard);
@@ -178,12 +198,21 @@ void Scans::abandon(Token token, const std::optional<Refusal>& refusal) {
   close(scan);
 }
 
+void Scans::refuse_sleepers() {
+  const Refusal refusal = vigil_.refusal();
+  for (const Token token : std::exchange(waiting_, {})) {
+    if (Scan* scan = slots_.find(token); scan != nullptr && scan->stage == Stage::kWaiting)
+      refuse(*scan, refusal);
+  }
+}
+
 void Scans::poll() {
   if (!waiting_.empty() && context_.state().tail() > woken_at_) {
     for (const Token token : std::exchange(waiting_, {})) {
       if (Scan* scan = slots_.find(token); scan != nullptr && scan->stage == Stage::kWaiting) begin(*scan);
     }
   }
+  if (vigil_.has_lost_touch()) refuse_sleepers();
   fencing_.drain(slots_, [&](Scan& scan) { pin(scan); });
   streams_.poll(answered_);
   for (const Token token : answered_) {

@@ -7,6 +7,7 @@
 #include "server/engine/fence_queue.h"
 #include "server/engine/query.h"
 #include "server/engine/scan_streams.h"
+#include "server/engine/vigil.h"
 
 namespace metalog::engine {
 
@@ -18,7 +19,9 @@ class Scans {
   void on_reply(const wire::FetchReply& reply) { streams_.on_reply(reply); }
   void abandon(Token token, const std::optional<Refusal>& refusal);
   void poll();
-  Time next_timer() const { return std::min(slots_.next_timer(), streams_.next_timer()); }
+  Time next_timer() const {
+    return std::min({slots_.next_timer(), streams_.next_timer(), vigil_.next_timer()});
+  }
   void describe(Health& health) const;
 
  private:
@@ -50,6 +53,12 @@ class Scans {
   void on_timer(Scan& scan);
   void finish(Scan& scan);
   void wait_again(Scan& scan);
+  bool meets_silence(const Scan& scan) const {
+    return streams_.meets_silence(scan.selection, scan.query.after);
+  }
+  void yield_permit(Scan& scan);
+  void drop_stream(Scan& scan);
+  void refuse_sleepers();
   void give_back(Buffer& page);
   void refuse(Scan& scan, const Refusal& refusal);
   void close(Scan& scan);
@@ -58,6 +67,7 @@ class Scans {
   Slots<Scan> slots_;
   ScanStreams streams_;
   FenceQueue fencing_;
+  Vigil vigil_{context_};
   std::vector<Token> waiting_;
   SeqNum woken_at_;
   std::vector<Token> answered_;

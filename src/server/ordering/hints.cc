@@ -39,8 +39,17 @@ Offset keep_newest(Items& items, size_t limit, Offset whole_from) {
 
 }  // namespace
 
-void Hints::add(Bytes hint_batches) {
+void Hints::make_rings() {
   rings_.resize(state_.shard_count());
+  for (; limits_.shards < rings_.size(); limits_.shards *= 2) {
+    limits_.fingerprints /= 2;
+    limits_.extras /= 2;
+  }
+  CHECK(limits_.fingerprints > 0);
+}
+
+void Hints::add(Bytes hint_batches) {
+  if (rings_.empty()) make_rings();
   for (HintBatchView hint_batch; take_hint_batch(hint_batches, hint_batch);) {
     if (hint_batch.shard < rings_.size()) add(hint_batch);
   }

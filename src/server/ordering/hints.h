@@ -16,6 +16,8 @@ struct HintLimits {
   size_t fingerprints = 1 << 15;  // A power of two. Further back, a false match is as likely as not.
   size_t extras = 2048;
   size_t spans = 64;
+  // With more shards, each has a part of what so many have. Fewer hints only cost fetches.
+  size_t shards = 64;
 };
 
 // The recent hints of every shard, in bounded memory, read against the State of the Feed that owns them.
@@ -51,6 +53,7 @@ class Hints {
     Offset tags_from;  // Below this, some were dropped.
   };
 
+  void make_rings();
   void add(const HintBatchView& hint_batch);
   void begin_span(const HintBatchView& hint_batch);
   void add_tags(const HintBatchView& hint_batch);
@@ -58,7 +61,7 @@ class Hints {
   bool covers(ShardId shard, Offset from, Offset to) const;
 
   const State& state_;
-  const HintLimits limits_;
+  HintLimits limits_;
   std::vector<Ring> rings_;
 };
 
